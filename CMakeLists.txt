@@ -1,0 +1,25 @@
+cmake_minimum_required(VERSION 3.25)
+project(tickrec VERSION 0.1.0 LANGUAGES C CXX ASM)
+
+option(TICKREC_DEVELOPER "Also build the tests, games, tools and benchmarks" ${PROJECT_IS_TOP_LEVEL})
+set(TICKREC_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+include(cmake/tickrec_add_game.cmake OPTIONAL)
+
+if(TICKREC_DEVELOPER)
+  enable_testing()
+endif()
+tickrec_add_folders(src/*)
+if(TICKREC_DEVELOPER)
+  tickrec_add_folders(games/* tools/* bench/* tests/* web)
+endif()
+include(cmake/install.cmake OPTIONAL)

@@ -1,0 +1,31 @@
+# Third-party libraries, as targets named dep::NAME. All but glibc link statically, so that one
+# file deploys.
+
+find_package(Threads REQUIRED)
+
+function(tickrec_dependency name)
+  cmake_parse_arguments(ARG "" "" "ARCHIVES;DEFINES;INCLUDES;LINKS" ${ARGN})
+  add_library(dep::${name} INTERFACE IMPORTED GLOBAL)
+  foreach(archive IN LISTS ARG_ARCHIVES)
+    find_library(TICKREC_LIB_${archive} lib${archive}.a REQUIRED)
+    target_link_libraries(dep::${name} INTERFACE ${TICKREC_LIB_${archive}})
+  endforeach()
+  target_link_libraries(dep::${name} INTERFACE ${ARG_LINKS})
+  target_compile_definitions(dep::${name} INTERFACE ${ARG_DEFINES})
+  target_include_directories(dep::${name} INTERFACE ${ARG_INCLUDES})
+endfunction()
+
+find_program(TICKREC_PROTOC protoc REQUIRED)
+find_path(TICKREC_LUA_HEADERS lua.hpp PATH_SUFFIXES lua5.4 REQUIRED)
+
+tickrec_dependency(fmt DEFINES FMT_HEADER_ONLY)
+tickrec_dependency(lua ARCHIVES lua5.4 INCLUDES ${TICKREC_LUA_HEADERS} LINKS ${CMAKE_DL_LIBS})
+tickrec_dependency(lz4 ARCHIVES lz4)
+tickrec_dependency(openssl ARCHIVES ssl crypto LINKS ${CMAKE_DL_LIBS})
+tickrec_dependency(protobuf ARCHIVES protobuf-lite)
+tickrec_dependency(xxhash DEFINES XXH_INLINE_ALL)
+tickrec_dependency(zstd ARCHIVES zstd)
+
+if(TICKREC_DEVELOPER)
+  find_package(GTest REQUIRED)
+endif()

@@ -1,0 +1,92 @@
+# How a folder becomes targets. Files are found by name:
+#   x.cpp, x.proto   the folder's library
+#   x_test.cpp       the folder's test program, NAME_test
+#   x_fuzz.cpp       a libFuzzer program, built when TICKREC_SANITIZE includes fuzzer-no-link
+
+set(TICKREC_GENERATED ${PROJECT_BINARY_DIR}/generated)
+file(MAKE_DIRECTORY ${TICKREC_GENERATED})
+
+function(tickrec_add_folders)
+  list(TRANSFORM ARGN APPEND /CMakeLists.txt OUTPUT_VARIABLE patterns)
+  file(GLOB lists CONFIGURE_DEPENDS ${patterns})
+  foreach(list IN LISTS lists)
+    cmake_path(GET list PARENT_PATH folder)
+    add_subdirectory(${folder})
+  endforeach()
+endfunction()
+
+# Warnings, include paths and link options for everything that is not a game.
+function(tickrec_configure target)
+  target_include_directories(${target} PUBLIC
+    $<BUILD_INTERFACE:${tickrec_SOURCE_DIR}/include> $<BUILD_INTERFACE:${tickrec_SOURCE_DIR}/src>)
+  target_include_directories(${target} SYSTEM PUBLIC $<BUILD_INTERFACE:${TICKREC_GENERATED}>)
+  target_compile_options(${target} PRIVATE -Wall -Wextra -Wno-missing-field-initializers
+    -ffunction-sections -fdata-sections)
+  target_link_options(${target} PRIVATE -Wl,--gc-sections)
+  if(TICKREC_SANITIZE)
+    target_compile_options(${target} PRIVATE -fsanitize=${TICKREC_SANITIZE} -fno-sanitize-recover=all)
+    target_link_options(${target} PRIVATE -fsanitize=${TICKREC_SANITIZE})
+  else()
+    target_link_options(${target} PRIVATE -static-libstdc++ -static-libgcc)
+  endif()
+endfunction()
+
+# tickrec_program(NAME SOURCES file... LINKS target...) builds bin/NAME.
+function(tickrec_program name)
+  cmake_parse_arguments(ARG "" "" "SOURCES;LINKS" ${ARGN})
+  add_executable(${name} ${ARG_SOURCES})
+  tickrec_configure(${name})
+  target_link_libraries(${name} PRIVATE ${ARG_LINKS})
+  if(TICKREC_LINKER)
+    target_link_options(${name} PRIVATE -fuse-ld=${TICKREC_LINKER})
+  endif()
+endfunction()
+
+function(tickrec_compile_protos target)
+  file(GLOB protos CONFIGURE_DEPENDS *.proto)
+  foreach(proto IN LISTS protos)
+    file(RELATIVE_PATH relative ${tickrec_SOURCE_DIR}/src ${proto})
+    string(REGEX REPLACE "\\.proto$" ".pb" stem ${TICKREC_GENERATED}/${relative})
+    add_custom_command(OUTPUT ${stem}.cc ${stem}.h DEPENDS ${proto}
+      COMMAND ${TICKREC_PROTOC} -I ${tickrec_SOURCE_DIR}/src --cpp_out=${TICKREC_GENERATED} ${proto})
+    target_sources(${target} PRIVATE ${stem}.cc)
+  endforeach()
+endfunction()
+
+# tickrec_library(NAME [LINKS target...] [TEST_LINKS target...] [EXCLUDE file...]) builds the current
+# folder as tickrec_NAME.
+function(tickrec_library name)
+  cmake_parse_arguments(ARG "" "" "LINKS;TEST_LINKS;EXCLUDE" ${ARGN})
+  file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp *.hpp *.S)
+  file(GLOB tests CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_test.cpp)
+  file(GLOB fuzzers CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_fuzz.cpp)
+  list(REMOVE_ITEM sources ${tests} ${fuzzers} ${ARG_EXCLUDE} "")
+
+  add_library(tickrec_${name} STATIC ${sources})
+  set_target_properties(tickrec_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  tickrec_configure(tickrec_${name})
+  tickrec_compile_protos(tickrec_${name})
+  target_link_libraries(tickrec_${name} PUBLIC ${ARG_LINKS})
+  if(NOT TICKREC_DEVELOPER)
+    return()
+  endif()
+
+  if(tests)
+    tickrec_program(${name}_test SOURCES ${tests}
+      LINKS tickrec_${name} ${ARG_TEST_LINKS} GTest::gmock GTest::gtest_main)
+    target_compile_definitions(${name}_test PRIVATE
+      TICKREC_SOURCE_DIR="${tickrec_SOURCE_DIR}" TICKREC_BUILD_DIR="${tickrec_BINARY_DIR}")
+    add_test(NAME ${name} COMMAND ${name}_test)
+  endif()
+  foreach(fuzzer IN LISTS fuzzers)
+    cmake_path(GET fuzzer STEM stem)
+    if(TICKREC_SANITIZE MATCHES fuzzer)
+      tickrec_program(${stem} SOURCES ${fuzzer} LINKS tickrec_${name} ${ARG_TEST_LINKS})
+      target_link_options(${stem} PRIVATE -fsanitize=fuzzer)
+    else()
+      # Compiled all the same, so that it cannot rot.
+      add_library(${stem} OBJECT ${fuzzer})
+      target_link_libraries(${stem} PRIVATE tickrec_${name} ${ARG_TEST_LINKS})
+    endif()
+  endforeach()
+endfunction()

@@ -1,0 +1,1 @@
+tickrec_library(base LINKS dep::fmt dep::xxhash Threads::Threads)

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace tickrec {
+
+// Makes a user's text safe for one line of a terminal: control characters, direction overrides and
+// bytes that are not UTF-8 become visible escapes. Every script is kept.
+std::string printable(std::string_view text);
+
+// "500GB", "1.5 TiB", "64 kb" or a plain count of bytes. Throws kInvalid.
+uint64_t parse_size(std::string_view text);
+// "1.5 GB".
+std::string format_size(uint64_t bytes);
+
+// "250ms", "90s", "10 min", "2h", "7d" or "2w". Throws kInvalid.
+std::chrono::milliseconds parse_duration(std::string_view text);
+// "45 s", "12 min", "3.5 h".
+std::string format_duration(std::chrono::milliseconds duration);
+
+}  // namespace tickrec
