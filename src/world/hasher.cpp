@@ -1,0 +1,41 @@
+#include "world/hasher.hpp"
+
+#include "base/error.hpp"
+
+namespace tickrec::world {
+
+Hasher::Hasher(std::span<char> world, Tracking tracking)
+    : world_(world), page_hashes_(world.size() / kPageBytes) {
+  try {
+    if (tracking == Tracking::kAutomatic) tracker_.emplace(world);
+  } catch (const Error&) {
+    tracker_.reset();  // Scanning gives the same hashes.
+  }
+  reset();
+}
+
+StateHash Hasher::update() {
+  if (!tracker_) return reset();
+  changed_.clear();
+  for (const uint32_t page : tracker_->written(page_hashes_.size(), WriteTracker::Then::kProtect)) {
+    rehash(page);
+  }
+  return hash();
+}
+
+StateHash Hasher::reset() {
+  changed_.clear();
+  if (tracker_) tracker_->protect(0, page_hashes_.size());
+  for (size_t page = 0; page < page_hashes_.size(); ++page) rehash(page);
+  return hash();
+}
+
+void Hasher::rehash(size_t page) {
+  const uint64_t difference = hash_page(&world_[page * kPageBytes], page) - page_hashes_[page];
+  if (difference == 0) return;
+  page_hashes_[page] += difference;
+  sum_ += difference;
+  changed_.push_back(page);
+}
+
+}  // namespace tickrec::world

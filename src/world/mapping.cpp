@@ -1,0 +1,52 @@
+#include "world/mapping.hpp"
+
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/error.hpp"
+
+namespace tickrec::world {
+namespace {
+
+std::span<char> map(uintptr_t address, size_t size, int protection, int flags, int fd) {
+  void* const at = mmap(reinterpret_cast<void*>(address), size, protection, flags, fd, 0);
+  if (at == MAP_FAILED) fail_errno(fmt::format("map {} bytes of memory", size));
+  return {static_cast<char*>(at), size};
+}
+
+}  // namespace
+
+Descriptor::~Descriptor() {
+  if (fd_ >= 0) close(fd_);
+}
+
+MemoryFile::MemoryFile(const char* name, size_t size)
+    : file_(memfd_create(name, MFD_CLOEXEC)), size_(size) {
+  if (fd() < 0 || ftruncate(fd(), static_cast<off_t>(size)) != 0) {
+    fail_errno(fmt::format("make {} bytes of shared memory", size));
+  }
+}
+
+MemoryFile::MemoryFile(Descriptor file) : file_(std::move(file)) {
+  struct stat status{};
+  if (fstat(fd(), &status) != 0) fail_errno("open inherited shared memory");
+  size_ = status.st_size;
+}
+
+Mapping::Mapping(const MemoryFile& file, Access access)
+    : bytes_(map(0, file.size(), access == Access::kRead ? PROT_READ : PROT_READ | PROT_WRITE,
+                 MAP_SHARED, file.fd())) {}
+
+Mapping::Mapping(size_t size)
+    : bytes_(
+          map(0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1)) {}
+
+Mapping::~Mapping() { munmap(bytes_.data(), bytes_.size()); }
+
+std::span<char> map_populated(const MemoryFile& file, uintptr_t address) {
+  return map(address, file.size(), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED | MAP_POPULATE,
+             file.fd());
+}
+
+}  // namespace tickrec::world

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <utility>
+
+namespace tickrec::world {
+
+constexpr size_t kPageBytes = 4096;
+
+// Owns a file descriptor.
+class Descriptor {
+ public:
+  explicit Descriptor(int fd = -1) : fd_(fd) {}
+  Descriptor(Descriptor&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
+  Descriptor& operator=(Descriptor other) noexcept {
+    std::swap(fd_, other.fd_);
+    return *this;
+  }
+  ~Descriptor();
+
+  int get() const { return fd_; }
+
+ private:
+  int fd_;
+};
+
+// A file that lives in memory and takes none until it is touched. Closed on exec.
+class MemoryFile {
+ public:
+  // `name` is only a label, shown in /proc.
+  MemoryFile(const char* name, size_t size);
+  // Takes over a file that another process made.
+  explicit MemoryFile(Descriptor file);
+
+  int fd() const { return file_.get(); }
+  size_t size() const { return size_; }
+
+ private:
+  Descriptor file_;
+  size_t size_ = 0;
+};
+
+// Owns a range of addresses, wherever the kernel finds room.
+class Mapping {
+ public:
+  enum class Access { kRead, kReadWrite };
+
+  Mapping(const MemoryFile& file, Access access);
+  // Private zeroes, which take no memory until they are written.
+  explicit Mapping(size_t size);
+  Mapping(const Mapping&) = delete;
+  Mapping& operator=(const Mapping&) = delete;
+  ~Mapping();
+
+  std::span<char> bytes() const { return bytes_; }
+
+ private:
+  std::span<char> bytes_;
+};
+
+// Maps all of `file` over whatever lies at `address`, ready to be written without a page fault.
+std::span<char> map_populated(const MemoryFile& file, uintptr_t address);
+
+}  // namespace tickrec::world

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/step_record.hpp"
+#include "world/mapping.hpp"
+
+// The state hash is the sum, modulo 2^64, of the hashes of the world's pages, so that a changed
+// page changes one term. A page's hash is its XXH3, seeded by its number.
+namespace tickrec::world {
+
+// `bytes` points at the page itself.
+uint64_t hash_page(const char* bytes, size_t page);
+
+// Reads every byte. The size is a whole number of pages.
+StateHash hash_from_scratch(std::span<const char> world);
+
+// One way to compute hash_page. All give the same result.
+struct VectorPath {
+  const char* name;
+  uint64_t (*hash_page)(const char* bytes, size_t page);
+};
+// Those that this processor can run, the fastest first.
+std::vector<VectorPath> vector_paths();
+
+}  // namespace tickrec::world

@@ -1,0 +1,90 @@
+#include "world/write_tracker.hpp"
+
+#include <fcntl.h>
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cstring>
+
+#include "base/error.hpp"
+
+namespace tickrec::world {
+namespace {
+
+// Linux 6.7 interfaces that Debian 12's headers lack.
+struct PagemapScan {
+  uint64_t size, flags, start, end, walk_end, regions, region_count, max_pages;
+  uint64_t inverted, all_of, any_of, returned;
+};
+constexpr unsigned long kPagemapScan = _IOWR('f', 16, PagemapScan);
+constexpr uint64_t kPageIsWritten = 1 << 1;
+constexpr uint64_t kProtectMatching = 1 << 0;
+constexpr uint64_t kFailIfUntracked = 1 << 1;
+constexpr uint64_t kProtectShared = 1 << 12;
+constexpr uint64_t kProtectUnpopulated = 1 << 13;
+constexpr uint64_t kProtectAsync = 1 << 15;
+
+[[noreturn]] void not_allowed(std::string_view what, std::string_view remedy) {
+  fail(Cause::kSystem, "{} is not available ({}); {}", what, std::strerror(errno), remedy);
+}
+
+}  // namespace
+
+WriteTracker::WriteTracker(std::span<char> world)
+    : world_(world),
+      regions_(world.size() / kPageBytes / 2 + 1),
+      written_(world.size() / kPageBytes) {
+  pagemap_ = Descriptor(open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC));
+  if (pagemap_.get() < 0) {
+    not_allowed("/proc/self/pagemap", "mount /proc, and open the room before changing user");
+  }
+  faults_ = Descriptor(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY)));
+  if (faults_.get() < 0) {
+    not_allowed("userfaultfd", "in a container, use the seccomp profile that ships with tickrec");
+  }
+  uffdio_api api{.api = UFFD_API, .features = kProtectShared | kProtectUnpopulated | kProtectAsync};
+  if (ioctl(faults_.get(), UFFDIO_API, &api) != 0) {
+    not_allowed("asynchronous write protection", "use Linux 6.12.11 or later");
+  }
+  attach();
+}
+
+void WriteTracker::attach() {
+  uffdio_register range{.range = {reinterpret_cast<uint64_t>(world_.data()), world_.size()},
+                        .mode = UFFDIO_REGISTER_MODE_WP};
+  if (ioctl(faults_.get(), UFFDIO_REGISTER, &range) != 0) fail_errno("track writes to the world");
+}
+
+// PAGEMAP_SCAN protects several times faster than UFFDIO_WRITEPROTECT.
+void WriteTracker::protect(size_t first, size_t end) { scan(first, end, Then::kProtect); }
+
+std::span<const uint32_t> WriteTracker::written(size_t end, Then then) {
+  const auto base = reinterpret_cast<uint64_t>(world_.data());
+  size_t count = 0;
+  for (const Region& region : scan(0, end, then)) {
+    for (uint64_t at = region.start; at < region.end; at += kPageBytes) {
+      written_[count++] = (at - base) / kPageBytes;
+    }
+  }
+  return std::span(written_).first(count);
+}
+
+std::span<const WriteTracker::Region> WriteTracker::scan(size_t first, size_t end, Then then) {
+  if (first == end) return {};
+  const auto base = reinterpret_cast<uint64_t>(world_.data());
+  PagemapScan request{.size = sizeof request,
+                      .flags = kFailIfUntracked | (then == Then::kProtect ? kProtectMatching : 0),
+                      .start = base + first * kPageBytes,
+                      .end = base + end * kPageBytes,
+                      .regions = reinterpret_cast<uint64_t>(regions_.data()),
+                      .region_count = regions_.size(),
+                      .all_of = kPageIsWritten,
+                      .returned = kPageIsWritten};
+  const int count = ioctl(pagemap_.get(), kPagemapScan, &request);
+  if (count < 0) fail_errno("list the world's written pages");
+  return std::span(regions_).first(count);
+}
+
+}  // namespace tickrec::world

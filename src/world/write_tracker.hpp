@@ -1,0 +1,41 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "world/mapping.hpp"
+
+namespace tickrec::world {
+
+// Lists the pages that were written, with no help from the writer.
+//
+// Pages are write-protected by asynchronous userfaultfd (Linux 6.7). The first write to one costs a
+// page fault, which the kernel resolves by itself by lifting that page's protection.
+class WriteTracker {
+ public:
+  // Protects nothing yet. Throws kSystem, with the remedy, where this is not allowed.
+  explicit WriteTracker(std::span<char> world);
+
+  // Needed again whenever other page tables have been moved to the world's address.
+  void attach();
+  // Protects the pages from `first` up to, but not including, `end`.
+  void protect(size_t first, size_t end);
+
+  enum class Then { kLeaveOpen, kProtect };
+  // The unprotected pages below `end`, in order. Valid until the next call.
+  std::span<const uint32_t> written(size_t end, Then then);
+
+ private:
+  struct Region {
+    uint64_t start, end, categories;
+  };
+  std::span<const Region> scan(size_t first, size_t end, Then then);
+
+  std::span<char> world_;
+  Descriptor pagemap_;
+  Descriptor faults_;
+  std::vector<Region> regions_;
+  std::vector<uint32_t> written_;
+};
+
+}  // namespace tickrec::world
