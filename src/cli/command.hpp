@@ -1,0 +1,118 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "os/real_host.hpp"
+#include "protocol/rpc.hpp"
+#include "protocol/settings.hpp"
+
+namespace CLI {
+class App;
+}
+
+// How a file adds a command to the program:
+//
+//   struct Show {
+//     std::string mark;
+//     void declare(Arguments& arguments) { arguments.required("MARK", mark, "A mark's id"); }
+//     Exit run(Context& context) const { ... }
+//   };
+//   const Registered<Show> kShow("show", "Describe a mark", "tickrec show 3fa9c2");
+namespace tickrec::cli {
+
+using Json = nlohmann::ordered_json;
+
+// An Error that leaves a command is printed, and gives kRefused if that is its cause, else
+// kCouldNotRun.
+enum class Exit : uint8_t {
+  kOk = 0,
+  kDiffers = 1,
+  kCouldNotRun = 2,
+  kRefused = 3,
+  kCheckFailed = 4,
+  kSkip = 125,  // What `git bisect run` takes for "cannot be tested".
+};
+
+// A command's arguments. A name that starts with "--" is an option, and any other is positional.
+// T is std::string, uint64_t or double, a std::optional of one, or std::vector<std::string>.
+// Every command also has --json, --config and a flag for each setting.
+class Arguments {
+ public:
+  explicit Arguments(CLI::App& app) : app_(app) {}
+
+  template <typename T>
+  void optional(const std::string& name, T& value, const std::string& help);
+  template <typename T>
+  void required(const std::string& name, T& value, const std::string& help);
+  void flag(const std::string& name, bool& value, const std::string& help);
+
+ private:
+  CLI::App& app_;
+};
+
+// What a running command has. Each part is made when it is first asked for.
+class Context {
+ public:
+  Context(std::map<std::string, std::string> flags, bool json)
+      : flags_(std::move(flags)), json_(json) {}
+
+  // The settings given as flags, by key.
+  const std::map<std::string, std::string>& flags() const { return flags_; }
+  const protocol::Settings& settings();
+  os::RealHost& real();
+  os::Host& host() { return real().host(); }
+  protocol::Gateways& gateways();
+
+  template <typename T>
+  T run(os::Task<T> task) {
+    return real().run(std::move(task));
+  }
+  // One call to any gateway.
+  template <typename Request>
+  typename Request::Reply ask(const Request& request) {
+    return run(gateways().call(request));
+  }
+
+  bool json() const { return json_; }
+  // One line on standard output. Text that is not UTF-8 is replaced, never an error.
+  static void print(const Json& value);
+  // Rewrites one line of standard error, if that is a terminal. Empty text clears it.
+  static void progress(std::string_view text);
+
+ private:
+  std::map<std::string, std::string> flags_;
+  bool json_;
+  std::optional<protocol::Settings> settings_;
+  std::unique_ptr<os::RealHost> real_;
+  std::optional<protocol::Gateways> gateways_;
+};
+
+struct Command {
+  std::string name;
+  std::string summary;  // Empty for a command that only tickrec itself runs, which hides it.
+  std::string example;
+  // Declares the arguments, and returns what runs once they are parsed.
+  std::function<std::function<Exit(Context&)>(Arguments&)> declare;
+};
+std::vector<Command>& commands();
+
+template <typename Definition>
+struct Registered {
+  Registered(const char* name, const char* summary, const char* example) {
+    commands().push_back({name, summary, example, [](Arguments& arguments) {
+                            auto definition = std::make_shared<Definition>();
+                            definition->declare(arguments);
+                            return
+                                [definition](Context& context) { return definition->run(context); };
+                          }});
+  }
+};
+
+}  // namespace tickrec::cli

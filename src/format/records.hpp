@@ -1,0 +1,51 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/step.hpp"
+#include "format/object.hpp"
+#include "format/records.pb.h"
+
+// Conversions between the stored records and the project's own types.
+namespace tickrec::format {
+
+inline StepRange to_range(const Steps& steps) { return {Step(steps.first()), Step(steps.last())}; }
+
+inline Steps to_steps(StepRange range) {
+  Steps steps;
+  steps.set_first(range.first.number());
+  steps.set_last(range.last.number());
+  return steps;
+}
+
+// A piece and the objects that it names.
+struct Packed {
+  Piece piece;
+  std::vector<Object> objects;
+};
+
+// The first of `objects` is the root.
+inline Packed pack(Piece::Kind kind, StepRange steps, std::vector<Object> objects) {
+  Piece piece;
+  piece.set_kind(kind);
+  *piece.mutable_steps() = to_steps(steps);
+  for (const Object& object : objects) {
+    piece.add_objects(object.id().bytes());
+    piece.set_bytes(piece.bytes() + object.size());
+  }
+  return {std::move(piece), std::move(objects)};
+}
+
+// Throws kDamaged. `what` names the bytes, such as "a hold".
+template <typename Message>
+Message parse(BytesView bytes, std::string_view what) {
+  Message message;
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    fail(Cause::kDamaged, "{} cannot be read", what);
+  }
+  return message;
+}
+
+}  // namespace tickrec::format

@@ -1,0 +1,1 @@
+tickrec_library(os LINKS tickrec_base dep::openssl)

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string>
+
+namespace tickrec::os {
+
+// What a process shows to its peers and trusts of them. Certificates and keys are PEM text.
+struct Credentials {
+  std::string token;        // Shown on every connection that this process makes.
+  std::string authority;    // The cluster's certificate. It vouches for servers and signs tokens.
+  std::string certificate;  // A server's own, needed to listen off loopback.
+  std::string private_key;
+};
+
+}  // namespace tickrec::os

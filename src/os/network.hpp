@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/bytes.hpp"
+#include "os/loop.hpp"
+#include "os/task.hpp"
+
+namespace tickrec::os {
+
+// "host:port".
+using Address = std::string;
+
+// Each lane to a peer is a connection of its own, so a mark never queues behind a checkpoint.
+enum class Lane : uint8_t { kUrgent, kBulk };
+
+// What answers calls at an address.
+class Service {
+ public:
+  virtual ~Service() = default;
+  // Throws kDenied if a peer with this token may not connect at all.
+  virtual void admit(const std::string& token) = 0;
+  // Must not throw. It runs to its end even if the caller goes away.
+  virtual Task<Bytes> answer(std::string token, Bytes request) = 0;
+};
+
+// Destroying it closes the address and cancels the answers in progress.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  // With the port filled in, if 0 was asked for.
+  virtual Address address() const = 0;
+};
+
+// Calls between processes. A request may be lost, late, out of order or delivered twice, and one
+// that failed may still have taken effect, so every handler must be safe to repeat.
+class Network {
+ public:
+  virtual ~Network() = default;
+  // Throws kUnavailable if no reply comes in time, and kDenied if the peer turns this token away.
+  virtual Task<Bytes> call(Address to, Bytes request, Duration timeout, Lane lane) = 0;
+  // `service` must outlive the listener.
+  virtual std::unique_ptr<Listener> listen(const Address& address, Service& service) = 0;
+};
+
+}  // namespace tickrec::os

@@ -1,0 +1,1 @@
+tickrec_library(protocol LINKS tickrec_format tickrec_os)

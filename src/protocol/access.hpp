@@ -1,0 +1,85 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <initializer_list>
+#include <map>
+#include <set>
+#include <string>
+
+#include "base/ids.hpp"
+#include "os/host.hpp"
+
+// Who is calling, and what they may do. A tester's client has no token of this kind: it gets a
+// ticket from its room, which only that room's uplink accepts.
+namespace tickrec::protocol {
+
+enum class Role : uint8_t {
+  kRoom = 1,      // Writes its own sessions and their marks.
+  kEngineer = 2,  // Reads, re-runs, marks, edits and releases.
+  kOperator = 3,  // An engineer who may also change the cluster.
+  kServer = 4,    // A recorder, gateway or worker.
+};
+
+std::string_view role_name(Role role);
+Role parse_role(std::string_view name);
+
+class Roles {
+ public:
+  constexpr Roles(std::initializer_list<Role> roles) {
+    for (const Role role : roles) bits_ |= 1U << static_cast<unsigned>(role);
+  }
+  constexpr bool has(Role role) const { return (bits_ >> static_cast<unsigned>(role) & 1U) != 0; }
+
+ private:
+  unsigned bits_ = 0;
+};
+
+constexpr Roles kAnyone{Role::kRoom, Role::kEngineer, Role::kOperator, Role::kServer};
+constexpr Roles kReaders{Role::kEngineer, Role::kOperator, Role::kServer};
+constexpr Roles kOperators{Role::kOperator};
+constexpr Roles kServers{Role::kServer};
+
+// What a token says of its bearer.
+struct Caller {
+  std::string token_id;  // What revocation names.
+  std::string name;
+  Role role = Role::kRoom;
+  int64_t expires_unix_ms = 0;
+
+  // Throws kDenied unless this caller has one of `roles`. `action` completes "may not ...".
+  void require(Roles roles, std::string_view action) const;
+  // Throws kDenied if this is a room and `session` is not one that its name made.
+  void require_writer_of(const SessionId& session) const;
+};
+
+// A session's id ends in a digest of its writer's name, so that any recorder can tell whose it is.
+SessionId new_session_id(std::string_view writer_name, os::Random& random);
+
+// Signs with the cluster's private key (PEM).
+std::string make_token(const Caller& caller, const std::string& authority_key);
+// What a token claims, unverified: for its own bearer. Throws kDenied if it is malformed.
+Caller read_token(std::string_view token);
+
+// Turns tokens into callers.
+class Gatekeeper {
+ public:
+  // `verify` throws kDenied for a forgery, and is asked once for each token.
+  using Verify = std::function<Caller(const std::string& token)>;
+  Gatekeeper(const os::Loop& clock, Verify verify) : clock_(clock), verify_(std::move(verify)) {}
+  // Trusts tokens that were signed by the key of the cluster's certificate (PEM).
+  Gatekeeper(const os::Loop& clock, const std::string& authority);
+
+  // Throws kDenied for a token that is forged, expired or revoked.
+  Caller identify(const std::string& token);
+  void revoke(const std::string& token_id) { revoked_.insert(token_id); }
+  const std::set<std::string>& revoked() const { return revoked_; }
+
+ private:
+  const os::Loop& clock_;
+  Verify verify_;
+  std::map<std::string, Caller> verified_;
+  std::set<std::string> revoked_;
+};
+
+}  // namespace tickrec::protocol

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "os/credentials.hpp"
+#include "os/network.hpp"
+
+namespace tickrec::protocol {
+
+// A process's settings. The key `mark_share` is the flag --mark-share, the variable
+// TICKREC_MARK_SHARE and a line of the settings file, and that is their order of precedence.
+struct Settings {
+  std::filesystem::path file;  // The settings file that was read; empty if there was none.
+
+  std::vector<os::Address> gateways;
+  std::vector<os::Address> recorders;  // Some to try when no gateway answers.
+  os::Credentials credentials;
+  std::string machine;  // The failure domain. The default is the same for all of a machine.
+  std::string zone;
+  unsigned copies = 3;
+
+  os::Address listen;          // Empty: the role's default.
+  os::Address advertise;       // How others reach `listen`. Empty: see advertised().
+  os::Address http;            // A gateway's web page and API; another server's metrics and health.
+  std::filesystem::path data;  // A server's own folder.
+  std::filesystem::path cache;  // Shared by a machine's uplinks and commands. Safe to delete.
+  uint64_t budget_bytes = 0;
+  double mark_share = 0.5;
+
+  // The address to give to others, for a server that is listening at `bound`.
+  os::Address advertised(const os::Address& bound) const;
+};
+
+struct SettingHelp {
+  std::string_view key;
+  std::string_view help;
+};
+std::span<const SettingHelp> setting_keys();
+
+// `flags` maps keys to their text, and `config` to the settings file. Without that or
+// TICKREC_CONFIG, the file of the cluster that `tickrec up` starts by default is read, if it is
+// there. Also sets the log level. Throws kInvalid, naming the key and where it came from.
+Settings load_settings(const std::map<std::string, std::string>& flags = {});
+
+// Where `tickrec up` keeps a cluster unless it is told otherwise.
+std::filesystem::path default_cluster_folder();
+
+}  // namespace tickrec::protocol
