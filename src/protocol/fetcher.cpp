@@ -1,0 +1,188 @@
+#include "protocol/fetcher.hpp"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/log.hpp"
+#include "os/scope.hpp"
+#include "protocol/recorder.pb.h"
+#include "protocol/rpc.hpp"
+
+namespace tickrec::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kRequestBytes = 1 << 20;
+constexpr size_t kRequestObjects = 256;
+constexpr unsigned kRequestsPerHolder = 2;  // One on the wire while the other is unpacked.
+constexpr unsigned kFailuresPerHolder = 3;
+constexpr os::Duration kTimeout = 15s;
+constexpr os::Duration kPauseAfterFailure = 100ms;
+constexpr os::Duration kAskAnotherAfter = 50ms;
+constexpr os::Duration kAskAgainAfter = 10ms;
+
+// The state of one Fetcher::fetch.
+class Transfer {
+ public:
+  Transfer(os::Host& host, const std::vector<os::Address>& addresses,
+           const std::vector<Wanted>& wanted, os::Duration patience)
+      : host_(host),
+        patient_until_(patience > 0s ? host.loop.now() + patience : os::kNever),
+        calls_(host.loop) {
+    for (const os::Address& address : addresses) holders_.push_back({address});
+    // So that many re-runs of one mark do not all start with the same holder.
+    std::shuffle(holders_.begin(), holders_.end(), host.random);
+    std::set<ObjectId> seen;
+    for (const Wanted& object : wanted) {
+      if (seen.insert(object.id).second) remaining_.emplace(seen.size(), Item{object});
+    }
+  }
+
+  os::Task<std::vector<ObjectId>> run(Fetcher::Take take) {
+    while (worth_waiting()) {
+      for (unsigned round = 0; round < kRequestsPerHolder; ++round) {
+        for (size_t holder = 0; holder < holders_.size(); ++holder) ask(holder);
+      }
+      const os::Time look_again = host_.loop.now() + kAskAgainAfter;
+      if (calls_.pending() == 0) co_await os::sleep_until(host_.loop, look_again);
+      auto finished = co_await calls_.next(look_again);
+      if (finished) settle(finished->key, finished->outcome, take);
+    }
+    std::vector<ObjectId> missing;
+    for (const auto& [place, item] : remaining_) missing.push_back(item.wanted.id);
+    co_return missing;
+  }
+
+ private:
+  struct Holder {
+    os::Address address;
+    unsigned requests = 0;
+    unsigned failures = 0;  // In a row.
+    os::Time rests_until;
+  };
+  struct Item {
+    Wanted wanted;
+    std::set<size_t> asking;  // The holders that are being asked,
+    os::Time asked_at;        // and when the last of them was.
+    std::map<size_t, os::Time> lacked_at;
+  };
+  struct Request {
+    size_t holder;
+    std::vector<size_t> places;
+  };
+
+  bool patient() const { return patient_until_ != os::kNever; }
+
+  bool may_have(size_t holder, const Item& item) const {
+    return holders_[holder].failures < kFailuresPerHolder &&
+           (patient() || !item.lacked_at.contains(holder));
+  }
+
+  bool worth_waiting() const {
+    const bool patience_is_over = host_.loop.now() >= patient_until_;
+    return std::ranges::any_of(remaining_, [&](const auto& entry) {
+      if (patience_is_over && !entry.second.lacked_at.empty()) return false;
+      for (size_t holder = 0; holder < holders_.size(); ++holder) {
+        if (may_have(holder, entry.second)) return true;
+      }
+      return false;
+    });
+  }
+
+  bool should_ask(size_t holder, const Item& item, os::Time now) const {
+    if (!may_have(holder, item)) return false;
+    const auto lacked = item.lacked_at.find(holder);
+    if (lacked != item.lacked_at.end() && now < lacked->second + kAskAgainAfter) return false;
+    return item.asking.empty() ||
+           (holders_[holder].requests == 0 && now >= item.asked_at + kAskAnotherAfter);
+  }
+
+  void ask(size_t index) {
+    Holder& holder = holders_[index];
+    const os::Time now = host_.loop.now();
+    if (holder.requests == kRequestsPerHolder || now < holder.rests_until) return;
+    // The size of a request may be what made it fail.
+    const uint64_t room = holder.failures == 0 ? kRequestBytes : 1;
+    Request request{index};
+    Fetch fetch;
+    uint64_t bytes = 0;
+    for (auto& [place, item] : remaining_) {
+      if (bytes >= room || request.places.size() == kRequestObjects) break;
+      if (!should_ask(index, item, now)) continue;
+      item.asking.insert(index);
+      item.asked_at = now;
+      request.places.push_back(place);
+      fetch.add_ids(item.wanted.id.bytes());
+      bytes += item.wanted.bytes;
+    }
+    if (request.places.empty()) return;
+    ++holder.requests;
+    calls_.add(std::move(request), call(host_, holder.address, fetch, kTimeout, os::Lane::kBulk));
+  }
+
+  void settle(const Request& request, os::Outcome<Fetch::Reply>& reply, const Fetcher::Take& take) {
+    Holder& holder = holders_[request.holder];
+    --holder.requests;
+    holder.failures = reply ? 0 : holder.failures + 1;
+    if (!reply) {
+      if (reply.error().cause() == Cause::kDenied) throw Error(reply.error());
+      log::debug("fetch failed", "from", holder.address, "error", reply.error().what());
+      holder.rests_until = host_.loop.now() + kPauseAfterFailure;
+    }
+    for (int i = 0; i < std::ssize(request.places); ++i) {
+      const auto found = remaining_.find(request.places[i]);
+      if (found == remaining_.end()) continue;
+      Item& item = found->second;
+      item.asking.erase(request.holder);
+      if (!reply) continue;
+      format::Object object(i < reply->objects_size() ? std::move(*reply->mutable_objects(i)) : "");
+      if (object.id() == item.wanted.id) {
+        remaining_.erase(found);
+        take(std::move(object));
+      } else {
+        item.lacked_at[request.holder] = host_.loop.now();
+      }
+    }
+  }
+
+  os::Host& host_;
+  os::Time patient_until_;
+  std::vector<Holder> holders_;
+  std::map<size_t, Item> remaining_;  // By place in the order wanted.
+  os::Group<Request, Fetch::Reply> calls_;
+};
+
+}  // namespace
+
+void want(std::vector<Wanted>& wanted, const format::Piece& piece) {
+  for (const std::string& id : piece.objects()) {
+    wanted.push_back({ObjectId(id), piece.bytes() / piece.objects_size() + 1});
+  }
+}
+
+os::Task<std::vector<ObjectId>> Fetcher::fetch(std::vector<Wanted> wanted, Take take,
+                                               os::Duration patience) {
+  Transfer transfer(host_, holders_, wanted, patience);
+  co_return co_await transfer.run(std::move(take));
+}
+
+os::Task<std::vector<format::Object>> Fetcher::fetch_all(std::vector<ObjectId> ids) {
+  std::vector<Wanted> wanted;
+  wanted.reserve(ids.size());
+  for (const ObjectId& id : ids) wanted.push_back({id});
+  std::map<ObjectId, format::Object> arrived;
+  const Take keep = [&](format::Object object) { arrived.emplace(object.id(), object); };
+  const std::vector<ObjectId> missing = co_await fetch(std::move(wanted), keep);
+  if (!missing.empty()) {
+    fail(Cause::kUnavailable, "none of {} recorders gave object {}; `tickrec status` shows them",
+         holders_.size(), missing.front());
+  }
+  std::vector<format::Object> objects;
+  objects.reserve(ids.size());
+  for (const ObjectId& id : ids) objects.push_back(arrived.at(id));
+  co_return objects;
+}
+
+}  // namespace tickrec::protocol

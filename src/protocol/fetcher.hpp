@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "format/records.hpp"
+#include "os/host.hpp"
+
+namespace tickrec::protocol {
+
+// An object to fetch. `bytes` is an estimate, by which requests are sized.
+struct Wanted {
+  ObjectId id;
+  uint64_t bytes = 256 << 10;
+};
+// Appends the piece's objects.
+void want(std::vector<Wanted>& wanted, const format::Piece& piece);
+
+// The one way to read objects from recorders. All holders work at once and each is given more as it
+// answers, so a fast one does most. What a slow or dead holder was given is soon asked of another.
+// Every object is checked against its id, and a bad copy counts as a missing one.
+class Fetcher {
+ public:
+  using Take = std::function<void(format::Object)>;
+
+  Fetcher(os::Host& host, std::vector<os::Address> holders)
+      : host_(host), holders_(std::move(holders)) {}
+
+  // Gives each distinct object to `take` as it arrives, roughly in the order wanted. Returns those
+  // that no holder gave, which does not mean that they do not exist. `patience` is for objects that
+  // are still on their way to the holders: they are asked for again until it has passed.
+  // Throws kDenied, and whatever `take` throws.
+  os::Task<std::vector<ObjectId>> fetch(std::vector<Wanted> wanted, Take take,
+                                        os::Duration patience = {});
+
+  // One object for each id, in order. Throws kUnavailable if any cannot be had.
+  os::Task<std::vector<format::Object>> fetch_all(std::vector<ObjectId> ids);
+
+ private:
+  os::Host& host_;
+  std::vector<os::Address> holders_;
+};
+
+}  // namespace tickrec::protocol
