@@ -1,0 +1,64 @@
+// Where everything lies in a process that runs a game. The loader, the code linked into the game
+// and the tools that read a world all share it; docs/formats/world.md draws it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace tickrec::ingame {
+
+constexpr uint64_t kPageBytes = 4096;
+// A world's size, and the start of its heap, are multiples of this.
+constexpr uint64_t kWorldGrainBytes = 256 << 10;
+
+// Far from where the kernel and AddressSanitizer put things, and unlike any common number.
+// cmake/tickrec_add_game.cmake gives the linker kLibraryAddress and kGlobalsAddress.
+constexpr uint64_t kWorldAddress = 0x2a5e'8000'0000;
+constexpr uint64_t kGlobalsAddress = kWorldAddress + kPageBytes;
+constexpr uint64_t kLibraryAddress = kWorldAddress - (1ULL << 30);
+constexpr uint64_t kWorldLimitAddress = kWorldAddress + (4ULL << 30);
+
+// The game's stack, and the memory through which it is called. Neither is part of the world.
+constexpr uint64_t kStackBytes = 8 << 20;
+constexpr uint64_t kExchangeAddress = kLibraryAddress - (1ULL << 30);
+constexpr uint64_t kStackTopAddress = kExchangeAddress;
+
+constexpr uint64_t round_up(uint64_t value, uint64_t unit) {
+  return (value + unit - 1) / unit * unit;
+}
+
+// The heap is a run of blocks, each a Block and then its payload. A free payload is all zeros after
+// its two list links, so that the past leaves no trace in the world.
+struct Block {
+  static constexpr uint64_t kInUse = 1;
+
+  uint64_t previous_bytes;  // Of the block just below; 0 for the first of a region.
+  uint64_t bytes_and_flag;  // Including this header.
+
+  uint64_t bytes() const { return bytes_and_flag & ~kInUse; }
+  bool in_use() const { return (bytes_and_flag & kInUse) != 0; }
+};
+
+// Free blocks, by size: four lists for each power of two.
+struct FreeLists {
+  static constexpr size_t kCount = 128;
+
+  uint64_t occupied[kCount / 64];
+  struct FreeBlock* first[kCount];
+};
+
+// The first page of every world.
+struct WorldHeader {
+  static constexpr uint64_t kMagic = 0x3130'646c'726f'7774;  // "tworld01"
+
+  uint64_t magic;
+  uint64_t heap_begin;
+  uint64_t heap_end;
+  uint64_t root;               // The address of the value that the schema describes.
+  uint64_t saved_bytes;        // For a game that owns its memory: what it saved, at `root`.
+  uint64_t constructor_bytes;  // What the globals' constructors allocated.
+  FreeLists free_lists;
+};
+static_assert(sizeof(WorldHeader) <= kPageBytes);
+
+}  // namespace tickrec::ingame

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "schema/world_view.hpp"
+
+namespace tickrec::schema {
+
+// Every text is safe for a terminal.
+struct Difference {
+  std::string path;
+  std::string original;
+  std::string patched;
+};
+
+struct Differences {
+  static constexpr size_t kMostListed = 32;
+
+  // In values that the schema describes. These are differences in behaviour.
+  std::vector<Difference> values;
+  bool more_values = false;
+  // In all other memory, with pointers read as symbols. The order of allocation alone can cause
+  // these, so report them apart. They are listed by the first call that finds any, and no later
+  // one.
+  std::vector<Difference> undescribed;
+};
+
+// Compares two worlds by value, step after step. They may be of different builds.
+class Comparison {
+ public:
+  Comparison(const WorldView& original, const WorldView& patched);
+  ~Comparison();
+
+  // Neither game may run meanwhile.
+  Differences compare();
+  // The same answer, from only the pages (4 KiB, numbered from the world's start) that either world
+  // has changed since the last call. They may be in any order, and repeat.
+  Differences compare(std::span<const uint32_t> changed_pages);
+
+  // What `values` cannot cover, as phrases, such as "enemies[].armour (only in the patch)". A
+  // report of "no difference" must name them.
+  std::vector<std::string> not_compared() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+// Names the bytes that differ between two worlds of one build, such as a live checkpoint and a
+// re-run of the same step. Lists at most Differences::kMostListed.
+std::vector<Difference> locate_differences(const WorldView& first, const WorldView& second);
+
+}  // namespace tickrec::schema

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "game/game.hpp"
+#include "schema/world_view.hpp"
+
+namespace tickrec::schema {
+
+// Carries a world over to a patched build: pointers to code follow their symbols, and globals and
+// described fields follow their names.
+class HandOver {
+ public:
+  // Compares the builds' types. It needs no world, so it can run while the original catches up.
+  // Throws kRefused, naming the type or field, if a change cannot be carried over.
+  HandOver(const Program& original, const Program& patched);
+  ~HandOver();
+
+  // The size of the patched world, which is larger than the original.
+  uint64_t world_bytes(BytesView original_world) const;
+
+  // `game` is the patched build, with world_bytes() of zeros mapped at kWorldAddress, and
+  // `original_world` lies elsewhere. On return every common value has been checked to be equal, and
+  // the game is ready to step. Throws kRefused, naming what could not be carried over.
+  // Returns notes for the engineer, such as "enemies[].armour is new and starts at its default".
+  std::vector<std::string> apply(BytesView original_world, game::Game& game) const;
+
+ private:
+  class Plan;
+  std::unique_ptr<Plan> plan_;
+};
+
+}  // namespace tickrec::schema
