@@ -17,10 +17,6 @@ std::span<char> map(uintptr_t address, size_t size, int protection, int flags, i
 
 }  // namespace
 
-Descriptor::~Descriptor() {
-  if (fd_ >= 0) close(fd_);
-}
-
 MemoryFile::MemoryFile(const char* name, size_t size)
     : file_(memfd_create(name, MFD_CLOEXEC)), size_(size) {
   if (fd() < 0 || ftruncate(fd(), static_cast<off_t>(size)) != 0) {
@@ -28,7 +24,7 @@ MemoryFile::MemoryFile(const char* name, size_t size)
   }
 }
 
-MemoryFile::MemoryFile(Descriptor file) : file_(std::move(file)) {
+MemoryFile::MemoryFile(Fd file) : file_(std::move(file)) {
   struct stat status{};
   if (fstat(fd(), &status) != 0) fail_errno("open inherited shared memory");
   size_ = status.st_size;

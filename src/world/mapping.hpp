@@ -3,28 +3,12 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <utility>
+
+#include "base/fd.hpp"
 
 namespace tickrec::world {
 
 constexpr size_t kPageBytes = 4096;
-
-// Owns a file descriptor.
-class Descriptor {
- public:
-  explicit Descriptor(int fd = -1) : fd_(fd) {}
-  Descriptor(Descriptor&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
-  Descriptor& operator=(Descriptor other) noexcept {
-    std::swap(fd_, other.fd_);
-    return *this;
-  }
-  ~Descriptor();
-
-  int get() const { return fd_; }
-
- private:
-  int fd_;
-};
 
 // A file that lives in memory and takes none until it is touched. Closed on exec.
 class MemoryFile {
@@ -32,13 +16,13 @@ class MemoryFile {
   // `name` is only a label, shown in /proc.
   MemoryFile(const char* name, size_t size);
   // Takes over a file that another process made.
-  explicit MemoryFile(Descriptor file);
+  explicit MemoryFile(Fd file);
 
   int fd() const { return file_.get(); }
   size_t size() const { return size_; }
 
  private:
-  Descriptor file_;
+  Fd file_;
   size_t size_ = 0;
 };
 

@@ -36,11 +36,11 @@ WriteTracker::WriteTracker(std::span<char> world)
     : world_(world),
       regions_(world.size() / kPageBytes / 2 + 1),
       written_(world.size() / kPageBytes) {
-  pagemap_ = Descriptor(open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC));
+  pagemap_ = Fd(open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC));
   if (pagemap_.get() < 0) {
     not_allowed("/proc/self/pagemap", "mount /proc, and open the room before changing user");
   }
-  faults_ = Descriptor(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY)));
+  faults_ = Fd(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY)));
   if (faults_.get() < 0) {
     not_allowed("userfaultfd", "in a container, use the seccomp profile that ships with tickrec");
   }

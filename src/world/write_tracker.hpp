@@ -32,8 +32,8 @@ class WriteTracker {
   std::span<const Region> scan(size_t first, size_t end, Then then);
 
   std::span<char> world_;
-  Descriptor pagemap_;
-  Descriptor faults_;
+  Fd pagemap_;
+  Fd faults_;
   std::vector<Region> regions_;
   std::vector<uint32_t> written_;
 };

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+
+#include "link/room_feed.hpp"
+#include "os/loop.hpp"
+
+namespace tickrec::link {
+
+// The uplink's end of the link, in a process that a room started as
+//   tickrec uplink [--config FILE] [--folder FOLDER]
+class SharedFeed : public RoomFeed {
+ public:
+  // Takes the descriptors that the room passed on. A session's first uplink also copies the first
+  // checkpoint here. Throws kInvalid if no room of this version started the process.
+  static std::unique_ptr<SharedFeed> inherit(os::Loop& loop);
+
+  // Lets the room start stepping. Call it once the settings and the build have been read, without
+  // waiting for the network. If the uplink exits before this, opening the room fails.
+  virtual void hello() = 0;
+
+  // An empty memory file that the room keeps open and passes to each of its uplinks. An uplink that
+  // exits while its room runs, with any status, is started again.
+  virtual int spool_fd() const = 0;
+
+  // Becomes readable on a press, on each new record while a press is unanswered, and at the room's
+  // end. Call clear_doorbell() before looking. Once the room is gone, it stays readable.
+  virtual int doorbell_fd() const = 0;
+  virtual void clear_doorbell() = 0;
+};
+
+}  // namespace tickrec::link
