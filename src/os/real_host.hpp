@@ -31,7 +31,7 @@ class RealHost {
 
   // Ends at SIGINT or SIGTERM. From the first call on, they no longer kill the process.
   Task<> stop_requested();
-  // Ends when `fd` can be read without blocking, or has hung up. One waiter an fd.
+  // Ends when `fd` can be read without blocking, or has hung up.
   Task<> readable(int fd);
   Task<> writable(int fd);
   // The one call that other threads may make.
@@ -39,7 +39,7 @@ class RealHost {
   // For Beast and other code with sockets of its own. Its handlers run on the loop's thread.
   boost::asio::io_context& io();
 
-  // Payload bytes so far, over all connections.
+  // Bytes so far, over all connections.
   uint64_t bytes_sent() const;
   uint64_t bytes_received() const;
 

@@ -28,7 +28,7 @@ struct Settings {
   os::Address http;            // A gateway's web page and API; another server's metrics and health.
   std::filesystem::path data;  // A server's own folder.
   std::filesystem::path cache;  // Shared by a machine's uplinks and commands. Safe to delete.
-  uint64_t budget_bytes = 0;
+  uint64_t budget_bytes = 10'000'000'000;
   double mark_share = 0.5;
 
   // The address to give to others, for a server that is listening at `bound`.
@@ -40,10 +40,13 @@ struct SettingHelp {
   std::string_view help;
 };
 std::span<const SettingHelp> setting_keys();
+// "--mark-share" for "mark_share".
+std::string setting_flag(std::string_view key);
 
 // `flags` maps keys to their text, and `config` to the settings file. Without that or
-// TICKREC_CONFIG, the file of the cluster that `tickrec up` starts by default is read, if it is
-// there. Also sets the log level. Throws kInvalid, naming the key and where it came from.
+// TICKREC_CONFIG, the file of the cluster that `tickrec up` starts by default is read, or else
+// ~/.config/tickrec/tickrec.toml, if either is there. Also sets the log level. Throws kInvalid,
+// naming the key and where it came from.
 Settings load_settings(const std::map<std::string, std::string>& flags = {});
 
 // Where `tickrec up` keeps a cluster unless it is told otherwise.

@@ -1,0 +1,40 @@
+#include "cli/command.hpp"
+
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+namespace tickrec::cli {
+
+std::vector<Command>& commands() {
+  static std::vector<Command> all;
+  return all;
+}
+
+const protocol::Settings& Context::settings() {
+  if (!settings_) settings_ = protocol::load_settings(flags_);
+  return *settings_;
+}
+
+os::RealHost& Context::real() {
+  if (!real_) real_ = std::make_unique<os::RealHost>(settings().credentials);
+  return *real_;
+}
+
+protocol::Gateways& Context::gateways() {
+  if (!gateways_) gateways_.emplace(host(), settings().gateways);
+  return *gateways_;
+}
+
+void Context::print(const Json& value) {
+  // ASCII alone, so that no user's text can steer a terminal that shows it.
+  fmt::print("{}\n", value.dump(-1, ' ', true, Json::error_handler_t::replace));
+  std::fflush(stdout);
+}
+
+void Context::progress(std::string_view text) {
+  static const bool on_terminal = ::isatty(STDERR_FILENO) == 1;
+  if (on_terminal) fmt::print(stderr, "\r\x1b[K{}", text);
+}
+
+}  // namespace tickrec::cli

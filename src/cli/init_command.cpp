@@ -1,0 +1,61 @@
+#include <nlohmann/json.hpp>
+
+#include "base/files.hpp"
+#include "base/text.hpp"
+#include "cli/command.hpp"
+#include "protocol/authority.hpp"
+#include "protocol/settings_file.hpp"
+
+namespace tickrec::cli {
+namespace {
+
+using protocol::Role;
+
+struct Init {
+  std::string folder;
+  std::string life = "730d";
+
+  void declare(Arguments& arguments) {
+    arguments.required("DIR", folder, "A new folder for the key and the settings files");
+    arguments.optional("--expires", life, "How long the tokens last (default: 730d)");
+  }
+
+  Exit run(Context& context) const {
+    if (!context.flags().contains("gateways")) {
+      fail(Cause::kInvalid, "say where the gateways will be, as in --gateways gw1:7400,gw2:7400");
+    }
+    const protocol::Settings& settings = context.settings();
+    const auto token_life = parse_duration(life);
+    const auto authority = protocol::Authority::create(folder);
+    Json files;
+    for (const Role role : {Role::kServer, Role::kRoom, Role::kOperator}) {
+      const std::string name(protocol::role_name(role));
+      protocol::Membership member{settings.gateways};
+      if (context.flags().contains("recorders")) member.recorders = settings.recorders;
+      member.credentials = authority.issue(context.host(), name, role, token_life);
+      const auto file = std::filesystem::path(folder) / (name + ".toml");
+      write_file(file, protocol::settings_text(member), 0600);
+      files[name] = file;
+    }
+    if (context.json()) {
+      Context::print(files);
+      return Exit::kOk;
+    }
+    fmt::print(
+        "Made a cluster's credentials in {0}:\n"
+        "  server.toml    copy to each machine that runs a gateway, recorder or worker\n"
+        "  room.toml      copy to each machine that runs rooms\n"
+        "  operator.toml  yours\n"
+        "  authority.key  signs tokens; keep it off the servers\n"
+        "Give each engineer a file of their own:\n"
+        "  tickrec token NAME --dir {0} > NAME.toml\n",
+        printable(folder));
+    return Exit::kOk;
+  }
+};
+
+const Registered<Init> kInit("init", "Make a cluster's credentials and settings files",
+                             "tickrec init studio --gateways gw1:7400,gw2:7400,gw3:7400");
+
+}  // namespace
+}  // namespace tickrec::cli

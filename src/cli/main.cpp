@@ -1,0 +1,153 @@
+// Parses the command line and runs one command. This is the only file that includes CLI11, which is
+// slow to compile.
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "base/text.hpp"
+#include "cli/command.hpp"
+
+namespace tickrec::cli {
+namespace {
+
+template <typename T>
+CLI::Option* add(CLI::App& app, const std::string& name, T& value, const std::string& help) {
+  CLI::Option* const option = app.add_option(name, value, help);
+  // Otherwise "--tag a MARK" would take MARK for a second tag.
+  if (name.starts_with('-')) option->allow_extra_args(false);
+  if constexpr (std::is_assignable_v<T&, uint64_t> && !std::is_assignable_v<T&, std::string> &&
+                !std::is_same_v<T, double> && !std::is_same_v<T, std::optional<double>>) {
+    // CLI11 alone would read "-1" as a huge number and "010" as eight.
+    option->transform([](std::string text) {
+      if (text.empty() || text.find_first_not_of("0123456789") != std::string::npos) {
+        throw CLI::ValidationError("'" + text + "' is not a whole number");
+      }
+      return text.erase(0, std::min(text.find_first_not_of('0'), text.size() - 1));
+    });
+  }
+  return option;
+}
+
+std::string general_footer() {
+  std::string text = "Settings, each a flag, a TICKREC_ variable or a line of the --config file:\n";
+  for (const auto& [key, help] : protocol::setting_keys()) {
+    text += fmt::format("  {:<28}{}\n", protocol::setting_flag(key), help);
+  }
+  return text +
+         "\nExit codes: 0 done or identical, 1 differs, 2 could not run, 3 refused, 4 check failed."
+         "\n\nExample:\n  tickrec up --detach && tickrec marks";
+}
+
+Exit report(Cause cause, std::string_view text, bool json) {
+  Context::progress("");
+  const bool refused = cause == Cause::kRefused;
+  if (json) Context::print({{"verdict", refused ? "refused" : "error"}, {"error", text}});
+  std::istringstream lines{std::string(text)};
+  std::string line;
+  for (auto prefix = refused ? "tickrec: refused: " : "tickrec: "; getline(lines, line);
+       prefix = "") {
+    fmt::print(stderr, "{}{}\n", prefix, printable(line));
+  }
+  return refused ? Exit::kRefused : Exit::kCouldNotRun;
+}
+
+class Program {
+ public:
+  Program() {
+    app_.set_version_flag("--version", "tickrec " TICKREC_VERSION);
+    app_.require_subcommand(0, 1);
+    add_common_options(app_);
+    std::ranges::sort(commands(), {}, &Command::name);
+    for (const Command& command : commands()) add_command(command);
+    app_.footer(general_footer());
+  }
+
+  Exit run(int argc, char** argv) {
+    try {
+      app_.parse(argc, argv);
+      if (app_.get_subcommands().empty())
+        fail(Cause::kInvalid, "name a command\n\n{}", app_.help());
+      Context context(flags_, json_);
+      return actions_.at(app_.get_subcommands().front())(context);
+    } catch (const CLI::Success& help) {
+      app_.exit(help);
+      return Exit::kOk;
+    } catch (const CLI::ParseError& error) {
+      const auto chosen = app_.get_subcommands();
+      return report(Cause::kInvalid,
+                    fmt::format("{}; see 'tickrec {}--help'", error.what(),
+                                chosen.empty() ? "" : chosen.front()->get_name() + " "),
+                    std::find(argv, argv + argc, std::string_view("--json")) != argv + argc);
+    } catch (const Error& error) {
+      return report(error.cause(), error.what(), json_);
+    } catch (const std::exception& error) {
+      return report(Cause::kInternal, error.what(), json_);
+    }
+  }
+
+ private:
+  void add_command(const Command& command) {
+    CLI::App& app = *app_.add_subcommand(command.name, command.summary);
+    app.group(command.summary.empty() ? "" : "Commands");
+    app.footer("Example:\n  " + command.example);
+    Arguments arguments(app);
+    actions_[&app] = command.declare(arguments);
+    add_common_options(app);
+  }
+
+  void add_common_options(CLI::App& app) {
+    app.add_flag_callback("--json", [this] { json_ = true; }, "Print JSON, for programs");
+    add_setting(app, "config")->description("The settings file; see 'tickrec --help'");
+    for (const auto& setting : protocol::setting_keys()) {
+      // A command may give the name a meaning of its own.
+      if (app.get_option_no_throw(protocol::setting_flag(setting.key)) != nullptr) continue;
+      add_setting(app, std::string(setting.key))->group("");
+    }
+  }
+
+  CLI::Option* add_setting(CLI::App& app, const std::string& key) {
+    return app.add_option_function<std::string>(
+        protocol::setting_flag(key), [this, key](const std::string& text) { flags_[key] = text; });
+  }
+
+  CLI::App app_{"Records game rooms, and re-runs any moment exactly.", "tickrec"};
+  std::map<CLI::App*, std::function<Exit(Context&)>> actions_;
+  std::map<std::string, std::string> flags_;
+  bool json_ = false;
+};
+
+}  // namespace
+
+template <typename T>
+void Arguments::optional(const std::string& name, T& value, const std::string& help) {
+  add(app_, name, value, help);
+}
+
+template <typename T>
+void Arguments::required(const std::string& name, T& value, const std::string& help) {
+  add(app_, name, value, help)->required();
+}
+
+void Arguments::flag(const std::string& name, bool& value, const std::string& help) {
+  app_.add_flag(name, value, help);
+}
+
+using Text = const std::string&;
+template void Arguments::optional(Text, std::string&, Text);
+template void Arguments::optional(Text, uint64_t&, Text);
+template void Arguments::optional(Text, double&, Text);
+template void Arguments::optional(Text, std::optional<std::string>&, Text);
+template void Arguments::optional(Text, std::optional<uint64_t>&, Text);
+template void Arguments::optional(Text, std::optional<double>&, Text);
+template void Arguments::optional(Text, std::vector<std::string>&, Text);
+template void Arguments::required(Text, std::string&, Text);
+template void Arguments::required(Text, uint64_t&, Text);
+template void Arguments::required(Text, double&, Text);
+template void Arguments::required(Text, std::vector<std::string>&, Text);
+
+}  // namespace tickrec::cli
+
+int main(int argc, char** argv) {
+  std::signal(SIGPIPE, SIG_IGN);  // A closed pipe or socket is an error like any other.
+  return static_cast<int>(tickrec::cli::Program().run(argc, argv));
+}

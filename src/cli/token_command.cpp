@@ -1,0 +1,50 @@
+#include <nlohmann/json.hpp>
+
+#include "base/text.hpp"
+#include "cli/command.hpp"
+#include "protocol/authority.hpp"
+#include "protocol/settings_file.hpp"
+
+namespace tickrec::cli {
+namespace {
+
+struct Token {
+  std::string name;
+  std::string role = "engineer";
+  std::string life = "90d";
+  std::string folder = protocol::default_cluster_folder();
+
+  void declare(Arguments& arguments) {
+    arguments.required("NAME", name, "Whose it is; shown beside their edits and releases");
+    arguments.optional("--role", role, "room, engineer, operator or server (default: engineer)");
+    arguments.optional("--expires", life, "How long it lasts (default: 90d)");
+    arguments.optional("--dir", folder, "The folder of 'tickrec init' or 'tickrec up'");
+  }
+
+  Exit run(Context& context) const {
+    const auto authority = protocol::Authority::open(folder);
+    auto flags = context.flags();
+    flags.emplace("config", std::filesystem::path(folder) / "server.toml");
+    const protocol::Settings cluster = protocol::load_settings(flags);
+    const protocol::Membership member{
+        cluster.gateways, cluster.recorders,
+        authority.issue(context.host(), name, protocol::parse_role(role), parse_duration(life))};
+    const protocol::Caller caller = protocol::read_token(member.credentials.token);
+    const std::string text = protocol::settings_text(member);
+    if (context.json()) {
+      Context::print({{"id", caller.token_id},
+                      {"token", member.credentials.token},
+                      {"expires_unix_ms", caller.expires_unix_ms},
+                      {"settings", text}});
+    } else {
+      fmt::print("{}# To end it early: tickrec revoke {}\n", text, caller.token_id);
+    }
+    return Exit::kOk;
+  }
+};
+
+const Registered<Token> kToken("token", "Print a settings file with a new token",
+                               "tickrec token qa-lead --role engineer --dir studio > qa-lead.toml");
+
+}  // namespace
+}  // namespace tickrec::cli

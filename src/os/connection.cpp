@@ -1,0 +1,166 @@
+#include "os/connection.hpp"
+
+#include <netinet/tcp.h>
+
+#include <boost/asio/write.hpp>
+
+#include "base/limits.hpp"
+
+namespace tickrec::os {
+namespace {
+
+namespace asio = boost::asio;
+
+constexpr size_t kBatchBytes = 256 * limits::kKiB;
+
+// Keep-alives find a peer that vanished and keep the path to an idle one warm. The user timeout
+// ends a connection that a partition has pushed into long retransmission waits.
+void tune(int socket) {
+  const auto set = [socket](int level, int option, int value) {
+    ::setsockopt(socket, level, option, &value, sizeof value);
+  };
+  set(IPPROTO_TCP, TCP_NODELAY, 1);
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, 12);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, 3);
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, 20'000);
+}
+
+// Moves bytes from `source` to `target` until that has `size`, and says whether it has.
+bool fill(Bytes& target, size_t size, BytesView& source) {
+  const BytesView part = source.substr(0, size - target.size());
+  target.append(part);
+  source.remove_prefix(part.size());
+  return target.size() == size;
+}
+
+}  // namespace
+
+bool is_loopback(const asio::ip::address& address) {
+  if (address.is_v6() && address.to_v6().is_v4_mapped()) {
+    return asio::ip::make_address_v4(asio::ip::v4_mapped, address.to_v6()).is_loopback();
+  }
+  return address.is_loopback();
+}
+
+void Connection::start(std::unique_ptr<TlsSession> tls) {
+  tls_ = std::move(tls);
+  tune(socket_.native_handle());
+  socket_.non_blocking(true);
+  started_ = true;
+  resume_reading();
+  write_more();
+}
+
+void Connection::close() {
+  closed_ = true;
+  boost::system::error_code ignored;
+  std::ignore = socket_.close(ignored);
+  queue_.clear();
+}
+
+void Connection::break_off(const Error& error) {
+  if (closed_) return;
+  const auto keep_alive = shared_from_this();
+  close();
+  callbacks_.on_failure(error);
+}
+
+void Connection::resume_reading() {
+  if (closed_ || reading_ || !callbacks_.wants_more()) return;
+  reading_ = true;
+  // Waiting before reading lets thousands of connections share one buffer.
+  socket_.async_wait(Socket::wait_read, [self = shared_from_this()](auto /*seen by the read*/) {
+    self->reading_ = false;
+    if (self->closed_) return;
+    try {
+      self->read_available();
+    } catch (const Error& error) {
+      self->break_off(error);
+    }
+    self->resume_reading();
+    self->write_more();
+  });
+}
+
+void Connection::read_available() {
+  thread_local Bytes raw(kBatchBytes, '\0');
+  thread_local Bytes decrypted;
+  boost::system::error_code error;
+  const size_t count = socket_.read_some(asio::buffer(raw), error);
+  if (error == asio::error::would_block) return;
+  if (error == asio::error::eof) fail(Cause::kUnavailable, "it closed the connection");
+  if (error) fail(Cause::kUnavailable, "{}", error.message());
+  traffic_.received += count;
+  if (!tls_) return take_frames({raw.data(), count});
+  decrypted.clear();
+  tls_->receive({raw.data(), count}, decrypted);
+  take_frames(decrypted);
+}
+
+void Connection::take_frames(BytesView plain) {
+  while (!closed_ && fill(header_, sizeof(Header), plain)) {
+    const auto header = ByteReader(header_).fixed<Header>();
+    if (header.size > frame_limit_) {
+      fail(Cause::kUnavailable, "it does not speak tickrec's protocol");
+    }
+    payload_.reserve(header.size);
+    if (!fill(payload_, header.size, plain)) return;
+    header_.clear();
+    callbacks_.on_frame(header.id, std::exchange(payload_, {}));
+  }
+}
+
+void Connection::send(uint32_t id, Bytes payload) {
+  if (closed_) return;
+  queued_bytes_ += payload.size();
+  queue_.push_back({id, std::move(payload)});
+  write_more();
+}
+
+void Connection::withdraw(uint32_t id) {
+  const auto frame = std::ranges::find(queue_, id, &Outgoing::id);
+  if (frame == queue_.end() || frame->done > 0) return;
+  queued_bytes_ -= frame->payload.size();
+  queue_.erase(frame);
+}
+
+Bytes Connection::next_batch() {
+  Bytes batch;
+  while (!queue_.empty() && batch.size() < kBatchBytes && (!tls_ || tls_->ready())) {
+    Outgoing& frame = queue_.front();
+    if (frame.done == 0) {
+      ByteWriter(batch).fixed(Header{static_cast<uint32_t>(frame.payload.size()), frame.id});
+    }
+    const BytesView part = BytesView(frame.payload).substr(frame.done, kBatchBytes);
+    batch.append(part);
+    frame.done += part.size();
+    queued_bytes_ -= part.size();
+    if (frame.done == frame.payload.size()) queue_.pop_front();
+  }
+  if (!tls_) return batch;
+  tls_->send(batch);
+  return tls_->take_output();
+}
+
+void Connection::write_more() {
+  if (!started_ || closed_ || !writing_.empty()) return;
+  try {
+    writing_ = next_batch();
+  } catch (const Error& error) {
+    return break_off(error);
+  }
+  if (writing_.empty()) return;
+  const auto everything = [](const auto& error, size_t /*done*/) { return error ? 0 : SIZE_MAX; };
+  asio::async_write(socket_, asio::buffer(writing_), everything,
+                    [self = shared_from_this()](const auto& error, size_t count) {
+                      if (self->closed_) return;
+                      if (error) return self->break_off({Cause::kUnavailable, error.message()});
+                      self->traffic_.sent += count;
+                      Bytes().swap(self->writing_);
+                      self->write_more();
+                      self->resume_reading();
+                    });
+}
+
+}  // namespace tickrec::os

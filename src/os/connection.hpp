@@ -1,0 +1,90 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "base/bytes.hpp"
+#include "base/error.hpp"
+#include "os/tls.hpp"
+
+namespace tickrec::os {
+
+using Socket = boost::asio::ip::tcp::socket;
+
+// The frame with this id opens a connection: a client's greeting, or a server's refusal.
+constexpr uint32_t kGreetingId = 0;
+constexpr BytesView kProtocolName = "tickrec";
+constexpr uint8_t kWireVersion = 1;
+
+struct Traffic {
+  uint64_t sent = 0;
+  uint64_t received = 0;
+};
+
+// Loopback traffic never leaves the machine, so it alone goes unencrypted.
+bool is_loopback(const boost::asio::ip::address& address);
+
+// Numbered frames over one socket (docs/formats/wire.md). Frames may be queued before start().
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  struct Callbacks {
+    std::function<void(uint32_t id, Bytes payload)> on_frame;  // Throwing an Error closes it.
+    std::function<void(const Error&)> on_failure;              // Not called after close().
+    std::function<bool()> wants_more = [] { return true; };    // See resume_reading().
+  };
+
+  Connection(Socket socket, Traffic& traffic, Callbacks callbacks)
+      : socket_(std::move(socket)), traffic_(traffic), callbacks_(std::move(callbacks)) {}
+
+  Socket& socket() { return socket_; }
+  // Call once the socket is connected. `tls` is null on loopback.
+  void start(std::unique_ptr<TlsSession> tls);
+  void close();
+  bool closed() const { return closed_; }
+
+  void send(uint32_t id, Bytes payload);
+  // Takes a frame back, unless it has begun to leave.
+  void withdraw(uint32_t id);
+  uint64_t queued_bytes() const { return queued_bytes_; }
+
+  void limit_frames(uint64_t bytes) { frame_limit_ = bytes; }
+  // Reading stops while wants_more() is false. This asks again.
+  void resume_reading();
+
+ private:
+  struct Header {
+    uint32_t size;
+    uint32_t id;
+  };
+  struct Outgoing {
+    uint32_t id;
+    Bytes payload;
+    size_t done = 0;
+  };
+
+  void read_available();
+  void take_frames(BytesView plain);
+  void write_more();
+  Bytes next_batch();
+  void break_off(const Error& error);
+
+  Socket socket_;
+  Traffic& traffic_;
+  Callbacks callbacks_;
+  std::unique_ptr<TlsSession> tls_;
+  bool started_ = false;
+  bool closed_ = false;
+
+  bool reading_ = false;
+  uint64_t frame_limit_ = 0;
+  Bytes header_;
+  Bytes payload_;
+
+  std::deque<Outgoing> queue_;
+  uint64_t queued_bytes_ = 0;
+  Bytes writing_;
+};
+
+}  // namespace tickrec::os

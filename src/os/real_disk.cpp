@@ -1,0 +1,163 @@
+#include "os/real_disk.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+
+#include "base/fd.hpp"
+#include "base/text.hpp"
+#include "os/offload.hpp"
+
+namespace tickrec::os {
+namespace {
+
+// Throws if a system call's result is negative.
+template <typename Result>
+Result checked(Result result, std::string_view verb, const Path& path) {
+  if (result >= 0) return result;
+  const int code = errno;
+  const std::string doing = fmt::format("{} {}", verb, printable(path.native()));
+  if (code == ENOENT) fail(Cause::kNotFound, "could not {}: it does not exist", doing);
+  errno = code;
+  fail_errno(doing);
+}
+
+void check(const std::error_code& error, std::string_view verb, const Path& path) {
+  errno = error.value();
+  checked(error ? -1 : 0, verb, path);
+}
+
+class RealFile : public File, public std::enable_shared_from_this<RealFile> {
+ public:
+  RealFile(Loop& loop, Path path, int flags)
+      : loop_(loop),
+        path_(std::move(path)),
+        fd_(checked(::open(path_.c_str(), flags | O_CLOEXEC, 0600), "open", path_)) {}
+
+  uint64_t size() override {
+    struct stat status{};
+    checked(::fstat(fd(), &status), "measure", path_);
+    return status.st_size;
+  }
+
+  Bytes read(uint64_t offset, size_t size) override {
+    Bytes bytes(size, '\0');
+    size_t done = 0;
+    while (done < size) {
+      const ssize_t count =
+          checked(TEMP_FAILURE_RETRY(::pread(fd(), &bytes[done], size - done, offset + done)),
+                  "read", path_);
+      if (count == 0) break;
+      done += count;
+    }
+    bytes.resize(done);
+    return bytes;
+  }
+
+  void write(uint64_t offset, BytesView bytes) override {
+    for (size_t done = 0; done < bytes.size();) {
+      done += checked(
+          TEMP_FAILURE_RETRY(::pwrite(fd(), &bytes[done], bytes.size() - done, offset + done)),
+          "write", path_);
+    }
+  }
+
+  void truncate(uint64_t size) override { checked(::ftruncate(fd(), size), "resize", path_); }
+
+  void allocate(uint64_t offset, uint64_t size) override {
+    const int error = ::posix_fallocate(fd(), offset, size);
+    check({error, std::generic_category()}, "reserve space in", path_);
+  }
+
+  void discard(uint64_t offset, uint64_t size) override {
+    checked(::fallocate(fd(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size),
+            "free space in", path_);
+  }
+
+  // Without a wait flag this consumes no write error, so sync() still reports each one.
+  void start_writeback(uint64_t offset, uint64_t size) override {
+    ::sync_file_range(fd(), offset, size, SYNC_FILE_RANGE_WRITE);
+  }
+
+  void forget_cached(uint64_t offset, uint64_t size) override {
+    ::posix_fadvise(fd(), offset, size, POSIX_FADV_DONTNEED);
+  }
+
+  Task<> sync() override { return sync_with(::fdatasync); }
+
+  Task<> sync_with(int (*system_call)(int)) {
+    return offload(loop_, [self = shared_from_this(), system_call] {
+      checked(system_call(self->fd()), "sync", self->path_);
+    });
+  }
+
+  bool try_lock() override { return ::flock(fd(), LOCK_EX | LOCK_NB) == 0; }
+
+ private:
+  int fd() const { return fd_.get(); }
+
+  Loop& loop_;
+  const Path path_;
+  const Fd fd_;
+};
+
+class RealDisk : public Disk {
+ public:
+  explicit RealDisk(Loop& loop) : loop_(loop) {}
+
+  std::shared_ptr<File> open(const Path& path, IfMissing if_missing) override {
+    const int flags = O_RDWR | (if_missing == IfMissing::kCreate ? O_CREAT : 0);
+    return std::make_shared<RealFile>(loop_, path, flags);
+  }
+
+  std::vector<std::string> list(const Path& folder) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (const auto& entry : std::filesystem::directory_iterator(folder, error)) {
+      if (entry.is_regular_file()) names.push_back(entry.path().filename());
+    }
+    check(error, "list", folder);
+    std::ranges::sort(names);
+    return names;
+  }
+
+  // A new folder's name is in its parent, which must be synced too, or a power loss takes it all.
+  void make_folder(const Path& folder) override {
+    if (std::error_code ignored; std::filesystem::is_directory(folder, ignored)) return;
+    const Path parent = std::filesystem::absolute(folder).parent_path();
+    make_folder(parent);
+    if (::mkdir(folder.c_str(), 0700) != 0 && errno != EEXIST) checked(-1, "create", folder);
+    const Fd directory(checked(::open(parent.c_str(), O_RDONLY | O_CLOEXEC), "open", parent));
+    checked(::fsync(directory.get()), "sync", parent);
+  }
+
+  void remove(const Path& path) override {
+    if (::unlink(path.c_str()) != 0 && errno != ENOENT) checked(-1, "remove", path);
+  }
+
+  void rename(const Path& from, const Path& to) override {
+    checked(::rename(from.c_str(), to.c_str()), "rename", from);
+  }
+
+  Task<> sync_folder(Path folder) override {
+    return std::make_shared<RealFile>(loop_, folder, O_RDONLY | O_DIRECTORY)->sync_with(::fsync);
+  }
+
+  uint64_t free_bytes(const Path& folder) override {
+    struct statvfs status{};
+    checked(::statvfs(folder.c_str(), &status), "measure the disk of", folder);
+    return uint64_t{status.f_bavail} * status.f_frsize;
+  }
+
+ private:
+  Loop& loop_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> make_real_disk(Loop& loop) { return std::make_unique<RealDisk>(loop); }
+
+}  // namespace tickrec::os

@@ -1,0 +1,144 @@
+#include "os/real_host.hpp"
+
+#include <fcntl.h>
+#include <sys/random.h>
+#include <sys/resource.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <boost/asio/thread_pool.hpp>
+
+#include "base/fd.hpp"
+#include "os/real_disk.hpp"
+#include "os/signal.hpp"
+#include "os/tcp_network.hpp"
+
+namespace tickrec::os {
+namespace {
+
+namespace asio = boost::asio;
+using Descriptor = asio::posix::stream_descriptor;
+
+constexpr size_t kOtherThreads = 8;  // Enough that a mark's sync need not wait behind bulk ones.
+constexpr int kEventsPerTurn = 64;
+
+class RealLoop : public Loop {
+ public:
+  Time now() const override { return std::chrono::steady_clock::now(); }
+
+  int64_t unix_ms() const override {
+    return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+  }
+
+  void run_elsewhere(std::function<void()> work, std::function<void()> done) override {
+    if (!threads_) threads_.emplace(kOtherThreads);
+    asio::post(*threads_, [this, work = std::move(work), done = std::move(done)]() mutable {
+      work();
+      asio::post(io_, std::move(done));
+    });
+  }
+
+  void run_until(const std::function<bool()>& done) {
+    const auto keep_running = asio::make_work_guard(io_);
+    io_.restart();
+    while (!done()) {
+      if (next_due() > now()) {
+        io_.run_one_until(next_due());
+      } else {
+        for (int events = 0; events < kEventsPerTurn && io_.poll_one() > 0;) ++events;
+      }
+      run_due();
+    }
+  }
+
+  asio::io_context& io() { return io_; }
+
+ private:
+  asio::io_context io_{1};
+  std::optional<asio::thread_pool> threads_;
+};
+
+class RealRandom : public Random {
+ public:
+  uint64_t operator()() override {
+    if (left_ == 0) {
+      if (::getentropy(pool_.data(), sizeof pool_) != 0) fail_errno("draw random numbers");
+      left_ = pool_.size();
+    }
+    return pool_[--left_];
+  }
+
+ private:
+  std::array<uint64_t, 32> pool_{};
+  size_t left_ = 0;
+};
+
+Task<> wait_for_fd(RealLoop& loop, int fd, Descriptor::wait_type event) {
+  Descriptor copy(loop.io(), Fd(::fcntl(fd, F_DUPFD_CLOEXEC, 0), "wait for a file").release());
+  const auto ready = std::make_shared<Signal>(loop);
+  // Asio makes the file non-blocking, which its owner does not expect.
+  const int flags = ::fcntl(fd, F_GETFL);
+  copy.async_wait(event,
+                  [ready](const auto& /*the caller's read will see it*/) { ready->notify(); });
+  if ((flags & O_NONBLOCK) == 0) ::fcntl(fd, F_SETFL, flags);
+  co_await ready->wait();
+}
+
+// A gateway has a connection from every recorder and room.
+void allow_many_files() {
+  rlimit files{};
+  ::getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &files);
+}
+
+}  // namespace
+
+struct RealHost::Parts {
+  explicit Parts(Credentials credentials) : network(loop.io(), loop, std::move(credentials)) {}
+
+  RealLoop loop;
+  RealRandom random;
+  TcpNetwork network;
+  const std::unique_ptr<Disk> disk = make_real_disk(loop);
+  Host host{loop, random, network, *disk};
+
+  std::optional<asio::signal_set> stop_signals;
+  bool stopping = false;
+  Signal stopped{loop};
+};
+
+RealHost::RealHost(Credentials credentials)
+    : parts_(std::make_unique<Parts>(std::move(credentials))) {
+  allow_many_files();
+}
+
+RealHost::~RealHost() = default;
+
+Host& RealHost::host() { return parts_->host; }
+asio::io_context& RealHost::io() { return parts_->loop.io(); }
+uint64_t RealHost::bytes_sent() const { return parts_->network.traffic().sent; }
+uint64_t RealHost::bytes_received() const { return parts_->network.traffic().received; }
+void RealHost::run_until(const std::function<bool()>& done) { parts_->loop.run_until(done); }
+void RealHost::post_from_thread(std::function<void()> callback) {
+  asio::post(io(), std::move(callback));
+}
+
+Task<> RealHost::readable(int fd) { return wait_for_fd(parts_->loop, fd, Descriptor::wait_read); }
+Task<> RealHost::writable(int fd) { return wait_for_fd(parts_->loop, fd, Descriptor::wait_write); }
+
+Task<> RealHost::stop_requested() {
+  Parts& parts = *parts_;
+  if (!parts.stop_signals) {
+    parts.stop_signals.emplace(io(), SIGINT, SIGTERM);
+    parts.stop_signals->async_wait([&parts](const auto& /*error*/, int /*signal*/) {
+      parts.stopping = true;
+      parts.stopped.notify();
+    });
+  }
+  while (!parts.stopping) co_await parts.stopped.wait();
+}
+
+}  // namespace tickrec::os

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+
+#include "base/bytes.hpp"
+
+// Ed25519 keys, certificates and signatures, as PEM text. Malformed PEM throws kInvalid.
+namespace tickrec::os {
+
+struct Identity {
+  std::string certificate;
+  std::string private_key;
+};
+
+// A new cluster's root of trust.
+Identity make_authority();
+// A TLS server's identity, vouched for by `authority`.
+Identity make_server_identity(const Identity& authority);
+
+Bytes sign(BytesView message, const std::string& private_key);
+bool verify(BytesView message, BytesView signature, const std::string& certificate);
+
+}  // namespace tickrec::os

@@ -1,0 +1,171 @@
+// The calling half of TcpNetwork.
+#include <boost/asio/connect.hpp>
+#include <boost/asio/io_context.hpp>
+
+#include "base/limits.hpp"
+#include "base/text.hpp"
+#include "os/address.hpp"
+#include "os/signal.hpp"
+#include "os/tcp_network.hpp"
+
+namespace tickrec::os {
+namespace {
+
+using boost::asio::ip::tcp;
+using namespace std::chrono_literals;
+
+constexpr auto kIdleLife = 2min;
+
+}  // namespace
+
+// One connection to a server, and the calls that wait on it.
+class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
+ public:
+  Peer(TcpNetwork& network, Address address)
+      : network_(network),
+        loop_(network.loop_),
+        address_(std::move(address)),
+        resolver_(network.io_) {
+    connection_ = std::make_shared<Connection>(
+        Socket(network.io_), network.traffic_,
+        Connection::Callbacks{[this](uint32_t id, Bytes reply) { on_reply(id, std::move(reply)); },
+                              [this](const Error& error) { give_up(error); }});
+    connection_->limit_frames(limits::kMessageBytes);
+    connection_->send(kGreetingId, fmt::format("{}{:c}{}", kProtocolName, char{kWireVersion},
+                                               network.credentials_.token));
+  }
+  ~Peer() { connection_->close(); }
+
+  void connect() {
+    const auto [host, port] = split_address(address_);
+    boost::system::error_code not_numeric;
+    const auto ip = boost::asio::ip::make_address(host, not_numeric);
+    if (!not_numeric) return connect_to({tcp::endpoint(ip, port)});
+    resolver_.async_resolve(host, std::to_string(port), tcp::resolver::numeric_service,
+                            unless_failed([](Peer& peer, const auto& found) {
+                              peer.connect_to({found.begin(), found.end()});
+                            }));
+  }
+
+  Task<Bytes> call(Bytes request, Duration timeout) {
+    const Time start = last_used_ = loop_.now();
+    Pending pending(*this);
+    connection_->send(pending.id, std::move(request));
+    if (!failure_) co_await pending.settled.wait_for(timeout);
+    if (pending.reply) co_return std::move(*pending.reply);
+    if (failure_) throw Error(*failure_);
+    // TCP may wait many seconds before it tries again, and a new connection tries at once.
+    if (last_heard_ < start) silent_ = true;
+    fail(Cause::kUnavailable, "{} did not answer in {}", address_,
+         format_duration(std::chrono::round<std::chrono::milliseconds>(timeout)));
+  }
+
+  bool usable() const { return !failure_ && !silent_; }
+  bool idle() const { return pending_.empty() && loop_.now() - last_used_ > kIdleLife; }
+
+ private:
+  struct Pending {
+    explicit Pending(Peer& owner) : peer(owner), id(++owner.last_id_), settled(owner.loop_) {
+      if (id == UINT32_MAX) peer.silent_ = true;
+      peer.pending_[id] = this;
+    }
+    ~Pending() {
+      peer.pending_.erase(id);
+      if (!reply) peer.connection_->withdraw(id);
+    }
+    Peer& peer;
+    const uint32_t id;
+    Signal settled;
+    std::optional<Bytes> reply;
+  };
+
+  // An Asio handler that goes on with `next` only if the operation succeeded.
+  template <typename Next>
+  struct UnlessFailed {
+    void operator()(const boost::system::error_code& error, const auto& result) const {
+      const auto peer = weak.lock();
+      if (!peer) return;
+      try {
+        if (error) fail(Cause::kUnavailable, "{}", error.message());
+        next(*peer, result);
+      } catch (const Error& failure) {
+        peer->give_up(failure);
+      }
+    }
+    std::weak_ptr<Peer> weak;
+    Next next;
+  };
+  template <typename Next>
+  UnlessFailed<Next> unless_failed(Next next) {
+    return {weak_from_this(), next};
+  }
+
+  void connect_to(const std::vector<tcp::endpoint>& endpoints) {
+    boost::asio::async_connect(
+        connection_->socket(), endpoints,
+        unless_failed([socket_owner = connection_](Peer& peer, const tcp::endpoint& reached) {
+          socket_owner->start(is_loopback(reached.address()) ? nullptr
+                                                             : peer.network_.client_tls().open());
+        }));
+  }
+
+  void on_reply(uint32_t id, Bytes reply) {
+    last_heard_ = loop_.now();
+    if (id == kGreetingId) throw Error(Cause::kDenied, printable(reply));
+    const auto call = pending_.find(id);
+    if (call == pending_.end()) return;
+    call->second->reply = std::move(reply);
+    call->second->settled.notify();
+  }
+
+  void give_up(const Error& error) {
+    failure_.emplace(error.cause(), fmt::format("{}: {}", printable(address_), error.what()));
+    for (const auto& [id, call] : pending_) call->settled.notify();
+  }
+
+  TcpNetwork& network_;
+  Loop& loop_;
+  const Address address_;
+  tcp::resolver resolver_;
+  std::shared_ptr<Connection> connection_;
+  std::map<uint32_t, Pending*> pending_;
+  uint32_t last_id_ = kGreetingId;
+  std::optional<Error> failure_;
+  bool silent_ = false;
+  Time last_heard_;
+  Time last_used_;
+};
+
+TcpNetwork::TcpNetwork(boost::asio::io_context& io, Loop& loop, Credentials credentials)
+    : io_(io), loop_(loop), credentials_(std::move(credentials)) {
+  forget_idle_peers();
+}
+
+TcpNetwork::~TcpNetwork() = default;
+
+Task<Bytes> TcpNetwork::call(Address to, Bytes request, Duration timeout, Lane lane) {
+  limits::check_bytes("the request", request.size(), limits::kMessageBytes);
+  const std::shared_ptr<Peer> peer = peer_for(to, lane);
+  co_return co_await peer->call(std::move(request), timeout);
+}
+
+std::shared_ptr<TcpNetwork::Peer> TcpNetwork::peer_for(const Address& address, Lane lane) {
+  const auto known = peers_.find({address, lane});
+  if (known != peers_.end() && known->second->usable()) return known->second;
+  const auto peer = std::make_shared<Peer>(*this, address);
+  peer->connect();
+  return peers_[{address, lane}] = peer;
+}
+
+void TcpNetwork::forget_idle_peers() {
+  std::erase_if(peers_, [](const auto& entry) { return entry.second->idle(); });
+  next_sweep_ = loop_.after(kIdleLife / 2, [this] { forget_idle_peers(); });
+}
+
+// Made on first use, since loading OpenSSL costs a short-lived command several milliseconds.
+const TlsContext& TcpNetwork::client_tls() {
+  if (!client_tls_) client_tls_.emplace(TlsContext::Side::kClient, credentials_);
+  return *client_tls_;
+}
+
+}  // namespace tickrec::os

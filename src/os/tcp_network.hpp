@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "os/connection.hpp"
+#include "os/network.hpp"
+
+namespace tickrec::os {
+
+// Calls over TCP, with TLS off loopback. Connections are made on first use and shared by calls.
+class TcpNetwork : public Network {
+ public:
+  TcpNetwork(boost::asio::io_context& io, Loop& loop, Credentials credentials);
+  ~TcpNetwork() override;
+
+  Task<Bytes> call(Address to, Bytes request, Duration timeout, Lane lane) override;
+  std::unique_ptr<Listener> listen(const Address& address, Service& service) override;
+
+  const Traffic& traffic() const { return traffic_; }
+
+ private:
+  class Peer;
+  class TcpListener;
+
+  std::shared_ptr<Peer> peer_for(const Address& address, Lane lane);
+  void forget_idle_peers();
+  const TlsContext& client_tls();
+
+  boost::asio::io_context& io_;
+  Loop& loop_;
+  const Credentials credentials_;
+  std::optional<TlsContext> client_tls_;
+  Traffic traffic_;
+  std::map<std::pair<Address, Lane>, std::shared_ptr<Peer>> peers_;
+  Timer next_sweep_;
+};
+
+}  // namespace tickrec::os

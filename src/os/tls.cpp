@@ -1,0 +1,97 @@
+#include "os/tls.hpp"
+
+#include <openssl/err.h>
+
+#include <array>
+
+#include "base/error.hpp"
+
+namespace tickrec::os {
+namespace {
+
+using openssl::check;
+
+void trust_cluster(SSL_CTX* context, const Credentials& credentials) {
+  if (credentials.authority.empty()) {
+    fail(Cause::kInvalid,
+         "the setting 'authority' is needed to reach another machine; use a "
+         "settings file from 'tickrec init' or 'tickrec token'");
+  }
+  const auto authority = openssl::read_certificate(credentials.authority);
+  check(X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get()) == 1,
+        "trust the cluster's certificate");
+  // A machine with a wrong clock must still record.
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_NO_CHECK_TIME);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+}
+
+void present_certificate(SSL_CTX* context, const Credentials& credentials) {
+  if (credentials.certificate.empty() || credentials.private_key.empty()) {
+    fail(Cause::kInvalid,
+         "the settings 'certificate' and 'private_key' are needed to listen off "
+         "loopback; use the server.toml that 'tickrec init' made");
+  }
+  const auto certificate = openssl::read_certificate(credentials.certificate);
+  const auto key = openssl::read_private_key(credentials.private_key);
+  check(SSL_CTX_use_cert_and_key(context, certificate.get(), key.get(), nullptr, 1) == 1,
+        "use the server's certificate");
+  SSL_CTX_set_num_tickets(context, 0);
+}
+
+}  // namespace
+
+TlsSession::TlsSession(openssl::Owned<SSL> session) : session_(std::move(session)) {
+  SSL_set_bio(session_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  SSL_do_handshake(session_.get());  // A client writes its first message.
+}
+
+void TlsSession::receive(BytesView encrypted, Bytes& plain) {
+  BIO_write(SSL_get_rbio(session_.get()), encrypted.data(), static_cast<int>(encrypted.size()));
+  ERR_clear_error();  // SSL_get_error would blame this session for an older failure.
+  std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
+  int count = 0;
+  while ((count = SSL_read(session_.get(), record.data(), record.size())) > 0) {
+    plain.append(record.data(), count);
+  }
+  if (SSL_get_error(session_.get(), count) == SSL_ERROR_WANT_READ) return;
+  if (SSL_get_verify_result(session_.get()) != X509_V_OK) {
+    fail(Cause::kUnavailable, "its certificate is not from this cluster");
+  }
+  fail(Cause::kUnavailable, "TLS failed: {}", openssl::last_error());
+}
+
+void TlsSession::send(BytesView plain) {
+  size_t written = 0;
+  if (!plain.empty() && SSL_write_ex(session_.get(), plain.data(), plain.size(), &written) != 1) {
+    fail(Cause::kUnavailable, "TLS failed: {}", openssl::last_error());
+  }
+}
+
+Bytes TlsSession::take_output() {
+  BIO* const output = SSL_get_wbio(session_.get());
+  Bytes bytes(BIO_ctrl_pending(output), '\0');
+  BIO_read(output, bytes.data(), static_cast<int>(bytes.size()));
+  return bytes;
+}
+
+TlsContext::TlsContext(Side side, const Credentials& credentials)
+    : side_(side), context_(SSL_CTX_new(TLS_method())) {
+  check(context_ != nullptr && SSL_CTX_set_min_proto_version(context_.get(), TLS1_3_VERSION) == 1 &&
+            SSL_CTX_set_ciphersuites(context_.get(), "TLS_AES_128_GCM_SHA256") == 1,
+        "set up TLS");
+  SSL_CTX_set_mode(context_.get(), SSL_MODE_RELEASE_BUFFERS);
+  if (side == Side::kClient) {
+    trust_cluster(context_.get(), credentials);
+  } else {
+    present_certificate(context_.get(), credentials);
+  }
+}
+
+std::unique_ptr<TlsSession> TlsContext::open() const {
+  openssl::Owned<SSL> session(SSL_new(context_.get()));
+  check(session != nullptr, "start TLS");
+  (side_ == Side::kClient ? SSL_set_connect_state : SSL_set_accept_state)(session.get());
+  return std::make_unique<TlsSession>(std::move(session));
+}
+
+}  // namespace tickrec::os

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+
+#include "base/bytes.hpp"
+#include "os/credentials.hpp"
+#include "os/openssl.hpp"
+
+namespace tickrec::os {
+
+// One connection's TLS, as a filter between buffers. The caller moves the bytes, so that a socket
+// gets a few large writes in place of one for each 16 kB record.
+class TlsSession {
+ public:
+  explicit TlsSession(openssl::Owned<SSL> session);
+
+  // Takes bytes from the peer and appends what they decrypt to. Throws kUnavailable if the peer is
+  // not trusted or breaks the protocol.
+  void receive(BytesView encrypted, Bytes& plain);
+  // Whether the handshake is over, so that send() may be called.
+  bool ready() const { return SSL_is_init_finished(session_.get()) == 1; }
+  void send(BytesView plain);
+  // What there is to write to the peer.
+  Bytes take_output();
+
+ private:
+  openssl::Owned<SSL> session_;
+};
+
+// TLS 1.3 in which a server proves that it belongs to the cluster. Which server it is does not
+// matter, since objects are checked by their hash. Clients prove themselves by token.
+class TlsContext {
+ public:
+  enum class Side : uint8_t { kClient, kServer };
+
+  // Throws kInvalid if the credentials that this side needs are missing or malformed.
+  TlsContext(Side side, const Credentials& credentials);
+  std::unique_ptr<TlsSession> open() const;
+
+ private:
+  Side side_;
+  openssl::Owned<SSL_CTX> context_;
+};
+
+}  // namespace tickrec::os

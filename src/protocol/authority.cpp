@@ -1,0 +1,50 @@
+#include "protocol/authority.hpp"
+
+#include "base/files.hpp"
+#include "base/text.hpp"
+
+namespace tickrec::protocol {
+namespace {
+
+constexpr const char* kKeyFile = "authority.key";
+constexpr const char* kCertificateFile = "authority.pem";
+
+}  // namespace
+
+bool Authority::exists_in(const std::filesystem::path& folder) {
+  return std::filesystem::exists(folder / kKeyFile);
+}
+
+Authority Authority::create(const std::filesystem::path& folder) {
+  if (exists_in(folder)) {
+    fail(Cause::kRefused, "{} already has a cluster's key; choose another folder",
+         printable(folder.native()));
+  }
+  const os::Identity identity = os::make_authority();
+  std::filesystem::create_directories(folder);
+  write_file(folder / kCertificateFile, identity.certificate);
+  write_file(folder / kKeyFile, identity.private_key, 0600);
+  return Authority(identity);
+}
+
+Authority Authority::open(const std::filesystem::path& folder) {
+  if (!exists_in(folder)) {
+    fail(Cause::kNotFound, "{} has no {}; give --dir the folder that 'tickrec init' made",
+         printable(folder.native()), kKeyFile);
+  }
+  return Authority({read_file(folder / kCertificateFile), read_file(folder / kKeyFile)});
+}
+
+os::Credentials Authority::issue(os::Host& host, const std::string& name, Role role,
+                                 std::chrono::milliseconds life) const {
+  const Caller caller{to_hex(host.random.bytes(8)), name, role, host.loop.unix_ms() + life.count()};
+  os::Credentials credentials{make_token(caller, identity_.private_key), identity_.certificate};
+  if (role == Role::kServer) {
+    os::Identity server = os::make_server_identity(identity_);
+    credentials.certificate = std::move(server.certificate);
+    credentials.private_key = std::move(server.private_key);
+  }
+  return credentials;
+}
+
+}  // namespace tickrec::protocol

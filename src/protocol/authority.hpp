@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "os/credentials.hpp"
+#include "os/signing.hpp"
+#include "protocol/access.hpp"
+
+namespace tickrec::protocol {
+
+// The key that signs a cluster's certificates and tokens. No server needs it, so it can stay with
+// the operator.
+class Authority {
+ public:
+  // Makes one in `folder`. Throws kRefused rather than replace one.
+  static Authority create(const std::filesystem::path& folder);
+  static Authority open(const std::filesystem::path& folder);
+  static bool exists_in(const std::filesystem::path& folder);
+
+  // Credentials with a new token. A server's also have a certificate and its key.
+  os::Credentials issue(os::Host& host, const std::string& name, Role role,
+                        std::chrono::milliseconds life) const;
+
+ private:
+  explicit Authority(os::Identity identity) : identity_(std::move(identity)) {}
+  os::Identity identity_;
+};
+
+}  // namespace tickrec::protocol

@@ -1,0 +1,195 @@
+#include "protocol/settings.hpp"
+
+#include <algorithm>
+#include <array>
+#include <boost/algorithm/string.hpp>
+#include <charconv>
+#include <climits>
+
+#include "base/files.hpp"
+#include "base/log.hpp"
+#include "base/text.hpp"
+#include "format/object.hpp"
+#include "os/address.hpp"
+#include "protocol/settings_file.hpp"
+
+namespace tickrec::protocol {
+namespace {
+
+namespace fs = std::filesystem;
+using Text = const std::string&;
+
+os::Address address(Text text) { return os::join_address(os::split_address(text)); }
+
+std::vector<os::Address> addresses(Text text) {
+  std::vector<os::Address> list;
+  boost::split(list, text, boost::is_any_of(", \t\r\n"));
+  std::erase(list, "");
+  std::ranges::transform(list, list.begin(), address);
+  return list;
+}
+
+template <typename Number>
+Number number(Text text, Number least, Number most) {
+  Number value{};
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error == std::errc() && *end == '\0' && value >= least && value <= most) return value;
+  fail(Cause::kInvalid, "'{}' is not a {}number from {} to {}", printable(text),
+       std::is_integral_v<Number> ? "whole " : "", least, most);
+}
+
+void set_log_level(Text text) {
+  constexpr std::array kLevels{"debug", "info", "warning", "error", "off"};
+  const auto* const level = std::ranges::find(kLevels, boost::to_lower_copy(text));
+  if (level == kLevels.end()) {
+    fail(Cause::kInvalid, "'{}' is not one of {}", printable(text), fmt::join(kLevels, ", "));
+  }
+  log::set_level(static_cast<log::Level>(level - kLevels.begin()));
+}
+
+struct Key {
+  SettingHelp about;
+  void (*set)(Settings&, Text);
+  bool is_path = false;  // In a file, it is relative to that file.
+};
+
+// clang-format off
+const std::array<Key, 17> kKeys{{
+    {{"gateways", "HOST:PORT of one or more gateways"},
+     [](Settings& s, Text t) { s.gateways = addresses(t); }},
+    {{"recorders", "Recorders for a room to try when no gateway answers"},
+     [](Settings& s, Text t) { s.recorders = addresses(t); }},
+    {{"token", "Who this is, from 'tickrec token'"},
+     [](Settings& s, Text t) { s.credentials.token = t; }},
+    {{"authority", "The cluster's certificate (PEM)"},
+     [](Settings& s, Text t) { s.credentials.authority = t; }},
+    {{"certificate", "A server's certificate (PEM)"},
+     [](Settings& s, Text t) { s.credentials.certificate = t; }},
+    {{"private_key", "A server's key (PEM)"},
+     [](Settings& s, Text t) { s.credentials.private_key = t; }},
+    {{"machine", "This failure domain's name (default: from the host name and machine id)"},
+     [](Settings& s, Text t) { s.machine = t; }},
+    {{"zone", "A rack or site; a mark's copies span zones"},
+     [](Settings& s, Text t) { s.zone = t; }},
+    {{"copies", "Machines that hold each mark (default: 3)"},
+     [](Settings& s, Text t) { s.copies = number(t, 1U, 9U); }},
+    {{"listen", "HOST:PORT at which a server takes calls"},
+     [](Settings& s, Text t) { s.listen = address(t); }},
+    {{"advertise", "HOST:PORT at which others reach it"},
+     [](Settings& s, Text t) { s.advertise = address(t); }},
+    {{"http", "HOST:PORT of a server's web page, API, metrics and health"},
+     [](Settings& s, Text t) { s.http = address(t); }},
+    {{"data", "A server's own folder"},
+     [](Settings& s, Text t) { s.data = t; }, true},
+    {{"cache", "A folder for what can be fetched again"},
+     [](Settings& s, Text t) { s.cache = t; }, true},
+    {{"budget", "Most disk that a recorder uses, such as 500GB (default: 10GB)"},
+     [](Settings& s, Text t) { s.budget_bytes = parse_size(t); }},
+    {{"mark_share", "Part of the budget that marks may fill (default: 0.5)"},
+     [](Settings& s, Text t) { s.mark_share = number(t, 0.0, 1.0); }},
+    {{"log_level", "debug, info, warning, error or off (default: info)"},
+     [](Settings& /*s*/, Text t) { set_log_level(t); }},
+}};
+// clang-format on
+
+std::string variable(const std::string& name) {
+  const char* const value = std::getenv(name.c_str());
+  return value != nullptr ? value : "";
+}
+
+fs::path user_folder(const std::string& xdg_variable, const fs::path& under_home) {
+  const fs::path chosen = variable(xdg_variable);
+  return (chosen.empty() ? variable("HOME") / under_home : chosen) / "tickrec";
+}
+
+std::string host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  ::gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
+// Machines made from one image share a machine id, and careless ones share a host name.
+std::string default_machine() {
+  const fs::path id_file = "/etc/machine-id";
+  const Bytes id = fs::exists(id_file) ? read_file(id_file) : "";
+  return host_name() + "-" + format::object_id(id).hex().substr(0, 4);
+}
+
+fs::path choose_file(const std::map<std::string, std::string>& flags) {
+  if (flags.contains("config")) return flags.at("config");
+  if (std::string named = variable("TICKREC_CONFIG"); !named.empty()) return named;
+  for (const fs::path& usual : {default_cluster_folder() / "tickrec.toml",
+                                user_folder("XDG_CONFIG_HOME", ".config") / "tickrec.toml"}) {
+    if (std::error_code ignored; fs::exists(usual, ignored)) return usual;
+  }
+  return {};
+}
+
+void set_key(Settings& settings, const Key& key, Text text, Text origin) {
+  try {
+    key.set(settings, boost::trim_copy(text));
+  } catch (const Error& error) {
+    fail(Cause::kInvalid, "{}: {}", origin, error.what());
+  }
+}
+
+void set_from_file(Settings& settings) {
+  for (const SettingLine& line : read_settings_file(settings.file)) {
+    const std::string origin = fmt::format("{}:{}: setting '{}'", printable(settings.file.native()),
+                                           line.number, printable(line.key));
+    const auto* const key = std::ranges::find_if(kKeys, [&](const Key& candidate) {
+      return boost::iequals(candidate.about.key, boost::replace_all_copy(line.key, "-", "_"));
+    });
+    if (key == kKeys.end()) {
+      fail(Cause::kInvalid, "{} is unknown; 'tickrec --help' lists the settings", origin);
+    }
+    const fs::path folder = key->is_path ? settings.file.parent_path() : "";
+    set_key(settings, *key, folder / line.value, origin);
+  }
+}
+
+}  // namespace
+
+std::string setting_flag(std::string_view key) {
+  return "--" + boost::replace_all_copy(std::string(key), "_", "-");
+}
+
+std::span<const SettingHelp> setting_keys() {
+  static const auto all = [] {
+    std::array<SettingHelp, std::tuple_size_v<decltype(kKeys)>> help;
+    std::ranges::transform(kKeys, help.begin(), &Key::about);
+    return help;
+  }();
+  return all;
+}
+
+Settings load_settings(const std::map<std::string, std::string>& flags) {
+  Settings settings{.file = choose_file(flags),
+                    .machine = default_machine(),
+                    .cache = user_folder("XDG_CACHE_HOME", ".cache")};
+  if (!settings.file.empty()) {
+    settings.file = fs::absolute(settings.file);
+    set_from_file(settings);
+  }
+  for (const Key& key : kKeys) {
+    const std::string name(key.about.key);
+    const std::string variable_name = "TICKREC_" + boost::to_upper_copy(name);
+    if (flags.contains(name)) {
+      set_key(settings, key, flags.at(name), setting_flag(name));
+    } else if (const std::string text = variable(variable_name); !text.empty()) {
+      set_key(settings, key, text, variable_name);
+    }
+  }
+  return settings;
+}
+
+fs::path default_cluster_folder() { return user_folder("XDG_STATE_HOME", ".local/state"); }
+
+os::Address Settings::advertised(const os::Address& bound) const {
+  if (!advertise.empty()) return advertise;
+  os::HostAndPort parts = os::split_address(bound);
+  if (parts.host == "0.0.0.0" || parts.host == "::") parts.host = host_name();
+  return os::join_address(parts);
+}
+
+}  // namespace tickrec::protocol

@@ -1,0 +1,60 @@
+#include "protocol/settings_file.hpp"
+
+#include <sstream>
+
+#include <toml++/toml.h>
+
+#include "base/error.hpp"
+#include "base/files.hpp"
+#include "base/text.hpp"
+
+namespace tickrec::protocol {
+namespace {
+
+std::string as_typed(const toml::node& node) {
+  if (const auto* text = node.as_string()) return text->get();
+  if (const auto* list = node.as_array()) {
+    std::string joined;
+    for (const toml::node& item : *list) joined += as_typed(item) + ",";
+    return joined;
+  }
+  return (std::ostringstream() << toml::node_view(node)).str();
+}
+
+}  // namespace
+
+std::vector<SettingLine> read_settings_file(const std::filesystem::path& path) {
+  std::vector<SettingLine> lines;
+  try {
+    for (const auto& [key, node] : toml::parse(read_file(path))) {
+      lines.push_back({std::string(key.str()), as_typed(node), node.source().begin.line});
+    }
+  } catch (const toml::parse_error& error) {
+    fail(Cause::kInvalid, "{}:{}: this is not valid TOML in UTF-8: {}", printable(path.native()),
+         error.source().begin.line, printable(error.description()));
+  }
+  return lines;
+}
+
+std::string settings_text(const Membership& membership) {
+  std::ostringstream out;
+  out << "# tickrec settings. The token is a secret.\n";
+  const auto add_list = [&](const char* key, const std::vector<os::Address>& addresses) {
+    toml::array list;
+    list.insert(list.end(), addresses.begin(), addresses.end());
+    if (!list.empty()) out << toml::table{{key, list}} << "\n";
+  };
+  const auto add = [&](const char* key, const std::string& text) {
+    if (!text.empty()) out << toml::table{{key, text}} << "\n";
+  };
+  add_list("gateways", membership.gateways);
+  add_list("recorders", membership.recorders);
+  add("cache", membership.cache);
+  add("token", membership.credentials.token);
+  add("authority", membership.credentials.authority);
+  add("certificate", membership.credentials.certificate);
+  add("private_key", membership.credentials.private_key);
+  return out.str();
+}
+
+}  // namespace tickrec::protocol
