@@ -1,0 +1,122 @@
+// The synthetic game: a world of any size, with a known amount of work and writing in each step.
+// docs/workloads.md defines it.
+#include <tickrec/game.hpp>
+
+#include <algorithm>
+#include <csignal>
+#include <vector>
+
+#include "synthetic/planted_patch.hpp"
+#include "synthetic/rules.hpp"
+
+extern "C" {
+TICKREC_OUTSIDE [[gnu::visibility("default")]] tickrec::synthetic::Stopwatch exported_stopwatch =
+    nullptr;
+}
+
+namespace tickrec::synthetic {
+
+constexpr uint64_t kRefillSteps = 30;
+constexpr uint64_t kClusterShare = 20;  // Clustered writes stay in the first twentieth.
+constexpr uint64_t kHeapSlackBytes = 4096;
+
+struct alignas(kRecordBytes) Record {
+  uint64_t words[4];
+  uint64_t zeros[4];  // Never read.
+};
+TICKREC_DESCRIBE(Record, words, zeros);
+
+Config parse(std::string_view bytes) {
+  Config config;
+  if (bytes.size() != sizeof config) tickrec_fail("the synthetic game's config has the wrong size");
+  std::memcpy(&config, bytes.data(), sizeof config);
+  return config;
+}
+
+struct World {
+  static uint64_t heap_bytes(std::string_view config) {
+    return parse(config).records * kRecordBytes + kHeapSlackBytes;
+  }
+
+  World(uint64_t room_seed, std::string_view config_bytes)
+      : config(parse(config_bytes)), seed(room_seed), records(config.records) {
+    fill(0, 0, records.size());
+  }
+
+  void step(uint64_t number, Actions applied) {
+    for (const tickrec_action& action : applied) {
+      actions = digest_action(actions, action.kind, action.client, data_of(action));
+    }
+    fail_if_asked(number);
+    do_work();
+    refill(number);
+    rewrite(number);
+    steps = number;
+
+    Record& patched = records[mix(seed, planted::step()) % records.size()];
+    planted::apply(number, patched.words[0], patched.zeros[0]);
+    const Progress progress{number, actions};
+    tickrec_send(TICKREC_EVERY_CLIENT, &progress, sizeof progress);
+  }
+
+  void fail_if_asked(uint64_t number) const {
+    if (number == config.crash_step) std::raise(SIGSEGV);
+    for (volatile bool hung = number == config.hang_step; hung;) continue;
+  }
+
+  void do_work() {
+    if (exported_stopwatch != nullptr) exported_stopwatch(true);
+    worked = work(worked ^ actions, config.work_operations);
+    if (exported_stopwatch != nullptr) exported_stopwatch(false);
+  }
+
+  void fill(uint64_t round, size_t first, size_t end) {
+    const uint64_t map = round == 0 ? config.first_map : Draws(seed, round).below(config.maps);
+    const uint64_t own = Draws(seed, "room", round).next();
+    const uint64_t shared = Draws(config.map_set, "map", map).next();
+    for (size_t i = first; i < end; ++i) {
+      uint64_t place = i * 4;
+      for (uint64_t& word : records[i].words) {
+        word = mix(i < config.unique_records ? own : shared, place++);
+      }
+    }
+  }
+
+  // Fills this step's slice for each round that is under way: short rounds overlap.
+  void refill(uint64_t number) {
+    if (config.round_steps == 0) return;
+    for (uint64_t slice = std::min(number, kRefillSteps); slice-- > 0;) {
+      if ((number - slice) % config.round_steps != 0) continue;
+      fill((number - slice) / config.round_steps, records.size() * slice / kRefillSteps,
+           records.size() * (slice + 1) / kRefillSteps);
+    }
+  }
+
+  void rewrite(uint64_t number) {
+    Draws places(seed, "writes", number);
+    const bool clustered = config.pattern == Pattern::kClustered;
+    const size_t span = clustered ? (records.size() - 1) / kClusterShare + 1 : records.size();
+    if (clustered) cursor = places.below(span);
+    for (uint64_t i = 0; i < config.dirty_records; ++i) {
+      if (config.pattern == Pattern::kScattered) cursor = places.below(span);
+      for (uint64_t& word : records[cursor].words) word = mix(word, actions + worked);
+      if (++cursor == span) cursor = 0;
+    }
+  }
+
+  Config config;
+  uint64_t seed;
+  uint64_t steps = 0;
+  uint64_t actions = 0;
+  uint64_t worked = 0;
+  uint64_t cursor = 0;
+  std::vector<Record> records;
+};
+TICKREC_DESCRIBE_ENUM(Pattern, kClustered, kScattered, kSweep);
+TICKREC_DESCRIBE(Config, records, unique_records, map_set, maps, first_map, work_operations,
+                 dirty_records, pattern, round_steps, crash_step, hang_step);
+TICKREC_DESCRIBE(World, config, seed, steps, actions, worked, cursor, records);
+
+}  // namespace tickrec::synthetic
+
+TICKREC_GAME(tickrec::synthetic::World, "synthetic", tickrec::synthetic::kStepsPerSecond);

@@ -1,0 +1,53 @@
+// What the synthetic game and its server both know.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "synthetic/draws.hpp"
+
+namespace tickrec::synthetic {
+
+constexpr uint32_t kStepsPerSecond = 30;
+constexpr uint64_t kRecordBytes = 64;
+
+enum class Pattern : uint64_t { kClustered, kScattered, kSweep };
+
+// The game's config is the bytes of this struct. A step number of 0 means never.
+struct Config {
+  uint64_t records = 1;
+  uint64_t unique_records = 0;  // The leading ones, filled from the room's seed.
+  uint64_t map_set = 0;         // Sets share no map.
+  uint64_t maps = 1;
+  uint64_t first_map = 0;
+  uint64_t work_operations = 0;
+  uint64_t dirty_records = 0;
+  Pattern pattern = Pattern::kClustered;
+  uint64_t round_steps = 0;
+  uint64_t crash_step = 0;
+  uint64_t hang_step = 0;
+};
+
+// The one message that each step sends.
+struct Progress {
+  uint64_t step;
+  uint64_t actions;  // A digest of all so far, which the server checks against its own.
+};
+
+constexpr uint64_t digest_action(uint64_t before, uint16_t kind, uint32_t client,
+                                 std::string_view data) {
+  return mix(mix(before, uint64_t{kind} << 32 | client), data);
+}
+
+// Each operation needs the one before, so no processor or compiler can shorten the chain.
+inline uint64_t work(uint64_t value, uint64_t operations) {
+  for (uint64_t i = 0; i < operations; ++i)
+    value = (value ^ (value >> 29)) * 0x9e3779b97f4a7c15 + 1;
+  return value;
+}
+
+// The game calls it with true before its work and false after. It lives outside the world.
+using Stopwatch = void (*)(bool running);
+constexpr const char* kStopwatchSymbol = "exported_stopwatch";
+
+}  // namespace tickrec::synthetic
