@@ -1,0 +1,205 @@
+#include "format/window.hpp"
+
+#include <algorithm>
+#include <span>
+
+namespace tickrec::format {
+namespace {
+
+using PieceList = std::vector<const Piece*>;
+
+Step first_of(const Piece* piece) { return Step(piece->steps().first()); }
+Step last_of(const Piece* piece) { return Step(piece->steps().last()); }
+
+// The pieces of one kind that start at or before `last`, in order, each of which adds some steps.
+PieceList in_order(const std::vector<Piece>& pieces, Piece::Kind kind, Step last) {
+  PieceList sorted;
+  for (const Piece& piece : pieces) {
+    if (piece.kind() == kind && first_of(&piece) <= std::min(last, last_of(&piece)))
+      sorted.push_back(&piece);
+  }
+  std::ranges::stable_sort(sorted, {}, first_of);
+  PieceList useful;
+  for (const Piece* piece : sorted) {
+    if (useful.empty() || last_of(piece) > last_of(useful.back())) useful.push_back(piece);
+  }
+  return useful;
+}
+
+const Piece* last_within(const PieceList& checkpoints, StepRange steps) {
+  const auto after = std::ranges::upper_bound(checkpoints, steps.last, {}, first_of);
+  if (after == checkpoints.begin() || first_of(after[-1]) < steps.first) return nullptr;
+  return after[-1];
+}
+
+class Planner {
+ public:
+  Planner(const std::vector<Piece>& pieces, StepRange asked)
+      : runs_(in_order(pieces, Piece::LOG, asked.last)),
+        bases_(in_order(pieces, Piece::BASE, asked.last)),
+        shortcuts_(in_order(pieces, Piece::SHORTCUT, asked.last)),
+        plan_{.asked = asked} {
+    const auto build = std::ranges::find(pieces, Piece::BUILD, &Piece::kind);
+    if (build != pieces.end()) plan_.build = *build;
+  }
+
+  WindowPlan plan() && {
+    find_gaps();
+    if (const std::optional<StepRange> unbroken = unbroken_log(); unbroken && plan_.build)
+      choose_start(*unbroken);
+    if (plan_.runnable) find_guarantee(*plan_.runnable);
+    if (!plan_.whole()) collect_remains();
+    plan_.shortfall = shortfall();
+    return std::move(plan_);
+  }
+
+ private:
+  void find_gaps() {
+    Step next = plan_.asked.first;
+    for (const Piece* run : runs_) {
+      if (first_of(run) > next) plan_.gaps.push_back({next, first_of(run) - 1});
+      if (last_of(run) >= plan_.asked.last) return;
+      next = std::max(next, last_of(run) + 1);
+    }
+    plan_.gaps.push_back({next, plan_.asked.last});
+  }
+
+  // The steps that lead to the last one with no gap.
+  std::optional<StepRange> unbroken_log() const {
+    if (runs_.empty() || last_of(runs_.back()) < plan_.asked.last) return std::nullopt;
+    size_t run = runs_.size() - 1;
+    while (run > 0 && last_of(runs_[run - 1]) + 1 >= first_of(runs_[run])) --run;
+    return StepRange{first_of(runs_[run]), plan_.asked.last};
+  }
+
+  // A checkpoint counts only if its own step is logged, since that is how it is verified.
+  void choose_start(StepRange unbroken) {
+    std::optional<Step> earliest;
+    for (const PieceList* checkpoints : {&bases_, &shortcuts_}) {
+      const auto found = std::ranges::lower_bound(*checkpoints, unbroken.first, {}, first_of);
+      if (found != checkpoints->end() && (!earliest || first_of(*found) < *earliest))
+        earliest = first_of(*found);
+    }
+    if (!earliest) return;
+
+    const StepRange lead_in{*earliest, std::max(*earliest, plan_.asked.first)};
+    plan_.runnable = StepRange{lead_in.last, plan_.asked.last};
+    const Piece* base = last_within(bases_, lead_in);
+    const Piece* shortcut = last_within(shortcuts_, lead_in);
+    if (base != nullptr) plan_.base = *base;
+    if (shortcut != nullptr && (base == nullptr || first_of(shortcut) > first_of(base)))
+      plan_.shortcut = *shortcut;
+
+    const Step start = first_of(base != nullptr ? base : shortcut);
+    for (const Piece* run : runs_) {
+      if (last_of(run) >= start) plan_.log.push_back(*run);
+    }
+  }
+
+  void find_guarantee(StepRange runnable) {
+    for (const Piece& run : plan_.log) {
+      for (const Steps& steps : run.unhashed()) add_unhashed(to_range(steps), runnable);
+    }
+    StepRange hashed = runnable;
+    for (auto steps = plan_.unhashed.rbegin(); steps != plan_.unhashed.rend(); ++steps) {
+      if (steps->last < hashed.last) {
+        hashed.first = steps->last + 1;
+        break;
+      }
+      if (steps->first == runnable.first) return;
+      hashed.last = steps->first - 1;
+    }
+    plan_.guaranteed = hashed;
+  }
+
+  void add_unhashed(StepRange steps, StepRange within) {
+    if (!steps.overlaps(within)) return;
+    steps = {std::max(steps.first, within.first), std::min(steps.last, within.last)};
+    if (plan_.unhashed.empty() || plan_.unhashed.back().last + 1 < steps.first) {
+      plan_.unhashed.push_back(steps);
+    } else {
+      plan_.unhashed.back().last = std::max(plan_.unhashed.back().last, steps.last);
+    }
+  }
+
+  void collect_remains() {
+    const Piece* base = last_within(bases_, {Step(0), plan_.asked.first});
+    const Step from = base != nullptr ? first_of(base) : plan_.asked.first;
+    const Step until = plan_.log.empty() ? plan_.asked.last + 1 : first_of(&plan_.log.front());
+    for (const PieceList* pieces : {&bases_, &runs_}) {
+      for (const Piece* piece : *pieces) {
+        if (last_of(piece) >= from && first_of(piece) < until) plan_.remains.push_back(*piece);
+      }
+    }
+  }
+
+  std::string shortfall() const {
+    if (!plan_.build) return "the build is no longer stored";
+    std::vector<std::string> reasons;
+    if (!plan_.gaps.empty()) {
+      reasons.push_back("the log has a gap at " + name_some(plan_.gaps));
+    } else if (!plan_.whole()) {
+      reasons.push_back(why_no_start());
+    }
+    if (!plan_.unhashed.empty())
+      reasons.push_back("there is no live hash for " + name_some(plan_.unhashed));
+    return fmt::format("{}", fmt::join(reasons, "; "));
+  }
+
+  // The window's own log is whole, but nothing leads to its first step.
+  std::string why_no_start() const {
+    const Step logged = unbroken_log().value().first;
+    const bool earlier_checkpoint = !bases_.empty() && first_of(bases_.front()) < logged;
+    if (!earlier_checkpoint)
+      return fmt::format("no checkpoint at or before step {} is stored", plan_.asked.first);
+    Step missing = first_of(bases_.front());
+    for (const Piece* run : runs_) {
+      if (last_of(run) < logged) missing = std::max(missing, last_of(run) + 1);
+    }
+    return fmt::format("the log has a gap at {}, and no checkpoint between it and step {}",
+                       StepRange{missing, logged - 1}, plan_.asked.first);
+  }
+
+  static std::string name_some(const std::vector<StepRange>& ranges) {
+    constexpr size_t kNamed = 4;
+    const size_t named = std::min(kNamed, ranges.size());
+    std::string text = fmt::format("{}", fmt::join(std::span(ranges).last(named), ", "));
+    if (named < ranges.size()) text += fmt::format(" and {} earlier places", ranges.size() - named);
+    return text;
+  }
+
+  PieceList runs_;
+  PieceList bases_;
+  PieceList shortcuts_;
+  WindowPlan plan_;
+};
+
+}  // namespace
+
+std::vector<Piece> WindowPlan::pieces() const {
+  std::vector<Piece> all;
+  if (build) all.push_back(*build);
+  all.insert(all.end(), remains.begin(), remains.end());
+  if (runnable) all.push_back(base ? *base : checkpoint());
+  all.insert(all.end(), log.begin(), log.end());
+  return all;
+}
+
+WindowPlan plan_window(const std::vector<Piece>& pieces, StepRange asked) {
+  if (asked.last < asked.first)
+    fail(Cause::kInvalid, "step {} comes after step {}", asked.first, asked.last);
+  return Planner(pieces, asked).plan();
+}
+
+Hold hold_for(const WindowPlan& plan) {
+  if (!plan.guaranteed)
+    fail(Cause::kRefused, "step {} cannot be re-run: {}", plan.asked.last, plan.shortfall);
+  Hold hold;
+  *hold.mutable_steps() = to_steps(*plan.guaranteed);
+  *hold.mutable_asked() = to_steps(plan.asked);
+  hold.set_shortened(plan.shortfall);
+  for (Piece& piece : plan.pieces()) *hold.add_pieces() = std::move(piece);
+  return hold;
+}
+
+}  // namespace tickrec::format

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "format/records.hpp"
+
+// The one place that decides what some pieces of a session can re-run.
+namespace tickrec::format {
+
+// How to re-run as much as possible of a window, up to its last step.
+struct WindowPlan {
+  StepRange asked;
+  // The end of `asked` that has no gap and a checkpoint to start from. Absent if the last step
+  // cannot be reached; `build`, `base`, `shortcut` and `log` are then of no use.
+  std::optional<StepRange> runnable;
+  // The latest stretch of `runnable` in which every step is hashed: what a mark promises (rule 9).
+  std::optional<StepRange> guaranteed;
+  // Why `guaranteed` is less than `asked`, naming the steps. Empty if it is not.
+  std::string shortfall;
+
+  std::optional<Piece> build;
+  std::optional<Piece> base;      // The last one at or before `runnable`.
+  std::optional<Piece> shortcut;  // The last one at or before `runnable`, if later than `base`.
+  // In order, from the step of `base` (or of `shortcut`, if there is no base) to the last step.
+  // Runs may reach outside those steps.
+  std::vector<Piece> log;
+
+  std::vector<StepRange> gaps;      // Steps of `asked` that have no record.
+  std::vector<StepRange> unhashed;  // Steps of `runnable` that have no hash.
+  // What else exists of `asked`: the log and bases before a gap.
+  std::vector<Piece> remains;
+
+  bool whole() const { return runnable == asked; }
+  // The nearest checkpoint. Only for a runnable plan.
+  const Piece& checkpoint() const { return shortcut ? *shortcut : base.value(); }
+  // What a hold keeps: the build, the base (or else the shortcut), the log and the remains.
+  std::vector<Piece> pieces() const;
+};
+
+// `pieces` are of one session, in any order, and may repeat.
+WindowPlan plan_window(const std::vector<Piece>& pieces, StepRange asked);
+
+// A hold of the plan's pieces, with its steps and shortfall. The caller adds the id, purpose, mark
+// and session. Throws kRefused with the shortfall if the plan guarantees nothing.
+Hold hold_for(const WindowPlan& plan);
+
+}  // namespace tickrec::format

@@ -1,0 +1,102 @@
+#include "protocol/courier.hpp"
+
+#include <algorithm>
+
+#include "base/limits.hpp"
+#include "protocol/rpc.hpp"
+
+namespace tickrec::protocol {
+namespace {
+
+constexpr size_t kBatchObjects = 32;
+constexpr size_t kMessageBytes = limits::kMiB;
+constexpr size_t kUrgentBytes = 64 * limits::kKiB;
+// A recorder that keeps losing what it is sent (it evicts at once, or its disk is failing) must not
+// be fed for ever.
+constexpr int kMaxSetbacks = 8;
+
+template <typename Request>
+size_t object_bytes(const Request& request) {
+  size_t bytes = 0;
+  for (const Bytes& object : request.objects()) bytes += object.size();
+  return bytes;
+}
+
+}  // namespace
+
+// Some missing objects that one delivery has undertaken to send, until it is destroyed.
+class Courier::Claim {
+ public:
+  Claim(Courier& courier, os::Address to) : courier_(courier), to_(std::move(to)) {}
+  Claim(const Claim&) = delete;
+  ~Claim() {
+    for (const ObjectId& id : ids_) courier_.in_flight_.erase({to_, id});
+    if (!ids_.empty()) courier_.landed_.notify();
+  }
+
+  void offer(const ObjectId& id) {
+    if (ids_.size() < kBatchObjects && courier_.in_flight_.emplace(to_, id).second)
+      ids_.push_back(id);
+  }
+  const std::vector<ObjectId>& ids() const { return ids_; }
+
+ private:
+  Courier& courier_;
+  os::Address to_;
+  std::vector<ObjectId> ids_;
+};
+
+template <typename Request>
+os::Task<typename Request::Reply> Courier::send(os::Address to, Request& request) {
+  const os::Lane lane = object_bytes(request) > kUrgentBytes ? os::Lane::kBulk : os::Lane::kUrgent;
+  auto sent = call(host_, std::move(to), request, timeout_, lane);
+  request.clear_objects();
+  return sent;
+}
+
+template <typename Request>
+os::Task<typename Request::Reply> Courier::converse(os::Address to, Request request) {
+  typename Request::Reply reply = co_await send(to, request);
+  std::set<ObjectId> gone;
+  for (int setbacks = 0; setbacks < kMaxSetbacks;) {
+    Claim claim(*this, to);
+    bool anything_to_send = false;
+    for (const Bytes& missing : reply.missing()) {
+      if (gone.contains(ObjectId(missing))) continue;
+      anything_to_send = true;
+      claim.offer(ObjectId(missing));
+    }
+    if (!anything_to_send) co_return reply;
+    if (claim.ids().empty()) {
+      co_await landed_.wait();
+      reply = co_await send(to, request);
+      continue;
+    }
+
+    const int missing_before = reply.missing_size();
+    const size_t gone_before = gone.size();
+    std::vector<Bytes> contents = co_await source_(claim.ids());
+    TICKREC_ASSERT(contents.size() == claim.ids().size());
+    for (size_t i = 0; i < contents.size(); ++i) {
+      if (contents[i].empty()) {
+        gone.insert(claim.ids()[i]);
+      } else {
+        request.add_objects(std::move(contents[i]));
+      }
+      const size_t enough = i + 1 == contents.size() ? 1 : kMessageBytes;
+      if (object_bytes(request) >= enough) reply = co_await send(to, request);
+    }
+    if (reply.missing_size() >= missing_before && gone.size() == gone_before) ++setbacks;
+  }
+  fail(Cause::kUnavailable, "the recorder at {} does not keep the objects that it is sent", to);
+}
+
+os::Task<Store::Reply> Courier::deliver(os::Address to, Store request) {
+  return converse(std::move(to), std::move(request));
+}
+
+os::Task<Keep::Reply> Courier::deliver(os::Address to, Keep request) {
+  return converse(std::move(to), std::move(request));
+}
+
+}  // namespace tickrec::protocol

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "os/host.hpp"
+#include "os/signal.hpp"
+#include "protocol/recorder.pb.h"
+
+namespace tickrec::protocol {
+
+// Gives the content of a few objects: one entry for each id, in order, and empty for an object that
+// is gone. It throws kUnavailable if it cannot tell.
+using ObjectSource = std::function<os::Task<std::vector<Bytes>>(std::vector<ObjectId>)>;
+
+// Takes pieces or a hold to one recorder, and then the objects that the recorder says it lacks.
+// Deliveries that run side by side never send one object to one recorder twice.
+class Courier {
+ public:
+  // `timeout` is for each message, which has about a megabyte of objects at most.
+  Courier(os::Host& host, ObjectSource source, os::Duration timeout = std::chrono::seconds(10))
+      : host_(host), source_(std::move(source)), timeout_(timeout), landed_(host.loop) {}
+
+  // Both return the recorder's last reply. What that still lists as missing is gone from the
+  // source too. Objects that are already in the request go with the first message.
+  os::Task<Store::Reply> deliver(os::Address to, Store request);
+  os::Task<Keep::Reply> deliver(os::Address to, Keep request);
+
+  os::Host& host() const { return host_; }
+
+ private:
+  class Claim;
+  template <typename Request>
+  os::Task<typename Request::Reply> converse(os::Address to, Request request);
+  template <typename Request>
+  os::Task<typename Request::Reply> send(os::Address to, Request& request);
+
+  os::Host& host_;
+  ObjectSource source_;
+  os::Duration timeout_;
+  std::set<std::pair<os::Address, ObjectId>> in_flight_;
+  os::Signal landed_;
+};
+
+}  // namespace tickrec::protocol

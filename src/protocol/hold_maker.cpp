@@ -1,0 +1,315 @@
+#include "protocol/hold_maker.hpp"
+
+#include <algorithm>
+#include <deque>
+#include <map>
+
+#include "base/text.hpp"
+#include "os/scope.hpp"
+#include "protocol/gateway.pb.h"
+
+namespace tickrec::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+using Answer = HoldResult::Answer;
+
+// A recorder that has not answered in this time is pinged, and has as long again for the ping.
+// A second recorder may need a whole base, so one that is merely busy syncing is worth waiting for.
+constexpr os::Duration kPatience = 75ms;
+// Once another recorder is done, one that has taken this many times its patience is slow.
+constexpr int kSlowFactor = 6;
+constexpr int kLossesThatEndAZone = 2;
+constexpr size_t kMaxAsked = 32;
+constexpr uint32_t kPlacedAtOnce = 8;
+
+struct Candidate {
+  enum class State : uint8_t { kUntried, kAsked, kStalled, kHeld, kFull, kFailed };
+  RecorderInfo info;
+  State state = State::kUntried;
+
+  // Until a recorder has answered, its address may be all that is known.
+  const std::string& machine() const {
+    return info.machine().empty() ? info.address() : info.machine();
+  }
+};
+using State = Candidate::State;
+
+// The failure domains that some copies cover.
+struct Spread {
+  std::set<std::string> machines;
+  std::set<std::string> zones;
+
+  void add(const Candidate& candidate) {
+    machines.insert(candidate.machine());
+    if (!candidate.info.zone().empty()) zones.insert(candidate.info.zone());
+  }
+  bool lacks_zone_of(const Candidate& candidate) const {
+    return !candidate.info.zone().empty() && !zones.contains(candidate.info.zone());
+  }
+};
+
+class Attempt {
+ public:
+  Attempt(Courier& courier, HoldOrder order)
+      : courier_(courier),
+        host_(courier.host()),
+        order_(std::move(order)),
+        changed_(host_.loop),
+        tasks_(host_.loop) {
+    learn(order_.candidates);
+  }
+
+  os::Task<HoldResult> run() {
+    const os::Time deadline = host_.loop.now() + order_.timeout;
+    while (!decided_ && !enough(spread({State::kHeld})) && host_.loop.now() < deadline) {
+      ask_enough();
+      if (!searching_ && spread({State::kAsked, State::kStalled}).machines.empty()) break;
+      co_await changed_.wait_until(deadline);
+    }
+    conclude();
+    co_return std::move(result_);
+  }
+
+ private:
+  void learn(const std::vector<RecorderInfo>& recorders) {
+    for (const RecorderInfo& info : recorders) {
+      const auto same = [&](const Candidate& known) {
+        return known.info.address() == info.address();
+      };
+      if (std::ranges::none_of(candidates_, same)) candidates_.push_back({info});
+      if (!info.zone().empty()) order_.zones.insert(info.zone());
+    }
+  }
+
+  Spread spread(std::initializer_list<State> states) const {
+    Spread covered;
+    for (const Candidate& candidate : candidates_) {
+      if (std::ranges::count(states, candidate.state) > 0) covered.add(candidate);
+    }
+    return covered;
+  }
+
+  bool enough(const Spread& covered) const {
+    return covered.machines.size() >= order_.copies && covered.zones.size() >= zones_needed();
+  }
+
+  // As many as are within reach, and at least two if there are two.
+  size_t zones_needed() const {
+    Spread reachable = spread({State::kHeld, State::kAsked});
+    const std::set<std::string> taken = reachable.machines;
+    std::map<std::string, int> losses;
+    for (const Candidate& candidate : candidates_) {
+      if (candidate.state == State::kStalled || candidate.state == State::kFailed)
+        ++losses[candidate.info.zone()];
+    }
+    for (const Candidate& candidate : candidates_) {
+      if (candidate.state == State::kUntried && !taken.contains(candidate.machine()) &&
+          losses[candidate.info.zone()] < kLossesThatEndAZone)
+        reachable.add(candidate);
+    }
+    const size_t at_least = std::min<size_t>(2, order_.zones.size());
+    return std::min<size_t>(order_.copies, std::max(at_least, reachable.zones.size()));
+  }
+
+  void ask_enough() {
+    while (result_.asked.size() < kMaxAsked) {
+      const Spread covered = spread({State::kHeld, State::kAsked});
+      if (enough(covered)) return;
+      Candidate* next = best_addition(covered);
+      if (next == nullptr) {
+        if (order_.more && !std::exchange(searching_, true)) tasks_.spawn(search());
+        return;
+      }
+      next->state = State::kAsked;
+      result_.asked.push_back(next->info.address());
+      tasks_.spawn(ask(*next));
+      tasks_.spawn(watch(*next, patience_));
+    }
+  }
+
+  // The first candidate on a new machine, and in a new zone if one is still needed.
+  Candidate* best_addition(const Spread& covered) {
+    const bool needs_zone = covered.zones.size() < zones_needed();
+    Candidate* fallback = nullptr;
+    for (Candidate& candidate : candidates_) {
+      if (candidate.state != State::kUntried || covered.machines.contains(candidate.machine()))
+        continue;
+      if (!needs_zone || covered.lacks_zone_of(candidate)) return &candidate;
+      if (fallback == nullptr && covered.machines.size() < order_.copies) fallback = &candidate;
+    }
+    return fallback;
+  }
+
+  os::Task<> search() {
+    std::vector<RecorderInfo> known;
+    for (const Candidate& candidate : candidates_) known.push_back(candidate.info);
+    auto found = co_await os::attempt(order_.more(known));
+    if (found) learn(*found);
+    if (candidates_.size() == known.size()) order_.more = nullptr;
+    searching_ = false;
+    changed_.notify();
+  }
+
+  os::Task<> ask(Candidate& candidate) {
+    Keep request;
+    *request.mutable_hold() = order_.hold;
+    for (const Bytes& object : order_.attached) request.add_objects(object);
+    auto delivery = courier_.deliver(candidate.info.address(), std::move(request));
+    auto reply = co_await os::attempt(std::move(delivery));
+    if (reply) {
+      take(candidate, *reply);
+    } else {
+      last_error_ = reply.error().what();
+      give_up_on(candidate, State::kFailed);
+    }
+    changed_.notify();
+  }
+
+  void take(Candidate& candidate, const Keep::Reply& reply) {
+    // Copies are counted by what the recorder says of itself, never by a list that may be stale.
+    const os::Address address = candidate.info.address();
+    candidate.info = reply.recorder();
+    candidate.info.set_address(address);
+    if (!candidate.info.zone().empty()) order_.zones.insert(candidate.info.zone());
+    candidate.state = State::kFailed;
+
+    if (reply.answer() == Keep::Reply::HELD) {
+      candidate.state = State::kHeld;
+      result_.holders.push_back(candidate.info);
+      const auto share_bytes = static_cast<double>(std::max<uint64_t>(1, reply.share_bytes()));
+      result_.share_used =
+          std::max(result_.share_used, static_cast<double>(reply.held_bytes()) / share_bytes);
+    } else if (reply.answer() == Keep::Reply::SHARE_FULL) {
+      candidate.state = State::kFull;
+      full_held_bytes_ += reply.held_bytes();
+      full_share_bytes_ += reply.share_bytes();
+    } else if (reply.answer() == Keep::Reply::MISSING) {
+      for (const Bytes& id : reply.missing()) result_.gone.emplace(id);
+      decide(Answer::kObjectsGone, "part of the window was evicted before it could be held");
+    } else if (reply.answer() == Keep::Reply::ENDED) {
+      decide(Answer::kEnded, "the mark has been released");
+    }
+  }
+
+  // A stalled recorder is replaced, but still counts if it answers after all.
+  os::Task<> watch(Candidate& candidate, os::Duration patience) {
+    const os::Time slow_at = host_.loop.now() + kSlowFactor * patience;
+    while (true) {
+      co_await os::sleep(host_.loop, patience);
+      if (candidate.state != State::kAsked) co_return;
+      if (host_.loop.now() >= slow_at && !result_.holders.empty()) break;
+      const Ping ping;
+      const auto alive = co_await os::attempt(call(host_, candidate.info.address(), ping, patience));
+      if (candidate.state != State::kAsked) co_return;
+      if (!alive) break;
+    }
+    // The trouble may be this machine's own link, which more calls would only make worse.
+    patience_ = std::max(patience_, 2 * patience);
+    give_up_on(candidate, State::kStalled);
+    changed_.notify();
+  }
+
+  void give_up_on(Candidate& candidate, State state) const {
+    candidate.state = state;
+    if (order_.on_trouble) order_.on_trouble(candidate.info.address());
+  }
+
+  void decide(Answer answer, std::string problem) {
+    if (decided_ && result_.answer == Answer::kEnded) return;
+    decided_ = true;
+    result_.answer = answer;
+    result_.problem = std::move(problem);
+  }
+
+  void conclude() {
+    const Spread held = spread({State::kHeld});
+    if (enough(held)) return decide(Answer::kHeld, "");
+    if (decided_) return;
+    // Recorders that are down are no reason to say "full": the rest must suffice but for their shares.
+    if (full_share_bytes_ > 0 && enough(spread({State::kHeld, State::kFull}))) {
+      return decide(Answer::kShareFull,
+                    fmt::format("the share of storage for marks is full: {} recorders are needed "
+                                "and {} had room; the others hold {} of their {}. List marks with "
+                                "`tickrec marks`, free some with `tickrec release`, and try again",
+                                order_.copies, held.machines.size(), format_size(full_held_bytes_),
+                                format_size(full_share_bytes_)));
+    }
+    decide(Answer::kUnreachable,
+           fmt::format("recorders on {} machines{} are needed and {} answered ({}); see `tickrec "
+                       "status`",
+                       order_.copies, zones_needed() > 1 ? " in more than one zone" : "",
+                       held.machines.size(), last_error_));
+  }
+
+  Courier& courier_;
+  os::Host& host_;
+  HoldOrder order_;
+  std::deque<Candidate> candidates_;  // Tasks keep references into it.
+  os::Duration patience_ = kPatience;
+  bool searching_ = false;
+  bool decided_ = false;
+  uint64_t full_held_bytes_ = 0;
+  uint64_t full_share_bytes_ = 0;
+  std::string last_error_ = "no others were found";
+  HoldResult result_;
+  os::Signal changed_;
+  os::Scope tasks_;
+};
+
+os::Task<std::vector<RecorderInfo>> place(Gateways& gateways, Place request) {
+  const Place::Reply reply = co_await gateways.call(request, 2s);
+  co_return std::vector<RecorderInfo>(reply.recorders().begin(), reply.recorders().end());
+}
+
+os::Task<std::vector<os::Address>> append_everywhere(os::Host& host, Append request,
+                                                     std::vector<os::Address> recorders) {
+  os::Group<os::Address, Append::Reply> calls(host.loop);
+  for (const os::Address& to : recorders) calls.add(to, call(host, to, request, 2s));
+  while (auto finished = co_await calls.next()) {
+    if (finished->outcome) std::erase(recorders, finished->key);
+  }
+  co_return recorders;
+}
+
+}  // namespace
+
+MoreRecorders placed_by(Gateways& gateways, const format::SessionInfo& session) {
+  Place request;
+  request.set_session(session.id());
+  request.set_map(session.map());
+  request.set_machine(session.machine());
+  request.set_count(kPlacedAtOnce);
+  return [&gateways, request](const std::vector<RecorderInfo>& known) {
+    Place others = request;
+    for (const RecorderInfo& info : known) {
+      if (!info.id().empty()) others.add_avoid(info.id());
+    }
+    return place(gateways, std::move(others));
+  };
+}
+
+void HoldResult::require_held() const {
+  if (held()) return;
+  throw Error(answer == Answer::kUnreachable ? Cause::kUnavailable : Cause::kRefused, problem);
+}
+
+os::Task<HoldResult> make_hold(Courier& courier, HoldOrder order) {
+  TICKREC_ASSERT(order.copies > 0 && order.hold.id().size() == HoldId::kSize);
+  Attempt attempt(courier, std::move(order));
+  co_return co_await attempt.run();
+}
+
+os::Task<std::vector<os::Address>> withdraw_hold(os::Host& host, const format::Hold& hold,
+                                                 std::vector<os::Address> asked) {
+  // A tombstone without a hold id would release the whole mark.
+  TICKREC_ASSERT(hold.id().size() == HoldId::kSize);
+  Append request;
+  format::Tombstone& tombstone = *request.add_tombstones();
+  tombstone.set_mark(hold.mark().id());
+  tombstone.set_hold(hold.id());
+  tombstone.set_unix_ms(host.loop.unix_ms());
+  return append_everywhere(host, std::move(request), std::move(asked));
+}
+
+}  // namespace tickrec::protocol

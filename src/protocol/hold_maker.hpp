@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "format/records.hpp"
+#include "protocol/courier.hpp"
+#include "protocol/rpc.hpp"
+
+// The one way to put a hold on enough recorders to acknowledge it (rules 8 and 11).
+//
+//   HoldResult result = co_await make_hold(courier, order);
+//   if (!result.held()) co_await withdraw_hold(host, order.hold, result.asked);
+namespace tickrec::protocol {
+
+// Names more recorders to try, best first, given those that are already known. None ends the search.
+using MoreRecorders = std::function<os::Task<std::vector<RecorderInfo>>(std::vector<RecorderInfo>)>;
+// Asks the gateways, which must outlive the result.
+MoreRecorders placed_by(Gateways& gateways, const format::SessionInfo& session);
+
+struct HoldOrder {
+  format::Hold hold;  // With a fresh random id.
+  unsigned copies = 3;
+  // Best first: those that already have the objects. An address alone will do.
+  std::vector<RecorderInfo> candidates;
+  MoreRecorders more;           // Optional. Used when the candidates run out.
+  std::set<std::string> zones;  // Zones known to exist, besides those of the candidates.
+  std::vector<Bytes> attached;  // Objects that no recorder has yet; they save a round trip.
+  os::Duration timeout = std::chrono::seconds(60);
+  // Optional. Told at once of each recorder that fails or falls silent.
+  std::function<void(const os::Address&)> on_trouble;
+};
+
+struct HoldResult {
+  enum class Answer : uint8_t {
+    kHeld,         // Synced on `copies` machines, across zones: it may be acknowledged.
+    kShareFull,    // Too few recorders have room.
+    kObjectsGone,  // See `gone`. A smaller hold may still work.
+    kEnded,        // The mark was released, or this hold withdrawn.
+    kUnreachable,  // Too few recorders answered. The same order may be tried again.
+  };
+  Answer answer = Answer::kUnreachable;
+  std::string problem;  // For a user: what went wrong and what to do. Empty if held.
+  std::vector<RecorderInfo> holders;
+  std::vector<os::Address> asked;  // Any of these may have the hold.
+  std::set<ObjectId> gone;
+  double share_used = 0;  // Of the fullest holder, from 0 to 1.
+
+  bool held() const { return answer == Answer::kHeld; }
+  // Throws `problem` unless held: as kUnavailable if unreachable, and otherwise as kRefused.
+  void require_held() const;
+};
+
+// Asks `copies` recorders at once, and brings in another for each that is full, fails or falls
+// silent. It never withdraws anything.
+os::Task<HoldResult> make_hold(Courier& courier, HoldOrder order);
+
+// Ends a hold that was never acknowledged and never will be. Returns the recorders that did not
+// confirm. If any did, the gateways pass the tombstone on to the rest.
+os::Task<std::vector<os::Address>> withdraw_hold(os::Host& host, const format::Hold& hold,
+                                                 std::vector<os::Address> asked);
+
+}  // namespace tickrec::protocol
