@@ -18,7 +18,9 @@ PieceList in_order(const std::vector<Piece>& pieces, Piece::Kind kind, Step last
     if (piece.kind() == kind && first_of(&piece) <= std::min(last, last_of(&piece)))
       sorted.push_back(&piece);
   }
-  std::ranges::stable_sort(sorted, {}, first_of);
+  std::ranges::stable_sort(sorted, [](const Piece* left, const Piece* right) {
+    return std::pair(first_of(left), last_of(right)) < std::pair(first_of(right), last_of(left));
+  });
   PieceList useful;
   for (const Piece* piece : sorted) {
     if (useful.empty() || last_of(piece) > last_of(useful.back())) useful.push_back(piece);

@@ -8,6 +8,8 @@
 namespace tickrec::protocol {
 namespace {
 
+constexpr os::Duration kTimeout = std::chrono::seconds(4);
+constexpr os::Duration kTimeoutPerByte = std::chrono::microseconds(10);  // 100 kB/s.
 constexpr size_t kBatchObjects = 32;
 constexpr size_t kMessageBytes = limits::kMiB;
 constexpr size_t kUrgentBytes = 64 * limits::kKiB;
@@ -48,8 +50,10 @@ class Courier::Claim {
 
 template <typename Request>
 os::Task<typename Request::Reply> Courier::send(os::Address to, Request& request) {
-  const os::Lane lane = object_bytes(request) > kUrgentBytes ? os::Lane::kBulk : os::Lane::kUrgent;
-  auto sent = call(host_, std::move(to), request, timeout_, lane);
+  const size_t bytes = object_bytes(request);
+  const os::Lane lane = bytes > kUrgentBytes ? os::Lane::kBulk : os::Lane::kUrgent;
+  const os::Duration timeout = kTimeout + kTimeoutPerByte * static_cast<int64_t>(bytes);
+  auto sent = call(host_, std::move(to), request, timeout, lane);
   request.clear_objects();
   return sent;
 }
@@ -97,6 +101,12 @@ os::Task<Store::Reply> Courier::deliver(os::Address to, Store request) {
 
 os::Task<Keep::Reply> Courier::deliver(os::Address to, Keep request) {
   return converse(std::move(to), std::move(request));
+}
+
+os::Task<bool> ping(os::Host& host, os::Address to, os::Duration timeout) {
+  const Fetch nothing;
+  const auto reply = co_await os::attempt(call(host, std::move(to), nothing, timeout));
+  co_return reply || reply.error().cause() != Cause::kUnavailable;
 }
 
 }  // namespace tickrec::protocol

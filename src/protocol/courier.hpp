@@ -20,9 +20,8 @@ using ObjectSource = std::function<os::Task<std::vector<Bytes>>(std::vector<Obje
 // Deliveries that run side by side never send one object to one recorder twice.
 class Courier {
  public:
-  // `timeout` is for each message, which has about a megabyte of objects at most.
-  Courier(os::Host& host, ObjectSource source, os::Duration timeout = std::chrono::seconds(10))
-      : host_(host), source_(std::move(source)), timeout_(timeout), landed_(host.loop) {}
+  Courier(os::Host& host, ObjectSource source)
+      : host_(host), source_(std::move(source)), landed_(host.loop) {}
 
   // Both return the recorder's last reply. What that still lists as missing is gone from the
   // source too. Objects that are already in the request go with the first message.
@@ -40,9 +39,11 @@ class Courier {
 
   os::Host& host_;
   ObjectSource source_;
-  os::Duration timeout_;
   std::set<std::pair<os::Address, ObjectId>> in_flight_;
   os::Signal landed_;
 };
+
+// Whether a recorder answers in time. It also keeps the connection warm.
+os::Task<bool> ping(os::Host& host, os::Address to, os::Duration timeout);
 
 }  // namespace tickrec::protocol

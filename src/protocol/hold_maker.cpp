@@ -199,8 +199,7 @@ class Attempt {
       co_await os::sleep(host_.loop, patience);
       if (candidate.state != State::kAsked) co_return;
       if (host_.loop.now() >= slow_at && !result_.holders.empty()) break;
-      const Ping ping;
-      const auto alive = co_await os::attempt(call(host_, candidate.info.address(), ping, patience));
+      const bool alive = co_await ping(host_, candidate.info.address(), patience);
       if (candidate.state != State::kAsked) co_return;
       if (!alive) break;
     }
@@ -226,7 +225,8 @@ class Attempt {
     const Spread held = spread({State::kHeld});
     if (enough(held)) return decide(Answer::kHeld, "");
     if (decided_) return;
-    // Recorders that are down are no reason to say "full": the rest must suffice but for their shares.
+    // Recorders that are down are no reason to say "full": the rest must suffice but for their
+    // shares.
     if (full_share_bytes_ > 0 && enough(spread({State::kHeld, State::kFull}))) {
       return decide(Answer::kShareFull,
                     fmt::format("the share of storage for marks is full: {} recorders are needed "

@@ -15,7 +15,8 @@
 //   if (!result.held()) co_await withdraw_hold(host, order.hold, result.asked);
 namespace tickrec::protocol {
 
-// Names more recorders to try, best first, given those that are already known. None ends the search.
+// Names more recorders to try, best first, given those that are already known. None ends the
+// search.
 using MoreRecorders = std::function<os::Task<std::vector<RecorderInfo>>(std::vector<RecorderInfo>)>;
 // Asks the gateways, which must outlive the result.
 MoreRecorders placed_by(Gateways& gateways, const format::SessionInfo& session);

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/limits.hpp"
+#include "os/host.hpp"
+
+namespace tickrec::uplink {
+
+// Lengths of play are in seconds of steps, so they hold for a room that steps flat out too.
+struct UplinkOptions {
+  std::vector<os::Address> gateways;
+  std::vector<os::Address> recorders;  // To try when no gateway answers.
+  unsigned copies = 3;
+  std::string machine;
+  // Shared by a machine's uplinks: the recorders last heard of, and recent crashes. May be empty.
+  os::Path cache;
+
+  uint32_t base_interval_s = 60;
+  uint32_t window_s = 30;  // Before the marked step, unless the press says otherwise.
+  uint32_t aftermath_s = 10;
+  uint32_t lead_up_s = 600;
+
+  // How much may wait for recorders before the oldest is shed.
+  uint64_t screenshot_buffer_bytes = 16 * limits::kMiB;
+  uint64_t frames_buffer_bytes = 4 * limits::kMiB;
+  uint64_t checkpoint_buffer_bytes = 32 * limits::kMiB;  // Or one world, if that is more.
+  uint64_t log_buffer_bytes = 256 * limits::kMiB;
+  uint32_t spool_slots = 1 << 18;  // One for each piece, object and unfinished mark.
+
+  // How long to go on trying after the room has ended.
+  os::Duration linger = std::chrono::minutes(15);
+};
+
+}  // namespace tickrec::uplink

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "format/build.hpp"
+#include "link/room_feed.hpp"
+#include "os/host.hpp"
+#include "uplink/client_sink.hpp"
+#include "uplink/options.hpp"
+
+namespace tickrec::uplink {
+
+// Takes one room's history to the recorders, and saves its marks. It starts in its constructor, and
+// destroying it at any moment is as good as a crash: the next one, on the same spool, carries on.
+class Uplink {
+ public:
+  // `spool` is empty for a session's first uplink, and need never be synced. `load_build` is called
+  // only if the spool has no build yet.
+  Uplink(os::Host& host, UplinkOptions options, link::RoomFeed& room,
+         std::shared_ptr<os::File> spool, const std::function<format::PackedBuild()>& load_build);
+  ~Uplink();
+
+  // Looks at the room now. It does so by itself twice a second; call this when a press is waiting.
+  void poll();
+
+  // Ends once the room has, and everything is saved (true) or `linger` has passed (false).
+  os::Task<bool> finished();
+
+  ClientSink& clients();
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tickrec::uplink
