@@ -11,7 +11,8 @@
 namespace tickrec::format {
 namespace {
 
-constexpr std::array<char, 4> kMagic{'T', 'R', 'L', 1};
+using Magic = std::array<char, 4>;
+constexpr Magic kMagic{'T', 'R', 'L', 1};
 constexpr uint8_t kHasHash = 1;
 constexpr uint8_t kHasMessages = 2;
 
@@ -124,7 +125,7 @@ Packed pack_run(std::span<const StepRecord> records) {
 
 std::vector<StepRecord> decode_run(BytesView run) {
   ByteReader in(run);
-  if (in.fixed<decltype(kMagic)>() != kMagic)
+  if (in.fixed<Magic>() != kMagic)
     fail(Cause::kDamaged, "the object is not a log run of version {}", int{kMagic.back()});
   const Step first(in.varint());
   const uint64_t count = in.varint();

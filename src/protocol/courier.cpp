@@ -104,9 +104,9 @@ os::Task<Keep::Reply> Courier::deliver(os::Address to, Keep request) {
 }
 
 os::Task<bool> ping(os::Host& host, os::Address to, os::Duration timeout) {
-  const Fetch nothing;
-  const auto reply = co_await os::attempt(call(host, std::move(to), nothing, timeout));
-  co_return reply || reply.error().cause() != Cause::kUnavailable;
+  const Ping request;
+  const auto reply = co_await os::attempt(call(host, std::move(to), request, timeout));
+  co_return static_cast<bool>(reply);
 }
 
 }  // namespace tickrec::protocol

@@ -14,9 +14,6 @@ namespace {
 using namespace std::chrono_literals;
 using Answer = HoldResult::Answer;
 
-// A recorder that has not answered in this time is pinged, and has as long again for the ping.
-// A second recorder may need a whole base, so one that is merely busy syncing is worth waiting for.
-constexpr os::Duration kPatience = 75ms;
 // Once another recorder is done, one that has taken this many times its patience is slow.
 constexpr int kSlowFactor = 6;
 constexpr int kLossesThatEndAZone = 2;
@@ -124,7 +121,7 @@ class Attempt {
       next->state = State::kAsked;
       result_.asked.push_back(next->info.address());
       tasks_.spawn(ask(*next));
-      tasks_.spawn(watch(*next, patience_));
+      tasks_.spawn(watch(*next, order_.patience));
     }
   }
 
@@ -204,7 +201,7 @@ class Attempt {
       if (!alive) break;
     }
     // The trouble may be this machine's own link, which more calls would only make worse.
-    patience_ = std::max(patience_, 2 * patience);
+    order_.patience = std::max(order_.patience, 2 * patience);
     give_up_on(candidate, State::kStalled);
     changed_.notify();
   }
@@ -246,7 +243,6 @@ class Attempt {
   os::Host& host_;
   HoldOrder order_;
   std::deque<Candidate> candidates_;  // Tasks keep references into it.
-  os::Duration patience_ = kPatience;
   bool searching_ = false;
   bool decided_ = false;
   uint64_t full_held_bytes_ = 0;

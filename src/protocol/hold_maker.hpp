@@ -30,6 +30,9 @@ struct HoldOrder {
   std::set<std::string> zones;  // Zones known to exist, besides those of the candidates.
   std::vector<Bytes> attached;  // Objects that no recorder has yet; they save a round trip.
   os::Duration timeout = std::chrono::seconds(60);
+  // A recorder that has not answered in this time is pinged, and is replaced if the ping takes as
+  // long again. Its replacement may need a whole base, so one that is merely busy is waited for.
+  os::Duration patience = std::chrono::milliseconds(75);
   // Optional. Told at once of each recorder that fails or falls silent.
   std::function<void(const os::Address&)> on_trouble;
 };
