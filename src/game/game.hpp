@@ -13,6 +13,7 @@
 namespace tickrec::game {
 
 using ingame::kWorldAddress;
+class Library;
 
 struct Message {
   uint32_t client = 0;  // Or TICKREC_EVERY_CLIENT.
@@ -48,7 +49,7 @@ class Game {
  public:
   // Throws kInvalid if the file was not built by tickrec_add_game().
   explicit Game(const std::filesystem::path& library);
-  ~Game();
+  ~Game();  // Unmaps the world too.
 
   const std::string& name() const;
   uint32_t steps_per_second() const;
@@ -74,8 +75,7 @@ class Game {
   void construct(uint64_t function, uint64_t first, uint64_t count);
 
  private:
-  class Loaded;
-  std::unique_ptr<Loaded> loaded_;
+  std::unique_ptr<Library> library_;
 };
 
 }  // namespace tickrec::game

@@ -1,0 +1,25 @@
+/* Added to the linker's default script, which puts .data and .bss, the globals, in the world. */
+
+/* The dynamic loader runs only the C++ runtime's constructors. The game's run when its world is
+   created, and never again. */
+SECTIONS {
+  .tickrec.constructors : {
+    HIDDEN(tickrec_constructors_begin = .);
+    KEEP(EXCLUDE_FILE(*libstdc++.a:* *libgcc*.a:* *crtbegin*.o *libtickrec_ingame.a:*)
+         *(SORT_BY_INIT_PRIORITY(.init_array.*)))
+    KEEP(EXCLUDE_FILE(*libstdc++.a:* *libgcc*.a:* *crtbegin*.o *libtickrec_ingame.a:*)
+         *(.init_array))
+    HIDDEN(tickrec_constructors_end = .);
+  }
+} INSERT AFTER .fini_array;
+
+/* The C++ runtime's globals point into libc, so they belong to the process and not to the world. */
+SECTIONS {
+  .tickrec.outside : {
+    *(.tickrec.outside .data.rel.local.DW.ref.* .data.DW.ref.* .tm_clone_table)
+    *libstdc++.a:*(.data .data.* .bss .bss.*)
+    *libgcc*.a:*(.data .data.* .bss .bss.*)
+    *libtickrec_ingame.a:*(.data .data.* .bss .bss.*)
+    *crtbegin*.o(.data .data.* .bss .bss.*)
+  }
+} INSERT AFTER .got.plt;

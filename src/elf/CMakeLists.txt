@@ -1,0 +1,1 @@
+tickrec_library(elf LINKS tickrec_base)

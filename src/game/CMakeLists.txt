@@ -1,0 +1,1 @@
+tickrec_library(game LINKS tickrec_elf ${CMAKE_DL_LIBS})

@@ -1,0 +1,160 @@
+// Carries out the loader's calls, on the game's own stack.
+#include <cerrno>
+#include <cstdarg>
+#include <cstdio>
+#include <cstring>
+#include <exception>
+
+#include "ingame/process.hpp"
+
+extern "C" {
+// From cmake/game_sections.ld.
+extern void (*const tickrec_constructors_begin[])();
+extern void (*const tickrec_constructors_end[])();
+// From enter.S.
+[[noreturn]] void tickrec_leave();
+// std::ios_base::Init::Init() and std::locale::classic(), if the game uses them.
+[[gnu::weak]] void _ZNSt8ios_base4InitC1Ev(void* object);
+[[gnu::weak]] void _ZNSt6locale7classicEv();
+}
+
+namespace tickrec::ingame {
+
+Process process;
+
+namespace {
+
+const tickrec_game& game = tickrec_game_definition;
+
+void* state() {
+  return owns_its_memory() ? process.own_state : reinterpret_cast<void*>(world_header().root);
+}
+
+void run_constructors() {
+  for (auto* next = tickrec_constructors_begin; next != tickrec_constructors_end; ++next) (*next)();
+}
+
+// A restored world skips the constructors that would start the C++ runtime, so this does it.
+void load() {
+  open_standard_streams();
+  char unused = 0;
+  if (_ZNSt8ios_base4InitC1Ev != nullptr) _ZNSt8ios_base4InitC1Ev(&unused);
+  if (_ZNSt6locale7classicEv != nullptr) _ZNSt6locale7classicEv();
+  if (owns_its_memory()) run_constructors();
+}
+
+void start_world() {
+  if (owns_its_memory()) return;
+  WorldHeader& world = world_header();
+  heap().add_region(world.heap_begin, world.heap_end);
+  const uint64_t free_before = heap().free_bytes();
+  run_constructors();
+  world.constructor_bytes = free_before - heap().free_bytes();
+}
+
+void save() {
+  if (!owns_its_memory()) return;
+  WorldHeader& world = world_header();
+  process.saved_bytes = 0;
+  game.save(state());
+  if (process.saved_bytes < world.saved_bytes) {
+    std::memset(reinterpret_cast<char*>(world.heap_begin + process.saved_bytes), 0,
+                world.saved_bytes - process.saved_bytes);
+  }
+  world.saved_bytes = process.saved_bytes;
+}
+
+void create(const Exchange& call) {
+  start_world();
+  WorldHeader& world = world_header();
+  void* created = game.create(call.arguments[0], call.input, call.input_bytes);
+  if (owns_its_memory()) {
+    process.own_state = created;
+    world.root = world.heap_begin;
+  } else {
+    world.root = reinterpret_cast<uint64_t>(created);
+  }
+  save();
+}
+
+void resume() {
+  if (!owns_its_memory()) return;
+  const WorldHeader& world = world_header();
+  process.own_state = game.load(reinterpret_cast<const void*>(world.root), world.saved_bytes);
+}
+
+// The constructors get a region of their own, so that the inherited heap goes on to give the same
+// addresses as it does in the original build.
+void adopt(uint64_t constructor_bytes, uint64_t spare_bytes) {
+  WorldHeader& world = world_header();
+  const auto extend = [&world](uint64_t bytes) {
+    if (!owns_its_memory()) heap().add_region(world.heap_end, world.heap_end + bytes);
+    world.heap_end += bytes;
+  };
+  const FreeLists inherited = world.free_lists;
+  world.free_lists = {};
+  extend(constructor_bytes);
+  if (!owns_its_memory()) run_constructors();
+  heap().seal();
+  world.free_lists = inherited;
+  if (spare_bytes > 0) extend(spare_bytes);
+}
+
+void carry_out(Exchange& call) {
+  const auto [first, second, third] = call.arguments;
+  switch (call.call) {
+    case Call::kLoad:
+      return load();
+    case Call::kHeapBytes:
+      start_world();
+      call.result = game.heap_bytes(call.input, call.input_bytes);
+      return;
+    case Call::kCreate:
+      return create(call);
+    case Call::kResume:
+      return resume();
+    case Call::kStep:
+      game.step(state(), call.step, call.actions, call.action_count);
+      return save();
+    case Call::kDraw:
+      return game.draw(state());
+    case Call::kAdopt:
+      return adopt(first, second);
+    case Call::kAllocate:
+      call.result = reinterpret_cast<uint64_t>(allocate_in_world(first, second));
+      return;
+    case Call::kRelease:
+      return release_in_world(reinterpret_cast<void*>(first));
+    case Call::kConstruct:
+      return reinterpret_cast<void (*)(uint64_t, uint64_t)>(first)(second, third);
+  }
+}
+
+}  // namespace
+
+void fail_call(const char* format, ...) {
+  va_list arguments;
+  va_start(arguments, format);
+  std::vsnprintf(exchange().failure, sizeof exchange().failure, format, arguments);
+  va_end(arguments);
+  if (exchange().failure[0] == '\0') std::strcpy(exchange().failure, "it gave no reason");
+  process.may_use_heap = false;
+  tickrec_leave();
+}
+
+extern "C" void tickrec_carry_out_call() {
+  Exchange& call = exchange();
+  process.may_use_heap = !owns_its_memory() && call.call != Call::kLoad && call.call != Call::kDraw;
+  process.outside_depth = 0;
+  errno = 0;
+  try {
+    carry_out(call);
+  } catch (const std::exception& exception) {
+    std::snprintf(call.failure, sizeof call.failure, "it threw an exception: %s", exception.what());
+  } catch (...) {
+    std::strcpy(call.failure, "it threw something that is not a std::exception");
+  }
+  process.may_use_heap = false;
+}
+
+}  // namespace tickrec::ingame
