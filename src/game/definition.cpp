@@ -12,8 +12,9 @@ tickrec_game read_definition(const elf::File& file) {
   }
   const elf::Symbol* symbol = file.symbol_named("tickrec_game_definition");
   if (symbol == nullptr || file.from(symbol->address).size() < sizeof(tickrec_game)) {
-    fail(Cause::kInvalid,
-         "the library has no symbols, which a hand-over needs: strip it with --strip-debug at most");
+    fail(
+        Cause::kInvalid,
+        "the library has no symbols, which a hand-over needs: strip it with --strip-debug at most");
   }
   const auto game = ByteReader(file.from(symbol->address)).fixed<tickrec_game>();
   if (game.interface_version != TICKREC_GAME_INTERFACE) {

@@ -129,7 +129,8 @@ char* __wrap_strdup(const char* text) { return __wrap_strndup(text, std::strlen(
 
 // Lua seeds itself from these two, so they give the room's age in game time.
 time_t __wrap_time(time_t* out) {
-  const auto age_s = static_cast<time_t>(exchange().step / tickrec_game_definition.steps_per_second);
+  const auto age_s =
+      static_cast<time_t>(exchange().step / tickrec_game_definition.steps_per_second);
   if (out != nullptr) *out = age_s;
   return age_s;
 }
