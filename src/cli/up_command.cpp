@@ -1,0 +1,108 @@
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "base/text.hpp"
+#include "cli/command.hpp"
+#include "local/cluster.hpp"
+#include "os/scope.hpp"
+
+namespace tickrec::cli {
+namespace {
+
+struct Up {
+  std::string folder = protocol::default_cluster_folder();
+  std::optional<uint64_t> port;
+  uint64_t recorders = 5;
+  bool detach = false;
+
+  void declare(Arguments& arguments) {
+    arguments.optional("--dir", folder, "Its data and settings (default: ~/.local/state/tickrec)");
+    arguments.optional("--port", port,
+                       "The first of its ports (default: the first free from 7400)");
+    arguments.optional("--size", recorders, "How many recorders (default: 5)");
+    arguments.flag("--detach", detach, "Leave it running, until 'tickrec down'");
+  }
+
+  Exit run(Context& context) const {
+    if (recorders < 1 || recorders > 64) fail(Cause::kInvalid, "--size must be from 1 to 64");
+    const local::Layout layout(std::filesystem::absolute(folder),
+                               port ? *port : local::Layout::find_ports(recorders), recorders);
+    std::vector<std::string> passed_on;
+    for (const auto& [key, value] : context.flags()) {
+      passed_on.insert(passed_on.end(), {protocol::setting_flag(key), value});
+    }
+    local::Cluster cluster(os::RealHost().host(), layout, passed_on);
+
+    os::RealHost real(protocol::load_settings({{"config", layout.user_settings()}}).credentials);
+    real.run(serve(real, context, layout, cluster));
+    return Exit::kOk;
+  }
+
+  os::Task<> serve(os::RealHost& real, Context& context, const local::Layout& layout,
+                   local::Cluster& cluster) const {
+    enum class Event : uint8_t { kReady, kStop };
+    os::Group<Event> events(real.loop());
+    events.add(Event::kStop, real.stop_requested());
+    events.add(Event::kReady, cluster.ready(real.host()));
+    auto first = co_await events.next();
+    if (!first->outcome) throw Error(first->outcome.error());
+    if (first->key == Event::kReady) {
+      announce(context, layout, cluster);
+      if (detach) co_return cluster.detach();
+      co_await events.next();
+    }
+    local::stop_cluster(layout.folder());
+  }
+
+  void announce(Context& context, const local::Layout& layout,
+                const local::Cluster& cluster) const {
+    if (context.json()) {
+      Json members;
+      for (const auto& [member, process] : cluster.running()) {
+        members.push_back({{"name", member.name},
+                           {"pid", process.pid()},
+                           {"listen", member.listen},
+                           {"http", member.http}});
+      }
+      return Context::print(
+          {{"config", layout.user_settings()}, {"web", layout.web_page()}, {"members", members}});
+    }
+    fmt::print("A cluster of {} recorders is running on loopback.\n  Web page: {}\n", recorders,
+               layout.web_page());
+    const bool usual = layout.folder() == protocol::default_cluster_folder();
+    if (!usual) {
+      fmt::print("  To use it: export TICKREC_CONFIG={}\n",
+                 printable(layout.user_settings().native()));
+    }
+    const std::string down = usual ? "tickrec down" : "tickrec down --dir " + printable(folder);
+    fmt::print("  To stop it: {}\n", detach ? down : "Ctrl-C");
+    std::fflush(stdout);
+  }
+};
+
+struct Down {
+  std::string folder = protocol::default_cluster_folder();
+
+  void declare(Arguments& arguments) {
+    arguments.optional("--dir", folder, "The folder that 'tickrec up' was given");
+  }
+
+  Exit run(Context& context) const {
+    const size_t stopped = local::stop_cluster(folder);
+    if (context.json()) {
+      Context::print({{"stopped", stopped}});
+    } else if (stopped == 0) {
+      fmt::print("No cluster is running in {}.\n", printable(folder));
+    } else {
+      fmt::print("Stopped the cluster. Its recordings stay in {}.\n", printable(folder));
+    }
+    return Exit::kOk;
+  }
+};
+
+const Registered<Up> kUp("up", "Start a whole cluster on this machine",
+                         "tickrec up --detach --budget 20GB");
+const Registered<Down> kDown("down", "Stop the cluster that 'tickrec up' started", "tickrec down");
+
+}  // namespace
+}  // namespace tickrec::cli

@@ -1,0 +1,1 @@
+tickrec_library(local LINKS tickrec_protocol)

@@ -1,0 +1,1 @@
+tickrec_library(sim LINKS tickrec_protocol)

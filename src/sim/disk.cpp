@@ -1,0 +1,116 @@
+// os::Disk on top of a Storage.
+#include "os/signal.hpp"
+#include "sim/storage.hpp"
+
+namespace tickrec::sim {
+namespace {
+
+struct Device {
+  os::Signal::Wait sync_delay() const {
+    return os::sleep(loop, random.up_to(storage.longest_sync));
+  }
+  uint64_t free_bytes() const {
+    return storage.capacity_bytes - std::min(storage.capacity_bytes, storage.used_bytes());
+  }
+
+  Storage& storage;
+  os::Loop& loop;
+  os::Random& random;
+};
+
+class File : public os::File {
+ public:
+  File(Device device, std::shared_ptr<Inode> inode) : device_(device), inode_(std::move(inode)) {}
+  ~File() override {
+    if (inode_->locked_by == this) inode_->locked_by = nullptr;
+  }
+
+  uint64_t size() override { return inode_->cached.size; }
+  Bytes read(uint64_t offset, size_t size) override { return inode_->cached.read(offset, size); }
+  void write(uint64_t offset, BytesView bytes) override {
+    allocate(offset, bytes.size());
+    inode_->cached.write(offset, bytes);
+  }
+  void truncate(uint64_t size) override { inode_->cached.resize(size); }
+  void allocate(uint64_t offset, uint64_t count) override {
+    if (offset + count <= size()) return;
+    if (offset + count - size() > device_.free_bytes()) fail(Cause::kDiskFull, "the disk is full");
+    truncate(offset + count);
+  }
+  void discard(uint64_t offset, uint64_t size) override { inode_->cached.zero(offset, size); }
+  void start_writeback(uint64_t /*offset*/, uint64_t /*size*/) override {}
+  void forget_cached(uint64_t /*offset*/, uint64_t /*size*/) override {}
+  os::Task<> sync() override { return sync(device_, inode_); }
+  bool try_lock() override {
+    if (inode_->locked_by == nullptr) inode_->locked_by = this;
+    return inode_->locked_by == this;
+  }
+
+ private:
+  // Only what was written before it began becomes durable.
+  static os::Task<> sync(Device device, std::shared_ptr<Inode> inode) {
+    const Content written = inode->cached;
+    const uint64_t number = ++inode->syncs_begun;
+    co_await device.sync_delay();
+    if (device.storage.syncs_to_fail > 0) {
+      --device.storage.syncs_to_fail;
+      const uint64_t size = inode->cached.size;
+      inode->cached = inode->durable;
+      inode->cached.resize(size);
+      fail(Cause::kSystem, "could not sync: Input/output error");
+    }
+    if (number < inode->newest_durable_sync) co_return;
+    inode->newest_durable_sync = number;
+    inode->durable = written;
+  }
+
+  Device device_;
+  std::shared_ptr<Inode> inode_;
+};
+
+class Disk : public os::Disk {
+ public:
+  explicit Disk(Device device) : device_(device), names_(device.storage.names) {}
+
+  std::shared_ptr<os::File> open(const os::Path& path, IfMissing if_missing) override {
+    if (if_missing == IfMissing::kCreate) names_.try_emplace(path, std::make_shared<Inode>());
+    return std::make_shared<File>(device_, find(path));
+  }
+  std::vector<std::string> list(const os::Path& folder) override {
+    std::vector<std::string> found;
+    for (const auto& [path, inode] : names_) {
+      if (path.parent_path() == folder) found.push_back(path.filename());
+    }
+    return found;
+  }
+  void make_folder(const os::Path& /*folder*/) override {}
+  void remove(const os::Path& path) override { names_.erase(path); }
+  void rename(const os::Path& from, const os::Path& to) override {
+    names_[to] = find(from);
+    names_.erase(from);
+  }
+  os::Task<> sync_folder(os::Path folder) override {
+    co_await device_.sync_delay();
+    Storage::Names& durable = device_.storage.durable_names;
+    std::erase_if(durable, [&](const auto& name) { return name.first.parent_path() == folder; });
+    for (const std::string& name : list(folder)) durable[folder / name] = names_[folder / name];
+  }
+  uint64_t free_bytes(const os::Path& /*folder*/) override { return device_.free_bytes(); }
+
+ private:
+  std::shared_ptr<Inode> find(const os::Path& path) const {
+    if (!names_.contains(path)) fail(Cause::kNotFound, "{} does not exist", path.native());
+    return names_.at(path);
+  }
+
+  Device device_;
+  Storage::Names& names_;
+};
+
+}  // namespace
+
+std::unique_ptr<os::Disk> make_disk(Storage& storage, os::Loop& loop, os::Random& random) {
+  return std::make_unique<Disk>(Device{storage, loop, random});
+}
+
+}  // namespace tickrec::sim

@@ -1,0 +1,74 @@
+#include "sim/universe.hpp"
+
+namespace tickrec::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Simulated tokens are "ROLE/NAME", since checking real signatures would take most of the time.
+protocol::Caller trust(const std::string& token) {
+  const size_t slash = token.find('/');
+  return {token, token.substr(slash + 1), protocol::parse_role(token.substr(0, slash)), INT64_MAX};
+}
+
+}  // namespace
+
+void Universe::run_for(os::Duration time) {
+  run_until([] { return false; }, time);
+}
+
+bool Universe::run_until(const std::function<bool()>& done, os::Duration limit) {
+  const os::Time deadline = now() + limit;
+  while (!done()) {
+    if (!scheduler.advance(deadline)) return done();
+  }
+  return true;
+}
+
+Process::Process(Universe& universe, const std::string& machine, protocol::Role role,
+                 const std::string& name)
+    : universe_(universe),
+      clock_offset_(universe.random().up_to(1000h)),
+      random_(universe.random()()),
+      network_(make_network(universe.wires, *this, machine,
+                            fmt::format("{}/{}", role_name(role), name.empty() ? machine : name))),
+      disk_(make_disk(universe.storage(machine), *this, random_)),
+      host_{*this, random_, *network_, *disk_},
+      gatekeeper_(*this, trust) {}
+
+void Process::resume() {
+  paused_ = false;
+  on_earliest(next_due());
+}
+
+void Process::run_elsewhere(std::function<void()> work, std::function<void()> done) {
+  const uint64_t job = jobs_++;
+  elsewhere_[job] = after(random_.up_to(1ms), [this, job, work, done] {
+    elsewhere_.erase(job);
+    work();
+    done();
+  });
+}
+
+void Process::on_earliest(os::Time time) {
+  if (time == os::kNever) return;
+  next_turn_ = universe_.scheduler.at(time - clock_offset_, [this] { take_turn(); });
+}
+
+void Process::take_turn() {
+  if (paused_ || failure_) return;
+  try {
+    run_due();
+    on_earliest(next_due());
+  } catch (const Error& error) {
+    failure_ = error;
+    end();
+  }
+}
+
+void Process::end() {
+  while (!owned_.empty()) owned_.pop_back();
+  elsewhere_.clear();
+}
+
+}  // namespace tickrec::sim

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "sim/scheduler.hpp"
+
+namespace tickrec::sim {
+
+// The network between machines. An address is "MACHINE:PORT".
+class Wires {
+ public:
+  // A call, as its sender and its receiver see it.
+  struct Request {
+    std::string from;  // A machine.
+    os::Address to;
+    std::string token;
+    Bytes payload;
+  };
+  using Respond = std::function<void(os::Outcome<Bytes>)>;
+  using Receiver = std::function<void(const Request&, Respond)>;
+
+  explicit Wires(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  // `respond` may be called once, twice or never. With nobody at the address, it gets an error.
+  void send(Request request, Respond respond);
+
+  // Silently drops what `from` sends to `to`; the other way stays open.
+  void cut(const std::string& from, const std::string& to) { cuts_.emplace(from, to); }
+  // Silently drops everything to and from a machine.
+  void isolate(const std::string& machine) { isolated_.insert(machine); }
+  void rejoin(const std::string& machine) { isolated_.erase(machine); }
+  void heal() {
+    cuts_.clear();
+    isolated_.clear();
+  }
+
+  double loss = 0;      // The chance that a message never arrives,
+  double repeats = 0;   // that a request arrives twice,
+  double lateness = 0;  // or that a message takes up to `longest_delay`.
+  os::Duration usual_delay = std::chrono::milliseconds(1);
+  os::Duration longest_delay = std::chrono::seconds(5);
+
+  // Sees each reply as its server sends it, for checkers and counters.
+  std::function<void(const Request&, const Bytes& reply)> on_reply;
+  std::map<os::Address, Receiver> receivers;
+
+ private:
+  void carry(const std::string& from, const std::string& to, std::function<void()> arrive);
+  void deliver(const std::shared_ptr<const Request>& request, const Respond& respond);
+
+  Scheduler& scheduler_;
+  std::set<std::pair<std::string, std::string>> cuts_;
+  std::set<std::string> isolated_;
+  std::map<uint64_t, os::Timer> in_flight_;
+  uint64_t carried_ = 0;
+};
+
+// A process's way to the wires. All that it hears arrives through `loop`, so it pauses with that.
+std::unique_ptr<os::Network> make_network(Wires& wires, os::Loop& loop, std::string machine,
+                                          std::string token);
+
+}  // namespace tickrec::sim
