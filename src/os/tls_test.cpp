@@ -1,0 +1,51 @@
+#include "os/tls.hpp"
+
+#include <gmock/gmock.h>
+
+#include "base/error.hpp"
+#include "os/signing.hpp"
+
+namespace tickrec::os {
+namespace {
+
+using testing::HasSubstr;
+using Side = TlsContext::Side;
+
+struct Conversation {
+  Conversation(const Identity& trusted, const Identity& server_identity)
+      : client(TlsContext(Side::kClient, {.authority = trusted.certificate}).open()),
+        server(TlsContext(Side::kServer, {.certificate = server_identity.certificate,
+                                          .private_key = server_identity.private_key})
+                   .open()) {}
+
+  void exchange() {
+    const Bytes sent = client->take_output();
+    wire += sent;
+    server->receive(sent, heard);
+    Bytes ignored;
+    client->receive(server->take_output(), ignored);
+  }
+
+  std::unique_ptr<TlsSession> client, server;
+  Bytes wire, heard;
+};
+
+TEST(Tls, CarriesTextThatTheWireNeverShows) {
+  const Identity authority = make_authority();
+  Conversation talk(authority, make_server_identity(authority));
+  talk.exchange();
+  ASSERT_TRUE(talk.client->ready());
+  talk.client->send("hidden state");
+  talk.exchange();
+  EXPECT_EQ(talk.heard, "hidden state");
+  EXPECT_THAT(talk.wire, testing::Not(HasSubstr("hidden")));
+}
+
+TEST(Tls, AServerOfAnotherClusterIsNotTrusted) {
+  Conversation talk(make_authority(), make_server_identity(make_authority()));
+  EXPECT_THAT([&] { talk.exchange(); },
+              testing::ThrowsMessage<Error>(HasSubstr("not from this cluster")));
+}
+
+}  // namespace
+}  // namespace tickrec::os

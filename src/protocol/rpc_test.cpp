@@ -1,0 +1,94 @@
+#include "protocol/rpc.hpp"
+
+#include <gmock/gmock.h>
+
+#include "os/real_host.hpp"
+#include "os/signal.hpp"
+#include "os/signing.hpp"
+#include "protocol/recorder.pb.h"
+
+namespace tickrec::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+const os::Identity kAuthority = os::make_authority();
+
+// A process that calls itself over loopback. Its server echoes a Fetch's ids as objects.
+struct Echo {
+  explicit Echo(Role role, int64_t expires_unix_ms = INT64_MAX,
+                const os::Identity& signer = kAuthority)
+      : real({make_token({"id", "sam", role, expires_unix_ms}, signer.private_key)}) {
+    server.on<Fetch>(kReaders,
+                     [this](const Caller&, Fetch request) { return echo(std::move(request)); });
+  }
+
+  os::Task<Fetch::Reply> echo(Fetch request) {
+    if (request.ids(0) == "absent") fail(Cause::kNotFound, "no such thing");
+    if (request.ids(0) == "stall") co_await os::sleep_until(real.loop(), os::kNever);
+    Fetch::Reply reply;
+    reply.mutable_objects()->Swap(request.mutable_ids());
+    co_return reply;
+  }
+
+  Bytes ask(const Bytes& text, os::Duration timeout = 60s) {
+    Fetch request;
+    request.add_ids(text);
+    return real.run(call(real.host(), server.address(), request, timeout)).objects(0);
+  }
+
+  os::RealHost real;
+  Gatekeeper gatekeeper{real.loop(), kAuthority.certificate};
+  Server server{real.host(), gatekeeper, "127.0.0.1:0"};
+};
+
+auto fails_with(const char* text) { return ThrowsMessage<Error>(HasSubstr(text)); }
+
+TEST(Rpc, CarriesSmallAndLargeMessagesAndErrors) {
+  Echo echo(Role::kEngineer);
+  const Bytes large = echo.real.host().random.bytes(20'000'001);
+  EXPECT_EQ(echo.ask("x"), "x");
+  EXPECT_TRUE(echo.ask(large) == large);
+  EXPECT_THAT([&] { echo.ask("absent"); }, fails_with("no such thing"));
+}
+
+TEST(Rpc, GoesOnAfterATimeout) {
+  Echo echo(Role::kEngineer);
+  EXPECT_THAT([&] { echo.ask("stall", 20ms); }, fails_with("did not answer"));
+  EXPECT_EQ(echo.ask("x"), "x");
+}
+
+TEST(Rpc, TurnsAwayWrongRolesAndBadTokens) {
+  EXPECT_THAT([] { Echo(Role::kRoom).ask("x"); }, fails_with("role room, which may not"));
+  EXPECT_THAT([] { Echo(Role::kEngineer, 1).ask("x"); }, fails_with("has expired"));
+  EXPECT_THAT([] { Echo(Role::kOperator, INT64_MAX, os::make_authority()).ask("x"); },
+              fails_with("not from this cluster"));
+}
+
+TEST(Rpc, RevokingATokenEndsItsOpenConnectionsRights) {
+  Echo echo(Role::kEngineer);
+  EXPECT_EQ(echo.ask("x"), "x");
+  echo.gatekeeper.revoke("id");
+  EXPECT_THAT([&] { echo.ask("x"); }, fails_with("was revoked"));
+}
+
+TEST(Rpc, GatewaysPassOverOneThatIsDown) {
+  Echo echo(Role::kEngineer);
+  const os::Address closed = Server(echo.real.host(), echo.gatekeeper, "127.0.0.1:0").address();
+  Gateways gateways(echo.real.host(), {closed, closed, echo.server.address(), closed});
+  Fetch request;
+  request.add_ids("x");
+  EXPECT_EQ(echo.real.run(gateways.call(request)).objects(0), "x");
+}
+
+TEST(Access, ARoomWritesOnlyTheSessionsThatItsNameMade) {
+  os::RealHost real;
+  const SessionId session = new_session_id("east", real.host().random);
+  EXPECT_NO_THROW(Caller({"1", "east", Role::kRoom}).require_writer_of(session));
+  EXPECT_THROW(Caller({"2", "west", Role::kRoom}).require_writer_of(session), Error);
+}
+
+}  // namespace
+}  // namespace tickrec::protocol

@@ -1,0 +1,34 @@
+"""Fixtures for black-box tests on real processes. harness.py has what they return."""
+import pytest
+
+from harness import Cluster
+
+
+@pytest.fixture
+def make_cluster(tmp_path):
+    """make_cluster(recorders=5, gateways=2, workers=0, budget="200MB", ...) starts a cluster."""
+    clusters = []
+
+    def make(**options):
+        cluster = Cluster(tmp_path / f"cluster{len(clusters)}", **options)
+        clusters.append(cluster)
+        return cluster.start()
+
+    yield make
+    for cluster in clusters:
+        cluster.close()
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster()
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    """One cluster for a whole file of tests that break nothing."""
+    cluster = Cluster(tmp_path_factory.mktemp("shared") / "cluster")
+    try:
+        yield cluster.start()
+    finally:
+        cluster.close()
