@@ -1,0 +1,14 @@
+# The .deb and the tarball of `./run package`. install.cmake adds the SDK.
+
+install(FILES packaging/tickrec@.service DESTINATION lib/systemd/system)
+install(FILES packaging/completion.bash DESTINATION share/bash-completion/completions RENAME tickrec)
+install(DIRECTORY docs/ DESTINATION share/doc/tickrec/docs)
+install(FILES README.md CHANGELOG.md DESTINATION share/doc/tickrec)
+
+set(CPACK_GENERATOR DEB TGZ)
+set(CPACK_PACKAGE_CONTACT "tickrec maintainers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Records game rooms and re-runs any moment exactly")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "cmake, g++, gdb")
+include(CPack)
