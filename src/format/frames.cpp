@@ -1,0 +1,128 @@
+#include "format/frames.hpp"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "base/limits.hpp"
+#include "format/compression.hpp"
+
+namespace tickrec::format {
+namespace {
+
+constexpr uint8_t kVersion = 1;
+
+// Numbers are stored as signed differences from a near one, so nearly all take one byte.
+void put_difference(ByteWriter& out, uint64_t value, uint64_t from) {
+  const uint64_t difference = value - from;
+  out.varint(difference << 1 ^ (0 - (difference >> 63)));
+}
+
+uint64_t get_difference(ByteReader& in, uint64_t from) {
+  const uint64_t coded = in.varint();
+  return from + (coded >> 1 ^ (0 - (coded & 1)));
+}
+
+void check_version(ByteReader& in) {
+  const auto version = in.fixed<uint8_t>();
+  if (version != kVersion)
+    fail(Cause::kDamaged, "a client's recording has version {}; this tickrec reads version {}",
+         version, kVersion);
+}
+
+}  // namespace
+
+Digest digest_of(BytesView data) { return Digest(XXH3_64bits(data.data(), data.size())); }
+
+// The digests go apart from the rest, which then repeats and compresses to almost nothing.
+Bytes encode_frames(std::span<const Frame> frames) {
+  Bytes numbers;
+  Bytes digests;
+  ByteWriter out(numbers);
+  Step shown;
+  uint32_t sequence = 0;
+  for (const Frame& frame : frames) {
+    put_difference(out, frame.shown.number(), shown.number());
+    shown = frame.shown;
+    out.varint(frame.sent.size());
+    for (const SentInput& input : frame.sent) {
+      put_difference(out, input.sequence, sequence);
+      sequence = input.sequence;
+      ByteWriter(digests).fixed(input.digest);
+    }
+    out.varint(frame.received.size());
+    for (const ReceivedMessage& message : frame.received) {
+      put_difference(out, message.step.number(), shown.number());
+      ByteWriter(digests).fixed(message.digest);
+    }
+  }
+  Bytes bytes;
+  ByteWriter(bytes).sized(numbers);
+  return bytes + digests;
+}
+
+std::vector<Frame> decode_frames(BytesView bytes) {
+  ByteReader digests(bytes);
+  ByteReader in(digests.sized());
+  std::vector<Frame> frames;
+  Step shown;
+  uint32_t sequence = 0;
+  while (!in.done()) {
+    Frame& frame = frames.emplace_back();
+    frame.shown = shown = Step(get_difference(in, shown.number()));
+    for (uint64_t left = in.varint(); left > 0; --left) {
+      sequence = static_cast<uint32_t>(get_difference(in, sequence));
+      frame.sent.push_back({sequence, digests.fixed<Digest>()});
+    }
+    for (uint64_t left = in.varint(); left > 0; --left)
+      frame.received.push_back({Step(get_difference(in, shown.number())), digests.fixed<Digest>()});
+  }
+  if (frames.empty() || !digests.done()) fail(Cause::kDamaged, "a batch of frames is malformed");
+  return frames;
+}
+
+StepRange steps_shown(std::span<const Frame> frames) {
+  const auto [first, last] = std::ranges::minmax_element(frames, {}, &Frame::shown);
+  return {first->shown, last->shown};
+}
+
+Bytes encode_batches(std::span<const FrameBatch> batches) {
+  Bytes raw;
+  ByteWriter out(raw);
+  for (const FrameBatch& batch : batches) {
+    out.varint(batch.client);
+    out.varint(batch.number);
+    out.sized(batch.frames);
+  }
+  return static_cast<char>(kVersion) + compress(raw);
+}
+
+std::vector<FrameBatch> decode_batches(BytesView object) {
+  ByteReader header(object);
+  check_version(header);
+  const Bytes raw = decompress(header.rest(), limits::kObjectBytes);
+  std::vector<FrameBatch> batches;
+  for (ByteReader in(raw); !in.done();)
+    batches.push_back({static_cast<uint32_t>(in.varint()), in.varint(), Bytes(in.sized())});
+  return batches;
+}
+
+Bytes encode_label(const ScreenshotLabel& label) {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  out.fixed(kVersion);
+  out.varint(label.client);
+  out.varint(label.number);
+  out.varint(label.step.number());
+  out.varint(label.for_mark ? 1 : 0);
+  return bytes;
+}
+
+ScreenshotLabel decode_label(BytesView object) {
+  ByteReader in(object);
+  check_version(in);
+  return {static_cast<uint32_t>(in.varint()), in.varint(), Step(in.varint()), in.varint() != 0};
+}
+
+}  // namespace tickrec::format

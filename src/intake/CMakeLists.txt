@@ -1,0 +1,1 @@
+tickrec_library(intake LINKS tickrec_client tickrec_link tickrec_protocol)
