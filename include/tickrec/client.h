@@ -22,8 +22,8 @@ extern "C" {
 
 typedef struct tickrec_client tickrec_client;
 
-// `ticket` is what tickrec_room_ticket wrote. If it names the uplink by host name, this waits for the
-// look-up. Returns NULL if the ticket cannot be read or the host is unknown.
+// `ticket` is what tickrec_room_ticket wrote. If it names the uplink by host name, this waits for
+// the look-up. Returns NULL if the ticket cannot be read or the host is unknown.
 tickrec_client* tickrec_client_open(const void* ticket, size_t size);
 // Waits up to `wait_ms` for the uploads to be settled, and returns whether they all were.
 // Screenshots that could not be sent in that time are dropped, and reported if the link allows.

@@ -1,0 +1,30 @@
+# Ashfall Rally uses tickrec as a studio would: through the public headers alone.
+include_directories(.)
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+
+file(GLOB game_sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} game/*.cpp)
+tickrec_add_game(ashfall SOURCES ${game_sources})
+
+# Builds ashfall_NAME.so: the game with patches/NAME.patch applied to one of its files.
+find_program(ASHFALL_PATCH patch REQUIRED)
+function(ashfall_patched name file)
+  set(patch ${CMAKE_CURRENT_SOURCE_DIR}/patches/${name}.patch)
+  set(original ${CMAKE_CURRENT_SOURCE_DIR}/${file})
+  set(patched ${CMAKE_CURRENT_BINARY_DIR}/${name}.cpp)
+  # If you have applied the patch to the source yourself, that is what gets built.
+  add_custom_command(OUTPUT ${patched} DEPENDS ${original} ${patch} VERBATIM
+    COMMAND sh -c "if \"$0\" -sRf --dry-run \"$1\" \"$2\" >/dev/null; then cp \"$1\" \"$3\"; \
+      else \"$0\" -sN -o \"$3\" \"$1\" \"$2\"; fi" ${ASHFALL_PATCH} ${original} ${patch} ${patched})
+  list(REMOVE_ITEM game_sources ${file})
+  tickrec_add_game(ashfall_${name} SOURCES ${game_sources} ${patched})
+endfunction()
+ashfall_patched(shield_fix game/shields.cpp)
+ashfall_patched(shield_wrong_fix game/shields.cpp)
+ashfall_patched(limpet_fix game/vehicles.cpp)
+ashfall_patched(planted game/world.cpp)
+set_source_files_properties(${CMAKE_CURRENT_BINARY_DIR}/planted.cpp PROPERTIES
+  COMPILE_DEFINITIONS PLANTED_PATCH INCLUDE_DIRECTORIES ${CMAKE_CURRENT_SOURCE_DIR}/..)
+
+tickrec_program(ashfall-bots LINKS tickrec_client dep::fmt dep::png
+  SOURCES bots/bot.cpp bots/connection.cpp bots/crew.cpp bots/driver.cpp bots/main.cpp
+    bots/screen.cpp bots/tester.cpp wire/udp.cpp)
