@@ -21,10 +21,13 @@ class Uplink {
          std::shared_ptr<os::File> spool, const std::function<format::PackedBuild()>& load_build);
   ~Uplink();
 
-  // Looks at the room now. It does so by itself twice a second; call this when a press is waiting.
+  // Looks at the room now. It does so by itself four times a second; call this when a press is
+  // waiting.
   void poll();
 
-  // Ends once the room has, and everything is saved (true) or `linger` has passed (false).
+  os::Task<> room_ended();
+  // Call it once no more can come from clients. It ends when the room has, and everything is saved
+  // (true) or `linger` has passed (false).
   os::Task<bool> finished();
 
   ClientSink& clients();

@@ -1,0 +1,1 @@
+tickrec_library(uplink LINKS tickrec_link tickrec_protocol)

@@ -1,0 +1,125 @@
+#include "uplink/attempts.hpp"
+
+#include <algorithm>
+
+namespace tickrec::uplink {
+namespace {
+
+using namespace std::chrono_literals;
+using format::Hold;
+using protocol::HoldResult;
+
+constexpr os::Duration kRound = 10s;
+constexpr os::Duration kRetryPause = 100ms;
+// Nobody waits for a follow-up, and it may have much to upload.
+constexpr os::Duration kFollowUpPatience = 2s;
+constexpr int kWithdrawalRounds = 5;
+
+}  // namespace
+
+Attempts::Attempts(Session& session, History& history, RecorderPool& pool, Streams& streams,
+                   protocol::Courier& courier, SpooledMark& record)
+    : session_(session),
+      history_(history),
+      pool_(pool),
+      streams_(streams),
+      courier_(courier),
+      record_(record) {}
+
+os::Task<std::optional<HoldResult>> Attempts::settle(Hold::Purpose purpose, Draft draft) {
+  std::set<os::Address> asked;
+  while (record_.has_attempt() || start(purpose, draft())) {
+    HoldResult result = co_await protocol::make_hold(courier_, order());
+    if (result.held()) {
+      for (const RecorderInfo& holder : result.holders) pool_.prefer(holder);
+      co_return result;
+    }
+    asked.insert(result.asked.begin(), result.asked.end());
+    if (result.answer == HoldResult::Answer::kUnreachable) {
+      co_await wait_for_recorders();
+      continue;
+    }
+    withdraw(std::exchange(asked, {}));
+    if (result.answer != HoldResult::Answer::kObjectsGone) co_return result;
+    gone_.insert(result.gone.begin(), result.gone.end());
+  }
+  co_return std::nullopt;
+}
+
+bool Attempts::start(Hold::Purpose purpose, std::optional<Hold> hold) {
+  if (!hold) return false;
+  hold->set_id(session_.host.random.id<HoldId>().bytes());
+  hold->set_purpose(purpose);
+  *hold->mutable_mark() = record_.mark();
+  *hold->mutable_session() = session_.info;
+  *record_.mutable_attempt() = std::move(*hold);
+  save();
+  return true;
+}
+
+protocol::HoldOrder Attempts::order() const {
+  protocol::HoldOrder order{.hold = record_.attempt(),
+                            .copies = session_.options.copies,
+                            .candidates = streams_.candidates(),
+                            .more = std::bind_front(&RecorderPool::more, &pool_),
+                            .zones = pool_.zones()};
+  if (order.hold.purpose() != Hold::WINDOW) {
+    // The first hold's recorders already have the base that the others build on.
+    std::ranges::stable_partition(order.candidates, [&](const RecorderInfo& candidate) {
+      return std::ranges::count(record_.holders(), candidate.address()) > 0;
+    });
+    order.patience = kFollowUpPatience;
+    return order;
+  }
+  order.timeout = kRound;
+  order.on_trouble = std::bind_front(&Streams::suspect, &streams_);
+  if (!record_.unfinished_run().empty()) order.attached.push_back(record_.unfinished_run());
+  const Entry* last_run = history_.latest(format::Piece::LOG, Step(record_.mark().step()));
+  if (last_run != nullptr && !streams_.is_safe(*last_run))
+    order.attached.push_back(history_.read(ObjectId(last_run->piece.objects(0))).value());
+  return order;
+}
+
+// The streams never stop trying, so they are the first to know when it is worth asking again.
+os::Task<> Attempts::wait_for_recorders() {
+  co_await os::sleep(session_.loop(), kRetryPause + session_.host.random.up_to(kRetryPause));
+  const os::Time deadline = session_.now() + kRound;
+  while (!streams_.flowing() && session_.now() < deadline)
+    co_await streams_.changed().wait_until(deadline);
+}
+
+void Attempts::withdraw(const std::set<os::Address>& asked) {
+  SpooledMark::Withdrawal& withdrawal = *record_.add_withdrawals();
+  withdrawal.set_hold(record_.attempt().id());
+  for (const os::Address& address : asked) withdrawal.add_recorders(address);
+  record_.clear_attempt();
+  save();
+}
+
+// If no recorder ever hears of it, the worst that is left is a listed hold that can be released.
+os::Task<> Attempts::send_withdrawals() {
+  for (const SpooledMark::Withdrawal& withdrawal : record_.withdrawals()) {
+    Hold hold;
+    hold.set_id(withdrawal.hold());
+    *hold.mutable_mark() = record_.mark();
+    std::vector<os::Address> left(withdrawal.recorders().begin(), withdrawal.recorders().end());
+    for (int round = 0; round < kWithdrawalRounds && !left.empty(); ++round) {
+      co_await os::sleep(session_.loop(), round * kRetryPause);
+      left = co_await protocol::withdraw_hold(session_.host, hold, left);
+    }
+  }
+  record_.clear_withdrawals();
+}
+
+bool Attempts::is_gone(const format::Piece& piece) const {
+  const auto gone = [&](const Bytes& id) { return gone_.contains(ObjectId(id)); };
+  return anything_gone() && std::ranges::any_of(piece.objects(), gone);
+}
+
+void Attempts::save() const {
+  session_.spool.put(Bytes(kSpoolPrefix) + record_.mark().id(), record_.SerializeAsString());
+}
+
+void Attempts::erase() const { session_.spool.erase(Bytes(kSpoolPrefix) + record_.mark().id()); }
+
+}  // namespace tickrec::uplink

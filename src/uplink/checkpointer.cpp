@@ -1,0 +1,96 @@
+#include "uplink/checkpointer.hpp"
+
+#include <algorithm>
+
+#include "base/log.hpp"
+
+namespace tickrec::uplink {
+
+Checkpointer::Checkpointer(Session& session, History& history)
+    : session_(session),
+      history_(history),
+      interval_steps_(session.steps_in(session.options.base_interval_s)),
+      tasks_(session.loop()) {
+  // Rooms that start together must not all send their bases together ever after.
+  interval_steps_ -= session_.host.random.below(interval_steps_ / 4 + 1);
+}
+
+void Checkpointer::poll() {
+  if (packing_base_) return;
+  const std::optional<Step> step = base_due();
+  if (!step) return;
+  packing_base_ = true;
+  std::optional<format::Piece> earlier;
+  if (const Entry* base = history_.latest(format::Piece::BASE)) earlier = base->piece;
+  if (earlier) interval_steps_ = session_.steps_in(session_.options.base_interval_s);
+  tasks_.spawn(pack(format::Piece::BASE, *step, std::move(earlier), !has_base_for_log()));
+}
+
+bool Checkpointer::has_base_for_log() const {
+  const Entry* base = history_.latest(format::Piece::BASE);
+  const std::optional<StepRange> log = history_.unbroken_log();
+  return base != nullptr && (!log || base->steps().first >= log->first);
+}
+
+std::optional<Step> Checkpointer::base_due() {
+  const std::optional<StepRange> log = history_.unbroken_log();
+  Step from = log ? log->first : session_.first_step();
+  const bool has_base = has_base_for_log();
+  if (has_base) {
+    from = history_.latest(format::Piece::BASE)->steps().first + interval_steps_;
+    if (!history_.has_logged(from)) return std::nullopt;
+  }
+  const std::vector<Step> steps = session_.room.checkpoints();
+  const auto earliest = std::ranges::lower_bound(steps, from);
+  if (earliest != steps.end()) return *earliest;
+  if (!has_base) session_.room.want_checkpoint();
+  return std::nullopt;
+}
+
+os::Task<std::optional<format::Piece>> Checkpointer::shortcut_for(Step step, format::Piece base,
+                                                                  os::Time deadline) {
+  const Step worthwhile = Step(base.steps().first()) + session_.room.start().checkpoint_steps;
+  const std::vector<Step> steps = session_.room.checkpoints();
+  const auto after = std::ranges::upper_bound(steps, step);
+  if (after != steps.begin() && after[-1] > worthwhile) {
+    const Step nearest = after[-1];
+    const Entry* known = history_.latest(format::Piece::SHORTCUT, step);
+    if ((known == nullptr || known->steps().first < nearest) &&
+        packing_shortcuts_.insert(nearest).second)
+      tasks_.spawn(pack(format::Piece::SHORTCUT, nearest, base, false));
+    while (packing_shortcuts_.contains(nearest) && session_.now() < deadline)
+      co_await history_.grew().wait_until(deadline);
+  }
+  const Entry* best = history_.latest(format::Piece::SHORTCUT, step);
+  if (best == nullptr || best->steps().first <= worthwhile) co_return std::nullopt;
+  co_return best->piece;
+}
+
+os::Task<> Checkpointer::pack(Kind kind, Step step, std::optional<format::Piece> earlier,
+                              bool essential) {
+  // The new piece will name objects of the earlier one, so those must stay until it is added.
+  std::optional<Pin> pin;
+  Entry* entry = earlier ? history_.find(*earlier) : nullptr;
+  if (entry != nullptr && history_.resident().contains(entry->number)) {
+    pin.emplace(*entry);
+  } else {
+    earlier.reset();
+  }
+  const link::RoomFeed::ReadObject read = [this](const ObjectId& id) {
+    return history_.read(id).value();
+  };
+  auto packed = co_await os::attempt(session_.room.pack(kind, step, earlier, read));
+  if (packed) {
+    history_.add(*packed, essential);
+  } else {
+    log::warning("checkpoint not packed", "step", step, "error", packed.error().what());
+    history_.grew().notify();
+  }
+  if (kind == format::Piece::BASE) {
+    packing_base_ = false;
+  } else {
+    packing_shortcuts_.erase(step);
+  }
+}
+
+}  // namespace tickrec::uplink

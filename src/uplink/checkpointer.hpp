@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "os/scope.hpp"
+#include "uplink/history.hpp"
+#include "uplink/session.hpp"
+
+namespace tickrec::uplink {
+
+// Decides which of the room's in-memory checkpoints become pieces: a base now and then, a base
+// after each gap, and a shortcut when a mark wants one.
+class Checkpointer {
+ public:
+  Checkpointer(Session& session, History& history);
+
+  // Starts a base if one is due.
+  void poll();
+  bool idle() const { return !packing_base_; }
+  // Whether a base that is being packed will give the log its only starting point.
+  bool restarting_log() const { return packing_base_ && !has_base_for_log(); }
+
+  // The shortcut that starts a re-run at `step` soonest, if one is enough better than `base`.
+  // Nothing if it is not ready by the deadline.
+  os::Task<std::optional<format::Piece>> shortcut_for(Step step, format::Piece base,
+                                                      os::Time deadline);
+
+ private:
+  bool has_base_for_log() const;
+  std::optional<Step> base_due();
+  os::Task<> pack(Kind kind, Step step, std::optional<format::Piece> earlier, bool essential);
+
+  Session& session_;
+  History& history_;
+  uint64_t interval_steps_;
+  bool packing_base_ = false;
+  std::set<Step> packing_shortcuts_;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::uplink

@@ -1,0 +1,131 @@
+#include "uplink/client_pieces.hpp"
+
+#include <algorithm>
+#include <list>
+
+#include "uplink/utf8.hpp"
+
+namespace tickrec::uplink {
+namespace {
+
+// On a 20 Mbit/s link, an F8 waits behind this much for a tenth of a second.
+constexpr uint64_t kBatchBytes = 256 * limits::kKiB;
+constexpr std::string_view kBufferFull = "uplink_buffer_full";
+
+// Lower goes first.
+int sending_rank(const Entry* entry) {
+  if (entry->essential) return 0;
+  return entry->kind() == format::Piece::FRAMES ? 1 : 2;
+}
+
+// Lower is shed first. Freeing a stored piece loses nothing.
+int shedding_rank(const Entry* entry) {
+  if (entry->stored) return 0;
+  return entry->essential ? 2 : 1;
+}
+
+}  // namespace
+
+ClientPieces::ClientPieces(Session& session, History& history, Reporter& reporter, Streams& streams,
+                           protocol::Courier& courier)
+    : session_(session),
+      history_(history),
+      reporter_(reporter),
+      streams_(streams),
+      courier_(courier),
+      task_(session.loop()) {
+  task_.spawn(run());
+}
+
+void ClientPieces::offer(format::Packed packed, Importance importance, Settled settled) {
+  const Kind kind = packed.piece.kind();
+  TICKREC_ASSERT(kind == format::Piece::FRAMES || kind == format::Piece::SCREENSHOT);
+  Entry* entry = history_.find(packed.piece);
+  if (entry == nullptr) entry = &history_.add(packed, importance == Importance::kWithPress);
+  if (!entry->stored) {
+    entry->settled = std::move(settled);
+  } else if (settled) {
+    settled("");
+  }
+  const UplinkOptions& options = session_.options;
+  shed(kind, kind == format::Piece::FRAMES ? options.frames_buffer_bytes
+                                           : options.screenshot_buffer_bytes);
+  streams_.changed().notify();
+}
+
+void ClientPieces::count_drop(Kind kind, uint32_t client, StepRange steps, uint64_t count,
+                              std::string_view cause) {
+  reporter_.count_drop(kind, client, steps, count, valid_utf8(cause));
+}
+
+void ClientPieces::shed(Kind kind, uint64_t limit_bytes) {
+  while (history_.resident_bytes(kind) > limit_bytes) {
+    Entry* victim = nullptr;
+    for (auto& [number, entry] : history_.resident()) {
+      if (entry.kind() != kind || entry.pins > 0) continue;
+      if (victim == nullptr || shedding_rank(&entry) < shedding_rank(victim)) victim = &entry;
+    }
+    if (victim == nullptr) return;
+    if (victim->stored) {
+      history_.only_remember(*victim);
+      continue;
+    }
+    const Settled settled = std::move(victim->settled);
+    reporter_.count_drop(kind, victim->piece.client(), victim->steps(), 1, kBufferFull);
+    history_.forget(*victim);
+    if (settled) settled(kBufferFull);
+  }
+}
+
+os::Task<> ClientPieces::run() {
+  while (true) {
+    std::vector<Entry*> batch = next_batch();
+    const Stream* stream = batch.empty() ? nullptr : streams_.idle_stream();
+    if (stream == nullptr) {
+      co_await streams_.changed().wait();
+    } else {
+      co_await send(stream->recorder().address(), std::move(batch));
+    }
+  }
+}
+
+std::vector<Entry*> ClientPieces::next_batch() const {
+  std::vector<Entry*> waiting;
+  for (auto& [number, entry] : history_.resident()) {
+    if (entry.from_client() && !streams_.is_safe(entry)) waiting.push_back(&entry);
+  }
+  std::ranges::stable_sort(waiting, {}, sending_rank);
+  size_t count = 0;
+  for (uint64_t bytes = 0; count < waiting.size() && bytes < kBatchBytes; ++count)
+    bytes += waiting[count]->piece.bytes();
+  waiting.resize(count);
+  return waiting;
+}
+
+os::Task<> ClientPieces::send(os::Address to, std::vector<Entry*> batch) {
+  protocol::Store request;
+  *request.mutable_session() = session_.info;
+  request.set_ended(session_.ended);
+  std::list<Pin> pins;
+  std::vector<uint64_t> numbers;
+  for (Entry* entry : batch) {
+    add_to_store(history_, *entry, request);
+    pins.emplace_back(*entry);
+    numbers.push_back(entry->number);
+  }
+  auto reply = co_await os::attempt(courier_.deliver(to, std::move(request)));
+  if (!reply || !reply->missing().empty()) {
+    streams_.suspect(to);
+    co_await os::sleep(session_.loop(), std::chrono::milliseconds(200));
+    co_return;
+  }
+  if (Stream* stream = streams_.find(to)) stream->note_stored(*reply, numbers);
+  for (Entry* entry : batch) {
+    if (entry->stored) continue;
+    history_.note_stored(*entry);
+    if (entry->kind() == format::Piece::SCREENSHOT) reporter_.count_stored_screenshot();
+    if (const Settled settled = std::exchange(entry->settled, nullptr)) settled("");
+  }
+}
+
+}  // namespace tickrec::uplink

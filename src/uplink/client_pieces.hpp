@@ -1,0 +1,36 @@
+#pragma once
+
+#include "uplink/client_sink.hpp"
+#include "uplink/reporter.hpp"
+#include "uplink/streams.hpp"
+
+namespace tickrec::uplink {
+
+// Sends frames and screenshots to one recorder, a little at a time, and only while the log and the
+// checkpoints have nothing to send. So under overload they are what piles up and is shed.
+class ClientPieces : public ClientSink {
+ public:
+  ClientPieces(Session& session, History& history, Reporter& reporter, Streams& streams,
+               protocol::Courier& courier);
+
+  void offer(format::Packed packed, Importance importance, Settled settled) override;
+  void count_drop(Kind kind, uint32_t client, StepRange steps, uint64_t count,
+                  std::string_view cause) override;
+
+  bool drained() const { return next_batch().empty(); }
+
+ private:
+  os::Task<> run();
+  std::vector<Entry*> next_batch() const;
+  os::Task<> send(os::Address to, std::vector<Entry*> batch);
+  void shed(Kind kind, uint64_t limit_bytes);
+
+  Session& session_;
+  History& history_;
+  Reporter& reporter_;
+  Streams& streams_;
+  protocol::Courier& courier_;
+  os::Scope task_;
+};
+
+}  // namespace tickrec::uplink

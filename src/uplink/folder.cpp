@@ -1,0 +1,124 @@
+#include "uplink/folder.hpp"
+
+#include "os/signal.hpp"
+
+namespace tickrec::uplink {
+namespace {
+
+using protocol::Caller;
+using protocol::Keep;
+using protocol::Store;
+
+class Here : public os::Listener {
+ public:
+  explicit Here(os::Address address) : address_(std::move(address)) {}
+  os::Address address() const override { return address_; }
+
+ private:
+  os::Address address_;
+};
+
+Caller the_uplink(const std::string& /*token*/) {
+  return {.expires_unix_ms = std::numeric_limits<int64_t>::max()};
+}
+
+}  // namespace
+
+Folder::Folder(os::Host& machine, const os::Path& folder, const SessionId& session)
+    : host_{machine.loop, machine.random, *this, machine.disk},
+      path_(folder / fmt::format("{}{}", session, format::kArchiveExtension)),
+      gatekeeper_(machine.loop, the_uplink),
+      server_(host_, gatekeeper_, path_) {
+  host_.disk.make_folder(folder);
+  file_ = host_.disk.open(path_, os::Disk::IfMissing::kCreate);
+  if (file_->size() > 0) resume();
+
+  using protocol::kAnyone;
+  server_.on<Store>(kAnyone,
+                    [this](const Caller&, const Store& request) { return store(request); });
+  server_.on<Keep>(kAnyone,
+                   [this](const Caller&, Keep request) { return keep(std::move(request)); });
+  server_.on<protocol::Ping>(
+      kAnyone, [](const Caller&, const protocol::Ping&) { return protocol::Ping::Reply(); });
+  server_.on<protocol::ListPieces>(kAnyone, [this](const Caller&, const protocol::ListPieces&) {
+    const format::Archive archive = read();
+    protocol::ListPieces::Reply reply;
+    reply.mutable_pieces()->Add(archive.pieces().begin(), archive.pieces().end());
+    return reply;
+  });
+}
+
+UplinkOptions Folder::options() const { return {.recorders = {path_}, .copies = 1}; }
+
+os::Task<Bytes> Folder::call(os::Address /*to*/, Bytes request, os::Duration /*timeout*/,
+                             os::Lane /*lane*/) {
+  co_await os::yield(host_.loop);
+  co_return co_await service_->answer(std::string(), std::move(request));
+}
+
+std::unique_ptr<os::Listener> Folder::listen(const os::Address& address, os::Service& service) {
+  service_ = &service;
+  return std::make_unique<Here>(address);
+}
+
+format::Archive Folder::read() const {
+  return {std::bind_front(&os::File::read, file_), file_->size()};
+}
+
+void Folder::resume() {
+  const format::Archive recording = read();
+  file_->truncate(recording.intact_bytes());
+  archive_.emplace(std::bind_front(&os::File::write, file_), recording);
+  for (const format::Hold& hold : recording.holds()) holds_.emplace(hold.id());
+}
+
+template <typename Request>
+typename Request::Reply Folder::take_objects(
+    const Request& request, const format::SessionInfo& session,
+    const google::protobuf::RepeatedPtrField<format::Piece>& pieces) {
+  require_sound_disk();
+  // A write that failed may have left part of an entry behind.
+  file_->truncate(archive_ ? archive_->size() : 0);
+  if (!archive_)
+    archive_.emplace(std::bind_front(&os::File::write, file_), format::ArchiveKind::kRecording,
+                     session);
+
+  for (const Bytes& content : request.objects()) archive_->add(format::Object(content));
+  typename Request::Reply reply;
+  for (const format::Piece& piece : pieces) {
+    for (const Bytes& id : piece.objects()) {
+      if (!archive_->has(ObjectId(id))) reply.add_missing(id);
+    }
+  }
+  return reply;
+}
+
+// After a failed sync the bytes may be gone, whatever a later one says.
+void Folder::require_sound_disk() const {
+  if (sync_failed_) fail(Cause::kSystem, "{} could not be synced; check its disk", path_.string());
+}
+
+Store::Reply Folder::store(const Store& request) {
+  Store::Reply reply = take_objects(request, request.session(), request.pieces());
+  if (!reply.missing().empty()) return reply;
+  for (const format::Piece& piece : request.pieces()) archive_->add(piece);
+  return reply;
+}
+
+os::Task<Keep::Reply> Folder::keep(Keep request) {
+  const format::Hold& hold = request.hold();
+  Keep::Reply reply = take_objects(request, hold.session(), hold.pieces());
+  reply.set_answer(Keep::Reply::MISSING);
+  if (!reply.missing().empty()) co_return reply;
+
+  if (!holds_.contains(HoldId(hold.id()))) archive_->add(hold);
+  holds_.emplace(hold.id());
+  auto synced = co_await os::attempt(file_->sync());
+  sync_failed_ = sync_failed_ || !synced;
+  require_sound_disk();
+  co_await host_.disk.sync_folder(path_.parent_path());
+  reply.set_answer(Keep::Reply::HELD);
+  co_return reply;
+}
+
+}  // namespace tickrec::uplink

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "format/archive.hpp"
+#include "protocol/recorder.pb.h"
+#include "protocol/rpc.hpp"
+#include "uplink/options.hpp"
+
+namespace tickrec::uplink {
+
+// Recording with no cluster. To an uplink this is a network with one recorder on it, which appends
+// all that it is sent to FOLDER/SESSION.tickrec. So an uplink has no second way of working.
+class Folder : os::Network {
+ public:
+  // Creates the folder if need be. Throws if it cannot be written.
+  Folder(os::Host& machine, const os::Path& folder, const SessionId& session);
+
+  // What to give the uplink.
+  os::Host& host() { return host_; }
+  UplinkOptions options() const;
+
+ private:
+  os::Task<Bytes> call(os::Address to, Bytes request, os::Duration timeout, os::Lane lane) override;
+  std::unique_ptr<os::Listener> listen(const os::Address& address, os::Service& service) override;
+
+  format::Archive read() const;
+  void resume();
+  template <typename Request>
+  typename Request::Reply take_objects(
+      const Request& request, const format::SessionInfo& session,
+      const google::protobuf::RepeatedPtrField<format::Piece>& pieces);
+  protocol::Store::Reply store(const protocol::Store& request);
+  os::Task<protocol::Keep::Reply> keep(protocol::Keep request);
+  void require_sound_disk() const;
+
+  os::Host host_;
+  os::Path path_;
+  std::shared_ptr<os::File> file_;
+  std::optional<format::ArchiveWriter> archive_;
+  std::set<HoldId> holds_;
+  bool sync_failed_ = false;
+  os::Service* service_ = nullptr;
+  protocol::Gatekeeper gatekeeper_;
+  protocol::Server server_;
+};
+
+}  // namespace tickrec::uplink

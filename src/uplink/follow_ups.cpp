@@ -1,0 +1,98 @@
+#include "uplink/follow_ups.hpp"
+
+#include "format/window.hpp"
+
+namespace tickrec::uplink {
+namespace {
+
+using format::Hold;
+using format::Piece;
+
+// The ten minutes before are a luxury: they must not be why a later F8 is refused.
+constexpr double kShareForLeadUp = 0.5;
+
+// The steps from the window's first to the end of the aftermath.
+StepRange with_aftermath(const Session& session, const SpooledMark& mark) {
+  const StepRange window = format::to_range(mark.asked());
+  return {window.first, window.last + session.steps_in(session.options.aftermath_s)};
+}
+
+// The first of `wanted`'s steps that the log reaches with no gap.
+StepRange logged_part(const std::vector<Piece>& pieces, StepRange wanted) {
+  const format::WindowPlan plan = format::plan_window(pieces, wanted);
+  if (!plan.gaps.empty()) wanted.last = std::max(wanted.first, plan.gaps.front().first - 1);
+  return wanted;
+}
+
+// A hold for `steps`, with only the bases and the log outside the acknowledged hold's.
+Hold extension(const SpooledMark& mark, std::vector<Piece> pieces, StepRange steps) {
+  // Starting from the window's own base or an earlier one, the two holds' logs join up.
+  std::erase_if(pieces, [&](const Piece& piece) {
+    return piece.kind() == Piece::SHORTCUT ||
+           (piece.kind() == Piece::BASE && piece.steps().first() > mark.window_base());
+  });
+  const format::WindowPlan plan = format::plan_window(pieces, steps);
+  if (!plan.guaranteed) return {};
+  Hold hold = format::hold_for(plan);
+  hold.clear_pieces();
+  const StepRange held = format::to_range(mark.window_log());
+  for (const Piece& piece : plan.pieces()) {
+    const StepRange covered = format::to_range(piece.steps());
+    const bool is_new =
+        piece.kind() == Piece::LOG
+            ? !covered.overlaps(held)
+            : piece.kind() == Piece::BASE && covered.first.number() != mark.window_base();
+    if (is_new) *hold.add_pieces() = piece;
+  }
+  return hold;
+}
+
+Hold aftermath(const Session& session, const SpooledMark& mark, const std::vector<Piece>& pieces) {
+  const StepRange after{Step(mark.mark().step()), with_aftermath(session, mark).last};
+  return extension(mark, pieces, logged_part(pieces, after));
+}
+
+Hold lead_up(const Session& session, const SpooledMark& mark, const std::vector<Piece>& pieces) {
+  if (mark.share_used() >= kShareForLeadUp) return {};
+  const Step marked(mark.mark().step());
+  const Step first = marked - session.steps_in(session.options.lead_up_s);
+  return extension(mark, pieces, {std::max(first, session.first_step()), marked});
+}
+
+// The pieces that pass `wanted`, with the acknowledged steps.
+template <typename Predicate>
+Hold addition(const SpooledMark& mark, const std::vector<Piece>& pieces, Predicate wanted) {
+  Hold hold;
+  *hold.mutable_steps() = format::to_steps(link::decode_answer(mark.answer()).steps);
+  *hold.mutable_asked() = hold.steps();
+  for (const Piece& piece : pieces) {
+    if (wanted(piece)) *hold.add_pieces() = piece;
+  }
+  return hold;
+}
+
+Hold draft(Hold::Purpose purpose, const Session& session, const SpooledMark& mark,
+           const std::vector<Piece>& pieces) {
+  if (purpose == Hold::AFTERMATH) return aftermath(session, mark, pieces);
+  if (purpose == Hold::LEAD_UP) return lead_up(session, mark, pieces);
+  if (purpose == Hold::SHORTCUT)
+    return addition(mark, pieces,
+                    [](const Piece& piece) { return piece.kind() == Piece::SHORTCUT; });
+  const StepRange steps = with_aftermath(session, mark);
+  return addition(mark, pieces, [&](const Piece& piece) {
+    const Piece::Kind kind = piece.kind();
+    return (kind == Piece::FRAMES || kind == Piece::SCREENSHOT || kind == Piece::REPORT) &&
+           format::to_range(piece.steps()).overlaps(steps);
+  });
+}
+
+}  // namespace
+
+std::optional<Hold> draft_follow_up(Hold::Purpose purpose, const Session& session,
+                                    const SpooledMark& mark, const std::vector<Piece>& pieces) {
+  Hold hold = draft(purpose, session, mark, pieces);
+  if (hold.pieces().empty()) return std::nullopt;
+  return hold;
+}
+
+}  // namespace tickrec::uplink

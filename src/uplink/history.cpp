@@ -1,0 +1,147 @@
+#include "uplink/history.hpp"
+
+#include <algorithm>
+
+#include "uplink/spooled.pb.h"
+
+namespace tickrec::uplink {
+namespace {
+
+constexpr std::string_view kObjectPrefix = "object/";
+constexpr std::string_view kPiecePrefix = "piece/";
+// Charged for each object at least, so that a bound on bytes also bounds the spool's slots.
+constexpr uint64_t kLeastObjectBytes = 4096;
+
+Bytes object_key(BytesView id) { return Bytes(kObjectPrefix).append(id); }
+Bytes piece_key(uint64_t number) { return fmt::format("{}{:020}", kPiecePrefix, number); }
+
+}  // namespace
+
+History::History(os::Loop& loop, Spool& spool) : loop_(loop), spool_(spool), grew_(loop) {
+  for (const Bytes& key : spool_.keys(kPiecePrefix)) {
+    const auto saved = format::parse<SpooledPiece>(spool_.get(key).value(), "a spooled piece");
+    next_number_ = std::stoull(key.substr(kPiecePrefix.size()));
+    insert({.piece = saved.piece(), .essential = saved.essential(), .stored = saved.stored()},
+           saved.resident());
+  }
+  // The last uplink may have died between a piece's objects and its record.
+  for (const Bytes& key : spool_.keys(kObjectPrefix)) {
+    if (!objects_.contains(ObjectId(key.substr(kObjectPrefix.size())))) spool_.erase(key);
+  }
+}
+
+Entry& History::add(const format::Packed& packed, bool essential) {
+  for (const format::Object& object : packed.objects) {
+    if (!objects_.contains(object.id()))
+      spool_.put(object_key(object.id().view()), object.content());
+  }
+  Entry& entry = insert({.piece = packed.piece, .essential = essential}, true);
+  save(entry, true);
+  grew_.notify();
+  return entry;
+}
+
+Entry& History::insert(Entry entry, bool resident) {
+  entry.number = next_number_++;
+  entry.added = loop_.now();
+  if (entry.kind() == format::Piece::LOG) {
+    const bool continues = unbroken_log_ && unbroken_log_->last + 1 == entry.steps().first;
+    unbroken_log_ = {continues ? unbroken_log_->first : entry.steps().first, entry.steps().last};
+  }
+  if (!resident) return remembered_[entry.number] = std::move(entry);
+
+  for (const Bytes& id : entry.piece.objects()) {
+    ObjectUse& use = objects_[ObjectId(id)];
+    if (use.pieces++ > 0) continue;
+    use.bytes = std::max(kLeastObjectBytes, spool_.size_of(object_key(id)).value());
+    use.kind = entry.kind();
+    bytes_[use.kind] += use.bytes;
+  }
+  return resident_[entry.number] = std::move(entry);
+}
+
+void History::save(const Entry& entry, bool resident) {
+  SpooledPiece saved;
+  *saved.mutable_piece() = entry.piece;
+  saved.set_resident(resident);
+  saved.set_essential(entry.essential);
+  saved.set_stored(entry.stored);
+  spool_.put(piece_key(entry.number), saved.SerializeAsString());
+}
+
+void History::note_stored(Entry& entry) {
+  entry.stored = true;
+  save(entry, true);
+}
+
+void History::only_remember(Entry& entry) {
+  TICKREC_ASSERT(entry.pins == 0);
+  save(entry, false);
+  drop_objects(entry.piece);
+  remembered_.insert(resident_.extract(entry.number));
+}
+
+void History::forget(Entry& entry) {
+  TICKREC_ASSERT(entry.pins == 0);
+  const uint64_t number = entry.number;
+  spool_.erase(piece_key(number));
+  if (entry.kind() == format::Piece::LOG && unbroken_log_) {
+    // The newest run stays, since it tells the next uplink where to resume.
+    TICKREC_ASSERT(entry.steps().last < unbroken_log_->last);
+    unbroken_log_->first = std::max(unbroken_log_->first, entry.steps().last + 1);
+  }
+  if (resident_.contains(number)) drop_objects(entry.piece);
+  resident_.erase(number);
+  remembered_.erase(number);
+}
+
+void History::drop_objects(const format::Piece& piece) {
+  for (const Bytes& id : piece.objects()) {
+    ObjectUse& use = objects_.at(ObjectId(id));
+    if (--use.pieces > 0) continue;
+    bytes_[use.kind] -= use.bytes;
+    objects_.erase(ObjectId(id));
+    spool_.erase(object_key(id));
+  }
+}
+
+std::vector<format::Piece> History::pieces(std::initializer_list<Kind> kinds) const {
+  std::vector<format::Piece> found;
+  for (const Entries* entries : {&remembered_, &resident_}) {
+    for (const auto& [number, entry] : *entries) {
+      if (std::ranges::count(kinds, entry.kind()) > 0) found.push_back(entry.piece);
+    }
+  }
+  return found;
+}
+
+Entry* History::find(const format::Piece& piece) {
+  for (Entries* entries : {&resident_, &remembered_}) {
+    for (auto& [number, entry] : *entries) {
+      if (entry.steps() == format::to_range(piece.steps()) && entry.kind() == piece.kind() &&
+          entry.piece.client() == piece.client() && entry.piece.objects(0) == piece.objects(0))
+        return &entry;
+    }
+  }
+  return nullptr;
+}
+
+Entry* History::latest(Kind kind, Step step) {
+  Entry* best = nullptr;
+  for (auto& [number, entry] : resident_) {
+    if (entry.kind() != kind || entry.steps().first > step) continue;
+    if (best == nullptr || entry.steps().first > best->steps().first) best = &entry;
+  }
+  return best;
+}
+
+std::optional<Bytes> History::read(const ObjectId& id) const {
+  return spool_.get(object_key(id.view()));
+}
+
+uint64_t History::resident_bytes(Kind kind) const {
+  const auto found = bytes_.find(kind);
+  return found == bytes_.end() ? 0 : found->second;
+}
+
+}  // namespace tickrec::uplink

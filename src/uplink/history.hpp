@@ -1,0 +1,100 @@
+#pragma once
+
+#include <initializer_list>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "format/records.hpp"
+#include "os/signal.hpp"
+#include "uplink/client_sink.hpp"
+#include "uplink/spool.hpp"
+
+namespace tickrec::uplink {
+
+using Kind = format::Piece::Kind;
+
+// One piece of the session, as its uplink knows it.
+struct Entry {
+  uint64_t number = 0;  // In order of arrival.
+  format::Piece piece;
+  bool essential = false;  // An F8's own screenshot, or the base that starts an unbroken log.
+  bool stored = false;     // Of a client's piece: a recorder took it, so it is never a drop.
+  os::Time added;
+  int pins = 0;
+  ClientSink::Settled settled;
+
+  Kind kind() const { return piece.kind(); }
+  StepRange steps() const { return format::to_range(piece.steps()); }
+  bool from_client() const {
+    return kind() == format::Piece::FRAMES || kind() == format::Piece::SCREENSHOT;
+  }
+};
+
+// Keeps an entry resident for as long as it lives.
+class Pin {
+ public:
+  explicit Pin(Entry& entry) : entry_(entry) { ++entry_.pins; }
+  Pin(const Pin&) = delete;
+  ~Pin() { --entry_.pins; }
+  Entry& entry() const { return entry_; }
+
+ private:
+  Entry& entry_;
+};
+
+// The session's recent pieces, kept in the spool. A piece is *resident* while its objects are there
+// too. Once the recorders have it, it is only *remembered*: enough to name it in a hold.
+class History {
+ public:
+  using Entries = std::map<uint64_t, Entry>;
+
+  History(os::Loop& loop, Spool& spool);
+
+  // Objects that do not come with the piece must be those of a resident one.
+  Entry& add(const format::Packed& packed, bool essential = false);
+  void note_stored(Entry& entry);
+  // Frees a resident entry's objects.
+  void only_remember(Entry& entry);
+  void forget(Entry& entry);
+
+  // By number. A reference to an entry is good until it is forgotten.
+  Entries& resident() { return resident_; }
+  Entries& remembered() { return remembered_; }
+  // Resident or not.
+  std::vector<format::Piece> pieces(std::initializer_list<Kind> kinds) const;
+  Entry* find(const format::Piece& piece);
+  // The resident entry of `kind` that starts last, at or before `step`.
+  Entry* latest(Kind kind, Step step = Step(UINT64_MAX));
+  std::optional<Bytes> read(const ObjectId& id) const;
+  uint64_t resident_bytes(Kind kind) const;
+
+  // The steps at the end of the log that have no gap. Nothing before the first run.
+  std::optional<StepRange> unbroken_log() const { return unbroken_log_; }
+  bool has_logged(Step step) const { return unbroken_log_ && unbroken_log_->last >= step; }
+  // Notified when a piece is added.
+  os::Signal& grew() { return grew_; }
+
+ private:
+  struct ObjectUse {
+    uint32_t pieces = 0;
+    uint64_t bytes = 0;
+    Kind kind{};  // Of the first piece to name it.
+  };
+
+  Entry& insert(Entry entry, bool resident);
+  void save(const Entry& entry, bool resident);
+  void drop_objects(const format::Piece& piece);
+
+  os::Loop& loop_;
+  Spool& spool_;
+  Entries resident_;
+  Entries remembered_;
+  uint64_t next_number_ = 0;
+  std::map<ObjectId, ObjectUse> objects_;
+  std::map<Kind, uint64_t> bytes_;
+  std::optional<StepRange> unbroken_log_;
+  os::Signal grew_;
+};
+
+}  // namespace tickrec::uplink

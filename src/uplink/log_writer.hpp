@@ -1,0 +1,36 @@
+#pragma once
+
+#include <vector>
+
+#include "uplink/history.hpp"
+#include "uplink/reporter.hpp"
+#include "uplink/session.hpp"
+
+namespace tickrec::uplink {
+
+// Cuts the room's step records into runs of about a second. The room keeps each record until its
+// run is in the spool, so a crash of the uplink loses none and repeats none.
+class LogWriter {
+ public:
+  LogWriter(Session& session, History& history, Reporter& reporter);
+
+  // Reads the room's new records, and writes the runs that are due.
+  void poll();
+  // Writes whatever has been read, however short the run.
+  void flush();
+  // Whether `step` has been read, or is known to be lost.
+  bool has_passed(Step step) const { return step < next_; }
+
+ private:
+  void append(StepRecord record);
+
+  Session& session_;
+  History& history_;
+  Reporter& reporter_;
+  Step next_;
+  std::vector<StepRecord> run_;
+  uint64_t run_bytes_ = 0;
+  os::Time run_started_;
+};
+
+}  // namespace tickrec::uplink

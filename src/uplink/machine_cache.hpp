@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string_view>
+
+#include "uplink/session.hpp"
+
+// Small files that a machine's uplinks share. They are hints, so a failure counts as an empty file.
+namespace tickrec::uplink {
+
+Bytes read_cached(const Session& session, std::string_view name);
+// Readers see the old content or the new.
+void write_cached(const Session& session, std::string_view name, BytesView content);
+
+}  // namespace tickrec::uplink

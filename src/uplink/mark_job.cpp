@@ -1,0 +1,212 @@
+#include "uplink/mark_job.hpp"
+
+#include <algorithm>
+
+#include "base/log.hpp"
+#include "format/log.hpp"
+#include "uplink/follow_ups.hpp"
+
+namespace tickrec::uplink {
+namespace {
+
+using namespace std::chrono_literals;
+using format::Hold;
+using format::Piece;
+using Result = protocol::HoldResult;
+
+// Without its shortcut a re-run may take seconds longer, which is worth delaying the answer for.
+constexpr os::Duration kShortcutWait = 500ms;
+constexpr os::Duration kRecallWait = 1s;
+constexpr os::Duration kLateShortcutWait = 10s;
+// Clients upload their frames every two seconds.
+constexpr os::Duration kClientDelay = 4s;
+
+}  // namespace
+
+MarkJob::MarkJob(MarkContext& context, SpooledMark record)
+    : context_(context),
+      session_(context.session),
+      record_(std::move(record)),
+      attempts_(session_, context.history, context.pool, context.streams, context.courier, record_),
+      started_(session_.now()) {
+  attempts_.save();
+}
+
+os::Task<> MarkJob::run() {
+  if (record_.answer().empty()) co_await acknowledge();
+  send_answer();
+  while (!record_.holders().empty() && record_.follow_ups_done() < kFollowUps.size()) {
+    co_await follow_up(kFollowUps.at(record_.follow_ups_done()));
+    record_.clear_attempt();
+    record_.set_follow_ups_done(record_.follow_ups_done() + 1);
+    attempts_.save();
+    co_await attempts_.send_withdrawals();
+  }
+  co_await attempts_.send_withdrawals();
+  attempts_.erase();
+}
+
+void MarkJob::send_answer() const {
+  if (!record_.answer().empty()) session_.room.answer(id(), link::decode_answer(record_.answer()));
+}
+
+std::optional<Step> MarkJob::wanted_from() const {
+  if (!record_.answer().empty()) return std::nullopt;
+  return Step(record_.asked().first());
+}
+
+// ---- The first hold ----
+
+os::Task<> MarkJob::acknowledge() {
+  if (!record_.has_attempt()) {
+    co_await wait_for_history();
+    co_await recall_distant_past();
+    co_await find_shortcut(kShortcutWait);
+  }
+  const Attempts::Draft draft = [this] { return draft_window(); };
+  const std::optional<Result> result = co_await attempts_.settle(Hold::WINDOW, draft);
+  const link::Answer answer = answer_for(result);
+  record_.set_answer(link::encode(answer));
+  for (const os::Address& holder : answer.holders) record_.add_holders(holder);
+  if (result) record_.set_share_used(result->share_used);
+  record_.clear_attempt();
+  attempts_.save();
+  log::debug("mark answered", "mark", id(), "step", step(), "took_ms",
+             (session_.now() - started_) / 1ms, "holders",
+             fmt::to_string(fmt::join(answer.holders, ",")));
+  if (!answer.reason.empty())
+    log::warning("mark not saved in full", "mark", id(), "why", answer.text);
+}
+
+os::Task<> MarkJob::wait_for_history() {
+  const bool is_running = !record_.unfinished_run().empty();
+  while (!is_running && !context_.log.has_passed(step()) && !session_.ended)
+    co_await context_.polled.wait();
+  if (!context_.history.has_logged(step())) context_.log.flush();
+  context_.checkpointer.poll();
+  while (context_.checkpointer.restarting_log()) co_await context_.history.grew().wait();
+  while (!context_.pool.ready()) co_await context_.pool.changed().wait();
+}
+
+os::Task<> MarkJob::recall_distant_past() {
+  const std::vector<Piece> runs = context_.history.pieces({Piece::LOG});
+  const bool remembers_all =
+      !runs.empty() && Step(runs.front().steps().first()) <= session_.first_step();
+  if (remembers_all || plan().whole()) co_return;
+
+  protocol::ListPieces request;
+  request.set_session(session_.info.id());
+  *request.mutable_steps() = record_.asked();
+  os::Group<os::Address, protocol::ListPieces::Reply> calls(session_.loop());
+  for (const os::Address& to : context_.pool.used())
+    calls.add(to, protocol::call(session_.host, to, request, kRecallWait));
+  while (auto listed = co_await calls.next()) {
+    if (!listed->outcome) continue;
+    for (const Piece& piece : listed->outcome->pieces()) {
+      if (piece.kind() == Piece::LOG || piece.kind() == Piece::BASE) recalled_.push_back(piece);
+    }
+    if (plan().whole()) break;
+  }
+}
+
+os::Task<> MarkJob::find_shortcut(os::Duration wait) {
+  const format::WindowPlan window = plan();
+  if (record_.has_shortcut() || !window.runnable || !window.base) co_return;
+  const std::optional<Piece> shortcut = co_await context_.checkpointer.shortcut_for(
+      window.runnable->first, *window.base, session_.now() + wait);
+  if (shortcut) *record_.mutable_shortcut() = *shortcut;
+}
+
+std::optional<Hold> MarkJob::draft_window() {
+  const format::WindowPlan window = plan();
+  if (!window.guaranteed) return std::nullopt;
+  Hold hold = format::hold_for(window);
+  if (attempts_.anything_gone() && !hold.shortened().empty())
+    hold.set_shortened("part of the window was already evicted: " + hold.shortened());
+  if (record_.has_shortcut()) *hold.add_hints() = record_.shortcut();
+
+  record_.set_window_base(window.checkpoint().steps().first());
+  record_.mutable_window_log()->set_first(window.log.front().steps().first());
+  record_.mutable_window_log()->set_last(window.log.back().steps().last());
+  record_.set_shortened_by(reason_for(window));
+  return hold;
+}
+
+std::string MarkJob::reason_for(const format::WindowPlan& window) const {
+  if (window.shortfall.empty()) return "";
+  if (window.whole()) return "unhashed";
+  return attempts_.anything_gone() ? "evicted" : "gap";
+}
+
+link::Answer MarkJob::answer_for(const std::optional<Result>& result) const {
+  if (!result) {
+    const format::WindowPlan window = plan();
+    return {.reason = reason_for(window),
+            .text = fmt::format("step {} cannot be re-run, so it was not saved: {}", step(),
+                                window.shortfall)};
+  }
+  if (!result->held()) {
+    const bool is_full = result->answer == Result::Answer::kShareFull;
+    return {.reason = is_full ? "share_full" : "released", .text = result->problem};
+  }
+  const Hold& hold = record_.attempt();
+  link::Answer answer{.outcome = hold.shortened().empty() ? link::Answer::Outcome::kSaved
+                                                          : link::Answer::Outcome::kShortened,
+                      .steps = format::to_range(hold.steps()),
+                      .reason = record_.shortened_by(),
+                      .text = hold.shortened()};
+  for (const RecorderInfo& holder : result->holders) answer.holders.push_back(holder.address());
+  return answer;
+}
+
+// ---- The holds that follow ----
+
+os::Task<> MarkJob::follow_up(Hold::Purpose purpose) {
+  const Attempts::Draft draft = [this, purpose] {
+    return draft_follow_up(purpose, session_, record_, surviving_pieces());
+  };
+  // A re-run may be waiting for the shortcut. Nothing waits for the rest.
+  if (purpose == Hold::SHORTCUT) {
+    co_await find_shortcut(kLateShortcutWait);
+    co_await attempts_.settle(purpose, draft);
+    co_return;
+  }
+  co_await wait_for_aftermath();
+  while (context_.follow_up_running) co_await context_.follow_up_ended.wait();
+  context_.follow_up_running = true;
+  const std::optional<Result> result = co_await attempts_.settle(purpose, draft);
+  context_.follow_up_running = false;
+  context_.follow_up_ended.notify();
+  if (result && result->answer == Result::Answer::kEnded) record_.clear_holders();
+}
+
+os::Task<> MarkJob::wait_for_aftermath() {
+  const Step last = step() + session_.steps_in(session_.options.aftermath_s);
+  // A room that hangs or pauses may never get there.
+  const os::Time give_up = started_ + 2 * std::chrono::seconds(session_.options.aftermath_s);
+  while (!session_.closing && session_.now() < give_up &&
+         (!context_.history.has_logged(last) || session_.now() < started_ + kClientDelay))
+    co_await context_.history.grew().wait_for(1s);
+}
+
+// ---- What the holds are made from ----
+
+std::vector<Piece> MarkJob::surviving_pieces() const {
+  std::vector<Piece> pieces = context_.history.pieces({Piece::BUILD, Piece::BASE, Piece::LOG});
+  pieces.insert(pieces.end(), recalled_.begin(), recalled_.end());
+  if (!record_.unfinished_run().empty())
+    pieces.push_back(format::pack_run(format::decode_run(record_.unfinished_run())).piece);
+  if (!record_.answer().empty()) {
+    if (record_.has_shortcut()) pieces.push_back(record_.shortcut());
+    for (Piece& piece : context_.history.pieces({Piece::FRAMES, Piece::SCREENSHOT, Piece::REPORT}))
+      pieces.push_back(std::move(piece));
+  }
+  std::erase_if(pieces, [&](const Piece& piece) { return attempts_.is_gone(piece); });
+  return pieces;
+}
+
+format::WindowPlan MarkJob::plan() const {
+  return format::plan_window(surviving_pieces(), format::to_range(record_.asked()));
+}
+
+}  // namespace tickrec::uplink

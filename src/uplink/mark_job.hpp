@@ -1,0 +1,65 @@
+#pragma once
+
+#include <optional>
+
+#include "format/window.hpp"
+#include "uplink/attempts.hpp"
+#include "uplink/checkpointer.hpp"
+#include "uplink/log_writer.hpp"
+
+namespace tickrec::uplink {
+
+// What all of a session's marks use.
+struct MarkContext {
+  Session& session;
+  History& history;
+  LogWriter& log;
+  Checkpointer& checkpointer;
+  RecorderPool& pool;
+  Streams& streams;
+  protocol::Courier& courier;
+  os::Signal polled{session.loop()};  // The room was looked at.
+  // The large follow-up holds take turns, so that they leave the link to F8.
+  bool follow_up_running = false;
+  os::Signal follow_up_ended{session.loop()};
+};
+
+// One mark, from its press to its last follow-up hold. Its progress is in the spool, so the next
+// uplink can pick it up anywhere.
+class MarkJob {
+ public:
+  MarkJob(MarkContext& context, SpooledMark record);
+
+  // Ends by taking the mark out of the spool.
+  os::Task<> run();
+  // Tells the room the answer, if there is one yet.
+  void send_answer() const;
+  // Until the mark is answered: the first step that it wants.
+  std::optional<Step> wanted_from() const;
+
+ private:
+  os::Task<> acknowledge();
+  os::Task<> wait_for_history();
+  os::Task<> recall_distant_past();
+  os::Task<> find_shortcut(os::Duration wait);
+  std::optional<format::Hold> draft_window();
+  std::string reason_for(const format::WindowPlan& window) const;
+  link::Answer answer_for(const std::optional<protocol::HoldResult>& result) const;
+
+  os::Task<> follow_up(format::Hold::Purpose purpose);
+  os::Task<> wait_for_aftermath();
+
+  std::vector<format::Piece> surviving_pieces() const;
+  format::WindowPlan plan() const;
+  MarkId id() const { return MarkId(record_.mark().id()); }
+  Step step() const { return Step(record_.mark().step()); }
+
+  MarkContext& context_;
+  Session& session_;
+  SpooledMark record_;
+  Attempts attempts_;
+  os::Time started_;
+  std::vector<format::Piece> recalled_;  // From the recorders, for a window older than the history.
+};
+
+}  // namespace tickrec::uplink

@@ -1,0 +1,127 @@
+#include "uplink/marker.hpp"
+
+#include <cstring>
+
+#include "base/log.hpp"
+#include "format/log.hpp"
+#include "uplink/machine_cache.hpp"
+#include "uplink/utf8.hpp"
+
+namespace tickrec::uplink {
+namespace {
+
+using Phase = link::RoomState::Phase;
+
+constexpr std::string_view kLastFailureKey = "last failure";
+// A room that crashes in a loop must not fill the share with marks of one bug.
+constexpr size_t kFailureMarksPerPeriod = 3;
+constexpr int64_t kFailurePeriodMs = int64_t{10} * 60 * 1000;
+
+// Counts across sessions, by the room's name and build.
+bool may_mark_failure(const Session& session) {
+  const ObjectId room = format::object_id(session.info.build() + session.info.room());
+  const std::string name = "failures-" + room.hex().substr(0, 16);
+  const int64_t now_ms = session.loop().unix_ms();
+  const Bytes earlier = read_cached(session, name);
+  Bytes recent;
+  for (ByteReader in(earlier); in.rest().size() >= sizeof now_ms;) {
+    const auto then_ms = in.fixed<int64_t>();
+    if (then_ms <= now_ms && then_ms > now_ms - kFailurePeriodMs) ByteWriter(recent).fixed(then_ms);
+  }
+  if (recent.size() / sizeof now_ms >= kFailureMarksPerPeriod) return false;
+  ByteWriter(recent).fixed(now_ms);
+  write_cached(session, name, recent);
+  return true;
+}
+
+std::string describe(const link::RoomState& state) {
+  if (state.phase == Phase::kHung) return fmt::format("The room hung in step {}", state.step);
+  if (state.signal == 0) return fmt::format("The room was killed at step {}", state.step);
+  const char* name = sigabbrev_np(state.signal);
+  return fmt::format("The room crashed at step {} with signal {} (SIG{})", state.step, state.signal,
+                     name == nullptr ? "?" : name);
+}
+
+}  // namespace
+
+Marker::Marker(MarkContext& context)
+    : context_(context), session_(context.session), tasks_(session_.loop()) {
+  for (const Bytes& key : session_.spool.keys(Attempts::kSpoolPrefix))
+    start(format::parse<SpooledMark>(session_.spool.get(key).value(), "a spooled mark"));
+}
+
+void Marker::poll(const link::RoomState& state) {
+  for (const link::Press& waiting : session_.room.read_presses()) press(waiting);
+  if (state.phase == Phase::kCrashed || state.phase == Phase::kHung) mark_failure(state);
+}
+
+std::optional<Step> Marker::wanted_from() const {
+  std::optional<Step> earliest;
+  for (const auto& [id, job] : jobs_) {
+    const std::optional<Step> step = job.wanted_from();
+    if (step && (!earliest || *step < *earliest)) earliest = step;
+  }
+  return earliest;
+}
+
+void Marker::press(const link::Press& press) {
+  if (const auto known = jobs_.find(press.mark); known != jobs_.end())
+    return known->second.send_answer();
+  SpooledMark record = record_for(press.mark, press.step, press.lead_steps);
+  format::MarkInfo& mark = *record.mutable_mark();
+  mark.set_client(press.client);
+  mark.set_note(valid_utf8(press.note));
+  mark.set_tester(valid_utf8(press.tester));
+  for (const std::string& tag : press.tags) mark.add_tags(valid_utf8(tag));
+  start(std::move(record));
+}
+
+void Marker::mark_failure(const link::RoomState& state) {
+  const std::string note = describe(state);
+  if (session_.spool.get(kLastFailureKey) == note) return;
+  const MarkId id(format::object_id(session_.info.id() + note).view().substr(0, MarkId::kSize));
+  if (!jobs_.contains(id) && may_mark_failure(session_)) {
+    // A room that is killed between steps may not have left the newest one behind.
+    const std::optional<StepRange> log = context_.history.unbroken_log();
+    const bool hung = state.phase == Phase::kHung;
+    SpooledMark record = record_for(id, hung || !log ? state.step : log->last, 0);
+    format::MarkInfo& mark = *record.mutable_mark();
+    mark.set_origin(hung ? format::MarkInfo::HANG : format::MarkInfo::CRASH);
+    mark.set_note(note);
+    mark.set_signal(state.signal);
+    mark.set_backtrace(valid_utf8(state.backtrace));
+    const std::optional<StepRecord> running = hung ? session_.room.unfinished_step() : std::nullopt;
+    if (running && running->step == state.step)
+      record.set_unfinished_run(format::encode_run(std::span(&*running, 1)));
+    start(std::move(record));
+  }
+  log::warning("room failed", "session", session_.id(), "how", note, "mark",
+               jobs_.contains(id) ? id.hex() : "none: it has failed too often lately");
+  session_.spool.put(kLastFailureKey, note);
+}
+
+SpooledMark Marker::record_for(const MarkId& id, Step step, uint64_t lead_steps) const {
+  if (lead_steps == 0) lead_steps = session_.steps_in(session_.options.window_s);
+  SpooledMark record;
+  const Step first = std::min(step, std::max(session_.first_step(), step - lead_steps));
+  *record.mutable_asked() = format::to_steps({first, step});
+  format::MarkInfo& mark = *record.mutable_mark();
+  mark.set_id(id.bytes());
+  mark.set_session(session_.info.id());
+  mark.set_step(step.number());
+  mark.set_made_unix_ms(session_.loop().unix_ms());
+  return record;
+}
+
+void Marker::start(SpooledMark record) {
+  const MarkId id(record.mark().id());
+  jobs_.try_emplace(id, context_, std::move(record));
+  tasks_.spawn(run(id));
+}
+
+os::Task<> Marker::run(MarkId id) {
+  co_await jobs_.at(id).run();
+  jobs_.erase(id);
+}
+
+}  // namespace tickrec::uplink

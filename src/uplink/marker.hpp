@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+
+#include "uplink/mark_job.hpp"
+
+namespace tickrec::uplink {
+
+// Starts a job for each press, crash and hang, and for each mark that the last uplink left
+// unfinished.
+class Marker {
+ public:
+  explicit Marker(MarkContext& context);
+
+  // Call it after the log has been read.
+  void poll(const link::RoomState& state);
+
+  bool idle() const { return jobs_.empty(); }
+  // The first step that any unanswered mark wants.
+  std::optional<Step> wanted_from() const;
+
+ private:
+  void press(const link::Press& press);
+  void mark_failure(const link::RoomState& state);
+  SpooledMark record_for(const MarkId& id, Step step, uint64_t lead_steps) const;
+  void start(SpooledMark record);
+  os::Task<> run(MarkId id);
+
+  MarkContext& context_;
+  Session& session_;
+  std::map<MarkId, MarkJob> jobs_;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::uplink

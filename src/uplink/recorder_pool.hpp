@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "os/scope.hpp"
+#include "protocol/hold_maker.hpp"
+#include "uplink/session.hpp"
+
+namespace tickrec::uplink {
+
+using protocol::RecorderInfo;
+
+// The recorders that this session may use, best first. The gateways name them. When none answers,
+// the list comes from the last uplink of this session, from this machine's cache or from the
+// settings, so recording and F8 never depend on a gateway.
+class RecorderPool {
+ public:
+  explicit RecorderPool(Session& session);
+
+  // Those not in trouble lately.
+  std::vector<RecorderInfo> healthy() const;
+  // Others than `known`: the troubled ones, or else whatever the gateways add. It does not throw.
+  os::Task<std::vector<RecorderInfo>> more(std::vector<RecorderInfo> known);
+  const std::set<std::string>& zones() const { return zones_; }
+
+  // The recorder has the session's recent objects, so it comes first from now on.
+  void prefer(const RecorderInfo& recorder);
+  void note_trouble(const os::Address& address);
+  // Those that were preferred at some time, the latest first: where old objects may be.
+  std::vector<os::Address> used() const;
+
+  // False for the moment in which a new session waits for its placement.
+  bool ready() const { return ready_; }
+  os::Signal& changed() { return changed_; }
+
+ private:
+  os::Task<> keep_fresh();
+  os::Task<> fall_back();
+  os::Task<> keep_spare_warm();
+  void learn(const std::vector<RecorderInfo>& recorders);
+  std::vector<RecorderInfo> all() const;
+  bool in_trouble(const os::Address& address) const;
+  std::vector<RecorderInfo> read_cache() const;
+  void write_cache(const std::vector<RecorderInfo>& recorders) const;
+
+  Session& session_;
+  std::optional<protocol::Gateways> gateways_;
+  std::vector<RecorderInfo> used_;
+  std::vector<RecorderInfo> spares_;
+  std::map<os::Address, os::Time> troubled_until_;
+  std::set<std::string> zones_;
+  bool ready_ = false;
+  os::Signal changed_;
+  os::Scope tasks_;
+};
+
+// Whether `recorders` has one at `address`.
+bool lists(const std::vector<RecorderInfo>& recorders, const os::Address& address);
+
+}  // namespace tickrec::uplink

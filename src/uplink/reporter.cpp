@@ -1,0 +1,118 @@
+#include "uplink/reporter.hpp"
+
+#include "base/log.hpp"
+
+namespace tickrec::uplink {
+namespace {
+
+constexpr std::string_view kKey = "report";
+constexpr os::Duration kInterval = std::chrono::seconds(10);
+// Past this many in one report, drops are still counted but no longer told apart.
+constexpr int kMaxDrops = 512;
+
+void copy_stats(const link::RoomStats& stats, format::Report& report) {
+  report.set_steps(stats.steps);
+  report.set_unhashed_steps(stats.unhashed_steps);
+  report.set_unlogged_steps(stats.unlogged_steps);
+  report.set_steps_over_2ms(stats.steps_over_2ms);
+  report.set_added_p50_us(stats.added_p50_us);
+  report.set_added_p99_us(stats.added_p99_us);
+  report.set_added_p999_us(stats.added_p999_us);
+  report.set_added_max_us(stats.added_max_us);
+  report.set_tracks_writes(stats.tracks_writes);
+  report.set_uplink_restarts(stats.uplink_restarts);
+}
+
+}  // namespace
+
+Reporter::Reporter(Session& session, History& history)
+    : session_(session), history_(history), due_(session.now() + kInterval) {
+  if (const std::optional<Bytes> saved = session_.spool.get(kKey)) {
+    report_ = format::parse<format::Report>(*saved, "the spooled report");
+  } else {
+    report_.set_session(session_.id().bytes());
+    report_.set_number(1);
+  }
+}
+
+void Reporter::count_drop(Kind kind, uint32_t client, StepRange steps, uint64_t count,
+                          std::string_view cause) {
+  format::Drop& drop = drop_for(kind, client, steps, cause);
+  drop.set_count(drop.count() + count);
+  const StepRange before = format::to_range(drop.steps());
+  *drop.mutable_steps() =
+      format::to_steps({std::min(before.first, steps.first), std::max(before.last, steps.last)});
+
+  if (kind == format::Piece::SCREENSHOT)
+    report_.set_screenshots_dropped(report_.screenshots_dropped() + count);
+  if (kind == format::Piece::FRAMES) report_.set_frames_dropped(report_.frames_dropped() + count);
+  if (kind == format::Piece::BASE) report_.set_bases_dropped(report_.bases_dropped() + count);
+  if (kind == format::Piece::SHORTCUT)
+    report_.set_shortcuts_dropped(report_.shortcuts_dropped() + count);
+  if (kind == format::Piece::LOG)
+    log::warning("gap in the log", "session", session_.id(), "steps", steps, "cause", cause);
+  save();
+}
+
+format::Drop& Reporter::drop_for(Kind kind, uint32_t client, StepRange steps,
+                                 std::string_view cause) {
+  const bool crowded = report_.drops_size() >= kMaxDrops;
+  if (crowded) {
+    client = 0;
+    cause = "several";
+  }
+  for (format::Drop& drop : *report_.mutable_drops()) {
+    // Gaps stay apart, so that each names only steps that are really lost.
+    const bool joins =
+        crowded || kind != format::Piece::LOG || Step(drop.steps().last()) + 1 == steps.first;
+    if (joins && drop.kind() == kind && drop.client() == client && drop.cause() == cause)
+      return drop;
+  }
+  format::Drop& drop = *report_.add_drops();
+  drop.set_kind(kind);
+  drop.set_client(client);
+  drop.set_cause(std::string(cause));
+  *drop.mutable_steps() = format::to_steps(steps);
+  return drop;
+}
+
+void Reporter::count_stored_screenshot() {
+  report_.set_screenshots_stored(report_.screenshots_stored() + 1);
+  save();
+}
+
+void Reporter::save() {
+  has_news_ = true;
+  session_.spool.put(kKey, report_.SerializeAsString());
+}
+
+void Reporter::poll() {
+  if (session_.now() >= due_) flush();
+}
+
+void Reporter::flush() {
+  due_ = session_.now() + kInterval;
+  const link::RoomStats stats = session_.room.stats();
+  if (!has_news_ && stats.steps == report_.steps()) return;
+
+  StepRange steps{session_.first_step() + report_.steps(), session_.first_step() + stats.steps};
+  steps.first = std::min(steps.first, steps.last);
+  if (stats.dropped_shortcuts > report_.shortcuts_dropped_in_room()) {
+    const uint64_t count = stats.dropped_shortcuts - report_.shortcuts_dropped_in_room();
+    report_.set_shortcuts_dropped_in_room(stats.dropped_shortcuts);
+    count_drop(format::Piece::SHORTCUT, 0, steps, count, "room_busy");
+  }
+  copy_stats(stats, report_);
+  // A hold finds the reports about its window by their steps.
+  for (const format::Drop& drop : report_.drops())
+    steps.first = std::min(steps.first, Step(drop.steps().first()));
+  history_.add(
+      format::pack(format::Piece::REPORT, steps, {format::Object(report_.SerializeAsString())}));
+
+  report_.clear_drops();
+  report_.set_number(report_.number() + 1);
+  save();
+  has_news_ = false;
+}
+
+}  // namespace tickrec::uplink

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string_view>
+
+#include "format/report.pb.h"
+#include "uplink/history.hpp"
+#include "uplink/session.hpp"
+
+namespace tickrec::uplink {
+
+// Counts every loss, and adds a REPORT piece to the history every ten seconds. The counts are in
+// the spool as soon as they are made.
+class Reporter {
+ public:
+  Reporter(Session& session, History& history);
+
+  void count_drop(Kind kind, uint32_t client, StepRange steps, uint64_t count,
+                  std::string_view cause);
+  void count_stored_screenshot();
+
+  void poll();
+  // Reports now, if there is anything new.
+  void flush();
+
+ private:
+  format::Drop& drop_for(Kind kind, uint32_t client, StepRange steps, std::string_view cause);
+  void save();
+
+  Session& session_;
+  History& history_;
+  format::Report report_;  // The next one. Its room's totals are still those of the last.
+  bool has_news_ = true;
+  os::Time due_;
+};
+
+}  // namespace tickrec::uplink

@@ -1,0 +1,113 @@
+#include "uplink/retention.hpp"
+
+namespace tickrec::uplink {
+namespace {
+
+using namespace std::chrono_literals;
+using format::Piece;
+
+// A press names a step that the tester saw a little while ago.
+constexpr uint64_t kPressDelaySeconds = 5;
+// A recorder does not sync what is streamed at once. Kept this long, a piece can be sent again
+// after a power loss, however fast the room steps.
+constexpr os::Duration kUnsyncedFor = 10s;
+constexpr os::Duration kClientPiecesResidentFor = 60s;
+constexpr os::Duration kClientPiecesRememberedFor = 180s;
+
+}  // namespace
+
+void Retention::trim(std::optional<Step> wanted_from) {
+  const std::optional<StepRange> log = history_.unbroken_log();
+  if (!log) return;
+  const Step recent = log->last - session_.steps_in(session_.options.window_s + kPressDelaySeconds);
+  free_what_is_safe(anchor_for(std::min(recent, wanted_from.value_or(recent))));
+  forget_the_distant_past(std::min(log->last, wanted_from.value_or(log->last)));
+  shed_checkpoints(anchor_for(recent));
+  shed_log();
+}
+
+template <typename Predicate>
+std::vector<Entry*> Retention::select(History::Entries& entries, Predicate wanted) const {
+  std::vector<Entry*> selected;
+  for (auto& [number, entry] : entries) {
+    if (entry.pins == 0 && entry.kind() != Piece::BUILD && wanted(entry))
+      selected.push_back(&entry);
+  }
+  return selected;
+}
+
+// Where a re-run of `step` would start.
+Step Retention::anchor_for(Step step) const {
+  const Entry* base = history_.latest(Piece::BASE, step);
+  return base == nullptr ? Step(0) : base->steps().first;
+}
+
+void Retention::free_what_is_safe(Step anchor) {
+  const auto unneeded = [&](const Entry& entry) {
+    const os::Duration age = session_.now() - entry.added;
+    if (age < kUnsyncedFor) return false;
+    if (entry.from_client()) return age >= kClientPiecesResidentFor && entry.stored;
+    return (entry.kind() == Piece::SHORTCUT || entry.steps().last < anchor) &&
+           streams_.is_safe(entry);
+  };
+  for (Entry* entry : select(history_.resident(), unneeded)) {
+    if (entry->kind() == Piece::SHORTCUT) {
+      history_.forget(*entry);
+    } else {
+      history_.only_remember(*entry);
+    }
+  }
+}
+
+void Retention::forget_the_distant_past(Step now) {
+  const UplinkOptions& options = session_.options;
+  const Step horizon = now - session_.steps_in(options.lead_up_s + options.window_s +
+                                               options.aftermath_s + 2 * options.base_interval_s);
+  const auto distant = [&](const Entry& entry) {
+    return entry.from_client() ? session_.now() - entry.added >= kClientPiecesRememberedFor
+                               : entry.steps().last < horizon;
+  };
+  for (Entry* entry : select(history_.remembered(), distant)) history_.forget(*entry);
+}
+
+void Retention::shed_checkpoints(Step anchor) {
+  const uint64_t limit = session_.options.checkpoint_buffer_bytes + 2 * session_.info.world_bytes();
+  const auto over = [&] {
+    return history_.resident_bytes(Piece::BASE) + history_.resident_bytes(Piece::SHORTCUT) > limit;
+  };
+  for (const auto& [kind, essential] :
+       {std::pair(Piece::SHORTCUT, false), {Piece::BASE, false}, {Piece::BASE, true}}) {
+    if (!over()) return;
+    const auto sheddable = [&, wanted = std::pair(kind, essential)](const Entry& entry) {
+      return std::pair(entry.kind(), entry.essential) == wanted &&
+             (entry.kind() == Piece::SHORTCUT || entry.steps().first < anchor);
+    };
+    for (Entry* entry : select(history_.resident(), sheddable)) {
+      if (over()) shed(*entry);
+    }
+  }
+}
+
+void Retention::shed_log() {
+  const auto over = [&] {
+    return history_.resident_bytes(Piece::LOG) + history_.resident_bytes(Piece::REPORT) >
+           session_.options.log_buffer_bytes;
+  };
+  if (!over()) return;
+  const Entry* newest = history_.latest(Piece::LOG);
+  const auto sheddable = [&](const Entry& entry) {
+    return &entry != newest && (entry.kind() == Piece::LOG || entry.kind() == Piece::REPORT);
+  };
+  for (Entry* entry : select(history_.resident(), sheddable)) {
+    if (over()) shed(*entry);
+  }
+}
+
+void Retention::shed(Entry& entry) {
+  if (streams_.is_safe(entry)) return history_.only_remember(entry);
+  const uint64_t count = entry.kind() == Piece::LOG ? entry.steps().count() : 1;
+  reporter_.count_drop(entry.kind(), 0, entry.steps(), count, "uplink_buffer_full");
+  history_.forget(entry);
+}
+
+}  // namespace tickrec::uplink

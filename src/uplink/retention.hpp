@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+
+#include "uplink/reporter.hpp"
+#include "uplink/streams.hpp"
+
+namespace tickrec::uplink {
+
+// Bounds the history. It keeps resident what a new recorder would need for an F8 (the newest base
+// that is a window old, and the log since) and whatever the recorders lack. Past the buffers'
+// limits it sheds shortcuts, then bases that the log can recompute, and last the oldest log.
+class Retention {
+ public:
+  Retention(Session& session, History& history, Reporter& reporter, const Streams& streams)
+      : session_(session), history_(history), reporter_(reporter), streams_(streams) {}
+
+  // `wanted_from` is the first step of any mark that is not yet answered.
+  void trim(std::optional<Step> wanted_from);
+
+ private:
+  template <typename Predicate>
+  std::vector<Entry*> select(History::Entries& entries, Predicate wanted) const;
+  Step anchor_for(Step step) const;
+  void free_what_is_safe(Step anchor);
+  void forget_the_distant_past(Step now);
+  void shed_checkpoints(Step anchor);
+  void shed_log();
+  void shed(Entry& entry);
+
+  Session& session_;
+  History& history_;
+  Reporter& reporter_;
+  const Streams& streams_;
+};
+
+}  // namespace tickrec::uplink

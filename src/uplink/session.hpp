@@ -1,0 +1,28 @@
+#pragma once
+
+#include "format/records.hpp"
+#include "link/room_feed.hpp"
+#include "os/host.hpp"
+#include "uplink/options.hpp"
+#include "uplink/spool.hpp"
+
+namespace tickrec::uplink {
+
+// What every part of an uplink works with.
+struct Session {
+  os::Host& host;
+  UplinkOptions options;
+  link::RoomFeed& room;
+  Spool spool;
+  format::SessionInfo info;
+  bool ended = false;    // The room is over, and all its steps and presses have been read.
+  bool closing = false;  // Its clients have sent all that they will, too.
+
+  os::Loop& loop() const { return host.loop; }
+  os::Time now() const { return host.loop.now(); }
+  SessionId id() const { return room.start().session; }
+  Step first_step() const { return room.start().first_step; }
+  uint64_t steps_in(uint64_t seconds) const { return seconds * room.start().steps_per_second; }
+};
+
+}  // namespace tickrec::uplink

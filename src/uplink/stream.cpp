@@ -1,0 +1,139 @@
+#include "uplink/stream.hpp"
+
+#include <algorithm>
+#include <array>
+
+#include "base/log.hpp"
+
+namespace tickrec::uplink {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The order of sending. A recorder can use a log only when it has the build and a base.
+constexpr std::array kStreamed{format::Piece::BUILD, format::Piece::BASE, format::Piece::LOG,
+                               format::Piece::SHORTCUT, format::Piece::REPORT};
+constexpr uint64_t kBatchBytes = 512 * limits::kKiB;
+constexpr size_t kBatchPieces = 256;
+constexpr os::Duration kHeartbeat = 20s;
+constexpr os::Duration kAllowedLag = 2s;
+constexpr os::Duration kAllowedLagPerByte = 200ns;  // 5 MB/s.
+constexpr os::Duration kFirstRetry = 50ms;
+constexpr int kRetryDoublings = 4;
+
+}  // namespace
+
+void add_to_store(const History& history, const Entry& entry, protocol::Store& request) {
+  *request.add_pieces() = entry.piece;
+  if (entry.piece.objects_size() == 1)
+    request.add_objects(history.read(ObjectId(entry.piece.objects(0))).value());
+}
+
+Stream::Stream(Session& session, History& history, protocol::Courier& courier,
+               RecorderInfo recorder, os::Signal& changed)
+    : session_(session),
+      history_(history),
+      courier_(courier),
+      recorder_(std::move(recorder)),
+      changed_(changed),
+      task_(session.loop()) {
+  task_.spawn(run());
+}
+
+os::Task<> Stream::run() {
+  while (true) {
+    Batch batch = next_batch();
+    const bool tells_end = batch.request.ended();
+    sent_at_ = session_.now();
+    sent_bytes_ = batch.bytes;
+    auto delivery = courier_.deliver(recorder_.address(), std::move(batch.request));
+    auto reply = co_await os::attempt(std::move(delivery));
+    sent_at_ = os::kNever;
+    if (!reply) {
+      co_await back_off(reply.error().what());
+      continue;
+    }
+    failures_ = 0;
+    note_stored(*reply, batch.entries);
+    told_end_ = told_end_ || tells_end;
+    // What was added meanwhile does not count, or a busy room's streams would never catch up.
+    if (batch.complete && reply->missing().empty()) {
+      caught_up_ = true;
+      troubled_ = false;
+    }
+    changed_.notify();
+
+    const os::Time heartbeat = session_.now() + kHeartbeat;
+    while (drained() && !troubled_ && session_.now() < heartbeat)
+      co_await history_.grew().wait_until(heartbeat);
+  }
+}
+
+Stream::Batch Stream::next_batch() {
+  History::Entries& resident = history_.resident();
+  std::erase_if(taken_, [&](uint64_t number) { return !resident.contains(number); });
+
+  Batch batch;
+  *batch.request.mutable_session() = session_.info;
+  for (const Kind kind : kStreamed) {
+    for (const auto& [number, entry] : resident) {
+      if (entry.kind() != kind || has_taken(entry)) continue;
+      if (batch.bytes >= kBatchBytes || batch.entries.size() >= kBatchPieces) return batch;
+      add_to_store(history_, entry, batch.request);
+      batch.entries.push_back(number);
+      batch.bytes += entry.piece.bytes();
+    }
+  }
+  batch.complete = true;
+  batch.request.set_ended(session_.ended);
+  return batch;
+}
+
+void Stream::note_stored(const protocol::Store::Reply& reply,
+                         const std::vector<uint64_t>& entries) {
+  const os::Address address = recorder_.address();
+  recorder_ = reply.recorder();
+  recorder_.set_address(address);
+  if (std::exchange(boot_, reply.boot()) != reply.boot()) {
+    taken_.clear();
+    told_end_ = false;
+    history_.grew().notify();
+  }
+  // Something is missing only if it was shed on the way, and the rest is then sent again.
+  if (reply.missing().empty()) taken_.insert(entries.begin(), entries.end());
+}
+
+os::Task<> Stream::back_off(std::string problem) {
+  if (failures_ == 0)
+    log::warning("recorder failed", "recorder", recorder_.address(), "error", problem);
+  taken_.clear();
+  told_end_ = false;
+  caught_up_ = false;
+  troubled_ = true;
+  const os::Duration pause = kFirstRetry * (1 << std::min(failures_, kRetryDoublings));
+  failures_ = std::min(failures_, kRetryDoublings) + 1;
+  changed_.notify();
+  co_await os::sleep(session_.loop(), pause + session_.host.random.up_to(pause / 2));
+}
+
+bool Stream::lacks_anything() const {
+  return std::ranges::any_of(history_.resident(), [&](const auto& numbered) {
+    return !numbered.second.from_client() && !has_taken(numbered.second);
+  });
+}
+
+bool Stream::drained() const { return told_end_ == session_.ended && !lacks_anything(); }
+
+os::Time Stream::due(int tolerance) const {
+  if (sent_at_ == os::kNever) return os::kNever;
+  return sent_at_ +
+         tolerance * (kAllowedLag + kAllowedLagPerByte * static_cast<int64_t>(sent_bytes_));
+}
+
+void Stream::suspect() {
+  if (std::exchange(troubled_, true)) return;
+  history_.grew().notify();
+  changed_.notify();
+}
+
+}  // namespace tickrec::uplink

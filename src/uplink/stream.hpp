@@ -1,0 +1,74 @@
+#pragma once
+
+#include <set>
+
+#include "os/scope.hpp"
+#include "protocol/courier.hpp"
+#include "uplink/history.hpp"
+#include "uplink/recorder_pool.hpp"
+#include "uplink/session.hpp"
+
+namespace tickrec::uplink {
+
+// Keeps one recorder supplied with every resident piece but the clients', and never gives up on it.
+class Stream {
+ public:
+  // `changed` is notified whenever what the accessors say may have changed.
+  Stream(Session& session, History& history, protocol::Courier& courier, RecorderInfo recorder,
+         os::Signal& changed);
+
+  const RecorderInfo& recorder() const { return recorder_; }
+  // Until the recorder has answered, its address may be all that is known.
+  const std::string& machine() const {
+    return recorder_.machine().empty() ? recorder_.address() : recorder_.machine();
+  }
+
+  // What the recorder took may be unsynced, so it counts only until the recorder fails or restarts.
+  bool has_taken(const Entry& entry) const { return taken_.contains(entry.number); }
+  // It had everything a moment ago, and is in no trouble.
+  bool current() const { return caught_up_ && !troubled_; }
+  // It has everything now, and knows it if the session is over.
+  bool drained() const;
+  // It failed or was slow, and has not caught up since.
+  bool troubled() const { return troubled_; }
+  bool failing() const { return failures_ > 0; }
+  // When the delivery in progress should be done. `tolerance` multiplies the time allowed.
+  os::Time due(int tolerance) const;
+
+  void suspect();
+  // Takes note of a Store of `entries` that someone else made to this recorder.
+  void note_stored(const protocol::Store::Reply& reply, const std::vector<uint64_t>& entries);
+
+ private:
+  struct Batch {
+    protocol::Store request;
+    std::vector<uint64_t> entries;
+    uint64_t bytes = 0;
+    bool complete = false;  // Nothing was left for the next batch.
+  };
+
+  os::Task<> run();
+  Batch next_batch();
+  bool lacks_anything() const;
+  os::Task<> back_off(std::string problem);
+
+  Session& session_;
+  History& history_;
+  protocol::Courier& courier_;
+  RecorderInfo recorder_;
+  os::Signal& changed_;
+  std::set<uint64_t> taken_;
+  uint64_t boot_ = 0;
+  bool caught_up_ = false;
+  bool troubled_ = false;
+  bool told_end_ = false;
+  int failures_ = 0;
+  os::Time sent_at_ = os::kNever;  // Of the delivery in progress.
+  uint64_t sent_bytes_ = 0;
+  os::Scope task_;
+};
+
+// Adds an entry's piece to a request. A piece of one object brings it along, to save a round trip.
+void add_to_store(const History& history, const Entry& entry, protocol::Store& request);
+
+}  // namespace tickrec::uplink

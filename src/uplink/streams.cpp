@@ -1,0 +1,187 @@
+#include "uplink/streams.hpp"
+
+#include <algorithm>
+
+#include "base/log.hpp"
+
+namespace tickrec::uplink {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr os::Duration kCheckInterval = 500ms;
+// While every stream fails, the trouble is probably this machine's, so others are tried slowly.
+constexpr os::Duration kRotationInterval = 250ms;
+constexpr os::Duration kSearchInterval = 2s;
+
+bool is_sound(const Stream& stream) { return !stream.troubled(); }
+
+}  // namespace
+
+Streams::Streams(Session& session, History& history, RecorderPool& pool, protocol::Courier& courier)
+    : session_(session),
+      history_(history),
+      pool_(pool),
+      courier_(courier),
+      changed_(session.loop()),
+      tasks_(session.loop()) {
+  tasks_.spawn(manage());
+}
+
+template <typename Predicate>
+std::set<std::string> Streams::machines_that(Predicate qualifies) const {
+  std::set<std::string> machines;
+  for (const Stream& stream : streams_) {
+    if (std::invoke(qualifies, stream)) machines.insert(stream.machine());
+  }
+  return machines;
+}
+
+bool Streams::is_safe(const Entry& entry) const {
+  const size_t needed = entry.from_client() ? 1 : session_.options.copies;
+  const auto has_it = [&](const Stream& stream) { return stream.has_taken(entry); };
+  return machines_that(has_it).size() >= needed;
+}
+
+bool Streams::flowing() const {
+  return machines_that(&Stream::current).size() >= session_.options.copies;
+}
+
+bool Streams::drained() const {
+  return machines_that(&Stream::drained).size() >= session_.options.copies;
+}
+
+std::vector<RecorderInfo> Streams::candidates() const {
+  std::vector<RecorderInfo> recorders;
+  std::vector<RecorderInfo> passed_over;
+  for (const bool current : {true, false}) {
+    for (const Stream& stream : streams_) {
+      if (stream.current() != current) continue;
+      (stream.troubled() ? passed_over : recorders).push_back(stream.recorder());
+    }
+  }
+  for (const RecorderInfo& spare : pool_.healthy()) {
+    if (!lists(recorders, spare.address()) && !lists(passed_over, spare.address()))
+      recorders.push_back(spare);
+  }
+  return recorders;
+}
+
+void Streams::suspect(const os::Address& address) {
+  pool_.note_trouble(address);
+  if (Stream* stream = find(address)) stream->suspect();
+}
+
+Stream* Streams::find(const os::Address& address) {
+  const auto found = std::ranges::find(
+      streams_, address, [](const Stream& stream) { return stream.recorder().address(); });
+  return found == streams_.end() ? nullptr : &*found;
+}
+
+Stream* Streams::idle_stream() {
+  // On a narrow link, even a stream to another recorder would take bandwidth from the log.
+  const auto busy = [](const Stream& stream) { return !stream.troubled() && !stream.drained(); };
+  if (std::ranges::any_of(streams_, busy)) return nullptr;
+  const auto found = std::ranges::find_if(streams_, &Stream::current);
+  return found == streams_.end() ? nullptr : &*found;
+}
+
+os::Task<> Streams::manage() {
+  while (!pool_.ready()) co_await pool_.changed().wait();
+  while (true) {
+    suspect_laggards();
+    retire_surplus();
+    while (machines_that(is_sound).size() < session_.options.copies) {
+      if (add_from(pool_.healthy())) continue;
+      if (!std::exchange(searching_, true)) tasks_.spawn(search());
+      break;
+    }
+    co_await changed_.wait_for(kCheckInterval);
+  }
+}
+
+// Lateness counts only when another stream keeps up. Otherwise this machine's own link is the
+// likely cause, and one more upload would make it worse.
+void Streams::suspect_laggards() {
+  const int surplus = static_cast<int>(streams_.size()) - static_cast<int>(session_.options.copies);
+  const int tolerance = 1 + std::max(0, surplus);
+  const auto late = [&](const Stream& stream) { return session_.now() >= stream.due(tolerance); };
+  const bool one_keeps_up = std::ranges::any_of(
+      streams_, [&](const Stream& stream) { return stream.current() && !late(stream); });
+  for (Stream& stream : streams_) {
+    if (one_keeps_up && late(stream)) stream.suspect();
+    if (stream.troubled()) pool_.note_trouble(stream.recorder().address());
+  }
+}
+
+void Streams::retire_surplus() {
+  if (!flowing()) return;
+  std::set<std::string> kept;
+  const size_t retired = streams_.remove_if([&](const Stream& stream) {
+    return !stream.current() || kept.size() == session_.options.copies ||
+           !kept.insert(stream.machine()).second;
+  });
+  if (retired == 0 && std::exchange(settled_, true)) return;
+  std::vector<os::Address> addresses;
+  for (const Stream& stream : streams_) {
+    pool_.prefer(stream.recorder());
+    addresses.push_back(stream.recorder().address());
+  }
+  log::debug("streaming", "session", session_.id(), "recorders",
+             fmt::to_string(fmt::join(addresses, ",")));
+}
+
+// Adds the first recorder that is on a new machine, and in a new zone if there is one.
+bool Streams::add_from(const std::vector<RecorderInfo>& recorders) {
+  const std::set<std::string> machines = machines_that(is_sound);
+  std::set<std::string> zones;
+  for (const Stream& stream : streams_) {
+    if (is_sound(stream)) zones.insert(stream.recorder().zone());
+  }
+  const RecorderInfo* best = nullptr;
+  for (const RecorderInfo& recorder : recorders) {
+    if (machines.contains(recorder.machine()) || find(recorder.address()) != nullptr) continue;
+    if (best == nullptr || (zones.contains(best->zone()) && !zones.contains(recorder.zone())))
+      best = &recorder;
+  }
+  if (best == nullptr || !make_room()) return false;
+  streams_.emplace_back(session_, history_, courier_, *best, changed_);
+  settled_ = false;
+  return true;
+}
+
+// The oldest streams stay, so that a room that was cut off goes back to the recorders that already
+// have its base.
+bool Streams::make_room() {
+  if (streams_.size() < 2 * size_t{session_.options.copies}) return true;
+  if (session_.now() < next_rotation_) return false;
+  for (auto stream = streams_.end(); stream != streams_.begin();) {
+    --stream;
+    const auto is_twin = [&](const Stream& other) {
+      return is_sound(other) && other.machine() == stream->machine();
+    };
+    if (!stream->failing() && std::none_of(streams_.begin(), stream, is_twin)) continue;
+    pool_.note_trouble(stream->recorder().address());
+    streams_.erase(stream);
+    next_rotation_ = session_.now() + kRotationInterval;
+    return true;
+  }
+  return false;
+}
+
+os::Task<> Streams::search() {
+  std::vector<RecorderInfo> known;
+  for (const Stream& stream : streams_) known.push_back(stream.recorder());
+  // The first round yields the recorders that were in trouble lately; the second asks the gateways.
+  std::vector<RecorderInfo> doubtful = co_await pool_.more(known);
+  known.insert(known.end(), doubtful.begin(), doubtful.end());
+  if (!doubtful.empty()) co_await pool_.more(known);
+  std::ranges::shuffle(doubtful, session_.host.random);
+  if (machines_that(is_sound).size() < session_.options.copies && !add_from(pool_.healthy()))
+    add_from(doubtful);
+  changed_.notify();
+  co_await os::sleep(session_.loop(), kSearchInterval);
+  searching_ = false;
+}
+
+}  // namespace tickrec::uplink

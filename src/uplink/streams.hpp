@@ -1,0 +1,53 @@
+#pragma once
+
+#include <list>
+#include <vector>
+
+#include "uplink/stream.hpp"
+
+namespace tickrec::uplink {
+
+// Keeps the session flowing to recorders on `copies` machines. When one fails or lags, another is
+// brought in beside it, without waiting to learn why. Whichever catches up first stays.
+class Streams {
+ public:
+  Streams(Session& session, History& history, RecorderPool& pool, protocol::Courier& courier);
+
+  // Whether `copies` machines have the entry; for a client's piece, whether one has.
+  bool is_safe(const Entry& entry) const;
+  // Whether `copies` machines are keeping up, or have everything.
+  bool flowing() const;
+  bool drained() const;
+
+  // For a hold, best first.
+  std::vector<RecorderInfo> candidates() const;
+  void suspect(const os::Address& address);
+  // A stream with nothing more important to send. The pointer is good until the caller waits.
+  Stream* idle_stream();
+  Stream* find(const os::Address& address);
+
+  os::Signal& changed() { return changed_; }
+
+ private:
+  template <typename Predicate>
+  std::set<std::string> machines_that(Predicate qualifies) const;
+  os::Task<> manage();
+  void suspect_laggards();
+  void retire_surplus();
+  bool add_from(const std::vector<RecorderInfo>& recorders);
+  bool make_room();
+  os::Task<> search();
+
+  Session& session_;
+  History& history_;
+  RecorderPool& pool_;
+  protocol::Courier& courier_;
+  os::Signal changed_;
+  std::list<Stream> streams_;  // Oldest first.
+  os::Time next_rotation_;
+  bool searching_ = false;
+  bool settled_ = false;  // The pool knows which streams are in use.
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::uplink

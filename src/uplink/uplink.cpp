@@ -1,0 +1,168 @@
+#include "uplink/uplink.hpp"
+
+#include "protocol/fetcher.hpp"
+#include "uplink/client_pieces.hpp"
+#include "uplink/marker.hpp"
+#include "uplink/retention.hpp"
+#include "uplink/utf8.hpp"
+
+namespace tickrec::uplink {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr os::Duration kPollInterval = 250ms;
+constexpr os::Duration kTrimInterval = 1s;
+constexpr os::Duration kEndingPollInterval = 5ms;
+constexpr std::string_view kSessionKey = "session";
+
+format::SessionInfo describe(const link::SessionStart& start, const format::PackedBuild& build,
+                             const std::string& machine) {
+  format::SessionInfo info;
+  info.set_id(start.session.bytes());
+  info.set_room(valid_utf8(start.room_name));
+  info.set_game(valid_utf8(os::Path(start.game_path).stem().string()));
+  info.set_map(valid_utf8(start.map_name));
+  info.set_machine(machine);
+  info.set_build(build.id.bytes());
+  info.set_revision(valid_utf8(build.revision));
+  info.set_seed(start.seed);
+  info.set_config(start.config);
+  info.set_world_bytes(start.world_bytes);
+  info.set_steps_per_second(start.steps_per_second);
+  info.set_started_unix_ms(start.started_unix_ms);
+  info.set_first_step(start.first_step.number());
+  if (start.parent) info.set_parent_session(start.parent->bytes());
+  return info;
+}
+
+// The build is read once a session: the file may be rebuilt while the room runs.
+Session& open(Session& session, History& history,
+              const std::function<format::PackedBuild()>& load_build) {
+  if (const std::optional<Bytes> saved = session.spool.get(kSessionKey)) {
+    session.info = format::parse<format::SessionInfo>(*saved, "the spooled session");
+    return session;
+  }
+  format::PackedBuild build = load_build();
+  session.info = describe(session.room.start(), build, session.options.machine);
+  std::vector<format::Object> objects;
+  objects.reserve(build.objects.size());
+  for (Bytes& content : build.objects) objects.emplace_back(std::move(content));
+  if (Entry* interrupted = history.latest(format::Piece::BUILD)) history.forget(*interrupted);
+  const Step first = session.first_step();
+  history.add(format::pack(format::Piece::BUILD, {first, first}, std::move(objects)));
+  session.spool.put(kSessionKey, session.info.SerializeAsString());
+  return session;
+}
+
+}  // namespace
+
+// Each part uses only those above it.
+class Uplink::Parts {
+ public:
+  Parts(os::Host& host, UplinkOptions options, link::RoomFeed& room,
+        std::shared_ptr<os::File> spool, const std::function<format::PackedBuild()>& load_build)
+      : session_{host, options, room, Spool(std::move(spool), options.spool_slots)},
+        history_(host.loop, session_.spool),
+        reporter_(open(session_, history_, load_build), history_) {
+    task_.spawn(keep_polling());
+  }
+
+  void poll() {
+    // Read first: once it says that the room is over, nothing can come after what is read below.
+    const link::RoomState state = session_.room.state();
+    log_.poll();
+    if (state.phase != link::RoomState::Phase::kRunning) log_.flush();
+    checkpointer_.poll();
+    marker_.poll(state);
+    reporter_.poll();
+    const bool ended = state.phase == link::RoomState::Phase::kExited ||
+                       state.phase == link::RoomState::Phase::kCrashed;
+    if (ended && !std::exchange(session_.ended, true)) {
+      reporter_.flush();
+      history_.grew().notify();
+    }
+    marks_.polled.notify();
+  }
+
+  os::Task<> room_ended() {
+    while (!session_.ended) co_await marks_.polled.wait();
+  }
+
+  os::Task<bool> finished() {
+    co_await room_ended();
+    session_.closing = true;
+    history_.grew().notify();
+    const os::Time deadline = session_.now() + session_.options.linger;
+    for (os::Duration pause = kEndingPollInterval; session_.now() < deadline;) {
+      // The last report counts every screenshot, so it waits for them.
+      if (clients_.drained()) reporter_.flush();
+      if (marker_.idle() && checkpointer_.idle() && clients_.drained() && streams_.drained())
+        co_return true;
+      co_await os::sleep(session_.loop(), pause);
+      pause = std::min(kPollInterval, pause + kEndingPollInterval);
+    }
+    co_return false;
+  }
+
+  ClientSink& clients() { return clients_; }
+
+ private:
+  os::Task<> keep_polling() {
+    os::Time next_trim = session_.now();
+    while (true) {
+      poll();
+      if (session_.now() >= next_trim) {
+        retention_.trim(marker_.wanted_from());
+        next_trim = session_.now() + kTrimInterval;
+      }
+      co_await os::sleep(session_.loop(), kPollInterval);
+    }
+  }
+
+  // Objects that have left the spool are passed on from the recorders that had the stream.
+  os::Task<std::vector<Bytes>> read_objects(std::vector<ObjectId> ids) {
+    std::vector<Bytes> contents;
+    std::vector<protocol::Wanted> elsewhere;
+    for (const ObjectId& id : ids) {
+      contents.push_back(history_.read(id).value_or(""));
+      if (contents.back().empty()) elsewhere.push_back({id});
+    }
+    if (elsewhere.empty()) co_return contents;
+    protocol::Fetcher fetcher(session_.host, pool_.used());
+    const protocol::Fetcher::Take take = [&](const format::Object& object) {
+      contents.at(std::ranges::find(ids, object.id()) - ids.begin()) = object.content();
+    };
+    co_await fetcher.fetch(std::move(elsewhere), take);
+    co_return contents;
+  }
+
+  Session session_;
+  History history_;
+  Reporter reporter_;
+  LogWriter log_{session_, history_, reporter_};
+  Checkpointer checkpointer_{session_, history_};
+  RecorderPool pool_{session_};
+  protocol::Courier courier_{session_.host, std::bind_front(&Parts::read_objects, this)};
+  Streams streams_{session_, history_, pool_, courier_};
+  ClientPieces clients_{session_, history_, reporter_, streams_, courier_};
+  Retention retention_{session_, history_, reporter_, streams_};
+  MarkContext marks_{session_, history_, log_, checkpointer_, pool_, streams_, courier_};
+  Marker marker_{marks_};
+  os::Scope task_{session_.loop()};
+};
+
+Uplink::Uplink(os::Host& host, UplinkOptions options, link::RoomFeed& room,
+               std::shared_ptr<os::File> spool,
+               const std::function<format::PackedBuild()>& load_build)
+    : parts_(
+          std::make_unique<Parts>(host, std::move(options), room, std::move(spool), load_build)) {}
+
+Uplink::~Uplink() = default;
+
+void Uplink::poll() { parts_->poll(); }
+os::Task<> Uplink::room_ended() { return parts_->room_ended(); }
+os::Task<bool> Uplink::finished() { return parts_->finished(); }
+ClientSink& Uplink::clients() { return parts_->clients(); }
+
+}  // namespace tickrec::uplink
