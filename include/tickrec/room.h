@@ -34,7 +34,7 @@ typedef struct tickrec_room_options {
   size_t config_size;
   const char* room_name;
   const char* map_name;       // Rooms on one map are stored together, and share checkpoint bytes.
-  uint32_t steps_per_second;  // Default 30.
+  uint32_t steps_per_second;  // Default: the game's.
 
   tickrec_recording recording;
   const char* settings;  // A tickrec.toml. Default: TICKREC_CONFIG and other TICKREC_* variables.
@@ -44,7 +44,7 @@ typedef struct tickrec_room_options {
   // For bots and tests that step as fast as they can. A step then waits for its hash, and for a
   // checkpoint when one is due, so nothing is shed and the 2 ms promise does not hold.
   bool unpaced;
-  uint32_t checkpoint_steps;  // Steps between checkpoints. Default: two seconds' worth.
+  uint32_t checkpoint_steps;  // Steps between checkpoints. Default: half a second's worth.
 
   // Starts from a restored world instead of creating one. The file holds the world's bytes as they
   // were after `parent_step` of `parent_session` (in hex), and step numbers go on from there.

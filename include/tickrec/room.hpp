@@ -32,7 +32,7 @@ class Room {
     std::string config;
     std::string room_name;
     std::string map_name;
-    uint32_t steps_per_second = 30;
+    uint32_t steps_per_second = 0;
 
     tickrec_recording recording = TICKREC_RECORD;
     std::string settings;

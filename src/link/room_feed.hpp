@@ -40,7 +40,7 @@ class RoomFeed {
 
   // ---- Checkpoints ----
 
-  // The steps of the checkpoints in memory, oldest first: one for about every 2 s of the last 40.
+  // The steps of the checkpoints in memory, oldest first: one every 0.5 to 2 s of the last 40.
   // Each shows exactly that step, whose hash was logged. The session's first step is among them
   // when its first uplink starts.
   virtual std::vector<Step> checkpoints() const = 0;

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/fd.hpp"
 #include "link/room_feed.hpp"
 #include "os/loop.hpp"
 
@@ -14,6 +15,11 @@ class SharedFeed : public RoomFeed {
   // Takes the descriptors that the room passed on. A session's first uplink also copies the first
   // checkpoint here. Throws kInvalid if no room of this version started the process.
   static std::unique_ptr<SharedFeed> inherit(os::Loop& loop);
+  // The same, for descriptors that came some other way.
+  struct Descriptors {
+    Fd shared, world, spool, doorbell;
+  };
+  static std::unique_ptr<SharedFeed> open(os::Loop& loop, Descriptors descriptors);
 
   // Lets the room start stepping. Call it once the settings and the build have been read, without
   // waiting for the network. If the uplink exits before this, opening the room fails.
@@ -23,7 +29,7 @@ class SharedFeed : public RoomFeed {
   // exits while its room runs, with any status, is started again.
   virtual int spool_fd() const = 0;
 
-  // Becomes readable on a press, on each new record while a press is unanswered, and at the room's
+  // Becomes readable on a press, on a record that a press is waiting for, and at the room's
   // end. Call clear_doorbell() before looking. Once the room is gone, it stays readable.
   virtual int doorbell_fd() const = 0;
   virtual void clear_doorbell() = 0;

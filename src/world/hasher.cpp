@@ -17,8 +17,8 @@ Hasher::Hasher(std::span<char> world, Tracking tracking)
 StateHash Hasher::update() {
   if (!tracker_) return reset();
   changed_.clear();
-  for (const uint32_t page : tracker_->written(page_hashes_.size(), WriteTracker::Then::kProtect)) {
-    rehash(page);
+  for (const WriteTracker::Run& run : tracker_->written(WriteTracker::Then::kProtect)) {
+    for (size_t page = run.first; page < run.end; ++page) rehash(page);
   }
   return hash();
 }

@@ -9,6 +9,7 @@
 namespace tickrec::world {
 
 constexpr size_t kPageBytes = 4096;
+constexpr size_t kHugePageBytes = 512 * kPageBytes;
 
 // A file that lives in memory and takes none until it is touched. Closed on exec.
 class MemoryFile {
@@ -44,7 +45,11 @@ class Mapping {
   std::span<char> bytes_;
 };
 
-// Maps all of `file` over whatever lies at `address`, ready to be written without a page fault.
+// Maps the first `size` bytes of `file` over whatever lies at `address`.
+std::span<char> map_at(const MemoryFile& file, uintptr_t address, size_t size);
+// Fills in the page tables of such a mapping, so that writing to it causes no page fault.
+void populate(std::span<char> bytes);
+// Both of these, for all of `file`.
 std::span<char> map_populated(const MemoryFile& file, uintptr_t address);
 
 }  // namespace tickrec::world

@@ -1,27 +1,28 @@
 #include "world/memory.hpp"
 
-#include <cstring>
+#include <sys/mman.h>
 
 #include "base/limits.hpp"
 
 namespace tickrec::world {
 namespace {
 
-MemoryFile file_starting_with(uintptr_t address, size_t size, size_t keep_bytes) {
+constexpr int kCollapse = 25;  // MADV_COLLAPSE, which Debian 12's headers lack.
+
+MemoryFile file_of_huge_pages(uintptr_t address, size_t size) {
   limits::check_bytes("the world", size, limits::kWorldBytes);
-  TICKREC_ASSERT(keep_bytes <= size);
   MemoryFile file("tickrec-world", size);
-  if (keep_bytes > 0) {
-    const Mapping view(file, Mapping::Access::kReadWrite);
-    std::memcpy(view.bytes().data(), reinterpret_cast<const void*>(address), keep_bytes);
-  }
+  const std::span<char> bytes = map_at(file, address, size);
+  // The kernel collapses only a range that has at least one page. If it declines, small ones do.
+  for (size_t at = 0; at < size; at += kHugePageBytes) bytes[at] = 0;
+  madvise(bytes.data(), size, kCollapse);
   return file;
 }
 
 }  // namespace
 
-Memory::Memory(uintptr_t address, size_t size, size_t keep_bytes)
-    : Memory(address, file_starting_with(address, size, keep_bytes)) {}
+Memory::Memory(uintptr_t address, size_t size)
+    : Memory(address, file_of_huge_pages(address, size)) {}
 
 Memory::Memory(uintptr_t address, MemoryFile file) : file_(std::move(file)) {
   TICKREC_ASSERT(address % kPageBytes == 0 && file_.size() % kPageBytes == 0);

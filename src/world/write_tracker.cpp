@@ -33,9 +33,7 @@ constexpr uint64_t kProtectAsync = 1 << 15;
 }  // namespace
 
 WriteTracker::WriteTracker(std::span<char> world)
-    : world_(world),
-      regions_(world.size() / kPageBytes / 2 + 1),
-      written_(world.size() / kPageBytes) {
+    : world_(world), runs_(world.size() / kPageBytes / 2 + 1) {
   pagemap_ = Fd(open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC));
   if (pagemap_.get() < 0) {
     not_allowed("/proc/self/pagemap", "mount /proc, and open the room before changing user");
@@ -60,31 +58,30 @@ void WriteTracker::attach() {
 // PAGEMAP_SCAN protects several times faster than UFFDIO_WRITEPROTECT.
 void WriteTracker::protect(size_t first, size_t end) { scan(first, end, Then::kProtect); }
 
-std::span<const uint32_t> WriteTracker::written(size_t end, Then then) {
+std::span<const WriteTracker::Run> WriteTracker::written(Then then) {
   const auto base = reinterpret_cast<uint64_t>(world_.data());
-  size_t count = 0;
-  for (const Region& region : scan(0, end, then)) {
-    for (uint64_t at = region.start; at < region.end; at += kPageBytes) {
-      written_[count++] = (at - base) / kPageBytes;
-    }
+  const std::span<Run> runs = scan(0, world_.size() / kPageBytes, then);
+  for (Run& run : runs) {
+    run.first = (run.first - base) / kPageBytes;
+    run.end = (run.end - base) / kPageBytes;
   }
-  return std::span(written_).first(count);
+  return runs;
 }
 
-std::span<const WriteTracker::Region> WriteTracker::scan(size_t first, size_t end, Then then) {
-  if (first == end) return {};
+// The runs that it returns hold addresses.
+std::span<WriteTracker::Run> WriteTracker::scan(size_t first, size_t end, Then then) {
   const auto base = reinterpret_cast<uint64_t>(world_.data());
   PagemapScan request{.size = sizeof request,
                       .flags = kFailIfUntracked | (then == Then::kProtect ? kProtectMatching : 0),
                       .start = base + first * kPageBytes,
                       .end = base + end * kPageBytes,
-                      .regions = reinterpret_cast<uint64_t>(regions_.data()),
-                      .region_count = regions_.size(),
+                      .regions = reinterpret_cast<uint64_t>(runs_.data()),
+                      .region_count = runs_.size(),
                       .all_of = kPageIsWritten,
                       .returned = kPageIsWritten};
   const int count = ioctl(pagemap_.get(), kPagemapScan, &request);
   if (count < 0) fail_errno("list the world's written pages");
-  return std::span(regions_).first(count);
+  return std::span(runs_).first(count);
 }
 
 }  // namespace tickrec::world

@@ -21,21 +21,22 @@ class WriteTracker {
   // Protects the pages from `first` up to, but not including, `end`.
   void protect(size_t first, size_t end);
 
+  // Pages from `first` up to, but not including, `end`.
+  struct Run {
+    uint64_t first, end;
+    uint64_t categories;  // The kernel's.
+  };
   enum class Then { kLeaveOpen, kProtect };
-  // The unprotected pages below `end`, in order. Valid until the next call.
-  std::span<const uint32_t> written(size_t end, Then then);
+  // The unprotected pages, in order. Valid until the next call to this or to protect().
+  std::span<const Run> written(Then then);
 
  private:
-  struct Region {
-    uint64_t start, end, categories;
-  };
-  std::span<const Region> scan(size_t first, size_t end, Then then);
+  std::span<Run> scan(size_t first, size_t end, Then then);
 
   std::span<char> world_;
   Fd pagemap_;
   Fd faults_;
-  std::vector<Region> regions_;
-  std::vector<uint32_t> written_;
+  std::vector<Run> runs_;
 };
 
 }  // namespace tickrec::world

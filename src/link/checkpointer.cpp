@@ -1,0 +1,151 @@
+#include "link/checkpointer.hpp"
+
+#include <algorithm>
+
+namespace tickrec::link {
+namespace {
+
+using namespace std::chrono_literals;
+
+static_assert(format::kChunkBytes == world::kBlockBytes);
+
+// Against one thread of normal priority, this gets a tenth of a processor.
+constexpr int kNiceness = 10;
+// A mark's default window, and a margin for a press that is slow to arrive.
+constexpr uint64_t kSecondsKept = 40;
+// Costly checkpoints come up to this many times less often, to stay near 1% of a processor.
+constexpr uint64_t kMostStretch = 4;
+constexpr int kRestPerCopyTime = 100;
+constexpr world::Duration kRetry = 2ms;
+
+world::Mirror::Limits mirror_limits(const SessionStart& start) {
+  return {.steps = kSecondsKept * start.steps_per_second,
+          .undo_bytes = start.world_bytes / 4 + 24 * limits::kMiB};
+}
+
+}  // namespace
+
+Checkpointer::Checkpointer(Shared& shared, const SessionStart& start, std::span<const char> world,
+                           bool copy_now)
+    : shared_(shared),
+      start_(start),
+      world_(world),
+      mirror_(world, shared.bulletin, mirror_limits(start)) {
+  if (copy_now) copy();
+  thread_ = world::start_background_thread("tickrec-mirror", kNiceness,
+                                           [this](const std::stop_token& stop) { run(stop); });
+}
+
+Checkpointer::~Checkpointer() {
+  thread_.request_stop();
+  shared_.checkpoint_wanted.ring();
+}
+
+std::vector<Step> Checkpointer::steps() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Step> steps;
+  steps.reserve(chunk_hashes_.size());
+  for (const auto& [step, hashes] : chunk_hashes_) steps.push_back(step);
+  return steps;
+}
+
+void Checkpointer::want_checkpoint() {
+  if (!wanted_.exchange(true)) shared_.checkpoint_wanted.ring();
+}
+
+std::future<format::Packed> Checkpointer::pack(format::Piece::Kind kind, Step step,
+                                               const std::optional<format::Piece>& earlier,
+                                               const std::function<Bytes(const ObjectId&)>& read) {
+  Earlier basis;
+  if (earlier) basis.chunks = format::decode_manifest(read(ObjectId(earlier->objects(0)))).chunks;
+
+  const std::lock_guard lock(mutex_);
+  // If it has left memory, the job will say so.
+  if (const auto found = chunk_hashes_.find(step); found != chunk_hashes_.end()) {
+    for (size_t index = 0; index < basis.chunks.size(); ++index) {
+      const format::Chunk& chunk = basis.chunks[index];
+      if (chunk.key && chunk.hash != found->second.at(index)) {
+        basis.keys[index] = {*chunk.key, read(chunk.key->id)};
+      }
+    }
+  }
+  jobs_.emplace_back(
+      [this, kind, step, basis = std::move(basis)] { return encode(kind, step, basis); });
+  shared_.checkpoint_wanted.ring();
+  return jobs_.back().get_future();
+}
+
+void Checkpointer::run(const std::stop_token& stop) {
+  for (;;) {
+    const uint32_t rung = shared_.checkpoint_wanted.count();
+    if (stop.stop_requested()) return;
+    run_jobs();
+    if (is_due()) copy();
+    shared_.checkpoint_wanted.wait(rung, time_until_due());
+  }
+}
+
+void Checkpointer::run_jobs() {
+  for (std::unique_lock lock(mutex_); !jobs_.empty(); lock.lock()) {
+    std::packaged_task<format::Packed()> job = std::move(jobs_.front());
+    jobs_.pop_front();
+    lock.unlock();
+    job();
+  }
+}
+
+bool Checkpointer::is_due() const { return wanted_ || shared_.bulletin.begun() >= due_; }
+
+world::Duration Checkpointer::time_until_due() const {
+  if (is_due()) return kRetry;
+  return world::Duration(1s) * (due_ - shared_.bulletin.begun()) / start_.steps_per_second;
+}
+
+void Checkpointer::copy() {
+  const world::Duration before = world::thread_cpu_time();
+  const uint64_t dropped_before = mirror_.dropped();
+  const std::optional<Step> step = mirror_.catch_up();
+  spent_copying_ += world::thread_cpu_time() - before;
+  shared_.counters.dropped_shortcuts += mirror_.dropped() - dropped_before;
+  {
+    const std::vector<Step> kept = mirror_.steps();
+    const std::lock_guard lock(mutex_);
+    std::erase_if(chunk_hashes_,
+                  [&](const auto& entry) { return kept.empty() || entry.first < kept.front(); });
+    if (!step) return;
+    const std::span<const uint64_t> hashes = mirror_.block_hashes(*step);
+    chunk_hashes_[*step].assign(hashes.begin(), hashes.end());
+  }
+
+  const uint64_t interval = start_.checkpoint_steps;
+  if (!wanted_.exchange(false)) {
+    shared_.counters.dropped_shortcuts += (*step - due_) / (interval * kMostStretch);
+  }
+  const uint64_t rest_steps =
+      std::exchange(spent_copying_, {}) * kRestPerCopyTime * start_.steps_per_second / 1s;
+  const uint64_t stretch =
+      shared_.unpaced ? 1 : std::clamp<uint64_t>(rest_steps / interval, 1, kMostStretch);
+  due_ = Step((step->number() / interval + stretch) * interval);
+  shared_.newest_checkpoint = *step;
+  shared_.checkpoint_made.ring();
+}
+
+format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step,
+                                    const Earlier& earlier) const {
+  const std::span<const uint64_t> hashes = mirror_.block_hashes(step);
+  format::CheckpointWriter writer(step, world_.size());
+  Bytes bytes;
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    if (index < earlier.chunks.size() && earlier.chunks[index].hash == hashes[index]) {
+      writer.reuse(earlier.chunks[index]);
+      continue;
+    }
+    bytes.resize(format::chunk_of(world_, index).size());
+    mirror_.read_block(step, index, bytes);
+    const auto key = earlier.keys.find(index);
+    writer.add(bytes, hashes[index], key == earlier.keys.end() ? nullptr : &key->second);
+  }
+  return std::move(writer).finish(kind);
+}
+
+}  // namespace tickrec::link

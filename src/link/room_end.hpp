@@ -1,0 +1,42 @@
+#pragma once
+
+#include "link/shared.hpp"
+
+namespace tickrec::link {
+
+// The room's end of the link. It owns everything that is shared, so that any number of uplinks can
+// come and go.
+class RoomEnd {
+ public:
+  RoomEnd(const SessionStart& start, bool unpaced);
+
+  Shared& shared() const { return *reinterpret_cast<Shared*>(mapping_.bytes().data()); }
+  // What an uplink inherits, in the order of Inherited, but for its lifeline.
+  std::vector<int> descriptors(const world::MemoryFile& world) const;
+
+  // ---- Any thread ----
+
+  // Throws kRefused if too many presses are waiting.
+  void press(const Press& press);
+  std::optional<std::pair<Press, Answer>> take_answer();
+  int answer_fd() const { return room_socket_.get(); }
+  // Wakes the uplink if a press is waiting for this step's record.
+  void on_settled(Step step) const;
+  void end(RoomState::Phase phase) const;
+
+  // ---- The tick thread ----
+
+  // Nothing if the uplink takes no uploads.
+  std::optional<Ticket> ticket(uint32_t client) const;
+
+ private:
+  SessionId session_;
+  world::MemoryFile file_{"tickrec-link", sizeof(Shared)};
+  world::Mapping mapping_{file_, world::Mapping::Access::kReadWrite};
+  world::MemoryFile spool_{"tickrec-spool", 0};
+  Fd room_socket_;
+  Fd uplink_socket_;
+  std::atomic<Step> newest_pressed_;
+};
+
+}  // namespace tickrec::link

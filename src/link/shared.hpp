@@ -1,0 +1,66 @@
+#pragma once
+
+#include <csignal>
+
+#include "link/client_keys.hpp"
+#include "link/counters.hpp"
+#include "link/press_table.hpp"
+#include "link/step_ring.hpp"
+#include "world/bulletin.hpp"
+#include "world/threads.hpp"
+
+namespace tickrec::link {
+
+// The descriptors that a room passes to its uplink, by their numbers there.
+enum Inherited : int {
+  kSharedFd = 3,  // A memory file that holds a Shared.
+  kWorldFd,
+  kSpoolFd,
+  kDoorbellFd,  // A socket. A byte either way means "look", and its end means the room is gone.
+  kLifelineFd,  // The end of a pipe, whose closing tells the room that the uplink is gone.
+};
+
+// All that a room and its uplink share, apart from the world. It starts as a file of zeroes and is
+// never constructed. Whatever either side needs after a crash of the other is here.
+struct Shared {
+  // Change it with any change to this layout, or to messages.hpp.
+  static constexpr uint64_t kVersion = 0x3130'6b6e'696c'7274;  // "trlink01"
+
+  uint64_t version;
+
+  // ---- Written by the room ----
+  Blob<96 * 1024> start;
+  pid_t room_pid;
+  std::atomic<pid_t> tick_thread;
+  bool unpaced;
+  std::atomic<world::Clock::time_point> stepping_since;  // Zero between steps.
+  std::atomic<RoomState::Phase> ended;                   // kRunning until the room says otherwise.
+  std::atomic<bool> exiting;  // The process called exit(), so its death is no crash.
+  std::atomic<int> signal;
+  Blob<16 * 1024> backtrace;
+
+  // ---- Written by the uplink ----
+  std::atomic<bool> hello;
+  std::atomic<Step> newest_checkpoint;
+  world::Bell checkpoint_made;
+  Blob<200> intake_address;
+
+  // ---- Written by both ----
+  world::Bell checkpoint_wanted;
+  Counters counters;
+  world::Bulletin bulletin;
+  ClientKeys client_keys;
+  PressTable presses;
+  StepRing steps;
+};
+
+// The uplink sends this to a tick thread that seems hung, which answers with its backtrace. Unless
+// it has a handler, a process ignores it.
+constexpr int kBacktraceSignal = SIGURG;
+
+// Neither ever blocks.
+void ring_doorbell(int socket);
+// Returns false once the other end has closed.
+bool clear_doorbell(int socket);
+
+}  // namespace tickrec::link

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "game/game.hpp"
+#include "room/recording.hpp"
+#include "tickrec/room.h"
+
+namespace tickrec::room {
+
+// A game, its world and its recording: what stands behind tickrec/room.h, whose contracts hold here
+// too. Failures are thrown.
+class LiveRoom {
+ public:
+  explicit LiveRoom(const tickrec_room_options& options);
+  ~LiveRoom() { finish({}); }
+
+  void add(const Action& action);
+  void step();
+  std::span<const tickrec_room_message> messages() const { return messages_; }
+  bool finish(world::Duration patience);
+
+  // ---- Any thread ----
+  Step step_number() const { return step_; }
+  const std::string& session() const { return session_; }
+  void mark(const tickrec_press& press);
+  // Null if recording is off.
+  Recording* recording() const { return recording_.get(); }
+  // Null unless the session is being kept.
+  link::RoomEnd* link() const;
+
+ private:
+  void take_messages(const game::Outgoing& outgoing);
+
+  game::Game game_;
+  std::optional<world::Memory> memory_;
+  std::unique_ptr<Recording> recording_;
+  std::string session_;
+
+  std::atomic<Step> step_;
+  std::atomic<bool> ended_ = false;
+  Bytes actions_;
+  std::vector<tickrec_room_message> messages_;
+};
+
+}  // namespace tickrec::room
+
+struct tickrec_room : tickrec::room::LiveRoom {
+  using LiveRoom::LiveRoom;
+};

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/fd.hpp"
+#include "link/shared.hpp"
+
+namespace tickrec::room {
+
+// Runs the room's uplink, and starts it again whenever it dies with work left to do.
+class UplinkKeeper {
+ public:
+  // Returns once the uplink has said hello. Throws if it cannot be started, or exits before that.
+  UplinkKeeper(std::vector<std::string> command, const std::vector<int>& descriptors,
+               link::Shared& shared);
+  // Leaves the uplink running: it outlives its room for as long as it has something to save.
+  ~UplinkKeeper();
+
+  // 0 if none is running.
+  pid_t pid() const { return pid_; }
+  // After the session's end: whether the uplink has saved everything and exited within `patience`.
+  bool wait_until_done(world::Duration patience);
+
+ private:
+  void spawn();
+  void wait_for_hello();
+  int reap();
+  void keep();
+
+  const std::vector<std::string> command_;
+  std::vector<Fd> descriptors_;
+  link::Shared& shared_;
+
+  std::atomic<pid_t> pid_ = 0;
+  Fd lifeline_;
+  Fd stop_;
+  world::Bell done_;
+  std::jthread thread_;
+};
+
+// `configured` if it is not empty, else TICKREC_PROGRAM, else the tickrec beside this program, else
+// the name to look up on PATH.
+std::string find_tickrec(std::string_view configured);
+
+}  // namespace tickrec::room

@@ -1,0 +1,180 @@
+#include "world/bounded_tracker.hpp"
+
+#include <sys/utsname.h>
+
+#include <algorithm>
+#include <cstdio>
+
+namespace tickrec::world {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxTrackedBytes = 128 * limits::kMiB;
+
+// Costs are measured with warm caches, and a step meets cold ones.
+constexpr int kColdFactor = 2;
+constexpr Duration kLeastFaultCost = 2200ns;
+constexpr Duration kAlarmCost = 15us;
+
+// Tracking resumes when a step would cause no more faults than this.
+constexpr int kLightStepFaults = 160;
+// A game that rewrites pages with the bytes they had looks light to a scan, but is not.
+constexpr uint32_t kHastyResumeSteps = 4;
+constexpr uint32_t kMostStepsOpen = 256;
+
+// A call protects at most this many blocks, and passes over this few rather than being split.
+constexpr size_t kBlocksPerProtect = 16;
+constexpr size_t kBlocksWorthSkipping = 4;
+
+// Before 6.12.11, moving a tracked view leaves stale protection behind.
+std::span<char> trackable_part(const Memory& memory) {
+  utsname system{};
+  std::array<int, 3> version{};
+  uname(&system);
+  std::sscanf(system.release, "%d.%d.%d", version.data(), &version[1], &version[2]);
+  if (version < std::array{6, 12, 11}) {
+    fail(Cause::kSystem, "Linux {} is too old; use 6.12.11 or later", system.release);
+  }
+  return memory.bytes().first(std::min(memory.bytes().size(), kMaxTrackedBytes));
+}
+
+// Hashing an open page costs a third of a fault, so a block whose open pages are hot stays open.
+bool stays_open(PageSet open, PageSet hot) {
+  return hot != 0 && 3 * std::popcount(hot) >= std::popcount(open);
+}
+
+}  // namespace
+
+BoundedTracker::BoundedTracker(const Memory& memory)
+    : tracker_(trackable_part(memory)),
+      views_(memory, trackable_part(memory).size()),
+      alarm_(std::in_place, [this] { on_alarm(); }),
+      alarm_thread_(std::this_thread::get_id()) {
+  measure_costs();
+  track();
+  tracker_.protect(0, pages());
+}
+
+BoundedTracker::~BoundedTracker() {
+  if (!is_open_) open();
+}
+
+void BoundedTracker::measure_costs() {
+  const size_t samples = std::min<size_t>(pages(), FaultAlarm::kPeriod);
+  Duration fault = 1s;
+  Duration swap = 1s;
+  for (int round = 0; round < 3; ++round) {
+    track();
+    tracker_.protect(0, pages());
+    const Duration start = thread_cpu_time();
+    for (size_t sample = 0; sample < samples; ++sample) {
+      volatile char& byte = views_.bytes()[sample * pages() / samples * kPageBytes];
+      byte = +byte;
+    }
+    const Duration written = thread_cpu_time();
+    open();
+    fault = std::min<Duration>(fault, (written - start) / samples);
+    swap = std::min(swap, thread_cpu_time() - written);
+  }
+  fault_cost_ = std::max(kLeastFaultCost, fault * kColdFactor);
+  swap_cost_ = swap * kColdFactor + 100us;
+}
+
+void BoundedTracker::begin_step(Duration allowance) {
+  if (alarm_thread_ != std::this_thread::get_id()) {
+    alarm_.emplace([this] { on_alarm(); });
+    alarm_thread_ = std::this_thread::get_id();
+  }
+  allowance_ = allowance;
+  spent_in_alarms_ = 0s;
+  faults_before_ = FaultAlarm::faults();
+  stepping_ = !is_open_;
+}
+
+Duration BoundedTracker::end_step() {
+  return stepping_.exchange(false) ? cost_so_far() : spent_in_alarms_.load();
+}
+
+Duration BoundedTracker::cost_so_far() const {
+  return spent_in_alarms_.load() + fault_cost_ * (FaultAlarm::faults() - faults_before_);
+}
+
+void BoundedTracker::on_alarm() {
+  if (!stepping_) return;
+  spent_in_alarms_ = spent_in_alarms_.load() + kAlarmCost;
+  const Duration cost = cost_so_far();
+  if (cost + fault_cost_ * FaultAlarm::kPeriod + swap_cost_ <= allowance_.load()) return;
+
+  stepping_ = false;
+  const Duration start = thread_cpu_time();
+  open();
+  spent_in_alarms_ = cost + (thread_cpu_time() - start);
+  ++escapes_;
+}
+
+void BoundedTracker::collect(PageHashes& hashes, Clock::time_point deadline) {
+  ++steps_in_view_;
+  if (std::exchange(escapes_collected_, escapes_) != escapes_) {
+    const bool hasty = steps_in_view_ <= kHastyResumeSteps;
+    steps_to_stay_open_ = hasty ? std::min(2 * steps_to_stay_open_, kMostStepsOpen) : 1;
+    steps_in_view_ = 0;
+  }
+  if (!is_open_) {
+    for (const WriteTracker::Run& run : tracker_.written(WriteTracker::Then::kLeaveOpen)) {
+      hashes.mark_stale(run.first, run.end);
+    }
+  } else {
+    const bool resume = should_resume(hashes) && Clock::now() + swap_cost_ < deadline;
+    hashes.mark_stale(0, pages());
+    if (!resume) return;
+    track();
+    steps_in_view_ = 0;
+  }
+  protect_cold_blocks(hashes, deadline);
+}
+
+bool BoundedTracker::should_resume(const PageHashes& hashes) {
+  if (steps_in_view_ < steps_to_stay_open_) return false;
+  // Only under tracking can a scan that is short of idle time go on where it stopped.
+  if (hashes.stale_pages() > 0) return true;
+  int faults = 0;
+  for (size_t block = 0; block < block_count(pages()); ++block) {
+    if (!stays_open(~PageSet{0}, hashes.hot(block))) faults += std::popcount(hashes.changed(block));
+  }
+  return faults <= kLightStepFaults;
+}
+
+// A block that is left open for lack of time is simply listed as written after the next step too.
+void BoundedTracker::protect_cold_blocks(const PageHashes& hashes, Clock::time_point deadline) {
+  const size_t blocks = block_count(pages());
+  const auto is_open = [&](size_t block) { return hashes.stale(block) != 0; };
+  const auto is_hot = [&](size_t block) {
+    return is_open(block) && stays_open(hashes.stale(block), hashes.hot(block));
+  };
+  for (size_t first = 0; first < blocks; ++first) {
+    if (!is_open(first) || is_hot(first)) continue;
+    if (Clock::now() >= deadline) return;
+    size_t last = first;
+    const size_t limit = std::min(blocks, first + kBlocksPerProtect);
+    for (size_t next = first + 1; next < limit && next <= last + kBlocksWorthSkipping; ++next) {
+      if (is_hot(next)) break;
+      if (is_open(next)) last = next;
+    }
+    tracker_.protect(first * kBlockPages, std::min(pages(), (last + 1) * kBlockPages));
+    first = last;
+  }
+}
+
+void BoundedTracker::open() {
+  views_.swap_in_open();
+  is_open_ = true;
+}
+
+void BoundedTracker::track() {
+  views_.swap_in_tracked();
+  tracker_.attach();
+  is_open_ = false;
+}
+
+}  // namespace tickrec::world

@@ -1,0 +1,99 @@
+#include "world/threads.hpp"
+
+#include <linux/futex.h>
+#include <pthread.h>
+#include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <climits>
+#include <csignal>
+
+#include "world/mapping.hpp"
+
+namespace tickrec::world {
+namespace {
+
+// Since Linux 6.12, a thread that asks for long time slices gives way at once to any that wakes,
+// such as another room's tick thread, and still gets its full share. Failure only loses that.
+void become_background(int niceness) {
+  struct {
+    uint32_t size = sizeof *this;
+    uint32_t policy = SCHED_BATCH;
+    uint64_t flags = 0;
+    int32_t niceness = 0;
+    uint32_t priority = 0;
+    uint64_t slice_ns = 5'000'000;
+    uint64_t deadline_ns = 0;
+    uint64_t period_ns = 0;
+  } attributes{.niceness = nice(0) + niceness};
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+class SignalStack {
+ public:
+  SignalStack() {
+    const stack_t stack{.ss_sp = memory_.bytes().data(), .ss_size = memory_.bytes().size()};
+    if (sigaltstack(&stack, nullptr) != 0) fail_errno("set up a stack for signals");
+  }
+  ~SignalStack() {
+    const stack_t none{.ss_flags = SS_DISABLE};
+    sigaltstack(&none, nullptr);
+  }
+
+ private:
+  Mapping memory_{64 * kPageBytes};
+};
+
+}  // namespace
+
+Duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+unsigned usable_processors() {
+  cpu_set_t allowed;
+  return sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
+}
+
+std::jthread start_thread(const char* name, std::function<void(std::stop_token)> work) {
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  std::jthread thread([name, work = std::move(work)](std::stop_token stop) {
+    pthread_setname_np(pthread_self(), name);
+    work(std::move(stop));
+  });
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return thread;
+}
+
+std::jthread start_background_thread(const char* name, int niceness,
+                                     std::function<void(std::stop_token)> work) {
+  return start_thread(name, [niceness, work = std::move(work)](std::stop_token stop) {
+    become_background(niceness);
+    work(std::move(stop));
+  });
+}
+
+void ensure_signal_stack() {
+  stack_t current{};
+  if (sigaltstack(nullptr, &current) == 0 && (current.ss_flags & SS_DISABLE) == 0) return;
+  thread_local const SignalStack stack;
+}
+
+void Bell::ring() {
+  ++count_;
+  syscall(SYS_futex, &count_, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
+}
+
+void Bell::wait(uint32_t seen, Duration timeout) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(timeout);
+  const timespec limit{seconds.count(), std::chrono::nanoseconds(timeout - seconds).count()};
+  syscall(SYS_futex, &count_, FUTEX_WAIT, seen, &limit, nullptr, 0);
+}
+
+}  // namespace tickrec::world

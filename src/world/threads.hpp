@@ -1,0 +1,41 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <functional>
+#include <thread>
+
+// The little that capture needs from the scheduler and from signals.
+namespace tickrec::world {
+
+using Clock = std::chrono::steady_clock;
+using Duration = Clock::duration;
+
+// The processor time that this thread has used.
+Duration thread_cpu_time();
+// How many processors this thread may run on.
+unsigned usable_processors();
+
+// Starts a thread that takes none of the signals meant for the studio's own.
+std::jthread start_thread(const char* name, std::function<void(std::stop_token)> work);
+// The same, and it never preempts another when it wakes. Higher `niceness` gives it less of a busy processor.
+std::jthread start_background_thread(const char* name, int niceness,
+                                     std::function<void(std::stop_token)> work);
+
+// Gives this thread a stack for signal handlers, unless it has one. A handler must never run on the
+// game's stack, where what it left behind could find its way into the world.
+void ensure_signal_stack();
+
+// A counter that threads of any process can sleep on. Ringing takes no lock. Zero is a valid start.
+class Bell {
+ public:
+  uint32_t count() const { return count_; }
+  void ring();
+  // Returns once count() differs from `seen`, or after `timeout`, or spuriously.
+  void wait(uint32_t seen, Duration timeout = std::chrono::hours(1));
+
+ private:
+  std::atomic<uint32_t> count_{};
+};
+
+}  // namespace tickrec::world
