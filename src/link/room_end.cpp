@@ -18,8 +18,11 @@ RoomEnd::RoomEnd(const SessionStart& start, bool unpaced) : session_(start.sessi
   shared().unpaced = unpaced;
 }
 
-std::vector<int> RoomEnd::descriptors(const world::MemoryFile& world) const {
-  return {file_.fd(), world.fd(), spool_.fd(), uplink_socket_.get()};
+std::map<int, int> RoomEnd::descriptors(const world::MemoryFile& world) const {
+  return {{kSharedFd, file_.fd()},
+          {kWorldFd, world.fd()},
+          {kSpoolFd, spool_.fd()},
+          {kDoorbellFd, uplink_socket_.get()}};
 }
 
 void RoomEnd::press(const Press& press) {

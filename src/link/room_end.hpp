@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "link/shared.hpp"
 
 namespace tickrec::link {
@@ -11,8 +13,8 @@ class RoomEnd {
   RoomEnd(const SessionStart& start, bool unpaced);
 
   Shared& shared() const { return *reinterpret_cast<Shared*>(mapping_.bytes().data()); }
-  // What an uplink inherits, in the order of Inherited, but for its lifeline.
-  std::vector<int> descriptors(const world::MemoryFile& world) const;
+  // For each of Inherited, the descriptor here that an uplink gets a copy of.
+  std::map<int, int> descriptors(const world::MemoryFile& world) const;
 
   // ---- Any thread ----
 

@@ -17,7 +17,6 @@ enum Inherited : int {
   kWorldFd,
   kSpoolFd,
   kDoorbellFd,  // A socket. A byte either way means "look", and its end means the room is gone.
-  kLifelineFd,  // The end of a pipe, whose closing tells the room that the uplink is gone.
 };
 
 // All that a room and its uplink share, apart from the world. It starts as a file of zeroes and is

@@ -123,7 +123,8 @@ class Feed final : public SharedFeed {
     const Phase said = shared_.ended;
     if (!gone || said != Phase::kRunning) return said;
     const bool between_steps = shared_.stepping_since.load() == world::Clock::time_point();
-    return shared_.exiting && shared_.signal == 0 && between_steps ? Phase::kExited : Phase::kCrashed;
+    return shared_.exiting && shared_.signal == 0 && between_steps ? Phase::kExited
+                                                                   : Phase::kCrashed;
   }
 
   Phase phase() {
@@ -165,7 +166,9 @@ std::unique_ptr<SharedFeed> SharedFeed::open(os::Loop& loop, Descriptors descrip
 }
 
 std::unique_ptr<SharedFeed> SharedFeed::inherit(os::Loop& loop) {
-  for (int fd = kSharedFd; fd <= kLifelineFd; ++fd) fcntl(fd, F_SETFD, FD_CLOEXEC);
+  // A Ctrl-C that ends the room must leave its uplink to save the rest. A session of its own would
+  // do that too, but could give its compression an equal share with the room's hashing.
+  setpgid(0, 0);
   // Duplicates, since these numbers may belong to something else if no room started this process.
   const auto copy = [](int fd) { return Fd(fcntl(fd, F_DUPFD_CLOEXEC, 0)); };
   return open(loop, {copy(kSharedFd), copy(kWorldFd), copy(kSpoolFd), copy(kDoorbellFd)});

@@ -20,7 +20,9 @@ bool succeeds(const auto& call) {
 }
 
 // The rest of `out` is zeroes already.
-void copy_text(std::string_view text, std::span<char> out) { text.copy(out.data(), out.size() - 1); }
+void copy_text(std::string_view text, std::span<char> out) {
+  text.copy(out.data(), out.size() - 1);
+}
 
 tickrec_answer to_c(const link::Press& press, const link::Answer& answer) {
   tickrec_answer out{.client = press.client,

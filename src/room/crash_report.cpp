@@ -56,14 +56,14 @@ void on_signal(int signal, siginfo_t* info, void* /*context*/) {
 }
 
 void take_signal(int signal) {
-  struct sigaction action {};
+  struct sigaction action{};
   action.sa_sigaction = on_signal;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_RESTART;
   sigaction(signal, &action, &earlier_actions[signal]);
 }
 
 void give_back_signal(int signal) {
-  struct sigaction current {};
+  struct sigaction current{};
   sigaction(signal, nullptr, &current);
   if (current.sa_sigaction == on_signal) sigaction(signal, &earlier_actions[signal], nullptr);
 }

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "base/fd.hpp"
+#include "base/process.hpp"
 #include "link/shared.hpp"
 
 namespace tickrec::room {
@@ -12,8 +12,7 @@ namespace tickrec::room {
 class UplinkKeeper {
  public:
   // Returns once the uplink has said hello. Throws if it cannot be started, or exits before that.
-  UplinkKeeper(std::vector<std::string> command, const std::vector<int>& descriptors,
-               link::Shared& shared);
+  UplinkKeeper(std::vector<std::string> command, std::map<int, int> fds, link::Shared& shared);
   // Leaves the uplink running: it outlives its room for as long as it has something to save.
   ~UplinkKeeper();
 
@@ -25,15 +24,14 @@ class UplinkKeeper {
  private:
   void spawn();
   void wait_for_hello();
-  int reap();
   void keep();
 
-  const std::vector<std::string> command_;
-  std::vector<Fd> descriptors_;
+  Fd nothing_;
+  ProcessOptions options_;
   link::Shared& shared_;
 
+  std::optional<Process> uplink_;
   std::atomic<pid_t> pid_ = 0;
-  Fd lifeline_;
   Fd stop_;
   world::Bell done_;
   std::jthread thread_;

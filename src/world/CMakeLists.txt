@@ -1,4 +1,4 @@
-tickrec_library(world LINKS tickrec_base EXCLUDE page_hash_kernel.cpp)
+tickrec_library(world LINKS tickrec_base TEST_LINKS seccomp EXCLUDE page_hash_kernel.cpp)
 
 # Debian's xxHash cannot choose a vector path at run time, so each path is compiled here.
 foreach(path IN ITEMS sse2 avx2 avx512f)

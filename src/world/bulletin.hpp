@@ -34,15 +34,19 @@ class Bulletin {
   void post_begun(Step step) { begun_ = step.number(); }
   Step begun() const { return Step(begun_); }
 
-  void post_hash(Step step, StateHash hash) {
-    hash_ = static_cast<uint64_t>(hash);
-    sealed_step_ = (step.number() + 1) ^ static_cast<uint64_t>(hash);
+  // Each has a place of its own, so that a scanner that runs late cannot hide a newer hash.
+  enum Poster { kTickThread, kScanner };
+  void post_hash(Poster poster, Step step, StateHash hash) {
+    posts_[poster].hash = static_cast<uint64_t>(hash);
+    posts_[poster].sealed_step = (step.number() + 1) ^ static_cast<uint64_t>(hash);
   }
-  // Known only until the next step's hash is posted.
+  // Known only until a later step's hash is posted.
   std::optional<StateHash> hash_of(Step step) const {
-    const uint64_t hash = hash_;
-    if ((sealed_step_ ^ hash) != step.number() + 1) return std::nullopt;
-    return StateHash{hash};
+    for (const Post& post : posts_) {
+      const uint64_t hash = post.hash;
+      if ((post.sealed_step ^ hash) == step.number() + 1) return StateHash{hash};
+    }
+    return std::nullopt;
   }
 
   // A step's changed pages are all posted before its hash.
@@ -52,10 +56,14 @@ class Bulletin {
   }
 
  private:
-  std::atomic<uint64_t> begun_;
   // The step is stored XORed with its hash, so that halves of two posts name no real step.
-  std::atomic<uint64_t> hash_;
-  std::atomic<uint64_t> sealed_step_;
+  struct Post {
+    std::atomic<uint64_t> hash;
+    std::atomic<uint64_t> sealed_step;
+  };
+
+  std::atomic<uint64_t> begun_;
+  std::array<Post, 2> posts_;
   std::array<std::atomic<PageSet>, limits::kWorldBytes / kBlockBytes> changed_;
 };
 

@@ -1,6 +1,7 @@
 #include "world/capture.hpp"
 
 #include "base/log.hpp"
+#include "world/scratch_world.hpp"
 
 namespace tickrec::world {
 namespace {
@@ -64,7 +65,7 @@ std::optional<StateHash> Capture::end_step() {
 std::optional<StateHash> Capture::refresh(Clock::time_point deadline) {
   hashes_.refresh(deadline);
   const std::optional<StateHash> hash = hashes_.hash();
-  if (hash) bulletin_.post_hash(step_, *hash);
+  if (hash) bulletin_.post_hash(Bulletin::kTickThread, step_, *hash);
   return hash;
 }
 
@@ -88,10 +89,9 @@ void Capture::stop_tracking(std::string_view why) {
 }
 
 std::optional<std::string> why_tracking_is_unavailable() {
-  const Mapping addresses(kBlockBytes);
   try {
-    const Memory memory(reinterpret_cast<uintptr_t>(addresses.bytes().data()), kBlockBytes);
-    const BoundedTracker tracker(memory);
+    const ScratchWorld world(kBlockBytes);
+    const BoundedTracker tracker(world.memory());
     return std::nullopt;
   } catch (const Error& error) {
     return error.what();

@@ -25,7 +25,7 @@ void on_signal(int /*signal*/) {
 
 void take_signal() {
   ensure_signal_stack();
-  struct sigaction action {};
+  struct sigaction action{};
   action.sa_handler = on_signal;
   action.sa_flags = SA_RESTART | SA_ONSTACK;
   sigaction(kSignal, &action, nullptr);

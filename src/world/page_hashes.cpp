@@ -150,7 +150,7 @@ void PageHashes::post_if_complete(uint32_t scan) {
     sum += block.offered_difference;
   }
   if (scan_ != scan) return;
-  bulletin_.post_hash(step, StateHash{sum});
+  bulletin_.post_hash(Bulletin::kScanner, step, StateHash{sum});
   on_scanned_(step);
 }
 

@@ -1,0 +1,147 @@
+#include "world/capture.hpp"
+
+#include <gmock/gmock.h>
+#include <seccomp.h>
+
+#include "world/scratch_world.hpp"
+#include "world/test_writer.hpp"
+
+namespace tickrec::world {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A world under capture. Where the kernel forbids tracking, every test here still holds.
+struct Captured {
+  explicit Captured(size_t pages, Tracking tracking = Tracking::kAutomatic)
+      : world(pages * kPageBytes),
+        capture(world.memory(), step, *bulletin, tracking, [this](Step) { scanned.ring(); }) {}
+
+  std::optional<StateHash> run(const std::function<void()>& game) {
+    capture.begin_step();
+    game();
+    ++step;
+    return capture.end_step();
+  }
+  // Runs a step, and expects its hash to be right.
+  void check(const std::function<void()>& game) {
+    const std::optional<StateHash> at_once = run(game);
+    ASSERT_EQ(at_once ? at_once : capture.settle(), truth()) << "step " << step.number();
+  }
+  void wait_for_idle_scan() {
+    for (uint32_t seen = scanned.count(); !bulletin->hash_of(step); seen = scanned.count()) {
+      scanned.wait(seen, 10ms);
+    }
+  }
+  StateHash truth() const { return hash_from_scratch(world.bytes()); }
+
+  Step step;
+  Bell scanned;
+  std::unique_ptr<Bulletin> bulletin = std::make_unique<Bulletin>();
+  ScratchWorld world;
+  Capture capture;
+  TestWriter writer{world.bytes(), world.bytes().size()};
+};
+
+class CaptureTest : public testing::TestWithParam<Tracking> {};
+INSTANTIATE_TEST_SUITE_P(Trackers, CaptureTest,
+                         testing::Values(Tracking::kAutomatic, Tracking::kScan));
+
+// Idle time of every length, from none on, so that scans are cut off at random places.
+TEST_P(CaptureTest, AnyHashThatItGivesEqualsOneFromScratch) {
+  for (const size_t pages : {1, 74, 129, 1000, 2561}) {
+    Captured room(pages, GetParam());
+    for (int count = 0; count < 300; ++count) {
+      std::optional<StateHash> hash = room.run([&] { room.writer.step(); });
+      const size_t idle = room.writer.below(4);
+      if (idle == 1) std::this_thread::sleep_for(room.writer.below(600) * 1us);
+      if (idle == 2) room.wait_for_idle_scan();
+      const std::optional<StateHash> posted = room.bulletin->hash_of(room.step);
+      if (!hash) hash = room.capture.settle(Clock::now() + room.writer.below(2) * 100us);
+
+      const StateHash truth = room.truth();
+      ASSERT_EQ(hash.value_or(truth), truth) << pages << " pages, step " << count;
+      ASSERT_TRUE(!posted || posted == hash) << pages << " pages, step " << count;
+    }
+    EXPECT_EQ(room.capture.settle(), room.truth());
+  }
+}
+
+TEST_P(CaptureTest, IdleTimeAloneHashesAHeavyStep) {
+  Captured room(4096, GetParam());
+  for (int count = 0; count < 10; ++count) {
+    room.run([&] { room.writer.scatter(3000); });
+    room.wait_for_idle_scan();
+    EXPECT_EQ(room.capture.settle(Clock::time_point::min()), room.truth());
+  }
+}
+
+TEST(Capture, HashesAWorldThatIsTooLargeToTrackWhole) {
+  Captured room(200 * limits::kMiB / kPageBytes + 3);
+  for (const size_t writes : {3, 5000, 3, 3, 3}) {
+    room.check([&] { room.writer.scatter(writes); });
+  }
+}
+
+// The bound on time is a bound on page faults, which can be counted on any machine.
+TEST(Capture, RewritingTheWholeWorldCausesFewFaults) {
+  Captured room(10'000);
+  const int64_t before = FaultAlarm::faults();
+  room.check([&] { std::ranges::fill(room.world.bytes(), 7); });
+  EXPECT_LT(FaultAlarm::faults() - before, 600);
+  EXPECT_EQ(room.capture.escapes(), room.capture.tracks_writes() ? 1 : 0);
+}
+
+TEST(Capture, TheBoundHoldsOnAnotherThreadThatBlocksSignals) {
+  Captured room(10'000);
+  start_thread("tick", [&](const std::stop_token&) {
+    room.check([&] { std::ranges::fill(room.world.bytes(), 7); });
+  }).join();
+  EXPECT_EQ(room.capture.escapes(), room.capture.tracks_writes() ? 1 : 0);
+}
+
+TEST(Capture, TrackingResumesAfterAHeavyStep) {
+  Captured room(4096);
+  room.check([&] { room.writer.scatter(5000); });
+  bool hashed_at_once = false;
+  for (int count = 0; count < 1000 && !hashed_at_once; ++count) {
+    hashed_at_once = room.run([&] { room.writer.scatter(2); }).has_value();
+    room.wait_for_idle_scan();
+    room.capture.settle();
+  }
+  EXPECT_EQ(hashed_at_once, room.capture.tracks_writes());
+}
+
+TEST(Capture, SeesWritesBySystemCallsAndOtherThreads) {
+  Captured room(1000);
+  room.check([&] { ASSERT_EQ(getentropy(&room.world.bytes()[500'000], 16), 0); });
+  room.check([&] { std::thread([&] { room.writer.scatter(20); }).join(); });
+}
+
+TEST(Capture, TheAuditFindsAWriteThatTrackingCannotSee) {
+  Captured room(1000);
+  Mapping(room.world.memory().file(), Mapping::Access::kReadWrite).bytes()[3'000'000] = 1;
+  for (int count = 0; count < 10'000 && room.capture.tracks_writes(); ++count) room.run([] {});
+  EXPECT_FALSE(room.capture.tracks_writes());
+  room.check([] {});
+}
+
+void capture_without(int system_call) {
+  scmp_filter_ctx filter = seccomp_init(SCMP_ACT_ALLOW);
+  TICKREC_ASSERT(seccomp_rule_add(filter, SCMP_ACT_ERRNO(EPERM), system_call, 0) == 0);
+  TICKREC_ASSERT(seccomp_load(filter) == 0);
+  Captured room(1000);
+  for (int count = 0; count < 20; ++count) room.check([&] { room.writer.step(); });
+  _exit(room.capture.tracks_writes() || testing::Test::HasFailure() ? 1 : 0);
+}
+
+TEST(CaptureDeathTest, FallsBackToScanningAndSaysSoOnce) {
+  const auto one_line_with_a_remedy = testing::MatchesRegex("[^\n]*not tracked[^\n]*use [^\n]*\n");
+  EXPECT_EXIT(capture_without(SCMP_SYS(userfaultfd)), testing::ExitedWithCode(0),
+              one_line_with_a_remedy);
+  EXPECT_EXIT(capture_without(SCMP_SYS(perf_event_open)), testing::ExitedWithCode(0),
+              one_line_with_a_remedy);
+}
+
+}  // namespace
+}  // namespace tickrec::world

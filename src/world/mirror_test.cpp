@@ -1,0 +1,106 @@
+#include "world/mirror.hpp"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "world/capture.hpp"
+#include "world/scratch_world.hpp"
+#include "world/test_writer.hpp"
+
+namespace tickrec::world {
+namespace {
+
+using namespace std::chrono_literals;
+
+class MirrorTest : public testing::Test {
+ protected:
+  static constexpr size_t kPages = 5 * kBlockPages + 7;
+
+  void step(const std::function<void()>& game) {
+    capture_.begin_step();
+    game();
+    capture_.end_step();
+    hashes_[++step_] = *capture_.settle();
+  }
+
+  void expect_exact_checkpoints(const Mirror& mirror) {
+    for (const Step step : mirror.steps()) {
+      std::vector<char> bytes(kPages * kPageBytes);
+      for (size_t block = 0; block < block_count(kPages); ++block) {
+        const std::span<char> rest = std::span(bytes).subspan(block * kBlockBytes);
+        mirror.read_block(step, block, rest.first(std::min(rest.size(), kBlockBytes)));
+      }
+      ASSERT_EQ(hash_from_scratch(bytes), hashes_.at(step)) << "step " << step.number();
+    }
+  }
+
+  Step step_;
+  std::unique_ptr<Bulletin> bulletin_ = std::make_unique<Bulletin>();
+  ScratchWorld world_{kPages * kPageBytes};
+  Mapping view_{world_.memory().file(), Mapping::Access::kRead};
+  Capture capture_{world_.memory(), step_, *bulletin_};
+  TestWriter writer_{world_.bytes(), 5};
+  std::map<Step, StateHash> hashes_{{step_, *capture_.settle()}};
+};
+
+TEST_F(MirrorTest, KeepsEachCheckpointOfTheRecentPast) {
+  Mirror mirror(view_.bytes(), *bulletin_, {.steps = 20, .undo_bytes = limits::kWorldBytes});
+  EXPECT_EQ(mirror.catch_up(), Step(0));
+  for (int count = 1; count <= 100; ++count) {
+    step([&] { writer_.step(); });
+    if (count % 5 == 0) mirror.catch_up();
+  }
+  EXPECT_THAT(mirror.steps(),
+              testing::ElementsAre(Step(80), Step(85), Step(90), Step(95), Step(100)));
+  expect_exact_checkpoints(mirror);
+  EXPECT_THROW(mirror.block_hashes(Step(75)), Error);
+}
+
+TEST_F(MirrorTest, MakesNoCheckpointInMidStep) {
+  Mirror mirror(view_.bytes(), *bulletin_, {.steps = 20, .undo_bytes = limits::kWorldBytes});
+  step([&] { EXPECT_EQ(mirror.catch_up(), std::nullopt); });
+}
+
+TEST_F(MirrorTest, DropsTheOldestWhenMemoryIsShort) {
+  Mirror mirror(view_.bytes(), *bulletin_, {.steps = 1000, .undo_bytes = 3000});
+  for (int count = 0; count < 10; ++count) {
+    step([&] { writer_.scatter(100); });
+    mirror.catch_up();
+  }
+  EXPECT_THAT(mirror.steps(), testing::ElementsAre(Step(8), Step(9), Step(10)));
+  EXPECT_EQ(mirror.dropped(), 7U);
+  expect_exact_checkpoints(mirror);
+}
+
+TEST_F(MirrorTest, RecoversWhenItMissesAChange) {
+  Mirror mirror(view_.bytes(), *bulletin_, {.steps = 20, .undo_bytes = limits::kWorldBytes});
+  mirror.catch_up();
+  step([&] { world_.bytes()[0] = 1; });
+  bulletin_->take_changed(0);
+  EXPECT_EQ(mirror.catch_up(), std::nullopt);
+  EXPECT_EQ(mirror.catch_up(), Step(1));
+  expect_exact_checkpoints(mirror);
+}
+
+TEST_F(MirrorTest, EachCheckpointShowsOneStepWhileTheGameRunsOn) {
+  Mirror mirror(view_.bytes(), *bulletin_, {.steps = 1'000'000, .undo_bytes = 64 * limits::kMiB});
+  std::atomic<int> made = 0;
+  {
+    const std::jthread uplink([&](const std::stop_token& stop) {
+      for (std::optional<Step> last; !stop.stop_requested(); std::this_thread::sleep_for(20us)) {
+        const std::optional<Step> step = mirror.catch_up();
+        if (step && std::exchange(last, step) != step) ++made;
+      }
+    });
+    while (made < 100) {
+      step([&] { writer_.step(); });
+      std::this_thread::sleep_for(writer_.below(200) * 1us);
+    }
+  }
+  EXPECT_THAT(mirror.steps(), testing::Not(testing::IsEmpty()));
+  expect_exact_checkpoints(mirror);
+}
+
+}  // namespace
+}  // namespace tickrec::world
