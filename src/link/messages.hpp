@@ -12,7 +12,7 @@
 namespace tickrec::link {
 
 struct SessionStart {
-  SessionId session;  // Drawn by the room, so that it outlives any one uplink.
+  SessionId session;
   std::string game_path;
   uint64_t seed = 0;
   Bytes config;

@@ -4,7 +4,7 @@
 
 namespace tickrec::link {
 
-RoomEnd::RoomEnd(const SessionStart& start, bool unpaced) : session_(start.session) {
+RoomEnd::RoomEnd(const SessionStart& start, bool unpaced) {
   std::array<int, 2> sockets{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, sockets.data()) != 0) {
     fail_errno("make a socket for the uplink");
@@ -14,6 +14,7 @@ RoomEnd::RoomEnd(const SessionStart& start, bool unpaced) : session_(start.sessi
 
   shared().version = Shared::kVersion;
   shared().start.set(encode(start));
+  shared().session = start.session;
   shared().room_pid = getpid();
   shared().unpaced = unpaced;
 }
@@ -64,7 +65,7 @@ void RoomEnd::end(RoomState::Phase phase) const {
 std::optional<Ticket> RoomEnd::ticket(uint32_t client) const {
   const std::string address(shared().intake_address.get());
   if (address.empty()) return std::nullopt;
-  return Ticket{session_, client, shared().client_keys.issue(client), address};
+  return Ticket{shared().session, client, shared().client_keys.issue(client), address};
 }
 
 }  // namespace tickrec::link

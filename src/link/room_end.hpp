@@ -32,7 +32,6 @@ class RoomEnd {
   std::optional<Ticket> ticket(uint32_t client) const;
 
  private:
-  SessionId session_;
   world::MemoryFile file_{"tickrec-link", sizeof(Shared)};
   world::Mapping mapping_{file_, world::Mapping::Access::kReadWrite};
   world::MemoryFile spool_{"tickrec-spool", 0};

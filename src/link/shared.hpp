@@ -39,6 +39,7 @@ struct Shared {
   Blob<16 * 1024> backtrace;
 
   // ---- Written by the uplink ----
+  SessionId session;  // The room draws one, which its first uplink may replace before its hello.
   std::atomic<bool> hello;
   std::atomic<Step> newest_checkpoint;
   world::Bell checkpoint_made;

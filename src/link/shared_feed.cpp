@@ -37,7 +37,13 @@ class Feed final : public SharedFeed {
         doorbell_(std::move(descriptors.doorbell)),
         start_(decode_session_start(shared_.start.get())),
         steps_(shared_.steps),
-        checkpointer_(shared_, start_, world_.bytes(), !shared_.hello) {}
+        checkpointer_(shared_, start_, world_.bytes(), !shared_.hello) {
+    start_.session = shared_.session;
+  }
+
+  void name_session(const SessionId& session) override {
+    if (!shared_.hello) start_.session = shared_.session = session;
+  }
 
   void hello() override { shared_.hello = true; }
   int spool_fd() const override { return spool_.get(); }

@@ -103,7 +103,6 @@ LiveRoom::LiveRoom(const tickrec_room_options& options) : game_(game_path(option
   start.world_bytes = memory_->bytes().size();
   if (options.recording == TICKREC_OFF) return;
 
-  if (options.recording == TICKREC_RECORD) session_ = start.session.hex();
   if (options.on_hash != nullptr) {
     recording.on_hash = [options](Step step, std::optional<StateHash> hash) {
       const auto value = static_cast<uint64_t>(hash.value_or(StateHash{}));
@@ -111,6 +110,7 @@ LiveRoom::LiveRoom(const tickrec_room_options& options) : game_(game_path(option
     };
   }
   recording_ = std::make_unique<Recording>(std::move(recording), *memory_, outgoing.digest);
+  if (link() != nullptr) session_ = link()->shared().session.hex();
 }
 
 void LiveRoom::add(const Action& action) {
@@ -165,7 +165,7 @@ void LiveRoom::mark(const tickrec_press& press) {
   if (press.tag_count > limits::kTags) {
     fail(Cause::kInvalid, "the mark has {} tags; the limit is {}", press.tag_count, limits::kTags);
   }
-  link::Press checked{.mark = mark_id(start.session, press),
+  link::Press checked{.mark = mark_id(link()->shared().session, press),
                       .client = press.client,
                       .number = press.number,
                       .step = Step(press.step),

@@ -14,8 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 using std::chrono::milliseconds;
 
-// After this the room starts anyway, and the log waits in shared memory.
-constexpr world::Duration kHelloPatience = 30s;
+constexpr world::Duration kHelloPatience = 120s;
 // An uplink that keeps dying young is started again less and less often.
 constexpr world::Duration kYoung = 2s;
 constexpr milliseconds kLongestPause = 2s;
@@ -67,7 +66,11 @@ void UplinkKeeper::spawn() {
 
 void UplinkKeeper::wait_for_hello() {
   const world::Clock::time_point deadline = world::Clock::now() + kHelloPatience;
-  while (!shared_.hello && world::Clock::now() < deadline) {
+  while (!shared_.hello) {
+    if (world::Clock::now() > deadline) {
+      fail(Cause::kUnavailable,
+           "the room's uplink did not start in two minutes; check the machine's load");
+    }
     if (!readable_within(uplink_->ended_fd(), 2ms) || shared_.hello) continue;
     fail(Cause::kUnavailable, "the room's uplink {} as it started; standard error has its reason",
          uplink_->wait().describe());
