@@ -51,7 +51,7 @@ void declare_room(CLI::App& app, ServerOptions& options) {
   app.add_option("--messages-per-s", options.messages_per_s)->check(CLI::NonNegativeNumber);
   app.add_flag_callback("--unrecorded", [&] { options.room.recording = TICKREC_OFF; });
   app.add_flag("--unpaced", options.room.unpaced, "Step as fast as possible");
-  app.add_flag("--json", "Changes nothing: the output is always JSON");
+  app.add_flag("--json")->description("Changes nothing: the output is always JSON");
 }
 
 void declare_script(CLI::App& app, ServerOptions& options) {

@@ -1,0 +1,15 @@
+tickrec_add_game(synthetic SOURCES game.cpp)
+tickrec_add_game(synthetic_planted SOURCES game.cpp)
+target_compile_definitions(synthetic_planted PRIVATE PLANTED_PATCH)
+target_include_directories(synthetic PRIVATE ..)
+target_include_directories(synthetic_planted PRIVATE ..)
+
+tickrec_library(synthetic LINKS dep::fmt dep::openssl ${CMAKE_DL_LIBS}
+  EXCLUDE game.cpp lose_log.cpp bots_main.cpp)
+target_include_directories(tickrec_synthetic PUBLIC ..)
+add_dependencies(tickrec_synthetic synthetic synthetic_planted)
+
+tickrec_program(synthetic-room SOURCES lose_log.cpp LINKS tickrec_synthetic tickrec_room)
+tickrec_program(synthetic-room-hooks SOURCES lose_log.cpp
+  LINKS tickrec_synthetic tickrec_room_hooked)
+tickrec_program(synthetic-bots SOURCES bots_main.cpp LINKS tickrec_synthetic tickrec_client)
