@@ -25,6 +25,12 @@ ashfall_patched(planted game/world.cpp)
 set_source_files_properties(${CMAKE_CURRENT_BINARY_DIR}/planted.cpp PROPERTIES
   COMPILE_DEFINITIONS PLANTED_PATCH INCLUDE_DIRECTORIES ${CMAKE_CURRENT_SOURCE_DIR}/..)
 
+set(server_sources server/lobby.cpp server/main.cpp server/mark_desk.cpp server/server.cpp
+  server/step_report.cpp wire/udp.cpp)
+tickrec_program(ashfall-server SOURCES ${server_sources} LINKS tickrec_room dep::fmt)
+tickrec_program(ashfall-server-hooks SOURCES ${server_sources} LINKS tickrec_room_hooked dep::fmt)
+add_dependencies(ashfall-server ashfall)
+
 tickrec_program(ashfall-bots LINKS tickrec_client dep::fmt dep::png
   SOURCES bots/bot.cpp bots/connection.cpp bots/crew.cpp bots/driver.cpp bots/main.cpp
     bots/screen.cpp bots/tester.cpp wire/udp.cpp)

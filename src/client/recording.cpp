@@ -19,14 +19,15 @@ constexpr auto kSilence = 30s;
 constexpr int kFinishPollMs = 5;
 
 // Random high bits tell this start of the client from any other. The low bits count.
-uint64_t first_upload_number() { return uint64_t{std::random_device()()} << 24; }
+uint64_t random_base() { return uint64_t{std::random_device()()} << 24; }
 
 }  // namespace
 
 Recording::Recording(BytesView ticket)
     : ticket_(link::decode_ticket(ticket)),
       intake_(SocketAddress::resolve(ticket_.address)),
-      outbox_(first_upload_number()) {}
+      outbox_(random_base()),
+ frame_{.number = random_base()} {}
 
 void Recording::sent(uint32_t sequence, BytesView input) {
   if (frame_.sent.size() < kMaxFrameTraffic)
@@ -46,7 +47,7 @@ void Recording::frame(Step shown) {
   if (batch_.empty()) batch_due_ = Clock::now() + kBatchTime;
   frame_.shown = shown;
   batch_traffic_ += frame_.sent.size() + frame_.received.size();
-  batch_.push_back(std::exchange(frame_, {}));
+  batch_.push_back(std::exchange(frame_, {.number = frame_.number + 1}));
   if (batch_.size() >= kBatchFrames || batch_traffic_ >= kBatchTraffic) close_batch();
   poll();
 }

@@ -40,6 +40,7 @@ Bytes encode_frames(std::span<const Frame> frames) {
   Bytes numbers;
   Bytes digests;
   ByteWriter out(numbers);
+  out.varint(frames.front().number);
   Step shown;
   uint32_t sequence = 0;
   for (const Frame& frame : frames) {
@@ -68,8 +69,8 @@ std::vector<Frame> decode_frames(BytesView bytes) {
   std::vector<Frame> frames;
   Step shown;
   uint32_t sequence = 0;
-  while (!in.done()) {
-    Frame& frame = frames.emplace_back();
+  for (uint64_t number = in.varint(); !in.done(); ++number) {
+ Frame& frame = frames.emplace_back(Frame{.number = number});
     frame.shown = shown = Step(get_difference(in, shown.number()));
     for (uint64_t left = in.varint(); left > 0; --left) {
       sequence = static_cast<uint32_t>(get_difference(in, sequence));
@@ -92,7 +93,7 @@ Bytes encode_batches(std::span<const FrameBatch> batches) {
   ByteWriter out(raw);
   for (const FrameBatch& batch : batches) {
     out.varint(batch.client);
-    out.varint(batch.number);
+    
     out.sized(batch.frames);
   }
   return static_cast<char>(kVersion) + compress(raw);
@@ -104,7 +105,7 @@ std::vector<FrameBatch> decode_batches(BytesView object) {
   const Bytes raw = decompress(header.rest(), limits::kObjectBytes);
   std::vector<FrameBatch> batches;
   for (ByteReader in(raw); !in.done();)
-    batches.push_back({static_cast<uint32_t>(in.varint()), in.varint(), Bytes(in.sized())});
+    batches.push_back({static_cast<uint32_t>(in.varint()), Bytes(in.sized())});
   return batches;
 }
 

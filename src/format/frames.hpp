@@ -34,6 +34,8 @@ struct ReceivedMessage {
 
 // One picture on a client's screen, and the traffic since the one before.
 struct Frame {
+  // Counts up by one, so a missing or repeated frame shows. Each start of a client draws a new base.
+  uint64_t number = 0;
   Step shown;
   std::vector<SentInput> sent;
   std::vector<ReceivedMessage> received;
@@ -44,14 +46,14 @@ struct Frame {
 // About a second of one client's frames, as one upload.
 struct FrameBatch {
   uint32_t client = 0;
-  uint64_t number = 0;  // The upload's. It rises with time, and a repeat has the same.
   Bytes frames;         // From encode_frames.
 
   bool operator==(const FrameBatch&) const = default;
 };
 
+// The frames must be consecutive, and there must be one.
 Bytes encode_frames(std::span<const Frame> frames);
-// The lowest and highest steps shown. There must be a frame.
+// The lowest and highest steps shown.
 StepRange steps_shown(std::span<const Frame> frames);
 // The one object of a FRAMES piece.
 Bytes encode_batches(std::span<const FrameBatch> batches);

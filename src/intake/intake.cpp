@@ -102,7 +102,7 @@ void Intake::take_screenshot(uint32_t client, Upload upload) {
 
 void Intake::take_frames(uint32_t client, Upload upload) {
   if (batches_.empty()) merge_timer_ = loop_.after(kMergeTime, [this] { flush(); });
-  batches_.push_back({upload.header.steps, {client, upload.header.number, std::move(upload.body)}});
+  batches_.push_back({upload.header.number, upload.header.steps, {client, std::move(upload.body)}});
 }
 
 // A piece for each client would make a mark's hold 64 times longer. But a piece covers few steps,
@@ -124,7 +124,7 @@ void Intake::offer_frames(std::span<Batch> batches) {
   std::vector<std::pair<uint32_t, uint64_t>> uploads;
   for (Batch& batch : batches) {
     steps.last = std::max(steps.last, batch.steps.last);
-    uploads.emplace_back(batch.frames.client, batch.frames.number);
+    uploads.emplace_back(batch.frames.client, batch.upload_number);
     merged.push_back(std::move(batch.frames));
   }
   sink_.offer(format::pack(Piece::FRAMES, steps, {format::Object(format::encode_batches(merged))}),

@@ -1,0 +1,1 @@
+tickrec_library(matching LINKS tickrec_format)
