@@ -27,7 +27,7 @@ Recording::Recording(BytesView ticket)
     : ticket_(link::decode_ticket(ticket)),
       intake_(SocketAddress::resolve(ticket_.address)),
       outbox_(random_base()),
- frame_{.number = random_base()} {}
+      frame_{.number = random_base()} {}
 
 void Recording::sent(uint32_t sequence, BytesView input) {
   if (frame_.sent.size() < kMaxFrameTraffic)

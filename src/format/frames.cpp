@@ -70,7 +70,7 @@ std::vector<Frame> decode_frames(BytesView bytes) {
   Step shown;
   uint32_t sequence = 0;
   for (uint64_t number = in.varint(); !in.done(); ++number) {
- Frame& frame = frames.emplace_back(Frame{.number = number});
+    Frame& frame = frames.emplace_back(Frame{.number = number});
     frame.shown = shown = Step(get_difference(in, shown.number()));
     for (uint64_t left = in.varint(); left > 0; --left) {
       sequence = static_cast<uint32_t>(get_difference(in, sequence));
@@ -93,7 +93,7 @@ Bytes encode_batches(std::span<const FrameBatch> batches) {
   ByteWriter out(raw);
   for (const FrameBatch& batch : batches) {
     out.varint(batch.client);
-    
+
     out.sized(batch.frames);
   }
   return static_cast<char>(kVersion) + compress(raw);

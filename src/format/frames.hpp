@@ -34,7 +34,8 @@ struct ReceivedMessage {
 
 // One picture on a client's screen, and the traffic since the one before.
 struct Frame {
-  // Counts up by one, so a missing or repeated frame shows. Each start of a client draws a new base.
+  // Counts up by one, so a missing or repeated frame shows. Each start of a client draws a new
+  // base.
   uint64_t number = 0;
   Step shown;
   std::vector<SentInput> sent;
@@ -46,7 +47,7 @@ struct Frame {
 // About a second of one client's frames, as one upload.
 struct FrameBatch {
   uint32_t client = 0;
-  Bytes frames;         // From encode_frames.
+  Bytes frames;  // From encode_frames.
 
   bool operator==(const FrameBatch&) const = default;
 };

@@ -43,7 +43,7 @@ class Intake {
     os::Time heard_at;
   };
   struct Batch {
- uint64_t upload_number = 0;
+    uint64_t upload_number = 0;
     StepRange steps;
     format::FrameBatch frames;
   };

@@ -1,6 +1,7 @@
 #include "matching/matcher.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tickrec::matching {
 namespace {
@@ -169,7 +170,8 @@ std::vector<ClientView> Matcher::views(Step step,
 }
 
 bool Matcher::logged_after(Step step) const {
-  const auto logged = std::distance(logged_.upper_bound(step), logged_.upper_bound(step + kLostAfterSteps));
+  const auto logged =
+      std::distance(logged_.upper_bound(step), logged_.upper_bound(step + kLostAfterSteps));
   return std::cmp_equal(logged, kLostAfterSteps);
 }
 

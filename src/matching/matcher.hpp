@@ -56,7 +56,7 @@ struct ClientView {
   std::vector<Input> sent;          // While it saw the step.
   std::vector<Input> applied;       // In the step, in the order applied.
   std::vector<Message> messages;    // That the step sent to it.
-  size_t foreign_messages = 0;      // It received these as the step's, but the step never sent them.
+  size_t foreign_messages = 0;  // It received these as the step's, but the step never sent them.
 };
 
 class Matcher {

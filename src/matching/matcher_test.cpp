@@ -139,7 +139,8 @@ TEST(Matcher, IsExactUnderRandomDelayAndLoss) {
     ASSERT_EQ(view.frames, shown ? 1 : 0) << step;
     EXPECT_EQ(view.messages.at(0).fate == Fate::kLost, !down[step]) << step;
     if (!shown) continue;
-    EXPECT_EQ(view.sent.at(0).applied_at, up[step] ? std::optional(Step(step + *up[step])) : std::nullopt);
+    EXPECT_EQ(view.sent.at(0).applied_at,
+              up[step] ? std::optional(Step(step + *up[step])) : std::nullopt);
     EXPECT_EQ(view.sent.at(0).fate == Fate::kLost, !up[step]) << step;
   }
 }

@@ -118,10 +118,10 @@ void Bot::take_screenshot(bool for_mark) {
                            {"step", view_->step}});
 }
 
-void Bot::press(uint64_t number, const Complaint& complaint, uint32_t lead_steps) {
+void Bot::press(uint64_t number, const Complaint& complaint, double lead_s) {
   const uint32_t step = view_ ? view_->step : 0;
   presses_[number].request = to_text({{"step", step},
-                                      {"lead_steps", lead_steps},
+                                      {"lead_steps", std::lround(lead_s * kStepsPerSecond)},
                                       {"note", complaint.note},
                                       {"tags", Json::array({complaint.tag})}});
   options_.console.report({{"event", "pressed"},

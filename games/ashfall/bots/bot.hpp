@@ -34,8 +34,8 @@ class Bot {
 
   // Plays the views that have arrived and repeats unanswered requests. Returns what looked wrong.
   std::optional<Complaint> update();
-  // Presses F8 about the step on its screen. `lead_steps` is 0 for the default window.
-  void press(uint64_t number, const Complaint& complaint, uint32_t lead_steps);
+  // Presses F8 about the step on its screen. `lead_s` is 0 for the default window.
+  void press(uint64_t number, const Complaint& complaint, double lead_s);
   void take_screenshot(bool for_mark);
 
   // Says goodbye. Its recording may still have uploads on their way.

@@ -91,14 +91,14 @@ void Crew::obey(const std::string& command) {
   // A newcomer has seen nothing yet, so a neighbour presses for it.
   const auto seated = std::ranges::find_if(bots_, &Bot::seated);
   Bot& bot = bots_[place]->seated() || seated == bots_.end() ? *bots_[place] : **seated;
-  bot.press(number, kCommanded, uint32_t(lead_s * kStepsPerSecond));
+  bot.press(number, kCommanded, lead_s);
 }
 
 void Crew::complain(Bot& bot, const Complaint& complaint) {
   const bool wanted = options_.complain == "all" || options_.complain == complaint.tag;
   if (!wanted || Clock::now() < quiet_until_[complaint.tag]) return;
   quiet_until_[complaint.tag] = Clock::now() + kQuietAfterComplaint;
-  bot.press(kFirstComplaintNumber + complaints_++, complaint, 0);
+  bot.press(kFirstComplaintNumber + complaints_++, complaint, options_.lead_s);
   bot.take_screenshot(true);
 }
 

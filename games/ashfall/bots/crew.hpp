@@ -15,6 +15,7 @@ struct CrewOptions {
   size_t screenshot_clients = 0;  // Those that take one a second. Any bot takes one with its F8.
   uint64_t seed = 1;
   std::string complain = "all";  // The tag of the complaints that are worth an F8, or "none".
+  double lead_s = 0;             // How much a complaint asks to keep; 0 for the default.
   bool until_marked = false;     // Stop once a complaint has been answered.
   bool commands = false;  // Obey "press NUMBER BOT LEAD_S" on standard input, and stop at its end.
 };

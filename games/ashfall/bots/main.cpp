@@ -23,6 +23,7 @@ int main(int argc, char** argv) try {
   app.add_option("--stay-s", bot.stay_s, "How long a bot stays, on average; 0 for ever");
   app.add_option("--complain", crew.complain, "Which oddities are worth an F8")
       ->check(CLI::IsMember({"all", "none", kNoDamage.tag.data(), kNoWarning.tag.data()}));
+  app.add_option("--lead-s", crew.lead_s, "How much a complaint keeps; 0 for the default");
   app.add_flag("--until-marked", crew.until_marked, "Leave once a complaint has been answered");
   app.add_flag("--commands", crew.commands,
                "Obey lines of \"press NUMBER BOT LEAD_S\" on standard input, and leave at its end");
