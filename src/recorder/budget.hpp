@@ -1,0 +1,52 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/limits.hpp"
+
+namespace tickrec::recorder {
+
+// How a budget is divided. From the top down, each kind of write stops short of the one before, so
+// a full disk can always be compacted, can always take a release, and refuses marks last.
+class Budget {
+ public:
+  static constexpr uint64_t kSmallestBytes = 1'000'000;
+
+  explicit Budget(uint64_t bytes) : bytes_(bytes) {}
+
+  uint64_t segment_bytes() const { return std::clamp(bytes_ / 256, 32 * kKiB, 32 * kMiB); }
+  uint64_t ledger_segment_bytes() const { return std::min(segment_bytes(), kMiB); }
+
+  // Limits on the size of the folder.
+  uint64_t for_compaction() const { return bytes_; }
+  uint64_t for_ledger() const { return less(bytes_, 2 * segment_bytes() + 16 * kKiB); }
+  uint64_t for_data() const { return less(for_ledger(), ledger_segment_bytes() + percent(1)); }
+  uint64_t for_holds() const { return less(for_data(), 16 * kKiB); }
+  uint64_t for_streams() const { return less(for_holds(), percent(1)); }
+  // Space is reclaimed from here on, so that writers seldom have to wait for it.
+  uint64_t calm() const { return less(for_streams(), percent(3)); }
+
+  // Limits on the bytes still in use. The rest of calm() is dead entries: the more of them there
+  // are, the less compaction has to copy.
+  uint64_t live_most() const { return less(calm(), percent(3) + 2 * ledger_segment_bytes()); }
+  uint64_t live_target() const { return less(live_most(), percent(6)); }
+  uint64_t eviction_batch() const { return std::min(percent(1), 64 * kMiB); }
+
+  // Limits on held bytes. Repair leaves half of what is above the share to live sessions.
+  uint64_t share(double fraction) const {
+    return std::min(static_cast<uint64_t>(static_cast<double>(bytes_) * fraction), live_target());
+  }
+  uint64_t repair_share(double fraction) const { return (share(fraction) + live_target()) / 2; }
+
+ private:
+  static constexpr uint64_t kKiB = limits::kKiB;
+  static constexpr uint64_t kMiB = limits::kMiB;
+
+  static uint64_t less(uint64_t bytes, uint64_t part) { return bytes - std::min(bytes, part); }
+  uint64_t percent(uint64_t count) const { return bytes_ / 100 * count; }
+
+  uint64_t bytes_;
+};
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <list>
+#include <set>
+
+#include "base/ids.hpp"
+#include "os/signal.hpp"
+
+namespace tickrec::recorder {
+
+// What one gateway has yet to be told.
+struct Backlog {
+  explicit Backlog(os::Loop& loop) : grew(loop) {}
+
+  std::set<HoldId> holds;
+  std::set<SessionId> sessions;
+  std::set<SessionId> reports;  // Sessions that have a new REPORT.
+  size_t ledger_sent = 0;
+  bool sessions_due = false;
+  os::Signal grew;  // By something that should not wait for the next heartbeat.
+};
+
+// Where the store notes its changes, for each gateway.
+class Changes {
+ public:
+  // The result lives as long as this does.
+  Backlog& add_backlog(os::Loop& loop) { return backlogs_.emplace_back(loop); }
+
+  void hold_changed(const HoldId& id) {
+    for (Backlog& backlog : backlogs_) {
+      backlog.holds.insert(id);
+      backlog.grew.notify();
+    }
+  }
+  void ledger_grew() {
+    for (Backlog& backlog : backlogs_) backlog.grew.notify();
+  }
+  void session_changed(const SessionId& id) {
+    for (Backlog& backlog : backlogs_) backlog.sessions.insert(id);
+  }
+  // For a session that someone may look for at once: one that has just begun or ended.
+  void hurry_sessions() {
+    for (Backlog& backlog : backlogs_) {
+      backlog.sessions_due = true;
+      backlog.grew.notify();
+    }
+  }
+  void report_changed(const SessionId& id) {
+    for (Backlog& backlog : backlogs_) backlog.reports.insert(id);
+  }
+
+ private:
+  std::list<Backlog> backlogs_;
+};
+
+}  // namespace tickrec::recorder

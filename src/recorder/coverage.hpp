@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "format/records.hpp"
+
+namespace tickrec::recorder {
+
+// Which steps some pieces of one session can restore. It grows with gaps and checkpoints, and not
+// with the length of the log.
+class Coverage {
+ public:
+  void add(format::Piece::Kind kind, StepRange steps);
+  void add(const Coverage& other);
+
+  // In order. Each is an unbroken log with a checkpoint at its start. None without the build.
+  std::vector<StepRange> restorable() const;
+  // The last base at or before `step`, or failing that the last shortcut, or else `step` itself.
+  Step start_for(Step step) const;
+
+ private:
+  void add_log(StepRange steps);
+
+  std::map<Step, Step> log_;  // First to last step of runs that neither overlap nor touch.
+  std::set<Step> checkpoints_;
+  std::set<Step> bases_;
+  bool build_ = false;
+};
+
+}  // namespace tickrec::recorder

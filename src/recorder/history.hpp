@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+#include <tuple>
+
+#include "protocol/recorder.pb.h"
+#include "recorder/changes.hpp"
+#include "recorder/session.hpp"
+
+namespace tickrec::recorder {
+
+// What uplinks stream: the pieces of every session, which eviction may take. Eviction leaves no
+// trace on disk. A restart may bring back a piece whose bytes are all still there, which is harmless.
+class History {
+ public:
+  using Sessions = std::map<SessionId, Session>;
+
+  History(os::Loop& loop, Volume& volume, ObjectTable& objects, Changes& changes)
+      : loop_(loop), volume_(volume), objects_(objects), changes_(changes) {}
+
+  // Takes each piece whose objects are all here or in `objects`, and returns what the rest lack.
+  // The objects that they do have are kept for a while. The request must be valid.
+  std::set<ObjectId> store(const protocol::Store& request, std::span<const format::Object> objects);
+  // It needs no room, since it is what lets a full disk evict the session.
+  void end(const SessionId& id);
+  void remove(const SessionId& id);
+  // Lets go of pieces that never became whole, and of sessions that have fallen silent.
+  void expire();
+  void remove_damaged();
+
+  // For recovery: all sessions first, then the pieces.
+  void adopt_session(const Place& place, BytesView payload);
+  void adopt_piece(const Place& place, BytesView payload);
+
+  Sessions& sessions() { return sessions_; }
+  const Sessions& sessions() const { return sessions_; }
+  const Session* find(const SessionId& id) const;
+
+ private:
+  // A piece that still lacks objects.
+  struct Unfinished {
+    Pins pins;
+    os::Time expires;
+  };
+  using UnfinishedKey = std::tuple<SessionId, Session::Kind, PieceKey>;
+
+  Session& open(const format::SessionInfo& info);
+  void add(Session& session, const PieceEntry& entry, Pins pins);
+  bool is_live(const Session& session) const;
+
+  os::Loop& loop_;
+  Volume& volume_;
+  ObjectTable& objects_;
+  Changes& changes_;
+  Sessions sessions_;
+  std::map<UnfinishedKey, Unfinished> unfinished_;
+};
+
+}  // namespace tickrec::recorder

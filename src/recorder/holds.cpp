@@ -1,0 +1,202 @@
+#include "recorder/holds.hpp"
+
+#include <unordered_map>
+
+#include "base/log.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr os::Duration kReservationLife = 30s;
+
+uint64_t record_footprint(const Copy& copy) { return entry_bytes({copy.record.payload}); }
+
+Bytes summarise(const format::Hold& hold) {
+  format::Hold summary = hold;
+  summary.clear_pieces();
+  summary.clear_hints();
+  summary.mutable_session()->clear_config();
+  return summary.SerializeAsString();
+}
+
+template <typename Key>
+void unlist(std::map<Key, std::set<HoldId>>& index, const Key& key, const HoldId& id) {
+  const auto listed = index.find(key);
+  listed->second.erase(id);
+  if (listed->second.empty()) index.erase(listed);
+}
+
+}  // namespace
+
+Copy::Copy(const format::Hold& hold, Bytes payload, ObjectTable& objects)
+    : id(hold.id()),
+      mark(hold.mark().id()),
+      session(hold.session().id()),
+      record(EntryKind::kHold, std::move(payload)),
+      pins(objects, Pins::Strength::kHeld),
+      summary(summarise(hold)),
+      reach{Step(UINT64_MAX), Step()} {
+  for (const format::Piece& piece : hold.pieces()) {
+    const StepRange steps = format::to_range(piece.steps());
+    pins.add(piece);
+    coverage.add(piece.kind(), steps);
+    bytes += piece.bytes();
+    if (piece.kind() == format::Piece::BUILD) continue;
+    reach = {std::min(reach.first, steps.first), std::max(reach.last, steps.last)};
+  }
+}
+
+Copy& Holds::reserve(const format::Hold& hold, const Bytes& payload) {
+  Copy* copy = find(HoldId(hold.id()));
+  if (copy == nullptr) copy = &add(hold, payload);
+  if (copy->record.payload != payload) {
+    fail(Cause::kInvalid, "hold {} is already here with other content; use a new id", copy->id);
+  }
+  copy->expires = loop_.now() + kReservationLife;
+  set_leaving(*copy, std::nullopt);
+  return *copy;
+}
+
+void Holds::set_state(Copy& copy, Copy::State state) {
+  if (std::exchange(copy.state, state) == state) return;
+  reserved_.erase(copy.id);
+  damaged_.erase(copy.id);
+  if (state == Copy::State::kDamaged) damaged_.insert(copy.id);
+  changes_.hold_changed(copy.id);
+  changes_.session_changed(copy.session);
+}
+
+void Holds::set_leaving(Copy& copy, std::optional<uint64_t> nonce) {
+  if (std::exchange(copy.leaving_nonce, nonce) != nonce) changes_.hold_changed(copy.id);
+}
+
+void Holds::end(Copy& copy) {
+  const HoldId id = copy.id;
+  if (!copy.reserved()) {
+    changes_.hold_changed(id);
+    changes_.session_changed(copy.session);
+  }
+  unlist(by_mark_, copy.mark, id);
+  unlist(by_session_, copy.session, id);
+  reserved_.erase(id);
+  damaged_.erase(id);
+  record_bytes_ -= record_footprint(copy);
+  copies_.erase(id);
+}
+
+void Holds::drop(Copy& copy) {
+  if (copy.record.placed()) erase_on_disk(copy.record.place());
+  end(copy);
+}
+
+void Holds::expire() {
+  for (auto id = reserved_.begin(); id != reserved_.end();) {
+    Copy& copy = copies_.at(*id++);
+    if (copy.expires <= loop_.now()) drop(copy);
+  }
+  std::erase_if(erasures_, [this](const auto& erasure) {
+    return !volume_.segments().contains(erasure.first.first);
+  });
+}
+
+void Holds::review(Copy& copy) {
+  if (copy.state == Copy::State::kComplete && !copy.pins.present()) {
+    set_state(copy, Copy::State::kDamaged);
+  } else if (copy.state == Copy::State::kDamaged && copy.sound()) {
+    set_state(copy, Copy::State::kComplete);
+  }
+}
+
+void Holds::adopt_erasure(const Place& place, BytesView payload) {
+  ByteReader in(payload);
+  const Erased erased{in.fixed<SegmentId>(), in.fixed<uint32_t>()};
+  erasures_.try_emplace(erased, EntryKind::kErasure, Bytes(payload)).first->second.settle(place);
+}
+
+void Holds::adopt(const format::Hold& hold, const Place& place, Bytes payload) {
+  if (erasures_.contains({place.segment->id(), place.offset})) return;
+  if (copies_.contains(HoldId(hold.id()))) return;
+  Copy& copy = add(hold, std::move(payload));
+  copy.record.settle(place);
+  set_state(copy, copy.pins.present() ? Copy::State::kComplete : Copy::State::kDamaged);
+}
+
+Copy* Holds::find(const HoldId& id) {
+  const auto found = copies_.find(id);
+  return found == copies_.end() ? nullptr : &found->second;
+}
+
+const Copy* Holds::find(const HoldId& id) const { return const_cast<Holds*>(this)->find(id); }
+
+std::vector<HoldId> Holds::of_mark(const MarkId& mark) const {
+  const auto found = by_mark_.find(mark);
+  if (found == by_mark_.end()) return {};
+  return {found->second.begin(), found->second.end()};
+}
+
+std::vector<const Copy*> Holds::of_session(const SessionId& session) const {
+  std::vector<const Copy*> copies;
+  const auto found = by_session_.find(session);
+  if (found == by_session_.end()) return copies;
+  for (const HoldId& id : found->second) {
+    const Copy& copy = copies_.at(id);
+    if (!copy.reserved()) copies.push_back(&copy);
+  }
+  return copies;
+}
+
+std::vector<HoldId> Holds::ids() const {
+  std::vector<HoldId> ids;
+  for (const auto& [id, copy] : copies_) {
+    if (!copy.reserved()) ids.push_back(id);
+  }
+  return ids;
+}
+
+std::vector<SessionId> Holds::sessions() const {
+  std::vector<SessionId> ids;
+  ids.reserve(by_session_.size());
+  for (const auto& [id, holds] : by_session_) ids.push_back(id);
+  return ids;
+}
+
+uint64_t Holds::weigh(const std::set<MarkId>& marks) const {
+  uint64_t bytes = 0;
+  std::unordered_map<const StoredObject*, uint32_t> pins;
+  for (const MarkId& mark : marks) {
+    for (const HoldId& id : of_mark(mark)) {
+      const Copy& copy = copies_.at(id);
+      bytes += record_footprint(copy);
+      for (const StoredObject* object : copy.pins.objects()) {
+        if (++pins[object] == object->held_pins) bytes += object->footprint();
+      }
+    }
+  }
+  return bytes;
+}
+
+Copy& Holds::add(const format::Hold& hold, Bytes payload) {
+  Copy& copy =
+      copies_.try_emplace(HoldId(hold.id()), hold, std::move(payload), objects_).first->second;
+  by_mark_[copy.mark].insert(copy.id);
+  by_session_[copy.session].insert(copy.id);
+  reserved_.insert(copy.id);
+  record_bytes_ += record_footprint(copy);
+  return copy;
+}
+
+// An erasure that is lost costs only a spare copy after the next restart, so nothing waits for it.
+void Holds::erase_on_disk(const Place& place) {
+  Bytes payload;
+  ByteWriter(payload).fixed(place.segment->id());
+  ByteWriter(payload).fixed(place.offset);
+  try {
+    adopt_erasure(volume_.append(Lane::kHolds, EntryKind::kErasure, {payload}, "other"), payload);
+  } catch (const Error& error) {
+    log::warning("a dropped copy may return after a restart", "why", error.what());
+  }
+}
+
+}  // namespace tickrec::recorder

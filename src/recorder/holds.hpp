@@ -1,0 +1,102 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "recorder/changes.hpp"
+#include "recorder/coverage.hpp"
+#include "recorder/objects.hpp"
+
+namespace tickrec::recorder {
+
+// This recorder's copy of a hold.
+struct Copy {
+  enum class State : uint8_t {
+    kReserved,  // Not yet held: it expires, and is reported to no one.
+    kComplete,
+    kDamaged,  // It was held, and has lost an object. What it still has stays pinned.
+  };
+
+  Copy(const format::Hold& hold, Bytes payload, ObjectTable& objects);
+  format::Hold hold() const { return format::parse<format::Hold>(record.payload, "a hold"); }
+  bool reserved() const { return state == State::kReserved; }
+  // Whether it may be counted at this instant (rule 10). `state` follows a little later.
+  bool sound() const { return record.synced() && pins.sound(); }
+
+  HoldId id;
+  MarkId mark;
+  SessionId session;
+  Record record;
+  Pins pins;
+  Bytes summary;  // The hold as an inventory lists it.
+  Coverage coverage;
+  StepRange reach;     // Of all its pieces but the build.
+  uint64_t bytes = 0;  // Of its pieces, shared or not.
+
+  State state = State::kReserved;
+  os::Time expires;                       // Of a reservation.
+  bool within_share = false;              // It was admitted by the share since boot (rule 13).
+  std::optional<uint64_t> leaving_nonce;  // Rule 14.
+};
+
+// The table of copies and reservations. A Copy may be removed while a task waits, so tasks keep ids.
+class Holds {
+ public:
+  Holds(os::Loop& loop, Volume& volume, ObjectTable& objects, Changes& changes)
+      : loop_(loop), volume_(volume), objects_(objects), changes_(changes) {}
+
+  // Finds the copy or reserves one, renews its reservation, and cancels its leaving. `payload` is
+  // the serialised `hold`, which must be valid.
+  Copy& reserve(const format::Hold& hold, const Bytes& payload);
+  void set_state(Copy& copy, Copy::State state);
+  void set_leaving(Copy& copy, std::optional<uint64_t> nonce);
+  // For a copy that a tombstone covers.
+  void end(Copy& copy);
+  // For a spare copy or a reservation. It is erased on disk too, so that no restart brings it back.
+  void drop(Copy& copy);
+  void expire();
+  // Brings a copy's state into line with its objects.
+  void review(Copy& copy);
+
+  // For recovery: all erasures first, then the holds.
+  void adopt_erasure(const Place& place, BytesView payload);
+  void adopt(const format::Hold& hold, const Place& place, Bytes payload);
+
+  Copy* find(const HoldId& id);
+  const Copy* find(const HoldId& id) const;
+  // Reservations included.
+  std::vector<HoldId> of_mark(const MarkId& mark) const;
+  // Reservations left out.
+  std::vector<const Copy*> of_session(const SessionId& session) const;
+  std::vector<HoldId> ids() const;
+  std::vector<SessionId> sessions() const;
+  const std::set<HoldId>& damaged() const { return damaged_; }
+  size_t size() const { return copies_.size(); }
+
+  // What counts against the share.
+  uint64_t held_bytes() const { return objects_.held_bytes() + record_bytes_; }
+  // By how much held_bytes() would fall without these marks.
+  uint64_t weigh(const std::set<MarkId>& marks) const;
+
+ private:
+  using Erased = std::pair<SegmentId, uint32_t>;  // Where a dropped copy's record still lies.
+
+  Copy& add(const format::Hold& hold, Bytes payload);
+  void erase_on_disk(const Place& place);
+
+  os::Loop& loop_;
+  Volume& volume_;
+  ObjectTable& objects_;
+  Changes& changes_;
+  std::map<HoldId, Copy> copies_;
+  std::map<MarkId, std::set<HoldId>> by_mark_;
+  std::map<SessionId, std::set<HoldId>> by_session_;
+  std::set<HoldId> reserved_;
+  std::set<HoldId> damaged_;
+  std::map<Erased, Record> erasures_;
+  uint64_t record_bytes_ = 0;
+};
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,70 @@
+#include "recorder/identity.hpp"
+
+#include <xxhash.h>
+
+#include <array>
+#include <cstddef>
+
+namespace tickrec::recorder {
+namespace {
+
+// The file has several copies, a sector apart, so that damage to one costs nothing.
+constexpr size_t kCopies = 3;
+constexpr size_t kSectorBytes = 512;
+
+struct Stamp {
+  std::array<char, 4> magic{'T', 'R', 'I', 'D'};
+  uint32_t version = Identity::kFormatVersion;
+  RecorderId id;
+  uint64_t checksum = 0;
+
+  uint64_t expected_checksum() const { return XXH3_64bits(this, offsetof(Stamp, checksum)); }
+};
+static_assert(sizeof(Stamp) == 24);
+
+std::optional<Stamp> read_stamp(os::File& file) {
+  for (size_t copy = 0; copy < kCopies; ++copy) {
+    const Bytes bytes = file.read(copy * kSectorBytes, sizeof(Stamp));
+    if (bytes.size() < sizeof(Stamp)) break;
+    const auto stamp = ByteReader(bytes).fixed<Stamp>();
+    if (stamp.checksum == stamp.expected_checksum()) return stamp;
+  }
+  return std::nullopt;
+}
+
+Bytes file_content(const RecorderId& id) {
+  Stamp stamp{.id = id};
+  stamp.checksum = stamp.expected_checksum();
+  Bytes content;
+  for (size_t copy = 0; copy < kCopies; ++copy) {
+    content.resize(copy * kSectorBytes);
+    ByteWriter(content).fixed(stamp);
+  }
+  return content;
+}
+
+}  // namespace
+
+Identity::Identity(os::Host& host, const os::Path& folder) {
+  host.disk.make_folder(folder);
+  file_ = host.disk.open(folder / "identity", os::Disk::IfMissing::kCreate);
+  if (!file_->try_lock()) {
+    fail(Cause::kRefused, "another recorder is using {}; stop it, or choose another --data",
+         folder.string());
+  }
+  const std::optional<Stamp> stamp = read_stamp(*file_);
+  if (stamp && stamp->version > kFormatVersion) {
+    fail(Cause::kRefused, "{} has format {}, and this tickrec reads up to format {}; upgrade it",
+         folder.string(), stamp->version, kFormatVersion);
+  }
+  id_ = stamp ? stamp->id : host.random.id<RecorderId>();
+}
+
+os::Task<> Identity::save() {
+  const Bytes content = file_content(id_);
+  file_->forget_cached(0, kCopies * kSectorBytes);
+  if (file_->read(0, content.size()) != content) file_->write(0, content);
+  co_await file_->sync();
+}
+
+}  // namespace tickrec::recorder

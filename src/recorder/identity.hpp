@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+
+#include "base/ids.hpp"
+#include "os/host.hpp"
+
+namespace tickrec::recorder {
+
+// The file that names a data folder and its format, and that keeps a second process out of it.
+class Identity {
+ public:
+  static constexpr uint32_t kFormatVersion = 1;
+
+  // A folder with no readable identity gets a new one. Throws kRefused if the folder is in use or
+  // has a newer format.
+  Identity(os::Host& host, const os::Path& folder);
+
+  // Writes the file if it is new or damaged, and syncs it.
+  os::Task<> save();
+  const RecorderId& id() const { return id_; }
+
+ private:
+  std::shared_ptr<os::File> file_;
+  RecorderId id_;
+};
+
+}  // namespace tickrec::recorder

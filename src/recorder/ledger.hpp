@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "format/records.hpp"
+#include "recorder/changes.hpp"
+#include "recorder/volume.hpp"
+
+namespace tickrec::recorder {
+
+// Tombstones and facts. Both are permanent (rule 12), and are kept even for marks that are not here.
+class Ledger {
+ public:
+  Ledger(Volume& volume, Changes& changes) : volume_(volume), changes_(changes) {}
+
+  // These must be valid. Adding one twice writes it once. It is in force at once, and should then
+  // be given to publish().
+  const Record& add(const format::Tombstone& tombstone);
+  const Record& add(const format::Fact& fact);
+  // Ends when the records are synced, and listed in published().
+  os::Task<> publish(std::vector<const Record*> records);
+  // Publishes what a failed sync held back, once compaction has written it again.
+  void publish_synced();
+  // For recovery.
+  void adopt(EntryKind kind, const Place& place, BytesView payload);
+
+  bool ends(const MarkId& mark, const HoldId& hold) const;
+  // Synced records. It only grows, so a reader needs only a count to keep its place.
+  const std::vector<const Record*>& published() const { return published_; }
+
+ private:
+  const Record& write_once(const Bytes& key, EntryKind kind, Bytes payload);
+
+  Volume& volume_;
+  Changes& changes_;
+  std::map<Bytes, Record> records_;
+  std::vector<const Record*> unpublished_;
+  std::vector<const Record*> published_;
+};
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,147 @@
+#include "recorder/listing.hpp"
+
+#include <algorithm>
+
+namespace tickrec::recorder {
+namespace {
+
+using format::Piece;
+using Pieces = std::map<std::pair<Piece::Kind, PieceKey>, Piece>;
+
+constexpr StepRange kAllSteps{Step(), Step(UINT64_MAX)};
+
+void add(Pieces& pieces, const Piece& piece) {
+  pieces.try_emplace({piece.kind(), PieceKey::of(piece)}, piece);
+}
+
+// The pieces that touch `steps`, and the build.
+Pieces gather(const Store& store, const SessionId& id, StepRange steps) {
+  Pieces pieces;
+  if (const Session* session = store.history.find(id)) {
+    for (int number = Piece::BUILD; number <= Piece::Kind_MAX; ++number) {
+      const auto kind = static_cast<Piece::Kind>(number);
+      for (const Piece& piece : session->touching(kind, kind == Piece::BUILD ? kAllSteps : steps)) {
+        add(pieces, piece);
+      }
+    }
+  }
+  for (const Copy* copy : store.holds.of_session(id)) {
+    const bool has_build = !pieces.empty() && pieces.begin()->first.first == Piece::BUILD;
+    if (has_build && !copy->reach.overlaps(steps)) continue;
+    const format::Hold hold = copy->hold();
+    for (const Piece& piece : hold.pieces()) {
+      const bool wanted =
+          piece.kind() == Piece::BUILD || format::to_range(piece.steps()).overlaps(steps);
+      if (wanted && store.objects.has_all(piece)) add(pieces, piece);
+    }
+  }
+  return pieces;
+}
+
+Coverage coverage_of(const Store& store, const SessionId& id) {
+  Coverage coverage;
+  if (const Session* session = store.history.find(id)) coverage = session->coverage();
+  for (const Copy* copy : store.holds.of_session(id)) {
+    if (copy->state == Copy::State::kComplete) coverage.add(copy->coverage);
+  }
+  return coverage;
+}
+
+std::optional<format::SessionInfo> info_of(const Store& store, const SessionId& id) {
+  if (const Session* session = store.history.find(id)) return session->info();
+  const std::vector<const Copy*> copies = store.holds.of_session(id);
+  if (copies.empty()) return std::nullopt;
+  return copies.front()->hold().session();
+}
+
+int64_t oldest_log_unix_ms(const History& history) {
+  int64_t oldest = 0;
+  for (const auto& [id, session] : history.sessions()) {
+    if (session.shelf(Piece::LOG).empty()) continue;
+    const int64_t arrived = session.shelf(Piece::LOG).begin()->second.arrived_unix_ms;
+    if (oldest == 0 || arrived < oldest) oldest = arrived;
+  }
+  return oldest;
+}
+
+}  // namespace
+
+protocol::ListPieces::Reply list_pieces(const Store& store, const SessionId& id, StepRange steps) {
+  protocol::ListPieces::Reply reply;
+  std::optional<format::SessionInfo> info = info_of(store, id);
+  if (!info) return reply;
+  *reply.mutable_session() = std::move(*info);
+
+  const Step start = coverage_of(store, id).start_for(steps.first);
+  for (auto& [key, piece] : gather(store, id, {start, steps.last})) {
+    const bool client_data = key.first == Piece::FRAMES || key.first == Piece::SCREENSHOT;
+    if (!client_data || key.second.steps().overlaps(steps)) *reply.add_pieces() = std::move(piece);
+  }
+  return reply;
+}
+
+protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark) {
+  protocol::ListHolds::Reply reply;
+  for (const HoldId& id : store.holds.of_mark(mark)) {
+    const Copy& copy = *store.holds.find(id);
+    if (copy.reserved()) continue;
+    *(copy.pins.present() ? reply.add_holds() : reply.add_damaged()) = copy.hold();
+  }
+  return reply;
+}
+
+protocol::HoldEntry describe(const Copy& copy) {
+  protocol::HoldEntry entry;
+  *entry.mutable_hold() = format::parse<format::Hold>(copy.summary, "a hold");
+  entry.set_bytes(copy.bytes);
+  entry.set_leaving(copy.leaving_nonce.has_value());
+  entry.set_damaged(copy.state == Copy::State::kDamaged);
+  return entry;
+}
+
+std::optional<protocol::SessionEntry> describe(const Store& store, const SessionId& id) {
+  std::optional<format::SessionInfo> info = info_of(store, id);
+  if (!info) return std::nullopt;
+  protocol::SessionEntry entry;
+  entry.set_id(id.bytes());
+  info->clear_config();
+  *entry.mutable_info() = std::move(*info);
+  for (const StepRange steps : coverage_of(store, id).restorable()) {
+    *entry.add_kept() = format::to_steps(steps);
+  }
+  if (const Session* session = store.history.find(id)) {
+    entry.set_live(session->live);
+    entry.set_bytes(session->bytes());
+  }
+  return entry;
+}
+
+std::optional<ObjectId> newest_report(const Store& store, const SessionId& id) {
+  const Session* session = store.history.find(id);
+  if (session == nullptr || session->shelf(Piece::REPORT).empty()) return std::nullopt;
+  const auto newness = [](const auto& report) {
+    return std::pair(report.first.last, report.second.arrived_unix_ms);
+  };
+  return std::ranges::max_element(session->shelf(Piece::REPORT), {}, newness)->first.root;
+}
+
+protocol::Usage describe_usage(const Store& store) {
+  protocol::Usage usage;
+  usage.set_budget_bytes(store.volume.budget_bytes());
+  usage.set_used_bytes(store.volume.used_bytes());
+  usage.set_share_bytes(store.share_bytes());
+  usage.set_held_bytes(store.holds.held_bytes());
+  usage.set_oldest_unix_ms(oldest_log_unix_ms(store.history));
+  usage.set_trouble(store.reclaimer.trouble());
+
+  auto& counters = *usage.mutable_counters();
+  counters["evicted_bytes"] = store.reclaimer.evicted_bytes();
+  counters["lost_objects"] = store.volume.lost_objects();
+  counters["peak_used_bytes"] = store.volume.peak_used_bytes();
+  for (const auto& [purpose, bytes] : store.volume.written_bytes()) {
+    counters[fmt::format("written_{}_bytes", purpose)] = bytes;
+  }
+  return usage;
+}
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/inventory.pb.h"
+#include "recorder/store.hpp"
+
+// What a store says that it has. A session's pieces are those of its history and of its holds.
+namespace tickrec::recorder {
+
+protocol::ListPieces::Reply list_pieces(const Store& store, const SessionId& id, StepRange steps);
+// The copies should have been through Store::verify.
+protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark);
+
+protocol::HoldEntry describe(const Copy& copy);
+// Nothing, if nothing of the session is here. It leaves out the report.
+std::optional<protocol::SessionEntry> describe(const Store& store, const SessionId& id);
+std::optional<ObjectId> newest_report(const Store& store, const SessionId& id);
+// With the counters that the store keeps.
+protocol::Usage describe_usage(const Store& store);
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,194 @@
+#include "recorder/reclaimer.hpp"
+
+#include "base/log.hpp"
+#include "base/text.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr os::Duration kRest = 250ms;
+constexpr os::Duration kWriterPatience = 5s;
+constexpr os::Duration kTroubleMemory = 3s;
+// Rounding to blocks alone wastes up to half of this, and compaction cannot win that back.
+constexpr uint64_t kLeastGainBytes = 9 * limits::kKiB;
+
+// The ledger's open segments are its reserve.
+bool is_reserve(const Segment& segment) {
+  return segment.lane() == Lane::kLedger && !segment.closed();
+}
+
+double live_fraction(const Segment& segment) {
+  return static_cast<double>(segment.live_bytes()) / static_cast<double>(segment.disk_bytes());
+}
+
+}  // namespace
+
+Reclaimer::Reclaimer(os::Loop& loop, Volume& volume, History& history, Changes& changes)
+    : loop_(loop),
+      volume_(volume),
+      history_(history),
+      changes_(changes),
+      capacity_bytes_(volume.budget_bytes()),
+      budget_(capacity_bytes_),
+      wanted_(loop),
+      progressed_(loop),
+      tasks_(loop) {}
+
+bool Reclaimer::has_room(uint64_t bytes, Writer writer) const {
+  if (bytes == 0) return true;
+  if (writer == Writer::kHold) return volume_.used_bytes() + bytes <= budget_.for_holds();
+  return volume_.used_bytes() + bytes <= budget_.for_streams() &&
+         volume_.live_bytes() + bytes <= budget_.live_most();
+}
+
+os::Task<> Reclaimer::make_room(uint64_t bytes, Writer writer) {
+  const os::Time deadline = loop_.now() + kWriterPatience;
+  const uint64_t rests = rests_;
+  while (!has_room(bytes, writer)) {
+    // Two rests, since others may have taken what the first one left.
+    if (bytes > Budget(volume_.budget_bytes()).live_target() || rests_ >= rests + 2 ||
+        loop_.now() >= deadline) {
+      refused_ = loop_.now();
+      fail(Cause::kDiskFull, "no room for {}: {}", format_size(bytes), why_full());
+    }
+    wanted_bytes_ = std::max(wanted_bytes_, bytes);
+    wanted_.notify();
+    co_await progressed_.wait_until(deadline);
+  }
+}
+
+std::string Reclaimer::trouble() const {
+  const bool refusing = refused_ > loop_.now() - kTroubleMemory;
+  return refusing || !has_room(1, Writer::kHold) ? why_full() : "";
+}
+
+os::Task<> Reclaimer::run() {
+  for (;;) {
+    os::Outcome<bool> reclaimed = co_await os::attempt(reclaim_some());
+    progressed_.notify();
+    if (reclaimed && *reclaimed) {
+      co_await os::yield(loop_);
+      continue;
+    }
+    ++rests_;
+    wanted_bytes_ = 0;
+    if (reclaimed) {
+      co_await wanted_.wait_for(kRest);
+      continue;
+    }
+    log::warning("could not reclaim space", "why", reclaimed.error().what());
+    // With no room even to compact, the only way out is to empty a whole segment.
+    if (reclaimed.error().cause() == Cause::kDiskFull) {
+      evict_down_to(volume_.live_bytes() - std::min(volume_.live_bytes(), budget_.eviction_batch()),
+                    {Tier::kOldExtras, Tier::kOldLog});
+    }
+    co_await os::sleep(loop_, kRest);
+  }
+}
+
+os::Task<bool> Reclaimer::reclaim_some() {
+  capacity_bytes_ = volume_.capacity_bytes();
+  budget_ = Budget(capacity_bytes_);
+  const bool evicted = evict_some();
+
+  std::vector<std::shared_ptr<Segment>> empty = empty_segments();
+  const bool removed = !empty.empty();
+  co_await volume_.remove(std::move(empty));
+  if (evicted || removed) co_return true;
+
+  std::shared_ptr<Segment> segment = segment_to_compact();
+  if (!segment) co_return false;
+  co_await compact(std::move(segment));
+  co_return true;
+}
+
+bool Reclaimer::evict_some() {
+  const uint64_t live = volume_.live_bytes();
+  const uint64_t goal = live - std::min(live, budget_.eviction_batch());
+  if (live + wanted_bytes_ <= budget_.live_target()) return false;
+  if (evict_down_to(goal, {Tier::kOldExtras, Tier::kOldLog})) return true;
+  if (live + wanted_bytes_ <= budget_.live_most()) return false;
+  return evict_down_to(goal, {Tier::kRecentExtras, Tier::kSilentSessions});
+}
+
+bool Reclaimer::evict_down_to(uint64_t live_bytes, std::initializer_list<Tier> tiers) {
+  const uint64_t before = volume_.live_bytes();
+  const auto enough = [&] { return volume_.live_bytes() <= live_bytes; };
+  bool took = false;
+  for (const Tier tier : tiers) {
+    if (!enough()) took = evict(history_, changes_, tier, loop_.now(), enough) || took;
+  }
+  evicted_bytes_ += before - volume_.live_bytes();
+  return took;
+}
+
+std::vector<std::shared_ptr<Segment>> Reclaimer::empty_segments() const {
+  std::vector<std::shared_ptr<Segment>> empty;
+  for (const auto& [id, segment] : volume_.segments()) {
+    if (segment->live_bytes() == 0 && !is_reserve(*segment)) empty.push_back(segment);
+  }
+  return empty;
+}
+
+std::shared_ptr<Segment> Reclaimer::segment_to_compact() const {
+  const bool short_of_room = volume_.used_bytes() + wanted_bytes_ > budget_.calm();
+  std::shared_ptr<Segment> best;
+  for (const auto& [id, segment] : volume_.segments()) {
+    if (segment->suspect()) return segment;
+    if (!short_of_room || is_reserve(*segment)) continue;
+    if (segment->live_bytes() + kLeastGainBytes > segment->disk_bytes()) continue;
+    if (!best || live_fraction(*segment) < live_fraction(*best)) best = segment;
+  }
+  return best;
+}
+
+// It leaves the segment empty, to be removed in the next round.
+os::Task<> Reclaimer::compact(std::shared_ptr<Segment> segment) {
+  segment->close();
+  for (std::vector<Place>& batch : in_batches(segment->live_places())) {
+    co_await move(std::move(batch));
+  }
+}
+
+// An entry lives at its old place until its copy is synced, so a crash at any point loses nothing.
+os::Task<> Reclaimer::move(std::vector<Place> places) {
+  const Segment& segment = *places.front().segment;
+  std::vector<std::optional<Bytes>> objects;
+  if (segment.has_objects()) objects = co_await volume_.read(places);
+
+  std::vector<Place> moved;
+  std::vector<Place> copies;
+  for (size_t i = 0; i < places.size(); ++i) {
+    const Resident* resident = places[i].resident();
+    if (resident == nullptr) continue;
+    if (segment.has_objects()) {
+      copies.push_back(volume_.copy(segment, EntryKind::kObject, *objects[i]));
+    } else {
+      const auto& record = static_cast<const Record&>(*resident);
+      copies.push_back(volume_.copy(segment, record.kind, record.payload));
+    }
+    moved.push_back(places[i]);
+  }
+  co_await volume_.sync(copies);
+
+  for (size_t i = 0; i < moved.size(); ++i) {
+    if (Resident* resident = moved[i].resident()) {
+      resident->settle(copies[i]);
+      resident->set_verified();
+    }
+  }
+}
+
+std::string Reclaimer::why_full() const {
+  if (capacity_bytes_ < volume_.budget_bytes()) {
+    return fmt::format("the disk has room for only {} of the recorder's budget of {}; free some",
+                       format_size(capacity_bytes_), format_size(volume_.budget_bytes()));
+  }
+  return fmt::format(
+      "marks and live sessions fill the recorder's budget of {}; raise it or add a recorder",
+      format_size(volume_.budget_bytes()));
+}
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <string>
+
+#include "os/scope.hpp"
+#include "recorder/eviction.hpp"
+
+namespace tickrec::recorder {
+
+// Keeps room on a full disk. It evicts history, which kills entries; compacts the segments that
+// have the fewest left alive; and removes the empty ones.
+class Reclaimer {
+ public:
+  enum class Writer : uint8_t { kStream, kHold };
+
+  Reclaimer(os::Loop& loop, Volume& volume, History& history, Changes& changes);
+  void start() { tasks_.spawn(run()); }
+
+  bool has_room(uint64_t bytes, Writer writer) const;
+  // Ends when has_room(). Throws kDiskFull if there is nothing more to reclaim.
+  os::Task<> make_room(uint64_t bytes, Writer writer);
+
+  uint64_t evicted_bytes() const { return evicted_bytes_; }
+  // Why streams are being refused; empty if they are not.
+  std::string trouble() const;
+
+ private:
+  os::Task<> run();
+  os::Task<bool> reclaim_some();
+  bool evict_some();
+  bool evict_down_to(uint64_t live_bytes, std::initializer_list<Tier> tiers);
+  std::vector<std::shared_ptr<Segment>> empty_segments() const;
+  std::shared_ptr<Segment> segment_to_compact() const;
+  os::Task<> compact(std::shared_ptr<Segment> segment);
+  os::Task<> move(std::vector<Place> places);
+  std::string why_full() const;
+
+  os::Loop& loop_;
+  Volume& volume_;
+  History& history_;
+  Changes& changes_;
+  uint64_t capacity_bytes_;
+  Budget budget_;              // Of the capacity.
+  uint64_t wanted_bytes_ = 0;  // The most that any waiting writer needs.
+  uint64_t rests_ = 0;         // How often it has found nothing more to do.
+  uint64_t evicted_bytes_ = 0;
+  os::Time refused_ = os::Time::min();
+  os::Signal wanted_;
+  os::Signal progressed_;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::recorder

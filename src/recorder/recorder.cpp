@@ -1,0 +1,298 @@
+#include "recorder/recorder.hpp"
+
+#include <algorithm>
+
+#include "base/log.hpp"
+#include "base/text.hpp"
+#include "protocol/rpc.hpp"
+#include "recorder/listing.hpp"
+#include "recorder/repairer.hpp"
+#include "recorder/reporter.hpp"
+#include "recorder/requests.hpp"
+#include "recorder/scrubber.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Caller;
+
+constexpr os::Duration kOpenPatience = 250ms;  // How long a call waits for the folder to be read.
+constexpr os::Duration kOpenRetryDelay = 1s;
+// A large disk takes minutes to read. By then the gateways would be copying all that it holds.
+constexpr os::Duration kFirstCheckTime = 3s;
+constexpr size_t kMostGateways = 64;
+constexpr size_t kFetchesAtOnce = 32;
+constexpr size_t kFetchesWaiting = 4096;
+
+RecorderOptions checked(RecorderOptions options) {
+  if (options.data.empty()) fail(Cause::kInvalid, "a recorder needs a folder; give it with --data");
+  if (options.budget_bytes < Budget::kSmallestBytes) {
+    fail(Cause::kInvalid, "a budget of {} is too small; the least is {}",
+         format_size(options.budget_bytes), format_size(Budget::kSmallestBytes));
+  }
+  return options;
+}
+
+}  // namespace
+
+class Recorder::Service : Reporter::Owner {
+ public:
+  Service(os::Host& host, RecorderOptions options, protocol::Gatekeeper& gatekeeper)
+      : host_(host),
+        options_(checked(std::move(options))),
+        gatekeeper_(gatekeeper),
+        identity_(host, options_.data),
+        boot_(host.random()),
+        opened_(host.loop),
+        fetches_(host.loop, "reads", kFetchesAtOnce, kFetchesWaiting),
+        tasks_(host.loop),
+        server_(host, gatekeeper, options_.listen) {
+    info_.set_id(identity_.id().bytes());
+    info_.set_address(options_.advertise ? options_.advertise(server_.address())
+                                         : server_.address());
+    info_.set_machine(options_.machine);
+    info_.set_zone(options_.zone);
+    add_routes();
+    tasks_.spawn(start());
+  }
+
+  const protocol::RecorderInfo& info() const { return info_; }
+  bool ready() const { return repairer_.has_value(); }
+
+  protocol::Usage usage() const {
+    if (!ready()) return {};
+    protocol::Usage usage = describe_usage(*store_);
+    auto& counters = *usage.mutable_counters();
+    counters["received_bytes"] = received_bytes_;
+    counters["served_bytes"] = served_bytes_;
+    counters["scrubbed_bytes"] = scrubber_->scrubbed_bytes();
+    counters["copied_holds"] = repairer_->copied_holds();
+    counters["mended_objects"] = repairer_->mended_objects();
+    return usage;
+  }
+
+  os::Task<> sync() {
+    if (ready()) co_await store_->volume.sync_all();
+  }
+
+ private:
+  os::Task<> start() {
+    for (;;) {
+      const os::Outcome<> opened = co_await os::attempt(open());
+      if (opened) break;
+      log::error("could not read the data folder", "why", opened.error().what());
+      co_await os::sleep(host_.loop, kOpenRetryDelay);
+    }
+    caught_up_ = store_->holds.size() == 0;
+    scrubber_.emplace(host_.loop, *store_, identity_);
+    repairer_.emplace(host_, *store_, info_, gateways_, options_.copies);
+    opened_.notify();
+    log::info("recorder ready", "id", identity_.id(), "address", info_.address(), "holds",
+              store_->holds.size(), "used", format_size(store_->volume.used_bytes()));
+
+    co_await scrubber_->first_check(host_.loop.now() + kFirstCheckTime);
+    for (const os::Address& gateway : options_.gateways) report_to(gateway);
+  }
+
+  os::Task<> open() {
+    co_await identity_.save();
+    store_.emplace(host_, options_.data, options_.budget_bytes, options_.mark_share);
+    co_await store_->open();
+  }
+
+  void add_routes() {
+    using protocol::kAnyone;
+    using protocol::kReaders;
+    using protocol::kServers;
+    route(kAnyone, &Service::ping);
+    route(kAnyone, &Service::store);
+    route(kAnyone, &Service::keep);
+    route(kAnyone, &Service::append);
+    route(kAnyone, &Service::fetch);
+    route(kAnyone, &Service::pieces);
+    route(kReaders, &Service::holds);
+    route(kReaders, &Service::weigh);
+    route(kServers, &Service::confirm);
+    route(kServers, &Service::copy_holds);
+    route(kServers, &Service::copy_session);
+    route(kServers, &Service::drop_spares);
+  }
+
+  template <typename Request>
+  using Answer = os::Task<typename Request::Reply>;
+
+  template <typename Request>
+  void route(protocol::Roles roles, Answer<Request> (Service::*handler)(Caller, Request)) {
+    server_.on<Request>(roles, [this, handler](Caller caller, Request request) {
+      return when_ready((this->*handler)(std::move(caller), std::move(request)));
+    });
+  }
+
+  template <typename Reply>
+  os::Task<Reply> when_ready(os::Task<Reply> answering) {
+    if (!ready()) co_await opened_.wait_for(kOpenPatience);
+    if (!ready()) fail(Cause::kUnavailable, "the recorder is checking its disk; try again soon");
+    Reply reply = co_await answering;
+    if constexpr (requires { reply.recorder(); }) *reply.mutable_recorder() = info_;
+    if constexpr (requires { reply.boot(); }) reply.set_boot(boot_ + store_->volume.lost_objects());
+    co_return reply;
+  }
+
+  Answer<protocol::Ping> ping(Caller, protocol::Ping) { co_return protocol::Ping::Reply(); }
+
+  Answer<protocol::Store> store(Caller caller, protocol::Store request) {
+    check(caller, request);
+    if (!draining_.empty() && request.ended()) {
+      store_->history.end(SessionId(request.session().id()));
+    }
+    receive(request);
+    protocol::Store::Reply reply;
+    const std::set<ObjectId> missing = co_await store_->store(std::move(request));
+    for (const ObjectId& id : missing) reply.add_missing(id.bytes());
+    co_return reply;
+  }
+
+  Answer<protocol::Keep> keep(Caller caller, protocol::Keep request) {
+    check(caller, request);
+    receive(request);
+    co_return co_await store_->keep(std::move(request));
+  }
+
+  void receive(const protocol::Message& request) {
+    if (!draining_.empty()) fail(Cause::kUnavailable, "the recorder is being drained; try another");
+    received_bytes_ += request.ByteSizeLong();
+  }
+
+  Answer<protocol::Append> append(Caller caller, protocol::Append request) {
+    check(caller, request);
+    for (const format::Tombstone& tombstone : request.tombstones()) {
+      if (tombstone.hold().empty()) continue;
+      const Copy* copy = store_->holds.find(HoldId(tombstone.hold()));
+      if (copy != nullptr) caller.require_writer_of(copy->session);
+    }
+    co_await store_->append(std::move(request));
+    co_return protocol::Append::Reply();
+  }
+
+  // Rooms may fetch too: an id cannot be guessed, and they can list only their own.
+  Answer<protocol::Fetch> fetch(Caller, protocol::Fetch request) {
+    std::vector<Bytes> contents =
+        co_await fetches_.pass(store_->objects.read(to_ids<ObjectId>(request.ids())));
+    protocol::Fetch::Reply reply;
+    for (Bytes& content : contents) {
+      served_bytes_ += content.size();
+      reply.add_objects(std::move(content));
+    }
+    co_return reply;
+  }
+
+  Answer<protocol::ListPieces> pieces(Caller caller, protocol::ListPieces request) {
+    const SessionId session(request.session());
+    caller.require_writer_of(session);
+    co_return list_pieces(*store_, session, format::to_range(request.steps()));
+  }
+
+  Answer<protocol::ListHolds> holds(Caller, protocol::ListHolds request) {
+    require_caught_up();
+    const MarkId mark(request.mark());
+    co_await store_->verify(store_->holds.of_mark(mark));
+    co_return list_holds(*store_, mark);
+  }
+
+  Answer<protocol::WeighMarks> weigh(Caller, protocol::WeighMarks request) {
+    const std::vector<MarkId> marks = to_ids<MarkId>(request.marks());
+    protocol::WeighMarks::Reply reply;
+    reply.set_bytes(store_->holds.weigh({marks.begin(), marks.end()}));
+    co_return reply;
+  }
+
+  Answer<protocol::ConfirmHolds> confirm(Caller, protocol::ConfirmHolds request) {
+    require_caught_up();
+    const std::vector<HoldId> ids = to_ids<HoldId>(request.holds());
+    co_await store_->verify(ids);
+    protocol::ConfirmHolds::Reply reply;
+    reply.set_nonce(request.nonce());
+    reply.set_confirmed(std::ranges::all_of(ids, [this](const HoldId& id) {
+      const Copy* copy = store_->holds.find(id);
+      return copy != nullptr && !copy->reserved() && !copy->leaving_nonce && copy->sound();
+    }));
+    co_return reply;
+  }
+
+  Answer<protocol::CopyHolds> copy_holds(Caller, protocol::CopyHolds order) {
+    co_return co_await repairer_->copy_holds(std::move(order));
+  }
+  Answer<protocol::CopySession> copy_session(Caller, protocol::CopySession order) {
+    co_return co_await repairer_->copy_session(std::move(order));
+  }
+  Answer<protocol::DropSpares> drop_spares(Caller, protocol::DropSpares order) {
+    co_return co_await repairer_->drop_spares(std::move(order));
+  }
+
+  // Rule 15.
+  void require_caught_up() const {
+    if (caught_up_) return;
+    fail(Cause::kUnavailable, "the recorder has restarted and has not yet heard from a gateway");
+  }
+
+  void report_to(const os::Address& gateway) {
+    if (std::ranges::count(gateways_, gateway) > 0 || gateways_.size() >= kMostGateways) return;
+    gateways_.push_back(gateway);
+    reporters_.emplace_back(host_, *store_, static_cast<Reporter::Owner&>(*this), gateway);
+  }
+
+  protocol::Inventory blank_inventory() override {
+    protocol::Inventory inventory;
+    *inventory.mutable_recorder() = info_;
+    inventory.set_boot(boot_);
+    *inventory.mutable_usage() = usage();
+    return inventory;
+  }
+
+  void heard(const os::Address& gateway, const protocol::Inventory::Reply& reply,
+             bool whole) override {
+    caught_up_ = caught_up_ || (whole && reply.caught_up());
+    for (const std::string& token : reply.revoked_tokens()) gatekeeper_.revoke(token);
+    if (reply.draining()) {
+      draining_.insert(gateway);
+    } else {
+      draining_.erase(gateway);
+    }
+  }
+
+  void not_heard(const os::Address& gateway) override { draining_.erase(gateway); }
+
+  os::Host& host_;
+  const RecorderOptions options_;
+  protocol::Gatekeeper& gatekeeper_;
+  Identity identity_;
+  const uint64_t boot_;
+  protocol::RecorderInfo info_;
+  std::vector<os::Address> gateways_;
+  std::set<os::Address> draining_;  // The gateways that say so.
+  bool caught_up_ = false;
+  uint64_t received_bytes_ = 0;
+  uint64_t served_bytes_ = 0;
+  os::Signal opened_;
+  Turnstile fetches_;
+
+  std::optional<Store> store_;
+  std::optional<Scrubber> scrubber_;
+  std::optional<Repairer> repairer_;
+  std::list<Reporter> reporters_;
+  os::Scope tasks_;
+  protocol::Server server_;
+};
+
+Recorder::Recorder(os::Host& host, RecorderOptions options, protocol::Gatekeeper& gatekeeper)
+    : service_(std::make_unique<Service>(host, std::move(options), gatekeeper)) {}
+
+Recorder::~Recorder() = default;
+
+const protocol::RecorderInfo& Recorder::info() const { return service_->info(); }
+bool Recorder::ready() const { return service_->ready(); }
+protocol::Usage Recorder::usage() const { return service_->usage(); }
+os::Task<> Recorder::sync() { return service_->sync(); }
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "os/host.hpp"
+#include "protocol/access.hpp"
+#include "protocol/inventory.pb.h"
+
+namespace tickrec::recorder {
+
+struct RecorderOptions {
+  os::Address listen;
+  // The address to give to others, from the one that was bound. The default is the same.
+  std::function<os::Address(const os::Address&)> advertise;
+  std::string machine;
+  std::string zone;
+  std::vector<os::Address> gateways;  // Any one will do: each names the others.
+  os::Path data;
+  uint64_t budget_bytes = 0;
+  double mark_share = 0.5;
+  unsigned copies = 3;
+};
+
+// The service that keeps all durable state. It starts in its constructor and stops when destroyed,
+// which is as safe at any moment as a crash is. docs/recorder.md describes it.
+class Recorder {
+ public:
+  // Throws if the options are wrong, or the folder or the address cannot be had.
+  Recorder(os::Host& host, RecorderOptions options, protocol::Gatekeeper& gatekeeper);
+  ~Recorder();
+
+  const protocol::RecorderInfo& info() const;
+  // It has read its folder. Until then, calls wait briefly and then fail with kUnavailable.
+  bool ready() const;
+  protocol::Usage usage() const;
+  // Syncs all that was stored, so that a clean stop loses nothing even if the power follows.
+  os::Task<> sync();
+
+ private:
+  class Service;
+  std::unique_ptr<Service> service_;
+};
+
+}  // namespace tickrec::recorder

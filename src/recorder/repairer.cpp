@@ -1,0 +1,213 @@
+#include "recorder/repairer.hpp"
+
+#include "base/log.hpp"
+#include "protocol/fetcher.hpp"
+#include "protocol/gateway.pb.h"
+#include "protocol/rpc.hpp"
+#include "recorder/listing.hpp"
+#include "recorder/requests.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+using format::Piece;
+using protocol::Keep;
+
+// Few at a time, and each a megabyte at a time, so that marks keep most of the disk and network.
+constexpr size_t kHoldsAtOnce = 4;
+constexpr size_t kSessionsAtOnce = 1;
+constexpr size_t kOrdersWaiting = 256;
+constexpr os::Duration kPeerTimeout = 3s;
+constexpr os::Duration kMendPeriod = 2s;
+constexpr size_t kMendBatchObjects = 32;
+
+// Copies that are counted together, of which only distinct machines and zones matter.
+struct Spread {
+  std::set<std::string> machines;
+  std::set<std::string> zones;
+
+  void add(const protocol::RecorderInfo& recorder) {
+    machines.insert(recorder.machine());
+    if (!recorder.zone().empty()) zones.insert(recorder.zone());
+  }
+};
+
+// The build, and then each base with the log that follows it, as one Store each.
+std::vector<protocol::Store> split_at_bases(const protocol::ListPieces::Reply& listed) {
+  std::map<Step, protocol::Store> parts{{Step(), {}}};
+  for (const Piece& piece : listed.pieces()) {
+    if (piece.kind() == Piece::BASE) parts.try_emplace(Step(piece.steps().first()));
+  }
+  for (const Piece& piece : listed.pieces()) {
+    if (piece.kind() == Piece::BUILD) {
+      *parts.begin()->second.add_pieces() = piece;
+    } else if (piece.kind() == Piece::BASE || piece.kind() == Piece::LOG) {
+      *std::prev(parts.upper_bound(Step(piece.steps().first())))->second.add_pieces() = piece;
+    }
+  }
+  std::vector<protocol::Store> stores;
+  for (auto& [step, part] : parts) {
+    if (part.pieces().empty()) continue;
+    *part.mutable_session() = listed.session();
+    part.set_repair(true);
+    stores.push_back(std::move(part));
+  }
+  return stores;
+}
+
+// 0 for a piece that only a hold has.
+uint64_t age_ms(const Session* session, const Piece& piece, int64_t now_unix_ms) {
+  if (session == nullptr) return 0;
+  const Session::Shelf& shelf = session->shelf(piece.kind());
+  const auto stored = shelf.find(PieceKey::of(piece));
+  if (stored == shelf.end()) return 0;
+  return std::max<int64_t>(0, now_unix_ms - stored->second.arrived_unix_ms);
+}
+
+}  // namespace
+
+Repairer::Repairer(os::Host& host, Store& store, const protocol::RecorderInfo& self,
+                   const std::vector<os::Address>& gateways, unsigned copies)
+    : host_(host),
+      store_(store),
+      self_(self),
+      gateways_(gateways),
+      copies_(copies),
+      courier_(host,
+               [&store](std::vector<ObjectId> ids) { return store.objects.read(std::move(ids)); }),
+      holds_turnstile_(host.loop, "repairs", kHoldsAtOnce, kOrdersWaiting),
+      sessions_turnstile_(host.loop, "repairs", kSessionsAtOnce, kOrdersWaiting),
+      tasks_(host.loop) {
+  tasks_.spawn(mend_all());
+}
+
+os::Task<protocol::CopyHolds::Reply> Repairer::copy_holds(protocol::CopyHolds order) {
+  for (const HoldId& id : to_ids<HoldId>(order.holds())) {
+    co_await holds_turnstile_.pass(copy_hold(id, order.to().address()));
+  }
+  co_return protocol::CopyHolds::Reply();
+}
+
+os::Task<> Repairer::copy_hold(HoldId id, os::Address to) {
+  const Copy* copy = store_.holds.find(id);
+  if (copy == nullptr || copy->reserved()) {
+    fail(Cause::kUnavailable, "hold {} is not at {}; try another holder", id, self_.address());
+  }
+  Keep request;
+  *request.mutable_hold() = copy->hold();
+  request.set_repair(true);
+  const Keep::Reply reply = co_await courier_.deliver(to, std::move(request));
+  if (reply.answer() == Keep::Reply::SHARE_FULL) {
+    fail(Cause::kDiskFull, "the recorder at {} has no room for repairs; try another", to);
+  }
+  if (reply.answer() == Keep::Reply::MISSING) {
+    fail(Cause::kUnavailable, "hold {} is damaged at {}; try another holder", id, self_.address());
+  }
+  ++copied_holds_;
+}
+
+os::Task<protocol::CopySession::Reply> Repairer::copy_session(protocol::CopySession order) {
+  co_await sessions_turnstile_.pass(copy_history(std::move(order)));
+  co_return protocol::CopySession::Reply();
+}
+
+os::Task<> Repairer::copy_history(protocol::CopySession order) {
+  const SessionId id(order.session());
+  for (protocol::Store& part :
+       split_at_bases(list_pieces(store_, id, format::to_range(order.steps())))) {
+    const Session* session = store_.history.find(id);
+    part.set_age_ms(age_ms(session, *part.pieces().rbegin(), host_.loop.unix_ms()));
+    part.set_ended(session != nullptr && session->ended());
+    // What is still missing afterwards was evicted here meanwhile, and needs no copy.
+    co_await courier_.deliver(order.to().address(), std::move(part));
+  }
+}
+
+// Rule 14.
+os::Task<protocol::DropSpares::Reply> Repairer::drop_spares(protocol::DropSpares order) {
+  const std::vector<HoldId> ids = to_ids<HoldId>(order.holds());
+  const uint64_t nonce = host_.random();
+  for (const HoldId& id : ids) {
+    Copy* copy = store_.holds.find(id);
+    if (copy != nullptr && !copy->reserved()) store_.holds.set_leaving(*copy, nonce);
+  }
+  const bool confirmed = co_await confirmed_by_keepers(order, nonce);
+  for (const HoldId& id : ids) {
+    Copy* copy = store_.holds.find(id);
+    if (copy == nullptr || copy->leaving_nonce != nonce) continue;
+    if (confirmed) {
+      store_.holds.drop(*copy);
+    } else {
+      store_.holds.set_leaving(*copy, std::nullopt);
+    }
+  }
+  if (!confirmed) fail(Cause::kUnavailable, "too few holders confirmed, so the copy stays");
+  co_return protocol::DropSpares::Reply();
+}
+
+os::Task<bool> Repairer::confirmed_by_keepers(const protocol::DropSpares& order, uint64_t nonce) {
+  protocol::ConfirmHolds question;
+  *question.mutable_holds() = order.holds();
+  question.set_nonce(nonce);
+  Spread before;
+  before.add(self_);
+  os::Group<os::Address, protocol::ConfirmHolds::Reply> calls(host_.loop);
+  for (const protocol::RecorderInfo& keeper : order.keepers()) {
+    before.add(keeper);
+    calls.add(keeper.address(), protocol::call(host_, keeper.address(), question, kPeerTimeout));
+  }
+
+  Spread after;
+  while (auto answer = co_await calls.next()) {
+    if (!answer->outcome) continue;
+    const protocol::ConfirmHolds::Reply& reply = *answer->outcome;
+    if (reply.confirmed() && reply.nonce() == nonce) after.add(reply.recorder());
+  }
+  co_return after.machines.size() >= copies_ &&
+      after.zones.size() >= std::min<size_t>(before.zones.size(), copies_);
+}
+
+os::Task<> Repairer::mend_all() {
+  for (;;) {
+    co_await os::sleep(host_.loop, kMendPeriod);
+    const std::set<HoldId> damaged = store_.holds.damaged();
+    for (const HoldId& id : damaged) {
+      const os::Outcome<> mended = co_await os::attempt(mend(id));
+      if (!mended) log::debug("a copy is still damaged", "hold", id, "why", mended.error().what());
+    }
+  }
+}
+
+os::Task<> Repairer::mend(HoldId id) {
+  const Copy* copy = store_.holds.find(id);
+  if (copy == nullptr) co_return;
+  const std::vector<ObjectId> missing = copy->pins.missing();
+  if (!missing.empty()) {
+    protocol::LocateMark question;
+    question.set_mark(copy->mark.hex());
+    protocol::Gateways gateways(host_, gateways_);
+    const protocol::LocateMark::Reply located = co_await gateways.call(question, kPeerTimeout);
+    std::vector<os::Address> holders;
+    for (const protocol::RecorderInfo& holder : located.holders()) {
+      if (holder.id() != self_.id()) holders.push_back(holder.address());
+    }
+
+    protocol::Fetcher fetcher(host_, std::move(holders));
+    for (size_t next = 0; next < missing.size();) {
+      std::vector<protocol::Wanted> wanted;
+      while (next < missing.size() && wanted.size() < kMendBatchObjects) {
+        wanted.push_back({missing[next++]});
+      }
+      std::vector<format::Object> found;
+      const auto take = [&found](format::Object object) { found.push_back(std::move(object)); };
+      co_await fetcher.fetch(std::move(wanted), take);
+      mended_objects_ += found.size();
+      co_await store_.mend(std::move(found));
+    }
+  }
+  std::vector<HoldId> ids(1, id);
+  co_await store_.verify(std::move(ids));
+}
+
+}  // namespace tickrec::recorder

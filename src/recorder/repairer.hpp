@@ -1,0 +1,47 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/courier.hpp"
+#include "protocol/inventory.pb.h"
+#include "recorder/store.hpp"
+#include "recorder/turnstile.hpp"
+
+namespace tickrec::recorder {
+
+// Carries out gateways' orders to copy and drop, and mends this recorder's own damaged copies.
+// No order, however wrong or late, can take the last copies of a hold.
+class Repairer {
+ public:
+  // `self` and `gateways` must outlive it.
+  Repairer(os::Host& host, Store& store, const protocol::RecorderInfo& self,
+           const std::vector<os::Address>& gateways, unsigned copies);
+
+  os::Task<protocol::CopyHolds::Reply> copy_holds(protocol::CopyHolds order);
+  os::Task<protocol::CopySession::Reply> copy_session(protocol::CopySession order);
+  os::Task<protocol::DropSpares::Reply> drop_spares(protocol::DropSpares order);
+
+  uint64_t copied_holds() const { return copied_holds_; }
+  uint64_t mended_objects() const { return mended_objects_; }
+
+ private:
+  os::Task<> copy_hold(HoldId id, os::Address to);
+  os::Task<> copy_history(protocol::CopySession order);
+  os::Task<bool> confirmed_by_keepers(const protocol::DropSpares& order, uint64_t nonce);
+  os::Task<> mend_all();
+  os::Task<> mend(HoldId id);
+
+  os::Host& host_;
+  Store& store_;
+  const protocol::RecorderInfo& self_;
+  const std::vector<os::Address>& gateways_;
+  unsigned copies_;
+  protocol::Courier courier_;
+  Turnstile holds_turnstile_;
+  Turnstile sessions_turnstile_;
+  uint64_t copied_holds_ = 0;
+  uint64_t mended_objects_ = 0;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::recorder

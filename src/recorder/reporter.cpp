@@ -1,0 +1,159 @@
+#include "recorder/reporter.hpp"
+
+#include "base/log.hpp"
+#include "protocol/rpc.hpp"
+#include "recorder/listing.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Inventory;
+
+constexpr os::Duration kHeartbeat = 1s;
+constexpr os::Duration kTimeout = 3s;
+constexpr os::Duration kRetryDelay = 250ms;
+// After this long, the backlog is dropped for a new listing, which is what bounds it.
+constexpr os::Duration kPatience = 60s;
+constexpr int kEntriesOfAKind = 1000;
+
+}  // namespace
+
+Reporter::Reporter(os::Host& host, Store& store, Owner& owner, os::Address gateway)
+    : host_(host),
+      store_(store),
+      owner_(owner),
+      gateway_(std::move(gateway)),
+      backlog_(store.changes.add_backlog(host.loop)),
+      tasks_(host.loop) {
+  tasks_.spawn(run());
+}
+
+os::Task<> Reporter::run() {
+  start_over();
+  for (;;) {
+    const Inventory inventory = co_await next_inventory();
+    const std::optional<Inventory::Reply> reply = co_await deliver(inventory);
+    if (!reply || reply->start_over()) {
+      if (inventory.first()) co_await os::sleep(host_.loop, kRetryDelay);
+      start_over();
+      continue;
+    }
+    protocol::Append missed;
+    *missed.mutable_tombstones() = reply->tombstones();
+    const os::Outcome<> stored = co_await os::attempt(store_.append(std::move(missed)));
+    if (!stored) {
+      log::warning("could not store missed releases", "why", stored.error().what());
+      co_await os::sleep(host_.loop, kHeartbeat);
+      start_over();
+      continue;
+    }
+    whole_ = whole_ || !inventory.more();
+    owner_.heard(gateway_, *reply, whole_);
+    if (!inventory.more() && !has_urgent_news()) co_await backlog_.grew.wait_until(heartbeat_);
+  }
+}
+
+void Reporter::start_over() {
+  first_ = true;
+  whole_ = false;
+  const std::vector<HoldId> holds = store_.holds.ids();
+  backlog_.holds = {holds.begin(), holds.end()};
+  backlog_.reports.clear();
+  for (const auto& [id, session] : store_.history.sessions()) backlog_.reports.insert(id);
+  backlog_.sessions = backlog_.reports;
+  for (const SessionId& id : store_.holds.sessions()) backlog_.sessions.insert(id);
+  backlog_.sessions_due = true;
+  backlog_.ledger_sent = 0;
+}
+
+os::Task<Inventory> Reporter::next_inventory() {
+  if (host_.loop.now() >= heartbeat_) {
+    heartbeat_ = host_.loop.now() + kHeartbeat;
+    backlog_.sessions_due = true;
+  }
+  Inventory inventory = owner_.blank_inventory();
+  inventory.set_sequence(++sequence_);
+  inventory.set_first(std::exchange(first_, false));
+  if (std::exchange(backlog_.sessions_due, false)) co_await add_sessions(inventory);
+  add_ledger(inventory);
+  add_holds(inventory);
+  co_return inventory;
+}
+
+void Reporter::add_ledger(Inventory& inventory) {
+  const std::vector<const Record*>& records = store_.ledger.published();
+  for (int added = 0; added < kEntriesOfAKind && backlog_.ledger_sent < records.size(); ++added) {
+    const Record& record = *records[backlog_.ledger_sent++];
+    if (record.kind == EntryKind::kFact) {
+      inventory.add_facts()->ParseFromString(record.payload);
+    } else {
+      inventory.add_tombstones()->ParseFromString(record.payload);
+    }
+  }
+  if (backlog_.ledger_sent < records.size()) inventory.set_more(true);
+}
+
+void Reporter::add_holds(Inventory& inventory) {
+  for (int added = 0; added < kEntriesOfAKind && !backlog_.holds.empty(); ++added) {
+    const HoldId id = backlog_.holds.extract(backlog_.holds.begin()).value();
+    const Copy* copy = store_.holds.find(id);
+    if (copy == nullptr || copy->reserved()) {
+      inventory.add_dropped_holds(id.bytes());
+    } else {
+      *inventory.add_holds() = describe(*copy);
+    }
+  }
+  if (!backlog_.holds.empty()) inventory.set_more(true);
+}
+
+os::Task<> Reporter::add_sessions(Inventory& inventory) {
+  std::vector<protocol::SessionEntry*> with_report;
+  std::vector<ObjectId> reports;
+  // Live sessions change all the time, so the limit is well above how many can be streaming here.
+  for (int added = 0; added < 20 * kEntriesOfAKind && !backlog_.sessions.empty(); ++added) {
+    const SessionId id = backlog_.sessions.extract(backlog_.sessions.begin()).value();
+    const bool report_changed = backlog_.reports.erase(id) > 0;
+    std::optional<protocol::SessionEntry> entry = describe(store_, id);
+    if (!entry) {
+      inventory.add_dropped_sessions(id.bytes());
+      continue;
+    }
+    protocol::SessionEntry& added_entry = *inventory.add_sessions() = std::move(*entry);
+    if (const auto report = report_changed ? newest_report(store_, id) : std::nullopt) {
+      with_report.push_back(&added_entry);
+      reports.push_back(*report);
+    }
+  }
+  if (!backlog_.sessions.empty()) {
+    backlog_.sessions_due = true;
+    inventory.set_more(true);
+  }
+
+  os::Outcome<std::vector<Bytes>> contents =
+      co_await os::attempt(store_.objects.read(std::move(reports)));
+  for (size_t i = 0; contents && i < with_report.size(); ++i) {
+    with_report[i]->set_report(std::move((*contents)[i]));
+  }
+}
+
+bool Reporter::has_urgent_news() const {
+  return !backlog_.holds.empty() || backlog_.sessions_due ||
+         backlog_.ledger_sent < store_.ledger.published().size();
+}
+
+os::Task<std::optional<Inventory::Reply>> Reporter::deliver(const Inventory& inventory) {
+  const os::Time deadline = host_.loop.now() + kPatience;
+  for (bool complained = false; host_.loop.now() < deadline; complained = true) {
+    auto reply = co_await os::attempt(protocol::call(host_, gateway_, inventory, kTimeout));
+    if (reply) co_return std::move(*reply);
+    if (!complained && (whole_ || reply.error().cause() != Cause::kUnavailable)) {
+      log::warning("a gateway does not answer", "gateway", gateway_, "why", reply.error().what());
+    }
+    owner_.not_heard(gateway_);
+    co_await os::sleep(host_.loop, kRetryDelay);
+  }
+  co_return std::nullopt;
+}
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+
+#include "os/scope.hpp"
+#include "protocol/inventory.pb.h"
+#include "recorder/store.hpp"
+
+namespace tickrec::recorder {
+
+// Keeps one gateway told of all that is here: a full listing, and from then on the changes.
+class Reporter {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // An inventory with its recorder, boot and usage.
+    virtual protocol::Inventory blank_inventory() = 0;
+    // By now the reply's tombstones are in force. `whole`: the gateway has the full listing.
+    virtual void heard(const os::Address& gateway, const protocol::Inventory::Reply& reply,
+                       bool whole) = 0;
+    virtual void not_heard(const os::Address& gateway) = 0;
+  };
+
+  Reporter(os::Host& host, Store& store, Owner& owner, os::Address gateway);
+
+ private:
+  os::Task<> run();
+  void start_over();
+  os::Task<protocol::Inventory> next_inventory();
+  void add_ledger(protocol::Inventory& inventory);
+  void add_holds(protocol::Inventory& inventory);
+  os::Task<> add_sessions(protocol::Inventory& inventory);
+  bool has_urgent_news() const;
+  os::Task<std::optional<protocol::Inventory::Reply>> deliver(const protocol::Inventory& inventory);
+
+  os::Host& host_;
+  Store& store_;
+  Owner& owner_;
+  os::Address gateway_;
+  Backlog& backlog_;
+  uint64_t sequence_ = 0;
+  bool first_ = true;
+  bool whole_ = false;
+  os::Time heartbeat_;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::recorder

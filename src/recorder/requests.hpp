@@ -1,0 +1,25 @@
+#pragma once
+
+#include <vector>
+
+#include "format/object.hpp"
+#include "protocol/access.hpp"
+#include "protocol/recorder.pb.h"
+
+// All that can be wrong with a request that writes is found here, before anything changes.
+namespace tickrec::recorder {
+
+// These throw kInvalid or kDenied.
+void check(const protocol::Caller& caller, const protocol::Store& request);
+void check(const protocol::Caller& caller, const protocol::Keep& request);
+void check(const protocol::Caller& caller, const protocol::Append& request);
+
+// Takes the contents out of a request, and works out their ids.
+std::vector<format::Object> take_objects(google::protobuf::RepeatedPtrField<Bytes>& contents);
+
+template <typename IdType>
+std::vector<IdType> to_ids(const google::protobuf::RepeatedPtrField<Bytes>& raw) {
+  return {raw.begin(), raw.end()};
+}
+
+}  // namespace tickrec::recorder

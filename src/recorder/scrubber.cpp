@@ -1,0 +1,62 @@
+#include "recorder/scrubber.hpp"
+
+#include "base/log.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr os::Duration kCalmTimePerByte = 250ns;   // 4 MB/s.
+constexpr os::Duration kHurriedTimePerByte = 5ns;  // 200 MB/s.
+constexpr int kSecondsBetweenPasses = 20;
+
+}  // namespace
+
+Scrubber::Scrubber(os::Loop& loop, Store& store, Identity& identity)
+    : loop_(loop), store_(store), identity_(identity), checked_(loop), tasks_(loop) {
+  tasks_.spawn(run());
+}
+
+os::Task<> Scrubber::first_check(os::Time deadline) {
+  if (!holds_checked_) co_await checked_.wait_until(deadline);
+}
+
+os::Task<> Scrubber::run() {
+  co_await os::attempt(store_.verify(store_.holds.ids()));
+  holds_checked_ = true;
+  checked_.notify();
+  for (;;) {
+    for (int waited = 0; waited < kSecondsBetweenPasses && hurry_bytes_ == 0; ++waited) {
+      co_await os::sleep(loop_, 1s);
+      hurry_if_damaged();
+    }
+    const os::Outcome<> pass = co_await os::attempt(make_pass());
+    if (!pass) log::warning("the scrub was cut short", "why", pass.error().what());
+    if (!pass || store_.volume.live_bytes() == 0) hurry_bytes_ = 0;
+  }
+}
+
+os::Task<> Scrubber::make_pass() {
+  const Volume::Segments segments = store_.volume.segments();
+  for (const auto& [id, segment] : segments) {
+    for (std::vector<Place>& batch : in_batches(segment->live_places())) {
+      uint64_t bytes = 0;
+      for (const Place& place : batch) bytes += place.bytes;
+      co_await store_.volume.verify(std::move(batch), Volume::Source::kDevice);
+      scrubbed_bytes_ += bytes;
+      hurry_bytes_ -= std::min(hurry_bytes_, bytes);
+      hurry_if_damaged();
+      const os::Duration pace = hurry_bytes_ > 0 ? kHurriedTimePerByte : kCalmTimePerByte;
+      co_await os::sleep(loop_, pace * static_cast<int64_t>(bytes));
+    }
+  }
+  co_await identity_.save();
+}
+
+void Scrubber::hurry_if_damaged() {
+  const uint64_t losses = store_.volume.lost_objects();
+  if (std::exchange(losses_seen_, losses) != losses) hurry_bytes_ = store_.volume.live_bytes();
+}
+
+}  // namespace tickrec::recorder

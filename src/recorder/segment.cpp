@@ -1,0 +1,260 @@
+#include "recorder/segment.hpp"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "base/log.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+constexpr uint64_t kBlockBytes = 4096;
+constexpr uint64_t kDirectoryEntryBytes = 256;
+// Larger entries go to the device at once, so that no sync has megabytes to write.
+constexpr uint32_t kEagerWritebackBytes = 64 * 1024;
+
+constexpr std::array<std::string_view, kLanes> kLaneNames{
+    "log", "checkpoints", "extras", "kept-objects", "pieces", "holds", "ledger", "kept-records"};
+
+}  // namespace
+
+Resident* Place::resident() const { return segment->slots_[slot]; }
+
+void Resident::settle(const Place& place) {
+  vacate();
+  segment_ = place.segment.get();
+  slot_ = place.slot;
+  offset_ = place.offset;
+  bytes_ = place.bytes;
+  verified_ = false;
+  segment_->occupy(slot_, this, bytes_);
+}
+
+void Resident::vacate() {
+  if (placed()) std::exchange(segment_, nullptr)->occupy(slot_, nullptr, bytes_);
+}
+
+bool Resident::synced() const { return placed() && offset_ + bytes_ <= segment_->synced_; }
+
+Place Resident::place() const { return {segment_->shared_from_this(), slot_, offset_, bytes_}; }
+
+std::optional<Segment::Name> Segment::Name::parse(std::string_view file_name) {
+  const size_t dot = file_name.find('.');
+  const auto lane = std::ranges::find(kLaneNames, file_name.substr(dot + 1));
+  if (lane == kLaneNames.end()) return std::nullopt;
+  uint64_t id = 0;
+  std::from_chars(file_name.begin(), file_name.end(), id, 16);
+  const Name name{static_cast<Lane>(lane - kLaneNames.begin()), SegmentId{id}};
+  return name.text() == file_name ? std::optional(name) : std::nullopt;
+}
+
+std::string Segment::Name::text() const {
+  return fmt::format("{:016x}.{}", static_cast<uint64_t>(id),
+                     kLaneNames[static_cast<size_t>(lane)]);
+}
+
+uint64_t Segment::worst_cost(uint64_t entry_bytes) {
+  return entry_bytes + sizeof(TableRow) + kTableFrameBytes + kBlockBytes + kDirectoryEntryBytes;
+}
+
+Segment::Segment(Folder& folder, Name name)
+    : folder_(folder), name_(name), flushed_(folder.host.loop), flusher_(folder.host.loop) {}
+
+void Segment::create(uint64_t allocated_bytes) {
+  file_ = folder_.host.disk.open(path(), os::Disk::IfMissing::kCreate);
+  try {
+    if (allocated_bytes > 0) file_->allocate(0, allocated_bytes);
+  } catch (const Error&) {
+    remove();
+    throw;
+  }
+  allocated_ = allocated_bytes;
+  recount();
+  start_sync();
+}
+
+os::Task<> Segment::load(Visitor visit) {
+  file_ = file();
+  allocated_ = file_->size();
+  name_synced_ = true;
+  if (has_objects() && load_table(visit)) {
+    closed_ = true;
+    file_.reset();
+  } else {
+    co_await file_->sync();
+    // After an earlier boot's failed sync, the cache shows bytes that the device never got.
+    file_->forget_cached(0, allocated_);
+    load_entries(visit);
+    if (lane() != Lane::kLedger) close();
+  }
+  recount();
+}
+
+bool Segment::load_table(const Visitor& visit) {
+  if (allocated_ < kTableFrameBytes) return false;
+  const Bytes tail = file_->read(allocated_ - sizeof(TableLength), sizeof(TableLength));
+  const auto length = ByteReader(tail).fixed<TableLength>();
+  if (length > allocated_) return false;
+  const uint32_t offset = allocated_ - length;
+  const auto rows = decode_table(id(), offset, file_->read(offset, length));
+  if (!rows) return false;
+
+  size_ = synced_ = offset;
+  for (const TableRow& row : *rows) {
+    visit({EntryKind::kObject, add_slot(row.offset, row.bytes), row.id.view(), false});
+  }
+  return true;
+}
+
+void Segment::load_entries(const Visitor& visit) {
+  const Bytes bytes = file_->read(0, allocated_);
+  for (const Entry& entry : scan_entries(id(), bytes)) {
+    if (has_objects() != (entry.kind == EntryKind::kObject)) continue;
+    size_ = synced_ = entry.offset + entry.bytes();
+    if (has_objects()) table_.push_back({id_of_object(entry.payload), entry.offset, entry.bytes()});
+    visit({entry.kind, add_slot(entry.offset, entry.bytes()),
+           has_objects() ? table_.back().id.view() : entry.payload, true});
+  }
+}
+
+Place Segment::append(EntryKind kind, Parts parts) {
+  TICKREC_ASSERT(!closed_ && has_objects() == (kind == EntryKind::kObject));
+  const Bytes entry = encode_entry(id(), size_, kind, parts);
+  try {
+    file_->write(size_, entry);
+  } catch (const Error&) {
+    file_->truncate(std::max<uint64_t>(size_, allocated_));
+    throw;
+  }
+  if (entry.size() >= kEagerWritebackBytes) file_->start_writeback(size_, entry.size());
+
+  Place place = add_slot(size_, entry.size());
+  if (has_objects()) table_.push_back({id_of_object(entry), place.offset, place.bytes});
+  size_ = place.end();
+  recount();
+  return place;
+}
+
+void Segment::close() {
+  if (std::exchange(closed_, true)) return;
+  start_sync();
+  if (!flushing_) finish();
+}
+
+void Segment::remove() {
+  TICKREC_ASSERT(live_bytes_ == 0);
+  folder_.host.disk.remove(path());
+  flusher_.cancel();
+  file_.reset();
+  closed_ = true;
+  // Nothing lives here, so nothing is left to wait for.
+  synced_ = size_;
+  flushed_.notify();
+}
+
+void Segment::release_space() { folder_.used_bytes -= std::exchange(disk_bytes_, 0); }
+
+void Segment::start_sync() {
+  sync_wanted_ = size_;
+  if (flushing_ || failed_ || !file_ || (name_synced_ && synced_ == size_)) return;
+  flushing_ = true;
+  flusher_.spawn(flush());
+}
+
+os::Task<> Segment::wait_synced(uint32_t end) {
+  while (synced_ < end) {
+    if (failed_) fail(Cause::kSystem, "the disk failed to sync {}; try again", path().string());
+    if (sync_wanted_ < end) start_sync();
+    co_await flushed_.wait();
+  }
+}
+
+os::Task<> Segment::flush() {
+  try {
+    if (!name_synced_) co_await folder_.host.disk.sync_folder(folder_.path);
+    name_synced_ = true;
+    while (synced_ < sync_wanted_) {
+      const uint32_t written = size_;
+      co_await file_->sync();
+      synced_ = written;
+      flushed_.notify();
+    }
+    if (closed_) finish();
+  } catch (const Error& error) {
+    fail_sync(error);
+  }
+  flushing_ = false;
+}
+
+// The table follows the last sync, so finding one proves that all before it reached the disk.
+void Segment::finish() {
+  if (has_objects()) {
+    try {
+      const Bytes table = encode_table(id(), size_, table_);
+      if (allocated_ > size_) file_->truncate(size_);
+      allocated_ = size_ + table.size();
+      file_->write(size_, table);
+    } catch (const Error& error) {
+      log::warning("a segment has no table, so a restart will scan it", "why", error.what());
+    }
+    table_ = {};
+    table_.shrink_to_fit();
+    recount();
+  }
+  file_.reset();
+}
+
+void Segment::fail_sync(const Error& error) {
+  log::error("a sync failed", "file", path().string(), "why", error.what());
+  failed_ = suspect_ = closed_ = true;
+  for (const Place& place : live_places()) {
+    if (place.end() > synced_) note_damage(place);
+  }
+  flushed_.notify();
+}
+
+void Segment::note_damage(const Place& place) {
+  if (place.resident() == nullptr) return;
+  if (has_objects()) {
+    place.resident()->vacate();
+    ++folder_.lost_objects;
+  } else {
+    suspect_ = true;
+  }
+}
+
+std::shared_ptr<os::File> Segment::file() const {
+  return file_ ? file_ : folder_.host.disk.open(path(), os::Disk::IfMissing::kFail);
+}
+
+std::vector<Place> Segment::live_places() const {
+  std::vector<Place> places;
+  for (const Resident* resident : slots_) {
+    if (resident != nullptr) places.push_back(resident->place());
+  }
+  return places;
+}
+
+Place Segment::add_slot(uint32_t offset, uint32_t bytes) {
+  slots_.push_back(nullptr);
+  return {shared_from_this(), static_cast<uint32_t>(slots_.size() - 1), offset, bytes};
+}
+
+void Segment::occupy(uint32_t slot, Resident* resident, uint32_t bytes) {
+  slots_[slot] = resident;
+  const int64_t footprint = bytes + (has_objects() ? sizeof(TableRow) : 0);
+  const int64_t change = resident != nullptr ? footprint : -footprint;
+  live_bytes_ += change;
+  folder_.live_bytes += change;
+}
+
+void Segment::recount() {
+  const uint64_t table = has_objects() ? kTableFrameBytes + table_.size() * sizeof(TableRow) : 0;
+  const uint64_t length = std::max(size_ + table, allocated_);
+  release_space();
+  disk_bytes_ = (length + kBlockBytes - 1) / kBlockBytes * kBlockBytes + kDirectoryEntryBytes;
+  folder_.used_bytes += disk_bytes_;
+}
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,135 @@
+#include "recorder/session.hpp"
+
+#include <algorithm>
+
+namespace tickrec::recorder {
+namespace {
+
+using format::Piece;
+
+constexpr uint32_t kUsualStepsPerSecond = 30;
+
+}  // namespace
+
+PieceKey PieceKey::of(const Piece& piece) {
+  const StepRange steps = format::to_range(piece.steps());
+  return {steps.first, steps.last, piece.client(), ObjectId(piece.objects(0))};
+}
+
+PieceEntry PieceEntry::decode(BytesView payload) {
+  ByteReader in(payload);
+  return {in.fixed<SessionId>(), in.fixed<int64_t>(), format::parse<Piece>(in.rest(), "a piece")};
+}
+
+Bytes PieceEntry::encode() const {
+  Bytes payload;
+  payload.reserve(sizeof session + sizeof arrived_unix_ms + piece.ByteSizeLong());
+  ByteWriter(payload).fixed(session);
+  ByteWriter(payload).fixed(arrived_unix_ms);
+  piece.AppendToString(&payload);
+  return payload;
+}
+
+SessionEntry SessionEntry::decode(BytesView payload) {
+  ByteReader in(payload);
+  return {in.fixed<uint8_t>() != 0, format::parse<format::SessionInfo>(in.rest(), "a session")};
+}
+
+Bytes SessionEntry::encode() const {
+  return static_cast<char>(ended) + info.SerializeAsString();
+}
+
+StoredPiece::StoredPiece(const PieceEntry& entry, Pins pins)
+    : record(EntryKind::kPiece, entry.encode()),
+      pins(std::move(pins)),
+      arrived_unix_ms(entry.arrived_unix_ms),
+      bytes(entry.piece.bytes()) {}
+
+Session::Session(const SessionEntry& entry)
+    : record(EntryKind::kSession, entry.encode()),
+      steps_per_second_(entry.info.steps_per_second() > 0 ? entry.info.steps_per_second()
+                                                          : kUsualStepsPerSecond),
+      ended_(entry.ended) {}
+
+StoredPiece* Session::add(const PieceEntry& entry, Pins pins) {
+  const Kind kind = entry.piece.kind();
+  const PieceKey key = PieceKey::of(entry.piece);
+  const auto [stored, is_new] = shelves_[kind].try_emplace(key, entry, std::move(pins));
+  if (!is_new) return nullptr;
+  longest_steps_[kind] = std::max(longest_steps_[kind], key.steps().count());
+  bytes_ += stored->second.bytes;
+  if (coverage_) coverage_->add(kind, key.steps());
+  return &stored->second;
+}
+
+void Session::remove(Kind kind, const PieceKey& key) {
+  const auto piece = shelves_[kind].find(key);
+  bytes_ -= piece->second.bytes;
+  shelves_[kind].erase(piece);
+  if (kind != Piece::SCREENSHOT && kind != Piece::FRAMES) coverage_.reset();
+}
+
+void Session::remove_before(Step step) {
+  for (int kind = 0; kind < Piece::Kind_ARRAYSIZE; ++kind) {
+    if (kind == Piece::BUILD) continue;
+    Shelf& shelf = shelves_[kind];
+    for (auto piece = shelf.begin(); piece != shelf.end() && piece->first.first < step;) {
+      const bool newest_report = kind == Piece::REPORT && std::next(piece) == shelf.end();
+      piece = piece->first.last < step && !newest_report ? erase(shelf, piece) : std::next(piece);
+    }
+  }
+}
+
+bool Session::remove_damaged() {
+  bool removed = false;
+  for (Shelf& shelf : shelves_) {
+    for (auto piece = shelf.begin(); piece != shelf.end();) {
+      const bool damaged = !piece->second.pins.present();
+      piece = damaged ? erase(shelf, piece) : std::next(piece);
+      removed = removed || damaged;
+    }
+  }
+  return removed;
+}
+
+void Session::end() {
+  ended_ = true;
+  record.payload = SessionEntry{true, info()}.encode();
+}
+
+std::vector<Piece> Session::touching(Kind kind, StepRange steps) const {
+  std::vector<Piece> pieces;
+  const Shelf& shelf = shelves_[kind];
+  for (auto piece = shelf.lower_bound({steps.first - longest_steps_[kind]});
+       piece != shelf.end() && piece->first.first <= steps.last; ++piece) {
+    if (piece->first.steps().overlaps(steps) && piece->second.pins.present()) {
+      pieces.push_back(piece->second.piece());
+    }
+  }
+  return pieces;
+}
+
+Step Session::newest_step() const {
+  const Shelf& log = shelves_[Piece::LOG];
+  return log.empty() ? Step() : log.rbegin()->first.last;
+}
+
+const Coverage& Session::coverage() const {
+  if (!coverage_) {
+    coverage_.emplace();
+    for (const Kind kind : {Piece::BUILD, Piece::LOG, Piece::BASE, Piece::SHORTCUT}) {
+      for (const auto& [key, piece] : shelves_[kind]) coverage_->add(kind, key.steps());
+    }
+  }
+  return *coverage_;
+}
+
+bool Session::empty() const { return std::ranges::all_of(shelves_, &Shelf::empty); }
+
+Session::Shelf::iterator Session::erase(Shelf& shelf, Shelf::iterator piece) {
+  bytes_ -= piece->second.bytes;
+  coverage_.reset();
+  return shelf.erase(piece);
+}
+
+}  // namespace tickrec::recorder

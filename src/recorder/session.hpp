@@ -1,0 +1,98 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "recorder/coverage.hpp"
+#include "recorder/objects.hpp"
+
+namespace tickrec::recorder {
+
+// Tells apart the pieces of one kind, and orders them by step.
+struct PieceKey {
+  Step first;
+  Step last;
+  uint32_t client = 0;
+  ObjectId root;
+
+  static PieceKey of(const format::Piece& piece);
+  StepRange steps() const { return {first, last}; }
+  auto operator<=>(const PieceKey&) const = default;
+};
+
+// The payload of a kPiece entry.
+struct PieceEntry {
+  SessionId session;
+  int64_t arrived_unix_ms = 0;
+  format::Piece piece;
+
+  static PieceEntry decode(BytesView payload);
+  Bytes encode() const;
+};
+
+// The payload of a kSession entry.
+struct SessionEntry {
+  bool ended = false;
+  format::SessionInfo info;
+
+  static SessionEntry decode(BytesView payload);
+  Bytes encode() const;
+};
+
+struct StoredPiece {
+  StoredPiece(const PieceEntry& entry, Pins pins);
+  format::Piece piece() const { return PieceEntry::decode(record.payload).piece; }
+
+  Record record;
+  Pins pins;
+  int64_t arrived_unix_ms;
+  uint64_t bytes;
+};
+
+// One session's evictable pieces.
+class Session {
+ public:
+  using Kind = format::Piece::Kind;
+  using Shelf = std::map<PieceKey, StoredPiece>;
+
+  explicit Session(const SessionEntry& entry);
+
+  // Null if the piece is already here. The caller gives its record a place.
+  StoredPiece* add(const PieceEntry& entry, Pins pins);
+  void remove(Kind kind, const PieceKey& key);
+  // Removes all that ends before `step`, but for the build and the newest report.
+  void remove_before(Step step);
+  // False if no piece had lost an object.
+  bool remove_damaged();
+  void end();
+
+  const Shelf& shelf(Kind kind) const { return shelves_[kind]; }
+  // Those whose objects are all here, in order.
+  std::vector<format::Piece> touching(Kind kind, StepRange steps) const;
+  Step newest_step() const;
+  const Coverage& coverage() const;
+
+  format::SessionInfo info() const { return SessionEntry::decode(record.payload).info; }
+  uint32_t steps_per_second() const { return steps_per_second_; }
+  bool ended() const { return ended_; }
+  bool empty() const;
+  uint64_t bytes() const { return bytes_; }
+
+  Record record;
+  os::Time heard = os::Time::min();  // When its uplink last stored anything here.
+  bool live = false;                 // Neither ended nor silent for long.
+
+ private:
+  Shelf::iterator erase(Shelf& shelf, Shelf::iterator piece);
+
+  std::array<Shelf, format::Piece::Kind_ARRAYSIZE> shelves_;
+  std::array<uint64_t, format::Piece::Kind_ARRAYSIZE> longest_steps_{};  // Bounds a search.
+  mutable std::optional<Coverage> coverage_;  // Worked out again after a removal.
+  uint32_t steps_per_second_;
+  bool ended_;
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,187 @@
+#include "recorder/store.hpp"
+
+#include "base/log.hpp"
+#include "recorder/recovery.hpp"
+#include "recorder/requests.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Keep;
+
+constexpr os::Duration kChorePeriod = 1s;
+constexpr int kMostWaits = 8;  // Verify, make room and sync, with setbacks.
+constexpr size_t kReviewsPerTurn = 1000;
+
+}  // namespace
+
+// One Keep call.
+struct Store::Attempt {
+  format::Hold hold;
+  Bytes payload;
+  std::vector<format::Object> objects;
+  bool repair;
+};
+
+Store::Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, double mark_share)
+    : volume(host, folder, budget_bytes),
+      objects(volume),
+      history(host.loop, volume, objects, changes),
+      ledger(volume, changes),
+      holds(host.loop, volume, objects, changes),
+      reclaimer(host.loop, volume, history, changes),
+      loop_(host.loop),
+      share_bytes_(Budget(budget_bytes).share(mark_share)),
+      repair_share_bytes_(Budget(budget_bytes).repair_share(mark_share)),
+      tasks_(host.loop) {}
+
+os::Task<> Store::open() {
+  co_await recover(*this);
+  history.expire();
+  reclaimer.start();
+  tasks_.spawn(look_after());
+}
+
+os::Task<std::set<ObjectId>> Store::store(protocol::Store request) {
+  const std::vector<format::Object> offered = take_objects(*request.mutable_objects());
+  const uint64_t bytes = objects.cost(offered) + (request.pieces().empty() ? 0 : request.ByteSizeLong());
+  const os::Outcome<> room =
+      co_await os::attempt(reclaimer.make_room(bytes, Reclaimer::Writer::kStream));
+  if (!room) {
+    if (request.ended()) history.end(SessionId(request.session().id()));
+    throw Error(room.error());
+  }
+  co_return history.store(request, offered);
+}
+
+os::Task<Keep::Reply> Store::keep(Keep request) {
+  Attempt attempt;
+  attempt.objects = take_objects(*request.mutable_objects());
+  attempt.payload = request.hold().SerializeAsString();
+  attempt.hold = std::move(*request.mutable_hold());
+  attempt.repair = request.repair();
+
+  for (int waits = 0; waits < kMostWaits; ++waits) {
+    Progress progress = advance(attempt);
+    if (auto* wait = std::get_if<os::Task<>>(&progress)) {
+      co_await *wait;
+      continue;
+    }
+    Keep::Reply reply;
+    reply.set_answer(std::get<Keep::Reply::Answer>(progress));
+    if (reply.answer() == Keep::Reply::MISSING) {
+      for (const ObjectId& id : holds.find(HoldId(attempt.hold.id()))->pins.missing()) {
+        reply.add_missing(id.bytes());
+      }
+    }
+    reply.set_held_bytes(holds.held_bytes());
+    reply.set_share_bytes(share_bytes_);
+    co_return reply;
+  }
+  fail(Cause::kUnavailable, "the recorder's disk is not keeping what it is given; try another");
+}
+
+// Anything may change during a wait, so each call looks at everything afresh. HELD is said only of
+// what is true at that instant.
+Store::Progress Store::advance(const Attempt& attempt) {
+  const format::Hold& hold = attempt.hold;
+  if (ledger.ends(MarkId(hold.mark().id()), HoldId(hold.id()))) return Keep::Reply::ENDED;
+  Copy& copy = holds.reserve(hold, attempt.payload);
+  if (!admit(copy, attempt.repair)) return Keep::Reply::SHARE_FULL;
+
+  if (std::vector<Place> unverified = copy.pins.unverified(); !unverified.empty()) {
+    return volume.verify(std::move(unverified));
+  }
+  const uint64_t bytes =
+      objects.cost(attempt.objects) + (copy.record.placed() ? 0 : attempt.payload.size());
+  if (!reclaimer.has_room(bytes, Reclaimer::Writer::kHold)) {
+    return reclaimer.make_room(bytes, Reclaimer::Writer::kHold);
+  }
+  objects.put(attempt.objects,
+              attempt.repair ? ObjectTable::Arrival::kRepair : ObjectTable::Arrival::kHold);
+  // Until now, the size of what was missing was an estimate.
+  if (!admit(copy, attempt.repair)) return Keep::Reply::SHARE_FULL;
+  if (!copy.pins.present()) return Keep::Reply::MISSING;
+
+  if (!copy.record.placed()) volume.write(copy.record, Lane::kHolds);
+  copy.within_share = copy.within_share || !attempt.repair;
+  if (!copy.sound()) {
+    std::vector<Place> unsynced = copy.pins.unsynced();
+    unsynced.push_back(copy.record.place());
+    return volume.sync(std::move(unsynced));
+  }
+  holds.set_state(copy, Copy::State::kComplete);
+  return Keep::Reply::HELD;
+}
+
+// Rule 13. A reservation that does not fit is dropped at once, unless another call is completing it.
+bool Store::admit(Copy& copy, bool repair) {
+  if (copy.within_share || (repair && copy.record.placed())) return true;
+  if (holds.held_bytes() <= (repair ? repair_share_bytes_ : share_bytes_)) return true;
+  if (!copy.record.placed()) holds.drop(copy);
+  return false;
+}
+
+os::Task<> Store::append(protocol::Append request) {
+  std::vector<const Record*> records;
+  for (const format::Tombstone& tombstone : request.tombstones()) {
+    records.push_back(&ledger.add(tombstone));
+    const MarkId mark(tombstone.mark());
+    for (const HoldId& id : holds.of_mark(mark)) {
+      if (ledger.ends(mark, id)) holds.end(*holds.find(id));
+    }
+  }
+  for (const format::Fact& fact : request.facts()) records.push_back(&ledger.add(fact));
+  co_await ledger.publish(std::move(records));
+}
+
+os::Task<> Store::mend(std::vector<format::Object> found) {
+  co_await reclaimer.make_room(objects.cost(found), Reclaimer::Writer::kHold);
+  objects.put(found, ObjectTable::Arrival::kRepair);
+}
+
+os::Task<> Store::verify(std::vector<HoldId> ids) {
+  for (const HoldId& id : ids) {
+    Copy* copy = holds.find(id);
+    if (copy == nullptr || copy->reserved()) continue;
+    if (!copy->sound()) {
+      std::vector<Place> unsynced = copy->pins.unsynced();
+      std::vector<Place> unverified = copy->pins.unverified();
+      co_await volume.verify(std::move(unverified));
+      co_await volume.sync(std::move(unsynced));
+      copy = holds.find(id);
+    }
+    if (copy != nullptr) holds.review(*copy);
+  }
+}
+
+os::Task<> Store::look_after() {
+  for (uint64_t losses_reviewed = 0;;) {
+    try {
+      volume.reserve_for_ledger();
+    } catch (const Error& error) {
+      log::debug("the reserve for releases is running low", "why", error.what());
+    }
+    co_await os::sleep(loop_, kChorePeriod);
+    volume.start_sync();
+    history.expire();
+    holds.expire();
+    ledger.publish_synced();
+    if (std::exchange(losses_reviewed, volume.lost_objects()) != volume.lost_objects()) {
+      co_await review_after_losses();
+    }
+  }
+}
+
+// Objects do not know who pins them, since losses are rare and memory is not.
+os::Task<> Store::review_after_losses() {
+  history.remove_damaged();
+  size_t reviewed = 0;
+  for (const HoldId& id : holds.ids()) {
+    if (Copy* copy = holds.find(id)) holds.review(*copy);
+    if (++reviewed % kReviewsPerTurn == 0) co_await os::yield(loop_);
+  }
+}
+
+}  // namespace tickrec::recorder

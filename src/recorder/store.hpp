@@ -1,0 +1,58 @@
+#pragma once
+
+#include <set>
+#include <variant>
+#include <vector>
+
+#include "protocol/recorder.pb.h"
+#include "recorder/history.hpp"
+#include "recorder/holds.hpp"
+#include "recorder/ledger.hpp"
+#include "recorder/reclaimer.hpp"
+
+namespace tickrec::recorder {
+
+// All of a recorder's durable state, and the writes that change it. It knows nothing of the network.
+// Requests must have passed check(). Each part depends only on those declared before it.
+class Store {
+ public:
+  Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, double mark_share);
+  // Reads the folder. Call it once, first. If it throws, start again with a new Store.
+  os::Task<> open();
+
+  // Returns the objects that are missing.
+  os::Task<std::set<ObjectId>> store(protocol::Store request);
+  os::Task<protocol::Keep::Reply> keep(protocol::Keep request);
+  os::Task<> append(protocol::Append request);
+  // Writes objects that copies have lost. verify() then makes those complete again.
+  os::Task<> mend(std::vector<format::Object> found);
+  // Reads what has not been read since boot, syncs what is new, and reviews each copy.
+  os::Task<> verify(std::vector<HoldId> ids);
+
+  uint64_t share_bytes() const { return share_bytes_; }
+
+  Changes changes;
+  Volume volume;
+  ObjectTable objects;
+  History history;
+  Ledger ledger;
+  Holds holds;
+  Reclaimer reclaimer;
+
+ private:
+  struct Attempt;
+
+  // Either the answer, or what must be waited for before there can be one.
+  using Progress = std::variant<protocol::Keep::Reply::Answer, os::Task<>>;
+  Progress advance(const Attempt& attempt);
+  bool admit(Copy& copy, bool repair);
+  os::Task<> look_after();
+  os::Task<> review_after_losses();
+
+  os::Loop& loop_;
+  uint64_t share_bytes_;
+  uint64_t repair_share_bytes_;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "recorder/budget.hpp"
+#include "recorder/segment.hpp"
+
+namespace tickrec::recorder {
+
+// A small entry whose payload stays in memory, so that it can be written again without a read.
+struct Record : Resident {
+  Record(EntryKind kind, Bytes payload) : kind(kind), payload(std::move(payload)) {}
+
+  EntryKind kind;
+  Bytes payload;
+};
+
+// A data folder's segments. Every byte that is written passes here, and is refused with kDiskFull
+// if it would not fit the budget. It knows nothing of what entries mean, and must outlive them.
+class Volume {
+ public:
+  enum class Source : uint8_t { kCache, kDevice };
+  using Segments = std::map<SegmentId, std::shared_ptr<Segment>>;
+
+  Volume(os::Host& host, os::Path path, uint64_t budget_bytes);
+  // Visits every entry on disk, live or not, in no useful order.
+  os::Task<> load(Segment::Visitor visit);
+
+  // `purpose` is what written_bytes() counts it under.
+  Place append(Lane lane, EntryKind kind, Parts parts, const char* purpose);
+  void write(Record& record, Lane lane);
+  // Writes an entry of `from` again, in space that is set aside for compaction.
+  Place copy(const Segment& from, EntryKind kind, BytesView payload);
+  // Keeps disk space allocated for tombstones, so that others filling the disk cannot block them.
+  void reserve_for_ledger();
+
+  // Each payload, or nothing where it is damaged. What lives there is marked as verified or lost.
+  os::Task<std::vector<std::optional<Bytes>>> read(std::vector<Place> places,
+                                                   Source source = Source::kCache);
+  // As read(), in bounded memory.
+  os::Task<> verify(std::vector<Place> places, Source source = Source::kCache);
+  // Syncs their segments side by side. Throws kSystem.
+  os::Task<> sync(std::vector<Place> places);
+  void start_sync();
+  os::Task<> sync_all();
+  // Nothing may live in them.
+  os::Task<> remove(std::vector<std::shared_ptr<Segment>> empty);
+
+  const Segments& segments() const { return segments_; }
+  uint64_t used_bytes() const { return folder_.used_bytes; }
+  uint64_t peak_used_bytes() const { return peak_used_bytes_; }
+  uint64_t live_bytes() const { return folder_.live_bytes; }
+  uint64_t lost_objects() const { return folder_.lost_objects; }
+  const std::map<std::string_view, uint64_t>& written_bytes() const { return written_bytes_; }
+  uint64_t budget_bytes() const { return budget_bytes_; }
+  // The budget, or less if the disk does not have that much to give.
+  uint64_t capacity_bytes() const;
+
+ private:
+  void require_room(uint64_t bytes, uint64_t limit_bytes) const;
+  std::shared_ptr<Segment> create(Lane lane, uint64_t allocated_bytes);
+  Segment& head(Lane lane, uint32_t entry_bytes, uint64_t limit_bytes);
+  Segment& ledger_head(uint32_t entry_bytes);
+  void add_ledger_segment();
+  Place append_to(Segment& segment, EntryKind kind, Parts parts, const char* purpose);
+
+  Folder folder_;
+  uint64_t budget_bytes_;
+  Budget budget_;
+  Segments segments_;
+  std::array<std::shared_ptr<Segment>, kLanes> heads_;  // Where each lane but kLedger appends.
+  std::deque<std::shared_ptr<Segment>> ledger_;         // Those with allocated space left.
+  std::vector<std::shared_ptr<Segment>> removed_;       // A power loss could still bring them back.
+  std::map<std::string_view, uint64_t> written_bytes_;
+  uint64_t peak_used_bytes_ = 0;
+};
+
+// Splits `places`, in order, into batches of about a megabyte.
+std::vector<std::vector<Place>> in_batches(std::vector<Place> places);
+
+}  // namespace tickrec::recorder
