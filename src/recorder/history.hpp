@@ -12,7 +12,8 @@
 namespace tickrec::recorder {
 
 // What uplinks stream: the pieces of every session, which eviction may take. Eviction leaves no
-// trace on disk. A restart may bring back a piece whose bytes are all still there, which is harmless.
+// trace on disk. A restart may bring back a piece whose bytes are all still there, which is
+// harmless.
 class History {
  public:
   using Sessions = std::map<SessionId, Session>;

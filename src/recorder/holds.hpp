@@ -41,7 +41,8 @@ struct Copy {
   std::optional<uint64_t> leaving_nonce;  // Rule 14.
 };
 
-// The table of copies and reservations. A Copy may be removed while a task waits, so tasks keep ids.
+// The table of copies and reservations. A Copy may be removed while a task waits, so tasks keep
+// ids.
 class Holds {
  public:
   Holds(os::Loop& loop, Volume& volume, ObjectTable& objects, Changes& changes)

@@ -10,7 +10,8 @@
 
 namespace tickrec::recorder {
 
-// Tombstones and facts. Both are permanent (rule 12), and are kept even for marks that are not here.
+// Tombstones and facts. Both are permanent (rule 12), and are kept even for marks that are not
+// here.
 class Ledger {
  public:
   Ledger(Volume& volume, Changes& changes) : volume_(volume), changes_(changes) {}

@@ -90,7 +90,8 @@ bool ObjectTable::has(const ObjectId& id) const {
 }
 
 bool ObjectTable::has_all(const Piece& piece) const {
-  return std::ranges::all_of(piece.objects(), [this](const Bytes& id) { return has(ObjectId(id)); });
+  return std::ranges::all_of(piece.objects(),
+                             [this](const Bytes& id) { return has(ObjectId(id)); });
 }
 
 bool ObjectTable::adopt(const ObjectId& id, const Place& place, bool verified) {

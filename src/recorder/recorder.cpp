@@ -254,6 +254,7 @@ class Recorder::Service : Reporter::Owner {
              bool whole) override {
     caught_up_ = caught_up_ || (whole && reply.caught_up());
     for (const std::string& token : reply.revoked_tokens()) gatekeeper_.revoke(token);
+    for (const os::Address& other : reply.gateways()) report_to(other);
     if (reply.draining()) {
       draining_.insert(gateway);
     } else {

@@ -164,8 +164,8 @@ os::Task<bool> Repairer::confirmed_by_keepers(const protocol::DropSpares& order,
     const protocol::ConfirmHolds::Reply& reply = *answer->outcome;
     if (reply.confirmed() && reply.nonce() == nonce) after.add(reply.recorder());
   }
-  co_return after.machines.size() >= copies_ &&
-      after.zones.size() >= std::min<size_t>(before.zones.size(), copies_);
+  co_return after.machines.size() >= copies_&& after.zones.size() >=
+      std::min<size_t>(before.zones.size(), copies_);
 }
 
 os::Task<> Repairer::mend_all() {

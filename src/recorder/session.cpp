@@ -35,9 +35,7 @@ SessionEntry SessionEntry::decode(BytesView payload) {
   return {in.fixed<uint8_t>() != 0, format::parse<format::SessionInfo>(in.rest(), "a session")};
 }
 
-Bytes SessionEntry::encode() const {
-  return static_cast<char>(ended) + info.SerializeAsString();
-}
+Bytes SessionEntry::encode() const { return static_cast<char>(ended) + info.SerializeAsString(); }
 
 StoredPiece::StoredPiece(const PieceEntry& entry, Pins pins)
     : record(EntryKind::kPiece, entry.encode()),

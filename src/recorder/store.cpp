@@ -45,7 +45,8 @@ os::Task<> Store::open() {
 
 os::Task<std::set<ObjectId>> Store::store(protocol::Store request) {
   const std::vector<format::Object> offered = take_objects(*request.mutable_objects());
-  const uint64_t bytes = objects.cost(offered) + (request.pieces().empty() ? 0 : request.ByteSizeLong());
+  const uint64_t bytes =
+      objects.cost(offered) + (request.pieces().empty() ? 0 : request.ByteSizeLong());
   const os::Outcome<> room =
       co_await os::attempt(reclaimer.make_room(bytes, Reclaimer::Writer::kStream));
   if (!room) {
@@ -115,7 +116,8 @@ Store::Progress Store::advance(const Attempt& attempt) {
   return Keep::Reply::HELD;
 }
 
-// Rule 13. A reservation that does not fit is dropped at once, unless another call is completing it.
+// Rule 13. A reservation that does not fit is dropped at once, unless another call is completing
+// it.
 bool Store::admit(Copy& copy, bool repair) {
   if (copy.within_share || (repair && copy.record.placed())) return true;
   if (holds.held_bytes() <= (repair ? repair_share_bytes_ : share_bytes_)) return true;

@@ -12,8 +12,8 @@
 
 namespace tickrec::recorder {
 
-// All of a recorder's durable state, and the writes that change it. It knows nothing of the network.
-// Requests must have passed check(). Each part depends only on those declared before it.
+// All of a recorder's durable state, and the writes that change it. It knows nothing of the
+// network. Requests must have passed check(). Each part depends only on those declared before it.
 class Store {
  public:
   Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, double mark_share);
