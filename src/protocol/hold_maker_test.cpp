@@ -1,0 +1,226 @@
+#include "protocol/hold_maker.hpp"
+
+#include <gmock/gmock.h>
+
+#include <list>
+
+#include "os/scope.hpp"
+#include "sim/universe.hpp"
+
+namespace tickrec::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+using Answer = HoldResult::Answer;
+using testing::HasSubstr;
+using testing::UnorderedElementsAre;
+
+// Answers Keep as a recorder does, with the faults that a test gives it.
+struct ScriptedRecorder {
+  ScriptedRecorder(sim::Universe& universe, const std::string& name, const std::string& machine,
+                   const std::string& zone)
+      : process(universe, name), server(process.host(), process.gatekeeper(), name + ":1") {
+    info.set_address(name + ":1");
+    info.set_machine(machine);
+    info.set_zone(zone);
+    server.on<Keep>(kAnyone, [this](Caller, Keep request) { return keep(std::move(request)); });
+    server.on<Ping>(kAnyone, [](const Caller&, const Ping&) { return Ping::Reply(); });
+    server.on<Append>(kAnyone, [this](const Caller&, const Append& request) {
+      tombstones.push_back(request.tombstones(0));
+      return Append::Reply();
+    });
+  }
+
+  os::Task<Keep::Reply> keep(Keep request) {
+    for (const Bytes& content : request.objects()) received.insert(format::object_id(content));
+    Keep::Reply reply;
+    *reply.mutable_recorder() = info;
+    reply.set_answer(answer);
+    reply.set_held_bytes(900);
+    reply.set_share_bytes(1000);
+    if (answer != Keep::Reply::HELD) co_return reply;
+    for (const Bytes& id : request.hold().pieces(0).objects()) {
+      if (!received.contains(ObjectId(id))) reply.add_missing(id);
+    }
+    if (!reply.missing().empty()) reply.set_answer(Keep::Reply::MISSING);
+    if (reply.missing().empty()) co_await os::sleep(process.host().loop, sync_time);
+    co_return reply;
+  }
+
+  RecorderInfo info;
+  Keep::Reply::Answer answer = Keep::Reply::HELD;
+  os::Duration sync_time = 1ms;
+  std::multiset<ObjectId> received;
+  std::vector<format::Tombstone> tombstones;
+  sim::Process process;
+  Server server;
+};
+
+class HoldMaker : public testing::Test {
+ protected:
+  HoldMaker() {
+    order.hold.set_id(universe.random().id<HoldId>().bytes());
+    order.hold.mutable_mark()->set_id(universe.random().id<MarkId>().bytes());
+    format::Piece& piece = *order.hold.add_pieces();
+    for (int i = 0; i < 100; ++i) {
+      const format::Object object(fmt::format("object {}", i));
+      objects[object.id()] = object.content();
+      piece.add_objects(object.id().bytes());
+    }
+  }
+
+  ScriptedRecorder& add(const std::string& name, const std::string& zone = "",
+                        const std::string& machine = "") {
+    ScriptedRecorder& recorder =
+        recorders.emplace_back(universe, name, machine.empty() ? name : machine, zone);
+    order.candidates.push_back(recorder.info);
+    return recorder;
+  }
+
+  os::Task<std::vector<Bytes>> read(std::vector<ObjectId> ids) {
+    std::vector<Bytes> contents;
+    contents.reserve(ids.size());
+    for (const ObjectId& id : ids) contents.push_back(objects[id]);
+    co_return contents;
+  }
+
+  HoldResult make() { return maker.run(make_hold(courier, order)); }
+
+  static std::vector<std::string> machines(const HoldResult& result) {
+    std::vector<std::string> names;
+    names.reserve(result.holders.size());
+    for (const RecorderInfo& holder : result.holders) names.push_back(holder.machine());
+    return names;
+  }
+
+  sim::Universe universe;
+  std::list<ScriptedRecorder> recorders;
+  sim::Process maker{universe, "maker"};
+  std::map<ObjectId, Bytes> objects;
+  Courier courier{maker.host(), std::bind_front(&HoldMaker::read, this)};
+  HoldOrder order;
+};
+
+TEST_F(HoldMaker, AsksNoMoreRecordersThanItNeeds) {
+  for (const char* name : {"a", "b", "c", "d"}) add(name);
+  const HoldResult result = make();
+  EXPECT_TRUE(result.held());
+  EXPECT_THAT(result.asked, UnorderedElementsAre("a:1", "b:1", "c:1"));
+  EXPECT_DOUBLE_EQ(result.share_used, 0.9);
+}
+
+TEST_F(HoldMaker, CountsAMachineOnceEvenIfTheListDoesNotNameIt) {
+  add("a1", "", "a");
+  add("a2", "", "a");
+  add("b");
+  for (RecorderInfo& candidate : order.candidates) candidate.clear_machine();
+  EXPECT_EQ(make().answer, Answer::kUnreachable);
+  add("c");
+  EXPECT_TRUE(make().held());
+}
+
+TEST_F(HoldMaker, ReplacesFrozenAndSlowRecordersAndSaysWhich) {
+  add("a");
+  add("frozen").process.pause();
+  add("slow").sync_time = 30s;
+  add("b");
+  add("c");
+  std::vector<os::Address> troubled;
+  order.on_trouble = [&](const os::Address& address) { troubled.push_back(address); };
+  order.timeout = 1s;
+  EXPECT_THAT(machines(make()), UnorderedElementsAre("a", "b", "c"));
+  EXPECT_THAT(troubled, UnorderedElementsAre("frozen:1", "slow:1"));
+}
+
+TEST_F(HoldMaker, WaitsForRecordersThatAreAllBusy) {
+  for (const char* name : {"a", "b", "c", "d"}) add(name).sync_time = 1s;
+  EXPECT_EQ(make().asked.size(), 3);
+}
+
+TEST_F(HoldMaker, CountsALateAnswerWhenThereIsNobodyElse) {
+  add("a");
+  add("b");
+  add("slow").sync_time = 2s;
+  EXPECT_TRUE(make().held());
+}
+
+TEST_F(HoldMaker, SpansEveryZoneWithinReach) {
+  add("east1", "east");
+  add("east2", "east");
+  add("west1", "west");
+  add("north1", "north");
+  EXPECT_THAT(machines(make()), UnorderedElementsAre("east1", "west1", "north1"));
+  universe.wires.isolate("north1");
+  EXPECT_THAT(machines(make()), UnorderedElementsAre("east1", "west1", "east2"));
+}
+
+TEST_F(HoldMaker, NeverSettlesForOneZoneOfTwo) {
+  for (const char* name : {"east1", "east2", "east3"}) add(name, "east");
+  order.zones = {"west"};
+  EXPECT_EQ(make().answer, Answer::kUnreachable);
+}
+
+TEST_F(HoldMaker, PassesOverFullRecordersAndAsksForMore) {
+  add("a");
+  add("b");
+  add("full").answer = Keep::Reply::SHARE_FULL;
+  const HoldResult refused = make();
+  EXPECT_EQ(refused.answer, Answer::kShareFull);
+  EXPECT_THAT(refused.problem, HasSubstr("900 B of their 1.0 kB"));
+  EXPECT_THAT(refused.problem, HasSubstr("tickrec release"));
+
+  const RecorderInfo spare = add("c").info;
+  order.candidates.pop_back();
+  const auto just = [](RecorderInfo info) -> os::Task<std::vector<RecorderInfo>> {
+    co_return std::vector<RecorderInfo>(1, info);
+  };
+  order.more = [&](const std::vector<RecorderInfo>&) { return just(spare); };
+  EXPECT_THAT(machines(make()), UnorderedElementsAre("a", "b", "c"));
+}
+
+TEST_F(HoldMaker, DoesNotSayFullWhenRecordersAreDown) {
+  add("a");
+  add("full").answer = Keep::Reply::SHARE_FULL;
+  add("down").process.pause();
+  EXPECT_EQ(make().answer, Answer::kUnreachable);
+}
+
+TEST_F(HoldMaker, NamesTheObjectsThatAreGone) {
+  for (const char* name : {"a", "b", "c"}) add(name);
+  const ObjectId lost = objects.begin()->first;
+  objects.erase(lost);
+  const HoldResult result = make();
+  EXPECT_EQ(result.answer, Answer::kObjectsGone);
+  EXPECT_THAT(result.gone, UnorderedElementsAre(lost));
+}
+
+TEST_F(HoldMaker, StopsAtATombstone) {
+  add("a").answer = Keep::Reply::ENDED;
+  for (const char* name : {"b", "c", "d"}) add(name);
+  EXPECT_EQ(make().answer, Answer::kEnded);
+}
+
+TEST_F(HoldMaker, HoldsMadeTogetherSendEachObjectOnce) {
+  for (const char* name : {"a", "b", "c"}) add(name);
+  const auto make_many = [](Courier& through, HoldOrder each) -> os::Task<int> {
+    os::Group<int, HoldResult> holds(through.host().loop);
+    for (int i = 0; i < 20; ++i) holds.add(i, make_hold(through, each));
+    int held = 0;
+    while (auto finished = co_await holds.next()) held += finished->outcome->held() ? 1 : 0;
+    co_return held;
+  };
+  EXPECT_EQ(maker.run(make_many(courier, order)), 20);
+  for (const ScriptedRecorder& recorder : recorders) EXPECT_EQ(recorder.received.size(), 100);
+}
+
+TEST_F(HoldMaker, AWithdrawalNamesItsHoldAndReturnsWhoDidNotHear) {
+  const ScriptedRecorder& told = add("a");
+  add("down").process.pause();
+  EXPECT_THAT(maker.run(withdraw_hold(maker.host(), order.hold, {"a:1", "down:1"})),
+              UnorderedElementsAre("down:1"));
+  ASSERT_EQ(told.tombstones.size(), 1);
+  EXPECT_EQ(told.tombstones[0].hold(), order.hold.id());
+}
+
+}  // namespace
+}  // namespace tickrec::protocol
