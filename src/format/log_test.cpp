@@ -47,8 +47,8 @@ Error error_of(Work work) {
 
 TEST(Log, KeepsEveryActionInOrder) {
   StepRecord record{.step = Step(7), .chain_before = Chain{5}};
-  const std::vector<Action> actions{{1, 9, 4, "A"}, {1, 9, 4, "A"},          {1, 9, 2, "B"},
-                                    {2, 0, 0, ""},  {65535, ~0U, ~0U, "end"}};
+  const std::vector<Action> actions{
+      {1, 9, 4, "A"}, {1, 9, 4, "A"}, {1, 9, 2, "B"}, {2, 0, 0, ""}, {65535, ~0U, ~0U, "end"}};
   for (const Action& action : actions) append_action(record.actions, action);
   record.chain = next_chain(record.chain_before, record.step, record.actions);
 

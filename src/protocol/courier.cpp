@@ -1,8 +1,9 @@
 #include "protocol/courier.hpp"
 
-#include <algorithm>
+#include <set>
 
 #include "base/limits.hpp"
+#include "os/signal.hpp"
 #include "protocol/rpc.hpp"
 
 namespace tickrec::protocol {
@@ -26,27 +27,51 @@ size_t object_bytes(const Request& request) {
 
 }  // namespace
 
+// What the deliveries in progress to one recorder are sending, and have sent.
+struct Courier::Traffic {
+  explicit Traffic(os::Loop& loop) : landed(loop) {}
+
+  std::set<ObjectId> in_flight;
+  uint64_t landings = 0;
+  std::map<ObjectId, uint64_t> landed_at;  // The value of `landings` when each last arrived.
+  os::Signal landed;
+};
+
 // Some missing objects that one delivery has undertaken to send, until it is destroyed.
 class Courier::Claim {
  public:
-  Claim(Courier& courier, os::Address to) : courier_(courier), to_(std::move(to)) {}
+  // `asked_at` is the count of landings when the recorder was asked what it lacks.
+  Claim(Traffic& traffic, uint64_t asked_at) : traffic_(traffic), asked_at_(asked_at) {}
   Claim(const Claim&) = delete;
   ~Claim() {
-    for (const ObjectId& id : ids_) courier_.in_flight_.erase({to_, id});
-    if (!ids_.empty()) courier_.landed_.notify();
+    if (ids_.empty()) return;
+    ++traffic_.landings;
+    for (const ObjectId& id : ids_) {
+      traffic_.in_flight.erase(id);
+      traffic_.landed_at[id] = traffic_.landings;
+    }
+    traffic_.landed.notify();
   }
 
   void offer(const ObjectId& id) {
-    if (ids_.size() < kBatchObjects && courier_.in_flight_.emplace(to_, id).second)
-      ids_.push_back(id);
+    const auto landing = traffic_.landed_at.find(id);
+    if (landing != traffic_.landed_at.end() && landing->second > asked_at_) return;
+    if (ids_.size() < kBatchObjects && traffic_.in_flight.insert(id).second) ids_.push_back(id);
   }
   const std::vector<ObjectId>& ids() const { return ids_; }
 
  private:
-  Courier& courier_;
-  os::Address to_;
+  Traffic& traffic_;
+  uint64_t asked_at_;
   std::vector<ObjectId> ids_;
 };
+
+std::shared_ptr<Courier::Traffic> Courier::traffic_to(const os::Address& recorder) {
+  std::erase_if(traffic_, [](const auto& known) { return known.second.expired(); });
+  std::shared_ptr<Traffic> traffic = traffic_[recorder].lock();
+  if (!traffic) traffic_[recorder] = traffic = std::make_shared<Traffic>(host_.loop);
+  return traffic;
+}
 
 template <typename Request>
 os::Task<typename Request::Reply> Courier::send(os::Address to, Request& request) {
@@ -60,10 +85,12 @@ os::Task<typename Request::Reply> Courier::send(os::Address to, Request& request
 
 template <typename Request>
 os::Task<typename Request::Reply> Courier::converse(os::Address to, Request request) {
+  const std::shared_ptr<Traffic> traffic = traffic_to(to);
+  uint64_t asked_at = traffic->landings;
   typename Request::Reply reply = co_await send(to, request);
   std::set<ObjectId> gone;
   for (int setbacks = 0; setbacks < kMaxSetbacks;) {
-    Claim claim(*this, to);
+    Claim claim(*traffic, asked_at);
     bool anything_to_send = false;
     for (const Bytes& missing : reply.missing()) {
       if (gone.contains(ObjectId(missing))) continue;
@@ -72,7 +99,8 @@ os::Task<typename Request::Reply> Courier::converse(os::Address to, Request requ
     }
     if (!anything_to_send) co_return reply;
     if (claim.ids().empty()) {
-      co_await landed_.wait();
+      if (asked_at == traffic->landings) co_await traffic->landed.wait();
+      asked_at = traffic->landings;
       reply = co_await send(to, request);
       continue;
     }
@@ -88,7 +116,9 @@ os::Task<typename Request::Reply> Courier::converse(os::Address to, Request requ
         request.add_objects(std::move(contents[i]));
       }
       const size_t enough = i + 1 == contents.size() ? 1 : kMessageBytes;
-      if (object_bytes(request) >= enough) reply = co_await send(to, request);
+      if (object_bytes(request) < enough) continue;
+      asked_at = traffic->landings;
+      reply = co_await send(to, request);
     }
     if (reply.missing_size() >= missing_before && gone.size() == gone_before) ++setbacks;
   }

@@ -1,13 +1,13 @@
 #pragma once
 
 #include <functional>
-#include <set>
+#include <map>
+#include <memory>
 #include <utility>
 #include <vector>
 
 #include "base/ids.hpp"
 #include "os/host.hpp"
-#include "os/signal.hpp"
 #include "protocol/recorder.pb.h"
 
 namespace tickrec::protocol {
@@ -20,8 +20,7 @@ using ObjectSource = std::function<os::Task<std::vector<Bytes>>(std::vector<Obje
 // Deliveries that run side by side never send one object to one recorder twice.
 class Courier {
  public:
-  Courier(os::Host& host, ObjectSource source)
-      : host_(host), source_(std::move(source)), landed_(host.loop) {}
+  Courier(os::Host& host, ObjectSource source) : host_(host), source_(std::move(source)) {}
 
   // Both return the recorder's last reply. What that still lists as missing is gone from the
   // source too. Objects that are already in the request go with the first message.
@@ -31,7 +30,9 @@ class Courier {
   os::Host& host() const { return host_; }
 
  private:
+  struct Traffic;
   class Claim;
+  std::shared_ptr<Traffic> traffic_to(const os::Address& recorder);
   template <typename Request>
   os::Task<typename Request::Reply> converse(os::Address to, Request request);
   template <typename Request>
@@ -39,8 +40,7 @@ class Courier {
 
   os::Host& host_;
   ObjectSource source_;
-  std::set<std::pair<os::Address, ObjectId>> in_flight_;
-  os::Signal landed_;
+  std::map<os::Address, std::weak_ptr<Traffic>> traffic_;
 };
 
 // Whether a recorder answers in time. It also keeps the connection warm.
