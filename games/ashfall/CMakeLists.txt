@@ -25,12 +25,19 @@ ashfall_patched(planted game/world.cpp)
 set_source_files_properties(${CMAKE_CURRENT_BINARY_DIR}/planted.cpp PROPERTIES
   COMPILE_DEFINITIONS PLANTED_PATCH INCLUDE_DIRECTORIES ${CMAKE_CURRENT_SOURCE_DIR}/..)
 
-set(server_sources server/lobby.cpp server/main.cpp server/mark_desk.cpp server/server.cpp
-  server/step_report.cpp wire/udp.cpp)
+# The test variant can lose a log record on purpose.
+file(GLOB server_sources CONFIGURE_DEPENDS server/*.cpp wire/*.cpp)
 tickrec_program(ashfall-server SOURCES ${server_sources} LINKS tickrec_room dep::fmt)
 tickrec_program(ashfall-server-hooks SOURCES ${server_sources} LINKS tickrec_room_hooked dep::fmt)
 add_dependencies(ashfall-server ashfall)
 
-tickrec_program(ashfall-bots LINKS tickrec_client dep::fmt dep::png
-  SOURCES bots/bot.cpp bots/connection.cpp bots/crew.cpp bots/driver.cpp bots/main.cpp
-    bots/screen.cpp bots/tester.cpp wire/udp.cpp)
+add_library(ashfall_player STATIC bots/driver.cpp bots/screen.cpp bots/tester.cpp)
+target_link_libraries(ashfall_player PUBLIC dep::fmt dep::png)
+tickrec_program(ashfall-bots LINKS ashfall_player tickrec_client
+  SOURCES bots/bot.cpp bots/connection.cpp bots/crew.cpp bots/main.cpp wire/udp.cpp)
+
+tickrec_program(ashfall_test SOURCES bots/play_test.cpp
+  LINKS ashfall_player tickrec_room GTest::gmock GTest::gtest_main)
+target_compile_definitions(ashfall_test PRIVATE ASHFALL_BUILDS="${CMAKE_CURRENT_BINARY_DIR}")
+add_dependencies(ashfall_test ashfall ashfall_shield_fix ashfall_shield_wrong_fix ashfall_limpet_fix)
+add_test(NAME ashfall COMMAND ashfall_test)

@@ -22,15 +22,6 @@ double draw(std::mt19937_64& random, double low, double high) {
   return std::uniform_real_distribution<double>(low, high)(random);
 }
 
-std::optional<View> read_view(std::string_view message) {
-  View view;
-  std::copy_n(message.data(), std::min(message.size(), sizeof view),
-              reinterpret_cast<char*>(&view));
-  const bool whole = view.sprite_count > 0 && view.sprite_count <= kMaxSprites &&
-                     view.wire_bytes() == message.size();
-  return view.kind == MessageKind::kView && whole ? std::optional(view) : std::nullopt;
-}
-
 }  // namespace
 
 Bot::Bot(const BotOptions& options, std::string name, bool takes_screenshots, uint64_t seed)
@@ -91,8 +82,7 @@ void Bot::see(const Packet& message) {
 }
 
 void Bot::play_frame() {
-  const Input input = driver_.play(*view_);
-  send_action(Packet::Kind::kInput, {reinterpret_cast<const char*>(&input), sizeof input});
+  send_action(Packet::Kind::kInput, driver_.play(*view_).bytes());
   if (random_() % kFramesPerChat == 0)
     send_action(Packet::Kind::kChat, kChatLines[random_() % kChatLines.size()]);
   complaint_ = tester_.watch(*view_);

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
+#include <string_view>
 
 #include "wire/geometry.hpp"
 
@@ -26,6 +29,8 @@ struct Input {
   int8_t steer = 0;     // -127 is hard left.
   uint8_t aim = 0;      // A packed angle.
   uint8_t fire = 0;
+
+  std::string_view bytes() const { return {reinterpret_cast<const char*>(this), sizeof *this}; }
 };
 
 enum class SpriteKind : uint8_t {
@@ -78,5 +83,15 @@ struct View {
     return x >= 0 && x < kViewWidth && y >= 0 && y < kViewHeight && (rock_rows[y] >> x & 1) != 0;
   }
 };
+
+// Nothing, if the message is not a whole view.
+inline std::optional<View> read_view(std::string_view message) {
+  View view;
+  std::copy_n(message.data(), std::min(message.size(), sizeof view),
+              reinterpret_cast<char*>(&view));
+  const bool whole = view.sprite_count > 0 && view.sprite_count <= kMaxSprites &&
+                     view.wire_bytes() == message.size();
+  return view.kind == MessageKind::kView && whole ? std::optional(view) : std::nullopt;
+}
 
 }  // namespace ashfall
