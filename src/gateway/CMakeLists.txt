@@ -1,0 +1,1 @@
+tickrec_library(gateway LINKS tickrec_protocol)

@@ -1,0 +1,193 @@
+#include "gateway/editor.hpp"
+
+#include <algorithm>
+
+#include "base/limits.hpp"
+#include "base/log.hpp"
+#include "gateway/scribe.hpp"
+#include "gateway/summaries.hpp"
+#include "gateway/timing.hpp"
+#include "os/scope.hpp"
+#include "protocol/rpc.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+using protocol::Drain;
+using protocol::EditMark;
+using protocol::ReleaseMarks;
+
+constexpr int kMarksInRelease = 200'000;
+constexpr size_t kFactsOnMark = 1000;
+
+void check_fact(const std::string& key, const std::string& value) {
+  const auto allowed = [](char letter) { return letter == '_' || (letter >= 'a' && letter <= 'z'); };
+  limits::check_bytes("the key", key.size(), limits::kNameBytes);
+  if (key.empty() || !std::ranges::all_of(key, allowed)) {
+    fail(Cause::kInvalid, "'{}' is not a key, which has only a to z and _", printable(key));
+  }
+  const bool is_name = key == "owner" || key == "status";
+  limits::check_bytes("the " + key, value.size(), is_name ? limits::kNameBytes : limits::kNoteBytes);
+}
+
+const Recorder& find_recorder(const Fleet& fleet, const std::string& name) {
+  std::vector<const Recorder*> found;
+  for (const auto& [id, recorder] : fleet.all()) {
+    const bool named = recorder.info.address() == name || recorder.info.machine() == name ||
+                       (name.size() >= 4 && id.hex().starts_with(name));
+    if (named) found.push_back(&recorder);
+  }
+  if (found.size() == 1) return *found.front();
+  fail(found.empty() ? Cause::kNotFound : Cause::kInvalid,
+       "'{}' names {} recorders; give an id or an address from 'tickrec status'", printable(name),
+       found.size());
+}
+
+}  // namespace
+
+os::Task<ReleaseMarks::Reply> Editor::release(std::string by, ReleaseMarks request) {
+  if (request.marks_size() > kMarksInRelease) {
+    fail(Cause::kInvalid, "a release has up to {} marks", kMarksInRelease);
+  }
+  std::vector<const Mark*> marks;
+  ReleaseMarks::Reply reply;
+  for (const std::string& hex : request.marks()) {
+    marks.push_back(co_await locator_.find_mark(hex));
+    reply.add_marks(marks.back()->id.bytes());
+    if (marks.size() % 256 == 0) co_await os::yield(host_.loop);
+  }
+  if (request.dry_run()) {
+    co_await weigh(marks, reply);
+    co_return reply;
+  }
+
+  protocol::Append records;
+  for (const Mark* mark : marks) {
+    format::Tombstone& tombstone = *records.add_tombstones();
+    tombstone.set_mark(mark->id.bytes());
+    tombstone.set_by(by);
+    tombstone.set_unix_ms(host_.loop.unix_ms());
+    // An earlier release may have failed halfway, so it is stored again rather than trusted.
+    if (mark->release() != nullptr) tombstone = *mark->release();
+  }
+  co_await store_records(host_, index_, std::move(records));
+  for (const Mark* mark : marks) log::info("mark released", "mark", mark->id, "by", by);
+  co_return reply;
+}
+
+// Only a recorder knows which objects its holds share.
+os::Task<> Editor::weigh(const std::vector<const Mark*>& marks, ReleaseMarks::Reply& reply) {
+  std::map<os::Address, protocol::WeighMarks> questions;
+  std::set<RecorderId> silent;
+  for (const Mark* mark : marks) {
+    for (const Recorder* holder : mark->holders()) {
+      questions[holder->info.address()].add_marks(mark->id.bytes());
+    }
+    for (const KnownHold& hold : mark->holds) {
+      for (const Copy& copy : hold.copies) {
+        if (!copy.recorder->up()) silent.insert(copy.recorder->id);
+      }
+    }
+  }
+  os::Group<os::Address, protocol::WeighMarks::Reply> calls(host_.loop);
+  for (const auto& [address, question] : questions) {
+    calls.add(address, protocol::call(host_, address, question, kRequestTime / 2));
+  }
+  size_t unanswered = 0;
+  while (auto finished = co_await calls.next()) {
+    if (finished->outcome) {
+      reply.set_freed_bytes(reply.freed_bytes() + finished->outcome->bytes());
+    } else {
+      ++unanswered;
+    }
+  }
+  reply.set_silent_recorders(silent.size() + unanswered);
+}
+
+// A fact's id starts with its request's nonce. A request that comes again, perhaps after someone
+// else's later edit, finds its fact and stores that one again.
+format::Fact Editor::new_fact(const MarkId& mark, const std::string& key, const std::string& value,
+                              const std::string& by, uint64_t nonce) const {
+  Bytes id;
+  ByteWriter(id).fixed(nonce);
+  uint64_t highest = 0;
+  if (const Mark* known = index_.marks().find(mark)) {
+    for (const KnownFact& fact : known->facts) {
+      if (fact.record.key() == key && fact.record.id().starts_with(id)) return fact.record;
+      highest = fact.record.counter();
+    }
+  }
+  format::Fact fact;
+  fact.set_id(id + host_.random.bytes(sizeof nonce));
+  fact.set_mark(mark.bytes());
+  fact.set_key(key);
+  fact.set_value(value);
+  fact.set_counter(highest + 1);
+  fact.set_by(by);
+  fact.set_unix_ms(host_.loop.unix_ms());
+  return fact;
+}
+
+os::Task<EditMark::Reply> Editor::edit(std::string by, EditMark request) {
+  const std::map<std::string, std::string> facts(request.facts().begin(), request.facts().end());
+  for (const auto& [key, value] : facts) check_fact(key, value);
+  const Mark* mark = co_await locator_.find_unreleased_mark(request.mark());
+  if (mark->facts.size() + facts.size() > kFactsOnMark) {
+    fail(Cause::kInvalid, "a mark takes up to {} edits", kFactsOnMark);
+  }
+  const uint64_t nonce = request.nonce() != 0 ? request.nonce() : host_.random();
+  protocol::Append records;
+  for (const auto& [key, value] : facts) {
+    *records.add_facts() = new_fact(mark->id, key, value, by, nonce);
+  }
+  co_await store_records(host_, index_, std::move(records));
+  EditMark::Reply reply;
+  *reply.mutable_summary() = summarize(*mark);
+  co_return reply;
+}
+
+os::Task<> Editor::set_cluster_fact(std::string key, std::string value, std::string by) {
+  protocol::Append records;
+  *records.add_facts() = new_fact(kCluster, key, value, by, host_.random());
+  co_await store_records(host_, index_, std::move(records));
+  log::info("cluster changed", "key", key, "value", value, "by", by);
+}
+
+os::Task<> Editor::revoke(std::string by, std::string token_id) {
+  limits::check_bytes("the token's id", token_id.size(), limits::kNameBytes);
+  if (token_id.empty()) fail(Cause::kInvalid, "the token's id is empty");
+  co_await set_cluster_fact(kRevokedKey + token_id, "yes", std::move(by));
+}
+
+os::Task<Drain::Reply> Editor::drain(std::string by, Drain request) {
+  const RecorderId id = find_recorder(index_.fleet(), request.recorder()).id;
+  if (request.change() == Drain::START) {
+    std::set<std::string_view> others;
+    for (const Recorder* other : index_.fleet().ring()) {
+      if (other->id != id) others.insert(other->info.machine());
+    }
+    if (others.size() < index_.copies()) {
+      fail(Cause::kRefused, "marks need {} machines, and only {} would be left; add a recorder first",
+           index_.copies(), others.size());
+    }
+  }
+  if (request.change() != Drain::NONE) {
+    const std::string value = request.change() == Drain::START ? "yes" : "";
+    co_await set_cluster_fact(kDrainingKey + id.hex(), value, std::move(by));
+  }
+
+  const Recorder& recorder = find_recorder(index_.fleet(), id.hex());
+  Drain::Reply reply;
+  *reply.mutable_recorder() = recorder.info;
+  reply.set_draining(recorder.draining);
+  reply.set_marks_left(std::ranges::count_if(recorder.marks, [&](const MarkId& mark) {
+    return !is_safe_from_drain(index_, *index_.marks().find(mark), recorder);
+  }));
+  reply.set_sessions_left(repairer_.sessions_left(id) + recorder.streams.size());
+  // By now it has been told, takes nothing new, and has reported the last that it took.
+  const bool closed = recorder.draining && (!recorder.up() || recorder.reports >= recorder.closed_at);
+  reply.set_safe_to_stop(closed && reply.marks_left() == 0 && reply.sessions_left() == 0);
+  co_return reply;
+}
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string>
+
+#include "gateway/locator.hpp"
+#include "gateway/repairer.hpp"
+#include "protocol/access.hpp"
+
+namespace tickrec::gateway {
+
+// Every change that a person makes through a gateway. Each is a tombstone or a fact on the
+// recorders, and is safe to repeat. `by` is the name on the caller's token.
+class Editor {
+ public:
+  Editor(os::Host& host, Index& index, Locator& locator, const Repairer& repairer)
+      : host_(host), index_(index), locator_(locator), repairer_(repairer) {}
+
+  os::Task<protocol::ReleaseMarks::Reply> release(std::string by, protocol::ReleaseMarks request);
+  os::Task<protocol::EditMark::Reply> edit(std::string by, protocol::EditMark request);
+  os::Task<protocol::Drain::Reply> drain(std::string by, protocol::Drain request);
+  os::Task<> revoke(std::string by, std::string token_id);
+
+ private:
+  os::Task<> weigh(const std::vector<const Mark*>& marks, protocol::ReleaseMarks::Reply& reply);
+  format::Fact new_fact(const MarkId& mark, const std::string& key, const std::string& value,
+                        const std::string& by, uint64_t nonce) const;
+  os::Task<> set_cluster_fact(std::string key, std::string value, std::string by);
+
+  os::Host& host_;
+  Index& index_;
+  Locator& locator_;
+  const Repairer& repairer_;
+};
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,122 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "os/loop.hpp"
+#include "protocol/inventory.pb.h"
+
+namespace tickrec::gateway {
+
+enum class Presence : uint8_t {
+  kUp,      // It reports, and has listed all that it has.
+  kSilent,  // It does not, but may well come back.
+  kGone,    // Its grace is over, and its copies are being replaced.
+};
+
+// What a gateway knows of one recorder.
+struct Recorder {
+  RecorderId id;
+  protocol::RecorderInfo info;
+  protocol::Usage usage;
+  Presence presence = Presence::kSilent;
+  bool draining = false;
+  os::Time up_since;
+  os::Time last_up;
+  os::Time last_heard;
+
+  // Our place in its inventories.
+  uint64_t boot = 0;
+  uint64_t sequence = 0;
+  uint32_t listing = 0;  // Counts full listings. A copy that the newest one left out is gone.
+  bool listed = false;   // The newest listing is complete.
+  uint64_t reports = 0;  // Counts the inventories after which it had nothing more to say.
+  uint64_t closed_at = 0;  // While it drains: the report that will show the last that it took.
+
+  std::set<MarkId> marks;      // Those of which it has a hold, a tombstone or a fact.
+  std::set<MarkId> unaware;    // Those of which it has a hold that a tombstone has ended.
+  std::set<SessionId> sessions;
+  std::map<SessionId, os::Time> streams;  // Sessions whose log is growing here, and when it last did.
+
+  bool up() const { return presence == Presence::kUp; }
+  bool usable() const { return up() && !draining && usage.trouble().empty(); }
+  // From 0, and past 1 if repair has exceeded the share.
+  double share_used() const;
+};
+
+// The recorders. A pointer to one stays valid until the next wait, or while it has copies.
+class Fleet {
+ public:
+  explicit Fleet(const os::Loop& clock) : clock_(clock) {}
+
+  // Adds the recorder, as silent, if it is new.
+  Recorder& expect(const protocol::RecorderInfo& info);
+  Recorder* find(const RecorderId& id);
+  const Recorder* find(const RecorderId& id) const;
+  void erase(const RecorderId& id);
+  // Changes a recorder. Whatever bears on usable(), or its zone, must be changed through this.
+  template <typename Change>
+  void update(Recorder& recorder, Change change) {
+    const bool was_usable = recorder.usable();
+    const std::string old_zone = recorder.info.zone();
+    change();
+    if (was_usable == recorder.usable() && old_zone == recorder.info.zone()) return;
+    if (was_usable) leave_ring(recorder, old_zone);
+    if (recorder.usable()) join_ring(recorder);
+  }
+
+  std::map<RecorderId, Recorder>& all() { return recorders_; }
+  const std::map<RecorderId, Recorder>& all() const { return recorders_; }
+  unsigned silent() const;
+
+  // The usable recorders in order of id, which is random and the same on every gateway.
+  const std::vector<const Recorder*>& ring() const { return ring_; }
+  // Where `id` is on the ring, or would be.
+  size_t position(const RecorderId& id) const;
+  // How many zones have a usable recorder.
+  size_t zones() const { return usable_by_zone_.size(); }
+
+ private:
+  void join_ring(const Recorder& recorder);
+  void leave_ring(const Recorder& recorder, const std::string& zone);
+
+  const os::Loop& clock_;
+  std::map<RecorderId, Recorder> recorders_;
+  std::vector<const Recorder*> ring_;
+  std::map<std::string, unsigned> usable_by_zone_;
+};
+
+// The machines and zones that some copies cover.
+class Spread {
+ public:
+  void add(const protocol::RecorderInfo& recorder);
+  bool has_machine(const protocol::RecorderInfo& recorder) const;
+  bool has_zone(const protocol::RecorderInfo& recorder) const;
+  size_t machines() const { return machines_.size(); }
+  size_t zones() const { return zones_.size(); }
+
+ private:
+  // They borrow from the recorders, and are too short to be worth a set.
+  std::vector<std::string_view> machines_;
+  std::vector<std::string_view> zones_;
+};
+
+// What rule 8 asks of copies, given the zones that can be reached now.
+struct Goal {
+  size_t machines;
+  size_t zones;
+
+  Goal in_any_zones() const { return {machines, 0}; }
+  bool met_by(const Spread& spread) const {
+    return spread.machines() >= machines && spread.zones() >= zones;
+  }
+  // Whether one more copy, on `recorder`, is a step towards it.
+  bool helped_by(const protocol::RecorderInfo& recorder, const Spread& spread) const {
+    return !spread.has_machine(recorder) && (spread.zones() >= zones || !spread.has_zone(recorder));
+  }
+};
+
+}  // namespace tickrec::gateway

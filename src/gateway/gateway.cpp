@@ -1,0 +1,131 @@
+#include "gateway/gateway.hpp"
+
+#include "gateway/search.hpp"
+#include "gateway/summaries.hpp"
+
+namespace tickrec::gateway {
+
+using namespace protocol;
+
+template <typename... Requests>
+void Gateway::serve_people() {
+  const auto answer = [this](Caller caller, auto request) {
+    return ask(std::move(caller), std::move(request));
+  };
+  (server_.on<Requests>(kAnyone, answer), ...);
+}
+
+Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gatekeeper)
+    : host_(host),
+      index_(host.loop, options.copies),
+      roll_call_(host, index_, options.data, options.peers),
+      placement_(host, index_),
+      locator_(host, index_, roll_call_),
+      repairer_(host, index_, roll_call_),
+      editor_(host, index_, locator_, repairer_),
+      workers_(host.loop, index_),
+      server_(host, gatekeeper, options.listen) {
+  index_.watchers = {
+      .mark_changed =
+          [this](const MarkId& id) {
+            repairer_.review(id);
+            workers_.review(*index_.marks().find(id));
+          },
+      .recorder_departing = [this](const Recorder& from) { repairer_.replace_sessions_of(from); },
+      .token_revoked = [&gatekeeper](const std::string& token_id) { gatekeeper.revoke(token_id); }};
+
+  server_.on<Inventory>(kServers, [this](const Caller&, const Inventory& inventory) {
+    return index_.hear(inventory, caught_up());
+  });
+  server_.on<Roster>(kServers, [this](const Caller&, const Roster&) { return roll_call_.roster(); });
+  server_.on<Enlist>(kServers,
+                     [this](const Caller&, const Enlist& request) { return workers_.enlist(request); });
+  server_.on<ListWorkers>(kReaders,
+                          [this](const Caller&, const ListWorkers&) { return workers_.list(); });
+  server_.on<Place>(kAnyone, [this](const Caller&, Place request) { return place(std::move(request)); });
+  serve_people<LocateMark, LocateSteps, SearchMarks, DescribeMark, SearchSessions, ReleaseMarks,
+               EditMark, GetStatus, Drain, RevokeToken>();
+}
+
+os::Task<Place::Reply> Gateway::place(Place request) {
+  co_await roll_call_.warm_up();
+  Place::Reply reply = placement_.place(request);
+  // A gateway that is cut off from the recorders leaves the answer to another.
+  if (index_.fleet().ring().empty()) fail(Cause::kUnavailable, "no recorder can be heard");
+  co_return reply;
+}
+
+// Catching up also brings the revocations, so the caller is checked against them afterwards.
+os::Task<> Gateway::admit(const Caller& caller, Roles roles, std::string_view action) {
+  caller.require(roles, action);
+  co_await roll_call_.catch_up();
+  if (std::ranges::count(index_.revoked_tokens(), caller.token_id) > 0) {
+    fail(Cause::kDenied, "this token has been revoked; ask an operator for another");
+  }
+}
+
+os::Task<LocateMark::Reply> Gateway::ask(Caller caller, LocateMark request) {
+  co_await admit(caller, kReaders, "read marks");
+  co_return co_await locator_.locate(std::move(request));
+}
+
+os::Task<LocateSteps::Reply> Gateway::ask(Caller caller, LocateSteps request) {
+  co_await admit(caller, kReaders, "read sessions");
+  co_return co_await locator_.locate(std::move(request));
+}
+
+os::Task<SearchMarks::Reply> Gateway::ask(Caller caller, SearchMarks request) {
+  co_await admit(caller, kReaders, "read marks");
+  co_return search(index_, request, host_.loop.unix_ms());
+}
+
+os::Task<DescribeMark::Reply> Gateway::ask(Caller caller, DescribeMark request) {
+  co_await admit(caller, kReaders, "read marks");
+  const Mark* mark = co_await locator_.find_mark(request.mark());
+  co_return describe(*mark);
+}
+
+os::Task<SearchSessions::Reply> Gateway::ask(Caller caller, SearchSessions request) {
+  co_await admit(caller, kReaders, "read sessions");
+  co_return search(index_, request);
+}
+
+os::Task<ReleaseMarks::Reply> Gateway::ask(Caller caller, ReleaseMarks request) {
+  constexpr Roles kPeople{Role::kEngineer, Role::kOperator};
+  co_await admit(caller, kPeople, "release marks");
+  co_return co_await editor_.release(caller.name, std::move(request));
+}
+
+os::Task<EditMark::Reply> Gateway::ask(Caller caller, EditMark request) {
+  co_await admit(caller, kReaders, "edit marks");
+  co_return co_await editor_.edit(caller.name, std::move(request));
+}
+
+os::Task<GetStatus::Reply> Gateway::ask(Caller caller, GetStatus /*request*/) {
+  caller.require(kReaders, "read the cluster's status");
+  co_await roll_call_.warm_up();
+  // With no recorder to catch up with, that is the status to report.
+  if (!index_.fleet().all().empty()) co_await admit(caller, kReaders, "read the cluster's status");
+  co_return status();
+}
+
+os::Task<Drain::Reply> Gateway::ask(Caller caller, Drain request) {
+  co_await admit(caller, kOperators, "drain a recorder");
+  co_return co_await editor_.drain(caller.name, std::move(request));
+}
+
+os::Task<RevokeToken::Reply> Gateway::ask(Caller caller, RevokeToken request) {
+  co_await admit(caller, kOperators, "revoke a token");
+  co_await editor_.revoke(caller.name, request.token_id());
+  co_return RevokeToken::Reply();
+}
+
+GetStatus::Reply Gateway::status() const {
+  GetStatus::Reply status = summarize(index_, host_.loop.now());
+  *status.mutable_repair() = repairer_.progress();
+  const ListWorkers::Reply workers = workers_.list();
+  for (const ListWorkers::Worker& worker : workers.workers()) status.add_workers(worker.address());
+  return status;
+}
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <vector>
+
+#include "gateway/editor.hpp"
+#include "gateway/index.hpp"
+#include "gateway/locator.hpp"
+#include "gateway/placement.hpp"
+#include "gateway/repairer.hpp"
+#include "gateway/roll_call.hpp"
+#include "gateway/workers.hpp"
+#include "protocol/rpc.hpp"
+
+namespace tickrec::gateway {
+
+struct GatewayOptions {
+  os::Address listen;
+  std::vector<os::Address> peers;  // The other gateways. This one may be among them.
+  os::Path data;                   // For the roster of recorders. It may be empty.
+  unsigned copies = 3;
+};
+
+// Hears every recorder, answers questions about the cluster, and orders repairs. It serves from when
+// it is made until it is destroyed. Gateways are equals, and losing all of them loses nothing.
+class Gateway {
+ public:
+  Gateway(os::Host& host, const GatewayOptions& options, protocol::Gatekeeper& gatekeeper);
+
+  os::Address address() const { return server_.address(); }
+  bool caught_up() const { return roll_call_.caught_up(); }
+  const Index& index() const { return index_; }
+  const Workers& workers() const { return workers_; }
+
+  // The calls of protocol/gateway.proto that people make, for the HTTP API to make too. Each checks
+  // the caller's role, and waits for the gateway to catch up.
+  os::Task<protocol::LocateMark::Reply> ask(protocol::Caller caller, protocol::LocateMark request);
+  os::Task<protocol::LocateSteps::Reply> ask(protocol::Caller caller, protocol::LocateSteps request);
+  os::Task<protocol::SearchMarks::Reply> ask(protocol::Caller caller, protocol::SearchMarks request);
+  os::Task<protocol::DescribeMark::Reply> ask(protocol::Caller caller, protocol::DescribeMark request);
+  os::Task<protocol::SearchSessions::Reply> ask(protocol::Caller caller, protocol::SearchSessions request);
+  os::Task<protocol::ReleaseMarks::Reply> ask(protocol::Caller caller, protocol::ReleaseMarks request);
+  os::Task<protocol::EditMark::Reply> ask(protocol::Caller caller, protocol::EditMark request);
+  os::Task<protocol::GetStatus::Reply> ask(protocol::Caller caller, protocol::GetStatus request);
+  os::Task<protocol::Drain::Reply> ask(protocol::Caller caller, protocol::Drain request);
+  os::Task<protocol::RevokeToken::Reply> ask(protocol::Caller caller, protocol::RevokeToken request);
+
+  // What GetStatus says, at once, even if the gateway has not caught up.
+  protocol::GetStatus::Reply status() const;
+
+ private:
+  template <typename... Requests>
+  void serve_people();
+  os::Task<> admit(const protocol::Caller& caller, protocol::Roles roles, std::string_view action);
+  os::Task<protocol::Place::Reply> place(protocol::Place request);
+
+  os::Host& host_;
+  Index index_;
+  RollCall roll_call_;
+  Placement placement_;
+  Locator locator_;
+  Repairer repairer_;
+  Editor editor_;
+  Workers workers_;
+  protocol::Server server_;
+};
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,196 @@
+#include "gateway/index.hpp"
+
+#include <algorithm>
+
+#include "base/log.hpp"
+#include "gateway/timing.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+constexpr size_t kTombstonesInReply = 5000;
+
+// Throws kInvalid before anything is changed, so that no inventory is ever applied in part.
+void check_ids(const protocol::Inventory& inventory) {
+  for (const protocol::HoldEntry& entry : inventory.holds()) {
+    std::ignore = std::pair(HoldId(entry.hold().id()), MarkId(entry.hold().mark().id()));
+  }
+  for (const Bytes& id : inventory.dropped_holds()) std::ignore = HoldId(id);
+  for (const auto& entry : inventory.sessions()) std::ignore = SessionId(entry.id());
+  for (const Bytes& id : inventory.dropped_sessions()) std::ignore = SessionId(id);
+  for (const auto& tombstone : inventory.tombstones()) std::ignore = MarkId(tombstone.mark());
+  for (const format::Fact& fact : inventory.facts()) std::ignore = MarkId(fact.mark());
+}
+
+}  // namespace
+
+Index::Index(os::Loop& loop, unsigned copies)
+    : loop_(loop), copies_(copies), fleet_(loop), marks_(loop, copies), changed_(loop) {}
+
+protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, bool caught_up) {
+  check_ids(inventory);
+  expect(inventory.recorder());
+  Recorder& recorder = *fleet_.find(RecorderId(inventory.recorder().id()));
+  recorder.last_heard = loop_.now();
+
+  protocol::Inventory::Reply reply;
+  const bool same_boot = recorder.listing > 0 && inventory.boot() == recorder.boot;
+  const bool repeated = same_boot && inventory.sequence() <= recorder.sequence;
+  const bool next = same_boot && inventory.sequence() == recorder.sequence + 1;
+  if (!repeated && !next && !inventory.first()) {
+    reply.set_start_over(true);
+    return reply;
+  }
+  if (!repeated) apply(recorder, inventory);
+
+  for (format::Tombstone& missed : marks_.missed_by(recorder, kTombstonesInReply)) {
+    *reply.add_tombstones() = std::move(missed);
+  }
+  const bool named_all = static_cast<size_t>(reply.tombstones_size()) < kTombstonesInReply;
+  reply.set_caught_up(caught_up && recorder.listed && named_all);
+  reply.set_draining(recorder.draining);
+  reply.mutable_revoked_tokens()->Add(revoked_tokens_.begin(), revoked_tokens_.end());
+  return reply;
+}
+
+void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
+  recorder.boot = inventory.boot();
+  recorder.sequence = inventory.sequence();
+  fleet_.update(recorder, [&] {
+    recorder.info = inventory.recorder();
+    recorder.usage = inventory.usage();
+  });
+  if (inventory.first()) {
+    ++recorder.listing;
+    recorder.listed = false;
+  }
+
+  for (const Bytes& id : inventory.dropped_holds()) marks_.drop(recorder, HoldId(id));
+  for (const protocol::HoldEntry& entry : inventory.holds()) marks_.put(recorder, entry);
+  for (const format::Tombstone& tombstone : inventory.tombstones()) marks_.put(&recorder, tombstone);
+  for (const format::Fact& fact : inventory.facts()) marks_.put(&recorder, fact);
+  for (const Bytes& id : inventory.dropped_sessions()) sessions_.drop(recorder, SessionId(id));
+  for (const auto& entry : inventory.sessions()) sessions_.put(recorder, entry, loop_.now());
+
+  if (!inventory.more()) ++recorder.reports;
+  if (!inventory.more() && !recorder.listed) {
+    recorder.listed = true;
+    marks_.drop_unlisted(recorder);
+    sessions_.drop_unlisted(recorder);
+  }
+  if (recorder.listed) {
+    recorder.last_up = loop_.now();
+    set_presence(recorder, Presence::kUp);
+  } else if (recorder.up()) {
+    set_presence(recorder, Presence::kSilent);
+  }
+  settle();
+}
+
+void Index::expect(const protocol::RecorderInfo& recorder) {
+  if (fleet_.find(RecorderId(recorder.id())) != nullptr) return;
+  Recorder& added = fleet_.expect(recorder);
+  const Mark* cluster = marks_.find(kCluster);
+  added.draining = cluster != nullptr && !cluster->fact(kDrainingKey + added.id.hex()).empty();
+}
+
+void Index::learn(const protocol::Append& records) {
+  for (const format::Tombstone& tombstone : records.tombstones()) marks_.put(nullptr, tombstone);
+  for (const format::Fact& fact : records.facts()) marks_.put(nullptr, fact);
+  settle();
+}
+
+void Index::check_presence() {
+  const os::Time now = loop_.now();
+  for (auto& [id, recorder] : fleet_.all()) {
+    const os::Duration silence = now - recorder.last_up;
+    if (silence >= kSilence) {
+      set_presence(recorder, silence >= kGrace ? Presence::kGone : Presence::kSilent);
+    }
+    std::erase_if(recorder.streams,
+                  [&](const auto& stream) { return now - stream.second >= kStreamIdle; });
+  }
+  settle();
+  forget_departed();
+}
+
+void Index::set_presence(Recorder& recorder, Presence presence) {
+  if (presence == recorder.presence) return;
+  fleet_.update(recorder, [&] { recorder.presence = presence; });
+  marks_.reassess(recorder);
+  const auto& address = recorder.info.address();
+  if (presence == Presence::kUp) {
+    recorder.up_since = loop_.now();
+    log::info("recorder up", "recorder", recorder.id, "address", address);
+  } else if (presence == Presence::kSilent) {
+    log::warning("recorder silent", "recorder", recorder.id, "address", address);
+  } else {
+    log::warning("recorder given up on", "recorder", recorder.id, "address", address);
+    watchers.recorder_departing(recorder);
+  }
+}
+
+// A silent recorder is not coming back if it was drained, if another now has its address (its disk
+// was replaced), or after a long time. If it comes back all the same, it lists everything again.
+void Index::forget_departed() {
+  if (fleet_.silent() == 0) return;
+  std::set<std::string_view> answering;
+  for (const auto& [id, recorder] : fleet_.all()) {
+    if (recorder.up()) answering.insert(recorder.info.address());
+  }
+  std::vector<RecorderId> departed;
+  for (const auto& [id, recorder] : fleet_.all()) {
+    const os::Duration silence = loop_.now() - recorder.last_heard;
+    if (recorder.up() || silence < kSilence) continue;
+    const bool expected_back = !recorder.draining && silence < kForget;
+    const bool replaced = answering.contains(recorder.info.address());
+    if ((replaced || !expected_back) && !is_last_hope(recorder)) departed.push_back(id);
+  }
+  for (const RecorderId& id : departed) {
+    Recorder& recorder = *fleet_.find(id);
+    set_presence(recorder, Presence::kGone);
+    ++recorder.listing;
+    marks_.drop_unlisted(recorder);
+    sessions_.drop_unlisted(recorder);
+    fleet_.erase(id);
+    log::info("recorder forgotten", "recorder", id);
+  }
+  settle();
+}
+
+bool Index::is_last_hope(const Recorder& recorder) const {
+  if (marks_.count(protocol::MarkSummary::UNREACHABLE) == 0) return false;
+  return std::ranges::any_of(recorder.marks, [&](const MarkId& id) {
+    return marks_.find(id)->state == protocol::MarkSummary::UNREACHABLE;
+  });
+}
+
+void Index::apply_cluster_facts() {
+  const Mark& cluster = *marks_.find(kCluster);
+  revoked_tokens_.clear();
+  for (const KnownFact& fact : cluster.facts) {
+    const std::string& key = fact.record.key();
+    if (key.starts_with(kRevokedKey)) {
+      watchers.token_revoked(revoked_tokens_.emplace_back(key.substr(kRevokedKey.size())));
+    }
+  }
+  for (auto& [id, known] : fleet_.all()) {
+    Recorder& recorder = known;
+    const bool draining = !cluster.fact(kDrainingKey + id.hex()).empty();
+    if (draining == recorder.draining) continue;
+    fleet_.update(recorder, [&] { recorder.draining = draining; });
+    recorder.closed_at = recorder.reports + 3;
+    for (const MarkId& mark : recorder.marks) watchers.mark_changed(mark);
+    if (draining) watchers.recorder_departing(recorder);
+  }
+}
+
+void Index::settle() {
+  const std::set<MarkId> changed = marks_.settle();
+  if (changed.empty()) return;
+  if (changed.contains(kCluster)) apply_cluster_facts();
+  for (const MarkId& id : changed) watchers.mark_changed(id);
+  changed_.notify();
+}
+
+}  // namespace tickrec::gateway

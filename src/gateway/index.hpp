@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "gateway/fleet.hpp"
+#include "gateway/marks.hpp"
+#include "gateway/sessions.hpp"
+#include "os/signal.hpp"
+
+namespace tickrec::gateway {
+
+// Facts about the cluster are stored and repaired like any others, under a mark id of all zeros.
+inline const MarkId kCluster;
+inline const std::string kRevokedKey = "revoked/";    // Then a token's id.
+inline const std::string kDrainingKey = "draining/";  // Then a recorder's id.
+
+// All that a gateway has heard from the recorders. It is only a cache: their inventories rebuild it,
+// and each costs time in proportion to what it names.
+class Index {
+ public:
+  // Called after each change. They must not change the index.
+  struct Watchers {
+    std::function<void(const MarkId&)> mark_changed = [](const MarkId&) {};
+    // It has just been given up on, or is being drained.
+    std::function<void(const Recorder&)> recorder_departing = [](const Recorder&) {};
+    std::function<void(const std::string& token_id)> token_revoked = [](const std::string&) {};
+  };
+
+  Index(os::Loop& loop, unsigned copies);
+  Watchers watchers;
+
+  // `caught_up` says whether this gateway has heard enough to vouch for the releases it names.
+  protocol::Inventory::Reply hear(const protocol::Inventory& inventory, bool caught_up);
+  // A recorder that is known to exist, and counts as silent until it reports.
+  void expect(const protocol::RecorderInfo& recorder);
+  // Records that this gateway has just had stored, so that its next answer shows them.
+  void learn(const protocol::Append& records);
+  // Notices silence. Call it a few times a second.
+  void check_presence();
+
+  unsigned copies() const { return copies_; }
+  Goal goal() const { return {copies_, std::min<size_t>(copies_, fleet_.zones())}; }
+  const Fleet& fleet() const { return fleet_; }
+  const Marks& marks() const { return marks_; }
+  const Sessions& sessions() const { return sessions_; }
+  const std::vector<std::string>& revoked_tokens() const { return revoked_tokens_; }
+  // Notified when a mark changes.
+  os::Signal& changed() { return changed_; }
+
+ private:
+  void apply(Recorder& recorder, const protocol::Inventory& inventory);
+  void set_presence(Recorder& recorder, Presence presence);
+  void forget_departed();
+  bool is_last_hope(const Recorder& recorder) const;
+  void apply_cluster_facts();
+  void settle();
+
+  os::Loop& loop_;
+  unsigned copies_;
+  Fleet fleet_;
+  Marks marks_;
+  Sessions sessions_;
+  std::vector<std::string> revoked_tokens_;
+  os::Signal changed_;
+};
+
+}  // namespace tickrec::gateway

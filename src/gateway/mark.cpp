@@ -1,0 +1,109 @@
+#include "gateway/mark.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+namespace tickrec::gateway {
+namespace {
+
+using Summary = protocol::MarkSummary;
+
+// HELD here means only that it can be read.
+MarkState reach_of(const KnownHold& hold) {
+  if (std::ranges::any_of(hold.copies, &Copy::readable)) return Summary::HELD;
+  const auto silent = [](const Copy& copy) { return !copy.recorder->up(); };
+  return std::ranges::any_of(hold.copies, silent) ? Summary::UNREACHABLE : Summary::LOST;
+}
+
+}  // namespace
+
+const Copy* Replicated::copy_on(const Recorder& recorder) const {
+  const auto at = std::ranges::find(copies, &recorder, &Copy::recorder);
+  return at == copies.end() ? nullptr : &*at;
+}
+
+void Replicated::put(Recorder& recorder, os::Time now, Copy::Condition condition) {
+  const Copy copy{&recorder, recorder.listing, condition};
+  const auto at = std::ranges::lower_bound(copies, recorder.id, {},
+                                           [](const Copy& other) { return other.recorder->id; });
+  if (at != copies.end() && at->recorder == &recorder) {
+    *at = copy;
+  } else {
+    copies.insert(at, copy);
+    last_copied = now;
+  }
+}
+
+Spread Replicated::spread() const {
+  Spread spread;
+  for (const Copy& copy : copies) {
+    if (copy.counts()) spread.add(copy.recorder->info);
+  }
+  return spread;
+}
+
+const format::Tombstone* Mark::release() const {
+  for (const KnownTombstone& tombstone : tombstones) {
+    if (tombstone.record.hold().empty()) return &tombstone.record;
+  }
+  return nullptr;
+}
+
+const format::Tombstone* Mark::ending(const HoldId& hold) const {
+  for (const KnownTombstone& tombstone : tombstones) {
+    const Bytes& named = tombstone.record.hold();
+    if (named.empty() || named == hold.view()) return &tombstone.record;
+  }
+  return nullptr;
+}
+
+const KnownHold* Mark::window() const {
+  const auto rank = [](const KnownHold& hold) {
+    return std::tuple(-reach_of(hold), hold.steps.count(), hold.copies.size(), hold.id);
+  };
+  const KnownHold* best = nullptr;
+  for (const KnownHold& hold : holds) {
+    if (hold.ended || !hold.is_window()) continue;
+    if (best == nullptr || rank(hold) > rank(*best)) best = &hold;
+  }
+  return best;
+}
+
+const format::Fact* Mark::winning_fact(std::string_view key) const {
+  const auto at = std::find_if(facts.rbegin(), facts.rend(),
+                               [&](const KnownFact& fact) { return fact.record.key() == key; });
+  return at == facts.rend() ? nullptr : &at->record;
+}
+
+std::string_view Mark::fact(std::string_view key) const {
+  const format::Fact* winner = winning_fact(key);
+  return winner != nullptr ? std::string_view(winner->value()) : std::string_view();
+}
+
+std::vector<const Recorder*> Mark::holders() const {
+  std::vector<const Recorder*> holders;
+  const auto add = [&](const KnownHold& hold, bool only_whole) {
+    for (const Copy& copy : hold.copies) {
+      const bool wanted = !hold.ended && (only_whole ? copy.counts() : copy.recorder->up());
+      if (wanted && std::ranges::count(holders, copy.recorder) == 0) holders.push_back(copy.recorder);
+    }
+  };
+  if (const KnownHold* best = window()) add(*best, true);
+  for (const KnownHold& hold : holds) add(hold, false);
+  return holders;
+}
+
+std::optional<MarkState> Mark::assess(unsigned copies) const {
+  if (release() != nullptr) return Summary::RELEASED;
+  const KnownHold* best = window();
+  if (best == nullptr) return std::nullopt;
+  if (reach_of(*best) != Summary::HELD) return reach_of(*best);
+  // A hold that is out of reach matters only if it promised more than what is left.
+  const auto is_short = [&](const KnownHold& hold) {
+    const bool wider = hold.is_window() && hold.steps.count() > best->steps.count();
+    return !hold.ended && (wider || reach_of(hold) == Summary::HELD) && hold.spread().machines() < copies;
+  };
+  return std::ranges::any_of(holds, is_short) ? Summary::SHORT : Summary::HELD;
+}
+
+}  // namespace tickrec::gateway

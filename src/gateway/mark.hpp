@@ -1,0 +1,99 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "format/records.hpp"
+#include "gateway/fleet.hpp"
+#include "protocol/gateway.pb.h"
+
+namespace tickrec::gateway {
+
+using MarkState = protocol::MarkSummary::State;
+
+// One recorder's copy of a hold, a tombstone or a fact.
+struct Copy {
+  enum class Condition : uint8_t { kWhole, kLeaving, kDamaged };
+
+  Recorder* recorder;
+  uint32_t listing;  // The recorder's listing that last named it.
+  Condition condition = Condition::kWhole;
+
+  bool whole() const { return condition == Condition::kWhole; }
+  bool readable() const { return recorder->up() && condition != Condition::kDamaged; }
+  bool counts() const { return recorder->up() && whole(); }
+};
+
+// Anything that is stored on several recorders and repaired.
+struct Replicated {
+  os::Time first_seen;
+  os::Time last_copied;
+  std::vector<Copy> copies;  // In order of recorder id.
+
+  const Copy* copy_on(const Recorder& recorder) const;
+  void put(Recorder& recorder, os::Time now, Copy::Condition condition = Copy::Condition::kWhole);
+  // Of the copies that count now.
+  Spread spread() const;
+};
+
+struct KnownHold : Replicated {
+  HoldId id;
+  format::Hold::Purpose purpose = format::Hold::WINDOW;
+  StepRange steps;
+  StepRange asked;
+  std::string shortened;
+  uint64_t bytes = 0;
+  bool ended = false;  // It stays in the index until its recorders have dropped it.
+
+  // Whether it can be re-run by itself.
+  bool is_window() const {
+    return purpose == format::Hold::WINDOW || purpose == format::Hold::WIDENED;
+  }
+};
+
+struct KnownTombstone : Replicated {
+  format::Tombstone record;
+};
+
+struct KnownFact : Replicated {
+  format::Fact record;
+};
+
+// All that has been heard about one mark id.
+struct Mark {
+  MarkId id;
+  format::MarkInfo info;  // Empty until a hold has been seen.
+  format::SessionInfo session;
+  std::vector<KnownHold> holds;
+  std::vector<KnownTombstone> tombstones;
+  std::vector<KnownFact> facts;  // In the order in which they win, the last one over all.
+
+  // The index keeps these two up to date. An id has no state if nothing that was ever acknowledged
+  // is known of it: only withdrawn attempts, or facts.
+  std::optional<MarkState> state;
+  std::string words;  // What a search looks through, in lower case.
+
+  const format::Tombstone* release() const;
+  // The tombstone that ends this hold, or null.
+  const format::Tombstone* ending(const HoldId& hold) const;
+  // The widest of the windows that are in the best condition, or null.
+  const KnownHold* window() const;
+  // Null if the key was never set.
+  const format::Fact* winning_fact(std::string_view key) const;
+  // Empty if the key was never set.
+  std::string_view fact(std::string_view key) const;
+  // The recorders that are up and have any of its holds, those with a whole window first.
+  std::vector<const Recorder*> holders() const;
+
+  std::optional<MarkState> assess(unsigned copies) const;
+
+  template <typename Visit>
+  void for_each_replicated(Visit visit) {
+    for (Replicated& hold : holds) visit(hold);
+    for (Replicated& tombstone : tombstones) visit(tombstone);
+    for (Replicated& fact : facts) visit(fact);
+  }
+};
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,178 @@
+#include "gateway/marks.hpp"
+
+#include <algorithm>
+
+namespace tickrec::gateway {
+namespace {
+
+Copy::Condition condition_of(const protocol::HoldEntry& entry) {
+  if (entry.damaged()) return Copy::Condition::kDamaged;
+  return entry.leaving() ? Copy::Condition::kLeaving : Copy::Condition::kWhole;
+}
+
+KnownHold known_hold(const protocol::HoldEntry& entry, os::Time now) {
+  KnownHold hold;
+  hold.first_seen = now;
+  hold.id = HoldId(entry.hold().id());
+  hold.purpose = entry.hold().purpose();
+  hold.steps = format::to_range(entry.hold().steps());
+  hold.asked = format::to_range(entry.hold().asked());
+  hold.shortened = entry.hold().shortened();
+  hold.bytes = entry.bytes();
+  return hold;
+}
+
+std::string words_of(const Mark& mark) {
+  std::string words;
+  const auto add = [&](std::string_view text) { (words += text) += '\n'; };
+  add(mark.info.note());
+  add(mark.info.tester());
+  add(mark.session.room());
+  add(mark.session.map());
+  for (const std::string& tag : mark.info.tags()) add(tag);
+  std::set<std::string_view> keys;
+  for (auto fact = mark.facts.rbegin(); fact != mark.facts.rend(); ++fact) {
+    if (keys.insert(fact->record.key()).second) add(fact->record.value());
+  }
+  return fold_case(std::move(words));
+}
+
+// Removes the recorder's copies that are `unwanted`, and the mark from its list if none is left.
+template <typename Predicate>
+void remove_copies(Mark& mark, Recorder& recorder, Predicate unwanted) {
+  bool any_left = false;
+  mark.for_each_replicated([&](Replicated& stored) {
+    std::erase_if(stored.copies, [&](const Copy& copy) {
+      return copy.recorder == &recorder && unwanted(stored, copy);
+    });
+    any_left = any_left || stored.copy_on(recorder) != nullptr;
+  });
+  if (!any_left) recorder.marks.erase(mark.id);
+}
+
+}  // namespace
+
+std::string fold_case(std::string text) {
+  for (char& letter : text) {
+    if (letter >= 'A' && letter <= 'Z') letter += 'a' - 'A';
+  }
+  return text;
+}
+
+Mark& Marks::change(const MarkId& id, Recorder* recorder) {
+  Mark& mark = marks_[id];
+  mark.id = id;
+  changed_.insert(id);
+  if (recorder != nullptr) recorder->marks.insert(id);
+  return mark;
+}
+
+void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
+  const HoldId id(entry.hold().id());
+  Mark& mark = change(MarkId(entry.hold().mark().id()), &recorder);
+  if (mark.info.id().empty()) {
+    mark.info = entry.hold().mark();
+    mark.session = entry.hold().session();
+    mark.words = words_of(mark);
+  }
+  auto hold = std::ranges::find(mark.holds, id, &KnownHold::id);
+  if (hold == mark.holds.end()) {
+    hold = mark.holds.insert(hold, known_hold(entry, clock_.now()));
+    mark_of_hold_[id] = mark.id;
+  }
+  hold->put(recorder, clock_.now(), condition_of(entry));
+  end_holds(mark);
+}
+
+void Marks::drop(Recorder& recorder, const HoldId& hold) {
+  const auto owner = mark_of_hold_.find(hold);
+  if (owner == mark_of_hold_.end()) return;
+  Mark& mark = change(owner->second, nullptr);
+  const Replicated* dropped = &*std::ranges::find(mark.holds, hold, &KnownHold::id);
+  remove_copies(mark, recorder,
+                [&](const Replicated& stored, const Copy&) { return &stored == dropped; });
+}
+
+void Marks::put(Recorder* recorder, const format::Tombstone& tombstone) {
+  Mark& mark = change(MarkId(tombstone.mark()), recorder);
+  auto known = std::ranges::find_if(mark.tombstones, [&](const KnownTombstone& other) {
+    return other.record.hold() == tombstone.hold();
+  });
+  if (known == mark.tombstones.end()) {
+    known = mark.tombstones.insert(known, {{.first_seen = clock_.now()}, tombstone});
+  } else if (tombstone.unix_ms() < known->record.unix_ms()) {
+    known->record = tombstone;  // If two people released it, every gateway names the first.
+  }
+  if (recorder != nullptr) known->put(*recorder, clock_.now());
+  end_holds(mark);
+}
+
+void Marks::put(Recorder* recorder, const format::Fact& fact) {
+  Mark& mark = change(MarkId(fact.mark()), recorder);
+  const auto rank = [](const format::Fact& of) { return std::pair(of.counter(), BytesView(of.id())); };
+  auto known = std::ranges::lower_bound(mark.facts, rank(fact), {},
+                                        [&](const KnownFact& other) { return rank(other.record); });
+  if (known == mark.facts.end() || rank(known->record) != rank(fact)) {
+    known = mark.facts.insert(known, {{.first_seen = clock_.now()}, fact});
+    mark.words = words_of(mark);
+  }
+  if (recorder != nullptr) known->put(*recorder, clock_.now());
+}
+
+void Marks::end_holds(Mark& mark) {
+  for (KnownHold& hold : mark.holds) {
+    hold.ended = mark.ending(hold.id) != nullptr;
+    if (!hold.ended) continue;
+    for (const Copy& copy : hold.copies) copy.recorder->unaware.insert(mark.id);
+  }
+}
+
+void Marks::drop_unlisted(Recorder& recorder) {
+  for (const MarkId& id : std::set(recorder.marks)) {
+    remove_copies(change(id, nullptr), recorder, [&](const Replicated&, const Copy& copy) {
+      return copy.listing != recorder.listing;
+    });
+  }
+}
+
+void Marks::reassess(const Recorder& recorder) {
+  changed_.insert(recorder.marks.begin(), recorder.marks.end());
+}
+
+std::set<MarkId> Marks::settle() {
+  for (const MarkId& id : changed_) {
+    Mark& mark = marks_.at(id);
+    // A window with no copy stays, so that its mark is reported as lost and never as unknown.
+    std::erase_if(mark.holds, [&](const KnownHold& hold) {
+      const bool over = hold.copies.empty() && (hold.ended || !hold.is_window());
+      if (over) mark_of_hold_.erase(hold.id);
+      return over;
+    });
+    if (mark.state) --counts_.at(*mark.state);
+    mark.state = mark.assess(copies_);
+    if (mark.state) ++counts_.at(*mark.state);
+  }
+  return std::exchange(changed_, {});
+}
+
+std::vector<format::Tombstone> Marks::missed_by(Recorder& recorder, size_t limit) const {
+  std::vector<format::Tombstone> missed;
+  for (auto id = recorder.unaware.begin(); id != recorder.unaware.end() && missed.size() < limit;) {
+    const Mark& mark = marks_.at(*id);
+    std::set<const format::Tombstone*> named;
+    for (const KnownHold& hold : mark.holds) {
+      if (!hold.ended || hold.copy_on(recorder) == nullptr) continue;
+      const format::Tombstone* tombstone = mark.ending(hold.id);
+      if (named.insert(tombstone).second) missed.push_back(*tombstone);
+    }
+    id = named.empty() ? recorder.unaware.erase(id) : std::next(id);
+  }
+  return missed;
+}
+
+const Mark* Marks::find(const MarkId& id) const {
+  const auto at = marks_.find(id);
+  return at == marks_.end() ? nullptr : &at->second;
+}
+
+}  // namespace tickrec::gateway

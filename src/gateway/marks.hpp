@@ -1,0 +1,53 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+#include <unordered_map>
+#include <vector>
+
+#include "gateway/mark.hpp"
+
+namespace tickrec::gateway {
+
+// Lower case for ASCII letters. Other scripts are searched as they are written.
+std::string fold_case(std::string text);
+
+// Which recorders have which holds, tombstones and facts. A mark is never forgotten, so pointers to
+// one stay valid. Changes come in batches, each ended by settle().
+class Marks {
+ public:
+  Marks(const os::Loop& clock, unsigned copies) : clock_(clock), copies_(copies) {}
+
+  void put(Recorder& recorder, const protocol::HoldEntry& entry);
+  void drop(Recorder& recorder, const HoldId& hold);
+  // `recorder` is null for one that this gateway has just had stored, and will soon hear of.
+  void put(Recorder* recorder, const format::Tombstone& tombstone);
+  void put(Recorder* recorder, const format::Fact& fact);
+  // Drops what the recorder's newest listing has not named.
+  void drop_unlisted(Recorder& recorder);
+  // Its copies now count for more or less than they did.
+  void reassess(const Recorder& recorder);
+  // Brings the changed marks' states up to date, and returns those marks.
+  std::set<MarkId> settle();
+
+  // The tombstones for holds that the recorder still has, up to `limit`.
+  std::vector<format::Tombstone> missed_by(Recorder& recorder, size_t limit) const;
+
+  const Mark* find(const MarkId& id) const;
+  const std::map<MarkId, Mark>& all() const { return marks_; }
+  uint64_t count(MarkState state) const { return counts_.at(state); }
+
+ private:
+  Mark& change(const MarkId& id, Recorder* recorder);
+  void end_holds(Mark& mark);
+
+  const os::Loop& clock_;
+  unsigned copies_;
+  std::map<MarkId, Mark> marks_;
+  std::unordered_map<HoldId, MarkId> mark_of_hold_;
+  std::set<MarkId> changed_;
+  std::array<uint64_t, protocol::MarkSummary::State_ARRAYSIZE> counts_{};
+};
+
+}  // namespace tickrec::gateway

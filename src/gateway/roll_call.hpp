@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "gateway/index.hpp"
+#include "os/host.hpp"
+#include "os/scope.hpp"
+
+namespace tickrec::gateway {
+
+// Decides when the index is complete enough to answer from.
+//
+// A gateway cannot miss a recorder that it has never heard of, so it keeps a roster of them in its
+// data folder and compares it with its peers'.
+class RollCall {
+ public:
+  // `folder` may be empty, for a gateway that keeps nothing.
+  RollCall(os::Host& host, Index& index, os::Path folder, std::vector<os::Address> peers);
+
+  // True once the recorders have reported, or been waited for long enough. It then stays true.
+  bool caught_up() const { return caught_up_; }
+  // Throws kUnavailable if that takes too long.
+  os::Task<> catch_up();
+  // Waits only until every recorder that can reach this gateway has had time to.
+  os::Task<> warm_up();
+
+  // Waits until `known()`, or until every recorder has said what it had when this was called, or has
+  // had time to. Returns how many have not: if `known()` is false, only 0 makes that certain.
+  os::Task<unsigned> wait_for(std::function<bool()> known);
+
+  protocol::Roster::Reply roster() const;
+
+ private:
+  os::Task<> watch();
+  bool enough_reported() const;
+  os::Task<> compare_with(os::Address peer);
+  os::Task<> keep_roster();
+  void load_roster();
+  os::Task<> save_roster(Bytes roster);
+
+  os::Host& host_;
+  Index& index_;
+  os::Path folder_;
+  os::Time started_;
+  bool caught_up_ = false;
+  os::Signal became_caught_up_;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,129 @@
+#include "gateway/scribe.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "gateway/repair_plan.hpp"
+#include "gateway/timing.hpp"
+#include "os/scope.hpp"
+#include "protocol/rpc.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+using protocol::Append;
+using protocol::RecorderInfo;
+
+class Scribe {
+ public:
+  Scribe(os::Host& host, const Index& index, const Append& records)
+      : host_(host), index_(index), calls_(host.loop) {
+    for (const format::Tombstone& tombstone : records.tombstones()) {
+      *entries_[MarkId(tombstone.mark())].records.add_tombstones() = tombstone;
+    }
+    for (const format::Fact& fact : records.facts()) {
+      *entries_[MarkId(fact.mark())].records.add_facts() = fact;
+    }
+  }
+
+  os::Task<> run() {
+    const os::Time deadline = host_.loop.now() + kRequestTime - 2s;
+    for (bool first = true; !entries_.empty(); first = false) {
+      ask_more(first, deadline);
+      if (calls_.pending() == 0 || host_.loop.now() >= deadline) break;
+      const os::Time round_end = host_.loop.now() + kPatience;
+      while (!entries_.empty()) {
+        auto finished = co_await calls_.next(round_end);
+        if (!finished) break;
+        if (finished->outcome) confirm(finished->key, finished->outcome->recorder());
+      }
+    }
+    if (entries_.empty()) co_return;
+    fail(Cause::kUnavailable,
+         "fewer than {} machines could store the change, so it may or may not take effect; "
+         "see 'tickrec status', then try again",
+         index_.copies());
+  }
+
+ private:
+  struct Entry {
+    Append records;
+    std::vector<RecorderInfo> asked;
+    std::vector<RecorderInfo> synced;
+  };
+
+  // Whoever has been asked and has not answered by now is counted out.
+  std::vector<const Recorder*> next_for(const MarkId& id, const Entry& entry, bool first) const {
+    const Mark* mark = index_.marks().find(id);
+    std::vector<const Recorder*> chosen;
+    if (first && mark != nullptr) chosen = mark->holders();
+    Spread expected;
+    Spread taken;
+    for (const RecorderInfo& recorder : entry.synced) expected.add(recorder);
+    for (const RecorderInfo& recorder : entry.asked) taken.add(recorder);
+    for (const Recorder* holder : chosen) {
+      expected.add(holder->info);
+      taken.add(holder->info);
+    }
+    while (expected.machines() < index_.copies()) {
+      const Recorder* target = choose_target(index_, taken, {}, std::hash<MarkId>()(id), 0);
+      if (target == nullptr) target = any_other(taken);
+      if (target == nullptr) break;
+      chosen.push_back(target);
+      expected.add(target->info);
+      taken.add(target->info);
+    }
+    return chosen;
+  }
+
+  // Even a recorder with a full disk takes records.
+  const Recorder* any_other(const Spread& taken) const {
+    for (const auto& [id, recorder] : index_.fleet().all()) {
+      if (recorder.up() && !taken.has_machine(recorder.info)) return &recorder;
+    }
+    return nullptr;
+  }
+
+  void ask_more(bool first, os::Time deadline) {
+    std::map<os::Address, std::pair<std::vector<MarkId>, Append>> batches;
+    for (auto& [id, entry] : entries_) {
+      for (const Recorder* recorder : next_for(id, entry, first)) {
+        auto& [marks, records] = batches[recorder->info.address()];
+        marks.push_back(id);
+        records.MergeFrom(entry.records);
+        entry.asked.push_back(recorder->info);
+      }
+    }
+    for (auto& [address, batch] : batches) {
+      calls_.add(std::move(batch.first),
+                 protocol::call(host_, address, batch.second, deadline - host_.loop.now()));
+    }
+  }
+
+  // `recorder` is who answered, which may not be who was thought to be at that address.
+  void confirm(const std::vector<MarkId>& marks, const RecorderInfo& recorder) {
+    for (const MarkId& id : marks) {
+      const auto entry = entries_.find(id);
+      if (entry == entries_.end()) continue;
+      entry->second.synced.push_back(recorder);
+      Spread spread;
+      for (const RecorderInfo& synced : entry->second.synced) spread.add(synced);
+      if (spread.machines() >= index_.copies()) entries_.erase(entry);
+    }
+  }
+
+  os::Host& host_;
+  const Index& index_;
+  std::map<MarkId, Entry> entries_;  // Those that are not yet on enough machines.
+  os::Group<std::vector<MarkId>, Append::Reply> calls_;
+};
+
+}  // namespace
+
+os::Task<> store_records(os::Host& host, Index& index, protocol::Append records) {
+  Scribe scribe(host, index, records);
+  co_await scribe.run();
+  index.learn(records);
+}
+
+}  // namespace tickrec::gateway

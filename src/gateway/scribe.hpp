@@ -1,0 +1,13 @@
+#pragma once
+
+#include "gateway/index.hpp"
+#include "os/host.hpp"
+
+namespace tickrec::gateway {
+
+// Has each tombstone and fact synced on `copies` machines (rule 12): its mark's holders, and others
+// in place of any that fail or are slow. Throws kUnavailable if that cannot be done, although some
+// recorders may then have the records, which repair will spread.
+os::Task<> store_records(os::Host& host, Index& index, protocol::Append records);
+
+}  // namespace tickrec::gateway

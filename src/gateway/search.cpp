@@ -1,0 +1,197 @@
+#include "gateway/search.hpp"
+
+#include <algorithm>
+#include <charconv>
+#include <sstream>
+
+#include "base/limits.hpp"
+#include "gateway/prefix.hpp"
+#include "gateway/summaries.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+using protocol::MarkSummary;
+using protocol::SearchMarks;
+using protocol::SearchSessions;
+
+constexpr size_t kLongestPage = 5000;
+constexpr size_t kPageBytes = 16 * limits::kMiB;
+
+// Collects the newest entries after a cursor. A cursor names an entry's time and id, so a list that
+// is read in pages repeats and skips nothing, whatever is added or released meanwhile.
+template <typename Entry>
+class Page {
+ public:
+  Page(const std::string& after, size_t limit) : limit_(std::min(limit, kLongestPage)) {
+    if (after.empty()) return;
+    const char* end = after.data() + after.size();
+    int64_t time = 0;
+    const auto [rest, error] = std::from_chars(after.data(), end, time);
+    if (error != std::errc() || rest == end || *rest != '.') {
+      fail(Cause::kInvalid, "'after' must be the 'next' of an earlier page");
+    }
+    after_ = {time, decltype(Entry::id)::parse({rest + 1, end})};
+  }
+
+  void offer(int64_t unix_ms, const Entry& entry) {
+    ++total_;
+    const Key key(unix_ms, entry.id);
+    if (!after_ || key < *after_) candidates_.emplace_back(key, &entry);
+  }
+
+  template <typename Reply, typename Summaries>
+  void write(Reply& reply, Summaries& summaries) {
+    reply.set_total(total_);
+    const size_t count = std::min(limit_, candidates_.size());
+    std::ranges::partial_sort(candidates_, candidates_.begin() + count, std::greater<>(),
+                              &Candidate::first);
+    size_t written = 0;
+    for (size_t bytes = 0; written < count && bytes < kPageBytes; ++written) {
+      bytes += (*summaries.Add() = summarize(*candidates_[written].second)).ByteSizeLong();
+    }
+    if (written == 0 || written == candidates_.size()) return;
+    const auto& [time, id] = candidates_[written - 1].first;
+    reply.set_next(fmt::format("{}.{}", time, id));
+  }
+
+ private:
+  using Key = std::pair<int64_t, decltype(Entry::id)>;
+  using Candidate = std::pair<Key, const Entry*>;
+
+  size_t limit_;
+  std::optional<Key> after_;
+  uint64_t total_ = 0;
+  std::vector<Candidate> candidates_;
+};
+
+class MarkMatcher {
+ public:
+  MarkMatcher(const protocol::MarkFilter& filter, int64_t now_unix_ms)
+      : filter_(filter),
+        now_unix_ms_(now_unix_ms),
+        mark_(filter.mark()),
+        session_(filter.session()),
+        build_(filter.build()) {
+    limits::check_bytes("the search", filter.ByteSizeLong(), limits::kNoteBytes);
+    std::istringstream text(fold_case(filter.text()));
+    for (std::string word; text >> word;) words_.push_back(word);
+  }
+
+  bool matches(const Mark& mark) const {
+    return has_state(mark) && has_ids(mark) && has_names(mark) && has_age(mark) && has_facts(mark) &&
+           has_words(mark) && has_holder(mark);
+  }
+
+ private:
+  bool has_state(const Mark& mark) const {
+    if (!mark.state) return false;
+    if (filter_.states().empty()) return mark.state != MarkSummary::RELEASED;
+    return std::ranges::count(filter_.states(), *mark.state) > 0;
+  }
+  bool has_ids(const Mark& mark) const {
+    return mark_.matches(mark.id.view()) && session_.matches(mark.session.id()) &&
+           build_.matches(mark.session.build());
+  }
+  bool has_names(const Mark& mark) const {
+    return (filter_.tester().empty() || filter_.tester() == mark.info.tester()) &&
+           (filter_.room().empty() || filter_.room() == mark.session.room()) &&
+           (filter_.tag().empty() || std::ranges::count(mark.info.tags(), filter_.tag()) > 0);
+  }
+  bool has_age(const Mark& mark) const {
+    const uint64_t age_ms = std::max<int64_t>(now_unix_ms_ - mark.info.made_unix_ms(), 0);
+    return age_ms >= filter_.older_than_ms() &&
+           (filter_.newer_than_ms() == 0 || age_ms <= filter_.newer_than_ms());
+  }
+  // "diverged" finds "diverged: at step 7".
+  bool has_facts(const Mark& mark) const {
+    return std::ranges::all_of(filter_.facts(), [&](const auto& wanted) {
+      const std::string_view value = mark.fact(wanted.first);
+      return value == wanted.second ||
+             (wanted.first == "proof" && value.substr(0, value.find(':')) == wanted.second);
+    });
+  }
+  bool has_words(const Mark& mark) const {
+    return std::ranges::all_of(words_, [&](const std::string& word) {
+      return mark.words.find(word) != std::string::npos;
+    });
+  }
+  bool has_holder(const Mark& mark) const {
+    if (filter_.holder().empty()) return true;
+    return std::ranges::any_of(mark.holders(), [&](const Recorder* holder) {
+      return holder->info.machine() == filter_.holder() || holder->id.hex() == filter_.holder();
+    });
+  }
+
+  const protocol::MarkFilter& filter_;
+  int64_t now_unix_ms_;
+  Prefix<MarkId> mark_;
+  Prefix<SessionId> session_;
+  Prefix<BuildId> build_;
+  std::vector<std::string> words_;
+};
+
+class UsageByOwner {
+ public:
+  void add(const Mark& mark) {
+    const std::string_view owner = mark.fact("owner");
+    SearchMarks::Usage& usage = owners_[owner.empty() ? mark.info.tester() : owner];
+    usage.set_marks(usage.marks() + 1);
+    usage.set_bytes(usage.bytes() + bytes_of(mark));
+  }
+  void write(SearchMarks::Reply& reply) {
+    for (auto& [owner, usage] : owners_) {
+      usage.set_owner(std::string(owner));
+      *reply.add_usage() = std::move(usage);
+    }
+    std::stable_sort(reply.mutable_usage()->begin(), reply.mutable_usage()->end(),
+                     [](const auto& a, const auto& b) { return a.bytes() > b.bytes(); });
+  }
+
+ private:
+  std::map<std::string_view, SearchMarks::Usage> owners_;
+};
+
+bool is_named(const format::SessionInfo& session, const std::string& text) {
+  const auto names = {&session.room(), &session.game(), &session.map(), &session.machine()};
+  return std::ranges::any_of(names, [&](const std::string* name) {
+    return fold_case(*name).find(text) != std::string::npos;
+  });
+}
+
+}  // namespace
+
+SearchMarks::Reply search(const Index& index, const SearchMarks& request, int64_t now_unix_ms) {
+  const MarkMatcher matcher(request.filter(), now_unix_ms);
+  Page<Mark> page(request.after(), request.limit());
+  UsageByOwner usage;
+  for (const auto& [id, mark] : index.marks().all()) {
+    if (!matcher.matches(mark)) continue;
+    const format::Tombstone* release = mark.release();
+    page.offer(release != nullptr ? release->unix_ms() : mark.info.made_unix_ms(), mark);
+    if (request.usage()) usage.add(mark);
+  }
+  SearchMarks::Reply reply;
+  page.write(reply, *reply.mutable_marks());
+  usage.write(reply);
+  reply.set_silent_recorders(index.fleet().silent());
+  return reply;
+}
+
+SearchSessions::Reply search(const Index& index, const SearchSessions& request) {
+  limits::check_bytes("the search", request.ByteSizeLong(), limits::kNoteBytes);
+  const Prefix<SessionId> prefix(request.session());
+  const std::string text = fold_case(request.text());
+  Page<Session> page(request.after(), request.limit());
+  for (const auto& [id, session] : index.sessions().all()) {
+    const bool matches = prefix.matches(id.view()) && (!request.live() || session.live()) &&
+                         (text.empty() || is_named(session.info, text));
+    if (matches) page.offer(session.info.started_unix_ms(), session);
+  }
+  SearchSessions::Reply reply;
+  page.write(reply, *reply.mutable_sessions());
+  reply.set_silent_recorders(index.fleet().silent());
+  return reply;
+}
+
+}  // namespace tickrec::gateway

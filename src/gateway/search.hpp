@@ -1,0 +1,12 @@
+#pragma once
+
+#include "gateway/index.hpp"
+
+// Searches read the whole index, in memory, and build only the page that was asked for.
+namespace tickrec::gateway {
+
+protocol::SearchMarks::Reply search(const Index& index, const protocol::SearchMarks& request,
+                                    int64_t now_unix_ms);
+protocol::SearchSessions::Reply search(const Index& index, const protocol::SearchSessions& request);
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "format/records.hpp"
+#include "gateway/fleet.hpp"
+#include "gateway/step_set.hpp"
+
+namespace tickrec::gateway {
+
+struct Session {
+  // What one recorder has of it.
+  struct Part {
+    Recorder* recorder;
+    uint32_t listing = 0;  // The recorder's listing that last named it.
+    StepSet kept;
+    uint64_t bytes = 0;
+  };
+
+  SessionId id;
+  format::SessionInfo info;
+  std::vector<Part> parts;  // In order of recorder id.
+  Bytes report;
+
+  const Part* part_on(const Recorder& recorder) const;
+  bool streams_to(const Recorder& recorder) const {
+    return recorder.up() && recorder.streams.contains(id);
+  }
+  bool live() const;
+  // What recorders that are up can restore.
+  StepSet kept() const;
+};
+
+// Which recorders have which steps of which sessions. A session goes with its last part.
+class Sessions {
+ public:
+  void put(Recorder& recorder, const protocol::SessionEntry& entry, os::Time now);
+  void drop(Recorder& recorder, const SessionId& id);
+  // Drops what the recorder's newest listing has not named.
+  void drop_unlisted(Recorder& recorder);
+
+  const Session* find(const SessionId& id) const;
+  const std::map<SessionId, Session>& all() const { return sessions_; }
+
+ private:
+  std::map<SessionId, Session> sessions_;
+};
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,159 @@
+#include "gateway/summaries.hpp"
+
+#include <algorithm>
+
+#include "base/text.hpp"
+#include "gateway/timing.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+using protocol::GetStatus;
+using protocol::MarkSummary;
+
+constexpr double kWarningShare = 0.8;
+
+template <typename Message>
+void add_holders(Message& message, const KnownHold& hold) {
+  for (const Copy& copy : hold.copies) {
+    if (copy.counts()) *message.add_holders() = copy.recorder->info;
+  }
+}
+
+void warn_of_recorders(GetStatus::Reply& status, const Index& index) {
+  uint64_t held = 0;
+  uint64_t share = 0;
+  std::set<std::string_view> machines;
+  for (const Recorder* recorder : index.fleet().ring()) {
+    held += recorder->usage.held_bytes();
+    share += recorder->usage.share_bytes();
+    machines.insert(recorder->info.machine());
+  }
+  if (machines.size() < index.copies()) {
+    status.add_warnings(fmt::format(
+        "new marks cannot be saved: they need {} machines, and {} can take them", index.copies(),
+        machines.size()));
+  }
+  if (share > 0 && held >= kWarningShare * share) {
+    status.add_warnings(fmt::format(
+        "marks fill {}% of their share ({} of {}); see 'tickrec marks --usage' and 'tickrec release'",
+        100 * held / share, format_size(held), format_size(share)));
+  }
+  if (const unsigned silent = index.fleet().silent()) {
+    status.add_warnings(
+        fmt::format("{} of {} recorders cannot be heard", silent, index.fleet().all().size()));
+  }
+  for (const auto& [id, recorder] : index.fleet().all()) {
+    if (!recorder.up() || recorder.usage.trouble().empty()) continue;
+    status.add_warnings(fmt::format("the recorder at {} takes no new data: {}",
+                                    recorder.info.address(), recorder.usage.trouble()));
+  }
+}
+
+void warn_of_marks(GetStatus::Reply& status, const Marks& marks) {
+  const std::tuple<MarkState, const char*, const char*> troubles[] = {
+      {MarkSummary::SHORT, "short of copies", "short"},
+      {MarkSummary::UNREACHABLE, "out of reach", "unreachable"},
+      {MarkSummary::LOST, "lost", "lost"}};
+  for (const auto& [state, text, name] : troubles) {
+    if (marks.count(state) == 0) continue;
+    status.add_warnings(fmt::format("marks {}: {}; see 'tickrec marks --state {}'", text,
+                                    marks.count(state), name));
+  }
+}
+
+}  // namespace
+
+uint64_t bytes_of(const Mark& mark) {
+  uint64_t bytes = 0;
+  for (const KnownHold& hold : mark.holds) {
+    if (!hold.ended) bytes = std::max(bytes, hold.bytes);
+  }
+  return bytes;
+}
+
+MarkSummary summarize(const Mark& mark) {
+  MarkSummary summary;
+  *summary.mutable_mark() = mark.info;
+  summary.mutable_mark()->set_id(mark.id.bytes());
+  *summary.mutable_session() = mark.session;
+  summary.set_state(mark.state.value_or(MarkSummary::LOST));
+  summary.set_bytes(bytes_of(mark));
+  if (const KnownHold* window = mark.window()) {
+    *summary.mutable_steps() = format::to_steps(window->steps);
+    *summary.mutable_asked() = format::to_steps(window->asked);
+    summary.set_shortened(window->shortened);
+    add_holders(summary, *window);
+  }
+  for (const KnownFact& fact : mark.facts) {
+    (*summary.mutable_facts())[fact.record.key()] = fact.record.value();
+  }
+  if (mark.release() != nullptr) *summary.mutable_release() = *mark.release();
+  return summary;
+}
+
+protocol::DescribeMark::Reply describe(const Mark& mark) {
+  protocol::DescribeMark::Reply reply;
+  *reply.mutable_summary() = summarize(mark);
+  for (const KnownHold& hold : mark.holds) {
+    if (hold.ended) continue;
+    protocol::DescribeMark::Hold& described = *reply.add_holds();
+    described.set_id(hold.id.bytes());
+    described.set_purpose(hold.purpose);
+    *described.mutable_steps() = format::to_steps(hold.steps);
+    described.set_bytes(hold.bytes);
+    add_holders(described, hold);
+  }
+  std::stable_sort(reply.mutable_holds()->begin(), reply.mutable_holds()->end(),
+                   [](const auto& a, const auto& b) { return a.purpose() < b.purpose(); });
+  for (const KnownFact& fact : mark.facts) *reply.add_edits() = fact.record;
+  return reply;
+}
+
+protocol::SessionSummary summarize(const Session& session) {
+  protocol::SessionSummary summary;
+  *summary.mutable_session() = session.info;
+  summary.mutable_session()->set_id(session.id.bytes());
+  summary.set_report(session.report);
+  StepSet anywhere;
+  for (const Session::Part& part : session.parts) {
+    anywhere.add(part.kept);
+    summary.set_bytes(std::max(summary.bytes(), part.bytes));
+    if (part.recorder->up()) *summary.add_recorders() = part.recorder->info;
+    if (session.streams_to(*part.recorder)) *summary.add_streaming() = part.recorder->info;
+  }
+  const StepSet kept = session.kept();
+  const StepSet unreachable = anywhere.without(kept);
+  for (const StepRange steps : kept.ranges()) *summary.add_kept() = format::to_steps(steps);
+  for (const StepRange steps : unreachable.ranges()) {
+    *summary.add_unreachable() = format::to_steps(steps);
+  }
+  return summary;
+}
+
+GetStatus::Reply summarize(const Index& index, os::Time now) {
+  GetStatus::Reply status;
+  std::set<SessionId> live;
+  for (const auto& [id, recorder] : index.fleet().all()) {
+    protocol::RecorderStatus& entry = *status.add_recorders();
+    *entry.mutable_recorder() = recorder.info;
+    *entry.mutable_usage() = recorder.usage;
+    entry.set_up(recorder.up());
+    entry.set_silent_ms(recorder.up() ? 0 : (now - recorder.last_up) / 1ms);
+    entry.set_draining(recorder.draining);
+    if (!recorder.up()) continue;
+    entry.set_live_sessions(recorder.streams.size());
+    for (const auto& [session, grew] : recorder.streams) live.insert(session);
+  }
+  status.set_copies(index.copies());
+  for (int state = MarkSummary::State_MIN; state <= MarkSummary::State_MAX; ++state) {
+    (*status.mutable_marks())[state] = index.marks().count(static_cast<MarkState>(state));
+  }
+  status.set_sessions(index.sessions().all().size());
+  status.set_live_sessions(live.size());
+  warn_of_marks(status, index.marks());
+  warn_of_recorders(status, index);
+  return status;
+}
+
+}  // namespace tickrec::gateway

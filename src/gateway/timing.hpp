@@ -1,0 +1,29 @@
+#pragma once
+
+#include <chrono>
+
+// How long a gateway waits for things. None of it bears on safety: a wrong view of who is alive
+// costs a spare copy or a late answer, never a mark.
+namespace tickrec::gateway {
+
+using namespace std::chrono_literals;
+
+// Recorders report every second, so by now a new gateway has heard from all that can reach it.
+constexpr auto kWarmUp = 1300ms;
+// Without a report for this long, a recorder is silent.
+constexpr auto kSilence = 3s;
+// Repair leaves a silent recorder this long to come back, and a new hold to reach all its holders.
+constexpr auto kGrace = 20s;
+// After a partition or a pause, recorders come back one by one. The first to return is not asked to
+// repair what the others seem to lack until they have had this long to follow.
+constexpr auto kSettle = 3s;
+// A recorder that has been silent this long, and is no mark's last hope, is forgotten.
+constexpr auto kForget = 1h;
+// A session whose log has not grown on a recorder for this long is no longer streaming there.
+constexpr auto kStreamIdle = 5s;
+// A call to a recorder that takes longer is probably stuck, so another recorder is brought in.
+constexpr auto kPatience = 300ms;
+// The longest that a request waits. Callers give up after ten seconds.
+constexpr auto kRequestTime = 8s;
+
+}  // namespace tickrec::gateway
