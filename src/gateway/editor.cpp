@@ -4,6 +4,7 @@
 
 #include "base/limits.hpp"
 #include "base/log.hpp"
+#include "base/text.hpp"
 #include "gateway/scribe.hpp"
 #include "gateway/summaries.hpp"
 #include "gateway/timing.hpp"

@@ -18,7 +18,8 @@ void Gateway::serve_people() {
 Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gatekeeper)
     : host_(host),
       index_(host.loop, options.copies),
-      roll_call_(host, index_, options.data, options.peers),
+      roll_call_(host, index_, options.data),
+      peers_(host, index_, options.advertise.empty() ? options.listen : options.advertise, options.peers),
       placement_(host, index_),
       locator_(host, index_, roll_call_),
       repairer_(host, index_, roll_call_),
@@ -35,15 +36,20 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
       .token_revoked = [&gatekeeper](const std::string& token_id) { gatekeeper.revoke(token_id); }};
 
   server_.on<Inventory>(kServers, [this](const Caller&, const Inventory& inventory) {
-    return index_.hear(inventory, caught_up());
+    Inventory::Reply reply = index_.hear(inventory, caught_up());
+    peers_.name_gateways(reply);
+    return reply;
   });
-  server_.on<Roster>(kServers, [this](const Caller&, const Roster&) { return roll_call_.roster(); });
+  server_.on<Roster>(kServers, [this](const Caller&, const Roster& request) { return peers_.answer(request); });
   server_.on<Enlist>(kServers,
-                     [this](const Caller&, const Enlist& request) { return workers_.enlist(request); });
+                     [this](const Caller&, const Enlist& request) {
+ Enlist::Reply reply = workers_.enlist(request);
+ peers_.name_gateways(reply);
+ return reply; });
   server_.on<ListWorkers>(kReaders,
                           [this](const Caller&, const ListWorkers&) { return workers_.list(); });
   server_.on<Place>(kAnyone, [this](const Caller&, Place request) { return place(std::move(request)); });
-  serve_people<LocateMark, LocateSteps, SearchMarks, DescribeMark, SearchSessions, ReleaseMarks,
+  serve_people<LocateMark, LocateSteps, SearchMarks, DescribeMark, SearchSessions, DescribeSession, ReleaseMarks,
                EditMark, GetStatus, Drain, RevokeToken>();
 }
 
@@ -90,6 +96,14 @@ os::Task<SearchSessions::Reply> Gateway::ask(Caller caller, SearchSessions reque
   co_return search(index_, request);
 }
 
+os::Task<DescribeSession::Reply> Gateway::ask(Caller caller, DescribeSession request) {
+  co_await admit(caller, kReaders, "read sessions");
+  const SessionId id = co_await locator_.find_session(request.session());
+  DescribeSession::Reply reply;
+  *reply.mutable_summary() = summarize(*index_.sessions().find(id));
+  co_return reply;
+}
+
 os::Task<ReleaseMarks::Reply> Gateway::ask(Caller caller, ReleaseMarks request) {
   constexpr Roles kPeople{Role::kEngineer, Role::kOperator};
   co_await admit(caller, kPeople, "release marks");
@@ -123,6 +137,7 @@ os::Task<RevokeToken::Reply> Gateway::ask(Caller caller, RevokeToken request) {
 GetStatus::Reply Gateway::status() const {
   GetStatus::Reply status = summarize(index_, host_.loop.now());
   *status.mutable_repair() = repairer_.progress();
+  peers_.name_gateways(status);
   const ListWorkers::Reply workers = workers_.list();
   for (const ListWorkers::Worker& worker : workers.workers()) status.add_workers(worker.address());
   return status;

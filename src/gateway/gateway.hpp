@@ -5,6 +5,7 @@
 #include "gateway/editor.hpp"
 #include "gateway/index.hpp"
 #include "gateway/locator.hpp"
+#include "gateway/peers.hpp"
 #include "gateway/placement.hpp"
 #include "gateway/repairer.hpp"
 #include "gateway/roll_call.hpp"
@@ -15,7 +16,8 @@ namespace tickrec::gateway {
 
 struct GatewayOptions {
   os::Address listen;
-  std::vector<os::Address> peers;  // The other gateways. This one may be among them.
+  os::Address advertise;           // How others reach it. Empty: `listen`.
+  std::vector<os::Address> peers;  // Some of the other gateways. This one may be among them.
   os::Path data;                   // For the roster of recorders. It may be empty.
   unsigned copies = 3;
 };
@@ -38,6 +40,7 @@ class Gateway {
   os::Task<protocol::SearchMarks::Reply> ask(protocol::Caller caller, protocol::SearchMarks request);
   os::Task<protocol::DescribeMark::Reply> ask(protocol::Caller caller, protocol::DescribeMark request);
   os::Task<protocol::SearchSessions::Reply> ask(protocol::Caller caller, protocol::SearchSessions request);
+  os::Task<protocol::DescribeSession::Reply> ask(protocol::Caller caller, protocol::DescribeSession request);
   os::Task<protocol::ReleaseMarks::Reply> ask(protocol::Caller caller, protocol::ReleaseMarks request);
   os::Task<protocol::EditMark::Reply> ask(protocol::Caller caller, protocol::EditMark request);
   os::Task<protocol::GetStatus::Reply> ask(protocol::Caller caller, protocol::GetStatus request);
@@ -56,6 +59,7 @@ class Gateway {
   os::Host& host_;
   Index index_;
   RollCall roll_call_;
+  Peers peers_;
   Placement placement_;
   Locator locator_;
   Repairer repairer_;

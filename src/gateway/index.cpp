@@ -9,6 +9,7 @@ namespace tickrec::gateway {
 namespace {
 
 constexpr size_t kTombstonesInReply = 5000;
+constexpr uint64_t kLatestRepeat = 1024;  // An inventory from further back is of another stream.
 
 // Throws kInvalid before anything is changed, so that no inventory is ever applied in part.
 void check_ids(const protocol::Inventory& inventory) {
@@ -35,7 +36,7 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
 
   protocol::Inventory::Reply reply;
   const bool same_boot = recorder.listing > 0 && inventory.boot() == recorder.boot;
-  const bool repeated = same_boot && inventory.sequence() <= recorder.sequence;
+  const bool repeated = same_boot && recorder.sequence - inventory.sequence() < kLatestRepeat;
   const bool next = same_boot && inventory.sequence() == recorder.sequence + 1;
   if (!repeated && !next && !inventory.first()) {
     reply.set_start_over(true);

@@ -19,6 +19,8 @@ class Locator {
   os::Task<const Mark*> find_mark(std::string hex);
   // The same, but throws kNotFound if it was released.
   os::Task<const Mark*> find_unreleased_mark(std::string hex);
+  // It is in the index until the next wait.
+  os::Task<SessionId> find_session(std::string hex);
 
   os::Task<protocol::LocateMark::Reply> locate(protocol::LocateMark request);
   os::Task<protocol::LocateSteps::Reply> locate(protocol::LocateSteps request);
@@ -26,7 +28,6 @@ class Locator {
  private:
   os::Task<> wait_for_young_copies(const Mark& mark);
   os::Task<protocol::LocateMark::Reply> ask_holders(const Mark& mark);
-  os::Task<SessionId> find_session(std::string hex);
   os::Task<protocol::LocateSteps::Reply> ask_recorders(SessionId id, format::Steps steps);
 
   os::Host& host_;

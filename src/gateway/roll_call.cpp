@@ -4,27 +4,23 @@
 
 #include "base/log.hpp"
 #include "gateway/timing.hpp"
-#include "protocol/rpc.hpp"
 
 namespace tickrec::gateway {
 namespace {
 
 constexpr auto kLongestCatchUp = 6s;  // For recorders on the roster that say nothing at all.
 constexpr auto kTwoReports = 2500ms;
-constexpr auto kRosterPeriod = 10s;
 constexpr const char* kRosterFile = "roster";
 
-protocol::Roster::Reply roster_of(const Fleet& fleet, bool only_up) {
+protocol::Roster::Reply roster_of(const Fleet& fleet) {
   protocol::Roster::Reply roster;
-  for (const auto& [id, recorder] : fleet.all()) {
-    if (recorder.up() || !only_up) *roster.add_recorders() = recorder.info;
-  }
+  for (const auto& [id, recorder] : fleet.all()) *roster.add_recorders() = recorder.info;
   return roster;
 }
 
 }  // namespace
 
-RollCall::RollCall(os::Host& host, Index& index, os::Path folder, std::vector<os::Address> peers)
+RollCall::RollCall(os::Host& host, Index& index, os::Path folder)
     : host_(host),
       index_(index),
       folder_(std::move(folder)),
@@ -35,7 +31,6 @@ RollCall::RollCall(os::Host& host, Index& index, os::Path folder, std::vector<os
     load_roster();
     tasks_.spawn(keep_roster());
   }
-  for (os::Address& peer : peers) tasks_.spawn(compare_with(std::move(peer)));
   tasks_.spawn(watch());
 }
 
@@ -99,20 +94,6 @@ os::Task<unsigned> RollCall::wait_for(std::function<bool()> known) {
   co_return std::max<unsigned>(awaited.size(), index_.fleet().silent());
 }
 
-// Only those that are up, or gateways would remind each other of a dead recorder for ever.
-protocol::Roster::Reply RollCall::roster() const { return roster_of(index_.fleet(), true); }
-
-os::Task<> RollCall::compare_with(os::Address peer) {
-  for (;;) {
-    const protocol::Roster request;
-    auto roster = co_await os::attempt(protocol::call(host_, peer, request, kRosterPeriod));
-    if (roster) {
-      for (const protocol::RecorderInfo& recorder : roster->recorders()) index_.expect(recorder);
-    }
-    co_await os::sleep(host_.loop, kRosterPeriod);
-  }
-}
-
 // The file is the roster's SHA-256 and then the roster. One that cannot be read is only a cache lost.
 void RollCall::load_roster() {
   host_.disk.make_folder(folder_);
@@ -127,7 +108,7 @@ void RollCall::load_roster() {
 os::Task<> RollCall::keep_roster() {
   for (Bytes saved;;) {
     co_await os::sleep(host_.loop, 2s);
-    Bytes roster = roster_of(index_.fleet(), false).SerializeAsString();
+    Bytes roster = roster_of(index_.fleet()).SerializeAsString();
     if (roster == saved) continue;
     const auto outcome = co_await os::attempt(save_roster(roster));
     if (outcome) {

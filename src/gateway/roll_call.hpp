@@ -13,11 +13,11 @@ namespace tickrec::gateway {
 // Decides when the index is complete enough to answer from.
 //
 // A gateway cannot miss a recorder that it has never heard of, so it keeps a roster of them in its
-// data folder and compares it with its peers'.
+// data folder. Its peers name others.
 class RollCall {
  public:
   // `folder` may be empty, for a gateway that keeps nothing.
-  RollCall(os::Host& host, Index& index, os::Path folder, std::vector<os::Address> peers);
+  RollCall(os::Host& host, Index& index, os::Path folder);
 
   // True once the recorders have reported, or been waited for long enough. It then stays true.
   bool caught_up() const { return caught_up_; }
@@ -30,12 +30,9 @@ class RollCall {
   // had time to. Returns how many have not: if `known()` is false, only 0 makes that certain.
   os::Task<unsigned> wait_for(std::function<bool()> known);
 
-  protocol::Roster::Reply roster() const;
-
  private:
   os::Task<> watch();
   bool enough_reported() const;
-  os::Task<> compare_with(os::Address peer);
   os::Task<> keep_roster();
   void load_roster();
   os::Task<> save_roster(Bytes roster);

@@ -43,8 +43,10 @@ void Sessions::put(Recorder& recorder, const protocol::SessionEntry& entry, os::
     recorder.streams[id] = now;
   }
   // A recorder that the room has left keeps an old report.
-  const bool newest = part->kept.last() >= session.kept().last();
-  if (!entry.report().empty() && (newest || session.report.empty())) session.report = entry.report();
+  format::Report report;
+  if (report.ParseFromString(entry.report()) && report.number() > session.report.number()) {
+    session.report = std::move(report);
+  }
 }
 
 void Sessions::drop(Recorder& recorder, const SessionId& id) {

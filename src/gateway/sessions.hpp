@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "format/records.hpp"
+#include "format/report.pb.h"
 #include "gateway/fleet.hpp"
 #include "gateway/step_set.hpp"
 
@@ -21,7 +22,7 @@ struct Session {
   SessionId id;
   format::SessionInfo info;
   std::vector<Part> parts;  // In order of recorder id.
-  Bytes report;
+  format::Report report;
 
   const Part* part_on(const Recorder& recorder) const;
   bool streams_to(const Recorder& recorder) const {

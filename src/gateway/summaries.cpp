@@ -20,6 +20,18 @@ void add_holders(Message& message, const KnownHold& hold) {
   }
 }
 
+void add_report(GetStatus::Ticks& ticks, const format::Report& report) {
+  if (report.number() == 0) return;
+  ticks.set_rooms(ticks.rooms() + 1);
+  ticks.set_steps(ticks.steps() + report.steps());
+  ticks.set_steps_over_2ms(ticks.steps_over_2ms() + report.steps_over_2ms());
+  ticks.set_unhashed_steps(ticks.unhashed_steps() + report.unhashed_steps());
+  ticks.set_unlogged_steps(ticks.unlogged_steps() + report.unlogged_steps());
+  ticks.set_screenshots_dropped(ticks.screenshots_dropped() + report.screenshots_dropped());
+  ticks.set_added_p999_us(std::max(ticks.added_p999_us(), report.added_p999_us()));
+  ticks.set_added_max_us(std::max(ticks.added_max_us(), report.added_max_us()));
+}
+
 void warn_of_recorders(GetStatus::Reply& status, const Index& index) {
   uint64_t held = 0;
   uint64_t share = 0;
@@ -114,7 +126,7 @@ protocol::SessionSummary summarize(const Session& session) {
   protocol::SessionSummary summary;
   *summary.mutable_session() = session.info;
   summary.mutable_session()->set_id(session.id.bytes());
-  summary.set_report(session.report);
+  if (session.report.number() > 0) *summary.mutable_report() = session.report;
   StepSet anywhere;
   for (const Session::Part& part : session.parts) {
     anywhere.add(part.kept);
@@ -151,6 +163,9 @@ GetStatus::Reply summarize(const Index& index, os::Time now) {
   }
   status.set_sessions(index.sessions().all().size());
   status.set_live_sessions(live.size());
+  for (const SessionId& session : live) {
+    add_report(*status.mutable_ticks(), index.sessions().find(session)->report);
+  }
   warn_of_marks(status, index.marks());
   warn_of_recorders(status, index);
   return status;

@@ -1,0 +1,1 @@
+tickrec_library(api LINKS tickrec_gateway)

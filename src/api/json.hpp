@@ -1,0 +1,35 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string_view>
+
+#include "gateway/marker.hpp"
+#include "protocol/gateway.pb.h"
+
+// The gateway's answers as JSON. Commands and the HTTP API print the same, and docs/api.md has it.
+namespace tickrec::api {
+
+using Json = nlohmann::ordered_json;
+
+Json to_json(const format::Steps& steps);
+Json to_json(const protocol::MarkSummary& mark);
+Json to_json(const protocol::SearchMarks::Reply& reply);
+Json to_json(const protocol::DescribeMark::Reply& reply);
+Json to_json(const protocol::SessionSummary& session);
+Json to_json(const protocol::SearchSessions::Reply& reply);
+Json to_json(const protocol::ReleaseMarks::Reply& reply, bool dry_run);
+Json to_json(const protocol::GetStatus::Reply& status);
+Json to_json(const protocol::Drain::Reply& reply);
+Json to_json(const gateway::Marked& marked);
+
+std::string_view name_of(protocol::MarkSummary::State state);
+std::string_view name_of(format::MarkInfo::Origin origin);
+std::string_view name_of(format::Hold::Purpose purpose);
+std::string_view name_of(format::Piece::Kind kind);
+
+// "saved" until a worker has re-run the mark, then "verified", "diverged" or "failed".
+std::string proof_of(const protocol::MarkSummary& mark);
+// The steps between those that are kept, other than the ones that are only out of reach.
+std::vector<format::Steps> gaps_of(const protocol::SessionSummary& session);
+
+}  // namespace tickrec::api

@@ -1,0 +1,128 @@
+#include <nlohmann/json.hpp>
+
+#include "api/json.hpp"
+#include "base/text.hpp"
+#include "cli/mark_choice.hpp"
+#include "cli/table.hpp"
+
+namespace tickrec::cli {
+namespace {
+
+using protocol::MarkSummary;
+using protocol::SearchMarks;
+
+// Trouble with its copies is what matters most, and then its proof.
+std::string condition_of(const MarkSummary& mark) {
+  if (mark.has_release()) return "released by " + mark.release().by();
+  if (mark.state() != MarkSummary::HELD) return std::string(api::name_of(mark.state()));
+  return api::proof_of(mark);
+}
+
+struct Marks {
+  std::vector<std::string> words;
+  MarkChoice choice;
+  uint64_t limit = 50;
+  bool usage = false;
+
+  void declare(Arguments& arguments) {
+    arguments.optional("WORDS", words, "The same as --text");
+    choice.declare(arguments);
+    arguments.optional("--limit", limit, "How many to list, newest first; 0 for all (default: 50)");
+    arguments.flag("--usage", usage, "Add them up by owner instead of listing them");
+  }
+
+  Exit run(Context& context) const {
+    SearchMarks request;
+    *request.mutable_filter() = choice.filter();
+    for (const std::string& word : words) *request.mutable_filter()->mutable_text() += " " + word;
+    request.set_usage(usage);
+    const SearchMarks::Reply found =
+        usage ? context.ask(request) : search_marks(context, request.filter(), limit);
+    if (context.json()) {
+      Context::print(api::to_json(found));
+      return Exit::kOk;
+    }
+    if (found.total() == 0) {
+      fmt::print("No marks{}.\n", choice.empty() && words.empty() ? "" : " match");
+    } else if (usage) {
+      print_usage(found);
+    } else {
+      print_marks(found, context.host().loop.unix_ms());
+    }
+    warn_of_silence(found.silent_recorders());
+    return Exit::kOk;
+  }
+
+  static void print_marks(const SearchMarks::Reply& found, int64_t now_unix_ms) {
+    Table table;
+    table.add({"MARK", "MADE", "ROOM", "STEP", "TESTER", "STATE", "NOTE"});
+    for (const MarkSummary& summary : found.marks()) {
+      const format::MarkInfo& mark = summary.mark();
+      const bool seen = !mark.session().empty();
+      table.add({short_id(mark.id()), seen ? ago(mark.made_unix_ms(), now_unix_ms) : "",
+                 summary.session().room(), seen ? std::to_string(mark.step()) : "", mark.tester(),
+                 condition_of(summary), mark.note()});
+    }
+    table.print();
+    if (!found.next().empty()) {
+      fmt::print("The newest {} of {}. --limit 0 lists all.\n", found.marks_size(), found.total());
+    }
+  }
+
+  static void print_usage(const SearchMarks::Reply& found) {
+    Table table;
+    table.add({"OWNER", "MARKS", "SIZE"});
+    for (const SearchMarks::Usage& owner : found.usage()) {
+      table.add({owner.owner(), std::to_string(owner.marks()), format_size(owner.bytes())});
+    }
+    table.print();
+    fmt::print("Marks share bytes, so see what a release would free with 'tickrec release --dry-run'.\n");
+  }
+};
+
+struct Sessions {
+  std::string text;
+  bool live = false;
+  uint64_t limit = 50;
+
+  void declare(Arguments& arguments) {
+    arguments.optional("TEXT", text, "Part of the name of its room, game, map or machine");
+    arguments.flag("--live", live, "Only rooms that are running");
+    arguments.optional("--limit", limit, "How many to list, newest first; 0 for all (default: 50)");
+  }
+
+  Exit run(Context& context) const {
+    protocol::SearchSessions request;
+    request.set_text(text);
+    request.set_live(live);
+    const auto found =
+        read_pages(context, request, limit, [](auto& reply) { return reply.mutable_sessions(); });
+    if (context.json()) {
+      Context::print(api::to_json(found));
+      return Exit::kOk;
+    }
+    Table table;
+    table.add({"SESSION", "STARTED", "ROOM", "MAP", "STATE", "STEPS KEPT"});
+    for (const protocol::SessionSummary& summary : found.sessions()) {
+      const format::SessionInfo& session = summary.session();
+      const char* ended = summary.recorders().empty() ? "unreachable" : "ended";
+      table.add({short_id(session.id()), ago(session.started_unix_ms(), context.host().loop.unix_ms()),
+                 session.room(), session.map(), summary.streaming().empty() ? ended : "live",
+                 step_list(summary.kept())});
+    }
+    found.total() == 0 ? fmt::print("No sessions.\n") : table.print();
+    if (!found.next().empty()) {
+      fmt::print("The newest {} of {}. --limit 0 lists all.\n", found.sessions_size(), found.total());
+    }
+    warn_of_silence(found.silent_recorders());
+    return Exit::kOk;
+  }
+};
+
+const Registered<Marks> kMarks("marks", "List and search marks",
+                               "tickrec marks damage --tester ana --newer-than 2d");
+const Registered<Sessions> kSessions("sessions", "List sessions, and the steps of each that remain",
+                                     "tickrec sessions --live");
+
+}  // namespace
+}  // namespace tickrec::cli

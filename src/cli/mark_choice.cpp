@@ -1,0 +1,46 @@
+#include "cli/mark_choice.hpp"
+
+#include <algorithm>
+
+#include "api/mark_filter.hpp"
+
+namespace tickrec::cli {
+
+void MarkChoice::declare(Arguments& arguments, std::string_view except) {
+  for (const api::FilterKey& key : api::filter_keys()) {
+    if (key.name == except) continue;
+    arguments.optional(protocol::setting_flag(key.name), given_[key.name], key.help);
+  }
+}
+
+bool MarkChoice::empty() const {
+  return std::ranges::none_of(given_, [](const auto& entry) { return entry.second.has_value(); });
+}
+
+protocol::MarkFilter MarkChoice::filter() const {
+  std::map<std::string, std::string> given;
+  for (const auto& [key, text] : given_) {
+    if (text) given[key] = *text;
+  }
+  return api::parse_filter(given);
+}
+
+protocol::SearchMarks::Reply search_marks(Context& context, const protocol::MarkFilter& filter,
+                                          uint64_t limit) {
+  protocol::SearchMarks request;
+  *request.mutable_filter() = filter;
+  return read_pages(context, request, limit, [](auto& reply) { return reply.mutable_marks(); });
+}
+
+bool names_session(Context& context, const std::string& id) {
+  if (id.size() >= 2 * MarkId::kSize) return id.size() > 2 * MarkId::kSize;
+  protocol::SearchSessions sessions;
+  sessions.set_session(id);
+  if (id.empty() || context.ask(sessions).total() == 0) return false;
+  protocol::SearchMarks marks;
+  marks.mutable_filter()->set_mark(id);
+  if (context.ask(marks).total() == 0) return true;
+  fail(Cause::kInvalid, "{} could mean a mark or a session; give more digits", id);
+}
+
+}  // namespace tickrec::cli

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "cli/command.hpp"
+#include "protocol/gateway.pb.h"
+
+namespace tickrec::cli {
+
+// The flags by which a command chooses marks: --text, --tester, --tag, --older-than and so on.
+class MarkChoice {
+ public:
+  // `except` names a flag that the command needs for something else, such as "build".
+  void declare(Arguments& arguments, std::string_view except = "");
+  bool empty() const;
+  protocol::MarkFilter filter() const;
+
+ private:
+  std::map<std::string, std::optional<std::string>> given_;
+};
+
+// Reads a list page by page into one reply, up to `limit` entries, or all if that is 0.
+// `entries(reply)` gives a pointer to its list.
+template <typename Request, typename Entries>
+typename Request::Reply read_pages(Context& context, Request request, uint64_t limit,
+                                   Entries entries) {
+  typename Request::Reply all;
+  do {
+    const uint64_t left = limit == 0 ? UINT32_MAX : limit - entries(all)->size();
+    request.set_limit(std::min<uint64_t>(left, UINT32_MAX));
+    request.set_after(all.next());
+    typename Request::Reply page = context.ask(request);
+    entries(all)->MergeFrom(*entries(page));
+    entries(page)->Swap(entries(all));
+    all = std::move(page);
+  } while (!all.next().empty() && (limit == 0 || std::cmp_less(entries(all)->size(), limit)));
+  return all;
+}
+
+// The newest `limit` marks that match, or all if that is 0.
+protocol::SearchMarks::Reply search_marks(Context& context, const protocol::MarkFilter& filter,
+                                          uint64_t limit = 0);
+
+// Whether an id that someone typed is a session's rather than a mark's. Throws kInvalid if it is both.
+bool names_session(Context& context, const std::string& id);
+
+}  // namespace tickrec::cli

@@ -1,0 +1,96 @@
+#include <nlohmann/json.hpp>
+
+#include "api/json.hpp"
+#include "base/text.hpp"
+#include "cli/mark_choice.hpp"
+#include "cli/table.hpp"
+#include "gateway/marker.hpp"
+
+namespace tickrec::cli {
+namespace {
+
+struct Mark {
+  std::string id;
+  std::optional<uint64_t> step;
+  std::string before = "30s";
+  std::string after = "0s";
+  std::string note;
+  std::vector<std::string> tags;
+
+  void declare(Arguments& arguments) {
+    arguments.required("ID", id, "A session to mark, or a mark to widen");
+    arguments.optional("--step", step, "The step to mark (default: the newest)");
+    arguments.optional("--before", before, "How much to keep before it (default: 30s)");
+    arguments.optional("--after", after, "How much to keep after it (default: none)");
+    arguments.optional("--note", note, "What happened");
+    arguments.optional("--tag", tags, "A word to find it by; may be repeated");
+  }
+
+  Exit run(Context& context) const {
+    const gateway::Window window{parse_duration(before), parse_duration(after)};
+    gateway::Marker marker(context.host(), context.gateways(), context.settings().copies);
+    const bool is_new = step || names_session(context, id);
+    if (!is_new && !(note.empty() && tags.empty())) {
+      fail(Cause::kInvalid, "a mark's note and tags never change; see 'tickrec edit'");
+    }
+    const std::optional<Step> marked_step = step ? std::optional(Step(*step)) : std::nullopt;
+    Context::progress("Saving...");
+    const gateway::Marked marked = context.run(
+        is_new ? marker.mark(id, marked_step, info(context), window) : marker.widen(id, window));
+    Context::progress("");
+    if (context.json()) {
+      Context::print(api::to_json(marked));
+      return Exit::kOk;
+    }
+    const format::Hold& hold = marked.hold;
+    fmt::print("Mark {} keeps {}, on {}.\n", to_hex(hold.mark().id()), format::to_range(hold.steps()),
+               printable(machine_list(marked.holders)));
+    if (!hold.shortened().empty()) fmt::print("It is shortened: {}.\n", printable(hold.shortened()));
+    return Exit::kOk;
+  }
+
+  format::MarkInfo info(Context& context) const {
+    format::MarkInfo mark;
+    mark.set_note(note);
+    mark.set_tester(protocol::read_token(context.settings().credentials.token).name);
+    mark.mutable_tags()->Add(tags.begin(), tags.end());
+    return mark;
+  }
+};
+
+struct Edit {
+  std::string mark;
+  std::map<std::string, std::optional<std::string>> facts;
+
+  void declare(Arguments& arguments) {
+    arguments.required("MARK", mark, "A mark's id, or its first few digits");
+    arguments.optional("--owner", facts["owner"], "Who is looking into it; '' clears it");
+    arguments.optional("--status", facts["status"], "Such as open, fixed or duplicate");
+    arguments.optional("--ticket", facts["ticket"], "A link to its ticket");
+  }
+
+  Exit run(Context& context) const {
+    protocol::EditMark request;
+    request.set_mark(mark);
+    request.set_nonce(context.host().random());
+    for (const auto& [key, value] : facts) {
+      if (value) (*request.mutable_facts())[key] = *value;
+    }
+    if (request.facts().empty()) fail(Cause::kInvalid, "give --owner, --status or --ticket");
+    const protocol::MarkSummary edited = context.ask(request).summary();
+    if (context.json()) {
+      Context::print(api::to_json(edited));
+    } else {
+      fmt::print("Saved the edit to mark {}.\n", to_hex(edited.mark().id()));
+    }
+    return Exit::kOk;
+  }
+};
+
+const Registered<Mark> kMark("mark", "Mark a moment of a session, or widen a mark",
+                             "tickrec mark 7be0c1 --step 5400 --note 'the bridge fell twice'");
+const Registered<Edit> kEdit("edit", "Set a mark's owner, status or ticket",
+                             "tickrec edit 3fa9c2 --owner ana --status fixed");
+
+}  // namespace
+}  // namespace tickrec::cli

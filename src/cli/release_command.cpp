@@ -1,0 +1,109 @@
+#include <unistd.h>
+
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "api/json.hpp"
+#include "base/text.hpp"
+#include "cli/mark_choice.hpp"
+#include "cli/table.hpp"
+
+namespace tickrec::cli {
+namespace {
+
+using protocol::ReleaseMarks;
+
+constexpr int kMarksInRequest = 2000;
+
+std::string count_of(int marks) { return fmt::format("{} mark{}", marks, marks == 1 ? "" : "s"); }
+
+std::string forecast(const ReleaseMarks::Reply& weighed) {
+  return fmt::format("Releasing {} would free {}{}, counting all copies.",
+                     count_of(weighed.marks_size()), weighed.silent_recorders() > 0 ? "at least " : "",
+                     format_size(weighed.freed_bytes()));
+}
+
+void confirm(const ReleaseMarks::Reply& weighed) {
+  if (::isatty(STDIN_FILENO) != 1) {
+    fail(Cause::kRefused, "{} Add --yes to do it.", forecast(weighed));
+  }
+  fmt::print(stderr, "{} It cannot be undone. Go on? [y/N] ", forecast(weighed));
+  std::string answer;
+  std::getline(std::cin, answer);
+  if (answer != "y" && answer != "Y" && answer != "yes") fail(Cause::kRefused, "nothing was released");
+}
+
+ReleaseMarks::Reply release_in_batches(Context& context, const std::vector<std::string>& marks) {
+  ReleaseMarks::Reply released;
+  for (auto next = marks.begin(); next != marks.end();) {
+    ReleaseMarks request;
+    while (next != marks.end() && request.marks_size() < kMarksInRequest) request.add_marks(*next++);
+    released.MergeFrom(context.ask(request));
+    Context::progress(fmt::format("Released {} of {}", released.marks_size(), marks.size()));
+  }
+  Context::progress("");
+  return released;
+}
+
+struct Release {
+  std::vector<std::string> named;
+  MarkChoice choice;
+  bool all = false;
+  bool dry_run = false;
+  bool yes = false;
+
+  void declare(Arguments& arguments) {
+    arguments.optional("MARK", named, "Marks' ids; or choose them with the flags of 'tickrec marks'");
+    choice.declare(arguments);
+    arguments.flag("--all", all, "Every mark");
+    arguments.flag("--dry-run", dry_run, "Only say how many bytes it would free");
+    arguments.flag("--yes", yes, "Do not ask first");
+  }
+
+  Exit run(Context& context) const {
+    const bool bulk = all || !choice.empty();
+    if (bulk == !named.empty()) {
+      fail(Cause::kInvalid, "give either marks' ids, or flags such as --older-than 30d");
+    }
+    const std::vector<std::string> marks = bulk ? chosen(context) : named;
+    const std::optional<ReleaseMarks::Reply> weighed =
+        bulk || dry_run ? std::optional(weigh(context, marks)) : std::nullopt;
+    if (dry_run) {
+      context.json() ? Context::print(api::to_json(*weighed, true))
+                     : fmt::print("{}\n", forecast(*weighed));
+      return Exit::kOk;
+    }
+    if (bulk && !yes && !marks.empty()) confirm(*weighed);
+
+    const ReleaseMarks::Reply released = release_in_batches(context, marks);
+    Json json = api::to_json(released, false);
+    if (weighed) json["freed_bytes"] = weighed->freed_bytes();
+    const std::string freed = weighed ? ", which frees " + format_size(weighed->freed_bytes()) : "";
+    context.json() ? Context::print(json)
+                   : fmt::print("Released {}{}.\n", count_of(released.marks_size()), freed);
+    return Exit::kOk;
+  }
+
+  std::vector<std::string> chosen(Context& context) const {
+    const protocol::SearchMarks::Reply found = search_marks(context, choice.filter());
+    std::vector<std::string> marks;
+    for (const protocol::MarkSummary& summary : found.marks()) {
+      if (!summary.has_release()) marks.push_back(to_hex(summary.mark().id()));
+    }
+    return marks;
+  }
+
+  // In one request, since bytes that the marks share are freed only if all of them go.
+  static ReleaseMarks::Reply weigh(Context& context, const std::vector<std::string>& marks) {
+    ReleaseMarks request;
+    request.mutable_marks()->Add(marks.begin(), marks.end());
+    request.set_dry_run(true);
+    return context.ask(request);
+  }
+};
+
+const Registered<Release> kRelease("release", "Let marks go, so that their space can be used again",
+                                   "tickrec release --status fixed --older-than 30d --dry-run");
+
+}  // namespace
+}  // namespace tickrec::cli

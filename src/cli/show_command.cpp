@@ -1,0 +1,140 @@
+#include <cstring>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "api/json.hpp"
+#include "base/text.hpp"
+#include "cli/mark_choice.hpp"
+#include "cli/table.hpp"
+
+namespace tickrec::cli {
+namespace {
+
+using protocol::DescribeMark;
+using protocol::SessionSummary;
+
+void add_room(Table& fields, const format::SessionInfo& session) {
+  fields.add_field("room", session.room());
+  fields.add_field("game", session.game());
+  fields.add_field("map", session.map());
+  fields.add_field("build", short_id(session.build()));
+  fields.add_field("revision", session.revision());
+}
+
+void print_holds(const DescribeMark::Reply& reply) {
+  if (reply.holds().empty()) return;
+  Table holds;
+  holds.add({"HOLD", "STEPS", "SIZE", "HELD BY"});
+  for (const DescribeMark::Hold& hold : reply.holds()) {
+    holds.add({std::string(api::name_of(hold.purpose())), step_list(std::array{hold.steps()}),
+               format_size(hold.bytes()), machine_list(hold.holders())});
+  }
+  fmt::print("\n");
+  holds.print("  ");
+}
+
+void print_mark(const DescribeMark::Reply& reply, int64_t now_unix_ms) {
+  const protocol::MarkSummary& summary = reply.summary();
+  const format::MarkInfo& mark = summary.mark();
+  fmt::print("Mark {} ({})\n", to_hex(mark.id()), api::name_of(summary.state()));
+  Table fields;
+  if (summary.has_release()) {
+    fields.add_field("released", fmt::format("{} by {}", ago(summary.release().unix_ms(), now_unix_ms),
+                                             summary.release().by()));
+  }
+  if (!mark.session().empty()) {
+    fields.add_field("note", mark.note());
+    fields.add_field("tester", mark.tester());
+    fields.add_field("made", fmt::format("{} ({})", ago(mark.made_unix_ms(), now_unix_ms),
+                                         api::name_of(mark.origin())));
+    fields.add_field("tags", fmt::format("{}", fmt::join(mark.tags(), ", ")));
+    fields.add_field("session", to_hex(mark.session()));
+    fields.add_field("step", std::to_string(mark.step()));
+    add_room(fields, summary.session());
+  }
+  if (summary.has_steps()) {
+    fields.add_field("guaranteed", fmt::format("{}", format::to_range(summary.steps())));
+    fields.add_field("shortened", summary.shortened());
+  }
+  for (const auto& [key, value] : std::map(summary.facts().begin(), summary.facts().end())) {
+    fields.add_field(key, value);
+  }
+  if (mark.signal() != 0) fields.add_field("signal", ::strsignal(mark.signal()));
+  std::istringstream backtrace(mark.backtrace());
+  for (std::string line, label = "backtrace"; std::getline(backtrace, line); label.clear()) {
+    fields.add_field(label, line);
+  }
+  fields.print("  ");
+  print_holds(reply);
+  if (!summary.has_release()) fmt::print("\nTo re-run it: tickrec rerun {}\n", short_id(mark.id()));
+}
+
+void add_report(Table& fields, const format::Report& report) {
+  fields.add_field("added to a step",
+                   fmt::format("median {} us, p99.9 {} us, worst {} us; {} of {} steps over 2 ms",
+                               report.added_p50_us(), report.added_p999_us(), report.added_max_us(),
+                               report.steps_over_2ms(), report.steps()));
+  const std::pair<const char*, uint64_t> losses[] = {
+      {"screenshots dropped", report.screenshots_dropped()},
+      {"client frames dropped", report.frames_dropped()},
+      {"shortcuts dropped", report.shortcuts_dropped()},
+      {"bases dropped", report.bases_dropped()},
+      {"unhashed steps", report.unhashed_steps()},
+      {"unlogged steps", report.unlogged_steps()},
+      {"uplink restarts", report.uplink_restarts()}};
+  for (const auto& [label, count] : losses) {
+    if (count > 0) fields.add_field(label, std::to_string(count));
+  }
+}
+
+void print_session(const SessionSummary& summary, int64_t now_unix_ms) {
+  const format::SessionInfo& session = summary.session();
+  fmt::print("Session {}{}\n", to_hex(session.id()), summary.streaming().empty() ? "" : " (live)");
+  Table fields;
+  add_room(fields, session);
+  fields.add_field("machine", session.machine());
+  fields.add_field("started", ago(session.started_unix_ms(), now_unix_ms));
+  fields.add_field("taken over from", to_hex(session.parent_session()));
+  fields.add_field("world", format_size(session.world_bytes()));
+  fields.add_field("steps kept", step_list(summary.kept()));
+  if (const auto gaps = api::gaps_of(summary); !gaps.empty()) {
+    fields.add_field("steps not kept", step_list(gaps));
+  }
+  if (!summary.unreachable().empty()) {
+    fields.add_field("out of reach", step_list(summary.unreachable()));
+  }
+  fields.add_field("stored on", machine_list(summary.recorders()));
+  fields.add_field("streaming to", machine_list(summary.streaming()));
+  if (summary.has_report()) add_report(fields, summary.report());
+  fields.print("  ");
+  fmt::print("\nIts marks: tickrec marks --session {}\n", short_id(session.id()));
+}
+
+struct Show {
+  std::string id;
+
+  void declare(Arguments& arguments) {
+    arguments.required("ID", id, "A mark's or a session's id, or its first few digits");
+  }
+
+  Exit run(Context& context) const {
+    const int64_t now_unix_ms = context.host().loop.unix_ms();
+    if (names_session(context, id)) {
+      protocol::DescribeSession request;
+      request.set_session(id);
+      const SessionSummary session = context.ask(request).summary();
+      context.json() ? Context::print(api::to_json(session)) : print_session(session, now_unix_ms);
+    } else {
+      DescribeMark request;
+      request.set_mark(id);
+      const DescribeMark::Reply mark = context.ask(request);
+      context.json() ? Context::print(api::to_json(mark)) : print_mark(mark, now_unix_ms);
+    }
+    return Exit::kOk;
+  }
+};
+
+const Registered<Show> kShow("show", "Describe a mark or a session", "tickrec show 3fa9c2");
+
+}  // namespace
+}  // namespace tickrec::cli

@@ -1,0 +1,177 @@
+#include "gateway/marker.hpp"
+
+#include <algorithm>
+
+#include "base/limits.hpp"
+#include "format/window.hpp"
+#include "protocol/fetcher.hpp"
+#include "protocol/hold_maker.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+using format::Hold;
+using format::Piece;
+using protocol::HoldResult;
+using protocol::LocateSteps;
+
+constexpr int kTriesAgainstEviction = 5;
+
+void check_limits(const format::MarkInfo& mark) {
+  limits::check_bytes("the note", mark.note().size(), limits::kNoteBytes);
+  limits::check_bytes("the tester's name", mark.tester().size(), limits::kNameBytes);
+  if (static_cast<uint64_t>(mark.tags_size()) > limits::kTags) {
+    fail(Cause::kInvalid, "a mark has up to {} tags", limits::kTags);
+  }
+  for (const std::string& tag : mark.tags()) {
+    limits::check_bytes("a tag", tag.size(), limits::kNameBytes);
+  }
+}
+
+StepRange steps_of(Window window, Step marked, const protocol::SessionSummary& summary) {
+  const auto steps = [&](std::chrono::milliseconds time) -> uint64_t {
+    return time.count() * summary.session().steps_per_second() / 1000;
+  };
+  Step last = marked;
+  for (const format::Steps& kept : summary.kept()) {
+    const StepRange range = format::to_range(kept);
+    if (range.contains(marked)) last = std::min(range.last, marked + steps(window.after));
+  }
+  const Step start(summary.session().first_step());
+  return {std::max(marked - steps(window.before), std::min(start, marked)), last};
+}
+
+os::Task<std::vector<Bytes>> fetch_contents(os::Host& host, std::vector<os::Address> holders,
+                                            std::vector<ObjectId> ids) {
+  std::vector<protocol::Wanted> wanted;
+  wanted.reserve(ids.size());
+  for (const ObjectId& id : ids) wanted.push_back({id});
+  std::vector<Bytes> contents(ids.size());
+  const auto take = [&](const format::Object& object) {
+    contents.at(std::ranges::find(ids, object.id()) - ids.begin()) = object.content();
+  };
+  protocol::Fetcher fetcher(host, std::move(holders));
+  co_await fetcher.fetch(std::move(wanted), take);
+  co_return contents;
+}
+
+// Makes holds out of pieces that are on some recorders already.
+class Holder {
+ public:
+  Holder(os::Host& host, protocol::Gateways& gateways, unsigned copies,
+         const LocateSteps::Reply& located)
+      : host_(host), courier_(host, [this](std::vector<ObjectId> ids) {
+          return fetch_contents(host_, sources_, std::move(ids));
+        }) {
+    for (const protocol::RecorderInfo& holder : located.holders()) {
+      sources_.push_back(holder.address());
+      order_.candidates.push_back(holder);
+    }
+    order_.copies = copies;
+    order_.more = protocol::placed_by(gateways, located.session());
+  }
+
+  // A hold that is not held is withdrawn.
+  os::Task<HoldResult> make(Hold& hold) {
+    hold.set_id(host_.random.id<HoldId>().bytes());
+    order_.hold = hold;
+    HoldResult result = co_await protocol::make_hold(courier_, order_);
+    if (result.held()) {
+      order_.candidates = result.holders;
+    } else {
+      co_await protocol::withdraw_hold(host_, hold, result.asked);
+    }
+    co_return result;
+  }
+
+ private:
+  os::Host& host_;
+  std::vector<os::Address> sources_;
+  protocol::Courier courier_;
+  protocol::HoldOrder order_;
+};
+
+void drop_gone(std::vector<Piece>& pieces, const std::set<ObjectId>& gone) {
+  std::erase_if(pieces, [&](const Piece& piece) {
+    return std::ranges::any_of(piece.objects(),
+                               [&](const Bytes& id) { return gone.contains(ObjectId(id)); });
+  });
+}
+
+// What the clients saw during the window. It is kept if it can be, and promised to nobody.
+Hold clients_hold(const Hold& window, const std::vector<Piece>& pieces) {
+  Hold hold = window;
+  hold.set_purpose(Hold::CLIENTS);
+  hold.clear_pieces();
+  for (const Piece& piece : pieces) {
+    if (piece.kind() == Piece::FRAMES || piece.kind() == Piece::SCREENSHOT) *hold.add_pieces() = piece;
+  }
+  return hold;
+}
+
+}  // namespace
+
+os::Task<Marked> Marker::mark(std::string session, std::optional<Step> step, format::MarkInfo mark,
+                              Window window) {
+  check_limits(mark);
+  protocol::DescribeSession request;
+  request.set_session(session);
+  const protocol::SessionSummary summary = (co_await gateways_.call(request)).summary();
+  if (!step && summary.kept().empty()) {
+    fail(Cause::kRefused, "no step of session {} can be restored now", session);
+  }
+  mark.set_id(host_.random.id<MarkId>().bytes());
+  mark.set_session(summary.session().id());
+  mark.set_step(step ? step->number() : summary.kept().rbegin()->last());
+  mark.set_origin(format::MarkInfo::COMMAND);
+  mark.set_made_unix_ms(host_.loop.unix_ms());
+  co_return co_await hold(Hold::WINDOW, std::move(mark), summary, window);
+}
+
+os::Task<Marked> Marker::widen(std::string mark, Window window) {
+  protocol::LocateMark locate;
+  locate.set_mark(mark);
+  const format::MarkInfo info = (co_await gateways_.call(locate)).holds(0).mark();
+  protocol::DescribeSession request;
+  request.set_session(to_hex(info.session()));
+  const protocol::SessionSummary summary = (co_await gateways_.call(request)).summary();
+  co_return co_await hold(Hold::WIDENED, info, summary, window);
+}
+
+os::Task<Marked> Marker::hold(Hold::Purpose purpose, format::MarkInfo mark,
+                              protocol::SessionSummary session, Window window) {
+  const StepRange asked = steps_of(window, Step(mark.step()), session);
+  LocateSteps request;
+  request.set_session(to_hex(mark.session()));
+  *request.mutable_steps() = format::to_steps(asked);
+  const LocateSteps::Reply located = co_await gateways_.call(request);
+  std::vector<Piece> pieces(located.pieces().begin(), located.pieces().end());
+
+  Holder holder(host_, gateways_, copies_, located);
+  for (int tries = 1;; ++tries) {
+    const format::WindowPlan plan = format::plan_window(pieces, asked);
+    if (!plan.whole() && located.silent_holders() > 0 && !plan.guaranteed) {
+      fail(Cause::kUnavailable, "{}, but {} of its recorders cannot be heard; try again later",
+           plan.shortfall, located.silent_holders());
+    }
+    Hold hold = format::hold_for(plan);
+    if (purpose == Hold::WIDENED && !plan.guaranteed->contains(Step(mark.step()))) {
+      fail(Cause::kRefused, "the mark cannot be widened that far: {}", plan.shortfall);
+    }
+    hold.set_purpose(purpose);
+    *hold.mutable_mark() = mark;
+    *hold.mutable_session() = located.session();
+    const HoldResult result = co_await holder.make(hold);
+    if (result.answer == HoldResult::Answer::kObjectsGone && tries < kTriesAgainstEviction) {
+      drop_gone(pieces, result.gone);
+      continue;
+    }
+    result.require_held();
+    Hold clients = clients_hold(hold, pieces);
+    if (!clients.pieces().empty()) co_await holder.make(clients);
+    Marked marked{std::move(hold), result.holders};
+    co_return marked;
+  }
+}
+
+}  // namespace tickrec::gateway

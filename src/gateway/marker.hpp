@@ -1,0 +1,45 @@
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+
+#include "protocol/gateway.pb.h"
+#include "protocol/rpc.hpp"
+
+// Marks steps that are already recorded. This runs in the caller's process, as a client of the
+// gateways, and moves bytes only to a recorder that lacks them.
+namespace tickrec::gateway {
+
+struct Window {
+  std::chrono::milliseconds before = std::chrono::seconds(30);
+  std::chrono::milliseconds after{0};  // As much of it as has been recorded.
+};
+
+struct Marked {
+  format::Hold hold;  // Its `shortened` says what was already gone.
+  std::vector<protocol::RecorderInfo> holders;
+};
+
+class Marker {
+ public:
+  Marker(os::Host& host, protocol::Gateways& gateways, unsigned copies)
+      : host_(host), gateways_(gateways), copies_(copies) {}
+
+  // `mark` gives the note, tester and tags. Without a step, the newest that is kept is marked.
+  // Both throw kRefused if the step cannot be re-run or there is no room.
+  os::Task<Marked> mark(std::string session, std::optional<Step> step, format::MarkInfo mark,
+                        Window window);
+  // Adds a hold to a mark. What it held before stays held.
+  os::Task<Marked> widen(std::string mark, Window window);
+
+ private:
+  os::Task<Marked> hold(format::Hold::Purpose purpose, format::MarkInfo mark,
+                        protocol::SessionSummary session, Window window);
+
+  os::Host& host_;
+  protocol::Gateways& gateways_;
+  unsigned copies_;
+};
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,55 @@
+#include "gateway/peers.hpp"
+
+#include "gateway/timing.hpp"
+#include "protocol/rpc.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+constexpr auto kPeriod = 5s;
+constexpr size_t kMostGateways = 64;
+
+}  // namespace
+
+Peers::Peers(os::Host& host, Index& index, os::Address self,
+             const std::vector<os::Address>& configured)
+    : host_(host), index_(index), self_(std::move(self)), tasks_(host.loop) {
+  for (const os::Address& peer : configured) meet(peer, true);
+}
+
+// It names only those that are up, or gateways would remind each other of the dead for ever.
+protocol::Roster::Reply Peers::answer(const protocol::Roster& request) {
+  meet(request.gateway(), false);
+  protocol::Roster::Reply reply;
+  name_gateways(reply);
+  for (const auto& [id, recorder] : index_.fleet().all()) {
+    if (recorder.up()) *reply.add_recorders() = recorder.info;
+  }
+  return reply;
+}
+
+bool Peers::is_recent(os::Time heard) const { return host_.loop.now() - heard < 3 * kPeriod; }
+
+void Peers::meet(const os::Address& peer, bool configured) {
+  if (peer.empty() || peer == self_ || called_.size() >= kMostGateways) return;
+  if (called_.insert(peer).second) tasks_.spawn(keep_in_touch(peer, configured));
+}
+
+os::Task<> Peers::keep_in_touch(os::Address peer, bool configured) {
+  protocol::Roster request;
+  request.set_gateway(self_);
+  for (os::Time answered = host_.loop.now(); configured || is_recent(answered);) {
+    auto reply = co_await os::attempt(protocol::call(host_, peer, request, kPeriod));
+    if (reply && !reply->gateways().empty()) {
+      answered = host_.loop.now();
+      if (reply->gateways(0) != self_) heard_[reply->gateways(0)] = answered;
+      for (const os::Address& gateway : reply->gateways()) meet(gateway, false);
+      for (const protocol::RecorderInfo& recorder : reply->recorders()) index_.expect(recorder);
+    }
+    co_await os::sleep(host_.loop, kPeriod);
+  }
+  called_.erase(peer);
+  heard_.erase(peer);
+}
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "gateway/index.hpp"
+#include "os/host.hpp"
+#include "os/scope.hpp"
+
+namespace tickrec::gateway {
+
+// The other gateways. They tell each other which gateways and recorders exist, and nothing else. So
+// a new machine needs the address of only one, and a gateway that is cut off from a recorder knows it.
+class Peers {
+ public:
+  Peers(os::Host& host, Index& index, os::Address self, const std::vector<os::Address>& configured);
+
+  protocol::Roster::Reply answer(const protocol::Roster& request);
+
+  // Adds the gateways that are up to a reply, this one first.
+  template <typename Reply>
+  void name_gateways(Reply& reply) const {
+    reply.add_gateways(self_);
+    for (const auto& [address, heard] : heard_) {
+      if (is_recent(heard)) reply.add_gateways(address);
+    }
+  }
+
+ private:
+  bool is_recent(os::Time heard) const;
+  void meet(const os::Address& peer, bool configured);
+  os::Task<> keep_in_touch(os::Address peer, bool configured);
+
+  os::Host& host_;
+  Index& index_;
+  os::Address self_;
+  std::set<os::Address> called_;
+  std::map<os::Address, os::Time> heard_;  // By the address that each gives as its own.
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::gateway
