@@ -45,12 +45,9 @@ Json recorder_json(const RecorderInfo& recorder) {
 }
 
 Json room_json(const format::SessionInfo& session) {
-  return {{"room", session.room()},
-          {"game", session.game()},
-          {"map", session.map()},
-          {"build", to_hex(session.build())},
-          {"revision", session.revision()},
-          {"steps_per_second", session.steps_per_second()}};
+  return {{"room", session.room()},         {"game", session.game()},
+          {"map", session.map()},           {"build", to_hex(session.build())},
+          {"revision", session.revision()}, {"steps_per_second", session.steps_per_second()}};
 }
 
 Json report_json(const format::Report& report) {
@@ -179,8 +176,10 @@ Json to_json(const DescribeMark::Reply& reply) {
                 {"holders", array_of(hold.holders(), recorder_json)}};
   });
   json["edits"] = array_of(reply.edits(), [](const format::Fact& fact) {
-    return Json{
-        {"key", fact.key()}, {"value", fact.value()}, {"by", fact.by()}, {"unix_ms", fact.unix_ms()}};
+    return Json{{"key", fact.key()},
+                {"value", fact.value()},
+                {"by", fact.by()},
+                {"unix_ms", fact.unix_ms()}};
   });
   return json;
 }
@@ -214,7 +213,8 @@ Json to_json(const SearchSessions::Reply& reply) {
 Json to_json(const ReleaseMarks::Reply& reply, bool dry_run) {
   Json json{{dry_run ? "would_release" : "released", array_of(reply.marks(), to_hex)}};
   if (dry_run) {
-    json.update({{"freed_bytes", reply.freed_bytes()}, {"silent_recorders", reply.silent_recorders()}});
+    json.update(
+        {{"freed_bytes", reply.freed_bytes()}, {"silent_recorders", reply.silent_recorders()}});
   }
   return json;
 }
@@ -265,14 +265,10 @@ Json to_json(const Drain::Reply& reply) {
 
 Json to_json(const gateway::Marked& marked) {
   const format::Hold& hold = marked.hold;
-  return {{"id", to_hex(hold.mark().id())},
-          {"session", to_hex(hold.mark().session())},
-          {"step", hold.mark().step()},
-          {"first_step", hold.steps().first()},
-          {"last_step", hold.steps().last()},
-          {"asked", to_json(hold.asked())},
-          {"shortened", hold.shortened()},
-          {"holders", array_of(marked.holders, recorder_json)}};
+  return {{"id", to_hex(hold.mark().id())},   {"session", to_hex(hold.mark().session())},
+          {"step", hold.mark().step()},       {"first_step", hold.steps().first()},
+          {"last_step", hold.steps().last()}, {"asked", to_json(hold.asked())},
+          {"shortened", hold.shortened()},    {"holders", array_of(marked.holders, recorder_json)}};
 }
 
 }  // namespace tickrec::api

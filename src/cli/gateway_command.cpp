@@ -10,7 +10,7 @@ struct Gateway {
 
   Exit run(Context& context) const {
     const protocol::Settings& settings = context.settings();
-    const os::Address listen = settings.listen.empty() ? "0.0.0.0:7400" : settings.listen;
+    const os::Address listen = settings.listen.empty() ? "127.0.0.1:7400" : settings.listen;
     protocol::Gatekeeper gatekeeper(context.host().loop, settings.credentials.authority);
     const gateway::GatewayOptions options{.listen = listen,
                                           .advertise = settings.advertised(listen),
@@ -24,7 +24,8 @@ struct Gateway {
   }
 };
 
-const Registered<Gateway> kGateway("gateway", "Serve the index, the web page and the API; order repairs",
+const Registered<Gateway> kGateway("gateway",
+                                   "Serve the index, the web page and the API; order repairs",
                                    "tickrec gateway --config server.toml --data /var/lib/tickrec");
 
 }  // namespace

@@ -76,7 +76,8 @@ struct Marks {
       table.add({owner.owner(), std::to_string(owner.marks()), format_size(owner.bytes())});
     }
     table.print();
-    fmt::print("Marks share bytes, so see what a release would free with 'tickrec release --dry-run'.\n");
+    fmt::print(
+        "Marks share bytes, so see what a release would free with 'tickrec release --dry-run'.\n");
   }
 };
 
@@ -106,13 +107,15 @@ struct Sessions {
     for (const protocol::SessionSummary& summary : found.sessions()) {
       const format::SessionInfo& session = summary.session();
       const char* ended = summary.recorders().empty() ? "unreachable" : "ended";
-      table.add({short_id(session.id()), ago(session.started_unix_ms(), context.host().loop.unix_ms()),
-                 session.room(), session.map(), summary.streaming().empty() ? ended : "live",
+      table.add({short_id(session.id()),
+                 ago(session.started_unix_ms(), context.host().loop.unix_ms()), session.room(),
+                 session.map(), summary.streaming().empty() ? ended : "live",
                  step_list(summary.kept())});
     }
     found.total() == 0 ? fmt::print("No sessions.\n") : table.print();
     if (!found.next().empty()) {
-      fmt::print("The newest {} of {}. --limit 0 lists all.\n", found.sessions_size(), found.total());
+      fmt::print("The newest {} of {}. --limit 0 lists all.\n", found.sessions_size(),
+                 found.total());
     }
     warn_of_silence(found.silent_recorders());
     return Exit::kOk;

@@ -43,7 +43,8 @@ typename Request::Reply read_pages(Context& context, Request request, uint64_t l
 protocol::SearchMarks::Reply search_marks(Context& context, const protocol::MarkFilter& filter,
                                           uint64_t limit = 0);
 
-// Whether an id that someone typed is a session's rather than a mark's. Throws kInvalid if it is both.
+// Whether an id that someone typed is a session's rather than a mark's. Throws kInvalid if it is
+// both.
 bool names_session(Context& context, const std::string& id);
 
 }  // namespace tickrec::cli

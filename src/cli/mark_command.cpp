@@ -43,9 +43,10 @@ struct Mark {
       return Exit::kOk;
     }
     const format::Hold& hold = marked.hold;
-    fmt::print("Mark {} keeps {}, on {}.\n", to_hex(hold.mark().id()), format::to_range(hold.steps()),
-               printable(machine_list(marked.holders)));
-    if (!hold.shortened().empty()) fmt::print("It is shortened: {}.\n", printable(hold.shortened()));
+    fmt::print("Mark {} keeps {}, on {}.\n", to_hex(hold.mark().id()),
+               format::to_range(hold.steps()), printable(machine_list(marked.holders)));
+    if (!hold.shortened().empty())
+      fmt::print("It is shortened: {}.\n", printable(hold.shortened()));
     return Exit::kOk;
   }
 

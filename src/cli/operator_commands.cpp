@@ -55,7 +55,8 @@ struct Drain {
   }
 
   static std::string left(const Request::Reply& reply) {
-    return fmt::format("Marks to move: {}; sessions: {}", reply.marks_left(), reply.sessions_left());
+    return fmt::format("Marks to move: {}; sessions: {}", reply.marks_left(),
+                       reply.sessions_left());
   }
 };
 
@@ -73,8 +74,9 @@ struct Revoke {
     if (context.json()) {
       Context::print({{"revoked", token}});
     } else {
-      fmt::print("Token {} is revoked. Every server that a gateway can reach knows within seconds.\n",
-                 printable(token));
+      fmt::print(
+          "Token {} is revoked. Every server that a gateway can reach knows within seconds.\n",
+          printable(token));
     }
     return Exit::kOk;
   }
@@ -82,7 +84,8 @@ struct Revoke {
 
 const Registered<Drain> kDrain("drain", "Move everything off a recorder, and say when it can stop",
                                "tickrec drain rack2-07");
-const Registered<Revoke> kRevoke("revoke", "End a token before it expires", "tickrec revoke 9c41d07a5be2f318");
+const Registered<Revoke> kRevoke("revoke", "End a token before it expires",
+                                 "tickrec revoke 9c41d07a5be2f318");
 
 }  // namespace
 }  // namespace tickrec::cli

@@ -18,9 +18,9 @@ constexpr int kMarksInRequest = 2000;
 std::string count_of(int marks) { return fmt::format("{} mark{}", marks, marks == 1 ? "" : "s"); }
 
 std::string forecast(const ReleaseMarks::Reply& weighed) {
-  return fmt::format("Releasing {} would free {}{}, counting all copies.",
-                     count_of(weighed.marks_size()), weighed.silent_recorders() > 0 ? "at least " : "",
-                     format_size(weighed.freed_bytes()));
+  return fmt::format(
+      "Releasing {} would free {}{}, counting all copies.", count_of(weighed.marks_size()),
+      weighed.silent_recorders() > 0 ? "at least " : "", format_size(weighed.freed_bytes()));
 }
 
 void confirm(const ReleaseMarks::Reply& weighed) {
@@ -30,14 +30,16 @@ void confirm(const ReleaseMarks::Reply& weighed) {
   fmt::print(stderr, "{} It cannot be undone. Go on? [y/N] ", forecast(weighed));
   std::string answer;
   std::getline(std::cin, answer);
-  if (answer != "y" && answer != "Y" && answer != "yes") fail(Cause::kRefused, "nothing was released");
+  if (answer != "y" && answer != "Y" && answer != "yes")
+    fail(Cause::kRefused, "nothing was released");
 }
 
 ReleaseMarks::Reply release_in_batches(Context& context, const std::vector<std::string>& marks) {
   ReleaseMarks::Reply released;
   for (auto next = marks.begin(); next != marks.end();) {
     ReleaseMarks request;
-    while (next != marks.end() && request.marks_size() < kMarksInRequest) request.add_marks(*next++);
+    while (next != marks.end() && request.marks_size() < kMarksInRequest)
+      request.add_marks(*next++);
     released.MergeFrom(context.ask(request));
     Context::progress(fmt::format("Released {} of {}", released.marks_size(), marks.size()));
   }
@@ -53,7 +55,8 @@ struct Release {
   bool yes = false;
 
   void declare(Arguments& arguments) {
-    arguments.optional("MARK", named, "Marks' ids; or choose them with the flags of 'tickrec marks'");
+    arguments.optional("MARK", named,
+                       "Marks' ids; or choose them with the flags of 'tickrec marks'");
     choice.declare(arguments);
     arguments.flag("--all", all, "Every mark");
     arguments.flag("--dry-run", dry_run, "Only say how many bytes it would free");

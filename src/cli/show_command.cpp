@@ -39,8 +39,9 @@ void print_mark(const DescribeMark::Reply& reply, int64_t now_unix_ms) {
   fmt::print("Mark {} ({})\n", to_hex(mark.id()), api::name_of(summary.state()));
   Table fields;
   if (summary.has_release()) {
-    fields.add_field("released", fmt::format("{} by {}", ago(summary.release().unix_ms(), now_unix_ms),
-                                             summary.release().by()));
+    fields.add_field("released",
+                     fmt::format("{} by {}", ago(summary.release().unix_ms(), now_unix_ms),
+                                 summary.release().by()));
   }
   if (!mark.session().empty()) {
     fields.add_field("note", mark.note());

@@ -71,16 +71,19 @@ void print_summary(const GetStatus::Reply& status, int64_t now_unix_ms) {
   lines.add_field("Servers", fmt::format("{} of {} recorders up; gateways: {}; workers: {}", up,
                                          status.recorders_size(), status.gateways_size(),
                                          status.workers_size()));
-  lines.add_field("Sessions", fmt::format("{} kept, {} live", status.sessions(), status.live_sessions()));
+  lines.add_field("Sessions",
+                  fmt::format("{} kept, {} live", status.sessions(), status.live_sessions()));
   lines.add_field("Marks", marks_line(status));
   lines.add_field("Disk", part_of(sum.used_bytes(), sum.budget_bytes()));
   lines.add_field("Marks' share", part_of(sum.held_bytes(), sum.share_bytes()));
   lines.add_field("History", history_line(status, now_unix_ms));
-  lines.add_field("Repair", fmt::format("{} waiting, {} running, {} done, {} failed", repair.waiting(),
-                                        repair.running(), repair.done(), repair.failed()));
+  lines.add_field("Repair",
+                  fmt::format("{} waiting, {} running, {} done, {} failed", repair.waiting(),
+                              repair.running(), repair.done(), repair.failed()));
   if (ticks.rooms() > 0) {
-    lines.add_field("Added to ticks", fmt::format("p99.9 {} us in the worst room; {} of {} steps over 2 ms",
-                                                  ticks.added_p999_us(), ticks.steps_over_2ms(), ticks.steps()));
+    lines.add_field("Added to ticks",
+                    fmt::format("p99.9 {} us in the worst room; {} of {} steps over 2 ms",
+                                ticks.added_p999_us(), ticks.steps_over_2ms(), ticks.steps()));
   }
   lines.print();
 }
@@ -92,7 +95,8 @@ void print_recorders(const GetStatus::Reply& status, bool all, int64_t now_unix_
   });
   if (!all && recorders.size() > kRecordersShown) recorders.resize(kRecordersShown);
   Table table;
-  table.add({"RECORDER", "MACHINE", "ZONE", "ADDRESS", "STATE", "ROOMS", "DISK", "MARKS", "HISTORY TO"});
+  table.add(
+      {"RECORDER", "MACHINE", "ZONE", "ADDRESS", "STATE", "ROOMS", "DISK", "MARKS", "HISTORY TO"});
   for (const RecorderStatus& recorder : recorders) {
     const protocol::RecorderInfo& info = recorder.recorder();
     const protocol::Usage& usage = recorder.usage();

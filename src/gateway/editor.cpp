@@ -22,13 +22,16 @@ constexpr int kMarksInRelease = 200'000;
 constexpr size_t kFactsOnMark = 1000;
 
 void check_fact(const std::string& key, const std::string& value) {
-  const auto allowed = [](char letter) { return letter == '_' || (letter >= 'a' && letter <= 'z'); };
+  const auto allowed = [](char letter) {
+    return letter == '_' || (letter >= 'a' && letter <= 'z');
+  };
   limits::check_bytes("the key", key.size(), limits::kNameBytes);
   if (key.empty() || !std::ranges::all_of(key, allowed)) {
     fail(Cause::kInvalid, "'{}' is not a key, which has only a to z and _", printable(key));
   }
   const bool is_name = key == "owner" || key == "status";
-  limits::check_bytes("the " + key, value.size(), is_name ? limits::kNameBytes : limits::kNoteBytes);
+  limits::check_bytes("the " + key, value.size(),
+                      is_name ? limits::kNameBytes : limits::kNoteBytes);
 }
 
 const Recorder& find_recorder(const Fleet& fleet, const std::string& name) {
@@ -168,7 +171,8 @@ os::Task<Drain::Reply> Editor::drain(std::string by, Drain request) {
       if (other->id != id) others.insert(other->info.machine());
     }
     if (others.size() < index_.copies()) {
-      fail(Cause::kRefused, "marks need {} machines, and only {} would be left; add a recorder first",
+      fail(Cause::kRefused,
+           "marks need {} machines, and only {} would be left; add a recorder first",
            index_.copies(), others.size());
     }
   }
@@ -186,7 +190,8 @@ os::Task<Drain::Reply> Editor::drain(std::string by, Drain request) {
   }));
   reply.set_sessions_left(repairer_.sessions_left(id) + recorder.streams.size());
   // By now it has been told, takes nothing new, and has reported the last that it took.
-  const bool closed = recorder.draining && (!recorder.up() || recorder.reports >= recorder.closed_at);
+  const bool closed =
+      recorder.draining && (!recorder.up() || recorder.reports >= recorder.closed_at);
   reply.set_safe_to_stop(closed && reply.marks_left() == 0 && reply.sessions_left() == 0);
   co_return reply;
 }

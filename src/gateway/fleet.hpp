@@ -31,15 +31,16 @@ struct Recorder {
   // Our place in its inventories.
   uint64_t boot = 0;
   uint64_t sequence = 0;
-  uint32_t listing = 0;  // Counts full listings. A copy that the newest one left out is gone.
-  bool listed = false;   // The newest listing is complete.
-  uint64_t reports = 0;  // Counts the inventories after which it had nothing more to say.
+  uint32_t listing = 0;    // Counts full listings. A copy that the newest one left out is gone.
+  bool listed = false;     // The newest listing is complete.
+  uint64_t reports = 0;    // Counts the inventories after which it had nothing more to say.
   uint64_t closed_at = 0;  // While it drains: the report that will show the last that it took.
 
-  std::set<MarkId> marks;      // Those of which it has a hold, a tombstone or a fact.
-  std::set<MarkId> unaware;    // Those of which it has a hold that a tombstone has ended.
+  std::set<MarkId> marks;    // Those of which it has a hold, a tombstone or a fact.
+  std::set<MarkId> unaware;  // Those of which it has a hold that a tombstone has ended.
   std::set<SessionId> sessions;
-  std::map<SessionId, os::Time> streams;  // Sessions whose log is growing here, and when it last did.
+  std::map<SessionId, os::Time>
+      streams;  // Sessions whose log is growing here, and when it last did.
 
   bool up() const { return presence == Presence::kUp; }
   bool usable() const { return up() && !draining && usage.trouble().empty(); }

@@ -19,7 +19,8 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
     : host_(host),
       index_(host.loop, options.copies),
       roll_call_(host, index_, options.data),
-      peers_(host, index_, options.advertise.empty() ? options.listen : options.advertise, options.peers),
+      peers_(host, index_, options.advertise.empty() ? options.listen : options.advertise,
+             options.peers),
       placement_(host, index_),
       locator_(host, index_, roll_call_),
       repairer_(host, index_, roll_call_),
@@ -40,17 +41,19 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
     peers_.name_gateways(reply);
     return reply;
   });
-  server_.on<Roster>(kServers, [this](const Caller&, const Roster& request) { return peers_.answer(request); });
-  server_.on<Enlist>(kServers,
-                     [this](const Caller&, const Enlist& request) {
- Enlist::Reply reply = workers_.enlist(request);
- peers_.name_gateways(reply);
- return reply; });
+  server_.on<Roster>(
+      kServers, [this](const Caller&, const Roster& request) { return peers_.answer(request); });
+  server_.on<Enlist>(kServers, [this](const Caller&, const Enlist& request) {
+    Enlist::Reply reply = workers_.enlist(request);
+    peers_.name_gateways(reply);
+    return reply;
+  });
   server_.on<ListWorkers>(kReaders,
                           [this](const Caller&, const ListWorkers&) { return workers_.list(); });
-  server_.on<Place>(kAnyone, [this](const Caller&, Place request) { return place(std::move(request)); });
-  serve_people<LocateMark, LocateSteps, SearchMarks, DescribeMark, SearchSessions, DescribeSession, ReleaseMarks,
-               EditMark, GetStatus, Drain, RevokeToken>();
+  server_.on<Place>(kAnyone,
+                    [this](const Caller&, Place request) { return place(std::move(request)); });
+  serve_people<LocateMark, LocateSteps, SearchMarks, DescribeMark, SearchSessions, DescribeSession,
+               ReleaseMarks, EditMark, GetStatus, Drain, RevokeToken>();
 }
 
 os::Task<Place::Reply> Gateway::place(Place request) {

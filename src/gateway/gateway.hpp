@@ -22,8 +22,8 @@ struct GatewayOptions {
   unsigned copies = 3;
 };
 
-// Hears every recorder, answers questions about the cluster, and orders repairs. It serves from when
-// it is made until it is destroyed. Gateways are equals, and losing all of them loses nothing.
+// Hears every recorder, answers questions about the cluster, and orders repairs. It serves from
+// when it is made until it is destroyed. Gateways are equals, and losing all of them loses nothing.
 class Gateway {
  public:
   Gateway(os::Host& host, const GatewayOptions& options, protocol::Gatekeeper& gatekeeper);
@@ -36,16 +36,23 @@ class Gateway {
   // The calls of protocol/gateway.proto that people make, for the HTTP API to make too. Each checks
   // the caller's role, and waits for the gateway to catch up.
   os::Task<protocol::LocateMark::Reply> ask(protocol::Caller caller, protocol::LocateMark request);
-  os::Task<protocol::LocateSteps::Reply> ask(protocol::Caller caller, protocol::LocateSteps request);
-  os::Task<protocol::SearchMarks::Reply> ask(protocol::Caller caller, protocol::SearchMarks request);
-  os::Task<protocol::DescribeMark::Reply> ask(protocol::Caller caller, protocol::DescribeMark request);
-  os::Task<protocol::SearchSessions::Reply> ask(protocol::Caller caller, protocol::SearchSessions request);
-  os::Task<protocol::DescribeSession::Reply> ask(protocol::Caller caller, protocol::DescribeSession request);
-  os::Task<protocol::ReleaseMarks::Reply> ask(protocol::Caller caller, protocol::ReleaseMarks request);
+  os::Task<protocol::LocateSteps::Reply> ask(protocol::Caller caller,
+                                             protocol::LocateSteps request);
+  os::Task<protocol::SearchMarks::Reply> ask(protocol::Caller caller,
+                                             protocol::SearchMarks request);
+  os::Task<protocol::DescribeMark::Reply> ask(protocol::Caller caller,
+                                              protocol::DescribeMark request);
+  os::Task<protocol::SearchSessions::Reply> ask(protocol::Caller caller,
+                                                protocol::SearchSessions request);
+  os::Task<protocol::DescribeSession::Reply> ask(protocol::Caller caller,
+                                                 protocol::DescribeSession request);
+  os::Task<protocol::ReleaseMarks::Reply> ask(protocol::Caller caller,
+                                              protocol::ReleaseMarks request);
   os::Task<protocol::EditMark::Reply> ask(protocol::Caller caller, protocol::EditMark request);
   os::Task<protocol::GetStatus::Reply> ask(protocol::Caller caller, protocol::GetStatus request);
   os::Task<protocol::Drain::Reply> ask(protocol::Caller caller, protocol::Drain request);
-  os::Task<protocol::RevokeToken::Reply> ask(protocol::Caller caller, protocol::RevokeToken request);
+  os::Task<protocol::RevokeToken::Reply> ask(protocol::Caller caller,
+                                             protocol::RevokeToken request);
 
   // What GetStatus says, at once, even if the gateway has not caught up.
   protocol::GetStatus::Reply status() const;

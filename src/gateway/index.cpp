@@ -68,7 +68,8 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
 
   for (const Bytes& id : inventory.dropped_holds()) marks_.drop(recorder, HoldId(id));
   for (const protocol::HoldEntry& entry : inventory.holds()) marks_.put(recorder, entry);
-  for (const format::Tombstone& tombstone : inventory.tombstones()) marks_.put(&recorder, tombstone);
+  for (const format::Tombstone& tombstone : inventory.tombstones())
+    marks_.put(&recorder, tombstone);
   for (const format::Fact& fact : inventory.facts()) marks_.put(&recorder, fact);
   for (const Bytes& id : inventory.dropped_sessions()) sessions_.drop(recorder, SessionId(id));
   for (const auto& entry : inventory.sessions()) sessions_.put(recorder, entry, loop_.now());

@@ -16,8 +16,8 @@ inline const MarkId kCluster;
 inline const std::string kRevokedKey = "revoked/";    // Then a token's id.
 inline const std::string kDrainingKey = "draining/";  // Then a recorder's id.
 
-// All that a gateway has heard from the recorders. It is only a cache: their inventories rebuild it,
-// and each costs time in proportion to what it names.
+// All that a gateway has heard from the recorders. It is only a cache: their inventories rebuild
+// it, and each costs time in proportion to what it names.
 class Index {
  public:
   // Called after each change. They must not change the index.

@@ -31,16 +31,16 @@ void require_unreleased(const Mark& mark) {
     fail(Cause::kNotFound, "there is no {0} {1}; 'tickrec {0}s' lists them", what, hex);
   }
   fail(Cause::kUnavailable,
-       "no {} {} is known, but {} of the recorders cannot be heard; see 'tickrec status'", what, hex,
-       silent);
+       "no {} {} is known, but {} of the recorders cannot be heard; see 'tickrec status'", what,
+       hex, silent);
 }
 
 [[noreturn]] void fail_out_of_reach(const Mark& mark) {
   if (mark.state == protocol::MarkSummary::LOST) {
     fail(Cause::kDamaged, "mark {} is lost: no recorder has a copy any more", mark.id);
   }
-  fail(Cause::kUnavailable, "mark {} is unreachable: none of its holders answers; see 'tickrec status'",
-       mark.id);
+  fail(Cause::kUnavailable,
+       "mark {} is unreachable: none of its holders answers; see 'tickrec status'", mark.id);
 }
 
 bool has_hold(const LocateMark::Reply& reply, BytesView id) {
@@ -208,10 +208,12 @@ os::Task<LocateSteps::Reply> Locator::ask_recorders(SessionId id, format::Steps 
     for (format::Piece& piece : *answer.mutable_pieces()) {
       if (listed.insert(piece.SerializeAsString()).second) *reply.add_pieces() = std::move(piece);
     }
-    if (deadline == os::kNever && is_whole(reply, steps)) deadline = host_.loop.now() + kStragglerTime;
+    if (deadline == os::kNever && is_whole(reply, steps))
+      deadline = host_.loop.now() + kStragglerTime;
   }
   if (!reply.has_session()) {
-    fail(Cause::kUnavailable, "session {} is unreachable: none of its recorders answers; see 'tickrec status'", id);
+    fail(Cause::kUnavailable,
+         "session {} is unreachable: none of its recorders answers; see 'tickrec status'", id);
   }
   reply.set_silent_holders(silent);
   co_return reply;

@@ -85,7 +85,8 @@ std::vector<const Recorder*> Mark::holders() const {
   const auto add = [&](const KnownHold& hold, bool only_whole) {
     for (const Copy& copy : hold.copies) {
       const bool wanted = !hold.ended && (only_whole ? copy.counts() : copy.recorder->up());
-      if (wanted && std::ranges::count(holders, copy.recorder) == 0) holders.push_back(copy.recorder);
+      if (wanted && std::ranges::count(holders, copy.recorder) == 0)
+        holders.push_back(copy.recorder);
     }
   };
   if (const KnownHold* best = window()) add(*best, true);
@@ -101,7 +102,8 @@ std::optional<MarkState> Mark::assess(unsigned copies) const {
   // A hold that is out of reach matters only if it promised more than what is left.
   const auto is_short = [&](const KnownHold& hold) {
     const bool wider = hold.is_window() && hold.steps.count() > best->steps.count();
-    return !hold.ended && (wider || reach_of(hold) == Summary::HELD) && hold.spread().machines() < copies;
+    return !hold.ended && (wider || reach_of(hold) == Summary::HELD) &&
+           hold.spread().machines() < copies;
   };
   return std::ranges::any_of(holds, is_short) ? Summary::SHORT : Summary::HELD;
 }

@@ -104,7 +104,8 @@ Hold clients_hold(const Hold& window, const std::vector<Piece>& pieces) {
   hold.set_purpose(Hold::CLIENTS);
   hold.clear_pieces();
   for (const Piece& piece : pieces) {
-    if (piece.kind() == Piece::FRAMES || piece.kind() == Piece::SCREENSHOT) *hold.add_pieces() = piece;
+    if (piece.kind() == Piece::FRAMES || piece.kind() == Piece::SCREENSHOT)
+      *hold.add_pieces() = piece;
   }
   return hold;
 }

@@ -109,7 +109,9 @@ void Marks::put(Recorder* recorder, const format::Tombstone& tombstone) {
 
 void Marks::put(Recorder* recorder, const format::Fact& fact) {
   Mark& mark = change(MarkId(fact.mark()), recorder);
-  const auto rank = [](const format::Fact& of) { return std::pair(of.counter(), BytesView(of.id())); };
+  const auto rank = [](const format::Fact& of) {
+    return std::pair(of.counter(), BytesView(of.id()));
+  };
   auto known = std::ranges::lower_bound(mark.facts, rank(fact), {},
                                         [&](const KnownFact& other) { return rank(other.record); });
   if (known == mark.facts.end() || rank(known->record) != rank(fact)) {

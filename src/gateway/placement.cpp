@@ -51,7 +51,8 @@ protocol::Place::Reply Placement::place(const protocol::Place& request) {
   protocol::Place::Reply reply;
   for (const Recorder* recorder : chosen) {
     if (static_cast<size_t>(reply.recorders_size()) < streaming) {
-      recent_.push_back({host_.loop.now(), SessionId(request.session()), request.map(), recorder->id});
+      recent_.push_back(
+          {host_.loop.now(), SessionId(request.session()), request.map(), recorder->id});
       count_stream(recorder->id, request.map());
     }
     *reply.add_recorders() = recorder->info;

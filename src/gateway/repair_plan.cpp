@@ -75,7 +75,8 @@ class Planner {
   bool needs_copy(const Replicated& stored) {
     if (goal_.met_by(standing(stored))) return false;
     const Spread present = stored.spread();
-    if (goal_.met_by(present)) return true;  // Only a drain is in the way, so nothing is to wait for.
+    if (goal_.met_by(present))
+      return true;  // Only a drain is in the way, so nothing is to wait for.
     if (present.machines() > 1 && goal_.met_by(hoped_for(stored))) return false;
     return has_come(stored.first_seen + kGrace);
   }

@@ -46,8 +46,8 @@ struct SessionOrder {
 std::optional<SessionOrder> plan_session_repair(const Index& index, const Session& session,
                                                 const StepSet& lost, unsigned attempt);
 
-// Where to add a copy, or null. `familiar` recorders already have some of the bytes, and come first.
-// Then come those near them on the ring, which are likely to have the same map.
+// Where to add a copy, or null. `familiar` recorders already have some of the bytes, and come
+// first. Then come those near them on the ring, which are likely to have the same map.
 const Recorder* choose_target(const Index& index, const Spread& spread,
                               const std::vector<const Recorder*>& familiar, size_t seed,
                               unsigned attempt);

@@ -86,7 +86,8 @@ std::optional<RepairOrder> Repairer::plan(const MarkId& mark) {
     review_at(mark, retry.not_before);
     return std::nullopt;
   }
-  RepairPlan plan = plan_repair(index_, *index_.marks().find(mark), host_.loop.now(), retry.attempt);
+  RepairPlan plan =
+      plan_repair(index_, *index_.marks().find(mark), host_.loop.now(), retry.attempt);
   if (!plan.order) {
     retries_.erase(mark);
     review_at(mark, plan.look_again);
@@ -146,7 +147,8 @@ void Repairer::replace_sessions_of(const Recorder& recorder) {
   for (const SessionId& id : recorder.sessions) {
     // The marks of the same recorder are about to be queued, and go first.
     const Retry retry{.not_before = host_.loop.now() + kSettle};
-    sessions_.push_back({id, recorder.id, index_.sessions().find(id)->part_on(recorder)->kept, 0, retry});
+    sessions_.push_back(
+        {id, recorder.id, index_.sessions().find(id)->part_on(recorder)->kept, 0, retry});
     ++sessions_left_[recorder.id];
   }
 }

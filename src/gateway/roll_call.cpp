@@ -94,7 +94,8 @@ os::Task<unsigned> RollCall::wait_for(std::function<bool()> known) {
   co_return std::max<unsigned>(awaited.size(), index_.fleet().silent());
 }
 
-// The file is the roster's SHA-256 and then the roster. One that cannot be read is only a cache lost.
+// The file is the roster's SHA-256 and then the roster. One that cannot be read is only a cache
+// lost.
 void RollCall::load_roster() {
   host_.disk.make_folder(folder_);
   const auto file = host_.disk.open(folder_ / kRosterFile, os::Disk::IfMissing::kCreate);

@@ -26,8 +26,8 @@ class RollCall {
   // Waits only until every recorder that can reach this gateway has had time to.
   os::Task<> warm_up();
 
-  // Waits until `known()`, or until every recorder has said what it had when this was called, or has
-  // had time to. Returns how many have not: if `known()` is false, only 0 makes that certain.
+  // Waits until `known()`, or until every recorder has said what it had when this was called, or
+  // has had time to. Returns how many have not: if `known()` is false, only 0 makes that certain.
   os::Task<unsigned> wait_for(std::function<bool()> known);
 
  private:

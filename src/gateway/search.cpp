@@ -79,8 +79,8 @@ class MarkMatcher {
   }
 
   bool matches(const Mark& mark) const {
-    return has_state(mark) && has_ids(mark) && has_names(mark) && has_age(mark) && has_facts(mark) &&
-           has_words(mark) && has_holder(mark);
+    return has_state(mark) && has_ids(mark) && has_names(mark) && has_age(mark) &&
+           has_facts(mark) && has_words(mark) && has_holder(mark);
   }
 
  private:

@@ -27,8 +27,9 @@ void Sessions::put(Recorder& recorder, const protocol::SessionEntry& entry, os::
   session.id = id;
   if (entry.has_info()) session.info = entry.info();
 
-  auto part = std::ranges::lower_bound(session.parts, recorder.id, {},
-                                       [](const Session::Part& other) { return other.recorder->id; });
+  auto part =
+      std::ranges::lower_bound(session.parts, recorder.id, {},
+                               [](const Session::Part& other) { return other.recorder->id; });
   const bool added = recorder.sessions.insert(id).second;
   if (added) part = session.parts.insert(part, {.recorder = &recorder});
 

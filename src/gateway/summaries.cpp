@@ -42,14 +42,15 @@ void warn_of_recorders(GetStatus::Reply& status, const Index& index) {
     machines.insert(recorder->info.machine());
   }
   if (machines.size() < index.copies()) {
-    status.add_warnings(fmt::format(
-        "new marks cannot be saved: they need {} machines, and {} can take them", index.copies(),
-        machines.size()));
+    status.add_warnings(
+        fmt::format("new marks cannot be saved: they need {} machines, and {} can take them",
+                    index.copies(), machines.size()));
   }
   if (share > 0 && held >= kWarningShare * share) {
-    status.add_warnings(fmt::format(
-        "marks fill {}% of their share ({} of {}); see 'tickrec marks --usage' and 'tickrec release'",
-        100 * held / share, format_size(held), format_size(share)));
+    status.add_warnings(
+        fmt::format("marks fill {}% of their share ({} of {}); see 'tickrec marks --usage' and "
+                    "'tickrec release'",
+                    100 * held / share, format_size(held), format_size(share)));
   }
   if (const unsigned silent = index.fleet().silent()) {
     status.add_warnings(

@@ -18,7 +18,8 @@ protocol::Enlist::Reply Workers::enlist(const protocol::Enlist& request) {
   std::erase_if(workers_, [&](const auto& entry) { return !is_up(entry.second); });
   workers_[request.address()] = {request.slots(), clock_.now()};
   protocol::Enlist::Reply reply;
-  reply.mutable_revoked_tokens()->Add(index_.revoked_tokens().begin(), index_.revoked_tokens().end());
+  reply.mutable_revoked_tokens()->Add(index_.revoked_tokens().begin(),
+                                      index_.revoked_tokens().end());
   offer_marks(request, reply);
   if (request.wanted() > 0 && clock_.now() >= next_sampling_) offer_samples(reply);
   return reply;

@@ -8,8 +8,8 @@
 
 namespace tickrec::gateway {
 
-// The workers that are up, and which of them proves and shows which mark. Every gateway gives a mark
-// to the same worker, whose cache is then warm.
+// The workers that are up, and which of them proves and shows which mark. Every gateway gives a
+// mark to the same worker, whose cache is then warm.
 class Workers {
  public:
   Workers(const os::Loop& clock, const Index& index) : clock_(clock), index_(index) {}
