@@ -87,7 +87,9 @@ constexpr auto classify() {
   } else if constexpr (std::is_same_v<T, float> || std::is_same_v<T, double>) {
     return Is<TICKREC_TYPE_FLOAT>{};
   } else if constexpr (std::is_pointer_v<T>) {
-    return Is<TICKREC_TYPE_POINTER>{};
+    using Target = std::remove_cv_t<std::remove_pointer_t<T>>;
+    constexpr bool kIsKnown = std::is_arithmetic_v<Target> || Described<Target>;
+    return Is<TICKREC_TYPE_POINTER, std::conditional_t<kIsKnown, Target, void>>{};
   } else if constexpr (Described<T>) {
     return Is<TICKREC_TYPE_STRUCT>{};
   } else {

@@ -15,7 +15,7 @@ enum tickrec_type_kind {
   TICKREC_TYPE_FLOAT = 4,
   TICKREC_TYPE_ENUM = 5,    /* `element` is its integer type, and `members` its named values. */
   TICKREC_TYPE_TEXT = 6,    /* An array of char. */
-  TICKREC_TYPE_POINTER = 7, /* To a function, or to something that it does not own. */
+  TICKREC_TYPE_POINTER = 7, /* To what it does not own: an `element`, if that is given. */
   TICKREC_TYPE_STRUCT = 8,  /* Has `members`. */
   TICKREC_TYPE_ARRAY = 9,   /* As many of `element` as fit in `size`. */
   TICKREC_TYPE_OWNER = 10,  /* Null, or the one pointer that owns an `element`. */

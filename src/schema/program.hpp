@@ -7,6 +7,8 @@
 
 #include "base/bytes.hpp"
 #include "elf/file.hpp"
+#include "game/definition.hpp"
+#include "ingame/layout.hpp"
 #include "tickrec/schema.h"
 
 namespace tickrec::schema {
@@ -29,9 +31,14 @@ struct Type {
   std::vector<Field> fields;
   std::map<int64_t, std::string> enumerators;
   uint64_t construct = 0;  // The address of tickrec_type::construct.
-  bool is_flat = true;     // It owns no memory beyond its own bytes.
 
   const Field* field(std::string_view field_name) const;
+  bool is_number() const { return kind >= TICKREC_TYPE_BOOL && kind <= TICKREC_TYPE_ENUM; }
+  // Whether its elements lie within its own bytes, or in other memory that it owns.
+  bool embeds_elements() const { return kind == TICKREC_TYPE_ARRAY || kind == TICKREC_TYPE_OPTIONAL; }
+  bool owns_elements() const { return kind >= TICKREC_TYPE_OWNER && !embeds_elements(); }
+  // Whether it holds one element or none, and so needs no index in a path.
+  bool is_nullable() const { return kind == TICKREC_TYPE_OWNER || kind == TICKREC_TYPE_OPTIONAL; }
 };
 
 // A build's library, read as data. None of its code runs, so a process can hold any number.
@@ -43,13 +50,22 @@ class Program {
   const elf::File& file() const { return file_; }
   // Of kind TICKREC_TYPE_OPAQUE if the game has no schema.
   const Type& root() const { return *root_; }
-  bool owns_its_memory() const { return owns_its_memory_; }
+  const game::Definition& definition() const { return definition_; }
+
+  // Whether `address` is in the library: its code, its constants or its globals.
+  bool holds(uint64_t address) const {
+    return address >= ingame::kLibraryAddress &&
+           address < ingame::kGlobalsAddress + definition_.globals_bytes &&
+           (address < ingame::kWorldAddress || address >= ingame::kGlobalsAddress);
+  }
+  // The string literal at `address`: a constant that no symbol names.
+  std::optional<std::string_view> literal_at(uint64_t address) const;
 
  private:
   elf::File file_;
+  game::Definition definition_;
   std::deque<Type> types_;
   const Type* root_ = nullptr;
-  bool owns_its_memory_ = false;
 };
 
 }  // namespace tickrec::schema

@@ -6,7 +6,7 @@
 #include <variant>
 #include <vector>
 
-#include "schema/world_view.hpp"
+#include "schema/elements.hpp"
 
 namespace tickrec::schema {
 
@@ -45,9 +45,12 @@ class Value {
   nlohmann::ordered_json json(uint64_t most_values = 10'000) const;
 
  private:
+  const Elements& elements() const;
+
   WorldView world_;
   const Type* type_;
   uint64_t address_;
+  mutable std::optional<Elements> elements_;
 };
 
 }  // namespace tickrec::schema

@@ -1,0 +1,1 @@
+tickrec_library(schema LINKS tickrec_game dep::dw)

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <span>
+#include <unordered_map>
+#include <vector>
+
+#include "schema/world_view.hpp"
+
+namespace tickrec::schema {
+
+// Finds, in a patched build, the function, table, global or string literal that an address in the
+// original build means.
+class Relocation {
+ public:
+  Relocation(const Program& original, const Program& patched);
+
+  const elf::Symbol* counterpart(const elf::Symbol& original) const;
+
+  // For an address that the original holds(). Nothing if the patch has no such thing.
+  std::optional<uint64_t> translate(uint64_t address);
+  // Whether a word of the original world and one of `patched_world` are equal, or point to the same
+  // thing in their libraries.
+  bool are_alike(uint64_t original, uint64_t patched, const WorldView& patched_world);
+
+ private:
+  const std::vector<uint64_t>& candidates(uint64_t address);
+  std::vector<uint64_t> search(uint64_t address) const;
+
+  const Program& original_;
+  const Program& patched_;
+  std::unordered_multimap<std::string_view, const elf::Symbol*> patched_symbols_;
+  std::unordered_map<uint64_t, std::vector<uint64_t>> found_;
+};
+
+// The globals that lie in the world.
+std::span<const elf::Symbol> globals_of(const Program& program);
+
+}  // namespace tickrec::schema
