@@ -40,8 +40,8 @@ class WordComparer {
     const BytesView first = worlds_.original.bytes(original, size);
     const BytesView second = worlds_.patched.bytes(patched, size);
     for (uint64_t offset = 0; offset < size && found_.size() < Differences::kMostListed;) {
-      const bool is_equal_page = offset % kPageBytes == 0 &&
-                                 first.substr(offset, kPageBytes) == second.substr(offset, kPageBytes);
+      const bool is_equal_page = offset % kPageBytes == 0 && first.substr(offset, kPageBytes) ==
+                                                                 second.substr(offset, kPageBytes);
       if (is_equal_page) {
         offset += kPageBytes;
         continue;
@@ -54,16 +54,17 @@ class WordComparer {
   }
 
   void compare_word(uint64_t original, uint64_t patched, BytesView first, BytesView second) {
-    if (first.size() == 8 && worlds_.relocation.are_alike(worlds_.original.read(original),
-                                                          worlds_.patched.read(patched), worlds_.patched)) {
+    if (first.size() == 8 &&
+        worlds_.relocation.are_alike(worlds_.original.read(original), worlds_.patched.read(patched),
+                                     worlds_.patched)) {
       return;
     }
     for (size_t i = 0; i < first.size(); ++i) {
       if (first[i] == second[i] || !is_wanted_(worlds_, original + i, patched + i)) continue;
       const std::string path = printable(worlds_.original_places().locate(original + i).name);
       if (std::ranges::find(found_, path, &Difference::path) == found_.end()) {
-        found_.push_back({path, text_of_word(worlds_.original, first),
-                          text_of_word(worlds_.patched, second)});
+        found_.push_back(
+            {path, text_of_word(worlds_.original, first), text_of_word(worlds_.patched, second)});
       }
       return;
     }
@@ -92,7 +93,9 @@ void add_one_sided_fields(const Match& match, const Type& type, const Type& othe
 class Comparison::State {
  public:
   State(const WorldView& original, const WorldView& patched)
-      : original_(original), patched_(patched), pairing_(original.program(), patched.program()),
+      : original_(original),
+        patched_(patched),
+        pairing_(original.program(), patched.program()),
         relocation_(original.program(), patched.program()) {
     for (const elf::Symbol& global : globals_of(original.program())) {
       const elf::Symbol* other = relocation_.counterpart(global);

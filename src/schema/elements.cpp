@@ -14,7 +14,9 @@ void require(bool condition, uint64_t address) {
 class ContainerReader {
  public:
   ContainerReader(const WorldView& world, const Type& type, uint64_t address)
-      : world_(world), type_(type), address_(address),
+      : world_(world),
+        type_(type),
+        address_(address),
         stride_(type.element != nullptr ? type.element->size : 1) {}
 
   Elements read() const {

@@ -25,11 +25,13 @@ Extents::Extents(const WorldView& world, const Pairing& pairing, Pointers pointe
   sorted.reserve(all_.size());
   for (const Extent& extent : all_) sorted.push_back(&extent);
   std::ranges::stable_sort(sorted, {}, [](const Extent* extent) {
-    const bool is_span = extent->container && extent->container->original->kind == TICKREC_TYPE_SPAN;
+    const bool is_span =
+        extent->container && extent->container->original->kind == TICKREC_TYPE_SPAN;
     return std::tuple(extent->address, ~extent->end(), is_span);
   });
   for (const Extent* extent : sorted) {
-    if (distinct_.empty() || extent->address >= distinct_.back()->end()) distinct_.push_back(extent);
+    if (distinct_.empty() || extent->address >= distinct_.back()->end())
+      distinct_.push_back(extent);
   }
 }
 
@@ -70,8 +72,8 @@ void Extents::add_elements(const Match& container, uint64_t address, size_t exte
   } catch (const Error&) {
     return;
   }
-  Extent added{elements.first, elements.count, elements.capacity, container.element,
-               &container,     address,        extent};
+  Extent added{elements.first, elements.count, elements.capacity, container.element, &container,
+               address,        extent};
   const bool is_short_string = elements.first - address < container.original->size;
   if (elements.capacity > 0 && !is_short_string) all_.push_back(added);
 

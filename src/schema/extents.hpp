@@ -7,7 +7,8 @@
 
 namespace tickrec::schema {
 
-// A run of described values that lie side by side: the root, a vector's elements, one node of a map.
+// A run of described values that lie side by side: the root, a vector's elements, one node of a
+// map.
 struct Extent {
   uint64_t address = 0;
   uint64_t count = 0;

@@ -101,7 +101,8 @@ class Locator::Index {
         *path += fmt::format("[{}]", extent.first_index + index);
       }
     }
-    if (extent.match == nullptr) return {extent.container->original, extent.container_address, path};
+    if (extent.match == nullptr)
+      return {extent.container->original, extent.container_address, path};
     return {extent.match->original, extent.address + index * extent.stride(), path};
   }
 
@@ -110,7 +111,8 @@ class Locator::Index {
       path = "...";
       return;
     }
-    Cursor cursor = enter(extents_.container_of(extent), extent.container_address, &path, depth + 1);
+    Cursor cursor =
+        enter(extents_.container_of(extent), extent.container_address, &path, depth + 1);
     while (cursor.descend(world_, extent.container_address)) {
     }
   }
@@ -132,7 +134,8 @@ class Locator::Index {
       return "free space or bookkeeping in the heap" + plus(address - heap);
     }
     const Route& route = routes_[block - blocks_->all().data()];
-    const std::string what = fmt::format("({}){}", class_of(*block), plus(address - block->payload));
+    const std::string what =
+        fmt::format("({}){}", class_of(*block), plus(address - block->payload));
     if (route.first_pointer == 0) return "a block that nothing points to " + what;
     return locate(route.first_pointer).name + (route.is_direct ? " -> " : " -> ... -> ") + what;
   }
@@ -161,7 +164,8 @@ class Locator::Index {
       });
     };
     for (const Extent* extent : extents_.distinct()) {
-      if (extent->match != nullptr) follow(extent->address, extent->count * extent->stride(), nullptr);
+      if (extent->match != nullptr)
+        follow(extent->address, extent->count * extent->stride(), nullptr);
     }
     for (const elf::Symbol& global : world_.program().file().symbols()) {
       if (global.address >= kGlobalsAddress) follow(global.address, global.size, nullptr);

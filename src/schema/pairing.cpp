@@ -1,6 +1,7 @@
 #include "schema/pairing.hpp"
 
 #include <algorithm>
+#include <array>
 
 #include "base/error.hpp"
 
@@ -33,10 +34,12 @@ std::string element_path(const Match& container) {
 
 Pairing::Pairing(const Program& original, const Program& patched) {
   match(original.root(), patched.root(), "");
-  // Afterwards, because an element that is not embedded may lead back to a type still being matched.
+  // Afterwards, because an element that is not embedded may lead back to a type still being
+  // matched.
   for (size_t i = 0; i < lacking_element_.size(); ++i) {
     Match& holder = *lacking_element_[i];
-    holder.element = match(*holder.original->element, *holder.patched->element, element_path(holder));
+    holder.element =
+        match(*holder.original->element, *holder.patched->element, element_path(holder));
   }
 }
 
@@ -47,11 +50,13 @@ const Match* Pairing::match(const Type& original, const Type& patched, const std
   if (const auto found = known_.find({&original, &patched}); found != known_.end()) {
     return found->second;
   }
-  Match& made = matches_.emplace_back(Match{.original = &original, .patched = &patched, .path = path});
+  Match& made =
+      matches_.emplace_back(Match{.original = &original, .patched = &patched, .path = path});
   if (is_shared) known_[{&original, &patched}] = &made;
 
   made.is_compatible = is_compatible;
-  made.same_bytes = is_compatible && original.kind == patched.kind && original.size == patched.size &&
+  made.same_bytes = is_compatible && original.kind == patched.kind &&
+                    original.size == patched.size &&
                     std::ranges::includes(patched.enumerators, original.enumerators);
   if (!is_compatible || original.is_number()) return &made;
 
@@ -71,7 +76,8 @@ void Pairing::match_fields(Match& parent) {
   for (const Field& original : parent.original->fields) {
     const Field* patched = parent.patched->field(original.name);
     if (patched == nullptr) continue;
-    const Match* field = match(*original.type, *patched->type, field_path(parent.path, original.name));
+    const Match* field =
+        match(*original.type, *patched->type, field_path(parent.path, original.name));
     parent.members.push_back({&original, patched, field});
     take_in(parent, *field);
     if (original.offset != patched->offset) parent.same_bytes = false;
@@ -87,10 +93,24 @@ std::string field_path(const std::string& parent, std::string_view field) {
 }
 
 std::string describe(const Type& type) {
-  constexpr std::array kKinds{
-      "undescribed type", "bool", "integer", "unsigned integer", "float", "enum", "char array",
-      "pointer", "struct", "array", "unique_ptr", "span", "string", "vector", "optional", "deque",
-      "map or set", "hash table"};
+  constexpr std::array kKinds{"undescribed type",
+                              "bool",
+                              "integer",
+                              "unsigned integer",
+                              "float",
+                              "enum",
+                              "char array",
+                              "pointer",
+                              "struct",
+                              "array",
+                              "unique_ptr",
+                              "span",
+                              "string",
+                              "vector",
+                              "optional",
+                              "deque",
+                              "map or set",
+                              "hash table"};
   return fmt::format("{} of {} bytes", kKinds.at(type.kind), type.size);
 }
 

@@ -12,7 +12,8 @@ namespace {
 constexpr int kDeepestNesting = 200;
 
 void require(bool condition, const Type& type, std::string_view fault) {
-  if (!condition) fail(Cause::kInvalid, "the game's schema is wrong: type '{}' {}", type.name, fault);
+  if (!condition)
+    fail(Cause::kInvalid, "the game's schema is wrong: type '{}' {}", type.name, fault);
 }
 
 bool has_plausible_size(const Type& type) {
@@ -56,7 +57,8 @@ class TypeReader {
   template <typename Entry>
   Entry entry_at(uint64_t address) const {
     const BytesView bytes = file_.from(address);
-    if (bytes.size() < sizeof(Entry)) fail(Cause::kInvalid, "the game's schema must be constant data");
+    if (bytes.size() < sizeof(Entry))
+      fail(Cause::kInvalid, "the game's schema must be constant data");
     return ByteReader(bytes).fixed<Entry>();
   }
 

@@ -35,7 +35,9 @@ struct Type {
   const Field* field(std::string_view field_name) const;
   bool is_number() const { return kind >= TICKREC_TYPE_BOOL && kind <= TICKREC_TYPE_ENUM; }
   // Whether its elements lie within its own bytes, or in other memory that it owns.
-  bool embeds_elements() const { return kind == TICKREC_TYPE_ARRAY || kind == TICKREC_TYPE_OPTIONAL; }
+  bool embeds_elements() const {
+    return kind == TICKREC_TYPE_ARRAY || kind == TICKREC_TYPE_OPTIONAL;
+  }
   bool owns_elements() const { return kind >= TICKREC_TYPE_OWNER && !embeds_elements(); }
   // Whether it holds one element or none, and so needs no index in a path.
   bool is_nullable() const { return kind == TICKREC_TYPE_OWNER || kind == TICKREC_TYPE_OPTIONAL; }

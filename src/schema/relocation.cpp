@@ -17,7 +17,8 @@ bool offset_survives(const elf::Symbol& original, const elf::Symbol& patched, ui
   return offset < patched.size;
 }
 
-std::vector<uint64_t> find_literal(const elf::File& file, std::string_view literal, uint64_t likely) {
+std::vector<uint64_t> find_literal(const elf::File& file, std::string_view literal,
+                                   uint64_t likely) {
   const std::string text = std::string(literal) + '\0';
   if (file.from(likely).starts_with(text)) return {likely};
   const elf::Section* constants = file.section(".rodata");
@@ -44,7 +45,8 @@ const elf::Symbol* Relocation::counterpart(const elf::Symbol& original) const {
     if (patched->source != original.source) continue;
     // Two files of one name, in different folders, can each have a static of this name.
     const auto distance = [&](const elf::Symbol* symbol) {
-      return std::max(symbol->address, original.address) - std::min(symbol->address, original.address);
+      return std::max(symbol->address, original.address) -
+             std::min(symbol->address, original.address);
     };
     if (best == nullptr || distance(patched) < distance(best)) best = patched;
   }
@@ -81,7 +83,8 @@ std::vector<uint64_t> Relocation::search(uint64_t address) const {
   const std::optional<std::string_view> literal = original_.literal_at(address);
   const bool may_be_past_a_table = symbol == nullptr && (!literal || literal->empty());
   if (may_be_past_a_table) symbol = file.symbol_at(address - 1);
-  if (symbol == nullptr) return literal ? find_literal(patched_.file(), *literal, address) : std::vector<uint64_t>();
+  if (symbol == nullptr)
+    return literal ? find_literal(patched_.file(), *literal, address) : std::vector<uint64_t>();
 
   // An optimiser may give several functions one address.
   std::vector<uint64_t> found;

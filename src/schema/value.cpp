@@ -19,7 +19,8 @@ using PathPart = std::variant<std::string_view, uint64_t>;
 
 std::vector<PathPart> parse_path(std::string_view path) {
   const auto malformed = [path] {
-    fail(Cause::kInvalid, "'{}' is not a path; one looks like enemies[412].health", printable(path));
+    fail(Cause::kInvalid, "'{}' is not a path; one looks like enemies[412].health",
+         printable(path));
   };
   std::vector<PathPart> parts;
   for (std::string_view rest = path; !rest.empty();) {
@@ -144,8 +145,8 @@ std::optional<Value> Value::find(std::string_view path) const {
   std::optional<Value> value = *this;
   for (const PathPart& part : parts) {
     const auto* index = std::get_if<uint64_t>(&part);
-    value = index != nullptr ? value->element(*index)
-                             : value->field(std::get<std::string_view>(part));
+    value =
+        index != nullptr ? value->element(*index) : value->field(std::get<std::string_view>(part));
     if (!value) break;
   }
   return value;

@@ -36,7 +36,9 @@ BytesView without_trailing_zeros(BytesView text) {
 class ValueComparer {
  public:
   ValueComparer(ComparedWorlds& worlds, std::set<Run>& equal_tables, Differences& found)
-      : worlds_(worlds), were_equal_(std::exchange(equal_tables, {})), are_equal_(equal_tables),
+      : worlds_(worlds),
+        were_equal_(std::exchange(equal_tables, {})),
+        are_equal_(equal_tables),
         found_(found) {}
 
   void compare_all(const Match& root) {
@@ -128,7 +130,8 @@ class ValueComparer {
       case TICKREC_TYPE_TEXT:
         return without_trailing_zeros(first) == without_trailing_zeros(second);
       case TICKREC_TYPE_POINTER:
-        return are_equal_pointers(match, worlds_.original.read(original), worlds_.patched.read(patched));
+        return are_equal_pointers(match, worlds_.original.read(original),
+                                  worlds_.patched.read(patched));
       default:
         if (match.same_bytes) return first == second;
         return convert_number(*match.original, first, *match.patched) == second;

@@ -19,8 +19,8 @@ struct Run {
   auto operator<=>(const Run&) const = default;
 };
 
-// Fills in `found.values`. `equal_tables` carries over from one call to the next: it holds the large
-// tables that were equal, of which only the changed pages need a second look.
+// Fills in `found.values`. `equal_tables` carries over from one call to the next: it holds the
+// large tables that were equal, of which only the changed pages need a second look.
 void compare_values(ComparedWorlds& worlds, const Pairing& pairing, std::set<Run>& equal_tables,
                     Differences& found);
 

@@ -16,8 +16,8 @@ ingame::WorldHeader WorldView::header() const {
 
 BytesView WorldView::bytes(uint64_t address, uint64_t size) const {
   const uint64_t offset = address - ingame::kWorldAddress;
-  const BytesView rest = offset < world_.size() ? world_.substr(offset)
-                                                : program_->file().from(address);
+  const BytesView rest =
+      offset < world_.size() ? world_.substr(offset) : program_->file().from(address);
   if (size > rest.size()) {
     fail(Cause::kDamaged, "the world points to {} bytes at {:#x}, which is outside it", size,
          address);

@@ -6,4 +6,9 @@ function(tickrec_add_variant game variant)
   target_compile_definitions(${game}_${variant} PRIVATE ${macro})
 endfunction()
 
-tickrec_add_variant(zoo original ASSETS zoo_assets)
+foreach(variant original unoptimised blip temporaries new_global tuned_global tuned_table new_fields
+    field_in_map widened narrowed retyped_field undescribed_change undescribed_field hidden_holder
+    renamed_function new_capture)
+  tickrec_add_variant(zoo ${variant} ASSETS zoo_assets)
+endforeach()
+target_compile_options(zoo_unoptimised PRIVATE -O0)

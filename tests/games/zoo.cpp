@@ -25,14 +25,25 @@ std::vector<int> visits(1000, 7);
 std::string motto = "short";
 uint64_t meals_served = 0;
 
+#ifdef WIDENED
+enum class Mood : uint16_t { kAsleep, kHungry = 7, kCalm };
+#else
 enum class Mood : uint8_t { kCalm, kHungry, kAsleep };
+#endif
 TICKREC_DESCRIBE_ENUM(Mood, kCalm, kHungry, kAsleep);
 
 struct Point {
   float x = 0;
   float y = 0;
+#ifdef HIDDEN_HOLDER
+  float z = 0;
+#endif
 };
+#ifdef HIDDEN_HOLDER
+TICKREC_DESCRIBE(Point, x, y, z);
+#else
 TICKREC_DESCRIBE(Point, x, y);
+#endif
 
 // Not described.
 struct Habit {
@@ -53,6 +64,7 @@ struct Circling : Habit {
     return {from.x + static_cast<float>(std::sin(angle)), from.y + std::exp(-std::abs(from.x))};
   }
   int turns = 0;
+  std::vector<Point> home;
 };
 
 struct Animal {
@@ -87,7 +99,11 @@ struct Cell {
   uint32_t depth = 9;
 #endif
   uint8_t kind = 0;
+#ifdef WIDENED
+  int64_t wear = 0;
+#else
   uint32_t wear = 0;
+#endif
 };
 #ifdef NEW_FIELDS
 TICKREC_DESCRIBE(Cell, depth, kind, wear);
@@ -108,6 +124,9 @@ TICKREC_DESCRIBE(Keeper, rank, badge, meals);
 TICKREC_DESCRIBE(Keeper, badge, meals);
 #endif
 
+#ifdef RENAMED_FUNCTION
+#define feed nourish
+#endif
 void feed(Animal& animal) {
   animal.hunger -= meal_size;
   ++meals_served;
@@ -129,7 +148,11 @@ struct World {
     last_cell = Cell();
     // A number that happens to equal the address of a function.
     lookalike = reinterpret_cast<uint64_t>(&feed);
+#ifdef NEW_CAPTURE
+    on_step = [seed, this](uint64_t number) { recent.push_back(number * seed); };
+#else
     on_step = [this](uint64_t number) { recent.push_back(number); };
+#endif
   }
 
   void step(uint64_t number, tickrec::Actions actions) {
@@ -188,12 +211,19 @@ struct World {
     }
   }
 
-  uint64_t next() { return (random = random * 6364136223846793005 + 1442695040888963407) >> 33; }
+  uint64_t next() {
+    return uint64_t{random = random * 6364136223846793005 + not_described.at(0)} >> 33;
+  }
 
 #ifdef NEW_FIELDS
   std::vector<int> tickets;
 #endif
+#ifdef NARROWED
+  uint32_t random;
+#else
   uint64_t random;
+#endif
+  std::vector<int> not_described = {1, 2, 3};
   std::vector<Animal> animals;
   std::vector<Cell> ground;
   std::unique_ptr<Cell> spare_cell;

@@ -1,0 +1,213 @@
+#include "schema/debug_types.hpp"
+
+#include <dwarf.h>
+#include <elfutils/libdw.h>
+
+#include <memory>
+#include <optional>
+
+#include "base/error.hpp"
+#include "ingame/layout.hpp"
+
+namespace tickrec::schema {
+namespace {
+
+constexpr int kDeepestNesting = 64;
+
+std::string_view name_of(Dwarf_Die& die) {
+  const char* name = dwarf_diename(&die);
+  return name != nullptr ? name : "";
+}
+
+uint64_t number_of(Dwarf_Die& die, unsigned attribute) {
+  Dwarf_Attribute found;
+  Dwarf_Word number = 0;
+  dwarf_formudata(dwarf_attr_integrate(&die, attribute, &found), &number);
+  return number;
+}
+
+std::optional<Dwarf_Die> type_of(Dwarf_Die& die) {
+  Dwarf_Attribute found;
+  Dwarf_Die type;
+  if (dwarf_formref_die(dwarf_attr_integrate(&die, DW_AT_type, &found), &type) == nullptr)
+    return {};
+  return type;
+}
+
+// Without typedefs and qualifiers.
+std::optional<Dwarf_Die> plain_type_of(Dwarf_Die& die) {
+  std::optional<Dwarf_Die> type = type_of(die);
+  if (!type || dwarf_peel_type(&*type, &*type) != 0) return {};
+  return type;
+}
+
+template <typename Visit>
+void for_each_child(Dwarf_Die& parent, const Visit& visit) {
+  Dwarf_Die child;
+  for (int end = dwarf_child(&parent, &child); end == 0; end = dwarf_siblingof(&child, &child)) {
+    visit(child);
+  }
+}
+
+bool is_record(int tag) {
+  return tag == DW_TAG_structure_type || tag == DW_TAG_class_type || tag == DW_TAG_union_type ||
+         tag == DW_TAG_enumeration_type;
+}
+
+// The name of a member's or variable's type, enough to tell whether that type has changed.
+std::string type_name_of(Dwarf_Die& die, int depth = 0) {
+  std::optional<Dwarf_Die> type = plain_type_of(die);
+  if (!type || depth == kDeepestNesting) return "";
+  const int tag = dwarf_tag(&*type);
+  if (tag == DW_TAG_array_type) {
+    Dwarf_Word bytes = 0;
+    dwarf_aggregate_size(&*type, &bytes);
+    return fmt::format("{}[{} bytes]", type_name_of(*type, depth + 1), bytes);
+  }
+  if (tag == DW_TAG_base_type) {
+    return fmt::format("{} bytes in encoding {}", dwarf_bytesize(&*type),
+                       number_of(*type, DW_AT_encoding));
+  }
+  if (!is_record(tag)) return "*";
+  if (!name_of(*type).empty()) return std::string(name_of(*type));
+  std::string members = "{";
+  for_each_child(*type, [&](Dwarf_Die& member) {
+    members += fmt::format("{} {};", type_name_of(member, depth + 1), name_of(member));
+  });
+  return members + '}';
+}
+
+bool is_const(Dwarf_Die variable) {
+  std::optional<Dwarf_Die> type = type_of(variable);
+  for (int depth = 0; type && depth < kDeepestNesting; ++depth, type = type_of(*type)) {
+    const int tag = dwarf_tag(&*type);
+    if (tag != DW_TAG_typedef && tag != DW_TAG_array_type) return tag == DW_TAG_const_type;
+  }
+  return false;
+}
+
+void add_members(Dwarf_Die& record, uint64_t base, int depth, DebugTypes::Layout& layout) {
+  for_each_child(record, [&](Dwarf_Die& child) {
+    const int tag = dwarf_tag(&child);
+    if (tag == DW_TAG_enumerator) {
+      layout.members.push_back(
+          {std::string(name_of(child)), "", number_of(child, DW_AT_const_value)});
+    }
+    if ((tag != DW_TAG_member && tag != DW_TAG_inheritance) ||
+        dwarf_hasattr(&child, DW_AT_declaration) != 0) {
+      return;
+    }
+    const uint64_t bit = number_of(child, DW_AT_data_bit_offset);
+    const uint64_t offset = base + number_of(child, DW_AT_data_member_location) + bit / 8;
+    std::optional<Dwarf_Die> type = plain_type_of(child);
+    if (tag == DW_TAG_inheritance && type && dwarf_hasattr(&*type, DW_AT_declaration) == 0) {
+      if (depth < kDeepestNesting) add_members(*type, offset, depth + 1, layout);
+      return;
+    }
+    std::string type_name = type_name_of(child);
+    if (const int bits = dwarf_bitsize(&child); bits > 0)
+      type_name += fmt::format(":{}@{}", bits, bit % 8);
+    layout.members.push_back({std::string(name_of(child)), std::move(type_name), offset});
+  });
+}
+
+class Collector {
+ public:
+  explicit Collector(DebugTypes& types) : types_(types) {}
+
+  void visit_scope(Dwarf_Die& scope, const std::string& prefix, int depth) {
+    if (depth == kDeepestNesting) return;
+    for_each_child(scope, [&](Dwarf_Die& child) { visit(child, prefix, depth + 1); });
+  }
+
+ private:
+  void visit(Dwarf_Die& die, const std::string& prefix, int depth) {
+    const int tag = dwarf_tag(&die);
+    if (tag == DW_TAG_variable) return add_global(die);
+    if (tag == DW_TAG_lexical_block) return visit_scope(die, prefix, depth);
+    if (tag != DW_TAG_namespace && tag != DW_TAG_subprogram && tag != DW_TAG_typedef &&
+        !is_record(tag)) {
+      return;
+    }
+    const std::string_view name = name_of(die);
+    if (name == "std" && tag == DW_TAG_namespace) return visit_standard_library(die);
+    if (name.starts_with("__")) return;
+    const std::string qualified = prefix + std::string(name);
+    if (tag == DW_TAG_typedef) {
+      std::optional<Dwarf_Die> type = type_of(die);
+      if (type && is_record(dwarf_tag(&*type)) && name_of(*type).empty())
+        add_layout(qualified, *type);
+      return;
+    }
+    if (is_record(tag) && !name.empty()) add_layout(qualified, die);
+    visit_scope(die, name.empty() ? prefix : qualified + "::", depth);
+  }
+
+  // A lambda's captures have no type name, and outlive a step only inside a std::function.
+  void visit_standard_library(Dwarf_Die& scope) {
+    constexpr std::string_view kManager = "_Base_manager<";
+    for_each_child(scope, [&](Dwarf_Die& type) {
+      if (!is_record(dwarf_tag(&type)) || name_of(type) != "_Function_base") return;
+      for_each_child(type, [&](Dwarf_Die& manager) {
+        if (!name_of(manager).starts_with(kManager)) return;
+        for_each_child(manager, [&](Dwarf_Die& parameter) {
+          if (dwarf_tag(&parameter) != DW_TAG_template_type_parameter) return;
+          std::optional<Dwarf_Die> lambda = plain_type_of(parameter);
+          if (!lambda) return;
+          add_layout(fmt::format("std::function<{}", name_of(manager).substr(kManager.size())),
+                     *lambda);
+        });
+      });
+    });
+  }
+
+  void add_layout(const std::string& name, Dwarf_Die& record) {
+    if (dwarf_hasattr(&record, DW_AT_declaration) != 0) return;
+    DebugTypes::Layout layout{.size = number_of(record, DW_AT_byte_size),
+                              .is_enum = dwarf_tag(&record) == DW_TAG_enumeration_type};
+    add_members(record, 0, 0, layout);
+    types_.layouts[name].insert(std::move(layout));
+  }
+
+  void add_global(Dwarf_Die& variable) {
+    Dwarf_Attribute location;
+    if (dwarf_attr(&variable, DW_AT_location, &location) == nullptr ||
+        dwarf_whatform(&location) != DW_FORM_exprloc) {
+      return;
+    }
+    Dwarf_Op* operations = nullptr;
+    size_t count = 0;
+    if (dwarf_getlocation(&location, &operations, &count) != 0 || count != 1) return;
+    Dwarf_Addr address = operations->atom == DW_OP_addr ? operations->number : 0;
+    if (Dwarf_Attribute indexed; operations->atom == DW_OP_addrx &&
+                                 dwarf_getlocation_attr(&location, operations, &indexed) == 0) {
+      dwarf_formaddr(&indexed, &address);
+    }
+    if (address >= ingame::kGlobalsAddress) {
+      types_.globals[address] = {type_name_of(variable), is_const(variable)};
+    }
+  }
+
+  DebugTypes& types_;
+};
+
+}  // namespace
+
+DebugTypes::DebugTypes(const elf::File& library) {
+  elf_version(EV_CURRENT);
+  // libelf writes to the image when it unpacks compressed sections, so it gets a copy.
+  Bytes image(library.bytes());
+  const std::unique_ptr<Elf, decltype(&elf_end)> file(elf_memory(image.data(), image.size()),
+                                                      elf_end);
+  const std::unique_ptr<Dwarf, decltype(&dwarf_end)> dwarf(
+      file ? dwarf_begin_elf(file.get(), DWARF_C_READ, nullptr) : nullptr, dwarf_end);
+  if (!dwarf) return;
+
+  Dwarf_Die root;
+  for (Dwarf_CU* unit = nullptr;
+       dwarf_get_units(dwarf.get(), unit, &unit, nullptr, nullptr, &root, nullptr) == 0;) {
+    if (root.addr != nullptr) Collector(*this).visit_scope(root, "", 0);
+  }
+}
+
+}  // namespace tickrec::schema

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "elf/file.hpp"
+
+namespace tickrec::schema {
+
+// What a library's debug information says about its types, whether the schema describes them or
+// not. It leaves out the standard library's, which a patch does not change.
+struct DebugTypes {
+  struct Member {
+    std::string name;
+    std::string type;
+    uint64_t offset = 0;  // Or an enumerator's value.
+    auto operator<=>(const Member&) const = default;
+  };
+  struct Layout {
+    uint64_t size = 0;
+    bool is_enum = false;
+    std::vector<Member> members;  // Those of its base classes too.
+    auto operator<=>(const Layout&) const = default;
+  };
+  struct Global {
+    std::string type;
+    bool is_const = false;
+  };
+
+  explicit DebugTypes(const elf::File& library);
+
+  // By qualified name, which several types may share. Empty if there is no debug information.
+  std::map<std::string, std::set<Layout>> layouts;
+  // Those in the world, by address.
+  std::map<uint64_t, Global> globals;
+};
+
+}  // namespace tickrec::schema

@@ -1,0 +1,100 @@
+#include "schema/hand_over.hpp"
+
+#include <algorithm>
+
+#include "base/limits.hpp"
+#include "base/text.hpp"
+#include "schema/comparison.hpp"
+#include "schema/migration.hpp"
+#include "schema/transplant.hpp"
+
+namespace tickrec::schema {
+namespace {
+
+using ingame::kWorldAddress;
+
+// Room for the patch's constructors, which may allocate more than the original's did.
+uint64_t constructor_bytes(const WorldView& original) {
+  const uint64_t needed = std::min(original.header().constructor_bytes, limits::kWorldBytes);
+  return ingame::round_up(2 * needed + 4 * ingame::kWorldGrainBytes, ingame::kWorldGrainBytes);
+}
+
+void copy_all_but_globals(const WorldView& original) {
+  const ingame::WorldHeader header = original.header();
+  std::memcpy(reinterpret_cast<void*>(kWorldAddress), &header, sizeof header);
+  std::ranges::copy(original.bytes(header.heap_begin, header.heap_end - header.heap_begin),
+                    reinterpret_cast<char*>(header.heap_begin));
+}
+
+void check_values(const WorldView& original, const WorldView& patched) {
+  const Differences found = Comparison(original, patched).compare();
+  if (found.values.empty()) return;
+  const Difference& first = found.values.front();
+  refuse_hand_over(
+      fmt::format("{} is {}, and would become {}", first.path, first.original, first.patched));
+}
+
+}  // namespace
+
+class HandOver::Plan {
+ public:
+  Plan(const Program& original, const Program& patched)
+      : original(original),
+        patched(patched),
+        pairing(original, patched),
+        changes(original, patched, pairing) {}
+
+  std::optional<Migration> migration(const WorldView& world) const {
+    if (!changes.any()) return std::nullopt;
+    return std::optional<Migration>(std::in_place, world, pairing, changes);
+  }
+
+  const Program& original;
+  const Program& patched;
+  const Pairing pairing;
+  const TypeChanges changes;
+};
+
+HandOver::HandOver(const Program& original, const Program& patched)
+    : plan_(std::make_unique<Plan>(original, patched)) {}
+HandOver::~HandOver() = default;
+
+uint64_t HandOver::world_bytes(BytesView original_world) const {
+  const WorldView original(plan_->original, original_world);
+  const std::optional<Migration> migration = plan_->migration(original);
+  const uint64_t bytes = original_world.size() + constructor_bytes(original) +
+                         (migration ? migration->spare_bytes() : 0);
+  if (bytes > limits::kWorldBytes) {
+    refuse_hand_over(fmt::format("it would take {}, which is past the limit", format_size(bytes)));
+  }
+  return bytes;
+}
+
+std::vector<std::string> HandOver::apply(BytesView original_world, game::Game& game) const {
+  const WorldView original(plan_->original, original_world);
+  const WorldView patched(
+      plan_->patched, {reinterpret_cast<const char*>(kWorldAddress), world_bytes(original_world)});
+  const game::Definition& definition = plan_->patched.definition();
+  if (ingame::kGlobalsAddress + definition.globals_bytes > original.header().heap_begin) {
+    refuse_hand_over(fmt::format("its globals grew from {} bytes to {}, which is into the heap",
+                                 plan_->original.definition().globals_bytes,
+                                 definition.globals_bytes));
+  }
+
+  std::vector<std::string> notes = plan_->changes.notes();
+  std::optional<Migration> migration = plan_->migration(original);
+  copy_all_but_globals(original);
+  game.adopt(constructor_bytes(original), migration ? migration->spare_bytes() : 0);
+  if (!definition.owns_its_memory) {
+    Transplant transplant(original, patched, game);
+    transplant.relocate_heap();
+    transplant.carry_globals(plan_->changes, notes);
+  }
+  if (migration) migration->run(patched, game);
+  check_values(original, patched);
+  game.resume();
+  for (std::string& note : notes) note = printable(note);
+  return notes;
+}
+
+}  // namespace tickrec::schema

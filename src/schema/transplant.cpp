@@ -1,0 +1,136 @@
+#include "schema/transplant.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "base/error.hpp"
+
+namespace tickrec::schema {
+namespace {
+
+char* at(uint64_t address) { return reinterpret_cast<char*>(address); }
+
+bool is_data(const Type* type) {
+  return type != nullptr && (type->is_number() || type->kind == TICKREC_TYPE_TEXT ||
+                             type->kind == TICKREC_TYPE_STRING);
+}
+
+bool is_guard(const elf::Symbol& global) { return global.name.starts_with("_ZGV"); }
+
+// A function's static is set on first use, perhaps from the world, so it is state even if const.
+bool is_function_static(const elf::Symbol& global) { return global.name.starts_with("_ZZ"); }
+
+}  // namespace
+
+Transplant::Transplant(const WorldView& original, const WorldView& patched, game::Game& game)
+    : original_(original),
+      patched_(patched),
+      game_(game),
+      relocation_(original.program(), patched.program()),
+      places_(original) {}
+
+void Transplant::relocate_heap() {
+  const ingame::WorldHeader world = original_.header();
+  relocate(world.heap_begin, world.heap_begin, world.heap_end - world.heap_begin);
+}
+
+void Transplant::relocate(uint64_t from, uint64_t to, uint64_t size) {
+  const Program& program = original_.program();
+  for_each_word(original_, from, size, [&](uint64_t address, uint64_t value) {
+    if (!program.holds(value) || is_data(places_.type_at(address))) [[likely]]
+      return;
+    const uint64_t pointer = relocated(address, value);
+    std::memcpy(at(to + (address - from)), &pointer, sizeof pointer);
+  });
+}
+
+uint64_t Transplant::relocated(uint64_t address, uint64_t pointer) {
+  if (const std::optional<uint64_t> found = relocation_.translate(pointer)) return *found;
+  if (const elf::Symbol* symbol = original_.program().file().symbol_at(pointer)) {
+    const bool is_inside_code =
+        symbol->kind == elf::Symbol::Kind::kFunction && pointer != symbol->address;
+    if (is_inside_code) return pointer;  // No C++ pointer is, so this is a number or a stale word.
+    refuse_hand_over(fmt::format("{} points to {}, which the patch renames, removes or reshapes",
+                                 places_.locate(address).name, elf::demangle(symbol->name)));
+  }
+  const std::optional<std::string_view> literal = original_.program().literal_at(pointer);
+  if (!literal) return pointer;
+
+  // The patch no longer has this text, so the world gets its own copy.
+  const auto [copy, is_new] = copied_literals_.try_emplace(pointer);
+  if (is_new) {
+    copy->second = game_.allocate(literal->size() + 1, 1);
+    std::ranges::copy(*literal, at(copy->second));
+  }
+  return copy->second;
+}
+
+void Transplant::carry_globals(const TypeChanges& changes, std::vector<std::string>& notes) {
+  for (const elf::Symbol& global : globals_of(original_.program())) {
+    // The patch may give it another first value, as when it tunes a constant.
+    if (is_untouched(global)) continue;
+    const std::string name = elf::demangle(global.name);
+    const elf::Symbol* patched = relocation_.counterpart(global);
+    if (patched == nullptr || patched->address < ingame::kGlobalsAddress) {
+      if (!is_guard(global)) notes.push_back(fmt::format("the global {} is gone", name));
+      continue;
+    }
+    if (changes.is_const_global(global.address) && !is_function_static(global) &&
+        !have_equal_contents(global, *patched)) {
+      notes.push_back(fmt::format("the constant {} has the patch's value", name));
+      continue;
+    }
+    if (patched->size != global.size) {
+      refuse_hand_over(fmt::format("the global {} changed from {} bytes to {}", name, global.size,
+                                   patched->size));
+    }
+    std::ranges::copy(original_.bytes(global.address, global.size), at(patched->address));
+    relocate(global.address, patched->address, global.size);
+  }
+}
+
+bool Transplant::is_untouched(const elf::Symbol& global) const {
+  const BytesView now = original_.bytes(global.address, global.size);
+  const BytesView at_first = original_.program().file().from(global.address).substr(0, global.size);
+  if (!now.starts_with(at_first) ||
+      now.find_first_not_of('\0', at_first.size()) != BytesView::npos) {
+    return false;
+  }
+  // A static that has been initialised, and happens to be zero, must not be initialised again.
+  return !is_function_static(global) || at_first.find_first_not_of('\0') != BytesView::npos;
+}
+
+// Follows the pointers in two constants, in step. If the patch left the constant as it was, the
+// world keeps the original, into which it may have pointers.
+bool Transplant::have_equal_contents(const elf::Symbol& original, const elf::Symbol& patched) {
+  struct Pair {
+    uint64_t original, patched, size;
+  };
+  if (original.size != patched.size) return false;
+  if (!blocks_) blocks_.emplace(patched_);  // It has the original's blocks too.
+  std::vector<Pair> pairs{{original.address, patched.address, original.size}};
+  std::set<const HeapBlocks::Block*> seen;
+  while (!pairs.empty()) {
+    const Pair pair = pairs.back();
+    pairs.pop_back();
+    const uint64_t tail = pair.size / 8 * 8;
+    if (original_.bytes(pair.original + tail, pair.size % 8) !=
+        patched_.bytes(pair.patched + tail, pair.size % 8)) {
+      return false;
+    }
+    for (uint64_t offset = 0; offset < tail; offset += 8) {
+      const uint64_t first = original_.read(pair.original + offset);
+      const uint64_t second = patched_.read(pair.patched + offset);
+      if (relocation_.are_alike(first, second, patched_)) continue;
+      const HeapBlocks::Block* one = blocks_->target_of(first);
+      const HeapBlocks::Block* other = blocks_->target_of(second);
+      if (one == nullptr || other == nullptr || first - one->payload != second - other->payload)
+        return false;
+      if (seen.insert(one).second)
+        pairs.push_back({one->payload, other->payload, std::min(one->size, other->size)});
+    }
+  }
+  return true;
+}
+
+}  // namespace tickrec::schema

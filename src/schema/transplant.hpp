@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "game/game.hpp"
+#include "schema/heap_blocks.hpp"
+#include "schema/locator.hpp"
+#include "schema/relocation.hpp"
+#include "schema/type_changes.hpp"
+
+namespace tickrec::schema {
+
+// Moves a world's contents under a patched build's code: the first half of a hand-over, which
+// changes no layout. `patched` is in place, with a copy of the original's heap and with the globals
+// that the patch's own constructors made.
+class Transplant {
+ public:
+  Transplant(const WorldView& original, const WorldView& patched, game::Game& game);
+
+  // Points each word of the heap that points into the library to the same thing in the patch.
+  void relocate_heap();
+  // Gives each global its value by name, except where the patch's own value is the better one.
+  void carry_globals(const TypeChanges& changes, std::vector<std::string>& notes);
+
+ private:
+  void relocate(uint64_t from, uint64_t to, uint64_t size);
+  uint64_t relocated(uint64_t address, uint64_t pointer);
+  bool is_untouched(const elf::Symbol& global) const;
+  bool have_equal_contents(const elf::Symbol& original, const elf::Symbol& patched);
+
+  WorldView original_;
+  WorldView patched_;
+  game::Game& game_;
+  Relocation relocation_;
+  Locator places_;
+  std::unordered_map<uint64_t, uint64_t> copied_literals_;
+  std::optional<HeapBlocks> blocks_;
+};
+
+}  // namespace tickrec::schema

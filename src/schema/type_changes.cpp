@@ -1,0 +1,230 @@
+#include "schema/type_changes.hpp"
+
+#include <algorithm>
+#include <cctype>
+
+#include "base/error.hpp"
+#include "base/text.hpp"
+
+namespace tickrec::schema {
+namespace {
+
+using Layout = DebugTypes::Layout;
+using Member = DebugTypes::Member;
+
+// "Cell" for "zoo::Cell" and for "zoo::Cell<std::byte>".
+std::string_view short_name(std::string_view name) {
+  name = name.substr(0, name.find('<'));
+  return name.substr(name.rfind(':') + 1);
+}
+
+bool is_in_identifier(char c) {
+  return std::isalnum(static_cast<unsigned char>(c)) != 0 || c == '_';
+}
+
+// Whether a type of this name holds `name` by value, as "vector<zoo::Cell>" does and
+// "vector<Cell*>" does not.
+bool holds_by_value(std::string_view type, std::string_view name) {
+  if (type.starts_with("function<") || type.starts_with("span<")) return false;
+  for (size_t at = type.find(name); at != std::string_view::npos; at = type.find(name, at + 1)) {
+    std::string_view rest = type.substr(at + name.size());
+    if ((at > 0 && is_in_identifier(type[at - 1])) ||
+        (!rest.empty() && is_in_identifier(rest[0]))) {
+      continue;
+    }
+    if (rest.starts_with(" const")) rest.remove_prefix(6);
+    if (rest.starts_with(' ')) rest.remove_prefix(1);
+    if (!rest.starts_with('*') && !rest.starts_with('&') && !rest.starts_with("::")) return true;
+  }
+  return false;
+}
+
+// Appending to an enum is harmless, even though a last enumerator such as kCount then moves.
+bool still_fits(const Layout& original, const Layout& patched) {
+  if (!original.is_enum) return original == patched;
+  const auto kept = [&](const Member& enumerator) {
+    const auto found = std::ranges::find(patched.members, enumerator.name, &Member::name);
+    return found == patched.members.end() || found->offset == enumerator.offset ||
+           &enumerator == &original.members.back();
+  };
+  return original.size == patched.size && std::ranges::all_of(original.members, kept);
+}
+
+std::string first_change(const Layout& original, const Layout& patched) {
+  for (const Member& member : patched.members) {
+    if (std::ranges::find(original.members, member.name, &Member::name) == original.members.end()) {
+      return fmt::format("'{}' is new", member.name);
+    }
+  }
+  const auto [differing, _] = std::ranges::mismatch(original.members, patched.members);
+  if (differing != original.members.end())
+    return fmt::format("'{}' moved, changed or is gone", differing->name);
+  return fmt::format("from {} bytes to {}", original.size, patched.size);
+}
+
+// The bytes from a member's start to the next one's.
+uint64_t room_of(const Layout& layout, const Member& member) {
+  uint64_t end = layout.size;
+  for (const Member& other : layout.members) {
+    if (other.offset > member.offset) end = std::min(end, other.offset);
+  }
+  return end - std::min(end, member.offset);
+}
+
+Layout undescribed_part(const Layout& layout, const Type& type) {
+  Layout part;
+  for (const Member& member : layout.members) {
+    if (type.field(member.name) == nullptr) part.members.push_back({member.name, member.type});
+  }
+  return part;
+}
+
+}  // namespace
+
+void refuse_hand_over(const std::string& reason) {
+  fail(Cause::kRefused, "the world cannot be carried over to the patched build: {}",
+       printable(reason));
+}
+
+TypeChanges::TypeChanges(const Program& original, const Program& patched, const Pairing& pairing)
+    : pairing_(pairing),
+      original_(original.file()),
+      owns_its_memory_(original.definition().owns_its_memory) {
+  if (owns_its_memory_ != patched.definition().owns_its_memory) {
+    refuse_hand_over("only one of the builds has save and load callbacks");
+  }
+  for (const Match& match : pairing.matches()) check_described(match);
+
+  const DebugTypes patched_types(patched.file());
+  if (original_.layouts.empty() || patched_types.layouts.empty()) {
+    const std::string lack = fmt::format("the {} build has no debug information",
+                                         original_.layouts.empty() ? "original" : "patched");
+    if (any_) refuse_hand_over("a described type changed, and " + lack);
+    notes_.push_back("types that the schema does not describe were not checked for changes: " +
+                     lack);
+    return;
+  }
+  for (const auto& [name, layouts] : original_.layouts) {
+    const auto others = patched_types.layouts.find(name);
+    if (others == patched_types.layouts.end()) continue;
+    for (const Layout& layout : layouts) check_layout(name, layout, others->second);
+  }
+  for (const Match& match : pairing.matches()) {
+    const bool is_exposed = !match.same_bytes && !match.original->name.empty() && !owns_its_memory_;
+    if (is_exposed) check_undescribed_uses(original, match);
+  }
+}
+
+void TypeChanges::check_described(const Match& match) {
+  const Type& original = *match.original;
+  const Type& patched = *match.patched;
+  if (!match.is_compatible) {
+    refuse_hand_over(fmt::format("{} changed from {} to {}",
+                                 match.path.empty() ? "the root" : match.path, describe(original),
+                                 describe(patched)));
+  }
+  if (original.kind == TICKREC_TYPE_DEQUE && !match.element->same_bytes) {
+    refuse_hand_over(fmt::format("the elements of {} changed, and it is a deque", match.path));
+  }
+  any_ = any_ || !match.same_bytes;
+  for (const Field& field : patched.fields) {
+    if (original.field(field.name) != nullptr) continue;
+    notes_.push_back(fmt::format("{} is new, and starts {}", field_path(match.path, field.name),
+                                 patched.construct != 0 ? "at its default" : "as zero or empty"));
+  }
+  for (const Field& field : original.fields) {
+    if (patched.field(field.name) == nullptr)
+      notes_.push_back(field_path(match.path, field.name) + " is gone");
+  }
+}
+
+const Match* TypeChanges::described(const std::string& name, const Layout& layout) const {
+  for (const Match& match : pairing_.matches()) {
+    const Type& type = *match.original;
+    if (!type.name.empty() && type.size == layout.size &&
+        short_name(type.name) == short_name(name)) {
+      return &match;
+    }
+  }
+  return nullptr;
+}
+
+void TypeChanges::check_layout(const std::string& name, const Layout& original,
+                               const std::set<Layout>& patched) {
+  const auto fits = [&](const Layout& other) { return still_fits(original, other); };
+  const bool is_unchanged = std::ranges::any_of(patched, fits);
+  if (is_unchanged && !any_) return;
+  const Match* match = described(name, original);
+  if (match == nullptr) {
+    if (is_unchanged || owns_its_memory_) return;
+    refuse_hand_over(fmt::format("{} changed ({}), and the schema does not describe it", name,
+                                 first_change(original, *patched.begin())));
+  }
+  if (original.is_enum || (is_unchanged && match->same_bytes)) return;
+  const auto sized = std::ranges::find(patched, match->patched->size, &Layout::size);
+  pair_undescribed_members(*match, original, sized != patched.end() ? *sized : *patched.begin());
+}
+
+void TypeChanges::pair_undescribed_members(const Match& match, const Layout& original,
+                                           const Layout& patched) {
+  const Layout before = undescribed_part(original, *match.original);
+  const Layout after = undescribed_part(patched, *match.patched);
+  if (before != after) {
+    refuse_hand_over(fmt::format("{} changed in a member that the schema does not describe: {}",
+                                 match.original->name, first_change(before, after)));
+  }
+  auto other = patched.members.begin();
+  for (const Member& member : original.members) {
+    if (match.original->field(member.name) != nullptr) continue;
+    while (match.patched->field(other->name) != nullptr) ++other;
+    if (match.same_bytes && other->offset != member.offset) {
+      refuse_hand_over(fmt::format("{}::{} moved, and the schema does not describe it",
+                                   match.original->name, member.name));
+    }
+    if (other->offset >= match.patched->size) continue;
+    undescribed_members_[&match].push_back(
+        {member.offset, other->offset,
+         std::min({room_of(original, member), room_of(patched, *other),
+                   match.patched->size - other->offset})});
+    ++other;
+  }
+}
+
+// Only the values that the schema leads to are rebuilt, so there must be no others.
+void TypeChanges::check_undescribed_uses(const Program& original, const Match& changed) const {
+  const std::string_view name = short_name(changed.original->name);
+  const auto refuse = [&](const std::string& holder) {
+    refuse_hand_over(fmt::format("{} changed, and {} holds some that the schema does not describe",
+                                 name, holder));
+  };
+  for (const auto& [holder, layouts] : original_.layouts) {
+    for (const Layout& layout : layouts) {
+      for (const Member& member : layout.members) {
+        if (!holds_by_value(member.type, name)) continue;
+        const Match* owner = described(holder, layout);
+        const Field* field = owner != nullptr ? owner->original->field(member.name) : nullptr;
+        if (field == nullptr || field->type->kind == TICKREC_TYPE_OPAQUE)
+          refuse(holder + "::" + member.name);
+      }
+    }
+  }
+  for (const auto& [address, global] : original_.globals) {
+    const elf::Symbol* symbol = original.file().symbol_at(address);
+    if (symbol != nullptr && holds_by_value(global.type, name))
+      refuse("the global " + elf::demangle(symbol->name));
+  }
+}
+
+const std::vector<TypeChanges::UndescribedMember>& TypeChanges::undescribed_members(
+    const Match& match) const {
+  static const std::vector<UndescribedMember> none;
+  const auto found = undescribed_members_.find(&match);
+  return found == undescribed_members_.end() ? none : found->second;
+}
+
+bool TypeChanges::is_const_global(uint64_t original_address) const {
+  const auto global = original_.globals.find(original_address);
+  return global != original_.globals.end() && global->second.is_const;
+}
+
+}  // namespace tickrec::schema

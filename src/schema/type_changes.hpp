@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "schema/debug_types.hpp"
+#include "schema/pairing.hpp"
+
+namespace tickrec::schema {
+
+// Throws kRefused. `reason` is a clause, such as "Foo changed".
+[[noreturn]] void refuse_hand_over(const std::string& reason);
+
+// Every way in which a patch changes the types that a world may hold. The schema shows the changes
+// that can be carried over, and the debug information all the others.
+class TypeChanges {
+ public:
+  struct UndescribedMember {
+    uint64_t original_offset;
+    uint64_t patched_offset;
+    uint64_t size;
+  };
+
+  // Refuses a change that cannot be carried over.
+  TypeChanges(const Program& original, const Program& patched, const Pairing& pairing);
+
+  bool any() const { return any_; }
+  // Of a described struct whose layout changed. They are copied as they are.
+  const std::vector<UndescribedMember>& undescribed_members(const Match& match) const;
+  bool is_const_global(uint64_t original_address) const;
+  const std::vector<std::string>& notes() const { return notes_; }
+
+ private:
+  using Layout = DebugTypes::Layout;
+
+  void check_described(const Match& match);
+  void check_layout(const std::string& name, const Layout& original,
+                    const std::set<Layout>& patched);
+  void pair_undescribed_members(const Match& match, const Layout& original, const Layout& patched);
+  void check_undescribed_uses(const Program& original, const Match& changed) const;
+  const Match* described(const std::string& name, const Layout& layout) const;
+
+  const Pairing& pairing_;
+  DebugTypes original_;
+  bool owns_its_memory_;
+  bool any_ = false;
+  std::map<const Match*, std::vector<UndescribedMember>> undescribed_members_;
+  std::vector<std::string> notes_;
+};
+
+}  // namespace tickrec::schema
