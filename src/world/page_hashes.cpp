@@ -11,6 +11,9 @@ constexpr auto kRelaxed = std::memory_order_relaxed;
 
 // One thread reads this much in under a third of a 33 ms step.
 constexpr size_t kBytesPerScanner = 96 * limits::kMiB;
+// Waking a thread on its own core can cost the tick thread its turn. This hands the core back, so
+// that the step's messages leave before the scan and not after it.
+constexpr Duration kCourtesy = std::chrono::microseconds(150);
 
 }  // namespace
 
@@ -116,6 +119,7 @@ void PageHashes::serve_scans(size_t first_block, size_t stride, const std::stop_
       continue;
     }
     served = scan;
+    std::this_thread::sleep_for(kCourtesy);
     for (size_t block = first_block; block < blocks_.size() && scan_ == scan; block += stride) {
       offer(block, scan);
     }

@@ -1,0 +1,140 @@
+#include "contenders.hpp"
+
+#include <sys/mman.h>
+#include <sys/wait.h>
+
+#include "link/checkpointer.hpp"
+#include "link/room_end.hpp"
+#include "world/capture.hpp"
+#include "world/scratch_world.hpp"
+
+namespace tickrec::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The peer, as in Factorio and Redis. It gets huge pages, which make both hash and fork faster.
+class Forking final : public Contender {
+ public:
+  explicit Forking(size_t size) : memory_(size) { madvise(world().data(), size, MADV_HUGEPAGE); }
+
+  std::span<char> world() override { return memory_.bytes(); }
+  void start() override {}
+
+  void after_step(std::span<const uint32_t> /*written_pages*/) override {
+    hash_ = world::hash_from_scratch(world());
+    if (steps_++ % kStepsPerFork != 0) return;
+    if (fork() != 0) return;
+    std::this_thread::sleep_for(kTimeToSave);
+    _exit(0);
+  }
+
+  uint64_t checkpoints() override {
+    uint64_t children = 0;
+    while (wait(nullptr) > 0) ++children;
+    return children;
+  }
+
+ private:
+  static constexpr uint64_t kStepsPerFork = 300;
+  static constexpr auto kTimeToSave = 100ms;
+
+  world::Mapping memory_;
+  uint64_t steps_ = 0;
+  StateHash hash_{};
+};
+
+// Checkpoints as an uplink makes them, but on a thread of this process so that its time is counted.
+class Mirrored : public Contender {
+ public:
+  explicit Mirrored(size_t size)
+      : world_(size), start_{.checkpoint_steps = 15, .world_bytes = size} {}
+
+  std::span<char> world() override { return world_.bytes(); }
+  uint64_t checkpoints() override { return link_.shared().checkpoint_made.count(); }
+
+ protected:
+  const world::Memory& memory() const { return world_.memory(); }
+  world::Bulletin& bulletin() { return link_.shared().bulletin; }
+
+  void start_mirror() { checkpointer_.emplace(link_.shared(), start_, view_.bytes(), true); }
+
+ private:
+  world::ScratchWorld world_;
+  link::SessionStart start_;
+  link::RoomEnd link_{start_, false};
+  world::Mapping view_{memory().file(), world::Mapping::Access::kRead};
+  std::optional<link::Checkpointer> checkpointer_;
+};
+
+template <world::Tracking tracking>
+class Bounded final : public Mirrored {
+ public:
+  using Mirrored::Mirrored;
+
+  void start() override {
+    capture_.emplace(memory(), Step(), bulletin(), tracking);
+    start_mirror();
+  }
+
+  bool before_step() override {
+    const world::Clock::time_point began = world::Clock::now();
+    if (!hash_) hash_ = capture_->settle(began + world::Capture::kCatchUp);
+    capture_->begin_step(world::Clock::now() - began);
+    return hash_.has_value();
+  }
+
+  void after_step(std::span<const uint32_t> /*written_pages*/) override {
+    hash_ = capture_->end_step();
+  }
+
+ private:
+  std::optional<world::Capture> capture_;
+  std::optional<StateHash> hash_;
+};
+
+// The game lists the pages that it wrote, and they are hashed on the spot.
+class Declared final : public Mirrored {
+ public:
+  using Mirrored::Mirrored;
+
+  void start() override {
+    hashes_.emplace(world(), bulletin(), [](Step) {});
+    after_step({});
+    start_mirror();
+  }
+
+  bool before_step() override {
+    bulletin().post_begun(++step_);
+    return true;
+  }
+
+  void after_step(std::span<const uint32_t> written_pages) override {
+    for (const uint32_t page : written_pages) hashes_->mark_stale(page, page + 1);
+    hashes_->refresh(world::Clock::time_point::max());
+    bulletin().post_hash(world::Bulletin::kTickThread, step_, *hashes_->hash());
+  }
+
+ private:
+  Step step_;
+  std::optional<world::PageHashes> hashes_;
+};
+
+template <typename Kind>
+std::unique_ptr<Contender> make(size_t world_bytes) {
+  return std::make_unique<Kind>(world_bytes);
+}
+
+constexpr std::array<Entrant, 4> kEntrants{{
+    {"tickrec", "tracked pages, with a bounded escape to a scan in idle time",
+     make<Bounded<world::Tracking::kAutomatic>>},
+    {"scan", "a full scan in idle time: the fallback", make<Bounded<world::Tracking::kScan>>},
+    {"declared", "the game declares its writes", make<Declared>},
+    {"fork", "a whole-world hash each step, and a fork every 10 s", make<Forking>},
+}};
+
+}  // namespace
+
+std::span<const Entrant> entrants() { return kEntrants; }
+
+}  // namespace tickrec::bench
