@@ -55,6 +55,11 @@ os::Task<bool> stop_on_signal(os::RealHost& real) {
 // Whether everything was saved.
 os::Task<bool> serve(os::RealHost& real, link::SharedFeed& room, uplink::Uplink& uplink,
                      intake::Listener& listener) {
+  // The first base is claimed before the room may step, or a fast one could outrun it.
+  uplink.poll();
+  co_await os::yield(real.loop());
+  room.hello();
+
   os::Scope doorbell(real.loop());
   doorbell.spawn(answer_doorbell(real, room, uplink));
   os::Group<int, bool> endings(real.loop());
@@ -88,7 +93,6 @@ struct Uplink {
                           host.disk.open(spool, os::Disk::IfMissing::kFail),
                           [&] { return format::pack_build(read_file(start.game_path)); });
     intake::Listener listener(context.real(), *room, uplink.clients(), context.settings());
-    room->hello();
 
     const bool saved = context.run(serve(context.real(), *room, uplink, listener));
     if (!saved) log::error("stopped before everything was saved", "session", start.session);

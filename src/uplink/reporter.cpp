@@ -9,6 +9,8 @@ constexpr std::string_view kKey = "report";
 constexpr os::Duration kInterval = std::chrono::seconds(10);
 // Past this many in one report, drops are still counted but no longer told apart.
 constexpr int kMaxDrops = 512;
+// A report is never shed, or its drops would go uncounted. While many wait, the next grows instead.
+constexpr uint64_t kMaxWaitingBytes = limits::kMiB;
 
 void copy_stats(const link::RoomStats& stats, format::Report& report) {
   report.set_steps(stats.steps);
@@ -87,7 +89,8 @@ void Reporter::save() {
 }
 
 void Reporter::poll() {
-  if (session_.now() >= due_) flush();
+  if (session_.now() >= due_ && history_.resident_bytes(format::Piece::REPORT) < kMaxWaitingBytes)
+    flush();
 }
 
 void Reporter::flush() {

@@ -90,13 +90,12 @@ void Retention::shed_checkpoints(Step anchor) {
 
 void Retention::shed_log() {
   const auto over = [&] {
-    return history_.resident_bytes(Piece::LOG) + history_.resident_bytes(Piece::REPORT) >
-           session_.options.log_buffer_bytes;
+    return history_.resident_bytes(Piece::LOG) > session_.options.log_buffer_bytes;
   };
   if (!over()) return;
   const Entry* newest = history_.latest(Piece::LOG);
   const auto sheddable = [&](const Entry& entry) {
-    return &entry != newest && (entry.kind() == Piece::LOG || entry.kind() == Piece::REPORT);
+    return &entry != newest && entry.kind() == Piece::LOG;
   };
   for (Entry* entry : select(history_.resident(), sheddable)) {
     if (over()) shed(*entry);

@@ -1,0 +1,196 @@
+#include <csignal>
+
+#include "uplink/test_rig.hpp"
+
+namespace tickrec::uplink {
+namespace {
+
+using namespace std::chrono_literals;
+using format::Hold;
+using format::Piece;
+using testing::HasSubstr;
+using Fate = FakeRoom::Fate;
+using Outcome = link::Answer::Outcome;
+using Phase = link::RoomState::Phase;
+
+class Marks : public testing::Test, public TestRig {};
+
+TEST_F(Marks, APressKeepsItsWindowAndThenTheRest) {
+  start_all();
+  play(700s);
+  const Step marked = room.newest();
+  const MarkId mark = press();
+  EXPECT_EQ(answer_to(mark).steps, (StepRange{marked - 300, marked}));
+  expect_saved(mark);
+  play(20s);
+
+  std::vector<Piece> pieces;
+  for (const auto purpose : {Hold::WINDOW, Hold::AFTERMATH, Hold::LEAD_UP}) {
+    const Held held = holds(purpose).at(0);
+    EXPECT_EQ(held.by.size(), 3);
+    pieces.insert(pieces.end(), held.hold.pieces().begin(), held.hold.pieces().end());
+  }
+  expect_rerun(pieces, {marked - 6000, marked + 100}, {answer_to(mark).holders[0]});
+}
+
+TEST_F(Marks, TheHintIsTheShortcutJustBeforeTheWindow) {
+  start_all();
+  play(35s);
+  answer_to(press(10));
+  play(1s);
+  const Piece hint = holds(Hold::WINDOW).at(0).hold.hints(0);
+  EXPECT_EQ(hint.steps().first(), 240);
+  EXPECT_EQ(holds(Hold::SHORTCUT).at(0).hold.pieces(0).objects(0), hint.objects(0));
+}
+
+TEST_F(Marks, TheFirstAndTheLastStepCanBeMarked) {
+  start_all();
+  const MarkId first = press();
+  play(3s);
+  const MarkId last = room.press(room.newest());
+  EXPECT_TRUE(end());
+  expect_saved(first);
+  expect_saved(last);
+}
+
+TEST_F(Marks, ManyPressesAtOnceAreAllSaved) {
+  start_all();
+  play(45s);
+  for (uint64_t i = 0; i < 64; ++i) press_at(room.newest() - i, 10);
+  play(1s);
+  ASSERT_EQ(room.answers().size(), 64);
+  for (const auto& [mark, answer] : room.answers()) expect_saved(mark);
+}
+
+TEST_F(Marks, AWindowOlderThanTheUplinkRemembersComesFromTheRecorders) {
+  options.lead_up_s = 60;
+  start_all();
+  play(400s);
+  recorders.erase(answer_to(press()).holders[0]);
+  const MarkId mark = press(390);
+  EXPECT_EQ(answer_to(mark, 10s).outcome, Outcome::kSaved);
+  expect_saved(mark);
+}
+
+TEST_F(Marks, AWindowThatIsPartlyGoneSaysSo) {
+  start_all();
+  play(200s);
+  for (const os::Address& address : options.recorders) {
+    recorders.erase(address);
+    universe.storage(machine_of(address)) = {};
+    start_recorder(address);
+  }
+  const MarkId mark = press(190);
+  const link::Answer answer = answer_to(mark, 30s);
+  EXPECT_EQ(answer.outcome, Outcome::kShortened);
+  EXPECT_EQ(answer.reason, "evicted");
+  EXPECT_GE(answer.steps.count(), 300);
+  EXPECT_TRUE(end());
+  expect_saved(mark);
+}
+
+TEST_F(Marks, AGapShortensOrRefusesAndLaterMarksAreWhole) {
+  start_all();
+  play(10s);
+  room.step(Fate::kLost);
+  const Step lost = room.newest();
+  const MarkId in_gap = press();
+  play(5s);
+  EXPECT_EQ(answer_to(in_gap).outcome, Outcome::kRefused);
+  EXPECT_THAT(answer_to(in_gap).text, HasSubstr("gap at step 101"));
+
+  const MarkId across = press();
+  EXPECT_EQ(answer_to(across).reason, "gap");
+  EXPECT_GT(answer_to(across).steps.first, lost);
+  EXPECT_LE(answer_to(across).steps.first, lost + 10);
+  expect_saved(across);
+  play(30s);
+  EXPECT_EQ(answer_to(press()).outcome, Outcome::kSaved);
+}
+
+TEST_F(Marks, AnUnhashedStepIsNeverPromised) {
+  start_all();
+  play(5s);
+  room.step(Fate::kUnhashed);
+  play(5s);
+  const link::Answer answer = answer_to(press());
+  EXPECT_EQ(answer.reason, "unhashed");
+  EXPECT_EQ(answer.steps, (StepRange{Step(52), Step(101)}));
+}
+
+TEST_F(Marks, SpillToOtherRecordersUntilNoThreeHaveRoom) {
+  recorder_options.budget_bytes = 50'000'000;
+  recorder_options.mark_share = 0.01;
+  room.action_bytes = 100;
+  start_all();
+  std::set<os::Address> holders;
+  link::Answer answer;
+  for (int i = 0; i < 100 && answer.reason.empty(); ++i) {
+    play(40s);
+    answer = answer_to(press(), 5s);
+    holders.insert(answer.holders.begin(), answer.holders.end());
+  }
+  EXPECT_EQ(answer.reason, "share_full");
+  EXPECT_THAT(answer.text, HasSubstr("tickrec release"));
+  EXPECT_TRUE(end());
+  EXPECT_FALSE(withdrawn.empty());
+  for (const Held& held : holds(Hold::WINDOW)) expect_saved(MarkId(held.hold.mark().id()));
+}
+
+TEST_F(Marks, ANoteThatIsNotUtf8IsStillSaved) {
+  start_all();
+  const MarkId mark = room.press(Step(0), 0, "敵\xff\n");
+  play(3s);
+  expect_saved(mark);
+  EXPECT_EQ(holds(Hold::WINDOW).at(0).hold.mark().note(), "敵\n");
+}
+
+TEST_F(Marks, ACrashIsMarkedOnceWithItsLastActions) {
+  start_all();
+  play(5s);
+  room.step(Fate::kUnfinished);
+  room.set_phase(Phase::kCrashed, SIGSEGV);
+  universe.run_for(5s);
+  start_uplink();
+  EXPECT_TRUE(end(Phase::kCrashed, SIGSEGV));
+
+  ASSERT_EQ(holds(Hold::WINDOW).size(), 1);
+  const Hold hold = holds(Hold::WINDOW)[0].hold;
+  EXPECT_EQ(hold.mark().origin(), format::MarkInfo::CRASH);
+  EXPECT_EQ(hold.mark().signal(), SIGSEGV);
+  EXPECT_EQ(format::to_range(hold.steps()), (StepRange{Step(0), Step(51)}));
+  expect_saved(MarkId(hold.mark().id()));
+}
+
+TEST_F(Marks, AHangIsMarkedWithTheStepThatIsStillRunning) {
+  start_all();
+  play(5s);
+  room.step(Fate::kUnfinished);
+  room.set_phase(Phase::kHung);
+  universe.run_for(60s);
+  ASSERT_EQ(holds(Hold::WINDOW).size(), 1);
+  const Hold hold = holds(Hold::WINDOW)[0].hold;
+  EXPECT_EQ(hold.mark().origin(), format::MarkInfo::HANG);
+  EXPECT_EQ(hold.steps().last(), 51);
+  expect_saved(MarkId(hold.mark().id()));
+}
+
+TEST(CrashLoop, IsMarkedOnlyAFewTimes) {
+  sim::Storage machine;
+  size_t marks = 0;
+  for (int life = 0; life < 6; ++life) {
+    TestRig rig(life);
+    machine.names.erase("spool");
+    rig.universe.storage("room") = machine;
+    rig.options.cache = "cache";
+    rig.start_all(3);
+    rig.play(2s);
+    EXPECT_TRUE(rig.end(Phase::kCrashed, SIGABRT));
+    marks += rig.holds(Hold::WINDOW).size();
+    machine = rig.universe.storage("room").copy();
+  }
+  EXPECT_EQ(marks, 3);
+}
+
+}  // namespace
+}  // namespace tickrec::uplink

@@ -1,0 +1,246 @@
+#include "uplink/test_rig.hpp"
+
+namespace tickrec::uplink {
+namespace {
+
+using namespace std::chrono_literals;
+using format::Piece;
+using testing::HasSubstr;
+using Outcome = link::Answer::Outcome;
+
+class Streaming : public testing::Test, public TestRig {
+ protected:
+  std::vector<os::Address> current_holders() { return answer_to(press()).holders; }
+
+  size_t recorders_with(StepRange steps) {
+    return std::ranges::count_if(options.recorders, [&](const os::Address& address) {
+      return format::plan_window(pieces_on({address}), steps).whole();
+    });
+  }
+
+  void offer_screenshot(size_t bytes, ClientSink::Importance importance = {}) {
+    format::Object image(universe.random().bytes(bytes));
+    format::Packed packed =
+        format::pack(Piece::SCREENSHOT, {room.newest(), room.newest()}, {image});
+    packed.piece.set_client(7);
+    uplink->clients().offer(packed, importance, [this, id = image.id()](std::string_view cause) {
+      EXPECT_TRUE(fates.emplace(id, cause).second);
+    });
+  }
+
+  std::map<ObjectId, std::string> fates;  // Of screenshots: the cause of the drop, or nothing.
+};
+
+TEST_F(Streaming, ReachesThreeRecordersAndNoMore) {
+  start_all();
+  play(130s);
+  EXPECT_TRUE(end());
+  expect_whole_session();
+  EXPECT_EQ(recorders_with({Step(0), room.newest()}), 3);
+  EXPECT_EQ(reports().rbegin()->second.steps(), 1300);
+}
+
+TEST_F(Streaming, MemoryDoesNotGrowWithTheSession) {
+  start_all();
+  play(15min);
+  const uint64_t early = spool_bytes();
+  play(30min);
+  EXPECT_LT(spool_bytes(), early * 3 / 2);
+}
+
+TEST_F(Streaming, MovesOnFromADeadOrFrozenRecorderWithNoGap) {
+  start_all();
+  play(100s);
+  const std::vector<os::Address> holders = current_holders();
+  recorders.erase(holders[0]);
+  recorders.at(holders[1]).pause();
+  play(10s);
+  EXPECT_EQ(recorders_with({room.newest() - 320, room.newest() - 20}), 3);
+  EXPECT_TRUE(end());
+  expect_whole_session();
+}
+
+TEST_F(Streaming, APressThatMeetsTwoSilentRecordersIsAnsweredWithinASecond) {
+  start_all();
+  play(100s);
+  const std::vector<os::Address> holders = current_holders();
+  universe.wires.isolate(machine_of(holders[0]));
+  recorders.at(holders[1]).pause();
+  const MarkId mark = press();
+  EXPECT_EQ(answer_to(mark, 1s).outcome, Outcome::kSaved);
+  expect_saved(mark);
+}
+
+TEST_F(Streaming, NeverAcknowledgesOnTwoRecorders) {
+  start_all(3);
+  play(5s);
+  recorders.erase("r0:1");
+  const MarkId mark = press();
+  play(120s);
+  EXPECT_TRUE(room.answers().empty());
+  start_recorder("r0:1");
+  play(5s);
+  expect_saved(mark);
+}
+
+TEST_F(Streaming, FillsInWhatAPowerLossTookFromEveryRecorder) {
+  start_all();
+  play(50s);
+  recorders.clear();
+  for (const os::Address& address : options.recorders)
+    universe.storage(machine_of(address)).lose_power(universe.random());
+  play(100s);
+  for (const os::Address& address : options.recorders) start_recorder(address);
+  EXPECT_TRUE(end());
+  expect_whole_session();
+}
+
+TEST_F(Streaming, TenMinutesCutOffLoseNothing) {
+  start_all(8);
+  play(50s);
+  universe.wires.isolate("room");
+  for (int minute = 0; minute < 10; ++minute) {
+    press();
+    play(60s);
+    if (minute == 5) start_uplink();
+  }
+  EXPECT_TRUE(room.answers().empty());
+  universe.wires.heal();
+  play(10s);
+  ASSERT_EQ(room.answers().size(), 10);
+  for (const auto& [mark, answer] : room.answers()) {
+    EXPECT_EQ(answer.outcome, Outcome::kSaved);
+    expect_saved(mark);
+  }
+  EXPECT_TRUE(end());
+  expect_whole_session();
+}
+
+TEST_F(Streaming, PastTheBufferThereIsANamedGapAndLaterMarksWork) {
+  options.log_buffer_bytes = 500'000;
+  start_all();
+  play(50s);
+  universe.wires.isolate("room");
+  play(300s);
+  EXPECT_LT(spool_bytes(), 2 * options.log_buffer_bytes);
+  universe.wires.heal();
+  play(10s);
+  EXPECT_EQ(answer_to(press()).outcome, Outcome::kSaved);
+  EXPECT_TRUE(end());
+
+  const format::WindowPlan plan =
+      format::plan_window(pieces_on(options.recorders), {Step(0), room.newest()});
+  ASSERT_EQ(plan.gaps.size(), 1);
+  EXPECT_THAT(plan.shortfall, HasSubstr("the log has a gap at steps"));
+  uint64_t counted = 0;
+  for (const auto& [number, report] : reports()) {
+    for (const format::Drop& drop : report.drops())
+      counted += drop.kind() == Piece::LOG ? drop.count() : 0;
+  }
+  EXPECT_GE(counted, plan.gaps[0].count());
+}
+
+TEST_F(Streaming, BasesAreShedBeforeTheLog) {
+  options.checkpoint_buffer_bytes = 0;
+  start_all();
+  universe.wires.isolate("room");
+  play(20min);
+  universe.wires.heal();
+  EXPECT_TRUE(end());
+  EXPECT_GT(reports().rbegin()->second.bases_dropped(), 0);
+  expect_whole_session();
+}
+
+TEST_F(Streaming, GivesUpSomeTimeAfterTheRoomEnds) {
+  start_all();
+  universe.wires.isolate("room");
+  play(5s);
+  EXPECT_FALSE(end());
+}
+
+TEST_F(Streaming, EveryScreenshotIsStoredOrCountedAsDropped) {
+  options.screenshot_buffer_bytes = 100'000;
+  start_all();
+  for (int i = 0; i < 300; ++i) {
+    if (i == 100) universe.wires.isolate("room");
+    if (i == 200) universe.wires.heal();
+    offer_screenshot(10'000);
+    play(200ms);
+  }
+  EXPECT_TRUE(end());
+  expect_whole_session();
+
+  std::set<Bytes> stored;
+  for (const Piece& piece : pieces_on(options.recorders)) {
+    if (piece.kind() == Piece::SCREENSHOT) stored.insert(piece.objects(0));
+  }
+  ASSERT_EQ(fates.size(), 300);
+  for (const auto& [id, cause] : fates) EXPECT_EQ(stored.contains(id.bytes()), cause.empty());
+  const format::Report last = reports().rbegin()->second;
+  EXPECT_EQ(last.screenshots_stored(), stored.size());
+  EXPECT_EQ(last.screenshots_dropped(), 300 - stored.size());
+  EXPECT_GT(last.screenshots_dropped(), 0);
+}
+
+TEST_F(Streaming, AMarkKeepsItsOwnScreenshotWhenTheRestAreShed) {
+  options.screenshot_buffer_bytes = 100'000;
+  start_all();
+  play(5s);
+  universe.wires.isolate("room");
+  offer_screenshot(12'345, ClientSink::Importance::kWithPress);
+  press();
+  for (int i = 0; i < 50; ++i) offer_screenshot(10'000);
+  play(5s);
+  universe.wires.heal();
+  play(30s);
+  const Held held = holds(format::Hold::CLIENTS).at(0);
+  EXPECT_EQ(held.by.size(), 3);
+  EXPECT_EQ(std::ranges::count(held.hold.pieces(), 12'345, &Piece::bytes), 1);
+}
+
+// One thing after another fails, over a network that loses, delays and repeats messages.
+class Havoc : public testing::TestWithParam<uint64_t> {};
+
+void break_something(TestRig& rig) {
+  sim::SeededRandom& random = rig.universe.random();
+  const os::Address victim = rig.options.recorders[random.below(rig.options.recorders.size())];
+  const uint64_t fault = random.below(8);
+  if (fault < 3) rig.start_uplink();
+  if (fault == 3) {
+    rig.recorders.erase(victim);
+    rig.universe.storage(TestRig::machine_of(victim)).lose_power(random);
+    rig.start_recorder(victim);
+  }
+  if (fault == 4)
+    rig.universe.wires.isolate(random.below(3) == 0 ? "room" : TestRig::machine_of(victim));
+  if (fault == 5) rig.universe.wires.cut(TestRig::machine_of(victim), "room");
+  if (fault > 5) rig.universe.wires.heal();
+}
+
+TEST_P(Havoc, EveryPressIsSavedAndTheLogIsWhole) {
+  TestRig rig(GetParam());
+  sim::Wires& wires = rig.universe.wires;
+  wires.loss = wires.repeats = wires.lateness = 0.02;
+  rig.start_all();
+  constexpr int kPresses = 30;
+  for (int i = 0; i < kPresses; ++i) {
+    rig.play(rig.universe.random().up_to(10s));
+    rig.press();
+    rig.universe.run_for(rig.universe.random().up_to(20ms));
+    break_something(rig);
+  }
+  wires.heal();
+  wires.loss = wires.repeats = wires.lateness = 0;
+  ASSERT_TRUE(rig.end());
+  ASSERT_EQ(rig.room.answers().size(), kPresses);
+  for (const auto& [mark, answer] : rig.room.answers()) {
+    EXPECT_EQ(answer.outcome, Outcome::kSaved) << answer.text;
+    rig.expect_saved(mark);
+  }
+  rig.expect_whole_session();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Havoc, testing::Range<uint64_t>(0, 20));
+
+}  // namespace
+}  // namespace tickrec::uplink
