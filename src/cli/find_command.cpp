@@ -1,0 +1,61 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/target.hpp"
+
+namespace tickrec::cli {
+namespace {
+
+void print_finding(const rerun::Report& report) {
+  const rerun::CheckResult& check = *report.original.check;
+  if (!check.first_failure) {
+    fmt::print("In {}, the check {}\n", report.steps, describe(check));
+  } else if (*check.first_failure == report.steps.first && report.steps.first != Step(0)) {
+    fmt::print("The check already fails at step {}, the first that was searched: {}\n"
+               "Search further back with --from, if earlier steps are kept.\n",
+               report.steps.first, check.message);
+  } else {
+    fmt::print("The check first fails at step {}, searching from step {}: {}\n",
+               *check.first_failure, report.steps.first, check.message);
+  }
+  for (const std::string& note : check.notes) fmt::print("  {}\n", note);
+}
+
+struct Find {
+  Target target;
+  std::string check;
+
+  void declare(Arguments& arguments) {
+    target.declare_with_steps(arguments);
+    arguments.required("--check", check, "A Lua file with the condition");
+  }
+
+  Exit run(Context& context) const {
+    const auto recording = target.open(context);
+    rerun::Trial trial = target.trial(*recording, "", check);
+    if (!target.choice.from) trial.steps = recording->with_lead_up(trial.steps);
+    trial.stop_at_failed_check = true;
+    const rerun::Report report = rerun::run_trial(*recording, trial);
+    if (report.verdict() == rerun::Report::Verdict::kDiverged) {
+      print(context, report);
+      return Exit::kDiffers;
+    }
+
+    const std::optional<Step> found = report.original.check->first_failure;
+    Context::progress("");
+    if (context.json()) {
+      Json json = to_json(report);
+      json["verdict"] = found ? "found" : "not_found";
+      json["step"] = found ? Json(found->number()) : Json();
+      Context::print(json);
+    } else {
+      print_finding(report);
+    }
+    return found ? Exit::kCheckFailed : Exit::kOk;
+  }
+};
+
+const Registered<Find> kFind("find", "Find the first step at which a check fails, up to ten minutes back",
+                             "tickrec find 3fa9c2 --check damage.lua");
+
+}  // namespace
+}  // namespace tickrec::cli

@@ -1,0 +1,75 @@
+#include "base/text.hpp"
+#include "cli/target.hpp"
+#include "rerun/inspection.hpp"
+#include "rerun/traffic.hpp"
+
+namespace tickrec::cli {
+namespace {
+
+using schema::Value;
+
+// One line for each part of a struct or a list.
+void print_value(const std::string& path, const Value& value, uint64_t limit) {
+  constexpr uint64_t kValuesInALine = 16;
+  if (value.form() == Value::Form::kScalar) {
+    fmt::print("{} = {}\n", path, value.text());
+  } else if (value.form() == Value::Form::kStruct) {
+    for (const schema::Field& field : value.type().fields) {
+      fmt::print("{}{}{} = {}\n", path, path.empty() ? "" : ".", printable(field.name),
+                 value.field(field.name)->text(kValuesInALine));
+    }
+  } else {
+    const uint64_t size = value.size();
+    for (uint64_t index = 0; index < std::min(size, limit); ++index) {
+      fmt::print("{}[{}] = {}\n", path, index, value.element(index)->text(kValuesInALine));
+    }
+    if (size == 0) fmt::print("{} = []\n", path);
+    if (size > limit) fmt::print("and {} more; raise --limit to see them\n", size - limit);
+  }
+}
+
+struct Inspect {
+  Target target;
+  std::string path;
+  std::optional<uint64_t> limit;
+  bool actions = false;
+  bool messages = false;
+
+  void declare(Arguments& arguments) {
+    target.declare_with_step(arguments);
+    arguments.optional("PATH", path, "Such as 'enemies[412].health'; without it, an overview");
+    arguments.optional("--limit", limit, "Elements to list (default: 50; 10,000 values as JSON)");
+    arguments.flag("--actions", actions, "List the step's actions, as an overview does");
+    arguments.flag("--messages", messages, "List its outgoing messages, as an overview does");
+  }
+
+  Exit run(Context& context) const {
+    const auto recording = target.open(context);
+    const Step step = target.one_step(*recording);
+    rerun::Replay replay(*recording, {step, step}, rerun::for_inspection(target.player()));
+    replay.catch_up();
+    if (context.json()) {
+      Context::print(rerun::inspect(replay, path, limit.value_or(10'000)));
+      return Exit::kOk;
+    }
+
+    if (path.empty()) fmt::print("Step {}\n", step);
+    if (!replay.record().hash) fmt::print("Unverified: the live room has no hash of this step.\n");
+    print_value(printable(path), rerun::value_at(replay, path), limit.value_or(50));
+    if (actions || path.empty()) {
+      fmt::print("Actions:\n{}", rerun::actions_as_text(replay.record().actions));
+    }
+    if (messages || path.empty()) {
+      fmt::print("Outgoing messages:\n{}", replay.was_played()
+                                               ? rerun::messages_as_text(replay.answer().messages())
+                                               : "  not known: no earlier step is kept\n");
+    }
+    return Exit::kOk;
+  }
+};
+
+const Registered<Inspect> kInspect("inspect", "Print hidden state, actions and messages at a step",
+                                   "tickrec inspect 3fa9c2 --step 5400 'enemies[412]'");
+
+}  // namespace
+}  // namespace tickrec::cli

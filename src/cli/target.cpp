@@ -1,0 +1,104 @@
+#include "cli/target.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "base/files.hpp"
+#include "base/limits.hpp"
+#include "base/text.hpp"
+#include "game/definition.hpp"
+#include "rerun/file_recording.hpp"
+
+namespace tickrec::cli {
+
+void Target::declare_with_step(Arguments& arguments) {
+  arguments.required("TARGET", name, "A mark's id, a session's id, or a .tickrec file");
+  arguments.optional("--step", choice.step, "One step, in place of the mark's");
+  arguments.optional("--mark", mark_in_file, "Which of a file's marks (default: its last)");
+  arguments.optional("--step-timeout", step_timeout, "When a step counts as hung (default: 10s)");
+  arguments.flag("--game-output", game_output, "Show what the game prints, on standard error");
+}
+
+void Target::declare_with_steps(Arguments& arguments) {
+  declare_with_step(arguments);
+  arguments.optional("--from", choice.from, "The first step: any that is still kept");
+  arguments.optional("--to", choice.to, "The last step");
+}
+
+std::unique_ptr<rerun::Recording> Target::open(Context& context) const {
+  if (names_a_file(name)) return std::make_unique<rerun::FileRecording>(name, mark_in_file);
+  const rerun::Cluster cluster = cluster_of(context);
+  const std::optional<uint64_t> last = choice.step ? choice.step : choice.to;
+  if (name.size() <= 2 * MarkId::kSize) {
+    try {
+      return rerun::ClusterRecording::of_mark(cluster, name);
+    } catch (const Error& error) {
+      const bool may_be_a_session = last && name.size() < 2 * MarkId::kSize;
+      if (error.cause() != Cause::kNotFound || !may_be_a_session) throw;
+    }
+  }
+  if (!last) fail(Cause::kInvalid, "a session needs --step, or --from and --to");
+  const StepRange steps{Step(std::min(*last, choice.from.value_or(*last))), Step(*last)};
+  return rerun::ClusterRecording::of_session(cluster, name, steps);
+}
+
+Step Target::one_step(rerun::Recording& recording) const { return recording.steps(choice).last; }
+
+rerun::PlayerOptions Target::player() const {
+  return {.step_timeout = parse_duration(step_timeout), .show_output = game_output};
+}
+
+rerun::Trial Target::trial(rerun::Recording& recording, const std::string& build_path,
+                           const std::string& check_path) const {
+  rerun::Trial trial{
+      .steps = recording.steps(choice), .player = player(), .progress = progress_line()};
+  if (!build_path.empty()) trial.patched = read_build(build_path);
+  if (!check_path.empty()) trial.check = rerun::CheckSource::read(check_path);
+  return trial;
+}
+
+bool names_a_file(const std::string& name) {
+  return name.find_first_of("./") != std::string::npos || std::filesystem::is_regular_file(name);
+}
+
+rerun::Cluster cluster_of(Context& context) {
+  rerun::Cluster cluster{context.real(), context.gateways()};
+  if (context.flags().contains("cache")) cluster.cache.emplace(context.settings().cache);
+  return cluster;
+}
+
+Bytes read_build(const std::string& path) {
+  if (!std::filesystem::is_regular_file(path)) {
+    fail(Cause::kNotFound, "there is no file {}", printable(path));
+  }
+  limits::check_bytes("the build", std::filesystem::file_size(path), limits::kBuildBytes);
+  Bytes library = read_file(path);
+  try {
+    const game::Definition definition{elf::File(library)};
+  } catch (const Error& error) {
+    fail(Cause::kInvalid, "{}: {}", printable(path), error.what());
+  }
+  return library;
+}
+
+rerun::Progress progress_line() {
+  return [next = os::Time()](Step reached, StepRange steps) mutable {
+    const os::Time now = std::chrono::steady_clock::now();
+    if (now < next) return;
+    next = now + std::chrono::milliseconds(100);
+    Context::progress(reached < steps.first
+                          ? fmt::format("Catching up to step {}: at {}", steps.first, reached)
+                          : fmt::format("Re-running {}: {}%", steps,
+                                        100 * (reached - steps.first) / steps.count()));
+  };
+}
+
+void print(const Context& context, const rerun::Report& report) {
+  Context::progress("");
+  if (context.json()) {
+    Context::print(to_json(report));
+  } else {
+    fmt::print("{}", to_text(report));
+  }
+}
+
+}  // namespace tickrec::cli

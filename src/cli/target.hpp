@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+
+#include "cli/command.hpp"
+#include "rerun/cluster_recording.hpp"
+#include "rerun/trial.hpp"
+
+// What the commands that re-run something have in common.
+namespace tickrec::cli {
+
+// The arguments that name a recording and some of its steps.
+struct Target {
+  std::string name;
+  std::string mark_in_file;
+  rerun::StepChoice choice;
+  std::string step_timeout = "10s";
+  bool game_output = false;
+
+  // Call one of these before declaring other positional arguments.
+  void declare_with_step(Arguments& arguments);
+  void declare_with_steps(Arguments& arguments);
+
+  std::unique_ptr<rerun::Recording> open(Context& context) const;
+  // For a command that looks at one step: --step, or else the marked one.
+  Step one_step(rerun::Recording& recording) const;
+  rerun::PlayerOptions player() const;
+  // With the steps, the player and progress filled in. Empty paths are left out.
+  rerun::Trial trial(rerun::Recording& recording, const std::string& build_path,
+                     const std::string& check_path) const;
+};
+
+bool names_a_file(const std::string& name);
+// It has a cache only if --cache is given, so that a command leaves nothing behind unasked.
+rerun::Cluster cluster_of(Context& context);
+// Throws kInvalid, naming the file, unless it is a game.
+Bytes read_build(const std::string& path);
+
+// Shows progress on a terminal. Clear it with Context::progress("").
+rerun::Progress progress_line();
+// The report, as text or as JSON.
+void print(const Context& context, const rerun::Report& report);
+
+}  // namespace tickrec::cli

@@ -1,0 +1,76 @@
+#include "rerun/channel.hpp"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "base/limits.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+int milliseconds_until(os::Time deadline) {
+  if (deadline == os::kNever) return -1;
+  const auto left = deadline - std::chrono::steady_clock::now();
+  return std::clamp<int64_t>(std::chrono::ceil<std::chrono::milliseconds>(left).count(), 0, INT_MAX);
+}
+
+}  // namespace
+
+void Channel::queue(const google::protobuf::MessageLite& message) {
+  ByteWriter(unsent_).fixed(static_cast<uint32_t>(message.ByteSizeLong()));
+  message.AppendToString(&unsent_);
+}
+
+void Channel::send_some() {
+  if (queued_bytes() == 0) return;
+  const ssize_t count =
+      send(socket_.get(), &unsent_[sent_], queued_bytes(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (count < 0 && errno != EAGAIN && errno != EINTR) peer_is_gone_ = true;
+  sent_ = peer_is_gone_ ? unsent_.size() : sent_ + std::max<ssize_t>(count, 0);
+  if (sent_ >= queued_bytes()) unsent_.erase(0, std::exchange(sent_, 0));
+}
+
+void Channel::flush() {
+  for (send_some(); queued_bytes() > 0; send_some()) {
+    pollfd writable{socket_.get(), POLLOUT};
+    poll(&writable, 1, -1);
+  }
+  if (peer_is_gone_) throw Closed();
+}
+
+void Channel::fill(os::Time deadline) {
+  for (;;) {
+    send_some();
+    pollfd ready{socket_.get(), static_cast<short>(POLLIN | (queued_bytes() > 0 ? POLLOUT : 0))};
+    if (poll(&ready, 1, milliseconds_until(deadline)) == 0) throw TimedOut();
+    const ssize_t count = recv(socket_.get(), buffer_.data(), buffer_.size(), MSG_DONTWAIT);
+    if (count > 0) {
+      unread_ = std::span(buffer_).first(count);
+      return;
+    }
+    if (count == 0 || (errno != EAGAIN && errno != EINTR)) throw Closed();
+  }
+}
+
+void Channel::receive(std::span<char> bytes, os::Time deadline) {
+  while (!bytes.empty()) {
+    if (unread_.empty()) fill(deadline);
+    const size_t count = std::min(bytes.size(), unread_.size());
+    std::memcpy(bytes.data(), unread_.data(), count);
+    bytes = bytes.subspan(count);
+    unread_ = unread_.subspan(count);
+  }
+}
+
+void Channel::receive(google::protobuf::MessageLite& message, os::Time deadline) {
+  uint32_t size = 0;
+  receive({reinterpret_cast<char*>(&size), sizeof size}, deadline);
+  if (size > limits::kMessageBytes) throw Closed();
+  Bytes encoded(size, '\0');
+  receive(encoded, deadline);
+  if (!message.ParseFromString(encoded)) throw Closed();
+}
+
+}  // namespace tickrec::rerun

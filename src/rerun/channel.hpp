@@ -1,0 +1,45 @@
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <span>
+
+#include "base/bytes.hpp"
+#include "base/fd.hpp"
+#include "os/loop.hpp"
+
+namespace tickrec::rerun {
+
+// One end of the socket between a re-run and its game's process. What cannot be sent at once is
+// sent while receiving, so two ends that both write never wait for each other.
+class Channel {
+ public:
+  struct Closed {};
+  struct TimedOut {};
+
+  explicit Channel(Fd socket) : socket_(std::move(socket)) {}
+
+  void queue(const google::protobuf::MessageLite& message);
+  void queue(BytesView bytes) { unsent_.append(bytes); }
+  size_t queued_bytes() const { return unsent_.size() - sent_; }
+  // Sends what the socket takes now.
+  void send_some();
+  // Waits until all is sent. Throws Closed.
+  void flush();
+
+  // Both throw Closed or TimedOut. A message that makes no sense counts as Closed.
+  void receive(google::protobuf::MessageLite& message, os::Time deadline);
+  void receive(std::span<char> bytes, os::Time deadline);
+
+ private:
+  void fill(os::Time deadline);
+
+  Fd socket_;
+  Bytes unsent_;
+  size_t sent_ = 0;
+  bool peer_is_gone_ = false;
+  Bytes buffer_ = Bytes(128 << 10, '\0');
+  std::span<char> unread_;
+};
+
+}  // namespace tickrec::rerun

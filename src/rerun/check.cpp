@@ -1,0 +1,151 @@
+#include "rerun/check.hpp"
+
+#include "base/files.hpp"
+#include "base/limits.hpp"
+#include "base/text.hpp"
+#include "rerun/lua_values.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr uint64_t kSourceBytes = 1 * limits::kMiB;
+constexpr size_t kMemoryBytes = 256 * limits::kMiB;
+constexpr int kSecondsPerStep = 5;
+constexpr int kInstructionsBetweenLooksAtTheClock = 100'000;
+constexpr size_t kMessageBytes = 1000;
+
+struct Sight {
+  const schema::WorldView& world;
+  const StepRecord& record;
+  BytesView messages;
+};
+
+void open_harmless_libraries(lua_State* lua) {
+  constexpr luaL_Reg kLibraries[] = {{LUA_GNAME, luaopen_base},
+                                     {LUA_MATHLIBNAME, luaopen_math},
+                                     {LUA_STRLIBNAME, luaopen_string},
+                                     {LUA_TABLIBNAME, luaopen_table},
+                                     {LUA_UTF8LIBNAME, luaopen_utf8}};
+  for (const luaL_Reg& library : kLibraries) {
+    luaL_requiref(lua, library.name, library.func, 1);
+    lua_pop(lua, 1);
+  }
+  // The first four reach outside. With the rest, code could outlast the time limit.
+  for (const char* name :
+       {"dofile", "loadfile", "load", "print", "pcall", "xpcall", "setmetatable"}) {
+    lua_pushnil(lua);
+    lua_setglobal(lua, name);
+  }
+}
+
+// string.format of the arguments from `first` on, or `otherwise` if there are none.
+std::string format_arguments(lua_State* lua, int first, const std::string& otherwise) {
+  const int count = lua_gettop(lua) - first + 1;
+  if (count <= 0) return otherwise;
+  lua_getglobal(lua, LUA_STRLIBNAME);
+  lua_getfield(lua, -1, "format");
+  lua_remove(lua, -2);
+  lua_insert(lua, first);
+  lua_call(lua, count, 1);
+  return printable(std::string_view(luaL_checkstring(lua, -1)).substr(0, kMessageBytes));
+}
+
+}  // namespace
+
+CheckSource CheckSource::read(const std::filesystem::path& path) {
+  return {path.filename().string(), read_file(path)};
+}
+
+Check::Check(const CheckSource& source) : lua_(lua_newstate(allocate, this), lua_close) {
+  limits::check_bytes("the check", source.lua.size(), kSourceBytes);
+  const auto watch_clock = [](lua_State* lua, lua_Debug* /*event*/) {
+    if (Clock::now() > of(lua).deadline_) luaL_error(lua, "it ran for over %d s", kSecondsPerStep);
+  };
+  lua_sethook(lua_.get(), watch_clock, LUA_MASKCOUNT, kInstructionsBetweenLooksAtTheClock);
+  run(guarded<load>, &source, "could not be loaded");
+}
+
+Check::~Check() = default;
+
+void Check::look_at(const schema::WorldView& world, const StepRecord& record, BytesView messages) {
+  step_ = record.step;
+  const Sight sight{world, record, messages};
+  run(guarded<call_check>, &sight, fmt::format("could not be run on step {}", step_));
+}
+
+void Check::run(lua_CFunction function, const void* argument, std::string_view occasion) {
+  lua_State* const lua = lua_.get();
+  deadline_ = Clock::now() + std::chrono::seconds(kSecondsPerStep);
+  lua_settop(lua, 0);
+  lua_pushcfunction(lua, function);
+  lua_pushlightuserdata(lua, const_cast<void*>(argument));
+  if (lua_pcall(lua, 1, 0, 0) == LUA_OK) return;
+  const char* const text = lua_tostring(lua, -1);
+  fail(Cause::kInvalid, "the check {}: {}", occasion, printable(text ? text : "unknown error"));
+}
+
+int Check::load(lua_State* lua) {
+  const auto& source = *static_cast<const CheckSource*>(lua_touserdata(lua, 1));
+  open_harmless_libraries(lua);
+  open_world_library(lua);
+  lua_register(lua, "expect", guarded<expect>);
+  lua_register(lua, "note", guarded<note>);
+  const std::string name = "@" + source.name;
+  if (luaL_loadbufferx(lua, source.lua.data(), source.lua.size(), name.c_str(), "t") != LUA_OK) {
+    return lua_error(lua);
+  }
+  lua_call(lua, 0, 0);
+  if (lua_getglobal(lua, "check") != LUA_TFUNCTION) {
+    fail(Cause::kInvalid, "{} must define function check(world, step)", source.name);
+  }
+  of(lua).result_ = {};  // What it expected while loading says nothing about the world.
+  return 0;
+}
+
+int Check::call_check(lua_State* lua) {
+  const auto& sight = *static_cast<const Sight*>(lua_touserdata(lua, 1));
+  lua_getglobal(lua, "check");
+  push_world_and_step(lua, sight.world, sight.record, sight.messages);
+  lua_call(lua, 2, 0);
+  return 0;
+}
+
+int Check::expect(lua_State* lua) {
+  luaL_checkany(lua, 1);
+  Check& check = of(lua);
+  ++check.result_.exercised;
+  if (lua_toboolean(lua, 1) != 0 || ++check.result_.failures > 1) return 0;
+  luaL_where(lua, 1);
+  const std::string line = printable(lua_tostring(lua, -1));
+  lua_pop(lua, 1);
+  check.result_.first_failure = check.step_;
+  check.result_.message = format_arguments(lua, 2, line + " the condition is false");
+  return 0;
+}
+
+int Check::note(lua_State* lua) {
+  Check& check = of(lua);
+  if (check.result_.notes.size() == CheckResult::kMostNotes) return 0;
+  const std::string text = format_arguments(lua, 1, "");
+  check.result_.notes.push_back(fmt::format("step {}: {}", check.step_, text));
+  return 0;
+}
+
+Check& Check::of(lua_State* lua) {
+  void* check = nullptr;
+  lua_getallocf(lua, &check);
+  return *static_cast<Check*>(check);
+}
+
+void* Check::allocate(void* check, void* block, size_t old_size, size_t size) {
+  size_t& used = static_cast<Check*>(check)->memory_bytes_;
+  const size_t others = used - (block != nullptr ? old_size : 0);
+  if (size > kMemoryBytes - others) return nullptr;
+  void* const resized = size == 0 ? (std::free(block), nullptr) : std::realloc(block, size);
+  if (size == 0 || resized != nullptr) used = others + size;
+  return resized;
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/step_record.hpp"
+#include "schema/world_view.hpp"
+
+struct lua_State;
+
+namespace tickrec::rerun {
+
+struct CheckSource {
+  std::string name;  // For messages: the file's name.
+  std::string lua;
+
+  static CheckSource read(const std::filesystem::path& path);
+};
+
+struct CheckResult {
+  enum class Outcome : uint8_t { kPassed, kFailed, kNeverExercised };
+  static constexpr size_t kMostNotes = 20;
+
+  uint64_t exercised = 0;  // Calls of expect().
+  uint64_t failures = 0;
+  std::optional<Step> first_failure;
+  std::string message;  // Of the first failure. Safe for a terminal, as the notes are.
+  std::vector<std::string> notes;
+
+  Outcome outcome() const {
+    if (failures > 0) return Outcome::kFailed;
+    return exercised > 0 ? Outcome::kPassed : Outcome::kNeverExercised;
+  }
+};
+
+// A condition on the world, in Lua: see docs/checks.md. It can reach nothing but the steps that it
+// is shown, and its memory and its time for each step are bounded.
+class Check {
+ public:
+  // Throws kInvalid if the source does not compile, or defines no function `check`.
+  explicit Check(const CheckSource& source);
+  Check(const Check&) = delete;
+  ~Check();
+
+  // Throws kInvalid for an error in the check itself, which is neither a pass nor a failure.
+  void look_at(const schema::WorldView& world, const StepRecord& record, BytesView messages);
+  const CheckResult& result() const { return result_; }
+
+ private:
+  static Check& of(lua_State* lua);
+  static void* allocate(void* check, void* block, size_t old_size, size_t size);
+  static int expect(lua_State* lua);
+  static int note(lua_State* lua);
+  static int load(lua_State* lua);
+  static int call_check(lua_State* lua);
+  void run(int (*function)(lua_State*), const void* argument, std::string_view occasion);
+
+  CheckResult result_;
+  Step step_;
+  size_t memory_bytes_ = 0;
+  std::chrono::steady_clock::time_point deadline_;
+  std::unique_ptr<lua_State, void (*)(lua_State*)> lua_;
+};
+
+}  // namespace tickrec::rerun

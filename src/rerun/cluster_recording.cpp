@@ -1,0 +1,80 @@
+#include "rerun/cluster_recording.hpp"
+
+#include <algorithm>
+
+#include "protocol/gateway.pb.h"
+
+namespace tickrec::rerun {
+
+std::unique_ptr<ClusterRecording> ClusterRecording::of_mark(const Cluster& cluster,
+                                                            const std::string& mark) {
+  protocol::LocateMark request;
+  request.set_mark(mark);
+  const auto reply = cluster.real.run(cluster.gateways.call(request));
+  if (reply.holds().empty()) {
+    fail(Cause::kUnavailable, "no holder of mark {} is in reach; see `tickrec status`", mark);
+  }
+  auto recording = std::make_unique<ClusterRecording>(cluster);
+  recording->choose_mark({reply.holds().begin(), reply.holds().end()},
+                         {reply.facts().begin(), reply.facts().end()});
+  recording->add_holders(reply.holders());
+  return recording;
+}
+
+std::unique_ptr<ClusterRecording> ClusterRecording::of_session(const Cluster& cluster,
+                                                               const std::string& session,
+                                                               StepRange steps) {
+  auto recording = std::make_unique<ClusterRecording>(cluster);
+  recording->located_.emplace(steps, recording->locate(session, steps));
+  return recording;
+}
+
+Recording::Found ClusterRecording::locate(const std::string& session, StepRange steps) {
+  protocol::LocateSteps request;
+  request.set_session(session);
+  *request.mutable_steps() = format::to_steps(steps);
+  const auto reply = cluster_.real.run(cluster_.gateways.call(request));
+  if (session_.id().empty()) session_ = reply.session();
+  return {.pieces = {reply.pieces().begin(), reply.pieces().end()},
+          .new_holders = add_holders(reply.holders()),
+          .is_all = reply.silent_holders() == 0};
+}
+
+Recording::Found ClusterRecording::look_for(StepRange steps) {
+  if (located_ && located_->first == steps) return std::move(located_->second);
+  try {
+    return locate(to_hex(session_.id()), steps);
+  } catch (const Error& error) {
+    // What the mark's holds name may still be enough.
+    if (error.cause() == Cause::kDenied) throw;
+    return {.is_all = error.cause() != Cause::kUnavailable};
+  }
+}
+
+bool ClusterRecording::add_holders(
+    const google::protobuf::RepeatedPtrField<protocol::RecorderInfo>& holders) {
+  const size_t before = holders_.size();
+  for (const protocol::RecorderInfo& holder : holders) {
+    if (std::ranges::count(holders_, holder.address()) == 0) holders_.push_back(holder.address());
+  }
+  return holders_.size() > before;
+}
+
+std::vector<ObjectId> ClusterRecording::fetch(std::vector<protocol::Wanted> wanted,
+                                              const protocol::Fetcher::Take& take,
+                                              os::Duration patience) {
+  const std::optional<ObjectCache>& cache = cluster_.cache;
+  std::erase_if(wanted, [&](const protocol::Wanted& object) {
+    std::optional<format::Object> cached = cache ? cache->find(object.id) : std::nullopt;
+    if (cached) take(*cached);
+    return cached.has_value();
+  });
+  const auto keep_and_take = [&](format::Object object) {
+    if (cache) cache->keep(object);
+    take(std::move(object));
+  };
+  protocol::Fetcher fetcher(cluster_.real.host(), holders_);
+  return cluster_.real.run(fetcher.fetch(std::move(wanted), keep_and_take, patience));
+}
+
+}  // namespace tickrec::rerun

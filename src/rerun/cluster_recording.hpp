@@ -1,0 +1,42 @@
+#pragma once
+
+#include <string>
+
+#include "os/real_host.hpp"
+#include "protocol/recorder.pb.h"
+#include "protocol/rpc.hpp"
+#include "rerun/object_cache.hpp"
+#include "rerun/recording.hpp"
+
+namespace tickrec::rerun {
+
+// How one thread reaches a cluster.
+struct Cluster {
+  os::RealHost& real;
+  protocol::Gateways& gateways;
+  std::optional<ObjectCache> cache;
+};
+
+// A gateway says where the recording is, and its bytes come straight from the recorders.
+class ClusterRecording : public Recording {
+ public:
+  // Ids are hex, whole or a prefix that only one has. Both throw kNotFound.
+  static std::unique_ptr<ClusterRecording> of_mark(const Cluster& cluster, const std::string& mark);
+  static std::unique_ptr<ClusterRecording> of_session(const Cluster& cluster,
+                                                      const std::string& session, StepRange steps);
+  explicit ClusterRecording(Cluster cluster) : cluster_(std::move(cluster)) {}
+
+  std::vector<ObjectId> fetch(std::vector<protocol::Wanted> wanted,
+                              const protocol::Fetcher::Take& take, os::Duration patience) override;
+
+ private:
+  Found look_for(StepRange steps) override;
+  Found locate(const std::string& session, StepRange steps);
+  bool add_holders(const google::protobuf::RepeatedPtrField<protocol::RecorderInfo>& holders);
+
+  Cluster cluster_;
+  std::vector<os::Address> holders_;
+  std::optional<std::pair<StepRange, Found>> located_;  // By of_session(), so as not to ask twice.
+};
+
+}  // namespace tickrec::rerun

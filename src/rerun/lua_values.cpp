@@ -1,0 +1,162 @@
+#include "rerun/lua_values.hpp"
+
+#include "base/error.hpp"
+#include "game/game.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using schema::Value;
+
+constexpr const char* kPartType = "tickrec.part";
+constexpr const char* kCurrentStep = "tickrec.step";
+
+// A struct or a list in the world, as Lua holds it.
+struct Part {
+  Value value;
+  lua_Integer step;
+};
+static_assert(std::is_trivially_destructible_v<Part>);
+
+lua_Integer current_step(lua_State* lua) {
+  lua_getfield(lua, LUA_REGISTRYINDEX, kCurrentStep);
+  const lua_Integer step = lua_tointeger(lua, -1);
+  lua_pop(lua, 1);
+  return step;
+}
+
+struct PushScalar {
+  lua_State* lua;
+  void operator()(std::monostate /*nothing*/) const { lua_pushnil(lua); }
+  void operator()(bool value) const { lua_pushboolean(lua, static_cast<int>(value)); }
+  void operator()(int64_t value) const { lua_pushinteger(lua, value); }
+  void operator()(uint64_t value) const { lua_pushinteger(lua, static_cast<lua_Integer>(value)); }
+  void operator()(double value) const { lua_pushnumber(lua, value); }
+  void operator()(const std::string& text) const { lua_pushlstring(lua, text.data(), text.size()); }
+};
+
+void push_value(lua_State* lua, const std::optional<Value>& value, lua_Integer step) {
+  if (!value) {
+    lua_pushnil(lua);
+  } else if (value->form() == Value::Form::kScalar) {
+    std::visit(PushScalar{lua}, value->scalar());
+  } else {
+    new (lua_newuserdatauv(lua, sizeof(Part), 0)) Part{*value, step};
+    luaL_setmetatable(lua, kPartType);
+  }
+}
+
+const Part& first_argument(lua_State* lua) {
+  const auto& part = *static_cast<Part*>(luaL_checkudata(lua, 1, kPartType));
+  if (part.step != current_step(lua)) {
+    fail(Cause::kInvalid, "this part of the world is from step {}; keep its numbers instead",
+         part.step);
+  }
+  return part;
+}
+
+const Part& list_argument(lua_State* lua) {
+  const Part& part = first_argument(lua);
+  if (part.value.form() != Value::Form::kList) fail(Cause::kInvalid, "this is not a list");
+  return part;
+}
+
+int index_part(lua_State* lua) {
+  if (lua_type(lua, 2) == LUA_TNUMBER) {
+    const Part& list = list_argument(lua);
+    push_value(lua, list.value.element(luaL_checkinteger(lua, 2)), list.step);
+    return 1;
+  }
+  const Part& part = first_argument(lua);
+  const char* const name = luaL_checkstring(lua, 2);
+  std::optional<Value> field;
+  if (part.value.form() == Value::Form::kStruct) field = part.value.field(name);
+  // A misspelt field must not read as nil. find() throws, and lists the fields that there are.
+  push_value(lua, field ? field : part.value.find(name), part.step);
+  return 1;
+}
+
+int length_of_part(lua_State* lua) {
+  lua_pushinteger(lua, static_cast<lua_Integer>(list_argument(lua).value.size()));
+  return 1;
+}
+
+int part_as_text(lua_State* lua) {
+  PushScalar{lua}(first_argument(lua).value.text());
+  return 1;
+}
+
+int next_element(lua_State* lua) {
+  const lua_Integer index = luaL_checkinteger(lua, 2) + 1;
+  lua_pushinteger(lua, index);
+  if (lua_istable(lua, 1)) return lua_geti(lua, 1, index) == LUA_TNIL ? 0 : 2;
+  const Part& list = list_argument(lua);
+  if (static_cast<uint64_t>(index) >= list.value.size()) return 0;
+  push_value(lua, list.value.element(index), list.step);
+  return 2;
+}
+
+// The world's lists start at 0, as paths do, and Lua's own at 1.
+int each(lua_State* lua) {
+  const bool is_table = lua_istable(lua, 1);
+  if (!is_table) list_argument(lua);
+  lua_pushcfunction(lua, guarded<next_element>);
+  lua_pushvalue(lua, 1);
+  lua_pushinteger(lua, is_table ? 0 : -1);
+  return 3;
+}
+
+void set_field(lua_State* lua, const char* name, uint64_t value) {
+  PushScalar{lua}(value);
+  lua_setfield(lua, -2, name);
+}
+
+// Sets a field to a list of actions or messages.
+template <typename Item>
+void set_list(lua_State* lua, const char* name, const std::vector<Item>& items) {
+  lua_createtable(lua, static_cast<int>(items.size()), 0);
+  lua_Integer index = 0;
+  for (const Item& item : items) {
+    lua_createtable(lua, 0, 4);
+    set_field(lua, "client", item.client);
+    if constexpr (std::is_same_v<Item, Action>) {
+      set_field(lua, "kind", item.kind);
+      set_field(lua, "sequence", item.sequence);
+    }
+    lua_pushlstring(lua, item.data.data(), item.data.size());
+    lua_setfield(lua, -2, "data");
+    lua_rawseti(lua, -2, ++index);
+  }
+  lua_setfield(lua, -2, name);
+}
+
+}  // namespace
+
+void open_world_library(lua_State* lua) {
+  constexpr luaL_Reg kMethods[] = {{"__index", guarded<index_part>},
+                                   {"__len", guarded<length_of_part>},
+                                   {"__pairs", guarded<each>},
+                                   {"__tostring", guarded<part_as_text>},
+                                   {}};
+  luaL_newmetatable(lua, kPartType);
+  luaL_setfuncs(lua, kMethods, 0);
+  lua_pop(lua, 1);
+  lua_register(lua, "each", guarded<each>);
+  // Lua's own would skip element 0 without a word.
+  lua_register(lua, "ipairs", guarded<each>);
+}
+
+void push_world_and_step(lua_State* lua, const schema::WorldView& world, const StepRecord& record,
+                         BytesView messages) {
+  const auto step = static_cast<lua_Integer>(record.step.number());
+  lua_pushinteger(lua, step);
+  lua_setfield(lua, LUA_REGISTRYINDEX, kCurrentStep);
+  push_value(lua, Value::root(world), step);
+
+  lua_createtable(lua, 0, 3);
+  set_field(lua, "number", step);
+  set_list(lua, "actions", unpack_actions(record.actions));
+  set_list(lua, "messages", game::unpack_messages(messages));
+}
+
+}  // namespace tickrec::rerun

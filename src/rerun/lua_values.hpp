@@ -1,0 +1,29 @@
+#pragma once
+
+#include <lua.hpp>
+
+#include "base/step_record.hpp"
+#include "schema/value.hpp"
+
+// How a check sees a step. Lua is built as C++ here, so its errors unwind like any exception.
+namespace tickrec::rerun {
+
+// Defines the type of the world's parts, and the function each().
+void open_world_library(lua_State* lua);
+
+// Pushes the world, and then the step. Parts of the world that were pushed earlier can no longer be
+// read, since they would show this step's values and not the ones that the check meant to keep.
+void push_world_and_step(lua_State* lua, const schema::WorldView& world, const StepRecord& record,
+                         BytesView messages);
+
+// Lets a C function throw Error, and its text become a Lua error with the check's line.
+template <lua_CFunction function>
+int guarded(lua_State* lua) {
+  try {
+    return function(lua);
+  } catch (const std::exception& error) {
+    return luaL_error(lua, "%s", error.what());
+  }
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "format/build.hpp"
+#include "rerun/tape.hpp"
+#include "rerun/world_file.hpp"
+
+namespace tickrec::rerun {
+
+// What a re-run starts from, beside the world itself.
+struct Opening {
+  Step step;       // Of the checkpoint that is now in the world.
+  StateHash hash;  // That the world must have.
+  Bytes library;
+  Tape tape;
+};
+
+// Fetches the build, the start of the log and the nearest checkpoint at or before `steps`, all at
+// once, and restores the checkpoint into `world`. If one cannot be had, it falls back on others.
+// Throws as Recording::plan does.
+Opening open_steps(Recording& recording, StepRange steps, format::DebugInfo debug_info,
+                   WorldFile& world);
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,122 @@
+#include "rerun/player.hpp"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+#include <csignal>
+
+#include "base/files.hpp"
+#include "base/limits.hpp"
+#include "base/text.hpp"
+#include "rerun/child.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+constexpr os::Duration kStartTimeout = std::chrono::minutes(2);
+
+// Of addresses: the loader reserves room for the largest world, and a hand-over maps several.
+uint64_t memory_limit(uint64_t world_bytes) {
+  return limits::kWorldBytes + 2048 * limits::kMiB + 3 * std::min(world_bytes, limits::kWorldBytes);
+}
+
+Fd read_only(int fd) {
+  return {open(fmt::format("/proc/self/fd/{}", fd).c_str(), O_RDONLY | O_CLOEXEC), "share a file"};
+}
+
+std::string text_of(os::Duration duration) {
+  return format_duration(std::chrono::duration_cast<std::chrono::milliseconds>(duration));
+}
+
+}  // namespace
+
+Player::Player(const PlayerOptions& options, uint64_t world_bytes, const Player* original)
+    : options_(options),
+      library_(memfd_create("tickrec-game", MFD_CLOEXEC), "make a memory file") {
+  int ends[2];
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) fail_errno("make a socket");
+  channel_.emplace(Fd(ends[0]));
+  const Fd child_end(ends[1]);
+  const int ahead_bytes = 4 << 20;  // The kernel grants what it allows.
+  setsockopt(ends[1], SOL_SOCKET, SO_SNDBUF, &ahead_bytes, sizeof ahead_bytes);
+
+  const Fd nothing(open("/dev/null", O_RDWR | O_CLOEXEC), "open /dev/null");
+  const int output = options.show_output ? STDERR_FILENO : nothing.get();
+  ProcessOptions child{.arguments = {"/proc/self/exe", "player",
+                                     std::to_string(memory_limit(world_bytes))},
+                       .inherit_environment = false,
+                       .fds = {{STDIN_FILENO, nothing.get()},
+                               {STDOUT_FILENO, output},
+                               {STDERR_FILENO, output},
+                               {kChannelFd, child_end.get()},
+                               {kLibraryFd, library_.get()},
+                               {kWorldFd, world_.fd()}},
+                       .own_session = options.debuggable};
+  if (options.debuggable) child.arguments.emplace_back("--debuggable");
+  Fd original_library, original_world;
+  if (original != nullptr) {
+    original_library = read_only(original->library_.get());
+    original_world = read_only(original->world_.fd());
+    child.fds[kOriginalLibraryFd] = original_library.get();
+    child.fds[kOriginalWorldFd] = original_world.get();
+  }
+  process_.emplace(child);
+}
+
+void Player::load(BytesView library) {
+  write_all(library_.get(), library);
+  Order order;
+  order.set_kind(Order::LOAD);
+  send(order);
+}
+
+Answer Player::receive_within(os::Duration timeout) {
+  const os::Time deadline =
+      options_.debuggable ? os::kNever : std::chrono::steady_clock::now() + timeout;
+  Answer answer;
+  channel_->receive(answer, deadline);
+  for (const uint64_t page : answer.pages()) {
+    const uint64_t offset = page * world::kPageBytes;
+    if (offset >= world_.bytes().size()) throw Channel::Closed();
+    channel_->receive(world_.bytes().subspan(offset, world::kPageBytes), deadline);
+  }
+  return answer;
+}
+
+std::string Player::how_it_ended() {
+  process_->signal(SIGKILL);  // In case it only spoilt its channel. It is too late to matter if not.
+  return process_->wait().describe();
+}
+
+Answer Player::receive(std::string_view occasion) {
+  try {
+    Answer answer = receive_within(std::max(kStartTimeout, options_.step_timeout));
+    if (answer.cause() != 0) throw Error(static_cast<Cause>(answer.cause()), answer.error());
+    return answer;
+  } catch (const Channel::Closed&) {
+    fail(Cause::kRefused, "the game crashed {}: it {}", occasion, how_it_ended());
+  } catch (const Channel::TimedOut&) {
+    fail(Cause::kRefused, "the game hung {}", occasion);
+  }
+}
+
+Answer Player::receive_step(Step step) {
+  const auto crashed = [&](const std::string& why) {
+    return Stopped({Stop::Kind::kCrashed, step, fmt::format("crashed in step {} ({})", step, why)});
+  };
+  try {
+    Answer answer = receive_within(options_.step_timeout);
+    if (answer.cause() != 0) throw crashed(printable(answer.error()));
+    return answer;
+  } catch (const Channel::Closed&) {
+    throw crashed("it " + how_it_ended());
+  } catch (const Channel::TimedOut&) {
+    process_->signal(SIGKILL);
+    throw Stopped(
+        {Stop::Kind::kHung, step,
+         fmt::format("was still in step {} after {}", step, text_of(options_.step_timeout))});
+  }
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "base/process.hpp"
+#include "rerun/channel.hpp"
+#include "rerun/player.pb.h"
+#include "rerun/stop.hpp"
+#include "rerun/world_file.hpp"
+
+namespace tickrec::rerun {
+
+struct PlayerOptions {
+  os::Duration step_timeout = std::chrono::seconds(10);
+  bool show_output = false;  // What the game prints goes to standard error, or else nowhere.
+  bool debuggable = false;   // A debugger may attach, and nothing times out.
+};
+
+// A sandboxed child process that runs one build. Nothing that the game does can harm this process.
+// Destroying it, or the end of the thread that made it, kills the child.
+//
+// The child maps world() copy-on-write, and answers a step with the pages that changed. So world()
+// is exactly the step that was last received, however far ahead the child has run.
+class Player {
+ public:
+  // `world_bytes` sets its memory limit. A patched build can read the files of its `original`.
+  Player(const PlayerOptions& options, uint64_t world_bytes, const Player* original = nullptr);
+
+  WorldFile& world() { return world_; }
+  const WorldFile& world() const { return world_; }
+  pid_t pid() const { return process_->pid(); }
+
+  // None of these waits for the child.
+  void load(BytesView library);
+  void send(const Order& order) { channel_->queue(order); }
+  void flush() { channel_->send_some(); }
+
+  // Throws what the child reports, or kRefused if it dies. `occasion` is like "while loading".
+  Answer receive(std::string_view occasion);
+  // Throws Stopped.
+  Answer receive_step(Step step);
+
+ private:
+  Answer receive_within(os::Duration timeout);
+  std::string how_it_ended();
+
+  const PlayerOptions options_;
+  Fd library_;
+  WorldFile world_;
+  std::optional<Channel> channel_;
+  std::optional<Process> process_;
+};
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,63 @@
+#include "rerun/proof.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using Outcome = CheckResult::Outcome;
+using enum Proof::Verdict;
+
+std::string how_to_start_earlier(const Report& report, Step earliest) {
+  if (earliest >= report.steps.first) return "No earlier step is kept.";
+  return fmt::format("Start earlier with --from {}; `tickrec find` shows when it first fails.",
+                     earliest);
+}
+
+Proof judge_failure_on_patch(const Report& report, Step earliest) {
+  const Step first = report.steps.first;
+  const Step failure = *report.patched->check->first_failure;
+  if (first == Step(0)) return {kStillFails, "the check still fails on the patch."};
+  if (failure == first) {
+    return {kAlreadyBroken,
+            fmt::format("the state is already broken at step {}, where the patch takes over. {}",
+                        first, how_to_start_earlier(report, earliest))};
+  }
+  std::string text = "the check still fails on the patch.";
+  if (!report.first_difference || report.first_difference->step > failure) {
+    text += fmt::format(
+        " The patch has changed nothing by then, so the state may already be broken at step {}, "
+        "where it takes over. {}",
+        first, how_to_start_earlier(report, earliest));
+  }
+  return {kStillFails, text};
+}
+
+}  // namespace
+
+Proof judge_fix(const Report& report, Step earliest) {
+  if (report.verdict() == Report::Verdict::kDiverged) {
+    return {kDiverged, "this build is not deterministic, so the bug cannot be repeated."};
+  }
+  const std::optional<CheckResult>& before = report.original.check;
+  const std::optional<CheckResult>& after = report.patched->check;
+  if (!report.original.stop && (!before || before->outcome() != Outcome::kFailed)) {
+    return {kNotReproduced, before ? "the check does not fail on the original, so it does not "
+                                     "describe this bug."
+                                   : "the original does not crash. Describe the bug with --check."};
+  }
+  if (report.patched->stop) return {kCrashed, "the patched build does not finish the steps."};
+  if (!after) return {kProved, "the original stops as the live room did, and the patch goes on."};
+  if (after->outcome() == Outcome::kFailed) return judge_failure_on_patch(report, earliest);
+  if (after->outcome() == Outcome::kNeverExercised) {
+    return {kNeverExercised, "the check is never exercised on the patch, which is not a pass."};
+  }
+  return {kProved, "the original fails, and the check is exercised and passes on the patch."};
+}
+
+std::string_view name_of(Proof::Verdict verdict) {
+  constexpr std::string_view kNames[] = {"proved",          "not_reproduced", "already_broken",
+                                         "still_fails",     "never_exercised", "crashed",
+                                         "diverged"};
+  return kNames[static_cast<int>(verdict)];
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,135 @@
+#include "rerun/recording.hpp"
+
+#include <algorithm>
+
+namespace tickrec::rerun {
+namespace {
+
+bool names(const format::Piece& piece, const ObjectId& id) {
+  return std::ranges::find(piece.objects(), id.view()) != piece.objects().end();
+}
+
+}  // namespace
+
+void Recording::choose_mark(std::vector<format::Hold> holds, std::vector<format::Fact> facts) {
+  holds_ = std::move(holds);
+  facts_ = std::move(facts);
+  for (const format::Hold& hold : holds_) {
+    session_ = hold.session();
+    pieces_.insert(pieces_.end(), hold.pieces().begin(), hold.pieces().end());
+    pieces_.insert(pieces_.end(), hold.hints().begin(), hold.hints().end());
+  }
+}
+
+StepRange Recording::window() const {
+  TICKREC_ASSERT(mark() != nullptr);
+  std::optional<StepRange> widest;
+  for (const format::Hold& hold : holds_) {
+    if (hold.purpose() != format::Hold::WINDOW && hold.purpose() != format::Hold::WIDENED) continue;
+    const StepRange steps = format::to_range(hold.steps());
+    if (!widest || steps.count() > widest->count()) widest = steps;
+  }
+  if (!widest) {
+    fail(Cause::kUnavailable, "no recorder that holds the window of mark {} is in reach",
+         MarkId(mark()->id()));
+  }
+  // The step in which a room died has no hash, so no mark guarantees it.
+  const bool may_have_died = mark()->origin() != format::MarkInfo::PRESS &&
+                             mark()->origin() != format::MarkInfo::COMMAND;
+  if (may_have_died && widest->last + 1 == Step(mark()->step())) ++widest->last;
+  return *widest;
+}
+
+StepRange Recording::steps(const StepChoice& choice) {
+  const std::optional<uint64_t> last = choice.to ? choice.to : choice.step;
+  if (choice.to && choice.step) fail(Cause::kInvalid, "give --step or --to, not both");
+  if (last && (choice.from || choice.step || !mark())) {
+    return {Step(choice.from.value_or(*last)), Step(*last)};
+  }
+  StepRange steps = mark() ? window() : last_stretch();
+  if (last) steps = {std::min(steps.first, Step(*last)), Step(*last)};
+  if (choice.from) steps.first = Step(*choice.from);
+  return steps;
+}
+
+StepRange Recording::last_stretch() {
+  Step last;
+  for (const format::Piece& piece : pieces_) {
+    if (piece.kind() == format::Piece::LOG) last = std::max(last, Step(piece.steps().last()));
+  }
+  return runnable_end_of({Step(session_.first_step()), last});
+}
+
+StepRange Recording::with_lead_up(StepRange steps) {
+  constexpr uint64_t kLeadUpSeconds = 600;
+  return runnable_end_of({steps.first - kLeadUpSeconds * session_.steps_per_second(), steps.last});
+}
+
+// True if that brought in a holder that was not known before.
+bool Recording::add_pieces(StepRange steps) {
+  const auto covers = [&](StepRange wider) {
+    return wider.contains(steps.first) && wider.contains(steps.last);
+  };
+  if (std::ranges::any_of(looked_for_, covers)) return false;
+  looked_for_.push_back(steps);
+  Found found = look_for(steps);
+  out_of_reach_ |= !found.is_all;
+  std::ranges::move(found.pieces, std::back_inserter(pieces_));
+  return found.new_holders;
+}
+
+const std::vector<format::Piece>& Recording::pieces_around(StepRange steps) {
+  add_pieces(steps);
+  std::erase_if(pieces_, [&](const format::Piece& piece) {
+    return std::ranges::any_of(unfetchable_, [&](const ObjectId& id) { return names(piece, id); });
+  });
+  return pieces_;
+}
+
+format::WindowPlan Recording::plan(StepRange steps) {
+  if (steps.last < steps.first) {
+    fail(Cause::kInvalid, "the first step, {}, is after the last, {}", steps.first, steps.last);
+  }
+  format::WindowPlan plan = format::plan_window(pieces_, steps);
+  if (!plan.whole()) plan = format::plan_window(pieces_around(steps), steps);
+  if (plan.whole()) return plan;
+
+  if (out_of_reach_ || !unfetchable_.empty()) {
+    fail(Cause::kUnavailable,
+         "cannot re-run {} from the copies that are in reach and intact: {}. `tickrec status` "
+         "shows which recorders are down",
+         steps, plan.shortfall);
+  }
+  fail(Cause::kRefused, "cannot re-run {}: {}{}", steps, plan.shortfall,
+       plan.runnable ? fmt::format(". Try --from {}", plan.runnable->first) : "");
+}
+
+StepRange Recording::runnable_end_of(StepRange steps) {
+  const auto runnable = format::plan_window(pieces_around(steps), steps).runnable;
+  return runnable ? *runnable : plan(steps).asked;
+}
+
+void Recording::fetch_all(std::vector<protocol::Wanted> wanted,
+                          const protocol::Fetcher::Take& take, std::string_view what) {
+  const std::vector<ObjectId> missing = fetch(std::move(wanted), take, {});
+  if (missing.empty()) return;
+  fail(Cause::kUnavailable, "no intact copy of {} is in reach (object {})", what, missing.front());
+}
+
+bool Recording::is_on_its_way(const format::Piece& piece) const {
+  const auto among = [&](const auto& pieces) {
+    return std::ranges::any_of(pieces, [&](const format::Piece& other) {
+      return names(other, ObjectId(piece.objects(0)));
+    });
+  };
+  return std::ranges::any_of(holds_, [&](const auto& hold) { return among(hold.hints()); }) &&
+         std::ranges::none_of(holds_, [&](const auto& hold) { return among(hold.pieces()); });
+}
+
+void Recording::do_without(const std::vector<ObjectId>& missing, StepRange steps) {
+  if (add_pieces(steps)) return;
+  unfetchable_.insert(unfetchable_.end(), missing.begin(), missing.end());
+  pieces_around(steps);
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "format/window.hpp"
+#include "protocol/fetcher.hpp"
+
+namespace tickrec::rerun {
+
+// The steps that a user asked for.
+struct StepChoice {
+  std::optional<uint64_t> step;
+  std::optional<uint64_t> from;
+  std::optional<uint64_t> to;
+};
+
+// What is kept of one session, in a cluster or in a file, and perhaps one mark in it. Calls block.
+class Recording {
+ public:
+  virtual ~Recording() = default;
+
+  const format::SessionInfo& session() const { return session_; }
+  // Null if no mark was chosen.
+  const format::MarkInfo* mark() const { return holds_.empty() ? nullptr : &holds_[0].mark(); }
+  const std::vector<format::Hold>& holds() const { return holds_; }
+  const std::vector<format::Fact>& facts() const { return facts_; }
+
+  // The steps that the mark guarantees and, if the room crashed or hung, the step in which it did.
+  StepRange window() const;
+  // What `choice` leaves open is taken from the window or, with no mark, from the end of the log.
+  StepRange steps(const StepChoice& choice);
+  // `steps` and as much of the ten minutes before them as can be re-run.
+  StepRange with_lead_up(StepRange steps);
+
+  // Every piece that is known so far, after a look for more of `steps`.
+  const std::vector<format::Piece>& pieces_around(StepRange steps);
+  // How to re-run all of `steps`. Throws kRefused and names the steps if there is a gap, and
+  // kUnavailable if what is lacking may only be out of reach.
+  format::WindowPlan plan(StepRange steps);
+  // As much of the end of `steps` as can be re-run. Throws as plan() does if that is nothing.
+  StepRange runnable_end_of(StepRange steps);
+
+  // As protocol::Fetcher::fetch.
+  virtual std::vector<ObjectId> fetch(std::vector<protocol::Wanted> wanted,
+                                      const protocol::Fetcher::Take& take,
+                                      os::Duration patience) = 0;
+  // Throws kUnavailable unless all of them arrive. `what` names them, such as "the build".
+  void fetch_all(std::vector<protocol::Wanted> wanted, const protocol::Fetcher::Take& take,
+                 std::string_view what);
+  // True if a hold announced the piece, but none keeps it yet.
+  bool is_on_its_way(const format::Piece& piece) const;
+  // Says that objects of `steps` could not be fetched. Later plans use other holders if there are
+  // any, and otherwise other pieces.
+  void do_without(const std::vector<ObjectId>& missing, StepRange steps);
+
+ protected:
+  struct Found {
+    std::vector<format::Piece> pieces;
+    bool new_holders = false;
+    bool is_all = true;  // False if some recorder did not answer.
+  };
+  // Looks beyond what the mark's holds name.
+  virtual Found look_for(StepRange steps) = 0;
+  void choose_mark(std::vector<format::Hold> holds, std::vector<format::Fact> facts);
+
+  format::SessionInfo session_;
+
+ private:
+  StepRange last_stretch();
+  bool add_pieces(StepRange steps);
+
+  std::vector<format::Hold> holds_;
+  std::vector<format::Fact> facts_;
+  std::vector<format::Piece> pieces_;
+  std::vector<StepRange> looked_for_;
+  std::vector<ObjectId> unfetchable_;
+  bool out_of_reach_ = false;
+};
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,135 @@
+#include "rerun/replay.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+constexpr uint64_t kStepsAhead = 128;
+
+StepRange steps_to_open(Recording& recording, StepRange steps, const ReplayOptions& options) {
+  if (!options.play_first_step) return steps;
+  if (recording.plan(steps).checkpoint().steps().first() < steps.first.number()) return steps;
+  return recording.runnable_end_of({steps.first - 1, steps.last});
+}
+
+}  // namespace
+
+Replay::Replay(Recording& recording, StepRange steps, const ReplayOptions& options)
+    : session_(recording.session()),
+      steps_(steps),
+      options_(options),
+      player_(options.player, session_.world_bytes()),
+      opening_(open_steps(recording, steps_to_open(recording, steps, options), options.debug_info,
+                          player_.world())),
+      step_(opening_.step),
+      ordered_(step_) {
+  player_.load(opening_.library);
+  player_.send(order_for(Order::RESUME, step_));
+  run_ahead();
+  answer_ = player_.receive("while loading");
+  if (StateHash{answer_.hash()} != opening_.hash ||
+      record().hash.value_or(opening_.hash) != opening_.hash) {
+    fail(Cause::kDamaged, "the checkpoint of step {} does not have that step's hash", step_);
+  }
+}
+
+Replay::Replay(const Replay& original, Bytes library)
+    : session_(original.session_),
+      steps_(original.steps_),
+      options_(original.options_),
+      player_(options_.player, session_.world_bytes(), &original.player_),
+      opening_{steps_.first, {}, std::move(library), original.opening_.tape},
+      step_(steps_.first),
+      ordered_(step_) {
+  options_.verify = false;
+  player_.load(opening_.library);
+  if (step_ != Step(0)) player_.send(order_for(Order::PLAN_HAND_OVER, step_));
+  player_.flush();
+}
+
+std::vector<std::string> Replay::take_over(const Replay& original) {
+  TICKREC_ASSERT(original.options_.watch && original.step_ == step_);
+  const bool creates = step_ == Step(0);
+  const char* const occasion = creates ? "while creating its world" : "while taking the world over";
+  player_.send(order_for(creates ? Order::MEASURE : Order::MEASURE_HAND_OVER, step_));
+  player_.world().clear(player_.receive(occasion).world_bytes());
+  player_.send(order_for(creates ? Order::CREATE : Order::HAND_OVER, step_));
+  run_ahead();
+  answer_ = player_.receive(occasion);
+  was_played_ = creates || original.was_played_;
+  if (!creates) {
+    answer_.set_messages(original.answer_.messages());
+    answer_.set_digest(original.answer_.digest());
+  }
+  return {answer_.notes().begin(), answer_.notes().end()};
+}
+
+Order Replay::order_for(Order::Kind kind, Step step) const {
+  Order order;
+  order.set_kind(kind);
+  order.set_step(step.number());
+  if (kind == Order::MEASURE || kind == Order::CREATE) {
+    order.set_seed(session_.seed());
+    order.set_config(session_.config());
+  }
+  if (step >= steps_.first) {
+    order.set_with_hash(true);
+    order.set_with_world(options_.watch);
+    order.set_with_shapes(options_.draw);
+  }
+  return order;
+}
+
+void Replay::run_ahead() {
+  if (ordered_ - step_ > kStepsAhead / 2) return;
+  while (ordered_ < std::min(steps_.last, step_ + kStepsAhead)) {
+    Order order = order_for(Order::STEP, ++ordered_);
+    order.set_actions(opening_.tape.at(ordered_).actions);
+    player_.send(order);
+  }
+  player_.flush();
+}
+
+void Replay::catch_up() {
+  while (step_ < steps_.first) advance();
+}
+
+void Replay::advance() {
+  TICKREC_ASSERT(!at_end());
+  run_ahead();
+  answer_ = player_.receive_step(step_ + 1);
+  was_played_ = true;
+  opening_.tape.forget_before(++step_);
+  if (options_.verify) verify();
+}
+
+void Replay::verify() {
+  const StepRecord& live = record();
+  const auto diverge = [&](std::string_view what) {
+    throw Stopped({Stop::Kind::kDiverged, step_,
+                   fmt::format("{} in step {} than it did in the live room", what, step_)});
+  };
+  if (step_ >= steps_.first && live.hash && *live.hash != StateHash{answer_.hash()}) {
+    diverge("reached another state");
+  }
+  if (live.messages && *live.messages != MessageDigest{answer_.digest()}) {
+    diverge("sent other messages");
+  }
+}
+
+schema::WorldView Replay::world() const {
+  TICKREC_ASSERT(options_.watch);
+  return {program(), player_.world().view()};
+}
+
+const schema::Program& Replay::program() const {
+  if (!program_) program_.emplace(opening_.library);
+  return *program_;
+}
+
+StateHash Replay::hash_from_scratch() {
+  TICKREC_ASSERT(at_end());
+  player_.send(order_for(Order::HASH_FROM_SCRATCH, step_));
+  return StateHash{player_.receive("while hashing").hash()};
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <optional>
+
+#include "rerun/opening.hpp"
+#include "rerun/player.hpp"
+#include "schema/world_view.hpp"
+
+namespace tickrec::rerun {
+
+struct ReplayOptions {
+  PlayerOptions player;
+  bool watch = false;  // Keeps world() and the messages up to date.
+  bool draw = false;
+  bool play_first_step = false;  // Starts a step early if it can, so as to have that one's messages.
+  bool verify = true;  // Compares every step with the log. Never for a patched build.
+  format::DebugInfo debug_info = format::DebugInfo::kWithout;
+};
+
+// One build moving forwards through a recording. The game runs ahead in its own process while the
+// caller looks at each step in turn, so the two never take turns.
+//
+//   Replay replay(recording, steps, {.watch = true});
+//   for (replay.catch_up(); !replay.at_end(); replay.advance()) look_at(replay.world());
+class Replay {
+ public:
+  // The original build, at the nearest checkpoint at or before `steps`. Throws as open_steps does.
+  Replay(Recording& recording, StepRange steps, const ReplayOptions& options);
+  // A patched build, which starts loading at once. Call take_over() next.
+  Replay(const Replay& original, Bytes library);
+
+  // Starts from the world of `original`, which is watched and has caught up; from step 0 it makes
+  // its own. Returns notes on what was carried over. Throws kRefused if that cannot be done.
+  std::vector<std::string> take_over(const Replay& original);
+
+  // Goes on to the first of the steps. Those before it are not hashed, and cannot be looked at.
+  void catch_up();
+  // Both throw Stopped, after which step() is the last step that the game finished.
+  void advance();
+  bool at_end() const { return step_ == steps_.last; }
+
+  Step checkpoint_step() const { return opening_.step; }
+  Step step() const { return step_; }
+  StepRange steps() const { return steps_; }
+  const StepRecord& record() { return opening_.tape.at(step_); }
+  const StepRecord& next_record() { return opening_.tape.at(step_ + 1); }
+  // The hash, messages, changed pages and shapes of this step.
+  const Answer& answer() const { return answer_; }
+  // False for a step that was restored, whose messages are therefore not known.
+  bool was_played() const { return was_played_; }
+  schema::WorldView world() const;
+  const schema::Program& program() const;
+
+  // Reads every byte of the game's own memory. Only at the end.
+  StateHash hash_from_scratch();
+  Player& player() { return player_; }
+  const Bytes& library() const { return opening_.library; }
+
+ private:
+  Order order_for(Order::Kind kind, Step step) const;
+  void run_ahead();
+  void verify();
+
+  const format::SessionInfo& session_;
+  const StepRange steps_;
+  ReplayOptions options_;
+  Player player_;
+  Opening opening_;
+  mutable std::optional<schema::Program> program_;
+  Step step_;
+  Step ordered_;  // The last step that the game was told to run.
+  Answer answer_;
+  bool was_played_ = false;
+};
+
+}  // namespace tickrec::rerun

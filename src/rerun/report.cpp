@@ -1,0 +1,179 @@
+#include "rerun/report.hpp"
+
+#include <nlohmann/json.hpp>
+
+namespace tickrec::rerun {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using Verdict = Report::Verdict;
+
+std::string hex(StateHash hash) { return fmt::format("{:016x}", static_cast<uint64_t>(hash)); }
+
+Json to_json(const std::optional<StepDifference>& difference, const char* first = "original",
+             const char* second = "patched") {
+  if (!difference) return nullptr;
+  Json fields = Json::array();
+  for (const schema::Difference& field : difference->fields) {
+    fields.push_back({{"path", field.path}, {first, field.original}, {second, field.patched}});
+  }
+  return {{"step", difference->step.number()},
+          {"fields", fields},
+          {"more_fields", difference->more_fields}};
+}
+
+Json to_json(const Side& side) {
+  Json json{{"stop", nullptr}, {"check", nullptr}};
+  if (const auto& stop = side.stop) {
+    constexpr const char* kKinds[] = {"crashed", "hung", "diverged"};
+    json["stop"] = {{"kind", kKinds[static_cast<int>(stop->kind)]},
+                    {"step", stop->step.number()},
+                    {"how", stop->how}};
+  }
+  if (const auto& check = side.check) {
+    json["check"] = {
+        {"outcome", name_of(check->outcome())},
+        {"exercised", check->exercised},
+        {"failures", check->failures},
+        {"first_failure", check->first_failure ? Json(check->first_failure->number()) : Json()},
+        {"message", check->message},
+        {"notes", check->notes}};
+  }
+  return json;
+}
+
+std::string list_fields(const StepDifference& difference, std::string_view first,
+                        std::string_view second) {
+  std::string text;
+  for (const schema::Difference& field : difference.fields) {
+    text += fmt::format("  {}: {} {}, {} {}\n", field.path, first, field.original, second,
+                        field.patched);
+  }
+  return difference.more_fields ? text + "  and more\n" : text;
+}
+
+std::string verdict_line(const Report& report) {
+  switch (report.verdict()) {
+    case Verdict::kDiverged:
+      return fmt::format("Diverged: this build is not deterministic. It {}.\n",
+                         report.original.stop->how);
+    case Verdict::kCrashed:
+      return fmt::format("Crashed: the patched build {}.\n", report.patched->stop->how);
+    case Verdict::kDiffers:
+      return fmt::format("Differs: the patch first changes step {}, of {}.\n",
+                         report.first_difference->step, report.steps);
+    case Verdict::kIdentical:
+      break;
+  }
+  if (report.patched) {
+    return fmt::format("No difference in described values or messages, in {}.\n", report.steps);
+  }
+  uint64_t verified = report.steps.count();
+  for (const StepRange steps : report.unverified) verified -= steps.count();
+  if (report.original.stop) verified -= report.steps.last - (report.original.stop->step - 1);
+  return fmt::format("Identical: {} re-ran, and all {} hashes match the live room's.\n",
+                     report.steps, verified);
+}
+
+std::string divergence_lines(const Report& report) {
+  std::string text;
+  if (report.from_live) {
+    text = fmt::format("By the live checkpoint of step {}, these differ:\n{}",
+                       report.from_live->step, list_fields(*report.from_live, "live", "re-run"));
+  }
+  return text + "Find the cause with `tickrec doctor GAME.so`.\n";
+}
+
+std::string patch_lines(const Report& report) {
+  std::string text;
+  if (const auto& first = report.first_difference) {
+    if (report.patched->stop) text += fmt::format("It first differs at step {}:\n", first->step);
+    text += list_fields(*first, "original", "patched");
+  }
+  const auto& undescribed = report.first_undescribed_difference;
+  if (undescribed && (!report.first_difference || undescribed->step < report.first_difference->step)) {
+    text += fmt::format(
+        "Memory that the schema does not describe differs from step {}, which the order of "
+        "allocation alone can cause:\n{}",
+        undescribed->step, list_fields(*undescribed, "original", "patched"));
+  }
+  for (const std::string& note : report.hand_over_notes) text += "Carried over: " + note + "\n";
+  for (const std::string& part : report.not_compared) text += "Not compared: " + part + "\n";
+  return text;
+}
+
+std::string check_lines(const Side& side, std::string_view whose) {
+  if (!side.check) return "";
+  std::string text = fmt::format("On the {}, the check {}\n", whose, describe(*side.check));
+  for (const std::string& note : side.check->notes) text += "  " + note + "\n";
+  return text;
+}
+
+}  // namespace
+
+Verdict Report::verdict() const {
+  if (original.stop && original.stop->kind == Stop::Kind::kDiverged) return Verdict::kDiverged;
+  if (patched && patched->stop) return Verdict::kCrashed;
+  return first_difference ? Verdict::kDiffers : Verdict::kIdentical;
+}
+
+std::string_view name_of(Verdict verdict) {
+  constexpr std::string_view kNames[] = {"identical", "differs", "diverged", "crashed"};
+  return kNames[static_cast<int>(verdict)];
+}
+
+std::string_view name_of(CheckResult::Outcome outcome) {
+  constexpr std::string_view kNames[] = {"passed", "failed", "never_exercised"};
+  return kNames[static_cast<int>(outcome)];
+}
+
+std::string describe(const CheckResult& check) {
+  if (check.exercised == 0) return "was never exercised.";
+  if (check.failures == 0) return fmt::format("passed {0} of {0} times.", check.exercised);
+  return fmt::format("failed {} of {} times, first at step {}: {}", check.failures, check.exercised,
+                     *check.first_failure, check.message);
+}
+
+Json to_json(const Report& report) {
+  Json json{{"verdict", name_of(report.verdict())},
+            {"session", report.session.hex()},
+            {"mark", report.mark ? Json(report.mark->hex()) : Json()},
+            {"first_step", report.steps.first.number()},
+            {"last_step", report.steps.last.number()},
+            {"checkpoint_step", report.checkpoint_step.number()},
+            {"unverified_steps", Json::array()},
+            {"original", to_json(report.original)},
+            {"difference_from_live", to_json(report.from_live, "live", "rerun")},
+            {"patched", report.patched ? to_json(*report.patched) : Json()},
+            {"first_difference", to_json(report.first_difference)},
+            {"first_undescribed_difference", to_json(report.first_undescribed_difference)},
+            {"carried_over", report.hand_over_notes},
+            {"not_compared", report.not_compared},
+            {"times_ms",
+             {{"restore", report.restore_ms},
+              {"catch_up", report.catch_up_ms},
+              {"play", report.play_ms}}}};
+  for (const StepRange steps : report.unverified) {
+    json["unverified_steps"].push_back({steps.first.number(), steps.last.number()});
+  }
+  for (const StateHash hash : report.hashes) json["hashes"].push_back(hex(hash));
+  if (report.full_hash) json["full_hash"] = hex(*report.full_hash);
+  return json;
+}
+
+std::string to_text(const Report& report) {
+  std::string text = verdict_line(report);
+  if (report.verdict() == Verdict::kDiverged) return text + divergence_lines(report);
+  if (report.patched) text += patch_lines(report);
+  if (report.original.stop) {
+    text += fmt::format("The recorded build {}, which the live room never finished either.\n",
+                        report.original.stop->how);
+  }
+  for (const StepRange steps : report.unverified) {
+    text += fmt::format("Unverified: the live room has no hash of {}.\n", steps);
+  }
+  text += check_lines(report.original, "original");
+  return report.patched ? text + check_lines(*report.patched, "patch") : text;
+}
+
+}  // namespace tickrec::rerun

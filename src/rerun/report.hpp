@@ -1,0 +1,73 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "rerun/check.hpp"
+#include "rerun/stop.hpp"
+#include "schema/comparison.hpp"
+
+namespace tickrec::rerun {
+
+struct StepDifference {
+  Step step;
+  std::vector<schema::Difference> fields;
+  bool more_fields = false;
+};
+
+// What one build did.
+struct Side {
+  std::optional<Stop> stop;
+  std::optional<CheckResult> check;
+};
+
+// The result of a re-run.
+struct Report {
+  enum class Verdict : uint8_t {
+    kIdentical,  // To the live room, in all that was compared.
+    kDiffers,    // The patch changed something.
+    kDiverged,   // The original build did not repeat itself, so nothing can be said of a patch.
+    kCrashed,    // The patched build crashed or hung.
+  };
+
+  SessionId session;
+  std::optional<MarkId> mark;
+  StepRange steps;
+  Step checkpoint_step;
+
+  Side original;
+  std::vector<StepRange> unverified;  // The live room has no hash of these.
+  std::vector<StateHash> hashes;      // Of the original, if asked for.
+  std::optional<StateHash> full_hash;
+  // After a divergence: what differs from the next live checkpoint.
+  std::optional<StepDifference> from_live;
+
+  std::optional<Side> patched;
+  std::vector<std::string> hand_over_notes;
+  std::optional<StepDifference> first_difference;
+  std::optional<StepDifference> first_undescribed_difference;
+  std::vector<std::string> not_compared;
+
+  double restore_ms = 0;
+  double catch_up_ms = 0;
+  double play_ms = 0;
+
+  Verdict verdict() const;
+  // The patched build if there is one.
+  const Side& subject() const { return patched ? *patched : original; }
+};
+
+std::string_view name_of(Report::Verdict verdict);
+std::string_view name_of(CheckResult::Outcome outcome);
+
+// docs/reruns.md lists the keys.
+nlohmann::ordered_json to_json(const Report& report);
+// Whole lines, safe for a terminal. The first is the verdict.
+std::string to_text(const Report& report);
+// "failed first at step 9: ...", "passed ..." or "was never exercised".
+std::string describe(const CheckResult& check);
+
+}  // namespace tickrec::rerun

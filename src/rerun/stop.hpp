@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+
+#include "base/error.hpp"
+#include "base/step.hpp"
+
+namespace tickrec::rerun {
+
+// Why a build did not reach the end of its steps.
+struct Stop {
+  enum class Kind : uint8_t { kCrashed, kHung, kDiverged };
+
+  Kind kind;
+  Step step;
+  std::string how;  // Completes "the game ...", and names the step.
+};
+
+// Thrown to a caller that only wanted the world, and caught by one that reports on builds.
+class Stopped : public Error {
+ public:
+  explicit Stopped(Stop stop) : Error(Cause::kDamaged, text_of(stop)), stop_(std::move(stop)) {}
+  const Stop& stop() const { return stop_; }
+
+ private:
+  static std::string text_of(const Stop& stop) {
+    if (stop.kind != Stop::Kind::kDiverged) return "the game " + stop.how;
+    return "this build is not deterministic: it " + stop.how + "; `tickrec rerun` says more";
+  }
+
+  Stop stop_;
+};
+
+}  // namespace tickrec::rerun

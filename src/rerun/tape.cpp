@@ -1,0 +1,64 @@
+#include "rerun/tape.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+constexpr uint64_t kStretchBytes = 4 << 20;
+constexpr uint64_t kStretchSteps = 10'000;
+
+format::LogReader reader_from(Step first, const format::SessionInfo& session) {
+  if (first != Step(0)) return format::LogReader(first);
+  return format::LogReader(first, first_chain(session.seed(), session.config()));
+}
+
+}  // namespace
+
+Tape::Tape(Recording& recording, const format::WindowPlan& plan)
+    : recording_(&recording),
+      reader_(reader_from(Step(plan.checkpoint().steps().first()), recording.session())) {
+  for (const format::Piece& run : plan.log) {
+    if (Step(run.steps().last()) >= reader_.next()) unread_.push_back(run);
+  }
+}
+
+std::vector<protocol::Wanted> Tape::next_wanted() const {
+  std::vector<protocol::Wanted> wanted;
+  uint64_t bytes = 0;
+  for (const format::Piece& run : unread_) {
+    if (bytes >= kStretchBytes || Step(run.steps().first()) > reader_.next() + kStretchSteps) break;
+    wanted.push_back({ObjectId(run.objects(0)), run.bytes()});
+    bytes += run.bytes();
+  }
+  return wanted;
+}
+
+void Tape::take_next(const Objects& objects) {
+  for (const protocol::Wanted& run : next_wanted()) {
+    try {
+      std::ranges::move(reader_.read(objects.at(run.id).content()), std::back_inserter(records_));
+    } catch (const Error& error) {
+      fail(Cause::kRefused, "{}; a re-run never guesses, so choose steps on one side of that",
+           error.what());
+    }
+    unread_.pop_front();
+  }
+}
+
+const StepRecord& Tape::at(Step step) {
+  while (step >= reader_.next()) {
+    const std::vector<protocol::Wanted> wanted = next_wanted();
+    if (wanted.empty()) fail(Cause::kRefused, "the log has no record of step {}", reader_.next());
+    Objects objects;
+    const auto keep = [&](format::Object object) { objects.emplace(object.id(), object); };
+    recording_->fetch_all(wanted, keep, fmt::format("the log from step {}", reader_.next()));
+    take_next(objects);
+  }
+  TICKREC_ASSERT(step >= records_.front().step);
+  return records_[step - records_.front().step];
+}
+
+void Tape::forget_before(Step step) {
+  while (!records_.empty() && records_.front().step < step) records_.pop_front();
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "format/log.hpp"
+#include "rerun/recording.hpp"
+
+namespace tickrec::rerun {
+
+using Objects = std::map<ObjectId, format::Object>;
+
+// Reads a plan's log forwards, from its checkpoint's step. It fetches a few megabytes at a time, so
+// that hours cost no more memory than minutes, and gives only records whose chain it has checked.
+// A copy goes on by itself from the same place.
+class Tape {
+ public:
+  Tape(Recording& recording, const format::WindowPlan& plan);
+
+  // The next stretch of the log, for a caller that fetches it along with something else.
+  std::vector<protocol::Wanted> next_wanted() const;
+  // `objects` has all of next_wanted(). Throws kRefused, naming the steps, if the chain is broken.
+  void take_next(const Objects& objects);
+
+  // `step` is in the plan, and not forgotten. The result is valid until it is forgotten.
+  const StepRecord& at(Step step);
+  void forget_before(Step step);
+
+ private:
+  Recording* recording_;
+  std::deque<format::Piece> unread_;
+  format::LogReader reader_;
+  std::deque<StepRecord> records_;
+};
+
+}  // namespace tickrec::rerun

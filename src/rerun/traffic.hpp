@@ -1,0 +1,23 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+
+#include "base/step_record.hpp"
+#include "schema/comparison.hpp"
+
+// Shows a step's actions and outgoing messages, whose bytes only the game understands.
+namespace tickrec::rerun {
+
+// Indented lines, safe for a terminal.
+std::string actions_as_text(BytesView packed);
+std::string messages_as_text(BytesView packed);
+// Each has `hex`, and `text` too if its bytes read as such.
+nlohmann::ordered_json actions_as_json(BytesView packed);
+nlohmann::ordered_json messages_as_json(BytesView packed);
+
+// The first message that is not the same in both.
+std::optional<schema::Difference> compare_messages(BytesView original, BytesView patched);
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,190 @@
+#include "rerun/trial.hpp"
+
+#include "rerun/divergence.hpp"
+#include "rerun/traffic.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+class Stopwatch {
+ public:
+  double lap_ms() {
+    const auto before = std::exchange(start_, std::chrono::steady_clock::now());
+    return std::round(std::chrono::duration<double, std::micro>(start_ - before).count()) / 1000;
+  }
+
+ private:
+  os::Time start_ = std::chrono::steady_clock::now();
+};
+
+// One build and its check. It has a replay for as long as it runs.
+struct Runner {
+  explicit Runner(const Trial& trial) {
+    if (trial.check) check.emplace(*trial.check);
+  }
+
+  void look() {
+    if (check) check->look_at(replay->world(), replay->record(), replay->answer().messages());
+  }
+  Side side() const { return {stop, check ? std::optional(check->result()) : std::nullopt}; }
+
+  std::optional<Check> check;
+  std::optional<Replay> replay;
+  std::optional<Stop> stop;
+};
+
+class TrialRun {
+ public:
+  TrialRun(Recording& recording, const Trial& trial)
+      : recording_(recording), trial_(trial), original_(trial), patched_(trial) {
+    report_.session = SessionId(recording.session().id());
+    if (recording.mark()) report_.mark = MarkId(recording.mark()->id());
+    report_.steps = trial.steps;
+  }
+
+  Report run() {
+    Stopwatch stopwatch;
+    start();
+    report_.restore_ms = stopwatch.lap_ms();
+    while (original_.replay && original_.replay->step() < trial_.steps.first) advance_original();
+    if (original_.replay && patched_.replay) hand_over();
+    report_.catch_up_ms = stopwatch.lap_ms();
+    if (original_.replay) play();
+    if (trial_.hash_from_scratch && original_.replay && original_.replay->at_end()) {
+      report_.full_hash = original_.replay->hash_from_scratch();
+    }
+    report_.play_ms = stopwatch.lap_ms();
+    report_.original = original_.side();
+    if (trial_.patched) report_.patched = patched_.side();
+    return std::move(report_);
+  }
+
+ private:
+  void start() {
+    const ReplayOptions options{
+        .player = trial_.player,
+        .watch = trial_.patched || trial_.check,
+        .play_first_step = trial_.check.has_value(),
+        .debug_info = trial_.patched ? format::DebugInfo::kWith : format::DebugInfo::kWithout};
+    original_.replay.emplace(recording_, trial_.steps, options);
+    report_.checkpoint_step = original_.replay->checkpoint_step();
+    if (!trial_.patched) return;
+    patched_.replay.emplace(*original_.replay, *trial_.patched);
+    // Read the schemas now, while the game is catching up.
+    original_.replay->program();
+    patched_.replay->program();
+  }
+
+  void hand_over() {
+    try {
+      report_.hand_over_notes = patched_.replay->take_over(*original_.replay);
+    } catch (const Error& error) {
+      if (error.cause() != Cause::kRefused || trial_.steps.first == Step(0)) throw;
+      fail(Cause::kRefused,
+           "the patched build cannot take over the world of step {}: {}\nWith --from 0 it makes a "
+           "world of its own, if the session is still kept from its start.",
+           trial_.steps.first, error.what());
+    }
+    comparison_.emplace(original_.replay->world(), patched_.replay->world());
+    report_.not_compared = comparison_->not_compared();
+  }
+
+  void play() {
+    for (Step step = trial_.steps.first;; ++step) {
+      look_at(step);
+      const bool check_failed = original_.check && original_.check->result().failures > 0;
+      if (trial_.stop_at_failed_check && check_failed) report_.steps.last = step;
+      if (step == report_.steps.last) return;
+
+      if (original_.replay) advance_original();
+      if (original_.stop && original_.stop->kind == Stop::Kind::kDiverged) return;
+      if (patched_.replay) advance(patched_);
+      if (!original_.replay && !patched_.replay) return;
+    }
+  }
+
+  void advance(Runner& runner) {
+    try {
+      runner.replay->advance();
+      if (trial_.progress) trial_.progress(runner.replay->step(), trial_.steps);
+    } catch (const Stopped& stopped) {
+      runner.stop = stopped.stop();
+      comparison_.reset();
+      runner.replay.reset();
+    }
+  }
+
+  void advance_original() {
+    const bool finished_live = original_.replay->next_record().messages.has_value();
+    advance(original_);
+    Stop* const stop = original_.stop ? &*original_.stop : nullptr;
+    if (stop == nullptr || stop->kind == Stop::Kind::kDiverged || !finished_live) return;
+    if (stop->kind == Stop::Kind::kHung) {
+      fail(Cause::kUnavailable, "the game {}; allow it longer with --step-timeout", stop->how);
+    }
+    *stop = {Stop::Kind::kDiverged, stop->step, stop->how + ", which the live room finished"};
+  }
+
+  void look_at(Step step) {
+    if (original_.replay) {
+      note_hash(step);
+      original_.look();
+    }
+    if (!patched_.replay) return;
+    patched_.look();
+    if (report_.first_difference) return;
+    if (comparison_) {
+      compare(step);
+    } else {
+      report_.first_difference = {step, {{"the step", original_.stop->how, "finished it"}}};
+    }
+  }
+
+  void note_hash(Step step) {
+    if (trial_.list_hashes) report_.hashes.push_back(StateHash{original_.replay->answer().hash()});
+    if (original_.replay->record().hash) return;
+    std::vector<StepRange>& unverified = report_.unverified;
+    if (unverified.empty() || unverified.back().last + 1 != step) unverified.push_back({step});
+    unverified.back().last = step;
+  }
+
+  void compare(Step step) {
+    const Answer& ours = original_.replay->answer();
+    const Answer& theirs = patched_.replay->answer();
+    std::vector<uint32_t> pages(ours.pages().begin(), ours.pages().end());
+    pages.insert(pages.end(), theirs.pages().begin(), theirs.pages().end());
+    schema::Differences found =
+        step == trial_.steps.first ? comparison_->compare() : comparison_->compare(pages);
+
+    if (!found.undescribed.empty()) report_.first_undescribed_difference = {step, found.undescribed};
+    if (original_.replay->was_played()) {
+      const auto message = compare_messages(ours.messages(), theirs.messages());
+      if (message) found.values.push_back(*message);
+    } else if (step == Step(0) && original_.replay->record().messages != MessageDigest{theirs.digest()}) {
+      found.values.push_back({"outgoing messages", "as logged", "others"});
+    }
+    if (found.values.empty()) return;
+
+    report_.first_difference = {step, std::move(found.values), found.more_values};
+    comparison_.reset();
+    const bool original_is_wanted = trial_.check || trial_.list_hashes || trial_.hash_from_scratch;
+    if (!original_is_wanted) original_.replay.reset();
+  }
+
+  Recording& recording_;
+  const Trial& trial_;
+  Report report_;
+  Runner original_;
+  Runner patched_;
+  std::optional<schema::Comparison> comparison_;
+};
+
+}  // namespace
+
+Report run_trial(Recording& recording, const Trial& trial) {
+  Report report = TrialRun(recording, trial).run();
+  if (report.verdict() == Report::Verdict::kDiverged) explain_divergence(recording, trial.player, report);
+  return report;
+}
+
+}  // namespace tickrec::rerun

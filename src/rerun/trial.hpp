@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+
+#include "rerun/recording.hpp"
+#include "rerun/replay.hpp"
+#include "rerun/report.hpp"
+
+namespace tickrec::rerun {
+
+// Told of each step that is reached. It may throw, to end the re-run.
+using Progress = std::function<void(Step reached, StepRange steps)>;
+
+// What to find out about some steps.
+struct Trial {
+  StepRange steps;
+  std::optional<Bytes> patched;  // A library to run beside the original.
+  std::optional<CheckSource> check;
+  bool stop_at_failed_check = false;
+  bool list_hashes = false;
+  bool hash_from_scratch = false;
+  PlayerOptions player;
+  Progress progress;
+};
+
+// Re-runs the steps with the recorded build and compares each with the live room's. A patched build
+// takes the world over at the first of them, and is compared with the original by value.
+// Throws if the steps cannot be re-run. What a game does is reported instead.
+Report run_trial(Recording& recording, const Trial& trial);
+
+}  // namespace tickrec::rerun
