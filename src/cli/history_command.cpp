@@ -1,6 +1,6 @@
-#include "base/text.hpp"
+#include <nlohmann/json.hpp>
+
 #include "cli/target.hpp"
-#include "rerun/inspection.hpp"
 
 namespace tickrec::cli {
 namespace {
@@ -19,16 +19,20 @@ struct History {
     const StepRange steps = recording->steps(target.choice);
     rerun::Replay replay(*recording, steps, {.player = target.player(), .watch = true});
     Json changes = Json::array();
-    const auto show = [&](const rerun::Change& change) {
-      if (context.json()) {
-        changes.push_back(to_json(change));
-      } else {
+    rerun::Follower follower(path);
+    const rerun::Progress progress = progress_line();
+    for (replay.catch_up();; replay.advance()) {
+      const bool has_changed = follower.has_changed(replay.world());
+      if (has_changed && context.json()) {
+        changes.push_back(follower.json(replay.step()));
+      } else if (has_changed) {
         Context::progress("");
-        fmt::print("step {}: {}\n", change.step, change.value ? change.value->text() : "(absent)");
+        fmt::print("step {}: {}\n", replay.step(),
+                   follower.value() ? follower.value()->text() : "(absent)");
       }
-      return true;
-    };
-    rerun::follow(replay, path, show, progress_line());
+      progress(replay.step(), steps);
+      if (replay.at_end()) break;
+    }
     Context::progress("");
     if (context.json()) {
       Context::print({{"path", path},

@@ -1,6 +1,7 @@
+#include <nlohmann/json.hpp>
+
 #include "base/text.hpp"
 #include "cli/target.hpp"
-#include "rerun/inspection.hpp"
 #include "rerun/traffic.hpp"
 
 namespace tickrec::cli {
@@ -46,22 +47,23 @@ struct Inspect {
   Exit run(Context& context) const {
     const auto recording = target.open(context);
     const Step step = target.one_step(*recording);
-    rerun::Replay replay(*recording, {step, step}, rerun::for_inspection(target.player()));
+    rerun::Replay replay(*recording, {step, step}, {.player = target.player(), .watch = true, .play_first_step = true});
     replay.catch_up();
+    const rerun::Sight sight = replay.sight();
     if (context.json()) {
-      Context::print(rerun::inspect(replay, path, limit.value_or(10'000)));
+      Context::print(sight.json(path, limit.value_or(10'000)));
       return Exit::kOk;
     }
 
     if (path.empty()) fmt::print("Step {}\n", step);
-    if (!replay.record().hash) fmt::print("Unverified: the live room has no hash of this step.\n");
-    print_value(printable(path), rerun::value_at(replay, path), limit.value_or(50));
+    if (!sight.record.hash) fmt::print("Unverified: the live room has no hash of this step.\n");
+    print_value(printable(path), sight.value(path), limit.value_or(50));
     if (actions || path.empty()) {
-      fmt::print("Actions:\n{}", rerun::actions_as_text(replay.record().actions));
+      fmt::print("Actions:\n{}", rerun::actions_as_text(sight.record.actions));
     }
     if (messages || path.empty()) {
-      fmt::print("Outgoing messages:\n{}", replay.was_played()
-                                               ? rerun::messages_as_text(replay.answer().messages())
+      fmt::print("Outgoing messages:\n{}", sight.messages
+                                               ? rerun::messages_as_text(*sight.messages)
                                                : "  not known: no earlier step is kept\n");
     }
     return Exit::kOk;

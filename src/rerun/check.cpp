@@ -16,12 +16,6 @@ constexpr int kSecondsPerStep = 5;
 constexpr int kInstructionsBetweenLooksAtTheClock = 100'000;
 constexpr size_t kMessageBytes = 1000;
 
-struct Sight {
-  const schema::WorldView& world;
-  const StepRecord& record;
-  BytesView messages;
-};
-
 void open_harmless_libraries(lua_State* lua) {
   constexpr luaL_Reg kLibraries[] = {{LUA_GNAME, luaopen_base},
                                      {LUA_MATHLIBNAME, luaopen_math},
@@ -69,9 +63,8 @@ Check::Check(const CheckSource& source) : lua_(lua_newstate(allocate, this), lua
 
 Check::~Check() = default;
 
-void Check::look_at(const schema::WorldView& world, const StepRecord& record, BytesView messages) {
-  step_ = record.step;
-  const Sight sight{world, record, messages};
+void Check::look_at(const Sight& sight) {
+  step_ = sight.record.step;
   run(guarded<call_check>, &sight, fmt::format("could not be run on step {}", step_));
 }
 
@@ -107,7 +100,7 @@ int Check::load(lua_State* lua) {
 int Check::call_check(lua_State* lua) {
   const auto& sight = *static_cast<const Sight*>(lua_touserdata(lua, 1));
   lua_getglobal(lua, "check");
-  push_world_and_step(lua, sight.world, sight.record, sight.messages);
+  push_world_and_step(lua, sight);
   lua_call(lua, 2, 0);
   return 0;
 }

@@ -6,8 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/step_record.hpp"
-#include "schema/world_view.hpp"
+#include "rerun/inspection.hpp"
 
 struct lua_State;
 
@@ -46,7 +45,7 @@ class Check {
   ~Check();
 
   // Throws kInvalid for an error in the check itself, which is neither a pass nor a failure.
-  void look_at(const schema::WorldView& world, const StepRecord& record, BytesView messages);
+  void look_at(const Sight& sight);
   const CheckResult& result() const { return result_; }
 
  private:

@@ -1,33 +1,40 @@
 #pragma once
 
-#include <functional>
-#include <nlohmann/json.hpp>
+#include <nlohmann/json_fwd.hpp>
 
-#include "rerun/replay.hpp"
-#include "rerun/trial.hpp"
 #include "schema/value.hpp"
+#include "base/step_record.hpp"
 
-// Reading a replay's hidden state by name.
+// Reading a re-run's hidden state by name.
 namespace tickrec::rerun {
 
-// What a replay needs in order to be inspected.
-ReplayOptions for_inspection(const PlayerOptions& player);
+// One step of a Replay or a Timeline.
+struct Sight {
+  schema::WorldView world;
+  const StepRecord& record;
+  std::optional<BytesView> messages;  // Not known of a step that was restored and not played.
 
-// Throws kInvalid for a path that no step could have, and kNotFound if this step lacks it.
-schema::Value value_at(const Replay& replay, std::string_view path);
-
-// The value, and the step's actions and messages.
-nlohmann::ordered_json inspect(Replay& replay, std::string_view path, uint64_t most_values);
-
-struct Change {
-  Step step;
-  std::optional<schema::Value> value;  // Absent while the world has no such element.
+  // Throws kInvalid for a path that no step could have, and kNotFound if this step lacks it.
+  schema::Value value(std::string_view path) const;
+  // The value, and the step's actions and messages.
+  nlohmann::ordered_json json(std::string_view path, uint64_t most_values) const;
 };
-// Plays the replay to its end. Tells `on_change` of the value at the first step, and at each step
-// that changes any part of it, until that returns false.
-void follow(Replay& replay, std::string_view path, const std::function<bool(const Change&)>& on_change,
-            const Progress& progress);
 
-nlohmann::ordered_json to_json(const Change& change);
+// Notices when any part of one value changes from a step to the next.
+class Follower {
+ public:
+  explicit Follower(std::string path) : path_(std::move(path)) {}
+
+  // True for the first world too.
+  bool has_changed(const schema::WorldView& world);
+  // Absent while the world has no such element.
+  const std::optional<schema::Value>& value() const { return value_; }
+  nlohmann::ordered_json json(Step step) const;
+
+ private:
+  std::string path_;
+  std::optional<schema::Value> value_;
+  std::optional<Bytes> fingerprint_;
+};
 
 }  // namespace tickrec::rerun

@@ -146,17 +146,16 @@ void open_world_library(lua_State* lua) {
   lua_register(lua, "ipairs", guarded<each>);
 }
 
-void push_world_and_step(lua_State* lua, const schema::WorldView& world, const StepRecord& record,
-                         BytesView messages) {
-  const auto step = static_cast<lua_Integer>(record.step.number());
+void push_world_and_step(lua_State* lua, const Sight& sight) {
+  const auto step = static_cast<lua_Integer>(sight.record.step.number());
   lua_pushinteger(lua, step);
   lua_setfield(lua, LUA_REGISTRYINDEX, kCurrentStep);
-  push_value(lua, Value::root(world), step);
+  push_value(lua, Value::root(sight.world), step);
 
   lua_createtable(lua, 0, 3);
   set_field(lua, "number", step);
-  set_list(lua, "actions", unpack_actions(record.actions));
-  set_list(lua, "messages", game::unpack_messages(messages));
+  set_list(lua, "actions", unpack_actions(sight.record.actions));
+  set_list(lua, "messages", game::unpack_messages(sight.messages.value_or("")));
 }
 
 }  // namespace tickrec::rerun

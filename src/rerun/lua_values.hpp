@@ -2,8 +2,7 @@
 
 #include <lua.hpp>
 
-#include "base/step_record.hpp"
-#include "schema/value.hpp"
+#include "rerun/inspection.hpp"
 
 // How a check sees a step. Lua is built as C++ here, so its errors unwind like any exception.
 namespace tickrec::rerun {
@@ -13,8 +12,7 @@ void open_world_library(lua_State* lua);
 
 // Pushes the world, and then the step. Parts of the world that were pushed earlier can no longer be
 // read, since they would show this step's values and not the ones that the check meant to keep.
-void push_world_and_step(lua_State* lua, const schema::WorldView& world, const StepRecord& record,
-                         BytesView messages);
+void push_world_and_step(lua_State* lua, const Sight& sight);
 
 // Lets a C function throw Error, and its text become a Lua error with the check's line.
 template <lua_CFunction function>

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <csignal>
@@ -14,6 +15,7 @@
 namespace tickrec::rerun {
 namespace {
 
+constexpr int kBackgroundNiceness = 10;
 constexpr os::Duration kStartTimeout = std::chrono::minutes(2);
 
 // Of addresses: the loader reserves room for the largest world, and a hand-over maps several.
@@ -62,7 +64,10 @@ Player::Player(const PlayerOptions& options, uint64_t world_bytes, const Player*
     child.fds[kOriginalWorldFd] = original_world.get();
   }
   process_.emplace(child);
+  if (options.in_background) setpriority(PRIO_PROCESS, pid(), kBackgroundNiceness);
 }
+
+void Player::kill() const { process_->signal(SIGKILL); }
 
 void Player::load(BytesView library) {
   write_all(library_.get(), library);
@@ -85,7 +90,7 @@ Answer Player::receive_within(os::Duration timeout) {
 }
 
 std::string Player::how_it_ended() {
-  process_->signal(SIGKILL);  // In case it only spoilt its channel. It is too late to matter if not.
+  kill();  // In case it only spoilt its channel. It is too late to matter if not.
   return process_->wait().describe();
 }
 
@@ -112,7 +117,7 @@ Answer Player::receive_step(Step step) {
   } catch (const Channel::Closed&) {
     throw crashed("it " + how_it_ended());
   } catch (const Channel::TimedOut&) {
-    process_->signal(SIGKILL);
+    kill();
     throw Stopped(
         {Stop::Kind::kHung, step,
          fmt::format("was still in step {} after {}", step, text_of(options_.step_timeout))});

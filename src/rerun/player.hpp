@@ -11,6 +11,7 @@ namespace tickrec::rerun {
 struct PlayerOptions {
   os::Duration step_timeout = std::chrono::seconds(10);
   bool show_output = false;  // What the game prints goes to standard error, or else nowhere.
+  bool in_background = false;  // Gives way to work that someone is waiting for.
   bool debuggable = false;   // A debugger may attach, and nothing times out.
 };
 
@@ -27,6 +28,7 @@ class Player {
   WorldFile& world() { return world_; }
   const WorldFile& world() const { return world_; }
   pid_t pid() const { return process_->pid(); }
+  void kill() const;  // Any thread.
 
   // None of these waits for the child.
   void load(BytesView library);

@@ -81,7 +81,8 @@ Order Replay::order_for(Order::Kind kind, Step step) const {
 
 void Replay::run_ahead() {
   if (ordered_ - step_ > kStepsAhead / 2) return;
-  while (ordered_ < std::min(steps_.last, step_ + kStepsAhead)) {
+  const Step last = options_.wait_at_first_step ? steps_.first : steps_.last;
+  while (ordered_ < std::min(last, step_ + kStepsAhead)) {
     Order order = order_for(Order::STEP, ++ordered_);
     order.set_actions(opening_.tape.at(ordered_).actions);
     player_.send(order);
@@ -119,6 +120,10 @@ void Replay::verify() {
 schema::WorldView Replay::world() const {
   TICKREC_ASSERT(options_.watch);
   return {program(), player_.world().view()};
+}
+
+Sight Replay::sight() {
+  return {world(), record(), was_played_ ? std::optional<BytesView>(answer_.messages()) : std::nullopt};
 }
 
 const schema::Program& Replay::program() const {

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "rerun/inspection.hpp"
 #include "rerun/opening.hpp"
 #include "rerun/player.hpp"
 #include "schema/world_view.hpp"
@@ -13,6 +14,7 @@ struct ReplayOptions {
   bool watch = false;  // Keeps world() and the messages up to date.
   bool draw = false;
   bool play_first_step = false;  // Starts a step early if it can, so as to have that one's messages.
+  bool wait_at_first_step = false;  // The game runs no further until go_on().
   bool verify = true;  // Compares every step with the log. Never for a patched build.
   format::DebugInfo debug_info = format::DebugInfo::kWithout;
 };
@@ -33,9 +35,10 @@ class Replay {
   // its own. Returns notes on what was carried over. Throws kRefused if that cannot be done.
   std::vector<std::string> take_over(const Replay& original);
 
+  void go_on() { options_.wait_at_first_step = false; }
   // Goes on to the first of the steps. Those before it are not hashed, and cannot be looked at.
+  // This and advance() throw Stopped, which ends the replay.
   void catch_up();
-  // Both throw Stopped, after which step() is the last step that the game finished.
   void advance();
   bool at_end() const { return step_ == steps_.last; }
 
@@ -50,6 +53,7 @@ class Replay {
   bool was_played() const { return was_played_; }
   schema::WorldView world() const;
   const schema::Program& program() const;
+  Sight sight();
 
   // Reads every byte of the game's own memory. Only at the end.
   StateHash hash_from_scratch();

@@ -24,7 +24,7 @@ struct Runner {
   }
 
   void look() {
-    if (check) check->look_at(replay->world(), replay->record(), replay->answer().messages());
+    if (check) check->look_at(replay->sight());
   }
   Side side() const { return {stop, check ? std::optional(check->result()) : std::nullopt}; }
 

@@ -1,0 +1,77 @@
+#include <nlohmann/json.hpp>
+
+#include "base/text.hpp"
+#include "cli/target.hpp"
+#include "rerun/transfer.hpp"
+
+namespace tickrec::cli {
+namespace {
+
+struct Export {
+  Target target;
+  std::string output;
+  bool window_only = false;
+
+  void declare(Arguments& arguments) {
+    arguments.required("MARK", target.name, "A mark's id, or a file that a room recorded to");
+    arguments.optional("--mark", target.mark_in_file, "Which of a file's marks (default: its last)");
+    arguments.optional("-o,--output", output, "The file to write (default: MARK.tickrec)");
+    arguments.flag("--window-only", window_only, "Leave out the lead-up, aftermath and screenshots");
+  }
+
+  Exit run(Context& context) const {
+    const auto recording = target.open(context);
+    if (recording->mark() == nullptr) fail(Cause::kNotFound, "the file has no mark to export");
+    const MarkId mark(recording->mark()->id());
+    const std::string path =
+        output.empty() ? fmt::format("{}{}", mark, format::kArchiveExtension) : output;
+    Context::progress(fmt::format("Exporting mark {}", mark));
+    const uint64_t bytes = rerun::export_mark(
+        *recording, window_only ? rerun::Extent::kWindow : rerun::Extent::kEverything, path);
+    Context::progress("");
+    if (context.json()) {
+      Context::print({{"mark", mark.hex()}, {"file", path}, {"bytes", bytes}});
+    } else {
+      fmt::print("Wrote {0} ({1}). It needs no cluster: tickrec rerun {0}\n", printable(path),
+                 format_size(bytes));
+    }
+    return Exit::kOk;
+  }
+};
+
+struct Import {
+  std::string file;
+  std::string mark_in_file;
+
+  void declare(Arguments& arguments) {
+    arguments.required("FILE", file, "An export, or a file that a room recorded to");
+    arguments.optional("--mark", mark_in_file, "Which of the file's marks (default: its last)");
+  }
+
+  Exit run(Context& context) const {
+    rerun::FileRecording recording(file, mark_in_file);
+    Context::progress("Importing " + printable(file));
+    const rerun::Imported imported =
+        rerun::import_mark(recording, cluster_of(context), context.settings().copies);
+    Context::progress("");
+    const StepRange window = recording.window();
+    if (context.json()) {
+      Context::print({{"mark", imported.mark.hex()},
+                      {"first_step", window.first.number()},
+                      {"last_step", window.last.number()},
+                      {"problems", imported.problems}});
+      return Exit::kOk;
+    }
+    fmt::print("Saved as mark {}, with {}.\n", imported.mark, window);
+    for (const std::string& problem : imported.problems) fmt::print("But {}\n", printable(problem));
+    return Exit::kOk;
+  }
+};
+
+const Registered<Export> kExport("export", "Write a mark to one file that re-runs with no cluster",
+                                 "tickrec export 3fa9c2 -o regressions/no-damage.tickrec");
+const Registered<Import> kImport("import", "Save a file's mark in the cluster, under a new id",
+                                 "tickrec import regressions/no-damage.tickrec");
+
+}  // namespace
+}  // namespace tickrec::cli

@@ -1,0 +1,102 @@
+#include "rerun/timeline.hpp"
+
+#include "base/limits.hpp"
+#include "base/text.hpp"
+#include "format/compression.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using world::kPageBytes;
+
+void xor_page(char* __restrict into, const char* __restrict other) {
+  for (size_t at = 0; at < kPageBytes; ++at) into[at] ^= other[at];
+}
+
+}  // namespace
+
+Timeline::Timeline(Recording& recording, const Trial& trial) : first_(trial.steps.first) {
+  const auto debug_info = trial.patched ? format::DebugInfo::kWith : format::DebugInfo::kWithout;
+  std::optional<Replay> original;
+  original.emplace(recording, trial.steps,
+                   ReplayOptions{.player = trial.player,
+                                 .watch = true,
+                                 .draw = true,
+                                 .play_first_step = true,
+                                 .debug_info = debug_info});
+  original->catch_up();
+  if (!trial.patched) {
+    play(*original, trial.progress);
+    return;
+  }
+  Replay patched(*original, *trial.patched);
+  patched.take_over(*original);
+  original.reset();
+  play(patched, trial.progress);
+}
+
+void Timeline::play(Replay& replay, const Progress& progress) {
+  program_.emplace(replay.library());
+  world_ = replay.world().world();
+  first_was_played_ = replay.was_played();
+  add(replay);
+  try {
+    while (!replay.at_end()) {
+      replay.advance();
+      add(replay);
+      if (progress) progress(replay.step(), replay.steps());
+    }
+  } catch (const Stopped& stopped) {
+    stop_ = stopped.stop();
+  }
+}
+
+void Timeline::add(Replay& replay) {
+  const Answer& answer = replay.answer();
+  Bytes change;
+  for (const uint64_t page : answer.pages()) {
+    const BytesView now = replay.world().world().substr(page * kPageBytes, kPageBytes);
+    char* const before = &world_[page * kPageBytes];
+    change.append(now);
+    xor_page(&change[change.size() - kPageBytes], before);
+    std::ranges::copy(now, before);
+  }
+  shown_ = replay.step();
+  const Moment& added = moments_.emplace_back(Moment{replay.record(),
+                                                     format::compress(answer.SerializeAsString()),
+                                                     format::compress(change),
+                                                     {answer.pages().begin(), answer.pages().end()}});
+  bytes_ += sizeof added + added.record.actions.capacity() + added.answer.capacity() +
+            added.change.capacity() + added.pages.size() * sizeof(uint32_t);
+  if (bytes_ > kMostBytes) {
+    fail(Cause::kInvalid, "{} already take over {} to keep; ask for fewer", steps(),
+         format_size(kMostBytes));
+  }
+}
+
+const Timeline::Moment& Timeline::moment(Step step) const {
+  if (!steps().contains(step)) fail(Cause::kInvalid, "step {} is outside {}", step, steps());
+  return moments_[step - first_];
+}
+
+Answer Timeline::answer(Step step) const {
+  return format::parse<Answer>(format::decompress(moment(step).answer, limits::kMessageBytes),
+                               "a step");
+}
+
+void Timeline::toggle(const Moment& moment) {
+  Bytes change(moment.pages.size() * kPageBytes, '\0');
+  format::decompress_into(moment.change, change);
+  for (size_t i = 0; i < moment.pages.size(); ++i) {
+    xor_page(&world_[moment.pages[i] * kPageBytes], &change[i * kPageBytes]);
+  }
+}
+
+schema::WorldView Timeline::world(Step step) {
+  moment(step);
+  while (shown_ < step) toggle(moment(++shown_));
+  for (; shown_ > step; shown_ = shown_ - 1) toggle(moment(shown_));
+  return {*program_, world_};
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,121 @@
+#include "rerun/transfer.hpp"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "base/files.hpp"
+#include "protocol/gateway.pb.h"
+#include "protocol/hold_maker.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using format::Hold;
+
+bool is_window(const Hold& hold) {
+  return hold.purpose() == Hold::WINDOW || hold.purpose() == Hold::WIDENED;
+}
+
+// Windows first. Hints name what may never have arrived, so they are left behind.
+std::vector<Hold> holds_to_move(const Recording& recording, Extent extent) {
+  if (recording.mark() == nullptr) fail(Cause::kInvalid, "this recording has no mark");
+  recording.window();
+  std::vector<Hold> holds = recording.holds();
+  std::erase_if(holds, [&](const Hold& hold) {
+    return extent == Extent::kWindow && !is_window(hold) && hold.purpose() != Hold::SHORTCUT;
+  });
+  for (Hold& hold : holds) hold.clear_hints();
+  std::ranges::stable_sort(holds, {}, &Hold::purpose);
+  return holds;
+}
+
+uint64_t write_archive(Recording& recording, const std::vector<Hold>& holds, int fd) {
+  format::ArchiveWriter archive([&](uint64_t /*offset*/, BytesView bytes) { write_all(fd, bytes); },
+                                format::ArchiveKind::kExport, recording.session());
+  for (const Hold& hold : holds) {
+    std::vector<protocol::Wanted> wanted;
+    for (const format::Piece& piece : hold.pieces()) protocol::want(wanted, piece);
+    std::erase_if(wanted, [&](const protocol::Wanted& object) { return archive.has(object.id); });
+    recording.fetch_all(
+        wanted, [&](format::Object object) { archive.add(object); },
+        is_window(hold) ? "the mark's window" : "what is held beside the window (try --window-only)");
+    archive.add(hold);
+  }
+  for (const format::Fact& fact : recording.facts()) archive.add(fact);
+  archive.finish();
+  if (fsync(fd) != 0) fail_errno("write the export");
+  return archive.size();
+}
+
+os::Task<std::vector<Bytes>> read_objects(const format::Archive& archive, std::vector<ObjectId> ids) {
+  std::vector<Bytes> contents;
+  for (const ObjectId& id : ids) {
+    const std::optional<format::Object> object = archive.object(id);
+    contents.push_back(object ? object->content() : "");
+  }
+  co_return contents;
+}
+
+void restore_edits(std::vector<format::Fact> facts, const MarkId& mark, const Cluster& cluster) {
+  protocol::EditMark edit;
+  edit.set_mark(mark.hex());
+  edit.set_nonce(cluster.real.host().random());
+  std::ranges::sort(facts, {}, [](const auto& fact) { return std::pair(fact.counter(), fact.id()); });
+  for (const format::Fact& fact : facts) {
+    // This cluster's workers prove it for themselves.
+    if (!fact.key().starts_with("proof")) (*edit.mutable_facts())[fact.key()] = fact.value();
+  }
+  if (!edit.facts().empty()) cluster.real.run(cluster.gateways.call(edit));
+}
+
+}  // namespace
+
+uint64_t export_mark(Recording& recording, Extent extent, const std::filesystem::path& path) {
+  const std::vector<Hold> holds = holds_to_move(recording, extent);
+  const std::filesystem::path partial = fmt::format("{}.{}.partial", path.string(), getpid());
+  const Fd file(open(partial.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666),
+                "write " + path.string());
+  try {
+    const uint64_t size = write_archive(recording, holds, file.get());
+    if (rename(partial.c_str(), path.c_str()) != 0) fail_errno("write " + path.string());
+    return size;
+  } catch (const Error&) {
+    unlink(partial.c_str());
+    throw;
+  }
+}
+
+Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copies) {
+  os::Host& host = cluster.real.host();
+  protocol::Courier courier(
+      host, [&](std::vector<ObjectId> ids) { return read_objects(file.archive(), std::move(ids)); });
+  Imported imported{host.random.id<MarkId>()};
+  std::vector<protocol::RecorderInfo> holders;
+  for (Hold& hold : holds_to_move(file, Extent::kEverything)) {
+    hold.set_id(host.random.id<HoldId>().bytes());
+    hold.mutable_mark()->set_id(imported.mark.bytes());
+    hold.mutable_mark()->set_origin(format::MarkInfo::IMPORT);
+    const protocol::HoldResult result = cluster.real.run(
+        protocol::make_hold(courier, {.hold = hold,
+                                      .copies = copies,
+                                      .candidates = holders,
+                                      .more = protocol::placed_by(cluster.gateways, file.session())}));
+    if (result.held()) {
+      holders = result.holders;
+      continue;
+    }
+    cluster.real.run(protocol::withdraw_hold(host, hold, result.asked));
+    if (holders.empty()) result.require_held();
+    imported.problems.push_back(fmt::format("what the file has of {} is not held: {}",
+                                            format::to_range(hold.steps()), result.problem));
+  }
+  try {
+    restore_edits(file.facts(), imported.mark, cluster);
+  } catch (const Error& error) {
+    imported.problems.push_back(fmt::format("its edits were not restored: {}", error.what()));
+  }
+  return imported;
+}
+
+}  // namespace tickrec::rerun
