@@ -72,6 +72,11 @@ class Room {
 
   std::string session() const { return tickrec_room_session(get()); }
   uint64_t step_number() const { return tickrec_room_step_number(get()); }
+  // Nothing, unless the room is replaying a recording.
+  std::optional<uint64_t> replay_steps_left() const {
+    const int64_t left = tickrec_room_replay_steps_left(get());
+    return left >= 0 ? std::optional<uint64_t>(left) : std::nullopt;
+  }
 
   void add(uint16_t kind, uint32_t client, uint32_t sequence, std::string_view data) {
     check(tickrec_room_add(get(), kind, client, sequence, data.data(), data.size()));

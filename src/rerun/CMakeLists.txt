@@ -1,2 +1,2 @@
 tickrec_library(rerun
-  LINKS tickrec_protocol tickrec_game tickrec_schema tickrec_world dep::lua_for_cpp dep::seccomp)
+  LINKS tickrec_protocol tickrec_room tickrec_schema dep::lua_for_cpp dep::seccomp)

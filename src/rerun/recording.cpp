@@ -5,6 +5,8 @@
 namespace tickrec::rerun {
 namespace {
 
+constexpr uint64_t kNearSeconds = 600;
+
 bool names(const format::Piece& piece, const ObjectId& id) {
   return std::ranges::find(piece.objects(), id.view()) != piece.objects().end();
 }
@@ -61,8 +63,13 @@ StepRange Recording::last_stretch() {
 }
 
 StepRange Recording::with_lead_up(StepRange steps) {
-  constexpr uint64_t kLeadUpSeconds = 600;
-  return runnable_end_of({steps.first - kLeadUpSeconds * session_.steps_per_second(), steps.last});
+  return runnable_end_of({steps.first - kNearSeconds * session_.steps_per_second(), steps.last});
+}
+
+Step Recording::log_end_after(Step step) {
+  const StepRange steps{step, step + kNearSeconds * session_.steps_per_second()};
+  const std::vector<StepRange> gaps = format::plan_window(pieces_around(steps), steps).gaps;
+  return gaps.empty() ? steps.last : std::max(step, gaps.front().first - 1);
 }
 
 // True if that brought in a holder that was not known before.

@@ -32,6 +32,8 @@ class Recording {
   StepRange steps(const StepChoice& choice);
   // `steps` and as much of the ten minutes before them as can be re-run.
   StepRange with_lead_up(StepRange steps);
+  // The last step that the log reaches from `step` with no gap, within ten minutes.
+  Step log_end_after(Step step);
 
   // Every piece that is known so far, after a look for more of `steps`.
   const std::vector<format::Piece>& pieces_around(StepRange steps);

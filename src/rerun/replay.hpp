@@ -58,6 +58,7 @@ class Replay {
   // Reads every byte of the game's own memory. Only at the end.
   StateHash hash_from_scratch();
   Player& player() { return player_; }
+  const Tape& tape() const { return opening_.tape; }
   const Bytes& library() const { return opening_.library; }
 
  private:

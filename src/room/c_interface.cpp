@@ -68,6 +68,10 @@ bool tickrec_room_step(tickrec_room* room) {
 
 uint64_t tickrec_room_step_number(const tickrec_room* room) { return room->step_number().number(); }
 
+int64_t tickrec_room_replay_steps_left(const tickrec_room* room) {
+  return room->replay() != nullptr ? static_cast<int64_t>(room->replay()->steps_left()) : -1;
+}
+
 const tickrec_room_message* tickrec_room_messages(const tickrec_room* room, size_t* count) {
   *count = room->messages().size();
   return room->messages().data();

@@ -84,7 +84,9 @@ MarkId mark_id(const SessionId& session, const tickrec_press& press) {
 
 }  // namespace
 
-LiveRoom::LiveRoom(const tickrec_room_options& options) : game_(game_path(options)) {
+LiveRoom::LiveRoom(const tickrec_room_options& asked)
+    : resume_(Resume::from_environment(asked)), game_(game_path(resume_ ? resume_->options() : asked)) {
+  const tickrec_room_options& options = resume_ ? resume_->options() : asked;
   Recording::Options recording{.start = describe_session(options, game_),
                                .unpaced = options.unpaced,
                                .uplink_command = uplink_command(options)};
@@ -124,6 +126,7 @@ void LiveRoom::add(const Action& action) {
 
 void LiveRoom::step() {
   if (ended_) fail(Cause::kRefused, "the room has ended, and cannot step; open a new one");
+  if (replay() != nullptr) actions_ = replay()->next_actions();
   const Step step = step_.load() + 1;
   if (recording_) recording_->before_step(step, actions_);
   step_ = step;

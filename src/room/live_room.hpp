@@ -2,6 +2,7 @@
 
 #include "game/game.hpp"
 #include "room/recording.hpp"
+#include "room/resume.hpp"
 #include "tickrec/room.h"
 
 namespace tickrec::room {
@@ -10,12 +11,14 @@ namespace tickrec::room {
 // too. Failures are thrown.
 class LiveRoom {
  public:
-  explicit LiveRoom(const tickrec_room_options& options);
+  explicit LiveRoom(const tickrec_room_options& asked);
   ~LiveRoom() { finish({}); }
 
   void add(const Action& action);
   void step();
   std::span<const tickrec_room_message> messages() const { return messages_; }
+  // Null unless the room is replaying a recording for clients to watch.
+  Resume* replay() const { return resume_ && resume_->is_replay() ? resume_.get() : nullptr; }
   bool finish(world::Duration patience);
 
   // ---- Any thread ----
@@ -30,6 +33,7 @@ class LiveRoom {
  private:
   void take_messages(const game::Outgoing& outgoing);
 
+  std::unique_ptr<Resume> resume_;
   game::Game game_;
   std::optional<world::Memory> memory_;
   std::unique_ptr<Recording> recording_;

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "rerun/trial.hpp"
+
+namespace tickrec::rerun {
+
+enum class Serving : uint8_t {
+  kWatch,     // The room replays the recorded actions, from the first of the steps to the last.
+  kTakeOver,  // Clients play on from the first, as a new session.
+};
+
+// Restores the first of the trial's steps, with its patched build if it has one, into memory files
+// that outlive an exec. Returns the value for room::kResumeVariable.
+std::string prepare_resume(Recording& recording, const Trial& trial, Serving serving);
+
+}  // namespace tickrec::rerun

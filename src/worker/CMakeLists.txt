@@ -1,0 +1,1 @@
+tickrec_library(worker LINKS tickrec_rerun)

@@ -1,0 +1,64 @@
+#include "worker/jobs.hpp"
+
+#include <sys/eventfd.h>
+
+namespace tickrec::worker {
+namespace {
+
+// Counts one for as long as it lives, even in a task that is cancelled.
+class Counted {
+ public:
+  Counted(unsigned& count, os::Signal& lowered) : count_(++count), lowered_(lowered) {}
+  Counted(const Counted&) = delete;
+  ~Counted() {
+    --count_;
+    lowered_.notify();
+  }
+
+ private:
+  unsigned& count_;
+  os::Signal& lowered_;
+};
+
+}  // namespace
+
+os::Task<> Jobs::run(std::function<void(const Bench&)> job) {
+  if (running_ == slots_) {
+    if (waiting_ == kMostWaiting) fail(Cause::kUnavailable, "this worker is busy; try again soon");
+    const Counted waiting(waiting_, freed_);
+    while (running_ == slots_) co_await freed_.wait();
+  }
+  const Counted running(running_, freed_);
+  const Fd finished(eventfd(0, EFD_CLOEXEC), "start a job");
+  std::optional<Error> failure;
+  std::jthread thread([&](const std::stop_token& cancelled) {
+    try {
+      work(job, cancelled);
+    } catch (const Error& error) {
+      failure = error;
+    } catch (const std::exception& error) {
+      failure = Error(Cause::kInternal, error.what());
+    }
+    eventfd_write(finished.get(), 1);
+  });
+  co_await real_.readable(finished.get());
+  thread.join();
+  if (failure) throw Error(*failure);
+}
+
+void Jobs::work(const std::function<void(const Bench&)>& job,
+                const std::stop_token& cancelled) const {
+  os::RealHost real(settings_.credentials);
+  protocol::Gateways gateways(real.host(), settings_.gateways);
+  const os::Time deadline = real.loop().now() + kLongest;
+  const auto keep_within_bounds = [&](Step /*reached*/, StepRange steps) {
+    if (cancelled.stop_requested()) fail(Cause::kUnavailable, "this worker is stopping");
+    if (std::chrono::steady_clock::now() < deadline) return;
+    fail(Cause::kRefused, "{} take a worker over {} minutes; re-run them with the command", steps,
+         kLongest.count());
+  };
+  const auto& folder = settings_.data.empty() ? settings_.cache : settings_.data;
+  job({{real, gateways, rerun::ObjectCache(folder)}, keep_within_bounds});
+}
+
+}  // namespace tickrec::worker

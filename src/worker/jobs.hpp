@@ -1,0 +1,48 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <thread>
+
+#include "os/signal.hpp"
+#include "protocol/settings.hpp"
+#include "rerun/cluster_recording.hpp"
+#include "rerun/trial.hpp"
+
+namespace tickrec::worker {
+
+// What a job has on its own thread.
+struct Bench {
+  rerun::Cluster cluster;
+  rerun::Progress progress;  // Throws once the job is cancelled, or has run too long.
+};
+
+// Runs re-runs, which block, on threads beside the worker's loop.
+class Jobs {
+ public:
+  static constexpr size_t kMostWaiting = 64;
+  static constexpr std::chrono::minutes kLongest{10};
+
+  Jobs(os::RealHost& real, const protocol::Settings& settings, unsigned slots)
+      : real_(real), settings_(settings), slots_(slots), freed_(real.loop()) {}
+
+  unsigned free_slots() const { return waiting_ > 0 ? 0 : slots_ - running_; }
+  unsigned running() const { return running_; }
+
+  // Waits for a slot, and then for `job`, whose Error it throws. Cancelling the task stops the job
+  // at its next step and waits for that, so `job` may use whatever outlives the task.
+  // Throws kUnavailable if too many are waiting.
+  os::Task<> run(std::function<void(const Bench&)> job);
+
+ private:
+  void work(const std::function<void(const Bench&)>& job, const std::stop_token& cancelled) const;
+
+  os::RealHost& real_;
+  const protocol::Settings& settings_;
+  const unsigned slots_;
+  unsigned running_ = 0;
+  unsigned waiting_ = 0;
+  os::Signal freed_;
+};
+
+}  // namespace tickrec::worker

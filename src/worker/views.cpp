@@ -1,0 +1,147 @@
+#include "worker/views.hpp"
+
+#include <charconv>
+#include <nlohmann/json.hpp>
+
+#include "base/text.hpp"
+#include "game/definition.hpp"
+#include "rerun/proof.hpp"
+
+namespace tickrec::worker {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using protocol::Query;
+using rerun::Timeline;
+
+constexpr uint64_t kMostValues = 100'000;
+constexpr size_t kMostChanges = 10'000;
+constexpr size_t kMostShapes = 250'000;  // In one answer, which must fit in a message.
+
+std::string text(const Query& query, const std::string& name) {
+  const auto found = query.params().find(name);
+  return found == query.params().end() ? "" : found->second;
+}
+
+std::optional<uint64_t> number(const Query& query, const std::string& name) {
+  const std::string digits = text(query, name);
+  if (digits.empty()) return std::nullopt;
+  uint64_t value = 0;
+  const char* const end = digits.data() + digits.size();
+  if (std::from_chars(digits.data(), end, value) != std::from_chars_result{end, std::errc()}) {
+    fail(Cause::kInvalid, "{} must be a whole number, not '{}'", name, printable(digits));
+  }
+  return value;
+}
+
+Json report_view(const Query& query, rerun::Recording& recording, rerun::Trial trial) {
+  if (const std::string lua = text(query, "check"); !lua.empty()) trial.check = {"check", lua};
+  const rerun::Report report = rerun::run_trial(recording, trial);
+  Json json = to_json(report);
+  json["text"] = to_text(report);
+  if (trial.patched && (trial.check || report.original.stop)) {
+    const rerun::Proof proof = rerun::judge_fix(report, recording.with_lead_up(report.steps).first);
+    json["proof"] = {{"verdict", name_of(proof.verdict)}, {"explanation", proof.explanation}};
+  }
+  return json;
+}
+
+Json inspect_view(const Query& query, Timeline& timeline) {
+  const Step step(number(query, "step").value_or(timeline.steps().last.number()));
+  const rerun::Answer answer = timeline.answer(step);
+  rerun::Sight sight{timeline.world(step), timeline.record(step)};
+  if (timeline.was_played(step)) sight.messages = answer.messages();
+  return sight.json(text(query, "path"), std::min(number(query, "limit").value_or(1000), kMostValues));
+}
+
+Json history_view(const Query& query, Timeline& timeline) {
+  rerun::Follower follower(text(query, "path"));
+  Json changes = Json::array();
+  Step step = timeline.steps().first;
+  for (; step <= timeline.steps().last && changes.size() < kMostChanges; ++step) {
+    if (follower.has_changed(timeline.world(step))) changes.push_back(follower.json(step));
+  }
+  return {{"path", text(query, "path")},
+          {"changes", std::move(changes)},
+          {"more", step <= timeline.steps().last}};
+}
+
+// Two decimals are finer than any screen, and print much shorter than a float does.
+double rounded(float value) { return std::round(static_cast<double>(value) * 100) / 100; }
+
+Json frames_view(const Query& query, Timeline& timeline) {
+  const StepRange steps = timeline.steps();
+  const uint64_t count = number(query, "count").value_or(1);
+  const uint64_t every = std::clamp<uint64_t>(number(query, "every").value_or(1), 1, steps.count());
+  Json frames = Json::array();
+  size_t shapes = 0;
+  Step step(number(query, "step").value_or(steps.first.number()));
+  do {
+    Json drawn = Json::array();
+    const rerun::Answer answer = timeline.answer(step);
+    for (const rerun::Shape& shape : answer.shapes()) {
+      drawn.push_back({shape.kind(), shape.rgba(), rounded(shape.x()), rounded(shape.y()),
+                       rounded(shape.a()), rounded(shape.b()), shape.text()});
+    }
+    shapes += drawn.size();
+    frames.push_back({{"step", step.number()}, {"shapes", std::move(drawn)}});
+    step = step + every;
+  } while (steps.contains(step) && frames.size() < count && shapes < kMostShapes);
+  return {{"frames", std::move(frames)}};
+}
+
+using TimelineView = Json (*)(const Query&, Timeline&);
+
+TimelineView timeline_view(const std::string& name) {
+  if (name == "inspect") return inspect_view;
+  if (name == "history") return history_view;
+  if (name == "frames") return frames_view;
+  fail(Cause::kInvalid, "there is no view '{}'; there are report, inspect, history and frames",
+       printable(name));
+}
+
+}  // namespace
+
+std::string Views::choose_build(const Query& query, rerun::Trial& trial) {
+  std::string id = text(query, "build");
+  if (!query.body().empty()) {
+    const game::Definition is_a_game{elf::File(query.body())};
+    id = format::object_id(query.body()).hex();
+    builds_.find_or_keep(id, std::make_shared<const Bytes>(query.body()));
+  }
+  if (id.empty()) return id;
+  const auto library = builds_.find(id);
+  if (!library) fail(Cause::kNotFound, "this worker no longer has that build; send it again");
+  trial.patched = *library;
+  return id;
+}
+
+Json Views::answer(const Query& query, const Bench& bench) {
+  const TimelineView view = query.view() == "report" ? nullptr : timeline_view(query.view());
+  // Asked each time, so that a released mark is not shown from memory.
+  const auto recording = rerun::ClusterRecording::of_mark(bench.cluster, query.mark());
+  rerun::Trial trial{
+      .steps = recording->steps({.from = number(query, "from"), .to = number(query, "to")}),
+      .progress = bench.progress};
+  const std::string build = choose_build(query, trial);
+
+  Json json;
+  if (view == nullptr) {
+    json = report_view(query, *recording, std::move(trial));
+  } else {
+    const auto played = timelines_.find_or_keep(
+        fmt::format("{} {} {}", to_hex(recording->session().id()), trial.steps, build),
+        std::make_shared<Played>());
+    const std::lock_guard lock(played->mutex);
+    if (!played->timeline) played->timeline.emplace(*recording, trial);
+    Timeline& timeline = *played->timeline;
+    json = view(query, timeline);
+    json["first_step"] = timeline.steps().first.number();
+    json["last_step"] = timeline.steps().last.number();
+    json["stopped"] = timeline.stop() ? Json(rerun::Stopped(*timeline.stop()).what()) : Json();
+  }
+  json["build"] = build.empty() ? Json() : Json(build);
+  return json;
+}
+
+}  // namespace tickrec::worker

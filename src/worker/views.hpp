@@ -1,0 +1,34 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "protocol/worker.pb.h"
+#include "rerun/timeline.hpp"
+#include "worker/jobs.hpp"
+#include "worker/recent.hpp"
+
+namespace tickrec::worker {
+
+// Answers queries about marks: see docs/workers.md. A window is played once, and kept as a timeline
+// from which any step's state and picture come at once. Any thread.
+class Views {
+ public:
+  // Throws kInvalid for an unknown view or a bad parameter, and as a re-run does.
+  nlohmann::ordered_json answer(const protocol::Query& query, const Bench& bench);
+
+ private:
+  struct Played {
+    std::mutex mutex;
+    std::optional<rerun::Timeline> timeline;
+  };
+  static constexpr size_t kMostTimelines = 4;
+  static constexpr size_t kMostBuilds = 4;
+
+  // Takes the patched build from the query's body, or by the id that an earlier answer gave it.
+  std::string choose_build(const protocol::Query& query, rerun::Trial& trial);
+
+  Recent<Played> timelines_{kMostTimelines};
+  Recent<const Bytes> builds_{kMostBuilds};
+};
+
+}  // namespace tickrec::worker
