@@ -83,8 +83,9 @@ bool tickrec_room_add(tickrec_room* room, uint16_t kind, uint32_t client, uint32
 bool tickrec_room_step(tickrec_room* room);
 // The step that the world is at. Any thread.
 uint64_t tickrec_room_step_number(const tickrec_room* room);
-// In a server that `tickrec rerun --serve` started for clients to watch, a step applies the recorded
-// actions in place of the queued ones, and this is how many such steps remain. Otherwise -1.
+// In a server that `tickrec rerun --serve` started for clients to watch, a step applies the
+// recorded actions in place of the queued ones, and this is how many such steps remain. Otherwise
+// -1.
 int64_t tickrec_room_replay_steps_left(const tickrec_room* room);
 
 typedef struct tickrec_room_message {

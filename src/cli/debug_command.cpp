@@ -15,13 +15,15 @@ struct Debug {
   void declare(Arguments& arguments) {
     target.declare_with_step(arguments);
     arguments.optional("--to", last, "The last step that `continue` reaches (default: the mark's)");
-    arguments.optional("--ex", commands, "A command for gdb to run once it has stopped; repeatable");
+    arguments.optional("--ex", commands,
+                       "A command for gdb to run once it has stopped; repeatable");
   }
 
   Exit run(Context& context) const {
     const auto recording = target.open(context);
     const Step step = target.one_step(*recording);
-    if (step == Step(0)) fail(Cause::kInvalid, "step 0 is the world as created; choose a later one");
+    if (step == Step(0))
+      fail(Cause::kInvalid, "step 0 is the world as created; choose a later one");
     const Step end = last ? Step(*last) : recording->mark() ? recording->window().last : step;
     rerun::Replay replay(*recording, {step - 1, std::max(step, end)},
                          {.player = {.show_output = true, .debuggable = true},
@@ -31,7 +33,8 @@ struct Debug {
 
     const std::string& revision = recording->session().revision();
     if (context.json()) {
-      Context::print({{"step", step.number()}, {"revision", revision}, {"pid", replay.player().pid()}});
+      Context::print(
+          {{"step", step.number()}, {"revision", revision}, {"pid", replay.player().pid()}});
     } else {
       fmt::print("Stopping just before step {}. The build is of source revision {}.\n", step,
                  revision.empty() ? "(not recorded)" : printable(revision));

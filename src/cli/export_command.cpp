@@ -14,9 +14,11 @@ struct Export {
 
   void declare(Arguments& arguments) {
     arguments.required("MARK", target.name, "A mark's id, or a file that a room recorded to");
-    arguments.optional("--mark", target.mark_in_file, "Which of a file's marks (default: its last)");
+    arguments.optional("--mark", target.mark_in_file,
+                       "Which of a file's marks (default: its last)");
     arguments.optional("-o,--output", output, "The file to write (default: MARK.tickrec)");
-    arguments.flag("--window-only", window_only, "Leave out the lead-up, aftermath and screenshots");
+    arguments.flag("--window-only", window_only,
+                   "Leave out the lead-up, aftermath and screenshots");
   }
 
   Exit run(Context& context) const {

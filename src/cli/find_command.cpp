@@ -10,9 +10,10 @@ void print_finding(const rerun::Report& report) {
   if (!check.first_failure) {
     fmt::print("In {}, the check {}\n", report.steps, describe(check));
   } else if (*check.first_failure == report.steps.first && report.steps.first != Step(0)) {
-    fmt::print("The check already fails at step {}, the first that was searched: {}\n"
-               "Search further back with --from, if earlier steps are kept.\n",
-               report.steps.first, check.message);
+    fmt::print(
+        "The check already fails at step {}, the first that was searched: {}\n"
+        "Search further back with --from, if earlier steps are kept.\n",
+        report.steps.first, check.message);
   } else {
     fmt::print("The check first fails at step {}, searching from step {}: {}\n",
                *check.first_failure, report.steps.first, check.message);
@@ -54,7 +55,8 @@ struct Find {
   }
 };
 
-const Registered<Find> kFind("find", "Find the first step at which a check fails, up to ten minutes back",
+const Registered<Find> kFind("find",
+                             "Find the first step at which a check fails, up to ten minutes back",
                              "tickrec find 3fa9c2 --check damage.lua");
 
 }  // namespace

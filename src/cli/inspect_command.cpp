@@ -47,7 +47,8 @@ struct Inspect {
   Exit run(Context& context) const {
     const auto recording = target.open(context);
     const Step step = target.one_step(*recording);
-    rerun::Replay replay(*recording, {step, step}, {.player = target.player(), .watch = true, .play_first_step = true});
+    rerun::Replay replay(*recording, {step, step},
+                         {.player = target.player(), .watch = true, .play_first_step = true});
     replay.catch_up();
     const rerun::Sight sight = replay.sight();
     if (context.json()) {

@@ -21,7 +21,8 @@ struct Prove {
 
   Exit run(Context& context) const {
     const auto recording = target.open(context);
-    const rerun::Report report = rerun::run_trial(*recording, target.trial(*recording, build, check));
+    const rerun::Report report =
+        rerun::run_trial(*recording, target.trial(*recording, build, check));
     const Proof proof = rerun::judge_fix(report, recording->with_lead_up(report.steps).first);
     const bool proved = proof.verdict == Proof::Verdict::kProved;
 
@@ -41,7 +42,8 @@ struct Prove {
   }
 };
 
-const Registered<Prove> kProve("prove", "Show that a check fails on the original and passes on a patch",
+const Registered<Prove> kProve("prove",
+                               "Show that a check fails on the original and passes on a patch",
                                "tickrec prove 3fa9c2 --build build/ashfall.so --check damage.lua");
 
 }  // namespace

@@ -14,7 +14,8 @@ using rerun::Report;
 
 Exit exit_for(const Report& report) {
   const Report::Verdict verdict = report.verdict();
-  const bool finished = verdict == Report::Verdict::kIdentical || verdict == Report::Verdict::kDiffers;
+  const bool finished =
+      verdict == Report::Verdict::kIdentical || verdict == Report::Verdict::kDiffers;
   const auto& check = report.subject().check;
   if (finished && check && check->outcome() != rerun::CheckResult::Outcome::kPassed) {
     return Exit::kCheckFailed;
@@ -38,26 +39,32 @@ struct Rerun {
     arguments.optional("--check", check, "A Lua file with a condition to test at every step");
     arguments.flag("--hashes", hashes, "With --json, list the hash of every step");
     arguments.flag("--full-hash", full_hash, "With --json, hash the last step from scratch too");
-    arguments.flag("--serve", serve, "Replay the steps in SERVER, at real speed, for clients to watch");
+    arguments.flag("--serve", serve,
+                   "Replay the steps in SERVER, at real speed, for clients to watch");
     arguments.flag("--take-over", take_over, "Let clients of SERVER play on, as a new session");
     arguments.optional("SERVER", server, "After --, the game's server and its arguments");
   }
 
   // A watcher sees the window and what follows it. A take-over starts at the marked step.
   StepRange steps_to_serve(rerun::Recording& recording, StepRange steps) const {
-    if (take_over) return target.choice.from ? StepRange{steps.first, steps.first} : StepRange{steps.last, steps.last};
+    if (take_over)
+      return target.choice.from ? StepRange{steps.first, steps.first}
+                                : StepRange{steps.last, steps.last};
     return {steps.first, target.choice.to ? steps.last : recording.log_end_after(steps.first)};
   }
 
-  [[noreturn]] void become_server(Context& context, rerun::Recording& recording, rerun::Trial trial) const {
+  [[noreturn]] void become_server(Context& context, rerun::Recording& recording,
+                                  rerun::Trial trial) const {
     trial.steps = steps_to_serve(recording, trial.steps);
     const auto serving = take_over ? rerun::Serving::kTakeOver : rerun::Serving::kWatch;
     setenv(room::kResumeVariable, rerun::prepare_resume(recording, trial, serving).c_str(), 1);
-    if (context.flags().contains("config")) setenv("TICKREC_CONFIG", context.settings().file.c_str(), 1);
+    if (context.flags().contains("config"))
+      setenv("TICKREC_CONFIG", context.settings().file.c_str(), 1);
     fmt::print(stderr, "{} {} in {}\n", take_over ? "Playing on from" : "Replaying", trial.steps,
                printable(server[0]));
     std::vector<char*> words(server.size() + 1);
-    std::ranges::transform(server, words.begin(), [](auto& word) { return const_cast<char*>(word.c_str()); });
+    std::ranges::transform(server, words.begin(),
+                           [](auto& word) { return const_cast<char*>(word.c_str()); });
     std::signal(SIGPIPE, SIG_DFL);
     execvp(words[0], words.data());
     fail_errno("start " + printable(server[0]));
@@ -65,7 +72,8 @@ struct Rerun {
 
   Exit run(Context& context) const {
     if ((serve || take_over) == server.empty()) {
-      fail(Cause::kInvalid, "--serve and a server go together: tickrec rerun MARK --serve -- ashfall-server");
+      fail(Cause::kInvalid,
+           "--serve and a server go together: tickrec rerun MARK --serve -- ashfall-server");
     }
     const auto recording = target.open(context);
     rerun::Trial trial = target.trial(*recording, build, check);

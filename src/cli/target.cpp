@@ -1,5 +1,7 @@
 #include "cli/target.hpp"
 
+#include <sched.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/files.hpp"
@@ -78,6 +80,15 @@ Bytes read_build(const std::string& path) {
     fail(Cause::kInvalid, "{}: {}", printable(path), error.what());
   }
   return library;
+}
+
+unsigned job_count(std::optional<uint64_t> asked) {
+  if (asked && (*asked == 0 || *asked > kMostJobs)) {
+    fail(Cause::kInvalid, "--jobs must be from 1 to {}", kMostJobs);
+  }
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  return asked.value_or(std::max(CPU_COUNT(&cores), 2));
 }
 
 rerun::Progress progress_line() {

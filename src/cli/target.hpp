@@ -35,6 +35,9 @@ bool names_a_file(const std::string& name);
 rerun::Cluster cluster_of(Context& context);
 // Throws kInvalid, naming the file, unless it is a game.
 Bytes read_build(const std::string& path);
+constexpr unsigned kMostJobs = 256;
+// What --jobs asked for, or else the cores that this process may use, and at least two.
+unsigned job_count(std::optional<uint64_t> asked);
 
 // Shows progress on a terminal. Clear it with Context::progress("").
 rerun::Progress progress_line();

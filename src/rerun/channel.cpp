@@ -13,7 +13,8 @@ namespace {
 int milliseconds_until(os::Time deadline) {
   if (deadline == os::kNever) return -1;
   const auto left = deadline - std::chrono::steady_clock::now();
-  return std::clamp<int64_t>(std::chrono::ceil<std::chrono::milliseconds>(left).count(), 0, INT_MAX);
+  return std::clamp<int64_t>(std::chrono::ceil<std::chrono::milliseconds>(left).count(), 0,
+                             INT_MAX);
 }
 
 }  // namespace

@@ -30,7 +30,8 @@ bool is_traced(pid_t pid) {
 void feed_steps(Replay& replay) {
   try {
     while (!replay.at_end()) replay.advance();
-    fmt::print(stderr, "tickrec: step {} was the last, so the game now waits; Ctrl-C returns to gdb\n",
+    fmt::print(stderr,
+               "tickrec: step {} was the last, so the game now waits; Ctrl-C returns to gdb\n",
                replay.step());
   } catch (const Stopped& stopped) {
     if (stopped.stop().kind == Stop::Kind::kDiverged) {

@@ -11,10 +11,15 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+bool is_flat(const schema::Type& type) {
+  if (type.owns_elements() || (type.embeds_elements() && !is_flat(*type.element))) return false;
+  return std::ranges::all_of(type.fields, [](const auto& field) { return is_flat(*field.type); });
+}
+
 // Equal for equal values. Bytes are quicker than text, where a value has no others elsewhere.
 Bytes fingerprint_of(const schema::WorldView& world, const std::optional<schema::Value>& value) {
   if (!value) return {};
-  if (value->type().is_flat) return Bytes(world.bytes(value->address(), value->type().size));
+  if (is_flat(value->type())) return Bytes(world.bytes(value->address(), value->type().size));
   return value->text(UINT64_MAX);
 }
 

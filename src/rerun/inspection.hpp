@@ -2,8 +2,8 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "schema/value.hpp"
 #include "base/step_record.hpp"
+#include "schema/value.hpp"
 
 // Reading a re-run's hidden state by name.
 namespace tickrec::rerun {

@@ -16,7 +16,6 @@ struct Part {
   Value value;
   lua_Integer step;
 };
-static_assert(std::is_trivially_destructible_v<Part>);
 
 lua_Integer current_step(lua_State* lua) {
   lua_getfield(lua, LUA_REGISTRYINDEX, kCurrentStep);
@@ -86,6 +85,11 @@ int part_as_text(lua_State* lua) {
   return 1;
 }
 
+int destroy_part(lua_State* lua) {
+  std::destroy_at(static_cast<Part*>(lua_touserdata(lua, 1)));
+  return 0;
+}
+
 int next_element(lua_State* lua) {
   const lua_Integer index = luaL_checkinteger(lua, 2) + 1;
   lua_pushinteger(lua, index);
@@ -133,13 +137,13 @@ void set_list(lua_State* lua, const char* name, const std::vector<Item>& items) 
 }  // namespace
 
 void open_world_library(lua_State* lua) {
-  constexpr luaL_Reg kMethods[] = {{"__index", guarded<index_part>},
-                                   {"__len", guarded<length_of_part>},
-                                   {"__pairs", guarded<each>},
-                                   {"__tostring", guarded<part_as_text>},
-                                   {}};
+  constexpr luaL_Reg kMethods[] = {
+      {"__index", guarded<index_part>},      {"__gc", destroy_part},
+      {"__len", guarded<length_of_part>},    {"__pairs", guarded<each>},
+      {"__tostring", guarded<part_as_text>}, {}};
   luaL_newmetatable(lua, kPartType);
   luaL_setfuncs(lua, kMethods, 0);
+  set_field(lua, "__metatable", 0);  // Keeps __gc out of a check's reach.
   lua_pop(lua, 1);
   lua_register(lua, "each", guarded<each>);
   // Lua's own would skip element 0 without a word.

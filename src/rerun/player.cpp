@@ -34,8 +34,7 @@ std::string text_of(os::Duration duration) {
 }  // namespace
 
 Player::Player(const PlayerOptions& options, uint64_t world_bytes, const Player* original)
-    : options_(options),
-      library_(memfd_create("tickrec-game", MFD_CLOEXEC), "make a memory file") {
+    : options_(options), library_(memfd_create("tickrec-game", MFD_CLOEXEC), "make a memory file") {
   int ends[2];
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) fail_errno("make a socket");
   channel_.emplace(Fd(ends[0]));
@@ -45,16 +44,16 @@ Player::Player(const PlayerOptions& options, uint64_t world_bytes, const Player*
 
   const Fd nothing(open("/dev/null", O_RDWR | O_CLOEXEC), "open /dev/null");
   const int output = options.show_output ? STDERR_FILENO : nothing.get();
-  ProcessOptions child{.arguments = {"/proc/self/exe", "player",
-                                     std::to_string(memory_limit(world_bytes))},
-                       .inherit_environment = false,
-                       .fds = {{STDIN_FILENO, nothing.get()},
-                               {STDOUT_FILENO, output},
-                               {STDERR_FILENO, output},
-                               {kChannelFd, child_end.get()},
-                               {kLibraryFd, library_.get()},
-                               {kWorldFd, world_.fd()}},
-                       .own_session = options.debuggable};
+  ProcessOptions child{
+      .arguments = {"/proc/self/exe", "player", std::to_string(memory_limit(world_bytes))},
+      .inherit_environment = false,
+      .fds = {{STDIN_FILENO, nothing.get()},
+              {STDOUT_FILENO, output},
+              {STDERR_FILENO, output},
+              {kChannelFd, child_end.get()},
+              {kLibraryFd, library_.get()},
+              {kWorldFd, world_.fd()}},
+      .own_session = options.debuggable};
   if (options.debuggable) child.arguments.emplace_back("--debuggable");
   Fd original_library, original_world;
   if (original != nullptr) {

@@ -10,9 +10,9 @@ namespace tickrec::rerun {
 
 struct PlayerOptions {
   os::Duration step_timeout = std::chrono::seconds(10);
-  bool show_output = false;  // What the game prints goes to standard error, or else nowhere.
+  bool show_output = false;    // What the game prints goes to standard error, or else nowhere.
   bool in_background = false;  // Gives way to work that someone is waiting for.
-  bool debuggable = false;   // A debugger may attach, and nothing times out.
+  bool debuggable = false;     // A debugger may attach, and nothing times out.
 };
 
 // A sandboxed child process that runs one build. Nothing that the game does can harm this process.

@@ -54,8 +54,8 @@ Proof judge_fix(const Report& report, Step earliest) {
 }
 
 std::string_view name_of(Proof::Verdict verdict) {
-  constexpr std::string_view kNames[] = {"proved",          "not_reproduced", "already_broken",
-                                         "still_fails",     "never_exercised", "crashed",
+  constexpr std::string_view kNames[] = {"proved",      "not_reproduced",  "already_broken",
+                                         "still_fails", "never_exercised", "crashed",
                                          "diverged"};
   return kNames[static_cast<int>(verdict)];
 }

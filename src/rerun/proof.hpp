@@ -13,8 +13,8 @@ namespace tickrec::rerun {
 struct Proof {
   enum class Verdict : uint8_t {
     kProved,
-    kNotReproduced,   // The original does not fail.
-    kAlreadyBroken,   // It fails in the world that the patch is handed.
+    kNotReproduced,  // The original does not fail.
+    kAlreadyBroken,  // It fails in the world that the patch is handed.
     kStillFails,
     kNeverExercised,  // On the patch, the check never applies.
     kCrashed,

@@ -36,8 +36,8 @@ StepRange Recording::window() const {
          MarkId(mark()->id()));
   }
   // The step in which a room died has no hash, so no mark guarantees it.
-  const bool may_have_died = mark()->origin() != format::MarkInfo::PRESS &&
-                             mark()->origin() != format::MarkInfo::COMMAND;
+  const bool may_have_died =
+      mark()->origin() != format::MarkInfo::PRESS && mark()->origin() != format::MarkInfo::COMMAND;
   if (may_have_died && widest->last + 1 == Step(mark()->step())) ++widest->last;
   return *widest;
 }
@@ -116,8 +116,8 @@ StepRange Recording::runnable_end_of(StepRange steps) {
   return runnable ? *runnable : plan(steps).asked;
 }
 
-void Recording::fetch_all(std::vector<protocol::Wanted> wanted,
-                          const protocol::Fetcher::Take& take, std::string_view what) {
+void Recording::fetch_all(std::vector<protocol::Wanted> wanted, const protocol::Fetcher::Take& take,
+                          std::string_view what) {
   const std::vector<ObjectId> missing = fetch(std::move(wanted), take, {});
   if (missing.empty()) return;
   fail(Cause::kUnavailable, "no intact copy of {} is in reach (object {})", what, missing.front());

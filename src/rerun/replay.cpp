@@ -123,7 +123,8 @@ schema::WorldView Replay::world() const {
 }
 
 Sight Replay::sight() {
-  return {world(), record(), was_played_ ? std::optional<BytesView>(answer_.messages()) : std::nullopt};
+  return {world(), record(),
+          was_played_ ? std::optional<BytesView>(answer_.messages()) : std::nullopt};
 }
 
 const schema::Program& Replay::program() const {

@@ -13,9 +13,10 @@ struct ReplayOptions {
   PlayerOptions player;
   bool watch = false;  // Keeps world() and the messages up to date.
   bool draw = false;
-  bool play_first_step = false;  // Starts a step early if it can, so as to have that one's messages.
+  bool play_first_step =
+      false;  // Starts a step early if it can, so as to have that one's messages.
   bool wait_at_first_step = false;  // The game runs no further until go_on().
-  bool verify = true;  // Compares every step with the log. Never for a patched build.
+  bool verify = true;               // Compares every step with the log. Never for a patched build.
   format::DebugInfo debug_info = format::DebugInfo::kWithout;
 };
 

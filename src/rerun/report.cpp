@@ -91,7 +91,8 @@ std::string patch_lines(const Report& report) {
     text += list_fields(*first, "original", "patched");
   }
   const auto& undescribed = report.first_undescribed_difference;
-  if (undescribed && (!report.first_difference || undescribed->step < report.first_difference->step)) {
+  if (undescribed &&
+      (!report.first_difference || undescribed->step < report.first_difference->step)) {
     text += fmt::format(
         "Memory that the schema does not describe differs from step {}, which the order of "
         "allocation alone can cause:\n{}",

@@ -110,13 +110,13 @@ void enter_sandbox(const std::vector<std::string>& readable, uint64_t memory_byt
     const int fd = open(path.c_str(), O_RDONLY | O_CLOEXEC);
     if (fd >= 0) opened_files.push_back({path, fd});
   }
-  struct sigaction action {};
+  struct sigaction action{};
   action.sa_sigaction = answer_trapped_call;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;
   sigaction(SIGSYS, &action, nullptr);
 
   limit(RLIMIT_CORE, 0);
-  limit(RLIMIT_FSIZE, memory_bytes);  // Memory files are memory too.
+  limit(RLIMIT_FSIZE, memory_bytes);                                 // Memory files are memory too.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // They reserve terabytes.
   limit(RLIMIT_AS, memory_bytes);
 #endif

@@ -62,10 +62,11 @@ void Timeline::add(Replay& replay) {
     std::ranges::copy(now, before);
   }
   shown_ = replay.step();
-  const Moment& added = moments_.emplace_back(Moment{replay.record(),
-                                                     format::compress(answer.SerializeAsString()),
-                                                     format::compress(change),
-                                                     {answer.pages().begin(), answer.pages().end()}});
+  const Moment& added =
+      moments_.emplace_back(Moment{replay.record(),
+                                   format::compress(answer.SerializeAsString()),
+                                   format::compress(change),
+                                   {answer.pages().begin(), answer.pages().end()}});
   bytes_ += sizeof added + added.record.actions.capacity() + added.answer.capacity() +
             added.change.capacity() + added.pages.size() * sizeof(uint32_t);
   if (bytes_ > kMostBytes) {

@@ -11,8 +11,8 @@ class Timeline {
  public:
   static constexpr uint64_t kMostBytes = 512 << 20;
 
-  // Plays all of `trial`'s steps, with its patched build if it has one. Throws as a Replay does, and
-  // kInvalid if they take more than kMostBytes.
+  // Plays all of `trial`'s steps, with its patched build if it has one. Throws as a Replay does,
+  // and kInvalid if they take more than kMostBytes.
   Timeline(Recording& recording, const Trial& trial);
 
   // They end early if the game stopped.

@@ -30,8 +30,9 @@ std::string show(BytesView data, size_t from = 0) {
 }
 
 std::string show(const game::Message& message, size_t from = 0) {
-  const std::string to =
-      message.client == TICKREC_EVERY_CLIENT ? "everyone" : fmt::format("client {}", message.client);
+  const std::string to = message.client == TICKREC_EVERY_CLIENT
+                             ? "everyone"
+                             : fmt::format("client {}", message.client);
   return fmt::format("to {}: {}", to, show(message.data, from));
 }
 
@@ -46,7 +47,8 @@ Json with_data(Json item, BytesView data) {
 std::string actions_as_text(BytesView packed) {
   std::string text;
   for (const Action& action : unpack_actions(packed)) {
-    const std::string from = action.client == 0 ? "" : fmt::format(" from client {}", action.client);
+    const std::string from =
+        action.client == 0 ? "" : fmt::format(" from client {}", action.client);
     text += fmt::format("  {}{}: {}\n", kind_name(action.kind), from, show(action.data));
   }
   return text;

@@ -39,7 +39,8 @@ uint64_t write_archive(Recording& recording, const std::vector<Hold>& holds, int
     std::erase_if(wanted, [&](const protocol::Wanted& object) { return archive.has(object.id); });
     recording.fetch_all(
         wanted, [&](format::Object object) { archive.add(object); },
-        is_window(hold) ? "the mark's window" : "what is held beside the window (try --window-only)");
+        is_window(hold) ? "the mark's window"
+                        : "what is held beside the window (try --window-only)");
     archive.add(hold);
   }
   for (const format::Fact& fact : recording.facts()) archive.add(fact);
@@ -48,7 +49,8 @@ uint64_t write_archive(Recording& recording, const std::vector<Hold>& holds, int
   return archive.size();
 }
 
-os::Task<std::vector<Bytes>> read_objects(const format::Archive& archive, std::vector<ObjectId> ids) {
+os::Task<std::vector<Bytes>> read_objects(const format::Archive& archive,
+                                          std::vector<ObjectId> ids) {
   std::vector<Bytes> contents;
   for (const ObjectId& id : ids) {
     const std::optional<format::Object> object = archive.object(id);
@@ -61,7 +63,8 @@ void restore_edits(std::vector<format::Fact> facts, const MarkId& mark, const Cl
   protocol::EditMark edit;
   edit.set_mark(mark.hex());
   edit.set_nonce(cluster.real.host().random());
-  std::ranges::sort(facts, {}, [](const auto& fact) { return std::pair(fact.counter(), fact.id()); });
+  std::ranges::sort(facts, {},
+                    [](const auto& fact) { return std::pair(fact.counter(), fact.id()); });
   for (const format::Fact& fact : facts) {
     // This cluster's workers prove it for themselves.
     if (!fact.key().starts_with("proof")) (*edit.mutable_facts())[fact.key()] = fact.value();
@@ -88,19 +91,20 @@ uint64_t export_mark(Recording& recording, Extent extent, const std::filesystem:
 
 Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copies) {
   os::Host& host = cluster.real.host();
-  protocol::Courier courier(
-      host, [&](std::vector<ObjectId> ids) { return read_objects(file.archive(), std::move(ids)); });
+  protocol::Courier courier(host, [&](std::vector<ObjectId> ids) {
+    return read_objects(file.archive(), std::move(ids));
+  });
   Imported imported{host.random.id<MarkId>()};
   std::vector<protocol::RecorderInfo> holders;
   for (Hold& hold : holds_to_move(file, Extent::kEverything)) {
     hold.set_id(host.random.id<HoldId>().bytes());
     hold.mutable_mark()->set_id(imported.mark.bytes());
     hold.mutable_mark()->set_origin(format::MarkInfo::IMPORT);
-    const protocol::HoldResult result = cluster.real.run(
-        protocol::make_hold(courier, {.hold = hold,
-                                      .copies = copies,
-                                      .candidates = holders,
-                                      .more = protocol::placed_by(cluster.gateways, file.session())}));
+    const protocol::HoldResult result = cluster.real.run(protocol::make_hold(
+        courier, {.hold = hold,
+                  .copies = copies,
+                  .candidates = holders,
+                  .more = protocol::placed_by(cluster.gateways, file.session())}));
     if (result.held()) {
       holders = result.holders;
       continue;

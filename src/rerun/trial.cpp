@@ -156,11 +156,13 @@ class TrialRun {
     schema::Differences found =
         step == trial_.steps.first ? comparison_->compare() : comparison_->compare(pages);
 
-    if (!found.undescribed.empty()) report_.first_undescribed_difference = {step, found.undescribed};
+    if (!found.undescribed.empty())
+      report_.first_undescribed_difference = {step, found.undescribed};
     if (original_.replay->was_played()) {
       const auto message = compare_messages(ours.messages(), theirs.messages());
       if (message) found.values.push_back(*message);
-    } else if (step == Step(0) && original_.replay->record().messages != MessageDigest{theirs.digest()}) {
+    } else if (step == Step(0) &&
+               original_.replay->record().messages != MessageDigest{theirs.digest()}) {
       found.values.push_back({"outgoing messages", "as logged", "others"});
     }
     if (found.values.empty()) return;
@@ -183,7 +185,8 @@ class TrialRun {
 
 Report run_trial(Recording& recording, const Trial& trial) {
   Report report = TrialRun(recording, trial).run();
-  if (report.verdict() == Report::Verdict::kDiverged) explain_divergence(recording, trial.player, report);
+  if (report.verdict() == Report::Verdict::kDiverged)
+    explain_divergence(recording, trial.player, report);
   return report;
 }
 

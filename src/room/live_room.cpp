@@ -85,7 +85,8 @@ MarkId mark_id(const SessionId& session, const tickrec_press& press) {
 }  // namespace
 
 LiveRoom::LiveRoom(const tickrec_room_options& asked)
-    : resume_(Resume::from_environment(asked)), game_(game_path(resume_ ? resume_->options() : asked)) {
+    : resume_(Resume::from_environment(asked)),
+      game_(game_path(resume_ ? resume_->options() : asked)) {
   const tickrec_room_options& options = resume_ ? resume_->options() : asked;
   Recording::Options recording{.start = describe_session(options, game_),
                                .unpaced = options.unpaced,

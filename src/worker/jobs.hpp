@@ -26,7 +26,7 @@ class Jobs {
   Jobs(os::RealHost& real, const protocol::Settings& settings, unsigned slots)
       : real_(real), settings_(settings), slots_(slots), freed_(real.loop()) {}
 
-  unsigned free_slots() const { return waiting_ > 0 ? 0 : slots_ - running_; }
+  unsigned slots() const { return slots_; }
   unsigned running() const { return running_; }
 
   // Waits for a slot, and then for `job`, whose Error it throws. Cancelling the task stops the job

@@ -51,7 +51,8 @@ Json inspect_view(const Query& query, Timeline& timeline) {
   const rerun::Answer answer = timeline.answer(step);
   rerun::Sight sight{timeline.world(step), timeline.record(step)};
   if (timeline.was_played(step)) sight.messages = answer.messages();
-  return sight.json(text(query, "path"), std::min(number(query, "limit").value_or(1000), kMostValues));
+  return sight.json(text(query, "path"),
+                    std::min(number(query, "limit").value_or(1000), kMostValues));
 }
 
 Json history_view(const Query& query, Timeline& timeline) {

@@ -1,0 +1,203 @@
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+#include "base/files.hpp"
+#include "base/limits.hpp"
+#include "base/text.hpp"
+#include "cli/mark_choice.hpp"
+#include "cli/target.hpp"
+#include "protocol/worker.pb.h"
+#include "rerun/batch.hpp"
+#include "rerun/file_recording.hpp"
+
+namespace tickrec::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using rerun::Case;
+using enum Case::Outcome;
+
+constexpr auto kWorkerTimeout = std::chrono::minutes(15);
+
+void add_exports_in(const fs::path& folder, std::vector<Case>& cases) {
+  std::set<std::string> found;
+  for (const auto& entry : fs::recursive_directory_iterator(folder)) {
+    if (entry.path().extension() == format::kArchiveExtension) found.insert(entry.path());
+  }
+  for (const std::string& path : found) cases.push_back({path});
+}
+
+// Runs cases one after another, on a thread of its own.
+class Lane {
+ public:
+  // `cluster` is null if every case is a file. Marks go to `worker`, unless that is empty.
+  Lane(const rerun::Trial& trial, const protocol::Settings* cluster, os::Address worker)
+      : trial_(trial), worker_(std::move(worker)) {
+    if (cluster == nullptr) return;
+    real_.emplace(cluster->credentials);
+    gateways_.emplace(real_->host(), cluster->gateways);
+  }
+
+  void run(Case& one) {
+    const auto began = std::chrono::steady_clock::now();
+    try {
+      one.judge(worker_.empty() || names_a_file(one.name) ? run_here(one.name)
+                                                          : ask_worker(one.name));
+    } catch (const std::exception& error) {
+      one.summary = printable(error.what());
+    }
+    one.seconds = std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count();
+  }
+
+ private:
+  Json run_here(const std::string& name) {
+    rerun::Trial trial = trial_;
+    std::unique_ptr<rerun::Recording> recording;
+    if (names_a_file(name)) {
+      recording = std::make_unique<rerun::FileRecording>(name);
+      const fs::path own_check = fs::path(name).replace_extension(".lua");
+      if (!trial.check && fs::exists(own_check)) trial.check = rerun::CheckSource::read(own_check);
+    } else {
+      recording = rerun::ClusterRecording::of_mark({*real_, *gateways_}, name);
+    }
+    trial.steps = recording->steps({});
+    const rerun::Report report = rerun::run_trial(*recording, trial);
+    Json json = to_json(report);
+    json["text"] = to_text(report);
+    return json;
+  }
+
+  Json ask_worker(const std::string& mark) {
+    protocol::Query query;
+    query.set_mark(mark);
+    query.set_view("report");
+    if (trial_.check) (*query.mutable_params())["check"] = trial_.check->lua;
+    if (trial_.patched) query.set_body(*trial_.patched);
+    limits::check_bytes("a build for a worker", query.ByteSizeLong(), limits::kMessageBytes);
+    const auto reply =
+        real_->run(protocol::call(real_->host(), worker_, query, kWorkerTimeout, os::Lane::kBulk));
+    return Json::parse(reply.body());
+  }
+
+  const rerun::Trial& trial_;
+  const os::Address worker_;
+  std::optional<os::RealHost> real_;
+  std::optional<protocol::Gateways> gateways_;
+};
+
+Exit exit_for(const std::vector<Case>& cases) {
+  const auto failed = std::ranges::find(cases, kFailed, &Case::outcome);
+  if (failed != cases.end()) return failed->has_check ? Exit::kCheckFailed : Exit::kDiffers;
+  return count(cases, kError) == 0 && count(cases, kPassed) > 0 ? Exit::kOk : Exit::kSkip;
+}
+
+struct Batch {
+  std::vector<std::string> names;
+  MarkChoice search;
+  bool all = false;
+  std::string build;
+  std::string check;
+  std::string junit;
+  std::optional<uint64_t> jobs;
+  bool on_workers = false;
+
+  void declare(Arguments& arguments) {
+    arguments.optional("TARGET", names, "Folders of exports, exports, or marks' ids");
+    arguments.optional("--build", build,
+                       "The library to test (default: each one's recorded build)");
+    arguments.optional("--check", check,
+                       "A Lua file (default: NAME.lua beside NAME.tickrec, if any)");
+    arguments.optional("--junit", junit, "Also write the results to this file, as JUnit XML");
+    arguments.optional("--jobs", jobs,
+                       "Re-runs at once (default: one for each core or worker's slot)");
+    arguments.flag("--workers", on_workers, "Run marks on the cluster's workers");
+    arguments.flag("--all", all, "Every mark; the flags below choose some");
+    search.declare(arguments, "build");
+  }
+
+  std::vector<Case> list_cases(Context& context) const {
+    if (names.empty() && search.empty() && !all) {
+      fail(Cause::kInvalid,
+           "name a folder of exports, or choose marks with --tag, --text or --all");
+    }
+    std::vector<Case> cases;
+    for (const std::string& name : names) {
+      fs::is_directory(name) ? add_exports_in(name, cases) : cases.push_back({name});
+    }
+    if (all || !search.empty()) {
+      const auto found = search_marks(context, search.filter());
+      for (const auto& summary : found.marks()) cases.push_back({to_hex(summary.mark().id())});
+    }
+    if (cases.empty()) fail(Cause::kNotFound, "no export or mark matches, so nothing was tested");
+    return cases;
+  }
+
+  // The worker of each lane, dealt so that a short list still uses them all.
+  std::vector<os::Address> lanes(Context& context) const {
+    if (!on_workers) return std::vector<os::Address>(job_count(jobs));
+    const auto listed = context.ask(protocol::ListWorkers());
+    std::multimap<unsigned, os::Address> by_slot;
+    for (const auto& worker : listed.workers()) {
+      for (unsigned slot = 0; slot < worker.slots(); ++slot)
+        by_slot.emplace(slot, worker.address());
+    }
+    if (by_slot.empty()) fail(Cause::kUnavailable, "no worker is up; start `tickrec worker`");
+    std::vector<os::Address> dealt;
+    for (const auto& [slot, address] : by_slot) dealt.push_back(address);
+    dealt.resize(std::min<size_t>(dealt.size(), jobs ? job_count(jobs) : kMostJobs));
+    return dealt;
+  }
+
+  void run_cases(Context& context, const rerun::Trial& trial, std::vector<Case>& cases) const {
+    const bool all_files = std::ranges::all_of(cases, names_a_file, &Case::name);
+    const protocol::Settings* const cluster = all_files ? nullptr : &context.settings();
+    std::atomic<size_t> next = 0;
+    std::mutex printing;
+    size_t finished = 0;
+    const auto work = [&](const os::Address& worker) {
+      Lane lane(trial, cluster, worker);
+      for (size_t index = next++; index < cases.size(); index = next++) {
+        Case& one = cases[index];
+        lane.run(one);
+        const std::lock_guard lock(printing);
+        Context::progress("");
+        if (!context.json()) {
+          fmt::print("{:<8}{}  {}\n", name_of(one.outcome), printable(one.name), one.summary);
+        }
+        Context::progress(fmt::format("{} of {} done", ++finished, cases.size()));
+      }
+    };
+    std::vector<std::jthread> threads;
+    for (const os::Address& worker : lanes(context)) {
+      if (threads.size() < cases.size()) threads.emplace_back(work, worker);
+    }
+  }
+
+  Exit run(Context& context) const {
+    rerun::Trial trial;
+    if (!build.empty()) trial.patched = read_build(build);
+    if (!check.empty()) trial.check = rerun::CheckSource::read(check);
+    if (trial.check) const rerun::Check compiles(*trial.check);
+    std::vector<Case> cases = list_cases(context);
+    run_cases(context, trial, cases);
+
+    Context::progress("");
+    if (!junit.empty()) write_file(junit, to_junit(cases));
+    if (context.json()) {
+      Context::print(rerun::to_json(cases));
+    } else {
+      fmt::print("{} passed, {} failed, {} never exercised, {} could not be run.\n",
+                 count(cases, kPassed), count(cases, kFailed), count(cases, kSkipped),
+                 count(cases, kError));
+    }
+    return exit_for(cases);
+  }
+};
+
+const Registered<Batch> kBatch(
+    "batch", "Test a build against many exports or marks, in parallel",
+    "tickrec batch regressions/ --build build/ashfall.so --junit out.xml");
+
+}  // namespace
+}  // namespace tickrec::cli

@@ -1,0 +1,28 @@
+#include "base/log.hpp"
+#include "cli/target.hpp"
+#include "worker/worker.hpp"
+
+namespace tickrec::cli {
+namespace {
+
+struct Worker {
+  std::optional<uint64_t> jobs;
+
+  void declare(Arguments& arguments) {
+    arguments.optional("--jobs", jobs, "Re-runs at once (default: one for each core, at least 2)");
+  }
+
+  Exit run(Context& context) const {
+    const worker::Worker worker(context.real(), context.settings(), job_count(jobs));
+    log::info("worker started", "address", worker.address());
+    context.run(context.real().stop_requested());
+    return Exit::kOk;
+  }
+};
+
+const Registered<Worker> kWorker("worker",
+                                 "Prove marks, and run re-runs for the web page and batches",
+                                 "tickrec worker --config server.toml");
+
+}  // namespace
+}  // namespace tickrec::cli

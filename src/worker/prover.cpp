@@ -1,0 +1,146 @@
+#include "worker/prover.hpp"
+
+#include "base/limits.hpp"
+#include "base/log.hpp"
+#include "gateway/marker.hpp"
+
+namespace tickrec::worker {
+namespace {
+
+using namespace std::chrono_literals;
+using rerun::ClusterRecording;
+using rerun::Report;
+
+constexpr size_t kMostWaiting = 256;
+constexpr size_t kMostRemembered = 1024;
+constexpr uint64_t kSampleSeconds = 20;
+
+Report rerun_quietly(rerun::Recording& recording, StepRange steps, const Bench& bench) {
+  return rerun::run_trial(
+      recording, {.steps = steps, .player = {.in_background = true}, .progress = bench.progress});
+}
+
+// On one line, and cut between words to the limit of a fact or a note.
+std::string as_detail(std::string text) {
+  std::ranges::replace(text, '\n', ' ');
+  if (text.size() > limits::kNoteBytes) text.resize(text.rfind(' ', limits::kNoteBytes - 1) + 1);
+  return text.substr(0, text.find_last_not_of(' ') + 1);
+}
+
+bool would_happen_again(const Error& error) {
+  return error.cause() == Cause::kRefused || error.cause() == Cause::kDamaged ||
+         error.cause() == Cause::kInvalid;
+}
+
+}  // namespace
+
+Prover::Prover(os::Host& host, protocol::Gateways& gateways, Jobs& jobs, unsigned copies)
+    : host_(host),
+      gateways_(gateways),
+      jobs_(jobs),
+      copies_(copies),
+      offered_(host.loop),
+      hungry_(host.loop),
+      scope_(host.loop) {
+  // Half of the slots are left for engineers who are waiting.
+  for (unsigned slot = 0; slot < jobs.slots(); slot += 2) scope_.spawn(prove_waiting_marks());
+  scope_.spawn(sample_waiting_sessions());
+}
+
+unsigned Prover::wanted() const {
+  return jobs_.slots() - std::min<size_t>(marks_.size(), jobs_.slots());
+}
+
+void Prover::take(const protocol::Enlist::Reply& offer) {
+  const auto is_new = [&](const Bytes& id) {
+    if (std::ranges::count(recent_, id) > 0) return false;
+    if (recent_.size() == kMostRemembered) recent_.pop_front();
+    recent_.push_back(id);
+    return true;
+  };
+  for (const Bytes& mark : offer.unproved()) {
+    if (marks_.size() < kMostWaiting && is_new(mark)) marks_.emplace_back(mark);
+  }
+  for (const auto& sample : offer.samples()) {
+    if (samples_.size() < kMostWaiting && is_new(sample.session().build()))
+      samples_.push_back(sample);
+  }
+  offered_.notify();
+}
+
+os::Task<> Prover::prove_waiting_marks() {
+  for (;;) {
+    while (marks_.empty()) co_await offered_.wait();
+    const MarkId mark = marks_.front();
+    marks_.pop_front();
+    const os::Outcome<> proved = co_await os::attempt(prove(mark));
+    if (!proved) {
+      log::warning("mark not proved", "mark", mark, "error", proved.error().what());
+      std::erase(recent_, mark.bytes());
+    }
+    if (marks_.empty()) hungry_.notify();
+  }
+}
+
+os::Task<> Prover::prove(MarkId mark) {
+  Report report;
+  const auto job = [&](const Bench& bench) {
+    const auto recording = ClusterRecording::of_mark(bench.cluster, mark.hex());
+    report = rerun_quietly(*recording, recording->window(), bench);
+  };
+  const os::Outcome<> ran = co_await os::attempt(jobs_.run(job));
+  if (!ran && !would_happen_again(ran.error())) throw Error(ran.error());
+
+  const bool verified = ran && report.verdict() == Report::Verdict::kIdentical;
+  const char* const proof = verified ? "verified" : ran ? "diverged" : "failed";
+  protocol::EditMark edit;
+  edit.set_mark(mark.hex());
+  edit.set_nonce(host_.random());
+  auto& facts = *edit.mutable_facts();
+  facts["proof"] = proof;
+  if (!verified) facts["proof_detail"] = as_detail(ran ? to_text(report) : ran.error().what());
+  co_await gateways_.call(edit);
+  ++(verified ? counts_.verified : ran ? counts_.diverged : counts_.failed);
+  log::info("mark re-run", "mark", mark, "proof", proof);
+}
+
+os::Task<> Prover::sample_waiting_sessions() {
+  for (;;) {
+    while (samples_.empty()) co_await offered_.wait();
+    const protocol::Enlist::Sample next = samples_.front();
+    samples_.pop_front();
+    const os::Outcome<> sampled = co_await os::attempt(sample(next));
+    if (sampled) continue;
+    log::warning("session not sampled", "session", to_hex(next.session().id()), "error",
+                 sampled.error().what());
+    std::erase(recent_, next.session().build());
+  }
+}
+
+os::Task<> Prover::sample(protocol::Enlist::Sample sample) {
+  const std::string session = to_hex(sample.session().id());
+  StepRange steps = format::to_range(sample.steps());
+  steps.first =
+      std::max(steps.first, steps.last - kSampleSeconds * sample.session().steps_per_second());
+  Report report;
+  const auto job = [&](const Bench& bench) {
+    report =
+        rerun_quietly(*ClusterRecording::of_session(bench.cluster, session, steps), steps, bench);
+  };
+  co_await jobs_.run(job);
+  ++counts_.sampled;
+  log::info("build sampled", "build", to_hex(sample.session().build()), "session", session,
+            "verdict", name_of(report.verdict()));
+  if (report.verdict() == Report::Verdict::kIdentical) co_return;
+
+  format::MarkInfo info;
+  info.set_note(as_detail(to_text(report)));
+  info.set_tester("worker");
+  info.add_tags("nondeterministic");
+  const std::optional<Step> step = report.original.stop->step;
+  const gateway::Window window{1s, 0s};
+  gateway::Marker marker(host_, gateways_, copies_);
+  co_await marker.mark(session, step, info, window);
+}
+
+}  // namespace tickrec::worker

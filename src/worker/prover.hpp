@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+
+#include "os/scope.hpp"
+#include "protocol/gateway.pb.h"
+#include "worker/jobs.hpp"
+
+namespace tickrec::worker {
+
+struct ProofCounts {
+  uint64_t verified = 0;
+  uint64_t diverged = 0;
+  uint64_t failed = 0;  // Could not be re-run at all.
+  uint64_t sampled = 0;
+};
+
+// Re-runs marks in the background, and writes the result on each as its fact "proof". It also
+// re-runs a few seconds of a live session of each new build, and marks the session if that
+// diverges, so that a build which is not deterministic is found out before a tester needs it. What
+// it cannot finish it drops: a gateway offers a mark again until it is proved.
+class Prover {
+ public:
+  Prover(os::Host& host, protocol::Gateways& gateways, Jobs& jobs, unsigned copies);
+
+  // How many more marks it has time for.
+  unsigned wanted() const;
+  void take(const protocol::Enlist::Reply& offer);
+
+  // Notified when it would like more.
+  os::Signal& hungry() { return hungry_; }
+  const ProofCounts& counts() const { return counts_; }
+
+ private:
+  os::Task<> prove_waiting_marks();
+  os::Task<> prove(MarkId mark);
+  os::Task<> sample_waiting_sessions();
+  os::Task<> sample(protocol::Enlist::Sample sample);
+
+  os::Host& host_;
+  protocol::Gateways& gateways_;
+  Jobs& jobs_;
+  const unsigned copies_;
+  std::deque<MarkId> marks_;
+  std::deque<protocol::Enlist::Sample> samples_;
+  std::deque<Bytes> recent_;  // The marks and builds last taken, which every gateway may offer.
+  ProofCounts counts_;
+  os::Signal offered_;
+  os::Signal hungry_;
+  os::Scope scope_;
+};
+
+}  // namespace tickrec::worker

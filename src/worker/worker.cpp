@@ -1,0 +1,69 @@
+#include "worker/worker.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "base/log.hpp"
+
+namespace tickrec::worker {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr const char* kDefaultAddress = "127.0.0.1:7420";
+constexpr size_t kMostGateways = 64;
+constexpr os::Duration kEnlistInterval = 1s;
+constexpr os::Duration kEnlistTimeout = 5s;
+
+}  // namespace
+
+Worker::Worker(os::RealHost& real, const protocol::Settings& settings, unsigned slots)
+    : host_(real.host()),
+      gatekeeper_(host_.loop, settings.credentials.authority),
+      gateways_(host_, settings.gateways),
+      jobs_(real, settings, slots),
+      prover_(host_, gateways_, jobs_, settings.copies),
+      server_(host_, gatekeeper_, settings.listen.empty() ? kDefaultAddress : settings.listen),
+      address_(settings.advertised(server_.address())),
+      scope_(host_.loop) {
+  server_.on<protocol::Query>(protocol::kReaders, [this](protocol::Caller, protocol::Query query) {
+    return answer(std::move(query));
+  });
+  for (const os::Address& gateway : settings.gateways) enlist_with(gateway);
+}
+
+void Worker::enlist_with(const os::Address& gateway) {
+  if (enlisted_.size() < kMostGateways && enlisted_.insert(gateway).second) {
+    scope_.spawn(stay_enlisted(gateway));
+  }
+}
+
+os::Task<protocol::Query::Reply> Worker::answer(protocol::Query query) {
+  protocol::Query::Reply reply;
+  reply.set_content_type("application/json");
+  const auto job = [&](const Bench& bench) {
+    const auto json = views_.answer(query, bench);
+    reply.set_body(json.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace));
+  };
+  co_await jobs_.run(job);
+  co_return reply;
+}
+
+os::Task<> Worker::stay_enlisted(os::Address gateway) {
+  for (;;) {
+    protocol::Enlist enlist;
+    enlist.set_address(address_);
+    enlist.set_slots(jobs_.slots());
+    enlist.set_wanted(prover_.wanted());
+    auto reply = co_await os::attempt(protocol::call(host_, gateway, enlist, kEnlistTimeout));
+    if (reply) {
+      for (const std::string& token : reply->revoked_tokens()) gatekeeper_.revoke(token);
+      prover_.take(*reply);
+      for (const os::Address& other : reply->gateways()) enlist_with(other);
+    } else {
+      log::debug("gateway not reached", "gateway", gateway, "error", reply.error().what());
+    }
+    co_await prover_.hungry().wait_for(kEnlistInterval);
+  }
+}
+
+}  // namespace tickrec::worker

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <set>
+
+#include "worker/prover.hpp"
+#include "worker/views.hpp"
+
+namespace tickrec::worker {
+
+// Runs re-runs for the web page and for batches, and proves marks. It keeps nothing but a cache. It
+// starts in its constructor and stops when destroyed.
+class Worker {
+ public:
+  // `slots` is how many re-runs it runs at once.
+  Worker(os::RealHost& real, const protocol::Settings& settings, unsigned slots);
+
+  const os::Address& address() const { return address_; }
+  const ProofCounts& proofs() const { return prover_.counts(); }
+  unsigned running() const { return jobs_.running(); }
+
+ private:
+  os::Task<protocol::Query::Reply> answer(protocol::Query query);
+  void enlist_with(const os::Address& gateway);
+  os::Task<> stay_enlisted(os::Address gateway);
+
+  os::Host& host_;
+  protocol::Gatekeeper gatekeeper_;
+  protocol::Gateways gateways_;
+  Views views_;
+  Jobs jobs_;
+  Prover prover_;
+  protocol::Server server_;
+  os::Address address_;
+  std::set<os::Address> enlisted_;
+  os::Scope scope_;
+};
+
+}  // namespace tickrec::worker
