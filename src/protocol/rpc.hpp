@@ -36,6 +36,14 @@ os::Task<typename Request::Reply> call(os::Host& host, os::Address to, const Req
       host.network.call(std::move(to), detail::encode_request(request), timeout, lane));
 }
 
+// The request in `frame`, if it is of this type. For tools that watch calls go by.
+template <typename Request>
+std::optional<Request> request_in(BytesView frame) {
+  ByteReader in(frame);
+  if (in.sized() != Request().GetTypeName()) return std::nullopt;
+  return format::parse<Request>(in.rest(), "the request");
+}
+
 // Asks whichever gateway answers. It starts with the one that answered last, and brings in the next
 // when one fails or is slow, so a request may reach several.
 class Gateways {

@@ -31,7 +31,11 @@ class File : public os::File {
     allocate(offset, bytes.size());
     inode_->cached.write(offset, bytes);
   }
-  void truncate(uint64_t size) override { inode_->cached.resize(size); }
+  void truncate(uint64_t size) override {
+    inode_->cached.resize(size);
+    Storage& storage = device_.storage;
+    storage.peak_bytes = std::max(storage.peak_bytes, storage.used_bytes());
+  }
   void allocate(uint64_t offset, uint64_t count) override {
     if (offset + count <= size()) return;
     if (offset + count - size() > device_.free_bytes()) fail(Cause::kDiskFull, "the disk is full");

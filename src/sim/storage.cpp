@@ -90,6 +90,15 @@ Storage Storage::copy() const {
   return other;
 }
 
+Storage Storage::durable_copy() const {
+  Storage other;
+  for (const auto& [path, inode] : durable_names) {
+    other.names[path] = std::make_shared<Inode>(Inode{inode->durable, inode->durable});
+  }
+  other.durable_names = other.names;
+  return other;
+}
+
 bool Storage::damage(SeededRandom& random) {
   std::vector<Inode*> written;
   for (const auto& [path, inode] : names) {

@@ -40,12 +40,15 @@ class Storage {
   void lose_power(SeededRandom& random);
   // An independent copy of the files as they read now.
   Storage copy() const;
+  // An independent copy of what the worst power loss would leave.
+  Storage durable_copy() const;
   // Inverts one byte of a random file. False if there are no bytes.
   bool damage(SeededRandom& random);
   uint64_t used_bytes() const;
 
   Names names;
   Names durable_names;
+  uint64_t peak_bytes = 0;
   uint64_t capacity_bytes = UINT64_MAX / 2;
   unsigned syncs_to_fail = 0;  // Each forgets the file's unsynced writes, as Linux does.
   os::Duration longest_sync = std::chrono::milliseconds(4);

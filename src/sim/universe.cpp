@@ -11,7 +11,15 @@ protocol::Caller trust(const std::string& token) {
   return {token, token.substr(slash + 1), protocol::parse_role(token.substr(0, slash)), INT64_MAX};
 }
 
+os::Time latest_time;
+std::string latest_machine;
+
 }  // namespace
+
+std::string running_now() {
+  const std::chrono::duration<double> time = latest_time.time_since_epoch();
+  return fmt::format("{:.3f} {}", time.count(), latest_machine);
+}
 
 void Universe::run_for(os::Duration time) {
   run_until([] { return false; }, time);
@@ -28,6 +36,7 @@ bool Universe::run_until(const std::function<bool()>& done, os::Duration limit) 
 Process::Process(Universe& universe, const std::string& machine, protocol::Role role,
                  const std::string& name)
     : universe_(universe),
+      machine_(machine),
       clock_offset_(universe.random().up_to(1000h)),
       random_(universe.random()()),
       network_(make_network(universe.wires, *this, machine,
@@ -57,6 +66,8 @@ void Process::on_earliest(os::Time time) {
 
 void Process::take_turn() {
   if (paused_ || failure_) return;
+  latest_time = universe_.now();
+  latest_machine = machine_;
   try {
     run_due();
     on_earliest(next_due());

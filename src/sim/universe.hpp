@@ -15,6 +15,9 @@
 //   auto reply = client.run(protocol::call(client.host(), "alpha:7410", request, 1s));
 namespace tickrec::sim {
 
+// The time, and the machine whose process is taking its turn, to put before a line of the log.
+std::string running_now();
+
 class Universe {
  public:
   explicit Universe(uint64_t seed = 1) : scheduler(seed), wires(scheduler) {}
@@ -80,6 +83,7 @@ class Process : os::Loop {
   void end();
 
   Universe& universe_;
+  const std::string machine_;
   const os::Duration clock_offset_;
   bool paused_ = false;
   std::optional<Error> failure_;

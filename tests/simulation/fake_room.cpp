@@ -1,0 +1,141 @@
+#include "simulation/fake_room.hpp"
+
+#include <algorithm>
+
+#include "os/signal.hpp"
+
+namespace tickrec::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kCheckpointSteps = 2 * FakeRoom::kStepsPerSecond;
+constexpr uint64_t kRememberedSteps = 40 * FakeRoom::kStepsPerSecond;
+
+}  // namespace
+
+Bytes bytes_named(const std::string& name, size_t size) {
+  return sim::SeededRandom(std::hash<ObjectId>()(format::object_id(name))).bytes(size);
+}
+
+class FakeRoom::Feed : public link::RoomFeed {
+ public:
+  Feed(FakeRoom& room, os::Loop& loop) : room_(room), loop_(loop), unread_(room.unconfirmed_) {}
+
+  const link::SessionStart& start() const override { return room_.start_; }
+  link::RoomState state() override { return {room_.phase_, room_.step()}; }
+  link::RoomStats stats() const override { return {.steps = room_.step().number()}; }
+
+  std::vector<StepRecord> read_steps() override {
+    std::vector<StepRecord> records;
+    for (; unread_ <= room_.step(); ++unread_) {
+      if (!room_.is_lost(unread_)) records.push_back(room_.record(unread_));
+    }
+    return records;
+  }
+  std::optional<StepRecord> unfinished_step() override { return std::nullopt; }
+  void confirm(Step step) override { room_.unconfirmed_ = std::max(room_.unconfirmed_, step + 1); }
+
+  std::vector<link::Press> read_presses() override {
+    std::vector<link::Press> fresh;
+    for (const auto& [mark, press] : room_.unanswered_) {
+      if (offered_.insert(mark).second) fresh.push_back(press);
+    }
+    return fresh;
+  }
+  void answer(const MarkId& mark, const link::Answer& answer) override {
+    if (const auto press = room_.unanswered_.extract(mark)) room_.on_answer(press.mapped(), answer);
+  }
+
+  std::vector<Step> checkpoints() const override {
+    std::vector<Step> steps;
+    for (Step step = room_.step() - kRememberedSteps; step <= room_.step(); ++step) {
+      if (step.number() % kCheckpointSteps == 0 && room_.flawless({step, step}))
+        steps.push_back(step);
+    }
+    return steps;
+  }
+  void want_checkpoint() override {}
+
+  os::Task<format::Packed> pack(format::Piece::Kind kind, Step step,
+                                std::optional<format::Piece> earlier,
+                                ReadObject /*read*/) override {
+    if (std::ranges::count(checkpoints(), step) == 0) fail(Cause::kUnavailable, "it is too old");
+    format::Packed packed = format::pack(kind, {step, step}, room_.checkpoint(step));
+    std::erase_if(packed.objects, [&](const format::Object& object) {
+      return earlier && std::ranges::count(earlier->objects(), object.id().bytes()) > 0;
+    });
+    co_await os::sleep(loop_, room_.scheduler_.random.up_to(50ms));
+    co_return packed;
+  }
+
+  std::string intake_address() const override { return ""; }
+  void set_intake_address(std::string_view /*address*/) override {}
+  std::optional<link::ClientKey> client_key(uint32_t /*client*/) const override { return {}; }
+
+ private:
+  FakeRoom& room_;
+  os::Loop& loop_;
+  Step unread_;
+  std::set<MarkId> offered_;
+};
+
+FakeRoom::FakeRoom(sim::Scheduler& scheduler, const SessionId& session, const std::string& map)
+    : scheduler_(scheduler),
+      start_{.session = session,
+             .seed = scheduler.random(),
+             .room_name = "room-" + session.hex().substr(0, 4),
+             .map_name = map,
+             .steps_per_second = kStepsPerSecond,
+             .checkpoint_steps = kCheckpointSteps,
+             .world_bytes = 16'000,
+             .started_unix_ms = scheduler.unix_ms()} {
+  advance();
+}
+
+std::shared_ptr<link::RoomFeed> FakeRoom::open_feed(os::Loop& loop) {
+  return std::make_shared<Feed>(*this, loop);
+}
+
+void FakeRoom::advance() {
+  sim::SeededRandom& random = scheduler_.random;
+  StepRecord next{.step = Step(log_.size()), .messages = MessageDigest{random()}};
+  next.chain_before = log_.empty() ? first_chain(start_.seed, start_.config) : log_.back().chain;
+  for (uint64_t count = log_.empty() ? 0 : random.below(4); count > 0; --count) {
+    append_action(next.actions, {.kind = 1, .client = 1, .data = random.bytes(random.below(60))});
+  }
+  next.chain = next_chain(next.chain_before, next.step, next.actions);
+  if (!unhashed_.contains(next.step)) next.hash = StateHash{random()};
+  log_.push_back(std::move(next));
+  next_step_ = scheduler_.after(1000ms / kStepsPerSecond, [this] { advance(); });
+}
+
+MarkId FakeRoom::press() {
+  const link::Press press{.mark = scheduler_.random.id<MarkId>(),
+                          .client = 1,
+                          .step = step() - scheduler_.random.below(3),
+                          .note = "something broke"};
+  unanswered_[press.mark] = press;
+  return press.mark;
+}
+
+void FakeRoom::end(link::RoomState::Phase phase) {
+  phase_ = phase;
+  next_step_ = {};
+}
+
+bool FakeRoom::flawless(StepRange steps) const {
+  const auto any_in = [&](const std::set<Step>& flawed) {
+    return flawed.lower_bound(steps.first) != flawed.upper_bound(steps.last);
+  };
+  return !any_in(lost_) && !any_in(unhashed_);
+}
+
+std::vector<format::Object> FakeRoom::checkpoint(Step step) const {
+  const uint64_t era = step.number() / (3 * kRememberedSteps);
+  return {format::Object(bytes_named(fmt::format("{} at {}", start_.session, step), 2'000)),
+          format::Object(bytes_named(fmt::format("{} in {}", start_.session, era), 4'000)),
+          format::Object(bytes_named(start_.map_name, 10'000))};
+}
+
+}  // namespace tickrec::simulation

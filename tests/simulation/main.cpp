@@ -1,0 +1,39 @@
+// tickrec-simulate: runs seeds of the simulation, and names those that break a rule.
+#include <CLI/CLI.hpp>
+
+#include "base/log.hpp"
+#include "simulation/scenario.hpp"
+
+int main(int argc, char** argv) {
+  using namespace tickrec;
+  uint64_t first = 1;
+  uint64_t count = 1;
+  bool large = false;
+  bool trace = false;
+  CLI::App app("Runs the production services under seeded faults.");
+  app.footer(
+      "Example:\n  seq 0 100 9999 | xargs -P \"$(nproc)\" -I{} tickrec-simulate {} --count 100");
+  app.add_option("SEED", first, "The first seed");
+  app.add_option("--count", count, "How many seeds");
+  app.add_flag("--large", large, "1,000 recorders");
+  app.add_flag("--trace", trace, "Print every service's log, and each fault");
+  CLI11_PARSE(app, argc, argv);
+  log::set_level(trace ? log::Level::kDebug : log::Level::kOff);
+  log::set_sink([](std::string_view line) { fmt::print("{} {}\n", sim::running_now(), line); });
+
+  uint64_t failed = 0;
+  for (uint64_t seed = first; seed < first + count; ++seed) {
+    const auto verdict =
+        (large ? simulation::run_large_studio : simulation::run_small_studio)(seed);
+    for (const std::string& violation : verdict.violations)
+      fmt::print("seed {} {}\n", seed, violation);
+    if (trace) {
+      for (const auto& [situation, times] : verdict.reached)
+        fmt::print("{:6} {}\n", times, situation);
+    }
+    std::fflush(stdout);
+    failed += verdict.violations.empty() ? 0 : 1;
+  }
+  fmt::print("{} passed, {} failed\n", count - failed, failed);
+  return failed == 0 ? 0 : 1;
+}

@@ -1,0 +1,184 @@
+#include "simulation/saboteur.hpp"
+
+#include "base/log.hpp"
+
+namespace tickrec::simulation {
+
+using namespace std::chrono_literals;
+
+void Saboteur::unsettle_network() {
+  sim::Universe& universe = studio_.universe;
+  constexpr std::array kChances{0.0, 0.0, 0.01, 0.08};
+  universe.wires.loss = any(kChances);
+  universe.wires.repeats = any(kChances);
+  universe.wires.lateness = any(kChances);
+}
+
+void Saboteur::strike() {
+  static constexpr std::array<Fault, 13> kFaults{
+      {{"crash", &Saboteur::crash},
+       {"pause", &Saboteur::pause},
+       {"power loss", &Saboteur::lose_power},
+       {"power loss everywhere", &Saboteur::lose_all_power},
+       {"partition", &Saboteur::isolate},
+       {"one-way partition", &Saboteur::cut_one_way},
+       {"destroyed machine", &Saboteur::destroy},
+       {"old disk", &Saboteur::roll_back},
+       {"damaged bytes", &Saboteur::damage},
+       {"failed sync", &Saboteur::fail_sync},
+       {"full disk", &Saboteur::fill_disk},
+       {"empty gateway", &Saboteur::wipe_gateway},
+       {"no gateways", &Saboteur::stop_all_gateways}}};
+  // The first few have many more targets than the rest, so they are drawn more often.
+  sim::SeededRandom& random = studio_.universe.random();
+  const Fault& fault = kFaults[random.below(random.chance(0.4) ? 3 : kFaults.size())];
+  log::info("FAULT", "kind", fault.name);
+  referee_.reach(fmt::format("fault: {}", fault.name));
+  (this->*fault.cause)();
+}
+
+void Saboteur::end_faults() {
+  // By index, since an undo may add another.
+  for (size_t index = 0; index < undos_.size(); ++index) {
+    if (const auto action = std::exchange(undos_[index].action, nullptr)) action();
+  }
+  undos_.clear();
+  victims_.clear();
+  sim::Wires& wires = studio_.universe.wires;
+  wires.heal();
+  wires.loss = wires.repeats = wires.lateness = 0;
+}
+
+void Saboteur::later(std::function<void()> undo) {
+  sim::Universe& universe = studio_.universe;
+  Undo& entry = undos_.emplace_back(Undo{std::move(undo)});
+  const os::Duration delay = universe.random().up_to(universe.random().chance(0.5) ? 2s : 40s);
+  entry.timer =
+      universe.scheduler.after(delay, [&entry] { std::exchange(entry.action, nullptr)(); });
+}
+
+Node& Saboteur::any_node() {
+  switch (studio_.universe.random().below(4)) {
+    case 0:
+      return any(studio_.gateways);
+    case 1:
+      return any(studio_.rooms).node;
+    default:
+      return any(studio_.recorders);
+  }
+}
+
+std::string Saboteur::victim() {
+  if (victims_.size() < 2) victims_.push_back(any(studio_.recorder_machines));
+  log::info("VICTIM", "machine", victims_.back());
+  return victims_.back();
+}
+
+void Saboteur::kill_for_a_while(Node& node) {
+  log::info("KILLED", "machine", node.machine);
+  node.process.reset();
+  later([this, &node] {
+    if (!node.process) studio_.start(node);
+  });
+}
+
+void Saboteur::take_down(const std::string& machine,
+                         const std::function<void(sim::Storage&)>& to_disk) {
+  for (Node& node : studio_.recorders) {
+    if (node.machine == machine) kill_for_a_while(node);
+  }
+  to_disk(studio_.universe.storage(machine));
+}
+
+void Saboteur::crash() {
+  Node& node = any_node();
+  if (node.role == protocol::Role::kRoom)
+    return studio_.start(node);  // A room restarts its uplink at once.
+  kill_for_a_while(node);
+}
+
+void Saboteur::pause() {
+  Node& node = any_node();
+  if (!node.process) return;
+  log::info("PAUSED", "machine", node.machine);
+  node.process->pause();
+  later([&node] {
+    if (node.process) node.process->resume();
+  });
+}
+
+void Saboteur::lose_power() {
+  take_down(any(studio_.recorder_machines),
+            [this](sim::Storage& disk) { disk.lose_power(studio_.universe.random()); });
+}
+
+void Saboteur::lose_all_power() {
+  for (const std::string& machine : studio_.recorder_machines) {
+    take_down(machine, [this](sim::Storage& disk) { disk.lose_power(studio_.universe.random()); });
+  }
+}
+
+void Saboteur::isolate() {
+  const std::string machine = any_node().machine;
+  log::info("ISOLATED", "machine", machine);
+  studio_.universe.wires.isolate(machine);
+  later([this, machine] { studio_.universe.wires.rejoin(machine); });
+}
+
+void Saboteur::cut_one_way() {
+  const std::string from = any_node().machine;
+  for (int count = 0; count < 4; ++count) studio_.universe.wires.cut(from, any_node().machine);
+  log::info("CUT", "from", from);
+  later([this] { studio_.universe.wires.heal(); });
+}
+
+void Saboteur::destroy() {
+  const std::string machine = victim();
+  referee_.on_harm(machine, false);
+  take_down(machine, [](sim::Storage& disk) { disk = {}; });
+}
+
+void Saboteur::roll_back() {
+  const std::string machine = victim();
+  later([this, machine, old = studio_.universe.storage(machine).copy()] {
+    referee_.on_harm(machine, false);
+    take_down(machine, [&](sim::Storage& disk) {
+      disk.names = old.names;
+      disk.durable_names = old.durable_names;
+    });
+  });
+}
+
+void Saboteur::damage() {
+  const std::string machine = victim();
+  referee_.on_harm(machine, true);
+  for (int count = 0; count < 8; ++count) {
+    studio_.universe.storage(machine).damage(studio_.universe.random());
+  }
+  // A scrub takes hours to come round, and a round lasts minutes. A restart checks everything.
+  later([this, machine] { take_down(machine, [](sim::Storage&) {}); });
+}
+
+void Saboteur::fail_sync() {
+  sim::Storage& disk = studio_.universe.storage(any(studio_.recorder_machines));
+  disk.syncs_to_fail = 1;
+  later([&disk] { disk.syncs_to_fail = 0; });
+}
+
+void Saboteur::fill_disk() {
+  sim::Storage& disk = studio_.universe.storage(any(studio_.recorder_machines));
+  disk.capacity_bytes = disk.used_bytes();
+  later([&disk] { disk.capacity_bytes = sim::Storage().capacity_bytes; });
+}
+
+void Saboteur::wipe_gateway() {
+  Node& gateway = any(studio_.gateways);
+  kill_for_a_while(gateway);
+  studio_.universe.storage(gateway.machine) = {};
+}
+
+void Saboteur::stop_all_gateways() {
+  for (Node& gateway : studio_.gateways) kill_for_a_while(gateway);
+}
+
+}  // namespace tickrec::simulation

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "simulation/referee.hpp"
+
+namespace tickrec::simulation {
+
+// Causes faults. Between two calls of end_faults() it harms the data of at most two machines, which
+// is what three copies are promised to survive. All other faults are unlimited.
+class Saboteur {
+ public:
+  Saboteur(Studio& studio, Referee& referee) : studio_(studio), referee_(referee) {}
+
+  void unsettle_network();
+  void strike();
+  void end_faults();
+
+ private:
+  struct Fault {
+    const char* name;
+    void (Saboteur::*cause)();
+  };
+
+  void crash();
+  void pause();
+  void lose_power();
+  void lose_all_power();
+  void isolate();
+  void cut_one_way();
+  void destroy();
+  void roll_back();
+  void damage();
+  void fail_sync();
+  void fill_disk();
+  void wipe_gateway();
+  void stop_all_gateways();
+
+  template <typename List>
+  auto& any(List& list) {
+    return list[studio_.universe.random().below(list.size())];
+  }
+  Node& any_node();
+  // A machine whose data may be harmed in this round.
+  std::string victim();
+  // Kills a machine's recorders, does `to_disk`, and starts them later.
+  void take_down(const std::string& machine, const std::function<void(sim::Storage&)>& to_disk);
+  void kill_for_a_while(Node& node);
+  void later(std::function<void()> undo);
+
+  Studio& studio_;
+  Referee& referee_;
+  std::vector<std::string> victims_;
+  struct Undo {
+    std::function<void()> action;
+    os::Timer timer;
+  };
+  std::deque<Undo> undos_;
+};
+
+}  // namespace tickrec::simulation

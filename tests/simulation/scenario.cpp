@@ -1,0 +1,144 @@
+#include "simulation/scenario.hpp"
+
+#include "base/log.hpp"
+#include "simulation/engineer.hpp"
+#include "simulation/saboteur.hpp"
+
+namespace tickrec::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using Phase = link::RoomState::Phase;
+
+constexpr auto kRepairTime = 60s;
+
+struct Pace {
+  int rounds;
+  os::Duration between_events;
+  bool fills_disks;
+};
+
+class Scenario {
+ public:
+  Scenario(uint64_t seed, const std::function<Shape(sim::SeededRandom&)>& shape, Pace pace)
+      : universe_(seed), pace_(pace), studio_(universe_, shape(random_)) {}
+
+  Verdict run() {
+    universe_.run_for(3s);
+    for (const auto& [address, options] : studio_.recorder_options) {
+      for (int count = 0; pace_.fills_disks && count < 10; ++count) {
+        engineer_.start_filling(address, options.budget_bytes / 14);
+      }
+    }
+    while (live_.size() < studio_.shape.rooms) live_.push_back(&open_room());
+    for (int round = 0; round < pace_.rounds && referee_.verdict.violations.empty(); ++round) {
+      saboteur_.unsettle_network();
+      const os::Time end = universe_.now() + 20s + random_.up_to(40s);
+      while (universe_.now() < end) {
+        // Events often come in the middle of the last one's work.
+        universe_.run_for(random_.up_to(random_.chance(0.4) ? 12ms : 2 * pace_.between_events));
+        studio_.restart_failed();
+        act();
+      }
+      calm_down();
+      audit();
+    }
+    return referee_.verdict;
+  }
+
+ private:
+  Room& open_room() {
+    return studio_.open_room([this](const auto& room, const auto& press, const auto& answer) {
+      referee_.on_answer(room, press, answer);
+      if (referee_.promises.contains(press.mark)) engineer_.start_rerun(press.mark);
+    });
+  }
+
+  void act() {
+    Room*& room = live_[random_.below(live_.size())];
+    const uint64_t draw = random_.below(100);
+    if (draw < 35) return press(*room);
+    if (draw < 60) return saboteur_.strike();
+    if (draw < 75) return fill_a_disk();
+    if (draw < 85) return with_a_mark(&Engineer::start_rerun);
+    if (draw < 95) return with_a_mark(&Engineer::start_release);
+    if (draw < 96) return room->game->lose_next_record();
+    if (draw < 97) return room->game->leave_next_step_unhashed();
+    press(*room);
+    room->game->end(random_.chance(0.5) ? Phase::kExited : Phase::kCrashed);
+    room = &open_room();
+  }
+
+  static void press(Room& room) {
+    log::info("PRESS", "mark", room.game->press(), "machine", room.node.machine);
+    Studio::wake_uplink(room);
+  }
+
+  void fill_a_disk() {
+    const auto& recorders = studio_.recorder_options;
+    const auto& [address, options] = *std::next(recorders.begin(), random_.below(recorders.size()));
+    engineer_.start_filling(address, options.budget_bytes / 6);
+  }
+
+  void with_a_mark(void (Engineer::*start)(const MarkId&)) {
+    const auto& promises = referee_.promises;
+    if (promises.empty()) return;
+    (engineer_.*start)(std::next(promises.begin(), random_.below(promises.size()))->first);
+  }
+
+  void calm_down() {
+    log::info("CALM");
+    saboteur_.end_faults();
+    for (auto waited = 0s; waited < kRepairTime; waited += 1s) {
+      studio_.restart_failed();
+      universe_.run_for(1s);
+    }
+  }
+
+  void audit() {
+    log::info("AUDIT");
+    for (const Room& room : studio_.rooms) {
+      for (const auto& [mark, press] : room.game->unanswered()) {
+        referee_.require(false, "the press of mark {} was never answered", mark);
+      }
+      if (const auto& failure = room.node.process->failure()) {
+        referee_.require(false, "an uplink failed: {}", failure->what());
+      }
+    }
+    engineer_.audit();
+    referee_.check_budgets();
+  }
+
+  sim::Universe universe_;
+  sim::SeededRandom& random_ = universe_.random();
+  const Pace pace_;
+  Studio studio_;
+  Referee referee_{studio_};
+  Engineer engineer_{studio_, referee_};
+  Saboteur saboteur_{studio_, referee_};
+  std::vector<Room*> live_;
+};
+
+}  // namespace
+
+Verdict run_small_studio(uint64_t seed) {
+  const auto shape = [](sim::SeededRandom& random) {
+    constexpr std::array kZones{0U, 0U, 2U, 3U};
+    return Shape{.recorder_machines = 5 + static_cast<unsigned>(random.below(3)),
+                 .doubled_machines = static_cast<unsigned>(random.below(2)),
+                 .zones = kZones[random.below(kZones.size())],
+                 .gateways = 1 + static_cast<unsigned>(random.below(3)),
+                 .rooms = 1 + static_cast<unsigned>(random.below(3)),
+                 .mark_share = random.chance(0.2) ? 0.08 : 0.5};
+  };
+  return Scenario(seed, shape, {.rounds = 2, .between_events = 1200ms, .fills_disks = true}).run();
+}
+
+Verdict run_large_studio(uint64_t seed) {
+  const auto shape = [](sim::SeededRandom&) {
+    return Shape{.recorder_machines = 1000, .zones = 3, .gateways = 3, .rooms = 200};
+  };
+  return Scenario(seed, shape, {.rounds = 1, .between_events = 400ms, .fills_disks = false}).run();
+}
+
+}  // namespace tickrec::simulation

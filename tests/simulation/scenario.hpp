@@ -1,0 +1,14 @@
+#pragma once
+
+#include "simulation/referee.hpp"
+
+namespace tickrec::simulation {
+
+// A small studio whose shape, work and faults all follow from the seed: two rounds of faults, each
+// followed by a calm minute and an audit.
+Verdict run_small_studio(uint64_t seed);
+
+// The same with 1,000 recorders.
+Verdict run_large_studio(uint64_t seed);
+
+}  // namespace tickrec::simulation

@@ -1,0 +1,42 @@
+#include "simulation/scenario.hpp"
+
+#include <gmock/gmock.h>
+
+#include "base/log.hpp"
+
+namespace tickrec::simulation {
+namespace {
+
+using testing::IsEmpty;
+
+struct Simulation : testing::Test {
+  Simulation() { log::set_level(log::Level::kOff); }
+};
+
+TEST_F(Simulation, TheFirstSeedsKeepEveryRuleAndReachTheRareCases) {
+  std::map<std::string, uint64_t> reached;
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    const Verdict verdict = run_small_studio(seed);
+    EXPECT_THAT(verdict.violations, IsEmpty()) << "see: tickrec-simulate --trace " << seed;
+    for (const auto& [situation, times] : verdict.reached) reached[situation] += times;
+  }
+  for (const char* situation :
+       {"saved", "re-run", "released", "evicted", "refused: share_full", "shortened: gap",
+        "shortened: unhashed", "a hold was repaired", "a spare copy was dropped"}) {
+    EXPECT_GT(reached[situation], 0) << situation;
+  }
+}
+
+TEST_F(Simulation, ASeedRepeatsExactly) {
+  EXPECT_EQ(run_small_studio(7).fingerprint, run_small_studio(7).fingerprint);
+  EXPECT_NE(run_small_studio(7).fingerprint, run_small_studio(8).fingerprint);
+}
+
+TEST_F(Simulation, AThousandRecordersKeepEveryRule) {
+  const Verdict verdict = run_large_studio(1);
+  EXPECT_THAT(verdict.violations, IsEmpty());
+  EXPECT_GT(verdict.reached.at("re-run"), 0);
+}
+
+}  // namespace
+}  // namespace tickrec::simulation

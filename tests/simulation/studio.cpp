@@ -1,0 +1,105 @@
+#include "simulation/studio.hpp"
+
+#include "gateway/gateway.hpp"
+
+namespace tickrec::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+format::PackedBuild the_build() {
+  const Bytes manifest = bytes_named("manifest", 100);
+  return {format::object_id(manifest), "", {manifest, bytes_named("library", 5'000)}};
+}
+
+}  // namespace
+
+Studio::Studio(sim::Universe& in, const Shape& wanted) : universe(in), shape(wanted) {
+  for (unsigned number = 0; number < shape.gateways; ++number) {
+    const std::string machine = fmt::format("gateway{}", number);
+    gateway_addresses.push_back(machine + ":7400");
+    gateways.push_back(
+        {machine, [this, number](sim::Process& process) {
+           const gateway::GatewayOptions options{
+               .listen = gateway_addresses[number], .peers = gateway_addresses, .data = "/gateway"};
+           process.start<gateway::Gateway>(process.host(), options, process.gatekeeper());
+         }});
+  }
+  for (unsigned number = 0; number < shape.recorder_machines; ++number) {
+    recorder_machines.push_back(fmt::format("disk{}", number));
+    add_recorder(number, 7410);
+    if (number < shape.doubled_machines) add_recorder(number, 7412);
+  }
+  for (Node& node : gateways) start(node);
+  for (Node& node : recorders) start(node);
+}
+
+void Studio::add_recorder(unsigned machine_number, unsigned port) {
+  const std::string& machine = recorder_machines[machine_number];
+  const recorder::RecorderOptions options{
+      .listen = fmt::format("{}:{}", machine, port),
+      .machine = machine,
+      .zone = shape.zones > 0 ? fmt::format("zone{}", machine_number % shape.zones) : "",
+      .gateways = gateway_addresses,
+      .data = fmt::format("/recorder{}", port),
+      .budget_bytes = shape.budget_bytes,
+      .mark_share = shape.mark_share};
+  recorder_options[options.listen] = options;
+  recorders.push_back({machine, [options](sim::Process& process) {
+                         process.start<recorder::Recorder>(process.host(), options,
+                                                           process.gatekeeper());
+                       }});
+}
+
+void Studio::start(Node& node) {
+  node.process.reset();
+  node.process = std::make_unique<sim::Process>(universe, node.machine, node.role);
+  node.process->calendar_error = std::chrono::seconds(universe.random().below(20'000)) - 10'000s;
+  node.boot(*node.process);
+}
+
+void Studio::restart_failed() {
+  for (Node& node : recorders) {
+    if (node.process && node.process->failure()) start(node);
+  }
+}
+
+uplink::UplinkOptions Studio::uplink_options(const std::string& machine) const {
+  // Shorter than the defaults, so that a few minutes see many bases and every follow-up.
+  return {.gateways = gateway_addresses,
+          .machine = machine,
+          .cache = "/cache",
+          .base_interval_s = 15,
+          .window_s = 8,
+          .aftermath_s = 3,
+          .lead_up_s = 30,
+          .spool_slots = 1 << 12};
+}
+
+Room& Studio::open_room(const OnAnswer& on_answer) {
+  const std::string machine = fmt::format("rooms{}", rooms.size() % shape.rooms);
+  const SessionId session = protocol::new_session_id(machine, universe.random());
+  const std::string map = fmt::format("map{}", universe.random().below(1 + shape.rooms / 2));
+  Room& room = rooms.emplace_back();
+  room.game = std::make_unique<FakeRoom>(universe.scheduler, session, map);
+  room.game->on_answer = std::bind_front(on_answer, std::cref(*room.game));
+  room.node = {machine,
+               [this, &room](sim::Process& process) {
+                 os::Host& host = process.host();
+                 using Feed = std::shared_ptr<link::RoomFeed>;
+                 const Feed& feed = process.start<Feed>(room.game->open_feed(host.loop));
+                 const auto spool = host.disk.open("/spool/" + room.game->start().session.hex(),
+                                                   os::Disk::IfMissing::kCreate);
+                 room.uplink = &process.start<uplink::Uplink>(
+                     host, uplink_options(room.node.machine), *feed, spool, the_build);
+               },
+               protocol::Role::kRoom};
+  start(room.node);
+  return room;
+}
+
+void Studio::wake_uplink(Room& room) {
+  if (room.node.process) room.node.process->host().loop.post([&room] { room.uplink->poll(); });
+}
+
+}  // namespace tickrec::simulation

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+
+#include "recorder/recorder.hpp"
+#include "sim/universe.hpp"
+#include "simulation/fake_room.hpp"
+#include "uplink/uplink.hpp"
+
+namespace tickrec::simulation {
+
+struct Shape {
+  unsigned recorder_machines = 6;
+  unsigned doubled_machines = 1;  // These run two recorders, which must count as one.
+  unsigned zones = 0;
+  unsigned gateways = 2;
+  unsigned rooms = 2;
+  uint64_t budget_bytes = 1'000'000;
+  double mark_share = 0.5;
+};
+
+// One process of the product, which can be killed and started again.
+struct Node {
+  std::string machine;
+  std::function<void(sim::Process&)> boot;
+  protocol::Role role = protocol::Role::kServer;
+  std::unique_ptr<sim::Process> process;
+};
+
+struct Room {
+  std::unique_ptr<FakeRoom> game;
+  Node node;
+  uplink::Uplink* uplink = nullptr;  // While the node has a process.
+};
+
+// The production recorders, gateways and uplinks, on simulated machines.
+class Studio {
+ public:
+  using OnAnswer = std::function<void(const FakeRoom&, const link::Press&, const link::Answer&)>;
+
+  Studio(sim::Universe& universe, const Shape& shape);
+
+  void start(Node& node);
+  // Restarts what has stopped by itself, as a service manager would.
+  void restart_failed();
+  Room& open_room(const OnAnswer& on_answer);
+  // Tells the room's uplink that a press is waiting, or that the room has ended.
+  static void wake_uplink(Room& room);
+
+  const recorder::RecorderOptions& recorder_at(const os::Address& address) const {
+    return recorder_options.at(address);
+  }
+
+  sim::Universe& universe;
+  const Shape shape;
+  std::vector<os::Address> gateway_addresses;
+  std::map<os::Address, recorder::RecorderOptions> recorder_options;
+  std::vector<std::string> recorder_machines;
+  std::deque<Node> recorders;
+  std::deque<Node> gateways;
+  std::deque<Room> rooms;
+
+ private:
+  void add_recorder(unsigned machine_number, unsigned port);
+  uplink::UplinkOptions uplink_options(const std::string& machine) const;
+};
+
+}  // namespace tickrec::simulation
