@@ -5,11 +5,11 @@ namespace tickrec::cli {
 namespace {
 
 struct Player {
-  uint64_t memory_bytes = 0;
+  std::optional<uint64_t> memory_bytes;
   bool debuggable = false;
 
   void declare(Arguments& arguments) {
-    arguments.required("MEMORY", memory_bytes, "The limit of its address space, in bytes");
+    arguments.optional("--sandbox", memory_bytes, "Confine it, to this many bytes of addresses");
     arguments.flag("--debuggable", debuggable, "Let the parent's debugger attach");
   }
 

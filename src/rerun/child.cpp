@@ -161,19 +161,21 @@ class Child {
 
 }  // namespace
 
-void run_child(uint64_t memory_bytes, bool debuggable) {
+void run_child(std::optional<uint64_t> memory_bytes, bool debuggable) {
   prctl(PR_SET_NAME, "tickrec-player");
   prctl(PR_SET_PDEATHSIG, SIGKILL);  // A game that loops never finds the channel closed.
   if (debuggable) prctl(PR_SET_PTRACER, getppid());
   Child child;
   try {
     try {
-      enter_sandbox({library_path(), "/proc/self/pagemap"}, memory_bytes);
+      if (memory_bytes) enter_sandbox({library_path(), "/proc/self/pagemap"}, *memory_bytes);
       child.serve();
     } catch (const Error& error) {
       child.report(error.cause(), error.what());
     } catch (const std::bad_alloc&) {
       child.report(Cause::kSystem, "the game's process reached its memory limit");
+    } catch (const std::exception& error) {
+      child.report(Cause::kInternal, error.what());
     }
   } catch (const Channel::Closed&) {
     _exit(0);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 // The process in which a re-run's game runs: `tickrec player`, which Player starts.
 namespace tickrec::rerun {
@@ -14,7 +15,8 @@ enum ChildFd : int {
   kOriginalWorldFd,
 };
 
-// Enters the sandbox, and carries out orders (player.proto) until the channel closes.
-[[noreturn]] void run_child(uint64_t memory_bytes, bool debuggable);
+// Carries out orders (player.proto) until the channel closes. Given a memory limit, it first enters
+// the sandbox.
+[[noreturn]] void run_child(std::optional<uint64_t> memory_bytes, bool debuggable);
 
 }  // namespace tickrec::rerun

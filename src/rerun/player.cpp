@@ -44,16 +44,18 @@ Player::Player(const PlayerOptions& options, uint64_t world_bytes, const Player*
 
   const Fd nothing(open("/dev/null", O_RDWR | O_CLOEXEC), "open /dev/null");
   const int output = options.show_output ? STDERR_FILENO : nothing.get();
-  ProcessOptions child{
-      .arguments = {"/proc/self/exe", "player", std::to_string(memory_limit(world_bytes))},
-      .inherit_environment = false,
-      .fds = {{STDIN_FILENO, nothing.get()},
-              {STDOUT_FILENO, output},
-              {STDERR_FILENO, output},
-              {kChannelFd, child_end.get()},
-              {kLibraryFd, library_.get()},
-              {kWorldFd, world_.fd()}},
-      .own_session = options.debuggable};
+  ProcessOptions child{.arguments = {"/proc/self/exe", "player"},
+                       .environment = options.environment,
+                       .inherit_environment = false,
+                       .fds = {{STDIN_FILENO, nothing.get()},
+                               {STDOUT_FILENO, output},
+                               {STDERR_FILENO, output},
+                               {kChannelFd, child_end.get()},
+                               {kLibraryFd, library_.get()},
+                               {kWorldFd, world_.fd()}},
+                       .own_session = options.debuggable};
+  if (options.sandboxed)
+    child.arguments.push_back(fmt::format("--sandbox={}", memory_limit(world_bytes)));
   if (options.debuggable) child.arguments.emplace_back("--debuggable");
   Fd original_library, original_world;
   if (original != nullptr) {

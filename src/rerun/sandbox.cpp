@@ -9,6 +9,7 @@
 #include <ucontext.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <memory>
@@ -41,13 +42,9 @@ struct OpenedFile {
 };
 std::vector<OpenedFile> opened_files;  // Read by the signal handler.
 
-long open_in_place_of_kernel(const char* path) {
-  for (const OpenedFile& file : opened_files) {
-    if (file.path != path) continue;
-    lseek(file.fd, 0, SEEK_SET);
-    return dup(file.fd);
-  }
-  return -EACCES;
+int opened_as(const char* path) {
+  const auto found = std::ranges::find(opened_files, std::string_view(path), &OpenedFile::path);
+  return found == opened_files.end() ? -1 : found->fd;
 }
 
 // A filter cannot read a path, yet the dynamic loader must open the build by one. So the two calls
@@ -56,13 +53,14 @@ long open_in_place_of_kernel(const char* path) {
 void answer_trapped_call(int /*signal*/, siginfo_t* info, void* context) {
   greg_t* registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
   const auto* path = reinterpret_cast<const char*>(registers[REG_RSI]);
-  if (info->si_syscall == SYS_openat) {
-    registers[REG_RAX] = open_in_place_of_kernel(path);
-  } else if (*path == '\0' && syscall(SYS_fstat, registers[REG_RDI], registers[REG_RDX]) == 0) {
-    registers[REG_RAX] = 0;
-  } else {
-    registers[REG_RAX] = -EACCES;
+  const long fd = *path == '\0' ? registers[REG_RDI] : opened_as(path);
+  long result = -1;
+  if (info->si_syscall == SYS_newfstatat) {
+    result = syscall(SYS_fstat, fd, registers[REG_RDX]);
+  } else if (*path != '\0' && syscall(SYS_lseek, fd, 0, SEEK_SET) == 0) {
+    result = syscall(SYS_dup, fd);
   }
+  registers[REG_RAX] = result >= 0 ? result : -EACCES;
 }
 
 void limit(int resource, uint64_t value) {
