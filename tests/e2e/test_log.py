@@ -1,0 +1,104 @@
+"""What is recorded is what is re-run, from any checkpoint, and a log that is wrong is refused."""
+import json
+import re
+import subprocess
+
+import pytest
+
+from harness import BIN, BUILD, REFUSED, clean_environment, run
+from recordings import expect_exact, session_of, wait_until_kept
+
+INPUT, JOIN, LEAVE = range(3)
+
+
+def record(cluster, *arguments, program="synthetic-room"):
+    room = cluster.spawn(program, "--unpaced", "--players", 4, *arguments)
+    assert room.wait() == 0
+    wait_until_kept(cluster, session_of(room), room.events("ended")[0]["step"])
+    return room
+
+
+def keep_diary(cluster, steps, actions):
+    room = cluster.spawn("diary-room", BUILD / "tests/log/diary.so", steps, *actions)
+    assert room.wait() == 0
+    return room.events()[0]
+
+
+def read_diary(cluster, mark):
+    assert cluster.json("rerun", mark)["verdict"] == "identical"
+    return cluster.json("inspect", mark, "diary")["value"].split()
+
+
+def test_every_checkpoint_agrees_with_a_rerun_from_step_0(shared_cluster):
+    room = record(shared_cluster, "--steps", 4000, "--lead-steps", 100, "--mark", "700,2500,4000")
+    session = session_of(room)
+    whole = expect_exact(shared_cluster, room, session, "--from", 0, "--to", 4000)
+    assert whole["checkpoint_step"] == 0
+
+    checkpoints = [4001]
+    while checkpoints[-1] > 0:
+        report = expect_exact(shared_cluster, room, session, "--from", checkpoints[-1] - 1,
+                              "--to", 4000)
+        checkpoints.append(report["checkpoint_step"])
+    assert len(checkpoints) > 3, "there are bases and shortcuts besides step 0"
+
+
+def test_a_mark_one_step_after_a_checkpoint_keeps_its_whole_lead_up(shared_cluster):
+    room = record(shared_cluster, "--steps", 1801, "--checkpoint-steps", 60, "--mark", 1801)
+    answer = room.events("answer")[0]
+    assert (answer["first_step"], answer["last_step"], answer["shortened"]) == (901, 1801, None)
+    report = expect_exact(shared_cluster, room, answer["mark"])
+    assert (report["first_step"], report["last_step"]) == (901, 1801)
+
+
+def test_equal_inputs_in_one_step_all_replay(shared_cluster):
+    actions = [f"35:{INPUT}:A", f"35:{INPUT}:A", f"35:{INPUT}:B"]
+    assert read_diary(shared_cluster, keep_diary(shared_cluster, 40, actions)["mark"]) == actions
+
+
+def test_a_join_and_a_leave_on_a_checkpoints_step_replay_once(shared_cluster):
+    actions = [f"{step}:{kind}:ann" for step in (30, 31, 40) for kind in (JOIN, LEAVE)]
+    mark = keep_diary(shared_cluster, 40, actions)["mark"]
+    assert shared_cluster.json("rerun", mark)["checkpoint_step"] == 30
+    assert read_diary(shared_cluster, mark) == actions
+
+
+def test_a_lost_record_is_a_named_gap_and_later_marks_are_whole(shared_cluster):
+    room = record(shared_cluster, "--steps", 600, "--lose-log-at", 200, "--lead-steps", 150,
+                  "--mark", "300,600", program="synthetic-room-hooks")
+    across, later = sorted(room.events("answer"), key=lambda answer: answer["step"])
+    assert across["shortened"] and 200 < across["first_step"] <= 300
+    assert (later["first_step"], later["shortened"]) == (450, None)
+    expect_exact(shared_cluster, room, across["mark"])
+    expect_exact(shared_cluster, room, later["mark"])
+
+    refusal = shared_cluster.tickrec("rerun", session_of(room), "--from", 150, "--to", 250,
+                                     code=REFUSED)
+    assert "gap at step 200" in refusal.stderr
+
+
+@pytest.fixture(scope="module")
+def recording(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("recording")
+    run(BIN / "synthetic-room", "--folder", folder, "--unpaced", "--players", 4, "--steps", 100,
+        env=clean_environment(folder))
+    return next(folder.glob("*.tickrec"))
+
+
+def rerun_tampered(recording, how, step, code):
+    copy = recording.with_name(f"{how}-{step}.copy")
+    with open(copy, "wb") as out:
+        subprocess.run([BIN / "tamper-log", recording, how, str(step)], stdout=out, check=True)
+    return run(BIN / "tickrec", "rerun", copy, "--from", 0, "--to", 100, "--json", code=code,
+               env=clean_environment(recording.parent))
+
+
+def test_an_untouched_copy_of_a_folders_log_reruns(recording):
+    assert json.loads(rerun_tampered(recording, "keep", 45, 0).stdout)["verdict"] == "identical"
+
+
+@pytest.mark.parametrize("step", [30, 45, 59])
+@pytest.mark.parametrize("how", ["remove", "repeat", "swap"])
+def test_a_log_with_one_wrong_record_is_refused(recording, how, step):
+    refusal = rerun_tampered(recording, how, step, REFUSED)
+    assert re.search(r"(the log of|gap at) steps? \d", refusal.stderr)

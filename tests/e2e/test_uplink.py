@@ -1,0 +1,162 @@
+"""Rooms, uplinks, recorders and gateways fail, and recording and F8 go on."""
+import os
+import signal
+
+import pytest
+
+from harness import BIN, clean_environment, run, wait_until, Program
+from recordings import (expect_exact, holders_of, newest_step, session_of, wait_for_step,
+                        wait_until_kept)
+
+
+def play(cluster, *arguments, **environment):
+    return cluster.room("--players", 8, "--lead-steps", 60, *arguments, **environment)
+
+
+def expect_saved(cluster, room, answer):
+    assert answer.get("mark"), answer
+    assert len(set(answer["holders"])) >= 3
+    report = expect_exact(cluster, room, answer["mark"])
+    assert (report["first_step"], report["last_step"]) == (answer["first_step"],
+                                                           answer["last_step"])
+
+
+def expect_no_gap(cluster, room, last):
+    wait_until_kept(cluster, session_of(room), last)
+    wait_until(lambda: cluster.tickrec("rerun", session_of(room), "--from", 0, "--to", last,
+                                       code=None).returncode == 0, "the whole session re-runs")
+
+
+def kill_uplink(room):
+    pid = wait_until(room.children, "the room has an uplink")[0]
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: pid not in room.children(), "the room has noticed")
+
+
+def failure_mark(cluster, origin):
+    def listed():
+        return [mark for mark in cluster.json("marks")["marks"] if mark["origin"] == origin]
+    return wait_until(listed, f"a {origin} is marked")[0]
+
+
+def test_a_mark_reruns_after_its_room_and_two_holders_are_killed(cluster):
+    room = play(cluster, "--mark", 90)
+    answer = room.wait_for("answer")[0]
+    for program in [room, *holders_of(cluster, answer)[:2]]:
+        program.kill()
+    expect_saved(cluster, room, answer)
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["dies", "freezes"])
+def test_a_room_moves_on_when_a_recorder(cluster, fault):
+    room = play(cluster, "--steps", 210, "--mark", "30,120,210")
+    failed = holders_of(cluster, room.wait_for("answer")[0])[:2]
+    for recorder in failed:
+        recorder.signal(fault)
+    for answer in room.wait_for("answer", 3):
+        expect_saved(cluster, room, answer)
+    assert not set(holders_of(cluster, room.events("answer")[-1])) & set(failed)
+    expect_no_gap(cluster, room, 210)
+
+
+def test_a_press_stays_pending_until_three_recorders_are_back(make_cluster):
+    cluster = make_cluster(recorders=3)
+    room = play(cluster, "--mark", 60)
+    wait_for_step(room, 1)
+    cluster.recorders[0].kill()
+    pressed = max(newest_step(room), 60)
+    wait_for_step(room, pressed + 90)
+    assert not room.events("answer")
+    cluster.recorders[0].start()
+    expect_saved(cluster, room, room.wait_for("answer")[0])
+    expect_no_gap(cluster, room, pressed + 90)
+
+
+def test_an_uplink_that_keeps_crashing_loses_and_repeats_nothing(cluster):
+    presses = range(10, 241, 10)
+    room = play(cluster, "--mark", ",".join(map(str, presses)))
+    for step in presses[::3]:
+        wait_for_step(room, step)
+        kill_uplink(room)
+    answers = room.wait_for("answer", len(presses))
+    for answer in answers:
+        expect_saved(cluster, room, answer)
+    expect_no_gap(cluster, room, 240)
+    marks = {answer["mark"] for answer in answers}
+    wait_until(lambda: {mark["id"] for mark in cluster.json("marks")["marks"]} == marks,
+               "each press is listed as one mark")
+
+
+def test_a_press_on_the_last_step_is_saved_as_the_room_exits(cluster):
+    room = play(cluster, "--steps", 45, "--mark", 45)
+    assert room.wait() == 0
+    assert room.events("answer")[0]["step"] == 45
+    expect_saved(cluster, room, room.events("answer")[0])
+
+
+def test_a_crash_is_marked_and_its_rerun_crashes_in_the_same_step(cluster):
+    room = play(cluster, "--unpaced", "--crash-at", 100)
+    assert room.wait() < 0
+    mark = failure_mark(cluster, "crash")
+    assert (mark["step"], mark["signal"]) == (100, -room.wait())
+    assert "synthetic" in cluster.json("show", mark["id"])["backtrace"]
+    report = cluster.json("rerun", mark["id"])
+    assert report["original"]["stop"]["step"] == 100
+
+
+def test_a_hang_is_marked_and_its_rerun_hangs_in_the_same_step(cluster):
+    play(cluster, "--unpaced", "--hang-at", 100)
+    mark = failure_mark(cluster, "hang")
+    assert mark["step"] == 100
+    report = cluster.json("rerun", mark["id"], "--step-timeout", "3s")
+    assert report["original"]["stop"]["step"] == 100
+
+
+def test_rooms_start_and_save_marks_with_every_gateway_down(cluster):
+    running = play(cluster, "--steps", 150, "--mark", "1,150")
+    running.wait_for("answer")
+    for gateway in cluster.gateways:
+        gateway.kill()
+    from_cache = play(cluster, "--steps", 30, "--mark", 30)
+    from_settings = play(cluster, "--steps", 30, "--mark", 30,
+                         TICKREC_CACHE=str(cluster.folder / "empty"),
+                         TICKREC_RECORDERS=",".join(r.listen for r in cluster.recorders))
+    rooms = [running, from_cache, from_settings]
+    assert [room.wait() for room in rooms] == [0, 0, 0]
+    for gateway in cluster.gateways:
+        gateway.start()
+    cluster.wait_ready()
+    for room in rooms:
+        expect_saved(cluster, room, room.events("answer")[-1])
+
+
+def test_recorders_on_one_machine_count_once(make_cluster):
+    cluster = make_cluster(recorders=2)
+    twin = cluster.add("recorder", machine=cluster.recorders[0].name).start()
+    room = play(cluster, "--mark", 1,
+                TICKREC_RECORDERS=",".join(r.listen for r in [twin, *cluster.recorders]))
+    wait_for_step(room, 120)
+    assert not room.events("answer")
+    cluster.add("recorder").start()
+    expect_saved(cluster, room, room.wait_for("answer")[0])
+
+
+def test_a_room_records_to_a_folder_through_crashes_of_its_uplink(tmp_path):
+    env = clean_environment(tmp_path)
+    room = Program(tmp_path, "room", [BIN / "synthetic-room", "--folder", tmp_path / "new",
+                                      "--players", 8, "--mark", 100], env).start()
+    try:
+        for step in (20, 70, 100):
+            wait_for_step(room, step)
+            kill_uplink(room)
+        answer = room.wait_for("answer")[0]
+    finally:
+        room.kill()
+    file = tmp_path / "new" / f"{session_of(room)}.tickrec"
+    run(BIN / "tickrec", "rerun", file, "--mark", answer["mark"], env=env)
+    run(BIN / "tickrec", "rerun", file, "--from", 0, "--to", 100, env=env)
+
+
+def test_a_room_with_nowhere_to_record_says_what_to_do(tmp_path):
+    done = run(BIN / "synthetic-room", "--steps", 1, env=clean_environment(tmp_path), code=2)
+    assert "tickrec up" in done.stderr
