@@ -41,7 +41,8 @@ void tamper(const Bytes& file, std::string_view how, Step step) {
 }  // namespace tickrec::format
 
 int main(int /*argc*/, char** argv) try {
-  tickrec::format::tamper(tickrec::read_file(argv[1]), argv[2], tickrec::Step(std::stoull(argv[3])));
+  tickrec::format::tamper(tickrec::read_file(argv[1]), argv[2],
+                          tickrec::Step(std::stoull(argv[3])));
   return 0;
 } catch (const std::exception& error) {
   std::cerr << "tamper-log: " << error.what() << '\n';

@@ -1,0 +1,1 @@
+tickrec_program(log-bench SOURCES main.cpp LINKS tickrec_format)
