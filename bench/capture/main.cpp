@@ -12,7 +12,7 @@ using enum Pattern;
 
 constexpr double kLimitUs = 2000;
 
-constexpr std::array<Scenario, 14> kScenarios{{
+constexpr std::array<Scenario, 15> kScenarios{{
     {"reference", 40, kClustered, 5},
     {"hot-300", 40, kHot, 300},
     {"scattered-250", 40, kScattered, 250},
@@ -26,6 +26,7 @@ constexpr std::array<Scenario, 14> kScenarios{{
     {"4x-reference", 40, kClustered, 5, 4},
     {"4x-scattered-1500", 40, kScattered, 1500, 4},
     {"4x-in-phase", 40, kScattered, 1500, 4, true},
+    {"4x-beside-rerun", 40, kScattered, 1500, 4, false, 1, 1},
     {"4x-rewrite", 40, kRewrite, 5, 4},
 }};
 

@@ -1,6 +1,7 @@
 #include "trial.hpp"
 
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 
@@ -132,6 +133,7 @@ class Reports {
     pthread_barrier_t barrier;
     std::atomic<double> cpu_percent;
     std::atomic<uint64_t> checkpoints;
+    std::atomic<int> rooms_done;
   };
   Header& header() { return *reinterpret_cast<Header*>(memory_.bytes().data()); }
   std::span<Sample> control(int room) { return samples(room).first(control_steps_); }
@@ -169,6 +171,7 @@ void run_room(const Scenario& scenario, const Entrant& entrant, Reports& reports
   reports.header().cpu_percent += 100 * (recorded - control) / kStepTime / scenario.rooms;
   reports.header().checkpoints += contender->checkpoints();
   reports.start_together();
+  ++reports.header().rooms_done;
 }
 
 // Keeps this process to `count` of the cores that it may use, from number `first` among them.
@@ -224,18 +227,25 @@ Result summarise(Reports& reports, int rooms) {
 
 Result run_trial(const Scenario& scenario, const Entrant& entrant, int steps, int first_core) {
   Reports reports(scenario.rooms, steps);
-  std::vector<pid_t> rooms;
-  for (int room = 0; room < scenario.rooms; ++room) {
-    if (rooms.emplace_back(fork()) != 0) continue;
+  const auto start = [&](const auto& work) {
+    const pid_t pid = fork();
+    if (pid < 0) fail_errno("start a process");
+    if (pid > 0) return pid;
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
     pin(first_core, scenario.cores);
-    run_room(scenario, entrant, reports, room);
+    work();
     _exit(0);
+  };
+  for (int hog = 0; hog < scenario.hogs; ++hog) {
+    start([&] {
+      while (reports.header().rooms_done == 0) do_arithmetic();
+    });
   }
-  for (const pid_t room : rooms) {
-    int status = 0;
-    if (room < 0 || waitpid(room, &status, 0) < 0 || status != 0) {
-      fail(Cause::kSystem, "a room of {} with {} failed", scenario.name, entrant.name);
-    }
+  for (int room = 0; room < scenario.rooms; ++room) {
+    start([&] { run_room(scenario, entrant, reports, room); });
+  }
+  for (int status = 0; wait(&status) > 0;) {
+    if (status != 0) fail(Cause::kSystem, "a room of {} with {} failed", scenario.name, entrant.name);
   }
   return summarise(reports, scenario.rooms);
 }

@@ -20,6 +20,7 @@ struct Scenario {
   int rooms = 1;
   bool in_phase = false;  // Whether the rooms all step at the same instant.
   int cores = 1;
+  int hogs = 0;  // Processes that compute without pause on the same cores, as a re-run does.
 };
 
 // What recording added, over all of a scenario's rooms. Times are in microseconds.

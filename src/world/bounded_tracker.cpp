@@ -10,8 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kMaxTrackedBytes = 128 * limits::kMiB;
-
 // Costs are measured with warm caches, and a step meets cold ones.
 constexpr int kColdFactor = 2;
 constexpr Duration kLeastFaultCost = 2200ns;
@@ -28,7 +26,7 @@ constexpr size_t kBlocksPerProtect = 16;
 constexpr size_t kBlocksWorthSkipping = 4;
 
 // Before 6.12.11, moving a tracked view leaves stale protection behind.
-std::span<char> trackable_part(const Memory& memory) {
+std::span<char> trackable_part(const Memory& memory, size_t size) {
   utsname system{};
   std::array<int, 3> version{};
   uname(&system);
@@ -36,7 +34,7 @@ std::span<char> trackable_part(const Memory& memory) {
   if (version < std::array{6, 12, 11}) {
     fail(Cause::kSystem, "Linux {} is too old; use 6.12.11 or later", system.release);
   }
-  return memory.bytes().first(std::min(memory.bytes().size(), kMaxTrackedBytes));
+  return memory.bytes().first(size);
 }
 
 // Hashing an open page costs a third of a fault, so a block whose open pages are hot stays open.
@@ -46,9 +44,9 @@ bool stays_open(PageSet open, PageSet hot) {
 
 }  // namespace
 
-BoundedTracker::BoundedTracker(const Memory& memory)
-    : tracker_(trackable_part(memory)),
-      views_(memory, trackable_part(memory).size()),
+BoundedTracker::BoundedTracker(const Memory& memory, size_t size)
+    : tracker_(trackable_part(memory, size)),
+      views_(memory, size),
       alarm_(std::in_place, [this] { on_alarm(); }),
       alarm_thread_(std::this_thread::get_id()) {
   measure_costs();
@@ -104,7 +102,7 @@ void BoundedTracker::on_alarm() {
   if (!stepping_) return;
   spent_in_alarms_ = spent_in_alarms_.load() + kAlarmCost;
   const Duration cost = cost_so_far();
-  if (cost + fault_cost_ * FaultAlarm::kPeriod + swap_cost_ <= allowance_.load()) return;
+  if (cost + least_allowance() <= allowance_.load()) return;
 
   stepping_ = false;
   const Duration start = thread_cpu_time();

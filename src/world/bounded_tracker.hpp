@@ -14,12 +14,13 @@ namespace tickrec::world {
 // resumes once the steps are light again.
 class BoundedTracker {
  public:
-  // Throws kSystem, with the remedy, where tracking is not allowed.
-  explicit BoundedTracker(const Memory& memory);
+  // Covers the first `size` bytes. Throws kSystem, with the remedy, where tracking is not allowed.
+  BoundedTracker(const Memory& memory, size_t size);
   ~BoundedTracker();
 
-  // How many pages, from the first on, it covers. A larger view would take too long to swap out.
   size_t pages() const { return views_.bytes().size() / kPageBytes; }
+  // With less than this, it cannot keep its bound. It grows with the size.
+  Duration least_allowance() const { return fault_cost_ * FaultAlarm::kPeriod + swap_cost_; }
   uint64_t escapes() const { return escapes_; }
 
   void begin_step(Duration allowance);

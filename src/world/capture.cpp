@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kTinyWorldPages = 128;
 // More stale pages than this are left to the idle time, unless that has been too short.
 constexpr size_t kLightStepPages = 128;
+constexpr size_t kMostTrackedBytes = 160 * limits::kMiB;
+constexpr size_t kTrackedBytesStep = 32 * limits::kMiB;
 // Covers 40 MB in about 40 s.
 constexpr size_t kPagesAuditedPerStep = 8;
 
@@ -23,13 +25,24 @@ Capture::Capture(const Memory& memory, Step step, Bulletin& bulletin, Tracking t
       reader_(memory, memory.bytes().size(), Slot::Pages::kAny),
       hashes_(reader_.bytes(), bulletin, std::move(on_scanned)) {
   try {
-    if (tracking == Tracking::kAutomatic && pages_ > kTinyWorldPages) tracker_.emplace(memory);
+    if (tracking == Tracking::kAutomatic && pages_ > kTinyWorldPages) start_tracking(memory);
   } catch (const Error& error) {
     stop_tracking(error.what());
   }
   bulletin_.post_begun(step_);
   refresh(Clock::time_point::max());
   hashes_.next_step();
+}
+
+// The escape takes longer the more is tracked, so the end of a large world is scanned every step.
+void Capture::start_tracking(const Memory& memory) {
+  for (size_t size = kMostTrackedBytes;; size -= kTrackedBytesStep) {
+    tracker_.emplace(memory, std::min(size, memory.bytes().size()));
+    if (tracker_->least_allowance() <= kAllowance * 5 / 6) return;
+    if (size == kTrackedBytesStep) {
+      fail(Cause::kSystem, "page faults are too slow here to fit in a step; use hardware virtualisation, or none");
+    }
+  }
 }
 
 std::optional<StateHash> Capture::settle(Clock::time_point deadline) {
@@ -91,7 +104,7 @@ void Capture::stop_tracking(std::string_view why) {
 std::optional<std::string> why_tracking_is_unavailable() {
   try {
     const ScratchWorld world(kBlockBytes);
-    const BoundedTracker tracker(world.memory());
+    const BoundedTracker tracker(world.memory(), kBlockBytes);
     return std::nullopt;
   } catch (const Error& error) {
     return error.what();

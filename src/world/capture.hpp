@@ -40,6 +40,7 @@ class Capture {
   uint64_t escapes() const { return tracker_ ? tracker_->escapes() : 0; }
 
  private:
+  void start_tracking(const Memory& memory);
   void audit();
   void stop_tracking(std::string_view why);
   std::optional<StateHash> refresh(Clock::time_point deadline);
