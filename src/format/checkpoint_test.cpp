@@ -1,0 +1,112 @@
+#include "format/checkpoint.hpp"
+
+#include <gmock/gmock.h>
+#include <xxhash.h>
+
+#include <map>
+#include <random>
+
+namespace tickrec::format {
+namespace {
+
+class CheckpointTest : public testing::Test {
+ protected:
+  void randomise(size_t at, size_t size) { std::generate_n(&world_[at], size, std::ref(random_)); }
+
+  // Builds on `earlier`, as an uplink does, and keeps the objects.
+  Packed save(const Manifest* earlier = nullptr) {
+    CheckpointWriter writer(Step(7), world_.size());
+    for (size_t index = 0; index < chunk_count(world_.size()); ++index) {
+      const std::span<char> bytes = chunk_of(std::span(world_), index);
+      const uint64_t hash = XXH3_64bits(bytes.data(), bytes.size());
+      const Chunk* before = earlier != nullptr ? &earlier->chunks[index] : nullptr;
+      if (before != nullptr && before->hash == hash) {
+        writer.reuse(*before);
+      } else if (before != nullptr && before->key) {
+        const CheckpointWriter::Key key{*before->key, content(before->key)};
+        writer.add(bytes, hash, &key);
+      } else {
+        writer.add(bytes, hash);
+      }
+    }
+    Packed packed = std::move(writer).finish(Piece::BASE);
+    for (const Object& object : packed.objects) objects_[object.id()] = object.content();
+    return packed;
+  }
+
+  static Manifest manifest_of(const Packed& packed) {
+    return decode_manifest(packed.objects.at(0).content());
+  }
+  Bytes content(const std::optional<ObjectRef>& object) {
+    return object ? objects_.at(object->id) : Bytes();
+  }
+
+  Bytes restore(const Manifest& manifest) {
+    Bytes world(manifest.world_bytes, 'x');
+    for (size_t index = manifest.chunks.size(); index-- > 0;) {
+      const Chunk& chunk = manifest.chunks[index];
+      restore_chunk(content(chunk.key), content(chunk.delta), chunk_of(std::span(world), index));
+    }
+    return world;
+  }
+
+  std::mt19937_64 random_{1};
+  Bytes world_ = Bytes(3 * kChunkBytes + 4099, '\0');
+  std::map<ObjectId, Bytes> objects_;
+};
+
+TEST_F(CheckpointTest, ZeroesTakeNoObjectAndEqualChunksShareOne) {
+  world_[5] = world_[2 * kChunkBytes + 5] = 1;
+  const Packed packed = save();
+  EXPECT_EQ(packed.piece.objects_size(), 2);
+  EXPECT_EQ(packed.piece.objects(0), packed.objects.at(0).id().bytes());
+  EXPECT_EQ(packed.piece.bytes(), packed.objects.at(0).size() + packed.objects.at(1).size());
+  EXPECT_TRUE(restore(manifest_of(packed)) == world_);
+}
+
+TEST_F(CheckpointTest, ASmallChangeIsASmallDelta) {
+  randomise(0, world_.size());
+  const Manifest first = manifest_of(save());
+  randomise(kChunkBytes + 100, 50);
+  const Packed second = save(&first);
+  ASSERT_EQ(second.objects.size(), 2U);
+  EXPECT_LT(second.objects[1].size(), 200U);
+  EXPECT_EQ(second.piece.objects_size(), 6);
+  EXPECT_TRUE(restore(manifest_of(second)) == world_);
+}
+
+TEST_F(CheckpointTest, ARestoreNeverReadsMoreThanTwiceAFullCheckpoint) {
+  randomise(0, world_.size());
+  Manifest manifest = manifest_of(save());
+  for (int round = 0; round < 100; ++round) {
+    const size_t at = random_() % world_.size();
+    const size_t size = std::min<size_t>(random_() >> (45 + random_() % 12), world_.size() - at);
+    if (round % 2 == 0) randomise(at, size);
+    if (round % 2 == 1) std::fill_n(&world_[at], size, round % 4 == 1 ? 0 : 'a');
+
+    const Packed packed = save(&manifest);
+    manifest = manifest_of(packed);
+    ASSERT_TRUE(restore(manifest) == world_) << round;
+    ASSERT_LE(packed.piece.bytes(), 2 * save().piece.bytes()) << round;
+  }
+}
+
+TEST_F(CheckpointTest, ACutOrPaddedManifestIsDamaged) {
+  randomise(0, kChunkBytes);
+  const Bytes whole = save().objects.at(0).content();
+  const auto damaged = testing::Throws<Error>(testing::Property(&Error::cause, Cause::kDamaged));
+  for (size_t size = 0; size < whole.size(); ++size) {
+    EXPECT_THAT([&] { decode_manifest(whole.substr(0, size)); }, damaged);
+  }
+  EXPECT_THAT([&] { decode_manifest(whole + "x"); }, damaged);
+}
+
+TEST_F(CheckpointTest, AnObjectOfTheWrongSizeIsDamaged) {
+  world_.back() = 1;
+  const Manifest manifest = manifest_of(save());
+  EXPECT_THROW(restore_chunk(content(manifest.chunks[3].key), {}, chunk_of(std::span(world_), 0)),
+               Error);
+}
+
+}  // namespace
+}  // namespace tickrec::format
