@@ -78,9 +78,9 @@ class Bounded final : public Mirrored {
   }
 
   bool before_step() override {
-    const world::Clock::time_point began = world::Clock::now();
-    if (!hash_) hash_ = capture_->settle(began + world::Capture::kCatchUp);
-    capture_->begin_step(world::Clock::now() - began);
+    const world::Duration began = world::thread_cpu_time();
+    if (!hash_) hash_ = capture_->settle(world::Deadline(world::Capture::kCatchUp));
+    capture_->begin_step(world::thread_cpu_time() - began);
     return hash_.has_value();
   }
 
@@ -111,7 +111,7 @@ class Declared final : public Mirrored {
 
   void after_step(std::span<const uint32_t> written_pages) override {
     for (const uint32_t page : written_pages) hashes_->mark_stale(page, page + 1);
-    hashes_->refresh(world::Clock::time_point::max());
+    hashes_->refresh({});
     bulletin().post_hash(world::Bulletin::kTickThread, step_, *hashes_->hash());
   }
 

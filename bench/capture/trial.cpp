@@ -245,7 +245,8 @@ Result run_trial(const Scenario& scenario, const Entrant& entrant, int steps, in
     start([&] { run_room(scenario, entrant, reports, room); });
   }
   for (int status = 0; wait(&status) > 0;) {
-    if (status != 0) fail(Cause::kSystem, "a room of {} with {} failed", scenario.name, entrant.name);
+    if (status != 0)
+      fail(Cause::kSystem, "a room of {} with {} failed", scenario.name, entrant.name);
   }
   return summarise(reports, scenario.rooms);
 }

@@ -87,7 +87,8 @@ class SharedFeedTest : public testing::Test {
   }
 
   StateHash hash_restored(const format::Piece& piece) {
-    const format::Manifest manifest = format::decode_manifest(objects_.at(ObjectId(piece.objects(0))));
+    const format::Manifest manifest =
+        format::decode_manifest(objects_.at(ObjectId(piece.objects(0))));
     const auto content = [&](const auto& ref) { return ref ? objects_.at(ref->id) : Bytes(); };
     Bytes world(manifest.world_bytes, '\0');
     for (size_t index = 0; const format::Chunk& chunk : manifest.chunks) {
@@ -101,8 +102,8 @@ class SharedFeedTest : public testing::Test {
   Step step_;
   world::ScratchWorld world_{300 * world::kPageBytes};
   world::TestWriter writer_{world_.bytes(), 3};
-  std::optional<RoomEnd> room_{std::in_place, SessionStart{.seed = 9, .world_bytes = world_.bytes().size()},
-                               false};
+  std::optional<RoomEnd> room_{
+      std::in_place, SessionStart{.seed = 9, .world_bytes = world_.bytes().size()}, false};
   StepWriter log_{room_->shared().steps};
   std::optional<world::Capture> capture_{std::in_place, world_.memory(), step_,
                                          room_->shared().bulletin};
@@ -206,7 +207,8 @@ TEST_F(SharedFeedTest, PressesFromManyThreadsAreEachAnsweredOnce) {
   for (uint64_t first = 0; first < answers.size(); first += kEach) {
     threads.emplace_back([&, first] {
       for (uint64_t sent = 0; answered < answers.size(); std::this_thread::yield()) {
-        if (sent < kEach && sent < answered / kThreads + 100) room_->press(press_of(first + sent++));
+        if (sent < kEach && sent < answered / kThreads + 100)
+          room_->press(press_of(first + sent++));
         if (const auto taken = room_->take_answer()) {
           EXPECT_EQ(taken->second.text, std::to_string(taken->first.number));
           ++answers.at(taken->first.number);

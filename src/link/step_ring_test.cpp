@@ -20,7 +20,8 @@ class StepRingTest : public testing::Test {
   }
 
   bool write(const StepRecord& record) {
-    if (!writer_.begin(record.step, record.actions, record.chain_before, record.chain)) return false;
+    if (!writer_.begin(record.step, record.actions, record.chain_before, record.chain))
+      return false;
     writer_.finish(*record.messages);
     writer_.settle(record.hash);
     return true;
@@ -81,7 +82,7 @@ TEST_F(StepRingTest, ManyLapsArriveIntactAndLeaveLittleMemoryInUse) {
     reader_.confirm(Step(step));
   }
   EXPECT_GT(ring_.written, 2 * StepRing::kBytes);
-  struct stat status {};
+  struct stat status{};
   fstat(file_.fd(), &status);
   EXPECT_LT(status.st_blocks * 512, 8 << 20);
 }

@@ -33,7 +33,7 @@ Recording::Recording(Options options, const world::Memory& memory, MessageDigest
 void Recording::before_step(Step step, BytesView actions) {
   const world::Duration began = world::thread_cpu_time();
   follow_tick_thread();
-  if (!settled_) settle(capture_.settle(world::Clock::now() + world::Capture::kCatchUp));
+  if (!settled_) settle(capture_.settle(world::Deadline(world::Capture::kCatchUp)));
   step_ = step;
   log(actions);
   shared_.stepping_since = world::Clock::now();

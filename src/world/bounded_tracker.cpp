@@ -111,7 +111,7 @@ void BoundedTracker::on_alarm() {
   ++escapes_;
 }
 
-void BoundedTracker::collect(PageHashes& hashes, Clock::time_point deadline) {
+void BoundedTracker::collect(PageHashes& hashes, Deadline deadline) {
   ++steps_in_view_;
   if (std::exchange(escapes_collected_, escapes_) != escapes_) {
     const bool hasty = steps_in_view_ <= kHastyResumeSteps;
@@ -123,7 +123,7 @@ void BoundedTracker::collect(PageHashes& hashes, Clock::time_point deadline) {
       hashes.mark_stale(run.first, run.end);
     }
   } else {
-    const bool resume = should_resume(hashes) && Clock::now() + swap_cost_ < deadline;
+    const bool resume = should_resume(hashes) && deadline.left() > swap_cost_;
     hashes.mark_stale(0, pages());
     if (!resume) return;
     track();
@@ -144,7 +144,7 @@ bool BoundedTracker::should_resume(const PageHashes& hashes) {
 }
 
 // A block that is left open for lack of time is simply listed as written after the next step too.
-void BoundedTracker::protect_cold_blocks(const PageHashes& hashes, Clock::time_point deadline) {
+void BoundedTracker::protect_cold_blocks(const PageHashes& hashes, Deadline deadline) {
   const size_t blocks = block_count(pages());
   const auto is_open = [&](size_t block) { return hashes.stale(block) != 0; };
   const auto is_hot = [&](size_t block) {
@@ -152,7 +152,7 @@ void BoundedTracker::protect_cold_blocks(const PageHashes& hashes, Clock::time_p
   };
   for (size_t first = 0; first < blocks; ++first) {
     if (!is_open(first) || is_hot(first)) continue;
-    if (Clock::now() >= deadline) return;
+    if (deadline.passed()) return;
     size_t last = first;
     const size_t limit = std::min(blocks, first + kBlocksPerProtect);
     for (size_t next = first + 1; next < limit && next <= last + kBlocksWorthSkipping; ++next) {

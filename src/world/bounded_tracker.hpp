@@ -27,7 +27,7 @@ class BoundedTracker {
   // Returns what tracking cost during the step.
   Duration end_step();
   // Marks stale each page that the step may have written, and prepares for the next.
-  void collect(PageHashes& hashes, Clock::time_point deadline);
+  void collect(PageHashes& hashes, Deadline deadline);
 
  private:
   void measure_costs();
@@ -36,7 +36,7 @@ class BoundedTracker {
   void open();
   void track();
   bool should_resume(const PageHashes& hashes);
-  void protect_cold_blocks(const PageHashes& hashes, Clock::time_point deadline);
+  void protect_cold_blocks(const PageHashes& hashes, Deadline deadline);
 
   WriteTracker tracker_;
   Views views_;

@@ -30,7 +30,7 @@ Capture::Capture(const Memory& memory, Step step, Bulletin& bulletin, Tracking t
     stop_tracking(error.what());
   }
   bulletin_.post_begun(step_);
-  refresh(Clock::time_point::max());
+  refresh({});
   hashes_.next_step();
 }
 
@@ -40,12 +40,13 @@ void Capture::start_tracking(const Memory& memory) {
     tracker_.emplace(memory, std::min(size, memory.bytes().size()));
     if (tracker_->least_allowance() <= kAllowance * 5 / 6) return;
     if (size == kTrackedBytesStep) {
-      fail(Cause::kSystem, "page faults are too slow here to fit in a step; use hardware virtualisation, or none");
+      fail(Cause::kSystem,
+           "page faults are too slow here to fit in a step; use hardware virtualisation, or none");
     }
   }
 }
 
-std::optional<StateHash> Capture::settle(Clock::time_point deadline) {
+std::optional<StateHash> Capture::settle(Deadline deadline) {
   hashes_.end_scan();
   short_of_idle_time_ = hashes_.stale_pages() > 0;
   return refresh(deadline);
@@ -60,10 +61,10 @@ void Capture::begin_step(Duration spent) {
 
 std::optional<StateHash> Capture::end_step() {
   added_during_step_ = tracker_ ? tracker_->end_step() : Duration();
-  const Clock::time_point deadline = Clock::now() + allowance_ - added_during_step_;
+  const Deadline deadline(allowance_ - added_during_step_);
 
   if (tracker_) tracker_->collect(hashes_, deadline);
-  if (tracker_ && Clock::now() < deadline) audit();
+  if (tracker_ && !deadline.passed()) audit();
   hashes_.mark_stale(tracker_ ? tracker_->pages() : 0, pages_);
   hashes_.next_step();
 
@@ -75,7 +76,7 @@ std::optional<StateHash> Capture::end_step() {
   return std::nullopt;
 }
 
-std::optional<StateHash> Capture::refresh(Clock::time_point deadline) {
+std::optional<StateHash> Capture::refresh(Deadline deadline) {
   hashes_.refresh(deadline);
   const std::optional<StateHash> hash = hashes_.hash();
   if (hash) bulletin_.post_hash(Bulletin::kTickThread, step_, *hash);

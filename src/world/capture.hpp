@@ -28,7 +28,7 @@ class Capture {
       std::function<void(Step)> on_scanned = [](Step) {});
 
   // The hash of the last step, or nothing if it could not be finished by `deadline`.
-  std::optional<StateHash> settle(Clock::time_point deadline = Clock::time_point::max());
+  std::optional<StateHash> settle(Deadline deadline = {});
   // `spent` is what recording has already added to this tick.
   void begin_step(Duration spent = {});
   std::optional<StateHash> end_step();
@@ -43,7 +43,7 @@ class Capture {
   void start_tracking(const Memory& memory);
   void audit();
   void stop_tracking(std::string_view why);
-  std::optional<StateHash> refresh(Clock::time_point deadline);
+  std::optional<StateHash> refresh(Deadline deadline);
 
   const size_t pages_;
   Step step_;

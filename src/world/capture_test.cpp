@@ -57,7 +57,7 @@ TEST_P(CaptureTest, AnyHashThatItGivesEqualsOneFromScratch) {
       if (idle == 1) std::this_thread::sleep_for(room.writer.below(600) * 1us);
       if (idle == 2) room.wait_for_idle_scan();
       const std::optional<StateHash> posted = room.bulletin->hash_of(room.step);
-      if (!hash) hash = room.capture.settle(Clock::now() + room.writer.below(2) * 100us);
+      if (!hash) hash = room.capture.settle(Deadline(room.writer.below(2) * 100us));
 
       const StateHash truth = room.truth();
       ASSERT_EQ(hash.value_or(truth), truth) << pages << " pages, step " << count;
@@ -72,7 +72,7 @@ TEST_P(CaptureTest, IdleTimeAloneHashesAHeavyStep) {
   for (int count = 0; count < 10; ++count) {
     room.run([&] { room.writer.scatter(3000); });
     room.wait_for_idle_scan();
-    EXPECT_EQ(room.capture.settle(Clock::time_point::min()), room.truth());
+    EXPECT_EQ(room.capture.settle(Deadline(0us)), room.truth());
   }
 }
 

@@ -55,10 +55,10 @@ void PageHashes::mark_stale(size_t first, size_t end) {
   }
 }
 
-void PageHashes::refresh(Clock::time_point deadline) {
+void PageHashes::refresh(Deadline deadline) {
   for (size_t block = 0; block < blocks_.size() && stale_pages_ > 0; ++block) {
     if (stale(block) == 0) continue;
-    if (Clock::now() >= deadline) return;
+    if (deadline.passed()) return;
     PageSet changed = 0;
     for_each_page(block, stale(block), [&](size_t page) {
       const uint64_t hash = hash_page(&world_[page * kPageBytes], page);

@@ -29,7 +29,7 @@ class PageHashes {
   // Pages from `first` up to, but not including, `end`.
   void mark_stale(size_t first, size_t end);
   // Hashes stale pages on this thread.
-  void refresh(Clock::time_point deadline);
+  void refresh(Deadline deadline);
   // Whether a page still has its hash, if it is not stale.
   bool audit(size_t page) const;
 

@@ -13,6 +13,22 @@ using Duration = Clock::duration;
 
 // The processor time that this thread has used.
 Duration thread_cpu_time();
+
+// An amount of this thread's processor time. Being preempted uses none of it, so a light step on a
+// busy machine still gets its hash.
+class Deadline {
+ public:
+  // Never passes.
+  Deadline() = default;
+  explicit Deadline(Duration from_now) : end_(thread_cpu_time() + from_now) {}
+
+  Duration left() const { return end_ == Duration::max() ? end_ : end_ - thread_cpu_time(); }
+  bool passed() const { return left() <= Duration::zero(); }
+
+ private:
+  Duration end_ = Duration::max();
+};
+
 // How many processors this thread may run on.
 unsigned usable_processors();
 
