@@ -1,1 +1,1 @@
-tickrec_library(matching LINKS tickrec_format)
+tickrec_library(matching LINKS tickrec_rerun)

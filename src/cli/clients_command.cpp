@@ -1,0 +1,126 @@
+#include <nlohmann/json.hpp>
+
+#include "base/files.hpp"
+#include "base/text.hpp"
+#include "cli/target.hpp"
+#include "matching/wording.hpp"
+
+namespace tickrec::cli {
+namespace {
+
+using matching::Screenshot;
+
+template <typename Item>
+Json json_list(const std::vector<Item>& items) {
+  Json list = Json::array();
+  for (const Item& item : items) list.push_back(matching::to_json(item));
+  return list;
+}
+
+void print_drops(const std::vector<format::Drop>& drops) {
+  for (const format::Drop& drop : drops) fmt::print("Dropped: {}\n", matching::to_text(drop));
+}
+
+std::string_view extension_for(BytesView image) {
+  if (image.starts_with("\x89PNG")) return "png";
+  if (image.starts_with("\xff\xd8\xff")) return "jpg";
+  return image.starts_with("RIFF") ? "webp" : "bin";
+}
+
+struct Clients {
+  Target target;
+  std::optional<uint64_t> client;
+  std::string folder = "screenshots";
+  bool list = false;
+
+  void declare(Arguments& arguments) {
+    target.declare_with_steps(arguments);
+    arguments.optional("--client", client, "Only this client");
+    arguments.optional("--out", folder, "Where to save screenshots (default: ./screenshots)");
+    arguments.flag("--list", list, "List the screenshots and drops of a mark, or a whole session");
+  }
+
+  Exit run(Context& context) {
+    const bool names_session = target.name.size() > 2 * MarkId::kSize && !names_a_file(target.name);
+    if (list && names_session && !target.choice.to && !target.choice.step)
+      target.choice = {.from = target.choice.from.value_or(0), .to = matching::kLastPossibleStep.number()};
+    const auto recording = target.open(context);
+    list ? print_list(context, *recording) : print_moment(context, *recording);
+    return Exit::kOk;
+  }
+
+  bool unwanted(uint32_t id) const { return client && id != *client; }
+
+  void print_list(const Context& context, rerun::Recording& recording) const {
+    const StepRange steps = recording.steps(target.choice);
+    std::vector<Screenshot> screenshots = matching::screenshots_in(recording, steps);
+    std::vector<format::Drop> drops = matching::drops_in(recording, steps);
+    std::erase_if(screenshots, [&](const Screenshot& shot) { return unwanted(shot.client); });
+    std::erase_if(drops, [&](const format::Drop& drop) { return unwanted(drop.client()); });
+    uint64_t dropped = 0;
+    for (const format::Drop& drop : drops)
+      dropped += drop.kind() == format::Piece::SCREENSHOT ? drop.count() : 0;
+    if (context.json()) {
+      return Context::print({{"screenshots", json_list(screenshots)},
+                             {"screenshots_dropped", dropped},
+                             {"drops", json_list(drops)}});
+    }
+    for (const Screenshot& shot : screenshots)
+      fmt::print("step {}: client {}\n", shot.step, shot.client);
+    print_drops(drops);
+    fmt::print("Screenshots: {} kept, {} dropped.\n", screenshots.size(), dropped);
+  }
+
+  void print_moment(const Context& context, rerun::Recording& recording) const {
+    matching::Moment moment =
+        matching::moment_at(recording, target.one_step(recording), target.player());
+    std::erase_if(moment.views, [&](const auto& view) { return unwanted(view.client); });
+    const uint32_t tester = recording.mark() != nullptr ? recording.mark()->client() : 0;
+    Json views = Json::array();
+    std::string text;
+    for (const matching::ClientView& view : moment.views) {
+      Json& json = views.emplace_back(matching::to_json(view));
+      text += fmt::format("Client {}{}\n{}", view.client,
+                          view.client == tester ? " (pressed F8)" : "",
+                          matching::to_text(view, moment.step));
+      json["screenshot"] = nullptr;
+      const auto shot = moment.screenshots.find(view.client);
+      if (shot == moment.screenshots.end()) continue;
+      const std::optional<std::string> file = save(recording, shot->second);
+      json["screenshot"] = matching::to_json(shot->second);
+      json["screenshot"]["file"] = file ? Json(*file) : Json();
+      text += fmt::format("  screenshot  of step {}: {}\n", shot->second.step,
+                          file ? printable(*file) : "out of reach");
+    }
+    if (context.json()) {
+      return Context::print({{"step", moment.step.number()},
+                             {"clients", views},
+                             {"drops", json_list(moment.drops)},
+                             {"messages_unknown", moment.messages_unknown}});
+    }
+    fmt::print("Step {}\n{}", moment.step, text.empty() ? "No client is known at this step.\n" : text);
+    print_drops(moment.drops);
+    if (!moment.messages_unknown.empty())
+      fmt::print("Messages were not compared: {}\n", moment.messages_unknown);
+  }
+
+  // Returns the file's path, unless no holder gave the image.
+  std::optional<std::string> save(rerun::Recording& recording, const Screenshot& shot) const {
+    std::optional<std::string> path;
+    const auto write = [&](const format::Object& image) {
+      std::filesystem::create_directories(folder);
+      path = fmt::format("{}/client-{}-step-{}.{}", folder, shot.client, shot.step,
+                         extension_for(image.content()));
+      write_file(*path, image.content());
+    };
+    recording.fetch({{shot.image}}, write, {});
+    return path;
+  }
+};
+
+const Registered<Clients> kClients("clients",
+                                   "Show what each client saw and sent at a step, and save its screenshot",
+                                   "tickrec clients 3fa9c2 --step 5400");
+
+}  // namespace
+}  // namespace tickrec::cli

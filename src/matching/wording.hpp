@@ -1,0 +1,20 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+#include "matching/evidence.hpp"
+
+// Clients' views, screenshots and drops, for a terminal and as JSON.
+namespace tickrec::matching {
+
+// Indented lines.
+std::string to_text(const ClientView& view, Step step);
+// One line, such as "3 screenshots of client 7, steps 90 to 150: client_link".
+std::string to_text(const format::Drop& drop);
+
+nlohmann::ordered_json to_json(const ClientView& view);
+nlohmann::ordered_json to_json(const Screenshot& screenshot);
+nlohmann::ordered_json to_json(const format::Drop& drop);
+
+}  // namespace tickrec::matching

@@ -1,0 +1,140 @@
+"""What Ashfall's bots saw and sent, matched to the room's steps, on bad networks and overloaded."""
+import os
+import signal
+import struct
+import zlib
+from collections import Counter
+from pathlib import Path
+
+from harness import wait_until
+
+# The dashboard's digits, as games/ashfall/bots/screen.cpp draws them.
+GLYPHS = [0o75557, 0o26227, 0o71747, 0o71717, 0o55711, 0o74717, 0o74757, 0o71111, 0o75757, 0o75717]
+WHITE = 5
+
+
+def step_on_dashboard(png):
+    """Reads the step number off the picture itself."""
+    chunks, rest = Counter(), png[8:]
+    while rest:
+        size, name = struct.unpack(">I4s", rest[:8])
+        chunks[name], rest = chunks.get(name, b"") + rest[8:8 + size], rest[12 + size:]
+    width, height, bits = struct.unpack(">IIB", chunks[b"IHDR"][:9])
+    assert bits == 8
+    rows = zlib.decompress(chunks[b"IDAT"])
+
+    def digit(left):
+        dots = [rows[(height - 16 + dot // 3 * 2) * (width + 1) + 1 + left + dot % 3 * 2] == WHITE
+                for dot in range(15)]
+        return str(GLYPHS.index(sum(on << (14 - dot) for dot, on in enumerate(dots))))
+    return int("".join(digit(width - 70 + 8 * place) for place in range(7)))
+
+
+def start_room(cluster, *flags):
+    room = cluster.spawn("ashfall-server", "--port", 0, "--json", *flags)
+    vars(room).update(room.wait_for("started")[0])
+    return room
+
+
+def start_bots(cluster, room, *flags):
+    return cluster.spawn("ashfall-bots", "--port", room.port, "--json", "--stay-s", 0, *flags)
+
+
+def play_until(room, step):
+    room.wait_for("step", step + 1)
+
+
+def check_every_screenshot_is_accounted_for(cluster, room, crews):
+    """Stops everything, and returns the listing."""
+    for bots in crews:
+        assert bots.stop() == 0
+    assert room.stop() == 0
+    offered = Counter((shot["client"], shot["step"])
+                      for bots in crews for shot in bots.events("screenshot"))
+
+    def complete_listing():
+        listing = cluster.json("clients", room.session, "--list")
+        known = len(listing["screenshots"]) + listing["screenshots_dropped"]
+        return known >= offered.total() and listing
+    listing = wait_until(complete_listing, "every screenshot is stored or reported dropped")
+    stored = Counter((shot["client"], shot["step"]) for shot in listing["screenshots"])
+    assert stored <= offered
+    assert stored.total() + listing["screenshots_dropped"] == offered.total()
+    for client, step in offered - stored:
+        assert any(drop["client"] == client and drop["first_step"] <= step <= drop["last_step"]
+                   for drop in listing["drops"]), f"no drop covers client {client}, step {step}"
+    return listing
+
+
+def test_views_and_screenshots_match_under_delay_loss_and_wrong_clocks(cluster, tmp_path):
+    room = start_room(cluster, "--first-storm-s", 3)
+    bots = start_bots(cluster, room, "--players", 24, "--screenshot-clients", 3,
+                      "--latency-ms", 60, "--loss-percent", 10, "--clock-skew-s", 20000)
+    press, answer = bots.wait_for("pressed")[0], bots.wait_for("answered")[0]
+    assert answer["step"] == press["step"], "the mark is of the step that the tester saw"
+    play_until(room, press["step"] + 150)
+    listing = check_every_screenshot_is_accounted_for(cluster, room, [bots])
+    mark = answer["mark"]
+    assert len(cluster.json("marks")["marks"]) == 1, "a press that is sent again is one mark"
+
+    def views(step):
+        return cluster.json("clients", mark, "--step", step, "--out", tmp_path)["clients"]
+
+    tester = next(view for view in views(press["step"]) if view["client"] == answer["client"])
+    assert tester["frames"] == 1 and tester["screenshot"]["step"] == press["step"]
+
+    fates = Counter()
+    for step in range(press["step"] - 8, press["step"]):
+        for view in views(step):
+            assert view["foreign_messages"] == 0
+            fates.update(("input", sent["fate"]) for sent in view["sent"])
+            fates.update(("message", message["fate"]) for message in view["messages"])
+            assert (view["frames"] == 1) != (view["jumped"] is not None)
+            assert all(applied["sent_seeing"] < step for applied in view["applied"])
+    assert set(fates) == {(what, fate) for what in ["input", "message"]
+                          for fate in ["arrived", "late", "lost"]}
+
+    assert listing["screenshots"]
+    saved = list(tmp_path.glob("client-*.png"))
+    assert len(saved) >= 4
+    for path in saved:
+        assert step_on_dashboard(Path(path).read_bytes()) == int(path.stem.split("-")[-1])
+
+
+def test_a_flood_of_uploads_harms_neither_the_log_nor_another_clients_f8(cluster, tmp_path):
+    room = start_room(cluster, "--first-storm-s", 8)
+    flood = start_bots(cluster, room, "--players", 4, "--screenshot-clients", 4,
+                       "--screenshot-kb", 1500, "--complain", "none")
+    testers = start_bots(cluster, room, "--players", 24)
+    answer = testers.wait_for("answered")[0]
+    assert (answer["first_step"], answer["shortened"]) == (max(0, answer["step"] - 900), None)
+    play_until(room, 20 * 30)
+    listing = check_every_screenshot_is_accounted_for(cluster, room, [testers, flood])
+
+    flooders = {shot["client"] for shot in flood.events("screenshot")}
+    assert {drop["client"] for drop in listing["drops"]} == flooders
+    assert {drop["kind"] for drop in listing["drops"]} == {"screenshots"}
+    assert all(left["screenshots_dropped"] > 0 for left in flood.events("left"))
+    cluster.tickrec("rerun", answer["mark"])
+    view, = cluster.json("clients", answer["mark"], "--client", answer["client"],
+                         "--out", tmp_path)["clients"]
+    assert step_on_dashboard(Path(view["screenshot"]["file"]).read_bytes()) == answer["step"]
+
+
+def test_uploads_outlive_a_crashed_uplink_and_a_crashed_recorder(cluster):
+    room = start_room(cluster, "--first-storm-s", 999)
+    bots = start_bots(cluster, room, "--players", 8, "--screenshot-clients", 8)
+    bots.wait_for("screenshot", 16)
+    os.kill(room.children()[0], signal.SIGKILL)
+    bots.wait_for("screenshot", 32)
+    streaming = cluster.json("show", room.session)["streaming"]
+    victims = [cluster.servers[recorder["machine"]] for recorder in streaming[:2]]
+    for victim in victims:
+        victim.kill()
+    bots.wait_for("screenshot", 48)
+    for victim in victims:
+        victim.start()
+    cluster.wait_ready()
+    listing = check_every_screenshot_is_accounted_for(cluster, room, [bots])
+    assert {drop["cause"] for drop in listing["drops"]} <= {"disconnected"}
+    assert all(left["frames_stored"] == left["frames_offered"] for left in bots.events("left"))
