@@ -21,11 +21,18 @@ Player* Lobby::find(uint32_t client) { return find_by(players_, &Player::client,
 Player* Lobby::at(Endpoint endpoint) { return find_by(players_, &Player::endpoint, endpoint); }
 Player* Lobby::with_secret(uint64_t secret) { return find_by(players_, &Player::secret, secret); }
 
+void Lobby::offer_identities(std::vector<uint32_t> clients) {
+  for (const uint32_t client : clients) last_client_ = std::max(last_client_, client);
+  std::erase_if(clients, [&](uint32_t client) { return find(client) != nullptr; });
+  identities_ = std::move(clients);
+}
+
 Player* Lobby::add(uint64_t secret, std::string_view name) {
   if (players_.size() == kSeats) return nullptr;
-  return &players_.emplace_back(Player{.client = ++last_client_,
-                                       .secret = secret,
-                                       .name = std::string(name.substr(0, kMaxNameBytes))});
+  const uint32_t client = identities_.empty() ? ++last_client_ : identities_.front();
+  std::erase(identities_, client);
+  return &players_.emplace_back(
+      Player{.client = client, .secret = secret, .name = std::string(name.substr(0, kMaxNameBytes))});
 }
 
 void Lobby::remove(uint32_t client) {

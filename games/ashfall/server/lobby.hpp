@@ -19,14 +19,15 @@ struct Player {
 // Who is connected, and where. None of this is in the world: the game knows only client ids.
 class Lobby {
  public:
-  // Ids start above `last_client`.
-  explicit Lobby(uint32_t last_client = 0) : last_client_(last_client) {}
+  
 
   // These give null if there is no such player.
   Player* find(uint32_t client);
   Player* at(Endpoint endpoint);
   Player* with_secret(uint64_t secret);
 
+  // In a re-run, the world has players who are not connected. Newcomers become these, in order.
+  void offer_identities(std::vector<uint32_t> clients);
   // Null if every seat is taken.
   Player* add(uint64_t secret, std::string_view name);
   void remove(uint32_t client);
@@ -34,7 +35,8 @@ class Lobby {
   std::vector<Player>& players() { return players_; }
 
  private:
-  uint32_t last_client_;
+  uint32_t last_client_ = 0;
+  std::vector<uint32_t> identities_;
   std::vector<Player> players_;
 };
 

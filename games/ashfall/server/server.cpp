@@ -39,7 +39,8 @@ Server::Server(const ServerOptions& options)
       report_(options.console, options.room.recording != TICKREC_OFF),
       room_(reporting_hashes(options.room, report_)),
       marks_(room_, options.console, std::bind_front(&Server::send, this)),
-      backend_random_(std::random_device()()) {
+      backend_random_(std::random_device()()),
+ is_rerun_(room_.step_number() > 0 || room_.replay_steps_left()) {
   options_.console.report(
       {{"event", "started"}, {"session", room_.session()}, {"port", socket_.port()}},
       fmt::format("Room {} is on UDP port {}, as session {}", options.room.room_name,
@@ -48,16 +49,10 @@ Server::Server(const ServerOptions& options)
 }
 
 bool Server::tick() {
-  const auto everyone_answered = [&] {
-    const auto answered = [](const Player& player) { return player.actions_this_step > 0; };
-    return !lobby_.players().empty() && std::ranges::all_of(lobby_.players(), answered);
-  };
-  // After a stall it does not rush to catch up.
-  due_ = options_.room.unpaced ? Clock::now() + kStepTime
-                               : std::max(due_ + kStepTime, Clock::now() - 3 * kStepTime);
-  do {
-    serve_network();
-  } while (Clock::now() < due_ && !(options_.room.unpaced && everyone_answered()));
+  if (room_.replay_steps_left() == 0) return false;
+  // A re-run plays one step at once, to learn who is in it, and then waits for its first visitor.
+  if (!is_rerun_ || steps_played_ > 0) serve_until_due();
+  if (is_rerun_ && steps_played_ == 1 && lobby_.players().empty()) return true;
   dismiss_the_silent();
   hear_from_backend();
   step();
@@ -73,6 +68,19 @@ void Server::close() {
   send(TICKREC_EVERY_CLIENT, {Packet::Kind::kBye});
   room_.finish();
   report_.print_ready();
+}
+
+void Server::serve_until_due() {
+  const auto everyone_answered = [&] {
+    const auto answered = [](const Player& player) { return player.actions_this_step > 0; };
+    return !lobby_.players().empty() && std::ranges::all_of(lobby_.players(), answered);
+  };
+  // After a stall it does not rush to catch up.
+  due_ = options_.room.unpaced ? Clock::now() + kStepTime
+                               : std::max(due_ + kStepTime, Clock::now() - 3 * kStepTime);
+  do {
+    serve_network();
+  } while (Clock::now() < due_ && !(options_.room.unpaced && everyone_answered()));
 }
 
 void Server::serve_network() {
@@ -161,7 +169,22 @@ void Server::step() {
     send(message.client, {Packet::Kind::kMessage, cost.step, message.data});
   actions_.clear();
   for (Player& player : lobby_.players()) player.actions_this_step = 0;
+  if (is_rerun_ && (steps_played_ == 0 || room_.replay_steps_left())) recast(messages);
   report_.add_cost(cost);
+}
+
+// The recorded players are those whom the game addresses. A watcher whose player has left is let
+// go, and becomes another when it next says hello.
+void Server::recast(const std::vector<tickrec::Room::Message>& messages) {
+  std::vector<uint32_t> cast;
+  for (const auto& message : messages) {
+    if (message.client == TICKREC_EVERY_CLIENT) continue;
+    cast.insert(message.client == options_.first_identity ? cast.begin() : cast.end(), message.client);
+  }
+  std::erase_if(lobby_.players(), [&](const Player& player) {
+    return room_.replay_steps_left() && std::ranges::count(cast, player.client) == 0;
+  });
+  lobby_.offer_identities(cast);
 }
 
 void Server::send(uint32_t client, const Packet& packet) {

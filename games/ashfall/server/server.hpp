@@ -14,6 +14,7 @@ struct ServerOptions {
   Endpoint listen;
   uint64_t steps = 0;  // How many to play; 0 for no end.
   double backend_messages_per_s = 0;
+  uint32_t first_identity = 0;  // In a re-run: the recorded client that the first newcomer becomes.
   Console console;
 };
 
@@ -37,6 +38,7 @@ class Server {
     std::string data;
   };
 
+  void serve_until_due();
   void serve_network();
   void handle(Endpoint from, const Packet& packet);
   void greet(Endpoint from, const Packet& hello);
@@ -45,6 +47,7 @@ class Server {
   void dismiss_the_silent();
   void hear_from_backend();
   void step();
+  void recast(const std::vector<tickrec::Room::Message>& messages);
   void send(uint32_t client, const Packet& packet);
 
   ServerOptions options_;
@@ -55,6 +58,7 @@ class Server {
   MarkDesk marks_;
   std::vector<Action> actions_;  // For the next step, in order of arrival.
   std::mt19937_64 backend_random_;
+  const bool is_rerun_;  // Started by `tickrec rerun --serve`.
   uint64_t steps_played_ = 0;
   Clock::time_point due_ = Clock::now();
 };
