@@ -43,7 +43,8 @@ struct Clients {
   Exit run(Context& context) {
     const bool names_session = target.name.size() > 2 * MarkId::kSize && !names_a_file(target.name);
     if (list && names_session && !target.choice.to && !target.choice.step)
-      target.choice = {.from = target.choice.from.value_or(0), .to = matching::kLastPossibleStep.number()};
+      target.choice = {.from = target.choice.from.value_or(0),
+                       .to = matching::kLastPossibleStep.number()};
     const auto recording = target.open(context);
     list ? print_list(context, *recording) : print_moment(context, *recording);
     return Exit::kOk;
@@ -80,9 +81,9 @@ struct Clients {
     std::string text;
     for (const matching::ClientView& view : moment.views) {
       Json& json = views.emplace_back(matching::to_json(view));
-      text += fmt::format("Client {}{}\n{}", view.client,
-                          view.client == tester ? " (pressed F8)" : "",
-                          matching::to_text(view, moment.step));
+      text +=
+          fmt::format("Client {}{}\n{}", view.client, view.client == tester ? " (pressed F8)" : "",
+                      matching::to_text(view, moment.step));
       json["screenshot"] = nullptr;
       const auto shot = moment.screenshots.find(view.client);
       if (shot == moment.screenshots.end()) continue;
@@ -98,7 +99,8 @@ struct Clients {
                              {"drops", json_list(moment.drops)},
                              {"messages_unknown", moment.messages_unknown}});
     }
-    fmt::print("Step {}\n{}", moment.step, text.empty() ? "No client is known at this step.\n" : text);
+    fmt::print("Step {}\n{}", moment.step,
+               text.empty() ? "No client is known at this step.\n" : text);
     print_drops(moment.drops);
     if (!moment.messages_unknown.empty())
       fmt::print("Messages were not compared: {}\n", moment.messages_unknown);
@@ -118,9 +120,9 @@ struct Clients {
   }
 };
 
-const Registered<Clients> kClients("clients",
-                                   "Show what each client saw and sent at a step, and save its screenshot",
-                                   "tickrec clients 3fa9c2 --step 5400");
+const Registered<Clients> kClients(
+    "clients", "Show what each client saw and sent at a step, and save its screenshot",
+    "tickrec clients 3fa9c2 --step 5400");
 
 }  // namespace
 }  // namespace tickrec::cli

@@ -88,7 +88,7 @@ void Intake::take_screenshot(uint32_t client, Upload upload) {
   const Upload::Header& header = upload.header;
   const bool for_mark = header.kind == Upload::Kind::kMarkScreenshot;
   // A client that calls every screenshot an F8's gains nothing by it.
-  Allowance& allowance = clients_.at(client).mark_screenshots;
+  os::Allowance& allowance = clients_.at(client).mark_screenshots;
   const bool important = for_mark && allowance.ready_at() <= loop_.now();
   if (important) allowance.spend(loop_.now(), 1);
 

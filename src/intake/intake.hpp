@@ -7,7 +7,7 @@
 
 #include "client/uploads.hpp"
 #include "format/frames.hpp"
-#include "intake/allowance.hpp"
+#include "os/allowance.hpp"
 #include "uplink/client_sink.hpp"
 
 namespace tickrec::intake {
@@ -39,7 +39,7 @@ class Intake {
   struct Client {
     std::map<uint64_t, uint64_t> unsettled_bytes;  // By upload number.
     std::deque<client::Receipt> receipts;          // The latest, for uploads that come again.
-    Allowance mark_screenshots{0.5, 4};
+    os::Allowance mark_screenshots{0.5, 4};
     os::Time heard_at;
   };
   struct Batch {

@@ -119,7 +119,7 @@ os::Task<> Listener::serve(Place connection) {
 os::Task<> Listener::read(Connection& connection) {
   os::Loop& loop = real_.loop();
   client::SecureStream& stream = connection.stream;
-  Allowance stranger(kClientBytesPerSecond / 16, kUploadOverheadBytes);
+  os::Allowance stranger(kClientBytesPerSecond / 16, kUploadOverheadBytes);
   for (;;) {
     co_await real_.readable(stream.fd());
     if (connection.hung_up) co_return;
@@ -135,7 +135,7 @@ os::Task<> Listener::read(Connection& connection) {
       co_await os::sleep_until(loop, stranger.ready_at());
       continue;
     }
-    Allowance& own =
+    os::Allowance& own =
         client_bytes_.try_emplace(stream.client(), kClientBytesPerSecond, kClientBurstBytes)
             .first->second;
     own.spend(loop.now(), cost);

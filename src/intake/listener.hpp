@@ -54,9 +54,9 @@ class Listener {
   Fd socket_;
   Intake intake_;
   std::list<Connection> connections_;  // Oldest first.
-  std::map<uint32_t, Allowance> client_bytes_;
-  Allowance all_bytes_{16e6, 1e6};
-  Allowance handshakes_{200, 100};
+  std::map<uint32_t, os::Allowance> client_bytes_;
+  os::Allowance all_bytes_{16e6, 1e6};
+  os::Allowance handshakes_{200, 100};
   os::Signal closed_;
   os::Scope scope_;
 };

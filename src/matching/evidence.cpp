@@ -50,7 +50,8 @@ std::vector<Screenshot> screenshots_in(rerun::Recording& recording, StepRange st
     if (piece.objects_size() == 2)
       found.push_back({piece.client(), Step(piece.steps().first()), ObjectId(piece.objects(1))});
   }
-  std::ranges::sort(found, {}, [](const Screenshot& shot) { return std::pair(shot.step, shot.client); });
+  std::ranges::sort(found, {},
+                    [](const Screenshot& shot) { return std::pair(shot.step, shot.client); });
   return found;
 }
 

@@ -74,7 +74,8 @@ std::string to_text(const ClientView& view, Step step) {
   for (const Input& input : view.applied) {
     const std::string origin =
         input.sent_seeing ? fmt::format(", sent on seeing step {}", *input.sent_seeing) : "";
-    text += fmt::format("  applied     input {}{}{}\n", input.sequence, origin, late_note(input.fate));
+    text +=
+        fmt::format("  applied     input {}{}{}\n", input.sequence, origin, late_note(input.fate));
   }
   for (const Message& message : view.messages)
     text += fmt::format("  message     {} bytes: {}\n", message.bytes, message_text(message));
@@ -100,7 +101,8 @@ Json to_json(const ClientView& view) {
                         {"fate", name_of(message.fate)}});
   }
   Json jumped;
-  if (view.jumped) jumped = {{"from", view.jumped->first.number()}, {"to", view.jumped->last.number()}};
+  if (view.jumped)
+    jumped = {{"from", view.jumped->first.number()}, {"to", view.jumped->last.number()}};
   return {{"client", view.client},
           {"frames", view.frames},
           {"jumped", jumped},
@@ -117,9 +119,12 @@ Json to_json(const Screenshot& screenshot) {
 }
 
 Json to_json(const format::Drop& drop) {
-  return {{"kind", name_of(drop.kind())},       {"client", drop.client()},
-          {"first_step", drop.steps().first()}, {"last_step", drop.steps().last()},
-          {"count", drop.count()},              {"cause", drop.cause()}};
+  return {{"kind", name_of(drop.kind())},
+          {"client", drop.client()},
+          {"first_step", drop.steps().first()},
+          {"last_step", drop.steps().last()},
+          {"count", drop.count()},
+          {"cause", drop.cause()}};
 }
 
 }  // namespace tickrec::matching

@@ -31,8 +31,8 @@ Player* Lobby::add(uint64_t secret, std::string_view name) {
   if (players_.size() == kSeats) return nullptr;
   const uint32_t client = identities_.empty() ? ++last_client_ : identities_.front();
   std::erase(identities_, client);
-  return &players_.emplace_back(
-      Player{.client = client, .secret = secret, .name = std::string(name.substr(0, kMaxNameBytes))});
+  return &players_.emplace_back(Player{
+      .client = client, .secret = secret, .name = std::string(name.substr(0, kMaxNameBytes))});
 }
 
 void Lobby::remove(uint32_t client) {

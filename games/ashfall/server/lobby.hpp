@@ -19,8 +19,6 @@ struct Player {
 // Who is connected, and where. None of this is in the world: the game knows only client ids.
 class Lobby {
  public:
-  
-
   // These give null if there is no such player.
   Player* find(uint32_t client);
   Player* at(Endpoint endpoint);

@@ -41,8 +41,9 @@ struct Flags {
     app.add_option("--messages-per-s", server.backend_messages_per_s, "Messages from a backend");
     app.add_option("--config", server.room.settings, "tickrec's settings file");
     app.add_option("--folder", server.room.folder, "Record to this folder instead of a cluster");
-    app.add_option("--as-client", server.first_identity, "In a re-run, the first visitor becomes this recorded client");
- app.add_flag("--fast", server.room.unpaced, "Step as soon as every player has sent an input");
+    app.add_option("--as-client", server.first_identity,
+                   "In a re-run, the first visitor becomes this recorded client");
+    app.add_flag("--fast", server.room.unpaced, "Step as soon as every player has sent an input");
     app.add_flag("--unrecorded", unrecorded, "Run with recording off");
     app.add_flag("--json", server.console.json, "Print every event, steps too, as a JSON line");
   }

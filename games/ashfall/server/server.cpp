@@ -40,7 +40,7 @@ Server::Server(const ServerOptions& options)
       room_(reporting_hashes(options.room, report_)),
       marks_(room_, options.console, std::bind_front(&Server::send, this)),
       backend_random_(std::random_device()()),
- is_rerun_(room_.step_number() > 0 || room_.replay_steps_left()) {
+      is_rerun_(room_.step_number() > 0 || room_.replay_steps_left()) {
   options_.console.report(
       {{"event", "started"}, {"session", room_.session()}, {"port", socket_.port()}},
       fmt::format("Room {} is on UDP port {}, as session {}", options.room.room_name,
@@ -179,7 +179,8 @@ void Server::recast(const std::vector<tickrec::Room::Message>& messages) {
   std::vector<uint32_t> cast;
   for (const auto& message : messages) {
     if (message.client == TICKREC_EVERY_CLIENT) continue;
-    cast.insert(message.client == options_.first_identity ? cast.begin() : cast.end(), message.client);
+    cast.insert(message.client == options_.first_identity ? cast.begin() : cast.end(),
+                message.client);
   }
   std::erase_if(lobby_.players(), [&](const Player& player) {
     return room_.replay_steps_left() && std::ranges::count(cast, player.client) == 0;
