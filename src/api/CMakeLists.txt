@@ -1,1 +1,1 @@
-tickrec_library(api LINKS tickrec_gateway)
+tickrec_library(api LINKS tickrec_gateway tickrec_http)

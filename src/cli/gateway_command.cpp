@@ -1,32 +1,71 @@
+#include "api/routes.hpp"
+#include "base/files.hpp"
 #include "base/log.hpp"
 #include "cli/command.hpp"
-#include "gateway/gateway.hpp"
+#include "os/address.hpp"
+#include "os/signing.hpp"
 
 namespace tickrec::cli {
 namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kDefaultAddress = "127.0.0.1:7400";
+
+// The next port, unless the settings name one.
+os::Address http_address(const protocol::Settings& settings, const os::Address& listening) {
+  if (!settings.http.empty()) return settings.http;
+  os::HostAndPort parts = os::split_address(listening);
+  ++parts.port;
+  return os::join_address(parts);
+}
+
+// Browsers do not accept the cluster's kind of certificate. An operator can replace this file.
+os::Credentials web_identity(const protocol::Settings& settings, const os::Address& advertised) {
+  const fs::path file = settings.data / "web.pem";
+  const bool kept = !settings.data.empty();
+  if (kept && fs::exists(file)) return {.certificate = read_file(file), .private_key = read_file(file)};
+  const os::Identity made = os::make_web_identity(os::split_address(advertised).host);
+  if (kept) write_file(file, made.certificate + made.private_key, 0600);
+  return {.certificate = made.certificate, .private_key = made.private_key};
+}
+
+// The build folder and an installation have the same layout.
+fs::path page_folder() {
+  return fs::read_symlink("/proc/self/exe").parent_path().parent_path() / "share/tickrec/web";
+}
 
 struct Gateway {
   void declare(Arguments& /*arguments*/) {}
 
   Exit run(Context& context) const {
     const protocol::Settings& settings = context.settings();
-    const os::Address listen = settings.listen.empty() ? "127.0.0.1:7400" : settings.listen;
-    protocol::Gatekeeper gatekeeper(context.host().loop, settings.credentials.authority);
+    os::Host& host = context.host();
+    const os::Address listen = settings.listen.empty() ? kDefaultAddress : settings.listen;
+    protocol::Gatekeeper gatekeeper(host.loop, settings.credentials.authority);
     const gateway::GatewayOptions options{.listen = listen,
                                           .advertise = settings.advertised(listen),
                                           .peers = settings.gateways,
                                           .data = settings.data,
                                           .copies = settings.copies};
-    gateway::Gateway gateway(context.host(), options, gatekeeper);
-    log::info("gateway started", "address", gateway.address());
+    gateway::Gateway gateway(host, options, gatekeeper);
+
+    protocol::Gateways itself(host, {options.advertise});
+    const api::Backend backend{host, gateway, itself};
+    http::Site site(context.real(), http_address(settings, gateway.address()),
+                    web_identity(settings, options.advertise), gatekeeper, api::monitor(gateway));
+    api::add_catalogue_routes(site, backend);
+    api::add_recording_routes(site, backend);
+    api::add_page_routes(site, page_folder());
+
+    log::info("gateway started", "address", gateway.address(), "http", site.address());
     context.run(context.real().stop_requested());
     return Exit::kOk;
   }
 };
 
-const Registered<Gateway> kGateway("gateway",
-                                   "Serve the index, the web page and the API; order repairs",
-                                   "tickrec gateway --config server.toml --data /var/lib/tickrec");
+const Registered<Gateway> kGateway("gateway", "Serve the index, the web page and the API; order repairs",
+                                   "tickrec gateway --config server.toml --listen 0.0.0.0:7400");
 
 }  // namespace
 }  // namespace tickrec::cli

@@ -1,0 +1,152 @@
+#include <algorithm>
+
+#include "api/body.hpp"
+#include "api/routes.hpp"
+#include "api/timeline.hpp"
+#include "protocol/fetcher.hpp"
+#include "protocol/worker.pb.h"
+
+namespace tickrec::api {
+namespace {
+
+using namespace protocol;
+using namespace std::chrono_literals;
+using format::Piece;
+using http::Request;
+using Answer = os::Task<http::Response>;
+
+constexpr auto kRerunTime = 2min;
+constexpr uint64_t kLongestTimelineSteps = 108'000;  // An hour, at 30 steps a second.
+
+// Some steps of a session, and where their objects are.
+struct Recording {
+  format::MarkInfo mark;
+  StepRange steps;
+  std::vector<Piece> pieces;
+  std::vector<os::Address> holders;
+};
+
+os::Task<Recording> locate_mark(Backend backend, const Request& request) {
+  LocateMark locate;
+  locate.set_mark(request.wildcards[0]);
+  const LocateMark::Reply located = co_await backend.gateway.ask(request.caller, locate);
+  Recording recording{located.holds(0).mark(), format::to_range(located.holds(0).steps())};
+  for (const format::Hold& hold : located.holds()) {
+    const StepRange steps = format::to_range(hold.steps());
+    if (hold.has_steps()) {
+      recording.steps = {std::min(recording.steps.first, steps.first),
+                         std::max(recording.steps.last, steps.last)};
+    }
+    recording.pieces.insert(recording.pieces.end(), hold.pieces().begin(), hold.pieces().end());
+  }
+  for (const RecorderInfo& holder : located.holders()) recording.holders.push_back(holder.address());
+  co_return recording;
+}
+
+os::Task<Recording> locate_steps(Backend backend, const Request& request) {
+  const std::optional<uint64_t> first = request.number("first");
+  const std::optional<uint64_t> last = request.number("last");
+  if (!first || !last || *first > *last || *last - *first > kLongestTimelineSteps) {
+    fail(Cause::kInvalid, "give the steps 'first' and 'last', up to {} apart", kLongestTimelineSteps);
+  }
+  Recording recording{.steps = {Step(*first), Step(*last)}};
+  LocateSteps locate;
+  locate.set_session(request.wildcards[0]);
+  *locate.mutable_steps() = format::to_steps(recording.steps);
+  const LocateSteps::Reply located = co_await backend.gateway.ask(request.caller, locate);
+  recording.pieces.assign(located.pieces().begin(), located.pieces().end());
+  for (const RecorderInfo& holder : located.holders()) recording.holders.push_back(holder.address());
+  co_return recording;
+}
+
+using Locate = os::Task<Recording> (*)(Backend, const Request&);
+
+template <Locate locate>
+Answer get_timeline(Backend backend, Request request) {
+  const Recording recording = co_await locate(backend, request);
+  std::vector<Wanted> wanted;
+  for (const Piece& piece : recording.pieces) {
+    if (piece.kind() == Piece::REPORT) want(wanted, piece);
+  }
+  std::vector<format::Report> reports;
+  const Fetcher::Take take = [&](const format::Object& object) {
+    reports.push_back(format::parse<format::Report>(object.content(), "a report"));
+  };
+  Fetcher fetcher(backend.host, recording.holders);
+  co_await fetcher.fetch(std::move(wanted), take);
+  co_return reply(timeline(recording.steps, recording.pieces, reports));
+}
+
+// A client chose these bytes, so they are given only a type that cannot run.
+const char* image_type(BytesView image) {
+  if (image.starts_with("\x89PNG")) return "image/png";
+  if (image.starts_with("\xff\xd8\xff")) return "image/jpeg";
+  if (image.starts_with("RIFF")) return "image/webp";
+  return "application/octet-stream";
+}
+
+Answer fetch_image(Backend backend, std::vector<os::Address> holders, ObjectId id) {
+  Fetcher fetcher(backend.host, std::move(holders));
+  const std::vector<ObjectId> ids(1, id);
+  const format::Object image = (co_await fetcher.fetch_all(ids)).front();
+  http::Response response{200, image_type(image.content()), image.content()};
+  response.headers["Cache-Control"] = "private, max-age=600";
+  co_return response;
+}
+
+Answer get_thumbnail(Backend backend, Request request) {
+  const Recording recording = co_await locate_mark(backend, request);
+  const Piece* best = thumbnail_of(recording.mark, recording.pieces);
+  if (best == nullptr) fail(Cause::kNotFound, "this mark has no screenshot");
+  const ObjectId image(best->objects(1));
+  co_return co_await fetch_image(backend, recording.holders, image);
+}
+
+// A session's recorders include the holders of its marks.
+Answer get_image(Backend backend, Request request) {
+  const ObjectId image = ObjectId::parse(request.wildcards[1]);
+  DescribeSession describe;
+  describe.set_session(request.wildcards[0]);
+  const DescribeSession::Reply described = co_await backend.gateway.ask(request.caller, describe);
+  std::vector<os::Address> holders;
+  for (const RecorderInfo& holder : described.summary().recorders()) holders.push_back(holder.address());
+  co_return co_await fetch_image(backend, std::move(holders), image);
+}
+
+Answer ask_worker(Backend backend, Request request) {
+  DescribeMark describe;
+  describe.set_mark(request.wildcards[0]);
+  const Bytes mark = (co_await backend.gateway.ask(request.caller, describe)).summary().mark().id();
+  Query query;
+  query.set_mark(to_hex(mark));
+  query.set_view(request.wildcards[1]);
+  query.mutable_params()->insert(request.query.begin(), request.query.end());
+  query.set_body(std::move(request.body));
+
+  const std::vector<os::Address> workers = backend.gateway.workers().ranked_for(mark);
+  if (workers.empty()) fail(Cause::kUnavailable, "no worker is up; start one with 'tickrec worker'");
+  auto answer = co_await os::attempt(call(backend.host, workers[0], query, kRerunTime, os::Lane::kBulk));
+  if (!answer && answer.error().cause() == Cause::kUnavailable && workers.size() > 1) {
+    answer = co_await os::attempt(call(backend.host, workers[1], query, kRerunTime, os::Lane::kBulk));
+  }
+  http::Response response{200, answer->content_type(), std::move(*answer->mutable_body())};
+  co_return response;
+}
+
+}  // namespace
+
+void add_recording_routes(http::Site& site, const Backend& backend) {
+  const auto add = [&](const std::string& path, auto answer) {
+    site.add({"GET", "/api/v1/" + path, kReaders, std::bind_front(answer, backend)});
+  };
+  add("marks/*/timeline", get_timeline<locate_mark>);
+  add("marks/*/thumbnail", get_thumbnail);
+  add("marks/*/rerun/*", ask_worker);
+  add("sessions/*/timeline", get_timeline<locate_steps>);
+  add("sessions/*/images/*", get_image);
+  // The body is a patched build, which must fit in one message to the worker.
+  site.add({"POST", "/api/v1/marks/*/rerun/*", gateway::kPeople, std::bind_front(ask_worker, backend),
+            limits::kMessageBytes - limits::kMiB});
+}
+
+}  // namespace tickrec::api

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <filesystem>
+
+#include "gateway/gateway.hpp"
+#include "http/site.hpp"
+
+// A gateway's HTTP side, which docs/api.md describes. What the routes are given must outlive the site.
+namespace tickrec::api {
+
+struct Backend {
+  os::Host& host;
+  gateway::Gateway& gateway;
+  protocol::Gateways& itself;  // The same gateway, as a client sees it.
+};
+
+// Searching, describing and changing marks and sessions, and the operator's calls.
+void add_catalogue_routes(http::Site& site, const Backend& backend);
+// What is inside a recording: timelines, screenshots and, through a worker, re-runs.
+void add_recording_routes(http::Site& site, const Backend& backend);
+// The files in `folder`, at every path that is left. Add them last.
+void add_page_routes(http::Site& site, std::filesystem::path folder);
+
+http::Site::Monitor monitor(const gateway::Gateway& gateway);
+
+}  // namespace tickrec::api

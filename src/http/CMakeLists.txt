@@ -1,0 +1,1 @@
+tickrec_library(http LINKS tickrec_protocol)

@@ -1,0 +1,123 @@
+#include "http/site.hpp"
+
+#include <boost/algorithm/string/predicate.hpp>
+
+#include "base/log.hpp"
+
+namespace tickrec::http {
+namespace {
+
+constexpr double kRequestsPerSecond = 200;
+constexpr double kRequestsInBurst = 1000;
+constexpr std::string_view kBearer = "Bearer ";
+
+bool matches(const std::vector<std::string>& pattern, Request& request) {
+  request.wildcards.clear();
+  for (size_t i = 0; i < pattern.size(); ++i) {
+    if (pattern[i] == "**") return true;
+    if (i == request.path.size() || (pattern[i] != "*" && pattern[i] != request.path[i])) return false;
+    if (pattern[i] == "*") request.wildcards.push_back(request.path[i]);
+  }
+  return pattern.size() == request.path.size();
+}
+
+// A second line of defence: browsers say where a request comes from, and pages cannot lie about it.
+bool is_cross_site(const Request& request) {
+  const std::string site = request.header("sec-fetch-site");
+  if (!site.empty()) return site != "same-origin" && site != "none";
+  const std::string origin = request.header("origin");
+  return !origin.empty() && !origin.ends_with("://" + request.header("host"));
+}
+
+}  // namespace
+
+Site::Site(os::RealHost& real, const os::Address& address, const os::Credentials& identity,
+           protocol::Gatekeeper& gatekeeper, Monitor monitor)
+    : gatekeeper_(gatekeeper),
+      monitor_(std::move(monitor)),
+      rate_limit_(real.loop(), kRequestsPerSecond, kRequestsInBurst),
+      server_(real, address, identity, *this) {
+  add({"GET", "/health", std::nullopt, std::bind_front(&Site::health, this)});
+  add({"GET", "/metrics", protocol::kReaders, std::bind_front(&Site::metrics, this)});
+}
+
+void Site::add(Route route) {
+  std::vector<std::string> pattern = parse_target(route.path).path;
+  routes_.emplace_back(std::move(pattern), std::move(route));
+}
+
+const Site::Route* Site::route_for(Request& request) const {
+  const std::string method = request.method == "HEAD" ? "GET" : request.method;
+  for (const auto& [pattern, route] : routes_) {
+    if (route.method == method && matches(pattern, request)) return &route;
+  }
+  return nullptr;
+}
+
+Handler::Admission Site::admit(Request& request) {
+  const Route* route = route_for(request);
+  std::optional<Response> refusal;
+  if (route == nullptr) {
+    refusal = error_response(404, "not_found", "there is no such path, or not with this method");
+  } else if (route->roles && is_cross_site(request)) {
+    refusal = error_response(403, "denied", "another web site may not use this API");
+  } else if (route->roles) {
+    try {
+      const std::string authorization = request.header("authorization");
+      if (!boost::istarts_with(authorization, kBearer)) {
+        fail(Cause::kDenied, "send a token from 'tickrec token' as 'Authorization: Bearer TOKEN'");
+      }
+      request.caller = gatekeeper_.identify(authorization.substr(kBearer.size()));
+    } catch (const Error& error) {
+      refusal = error_response(401, "denied", error.what());
+      refusal->headers["WWW-Authenticate"] = "Bearer";
+    }
+  }
+  const std::string& token_id = request.caller.token_id;
+  if (!rate_limit_.admit(token_id.empty() ? request.peer : token_id)) {
+    refusal = error_response(
+        429, "too_many", fmt::format("the limit is {} requests a second; slow down", kRequestsPerSecond));
+    refusal->headers["Retry-After"] = "1";
+  }
+  if (refusal) return *refusal;
+  if (!route->roles) return uint64_t{0};
+  request.caller.require(*route->roles, request.method + " " + route->path);
+  return route->body_bytes;
+}
+
+os::Task<Response> Site::answer(Request request) {
+  const Route* route = route_for(request);
+  Response response;
+  try {
+    os::Task<Response> answering = route->answer(std::move(request));
+    response = co_await answering;
+  } catch (const Error& error) {
+    response = error_response(error);
+  } catch (const std::exception& error) {
+    log::error("HTTP request failed", "route", route->path, "error", error.what());
+    response = error_response(Error(Cause::kInternal, error.what()));
+  }
+  // Recordings hold users' text and images, none of which may ever run as a page.
+  response.headers.insert({{"Content-Security-Policy", "default-src 'none'; frame-ancestors 'none'"},
+                           {"X-Content-Type-Options", "nosniff"},
+                           {"Cross-Origin-Resource-Policy", "same-origin"},
+                           {"Referrer-Policy", "no-referrer"},
+                           {"Cache-Control", "no-store"}});
+  co_return response;
+}
+
+os::Task<Response> Site::health(Request /*request*/) const {
+  const std::string trouble = monitor_.trouble();
+  Response response{trouble.empty() ? 200 : 503, "text/plain; charset=utf-8",
+                    (trouble.empty() ? "ok" : trouble) + "\n"};
+  co_return response;
+}
+
+os::Task<Response> Site::metrics(Request /*request*/) const {
+  Metrics metrics;
+  monitor_.measure(metrics);
+  Response response{200, "text/plain; version=0.0.4; charset=utf-8", metrics.text()};
+  co_return response;
+}
+
+}  // namespace tickrec::http

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "http/metrics.hpp"
+#include "protocol/inventory.pb.h"
+
+namespace tickrec::http {
+
+// A recorder's figures, which it and every gateway publish under the same names.
+inline void measure_usage(Metrics& metrics, const protocol::Usage& usage,
+                          const Metrics::Labels& labels = {}) {
+  metrics.gauge("recorder_budget_bytes", "Most disk that it may use", usage.budget_bytes(), labels);
+  metrics.gauge("recorder_used_bytes", "Disk in use", usage.used_bytes(), labels);
+  metrics.gauge("recorder_share_bytes", "Most that marks may fill", usage.share_bytes(), labels);
+  metrics.gauge("recorder_held_bytes", "What marks fill", usage.held_bytes(), labels);
+  metrics.gauge("recorder_history_start_seconds", "When its oldest unheld log arrived",
+                usage.oldest_unix_ms() / 1e3, labels);
+  for (const auto& [name, count] : usage.counters()) {
+    metrics.counter("recorder_" + name, "Since the recorder started", count, labels);
+  }
+}
+
+}  // namespace tickrec::http
