@@ -44,7 +44,8 @@ class Body {
   }
   // A misspelt "dry_run" must not be taken for a real release.
   void require_all_taken() const {
-    if (const auto name = next_field()) fail(Cause::kInvalid, "'{}' is not a field here", printable(*name));
+    if (const auto name = next_field())
+      fail(Cause::kInvalid, "'{}' is not a field here", printable(*name));
   }
 
  private:

@@ -59,7 +59,8 @@ Answer edit_mark(Backend backend, Request request) {
   Body body(request);
   EditMark edit;
   edit.set_mark(request.wildcards[0]);
-  while (const auto key = body.next_field()) (*edit.mutable_facts())[*key] = *body.take<std::string>(*key);
+  while (const auto key = body.next_field())
+    (*edit.mutable_facts())[*key] = *body.take<std::string>(*key);
   co_return reply(to_json((co_await backend.gateway.ask(request.caller, edit)).summary()));
 }
 
@@ -72,11 +73,13 @@ Answer release_mark(Backend backend, Request request) {
 Answer release_marks(Backend backend, Request request) {
   Body body(request);
   ReleaseMarks release;
-  const auto marks = body.take<std::vector<std::string>>("marks").value_or(std::vector<std::string>());
+  const auto marks =
+      body.take<std::vector<std::string>>("marks").value_or(std::vector<std::string>());
   release.mutable_marks()->Add(marks.begin(), marks.end());
   release.set_dry_run(body.take<bool>("dry_run").value_or(false));
   body.require_all_taken();
-  co_return reply(to_json(co_await backend.gateway.ask(request.caller, release), release.dry_run()));
+  co_return reply(
+      to_json(co_await backend.gateway.ask(request.caller, release), release.dry_run()));
 }
 
 Answer widen_mark(Backend backend, Request request) {

@@ -27,7 +27,8 @@ void measure_rooms(http::Metrics& metrics, const GetStatus::Reply& status) {
   metrics.gauge("live_steps_over_2ms", "Steps of live rooms to which recording added over 2 ms",
                 ticks.steps_over_2ms());
   metrics.gauge("live_unhashed_steps", "Steps of live rooms with no hash", ticks.unhashed_steps());
-  metrics.gauge("live_unlogged_steps", "Steps of live rooms with no record", ticks.unlogged_steps());
+  metrics.gauge("live_unlogged_steps", "Steps of live rooms with no record",
+                ticks.unlogged_steps());
   metrics.gauge("live_screenshots_dropped", "Screenshots that live rooms have shed",
                 ticks.screenshots_dropped());
   metrics.gauge("added_p999_seconds", "Time added to a step, p99.9 of the worst live room",
@@ -58,7 +59,8 @@ std::string trouble_of(const gateway::Gateway& gateway) {
 }  // namespace
 
 http::Site::Monitor monitor(const gateway::Gateway& gateway) {
-  return {std::bind_front(trouble_of, std::cref(gateway)), std::bind_front(measure, std::cref(gateway))};
+  return {std::bind_front(trouble_of, std::cref(gateway)),
+          std::bind_front(measure, std::cref(gateway))};
 }
 
 }  // namespace tickrec::api

@@ -39,7 +39,8 @@ os::Task<Recording> locate_mark(Backend backend, const Request& request) {
     }
     recording.pieces.insert(recording.pieces.end(), hold.pieces().begin(), hold.pieces().end());
   }
-  for (const RecorderInfo& holder : located.holders()) recording.holders.push_back(holder.address());
+  for (const RecorderInfo& holder : located.holders())
+    recording.holders.push_back(holder.address());
   co_return recording;
 }
 
@@ -47,7 +48,8 @@ os::Task<Recording> locate_steps(Backend backend, const Request& request) {
   const std::optional<uint64_t> first = request.number("first");
   const std::optional<uint64_t> last = request.number("last");
   if (!first || !last || *first > *last || *last - *first > kLongestTimelineSteps) {
-    fail(Cause::kInvalid, "give the steps 'first' and 'last', up to {} apart", kLongestTimelineSteps);
+    fail(Cause::kInvalid, "give the steps 'first' and 'last', up to {} apart",
+         kLongestTimelineSteps);
   }
   Recording recording{.steps = {Step(*first), Step(*last)}};
   LocateSteps locate;
@@ -55,7 +57,8 @@ os::Task<Recording> locate_steps(Backend backend, const Request& request) {
   *locate.mutable_steps() = format::to_steps(recording.steps);
   const LocateSteps::Reply located = co_await backend.gateway.ask(request.caller, locate);
   recording.pieces.assign(located.pieces().begin(), located.pieces().end());
-  for (const RecorderInfo& holder : located.holders()) recording.holders.push_back(holder.address());
+  for (const RecorderInfo& holder : located.holders())
+    recording.holders.push_back(holder.address());
   co_return recording;
 }
 
@@ -109,7 +112,8 @@ Answer get_image(Backend backend, Request request) {
   describe.set_session(request.wildcards[0]);
   const DescribeSession::Reply described = co_await backend.gateway.ask(request.caller, describe);
   std::vector<os::Address> holders;
-  for (const RecorderInfo& holder : described.summary().recorders()) holders.push_back(holder.address());
+  for (const RecorderInfo& holder : described.summary().recorders())
+    holders.push_back(holder.address());
   co_return co_await fetch_image(backend, std::move(holders), image);
 }
 
@@ -124,10 +128,13 @@ Answer ask_worker(Backend backend, Request request) {
   query.set_body(std::move(request.body));
 
   const std::vector<os::Address> workers = backend.gateway.workers().ranked_for(mark);
-  if (workers.empty()) fail(Cause::kUnavailable, "no worker is up; start one with 'tickrec worker'");
-  auto answer = co_await os::attempt(call(backend.host, workers[0], query, kRerunTime, os::Lane::kBulk));
+  if (workers.empty())
+    fail(Cause::kUnavailable, "no worker is up; start one with 'tickrec worker'");
+  auto answer =
+      co_await os::attempt(call(backend.host, workers[0], query, kRerunTime, os::Lane::kBulk));
   if (!answer && answer.error().cause() == Cause::kUnavailable && workers.size() > 1) {
-    answer = co_await os::attempt(call(backend.host, workers[1], query, kRerunTime, os::Lane::kBulk));
+    answer =
+        co_await os::attempt(call(backend.host, workers[1], query, kRerunTime, os::Lane::kBulk));
   }
   http::Response response{200, answer->content_type(), std::move(*answer->mutable_body())};
   co_return response;
@@ -145,8 +152,8 @@ void add_recording_routes(http::Site& site, const Backend& backend) {
   add("sessions/*/timeline", get_timeline<locate_steps>);
   add("sessions/*/images/*", get_image);
   // The body is a patched build, which must fit in one message to the worker.
-  site.add({"POST", "/api/v1/marks/*/rerun/*", gateway::kPeople, std::bind_front(ask_worker, backend),
-            limits::kMessageBytes - limits::kMiB});
+  site.add({"POST", "/api/v1/marks/*/rerun/*", gateway::kPeople,
+            std::bind_front(ask_worker, backend), limits::kMessageBytes - limits::kMiB});
 }
 
 }  // namespace tickrec::api

@@ -5,7 +5,8 @@
 #include "gateway/gateway.hpp"
 #include "http/site.hpp"
 
-// A gateway's HTTP side, which docs/api.md describes. What the routes are given must outlive the site.
+// A gateway's HTTP side, which docs/api.md describes. What the routes are given must outlive the
+// site.
 namespace tickrec::api {
 
 struct Backend {

@@ -53,7 +53,8 @@ Json timeline(StepRange steps, const std::vector<Piece>& pieces,
   for (const Piece& piece : pieces) {
     const uint64_t step = piece.steps().first();
     if (!steps.contains(Step(step))) continue;
-    if (piece.kind() == Piece::BASE || (piece.kind() == Piece::SHORTCUT && !checkpoints.contains(step))) {
+    if (piece.kind() == Piece::BASE ||
+        (piece.kind() == Piece::SHORTCUT && !checkpoints.contains(step))) {
       checkpoints[step] = {{"step", step}, {"kind", name_of(piece.kind())}};
     } else if (has_image(piece)) {
       screenshots[{step, piece.objects(0)}] = {

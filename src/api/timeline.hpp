@@ -14,7 +14,8 @@ Json timeline(StepRange steps, const std::vector<format::Piece>& pieces,
               const std::vector<format::Report>& reports);
 
 // The screenshot that best shows a mark: its own tester's, and the nearest to its step. Or null.
-const format::Piece* thumbnail_of(const format::MarkInfo& mark, const std::vector<format::Piece>& pieces);
+const format::Piece* thumbnail_of(const format::MarkInfo& mark,
+                                  const std::vector<format::Piece>& pieces);
 
 // A screenshot's piece lists its label, and then its image.
 bool has_image(const format::Piece& piece);

@@ -24,7 +24,8 @@ os::Address http_address(const protocol::Settings& settings, const os::Address& 
 os::Credentials web_identity(const protocol::Settings& settings, const os::Address& advertised) {
   const fs::path file = settings.data / "web.pem";
   const bool kept = !settings.data.empty();
-  if (kept && fs::exists(file)) return {.certificate = read_file(file), .private_key = read_file(file)};
+  if (kept && fs::exists(file))
+    return {.certificate = read_file(file), .private_key = read_file(file)};
   const os::Identity made = os::make_web_identity(os::split_address(advertised).host);
   if (kept) write_file(file, made.certificate + made.private_key, 0600);
   return {.certificate = made.certificate, .private_key = made.private_key};
@@ -64,7 +65,8 @@ struct Gateway {
   }
 };
 
-const Registered<Gateway> kGateway("gateway", "Serve the index, the web page and the API; order repairs",
+const Registered<Gateway> kGateway("gateway",
+                                   "Serve the index, the web page and the API; order repairs",
                                    "tickrec gateway --config server.toml --listen 0.0.0.0:7400");
 
 }  // namespace

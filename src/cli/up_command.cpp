@@ -56,6 +56,8 @@ struct Up {
 
   void announce(Context& context, const local::Layout& layout,
                 const local::Cluster& cluster) const {
+    const auto user = protocol::load_settings({{"config", layout.user_settings()}});
+    const std::string web = layout.web_page() + "#token=" + user.credentials.token;
     if (context.json()) {
       Json members;
       for (const auto& [member, process] : cluster.running()) {
@@ -65,10 +67,10 @@ struct Up {
                            {"http", member.http}});
       }
       return Context::print(
-          {{"config", layout.user_settings()}, {"web", layout.web_page()}, {"members", members}});
+          {{"config", layout.user_settings()}, {"web", web}, {"members", members}});
     }
     fmt::print("A cluster of {} recorders is running on loopback.\n  Web page: {}\n", recorders,
-               layout.web_page());
+               web);
     const bool usual = layout.folder() == protocol::default_cluster_folder();
     if (!usual) {
       fmt::print("  To use it: export TICKREC_CONFIG={}\n",

@@ -7,6 +7,15 @@ namespace tickrec::gateway {
 
 using namespace protocol;
 
+namespace {
+
+// For each token. A search reads the whole index, and counts as several requests.
+constexpr double kRequestsPerSecond = 5000;
+constexpr double kRequestsInBurst = 20'000;
+constexpr unsigned kSearchCost = 50;
+
+}  // namespace
+
 template <typename... Requests>
 void Gateway::serve_people() {
   const auto answer = [this](Caller caller, auto request) {
@@ -26,6 +35,7 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
       repairer_(host, index_, roll_call_),
       editor_(host, index_, locator_, repairer_),
       workers_(host.loop, index_),
+      rate_limit_(host.loop, kRequestsPerSecond, kRequestsInBurst),
       server_(host, gatekeeper, options.listen) {
   index_.watchers = {
       .mark_changed =
@@ -65,8 +75,12 @@ os::Task<Place::Reply> Gateway::place(Place request) {
 }
 
 // Catching up also brings the revocations, so the caller is checked against them afterwards.
-os::Task<> Gateway::admit(const Caller& caller, Roles roles, std::string_view action) {
+os::Task<> Gateway::admit(const Caller& caller, Roles roles, std::string_view action,
+                          unsigned cost) {
   caller.require(roles, action);
+  if (!rate_limit_.admit(caller.token_id, cost)) {
+    fail(Cause::kUnavailable, "this token has made too many requests; slow down");
+  }
   co_await roll_call_.catch_up();
   if (std::ranges::count(index_.revoked_tokens(), caller.token_id) > 0) {
     fail(Cause::kDenied, "this token has been revoked; ask an operator for another");
@@ -84,7 +98,7 @@ os::Task<LocateSteps::Reply> Gateway::ask(Caller caller, LocateSteps request) {
 }
 
 os::Task<SearchMarks::Reply> Gateway::ask(Caller caller, SearchMarks request) {
-  co_await admit(caller, kReaders, "read marks");
+  co_await admit(caller, kReaders, "read marks", kSearchCost);
   co_return search(index_, request, host_.loop.unix_ms());
 }
 
@@ -95,7 +109,7 @@ os::Task<DescribeMark::Reply> Gateway::ask(Caller caller, DescribeMark request) 
 }
 
 os::Task<SearchSessions::Reply> Gateway::ask(Caller caller, SearchSessions request) {
-  co_await admit(caller, kReaders, "read sessions");
+  co_await admit(caller, kReaders, "read sessions", kSearchCost);
   co_return search(index_, request);
 }
 
@@ -108,7 +122,6 @@ os::Task<DescribeSession::Reply> Gateway::ask(Caller caller, DescribeSession req
 }
 
 os::Task<ReleaseMarks::Reply> Gateway::ask(Caller caller, ReleaseMarks request) {
-  constexpr Roles kPeople{Role::kEngineer, Role::kOperator};
   co_await admit(caller, kPeople, "release marks");
   co_return co_await editor_.release(caller.name, std::move(request));
 }

@@ -10,9 +10,12 @@
 #include "gateway/repairer.hpp"
 #include "gateway/roll_call.hpp"
 #include "gateway/workers.hpp"
+#include "protocol/rate_limit.hpp"
 #include "protocol/rpc.hpp"
 
 namespace tickrec::gateway {
+
+constexpr protocol::Roles kPeople{protocol::Role::kEngineer, protocol::Role::kOperator};
 
 struct GatewayOptions {
   os::Address listen;
@@ -60,7 +63,8 @@ class Gateway {
  private:
   template <typename... Requests>
   void serve_people();
-  os::Task<> admit(const protocol::Caller& caller, protocol::Roles roles, std::string_view action);
+  os::Task<> admit(const protocol::Caller& caller, protocol::Roles roles, std::string_view action,
+                   unsigned cost = 1);
   os::Task<protocol::Place::Reply> place(protocol::Place request);
 
   os::Host& host_;
@@ -72,6 +76,7 @@ class Gateway {
   Repairer repairer_;
   Editor editor_;
   Workers workers_;
+  protocol::RateLimit rate_limit_;
   protocol::Server server_;
 };
 

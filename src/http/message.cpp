@@ -68,18 +68,26 @@ std::optional<uint64_t> Request::number(const std::string& parameter) const {
 
 Response error_response(int status, std::string_view cause, std::string_view message) {
   const nlohmann::json body{{"error", {{"cause", cause}, {"message", message}}}};
-  return {status, "application/json", body.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace)};
+  return {status, "application/json",
+          body.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace)};
 }
 
 Response error_response(const Error& error) {
   switch (error.cause()) {
-    case Cause::kInvalid: return error_response(400, "invalid", error.what());
-    case Cause::kDenied: return error_response(403, "denied", error.what());
-    case Cause::kNotFound: return error_response(404, "not_found", error.what());
-    case Cause::kRefused: return error_response(409, "refused", error.what());
-    case Cause::kUnavailable: return error_response(503, "unavailable", error.what());
-    case Cause::kDamaged: return error_response(500, "damaged", error.what());
-    default: return error_response(500, "internal", error.what());
+    case Cause::kInvalid:
+      return error_response(400, "invalid", error.what());
+    case Cause::kDenied:
+      return error_response(403, "denied", error.what());
+    case Cause::kNotFound:
+      return error_response(404, "not_found", error.what());
+    case Cause::kRefused:
+      return error_response(409, "refused", error.what());
+    case Cause::kUnavailable:
+      return error_response(503, "unavailable", error.what());
+    case Cause::kDamaged:
+      return error_response(500, "damaged", error.what());
+    default:
+      return error_response(500, "internal", error.what());
   }
 }
 

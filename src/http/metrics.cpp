@@ -20,7 +20,8 @@ std::string quoted(std::string_view value) {
 
 }  // namespace
 
-void Metrics::gauge(std::string_view name, std::string_view help, double value, const Labels& labels) {
+void Metrics::gauge(std::string_view name, std::string_view help, double value,
+                    const Labels& labels) {
   add(fmt::format("tickrec_{}", name), "gauge", help, value, labels);
 }
 
@@ -29,8 +30,8 @@ void Metrics::counter(std::string_view name, std::string_view help, double value
   add(fmt::format("tickrec_{}_total", name), "counter", help, value, labels);
 }
 
-void Metrics::add(const std::string& name, std::string_view type, std::string_view help, double value,
-                  const Labels& labels) {
+void Metrics::add(const std::string& name, std::string_view type, std::string_view help,
+                  double value, const Labels& labels) {
   std::string& family = families_[name];
   if (family.empty()) family = fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name, help, type);
   family += name;

@@ -13,7 +13,8 @@ class Metrics {
 
   void gauge(std::string_view name, std::string_view help, double value, const Labels& labels = {});
   // The name is given the ending _total.
-  void counter(std::string_view name, std::string_view help, double value, const Labels& labels = {});
+  void counter(std::string_view name, std::string_view help, double value,
+               const Labels& labels = {});
 
   std::string text() const;
 

@@ -65,12 +65,14 @@ class Stream {
 
  private:
   static void check(const ErrorCode& error) {
-    if (error && error != asio::error::would_block) fail(Cause::kUnavailable, "{}", error.message());
+    if (error && error != asio::error::would_block)
+      fail(Cause::kUnavailable, "{}", error.message());
   }
 
   os::Task<> until(os::Socket::wait_type ready_to, os::Time deadline) {
     const auto ready = std::make_shared<os::Signal>(loop_);
-    socket_.async_wait(ready_to, [ready](const ErrorCode& /*the next call sees it*/) { ready->notify(); });
+    socket_.async_wait(ready_to,
+                       [ready](const ErrorCode& /*the next call sees it*/) { ready->notify(); });
     const bool in_time = loop_.now() < deadline && co_await ready->wait_until(deadline);
     if (!in_time) fail(Cause::kUnavailable, "the peer is too slow");
   }
@@ -184,7 +186,10 @@ class Server::Acceptor {
  public:
   Acceptor(os::RealHost& real, const os::Address& address, const os::Credentials& identity,
            Handler& handler)
-      : real_(real), handler_(handler), acceptor_(os::bind_to(real.io(), address)), tasks_(real.loop()) {
+      : real_(real),
+        handler_(handler),
+        acceptor_(os::bind_to(real.io(), address)),
+        tasks_(real.loop()) {
     if (!os::is_loopback(acceptor_.local_endpoint().address())) {
       tls_.emplace(os::TlsContext::Side::kServer, identity);
     }

@@ -15,7 +15,8 @@ bool matches(const std::vector<std::string>& pattern, Request& request) {
   request.wildcards.clear();
   for (size_t i = 0; i < pattern.size(); ++i) {
     if (pattern[i] == "**") return true;
-    if (i == request.path.size() || (pattern[i] != "*" && pattern[i] != request.path[i])) return false;
+    if (i == request.path.size() || (pattern[i] != "*" && pattern[i] != request.path[i]))
+      return false;
     if (pattern[i] == "*") request.wildcards.push_back(request.path[i]);
   }
   return pattern.size() == request.path.size();
@@ -76,7 +77,8 @@ Handler::Admission Site::admit(Request& request) {
   const std::string& token_id = request.caller.token_id;
   if (!rate_limit_.admit(token_id.empty() ? request.peer : token_id)) {
     refusal = error_response(
-        429, "too_many", fmt::format("the limit is {} requests a second; slow down", kRequestsPerSecond));
+        429, "too_many",
+        fmt::format("the limit is {} requests a second; slow down", kRequestsPerSecond));
     refusal->headers["Retry-After"] = "1";
   }
   if (refusal) return *refusal;
@@ -98,11 +100,12 @@ os::Task<Response> Site::answer(Request request) {
     response = error_response(Error(Cause::kInternal, error.what()));
   }
   // Recordings hold users' text and images, none of which may ever run as a page.
-  response.headers.insert({{"Content-Security-Policy", "default-src 'none'; frame-ancestors 'none'"},
-                           {"X-Content-Type-Options", "nosniff"},
-                           {"Cross-Origin-Resource-Policy", "same-origin"},
-                           {"Referrer-Policy", "no-referrer"},
-                           {"Cache-Control", "no-store"}});
+  response.headers.insert(
+      {{"Content-Security-Policy", "default-src 'none'; frame-ancestors 'none'"},
+       {"X-Content-Type-Options", "nosniff"},
+       {"Cross-Origin-Resource-Policy", "same-origin"},
+       {"Referrer-Policy", "no-referrer"},
+       {"Cache-Control", "no-store"}});
   co_return response;
 }
 

@@ -23,7 +23,7 @@ class Site : Handler {
   };
   struct Route {
     std::string method;
-    std::string path;                      // A * stands for one part, and a final ** for any number.
+    std::string path;  // A * stands for one part, and a final ** for any number.
     std::optional<protocol::Roles> roles;  // Without them, no token is needed.
     std::function<os::Task<Response>(Request)> answer;
     uint64_t body_bytes = limits::kMiB;

@@ -26,6 +26,9 @@ struct Traffic {
 // Loopback traffic never leaves the machine, so it alone goes unencrypted.
 bool is_loopback(const boost::asio::ip::address& address);
 
+// Throws kSystem.
+boost::asio::ip::tcp::acceptor bind_to(boost::asio::io_context& io, const std::string& address);
+
 // Numbered frames over one socket (docs/formats/wire.md). Frames may be queued before start().
 class Connection : public std::enable_shared_from_this<Connection> {
  public:

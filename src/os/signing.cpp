@@ -3,6 +3,9 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <random>
+
+#include "base/error.hpp"
 #include "os/openssl.hpp"
 
 namespace tickrec::os {
@@ -32,9 +35,12 @@ void add_extension(X509* certificate, int kind, const char* value) {
         "make a certificate");
 }
 
-// With no issuer, it is an authority that vouches for itself.
-Identity make_identity(BytesView name, X509* issuer, EVP_PKEY* issuer_key) {
-  const Owned<EVP_PKEY> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"));
+// With no issuer, it vouches for itself. With a `web_name`, it is for browsers.
+Identity make_identity(BytesView name, X509* issuer, EVP_PKEY* issuer_key,
+                       const std::string& web_name = "") {
+  const bool for_web = !web_name.empty();
+  const Owned<EVP_PKEY> key(for_web ? EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")
+                                    : EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"));
   const Owned<X509> owned(X509_new());
   X509* const certificate = owned.get();
   check(key != nullptr && certificate != nullptr, "make a key");
@@ -48,8 +54,10 @@ Identity make_identity(BytesView name, X509* issuer, EVP_PKEY* issuer_key) {
                        X509_get_subject_name(issuer != nullptr ? issuer : certificate));
   X509_set_pubkey(certificate, key.get());
   add_extension(certificate, NID_basic_constraints,
-                issuer != nullptr ? "critical,CA:FALSE" : "critical,CA:TRUE");
-  check(X509_sign(certificate, issuer != nullptr ? issuer_key : key.get(), nullptr) > 0,
+                issuer != nullptr || for_web ? "critical,CA:FALSE" : "critical,CA:TRUE");
+  if (for_web) add_extension(certificate, NID_subject_alt_name, web_name.c_str());
+  check(X509_sign(certificate, issuer != nullptr ? issuer_key : key.get(),
+                  for_web ? EVP_sha256() : nullptr) > 0,
         "sign a certificate");
   return {to_pem([&](BIO* out) { return PEM_write_bio_X509(out, certificate); }),
           to_pem([&](BIO* out) {
@@ -64,6 +72,14 @@ Identity make_authority() { return make_identity("tickrec cluster", nullptr, nul
 Identity make_server_identity(const Identity& authority) {
   return make_identity("tickrec server", openssl::read_certificate(authority.certificate).get(),
                        openssl::read_private_key(authority.private_key).get());
+}
+
+Identity make_web_identity(const std::string& host) {
+  const bool is_address = host.find(':') != std::string::npos ||
+                          host.find_first_not_of("0123456789.") == std::string::npos;
+  // Browsers refuse two certificates that have the same issuer and serial number.
+  const std::string name = fmt::format("tickrec gateway {:08x}", std::random_device()());
+  return make_identity(name, nullptr, nullptr, (is_address ? "IP:" : "DNS:") + host);
 }
 
 Bytes sign(BytesView message, const std::string& private_key) {

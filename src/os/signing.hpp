@@ -16,6 +16,8 @@ struct Identity {
 Identity make_authority();
 // A TLS server's identity, vouched for by `authority`.
 Identity make_server_identity(const Identity& authority);
+// A self-signed P-256 certificate for a host's name or IP address, since browsers refuse Ed25519.
+Identity make_web_identity(const std::string& host);
 
 Bytes sign(BytesView message, const std::string& private_key);
 bool verify(BytesView message, BytesView signature, const std::string& certificate);

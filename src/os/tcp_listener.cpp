@@ -34,6 +34,8 @@ std::string read_greeting(uint32_t id, BytesView greeting) {
   return std::string(in.rest());
 }
 
+}  // namespace
+
 tcp::acceptor bind_to(boost::asio::io_context& io, const Address& address) {
   const auto [host, port] = split_address(address);
   try {
@@ -41,12 +43,10 @@ tcp::acceptor bind_to(boost::asio::io_context& io, const Address& address) {
         tcp::resolver(io).resolve(host, std::to_string(port), tcp::resolver::passive);
     return {io, found.begin()->endpoint()};
   } catch (const boost::system::system_error& error) {
-    fail(Cause::kSystem, "could not listen at {}: {}; choose another address with --listen",
+    fail(Cause::kSystem, "could not listen at {}: {}; choose another with --listen or --http",
          printable(address), error.code().message());
   }
 }
-
-}  // namespace
 
 class TcpNetwork::TcpListener : public Listener {
  public:

@@ -13,7 +13,8 @@ class RateLimit {
  public:
   RateLimit(const os::Loop& clock, double per_second, double burst)
       : clock_(clock),
-        interval_(std::chrono::duration_cast<os::Duration>(std::chrono::duration<double>(1 / per_second))),
+        interval_(std::chrono::duration_cast<os::Duration>(
+            std::chrono::duration<double>(1 / per_second))),
         credit_(std::chrono::duration_cast<os::Duration>(burst * interval_)) {}
 
   // A request that is not admitted costs nothing.

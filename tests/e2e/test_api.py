@@ -1,0 +1,119 @@
+"""The HTTP API: its routes, and who may use them."""
+import http.client
+import json
+import socket
+
+import pytest
+
+from harness import COULD_NOT_RUN, wait_until
+from recorded import Recorded
+
+
+class Client:
+    """One connection to a gateway, with a new token."""
+
+    def __init__(self, cluster, role="engineer", gateway=0):
+        issued = cluster.json("token", f"an-{role}", "--role", role, "--dir", cluster.folder)
+        self.token, self.token_id = issued["token"], issued["id"]
+        self.connection = http.client.HTTPConnection(cluster.gateways[gateway].http)
+
+    def send(self, method, path, body=None, **headers):
+        headers = {"Authorization": f"Bearer {self.token}", **headers}
+        text = body if body is None or isinstance(body, str) else json.dumps(body)
+        self.connection.request(method, path, text, headers)
+        response = self.connection.getresponse()
+        response.text = response.read().decode()
+        return response
+
+    def json(self, method, path, body=None, status=200):
+        response = self.send(method, f"/api/v1/{path}", body)
+        assert response.status == status, response.text
+        return json.loads(response.text)
+
+
+@pytest.fixture
+def cluster(shared_cluster):
+    return shared_cluster
+
+
+def test_a_mark_is_found_edited_widened_and_released(cluster):
+    room, api = Recorded(cluster, 200, 400, 600, note="a <b>bold</b> claim"), Client(cluster)
+    listed, after = [], ""
+    for _ in room.marks:
+        page = api.json("GET", f"marks?text=%3Cb%3Ebold+claim&limit=1&after={after}")
+        listed, after = listed + [page["marks"][0]["id"]], page["next"]
+    assert (sorted(listed), after) == (sorted(room.marks), "")
+
+    mark = f"marks/{room.marks[0]}"
+    assert api.json("PATCH", mark, {"status": "open"})["facts"]["status"] == "open"
+    assert {"by": "an-engineer"}.items() <= api.json("GET", mark)["edits"][-1].items()
+    assert api.json("POST", f"{mark}/widen", {"before": "5s"})["first_step"] == 50
+    timeline = api.json("GET", f"sessions/{room.session}/timeline?first=0&last=300")
+    assert timeline["checkpoints"][0] == {"step": 0, "kind": "base"} and not timeline["gaps"]
+    assert api.json("GET", f"{mark}/timeline")["runnable"]["first"] <= 50
+    api.json("GET", f"{mark}/thumbnail", status=404)
+
+    made = api.json("POST", f"sessions/{room.session}/marks", {"step": 900}, status=201)
+    assert api.json("GET", f"marks/{made['id']}")["tester"] == "an-engineer"
+    api.json("POST", "releases", {"marks": [made["id"]], "dryrun": True}, status=400)
+    assert api.json("DELETE", f"marks/{made['id']}") == {"released": [made["id"]]}
+    assert api.json("GET", f"marks/{made['id']}")["state"] == "released"
+
+
+@pytest.mark.parametrize("role, method, path", [
+    ("room", "GET", "marks"), ("room", "GET", "sessions/00"), ("room", "GET", "status"),
+    ("room", "PATCH", "marks/00"), ("room", "GET", "marks/00/rerun/frames"),
+    ("server", "DELETE", "marks/00"), ("server", "POST", "sessions/00/marks"),
+    ("engineer", "PUT", "recorders/recorder-1/drain"), ("engineer", "DELETE", "tokens/00")])
+def test_each_role_is_refused_what_it_may_not_do(cluster, role, method, path):
+    assert Client(cluster, role).json(method, path, status=403)["error"]["cause"] == "denied"
+
+
+def test_nothing_but_health_is_served_without_a_good_token(cluster):
+    api = Client(cluster)
+    for authorization in ["", "Bearer nonsense", f"Bearer {api.token[:-4]}AAAA"]:
+        for path in ["/api/v1/marks", "/metrics"]:
+            assert api.send("GET", path, Authorization=authorization).status == 401
+    assert api.send("GET", "/api/v1/me", Authorization="", Cookie=f"token={api.token}").status == 401
+    assert api.send("GET", "/health", Authorization="").text == "ok\n"
+
+
+def test_another_site_is_refused_even_with_a_token(cluster):
+    api = Client(cluster)
+    for headers in [{"Origin": "https://elsewhere.example"}, {"Sec-Fetch-Site": "cross-site"}]:
+        response = api.send("GET", "/api/v1/marks", **headers)
+        assert response.status == 403 and not response.getheader("Access-Control-Allow-Origin")
+    own = f"http://{cluster.gateways[0].http}"
+    assert api.send("GET", "/api/v1/marks", Origin=own).status == 200
+
+
+def test_a_revoked_token_is_refused_everywhere(cluster):
+    api = Client(cluster, gateway=1)
+    api.json("GET", "me")
+    cluster.tickrec("revoke", api.token_id, "--gateways", cluster.gateways[0].listen)
+    wait_until(lambda: api.send("GET", "/api/v1/me").status == 401, "the other gateway knows")
+    assert "revoked" in cluster.tickrec("marks", "--token", api.token, code=COULD_NOT_RUN).stderr
+
+
+def test_bad_requests_get_clear_refusals(cluster):
+    api = Client(cluster)
+    for path in ["marks?limit=many", "marks?state=odd", "marks?after=x", "marks/%zz", "marks/xyz",
+                 "marks?text=" + "a" * 5000, "sessions/00/timeline?first=9&last=1"]:
+        api.json("GET", path, status=400)
+    for body in ["{", "[]", "[" * 100_000, '{"marks": 3}', " " * (1 << 21)]:
+        api.json("POST", "releases", body, status=400)
+    for path in ["/api/v1/nothing", "/../../bin/tickrec", "/%2e%2e/%2e%2e/run.sh", "/a%2f..%2fb.js"]:
+        assert api.send("GET", path).status == 404
+
+    host, port = cluster.gateways[0].http.split(":")
+    for request in [b"nonsense\r\n\r\n", b"GET / HTTP/1.1\r\nX: " + b"x" * 20_000 + b"\r\n\r\n"]:
+        with socket.create_connection((host, int(port))) as raw:
+            raw.sendall(request)
+            assert raw.recv(100).startswith(b"HTTP/1.1 400")
+
+
+def test_metrics_name_every_recorder(cluster):
+    lines = Client(cluster).send("GET", "/metrics").text.splitlines()
+    assert sum(line.startswith("tickrec_recorder_budget_bytes{") for line in lines) == 5
+    assert "# TYPE tickrec_repairs_done_total counter" in lines
+    assert 'tickrec_marks{state="lost"} 0' in lines

@@ -1,0 +1,94 @@
+"""Finding, marking, editing and releasing, by command."""
+import pytest
+
+from harness import COULD_NOT_RUN, REFUSED, wait_until
+from recorded import Recorded
+
+
+@pytest.fixture
+def cluster(shared_cluster):
+    return shared_cluster
+
+
+def found(cluster, *arguments):
+    return {mark["id"] for mark in cluster.json("marks", *arguments)["marks"]}
+
+
+def test_a_press_is_listed_and_shown_through_every_gateway(cluster):
+    room = Recorded(cluster, 400)
+    for gateway in cluster.gateways:
+        mark = cluster.json("show", room.marks[0][:8], "--gateways", gateway.listen)
+        assert (mark["session"], mark["first_step"], mark["last_step"]) == (room.session, 310, 400)
+        assert len({holder["machine"] for holder in mark["holders"]}) >= 3
+    assert "steps 310 to 400" in cluster.tickrec("show", room.marks[0]).stdout
+    assert cluster.json("show", room.session[:10])["kept"] == [{"first": 0, "last": 1500}]
+
+
+def test_an_old_moment_is_marked_and_widened(cluster):
+    room = Recorded(cluster)
+    made = cluster.json("mark", room.session, "--step", 1000, "--before", "2s", "--tag", "bridge")
+    assert (made["first_step"], made["last_step"], made["shortened"]) == (940, 1000, "")
+    assert found(cluster, "--tag", "bridge") == {made["id"]}
+
+    wider = cluster.json("mark", made["id"], "--before", "10min", "--after", "10min")
+    assert (wider["id"], wider["first_step"], wider["last_step"]) == (made["id"], 0, 1500)
+    wait_until(lambda: cluster.json("show", made["id"])["first_step"] == 0, "it is shown wider")
+    assert "5000" in cluster.tickrec("mark", room.session, "--step", 5000, code=REFUSED).stderr
+
+
+def test_search_and_edits(cluster):
+    fire, ice = Recorded(cluster, 100, 200, note="Lava is COLD"), Recorded(cluster, 100, note="ice")
+    assert found(cluster, "cold", "lava") == set(fire.marks)
+    assert found(cluster, "cold", "ice") == set()
+    assert found(cluster, "--session", ice.session[:8], "--newer-than", "1h") == set(ice.marks)
+    assert found(cluster, "--session", ice.session, "--older-than", "1h") == set()
+
+    for gateway, owner in zip(cluster.gateways, ["first-owner", "second-owner"]):
+        cluster.tickrec("edit", fire.marks[0], "--owner", owner, "--gateways", gateway.listen)
+        for reader in cluster.gateways:
+            wait_until(lambda: found(cluster, "--owner", owner, "--gateways", reader.listen)
+                       == {fire.marks[0]}, "the edit is seen")
+    usage = cluster.json("marks", "--usage", "--owner", "second-owner")["usage"]
+    assert [(entry["owner"], entry["marks"]) for entry in usage] == [("second-owner", 1)]
+
+
+def test_a_note_cannot_steer_the_terminal(cluster):
+    room = Recorded(cluster, 50, steps=60, note="\x1b[2J<b>敵</b>\nsecond line")
+    for arguments in [("marks", "敵"), ("show", room.marks[0])]:
+        text = cluster.tickrec(*arguments).stdout
+        assert "\x1b" not in text and "\nsecond" not in text and "<b>敵</b>" in text
+
+
+def test_bulk_release_says_what_it_frees_asks_first_and_records_who(cluster):
+    room = Recorded(cluster, 100, 101, 102, more=("--seed", 77, "--unique-percent", 100))
+    one = cluster.json("release", room.marks[0], "--dry-run")["freed_bytes"]
+    every = cluster.json("release", "--room", room.name, "--dry-run")["freed_bytes"]
+    assert one < every / 10, "the marks share their checkpoint, so only all of them free it"
+
+    assert "--yes" in cluster.tickrec("release", "--room", room.name, code=REFUSED, input="").stderr
+    cluster.tickrec("release", "--room", "", "--yes", code=COULD_NOT_RUN)
+    assert found(cluster, "--room", room.name) == set(room.marks)
+
+    assert set(cluster.json("release", "--room", room.name, "--yes")["released"]) == set(room.marks)
+    wait_until(lambda: not found(cluster, "--room", room.name), "the marks are gone")
+    released = cluster.json("marks", "--room", room.name, "--state", "released")["marks"]
+    assert [mark["released"]["by"] for mark in released] == ["operator"] * 3
+    assert "released" in cluster.tickrec("mark", room.marks[0], code=COULD_NOT_RUN).stderr
+
+
+def test_an_unknown_id_gets_a_clear_answer(cluster):
+    assert "there is no mark" in cluster.tickrec("show", "0" * 19 + "1", code=COULD_NOT_RUN).stderr
+    assert "not an id" in cluster.tickrec("show", "xyz", code=COULD_NOT_RUN).stderr
+
+
+def test_drain_moves_marks_away_and_says_when_to_stop(make_cluster):
+    cluster = make_cluster(recorders=4)
+    room = Recorded(cluster, 300)
+    holder = cluster.json("show", room.marks[0])["holders"][0]["machine"]
+    assert cluster.json("drain", holder)["safe_to_stop"]
+    cluster.servers[holder].kill()
+
+    others = {recorder.name for recorder in cluster.recorders} - {holder}
+    for hold in cluster.json("show", room.marks[0])["holds"]:
+        assert {copy["machine"] for copy in hold["holders"]} >= others
+    assert "add a recorder" in cluster.tickrec("drain", others.pop(), code=REFUSED).stderr
