@@ -81,6 +81,10 @@ bool tickrec_room_add(tickrec_room* room, uint16_t kind, uint32_t client, uint32
                       const void* data, size_t size);
 // Logs the queued actions and applies them, in the order added.
 bool tickrec_room_step(tickrec_room* room);
+// For a server that has fallen behind, to call between the steps with which it catches up. Sleeps
+// for at most `wait_ms`, until the last step has its hash, and returns whether it has. Only a heavy
+// step, which is hashed in idle time, makes it sleep; given no idle time, that step goes unhashed.
+bool tickrec_room_await_hash(tickrec_room* room, uint32_t wait_ms);
 // The step that the world is at. Any thread.
 uint64_t tickrec_room_step_number(const tickrec_room* room);
 // In a server that `tickrec rerun --serve` started for clients to watch, a step applies the

@@ -94,6 +94,10 @@ class Room {
     return messages_;
   }
 
+  bool await_hash(std::chrono::milliseconds wait) {
+    return tickrec_room_await_hash(get(), static_cast<uint32_t>(wait.count()));
+  }
+
   void mark(const Press& press) {
     std::vector<const char*> tags;
     tags.reserve(press.tags.size());

@@ -66,6 +66,11 @@ bool tickrec_room_step(tickrec_room* room) {
   return succeeds([&] { room->step(); });
 }
 
+bool tickrec_room_await_hash(tickrec_room* room, uint32_t wait_ms) {
+  return room->recording() == nullptr ||
+         room->recording()->await_hash(std::chrono::milliseconds(wait_ms));
+}
+
 uint64_t tickrec_room_step_number(const tickrec_room* room) { return room->step_number().number(); }
 
 int64_t tickrec_room_replay_steps_left(const tickrec_room* room) {

@@ -5,6 +5,7 @@
 #include "base/files.hpp"
 #include "base/limits.hpp"
 #include "game/game.hpp"
+#include "synthetic/rules.hpp"
 #include "tickrec/room.hpp"
 #include "world/page_hash.hpp"
 
@@ -75,6 +76,24 @@ TEST(Room, GoesOnFromARestoredWorld) {
   Room room(options);
   play_until(room, 40);
   EXPECT_EQ(resumed, Hashes(original.find(20), original.end()));
+}
+
+TEST(Room, HeavyStepsBackToBackAreAllHashedIfTheServerAwaitsEach) {
+  const synthetic::Config heavy{
+      .records = 400'000, .dirty_records = 3000, .pattern = synthetic::Pattern::kScattered};
+  Hashes hashes;
+  Room::Options options = zoo(TICKREC_HASH_ONLY, &hashes);
+  options.game = TICKREC_BUILD_DIR "/games/synthetic/synthetic.so";
+  options.config.assign(reinterpret_cast<const char*>(&heavy), sizeof heavy);
+  options.unpaced = false;
+  Room room(options);
+  for (int count = 0; count < 30; ++count) {
+    room.step();
+    ASSERT_TRUE(room.await_hash(std::chrono::minutes(10)));
+  }
+  room.finish();
+  EXPECT_EQ(room.stats().unhashed_steps, 0U);
+  EXPECT_EQ(hashes.at(30), static_cast<uint64_t>(world::hash_from_scratch(live_world())));
 }
 
 TEST(Room, GivesTheMessagesOfEachStep) {

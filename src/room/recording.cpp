@@ -17,7 +17,10 @@ Recording::Recording(Options options, const world::Memory& memory, MessageDigest
       shared_(link_.shared()),
       writer_(shared_.steps),
       capture_(memory, options_.start.first_step, shared_.bulletin, world::Tracking::kAutomatic,
-               [this](Step step) { link_.on_settled(step); }),
+               [this](Step step) {
+                 link_.on_settled(step);
+                 scanned_.ring();
+               }),
       step_(options_.start.first_step),
       chain_(first_chain(options_.start.seed, options_.start.config)) {
   shared_.counters.tracks_writes = capture_.tracks_writes();
@@ -52,6 +55,11 @@ void Recording::after_step(MessageDigest messages) {
                               (world::thread_cpu_time() - began));
   if (hash) settle(hash);
   if (options_.unpaced && keeper_) wait_for_checkpoint();
+}
+
+bool Recording::await_hash(world::Duration patience) {
+  return settled_ ||
+         scanned_.wait_until([&] { return shared_.bulletin.hash_of(step_).has_value(); }, patience);
 }
 
 void Recording::on_game_failed(std::string_view reason) {
@@ -94,14 +102,9 @@ void Recording::wait_for_checkpoint() {
   if (step_.number() % options_.start.checkpoint_steps != 0) return;
   // An uplink that missed the last one is frozen, and is not waited for until it makes one again.
   if (step_ - shared_.newest_checkpoint.load() > 2 * options_.start.checkpoint_steps) return;
-  const world::Clock::time_point deadline = world::Clock::now() + kUnpacedPatience;
   shared_.checkpoint_wanted.ring();
-  for (;;) {
-    const uint32_t made = shared_.checkpoint_made.count();
-    const world::Clock::time_point now = world::Clock::now();
-    if (shared_.newest_checkpoint.load() >= step_ || now >= deadline) return;
-    shared_.checkpoint_made.wait(made, deadline - now);
-  }
+  shared_.checkpoint_made.wait_until([&] { return shared_.newest_checkpoint.load() >= step_; },
+                                     kUnpacedPatience);
 }
 
 }  // namespace tickrec::room

@@ -22,6 +22,8 @@ class Recording {
 
   void before_step(Step step, BytesView actions);
   void after_step(MessageDigest messages);
+  // Returns whether the last step has its hash within `patience`.
+  bool await_hash(world::Duration patience);
   // The game gave up in mid-step, which ends the session as a crash does.
   void on_game_failed(std::string_view reason);
   // Returns whether the uplink saved everything within `patience`.
@@ -46,6 +48,7 @@ class Recording {
   link::RoomEnd link_;
   link::Shared& shared_;
   link::StepWriter writer_;
+  world::Bell scanned_;
   world::Capture capture_;
   std::optional<CrashReport> crash_report_;
   std::optional<UplinkKeeper> keeper_;

@@ -46,12 +46,7 @@ UplinkKeeper::~UplinkKeeper() {
 }
 
 bool UplinkKeeper::wait_until_done(world::Duration patience) {
-  const world::Clock::time_point deadline = world::Clock::now() + patience;
-  for (auto now = world::Clock::now(); done_.count() == 0 && now < deadline;) {
-    done_.wait(0, deadline - now);
-    now = world::Clock::now();
-  }
-  return done_.count() != 0;
+  return done_.wait_until([&] { return done_.count() != 0; }, patience);
 }
 
 void UplinkKeeper::spawn() {

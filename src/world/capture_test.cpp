@@ -29,9 +29,7 @@ struct Captured {
     ASSERT_EQ(at_once ? at_once : capture.settle(), truth()) << "step " << step.number();
   }
   void wait_for_idle_scan() {
-    for (uint32_t seen = scanned.count(); !bulletin->hash_of(step); seen = scanned.count()) {
-      scanned.wait(seen, 10ms);
-    }
+    ASSERT_TRUE(scanned.wait_until([&] { return bulletin->hash_of(step).has_value(); }, 10min));
   }
   StateHash truth() const { return hash_from_scratch(world.bytes()); }
 

@@ -96,4 +96,14 @@ void Bell::wait(uint32_t seen, Duration timeout) {
   syscall(SYS_futex, &count_, FUTEX_WAIT, seen, &limit, nullptr, 0);
 }
 
+bool Bell::wait_until(const std::function<bool()>& condition, Duration patience) {
+  for (const Clock::time_point end = Clock::now() + patience;;) {
+    const uint32_t seen = count();
+    if (condition()) return true;
+    const Clock::time_point now = Clock::now();
+    if (now >= end) return false;
+    wait(seen, end - now);
+  }
+}
+
 }  // namespace tickrec::world

@@ -50,6 +50,8 @@ class Bell {
   void ring();
   // Returns once count() differs from `seen`, or after `timeout`, or spuriously.
   void wait(uint32_t seen, Duration timeout = std::chrono::hours(1));
+  // Looks at `condition` after each ring, and returns whether it held within `patience`.
+  bool wait_until(const std::function<bool()>& condition, Duration patience);
 
  private:
   std::atomic<uint32_t> count_{};
