@@ -23,8 +23,10 @@ struct Backlog {
 // Where the store notes its changes, for each gateway.
 class Changes {
  public:
-  // The result lives as long as this does.
   Backlog& add_backlog(os::Loop& loop) { return backlogs_.emplace_back(loop); }
+  void remove(const Backlog& done) {
+    backlogs_.remove_if([&](const Backlog& backlog) { return &backlog == &done; });
+  }
 
   void hold_changed(const HoldId& id) {
     for (Backlog& backlog : backlogs_) {

@@ -68,8 +68,13 @@ void History::remove(const SessionId& id) {
 void History::expire() {
   std::erase_if(unfinished_,
                 [this](const auto& entry) { return entry.second.expires <= loop_.now(); });
+  oldest_log_unix_ms_.reset();
   for (auto entry = sessions_.begin(); entry != sessions_.end();) {
     auto& [id, session] = *entry++;
+    if (const Session::Shelf& log = session.shelf(Piece::LOG); !log.empty()) {
+      const int64_t arrived = log.begin()->second.arrived_unix_ms;
+      oldest_log_unix_ms_ = std::min(oldest_log_unix_ms_.value_or(arrived), arrived);
+    }
     if (session.live != is_live(session)) {
       session.live = !session.live;
       changes_.session_changed(id);

@@ -38,6 +38,8 @@ class History {
   Sessions& sessions() { return sessions_; }
   const Sessions& sessions() const { return sessions_; }
   const Session* find(const SessionId& id) const;
+  // As of the last expire(); 0 if there was no log.
+  int64_t oldest_log_unix_ms() const { return oldest_log_unix_ms_.value_or(0); }
 
  private:
   // A piece that still lacks objects.
@@ -57,6 +59,7 @@ class History {
   Changes& changes_;
   Sessions sessions_;
   std::map<UnfinishedKey, Unfinished> unfinished_;
+  std::optional<int64_t> oldest_log_unix_ms_;
 };
 
 }  // namespace tickrec::recorder

@@ -49,6 +49,7 @@ Copy::Copy(const format::Hold& hold, Bytes payload, ObjectTable& objects)
 }
 
 Copy& Holds::reserve(const format::Hold& hold, const Bytes& payload) {
+  require_same_session(hold);
   Copy* copy = find(HoldId(hold.id()));
   if (copy == nullptr) copy = &add(hold, payload);
   if (copy->record.payload != payload) {
@@ -175,6 +176,14 @@ uint64_t Holds::weigh(const std::set<MarkId>& marks) const {
     }
   }
   return bytes;
+}
+
+void Holds::require_same_session(const format::Hold& hold) const {
+  const auto others = by_mark_.find(MarkId(hold.mark().id()));
+  if (others == by_mark_.end()) return;
+  if (copies_.at(*others->second.begin()).session != SessionId(hold.session().id())) {
+    fail(Cause::kInvalid, "mark {} is of another session; use a new id", others->first);
+  }
 }
 
 Copy& Holds::add(const format::Hold& hold, Bytes payload) {

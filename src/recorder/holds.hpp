@@ -84,6 +84,7 @@ class Holds {
  private:
   using Erased = std::pair<SegmentId, uint32_t>;  // Where a dropped copy's record still lies.
 
+  void require_same_session(const format::Hold& hold) const;
   Copy& add(const format::Hold& hold, Bytes payload);
   void erase_on_disk(const Place& place);
 

@@ -23,22 +23,26 @@ const Record& Ledger::add(const format::Fact& fact) {
   return write_once(key_of(fact), EntryKind::kFact, fact.SerializeAsString());
 }
 
-os::Task<> Ledger::publish(std::vector<const Record*> records) {
+os::Task<> Ledger::sync(std::vector<const Record*> records) {
   // Compaction may move a record while its first place is being synced.
   while (!std::ranges::all_of(records, &Record::synced)) {
     std::vector<Place> places;
     for (const Record* record : records) places.push_back(record->place());
     co_await volume_.sync(std::move(places));
   }
-  publish_synced();
 }
 
-void Ledger::publish_synced() {
+std::vector<MarkId> Ledger::publish() {
+  std::vector<MarkId> marks;
   const auto synced = std::ranges::stable_partition(unpublished_, std::not_fn(&Record::synced));
-  if (synced.empty()) return;
-  published_.insert(published_.end(), synced.begin(), synced.end());
+  if (!synced.empty()) changes_.ledger_grew();
+  for (const Record* record : synced) {
+    published_.push_back(record);
+    if (record->kind != EntryKind::kTombstone) continue;
+    marks.emplace_back(format::parse<format::Tombstone>(record->payload, "a tombstone").mark());
+  }
   unpublished_.erase(synced.begin(), synced.end());
-  changes_.ledger_grew();
+  return marks;
 }
 
 void Ledger::adopt(EntryKind kind, const Place& place, BytesView payload) {

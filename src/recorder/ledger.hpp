@@ -16,17 +16,16 @@ class Ledger {
  public:
   Ledger(Volume& volume, Changes& changes) : volume_(volume), changes_(changes) {}
 
-  // These must be valid. Adding one twice writes it once. It is in force at once, and should then
-  // be given to publish().
+  // These must be valid. Adding one twice writes it once.
   const Record& add(const format::Tombstone& tombstone);
   const Record& add(const format::Fact& fact);
-  // Ends when the records are synced, and listed in published().
-  os::Task<> publish(std::vector<const Record*> records);
-  // Publishes what a failed sync held back, once compaction has written it again.
-  void publish_synced();
+  os::Task<> sync(std::vector<const Record*> records);
+  // Lists in published() all that has been synced. Returns the marks that it has tombstones for.
+  std::vector<MarkId> publish();
   // For recovery.
   void adopt(EntryKind kind, const Place& place, BytesView payload);
 
+  // True as soon as the tombstone is added.
   bool ends(const MarkId& mark, const HoldId& hold) const;
   // Synced records. It only grows, so a reader needs only a count to keep its place.
   const std::vector<const Record*>& published() const { return published_; }

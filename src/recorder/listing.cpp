@@ -54,16 +54,6 @@ std::optional<format::SessionInfo> info_of(const Store& store, const SessionId& 
   return copies.front()->hold().session();
 }
 
-int64_t oldest_log_unix_ms(const History& history) {
-  int64_t oldest = 0;
-  for (const auto& [id, session] : history.sessions()) {
-    if (session.shelf(Piece::LOG).empty()) continue;
-    const int64_t arrived = session.shelf(Piece::LOG).begin()->second.arrived_unix_ms;
-    if (oldest == 0 || arrived < oldest) oldest = arrived;
-  }
-  return oldest;
-}
-
 }  // namespace
 
 protocol::ListPieces::Reply list_pieces(const Store& store, const SessionId& id, StepRange steps) {
@@ -131,7 +121,7 @@ protocol::Usage describe_usage(const Store& store) {
   usage.set_used_bytes(store.volume.used_bytes());
   usage.set_share_bytes(store.share_bytes());
   usage.set_held_bytes(store.holds.held_bytes());
-  usage.set_oldest_unix_ms(oldest_log_unix_ms(store.history));
+  usage.set_oldest_unix_ms(store.history.oldest_log_unix_ms());
   usage.set_trouble(store.reclaimer.trouble());
 
   auto& counters = *usage.mutable_counters();

@@ -7,7 +7,7 @@
 #include "protocol/rpc.hpp"
 #include "recorder/listing.hpp"
 #include "recorder/repairer.hpp"
-#include "recorder/reporter.hpp"
+#include "recorder/reporters.hpp"
 #include "recorder/requests.hpp"
 #include "recorder/scrubber.hpp"
 
@@ -21,7 +21,6 @@ constexpr os::Duration kOpenPatience = 250ms;  // How long a call waits for the 
 constexpr os::Duration kOpenRetryDelay = 1s;
 // A large disk takes minutes to read. By then the gateways would be copying all that it holds.
 constexpr os::Duration kFirstCheckTime = 3s;
-constexpr size_t kMostGateways = 64;
 constexpr size_t kFetchesAtOnce = 32;
 constexpr size_t kFetchesWaiting = 4096;
 
@@ -36,7 +35,7 @@ RecorderOptions checked(RecorderOptions options) {
 
 }  // namespace
 
-class Recorder::Service : Reporter::Owner {
+class Recorder::Service {
  public:
   Service(os::Host& host, RecorderOptions options, protocol::Gatekeeper& gatekeeper)
       : host_(host),
@@ -84,15 +83,15 @@ class Recorder::Service : Reporter::Owner {
       log::error("could not read the data folder", "why", opened.error().what());
       co_await os::sleep(host_.loop, kOpenRetryDelay);
     }
-    caught_up_ = store_->holds.size() == 0;
+    reporters_.emplace(host_, *store_, gatekeeper_, [this] { return blank_inventory(); });
     scrubber_.emplace(host_.loop, *store_, identity_);
-    repairer_.emplace(host_, *store_, info_, gateways_, options_.copies);
+    repairer_.emplace(host_, *store_, info_, reporters_->gateways(), options_.copies);
     opened_.notify();
     log::info("recorder ready", "id", identity_.id(), "address", info_.address(), "holds",
               store_->holds.size(), "used", format_size(store_->volume.used_bytes()));
 
     co_await scrubber_->first_check(host_.loop.now() + kFirstCheckTime);
-    for (const os::Address& gateway : options_.gateways) report_to(gateway);
+    for (const os::Address& gateway : options_.gateways) reporters_->add(gateway);
   }
 
   os::Task<> open() {
@@ -143,7 +142,7 @@ class Recorder::Service : Reporter::Owner {
 
   Answer<protocol::Store> store(Caller caller, protocol::Store request) {
     check(caller, request);
-    if (!draining_.empty() && request.ended()) {
+    if (reporters_->draining() && request.ended()) {
       store_->history.end(SessionId(request.session().id()));
     }
     receive(request);
@@ -160,7 +159,8 @@ class Recorder::Service : Reporter::Owner {
   }
 
   void receive(const protocol::Message& request) {
-    if (!draining_.empty()) fail(Cause::kUnavailable, "the recorder is being drained; try another");
+    if (reporters_->draining())
+      fail(Cause::kUnavailable, "the recorder is being drained; try another");
     received_bytes_ += request.ByteSizeLong();
   }
 
@@ -232,17 +232,11 @@ class Recorder::Service : Reporter::Owner {
 
   // Rule 15.
   void require_caught_up() const {
-    if (caught_up_) return;
+    if (reporters_->caught_up()) return;
     fail(Cause::kUnavailable, "the recorder has restarted and has not yet heard from a gateway");
   }
 
-  void report_to(const os::Address& gateway) {
-    if (std::ranges::count(gateways_, gateway) > 0 || gateways_.size() >= kMostGateways) return;
-    gateways_.push_back(gateway);
-    reporters_.emplace_back(host_, *store_, static_cast<Reporter::Owner&>(*this), gateway);
-  }
-
-  protocol::Inventory blank_inventory() override {
+  protocol::Inventory blank_inventory() const {
     protocol::Inventory inventory;
     *inventory.mutable_recorder() = info_;
     inventory.set_boot(boot_);
@@ -250,29 +244,12 @@ class Recorder::Service : Reporter::Owner {
     return inventory;
   }
 
-  void heard(const os::Address& gateway, const protocol::Inventory::Reply& reply,
-             bool whole) override {
-    caught_up_ = caught_up_ || (whole && reply.caught_up());
-    for (const std::string& token : reply.revoked_tokens()) gatekeeper_.revoke(token);
-    for (const os::Address& other : reply.gateways()) report_to(other);
-    if (reply.draining()) {
-      draining_.insert(gateway);
-    } else {
-      draining_.erase(gateway);
-    }
-  }
-
-  void not_heard(const os::Address& gateway) override { draining_.erase(gateway); }
-
   os::Host& host_;
   const RecorderOptions options_;
   protocol::Gatekeeper& gatekeeper_;
   Identity identity_;
   const uint64_t boot_;
   protocol::RecorderInfo info_;
-  std::vector<os::Address> gateways_;
-  std::set<os::Address> draining_;  // The gateways that say so.
-  bool caught_up_ = false;
   uint64_t received_bytes_ = 0;
   uint64_t served_bytes_ = 0;
   os::Signal opened_;
@@ -280,8 +257,8 @@ class Recorder::Service : Reporter::Owner {
 
   std::optional<Store> store_;
   std::optional<Scrubber> scrubber_;
+  std::optional<Reporters> reporters_;
   std::optional<Repairer> repairer_;
-  std::list<Reporter> reporters_;
   os::Scope tasks_;
   protocol::Server server_;
 };

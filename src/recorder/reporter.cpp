@@ -25,6 +25,7 @@ Reporter::Reporter(os::Host& host, Store& store, Owner& owner, os::Address gatew
       owner_(owner),
       gateway_(std::move(gateway)),
       backlog_(store.changes.add_backlog(host.loop)),
+      sequence_(host.random() / 2),
       tasks_(host.loop) {
   tasks_.spawn(run());
 }
@@ -49,9 +50,10 @@ os::Task<> Reporter::run() {
       continue;
     }
     whole_ = whole_ || !inventory.more();
-    owner_.heard(gateway_, *reply, whole_);
+    if (!owner_.heard(gateway_, *reply, whole_)) break;
     if (!inventory.more() && !has_urgent_news()) co_await backlog_.grew.wait_until(heartbeat_);
   }
+  store_.changes.remove(backlog_);
 }
 
 void Reporter::start_over() {
@@ -76,8 +78,9 @@ os::Task<Inventory> Reporter::next_inventory() {
   inventory.set_sequence(++sequence_);
   inventory.set_first(std::exchange(first_, false));
   if (std::exchange(backlog_.sessions_due, false)) co_await add_sessions(inventory);
+  // A hold that was released is never listed as dropped ahead of its tombstone.
   add_ledger(inventory);
-  add_holds(inventory);
+  if (backlog_.ledger_sent == store_.ledger.published().size()) add_holds(inventory);
   co_return inventory;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <functional>
+#include <optional>
 
 #include "os/scope.hpp"
 #include "protocol/inventory.pb.h"
@@ -17,7 +17,8 @@ class Reporter {
     // An inventory with its recorder, boot and usage.
     virtual protocol::Inventory blank_inventory() = 0;
     // By now the reply's tombstones are in force. `whole`: the gateway has the full listing.
-    virtual void heard(const os::Address& gateway, const protocol::Inventory::Reply& reply,
+    // False ends the reporter.
+    virtual bool heard(const os::Address& gateway, const protocol::Inventory::Reply& reply,
                        bool whole) = 0;
     virtual void not_heard(const os::Address& gateway) = 0;
   };
@@ -39,7 +40,7 @@ class Reporter {
   Owner& owner_;
   os::Address gateway_;
   Backlog& backlog_;
-  uint64_t sequence_ = 0;
+  uint64_t sequence_;  // It starts anywhere, so that two reporters are never taken for one.
   bool first_ = true;
   bool whole_ = false;
   os::Time heartbeat_;

@@ -23,7 +23,7 @@ os::Task<> Scrubber::first_check(os::Time deadline) {
 }
 
 os::Task<> Scrubber::run() {
-  co_await os::attempt(store_.verify(store_.holds.ids()));
+  co_await os::attempt(check_holds());
   holds_checked_ = true;
   checked_.notify();
   for (;;) {
@@ -35,6 +35,21 @@ os::Task<> Scrubber::run() {
     if (!pass) log::warning("the scrub was cut short", "why", pass.error().what());
     if (!pass || store_.volume.live_bytes() == 0) hurry_bytes_ = 0;
   }
+}
+
+// In the order of the disk, which is many times faster than hold by hold.
+os::Task<> Scrubber::check_holds() {
+  const Volume::Segments segments = store_.volume.segments();
+  for (const auto& [id, segment] : segments) {
+    if (!segment->has_objects()) continue;
+    std::vector<Place> places = segment->live_places();
+    std::erase_if(places, [](const Place& place) {
+      const auto& object = static_cast<const StoredObject&>(*place.resident());
+      return object.verified() || object.held_pins == 0;
+    });
+    co_await store_.volume.verify(std::move(places));
+  }
+  co_await store_.review();
 }
 
 os::Task<> Scrubber::make_pass() {

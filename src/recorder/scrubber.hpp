@@ -18,6 +18,7 @@ class Scrubber {
 
  private:
   os::Task<> run();
+  os::Task<> check_holds();
   os::Task<> make_pass();
   void hurry_if_damaged();
 

@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 using protocol::Keep;
 
 constexpr os::Duration kChorePeriod = 1s;
-constexpr int kMostWaits = 8;  // Verify, make room and sync, with setbacks.
+constexpr int kMostWaits = 10;  // To verify, make room and sync twice, with setbacks.
 constexpr size_t kReviewsPerTurn = 1000;
 
 }  // namespace
@@ -105,13 +105,11 @@ Store::Progress Store::advance(const Attempt& attempt) {
   if (!admit(copy, attempt.repair)) return Keep::Reply::SHARE_FULL;
   if (!copy.pins.present()) return Keep::Reply::MISSING;
 
+  // The objects go first, so that a record on disk always stands for a copy that was once whole.
+  if (!copy.pins.sound()) return volume.sync(copy.pins.unsynced());
   if (!copy.record.placed()) volume.write(copy.record, Lane::kHolds);
   copy.within_share = copy.within_share || !attempt.repair;
-  if (!copy.sound()) {
-    std::vector<Place> unsynced = copy.pins.unsynced();
-    unsynced.push_back(copy.record.place());
-    return volume.sync(std::move(unsynced));
-  }
+  if (!copy.record.synced()) return volume.sync({copy.record.place()});
   holds.set_state(copy, Copy::State::kComplete);
   return Keep::Reply::HELD;
 }
@@ -127,15 +125,19 @@ bool Store::admit(Copy& copy, bool repair) {
 
 os::Task<> Store::append(protocol::Append request) {
   std::vector<const Record*> records;
-  for (const format::Tombstone& tombstone : request.tombstones()) {
-    records.push_back(&ledger.add(tombstone));
-    const MarkId mark(tombstone.mark());
+  for (const auto& tombstone : request.tombstones()) records.push_back(&ledger.add(tombstone));
+  for (const auto& fact : request.facts()) records.push_back(&ledger.add(fact));
+  co_await ledger.sync(std::move(records));
+  publish_ledger();
+}
+
+// A copy ends at the instant its tombstone is published, so no gateway takes a release for a loss.
+void Store::publish_ledger() {
+  for (const MarkId& mark : ledger.publish()) {
     for (const HoldId& id : holds.of_mark(mark)) {
       if (ledger.ends(mark, id)) holds.end(*holds.find(id));
     }
   }
-  for (const format::Fact& fact : request.facts()) records.push_back(&ledger.add(fact));
-  co_await ledger.publish(std::move(records));
 }
 
 os::Task<> Store::mend(std::vector<format::Object> found) {
@@ -169,15 +171,15 @@ os::Task<> Store::look_after() {
     volume.start_sync();
     history.expire();
     holds.expire();
-    ledger.publish_synced();
+    publish_ledger();  // What a failed sync held back has by now been written again.
     if (std::exchange(losses_reviewed, volume.lost_objects()) != volume.lost_objects()) {
-      co_await review_after_losses();
+      co_await review();
     }
   }
 }
 
 // Objects do not know who pins them, since losses are rare and memory is not.
-os::Task<> Store::review_after_losses() {
+os::Task<> Store::review() {
   history.remove_damaged();
   size_t reviewed = 0;
   for (const HoldId& id : holds.ids()) {

@@ -28,6 +28,9 @@ class Store {
   os::Task<> mend(std::vector<format::Object> found);
   // Reads what has not been read since boot, syncs what is new, and reviews each copy.
   os::Task<> verify(std::vector<HoldId> ids);
+  // Retracts every piece and copy that has lost an object. It also happens by itself, within a
+  // second.
+  os::Task<> review();
 
   uint64_t share_bytes() const { return share_bytes_; }
 
@@ -46,8 +49,8 @@ class Store {
   using Progress = std::variant<protocol::Keep::Reply::Answer, os::Task<>>;
   Progress advance(const Attempt& attempt);
   bool admit(Copy& copy, bool repair);
+  void publish_ledger();
   os::Task<> look_after();
-  os::Task<> review_after_losses();
 
   os::Loop& loop_;
   uint64_t share_bytes_;

@@ -1,0 +1,1 @@
+tickrec_program(recorder-load SOURCES main.cpp LINKS tickrec_protocol)

@@ -1,0 +1,132 @@
+#!/usr/bin/python3
+"""Measures real recorder processes on loopback. Each benchmark prints one line of JSON.
+
+  logs       rooms' logs taken by one core, with three copies
+  jetstream  the same for the peer (needs Debian's nats-server)
+  streams    logs, bases and marks on full disks: rooms for one core, and the time of a hold
+  restart    a recorder's restart, with many marks held
+"""
+import argparse
+import asyncio
+import json
+import os
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import jetstream
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "tests" / "e2e"))
+from harness import Cluster, Program, wait_until  # noqa: E402
+
+LOG_BYTES = 12_000  # A second of the reference room's log,
+BASE_BYTES = 1_300_000  # and a minute of its checkpoints, its share of a start included.
+CONNECTIONS = 20
+
+
+def cpu_seconds(programs):
+    """User and system time, of all threads."""
+    stats = [Path(f"/proc/{p.process.pid}/stat").read_text().split() for p in programs]
+    return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+
+
+def peak_memory_mb(program):
+    status = Path(f"/proc/{program.process.pid}/status").read_text()
+    return round(int(status.split("VmHWM:")[1].split()[0]) * 1.024 / 1000)
+
+
+def rooms_per_core(runs, cpu_s):
+    """A run is one second of one room, and three servers each take it."""
+    return round(3 * runs / cpu_s)
+
+
+def send(cluster, *arguments, processes=1):
+    """Runs recorder-load, and returns each process's result."""
+    settings = {"TICKREC_CONFIG": str(cluster.config),
+                "TICKREC_RECORDERS": ",".join(r.listen for r in cluster.recorders)}
+    loads = [cluster.spawn("recorder-load", *arguments, **settings) for _ in range(processes)]
+    for load in loads:
+        assert load.process.wait() == 0, load.log.read_text()
+    return [load.events()[0] for load in loads]
+
+
+def stream(cluster, options, base_bytes, marks_per_s):
+    before = cpu_seconds(cluster.recorders)
+    results = send(cluster, "stream", options.rooms // CONNECTIONS, options.seconds, LOG_BYTES,
+                   base_bytes, marks_per_s / CONNECTIONS, processes=CONNECTIONS)
+    cpu_s = cpu_seconds(cluster.recorders) - before
+    figures = {"rooms_per_core": rooms_per_core(sum(r["runs"] for r in results), cpu_s),
+               "memory_mb": max(map(peak_memory_mb, cluster.recorders))}
+    if holds := sorted(ms for result in results for ms in result["hold_ms"]):
+        figures["hold_ms"] = {"count": len(holds), "p50": holds[len(holds) // 2],
+                              "p99": holds[len(holds) * 99 // 100], "max": holds[-1]}
+    return figures
+
+
+def logs(cluster, options):
+    return stream(cluster.start(), options, 0, 0)
+
+
+def streams(cluster, options):
+    send(cluster.start(), "fill", options.budget_mb * 10**6)
+    figures = stream(cluster, options, BASE_BYTES, options.marks_per_s)
+    counters = cluster.json("status")["recorders"][0]["counters"]
+    return {**figures, **{name: counters.get(name, 0) for name in
+                          ("evicted_bytes", "written_compaction_bytes", "peak_used_bytes")}}
+
+
+def peer(cluster, options):
+    servers = [Program(cluster.folder, f"nats-{i}",
+                       jetstream.server_arguments(cluster.folder, cluster.ip, i), cluster.env)
+               for i in range(3)]
+    cluster.programs += [server.start() for server in servers]
+    port = asyncio.run(jetstream.create_stream(cluster.ip, options.budget_mb * 10**6))
+    before = cpu_seconds(servers)
+    runs = asyncio.run(jetstream.publish(cluster.ip, port, options.rooms, options.seconds,
+                                         LOG_BYTES, CONNECTIONS))
+    return {"rooms_per_core": rooms_per_core(runs, cpu_seconds(servers) - before),
+            "memory_mb": max(map(peak_memory_mb, servers))}
+
+
+def restart(cluster, options):
+    send(cluster.start(), "marks", options.marks)
+    recorder = cluster.recorders[0]
+    recorder.kill()
+    for path in recorder.data.iterdir():
+        with open(path, "rb") as file:
+            os.fsync(file.fileno())
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    started = time.monotonic()
+    recorder.start()
+    figures = {"marks": options.marks}
+    for figure, event, count in (("ready_s", "recorder ready", 2), ("listed_s", "caught up", 1)):
+        wait_until(lambda: recorder.log.read_text().count(event) >= count, event)
+        figures[figure] = round(time.monotonic() - started, 2)
+    return {**figures, "memory_mb": peak_memory_mb(recorder)}
+
+
+BENCHMARKS = {"logs": logs, "jetstream": peer, "streams": streams, "restart": restart}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("benchmarks", nargs="+", choices=BENCHMARKS)
+    for name, default in {"rooms": 1000, "seconds": 20, "budget-mb": 1200, "marks-per-s": 20,
+                          "marks": 50_000}.items():
+        parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
+    options = parser.parse_args()
+    for name in options.benchmarks:
+        with tempfile.TemporaryDirectory() as folder:
+            cluster = Cluster(Path(folder), recorders=3, gateways=1,
+                              budget=f"{options.budget_mb}MB")
+            try:
+                print(json.dumps({"benchmark": name, **BENCHMARKS[name](cluster, options)}),
+                      flush=True)
+            finally:
+                cluster.close()
+
+
+if __name__ == "__main__":
+    main()

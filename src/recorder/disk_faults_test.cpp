@@ -1,0 +1,167 @@
+#include "recorder/identity.hpp"
+#include "recorder/testing.hpp"
+
+namespace tickrec::recorder::testing {
+namespace {
+
+using DiskFaults = OneRecorder;
+
+TEST_F(DiskFaults, RottenBytesAreNeverServedAndRetractEveryCopyThatUsesThem) {
+  Room room = new_room();
+  const std::vector<Piece> pieces = play(room, 10);
+  const Keep first = keep_of(room, pieces);
+  const Keep second = keep_of(room, pieces);
+  const Keep unrelated = held_on(machine);
+  for (const Keep& request : {first, second}) ASSERT_EQ(keep(machine, request), Keep::Reply::HELD);
+  ASSERT_EQ(machine.rot(content_of(pieces[1])), 1);
+
+  protocol::Fetch fetch;
+  fetch.add_ids(pieces[1].objects(0));
+  EXPECT_EQ(ask(machine, fetch).objects(0), "");
+  EXPECT_EQ(ask(machine, first).answer(), Keep::Reply::MISSING);
+  EXPECT_EQ(holds_on(machine, second).damaged_size(), 1);
+  universe.run_for(2s);
+  EXPECT_TRUE(view_of(machine).holds.at(first.hold().id()).damaged());
+  EXPECT_FALSE(view_of(machine).holds.at(unrelated.hold().id()).damaged());
+}
+
+TEST_F(DiskFaults, TheScrubFindsRotThatNobodyReadsAndTellsTheUplink) {
+  Room room = new_room();
+  store(machine, room, play(room, 30));
+  const uint64_t boot = ask(machine, store_of(room, {})).boot();
+  ASSERT_EQ(machine.rot(content_of(room.pieces.back())), 1);
+  EXPECT_TRUE(eventually([&] { return machine.counter("lost_objects") == 1; }));
+  EXPECT_THAT(kept_on(machine, room), ::testing::ElementsAre(seconds(0, 20)));
+  EXPECT_NE(ask(machine, store_of(room, {})).boot(), boot);
+}
+
+TEST_F(DiskFaults, AfterARestartHeldIsSaidOnlyOfWhatHasBeenRead) {
+  Room room = new_room();
+  const std::vector<Piece> pieces = play(room, 10);
+  store(machine, room, pieces);
+  flood(machine, 1 * kMB);
+  universe.run_for(2s);
+  machine.crash();
+  ASSERT_EQ(machine.rot(content_of(pieces[1])), 1);
+  machine.start();
+  EXPECT_THAT(ask(machine, keep_of(room, pieces)).missing(),
+              ::testing::ElementsAre(pieces[1].objects(0)));
+}
+
+TEST_F(DiskFaults, AnObjectThatWasReplacedStaysReplacedAfterARestart) {
+  std::vector<Keep> held;
+  for (int i = 0; i < 10; ++i) {
+    const Keep& request = held.emplace_back(held_on(machine));
+    ASSERT_EQ(machine.rot(content_of(request.hold().pieces(1))), 1);
+    ASSERT_FALSE(has(machine, request));
+    ASSERT_EQ(keep(machine, request), Keep::Reply::HELD);
+  }
+  machine.lose_power();
+  for (const Keep& request : held) EXPECT_TRUE(has(machine, request));
+}
+
+TEST_F(DiskFaults, RottenRecordsAreWrittenAgainFromMemory) {
+  const Keep request = held_on(machine);
+  const Keep released = new_keep();
+  ask(machine, release_of(released));
+  ASSERT_EQ(machine.rot(request.hold().id()), 1);
+  ASSERT_EQ(machine.rot(released.hold().mark().id()), 1);
+  universe.run_for(1min);
+  machine.lose_power();
+  EXPECT_TRUE(has(machine, request));
+  EXPECT_EQ(keep(machine, released), Keep::Reply::ENDED);
+}
+
+TEST_F(DiskFaults, DamageToEveryTableAndToTheIdentityCostsNothing) {
+  const Bytes id = machine.info().id();
+  const Keep request = held_on(machine, 400'000);
+  machine.restart();
+  machine.crash();
+  for (auto& [path, inode] : machine.storage.names) {
+    if (path.extension() == ".log" || path.extension() == ".checkpoints") {
+      inode->cached.write(inode->cached.size - 9, "?");
+    }
+  }
+  ASSERT_EQ(machine.rot(id), 1);
+  machine.start();
+  EXPECT_EQ(machine.info().id(), id);
+  EXPECT_TRUE(has(machine, request));
+}
+
+TEST_F(DiskFaults, AFileThatVanishesIsDamageLikeAnyOther) {
+  const Keep request = held_on(machine);
+  machine.restart();
+  universe.run_for(1s);
+  std::erase_if(machine.storage.names,
+                [](const auto& file) { return file.first.extension() == ".log"; });
+  EXPECT_TRUE(eventually([&] { return holds_on(machine, request).damaged_size() == 1; }));
+}
+
+TEST_F(DiskFaults, AFailedSyncIsNeverAnsweredWithHeld) {
+  int refusals = 0;
+  for (unsigned failures = 1; failures <= 12; ++failures) {
+    const Keep request = new_keep();
+    machine.storage.syncs_to_fail = failures;
+    const auto held = [&] {
+      auto outcome = client.run(os::attempt(courier.deliver(machine.address(), request)));
+      refusals += outcome ? 0 : 1;
+      return outcome && outcome->answer() == Keep::Reply::HELD;
+    };
+    ASSERT_TRUE(eventually(held));
+    machine.lose_power();
+    EXPECT_TRUE(has(machine, request));
+  }
+  EXPECT_GT(refusals, 0);
+}
+
+TEST_F(DiskFaults, AFailedSyncIsNeverAnsweredAsARelease) {
+  const Keep request = held_on(machine);
+  universe.run_for(2s);
+  machine.storage.syncs_to_fail = 1;
+  EXPECT_EQ(refusal(machine, release_of(request)), Cause::kSystem);
+  ASSERT_TRUE(eventually([&] { return !refusal(machine, release_of(request)); }));
+  machine.lose_power();
+  EXPECT_EQ(keep(machine, request), Keep::Reply::ENDED);
+}
+
+TEST_F(DiskFaults, ReleasingWorksOnADiskThatSomethingElseHasFilled) {
+  const Keep kept = held_on(machine, 2 * kMB);
+  const Keep released = held_on(machine, 2 * kMB);
+  machine.storage.capacity_bytes = machine.storage.used_bytes();
+  machine.restart();
+  const Keep refused = new_keep(kMB / 2);
+  const auto outcome = client.run(os::attempt(courier.deliver(machine.address(), refused)));
+  EXPECT_EQ(outcome.error().cause(), Cause::kDiskFull);
+  EXPECT_THAT(machine.usage().trouble(), ::testing::HasSubstr("the disk has room for only"));
+
+  ask(machine, release_of(released));
+  EXPECT_EQ(keep(machine, refused), Keep::Reply::HELD);
+  machine.lose_power();
+  EXPECT_TRUE(has(machine, kept));
+  EXPECT_FALSE(has(machine, released));
+}
+
+TEST_F(DiskFaults, ADiskSmallerThanTheBudgetIsEvictedLikeAFullOne) {
+  machine.storage.capacity_bytes = 4 * kMB;
+  const Keep request = held_on(machine);
+  universe.run_for(1s);
+  flood(machine, 12 * kMB);
+  EXPECT_TRUE(has(machine, request));
+}
+
+TEST_F(DiskFaults, AnEmptyDiskIsANewRecorder) {
+  const Bytes id = machine.info().id();
+  machine.crash();
+  machine.storage = {};
+  machine.start();
+  EXPECT_NE(machine.info().id(), id);
+}
+
+TEST_F(DiskFaults, ASecondRecorderIsKeptOutOfTheFolder) {
+  sim::Process second(universe, "m0");
+  EXPECT_THAT([&] { Identity(second.host(), machine.options.data); },
+              ::testing::ThrowsMessage<Error>(::testing::HasSubstr("another recorder is using")));
+}
+
+}  // namespace
+}  // namespace tickrec::recorder::testing

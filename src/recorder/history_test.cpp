@@ -1,0 +1,167 @@
+#include "recorder/testing.hpp"
+
+namespace tickrec::recorder::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using Streaming = OneRecorder;
+using Evicting = OneRecorder;
+
+std::vector<Bytes> roots_of(const std::vector<Piece>& pieces) {
+  std::vector<Bytes> roots;
+  roots.reserve(pieces.size());
+  for (const Piece& piece : pieces) roots.push_back(piece.objects(0));
+  std::ranges::sort(roots);
+  return roots;
+}
+
+TEST_F(Streaming, APieceIsListedOnlyOnceItIsWhole) {
+  Room room = new_room();
+  const Piece base = piece(Piece::BASE, 0, 0, 2000, 2);
+  protocol::Store request = store_of(room, {base});
+  request.add_objects(content_of(base, 0));
+  EXPECT_THAT(ask(machine, request).missing(), ElementsAre(base.objects(1)));
+  EXPECT_THAT(pieces_on(machine, room.info.id()), IsEmpty());
+  request.set_objects(0, content_of(base, 1));
+  EXPECT_THAT(ask(machine, request).missing(), IsEmpty());
+  EXPECT_EQ(roots_of(pieces_on(machine, room.info.id())), roots_of({base}));
+}
+
+TEST_F(Streaming, RoomsOnOneMapShareItsChunks) {
+  const Piece base = piece(Piece::BASE, 0, 0, 1 * kMB, 8);
+  store(machine, new_room(), {base});
+  const uint64_t written = machine.counter("written_checkpoints_bytes");
+  EXPECT_THAT(ask(machine, store_of(new_room(), {base})).missing(), IsEmpty());
+  EXPECT_EQ(machine.counter("written_checkpoints_bytes"), written);
+}
+
+TEST_F(Streaming, ListsFromTheLastBaseBeforeTheSteps) {
+  Room room = new_room();
+  play(room, 20);
+  const std::vector<Piece> middle = play(room, 20);
+  play(room, 20);
+  store(machine, room, room.pieces);
+  EXPECT_EQ(roots_of(pieces_on(machine, room.info.id(), 35 * kSecond, 36 * kSecond)),
+            roots_of(middle));
+}
+
+TEST_F(Streaming, KeptStepsLeaveOutAGapAndTheLogThatItStrands) {
+  Room room = new_room();
+  std::vector<Piece> first = play(room, 30);
+  first.erase(first.end() - 2);
+  store(machine, room, play(room, 30));
+  store(machine, room, first);
+  EXPECT_THAT(kept_on(machine, room), ElementsAre(seconds(0, 10), seconds(30, 60)));
+}
+
+TEST_F(Streaming, HistorySurvivesARestartAndSoonAPowerLoss) {
+  Room room = new_room();
+  store(machine, room, play(room, 30));
+  machine.restart();
+  store(machine, room, play(room, 30));
+  universe.run_for(2s);
+  machine.lose_power();
+  EXPECT_THAT(kept_on(machine, room), ElementsAre(seconds(0, 60)));
+  EXPECT_TRUE(view_of(machine).sessions.at(room.info.id()).live());
+  EXPECT_TRUE(serves(machine, room.pieces));
+}
+
+TEST_F(Evicting, TakesTheOldestSessionFirst) {
+  Room old_room = new_room();
+  store(machine, old_room, play(old_room, 30), true);
+  flood(machine, 5 * kMB);
+  Room new_one = new_room();
+  store(machine, new_one, play(new_one, 30), true);
+  flood(machine, 5 * kMB);
+  EXPECT_THAT(kept_on(machine, old_room), IsEmpty());
+  EXPECT_THAT(kept_on(machine, new_one), ElementsAre(seconds(0, 30)));
+  EXPECT_GT(machine.counter("evicted_bytes"), 1 * kMB);
+}
+
+TEST_F(Evicting, TakesScreenshotsAndShortcutsBeforeOlderLog) {
+  Room old_room = new_room();
+  store(machine, old_room, play(old_room, 30), true);
+  const Room noisy = new_room();
+  const Piece shortcut = piece(Piece::SHORTCUT, 1, 1, 50'000);
+  store(machine, noisy, {shortcut}, true);
+  for (uint64_t step = 0; step < 400; ++step) {
+    store(machine, noisy, {piece(Piece::SCREENSHOT, step, step, 50'000)});
+  }
+  EXPECT_FALSE(serves(machine, shortcut));
+  EXPECT_TRUE(serves(machine, old_room.pieces));
+}
+
+TEST_F(Evicting, LeavesALiveSessionEnoughForAMarkAndNoLogWithoutABase) {
+  Room room = new_room();
+  for (int i = 0; i < 6; ++i) store(machine, room, play(room, 30));
+  const Piece screenshot = piece(Piece::SCREENSHOT, 170 * kSecond, 170 * kSecond, 1000);
+  store(machine, room, {screenshot});
+  flood(machine, 20 * kMB);
+  EXPECT_THAT(kept_on(machine, room), ElementsAre(seconds(120, 180)));
+  const std::vector<Piece> left = pieces_on(machine, room.info.id());
+  for (const Piece& piece : left) {
+    EXPECT_TRUE(piece.kind() == Piece::BUILD || piece.steps().first() >= 120 * kSecond);
+  }
+  EXPECT_TRUE(serves(machine, left));
+  EXPECT_TRUE(serves(machine, screenshot));
+
+  universe.run_for(11min);
+  flood(machine, 10 * kMB);
+  EXPECT_THAT(kept_on(machine, room), IsEmpty());
+}
+
+TEST_F(Evicting, HeldStepsStayListedAfterTheirSessionHasGone) {
+  Room room = new_room();
+  play(room, 30);
+  const Keep request = keep_of(room, play(room, 30));
+  store(machine, room, room.pieces, true);
+  ASSERT_EQ(ask(machine, request).answer(), Keep::Reply::HELD);
+  flood(machine, 20 * kMB);
+  EXPECT_THAT(kept_on(machine, room), ElementsAre(seconds(30, 60)));
+  EXPECT_EQ(pieces_on(machine, room.info.id(), 55 * kSecond, 56 * kSecond).size(), 5U);
+  EXPECT_TRUE(has(machine, request));
+}
+
+TEST_F(Evicting, WhenLiveSessionsFillTheDiskItRefusesStreamsAndStillTakesMarks) {
+  std::vector<Room> rooms;
+  std::optional<Cause> refused;
+  protocol::Store request;
+  while (!refused) {
+    Room& room = rooms.emplace_back(new_room());
+    request = store_of(room, play(room, 10, 200'000));
+    const auto outcome = client.run(os::attempt(courier.deliver(machine.address(), request)));
+    if (!outcome) refused = outcome.error().cause();
+  }
+  rooms.pop_back();
+  EXPECT_EQ(refused, Cause::kDiskFull);
+  EXPECT_THAT(machine.usage().trouble(), ::testing::HasSubstr("budget of 10"));
+  EXPECT_GT(rooms.size(), 40U);
+  for (const Room& room : rooms) EXPECT_TRUE(serves(machine, room.pieces));
+  EXPECT_EQ(keep(machine, keep_of(rooms[0], rooms[0].pieces)), Keep::Reply::HELD);
+
+  // Their uplinks have gone quiet, so they give way to one that has not.
+  universe.run_for(35s);
+  EXPECT_EQ(client.run(courier.deliver(machine.address(), request)).missing_size(), 0);
+}
+
+TEST_F(Evicting, MakesRoomForAnObjectOfManySegments) {
+  flood(machine, 15 * kMB);
+  const Piece build = piece(Piece::BUILD, 0, 0, 4 * kMB);
+  store(machine, new_room(), {build});
+  EXPECT_TRUE(serves(machine, build));
+  EXPECT_LE(machine.counter("peak_used_bytes"), 10 * kMB);
+}
+
+TEST_F(Evicting, ShrinksToABudgetThatWasLowered) {
+  const Keep request = held_on(machine);
+  flood(machine, 15 * kMB);
+  machine.options.budget_bytes = 3 * kMB;
+  machine.restart();
+  EXPECT_TRUE(eventually([&] { return machine.storage.used_bytes() <= 3 * kMB; }));
+  flood(machine, 5 * kMB);
+  EXPECT_TRUE(has(machine, request));
+}
+
+}  // namespace
+}  // namespace tickrec::recorder::testing

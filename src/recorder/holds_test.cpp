@@ -1,0 +1,174 @@
+#include "recorder/testing.hpp"
+
+namespace tickrec::recorder::testing {
+namespace {
+
+using Holding = OneRecorder;
+
+TEST_F(Holding, AHoldOfWhatWasStreamedTakesOneCall) {
+  Room room = new_room();
+  const std::vector<Piece> pieces = play(room, 30);
+  store(machine, room, pieces);
+  const Keep request = keep_of(room, pieces);
+  const Keep::Reply reply = ask(machine, request);
+  EXPECT_EQ(reply.answer(), Keep::Reply::HELD);
+  EXPECT_EQ(reply.recorder().machine(), "m0");
+  EXPECT_TRUE(has(machine, request));
+}
+
+TEST_F(Holding, NamesExactlyWhatItLacks) {
+  Room room = new_room();
+  std::vector<Piece> pieces = play(room, 30);
+  const Keep request = keep_of(room, pieces);
+  const Piece tail = pieces.back();
+  pieces.pop_back();
+  store(machine, room, pieces);
+  const Keep::Reply reply = ask(machine, request);
+  EXPECT_EQ(reply.answer(), Keep::Reply::MISSING);
+  EXPECT_THAT(reply.missing(), ::testing::ElementsAre(tail.objects(0)));
+}
+
+TEST_F(Holding, WhatIsHeldSurvivesAPowerLossAtThatInstant) {
+  std::vector<Keep> held;
+  for (int i = 0; i < 20; ++i) {
+    Room room = new_room();
+    const std::vector<Piece> pieces = play(room, 30);
+    store(machine, room, pieces);
+    held.push_back(keep_of(room, pieces));
+    ASSERT_EQ(keep(machine, held.back()), Keep::Reply::HELD);
+    machine.lose_power();
+  }
+  for (const Keep& request : held) EXPECT_TRUE(has(machine, request));
+}
+
+TEST_F(Holding, AReservationCountsInTheShareIsReportedToNoOneAndExpires) {
+  const Keep request = new_keep(1 * kMB);
+  const Keep::Reply reply = ask(machine, request);
+  EXPECT_EQ(reply.answer(), Keep::Reply::MISSING);
+  EXPECT_GT(reply.held_bytes(), 1 * kMB);
+  universe.run_for(5s);
+  EXPECT_TRUE(view_of(machine).holds.empty());
+  EXPECT_EQ(holds_on(machine, request).holds_size() + holds_on(machine, request).damaged_size(), 0);
+  universe.run_for(1min);
+  EXPECT_EQ(machine.usage().held_bytes(), 0U);
+}
+
+TEST_F(Holding, AReservationIsSafeFromEviction) {
+  Room room = new_room();
+  std::vector<Piece> pieces = play(room, 30);
+  store(machine, room, pieces, true);
+  const Piece tail = pieces.emplace_back(piece(Piece::LOG, 900, 910, 100));
+  Keep request = keep_of(room, pieces);
+  ASSERT_EQ(ask(machine, request).answer(), Keep::Reply::MISSING);
+  flood(machine, 20 * kMB);
+  request.add_objects(content_of(tail));
+  EXPECT_EQ(ask(machine, request).answer(), Keep::Reply::HELD);
+}
+
+TEST_F(Holding, AHoldNeverTimesOut) {
+  const Keep request = held_on(machine);
+  universe.wires.isolate("m0");
+  universe.run_for(2h);
+  universe.wires.heal();
+  flood(machine, 15 * kMB);
+  EXPECT_TRUE(has(machine, request));
+}
+
+TEST_F(Holding, OverlappingMarksShareBytesUntilTheLastIsReleased) {
+  Room room = new_room();
+  const std::vector<Piece> pieces = play(room, 10, 1 * kMB);
+  const Keep first = keep_of(room, pieces);
+  const Keep second = keep_of(room, pieces);
+  ASSERT_EQ(keep(machine, first), Keep::Reply::HELD);
+  ASSERT_EQ(keep(machine, second), Keep::Reply::HELD);
+  const uint64_t both = machine.usage().held_bytes();
+  EXPECT_LT(both, 1'020'000U);
+
+  protocol::WeighMarks weigh;
+  weigh.add_marks(first.hold().mark().id());
+  const uint64_t first_alone = ask(machine, weigh).bytes();
+  weigh.add_marks(second.hold().mark().id());
+  EXPECT_EQ(ask(machine, weigh).bytes(), both);
+
+  ask(machine, release_of(first));
+  EXPECT_EQ(machine.usage().held_bytes(), both - first_alone);
+  EXPECT_TRUE(has(machine, second));
+  ask(machine, release_of(second));
+  EXPECT_EQ(machine.usage().held_bytes(), 0U);
+  universe.run_for(1s);
+  EXPECT_LT(machine.storage.used_bytes(), 100'000U);
+}
+
+TEST_F(Holding, AFullShareRefusesUntilAMarkIsReleased) {
+  std::vector<Keep> held;
+  held.reserve(4);
+  for (int i = 0; i < 4; ++i) held.push_back(held_on(machine, 1'200'000));
+  const Keep refused = new_keep(1'200'000);
+  const Keep::Reply reply = ask(machine, refused);
+  EXPECT_EQ(reply.answer(), Keep::Reply::SHARE_FULL);
+  EXPECT_EQ(reply.share_bytes(), 5 * kMB);
+  EXPECT_EQ(reply.held_bytes(), machine.usage().held_bytes());
+  EXPECT_LE(reply.held_bytes(), 5 * kMB);
+  EXPECT_EQ(keep(machine, held[0]), Keep::Reply::HELD);
+  ask(machine, release_of(held[0]));
+  EXPECT_EQ(keep(machine, refused), Keep::Reply::HELD);
+}
+
+TEST_F(Holding, APieceThatUnderstatesItsSizeCannotPassTheShare) {
+  Keep request = new_keep(6 * kMB);
+  for (Piece& piece : *request.mutable_hold()->mutable_pieces()) piece.set_bytes(1);
+  EXPECT_EQ(keep(machine, request), Keep::Reply::SHARE_FULL);
+  EXPECT_FALSE(has(machine, request));
+  EXPECT_LE(machine.usage().held_bytes(), 5 * kMB);
+}
+
+TEST_F(Holding, RepairMayExceedTheShareButThatCopyAcknowledgesNothing) {
+  const Keep first = held_on(machine, 4'500'000);
+  Keep request = new_keep(1 * kMB);
+  request.set_repair(true);
+  ASSERT_EQ(keep(machine, request), Keep::Reply::HELD);
+  request.set_repair(false);
+  EXPECT_EQ(keep(machine, request), Keep::Reply::SHARE_FULL);
+  machine.restart();
+  EXPECT_EQ(keep(machine, request), Keep::Reply::SHARE_FULL);
+  EXPECT_TRUE(has(machine, request));
+
+  Keep too_much = new_keep(2 * kMB);
+  too_much.set_repair(true);
+  EXPECT_EQ(keep(machine, too_much), Keep::Reply::SHARE_FULL);
+  ask(machine, release_of(first));
+  EXPECT_EQ(keep(machine, request), Keep::Reply::HELD);
+}
+
+TEST_F(Holding, ATombstoneWinsOverAHoldThatComesLaterEvenAfterAPowerLoss) {
+  const Keep request = new_keep();
+  ask(machine, release_of(request));
+  machine.lose_power();
+  flood(machine, 15 * kMB);
+  machine.lose_power();
+  EXPECT_EQ(keep(machine, request), Keep::Reply::ENDED);
+  EXPECT_EQ(machine.usage().held_bytes(), 0U);
+}
+
+TEST_F(Holding, WithdrawingOneHoldLeavesTheMarksOthers) {
+  const Keep withdrawn = held_on(machine);
+  Keep other = withdrawn;
+  other.mutable_hold()->set_id(Bytes(HoldId::kSize, 'x'));
+  ASSERT_EQ(keep(machine, other), Keep::Reply::HELD);
+  protocol::Append withdrawal = release_of(withdrawn);
+  withdrawal.mutable_tombstones(0)->set_hold(withdrawn.hold().id());
+  ask(machine, withdrawal);
+  machine.lose_power();
+  EXPECT_EQ(keep(machine, withdrawn), Keep::Reply::ENDED);
+  EXPECT_FALSE(has(machine, withdrawn));
+  EXPECT_TRUE(has(machine, other));
+}
+
+TEST_F(Holding, AHoldCannotBeChanged) {
+  Keep request = held_on(machine);
+  request.mutable_hold()->mutable_pieces()->RemoveLast();
+  EXPECT_EQ(refusal(machine, request), Cause::kInvalid);
+}
+
+}  // namespace
+}  // namespace tickrec::recorder::testing

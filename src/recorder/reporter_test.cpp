@@ -1,0 +1,97 @@
+#include "recorder/testing.hpp"
+
+namespace tickrec::recorder::testing {
+namespace {
+
+using Reporting = OneRecorder;
+
+TEST_F(Reporting, ListsAHoldWithoutItsObjectsAndThenItsRelease) {
+  const Keep request = held_on(machine);
+  universe.run_for(50ms);
+  const protocol::HoldEntry entry = view_of(machine).holds.at(request.hold().id());
+  EXPECT_EQ(entry.hold().mark().id(), request.hold().mark().id());
+  EXPECT_EQ(entry.hold().pieces_size(), 0);
+  EXPECT_EQ(entry.bytes(), 45'000U);
+
+  client.run(
+      os::attempt(protocol::call(client.host(), machine.address(), release_of(request), 0s)));
+  ASSERT_TRUE(universe.run_until([&] { return view_of(machine).holds.empty(); }, 1s));
+  EXPECT_EQ(view_of(machine).tombstones.size(), 1U);
+}
+
+TEST_F(Reporting, AGatewayThatForgotEverythingHearsItAllAgain) {
+  Room room = new_room();
+  const std::vector<Piece> pieces = play(room, 10);
+  const Piece report = piece(Piece::REPORT, 0, 99, 50);
+  store(machine, room, {report});
+  protocol::Append records;
+  for (int i = 0; i < 1500; ++i) {
+    ASSERT_EQ(keep(machine, keep_of(room, pieces)), Keep::Reply::HELD);
+    format::Fact& fact = *records.add_facts();
+    fact.set_id(std::to_string(i));
+    fact.set_mark(Bytes(MarkId::kSize, 'm'));
+  }
+  ask(machine, records);
+  ask(machine, records);
+  gateway.views.clear();
+  universe.run_for(2s);
+  EXPECT_EQ(view_of(machine).holds.size(), 1500U);
+  EXPECT_EQ(view_of(machine).facts.size(), 1500U);
+  EXPECT_EQ(view_of(machine).reports.at(room.info.id()), content_of(report));
+}
+
+TEST_F(Reporting, ChangesArriveDespiteLostRepeatedAndLateMessages) {
+  std::vector<Keep> held;
+  held.reserve(30);
+  for (int i = 0; i < 30; ++i) held.push_back(held_on(machine));
+  universe.wires.loss = universe.wires.repeats = universe.wires.lateness = 0.2;
+  for (int i = 0; i < 20; ++i) {
+    ASSERT_TRUE(eventually([&] { return !refusal(machine, release_of(held[i])); }, 1h));
+  }
+  EXPECT_TRUE(eventually([&] { return view_of(machine).holds.size() == 10; }));
+  EXPECT_EQ(view_of(machine).tombstones.size(), 20U);
+}
+
+TEST_F(Reporting, AnOldDiskSaysNothingOfMarksUntilItHasLearntTheReleases) {
+  const Keep released = held_on(machine);
+  const sim::Storage old_disk = machine.storage.copy();
+  ask(machine, release_of(released));
+  machine.crash();
+  machine.storage = old_disk.copy();
+  gateway.reply.set_caught_up(false);
+  machine.start();
+
+  protocol::ListHolds question;
+  question.set_mark(released.hold().mark().id());
+  universe.run_for(10s);
+  EXPECT_EQ(refusal(machine, question), Cause::kUnavailable);
+  EXPECT_TRUE(serves(machine, released.hold().pieces()));
+  held_on(machine);
+
+  *gateway.reply.mutable_tombstones() = release_of(released).tombstones();
+  gateway.reply.set_caught_up(true);
+  EXPECT_EQ(holds_on(machine, released).holds_size(), 0);
+}
+
+TEST_F(Reporting, LearnsOfOtherGatewaysFromTheFirst) {
+  FakeGateway second(universe, "second");
+  const Keep request = held_on(machine);
+  gateway.reply.add_gateways("another-name-of-the-first:7400");
+  gateway.reply.add_gateways("second:7400");
+  EXPECT_TRUE(eventually([&] { return second.views["m0"].holds.contains(request.hold().id()); }));
+}
+
+TEST_F(Reporting, WhileDrainingItTakesNothingNewAndServesAll) {
+  const Keep request = held_on(machine);
+  gateway.reply.set_draining(true);
+  universe.run_for(2s);
+  EXPECT_EQ(refusal(machine, new_keep()), Cause::kUnavailable);
+  EXPECT_EQ(refusal(machine, store_of(new_room(), {})), Cause::kUnavailable);
+  EXPECT_TRUE(has(machine, request));
+  gateway.reply.set_draining(false);
+  universe.run_for(2s);
+  held_on(machine);
+}
+
+}  // namespace
+}  // namespace tickrec::recorder::testing

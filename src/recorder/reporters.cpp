@@ -1,0 +1,45 @@
+#include "recorder/reporters.hpp"
+
+#include <algorithm>
+
+#include "base/log.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+constexpr size_t kMostGateways = 64;
+
+}  // namespace
+
+Reporters::Reporters(os::Host& host, Store& store, protocol::Gatekeeper& gatekeeper, Blank blank)
+    : host_(host),
+      store_(store),
+      gatekeeper_(gatekeeper),
+      blank_(std::move(blank)),
+      caught_up_(store.holds.size() == 0) {}
+
+void Reporters::add(const os::Address& gateway) {
+  const bool known = reached_at_.contains(gateway) || std::ranges::count(gateways_, gateway) > 0;
+  if (known || gateways_.size() >= kMostGateways) return;
+  gateways_.push_back(gateway);
+  reporters_.emplace_back(host_, store_, static_cast<Reporter::Owner&>(*this), gateway);
+}
+
+bool Reporters::heard(const os::Address& gateway, const protocol::Inventory::Reply& reply,
+                      bool whole) {
+  draining_.erase(gateway);
+  // One gateway may have two addresses, and two reporters would undo each other's listings.
+  if (!reply.gateways().empty() &&
+      reached_at_.try_emplace(reply.gateways(0), gateway).first->second != gateway) {
+    return false;
+  }
+  if (reply.draining()) draining_.insert(gateway);
+  if (whole && reply.caught_up() && !std::exchange(caught_up_, true)) {
+    log::info("caught up on releases", "gateway", gateway);
+  }
+  for (const std::string& token : reply.revoked_tokens()) gatekeeper_.revoke(token);
+  for (const os::Address& other : reply.gateways()) add(other);
+  return true;
+}
+
+}  // namespace tickrec::recorder

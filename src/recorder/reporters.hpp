@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <set>
+
+#include "protocol/access.hpp"
+#include "recorder/reporter.hpp"
+
+namespace tickrec::recorder {
+
+// One Reporter for each gateway, and what their replies add up to.
+class Reporters : Reporter::Owner {
+ public:
+  using Blank = std::function<protocol::Inventory()>;
+
+  Reporters(os::Host& host, Store& store, protocol::Gatekeeper& gatekeeper, Blank blank);
+
+  // The gateway names the others, and they are added too.
+  void add(const os::Address& gateway);
+  const std::vector<os::Address>& gateways() const { return gateways_; }
+
+  // A gateway has the full listing, and has sent the releases that were missed (rule 15).
+  bool caught_up() const { return caught_up_; }
+  bool draining() const { return !draining_.empty(); }
+
+ private:
+  protocol::Inventory blank_inventory() override { return blank_(); }
+  bool heard(const os::Address& gateway, const protocol::Inventory::Reply& reply,
+             bool whole) override;
+  void not_heard(const os::Address& gateway) override { draining_.erase(gateway); }
+
+  os::Host& host_;
+  Store& store_;
+  protocol::Gatekeeper& gatekeeper_;
+  Blank blank_;
+  std::vector<os::Address> gateways_;
+  std::map<os::Address, os::Address> reached_at_;  // By the name that a gateway gives itself.
+  std::set<os::Address> draining_;                 // The gateways that say so.
+  bool caught_up_;
+  std::list<Reporter> reporters_;
+};
+
+}  // namespace tickrec::recorder

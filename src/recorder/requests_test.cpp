@@ -1,0 +1,76 @@
+#include "base/limits.hpp"
+#include "recorder/testing.hpp"
+
+namespace tickrec::recorder::testing {
+namespace {
+
+struct Requests : OneRecorder {
+  sim::Process alice{universe, "a", protocol::Role::kRoom, "alice"};
+  sim::Process bob{universe, "b", protocol::Role::kRoom, "bob"};
+  sim::Process engineer{universe, "e", protocol::Role::kEngineer};
+  Room room = new_room("alice");
+  Keep hold = keep_of(room, play(room, 10));
+};
+
+TEST_F(Requests, ARoomTouchesOnlyItsOwnSessions) {
+  ASSERT_EQ(keep(machine, hold), Keep::Reply::HELD);
+  protocol::ListPieces list;
+  list.set_session(room.info.id());
+  protocol::Append withdrawal = release_of(hold);
+  withdrawal.mutable_tombstones(0)->set_hold(hold.hold().id());
+  for (sim::Process* caller : {&bob, &alice}) {
+    const auto expected = caller == &bob ? std::optional(Cause::kDenied) : std::nullopt;
+    EXPECT_EQ(refusal(machine, store_of(room, {}), caller), expected);
+    EXPECT_EQ(refusal(machine, hold, caller), expected);
+    EXPECT_EQ(refusal(machine, list, caller), expected);
+    EXPECT_EQ(refusal(machine, withdrawal, caller), expected);
+  }
+}
+
+TEST_F(Requests, ARoomCannotAddToAnotherRoomsMark) {
+  ASSERT_EQ(keep(machine, hold), Keep::Reply::HELD);
+  Keep intruder = keep_of(new_room("bob"), {});
+  intruder.mutable_hold()->mutable_mark()->set_id(hold.hold().mark().id());
+  EXPECT_EQ(refusal(machine, intruder, &bob), Cause::kInvalid);
+}
+
+TEST_F(Requests, ARoomNeitherReleasesNorListsMarks) {
+  EXPECT_EQ(refusal(machine, release_of(hold), &alice), Cause::kDenied);
+  EXPECT_EQ(refusal(machine, protocol::ListHolds(), &alice), Cause::kDenied);
+  EXPECT_EQ(refusal(machine, release_of(hold), &engineer), std::nullopt);
+}
+
+TEST_F(Requests, OnlyServersRepairOrChangeTheCluster) {
+  hold.set_repair(true);
+  protocol::Append cluster_fact;
+  cluster_fact.add_facts()->set_mark(MarkId().bytes());
+  for (sim::Process* caller : {&alice, &engineer}) {
+    EXPECT_EQ(refusal(machine, hold, caller), Cause::kDenied);
+    EXPECT_EQ(refusal(machine, cluster_fact, caller), Cause::kDenied);
+    EXPECT_EQ(refusal(machine, protocol::CopyHolds(), caller), Cause::kDenied);
+    EXPECT_EQ(refusal(machine, protocol::DropSpares(), caller), Cause::kDenied);
+  }
+}
+
+TEST_F(Requests, AMalformedOneIsRefusedAndLeavesNothingBehind) {
+  const std::function<void(Keep&)> spoilers[] = {
+      [](Keep& k) { k.mutable_hold()->set_id("short"); },
+      [](Keep& k) { k.mutable_hold()->clear_session(); },
+      [](Keep& k) { k.mutable_hold()->mutable_mark()->clear_session(); },
+      [](Keep& k) { k.mutable_hold()->mutable_mark()->set_note(Bytes(5000, 'n')); },
+      [](Keep& k) { k.mutable_hold()->mutable_pieces(2)->clear_objects(); },
+      [](Keep& k) { k.mutable_hold()->mutable_pieces(2)->add_objects("short"); },
+      [](Keep& k) { k.mutable_hold()->mutable_pieces(2)->set_kind(static_cast<Piece::Kind>(99)); },
+      [](Keep& k) { k.mutable_hold()->mutable_pieces(2)->mutable_steps()->set_first(9999); },
+      [](Keep& k) { k.add_objects(Bytes(limits::kObjectBytes + 1, 'o')); },
+  };
+  for (const auto& spoil : spoilers) {
+    Keep spoiled = hold;
+    spoil(spoiled);
+    EXPECT_EQ(refusal(machine, spoiled), Cause::kInvalid);
+  }
+  EXPECT_EQ(machine.usage().held_bytes(), 0U);
+}
+
+}  // namespace
+}  // namespace tickrec::recorder::testing

@@ -1,0 +1,357 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "base/log.hpp"
+#include "os/scope.hpp"
+#include "protocol/courier.hpp"
+#include "protocol/gateway.pb.h"
+#include "protocol/rpc.hpp"
+#include "recorder/recorder.hpp"
+#include "sim/universe.hpp"
+
+// What the recorder's tests share: recorders on simulated machines, a stand-in for a gateway, and
+// rooms that make pieces of random bytes.
+namespace tickrec::recorder::testing {
+
+using namespace std::chrono_literals;
+using format::Piece;
+using protocol::Keep;
+
+constexpr uint64_t kMB = 1'000'000;
+constexpr uint64_t kSecond = 30;  // In steps.
+constexpr const char* kGatewayAddress = "gateway:7400";
+
+// Applies inventories as a gateway must, and answers what the test tells it to.
+class FakeGateway {
+ public:
+  struct View {
+    protocol::RecorderInfo recorder;
+    uint64_t boot = 0;
+    uint64_t sequence = 0;
+    std::map<Bytes, protocol::HoldEntry> holds;
+    std::map<Bytes, protocol::SessionEntry> sessions;
+    std::map<Bytes, Bytes> reports;
+    std::vector<format::Tombstone> tombstones;
+    std::vector<format::Fact> facts;
+  };
+
+  FakeGateway(sim::Universe& universe, const std::string& machine)
+      : process_(universe, machine),
+        server_(process_.host(), process_.gatekeeper(), machine + ":7400") {
+    server_.on<protocol::Inventory>(
+        protocol::kServers, [this](auto, const protocol::Inventory& sent) { return apply(sent); });
+    server_.on<protocol::LocateMark>(protocol::kReaders, [this](auto, auto) {
+      protocol::LocateMark::Reply located;
+      for (const auto& [machine, view] : views) *located.add_holders() = view.recorder;
+      return located;
+    });
+    reply.set_caught_up(true);
+  }
+
+  std::map<std::string, View> views;  // By machine.
+  protocol::Inventory::Reply reply;
+
+ private:
+  protocol::Inventory::Reply apply(const protocol::Inventory& sent) {
+    View& view = views[sent.recorder().machine()];
+    if (sent.boot() == view.boot && sent.sequence() <= view.sequence) return reply;
+    if (sent.first()) {
+      view = {sent.recorder(), sent.boot()};
+    } else if (sent.boot() != view.boot || sent.sequence() != view.sequence + 1) {
+      protocol::Inventory::Reply lost;
+      lost.set_start_over(true);
+      return lost;
+    }
+    view.sequence = sent.sequence();
+    for (const auto& entry : sent.holds()) view.holds[entry.hold().id()] = entry;
+    for (const Bytes& id : sent.dropped_holds()) view.holds.erase(id);
+    for (const auto& entry : sent.sessions()) {
+      view.sessions[entry.id()] = entry;
+      if (!entry.report().empty()) view.reports[entry.id()] = entry.report();
+    }
+    for (const Bytes& id : sent.dropped_sessions()) view.sessions.erase(id);
+    for (const auto& tombstone : sent.tombstones()) view.tombstones.push_back(tombstone);
+    for (const auto& fact : sent.facts()) view.facts.push_back(fact);
+    return reply;
+  }
+
+  sim::Process process_;
+  protocol::Server server_;
+};
+
+// A machine with a recorder, which is stopped to begin with.
+class Machine {
+ public:
+  Machine(sim::Universe& universe, const std::string& name, uint64_t budget_bytes)
+      : options{.listen = name + ":7410",
+                .machine = name,
+                .gateways = {kGatewayAddress},
+                .data = "/data",
+                .budget_bytes = budget_bytes},
+        storage(universe.storage(name)),
+        universe_(universe),
+        name_(name) {}
+
+  void start() {
+    process_.emplace(universe_, name_);
+    recorder_ = &process_->start<Recorder>(process_->host(), options, process_->gatekeeper());
+    ASSERT_TRUE(universe_.run_until([&] { return recorder_->ready(); }, 1min));
+  }
+  void crash() {
+    if (process_ && process_->failure()) ADD_FAILURE() << process_->failure()->what();
+    process_.reset();
+  }
+  void restart() {
+    crash();
+    start();
+  }
+  void lose_power() {
+    crash();
+    storage.lose_power(universe_.random());
+    start();
+  }
+
+  // Inverts the first byte of `bytes` wherever they are on disk. Returns how many places that is.
+  int rot(BytesView bytes) {
+    int places = 0;
+    for (auto& [path, inode] : storage.names) {
+      const size_t offset = inode->cached.read(0, inode->cached.size).find(bytes);
+      if (offset == Bytes::npos) continue;
+      const Bytes inverted(1, static_cast<char>(~bytes[0]));
+      inode->cached.write(offset, inverted);
+      if (offset < inode->durable.size) inode->durable.write(offset, inverted);
+      ++places;
+    }
+    return places;
+  }
+
+  const os::Address& address() const { return options.listen; }
+  const protocol::RecorderInfo& info() const { return recorder_->info(); }
+  protocol::Usage usage() const { return recorder_->usage(); }
+  uint64_t counter(const std::string& name) const { return (*usage().mutable_counters())[name]; }
+
+  RecorderOptions options;
+  sim::Storage& storage;
+
+ private:
+  sim::Universe& universe_;
+  std::string name_;
+  std::optional<sim::Process> process_;
+  Recorder* recorder_ = nullptr;
+};
+
+// A session's pieces so far, as its uplink would have them.
+struct Room {
+  format::SessionInfo info;
+  std::vector<Piece> pieces;
+  uint64_t next_step = 0;
+};
+
+class World {
+ public:
+  explicit World(uint64_t seed = 1)
+      : universe(seed),
+        gateway(universe, "gateway"),
+        client(universe, "client"),
+        courier(client.host(), [this](std::vector<ObjectId> ids) { return source(ids); }) {
+    log::set_level(log::Level::kOff);
+  }
+  ~World() {
+    for (Machine& machine : machines_) machine.crash();
+  }
+
+  Machine& add_machine(uint64_t budget_bytes = 10 * kMB, const std::string& zone = "") {
+    Machine& machine =
+        machines_.emplace_back(universe, fmt::format("m{}", machines_.size()), budget_bytes);
+    machine.options.zone = zone;
+    machine.start();
+    return machine;
+  }
+  FakeGateway::View& view_of(const Machine& machine) {
+    return gateway.views[machine.options.machine];
+  }
+
+  template <typename Request>
+  typename Request::Reply ask(const Machine& machine, const Request& request) {
+    return client.run(protocol::call(client.host(), machine.address(), request, 1min));
+  }
+  // The cause of the error that a call fails with; nothing if it succeeds.
+  template <typename Request>
+  std::optional<Cause> refusal(const Machine& machine, const Request& request,
+                               sim::Process* caller = nullptr) {
+    sim::Process& from = caller != nullptr ? *caller : client;
+    const auto outcome =
+        from.run(os::attempt(protocol::call(from.host(), machine.address(), request, 1min)));
+    return outcome ? std::nullopt : std::optional(outcome.error().cause());
+  }
+
+  Piece piece(Piece::Kind kind, uint64_t first, uint64_t last, size_t bytes, int objects = 1) {
+    std::vector<format::Object> made;
+    for (int i = 0; i < objects; ++i) {
+      made.emplace_back(client.host().random.bytes(bytes / objects));
+      contents[made.back().id()] = made.back().content();
+    }
+    return format::pack(kind, {Step(first), Step(last)}, std::move(made)).piece;
+  }
+  const Bytes& content_of(const Piece& piece, int object = 0) {
+    return contents.at(ObjectId(piece.objects(object)));
+  }
+
+  Room new_room(const std::string& writer = "client") {
+    Room room;
+    room.info.set_id(protocol::new_session_id(writer, client.host().random).bytes());
+    room.info.set_steps_per_second(kSecond);
+    room.info.set_config("config");
+    room.pieces.push_back(piece(Piece::BUILD, 0, 0, 2000));
+    return room;
+  }
+  // A base and the `seconds` of log that follow it. Returns them with the build.
+  std::vector<Piece> play(Room& room, uint64_t seconds, size_t base_bytes = 40'000) {
+    std::vector<Piece> made{room.pieces.front(),
+                            piece(Piece::BASE, room.next_step, room.next_step, base_bytes, 4)};
+    for (const uint64_t end = room.next_step + seconds * kSecond; room.next_step < end;) {
+      const uint64_t first = std::exchange(room.next_step, room.next_step + 10 * kSecond);
+      made.push_back(piece(Piece::LOG, first, room.next_step - 1, 3000));
+    }
+    room.pieces.insert(room.pieces.end(), made.begin() + 1, made.end());
+    return made;
+  }
+
+  static protocol::Store store_of(const Room& room, const std::vector<Piece>& pieces) {
+    protocol::Store request;
+    *request.mutable_session() = room.info;
+    request.mutable_pieces()->Add(pieces.begin(), pieces.end());
+    return request;
+  }
+  void store(const Machine& machine, const Room& room, const std::vector<Piece>& pieces,
+             bool ended = false) {
+    protocol::Store request = store_of(room, pieces);
+    request.set_ended(ended);
+    EXPECT_EQ(client.run(courier.deliver(machine.address(), request)).missing_size(), 0);
+  }
+  // Streams ended sessions until `bytes` have been written.
+  void flood(const Machine& machine, uint64_t bytes) {
+    for (uint64_t sent = 0; sent < bytes; sent += 50'000) {
+      Room room = new_room();
+      store(machine, room, play(room, 30), true);
+    }
+  }
+
+  Keep keep_of(const Room& room, const std::vector<Piece>& pieces) {
+    Keep request;
+    format::Hold& hold = *request.mutable_hold();
+    hold.set_id(client.host().random.id<HoldId>().bytes());
+    hold.mutable_mark()->set_id(client.host().random.id<MarkId>().bytes());
+    hold.mutable_mark()->set_session(room.info.id());
+    *hold.mutable_session() = room.info;
+    hold.mutable_pieces()->Add(pieces.begin(), pieces.end());
+    return request;
+  }
+  // A hold of a new session that no recorder has.
+  Keep new_keep(size_t base_bytes = 40'000) {
+    Room room = new_room();
+    return keep_of(room, play(room, 10, base_bytes));
+  }
+  Keep::Reply::Answer keep(const Machine& machine, const Keep& request) {
+    return client.run(courier.deliver(machine.address(), request)).answer();
+  }
+  Keep held_on(const Machine& machine, size_t base_bytes = 40'000) {
+    Keep request = new_keep(base_bytes);
+    EXPECT_EQ(keep(machine, request), Keep::Reply::HELD);
+    return request;
+  }
+
+  static protocol::Append release_of(const Keep& request) {
+    protocol::Append release;
+    release.add_tombstones()->set_mark(request.hold().mark().id());
+    return release;
+  }
+
+  // Whether a fetch gives every byte of these pieces.
+  template <typename Pieces>
+  bool serves(const Machine& machine, const Pieces& pieces) {
+    protocol::Fetch request;
+    for (const Piece& piece : pieces) request.mutable_ids()->MergeFrom(piece.objects());
+    const protocol::Fetch::Reply reply = ask(machine, request);
+    for (int i = 0; i < request.ids_size(); ++i) {
+      if (reply.objects(i) != contents.at(ObjectId(request.ids(i)))) return false;
+    }
+    return true;
+  }
+  bool serves(const Machine& machine, const Piece& piece) {
+    return serves(machine, std::vector{piece});
+  }
+  protocol::ListHolds::Reply holds_on(const Machine& machine, const Keep& request) {
+    protocol::ListHolds question;
+    question.set_mark(request.hold().mark().id());
+    EXPECT_TRUE(eventually([&] { return !refusal(machine, question); }));
+    return ask(machine, question);
+  }
+  // Whether it lists the hold as complete, and serves all of it.
+  bool has(const Machine& machine, const Keep& request) {
+    const protocol::ListHolds::Reply listed = holds_on(machine, request);
+    const auto is_it = [&](const format::Hold& hold) {
+      return hold.SerializeAsString() == request.hold().SerializeAsString();
+    };
+    return std::ranges::any_of(listed.holds(), is_it) && serves(machine, request.hold().pieces());
+  }
+  std::vector<Piece> pieces_on(const Machine& machine, const Bytes& session, uint64_t first = 0,
+                               uint64_t last = UINT64_MAX) {
+    protocol::ListPieces question;
+    question.set_session(session);
+    *question.mutable_steps() = format::to_steps({Step(first), Step(last)});
+    const protocol::ListPieces::Reply reply = ask(machine, question);
+    return {reply.pieces().begin(), reply.pieces().end()};
+  }
+  // The steps that the gateway has been told can be restored.
+  std::vector<StepRange> kept_on(const Machine& machine, const Room& room) {
+    universe.run_for(2s);
+    std::vector<StepRange> kept;
+    const auto& sessions = view_of(machine).sessions;
+    if (!sessions.contains(room.info.id())) return kept;
+    for (const auto& steps : sessions.at(room.info.id()).kept()) {
+      kept.push_back(format::to_range(steps));
+    }
+    return kept;
+  }
+
+  // `condition` may make calls.
+  bool eventually(const std::function<bool()>& condition, os::Duration limit = 2min) {
+    for (const os::Time deadline = universe.now() + limit; !condition(); universe.run_for(100ms)) {
+      if (universe.now() > deadline) return false;
+    }
+    return true;
+  }
+
+  sim::Universe universe;
+  FakeGateway gateway;
+  sim::Process client;
+  std::map<ObjectId, Bytes> contents;  // What the courier can send.
+  protocol::Courier courier;
+
+ private:
+  os::Task<std::vector<Bytes>> source(std::vector<ObjectId> ids) {
+    std::vector<Bytes> found;
+    found.reserve(ids.size());
+    for (const ObjectId& id : ids) found.push_back(contents.contains(id) ? contents[id] : "");
+    co_return found;
+  }
+
+  std::deque<Machine> machines_;
+};
+
+// A world with one recorder, whose budget is 10 MB and whose share is 5 MB.
+struct OneRecorder : ::testing::Test, World {
+  Machine& machine = add_machine();
+};
+
+inline StepRange seconds(uint64_t from, uint64_t to) {
+  return {Step(from * kSecond), Step(to * kSecond - 1)};
+}
+
+}  // namespace tickrec::recorder::testing
