@@ -1,0 +1,85 @@
+#include "load/control.hpp"
+
+#include <algorithm>
+
+namespace tickrec::load {
+namespace {
+
+constexpr double kPromiseUs = 2000;
+constexpr uint64_t kWarmUpSteps = 10;
+constexpr uint64_t kRefillSteps = 30;
+constexpr double kControlRoundS = 1.5;
+
+bool refills(const RoomGroup& shape, uint64_t step) {
+  const auto round_steps = static_cast<uint64_t>(std::ceil(shape.round_s * kStepsPerSecond));
+  return shape.synthetic() && round_steps > 0 && step >= round_steps &&
+         step % round_steps < kRefillSteps;
+}
+
+double median(std::vector<double> values) {
+  if (values.empty()) return 0;
+  std::ranges::sort(values);
+  return values[(values.size() - 1) / 2];
+}
+
+}  // namespace
+
+void Control::tally_step(const RoomPlan& plan, const Json& line, Tally& tally) const {
+  const uint64_t step = line.at("step");
+  if (plan.recorded && line.at("hash").is_null()) tally.add("unhashed_steps");
+  if (step == 0) return;
+  tally.add("steps");
+  if (!line.contains("cpu_us")) return;
+  const Cost& usual = steps[refills(plan.shape, step) ? 1 : 0];
+  const double added_us =
+      line.at("cpu_us").get<double>() + line.value("blocked_us", 0.0) - usual.cpu_us;
+  tally.sample("added_cpu_us", added_us);
+  tally.sample("added_wall_us", line.at("wall_us").get<double>() - usual.wall_us);
+  if (added_us > kPromiseUs) tally.add("steps_over_2ms");
+  if (line.at("late")) tally.add("late_steps");
+}
+
+os::Task<Control> measure_control(Run& run, size_t group) {
+  const Machine machine = run.layout.local_machines().front();
+  RoomPlan plan{.name = fmt::format("control-{}-m{}", group + 1, machine),
+                .shape = run.workload.rooms[group],
+                .clients = run.workload.clients,
+                .group = group,
+                .machine = machine,
+                .seed = run.draws("control", group).next(),
+                .recorded = false};
+  plan.clients.screenshot_clients = 0;
+  plan.shape.round_s = std::min(plan.shape.round_s, kControlRoundS);
+  const uint64_t steps = kStepsPerSecond * (plan.shape.round_s > 0 ? 3 : 1);
+
+  std::array<std::vector<double>, 2> cpu_us;
+  std::array<std::vector<double>, 2> wall_us;
+  const LiveRoom::OnStep note = [&](const Json& line) {
+    if (line.at("step") < kWarmUpSteps || !line.contains("cpu_us")) return;
+    const size_t sort = refills(plan.shape, line.at("step")) ? 1 : 0;
+    cpu_us[sort].push_back(line.at("cpu_us"));
+    wall_us[sort].push_back(line.at("wall_us"));
+  };
+  LiveRoom room(run, plan, note);
+  co_await room.reach_step(kWarmUpSteps);
+  const double warm_cpu_s = room.cpu_s();
+  co_await room.reach_step(kWarmUpSteps + steps);
+  if (room.over())
+    fail(Cause::kInternal, "a room cannot run: {}", fmt::join(run.findings.notes, "; "));
+
+  Control control{
+      .process_cpu_s_per_step = (room.cpu_s() - warm_cpu_s) / static_cast<double>(steps),
+      .memory_bytes = static_cast<double>(room.memory_bytes())};
+  for (size_t sort = 0; sort < control.steps.size(); ++sort) {
+    control.steps[sort] = {median(cpu_us[sort]), median(wall_us[sort])};
+  }
+  // These rounds are more frequent than the real ones, whose cost then counts against recording.
+  if (plan.shape.round_s > 0) {
+    const double refill_us = median(cpu_us[1]) - median(cpu_us[0]);
+    const double share = static_cast<double>(cpu_us[1].size()) / static_cast<double>(steps);
+    control.process_cpu_s_per_step -= share * refill_us / 1e6;
+  }
+  co_return control;
+}
+
+}  // namespace tickrec::load

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <array>
+
+#include "load/live_room.hpp"
+
+namespace tickrec::load {
+
+// What a group's room costs with recording off, which is taken off what it costs with it on.
+struct Control {
+  // The median step of each sort: an ordinary one, and one that refills the world.
+  struct Cost {
+    double cpu_us = 0;
+    double wall_us = 0;
+  };
+  std::array<Cost, 2> steps;
+  double process_cpu_s_per_step = 0;
+  double memory_bytes = 0;
+
+  // Counts one step of a room like this one, and what recording added to it.
+  void tally_step(const RoomPlan& plan, const Json& line, Tally& tally) const;
+};
+
+// Runs one room of the group unrecorded, with its bots, for a few seconds.
+os::Task<Control> measure_control(Run& run, size_t group);
+
+}  // namespace tickrec::load

@@ -1,0 +1,169 @@
+#include "load/driver.hpp"
+
+#include <algorithm>
+
+#include "base/log.hpp"
+#include "load/prefill.hpp"
+#include "load/session_audit.hpp"
+
+namespace tickrec::load {
+namespace {
+
+// After the load: the last presses' ten seconds, and the rooms' ends.
+constexpr double kWindDownS = 20;
+constexpr double kQuietBeforeZeroS = 3;
+constexpr double kLateS = 1;
+constexpr auto kMirrorEvery = 1s;
+
+}  // namespace
+
+Driver::Driver(Run& run, std::string token)
+    : run_(run),
+      peers_(run, std::move(token)),
+      servers_(run),
+      judge_(run, peers_),
+      meter_(run, servers_),
+      rooms_(run),
+      presses_(run, rooms_, judge_, meter_),
+      faults_(run, servers_, rooms_, presses_),
+      events_(run, peers_, rooms_, judge_, meter_, presses_, faults_),
+      scope_(run.loop()) {
+  peers_.on("part", [this](Json entry) { return take_part(std::move(entry)); });
+}
+
+os::Task<std::vector<Part>> Driver::run() {
+  co_await set_up();
+  co_await load();
+  if (run_.options.recorded) co_await audit();
+  if (run_.layout.separate()) {
+    check_owner_came();
+    if (run_.now_s() > closes_s()) {
+      run_.findings.fault(run_.findings.cluster, "out_of_time",
+                          "the audit outlasted the other machines' servers: raise --audit-s");
+    }
+    scope_.cancel();
+    co_await mirror(true);
+    co_await run_.sleep_until(closes_s());
+  }
+  std::vector<Part> parts = kept_parts_;
+  parts.push_back(own_part(true));
+  co_return parts;
+}
+
+bool Driver::rejoins() const {
+  const Layout& layout = run_.layout;
+  return layout.separate() && run_.now_s() > 0 && !layout.is_safe(layout.local_machines().front());
+}
+
+os::Task<> Driver::set_up() {
+  const bool separate = run_.layout.separate();
+  if (separate) {
+    const double wait_s =
+        run_.options.start_unix_s - static_cast<double>(run_.loop().unix_ms()) / 1000;
+    run_.set_time_zero(run_.loop().now() + seconds(wait_s));
+  }
+  if (rejoins()) run_.joined_s = run_.now_s();
+  events_.catch_up();
+  log::info("starting servers and control rooms");
+  co_await servers_.start();
+  co_await rooms_.measure_controls();
+  co_await peers_.meet();
+  if (run_.options.recorded && run_.joined_s == 0) {
+    const os::Time deadline = separate ? run_.at(-kQuietBeforeZeroS) : os::kNever;
+    co_await servers_.wait_until_ready();
+    log::info("prefilling");
+    co_await prefill_history(run_, servers_, deadline);
+    co_await prefill_marks(run_, judge_, deadline);
+  }
+  if (!separate) {
+    co_await meter_.zero();
+    co_return run_.set_time_zero(run_.loop().now());
+  }
+  scope_.spawn(keep_mirroring());
+  if (run_.joined_s > 0) co_return;
+  log::info("ready", "spare_s", std::floor(-run_.now_s()));
+  run_.findings.cluster.sample("set_up_spare_s", -run_.now_s());
+  co_await run_.sleep_until(-kQuietBeforeZeroS);
+  co_await meter_.zero();
+  co_await run_.sleep_until(0);
+  if (run_.now_s() > kLateS) {
+    run_.findings.fault(run_.findings.cluster, "out_of_time",
+                        fmt::format("set-up ended {:.0f} s after --start", run_.now_s()));
+  }
+}
+
+os::Task<> Driver::load() {
+  log::info("load", "duration_s", run_.workload.duration_s);
+  if (run_.now_s() < run_.workload.duration_s) rooms_.start_missing();
+  presses_.plan(ordinary_presses(run_.workload));
+  presses_.plan_restores();
+  events_.start();
+  co_await meter_.run();
+  // A burst that began in time runs to its end, and so needs its rooms.
+  co_await events_.finish();
+  co_await presses_.finish_pressing();
+  log::info("stopping rooms");
+  co_await rooms_.stop();
+  co_await faults_.end_all();
+  co_await presses_.finish();
+}
+
+os::Task<> Driver::audit() {
+  if (run_.layout.separate()) co_await run_.sleep_until(audit_starts_s());
+  log::info("audit");
+  co_await judge_.settle();
+  co_await judge_.audit(events_.times_s());
+  co_await audit_sessions(run_, rooms_, judge_.reruns());
+  co_await events_.finish_repairs();
+}
+
+double Driver::audit_starts_s() const { return run_.workload.duration_s + kWindDownS; }
+
+double Driver::closes_s() const {
+  double closes_s = audit_starts_s() + (run_.options.recorded ? run_.options.audit_s : 0);
+  for (const Event& event : run_.workload.events) {
+    if (event.kind != Kind::kDestroy && event.kind != Kind::kOldDisk) continue;
+    const double lost_s = std::min(event.at_s + event.for_s, run_.workload.duration_s);
+    closes_s = std::max(closes_s, lost_s + kRepairPatienceS + 10);
+  }
+  return closes_s;
+}
+
+void Driver::check_owner_came() {
+  const Machine own = run_.layout.local_machines().front();
+  for (size_t index = 0; index < run_.workload.events.size(); ++index) {
+    const Event& event = run_.workload.events[index];
+    // The owner's clock may be a little ahead of the plan.
+    if (event.kind != Kind::kPowerLoss || (run_.joined_s > 0 && event.at_s < run_.joined_s + 5))
+      continue;
+    if (std::ranges::count(run_.layout.doomed(index), own) == 0) continue;
+    run_.findings.fault(run_.findings.cluster, "faults_missed",
+                        fmt::format("m{} did not lose power at {} s", own, event.at_s));
+  }
+}
+
+Part Driver::own_part(bool complete) const {
+  const Machine own = run_.layout.local_machines().front();
+  return {own, run_.joined_s, run_.now_s(), complete, run_.findings};
+}
+
+os::Task<> Driver::mirror(bool complete) {
+  const Machine own = run_.layout.local_machines().front();
+  if (run_.layout.is_safe(own)) co_return;
+  const Json part = own_part(complete);
+  co_await peers_.tell(run_.layout.neighbours(own).front(), "part", part);
+}
+
+os::Task<> Driver::keep_mirroring() {
+  while (true) {
+    co_await mirror(false);
+    co_await run_.sleep(kMirrorEvery);
+  }
+}
+
+os::Task<Json> Driver::take_part(Json entry) {
+  keep_newest(kept_parts_, entry);
+  co_return true;
+}
+
+}  // namespace tickrec::load

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "load/events.hpp"
+#include "load/report.hpp"
+
+namespace tickrec::load {
+
+// One run of a workload from start to finish: set-up, load, audit.
+class Driver {
+ public:
+  // `token` is what the other machines' drivers show.
+  Driver(Run& run, std::string token);
+
+  // Returns its own findings, and those that it keeps for machines that events hit.
+  os::Task<std::vector<Part>> run();
+
+ private:
+  os::Task<> set_up();
+  os::Task<> load();
+  os::Task<> audit();
+
+  bool rejoins() const;
+  // On separate machines: when the audit starts, and when the servers stop.
+  double audit_starts_s() const;
+  double closes_s() const;
+  Part own_part(bool complete) const;
+  os::Task<> mirror(bool complete);
+  os::Task<> keep_mirroring();
+  os::Task<Json> take_part(Json entry);
+  void check_owner_came();
+
+  Run& run_;
+  Peers peers_;
+  Servers servers_;
+  Judge judge_;
+  Meter meter_;
+  Rooms rooms_;
+  Presses presses_;
+  Faults faults_;
+  Events events_;
+  std::vector<Part> kept_parts_;
+  os::Scope scope_;
+};
+
+}  // namespace tickrec::load

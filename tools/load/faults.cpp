@@ -1,0 +1,174 @@
+#include "load/faults.hpp"
+
+#include <csignal>
+
+#include "base/log.hpp"
+#include "load/network_fault.hpp"
+#include "os/offload.hpp"
+
+namespace tickrec::load {
+namespace {
+
+// How long after a recorder fails its rooms' presses are still said to have met the fault.
+constexpr double kFailoverS = 5;
+
+}  // namespace
+
+Faults::Faults(Run& run, Servers& servers, Rooms& rooms, Presses& presses)
+    : run_(run),
+      servers_(servers),
+      rooms_(rooms),
+      presses_(presses),
+      ended_(run.loop()),
+      scope_(run.loop()) {}
+
+void Faults::warn_of(const Event& event, Role role, uint64_t unit, const Connections& connections) {
+  const Layout& layout = run_.layout;
+  const Machine machine = layout.machine_of(role, unit);
+  const bool whole_machine = event.kind == Kind::kDestroy || layout.needs_owner(event);
+  if (role != Role::kRecorder && !(whole_machine && machine < layout.recorders().size())) return;
+
+  const os::HostAndPort where = layout.endpoint(machine, Port::kRecorder);
+  const Endpoint victim{ip_of(where.host), where.port};
+  // A room can leave a failed recorder behind, but not a slow one or the last three.
+  const bool lasts = event.kind == Kind::kSlow || event.kind == Kind::kOldDisk ||
+                     event.target == Target::kAllRecorders ||
+                     layout.recorders().size() < kCopies + event.count;
+  const double until_s = run_.now_s() + kFailoverS + (lasts ? event.for_s : 0);
+  for (const auto& room : rooms_.all()) {
+    if (room->over()) continue;
+    if (std::ranges::count(room->connections(connections), victim, &Connection::remote) > 0)
+      presses_.note_fault(*room, until_s);
+  }
+}
+
+void Faults::strike(const Event& event, Role role, uint64_t unit, Machine machine,
+                    const Connections& connections) {
+  log::info("fault", "at_s", fmt::format("{:.2f}", run_.now_s()), "kind", name_of(event.kind),
+            name_of(role), role == Role::kRoom || role == Role::kUplink ? unit + 1 : unit);
+  run_.findings.cluster.add(fmt::format("faults.{}", name_of(event.kind)));
+  if (event.kind == Kind::kDestroy) {
+    std::optional<double> back_s;
+    if (event.for_s > 0) back_s = run_.now_s() + event.for_s;
+    scope_.spawn(destroy(machine, back_s));
+  } else if (role == Role::kRoom || role == Role::kUplink) {
+    strike_room(event, role, unit, connections);
+  } else {
+    strike_server(event, *servers_.find(role, unit), connections);
+  }
+}
+
+void Faults::strike_server(const Event& event, Server& server, const Connections& connections) {
+  const double until_s = run_.now_s() + event.for_s;
+  switch (event.kind) {
+    case Kind::kCorrupt:
+      return scope_.spawn(corrupt(server, run_.draws("corrupt", server.machine(), ++disk_faults_)));
+    case Kind::kOldDisk:
+      return scope_.spawn(roll_back(server, until_s));
+    case Kind::kPause:
+      server.signal(SIGSTOP);
+      return scope_.spawn(undo_at([&server] { server.signal(SIGCONT); }, until_s));
+    case Kind::kPartition:
+    case Kind::kSlow: {
+      const auto fault = std::make_shared<NetworkFault>(run_.layout, event.kind, *server.group(),
+                                                        server.connections(connections));
+      return scope_.spawn(undo_at([fault] {}, until_s));
+    }
+    default:
+      server.stop(event.kind == Kind::kRestart ? SIGTERM : SIGKILL);
+      if (event.kind == Kind::kPowerLoss) server.cut_power();
+      return scope_.spawn(restart_at(server, until_s));
+  }
+}
+
+void Faults::strike_room(const Event& event, Role role, uint64_t rank,
+                         const Connections& connections) {
+  const double until_s = run_.now_s() + event.for_s;
+  const std::shared_ptr<LiveRoom> room = rooms_.at(rank);
+  if (!room) return;
+  const bool cuts_it_off = role == Role::kUplink || event.kind == Kind::kPause ||
+                           event.kind == Kind::kPartition || event.kind == Kind::kSlow;
+  if (cuts_it_off) presses_.note_fault(*room, std::max(until_s, run_.now_s()) + kFailoverS);
+  switch (event.kind) {
+    case Kind::kLoseLog:
+      return room->signal(Role::kRoom, SIGUSR1);
+    case Kind::kPause:
+      room->signal(role, SIGSTOP);
+      return scope_.spawn(undo_at([room, role] { room->signal(role, SIGCONT); }, until_s));
+    case Kind::kPartition:
+    case Kind::kSlow: {
+      const auto fault = std::make_shared<NetworkFault>(
+          run_.layout, event.kind, *room->process_group(), room->connections(connections));
+      return scope_.spawn(undo_at([fault] {}, until_s));
+    }
+    default:
+      if (role == Role::kUplink) return room->signal(role, SIGKILL);
+      rooms_.hold_back(rank, until_s);
+      return event.kind == Kind::kRestart ? room->end() : room->crash();
+  }
+}
+
+os::Task<> Faults::wait_out(double until_s) {
+  if (!ending_) co_await ended_.wait_until(run_.at(until_s));
+}
+
+os::Task<> Faults::undo_at(std::function<void()> undo, double until_s) {
+  co_await wait_out(until_s);
+  std::exchange(undo, nullptr)();
+}
+
+os::Task<> Faults::restart_at(Server& server, double until_s) {
+  co_await wait_out(until_s);
+  co_await server.start();
+}
+
+os::Task<> Faults::corrupt(Server& server, Draws draws) {
+  const auto damage = [data = server.data(), draws] { corrupt_files(data, draws); };
+  co_await os::offload(run_.loop(), damage);
+}
+
+os::Task<> Faults::roll_back(Server& server, double at_s) {
+  const std::filesystem::path data = server.data();
+  const auto old = run_.options.folder / fmt::format("old-disk-{}", ++disk_faults_);
+  const auto keep = [data, old] { copy_folder(data, old); };
+  co_await os::offload(run_.loop(), keep);
+  co_await wait_out(at_s);
+  server.stop(SIGKILL);
+  co_await server.ended();
+  server.wipe();
+  const auto put_back = [data, old] {
+    copy_folder(old, data);
+    std::filesystem::remove_all(old);
+    sync_file_system(data);
+  };
+  co_await os::offload(run_.loop(), put_back);
+  co_await server.start();
+}
+
+os::Task<> Faults::destroy(Machine machine, std::optional<double> back_s) {
+  std::vector<Server*> lost;
+  for (const Role role : {Role::kRecorder, Role::kGateway}) {
+    if (Server* server = servers_.find(role, machine)) lost.push_back(server);
+  }
+  for (Server* server : lost) server->stop(SIGKILL);
+  for (const auto& room : rooms_.all()) {
+    if (room->plan().machine == machine) room->destroy();
+  }
+  std::error_code ignored;
+  std::filesystem::remove_all(run_.folder_of(machine) / "cache", ignored);
+  for (Server* server : lost) {
+    co_await server->ended();
+    server->wipe();
+  }
+  if (!back_s) co_return;
+  co_await wait_out(*back_s);
+  for (Server* server : lost) co_await server->start();
+}
+
+os::Task<> Faults::end_all() {
+  ending_ = true;
+  ended_.notify();
+  co_await scope_.join();
+}
+
+}  // namespace tickrec::load

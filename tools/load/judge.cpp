@@ -1,0 +1,181 @@
+#include "load/judge.hpp"
+
+#include <algorithm>
+
+#include "base/ids.hpp"
+#include "load/queries.hpp"
+
+namespace tickrec::load {
+namespace {
+
+constexpr double kFullHashPercent = 10;
+
+}  // namespace
+
+Judge::Judge(Run& run, Peers& peers)
+    : run_(run), peers_(peers), reruns_(run), changed_(run.loop()), scope_(run.loop()) {
+  peers.on("mark", [this](Json entry) { return take_mark(std::move(entry)); });
+  peers.on("moment", [this](Json entry) { return take_moment(std::move(entry)); });
+}
+
+Machine Judge::choose_machine(const std::vector<Machine>& avoid) {
+  std::vector<Machine> candidates = run_.layout.neighbours(avoid.front());
+  std::ranges::rotate(candidates, candidates.begin() + turn_++ % candidates.size());
+  const auto unsuitability = [&](Machine machine) {
+    return (machine == avoid.front() ? 2 : 0) + (std::ranges::count(avoid, machine) > 0 ? 1 : 0);
+  };
+  return std::ranges::min(candidates, {}, unsuitability);
+}
+
+os::Task<Judge::Verdict> Judge::hand_over(Mark mark, std::vector<Machine> avoid) {
+  const Machine machine = choose_machine(avoid);
+  const Json entry{{"mark", mark}, {"machine", machine}};
+  const std::optional<Json> reply = co_await peers_.tell(machine, "mark", entry);
+  if (!reply) co_return Verdict{.rerun = true};
+  const Verdict verdict{reply->at("rerun"), reply->at("exact")};
+  if (verdict.rerun && std::ranges::count(avoid, machine) > 0)
+    run_.findings.cluster.add("reruns_beside_data");
+  co_return verdict;
+}
+
+os::Task<Json> Judge::take_mark(Json entry) {
+  Case& held = cases_.emplace_back(Case{entry.at("mark"), entry.at("machine")});
+  MarkId::parse(held.mark.id);
+  const Workload::Marks& marks = run_.workload.marks;
+  Draws draws = run_.draws("mark", held.mark.press);
+  const bool reruns = draws.percent(marks.rerun_percent) && !held.mark.prefill;
+  const bool patched = draws.percent(marks.patched_percent);
+  const double release_s = held.mark.acknowledged_s + draws.exponential(marks.release_after_s);
+  if (marks.release_after_s > 0 && !held.mark.prefill && release_s < run_.workload.duration_s)
+    scope_.spawn(release(held, release_s));
+
+  Json reply{{"rerun", reruns}, {"exact", false}};
+  if (!reruns) co_return reply;
+  const auto scratch = std::make_shared<Reruns::Scratch>(reruns_, held.machine);
+  scratch->cached = patched;
+  const Reruns::Result result = co_await rerun(held, *scratch);
+  if (patched && result.exact) {
+    ++held.reruns_under_way;
+    scope_.spawn(rerun_patched(held, scratch));
+  }
+  reply["exact"] = result.exact;
+  co_return reply;
+}
+
+os::Task<Reruns::Result> Judge::rerun(Case& held, const Reruns::Scratch& scratch) {
+  const bool full_hash = run_.draws("full hash", held.mark.press).percent(kFullHashPercent);
+  ++held.reruns_under_way;
+  Reruns::Result result =
+      co_await reruns_.verify(held.mark.id, held.mark.window, full_hash, scratch);
+  --held.reruns_under_way;
+  changed_.notify();
+  if (result.could_not_play) {
+    held.suspect = true;
+    run_.findings.fault(run_.findings.of(held.mark.window.group), "failed_reruns",
+                        *result.could_not_play);
+  }
+  co_return result;
+}
+
+os::Task<> Judge::rerun_patched(Case& held, std::shared_ptr<Reruns::Scratch> scratch) {
+  co_await reruns_.verify_patched(held.mark, *scratch);
+  --held.reruns_under_way;
+  changed_.notify();
+}
+
+os::Task<> Judge::rerun_again(Case& held) {
+  if (held.state != State::kHeld) co_return;
+  const Reruns::Scratch scratch(reruns_, held.machine);
+  const os::Time began = run_.loop().now();
+  const Reruns::Result result = co_await rerun(held, scratch);
+  run_.findings.of(held.mark.window.group)
+      .sample("old_mark_rerun_ms",
+              result.exact ? in_ms(run_.loop().now() - began) : kInfinitelySlow);
+}
+
+os::Task<> Judge::release(Case& held, double at_s) {
+  co_await run_.sleep_until(at_s);
+  while (held.reruns_under_way > 0) co_await changed_.wait();
+  // Releasing a mark that would not play could hide its loss from the audit.
+  if (held.state != State::kHeld || held.suspect) co_return;
+  held.state = State::kReleasing;
+  const std::vector<std::string> command{"release", held.mark.id};
+  const auto answer = co_await os::attempt(run_.ask(command));
+  Tally& tally = run_.findings.of(held.mark.window.group);
+  if (!answer) co_return run_.findings.fault(tally, "failed_releases", answer.error().what());
+  held.state = State::kReleased;
+  tally.add("releases");
+}
+
+os::Task<bool> Judge::restore(Window moment, Machine room_machine) {
+  const Machine machine = choose_machine({room_machine});
+  const Json entry{{"window", moment}, {"machine", machine}};
+  const std::optional<Json> reply = co_await peers_.tell(machine, "moment", entry);
+  co_return reply && *reply == true;
+}
+
+os::Task<Json> Judge::take_moment(Json entry) {
+  const Window moment = entry.at("window");
+  const Reruns::Scratch scratch(reruns_, entry.at("machine"));
+  const std::string session = SessionId::parse(moment.session).hex();
+  const Reruns::Result result = co_await reruns_.verify(session, moment, false, scratch);
+  if (result.could_not_play)
+    run_.findings.fault(run_.findings.of(moment.group), "failed_restores", *result.could_not_play);
+  co_return result.exact;
+}
+
+std::vector<Judge::Case*> Judge::held_oldest_first() {
+  std::vector<Case*> held;
+  for (Case& each : cases_) {
+    if (each.state == State::kHeld) held.push_back(&each);
+  }
+  return held;
+}
+
+os::Task<std::vector<Machine>> Judge::holders_of_oldest() {
+  std::vector<Machine> machines;
+  const auto oldest = std::ranges::find(cases_, State::kHeld, &Case::state);
+  if (oldest == cases_.end()) co_return machines;
+  auto listed = co_await os::attempt(list_marks(run_, oldest->mark.window.session));
+  if (!listed) co_return machines;
+  for (const std::string& holder : (*listed)[oldest->mark.id]) {
+    if (const auto machine = run_.layout.machine_called(holder)) machines.push_back(*machine);
+  }
+  co_return machines;
+}
+
+uint64_t Judge::share_of(uint64_t count) const {
+  if (!run_.layout.separate()) return count;
+  const std::vector<Machine>& judges = run_.layout.safe_machines();
+  const size_t place =
+      std::ranges::find(judges, run_.layout.local_machines().front()) - judges.begin();
+  if (place == judges.size()) return 0;
+  return count * (place + 1) / judges.size() - count * place / judges.size();
+}
+
+os::Task<> Judge::burst(Event event) {
+  std::vector<Case*> chosen = held_oldest_first();
+  if (event.kind == Kind::kReleaseBurst) {
+    std::erase_if(chosen, [](const Case* held) { return held->mark.prefill; });
+    std::ranges::reverse(chosen);
+  }
+  chosen.resize(std::min(chosen.size(), share_of(event.count)));
+  // Judges take turns within each gap, so that the whole burst is even.
+  const double phase = static_cast<double>(run_.layout.local_machines().front()) /
+                       static_cast<double>(run_.layout.machines());
+  for (size_t i = 0; i < chosen.size(); ++i) {
+    const double at_s = event.at_s + event.for_s * (static_cast<double>(i) + phase) /
+                                         static_cast<double>(chosen.size());
+    co_await run_.sleep_until(at_s);
+    const bool releases = event.kind == Kind::kReleaseBurst;
+    scope_.spawn(releases ? release(*chosen[i], at_s) : rerun_again(*chosen[i]));
+  }
+}
+
+os::Task<> Judge::settle() {
+  const auto busy = [](const Case& held) { return held.reruns_under_way > 0; };
+  while (std::ranges::any_of(cases_, busy)) co_await changed_.wait();
+  co_await scope_.join();
+}
+
+}  // namespace tickrec::load

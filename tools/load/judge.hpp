@@ -1,0 +1,72 @@
+#pragma once
+
+#include <list>
+
+#include "load/peers.hpp"
+#include "load/reruns.hpp"
+
+namespace tickrec::load {
+
+// Takes charge of a mark from its acknowledgement on: re-runs it, releases it and audits it. Each
+// mark goes to the judge on a machine that no event destroys, so the ledger outlives its room.
+class Judge {
+ public:
+  Judge(Run& run, Peers& peers);
+
+  struct Verdict {
+    bool rerun = false;  // Whether the mark was drawn for a re-run.
+    bool exact = false;
+  };
+  // Hands the mark to a judge on none of the machines in `avoid`, of which the first is the room's.
+  // Returns at the end of its first re-run.
+  os::Task<Verdict> hand_over(Mark mark, std::vector<Machine> avoid);
+  // Restores a step that has no mark, on another machine. Returns whether it was exact.
+  os::Task<bool> restore(Window moment, Machine room_machine);
+  Reruns& reruns() { return reruns_; }
+
+  // This judge's part of a burst over all judges' marks.
+  os::Task<> burst(Event event);
+  // As the product now reports them.
+  os::Task<std::vector<Machine>> holders_of_oldest();
+
+  // Waits for the re-runs and releases that are under way.
+  os::Task<> settle();
+  // `event_times_s` are when events happened.
+  os::Task<> audit(std::vector<double> event_times_s);
+
+ private:
+  enum class State : uint8_t { kHeld, kReleasing, kReleased };
+  struct Case {
+    Mark mark;
+    Machine machine = 0;  // Where it is re-run.
+    State state = State::kHeld;
+    unsigned reruns_under_way = 0;
+    bool suspect = false;  // A re-run could not play, so the audit must try it.
+    bool lost = false;
+  };
+
+  Machine choose_machine(const std::vector<Machine>& avoid);
+  os::Task<Json> take_mark(Json entry);
+  os::Task<Json> take_moment(Json entry);
+  os::Task<Reruns::Result> rerun(Case& held, const Reruns::Scratch& scratch);
+  os::Task<> rerun_again(Case& held);
+  os::Task<> rerun_patched(Case& held, std::shared_ptr<Reruns::Scratch> scratch);
+  os::Task<> release(Case& held, double at_s);
+  std::vector<Case*> held_oldest_first();
+  uint64_t share_of(uint64_t count) const;
+
+  os::Task<> check_listed(std::vector<Case*> of_one_session);
+  os::Task<> check_plays(Case& held);
+  std::vector<Case*> audit_sample(const std::vector<double>& event_times_s);
+  void count_lost(Case& held, const std::string& why);
+
+  Run& run_;
+  Peers& peers_;
+  Reruns reruns_;
+  std::list<Case> cases_;
+  uint64_t turn_ = 0;
+  os::Signal changed_;
+  os::Scope scope_;
+};
+
+}  // namespace tickrec::load

@@ -1,0 +1,172 @@
+#include "load/layout.hpp"
+
+#include <algorithm>
+#include <charconv>
+#include <limits>
+#include <numeric>
+
+#include "base/error.hpp"
+
+namespace tickrec::load {
+namespace {
+
+// From this many machines on, those with a gateway run no rooms and no re-runs.
+constexpr uint64_t kMachinesToSpare = 20;
+// Enough that one is neither a room's machine nor any of a mark's three holders.
+constexpr size_t kNeighbours = 5;
+
+std::vector<uint64_t> range(uint64_t first, uint64_t end) {
+  std::vector<uint64_t> numbers(end - first);
+  std::iota(numbers.begin(), numbers.end(), first);
+  return numbers;
+}
+
+double back_at_s(const Event& event) {
+  const bool for_good = event.kind == Kind::kDestroy && event.for_s == 0;
+  return for_good ? std::numeric_limits<double>::infinity() : event.at_s + event.for_s;
+}
+
+}  // namespace
+
+Layout::Layout(const Workload& workload, std::vector<os::HostAndPort> hosts,
+               std::optional<Machine> own, uint64_t gateways)
+    : hosts_(std::move(hosts)),
+      own_(own),
+      recorders_(range(0, workload.cluster.recorders)),
+      gateways_(range(machines() - std::min(gateways, machines()), machines())) {
+  const bool spare = machines() >= kMachinesToSpare && gateways_.size() <= machines() / 2;
+  room_machines_ = range(0, spare ? gateways_.front() : machines());
+  while (rooms_dealt_ < workload.room_count()) {
+    room_homes_.push_back(room_machines_[rooms_dealt_++ % room_machines_.size()]);
+  }
+  safe_ = room_machines_;
+  if (separate()) draw_doomed(workload);
+  if (safe_.empty())
+    fail(Cause::kInvalid, "events hit every machine, so none can keep the ledger: add machines");
+}
+
+void Layout::draw_doomed(const Workload& workload) {
+  for (size_t index = 0; index < workload.events.size(); ++index) {
+    const Event& event = workload.events[index];
+    if (!needs_owner(event)) continue;
+    std::vector<Machine> victims = candidates_for_owner(event);
+    std::erase_if(victims, [&](Machine machine) { return !is_up(machine, event.at_s); });
+    if (event.target != Target::kAllRecorders)
+      victims = Draws(workload.seed, "victims", index).some(victims, event.count);
+    for (const Machine victim : victims) {
+      machine_back_s_[victim] = back_at_s(event);
+      std::erase(safe_, victim);
+    }
+    doomed_[index] = victims;
+  }
+  machine_back_s_.clear();
+}
+
+std::vector<Machine> Layout::candidates_for_owner(const Event& event) const {
+  if (event.target == Target::kAnyGateway) return gateways_;
+  if (role_of(event.target) == Role::kRecorder) return recorders_;
+  const size_t ranks = event.target == Target::kTopRoom ? event.count : room_homes_.size();
+  return range(0, std::min({ranks, room_homes_.size(), room_machines_.size()}));
+}
+
+std::vector<Machine> Layout::local_machines() const {
+  return own_ ? std::vector{*own_} : range(0, machines());
+}
+
+os::HostAndPort Layout::endpoint(Machine machine, Port port) const {
+  os::HostAndPort where = hosts_.at(machine);
+  where.port += static_cast<uint16_t>(port);
+  return where;
+}
+
+os::Address Layout::address(Machine machine, Port port) const {
+  return os::join_address(endpoint(machine, port));
+}
+
+std::string Layout::name(Machine machine) const {
+  const auto replaced = replacements_.find(machine);
+  if (replaced == replacements_.end()) return fmt::format("m{}", machine);
+  return fmt::format("m{}-{}", machine, replaced->second + 1);
+}
+
+std::optional<Machine> Layout::machine_called(const std::string& name) const {
+  Machine number = 0;
+  if (name.starts_with('m') && name.find(':') == std::string::npos &&
+      std::from_chars(&name[1], &name.back() + 1, number).ec == std::errc() && number < machines())
+    return number;
+  for (const Machine machine : recorders_) {
+    if (address(machine, Port::kRecorder) == name) return machine;
+  }
+  return std::nullopt;
+}
+
+std::vector<Machine> Layout::recorders_from(Machine machine, size_t count) const {
+  std::vector<Machine> found;
+  while (found.size() < std::min(count, recorders_.size())) {
+    found.push_back(recorders_[(machine + found.size()) % recorders_.size()]);
+  }
+  return found;
+}
+
+Machine Layout::machine_of(Role role, uint64_t unit) const {
+  return role == Role::kRoom || role == Role::kUplink ? room_homes_.at(unit) : unit;
+}
+
+bool Layout::is_safe(Machine machine) const { return std::ranges::binary_search(safe_, machine); }
+
+std::vector<Machine> Layout::neighbours(Machine machine) const {
+  const size_t next = std::ranges::upper_bound(safe_, machine) - safe_.begin();
+  const size_t stride = std::max<size_t>(1, safe_.size() / (kNeighbours + 1));
+  std::vector<Machine> found;
+  for (size_t i = 0; i < std::min(kNeighbours, safe_.size()); ++i) {
+    found.push_back(safe_[(next + i * stride) % safe_.size()]);
+  }
+  return found;
+}
+
+bool Layout::needs_owner(const Event& event) const {
+  return separate() && (event.kind == Kind::kDestroy || event.kind == Kind::kPowerLoss);
+}
+
+bool Layout::is_up(Machine machine, double at_s) const {
+  const auto back = machine_back_s_.find(machine);
+  return back == machine_back_s_.end() || back->second <= at_s;
+}
+
+std::vector<uint64_t> Layout::up(Role role, double at_s) const {
+  std::vector<uint64_t> units = role == Role::kRecorder  ? recorders_
+                                : role == Role::kGateway ? gateways_
+                                                         : range(0, room_homes_.size());
+  const Role downed = role == Role::kUplink ? Role::kRoom : role;
+  std::erase_if(units, [&](uint64_t unit) {
+    const auto back = unit_back_s_.find({downed, unit});
+    return !is_up(machine_of(role, unit), at_s) ||
+           (back != unit_back_s_.end() && back->second > at_s);
+  });
+  return units;
+}
+
+void Layout::note_hit(const Event& event, Role role, uint64_t unit) {
+  if (event.kind == Kind::kDestroy || needs_owner(event)) {
+    const Machine machine = machine_of(role, unit);
+    if (!is_up(machine, event.at_s)) return;
+    machine_back_s_[machine] = back_at_s(event);
+    if (event.kind != Kind::kDestroy) return;
+    ++replacements_[machine];
+    move_rooms_from(machine, event.at_s);
+  } else if (event.kind == Kind::kCrash || event.kind == Kind::kPause ||
+             event.kind == Kind::kPowerLoss || event.kind == Kind::kRestart) {
+    double& back_s = unit_back_s_[{role, unit}];
+    back_s = std::max(back_s, back_at_s(event));
+  }
+}
+
+void Layout::move_rooms_from(Machine lost, double at_s) {
+  std::vector<Machine> left = room_machines_;
+  std::erase_if(left, [&](Machine machine) { return machine == lost || !is_up(machine, at_s); });
+  for (Machine& home : room_homes_) {
+    if (home == lost && !left.empty()) home = left[rooms_dealt_++ % left.size()];
+  }
+}
+
+}  // namespace tickrec::load

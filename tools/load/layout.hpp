@@ -1,0 +1,92 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "load/workload.hpp"
+#include "os/address.hpp"
+#include "synthetic/draws.hpp"
+
+namespace tickrec::load {
+
+using synthetic::Draws;
+using Machine = uint64_t;  // An index into the list of hosts.
+
+// Each machine listens on three ports in a row.
+enum class Port : uint16_t { kRecorder, kGateway, kDriver };
+constexpr uint16_t kPortsPerMachine = 3;
+
+// Which machine runs what, and what state the events so far have left it in. On separate machines
+// every driver works out the same Layout from the workload, so none needs to be told.
+class Layout {
+ public:
+  // `own` is this driver's machine, or nothing if it plays them all on one computer.
+  Layout(const Workload& workload, std::vector<os::HostAndPort> hosts, std::optional<Machine> own,
+         uint64_t gateways);
+
+  uint64_t machines() const { return hosts_.size(); }
+  bool separate() const { return own_.has_value(); }
+  bool is_local(Machine machine) const { return !own_ || own_ == machine; }
+  std::vector<Machine> local_machines() const;
+  os::HostAndPort endpoint(Machine machine, Port port) const;
+  os::Address address(Machine machine, Port port) const;
+
+  // A machine that replaces a destroyed one has a new name.
+  std::string name(Machine machine) const;
+  // From a name, or from the address of a recorder.
+  std::optional<Machine> machine_called(const std::string& name) const;
+
+  const std::vector<Machine>& recorders() const { return recorders_; }
+  // At most `count` of them, starting at `machine` or thereabouts.
+  std::vector<Machine> recorders_from(Machine machine, size_t count) const;
+  const std::vector<Machine>& gateways() const { return gateways_; }
+  const std::vector<Machine>& room_machines() const { return room_machines_; }
+  // `unit` is a machine for a server, and a rank for a room or an uplink.
+  Machine machine_of(Role role, uint64_t unit) const;
+
+  // ---- The ledger's homes: machines that are never destroyed and never lose power ----
+
+  const std::vector<Machine>& safe_machines() const { return safe_; }
+  bool is_safe(Machine machine) const;
+  // A few safe machines, far apart. A driver talks to no others, so traffic grows linearly.
+  std::vector<Machine> neighbours(Machine machine) const;
+  // Takes readings of the cluster as a whole.
+  bool is_observer() const { return is_local(safe_.front()); }
+
+  // ---- Events ----
+
+  // On separate machines, whether only their owner can make `event` happen.
+  bool needs_owner(const Event& event) const;
+  // The machines that the owner must hit for the event with this index.
+  const std::vector<Machine>& doomed(size_t event) const { return doomed_.at(event); }
+  // The units in `role` that no event has down at `at_s`.
+  std::vector<uint64_t> up(Role role, double at_s) const;
+  // Takes note that `event` hits `unit`. A destroyed machine's rooms move to others.
+  void note_hit(const Event& event, Role role, uint64_t unit);
+
+ private:
+  void draw_doomed(const Workload& workload);
+  std::vector<Machine> candidates_for_owner(const Event& event) const;
+  void move_rooms_from(Machine lost, double at_s);
+  bool is_up(Machine machine, double at_s) const;
+
+  std::vector<os::HostAndPort> hosts_;
+  std::optional<Machine> own_;
+  std::vector<Machine> recorders_;
+  std::vector<Machine> gateways_;
+  std::vector<Machine> room_machines_;
+  std::vector<Machine> safe_;
+  std::map<size_t, std::vector<Machine>> doomed_;
+
+  std::vector<Machine> room_homes_;  // By rank.
+  size_t rooms_dealt_ = 0;
+  std::map<Machine, uint64_t> replacements_;
+  std::map<Machine, double> machine_back_s_;
+  std::map<std::pair<Role, uint64_t>, double> unit_back_s_;
+};
+
+}  // namespace tickrec::load

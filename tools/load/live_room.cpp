@@ -1,0 +1,193 @@
+#include "load/live_room.hpp"
+
+#include <csignal>
+
+namespace tickrec::load {
+namespace {
+
+// A room that is told to end waits for its answers, and then for its uplink.
+constexpr auto kEndPatience = 30s;
+
+}  // namespace
+
+LiveRoom::LiveRoom(Run& run, RoomPlan plan, OnStep on_step)
+    : run_(run),
+      plan_(std::move(plan)),
+      on_step_(std::move(on_step)),
+      process_group_(run.new_process_group()),
+      launch_(launch_of(run, plan_)),
+      session_{.group = plan_.group},
+      changed_(run.loop()),
+      bots_scope_(run.loop()),
+      scope_(run.loop()) {
+  launch_.server.group = process_group_;
+  server_.emplace(run.real, launch_.server);
+  scope_.spawn(live());
+}
+
+LiveRoom::~LiveRoom() { destroy(); }
+
+os::Task<> LiveRoom::live() {
+  while (const auto line = co_await server_->next_line()) take(Json::parse(*line, nullptr, false));
+  cpu_s();
+  const int status = co_await server_->wait(run_.loop().now() + kEndPatience);
+  // Before it has started, a server cannot yet catch the signal that ends it.
+  const bool clean = fate_ == Fate::kEnded && (status == 0 || !bots_);
+  if (!clean && fate_ != Fate::kKilled) {
+    run_.findings.fault(
+        run_.findings.cluster, "rooms_died",
+        fmt::format("{} ended with {}: {}", plan_.name, status, log_tail(launch_.server.log)));
+    fate_ = Fate::kEnded;
+  }
+  server_gone_ = true;
+  changed_.notify();
+  if (bots_) {
+    bots_->close_input();
+    impatience_ = run_.loop().after(kEndPatience, [this] { bots_->signal(SIGKILL); });
+  }
+  co_await bots_scope_.join();
+  impatience_ = {};
+  server_.reset();
+  bots_.reset();
+  over_ = true;
+  changed_.notify();
+}
+
+os::Task<> LiveRoom::hear_bots() {
+  while (const auto line = co_await bots_->next_line()) take(Json::parse(*line, nullptr, false));
+  if (const int status = co_await bots_->wait(os::kNever); status != 0) {
+    run_.findings.fault(run_.findings.cluster, "rooms_died",
+                        fmt::format("the bots of {} ended with {}: {}", plan_.name, status,
+                                    log_tail(launch_.bots.log)));
+  }
+  run_.findings.of(plan_.group).add("screenshots.offered", std::ssize(session_.screenshots));
+}
+
+void LiveRoom::take(const Json& line) {
+  if (!line.is_object()) return;
+  const std::string event = line.value("event", "");
+  const auto press = presses_.find(line.value("press", uint64_t{0}));
+  if (event == "step") {
+    take_step(line);
+  } else if (event == "started") {
+    session_.id = line.at("session");
+    bots_.emplace(run_.real, launch_.bots.option("--port", line.at("port").get<int>()));
+    bots_scope_.spawn(hear_bots());
+  } else if (event == "lost_log") {
+    session_.lost_steps.insert(line.at("step").get<uint64_t>());
+  } else if (event == "screenshot") {
+    session_.screenshots.push_back(line);
+  } else if (event == "left") {
+    session_.screenshots_said_stored += line.at("screenshots_stored").get<uint64_t>();
+    run_.findings.of(plan_.group).add("screenshots.stored", line.at("screenshots_stored"));
+    run_.findings.of(plan_.group).add("screenshots.dropped", line.at("screenshots_dropped"));
+  } else if (press != presses_.end()) {
+    PressRecord& record = press->second;
+    if (event == "pressed") record.step = line.at("step");
+    if (event == "press" || event == "answer") record.reached_room = true;
+    if (event == "answer" && !record.answer) record.answer = line;
+    if (event == "answered") record.answer_reached_bot = true;
+  }
+  changed_.notify();
+}
+
+void LiveRoom::take_step(const Json& line) {
+  const uint64_t step = line.at("step");
+  session_.hashes.resize(std::max(session_.hashes.size(), step + 1), kUnhashed);
+  session_.hashes[step] = parse_hash(line.at("hash"));
+  work_s_ += line.value("work_us", 0.0) / 1e6;
+  if (fate_ == Fate::kRunning) on_step_(line);
+}
+
+os::Task<> LiveRoom::wait_until_over() {
+  while (!over_) co_await changed_.wait();
+}
+
+os::Task<> LiveRoom::reach_step(uint64_t step) {
+  while (session_.hashes.size() <= step && !over_) co_await changed_.wait();
+}
+
+os::Task<PressRecord> LiveRoom::press(uint64_t number, double lead_s, os::Time deadline) {
+  const PressRecord& record = presses_[number];
+  const uint64_t bot = run_.draws("bot", number).below(std::max<uint64_t>(plan_.shape.players, 1));
+  // A re-run is judged by the hashes of its window, and the last may come after the answer.
+  const auto settled = [&] {
+    return record.answer && record.answer_reached_bot &&
+           record.answer->value("last_step", uint64_t{0}) < session_.hashes.size();
+  };
+  bool sent = false;
+  while (!settled() && !server_gone_ && run_.loop().now() < deadline) {
+    if (!sent && bots_) sent = bots_->tell(fmt::format("press {} {} {}\n", number, bot, lead_s));
+    co_await changed_.wait_until(deadline);
+  }
+  co_return presses_.extract(number).mapped();
+}
+
+void LiveRoom::end() {
+  if (fate_ != Fate::kRunning) return;
+  fate_ = Fate::kEnded;
+  signal(Role::kRoom, SIGTERM);
+  signal(Role::kRoom, SIGCONT);
+  impatience_ = run_.loop().after(kEndPatience, [this] { signal(Role::kRoom, SIGKILL); });
+  changed_.notify();
+}
+
+void LiveRoom::crash() {
+  if (!server_ || server_gone_) return;
+  fate_ = Fate::kKilled;
+  signal(Role::kRoom, SIGKILL);
+  changed_.notify();
+}
+
+void LiveRoom::destroy() {
+  signal(Role::kRoom, SIGSTOP);  // So that it cannot start another uplink.
+  signal(Role::kUplink, SIGKILL);
+  crash();
+}
+
+void LiveRoom::signal(Role whom, int number) {
+  find_uplinks();
+  if (whom == Role::kRoom && server_) server_->signal(number);
+  if (whom != Role::kUplink) return;
+  for (const auto& [pid, uplink] : uplinks_) uplink.signal(number);
+}
+
+void LiveRoom::find_uplinks() {
+  std::erase_if(uplinks_, [](const auto& entry) { return !entry.second.alive(); });
+  if (!server_ || !server_->alive()) return;
+  for (const pid_t pid : children_of(server_->pid())) uplinks_.try_emplace(pid, pid);
+}
+
+bool LiveRoom::has_uplink() {
+  find_uplinks();
+  return !uplinks_.empty();
+}
+
+std::vector<pid_t> LiveRoom::pids() {
+  find_uplinks();
+  std::vector<pid_t> all;
+  if (server_ && !server_gone_) all.push_back(server_->pid());
+  for (const auto& [pid, uplink] : uplinks_) all.push_back(pid);
+  return all;
+}
+
+std::vector<Connection> LiveRoom::connections(const Connections& all) {
+  std::vector<Connection> own;
+  for (const pid_t pid : pids()) std::ranges::copy(all.of(pid), std::back_inserter(own));
+  return own;
+}
+
+double LiveRoom::cpu_s() {
+  for (const pid_t pid : pids()) cpu_s_[pid] = std::max(cpu_s_[pid], cpu_seconds(pid));
+  double total = -work_s_;
+  for (const auto& [pid, used] : cpu_s_) total += used;
+  return total;
+}
+
+uint64_t LiveRoom::memory_bytes() {
+  uint64_t total = 0;
+  for (const pid_t pid : pids()) total += memory_share_bytes(pid);
+  return total;
+}
+
+}  // namespace tickrec::load

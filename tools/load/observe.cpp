@@ -1,0 +1,151 @@
+#include "load/observe.hpp"
+
+#include <arpa/inet.h>
+#include <ifaddrs.h>
+#include <netdb.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <ctime>
+#include <fstream>
+#include <sstream>
+
+#include "base/error.hpp"
+#include "base/text.hpp"
+
+namespace tickrec::load {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The number after `label` in a file of /proc.
+uint64_t number_after(const std::string& file, std::string_view label) {
+  std::ifstream in(file);
+  for (std::string word; in >> word;) {
+    if (!word.starts_with(label)) continue;
+    uint64_t number = 0;
+    in >> number;
+    return number;
+  }
+  return 0;
+}
+
+// Files come and go while they are listed, so an error only ends the list.
+std::vector<fs::path> entries_of(const fs::path& folder) {
+  std::vector<fs::path> entries;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error); entry != fs::end(entry);
+       entry.increment(error)) {
+    entries.push_back(*entry);
+  }
+  return entries;
+}
+
+std::string text_of(in_addr address) {
+  std::array<char, INET_ADDRSTRLEN> text{};
+  return inet_ntop(AF_INET, &address, text.data(), text.size());
+}
+
+// As /proc/net/tcp writes it: "0100007F:1CE8".
+Endpoint parse_endpoint(const std::string& hex) {
+  const auto address = static_cast<in_addr_t>(std::stoul(hex.substr(0, 8), nullptr, 16));
+  return {text_of({address}), static_cast<uint16_t>(std::stoul(hex.substr(9), nullptr, 16))};
+}
+
+std::string device_with(const std::string& ip) {
+  std::string device = "lo";
+  ifaddrs* all = nullptr;
+  if (getifaddrs(&all) != 0) return device;
+  for (const ifaddrs* entry = all; entry != nullptr; entry = entry->ifa_next) {
+    const auto* address = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
+    if (address != nullptr && address->sin_family == AF_INET && text_of(address->sin_addr) == ip)
+      device = entry->ifa_name;
+  }
+  freeifaddrs(all);
+  return device.substr(0, device.find(':'));
+}
+
+}  // namespace
+
+std::vector<pid_t> children_of(pid_t pid) {
+  std::vector<pid_t> children;
+  for (const fs::path& thread : entries_of(fmt::format("/proc/{}/task", pid))) {
+    std::ifstream in(thread / "children");
+    for (pid_t child = 0; in >> child;) children.push_back(child);
+  }
+  return children;
+}
+
+double cpu_seconds(pid_t pid) {
+  clockid_t clock = 0;
+  timespec time{};
+  if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &time) != 0) return 0;
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
+}
+
+uint64_t bytes_written_by(pid_t pid) {
+  return number_after(fmt::format("/proc/{}/io", pid), "wchar:");
+}
+
+uint64_t peak_memory_bytes(pid_t pid) {
+  return 1024 * number_after(fmt::format("/proc/{}/status", pid), "VmHWM:");
+}
+
+uint64_t memory_share_bytes(pid_t pid) {
+  return 1024 * number_after(fmt::format("/proc/{}/smaps_rollup", pid), "Pss:");
+}
+
+uint64_t disk_bytes(const fs::path& folder) {
+  uint64_t bytes = 0;
+  for (const fs::path& entry : entries_of(folder)) {
+    struct stat status{};
+    if (lstat(entry.c_str(), &status) != 0) continue;
+    bytes += 512 * status.st_blocks + (S_ISDIR(status.st_mode) ? disk_bytes(entry) : 0);
+  }
+  return bytes;
+}
+
+std::string ip_of(const std::string& host) {
+  const addrinfo wanted{.ai_family = AF_INET};
+  addrinfo* found = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), nullptr, &wanted, &found); error != 0)
+    fail(Cause::kInvalid, "host {} has no IPv4 address: {}", printable(host), gai_strerror(error));
+  std::string ip = text_of(reinterpret_cast<const sockaddr_in*>(found->ai_addr)->sin_addr);
+  freeaddrinfo(found);
+  return ip;
+}
+
+uint64_t bytes_sent_from(const std::string& ip) {
+  constexpr int kSentColumn = 9;
+  const std::string label = device_with(ip) + ":";
+  std::ifstream in("/proc/self/net/dev");
+  for (std::string word; in >> word && word != label;) continue;
+  uint64_t number = 0;
+  for (int column = 0; column < kSentColumn; ++column) in >> number;
+  return number;
+}
+
+Connections::Connections() {
+  std::ifstream in("/proc/self/net/tcp");
+  std::string line;
+  std::getline(in, line);
+  while (std::getline(in, line)) {
+    std::istringstream words(line);
+    std::array<std::string, 10> column;
+    for (std::string& word : column) words >> word;
+    const Connection connection{parse_endpoint(column[1]), parse_endpoint(column[2])};
+    if (connection.remote.port != 0) by_socket_["socket:[" + column[9] + "]"] = connection;
+  }
+}
+
+std::vector<Connection> Connections::of(pid_t pid) const {
+  std::vector<Connection> connections;
+  for (const fs::path& fd : entries_of(fmt::format("/proc/{}/fd", pid))) {
+    std::error_code closed;
+    const auto found = by_socket_.find(fs::read_symlink(fd, closed));
+    if (found != by_socket_.end()) connections.push_back(found->second);
+  }
+  return connections;
+}
+
+}  // namespace tickrec::load

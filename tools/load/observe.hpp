@@ -1,0 +1,50 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+// What the kernel says of the product's processes, which the product cannot dress up. A process
+// or file that has gone reads as zero.
+namespace tickrec::load {
+
+std::vector<pid_t> children_of(pid_t pid);
+double cpu_seconds(pid_t pid);
+uint64_t bytes_written_by(pid_t pid);
+uint64_t peak_memory_bytes(pid_t pid);
+// Pages that several processes map are divided among them.
+uint64_t memory_share_bytes(pid_t pid);
+
+uint64_t disk_bytes(const std::filesystem::path& folder);
+
+// "10.0.0.1" for a name or an address. Throws kInvalid.
+std::string ip_of(const std::string& host);
+// By the network device through which this machine has the address `ip`.
+uint64_t bytes_sent_from(const std::string& ip);
+
+struct Endpoint {
+  std::string ip;
+  uint16_t port = 0;
+  bool operator==(const Endpoint&) const = default;
+};
+
+struct Connection {
+  Endpoint local;
+  Endpoint remote;
+};
+
+// The TCP connections of all processes at one moment.
+class Connections {
+ public:
+  Connections();
+  std::vector<Connection> of(pid_t pid) const;
+
+ private:
+  std::map<std::string, Connection> by_socket_;
+};
+
+}  // namespace tickrec::load

@@ -1,0 +1,167 @@
+#include "load/presses.hpp"
+
+#include <algorithm>
+
+namespace tickrec::load {
+namespace {
+
+constexpr double kStartS = 10;
+constexpr int kRestoreDraws = 8;
+
+}  // namespace
+
+Acknowledged read_acknowledgement(const Run& run, const LiveRoom& room, const Json& answer) {
+  Acknowledged read{
+      .mark = {.id = answer.at("mark"),
+               .press = answer.at("press"),
+               .window = room.session().window(answer.at("first_step"), answer.at("last_step")),
+               .acknowledged_s = run.now_s()},
+      .machines = {room.plan().machine}};
+  for (const Json& holder : answer.value("holders", Json::array())) {
+    if (const auto machine = run.layout.machine_called(holder)) read.machines.push_back(*machine);
+  }
+  return read;
+}
+
+Presses::Presses(Run& run, Rooms& rooms, Judge& judge, Meter& meter)
+    : run_(run),
+      rooms_(rooms),
+      judge_(judge),
+      meter_(meter),
+      acknowledged_(run.loop()),
+      scope_(run.loop()),
+      planners_(run.loop()) {}
+
+void Presses::plan(std::vector<PlannedPress> presses) {
+  planners_.spawn(make_all(std::move(presses)));
+}
+
+os::Task<> Presses::make_all(std::vector<PlannedPress> presses) {
+  for (const PlannedPress& press : presses) {
+    if (press.at_s < run_.joined_s) continue;
+    co_await run_.sleep_until(press.at_s);
+    if (run_.layout.is_local(run_.layout.machine_of(Role::kRoom, press.rank)))
+      scope_.spawn(make(press));
+  }
+}
+
+os::Task<> Presses::make(PlannedPress press) {
+  Tally& tally = run_.findings.of(run_.workload.group_of(press.rank));
+  tally.add("presses");
+  const std::shared_ptr<LiveRoom> room = rooms_.at(press.rank);
+  if (!room) co_return tally.add("after_room_ended");
+  const PressRecord record = co_await room->press(press.number, run_.workload.marks.lead_s,
+                                                  run_.at(press.at_s) + kPressPatience);
+  if (record.answer && record.answer->contains("mark"))
+    co_return co_await follow(press, room, record);
+
+  if (!record.answer && room->fate() != LiveRoom::Fate::kRunning) {
+    if (!record.reached_room) co_return tally.add("after_room_ended");
+    if (room->fate() == LiveRoom::Fate::kKilled) co_return tally.add("cut_off_by_crash");
+  }
+  const std::string ending = class_of(press, *room);
+  tally.sample("ack_ms" + ending, kInfinitelySlow);
+  tally.sample("f8_to_rerun_ms" + ending, kInfinitelySlow);
+  const std::string where = fmt::format("{} at {:.1f} s", room->plan().name, press.at_s);
+  if (!record.answer) co_return run_.findings.fault(tally, "unanswered", where);
+  const std::string reason = record.answer->at("refused");
+  run_.findings.fault(tally, "refused." + reason, where + ": " + record.answer->value("text", ""));
+  if (reason == "share_full") co_await meter_.check_share_full();
+}
+
+os::Task<> Presses::follow(PlannedPress press, std::shared_ptr<LiveRoom> room, PressRecord record) {
+  Tally& tally = run_.findings.of(room->plan().group);
+  const Json& answer = *record.answer;
+  const Acknowledged saved = read_acknowledgement(run_, *room, answer);
+  const Window& window = saved.mark.window;
+  const Step marked(record.step);
+  const uint64_t lead_steps = std::llround(run_.workload.marks.lead_s * kStepsPerSecond);
+  const AnswerVerdict verdict = judge_answer(room->session(), {marked - lead_steps, marked},
+                                             {Step(window.first_step), Step(window.last_step)},
+                                             !answer.at("shortened").is_null());
+  const std::string ending = class_of(press, *room);
+
+  tally.add("acknowledged");
+  tally.sample("ack_ms" + ending,
+               verdict.shortened ? kInfinitelySlow : answer.at("ack_us").get<double>() / 1000);
+  if (verdict.shortened) run_.findings.fault(tally, "shortened", answer.dump());
+  if (verdict.breach)
+    run_.findings.fault(tally, verdict.breach->count, saved.mark.id + ": " + verdict.breach->what);
+  const std::set holders(saved.machines.begin() + 1, saved.machines.end());
+  if (holders.size() < kCopies) run_.findings.fault(tally, "too_few_copies", answer.dump());
+
+  marked_steps_[room.get()].insert(record.step);
+  newest_ = Newest{press.rank, {saved.machines.begin() + 1, saved.machines.end()}};
+  acknowledged_.notify();
+
+  const Judge::Verdict judged = co_await judge_.hand_over(saved.mark, saved.machines);
+  if (!judged.rerun && !verdict.shortened) co_return;
+  const bool counts = judged.exact && !verdict.shortened;
+  tally.sample("f8_to_rerun_ms" + ending,
+               counts ? 1000 * (run_.now_s() - press.at_s) : kInfinitelySlow);
+}
+
+std::string Presses::class_of(const PlannedPress& press, const LiveRoom& room) const {
+  const auto fault = at_fault_until_s_.find(&room);
+  if (fault != at_fault_until_s_.end() && press.at_s <= fault->second) return "_at_fault";
+  if (press.in_burst) return "_in_burst";
+  return press.at_s < kStartS ? "_at_start" : "";
+}
+
+void Presses::note_fault(const LiveRoom& room, double until_s) {
+  double& known_s = at_fault_until_s_[&room];
+  known_s = std::max(known_s, until_s);
+}
+
+os::Task<std::optional<Presses::Newest>> Presses::next_acknowledged(os::Time deadline) {
+  co_await acknowledged_.wait_until(deadline);
+  co_return newest_;
+}
+
+void Presses::plan_restores() { planners_.spawn(make_restores()); }
+
+os::Task<> Presses::make_restores() {
+  const Workload& workload = run_.workload;
+  if (workload.room_count() == 0) co_return;
+  uint64_t number = 0;
+  for (const double at_s : poisson_times(run_.draws("restore times"), workload.marks.unmarked_per_s,
+                                         workload.duration_s)) {
+    Draws draws = run_.draws("restore", ++number);
+    if (at_s < run_.joined_s) continue;
+    co_await run_.sleep_until(at_s);
+    // Every rank has as many steps as any other, so this picks a driver by its part of all steps.
+    const Machine machine = run_.layout.machine_of(Role::kRoom, draws.below(workload.room_count()));
+    if (run_.layout.is_local(machine)) scope_.spawn(restore(draws));
+  }
+}
+
+os::Task<> Presses::restore(Draws draws) {
+  for (int attempt = 0; attempt < kRestoreDraws; ++attempt) {
+    uint64_t all_steps = 0;
+    for (const auto& room : rooms_.all()) all_steps += room->session().hashes.size();
+    if (all_steps == 0) break;
+    uint64_t step = draws.below(all_steps);
+    size_t index = 0;
+    while (step >= rooms_.all()[index]->session().hashes.size()) {
+      step -= rooms_.all()[index++]->session().hashes.size();
+    }
+    const std::shared_ptr<LiveRoom> room = rooms_.all()[index];
+    if (marked_steps_[room.get()].contains(step)) continue;
+
+    auto steps = co_await os::attempt(read_kept_steps(run_, room->session().id));
+    const auto has_it = [&](const StepRange& kept) { return kept.contains(Step(step)); };
+    if (!steps || std::ranges::none_of(steps->kept, has_it)) {
+      run_.findings.cluster.add("unmarked_draws_not_kept");
+      continue;
+    }
+    const os::Time began = run_.loop().now();
+    const bool exact =
+        co_await judge_.restore(room->session().window(step, step), room->plan().machine);
+    run_.findings.of(room->plan().group)
+        .sample("unmarked_restore_ms", exact ? in_ms(run_.loop().now() - began) : kInfinitelySlow);
+    co_return;
+  }
+  run_.findings.cluster.add("unmarked_restores_given_up");
+}
+
+}  // namespace tickrec::load

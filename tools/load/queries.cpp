@@ -1,0 +1,52 @@
+#include "load/queries.hpp"
+
+namespace tickrec::load {
+namespace {
+
+std::vector<StepRange> ranges(const Json& list) {
+  std::vector<StepRange> found;
+  for (const Json& range : list) found.push_back({Step(range.at("first")), Step(range.at("last"))});
+  return found;
+}
+
+}  // namespace
+
+os::Task<ClusterStatus> read_status(const Run& run) {
+  const std::vector<std::string> command{"status"};
+  const Json answer = co_await run.ask(command, 0s);
+  ClusterStatus status;
+  for (const Json& recorder : answer.at("recorders")) {
+    const auto machine = run.layout.machine_called(recorder.at("machine"));
+    if (!machine || !recorder.at("up")) continue;
+    status.up.insert(*machine);
+    status.held_bytes += recorder.at("held_bytes").get<double>();
+    status.counters[recorder.at("recorder")] = {*machine, recorder.at("counters")};
+  }
+  co_return status;
+}
+
+os::Task<Holders> list_marks(const Run& run, std::string session) {
+  std::vector<std::string> command{"marks", "--limit", "0"};
+  if (!session.empty()) command.insert(command.end(), {"--session", session});
+  const Json answer = co_await run.ask(command);
+  Holders marks;
+  for (const Json& mark : answer.at("marks")) {
+    std::vector<std::string>& machines = marks[mark.at("id")];
+    for (const Json& holder : mark.at("holders")) machines.push_back(holder.at("machine"));
+  }
+  co_return marks;
+}
+
+os::Task<KeptSteps> read_kept_steps(const Run& run, std::string session) {
+  const std::vector<std::string> command{"show", session};
+  const Json answer = co_await run.ask(command, 0s);
+  co_return KeptSteps{ranges(answer.at("kept")), ranges(answer.at("gaps"))};
+}
+
+os::Task<std::vector<Screenshot>> list_screenshots(const Run& run, std::string session) {
+  const std::vector<std::string> command{"clients", session, "--list"};
+  const Json answer = co_await run.ask(command, 0s);
+  co_return answer.at("screenshots").get<std::vector<Screenshot>>();
+}
+
+}  // namespace tickrec::load

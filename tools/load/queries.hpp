@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/step.hpp"
+#include "load/ledger.hpp"
+#include "load/run.hpp"
+
+// What the product says of itself, asked as an operator would. All throw kUnavailable.
+namespace tickrec::load {
+
+struct ClusterStatus {
+  std::set<Machine> up;  // Recorders.
+  double held_bytes = 0;
+  // Each recorder's totals since it last started, by its id and then by name.
+  struct Counters {
+    Machine machine = 0;
+    std::map<std::string, double> totals;
+  };
+  std::map<std::string, Counters> counters;
+};
+os::Task<ClusterStatus> read_status(const Run& run);
+
+// The marks that are held, of one session or (if that is empty) of all: each one's id, and the
+// names of the machines that hold it.
+using Holders = std::map<std::string, std::vector<std::string>>;
+os::Task<Holders> list_marks(const Run& run, std::string session);
+
+struct KeptSteps {
+  std::vector<StepRange> kept;
+  std::vector<StepRange> gaps;
+};
+os::Task<KeptSteps> read_kept_steps(const Run& run, std::string session);
+
+os::Task<std::vector<Screenshot>> list_screenshots(const Run& run, std::string session);
+
+}  // namespace tickrec::load

@@ -1,0 +1,130 @@
+#include "load/reruns.hpp"
+
+#include <fstream>
+
+#include "base/files.hpp"
+#include "base/text.hpp"
+#include "synthetic/planted_patch.hpp"
+
+namespace tickrec::load {
+namespace {
+
+constexpr int kCouldNotRun = 2;
+constexpr int kRefused = 3;
+constexpr auto kRetryFor = 30s;
+constexpr auto kPlayPatience = 600s;
+
+planted::Patch draw_patch(Draws draws, const Window& window) {
+  const uint64_t later_steps = window.last_step - window.first_step;
+  if (later_steps == 0) return {};
+  return {.change = static_cast<planted::Change>(draws.below(3)),
+          .step = window.first_step + 1 + draws.below(later_steps)};
+}
+
+void write_patched(Bytes library, const planted::Patch& patch, const std::filesystem::path& path) {
+  const planted::Patch blank;
+  const size_t place = library.find(BytesView(reinterpret_cast<const char*>(&blank), sizeof blank));
+  if (place == Bytes::npos) fail(Cause::kInternal, "the planted library has no place for a patch");
+  std::memcpy(&library[place], &patch, sizeof patch);
+  if (!(std::ofstream(path, std::ios::binary) << library << std::flush))
+    fail_errno("write " + path.string());
+}
+
+}  // namespace
+
+Reruns::Scratch::Scratch(Reruns& reruns, Machine where)
+    : machine(where),
+      folder(reruns.run_.options.folder / fmt::format("rerun-{}", ++reruns.scratches_)) {
+  std::filesystem::create_directories(folder);
+}
+
+Reruns::Scratch::~Scratch() {
+  std::error_code ignored;
+  std::filesystem::remove_all(folder, ignored);
+}
+
+Launch Reruns::launch(const std::string& subject, const Window& window,
+                      const Scratch& scratch) const {
+  Launch rerun = run_.command({"rerun", subject}, scratch.machine);
+  rerun.variables["XDG_CACHE_HOME"] = scratch.folder;
+  rerun.option("--from", window.first_step).option("--to", window.last_step);
+  if (scratch.cached) rerun.option("--cache", (scratch.folder / "cache").string());
+  return rerun;
+}
+
+os::Task<Finished> Reruns::play(Launch launch) {
+  const os::Time deadline = run_.loop().now() + kRetryFor;
+  while (true) {
+    Finished finished = co_await run_to_end(run_.real, launch, kPlayPatience);
+    if (finished.status != kCouldNotRun || run_.loop().now() > deadline) co_return finished;
+    run_.findings.fault(run_.findings.cluster, "rerun_retries", printable(finished.output));
+    co_await run_.sleep(500ms);
+  }
+}
+
+os::Task<Reruns::Result> Reruns::verify(std::string subject, Window window, bool full_hash,
+                                        const Scratch& scratch) {
+  Launch rerun = launch(subject, window, scratch);
+  rerun.arguments.emplace_back("--hashes");
+  if (full_hash) rerun.arguments.emplace_back("--full-hash");
+  const Finished finished = co_await play(rerun);
+  if (!played(finished)) {
+    co_return Result{.could_not_play = fmt::format("{} exited with {}: {}", subject,
+                                                   finished.status, printable(finished.output))};
+  }
+  Tally& tally = run_.findings.of(window.group);
+  tally.add("reruns");
+  const std::optional<Breach> breach = judge_rerun(finished, window, full_hash);
+  if (breach) run_.findings.fault(tally, breach->count, subject + ": " + breach->what);
+  // The product's own account of where the time went. It is shown, and never judged.
+  const Json parts = finished.json().value("times_ms", Json::object());
+  if (subject != window.session && run_.now_s() < run_.workload.duration_s) {
+    for (const auto& [part, ms] : parts.items()) tally.sample("rerun_parts_ms." + part, ms);
+  }
+  co_return Result{.exact = !breach};
+}
+
+const Bytes& Reruns::planted_library(const std::string& game) {
+  Bytes& library = planted_libraries_[game];
+  if (library.empty())
+    library = read_file(run_.options.build / "games" / game / (game + "_planted.so"));
+  return library;
+}
+
+os::Task<> Reruns::verify_patched(Mark mark, const Scratch& scratch) {
+  const planted::Patch patch = draw_patch(run_.draws("patch", mark.press), mark.window);
+  const std::filesystem::path library = scratch.folder / "patched.so";
+  write_patched(planted_library(run_.workload.rooms.at(mark.window.group).game), patch, library);
+  Launch rerun = launch(mark.id, mark.window, scratch);
+  rerun.option("--build", library.string());
+
+  const os::Time began = run_.loop().now();
+  const Finished finished = co_await play(rerun);
+  Tally& tally = run_.findings.of(mark.window.group);
+  tally.add("patched_reruns");
+  std::optional<uint64_t> differs_at;
+  if (patch.change != planted::Change::kNothing) differs_at = patch.step;
+  // With no answer from the cluster there is no report, right or wrong. Any other failure is wrong.
+  if (finished.status == kCouldNotRun) {
+    run_.findings.fault(tally, "failed_reruns",
+                        mark.id + ", patched: " + printable(finished.output));
+  } else if (const std::optional<Breach> breach = judge_patched(finished, differs_at)) {
+    run_.findings.fault(tally, breach->count, mark.id + ": " + breach->what);
+  }
+  tally.sample("patched_rerun_ms",
+               played(finished) ? in_ms(run_.loop().now() - began) : kInfinitelySlow);
+}
+
+os::Task<> Reruns::try_across_gap(std::string session, uint64_t lost_step, Machine machine) {
+  const Scratch scratch(*this, machine);
+  const Window across{.session = session, .first_step = lost_step - 1, .last_step = lost_step};
+  const Finished finished = co_await play(launch(session, across, scratch));
+  Tally& tally = run_.findings.cluster;
+  if (finished.status == kRefused) tally.add("reruns_refused_at_gap");
+  if (played(finished)) {
+    run_.findings.fault(tally, "reruns_across_gap",
+                        fmt::format("{} was played through lost step {}", session, lost_step));
+  }
+}
+
+}  // namespace tickrec::load

@@ -1,0 +1,57 @@
+#include "load/session_audit.hpp"
+
+#include <algorithm>
+
+#include "load/queries.hpp"
+#include "load/side_by_side.hpp"
+
+namespace tickrec::load {
+namespace {
+
+constexpr size_t kAtOnce = 16;
+
+os::Task<> audit_log(Run& run, const Session& session) {
+  Tally& tally = run.findings.of(session.group);
+  auto steps = co_await os::attempt(read_kept_steps(run, session.id));
+  // It may have been evicted whole, or destroyed before it had sent anything.
+  if (!steps) co_return tally.add("sessions_not_found");
+  for (const StepRange& gap : steps->gaps) {
+    tally.add("log_gaps");
+    const auto explains = [&](uint64_t lost) { return gap.contains(Step(lost)); };
+    if (std::ranges::none_of(session.lost_steps, explains))
+      run.findings.fault(tally, "unexplained_gaps", fmt::format("{} lacks {}", session.id, gap));
+  }
+}
+
+os::Task<> audit_screenshots(Run& run, const Session& session) {
+  Tally& tally = run.findings.of(session.group);
+  auto stored = co_await os::attempt(list_screenshots(run, session.id));
+  const size_t listed = stored ? stored->size() : 0;
+  tally.add("screenshots.listed", static_cast<double>(listed));
+  if (listed < session.screenshots_said_stored)
+    tally.add("screenshots.gone", static_cast<double>(session.screenshots_said_stored - listed));
+  if (!stored) co_return;
+  for (const Screenshot& wrong : mismatched_screenshots(session, *stored)) {
+    run.findings.fault(tally, "screenshots.mismatched",
+                       fmt::format("{} has {} of client {} at step {}", session.id, wrong.image,
+                                   wrong.client, wrong.step));
+  }
+}
+
+}  // namespace
+
+os::Task<> audit_sessions(Run& run, const Rooms& rooms, Reruns& reruns) {
+  std::vector<os::Task<>> checks;
+  for (const auto& room : rooms.all()) {
+    const Session& session = room->session();
+    if (session.id.empty()) continue;
+    checks.push_back(audit_log(run, session));
+    if (!session.screenshots.empty()) checks.push_back(audit_screenshots(run, session));
+    for (const uint64_t lost : session.lost_steps) {
+      checks.push_back(reruns.try_across_gap(session.id, lost, room->plan().machine));
+    }
+  }
+  co_await side_by_side(run.loop(), std::move(checks), kAtOnce);
+}
+
+}  // namespace tickrec::load

@@ -1,0 +1,215 @@
+#include "load/targets.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "load/repairs.hpp"
+
+namespace tickrec::load {
+namespace {
+
+constexpr size_t kNotesShown = 8;
+
+// The number at a JSON pointer without its first slash, or 0.
+double figure(const Json& report, const std::string& path) {
+  return report.value(Json::json_pointer("/" + path), 0.0);
+}
+
+// Builds one gate from the conditions that it needs.
+class GateCheck {
+ public:
+  GateCheck(const Json& report, std::string name)
+      : report_(report), gate_{.name = std::move(name)} {}
+
+  GateCheck& none_of(std::initializer_list<const char*> counts) {
+    for (const char* count : counts) {
+      needs(figure(report_, count) == 0, fmt::format("{} {}", figure(report_, count), count));
+    }
+    return *this;
+  }
+  GateCheck& needs(bool condition, const std::string& otherwise) {
+    if (condition) return *this;
+    gate_.evidence += (gate_.held ? "" : ", ") + otherwise;
+    gate_.held = false;
+    return *this;
+  }
+  Gate or_else(const std::string& evidence) {
+    if (gate_.held) gate_.evidence = evidence;
+    return gate_;
+  }
+
+ private:
+  const Json& report_;
+  Gate gate_;
+};
+
+Gate shedding_gate(const Json& report) {
+  const auto count = [&](const std::string& name) { return figure(report, "screenshots/" + name); };
+  const std::string account = fmt::format("{} screenshots offered, {} stored, {} dropped",
+                                          count("offered"), count("stored"), count("dropped"));
+  const bool may_vanish = figure(report, "evicted_bytes") > 0 || report["run"]["loses_files"];
+  return GateCheck(report, "Honest shedding")
+      .needs(count("offered") == count("stored") + count("dropped"), account)
+      .none_of({"screenshots/mismatched"})
+      .needs(may_vanish || count("gone") == 0,
+             fmt::format("{} said to be stored are not", count("gone")))
+      .or_else(account);
+}
+
+struct SpeedTarget {
+  const char* name;
+  const char* spread;
+  const char* quantile;
+  double must;
+  double aim;
+  const char* unit;
+};
+
+// clang-format off
+constexpr std::array<SpeedTarget, 12> kSpeedTargets{{
+    {"F8-to-rerun, p99",              "f8_to_rerun_ms",          "p99",  2000, 1200, "ms"},
+    {"  at a fault",                  "f8_to_rerun_ms_at_fault", "p99",     0,    0, "ms"},
+    {"  in a burst",                  "f8_to_rerun_ms_in_burst", "p99",     0,    0, "ms"},
+    {"  in the first 10 s",           "f8_to_rerun_ms_at_start", "p99",     0,    0, "ms"},
+    {"F8 to acknowledgement, p99",    "ack_ms",                  "p99",   100,   30, "ms"},
+    {"  at a fault",                  "ack_ms_at_fault",         "p99",  1000,  300, "ms"},
+    {"  in a burst, worst",           "ack_ms_in_burst",         "max",  1000,  200, "ms"},
+    {"  in the first 10 s",           "ack_ms_at_start",         "p99",     0,    0, "ms"},
+    {"Patched re-run, p99",           "patched_rerun_ms",        "p99",  1000,  700, "ms"},
+    {"Unmarked moment restored, p99", "unmarked_restore_ms",     "p99",  5000, 2000, "ms"},
+    {"Added to a step, p99.9",        "added_cpu_us",            "p999",  500,  250, "us"},
+    {"  by the wall clock",           "added_wall_us",           "p999",    0,    0, "us"},
+}};
+// clang-format on
+
+std::string shown(double value, std::string_view unit) {
+  if (value >= kInfinitelySlow) return "never";
+  return fmt::format("{:.{}f} {}", value, value < 100 ? 1 : 0, unit);
+}
+
+// A `must` of 0 means that there is no target.
+std::string row(std::string_view name, double value, std::string_view unit, double must, double aim,
+                const std::string& detail) {
+  const char* verdict = must == 0       ? ""
+                        : value <= aim  ? "aim met"
+                        : value <= must ? "met"
+                                        : "MISSED";
+  return fmt::format("  {:<32}{:>10}{:>10}  {:<8} {}\n", name, shown(value, unit),
+                     must == 0 ? "" : shown(must, unit), verdict, detail);
+}
+
+std::string speed_rows(const Json& report) {
+  std::string rows;
+  for (const SpeedTarget& target : kSpeedTargets) {
+    const Json& spread = report.at(target.spread);
+    if (spread["count"] == 0) continue;
+    rows += row(target.name, spread[target.quantile], target.unit, target.must, target.aim,
+                fmt::format("median {}, worst {}, of {}", shown(spread["p50"], target.unit),
+                            shown(spread["max"], target.unit), spread["count"].dump()));
+  }
+  return rows;
+}
+
+std::string cost_rows(const Json& report) {
+  const bool settled = figure(report, "room_seconds") > 0;
+  const Json& phase = settled ? report : report.at("at_start");
+  const std::string when =
+      settled ? "after the first 60 s" : "in the first 60 s, which have no target";
+  const double target = settled ? 1 : 0;
+  double written = 0;
+  for (const auto& [kind, bytes] : phase["bytes_written"].items()) {
+    if (kind != "screenshots") written += bytes.get<double>();
+  }
+  const double naive = std::max(1.0, figure(phase, "naive_bytes"));
+  return row("Recording CPU of a room", phase["recording_cpu_percent"], "%", 4 * target, 2, when) +
+         row("Bytes written, against naive", 100 * written / naive, "%", 5 * target, 2.5, when) +
+         row("Recording memory of a room", report["recording_memory_mb"], "MB", 0, 0,
+             "the target is 3 worlds + 32 MB");
+}
+
+std::string presses_line(const Json& report) {
+  const auto count = [&](const char* name) { return figure(report, name); };
+  const double apart = count("after_room_ended") + count("cut_off_by_crash");
+  return fmt::format(
+      "{} presses: {} acknowledged ({} shortened), refused {}, {} unanswered, {} met an ended "
+      "room\n"
+      "{} steps: {} late, {} unhashed\n",
+      count("presses"), count("acknowledged"), count("shortened"), report["refused"].dump(),
+      count("unanswered"), apart, count("steps"), count("late_steps"), count("unhashed_steps"));
+}
+
+}  // namespace
+
+std::vector<Gate> judge_gates(const Json& report, const TickRule& tick) {
+  const auto count = [&](const char* name) { return figure(report, name); };
+  const std::string repair = "repair took " + shown(count("repair_ms/max"), "ms");
+  const std::string disk =
+      fmt::format("{:.1f} MB of {} MB at the peak", count("peak_disk_mb"), count("run/budget_mb"));
+  const std::string steps =
+      fmt::format("{} steps over 2 ms ({} unrecorded), worst {}", count("steps_over_2ms"),
+                  tick.control_steps_over_2ms, shown(count("added_cpu_us/max"), "us"));
+  Gate tick_gate = GateCheck(report, "Tick")
+                       .needs(count("steps_over_2ms") <= tick.control_steps_over_2ms, steps)
+                       .or_else(steps);
+  tick_gate.enforced = tick.enforced && report["run"]["recorded"];
+  return {
+      GateCheck(report, "Exact")
+          .none_of({"hash_mismatches", "wrong_patch_reports", "wrong_windows"})
+          .or_else(fmt::format("{} re-runs, {} patched", count("reruns"), count("patched_reruns"))),
+      GateCheck(report, "Durable")
+          .none_of({"lost_marks", "too_few_copies", "releases_undone"})
+          .needs(count("repair_ms/max") <= 1000 * kRepairPromiseS, repair)
+          .or_else(fmt::format("{} marks listed, {} re-run{}", count("audit/held"),
+                               count("audit/reruns"),
+                               count("repair_ms/count") > 0 ? ", " + repair : "")),
+      GateCheck(report, "No guessing")
+          .none_of({"reruns_across_gap", "unexplained_gaps"})
+          .or_else(fmt::format("{} gaps, {} re-runs refused at one", count("log_gaps"),
+                               count("reruns_refused_at_gap"))),
+      GateCheck(report, "Budget")
+          .needs(count("peak_disk_mb") <= count("run/budget_mb"), disk)
+          .none_of({"early_share_full"})
+          .or_else(disk),
+      tick_gate,
+      shedding_gate(report),
+      // Without this one, a product could pass the others by doing nothing.
+      GateCheck(report, "Ran as written")
+          .none_of({"rooms_died", "servers_died", "prefill_incomplete", "faults_missed",
+                    "out_of_time", "ledger_entries_lost", "machines_missing"})
+          .needs(
+              count("acknowledged") > 0 || count("unanswered") + count("refused/unavailable") == 0,
+              "no press was acknowledged")
+          .or_else(fmt::format("{} rooms started, faults {}", count("rooms"),
+                               report.value("faults", Json::object()).dump())),
+  };
+}
+
+bool all_held(const std::vector<Gate>& gates) {
+  return std::ranges::all_of(gates, [](const Gate& gate) { return gate.held || !gate.enforced; });
+}
+
+std::string summary(const Json& report, const std::vector<Gate>& gates) {
+  const Json& run = report.at("run");
+  std::string text =
+      fmt::format("{}: {} rooms, {} recorders, {} s{}\n", run["workload"].get<std::string>(),
+                  figure(run, "rooms"), figure(run, "recorders"), figure(run, "duration_s"),
+                  !run["recorded"]    ? ", unrecorded"
+                  : !run["encrypted"] ? ", not encrypted"
+                                      : "");
+  text += presses_line(report) + "\nGates\n";
+  for (const Gate& gate : gates) {
+    const char* verdict = gate.held ? "held" : gate.enforced ? "FAILED" : "failed, not enforced:";
+    text += fmt::format("  {:<16} {:<6} {}\n", gate.name, verdict, gate.evidence);
+  }
+  text += fmt::format("\n{:<34}{:>10}{:>10}\n", "Against the reference room's targets", "measured",
+                      "must");
+  text += speed_rows(report) + cost_rows(report);
+  const Json& notes = report.at("notes");
+  for (size_t i = 0; i < std::min(notes.size(), kNotesShown); ++i) {
+    text += fmt::format("{}{:.160}\n", i == 0 ? "\n" : "", notes[i].get<std::string>());
+  }
+  return text;
+}
+
+}  // namespace tickrec::load

@@ -1,0 +1,123 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+// A workload file, key for key. docs/workloads.md gives the meaning of each.
+namespace tickrec::load {
+
+constexpr uint64_t kStepsPerSecond = 30;
+constexpr double kMb = 1e6;
+
+struct RoomGroup {
+  uint64_t count = 1;
+  std::string game = "synthetic";
+  uint64_t players = 64;
+  double world_mb = 40;
+  uint64_t maps = 1;
+  double unique_percent = 10;
+  double step_cpu_ms = 1;
+  double dirty_kb_per_step = 8;
+  std::string dirty_pattern = "clustered";
+  double round_s = 0;
+  double lifetime_s = 0;
+  double messages_per_s = 0;
+
+  bool synthetic() const { return game == "synthetic"; }
+};
+
+enum class Kind : uint8_t {
+  kCorrupt,
+  kCrash,
+  kDestroy,
+  kLoseLog,
+  kMarkBurst,
+  kOldDisk,
+  kPartition,
+  kPause,
+  kPowerLoss,
+  kReleaseBurst,
+  kRerunBurst,
+  kRestart,
+  kSlow,
+};
+
+enum class Target : uint8_t {
+  kAnyGateway,
+  kAnyUplink,
+  kAllRecorders,
+  kAnyRecorder,
+  kAnyRoom,
+  kBusiestRecorder,
+  kNewMarkHolder,
+  kNewMarkRoom,
+  kOldMarkHolder,
+  kTopRoom,
+};
+
+// The sort of process that a target names.
+enum class Role : uint8_t { kRecorder, kGateway, kRoom, kUplink };
+
+std::string_view name_of(Kind kind);
+std::string_view name_of(Role role);
+Role role_of(Target target);
+
+struct Event {
+  double at_s = 0;
+  Kind kind = Kind::kCrash;
+  Target target = Target::kAnyRecorder;
+  uint64_t count = 1;
+  double for_s = 0;
+
+  bool has_target() const { return kind != Kind::kReleaseBurst && kind != Kind::kRerunBurst; }
+};
+
+struct Workload {
+  int64_t seed = 1;
+  double duration_s = 60;
+
+  struct Cluster {
+    uint64_t machines = 6;
+    uint64_t recorders = 3;
+    double budget_mb = 2000;
+    double mark_share = 0.5;
+    double prefill_percent = 0;
+  } cluster;
+
+  std::vector<RoomGroup> rooms;
+
+  struct Clients {
+    double latency_ms = 0;
+    double loss_percent = 0;
+    double clock_skew_s = 0;
+    uint64_t screenshot_clients = 0;
+    double screenshot_kb = 100;
+  } clients;
+
+  struct Marks {
+    double per_s = 1;
+    double zipf = 0;
+    uint64_t prefill = 0;
+    double unmarked_per_s = 0;
+    double lead_s = 10;
+    double release_after_s = 0;
+    double rerun_percent = 100;
+    double patched_percent = 0;
+  } marks;
+
+  std::vector<Event> events;  // In order of time, then of the file.
+
+  uint64_t room_count() const;
+  // Ranks count from 0 here, and from 1 in files and messages.
+  size_t group_of(uint64_t rank) const;
+  bool has(Kind kind) const;
+};
+
+// Throws kInvalid with the line and the key of the first mistake. `name` starts that message.
+Workload parse_workload(std::string_view toml, const std::string& name);
+Workload scaled(Workload workload, double factor);
+
+}  // namespace tickrec::load
