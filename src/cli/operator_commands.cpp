@@ -24,16 +24,15 @@ struct Drain {
 
   Exit run(Context& context) const {
     const Request::Reply reply = context.run(drain(context));
-    const std::string address = printable(reply.recorder().address());
+    const std::string name = printable(recorder);
     if (context.json()) {
       Context::print(api::to_json(reply));
     } else if (!reply.draining()) {
-      fmt::print("The recorder at {} takes new data again.\n", address);
+      fmt::print("Recorder {} takes new data again.\n", name);
     } else if (reply.safe_to_stop()) {
-      fmt::print("The recorder at {} is safe to stop: all its marks have their copies elsewhere.\n",
-                 address);
+      fmt::print("Recorder {} is safe to stop: all its marks have their copies elsewhere.\n", name);
     } else {
-      fmt::print("The recorder at {} is not yet safe to stop. {}.\n", address, left(reply));
+      fmt::print("Recorder {} is not yet safe to stop. {}.\n", name, left(reply));
     }
     return Exit::kOk;
   }

@@ -164,7 +164,12 @@ os::Task<> Editor::revoke(std::string by, std::string token_id) {
 }
 
 os::Task<Drain::Reply> Editor::drain(std::string by, Drain request) {
-  const RecorderId id = find_recorder(index_.fleet(), request.recorder()).id;
+  // Once a drained recorder has stopped, it is forgotten.
+  const Mark* cluster = index_.marks().find(kCluster);
+  const bool drained =
+      cluster != nullptr && !cluster->fact(kDrainingKey + request.recorder()).empty();
+  const RecorderId id = drained ? RecorderId::parse(request.recorder())
+                                : find_recorder(index_.fleet(), request.recorder()).id;
   if (request.change() == Drain::START) {
     std::set<std::string_view> others;
     for (const Recorder* other : index_.fleet().ring()) {
@@ -180,9 +185,18 @@ os::Task<Drain::Reply> Editor::drain(std::string by, Drain request) {
     const std::string value = request.change() == Drain::START ? "yes" : "";
     co_await set_cluster_fact(kDrainingKey + id.hex(), value, std::move(by));
   }
+  co_return drain_progress(id);
+}
 
-  const Recorder& recorder = find_recorder(index_.fleet(), id.hex());
+Drain::Reply Editor::drain_progress(const RecorderId& id) const {
   Drain::Reply reply;
+  if (index_.fleet().find(id) == nullptr) {
+    reply.mutable_recorder()->set_id(id.bytes());
+    reply.set_draining(true);
+    reply.set_safe_to_stop(true);
+    return reply;
+  }
+  const Recorder& recorder = *index_.fleet().find(id);
   *reply.mutable_recorder() = recorder.info;
   reply.set_draining(recorder.draining);
   reply.set_marks_left(std::ranges::count_if(recorder.marks, [&](const MarkId& mark) {
@@ -193,7 +207,7 @@ os::Task<Drain::Reply> Editor::drain(std::string by, Drain request) {
   const bool closed =
       recorder.draining && (!recorder.up() || recorder.reports >= recorder.closed_at);
   reply.set_safe_to_stop(closed && reply.marks_left() == 0 && reply.sessions_left() == 0);
-  co_return reply;
+  return reply;
 }
 
 }  // namespace tickrec::gateway

@@ -24,6 +24,7 @@ class Editor {
   os::Task<> weigh(const std::vector<const Mark*>& marks, protocol::ReleaseMarks::Reply& reply);
   format::Fact new_fact(const MarkId& mark, const std::string& key, const std::string& value,
                         const std::string& by, uint64_t nonce) const;
+  protocol::Drain::Reply drain_progress(const RecorderId& id) const;
   os::Task<> set_cluster_fact(std::string key, std::string value, std::string by);
 
   os::Host& host_;

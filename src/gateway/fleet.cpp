@@ -26,6 +26,7 @@ Recorder& Fleet::expect(const protocol::RecorderInfo& info) {
     recorder.id = id;
     recorder.info = info;
     recorder.last_up = recorder.last_heard = clock_.now() - kSilence;
+    tally(recorder, +1);
   }
   return recorder;
 }
@@ -43,25 +44,31 @@ const Recorder* Fleet::find(const RecorderId& id) const {
 void Fleet::erase(const RecorderId& id) {
   const Recorder& recorder = recorders_.at(id);
   TICKREC_ASSERT(!recorder.up() && recorder.marks.empty() && recorder.sessions.empty());
+  tally(recorder, -1);
   recorders_.erase(id);
 }
 
-unsigned Fleet::silent() const {
-  return std::ranges::count_if(recorders_, [](const auto& entry) { return !entry.second.up(); });
+std::vector<const Recorder*> Fleet::neighbours_of(const Recorder& recorder, size_t count) const {
+  std::vector<const Recorder*> neighbours;
+  auto next = recorders_.find(recorder.id);
+  while (neighbours.size() < std::min(count, recorders_.size() - 1)) {
+    if (++next == recorders_.end()) next = recorders_.begin();
+    neighbours.push_back(&next->second);
+  }
+  return neighbours;
 }
 
 size_t Fleet::position(const RecorderId& id) const {
   return std::ranges::lower_bound(ring_, id, {}, &Recorder::id) - ring_.begin();
 }
 
-void Fleet::join_ring(const Recorder& recorder) {
-  ring_.insert(ring_.begin() + position(recorder.id), &recorder);
-  ++usable_by_zone_[recorder.info.zone()];
-}
-
-void Fleet::leave_ring(const Recorder& recorder, const std::string& zone) {
-  ring_.erase(ring_.begin() + position(recorder.id));
-  if (--usable_by_zone_.at(zone) == 0) usable_by_zone_.erase(zone);
+void Fleet::tally(const Recorder& recorder, int change) {
+  const auto count_in = [&](std::map<std::string, unsigned>& by_zone) {
+    if ((by_zone[recorder.info.zone()] += change) == 0) by_zone.erase(recorder.info.zone());
+  };
+  if (recorder.up()) up_ += change;
+  if (recorder.usable()) count_in(usable_by_zone_);
+  if (!recorder.draining) count_in(known_by_zone_);
 }
 
 void Spread::add(const protocol::RecorderInfo& recorder) {

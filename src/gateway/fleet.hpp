@@ -58,20 +58,25 @@ class Fleet {
   Recorder* find(const RecorderId& id);
   const Recorder* find(const RecorderId& id) const;
   void erase(const RecorderId& id);
-  // Changes a recorder. Whatever bears on usable(), or its zone, must be changed through this.
+  // Changes a recorder. Its presence, zone and all that bears on usable() change only through this.
   template <typename Change>
   void update(Recorder& recorder, Change change) {
     const bool was_usable = recorder.usable();
-    const std::string old_zone = recorder.info.zone();
+    tally(recorder, -1);
     change();
-    if (was_usable == recorder.usable() && old_zone == recorder.info.zone()) return;
-    if (was_usable) leave_ring(recorder, old_zone);
-    if (recorder.usable()) join_ring(recorder);
+    tally(recorder, +1);
+    if (was_usable == recorder.usable()) return;
+    const auto place = ring_.begin() + position(recorder.id);
+    was_usable ? ring_.erase(place) : ring_.insert(place, &recorder);
   }
 
   std::map<RecorderId, Recorder>& all() { return recorders_; }
   const std::map<RecorderId, Recorder>& all() const { return recorders_; }
-  unsigned silent() const;
+  unsigned silent() const { return recorders_.size() - up_; }
+  // The next few by id, whether up or not.
+  std::vector<const Recorder*> neighbours_of(const Recorder& recorder, size_t count) const;
+  // With how many recorders each has, leaving out those that are draining.
+  const std::map<std::string, unsigned>& known_zones() const { return known_by_zone_; }
 
   // The usable recorders in order of id, which is random and the same on every gateway.
   const std::vector<const Recorder*>& ring() const { return ring_; }
@@ -81,13 +86,14 @@ class Fleet {
   size_t zones() const { return usable_by_zone_.size(); }
 
  private:
-  void join_ring(const Recorder& recorder);
-  void leave_ring(const Recorder& recorder, const std::string& zone);
+  void tally(const Recorder& recorder, int change);
 
   const os::Loop& clock_;
   std::map<RecorderId, Recorder> recorders_;
   std::vector<const Recorder*> ring_;
   std::map<std::string, unsigned> usable_by_zone_;
+  std::map<std::string, unsigned> known_by_zone_;
+  size_t up_ = 0;
 };
 
 // The machines and zones that some copies cover.

@@ -31,6 +31,7 @@ Index::Index(os::Loop& loop, unsigned copies)
 protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, bool caught_up) {
   check_ids(inventory);
   expect(inventory.recorder());
+  for (const protocol::RecorderInfo& neighbour : inventory.neighbours()) expect(neighbour);
   Recorder& recorder = *fleet_.find(RecorderId(inventory.recorder().id()));
   recorder.last_heard = loop_.now();
 
@@ -51,6 +52,9 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
   reply.set_caught_up(caught_up && recorder.listed && named_all);
   reply.set_draining(recorder.draining);
   reply.mutable_revoked_tokens()->Add(revoked_tokens_.begin(), revoked_tokens_.end());
+  for (const Recorder* neighbour : fleet_.neighbours_of(recorder, copies_)) {
+    *reply.add_neighbours() = neighbour->info;
+  }
   return reply;
 }
 
@@ -93,7 +97,8 @@ void Index::expect(const protocol::RecorderInfo& recorder) {
   if (fleet_.find(RecorderId(recorder.id())) != nullptr) return;
   Recorder& added = fleet_.expect(recorder);
   const Mark* cluster = marks_.find(kCluster);
-  added.draining = cluster != nullptr && !cluster->fact(kDrainingKey + added.id.hex()).empty();
+  const bool draining = cluster != nullptr && !cluster->fact(kDrainingKey + added.id.hex()).empty();
+  fleet_.update(added, [&] { added.draining = draining; });
 }
 
 void Index::learn(const protocol::Append& records) {
@@ -188,7 +193,7 @@ void Index::apply_cluster_facts() {
 }
 
 void Index::settle() {
-  const std::set<MarkId> changed = marks_.settle();
+  const std::set<MarkId> changed = marks_.settle(fleet_.silent() == 0);
   if (changed.empty()) return;
   if (changed.contains(kCluster)) apply_cluster_facts();
   for (const MarkId& id : changed) watchers.mark_changed(id);

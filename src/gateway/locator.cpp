@@ -35,14 +35,6 @@ void require_unreleased(const Mark& mark) {
        hex, silent);
 }
 
-[[noreturn]] void fail_out_of_reach(const Mark& mark) {
-  if (mark.state == protocol::MarkSummary::LOST) {
-    fail(Cause::kDamaged, "mark {} is lost: no recorder has a copy any more", mark.id);
-  }
-  fail(Cause::kUnavailable,
-       "mark {} is unreachable: none of its holders answers; see 'tickrec status'", mark.id);
-}
-
 bool has_hold(const LocateMark::Reply& reply, BytesView id) {
   return std::ranges::any_of(reply.holds(), [&](const auto& hold) { return hold.id() == id; });
 }
@@ -109,9 +101,16 @@ os::Task<LocateMark::Reply> Locator::locate(LocateMark request) {
     LocateMark::Reply reply = co_await ask_holders(*mark);
     require_unreleased(*mark);
     if (!reply.holds().empty()) co_return reply;
-    // Its holders may have just restarted, dropped spare copies or learnt of its release.
-    const bool hopeless = mark->state == protocol::MarkSummary::LOST && mark->holders().empty();
-    if (hopeless || host_.loop.now() >= deadline) fail_out_of_reach(*mark);
+    // Its holders may have just restarted, moved its copies or learnt of its release.
+    const auto has_news = [&] { return !mark->holders().empty() || mark->release() != nullptr; };
+    const unsigned silent = co_await roll_call_.wait_for(has_news);
+    if (silent == 0 && !has_news()) {
+      fail(Cause::kDamaged, "mark {} is lost: no recorder has a copy any more", mark->id);
+    }
+    if (!has_news() || host_.loop.now() >= deadline) {
+      fail(Cause::kUnavailable,
+           "mark {} is unreachable: none of its holders answers; see 'tickrec status'", mark->id);
+    }
     co_await os::sleep(host_.loop, 50ms);
   }
 }

@@ -141,7 +141,8 @@ void Marks::reassess(const Recorder& recorder) {
   changed_.insert(recorder.marks.begin(), recorder.marks.end());
 }
 
-std::set<MarkId> Marks::settle() {
+std::set<MarkId> Marks::settle(bool all_heard) {
+  if (std::exchange(all_heard_, all_heard) != all_heard) changed_.merge(without_copies_);
   for (const MarkId& id : changed_) {
     Mark& mark = marks_.at(id);
     // A window with no copy stays, so that its mark is reported as lost and never as unknown.
@@ -152,6 +153,11 @@ std::set<MarkId> Marks::settle() {
     });
     if (mark.state) --counts_.at(*mark.state);
     mark.state = mark.assess(copies_);
+    // Repair may have put a copy on a recorder that has not been heard since.
+    if (mark.state == protocol::MarkSummary::LOST) {
+      without_copies_.insert(id);
+      if (!all_heard) mark.state = protocol::MarkSummary::UNREACHABLE;
+    }
     if (mark.state) ++counts_.at(*mark.state);
   }
   return std::exchange(changed_, {});

@@ -57,6 +57,9 @@ protocol::Place::Reply Placement::place(const protocol::Place& request) {
     }
     *reply.add_recorders() = recorder->info;
   }
+  for (const auto& [zone, recorders] : index_.fleet().known_zones()) {
+    if (!zone.empty()) reply.add_zones(zone);
+  }
   return reply;
 }
 

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <algorithm>
 #include <map>
 #include <string>
 
-#include "os/loop.hpp"
+#include "os/allowance.hpp"
 
 namespace tickrec::protocol {
 
@@ -12,30 +11,28 @@ namespace tickrec::protocol {
 class RateLimit {
  public:
   RateLimit(const os::Loop& clock, double per_second, double burst)
-      : clock_(clock),
-        interval_(std::chrono::duration_cast<os::Duration>(
-            std::chrono::duration<double>(1 / per_second))),
-        credit_(std::chrono::duration_cast<os::Duration>(burst * interval_)) {}
+      : clock_(clock), fresh_(per_second, burst) {}
 
   // A request that is not admitted costs nothing.
   bool admit(const std::string& caller, unsigned cost = 1) {
     const os::Time now = clock_.now();
     if (now >= next_sweep_) {
-      std::erase_if(paid_until_, [&](const auto& entry) { return entry.second <= now; });
-      next_sweep_ = now + credit_;
+      std::erase_if(callers_,
+                    [&](const auto& entry) { return entry.second.ready_at() < now - kMemory; });
+      next_sweep_ = now + kMemory;
     }
-    os::Time& paid_until = paid_until_[caller];
-    const os::Time after = std::max(paid_until, now) + cost * interval_;
-    if (after - now > credit_) return false;
-    paid_until = after;
+    os::Allowance& allowance = callers_.try_emplace(caller, fresh_).first->second;
+    if (allowance.ready_at() > now) return false;
+    allowance.spend(now, cost);
     return true;
   }
 
  private:
+  static constexpr std::chrono::seconds kMemory{30};  // Longer than any burst takes to earn back.
+
   const os::Loop& clock_;
-  os::Duration interval_;
-  os::Duration credit_;
-  std::map<std::string, os::Time> paid_until_;
+  const os::Allowance fresh_;
+  std::map<std::string, os::Allowance> callers_;
   os::Time next_sweep_;
 };
 
