@@ -1,0 +1,94 @@
+"""Starting and stopping a local cluster, and the messages that wrong settings get."""
+import json
+import re
+import signal
+from pathlib import Path
+
+import pytest
+
+from harness import BIN, COULD_NOT_RUN, REFUSED, Program, clean_environment, run, wait_until
+
+
+@pytest.fixture
+def tickrec(tmp_path):
+    """Runs a command as a new user, whose cluster is stopped afterwards."""
+    def command(*arguments, code=0, **variables):
+        env = clean_environment(tmp_path, **variables)
+        return run(BIN / "tickrec", *arguments, env=env, code=code)
+    yield command
+    command("down")
+
+
+def is_running(pid):
+    stat = Path(f"/proc/{pid}/stat")
+    return stat.exists() and ") Z " not in stat.read_text()
+
+
+def test_a_detached_cluster_needs_no_settings_and_keeps_its_marks(tickrec, tmp_path):
+    members = json.loads(tickrec("up", "--detach", "--json", "--port", 22000).stdout)["members"]
+    assert sorted(m["name"].split("-")[0] for m in members) == \
+        ["gateway"] * 3 + ["recorder"] * 5 + ["worker"]
+    assert all(m["listen"].startswith("127.0.0.1:") for m in members)
+    assert "already running" in tickrec("up", "--detach", code=REFUSED).stderr
+
+    room = run(BIN / "synthetic-room", "--steps", 90, "--unpaced", "--mark", 80,
+               env=clean_environment(tmp_path))
+    [mark] = re.findall(r'"mark": ?"(\w+)"', room.stdout)
+    tickrec("down")
+    wait_until(lambda: not any(is_running(m["pid"]) for m in members), "every member ends")
+    assert "no gateway" in tickrec("marks", code=COULD_NOT_RUN).stderr
+
+    tickrec("up", "--detach", "--port", 22100)
+    assert "Identical" in tickrec("rerun", mark).stdout
+
+
+def test_ctrl_c_stops_every_member(tickrec, tmp_path):
+    up = Program(tmp_path, "up", [BIN / "tickrec", "up", "--json", "--port", 22200],
+                 clean_environment(tmp_path)).start()
+    [started] = up.wait_for(None)
+    up.signal(signal.SIGINT)
+    assert up.wait() == 0
+    assert not any(is_running(member["pid"]) for member in started["members"])
+
+
+def test_every_command_has_an_example_and_json(tickrec):
+    listing = tickrec("--help").stdout.split("Commands:")[1].split("\n\n")[0]
+    commands = re.findall(r"^  (\w+)", listing, re.MULTILINE)
+    assert "rerun" in commands
+    for command in commands:
+        text = tickrec(command, "--help").stdout
+        assert "--json" in text and re.search(r"Example:\n +\S", text), command
+
+
+@pytest.mark.parametrize("text, complaint", [
+    ('zone = "a"\nbudgit = "1GB"\n', "tickrec.toml:2: setting 'budgit' is unknown"),
+    ('budget = "lots"\n', "tickrec.toml:1: setting 'budget': 'lots' is not a size"),
+    ("mark_share = 50\n", "setting 'mark_share': '50' is not a number from 0 to 1"),
+    ('gateways = ["alpha"]\n', "'alpha' is not an address; write it as HOST:PORT"),
+    ("budget = 1GB\n", "tickrec.toml:1: this is not valid TOML"),
+])
+def test_a_wrong_setting_is_named(tickrec, tmp_path, text, complaint):
+    (tmp_path / "tickrec.toml").write_text(text)
+    done = tickrec("status", "--config", tmp_path / "tickrec.toml", code=COULD_NOT_RUN)
+    assert complaint in done.stderr
+
+
+def test_a_flag_beats_a_variable_which_beats_the_file(tickrec, tmp_path):
+    file = tmp_path / "tickrec.toml"
+    file.write_bytes(b'\xef\xbb\xbf\r\nGateways = "127.0.0.1:22301"\r\n\r\n')
+
+    def port_tried(*flags, **variables):
+        done = tickrec("status", "--config", file, *flags, code=COULD_NOT_RUN, **variables)
+        return int(re.search(r"127.0.0.1:(\d+)", done.stderr)[1])
+
+    assert port_tried() == 22301
+    assert port_tried(TICKREC_GATEWAYS="127.0.0.1:22302") == 22302
+    assert port_tried("--gateways", "127.0.0.1:22303", TICKREC_GATEWAYS="127.0.0.1:22302") == 22303
+
+
+def test_init_never_replaces_a_key_and_keeps_secrets_private(tickrec, tmp_path):
+    arguments = ["init", tmp_path / "studio", "--gateways", "127.0.0.1:22304"]
+    tickrec(*arguments)
+    for name in ["authority.key", "server.toml", "room.toml", "operator.toml"]:
+        assert (tmp_path / "studio" / name).stat().st_mode & 0o077 == 0
+    assert "already has" in tickrec(*arguments, code=REFUSED).stderr
