@@ -60,6 +60,21 @@ TEST_F(DiskFaults, AnObjectThatWasReplacedStaysReplacedAfterARestart) {
   for (const Keep& request : held) EXPECT_TRUE(has(machine, request));
 }
 
+TEST_F(DiskFaults, ARestartTellsADamagedCopyFromOneThatWasNeverWhole) {
+  const Keep damaged = held_on(machine);
+  universe.run_for(2s);
+  const Keep cut_short = held_on(machine);
+  machine.crash();
+  // Of the second, only the record reached the disk.
+  for (auto& [path, inode] : machine.storage.names) inode->cached = inode->durable;
+  for (const Keep* request : {&damaged, &cut_short}) {
+    ASSERT_EQ(machine.rot(content_of(request->hold().pieces(2))), 1);
+  }
+  machine.start();
+  EXPECT_EQ(holds_on(machine, damaged).damaged_size(), 1);
+  EXPECT_EQ(holds_on(machine, cut_short).damaged_size(), 0);
+}
+
 TEST_F(DiskFaults, RottenRecordsAreWrittenAgainFromMemory) {
   const Keep request = held_on(machine);
   const Keep released = new_keep();

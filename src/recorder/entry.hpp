@@ -22,6 +22,7 @@ enum class EntryKind : uint8_t {
   kErasure = 6,
   kTombstone = 7,
   kFact = 8,
+  kReceipt = 9,
 };
 
 constexpr uint32_t kEntryHeaderBytes = 24;

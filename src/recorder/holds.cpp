@@ -11,7 +11,9 @@ using namespace std::chrono_literals;
 
 constexpr os::Duration kReservationLife = 30s;
 
-uint64_t record_footprint(const Copy& copy) { return entry_bytes({copy.record.payload}); }
+uint64_t record_footprint(const Copy& copy) {
+  return entry_bytes({copy.record.payload}) + entry_bytes({copy.receipt.payload});
+}
 
 Bytes summarise(const format::Hold& hold) {
   format::Hold summary = hold;
@@ -35,6 +37,7 @@ Copy::Copy(const format::Hold& hold, Bytes payload, ObjectTable& objects)
       mark(hold.mark().id()),
       session(hold.session().id()),
       record(EntryKind::kHold, std::move(payload)),
+      receipt(EntryKind::kReceipt, hold.id()),
       pins(objects, Pins::Strength::kHeld),
       summary(summarise(hold)),
       reach{Step(UINT64_MAX), Step()} {
@@ -62,6 +65,7 @@ Copy& Holds::reserve(const format::Hold& hold, const Bytes& payload) {
 
 void Holds::set_state(Copy& copy, Copy::State state) {
   if (std::exchange(copy.state, state) == state) return;
+  if (!copy.receipt.placed()) write_if_possible(copy.receipt);
   reserved_.erase(copy.id);
   damaged_.erase(copy.id);
   if (state == Copy::State::kDamaged) damaged_.insert(copy.id);
@@ -88,7 +92,13 @@ void Holds::end(Copy& copy) {
 }
 
 void Holds::drop(Copy& copy) {
-  if (copy.record.placed()) erase_on_disk(copy.record.place());
+  if (copy.record.placed()) {
+    const Place place = copy.record.place();
+    Bytes payload;
+    ByteWriter(payload).fixed(place.segment->id());
+    ByteWriter(payload).fixed(place.offset);
+    write_if_possible(add_erasure(payload));
+  }
   end(copy);
 }
 
@@ -111,16 +121,20 @@ void Holds::review(Copy& copy) {
 }
 
 void Holds::adopt_erasure(const Place& place, BytesView payload) {
-  ByteReader in(payload);
-  const Erased erased{in.fixed<SegmentId>(), in.fixed<uint32_t>()};
-  erasures_.try_emplace(erased, EntryKind::kErasure, Bytes(payload)).first->second.settle(place);
+  add_erasure(payload).settle(place);
 }
 
-void Holds::adopt(const format::Hold& hold, const Place& place, Bytes payload) {
+void Holds::adopt(const format::Hold& hold, const Place& place, Bytes payload,
+                  const Place* receipt) {
   if (erasures_.contains({place.segment->id(), place.offset})) return;
   if (copies_.contains(HoldId(hold.id()))) return;
   Copy& copy = add(hold, std::move(payload));
+  if (receipt == nullptr && !copy.pins.present()) {
+    copy.expires = os::Time::min();  // A reservation that the restart cut short.
+    return;
+  }
   copy.record.settle(place);
+  if (receipt != nullptr) copy.receipt.settle(*receipt);
   set_state(copy, copy.pins.present() ? Copy::State::kComplete : Copy::State::kDamaged);
 }
 
@@ -196,15 +210,18 @@ Copy& Holds::add(const format::Hold& hold, Bytes payload) {
   return copy;
 }
 
-// An erasure that is lost costs only a spare copy after the next restart, so nothing waits for it.
-void Holds::erase_on_disk(const Place& place) {
-  Bytes payload;
-  ByteWriter(payload).fixed(place.segment->id());
-  ByteWriter(payload).fixed(place.offset);
+Record& Holds::add_erasure(BytesView payload) {
+  ByteReader in(payload);
+  const Erased erased{in.fixed<SegmentId>(), in.fixed<uint32_t>()};
+  return erasures_.try_emplace(erased, EntryKind::kErasure, Bytes(payload)).first->second;
+}
+
+// For erasures and receipts. Losing one costs a spare copy, or a damaged one, at the next restart.
+void Holds::write_if_possible(Record& record) {
   try {
-    adopt_erasure(volume_.append(Lane::kHolds, EntryKind::kErasure, {payload}, "other"), payload);
+    volume_.write(record, Lane::kHolds);
   } catch (const Error& error) {
-    log::warning("a dropped copy may return after a restart", "why", error.what());
+    log::warning("could not write a note about a copy", "why", error.what());
   }
 }
 

@@ -29,6 +29,9 @@ struct Copy {
   MarkId mark;
   SessionId session;
   Record record;
+  // The record is synced beside its objects, and a power loss may keep it without them. A receipt
+  // follows, with no wait for its sync, to tell a copy that was damaged from one never made.
+  Record receipt;
   Pins pins;
   Bytes summary;  // The hold as an inventory lists it.
   Coverage coverage;
@@ -63,7 +66,7 @@ class Holds {
 
   // For recovery: all erasures first, then the holds.
   void adopt_erasure(const Place& place, BytesView payload);
-  void adopt(const format::Hold& hold, const Place& place, Bytes payload);
+  void adopt(const format::Hold& hold, const Place& place, Bytes payload, const Place* receipt);
 
   Copy* find(const HoldId& id);
   const Copy* find(const HoldId& id) const;
@@ -86,7 +89,8 @@ class Holds {
 
   void require_same_session(const format::Hold& hold) const;
   Copy& add(const format::Hold& hold, Bytes payload);
-  void erase_on_disk(const Place& place);
+  Record& add_erasure(BytesView payload);
+  void write_if_possible(Record& record);
 
   os::Loop& loop_;
   Volume& volume_;

@@ -8,7 +8,6 @@ namespace tickrec::recorder {
 namespace {
 
 struct FoundRecord {
-  EntryKind kind;
   Place place;
   Bytes payload;
 };
@@ -18,26 +17,39 @@ struct Duplicate {
   Place place;
 };
 
-// Records need the objects and, in this order, one another.
-constexpr std::array kRecordOrder{EntryKind::kTombstone, EntryKind::kFact,  EntryKind::kErasure,
-                                  EntryKind::kSession,   EntryKind::kPiece, EntryKind::kHold};
+using Records = std::map<EntryKind, std::deque<FoundRecord>>;
 
-void adopt(Store& store, FoundRecord record) {
-  switch (record.kind) {
-    case EntryKind::kErasure:
-      return store.holds.adopt_erasure(record.place, record.payload);
-    case EntryKind::kSession:
-      return store.history.adopt_session(record.place, record.payload);
-    case EntryKind::kPiece:
-      return store.history.adopt_piece(record.place, record.payload);
-    case EntryKind::kHold: {
-      const auto hold = format::parse<format::Hold>(record.payload, "a hold");
-      if (store.ledger.ends(MarkId(hold.mark().id()), HoldId(hold.id()))) return;
-      return store.holds.adopt(hold, record.place, std::move(record.payload));
-    }
-    default:
-      return store.ledger.adopt(record.kind, record.place, record.payload);
+// Frees each record as it goes, since together they are much of the recorder's memory.
+void take_each(Records& records, EntryKind kind, const std::function<void(FoundRecord&)>& take) {
+  for (std::deque<FoundRecord>& found = records[kind]; !found.empty(); found.pop_front()) {
+    take(found.front());
   }
+}
+
+void adopt_history(History& history, Records& records) {
+  take_each(records, EntryKind::kSession,
+            [&](FoundRecord& record) { history.adopt_session(record.place, record.payload); });
+  take_each(records, EntryKind::kPiece,
+            [&](FoundRecord& record) { history.adopt_piece(record.place, record.payload); });
+}
+
+void adopt_marks(Ledger& ledger, Holds& holds, Records& records) {
+  for (const EntryKind kind : {EntryKind::kTombstone, EntryKind::kFact}) {
+    take_each(records, kind,
+              [&](FoundRecord& record) { ledger.adopt(kind, record.place, record.payload); });
+  }
+  take_each(records, EntryKind::kErasure,
+            [&](FoundRecord& record) { holds.adopt_erasure(record.place, record.payload); });
+  std::map<Bytes, Place> receipts;
+  take_each(records, EntryKind::kReceipt,
+            [&](FoundRecord& record) { receipts.emplace(record.payload, record.place); });
+  take_each(records, EntryKind::kHold, [&](FoundRecord& record) {
+    const auto hold = format::parse<format::Hold>(record.payload, "a hold");
+    if (ledger.ends(MarkId(hold.mark().id()), HoldId(hold.id()))) return;
+    const auto receipt = receipts.find(hold.id());
+    holds.adopt(hold, record.place, std::move(record.payload),
+                receipt == receipts.end() ? nullptr : &receipt->second);
+  });
 }
 
 // An object may be here twice because one of the two rotted and was replaced.
@@ -54,22 +66,19 @@ os::Task<> prefer_sound_copies(Store& store, std::vector<Duplicate> duplicates) 
 }  // namespace
 
 os::Task<> recover(Store& store) {
-  std::map<EntryKind, std::deque<FoundRecord>> records;
+  Records records;
   std::vector<Duplicate> duplicates;
   const Segment::Visitor visit = [&](const Segment::Found& found) {
     if (found.kind != EntryKind::kObject) {
-      records[found.kind].push_back({found.kind, found.place, Bytes(found.payload)});
+      records[found.kind].push_back({found.place, Bytes(found.payload)});
     } else if (!store.objects.adopt(ObjectId(found.payload), found.place, found.verified)) {
       duplicates.push_back({ObjectId(found.payload), found.place});
     }
   };
   co_await store.volume.load(visit);
 
-  for (const EntryKind kind : kRecordOrder) {
-    for (std::deque<FoundRecord>& found = records[kind]; !found.empty(); found.pop_front()) {
-      adopt(store, std::move(found.front()));
-    }
-  }
+  adopt_history(store.history, records);
+  adopt_marks(store.ledger, store.holds, records);
   store.objects.forget_unpinned();
   co_await prefer_sound_copies(store, std::move(duplicates));
 }

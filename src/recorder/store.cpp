@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 using protocol::Keep;
 
 constexpr os::Duration kChorePeriod = 1s;
-constexpr int kMostWaits = 10;  // To verify, make room and sync twice, with setbacks.
+constexpr int kMostWaits = 8;  // To verify, make room and sync, with setbacks.
 constexpr size_t kReviewsPerTurn = 1000;
 
 }  // namespace
@@ -39,6 +39,7 @@ Store::Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, doub
 os::Task<> Store::open() {
   co_await recover(*this);
   history.expire();
+  holds.expire();
   reclaimer.start();
   tasks_.spawn(look_after());
 }
@@ -105,11 +106,13 @@ Store::Progress Store::advance(const Attempt& attempt) {
   if (!admit(copy, attempt.repair)) return Keep::Reply::SHARE_FULL;
   if (!copy.pins.present()) return Keep::Reply::MISSING;
 
-  // The objects go first, so that a record on disk always stands for a copy that was once whole.
-  if (!copy.pins.sound()) return volume.sync(copy.pins.unsynced());
   if (!copy.record.placed()) volume.write(copy.record, Lane::kHolds);
+  if (!copy.sound()) {
+    std::vector<Place> unsynced = copy.pins.unsynced();
+    unsynced.push_back(copy.record.place());
+    return volume.sync(std::move(unsynced));
+  }
   copy.within_share = copy.within_share || !attempt.repair;
-  if (!copy.record.synced()) return volume.sync({copy.record.place()});
   holds.set_state(copy, Copy::State::kComplete);
   return Keep::Reply::HELD;
 }
