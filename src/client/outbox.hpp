@@ -15,7 +15,8 @@ namespace tickrec::client {
 class Outbox {
  public:
   static constexpr size_t kMaxWaitingScreenshots = 8;
-  static constexpr size_t kMaxSentScreenshots = 8;
+  static constexpr size_t kMaxSentScreenshots = 8;  // Sent, and not yet settled.
+  static constexpr size_t kMaxSentBatches = 32;
   static constexpr size_t kMaxScreenshotBytes = 16 << 20;
   static constexpr size_t kMaxWaitingBatches = 1200;  // Twenty minutes' worth.
 
@@ -24,11 +25,11 @@ class Outbox {
 
   void add_frames(std::span<const format::Frame> frames);
   void add_screenshot(Step step, BytesView image, bool for_mark);
-  void drop_waiting_screenshots();
+  void drop_unsent_screenshots();
 
-  // The most important upload that is waiting, which now counts as sent. Null if there is none, or
-  // too many are unsettled. It is valid until the next call.
-  const Upload* send_next();
+  // The most important thing to send, which now counts as sent. Nothing, if the rest must wait for
+  // receipts.
+  std::optional<Upload> send_next();
   void settle(const Receipt& receipt);
   // What was sent and not settled will be sent again, since it may not have arrived.
   void connection_lost();
@@ -40,18 +41,25 @@ class Outbox {
  private:
   enum class Stage : uint8_t {
     kWaiting,
+    kAnnounced,  // These two are a screenshot's.
+    kSendingImage,
     kSent,
-    kToResend,  // The intake may have it, so only the intake may drop it.
   };
   struct Entry {
     Upload upload;
-    Stage stage = Stage::kWaiting;
-    uint64_t items = 0;  // How many frames or screenshots it holds.
+    uint64_t items = 0;             // How many frames or screenshots it holds.
+    Stage stage = Stage::kWaiting;  // On this connection.
+    uint16_t parts_sent = 0;
+    bool maybe_known = false;      // Something with its number has left, on any connection.
+    bool maybe_delivered = false;  // All of it has, so only the intake may drop it.
   };
   using Place = std::list<Entry>::iterator;
 
   Place add(Upload::Kind kind, StepRange steps, Bytes body, uint64_t items);
-  Place oldest_waiting(Upload::Kind kind);
+  Place next_image();
+  static Upload next_part(Entry& screenshot);
+  size_t count(Upload::Kind kind, Stage stage) const;
+  Place oldest_droppable(Upload::Kind kind);
   bool too_many_screenshots() const;
   void drop(Place entry, std::string_view cause);
   void tally(const Entry& entry, std::string_view drop_cause);

@@ -12,7 +12,7 @@ using testing::ElementsAre;
 
 std::vector<Upload> send_all(Outbox& outbox) {
   std::vector<Upload> sent;
-  while (const Upload* upload = outbox.send_next()) sent.push_back(*upload);
+  while (const auto upload = outbox.send_next()) sent.push_back(*upload);
   return sent;
 }
 
@@ -26,13 +26,37 @@ void add_frame(Outbox& outbox, uint64_t step) {
   outbox.add_frames(std::vector<format::Frame>{{.number = step, .shown = Step(step)}});
 }
 
-TEST(Outbox, FramesGoFirstAndThenTheScreenshotOfAnF8) {
+TEST(Outbox, SmallThingsGoFirstAndThenTheImageOfAnF8) {
   Outbox outbox(1);
   outbox.add_screenshot(Step(1), "routine", false);
   outbox.add_screenshot(Step(2), "pressed", true);
   add_frame(outbox, 3);
+  const std::vector<Upload> sent = send_all(outbox);
+  ASSERT_THAT(kinds(sent), ElementsAre(Kind::kScreenshot, Kind::kMarkScreenshot, Kind::kFrames,
+                                       Kind::kImagePart, Kind::kImagePart));
+  EXPECT_EQ(sent[3].body, "pressed");
+}
+
+TEST(Outbox, FramesPassAnImageThatIsUnderWay) {
+  Outbox outbox(1);
+  outbox.add_screenshot(Step(1), Bytes(2 * kMaxBodyBytes, 'x'), false);
+  outbox.send_next();
+  ASSERT_EQ(outbox.send_next()->header.kind, Kind::kImagePart);
+  add_frame(outbox, 2);
   EXPECT_THAT(kinds(send_all(outbox)),
-              ElementsAre(Kind::kFrames, Kind::kMarkScreenshot, Kind::kScreenshot));
+              ElementsAre(Kind::kFrames, Kind::kImagePart, Kind::kImagePart));
+}
+
+TEST(Outbox, TheNoticeOfAnAnnouncedScreenshotHasItsNumber) {
+  Outbox outbox(40);
+  outbox.add_screenshot(Step(1), "announced", false);
+  outbox.send_next();
+  outbox.add_screenshot(Step(2), "not announced", false);
+  outbox.drop_unsent_screenshots();
+  const std::vector<Upload> sent = send_all(outbox);
+  ASSERT_THAT(kinds(sent), ElementsAre(Kind::kScreenshotsDropped, Kind::kScreenshotsDropped));
+  EXPECT_EQ(sent[0].header.number, 40);
+  EXPECT_EQ(sent[0].header.count, 1);
 }
 
 TEST(Outbox, ASlowLinkDropsTheOldestRoutineScreenshotsAndSaysWhich) {
@@ -43,7 +67,7 @@ TEST(Outbox, ASlowLinkDropsTheOldestRoutineScreenshotsAndSaysWhich) {
     if (step % 10 == 0) add_frame(outbox, step);
   }
   const std::vector<Upload> sent = send_all(outbox);
-  const Upload& notice = sent.front();
+  const Upload& notice = sent.at(1);
   EXPECT_EQ(notice.header.kind, Kind::kScreenshotsDropped);
   EXPECT_EQ(notice.header.count, 93);
   EXPECT_EQ(notice.header.steps, (StepRange{Step(1), Step(93)}));
@@ -64,7 +88,7 @@ TEST(Outbox, WhatMayHaveArrivedIsSentAgainAndNeverDroppedHere) {
   outbox.add_screenshot(Step(1), "first", false);
   const uint64_t number = send_all(outbox).at(0).header.number;
   outbox.connection_lost();
-  outbox.drop_waiting_screenshots();
+  outbox.drop_unsent_screenshots();
   EXPECT_EQ(send_all(outbox).at(0).header.number, number);
 
   outbox.settle({number, "buffer_full"});
@@ -78,8 +102,9 @@ TEST(Outbox, FramesAreDroppedOnlyAfterTwentyMinutes) {
   for (uint64_t step = 0; step < Outbox::kMaxWaitingBatches + 5; ++step) add_frame(outbox, step);
   EXPECT_EQ(outbox.status().frames.dropped, 5);
   const std::vector<Upload> sent = send_all(outbox);
-  EXPECT_EQ(sent.size(), kMaxUnsettled);
-  EXPECT_EQ(sent.front().header.steps.first, Step(5));
+  EXPECT_EQ(sent.size(), 1 + Outbox::kMaxSentBatches);
+  EXPECT_EQ(sent.front().header.steps, (StepRange{Step(0), Step(4)}));
+  EXPECT_EQ(sent.at(1).header.steps.first, Step(5));
 }
 
 TEST(Outbox, AScreenshotPastTheLimitIsACountedDrop) {

@@ -71,7 +71,7 @@ bool Recording::finish(std::chrono::milliseconds wait) {
   const Clock::time_point deadline = Clock::now() + wait;
   close_batch();
   poll_until(deadline - wait / 4);  // The rest of the time is for saying what was dropped.
-  outbox_.drop_waiting_screenshots();
+  outbox_.drop_unsent_screenshots();
   poll_until(deadline);
   return outbox_.empty();
 }
@@ -99,8 +99,8 @@ void Recording::exchange() {
   const size_t backlog_bytes = std::exchange(backlog_bytes_, stream_->flush());
   if (backlog_bytes_ < backlog_bytes) heard_at_ = now;
   while (backlog_bytes_ == 0 && stream_->established()) {
-    const Upload* upload = outbox_.send_next();
-    if (upload == nullptr) break;
+    const std::optional<Upload> upload = outbox_.send_next();
+    if (!upload) break;
     stream_->send(encode(*upload));
     backlog_bytes_ = stream_->flush();
   }

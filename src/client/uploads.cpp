@@ -1,7 +1,6 @@
 #include "client/uploads.hpp"
 
 #include "base/limits.hpp"
-#include "format/frames.hpp"
 
 namespace tickrec::client {
 namespace {
@@ -26,23 +25,16 @@ Bytes encode(const Receipt& receipt) {
   return bytes;
 }
 
-std::optional<Upload::Header> peek_header(BytesView stream) {
+std::optional<Upload> take_upload(Bytes& stream) {
   if (stream.size() < sizeof(Upload::Header)) return std::nullopt;
   const auto header = ByteReader(stream).fixed<Upload::Header>();
   if (header.version != Upload::Header().version || header.kind < Upload::Kind::kFrames ||
       header.kind > Upload::Kind::kScreenshotsDropped || header.steps.first > header.steps.last)
     fail(Cause::kInvalid, "an upload is malformed, or from another version of the client SDK");
-  limits::check_bytes("an upload", header.body_bytes,
-                      header.is_screenshot() ? limits::kScreenshotBytes : format::kMaxBatchBytes);
-  return header;
-}
-
-std::optional<Upload> take_upload(Bytes& stream) {
-  const auto header = peek_header(stream);
-  if (!header || stream.size() < sizeof *header + header->body_bytes) return std::nullopt;
-  Upload upload{*header, stream.substr(sizeof *header, header->body_bytes)};
-  stream = stream.substr(sizeof *header + header->body_bytes);
-  stream.shrink_to_fit();
+  limits::check_bytes("an upload", header.body_bytes, kMaxBodyBytes);
+  if (stream.size() < sizeof header + header.body_bytes) return std::nullopt;
+  Upload upload{header, stream.substr(sizeof header, header.body_bytes)};
+  stream.erase(0, sizeof header + header.body_bytes);
   return upload;
 }
 

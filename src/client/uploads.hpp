@@ -9,8 +9,8 @@
 // What a client and its room's intake say to each other. See docs/formats/frames.md.
 namespace tickrec::client {
 
-// A client has no more than this many uploads sent and not yet settled.
-constexpr size_t kMaxUnsettled = 32;
+// An image travels in parts of this size, so that frames and notices never wait long behind one.
+constexpr size_t kMaxBodyBytes = 16 << 10;
 
 // Why a client dropped something itself.
 constexpr std::string_view kClientLink = "client_link";  // It could not upload fast enough.
@@ -19,17 +19,20 @@ constexpr std::string_view kTooLarge = "too_large";
 struct Upload {
   enum class Kind : uint8_t {
     kFrames = 1,
+    // These two announce a screenshot as soon as it is taken. If its image never follows, the
+    // intake can then count it as dropped, even if the client has crashed.
     kScreenshot = 2,
     kMarkScreenshot = 3,
-    kFramesDropped = 4,  // These two have the cause as their body.
-    kScreenshotsDropped = 5,
+    kImagePart = 4,  // With its screenshot's number. The last part is the one that is not full.
+    // These two have the cause as their body. That of an announced screenshot has its number.
+    kFramesDropped = 5,
+    kScreenshotsDropped = 6,
   };
-  // It has a fixed size, so that the intake can judge an upload before reading the body.
   struct Header {
     uint64_t number = 0;  // An upload that is sent again has the same.
     StepRange steps;
     uint32_t body_bytes = 0;
-    uint16_t count = 1;  // How many batches or screenshots were dropped.
+    uint16_t count = 1;  // How many were dropped; or which part this is, from 1.
     Kind kind{};
     uint8_t version = 1;
 
@@ -52,9 +55,8 @@ struct Receipt {
 Bytes encode(const Upload& upload);
 Bytes encode(const Receipt& receipt);
 
-// The header at the front of `stream`, once it has arrived. Throws kInvalid for one past a limit.
-std::optional<Upload::Header> peek_header(BytesView stream);
-// These remove one message from the front of `stream`, once all of it has arrived.
+// These remove one message from the front of `stream`, once all of it has arrived. An upload with a
+// malformed header throws kInvalid.
 std::optional<Upload> take_upload(Bytes& stream);
 std::optional<Receipt> take_receipt(Bytes& stream);
 

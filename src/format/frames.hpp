@@ -11,7 +11,6 @@
 // re-run makes the messages again. See docs/formats/frames.md.
 namespace tickrec::format {
 
-constexpr size_t kMaxBatchBytes = 16 << 10;
 constexpr uint64_t kMaxBatchSteps = 300;  // From the first step that a batch shows to the last.
 
 // Tells two inputs or messages apart, 65,535 times in 65,536.

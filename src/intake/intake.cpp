@@ -9,9 +9,11 @@ using client::Upload;
 using format::Piece;
 using Importance = uplink::ClientSink::Importance;
 
-constexpr size_t kRememberedReceipts = 4 * client::kMaxUnsettled;
+constexpr size_t kMaxUnsettled = 128;  // Of one client; twice what the SDK ever has.
+constexpr size_t kRememberedReceipts = 2 * kMaxUnsettled;
 constexpr auto kForgetClientAfter = std::chrono::minutes(15);
 constexpr size_t kMaxBatchesInPiece = 256;
+constexpr std::string_view kClientQuota = "client_quota";
 
 Piece::Kind piece_kind(const Upload::Header& header) {
   const bool frames =
@@ -22,39 +24,52 @@ Piece::Kind piece_kind(const Upload::Header& header) {
 }  // namespace
 
 void Intake::take(uint32_t client, Upload upload) {
-  const Upload::Header header = upload.header;
-  if (!admit(client, header)) return;
+  Client& state = hear_from(client);
+  const Header header = upload.header;
+  if (header.kind == Upload::Kind::kImagePart) return take_image_part(client, upload);
+  if (is_repeat(client, header.number)) return;
   if (!plausible(upload)) return drop(client, header, "invalid");
   if (header.kind == Upload::Kind::kFramesDropped ||
       header.kind == Upload::Kind::kScreenshotsDropped) {
     sink_.count_drop(piece_kind(header), client, header.steps, header.count, upload.body);
     return settle(client, header.number, {});
   }
-  if (over_quota(client, header)) return drop(client, header, "client_quota");
-  if (header.is_screenshot()) return take_screenshot(client, std::move(upload));
-  take_frames(client, std::move(upload));
+  if (state.announced.size() + state.offered_bytes.size() >= kMaxUnsettled)
+    return drop(client, header, kClientQuota);
+  if (header.kind == Upload::Kind::kFrames) return take_frames(client, std::move(upload));
+  state.announced.emplace(header.number, header);
 }
 
-void Intake::take_cut_short(uint32_t client, const Upload::Header& header) {
-  if (header.is_screenshot() && admit(client, header)) drop(client, header, "disconnected");
+void Intake::connection_ended(uint32_t client) {
+  hear_from(client).give_up =
+      loop_.after(kReconnectTime, [this, client] { drop_announced(client); });
 }
 
-// Returns whether the upload is new. If it was settled before, the client is told again.
-bool Intake::admit(uint32_t client, const Upload::Header& header) {
+void Intake::close() {
+  for (const auto& [client, state] : clients_) drop_announced(client);
+  merge_frames();
+}
+
+Intake::Client& Intake::hear_from(uint32_t client) {
   if (!clients_.contains(client)) {
     std::erase_if(clients_, [&](const auto& entry) {
-      return entry.second.unsettled_bytes.empty() &&
-             loop_.now() > entry.second.heard_at + kForgetClientAfter;
+      const Client& state = entry.second;
+      return state.announced.empty() && state.offered_bytes.empty() &&
+             loop_.now() > state.heard_at + kForgetClientAfter;
     });
   }
   Client& state = clients_[client];
   state.heard_at = loop_.now();
-  const auto receipt = std::ranges::find(state.receipts, header.number, &client::Receipt::number);
-  if (receipt != state.receipts.end()) {
-    notify_(client, *receipt);
-    return false;
-  }
-  return state.unsettled_bytes.emplace(header.number, header.body_bytes).second;
+  state.give_up = {};
+  return state;
+}
+
+// If it was settled before, the client is told again.
+bool Intake::is_repeat(uint32_t client, uint64_t number) {
+  const Client& state = clients_.at(client);
+  const auto receipt = std::ranges::find(state.receipts, number, &client::Receipt::number);
+  if (receipt != state.receipts.end()) notify_(client, *receipt);
+  return receipt != state.receipts.end() || state.offered_bytes.contains(number);
 }
 
 // A client is believed about what it saw, but not about steps that have yet to happen.
@@ -72,42 +87,61 @@ bool Intake::plausible(const Upload& upload) const {
   }
 }
 
-// Screenshots give way first: only their bytes are limited, and an F8's own may go further.
-bool Intake::over_quota(uint32_t client, const Upload::Header& header) const {
-  const auto& unsettled = clients_.at(client).unsettled_bytes;
-  if (unsettled.size() > 2 * client::kMaxUnsettled) return true;
-  uint64_t earlier_bytes = 0;
-  for (const auto& [number, bytes] : unsettled)
-    earlier_bytes += number != header.number ? bytes : 0;
-  if (header.kind == Upload::Kind::kMarkScreenshot)
-    return earlier_bytes > kUnsettledBytesPerClient + limits::kScreenshotBytes;
-  return header.is_screenshot() && earlier_bytes > kUnsettledBytesPerClient;
+void Intake::take_image_part(uint32_t client, const Upload& part) {
+  Client& state = clients_.at(client);
+  const auto announced = state.announced.find(part.header.number);
+  if (announced == state.announced.end()) return;
+  const Header header = announced->second;
+  if (part.header.count == 1) {
+    state.image_number = header.number;
+    state.image.clear();
+  }
+  const bool in_turn = state.image_number == header.number &&
+                       state.image.size() == (part.header.count - 1) * client::kMaxBodyBytes;
+  if (!in_turn || state.image.size() + part.body.size() > limits::kScreenshotBytes)
+    return drop(client, header, "invalid");
+  state.image += part.body;
+  if (part.body.size() == client::kMaxBodyBytes) return;
+  state.announced.erase(announced);
+  offer_screenshot(client, header, std::exchange(state.image, {}));
 }
 
-void Intake::take_screenshot(uint32_t client, Upload upload) {
-  const Upload::Header& header = upload.header;
-  const bool for_mark = header.kind == Upload::Kind::kMarkScreenshot;
+void Intake::offer_screenshot(uint32_t client, const Header& header, Bytes image) {
+  Client& state = clients_.at(client);
   // A client that calls every screenshot an F8's gains nothing by it.
-  os::Allowance& allowance = clients_.at(client).mark_screenshots;
-  const bool important = for_mark && allowance.ready_at() <= loop_.now();
-  if (important) allowance.spend(loop_.now(), 1);
+  const bool for_mark = header.kind == Upload::Kind::kMarkScreenshot;
+  const bool important = for_mark && state.mark_screenshots.ready_at() <= loop_.now();
+  if (important) state.mark_screenshots.spend(loop_.now(), 1);
+
+  uint64_t waiting_bytes = 0;
+  for (const auto& [number, bytes] : state.offered_bytes) waiting_bytes += bytes;
+  if (waiting_bytes > kUnsettledBytesPerClient + (important ? limits::kScreenshotBytes : 0))
+    return drop(client, header, kClientQuota);
+  state.offered_bytes[header.number] = image.size();
 
   format::Object label(format::encode_label({client, header.number, header.steps.first, for_mark}));
   format::Packed packed = format::pack(Piece::SCREENSHOT, header.steps,
-                                       {std::move(label), format::Object(std::move(upload.body))});
+                                       {std::move(label), format::Object(std::move(image))});
   packed.piece.set_client(client);
   sink_.offer(std::move(packed), important ? Importance::kWithPress : Importance::kRoutine,
               std::bind_front(&Intake::settle, this, client, header.number));
 }
 
+void Intake::drop_announced(uint32_t client) {
+  Client& state = clients_.at(client);
+  while (!state.announced.empty()) drop(client, state.announced.begin()->second, "disconnected");
+  Bytes().swap(state.image);
+}
+
 void Intake::take_frames(uint32_t client, Upload upload) {
-  if (batches_.empty()) merge_timer_ = loop_.after(kMergeTime, [this] { flush(); });
+  clients_.at(client).offered_bytes[upload.header.number] = upload.body.size();
+  if (batches_.empty()) merge_timer_ = loop_.after(kMergeTime, [this] { merge_frames(); });
   batches_.push_back({upload.header.number, upload.header.steps, {client, std::move(upload.body)}});
 }
 
 // A piece for each client would make a mark's hold 64 times longer. But a piece covers few steps,
 // so that a latecomer's old frames do not pull everyone's into every mark.
-void Intake::flush() {
+void Intake::merge_frames() {
   std::vector<Batch> batches = std::exchange(batches_, {});
   std::ranges::stable_sort(batches, {}, [](const Batch& batch) { return batch.steps.first; });
   for (auto first = batches.begin(), end = first; first != batches.end(); first = end) {
@@ -133,7 +167,7 @@ void Intake::offer_frames(std::span<Batch> batches) {
               });
 }
 
-void Intake::drop(uint32_t client, const Upload::Header& header, std::string_view cause) {
+void Intake::drop(uint32_t client, Header header, std::string_view cause) {
   const Step newest = newest_step_();
   const StepRange steps{std::min(header.steps.first, newest), std::min(header.steps.last, newest)};
   sink_.count_drop(piece_kind(header), client, steps, 1, cause);
@@ -142,7 +176,8 @@ void Intake::drop(uint32_t client, const Upload::Header& header, std::string_vie
 
 void Intake::settle(uint32_t client, uint64_t number, std::string_view drop_cause) {
   Client& state = clients_.at(client);
-  state.unsettled_bytes.erase(number);
+  state.announced.erase(number);
+  state.offered_bytes.erase(number);
   if (state.receipts.size() == kRememberedReceipts) state.receipts.pop_front();
   notify_(client, state.receipts.emplace_back(client::Receipt{number, std::string(drop_cause)}));
 }

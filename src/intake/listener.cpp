@@ -14,9 +14,11 @@ using namespace std::chrono_literals;
 
 constexpr size_t kMaxConnections = 512;
 constexpr auto kHandshakeTime = 10s;
+// Small, so that a backlog stays at the client, which can reorder and drop it.
+constexpr int kReceiveBufferBytes = 96 << 10;
 constexpr size_t kMaxUnsentReceiptBytes = 64 << 10;
 // What handling an upload or a read costs of an allowance, however small it is.
-constexpr double kUploadOverheadBytes = 8e3;
+constexpr double kUploadOverheadBytes = 2e3;
 constexpr double kReadOverheadBytes = 500;
 
 Fd listen_at(const os::HostAndPort& where) {
@@ -25,6 +27,7 @@ Fd listen_at(const os::HostAndPort& where) {
   Fd socket = address.open_socket();
   const int on = 1;
   ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &kReceiveBufferBytes, sizeof(int));
   if (::bind(socket.get(), address.get(), address.size) != 0 ||
       ::listen(socket.get(), kMaxConnections) != 0)
     fail_errno("listen for clients' uploads at " + text);
@@ -70,7 +73,7 @@ os::Task<> Listener::drain(os::Duration patience) {
   while (!connections_.empty() && real_.loop().now() < deadline)
     co_await closed_.wait_until(deadline);
   scope_.cancel();
-  intake_.flush();
+  intake_.close();
 }
 
 void Listener::Connection::hang_up() {
@@ -108,10 +111,8 @@ os::Task<> Listener::serve(Place connection) {
   if (!ended && ended.error().cause() == Cause::kInvalid) {
     log::warning("a client was cut off", "client", connection->stream.client(), "error",
                  ended.error().what());
-  } else if (const auto header = client::peek_header(connection->unread)) {
-    connection->hung_up = true;
-    intake_.take_cut_short(connection->stream.client(), *header);
   }
+  if (connection->welcomed) intake_.connection_ended(connection->stream.client());
   connections_.erase(connection);
   closed_.notify();
 }
@@ -119,13 +120,13 @@ os::Task<> Listener::serve(Place connection) {
 os::Task<> Listener::read(Connection& connection) {
   os::Loop& loop = real_.loop();
   client::SecureStream& stream = connection.stream;
-  os::Allowance stranger(kClientBytesPerSecond / 16, kUploadOverheadBytes);
+  os::Allowance stranger(kClientBytesPerSecond / 16, 4 * kUploadOverheadBytes);
   for (;;) {
     co_await real_.readable(stream.fd());
     if (connection.hung_up) co_return;
-    const bool was_established = stream.established();
+
     double cost = kReadOverheadBytes + static_cast<double>(stream.receive(connection.unread));
-    if (stream.established() && !was_established) welcome(connection);
+    if (stream.established() && !connection.welcomed) welcome(connection);
     for (; auto upload = client::take_upload(connection.unread); cost += kUploadOverheadBytes)
       intake_.take(stream.client(), std::move(*upload));
     stream.flush();
@@ -147,6 +148,7 @@ os::Task<> Listener::read(Connection& connection) {
 
 // A client has one connection and one allowance, however often it connects.
 void Listener::welcome(Connection& connection) {
+  connection.welcomed = true;
   connection.handshake_deadline = {};
   for (Connection& other : connections_) {
     if (&other != &connection && other.stream.established() &&

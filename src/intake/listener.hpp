@@ -38,6 +38,7 @@ class Listener {
     client::SecureStream stream;
     Bytes unread;
     os::Timer handshake_deadline;
+    bool welcomed = false;
     bool hung_up = false;
   };
   using Place = std::list<Connection>::iterator;

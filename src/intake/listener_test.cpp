@@ -6,6 +6,8 @@
 
 #include <tickrec/client.hpp>
 
+#include "client/outbox.hpp"
+
 namespace tickrec::intake {
 namespace {
 
@@ -101,8 +103,8 @@ class IntakeTest : public testing::Test {
   } catch (const Error&) {
     return false;
   }
-  std::string raw_receipt(const Upload& upload) {
-    raw_->send(encode(upload));
+  std::string raw_receipt(BytesView uploads) {
+    raw_->send(uploads);
     std::optional<client::Receipt> receipt;
     run_until([&] { return !pump_raw() || (receipt = client::take_receipt(raw_unread_)); });
     return receipt ? receipt->drop_cause : "hung up";
@@ -117,9 +119,13 @@ class IntakeTest : public testing::Test {
   Bytes raw_unread_;
 };
 
-Upload screenshot(uint64_t number, Step step, Bytes image) {
-  return {{.number = number, .steps = {step, step}, .kind = Upload::Kind::kScreenshot},
-          std::move(image)};
+// Its announcement and all its parts.
+Bytes screenshot(uint64_t number, Step step, BytesView image) {
+  client::Outbox outbox(number);
+  outbox.add_screenshot(step, image, false);
+  Bytes uploads;
+  while (const auto upload = outbox.send_next()) uploads += encode(*upload);
+  return uploads;
 }
 
 TEST_F(IntakeTest, AScreenshotArrivesWithItsClientAndStep) {
@@ -204,7 +210,7 @@ TEST_F(IntakeTest, AFloodLosesOnlyItsOwnScreenshotsAndEveryOneIsCounted) {
 
 TEST_F(IntakeTest, OneClientCannotFillTheUplinksBuffer) {
   sink_.stores_at_once = false;
-  connect_raw(ticket(1)).send(encode(screenshot(1, Step(1), Bytes(1'100'000, 'x'))));
+  connect_raw(ticket(1)).send(screenshot(1, Step(1), Bytes(1'100'000, 'x')));
   EXPECT_EQ(raw_receipt(screenshot(2, Step(2), "one too many")), "client_quota");
   EXPECT_EQ(sink_.offers.size(), 1);
 }
@@ -219,20 +225,32 @@ TEST_F(IntakeTest, AnUploadSentTwiceCountsOnce) {
   EXPECT_EQ((sink_.drops[{1, "invalid"}]), 1);
 }
 
-TEST_F(IntakeTest, AScreenshotCutShortIsCounted) {
-  connect_raw(ticket(1)).send(encode(screenshot(1, Step(1), Bytes(1000, 'x'))).substr(0, 500));
-  raw_->flush();
+TEST_F(IntakeTest, AScreenshotCutShortIsSentAgainOrCounted) {
+  const Bytes first = screenshot(1, Step(1), Bytes(40'000, 'x'));
+  const Bytes second = screenshot(2, Step(2), Bytes(40'000, 'y'));
+  const Bytes marker = screenshot(3, kNewestStep + 1, "");
+  for (const Bytes& uploads : {first, second}) {
+    connect_raw(ticket(1)).send(
+        uploads.substr(0, 2 * sizeof(Upload::Header) + client::kMaxBodyBytes));
+    ASSERT_EQ(raw_receipt(marker), "invalid");
+  }
+  connect_raw(ticket(1));
+  EXPECT_EQ(raw_receipt(first), "");
   raw_.reset();
-  run_until([&] { return sink_.drops[{1, "disconnected"}] == 1; });
-  EXPECT_TRUE(sink_.offers.empty());
+  real_.run(listener_->drain(60s));
+
+  ASSERT_EQ(sink_.offers.size(), 1);
+  EXPECT_EQ(sink_.offers[0].packed.objects.at(1).content(), Bytes(40'000, 'x'));
+  EXPECT_EQ((sink_.drops[{1, "disconnected"}]), 1);
 }
 
 TEST_F(IntakeTest, MalformedFramesAreDroppedAndAnOversizedUploadEndsTheConnection) {
   connect_raw(ticket(1));
-  EXPECT_EQ(raw_receipt({{.number = 1, .kind = Upload::Kind::kFrames}, "nonsense"}), "invalid");
-  EXPECT_EQ(raw_receipt({{.number = 2, .kind = Upload::Kind::kFrames},
-                         Bytes(format::kMaxBatchBytes + 1, 'x')}),
-            "hung up");
+  const auto frames = [](uint64_t number, Bytes body) {
+    return encode(Upload{{.number = number, .kind = Upload::Kind::kFrames}, std::move(body)});
+  };
+  EXPECT_EQ(raw_receipt(frames(1, "nonsense")), "invalid");
+  EXPECT_EQ(raw_receipt(frames(2, Bytes(client::kMaxBodyBytes + 1, 'x'))), "hung up");
 }
 
 TEST_F(IntakeTest, AnotherClientsKeyOrAnUnknownIdIsTurnedAway) {

@@ -15,17 +15,17 @@ WHITE = 5
 
 def step_on_dashboard(png):
     """Reads the step number off the picture itself."""
-    chunks, rest = Counter(), png[8:]
+    chunks, rest = {}, png[8:]
     while rest:
         size, name = struct.unpack(">I4s", rest[:8])
         chunks[name], rest = chunks.get(name, b"") + rest[8:8 + size], rest[12 + size:]
     width, height, bits = struct.unpack(">IIB", chunks[b"IHDR"][:9])
-    assert bits == 8
-    rows = zlib.decompress(chunks[b"IDAT"])
+    assert bits == 4
+    rows = zlib.decompress(chunks[b"IDAT"])  # Each starts with a filter byte, always "none".
 
     def digit(left):
-        dots = [rows[(height - 16 + dot // 3 * 2) * (width + 1) + 1 + left + dot % 3 * 2] == WHITE
-                for dot in range(15)]
+        dots = [rows[(height - 16 + dot // 3 * 2) * (width // 2 + 1) + 1 + left // 2 + dot % 3]
+                >> 4 == WHITE for dot in range(15)]
         return str(GLYPHS.index(sum(on << (14 - dot) for dot, on in enumerate(dots))))
     return int("".join(digit(width - 70 + 8 * place) for place in range(7)))
 
@@ -98,13 +98,13 @@ def test_views_and_screenshots_match_under_delay_loss_and_wrong_clocks(cluster, 
     saved = list(tmp_path.glob("client-*.png"))
     assert len(saved) >= 4
     for path in saved:
-        assert step_on_dashboard(Path(path).read_bytes()) == int(path.stem.split("-")[-1])
+        assert step_on_dashboard(path.read_bytes()) == int(path.stem.split("-")[-1])
 
 
 def test_a_flood_of_uploads_harms_neither_the_log_nor_another_clients_f8(cluster, tmp_path):
     room = start_room(cluster, "--first-storm-s", 8)
     flood = start_bots(cluster, room, "--players", 4, "--screenshot-clients", 4,
-                       "--screenshot-kb", 1500, "--complain", "none")
+                       "--screenshot-kb", 4000, "--complain", "none")
     testers = start_bots(cluster, room, "--players", 24)
     answer = testers.wait_for("answered")[0]
     assert (answer["first_step"], answer["shortened"]) == (max(0, answer["step"] - 900), None)
