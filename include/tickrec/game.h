@@ -64,7 +64,7 @@ typedef struct tickrec_game {
   void* (*load)(const void* saved, size_t size);
 } tickrec_game;
 
-extern const tickrec_game tickrec_game_definition;
+__attribute__((visibility("default"))) extern const tickrec_game tickrec_game_definition;
 
 /* ---- What a game can call ---- */
 

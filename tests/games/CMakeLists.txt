@@ -12,3 +12,14 @@ foreach(variant original unoptimised blip temporaries new_global tuned_global tu
   tickrec_add_variant(zoo ${variant} ASSETS zoo_assets)
 endforeach()
 target_compile_options(zoo_unoptimised PRIVATE -O0)
+
+foreach(variant healthy wall_clock unseeded_random outside_cache address_order stored_file
+    second_thread cycle_counter drawing_writes kept_action)
+  tickrec_add_variant(patient ${variant})
+endforeach()
+
+foreach(variant original new_field forgetful)
+  tickrec_add_variant(saver ${variant} OWN_MEMORY)
+endforeach()
+
+add_subdirectory(${tickrec_SOURCE_DIR}/examples examples)

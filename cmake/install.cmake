@@ -1,0 +1,30 @@
+# Installs the program, the SDK and the package that find_package(tickrec) reads. A project that uses
+# FetchContent or add_subdirectory gets targets of the same names.
+
+add_executable(tickrec::tickrec ALIAS tickrec)
+foreach(sdk room client)
+  add_library(tickrec::${sdk} ALIAS tickrec_${sdk})
+  target_compile_features(tickrec_${sdk} PUBLIC cxx_std_20)
+endforeach()
+
+# Each archive needs only those after it.
+set(room_archives tickrec_room tickrec_game tickrec_elf tickrec_link_room tickrec_world tickrec_base)
+set(client_archives tickrec_client tickrec_format tickrec_os tickrec_link_room tickrec_world
+  tickrec_base)
+set(archives ${room_archives} ${client_archives})
+list(REMOVE_DUPLICATES archives)
+
+set(package_folder lib/cmake/tickrec)
+install(TARGETS ${archives} DESTINATION lib)
+install(TARGETS tickrec tickrec-ingame EXPORT tickrec RUNTIME DESTINATION bin ARCHIVE DESTINATION lib)
+install(DIRECTORY include/tickrec DESTINATION include)
+install(EXPORT tickrec NAMESPACE tickrec:: FILE tickrec-targets.cmake DESTINATION ${package_folder})
+
+include(CMakePackageConfigHelpers)
+configure_package_config_file(cmake/tickrec-config.cmake.in tickrec-config.cmake
+  INSTALL_DESTINATION ${package_folder})
+write_basic_package_version_file(tickrec-config-version.cmake COMPATIBILITY SameMinorVersion)
+install(FILES ${PROJECT_BINARY_DIR}/tickrec-config.cmake
+  ${PROJECT_BINARY_DIR}/tickrec-config-version.cmake
+  cmake/tickrec_add_game.cmake cmake/stamp_revision.cmake cmake/game_exports.ld
+  cmake/game_sections.ld DESTINATION ${package_folder})

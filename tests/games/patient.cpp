@@ -1,0 +1,85 @@
+// A game for `tickrec doctor` to examine. Each macro that CMakeLists.txt defines plants one fault.
+#include <x86intrin.h>
+
+#include <chrono>
+#include <cmath>
+#include <cstdio>
+#include <random>
+#include <thread>
+
+#include "tickrec/game.hpp"
+
+namespace patient {
+
+TICKREC_OUTSIDE uint64_t route_cache = 0;
+TICKREC_OUTSIDE std::string* last_log_line = nullptr;
+
+struct World {
+  static uint64_t heap_bytes(std::string_view) { return 1 << 20; }
+  World(uint64_t, std::string_view) {}
+
+  void step(uint64_t number, tickrec::Actions actions) {
+    angle = std::sin(angle + static_cast<double>(actions.size())) + std::exp(-angle);
+    log(number);
+    misbehave(number, actions);
+  }
+
+  // What a healthy game may do.
+  static void log(uint64_t number) {
+    const tickrec::OutsideWorld outside;
+    delete last_log_line;
+    last_log_line = new std::string("this game has reached step " + std::to_string(number));
+  }
+
+  [[gnu::noinline]] void misbehave([[maybe_unused]] uint64_t number,
+                                   [[maybe_unused]] tickrec::Actions actions) {
+#if defined(WALL_CLOCK)
+    spawn_time = std::chrono::system_clock::now().time_since_epoch().count();
+#elif defined(CYCLE_COUNTER)
+    spawn_time = __rdtsc();
+#elif defined(UNSEEDED_RANDOM)
+    loot = std::random_device()();
+#elif defined(OUTSIDE_CACHE)
+    if (route_cache == 0) route_cache = number;
+    route = route_cache;
+#elif defined(ADDRESS_ORDER)
+    const tickrec::OutsideWorld outside;
+    std::map<std::unique_ptr<char[]>, uint64_t> by_address;
+    for (uint64_t id = 0; id < 16; ++id) by_address.emplace(new char[1000 + 300 * id], id);
+    for (const auto& [address, id] : by_address) turn_order = 31 * turn_order + id;
+#elif defined(STORED_FILE)
+    if (number == 20) log_file = std::fopen("/dev/null", "w");
+#elif defined(SECOND_THREAD)
+    if (number != 20) return;
+    const tickrec::OutsideWorld outside;
+    std::thread([this] {
+      for (;; ++loaded_chunks) std::this_thread::sleep_for(std::chrono::microseconds(100));
+    }).detach();
+#elif defined(KEPT_ACTION)
+    if (!actions.empty()) last_input = actions.back().data;
+#endif
+  }
+
+  void draw() const {
+#ifdef DRAWING_WRITES
+    ++frames;
+#endif
+    tickrec::draw::text(0, 0, 1, 0xffffffff, "the angle is now " + std::to_string(angle));
+  }
+
+  double angle = 0;
+  uint64_t spawn_time = 0;
+  uint64_t loot = 0;
+  uint64_t route = 0;
+  uint64_t turn_order = 0;
+  FILE* log_file = nullptr;
+  uint64_t loaded_chunks = 0;
+  const void* last_input = nullptr;
+  mutable uint64_t frames = 0;
+};
+TICKREC_DESCRIBE(World, angle, spawn_time, loot, route, turn_order, log_file, loaded_chunks,
+                 last_input, frames);
+
+}  // namespace patient
+
+TICKREC_GAME(patient::World, "patient", 30);
