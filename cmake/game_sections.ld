@@ -14,13 +14,14 @@ SECTIONS {
 } INSERT AFTER .fini_array;
 
 /* The C++ runtime's globals point into libc, so they belong to the process and not to the world.
-   They lie 64 MiB below it. */
+   They lie 64 MiB below it, with those that the game marks TICKREC_OUTSIDE. */
 SECTIONS {
-  .tickrec.outside 0x2a5e7c000000 : {
-    *(.tickrec.outside .data.rel.local.DW.ref.* .data.DW.ref.* .tm_clone_table)
+  .tickrec.runtime 0x2a5e7c000000 : {
+    *(.data.rel.local.DW.ref.* .data.DW.ref.* .tm_clone_table)
     *libstdc++.a:*(.data .data.* .bss .bss.*)
     *libgcc*.a:*(.data .data.* .bss .bss.*)
     *libtickrec_ingame.a:*(.data .data.* .bss .bss.*)
     *crtbegin*.o(.data .data.* .bss .bss.*)
   }
+  .tickrec.outside : { *(.tickrec.outside) }
 } INSERT AFTER .bss;

@@ -1,0 +1,120 @@
+#include <nlohmann/json.hpp>
+
+#include "base/text.hpp"
+#include "cli/target.hpp"
+#include "doctor/examination.hpp"
+#include "doctor/library_checks.hpp"
+#include "rerun/tape.hpp"
+#include "world/capture.hpp"
+
+namespace tickrec::cli {
+namespace {
+
+using doctor::Finding;
+
+void print_finding(const Finding& finding) {
+  fmt::print("{}: {}\n", finding.is_fault ? "FAULT" : "Warning", finding.what);
+  for (size_t i = 0; i < std::min(finding.places.size(), doctor::kMostPlaces); ++i) {
+    fmt::print("    {}\n", finding.places[i]);
+  }
+  if (finding.places.size() > doctor::kMostPlaces) {
+    fmt::print("    and {} more, which --json lists\n", finding.places.size() - doctor::kMostPlaces);
+  }
+  fmt::print("  {}\n\n", finding.remedy);
+}
+
+Json json_of(const std::vector<Finding>& findings) {
+  Json list = Json::array();
+  for (const Finding& finding : findings) {
+    list.push_back({{"fault", finding.is_fault},
+                    {"kind", finding.kind},
+                    {"what", finding.what},
+                    {"places", finding.places},
+                    {"remedy", finding.remedy}});
+  }
+  return list;
+}
+
+struct Doctor {
+  std::string game;
+  uint64_t seed = 1;
+  std::string game_config;
+  std::optional<uint64_t> steps;
+  Target like;
+  std::vector<std::string> allowed;
+
+  void declare(Arguments& arguments) {
+    arguments.required("GAME", game, "A library built by tickrec_add_game()");
+    arguments.optional("--steps", steps, "How many steps to play (default: 300, or all of --like)");
+    arguments.optional("--seed", seed, "Of the room and of the made-up actions (default: 1)");
+    arguments.optional("--game-config", game_config, "The config that the game is created with");
+    arguments.optional("--like", like.name,
+                       "Take the seed, config and actions from a mark, a session or a file");
+    arguments.optional("--allow", allowed, "An import that never affects the world; may repeat");
+    arguments.optional("--step-timeout", like.step_timeout, "The longest step (default: 10s)");
+  }
+
+  doctor::Exercise exercise_of(rerun::Recording* recording) const {
+    doctor::Exercise exercise{.step_timeout = like.player().step_timeout};
+    if (recording == nullptr) {
+      exercise.seed = seed;
+      exercise.config = game_config;
+      exercise.last_step = Step(steps.value_or(300));
+      exercise.actions = doctor::made_up_actions(seed, exercise.last_step);
+    } else {
+      const StepRange played = recording->steps({.from = 0, .to = steps});
+      exercise.seed = recording->session().seed();
+      exercise.config = recording->session().config();
+      exercise.last_step = played.last;
+      exercise.actions = [tape = rerun::Tape(*recording, recording->plan(played))](Step step) mutable {
+        tape.forget_before(step);
+        return tape.at(step).actions;
+      };
+    }
+    if (exercise.last_step < Step(2)) fail(Cause::kInvalid, "a restore needs at least 2 steps to show anything");
+    exercise.progress = [last = exercise.last_step](Step step) {
+      Context::progress(fmt::format("Step {} of {}", step, last));
+    };
+    return exercise;
+  }
+
+  Exit run(Context& context) const {
+    const schema::Program program(read_build(game));
+    const auto recording = like.name.empty() ? nullptr : like.open(context);
+    const doctor::Exercise exercise = exercise_of(recording.get());
+    std::vector<Finding> findings = doctor::check_library(program, allowed);
+    std::ranges::move(doctor::examine(program, exercise), std::back_inserter(findings));
+    Context::progress("");
+    std::ranges::stable_partition(findings, &Finding::is_fault);
+
+    const bool is_safe = std::ranges::none_of(findings, &Finding::is_fault);
+    const std::optional<std::string> no_tracking = world::why_tracking_is_unavailable();
+    if (context.json()) {
+      Context::print({{"game", program.definition().name},
+                      {"safe", is_safe},
+                      {"steps", exercise.last_step.number()},
+                      {"findings", json_of(findings)},
+                      {"tracker", no_tracking ? "scan" : "userfaultfd"},
+                      {"tracker_problem", no_tracking ? Json(*no_tracking) : Json()}});
+    } else {
+      for (const Finding& finding : findings) print_finding(finding);
+      fmt::print("This machine {}\n",
+                 no_tracking ? "must scan the whole world after each step: " + *no_tracking
+                             : "can track writes, so a step's hash reads only the pages that changed.");
+      print_verdict(printable(program.definition().name), is_safe, exercise.last_step);
+    }
+    return is_safe ? Exit::kOk : Exit::kCheckFailed;
+  }
+
+  void print_verdict(const std::string& name, bool is_safe, Step last_step) const {
+    if (!is_safe) return fmt::print("{} is NOT safe to record.\n", name);
+    fmt::print("{} is safe to record, as far as {} steps of {} actions show.\n", name, last_step,
+               like.name.empty() ? "made-up" : "recorded");
+  }
+};
+
+const Registered<Doctor> kDoctor("doctor", "Tell whether a game is safe to record, and if not, why",
+                                 "tickrec doctor build/orchard.so");
+
+}  // namespace
+}  // namespace tickrec::cli

@@ -1,0 +1,78 @@
+#include "doctor/call_graph.hpp"
+
+#include <algorithm>
+#include <array>
+
+#include "base/text.hpp"
+
+namespace tickrec::doctor {
+namespace {
+
+// How far a linker's stub begins before its reference to the import, without and with endbr64.
+constexpr std::array<uint64_t, 3> kStubPrefixBytes{2, 6, 7};
+
+}  // namespace
+
+bool is_runtime(const elf::Symbol& symbol) {
+  constexpr std::array kPrefixes{"_ZSt", "_ZNSt", "_ZNKSt", "_ZZNSt", "_ZN9__gnu_", "_ZNK9__gnu_",
+                                 "_ZN10__cxxabiv1", "__", "_Unwind_", "_ZN7tickrec6ingame"};
+  return symbol.source.starts_with("eh_") ||
+         std::ranges::any_of(kPrefixes, [&](const char* prefix) { return symbol.name.starts_with(prefix); });
+}
+
+CallGraph::CallGraph(const elf::File& library) : library_(library) {
+  std::set<uint64_t> targets;
+  for (const elf::Import& import : library.imports()) targets.insert(import.slot);
+  find_mentions(targets);
+
+  targets.clear();
+  for (const auto& [slot, place] : mentions_) {
+    if (library.symbol_at(place) != nullptr) continue;
+    for (const uint64_t prefix : kStubPrefixBytes) targets.insert(place - prefix);
+  }
+  for (const elf::Symbol& symbol : library.symbols()) {
+    if (symbol.kind == elf::Symbol::Kind::kFunction && is_runtime(symbol)) targets.insert(symbol.address);
+  }
+  find_mentions(targets);
+}
+
+void CallGraph::find_mentions(const std::set<uint64_t>& targets) {
+  if (targets.empty()) return;
+  for (const elf::Segment& segment : library_.segments()) {
+    for (size_t offset = 0; segment.is_code && offset + 4 <= segment.data.size(); ++offset) {
+      int32_t distance = 0;
+      std::memcpy(&distance, segment.data.data() + offset, sizeof distance);
+      const uint64_t place = segment.address + offset;
+      const uint64_t target = place + sizeof distance + distance;
+      // Zero is a common operand, and at the end of one function would lead to the next.
+      if (distance != 0 && targets.contains(target)) mentions_.emplace(target, place);
+    }
+  }
+}
+
+std::vector<std::string> CallGraph::users_of(const elf::Import& import) const {
+  std::set<std::string> users;
+  std::set<uint64_t> seen{import.slot};
+  std::vector<uint64_t> pending{import.slot};
+  const auto follow = [&](uint64_t target) {
+    if (seen.insert(target).second) pending.push_back(target);
+  };
+  while (!pending.empty()) {
+    const uint64_t target = pending.back();
+    pending.pop_back();
+    const auto [first, last] = mentions_.equal_range(target);
+    for (auto mention = first; mention != last; ++mention) {
+      const elf::Symbol* user = library_.symbol_at(mention->second);
+      if (user != nullptr && is_runtime(*user)) {
+        follow(user->address);
+      } else if (user != nullptr) {
+        users.insert(printable(elf::demangle(user->name)));
+      } else if (target == import.slot) {
+        for (const uint64_t prefix : kStubPrefixBytes) follow(mention->second - prefix);
+      }
+    }
+  }
+  return {users.begin(), users.end()};
+}
+
+}  // namespace tickrec::doctor

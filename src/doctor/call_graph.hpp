@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "elf/file.hpp"
+
+namespace tickrec::doctor {
+
+// Which functions of a library mention which others. It decodes no instructions: any four bytes of
+// code that, as a relative address, lead exactly to a function or an import count as a mention.
+class CallGraph {
+ public:
+  explicit CallGraph(const elf::File& library);
+
+  // The game's own functions that use an import, directly or through the C++ runtime.
+  std::vector<std::string> users_of(const elf::Import& import) const;
+
+ private:
+  void find_mentions(const std::set<uint64_t>& targets);
+
+  const elf::File& library_;
+  std::multimap<uint64_t, uint64_t> mentions_;  // From a target to the places that mention it.
+};
+
+// Whether the symbol belongs to the C++ runtime or to tickrec, rather than to the game.
+bool is_runtime(const elf::Symbol& symbol);
+
+}  // namespace tickrec::doctor

@@ -1,0 +1,63 @@
+#include "doctor/escaped_pointers.hpp"
+
+#include <algorithm>
+#include <filesystem>
+#include <sstream>
+
+#include "base/error.hpp"
+#include "base/files.hpp"
+#include "base/text.hpp"
+#include "doctor/finding.hpp"
+#include "ingame/exchange.hpp"
+#include "schema/heap_blocks.hpp"
+#include "schema/locator.hpp"
+
+namespace tickrec::doctor {
+namespace {
+
+using namespace ingame;
+
+struct Region {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  std::string name;
+};
+
+// In order of address.
+std::vector<Region> regions_outside_game(pid_t pid) {
+  std::vector<Region> regions;
+  std::istringstream maps(read_file(fmt::format("/proc/{}/maps", pid)));
+  for (std::string line; std::getline(maps, line);) {
+    std::istringstream words(line);
+    Region region;
+    char dash = 0;
+    std::string access, offset, device, inode, path;
+    words >> std::hex >> region.begin >> dash >> region.end >> access >> offset >> device >> inode >> path;
+    // Only what is near the top of the address space moves; a sanitizer's vast tables lie lower.
+    const bool moves = region.begin >= 0x5000'0000'0000 && region.begin < 0x8000'0000'0000;
+    if (!moves || access.starts_with("---")) continue;
+    region.name = path.starts_with('/') ? std::filesystem::path(path).filename().string()
+                                        : "memory that was allocated outside the world";
+    regions.push_back(std::move(region));
+  }
+  return regions;
+}
+
+}  // namespace
+
+std::vector<std::string> escaped_pointers(const schema::WorldView& world, pid_t pid) {
+  std::vector<Region> regions = regions_outside_game(pid);
+  regions.insert(regions.begin(), {kExchangeAddress, kExchangeAddress + sizeof(Exchange),
+                                   "an action or the config, which lasts for one call"});
+  const schema::Locator places(world);
+  std::vector<std::string> found;
+  schema::for_each_word(world, kWorldAddress, world.world().size(), [&](uint64_t address, uint64_t value) {
+    if (value < regions.front().begin || value >= regions.back().end || found.size() == kMostPlaces) return;
+    const Region& region = *std::prev(std::ranges::upper_bound(regions, value, {}, &Region::begin));
+    if (value >= region.end) return;
+    found.push_back(printable(fmt::format("{} points into {}", places.locate(address).name, region.name)));
+  });
+  return found;
+}
+
+}  // namespace tickrec::doctor

@@ -1,0 +1,183 @@
+#include "doctor/examination.hpp"
+
+#include <random>
+#include <thread>
+
+#include "base/step_record.hpp"
+#include "doctor/escaped_pointers.hpp"
+#include "doctor/library_checks.hpp"
+#include "doctor/specimen.hpp"
+#include "schema/comparison.hpp"
+#include "tickrec/game.h"
+
+namespace tickrec::doctor {
+namespace {
+
+constexpr uint64_t kRestores = 4;
+constexpr uint64_t kStepsBetweenDrawings = 25;
+constexpr auto kThreadPatience = std::chrono::milliseconds(100);
+
+std::vector<std::string> differences(const schema::WorldView& first, const schema::WorldView& second) {
+  std::vector<std::string> places;
+  for (const schema::Difference& found : schema::locate_differences(first, second)) {
+    places.push_back(fmt::format("{}: {} against {}", found.path, found.original, found.patched));
+  }
+  return places;
+}
+
+class Examination {
+ public:
+  Examination(const schema::Program& program, const Exercise& exercise)
+      : program_(program), exercise_(exercise),
+        live_(program, Specimen::Setting::kLive, exercise.step_timeout),
+        twin_(program, Specimen::Setting::kElsewhere, exercise.step_timeout) {}
+
+  std::vector<Finding> run() {
+    live_.create(exercise_.seed, exercise_.config);
+    try {
+      twin_.create(exercise_.seed, exercise_.config);
+      check_step();
+      while (findings_.empty() && step_ < exercise_.last_step) advance();
+    } catch (const Error& error) {
+      findings_.push_back({.kind = "crash",
+                           .what = fmt::format("{}, {}.", occasion_, error.what()),
+                           .remedy = "If it cannot take made-up actions, give it real ones with --like."});
+      if (occasion_ == kInRoom) return findings_;
+    }
+    check_pointers();
+    return findings_;
+  }
+
+ private:
+  static constexpr std::string_view kInRoom = "In a room";
+
+  void advance() {
+    const uint64_t interval = std::max<uint64_t>(exercise_.last_step.number() / (kRestores + 1), 1);
+    if (step_.number() > 0 && step_.number() % interval == 0) restore();
+    exercise_.progress(++step_);
+    const Bytes actions = exercise_.actions(step_);
+    const bool draws = step_.number() % kStepsBetweenDrawings == 0;
+    occasion_ = kInRoom;
+    live_.step(step_, actions, false);
+    occasion_ = "In a second process";
+    twin_.step(step_, actions, draws);
+    occasion_ = "After a restore";
+    if (restored_) restored_->step(step_, actions, false);
+
+    check_step();
+    if (draws && findings_.empty()) check_drawing();
+  }
+
+  void restore() {
+    occasion_ = "After a restore";
+    check_pointers();
+    restored_.emplace(program_, Specimen::Setting::kElsewhere, exercise_.step_timeout);
+    restored_->restore(live_.world().world());
+    restored_step_ = step_;
+  }
+
+  void check_step() {
+    if (check_threads()) return;
+    if (!twin_.agrees_with(live_)) {
+      add_divergence(twin_, "nondeterministic",
+                     fmt::format("Two runs from one seed, with the same actions, differ at step {}.", step_),
+                     "Look at what writes these for a clock, a random source, an uninitialised "
+                     "value, or the address or order of something outside the world.");
+    } else if (restored_ && !restored_->agrees_with(live_)) {
+      const bool saves = program_.definition().owns_its_memory;
+      add_divergence(*restored_, "outside_state",
+                     fmt::format("Restored at step {} in a new process, it differs at step {}.", restored_step_, step_),
+                     saves ? "Its save callback leaves something out, or load does not bring it back."
+                           : "It depends on state that is outside the world. Move that into the world.");
+      std::vector<std::string>& places = findings_.back().places;
+      places.resize(std::min(places.size(), kMostPlaces / 2));
+      for (const std::string& global : globals_outside_world(program_)) {
+        places.push_back("suspect: " + global + " is not restored");
+      }
+    }
+  }
+
+  void add_divergence(const Specimen& other, std::string kind, std::string what, std::string remedy) {
+    std::vector<std::string> places = differences(live_.world(), other.world());
+    if (!other.sent_the_same_as(live_)) places.emplace_back("its outgoing messages");
+    findings_.push_back({true, std::move(kind), std::move(what), std::move(places), std::move(remedy)});
+  }
+
+  // Returns whether it found a fault. Each new thread is watched once.
+  bool check_threads() {
+    const uint64_t threads = live_.threads();
+    if (std::exchange(watched_threads_, threads) >= threads) return false;
+    std::this_thread::sleep_for(kThreadPatience);
+    return check_untouched(live_, {.kind = "second_thread",
+                                   .what = fmt::format("Another thread wrote the world after step {}.", step_),
+                                   .remedy = "Only the step may write the world. Pass results in as actions."});
+  }
+
+  void check_drawing() {
+    check_untouched(twin_, {.kind = "drawing",
+                            .what = fmt::format("Drawing step {} changed the world.", step_),
+                            .remedy = "draw() must only read: a live room never calls it."});
+  }
+
+  bool check_untouched(const Specimen& specimen, Finding finding) {
+    const Bytes now = specimen.world_now();
+    if (now == specimen.world().world()) return false;
+    finding.places = differences(specimen.world(), {program_, now});
+    findings_.push_back(std::move(finding));
+    return true;
+  }
+
+  void check_pointers() {
+    if (std::ranges::count(findings_, "escaped_pointer", &Finding::kind) > 0) return;
+    std::vector<std::string> places = escaped_pointers(live_.world(), live_.pid());
+    if (places.empty()) return;
+    findings_.push_back({true, "escaped_pointer",
+                         fmt::format("At step {}, the world points to memory that a restore does not bring back.", step_),
+                         std::move(places),
+                         "Copy the data into the world, or keep the pointer in a TICKREC_OUTSIDE global."});
+  }
+
+  const schema::Program& program_;
+  const Exercise& exercise_;
+  Specimen live_;
+  Specimen twin_;
+  std::optional<Specimen> restored_;
+  Step step_;
+  Step restored_step_;
+  std::string_view occasion_ = "In a second process";
+  uint64_t watched_threads_ = 1;
+  std::vector<Finding> findings_;
+};
+
+}  // namespace
+
+std::function<Bytes(Step)> made_up_actions(uint64_t seed, Step last_step) {
+  constexpr uint32_t kClients = 4;
+  return [last_step, random = std::mt19937_64(seed)](Step step) mutable {
+    const uint64_t leaving_step = last_step.number() * 3 / 4;
+    Bytes packed;
+    for (uint32_t client = 1; client <= kClients; ++client) {
+      const auto add = [&](uint16_t kind, BytesView data) {
+        append_action(packed, {kind, client, static_cast<uint32_t>(step.number()), data});
+      };
+      Bytes input(1 + random() % 16, '\0');
+      for (char& byte : input) byte = static_cast<char>(random());
+      if (step.number() == 1) {
+        add(TICKREC_ACTION_JOIN, fmt::format("player {}", client));
+      } else if (client == kClients && step.number() >= leaving_step) {
+        if (step.number() == leaving_step) add(TICKREC_ACTION_LEAVE, "");
+      } else if (random() % 50 == 0) {
+        add(TICKREC_ACTION_CHAT, "hello");
+      } else {
+        add(TICKREC_ACTION_INPUT, input);
+      }
+    }
+    return packed;
+  };
+}
+
+std::vector<Finding> examine(const schema::Program& program, const Exercise& exercise) {
+  return Examination(program, exercise).run();
+}
+
+}  // namespace tickrec::doctor

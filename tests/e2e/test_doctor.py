@@ -1,0 +1,66 @@
+"""`tickrec doctor` on healthy games, and on each fault planted in tests/games/patient.cpp."""
+import json
+
+import pytest
+
+from harness import BIN, BUILD, CHECK_FAILED, COULD_NOT_RUN, OK, clean_environment, run
+
+GAMES = BUILD / "tests/games"
+
+
+@pytest.fixture
+def doctor(tmp_path):
+    def examine(game, *options, code):
+        done = run(BIN / "tickrec", "doctor", game, "--json", *options,
+                   env=clean_environment(tmp_path), code=code)
+        return json.loads(done.stdout)
+    return examine
+
+
+def faults(report):
+    return {finding["kind"]: "\n".join(finding["places"])
+            for finding in report["findings"] if finding["fault"]}
+
+
+@pytest.mark.parametrize("game", [
+    "patient_healthy", "zoo_original", "zoo_unoptimised", "saver_original",
+    "examples/orchard", "examples/scripted", "examples/engine", "../../games/ashfall/ashfall"])
+def test_a_healthy_game_is_safe(doctor, game):
+    report = doctor(GAMES / f"{game}.so", code=OK)
+    assert report["safe"] and report["tracker"] in ("userfaultfd", "scan")
+
+
+@pytest.mark.parametrize("game, expected", [
+    ("patient_wall_clock", {"clock": "World::misbehave", "nondeterministic": "spawn_time"}),
+    ("patient_cycle_counter", {"nondeterministic": "spawn_time"}),
+    ("patient_unseeded_random", {"random": "World::misbehave", "nondeterministic": "loot"}),
+    ("patient_outside_cache", {"outside_state": "global patient::route_cache"}),
+    ("patient_address_order", {"nondeterministic": "turn_order"}),
+    ("patient_stored_file", {"escaped_pointer": "log_file points into"}),
+    ("patient_second_thread", {"thread": "World::misbehave", "second_thread": "loaded_chunks"}),
+    ("patient_drawing_writes", {"drawing": "frames"}),
+    ("patient_kept_action", {"escaped_pointer": "last_input points into an action"}),
+    ("saver_forgetful", {"outside_state": "sum"}),
+])
+def test_a_planted_fault_is_named(doctor, game, expected):
+    found = faults(doctor(GAMES / f"{game}.so", code=CHECK_FAILED))
+    for kind, place in expected.items():
+        assert place in found.get(kind, ""), found
+
+
+def test_allowing_an_import_does_not_hide_its_effect(doctor):
+    report = doctor(GAMES / "patient_wall_clock.so", "--allow", "clock_gettime", code=CHECK_FAILED)
+    assert list(faults(report)) == ["nondeterministic"]
+
+
+def test_it_can_play_a_recorded_session(doctor, tmp_path):
+    game = GAMES / "examples/orchard.so"
+    run(BIN / "example-server", game, tmp_path / "sessions", env=clean_environment(tmp_path))
+    [session] = (tmp_path / "sessions").glob("*.tickrec")
+    assert doctor(game, "--like", session, code=OK)["steps"] == 300
+
+
+def test_another_kind_of_file_is_refused(tmp_path):
+    done = run(BIN / "tickrec", "doctor", BIN / "tickrec", env=clean_environment(tmp_path),
+               code=COULD_NOT_RUN)
+    assert "tickrec_add_game" in done.stderr
