@@ -11,6 +11,15 @@ namespace {
 // How far a linker's stub begins before its reference to the import, without and with endbr64.
 constexpr std::array<uint64_t, 3> kStubPrefixBytes{2, 6, 7};
 
+// A call, a jump, or an operand that is relative to the instruction pointer.
+bool takes_relative_address(uint8_t byte_before) {
+  return byte_before == 0xe8 || byte_before == 0xe9 || (byte_before & 0xc7) == 0x05;
+}
+
+std::string source_name(const elf::Symbol& function) {
+  return printable(elf::demangle(function.name.substr(0, function.name.find('.'))));
+}
+
 }  // namespace
 
 bool is_runtime(const elf::Symbol& symbol) {
@@ -39,13 +48,14 @@ CallGraph::CallGraph(const elf::File& library) : library_(library) {
 void CallGraph::find_mentions(const std::set<uint64_t>& targets) {
   if (targets.empty()) return;
   for (const elf::Segment& segment : library_.segments()) {
-    for (size_t offset = 0; segment.is_code && offset + 4 <= segment.data.size(); ++offset) {
+    for (size_t offset = 1; segment.is_code && offset + 4 <= segment.data.size(); ++offset) {
       int32_t distance = 0;
       std::memcpy(&distance, segment.data.data() + offset, sizeof distance);
       const uint64_t place = segment.address + offset;
       const uint64_t target = place + sizeof distance + distance;
-      // Zero is a common operand, and at the end of one function would lead to the next.
-      if (distance != 0 && targets.contains(target)) mentions_.emplace(target, place);
+      if (takes_relative_address(segment.data[offset - 1]) && targets.contains(target)) {
+        mentions_.emplace(target, place);
+      }
     }
   }
 }
@@ -66,7 +76,7 @@ std::vector<std::string> CallGraph::users_of(const elf::Import& import) const {
       if (user != nullptr && is_runtime(*user)) {
         follow(user->address);
       } else if (user != nullptr) {
-        users.insert(printable(elf::demangle(user->name)));
+        users.insert(source_name(*user));
       } else if (target == import.slot) {
         for (const uint64_t prefix : kStubPrefixBytes) follow(mention->second - prefix);
       }

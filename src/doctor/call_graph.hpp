@@ -9,8 +9,8 @@
 
 namespace tickrec::doctor {
 
-// Which functions of a library mention which others. It decodes no instructions: any four bytes of
-// code that, as a relative address, lead exactly to a function or an import count as a mention.
+// Which functions of a library mention which others. It decodes no instructions: any bytes of code
+// that look like a relative address, and lead exactly to a function or an import, are a mention.
 class CallGraph {
  public:
   explicit CallGraph(const elf::File& library);

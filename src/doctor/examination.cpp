@@ -119,10 +119,11 @@ class Examination {
                             .remedy = "draw() must only read: a live room never calls it."});
   }
 
+  // The specimen's world was the live one when its step ended.
   bool check_untouched(const Specimen& specimen, Finding finding) {
     const Bytes now = specimen.world_now();
-    if (now == specimen.world().world()) return false;
-    finding.places = differences(specimen.world(), {program_, now});
+    if (now == live_.world().world()) return false;
+    finding.places = differences(live_.world(), {program_, now});
     findings_.push_back(std::move(finding));
     return true;
   }

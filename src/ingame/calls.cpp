@@ -14,8 +14,8 @@ extern void (*const tickrec_constructors_end[])();
 // From enter.S.
 [[noreturn]] void tickrec_leave();
 // std::ios_base::Init::Init() and std::locale::classic(), if the game uses them.
-[[gnu::weak, gnu::visibility("hidden")]] void _ZNSt8ios_base4InitC1Ev(void* object);
-[[gnu::weak, gnu::visibility("hidden")]] void _ZNSt6locale7classicEv();
+[[gnu::weak]] void _ZNSt8ios_base4InitC1Ev(void* object);
+[[gnu::weak]] void _ZNSt6locale7classicEv();
 }
 
 namespace tickrec::ingame {

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string_view>
 
 namespace tickrec::ingame {
 
@@ -22,6 +23,9 @@ constexpr uint64_t kWorldLimitAddress = kWorldAddress + (4ULL << 30);
 constexpr uint64_t kStackBytes = 8 << 20;
 constexpr uint64_t kExchangeAddress = kLibraryAddress - (1ULL << 30);
 constexpr uint64_t kStackTopAddress = kExchangeAddress;
+
+// An asset's symbol is this, then its name in hex.
+constexpr std::string_view kAssetSymbolPrefix = "tickrec_asset_";
 
 constexpr uint64_t round_up(uint64_t value, uint64_t unit) {
   return (value + unit - 1) / unit * unit;

@@ -27,7 +27,7 @@ void output(const void* data, size_t size) {
 extern "C" {
 
 // Written by tickrec_add_game(), if the game has assets.
-[[gnu::weak, gnu::visibility("hidden")]] extern const Asset tickrec_assets[];
+[[gnu::weak]] extern const Asset tickrec_assets[];
 
 void tickrec_send(uint32_t client, const void* data, size_t size) {
   if (exchange().call != Call::kStep && exchange().call != Call::kCreate) return;

@@ -1,5 +1,7 @@
 #include "schema/comparison.hpp"
 
+#include <fmt/ranges.h>
+
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "schema/value_comparer.hpp"
@@ -14,7 +16,7 @@ std::string text_of_word(const WorldView& world, BytesView bytes) {
   uint64_t word = 0;
   bytes.copy(reinterpret_cast<char*>(&word), sizeof word);
   const elf::Symbol* symbol = world.program().file().symbol_at(word);
-  if (symbol != nullptr) return "&" + printable(elf::demangle(symbol->name));
+  if (symbol != nullptr) return "&" + printable(display_name(*symbol));
   return word >> 32 == 0 ? fmt::to_string(word) : fmt::format("{:#x}", word);
 }
 
@@ -75,9 +77,17 @@ class WordComparer {
   std::vector<Difference>& found_;
 };
 
-bool is_undescribed(ComparedWorlds& worlds, uint64_t original, uint64_t patched) {
-  return worlds.original_places().type_at(original) == nullptr &&
-         worlds.patched_places().type_at(patched) == nullptr;
+// A described pointer to undescribed memory has no value but its address, so it counts too.
+bool is_undescribed(const WorldView& world, const Locator& places, uint64_t address) {
+  const Type* type = places.type_at(address);
+  if (type == nullptr || type->kind != TICKREC_TYPE_POINTER) return type == nullptr;
+  const uint64_t target = world.read(address / 8 * 8);
+  return target >= world.header().heap_begin && !places.path_of_target(target, type->element);
+}
+
+bool is_undescribed_in_both(ComparedWorlds& worlds, uint64_t original, uint64_t patched) {
+  return is_undescribed(worlds.original, worlds.original_places(), original) &&
+         is_undescribed(worlds.patched, worlds.patched_places(), patched);
 }
 
 void add_one_sided_fields(const Match& match, const Type& type, const Type& other,
@@ -135,6 +145,7 @@ class Comparison::State {
       add_one_sided_fields(match, *match.original, *match.patched, "original", phrases);
       add_one_sided_fields(match, *match.patched, *match.original, "patch", phrases);
     }
+    add_one_sided_globals(phrases);
     if (heaps_are_apart_) phrases.emplace_back("undescribed memory in the heap (the heap moved)");
     if (undescribed_has_differed_) {
       phrases.emplace_back("undescribed memory (after its first difference)");
@@ -144,8 +155,22 @@ class Comparison::State {
   }
 
  private:
+  void add_one_sided_globals(std::vector<std::string>& phrases) const {
+    std::set<const elf::Symbol*> common;
+    for (const auto& [original, patched] : common_globals_) common.insert({original, patched});
+    std::set<std::string> names;
+    for (const WorldView* world : {&original_, &patched_}) {
+      for (const elf::Symbol& global : globals_of(world->program())) {
+        const bool is_the_compilers = global.name.starts_with("_ZGV") || global.name.starts_with("_ZSt");
+        if (!common.contains(&global) && !is_the_compilers) names.insert(display_name(global));
+      }
+    }
+    if (names.empty()) return;
+    phrases.push_back(fmt::format("the globals {} (not in both builds)", fmt::join(names, ", ")));
+  }
+
   void compare_undescribed(ComparedWorlds& worlds, std::vector<Difference>& found) {
-    WordComparer words(worlds, is_undescribed, found);
+    WordComparer words(worlds, is_undescribed_in_both, found);
     for (const auto& [original, patched] : common_globals_) {
       words.compare_changed(original->address, patched->address, original->size);
     }
@@ -188,8 +213,7 @@ std::vector<Difference> locate_differences(const WorldView& first, const WorldVi
   ComparedWorlds worlds(first, second, relocation, std::nullopt);
   Differences found;
   try {
-    std::set<Run> equal_tables;
-    compare_values(worlds, Pairing(first.program(), second.program()), equal_tables, found);
+    found = compare_values_once(first, second);
   } catch (const Error&) {
     found.values.clear();  // A damaged header hides every value; the bytes below still tell where.
   }

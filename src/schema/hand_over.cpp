@@ -4,9 +4,9 @@
 
 #include "base/limits.hpp"
 #include "base/text.hpp"
-#include "schema/comparison.hpp"
 #include "schema/migration.hpp"
 #include "schema/transplant.hpp"
+#include "schema/value_comparer.hpp"
 
 namespace tickrec::schema {
 namespace {
@@ -27,7 +27,7 @@ void copy_all_but_globals(const WorldView& original) {
 }
 
 void check_values(const WorldView& original, const WorldView& patched) {
-  const Differences found = Comparison(original, patched).compare();
+  const Differences found = compare_values_once(original, patched);
   if (found.values.empty()) return;
   const Difference& first = found.values.front();
   refuse_hand_over(
@@ -89,6 +89,7 @@ std::vector<std::string> HandOver::apply(BytesView original_world, game::Game& g
     Transplant transplant(original, patched, game);
     transplant.relocate_heap();
     transplant.carry_globals(plan_->changes, notes);
+    transplant.note_changed_assets(notes);
   }
   if (migration) migration->run(patched, game);
   check_values(original, patched);

@@ -109,6 +109,7 @@ TEST(HandOver, AllocatingMoreChangesNoValue) { expect_same_behaviour(run_patched
 
 TEST(HandOver, ANewGlobalIsConstructed) {
   const Outcome outcome = run_patched("new_global");
+  EXPECT_THAT(outcome.not_compared, Contains(HasSubstr("zoo::visits (not in both builds)")));
   expect_same_behaviour(outcome);
   EXPECT_THAT(outcome.undescribed, IsEmpty());
 }
@@ -158,9 +159,29 @@ TEST(HandOver, NumbersWidenAndEnumsKeepTheirNames) {
   expect_same_behaviour(run_patched("widened"));
 }
 
+TEST(HandOver, SavedStateGainsAField) {
+  const std::string games = TICKREC_BUILD_DIR "/tests/games/";
+  Bytes original;
+  {
+    game::PrivateRoom room(games + "saver_original.so");
+    room.create(1, "");
+    for (uint64_t number = 1; number <= 3; ++number) room.game().step(Step(number), "");
+    original = room.world();
+  }
+  const Program before(read_file(games + "saver_original.so"));
+  const Program after(read_file(games + "saver_new_field.so"));
+  const HandOver hand_over(before, after);
+  game::PrivateRoom room(games + "saver_new_field.so");
+  room.map(hand_over.world_bytes(original));
+  hand_over.apply(original, room.game());
+  EXPECT_EQ(game::unpack_messages(room.game().step(Step(4), "").packed).at(0).data, "bcde");
+  EXPECT_EQ(zoo::text_at({after, room.world()}, ""), "{bonus: 5, sum: 392, streak: 4}");
+}
+
 TEST(HandOver, WhatCannotBeCarriedOverIsRefusedByName) {
   expect_refusal("undescribed_field", "zoo::Circling changed ('radius' is new)");
   expect_refusal("retyped_field", "animals[].hunger changed from integer of 4 bytes to float");
+  expect_refusal("retyped_global", "the global zoo::meals_served changed its type");
   expect_refusal("narrowed", "random is ");
   expect_refusal("renamed_function", "feeder points to zoo::feed(zoo::Animal&)");
   expect_refusal("new_capture", "lambda");

@@ -119,7 +119,7 @@ class Locator::Index {
 
   std::string name_undescribed(uint64_t address) {
     if (const elf::Symbol* symbol = world_.program().file().symbol_at(address)) {
-      return (address >= kWorldAddress ? "global " : "") + elf::demangle(symbol->name) +
+      return (address >= kWorldAddress ? "global " : "") + display_name(*symbol) +
              plus(address - symbol->address);
     }
     if (address - kWorldAddress >= world_.world().size()) return fmt::format("{:#x}", address);

@@ -137,4 +137,9 @@ std::optional<std::string_view> Program::literal_at(uint64_t address) const {
   return rest.substr(0, rest.find('\0'));
 }
 
+std::string display_name(const elf::Symbol& symbol) {
+  if (!symbol.name.starts_with(ingame::kAssetSymbolPrefix)) return elf::demangle(symbol.name);
+  return "the asset " + from_hex(symbol.name.substr(ingame::kAssetSymbolPrefix.size()));
+}
+
 }  // namespace tickrec::schema

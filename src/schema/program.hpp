@@ -70,4 +70,7 @@ class Program {
   const Type* root_ = nullptr;
 };
 
+// Such as "zoo::feed(Animal&)" or "the asset maps/dunes.bin".
+std::string display_name(const elf::Symbol& symbol);
+
 }  // namespace tickrec::schema

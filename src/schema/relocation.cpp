@@ -14,7 +14,8 @@ bool offset_survives(const elf::Symbol& original, const elf::Symbol& patched, ui
   if (original.kind == elf::Symbol::Kind::kFunction) return offset == 0;
   if (original.size == patched.size) return true;
   if (original.name.starts_with("_ZTV")) return offset == kFirstVtableOffset;
-  return offset < patched.size;
+  // The world may also hold an asset's old size.
+  return offset < patched.size && !original.name.starts_with(ingame::kAssetSymbolPrefix);
 }
 
 std::vector<uint64_t> find_literal(const elf::File& file, std::string_view literal,

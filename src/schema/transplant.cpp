@@ -20,6 +20,13 @@ bool is_guard(const elf::Symbol& global) { return global.name.starts_with("_ZGV"
 // A function's static is set on first use, perhaps from the world, so it is state even if const.
 bool is_function_static(const elf::Symbol& global) { return global.name.starts_with("_ZZ"); }
 
+// Whether a global still holds the value that it has in its library's file.
+bool is_as_linked(const WorldView& world, const elf::Symbol& global) {
+  const BytesView now = world.bytes(global.address, global.size);
+  const BytesView linked = world.program().file().from(global.address).substr(0, global.size);
+  return now.starts_with(linked) && now.find_first_not_of('\0', linked.size()) == BytesView::npos;
+}
+
 }  // namespace
 
 Transplant::Transplant(const WorldView& original, const WorldView& patched, game::Game& game)
@@ -35,13 +42,17 @@ void Transplant::relocate_heap() {
 }
 
 void Transplant::relocate(uint64_t from, uint64_t to, uint64_t size) {
-  const Program& program = original_.program();
-  for_each_word(original_, from, size, [&](uint64_t address, uint64_t value) {
-    if (!program.holds(value) || is_data(places_.type_at(address))) [[likely]]
-      return;
-    const uint64_t pointer = relocated(address, value);
-    std::memcpy(at(to + (address - from)), &pointer, sizeof pointer);
+  const uint64_t library_bytes = original_.header().heap_begin - ingame::kLibraryAddress;
+  for_each_word(original_, from, size, [=, this](uint64_t address, uint64_t value) {
+    if (value - ingame::kLibraryAddress >= library_bytes) [[likely]] return;
+    relocate_word(address, to + (address - from), value);
   });
+}
+
+void Transplant::relocate_word(uint64_t from, uint64_t to, uint64_t value) {
+  if (!original_.program().holds(value) || is_data(places_.type_at(from))) return;
+  const uint64_t pointer = relocated(from, value);
+  std::memcpy(at(to), &pointer, sizeof pointer);
 }
 
 uint64_t Transplant::relocated(uint64_t address, uint64_t pointer) {
@@ -51,7 +62,7 @@ uint64_t Transplant::relocated(uint64_t address, uint64_t pointer) {
         symbol->kind == elf::Symbol::Kind::kFunction && pointer != symbol->address;
     if (is_inside_code) return pointer;  // No C++ pointer is, so this is a number or a stale word.
     refuse_hand_over(fmt::format("{} points to {}, which the patch renames, removes or reshapes",
-                                 places_.locate(address).name, elf::demangle(symbol->name)));
+                                 places_.locate(address).name, display_name(*symbol)));
   }
   const std::optional<std::string_view> literal = original_.program().literal_at(pointer);
   if (!literal) return pointer;
@@ -67,37 +78,41 @@ uint64_t Transplant::relocated(uint64_t address, uint64_t pointer) {
 
 void Transplant::carry_globals(const TypeChanges& changes, std::vector<std::string>& notes) {
   for (const elf::Symbol& global : globals_of(original_.program())) {
-    // The patch may give it another first value, as when it tunes a constant.
-    if (is_untouched(global)) continue;
     const std::string name = elf::demangle(global.name);
     const elf::Symbol* patched = relocation_.counterpart(global);
     if (patched == nullptr || patched->address < ingame::kGlobalsAddress) {
-      if (!is_guard(global)) notes.push_back(fmt::format("the global {} is gone", name));
+      if (!is_as_linked(original_, global) && !is_guard(global)) {
+        notes.push_back(fmt::format("the global {} is gone", name));
+      }
       continue;
     }
+    // Nothing has written it, so it is a setting, which the patch may tune.
+    if (is_as_linked(original_, global) && is_as_linked(patched_, *patched)) continue;
     if (changes.is_const_global(global.address) && !is_function_static(global) &&
         !have_equal_contents(global, *patched)) {
       notes.push_back(fmt::format("the constant {} has the patch's value", name));
       continue;
     }
-    if (patched->size != global.size) {
-      refuse_hand_over(fmt::format("the global {} changed from {} bytes to {}", name, global.size,
-                                   patched->size));
+    if (patched->size != global.size || changes.is_retyped_global(global.address, patched->address)) {
+      refuse_hand_over(fmt::format("the global {} changed its type", name));
     }
     std::ranges::copy(original_.bytes(global.address, global.size), at(patched->address));
     relocate(global.address, patched->address, global.size);
   }
 }
 
-bool Transplant::is_untouched(const elf::Symbol& global) const {
-  const BytesView now = original_.bytes(global.address, global.size);
-  const BytesView at_first = original_.program().file().from(global.address).substr(0, global.size);
-  if (!now.starts_with(at_first) ||
-      now.find_first_not_of('\0', at_first.size()) != BytesView::npos) {
-    return false;
+void Transplant::note_changed_assets(std::vector<std::string>& notes) const {
+  const elf::File& original = original_.program().file();
+  for (const elf::Symbol& asset : original.symbols()) {
+    if (!asset.name.starts_with(ingame::kAssetSymbolPrefix)) continue;
+    const elf::Symbol* patched = relocation_.counterpart(asset);
+    if (patched != nullptr && patched_.bytes(patched->address, patched->size) ==
+                                  original_.bytes(asset.address, asset.size)) {
+      continue;
+    }
+    notes.push_back(fmt::format("{} changed, but what the game has already read from it did not",
+                                display_name(asset)));
   }
-  // A static that has been initialised, and happens to be zero, must not be initialised again.
-  return !is_function_static(global) || at_first.find_first_not_of('\0') != BytesView::npos;
 }
 
 // Follows the pointers in two constants, in step. If the patch left the constant as it was, the

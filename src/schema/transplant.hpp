@@ -23,11 +23,12 @@ class Transplant {
   void relocate_heap();
   // Gives each global its value by name, except where the patch's own value is the better one.
   void carry_globals(const TypeChanges& changes, std::vector<std::string>& notes);
+  void note_changed_assets(std::vector<std::string>& notes) const;
 
  private:
   void relocate(uint64_t from, uint64_t to, uint64_t size);
+  void relocate_word(uint64_t from, uint64_t to, uint64_t value);
   uint64_t relocated(uint64_t address, uint64_t pointer);
-  bool is_untouched(const elf::Symbol& global) const;
   bool have_equal_contents(const elf::Symbol& original, const elf::Symbol& patched);
 
   WorldView original_;

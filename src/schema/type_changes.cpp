@@ -88,15 +88,14 @@ void refuse_hand_over(const std::string& reason) {
 
 TypeChanges::TypeChanges(const Program& original, const Program& patched, const Pairing& pairing)
     : pairing_(pairing),
-      original_(original.file()),
+      original_(original.file()), patched_(patched.file()),
       owns_its_memory_(original.definition().owns_its_memory) {
   if (owns_its_memory_ != patched.definition().owns_its_memory) {
     refuse_hand_over("only one of the builds has save and load callbacks");
   }
   for (const Match& match : pairing.matches()) check_described(match);
 
-  const DebugTypes patched_types(patched.file());
-  if (original_.layouts.empty() || patched_types.layouts.empty()) {
+  if (original_.layouts.empty() || patched_.layouts.empty()) {
     const std::string lack = fmt::format("the {} build has no debug information",
                                          original_.layouts.empty() ? "original" : "patched");
     if (any_) refuse_hand_over("a described type changed, and " + lack);
@@ -105,8 +104,8 @@ TypeChanges::TypeChanges(const Program& original, const Program& patched, const 
     return;
   }
   for (const auto& [name, layouts] : original_.layouts) {
-    const auto others = patched_types.layouts.find(name);
-    if (others == patched_types.layouts.end()) continue;
+    const auto others = patched_.layouts.find(name);
+    if (others == patched_.layouts.end()) continue;
     for (const Layout& layout : layouts) check_layout(name, layout, others->second);
   }
   for (const Match& match : pairing.matches()) {
@@ -225,6 +224,13 @@ const std::vector<TypeChanges::UndescribedMember>& TypeChanges::undescribed_memb
 bool TypeChanges::is_const_global(uint64_t original_address) const {
   const auto global = original_.globals.find(original_address);
   return global != original_.globals.end() && global->second.is_const;
+}
+
+bool TypeChanges::is_retyped_global(uint64_t original_address, uint64_t patched_address) const {
+  const auto original = original_.globals.find(original_address);
+  const auto patched = patched_.globals.find(patched_address);
+  return original != original_.globals.end() && patched != patched_.globals.end() &&
+         original->second.type != patched->second.type;
 }
 
 }  // namespace tickrec::schema

@@ -30,6 +30,7 @@ class TypeChanges {
   // Of a described struct whose layout changed. They are copied as they are.
   const std::vector<UndescribedMember>& undescribed_members(const Match& match) const;
   bool is_const_global(uint64_t original_address) const;
+  bool is_retyped_global(uint64_t original_address, uint64_t patched_address) const;
   const std::vector<std::string>& notes() const { return notes_; }
 
  private:
@@ -44,6 +45,7 @@ class TypeChanges {
 
   const Pairing& pairing_;
   DebugTypes original_;
+  DebugTypes patched_;
   bool owns_its_memory_;
   bool any_ = false;
   std::map<const Match*, std::vector<UndescribedMember>> undescribed_members_;

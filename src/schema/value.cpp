@@ -80,7 +80,8 @@ Scalar pointer_to(const WorldView& world, uint64_t address, const Type* target) 
   if (const auto literal = world.program().literal_at(address)) return std::string(*literal);
   const Locator locator(world);
   const std::optional<std::string> path = locator.path_of_target(address, target);
-  return "&" + (path ? *path : locator.locate(address).name);
+  const std::string name = path ? *path : locator.locate(address).name;
+  return name.starts_with("0x") ? "&(" + name + ", outside the world)" : "&" + name;
 }
 
 }  // namespace

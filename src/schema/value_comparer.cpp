@@ -204,4 +204,13 @@ void compare_values(ComparedWorlds& worlds, const Pairing& pairing, std::set<Run
   ValueComparer(worlds, equal_tables, found).compare_all(pairing.root());
 }
 
+Differences compare_values_once(const WorldView& original, const WorldView& patched) {
+  Relocation relocation(original.program(), patched.program());
+  ComparedWorlds worlds(original, patched, relocation, std::nullopt);
+  std::set<Run> equal_tables;
+  Differences found;
+  compare_values(worlds, Pairing(original.program(), patched.program()), equal_tables, found);
+  return found;
+}
+
 }  // namespace tickrec::schema

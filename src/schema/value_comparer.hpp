@@ -24,4 +24,6 @@ struct Run {
 void compare_values(ComparedWorlds& worlds, const Pairing& pairing, std::set<Run>& equal_tables,
                     Differences& found);
 
+Differences compare_values_once(const WorldView& original, const WorldView& patched);
+
 }  // namespace tickrec::schema

@@ -6,10 +6,12 @@ function(tickrec_add_variant game variant)
   target_compile_definitions(${game}_${variant} PRIVATE ${macro})
 endfunction()
 
+string(REPEAT "0123456789" 2000 digits)
+file(CONFIGURE OUTPUT large_asset.txt CONTENT ${digits})
 foreach(variant original unoptimised blip temporaries new_global tuned_global tuned_table new_fields
     field_in_map widened narrowed retyped_field undescribed_change undescribed_field hidden_holder
-    renamed_function new_capture)
-  tickrec_add_variant(zoo ${variant} ASSETS zoo_assets)
+    renamed_function new_capture retyped_global)
+  tickrec_add_variant(zoo ${variant} ASSETS zoo_assets ${CMAKE_CURRENT_BINARY_DIR}/large_asset.txt)
 endforeach()
 target_compile_options(zoo_unoptimised PRIVATE -O0)
 

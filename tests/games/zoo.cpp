@@ -23,7 +23,13 @@ const std::vector<int> kHungerRates = {1, 2, 3};
 std::vector<int> visits(1000, 7);
 #endif
 std::string motto = "short";
+#ifdef RETYPED_GLOBAL
+double meals_served = 0;
+#else
 uint64_t meals_served = 0;
+#endif
+// Its constructor sets it, and by step 30 the game has brought it back to zero.
+size_t days_to_opening = motto.size() * 6;
 
 #ifdef WIDENED
 enum class Mood : uint16_t { kAsleep, kHungry = 7, kCalm };
@@ -165,6 +171,7 @@ struct World {
     if (recent.size() > 150) recent.pop_front();
     ++sightings[animals[number % animals.size()].name];
     motto = number % 7 < 3 ? "short" : "a motto too long to be kept inside its string";
+    if (days_to_opening > 0) ++animals[0].hunger, --days_to_opening;
     patch(number);
 
     std::ostringstream news;
