@@ -2,8 +2,8 @@
 // and presses F8 at the end.
 #include <poll.h>
 
-#include <iostream>
 #include <tickrec/game.h>
+#include <iostream>
 #include <tickrec/room.hpp>
 
 int main(int argc, char** argv) try {

@@ -1,6 +1,7 @@
 // Times each part of a patched re-run that is not the game's own work:
 //
-//   build/bin/bench-hand-over build/games/ashfall/ashfall.so build/games/ashfall/ashfall_shield_fix.so
+//   build/bin/bench-hand-over build/games/ashfall/ashfall.so
+//   build/games/ashfall/ashfall_shield_fix.so
 #include <algorithm>
 #include <chrono>
 #include <map>
@@ -27,7 +28,8 @@ class Timings {
     const auto start = std::chrono::steady_clock::now();
     work();
     samples_ms_[name].push_back(
-        std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start).count());
+        std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start)
+            .count());
   }
 
   void print() {
@@ -78,7 +80,8 @@ Original play_original(const std::string& library) {
 
 uint64_t differing_words(BytesView first, BytesView second) {
   uint64_t count = 0;
-  for (uint64_t at = 0; at < first.size(); at += 8) count += first.substr(at, 8) != second.substr(at, 8) ? 1 : 0;
+  for (uint64_t at = 0; at < first.size(); at += 8)
+    count += first.substr(at, 8) != second.substr(at, 8) ? 1 : 0;
   return count;
 }
 
@@ -110,9 +113,8 @@ void measure(const std::string& original_library, const std::string& patched_lib
       bytes.copy(&original.world[page * kPageBytes], kPageBytes);
       changed.push_back(page);
     }
-    timings.time("4. compare a step, changed pages", [&] {
-      differing_steps += incremental.compare(changed).values.empty() ? 0 : 1;
-    });
+    timings.time("4. compare a step, changed pages",
+                 [&] { differing_steps += incremental.compare(changed).values.empty() ? 0 : 1; });
     timings.time("5. compare a step, every page", [&] { whole.compare(); });
   }
   fmt::print("{} of {} steps differ by value.\n", differing_steps, kComparedSteps);
@@ -123,7 +125,8 @@ void measure(const std::string& original_library, const std::string& patched_lib
 }  // namespace tickrec
 
 int main(int argc, char** argv) try {
-  if (argc != 3) tickrec::fail(tickrec::Cause::kInvalid, "usage: bench-hand-over ORIGINAL.so PATCHED.so");
+  if (argc != 3)
+    tickrec::fail(tickrec::Cause::kInvalid, "usage: bench-hand-over ORIGINAL.so PATCHED.so");
   tickrec::measure(argv[1], argv[2]);
 } catch (const tickrec::Error& error) {
   fmt::print(stderr, "{}\n", error.what());

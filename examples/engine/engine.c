@@ -57,8 +57,8 @@ static const tickrec_member saved_fields[] = {
     {"random", offsetof(Saved, random), &number_type},
     {"distance", offsetof(Saved, distance), &distances_type},
 };
-static const tickrec_type saved_type = {
-    TICKREC_TYPE_STRUCT, 8, sizeof(Saved), "Saved", NULL, saved_fields, 2};
+static const tickrec_type saved_type = {TICKREC_TYPE_STRUCT, 8, sizeof(Saved), "Saved", NULL,
+                                        saved_fields,        2};
 
 const tickrec_game tickrec_game_definition = {
     .interface_version = TICKREC_GAME_INTERFACE,

@@ -23,7 +23,8 @@ struct Bowl {
   Bowl(uint64_t seed, std::string_view /*config*/) {
     cpSpaceSetGravity(space, {0, -10});
     for (const double side : {-10.0, 10.0}) {
-      cpSpaceAddShape(space, cpSegmentShapeNew(cpSpaceGetStaticBody(space), {0, 0}, {side, 8}, 0.2));
+      cpSpaceAddShape(space,
+                      cpSegmentShapeNew(cpSpaceGetStaticBody(space), {0, 0}, {side, 8}, 0.2));
     }
 
     // Not io or os: they hold a FILE* and read the machine's state.
@@ -72,7 +73,8 @@ struct Bowl {
 
   static int add_ball(lua_State* lua) {
     cpSpace* space = of(lua).space;
-    cpBody* body = cpSpaceAddBody(space, cpBodyNew(1, cpMomentForCircle(1, 0, kBallRadius, cpvzero)));
+    cpBody* body =
+        cpSpaceAddBody(space, cpBodyNew(1, cpMomentForCircle(1, 0, kBallRadius, cpvzero)));
     cpBodySetPosition(body, {luaL_checknumber(lua, 1), luaL_checknumber(lua, 2)});
     cpShapeSetFriction(cpSpaceAddShape(space, cpCircleShapeNew(body, kBallRadius, cpvzero)), 0.5);
     of(lua).balls.push_back({body});
@@ -82,7 +84,8 @@ struct Bowl {
   static int kick(lua_State* lua) {
     const auto index = static_cast<size_t>(luaL_checkinteger(lua, 1));
     if (index >= of(lua).balls.size()) return 0;
-    cpBodyApplyImpulseAtLocalPoint(of(lua).balls[index].body, {luaL_checknumber(lua, 2), 0}, {0, 0.1});
+    cpBodyApplyImpulseAtLocalPoint(of(lua).balls[index].body, {luaL_checknumber(lua, 2), 0},
+                                   {0, 0.1});
     return 0;
   }
 

@@ -18,7 +18,8 @@ void print_finding(const Finding& finding) {
     fmt::print("    {}\n", finding.places[i]);
   }
   if (finding.places.size() > doctor::kMostPlaces) {
-    fmt::print("    and {} more, which --json lists\n", finding.places.size() - doctor::kMostPlaces);
+    fmt::print("    and {} more, which --json lists\n",
+               finding.places.size() - doctor::kMostPlaces);
   }
   fmt::print("  {}\n\n", finding.remedy);
 }
@@ -66,12 +67,14 @@ struct Doctor {
       exercise.seed = recording->session().seed();
       exercise.config = recording->session().config();
       exercise.last_step = played.last;
-      exercise.actions = [tape = rerun::Tape(*recording, recording->plan(played))](Step step) mutable {
+      exercise.actions = [tape =
+                              rerun::Tape(*recording, recording->plan(played))](Step step) mutable {
         tape.forget_before(step);
         return tape.at(step).actions;
       };
     }
-    if (exercise.last_step < Step(2)) fail(Cause::kInvalid, "a restore needs at least 2 steps to show anything");
+    if (exercise.last_step < Step(2))
+      fail(Cause::kInvalid, "a restore needs at least 2 steps to show anything");
     exercise.progress = [last = exercise.last_step](Step step) {
       Context::progress(fmt::format("Step {} of {}", step, last));
     };
@@ -99,8 +102,9 @@ struct Doctor {
     } else {
       for (const Finding& finding : findings) print_finding(finding);
       fmt::print("This machine {}\n",
-                 no_tracking ? "must scan the whole world after each step: " + *no_tracking
-                             : "can track writes, so a step's hash reads only the pages that changed.");
+                 no_tracking
+                     ? "must scan the whole world after each step: " + *no_tracking
+                     : "can track writes, so a step's hash reads only the pages that changed.");
       print_verdict(printable(program.definition().name), is_safe, exercise.last_step);
     }
     return is_safe ? Exit::kOk : Exit::kCheckFailed;

@@ -23,10 +23,12 @@ std::string source_name(const elf::Symbol& function) {
 }  // namespace
 
 bool is_runtime(const elf::Symbol& symbol) {
-  constexpr std::array kPrefixes{"_ZSt", "_ZNSt", "_ZNKSt", "_ZZNSt", "_ZN9__gnu_", "_ZNK9__gnu_",
-                                 "_ZN10__cxxabiv1", "__", "_Unwind_", "_ZN7tickrec6ingame"};
+  constexpr std::array kPrefixes{
+      "_ZSt",        "_ZNSt",           "_ZNKSt", "_ZZNSt",   "_ZN9__gnu_",
+      "_ZNK9__gnu_", "_ZN10__cxxabiv1", "__",     "_Unwind_", "_ZN7tickrec6ingame"};
   return symbol.source.starts_with("eh_") ||
-         std::ranges::any_of(kPrefixes, [&](const char* prefix) { return symbol.name.starts_with(prefix); });
+         std::ranges::any_of(kPrefixes,
+                             [&](const char* prefix) { return symbol.name.starts_with(prefix); });
 }
 
 CallGraph::CallGraph(const elf::File& library) : library_(library) {
@@ -40,7 +42,8 @@ CallGraph::CallGraph(const elf::File& library) : library_(library) {
     for (const uint64_t prefix : kStubPrefixBytes) targets.insert(place - prefix);
   }
   for (const elf::Symbol& symbol : library.symbols()) {
-    if (symbol.kind == elf::Symbol::Kind::kFunction && is_runtime(symbol)) targets.insert(symbol.address);
+    if (symbol.kind == elf::Symbol::Kind::kFunction && is_runtime(symbol))
+      targets.insert(symbol.address);
   }
   find_mentions(targets);
 }

@@ -32,7 +32,8 @@ std::vector<Region> regions_outside_game(pid_t pid) {
     Region region;
     char dash = 0;
     std::string access, offset, device, inode, path;
-    words >> std::hex >> region.begin >> dash >> region.end >> access >> offset >> device >> inode >> path;
+    words >> std::hex >> region.begin >> dash >> region.end >> access >> offset >> device >>
+        inode >> path;
     // Only what is near the top of the address space moves; a sanitizer's vast tables lie lower.
     const bool moves = region.begin >= 0x5000'0000'0000 && region.begin < 0x8000'0000'0000;
     if (!moves || access.starts_with("---")) continue;
@@ -51,12 +52,17 @@ std::vector<std::string> escaped_pointers(const schema::WorldView& world, pid_t 
                                    "an action or the config, which lasts for one call"});
   const schema::Locator places(world);
   std::vector<std::string> found;
-  schema::for_each_word(world, kWorldAddress, world.world().size(), [&](uint64_t address, uint64_t value) {
-    if (value < regions.front().begin || value >= regions.back().end || found.size() == kMostPlaces) return;
-    const Region& region = *std::prev(std::ranges::upper_bound(regions, value, {}, &Region::begin));
-    if (value >= region.end) return;
-    found.push_back(printable(fmt::format("{} points into {}", places.locate(address).name, region.name)));
-  });
+  schema::for_each_word(
+      world, kWorldAddress, world.world().size(), [&](uint64_t address, uint64_t value) {
+        if (value < regions.front().begin || value >= regions.back().end ||
+            found.size() == kMostPlaces)
+          return;
+        const Region& region =
+            *std::prev(std::ranges::upper_bound(regions, value, {}, &Region::begin));
+        if (value >= region.end) return;
+        found.push_back(
+            printable(fmt::format("{} points into {}", places.locate(address).name, region.name)));
+      });
   return found;
 }
 

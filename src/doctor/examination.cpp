@@ -17,7 +17,8 @@ constexpr uint64_t kRestores = 4;
 constexpr uint64_t kStepsBetweenDrawings = 25;
 constexpr auto kThreadPatience = std::chrono::milliseconds(100);
 
-std::vector<std::string> differences(const schema::WorldView& first, const schema::WorldView& second) {
+std::vector<std::string> differences(const schema::WorldView& first,
+                                     const schema::WorldView& second) {
   std::vector<std::string> places;
   for (const schema::Difference& found : schema::locate_differences(first, second)) {
     places.push_back(fmt::format("{}: {} against {}", found.path, found.original, found.patched));
@@ -28,7 +29,8 @@ std::vector<std::string> differences(const schema::WorldView& first, const schem
 class Examination {
  public:
   Examination(const schema::Program& program, const Exercise& exercise)
-      : program_(program), exercise_(exercise),
+      : program_(program),
+        exercise_(exercise),
         live_(program, Specimen::Setting::kLive, exercise.step_timeout),
         twin_(program, Specimen::Setting::kElsewhere, exercise.step_timeout) {}
 
@@ -39,9 +41,10 @@ class Examination {
       check_step();
       while (findings_.empty() && step_ < exercise_.last_step) advance();
     } catch (const Error& error) {
-      findings_.push_back({.kind = "crash",
-                           .what = fmt::format("{}, {}.", occasion_, error.what()),
-                           .remedy = "If it cannot take made-up actions, give it real ones with --like."});
+      findings_.push_back(
+          {.kind = "crash",
+           .what = fmt::format("{}, {}.", occasion_, error.what()),
+           .remedy = "If it cannot take made-up actions, give it real ones with --like."});
       if (occasion_ == kInRoom) return findings_;
     }
     check_pointers();
@@ -79,16 +82,19 @@ class Examination {
   void check_step() {
     if (check_threads()) return;
     if (!twin_.agrees_with(live_)) {
-      add_divergence(twin_, "nondeterministic",
-                     fmt::format("Two runs from one seed, with the same actions, differ at step {}.", step_),
-                     "Look at what writes these for a clock, a random source, an uninitialised "
-                     "value, or the address or order of something outside the world.");
+      add_divergence(
+          twin_, "nondeterministic",
+          fmt::format("Two runs from one seed, with the same actions, differ at step {}.", step_),
+          "Look at what writes these for a clock, a random source, an uninitialised "
+          "value, or the address or order of something outside the world.");
     } else if (restored_ && !restored_->agrees_with(live_)) {
       const bool saves = program_.definition().owns_its_memory;
-      add_divergence(*restored_, "outside_state",
-                     fmt::format("Restored at step {} in a new process, it differs at step {}.", restored_step_, step_),
-                     saves ? "Its save callback leaves something out, or load does not bring it back."
-                           : "It depends on state that is outside the world. Move that into the world.");
+      add_divergence(
+          *restored_, "outside_state",
+          fmt::format("Restored at step {} in a new process, it differs at step {}.",
+                      restored_step_, step_),
+          saves ? "Its save callback leaves something out, or load does not bring it back."
+                : "It depends on state that is outside the world. Move that into the world.");
       std::vector<std::string>& places = findings_.back().places;
       places.resize(std::min(places.size(), kMostPlaces / 2));
       for (const std::string& global : globals_outside_world(program_)) {
@@ -97,10 +103,12 @@ class Examination {
     }
   }
 
-  void add_divergence(const Specimen& other, std::string kind, std::string what, std::string remedy) {
+  void add_divergence(const Specimen& other, std::string kind, std::string what,
+                      std::string remedy) {
     std::vector<std::string> places = differences(live_.world(), other.world());
     if (!other.sent_the_same_as(live_)) places.emplace_back("its outgoing messages");
-    findings_.push_back({true, std::move(kind), std::move(what), std::move(places), std::move(remedy)});
+    findings_.push_back(
+        {true, std::move(kind), std::move(what), std::move(places), std::move(remedy)});
   }
 
   // Returns whether it found a fault. Each new thread is watched once.
@@ -108,9 +116,10 @@ class Examination {
     const uint64_t threads = live_.threads();
     if (std::exchange(watched_threads_, threads) >= threads) return false;
     std::this_thread::sleep_for(kThreadPatience);
-    return check_untouched(live_, {.kind = "second_thread",
-                                   .what = fmt::format("Another thread wrote the world after step {}.", step_),
-                                   .remedy = "Only the step may write the world. Pass results in as actions."});
+    return check_untouched(
+        live_, {.kind = "second_thread",
+                .what = fmt::format("Another thread wrote the world after step {}.", step_),
+                .remedy = "Only the step may write the world. Pass results in as actions."});
   }
 
   void check_drawing() {
@@ -132,10 +141,12 @@ class Examination {
     if (std::ranges::count(findings_, "escaped_pointer", &Finding::kind) > 0) return;
     std::vector<std::string> places = escaped_pointers(live_.world(), live_.pid());
     if (places.empty()) return;
-    findings_.push_back({true, "escaped_pointer",
-                         fmt::format("At step {}, the world points to memory that a restore does not bring back.", step_),
-                         std::move(places),
-                         "Copy the data into the world, or keep the pointer in a TICKREC_OUTSIDE global."});
+    findings_.push_back(
+        {true, "escaped_pointer",
+         fmt::format("At step {}, the world points to memory that a restore does not bring back.",
+                     step_),
+         std::move(places),
+         "Copy the data into the world, or keep the pointer in a TICKREC_OUTSIDE global."});
   }
 
   const schema::Program& program_;

@@ -19,7 +19,8 @@ struct Exercise {
   std::function<void(Step)> progress;
 };
 
-// Four clients join, send an input of random bytes in most steps, chat now and then, and one leaves.
+// Four clients join, send an input of random bytes in most steps, chat now and then, and one
+// leaves.
 std::function<Bytes(Step)> made_up_actions(uint64_t seed, Step last_step);
 
 // Plays the exercise in one process as a room would, and in others as re-runs would, side by side.

@@ -22,10 +22,11 @@ constexpr std::array kHazards{
     Hazard{true, "clock", "reads a clock",
            "Count steps instead, or have the server pass the time in as an action.",
            " clock_gettime gettimeofday timespec_get ftime times getrusage sysinfo "},
-    Hazard{true, "random", "uses a random source that is not in the world",
-           "Keep a generator, such as std::mt19937, in the world, and seed it from the room's seed.",
-           " getrandom getentropy arc4random arc4random_buf arc4random_uniform rand srand random"
-           " srandom drand48 lrand48 mrand48 srand48 strfry "},
+    Hazard{
+        true, "random", "uses a random source that is not in the world",
+        "Keep a generator, such as std::mt19937, in the world, and seed it from the room's seed.",
+        " getrandom getentropy arc4random arc4random_buf arc4random_uniform rand srand random"
+        " srandom drand48 lrand48 mrand48 srand48 strfry "},
     Hazard{true, "thread", "starts a thread or a process",
            "Do the work in the server, and pass its result in as an action.",
            " pthread_create thrd_create clone fork vfork posix_spawn system popen timer_create "},
@@ -48,14 +49,17 @@ constexpr std::array kHazards{
 
 bool is_part_of_libc(std::string_view library) {
   constexpr std::array kPrefixes{"libc.so", "libm.so", "ld-linux", "libpthread.so", "libdl.so"};
-  return std::ranges::any_of(kPrefixes, [&](const char* prefix) { return library.starts_with(prefix); });
+  return std::ranges::any_of(kPrefixes,
+                             [&](const char* prefix) { return library.starts_with(prefix); });
 }
 
 void check_imports(const elf::File& file, const std::vector<std::string>& allowed,
                    std::vector<Finding>& findings) {
   const CallGraph graph(file);
   for (const Hazard& hazard : kHazards) {
-    Finding finding{.is_fault = false, .kind = hazard.kind, .what = fmt::format("It {}.", hazard.what),
+    Finding finding{.is_fault = false,
+                    .kind = hazard.kind,
+                    .what = fmt::format("It {}.", hazard.what),
                     .remedy = hazard.remedy};
     for (const elf::Import& import : file.imports()) {
       if (hazard.imports.find(fmt::format(" {} ", import.name)) == std::string_view::npos) continue;
@@ -99,10 +103,11 @@ std::vector<Finding> check_library(const schema::Program& program,
   check_imports(program.file(), allowed, findings);
   check_needed_libraries(program.file(), findings);
   if (program.root().kind == TICKREC_TYPE_OPAQUE) {
-    findings.push_back({.is_fault = false,
-                        .kind = "no_schema",
-                        .what = "It has no schema, so reports can name no field and checks can read none.",
-                        .remedy = "Describe the world's type with TICKREC_DESCRIBE."});
+    findings.push_back(
+        {.is_fault = false,
+         .kind = "no_schema",
+         .what = "It has no schema, so reports can name no field and checks can read none.",
+         .remedy = "Describe the world's type with TICKREC_DESCRIBE."});
   }
   return findings;
 }

@@ -41,7 +41,8 @@ std::set<uint64_t> part_boundaries(const elf::File& file, Range debug_info) {
   std::set<uint64_t> boundaries{std::min(debug_info.begin, size), std::min(debug_info.end, size),
                                 size};
   for (const elf::Symbol& symbol : file.symbols()) {
-    if (!symbol.name.starts_with(ingame::kAssetSymbolPrefix) || symbol.size < kSharedAssetBytes) continue;
+    if (!symbol.name.starts_with(ingame::kAssetSymbolPrefix) || symbol.size < kSharedAssetBytes)
+      continue;
     const BytesView asset = file.from(symbol.address).substr(0, symbol.size);
     if (asset.empty()) continue;
     const uint64_t offset = asset.data() - file.bytes().data();

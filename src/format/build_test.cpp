@@ -24,7 +24,8 @@ struct StoredBuild {
   }
 
   Bytes unpack(DebugInfo debug_info) const {
-    return unpack_build(manifest, debug_info, [this](const ObjectId& id) { return BytesView(objects.at(id)); });
+    return unpack_build(manifest, debug_info,
+                        [this](const ObjectId& id) { return BytesView(objects.at(id)); });
   }
 
   Bytes library;
@@ -64,13 +65,15 @@ TEST(Build, AWrongOrDamagedOneIsRefusedWithBothIds) {
   StoredBuild build("original");
   const StoredBuild other("blip");
   EXPECT_THAT([&] { parse_build(build.packed.id, other.packed.objects.front()); },
-              ThrowsMessage<Error>(AllOf(HasSubstr(build.packed.id.hex()), HasSubstr(other.packed.id.hex()))));
+              ThrowsMessage<Error>(
+                  AllOf(HasSubstr(build.packed.id.hex()), HasSubstr(other.packed.id.hex()))));
 
   const ObjectId first_part = build.manifest.parts.front().object;
   Bytes& damaged = build.objects[first_part];
   damaged[100] ^= 1;
   EXPECT_THAT([&] { build.unpack(DebugInfo::kWith); },
-              ThrowsMessage<Error>(AllOf(HasSubstr(first_part.hex()), HasSubstr(object_id(damaged).hex()))));
+              ThrowsMessage<Error>(
+                  AllOf(HasSubstr(first_part.hex()), HasSubstr(object_id(damaged).hex()))));
 }
 
 }  // namespace

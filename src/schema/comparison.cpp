@@ -161,7 +161,8 @@ class Comparison::State {
     std::set<std::string> names;
     for (const WorldView* world : {&original_, &patched_}) {
       for (const elf::Symbol& global : globals_of(world->program())) {
-        const bool is_the_compilers = global.name.starts_with("_ZGV") || global.name.starts_with("_ZSt");
+        const bool is_the_compilers =
+            global.name.starts_with("_ZGV") || global.name.starts_with("_ZSt");
         if (!common.contains(&global) && !is_the_compilers) names.insert(display_name(global));
       }
     }

@@ -44,7 +44,8 @@ void Transplant::relocate_heap() {
 void Transplant::relocate(uint64_t from, uint64_t to, uint64_t size) {
   const uint64_t library_bytes = original_.header().heap_begin - ingame::kLibraryAddress;
   for_each_word(original_, from, size, [=, this](uint64_t address, uint64_t value) {
-    if (value - ingame::kLibraryAddress >= library_bytes) [[likely]] return;
+    if (value - ingame::kLibraryAddress >= library_bytes) [[likely]]
+      return;
     relocate_word(address, to + (address - from), value);
   });
 }
@@ -93,7 +94,8 @@ void Transplant::carry_globals(const TypeChanges& changes, std::vector<std::stri
       notes.push_back(fmt::format("the constant {} has the patch's value", name));
       continue;
     }
-    if (patched->size != global.size || changes.is_retyped_global(global.address, patched->address)) {
+    if (patched->size != global.size ||
+        changes.is_retyped_global(global.address, patched->address)) {
       refuse_hand_over(fmt::format("the global {} changed its type", name));
     }
     std::ranges::copy(original_.bytes(global.address, global.size), at(patched->address));

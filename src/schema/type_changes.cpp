@@ -88,7 +88,8 @@ void refuse_hand_over(const std::string& reason) {
 
 TypeChanges::TypeChanges(const Program& original, const Program& patched, const Pairing& pairing)
     : pairing_(pairing),
-      original_(original.file()), patched_(patched.file()),
+      original_(original.file()),
+      patched_(patched.file()),
       owns_its_memory_(original.definition().owns_its_memory) {
   if (owns_its_memory_ != patched.definition().owns_its_memory) {
     refuse_hand_over("only one of the builds has save and load callbacks");

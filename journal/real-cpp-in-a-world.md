@@ -1,0 +1,60 @@
+# Real C++ in a restored world
+
+## The problem
+
+Earlier experiments showed that a fixed address alone is not enough: virtual classes, Lua and
+Chipmunk all crashed after a restore. They gave a recipe of fixed code address, wrapped `malloc`,
+captured globals, a wiped stack and linked-in maths. Turning it into one CMake function left these
+choices. Figures are from a shared, busy AMD EPYC virtual machine.
+
+## Which globals are in the world
+
+Capturing all of `.data` and `.bss` takes in libstdc++'s, and those point into libc as soon as a game
+uses a stream. Constructors are the other half of the problem: the dynamic loader runs them before
+there is a world to allocate in, and again in a process that only restores.
+
+A linker script (`cmake/game_sections.ld`) therefore splits both by the archive that they come from.
+The runtime's globals and constructors belong to the process, like libc's. The game's globals are in
+the world, and its constructors run once, inside `create`. `tests/games/zoo.cpp` uses string streams
+and exceptions in every step, and restores byte for byte.
+
+Two things failed on the way. Inserting the runtime's section after `.got.plt` does not link, since
+`-z now` leaves no such section, so it has an address of its own. Hiding the weak references with
+which a restored process starts the runtime's streams does not link either: at this base address, a
+call to the null of an absent symbol is out of range.
+
+## Maths
+
+glibc chooses `sin`, `exp` and `pow` by processor. Three million calls, once as the machine is and
+once with AVX and FMA masked by `GLIBC_TUNABLES`:
+
+| Functions | Results that differ between the two | Time for a call |
+|---|---|---|
+| glibc 2.36 | 2,129 | 11.5 ns, or 20.6 ns masked |
+| musl 1.2.3 | 0 | 11.5 ns, or 11.3 ns masked |
+
+musl's cost nothing here, and its licence allows static linking into a closed game. `ld -r` takes
+only those functions out of Debian's archive. Masking by environment was the alternative, but every
+server would have to remember it, and a new glibc could still change a last bit.
+
+## No callbacks
+
+A game that calls back into its server leaves the server's addresses on its stack, where padding can
+pick them up. So there are no callbacks: actions, messages and shapes pass through memory at a fixed
+address. The top 128 KiB of the stack is cleared with `memset`, and the rest with one `madvise`, so
+the wipe is complete however deep a step went. A whole step of `examples/orchard` with no actions,
+wipe included, takes 2.1 µs.
+
+## One file for a build
+
+Assets are linked into the library instead of lying beside it. `--build PATCHED.so` then names
+everything, a sandboxed re-run needs no files, and a pointer to an asset restores like any other
+constant. The price would be the fetch on the way from F8 to a re-run, so the stored build is cut at
+its assets and its debug information. For Ashfall Rally, a plain re-run fetches 92 kB and skips 462 kB.
+
+## The allocator
+
+Freed memory is zeroed. That costs a write, but temporaries then leave no trace: a patch that only
+allocates differently leaves less to explain, a hand-over meets no stale pointers, and the world
+compresses better. Large blocks come from the top of the heap, so that a room's small allocations do
+not shift its map and spoil the chunks that it shares with other rooms.
