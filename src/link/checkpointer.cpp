@@ -1,5 +1,7 @@
 #include "link/checkpointer.hpp"
 
+#include <malloc.h>
+
 #include <algorithm>
 
 namespace tickrec::link {
@@ -17,6 +19,7 @@ constexpr uint64_t kSecondsKept = 40;
 constexpr uint64_t kMostStretch = 4;
 constexpr int kRestPerCopyTime = 100;
 constexpr world::Duration kRetry = 2ms;
+constexpr size_t kChunksWorthTrimming = 64;
 
 world::Mirror::Limits mirror_limits(const SessionStart& start) {
   return {.steps = kSecondsKept * start.steps_per_second,
@@ -128,10 +131,11 @@ void Checkpointer::copy() {
   due_ = Step((step->number() / interval + stretch) * interval);
   shared_.newest_checkpoint = *step;
   shared_.checkpoint_made.ring();
+  // What was encoded has been stored by now, and malloc would keep its space for good.
+  if (std::exchange(chunks_encoded_, 0) >= kChunksWorthTrimming) malloc_trim(0);
 }
 
-format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step,
-                                    const Earlier& earlier) const {
+format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const Earlier& earlier) {
   const std::span<const uint64_t> hashes = mirror_.block_hashes(step);
   format::CheckpointWriter writer(step, world_.size());
   Bytes bytes;
@@ -140,6 +144,7 @@ format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step,
       writer.reuse(earlier.chunks[index]);
       continue;
     }
+    ++chunks_encoded_;
     bytes.resize(format::chunk_of(world_, index).size());
     mirror_.read_block(step, index, bytes);
     const auto key = earlier.keys.find(index);

@@ -39,7 +39,7 @@ class Checkpointer {
   bool is_due() const;
   world::Duration time_until_due() const;
   void copy();
-  format::Packed encode(format::Piece::Kind kind, Step step, const Earlier& earlier) const;
+  format::Packed encode(format::Piece::Kind kind, Step step, const Earlier& earlier);
 
   Shared& shared_;
   const SessionStart start_;
@@ -49,6 +49,7 @@ class Checkpointer {
   world::Mirror mirror_;
   Step due_;
   world::Duration spent_copying_{};
+  size_t chunks_encoded_ = 0;  // Since the last checkpoint.
 
   std::atomic<bool> wanted_ = true;
   mutable std::mutex mutex_;  // Held only to read or change the two below.

@@ -9,6 +9,7 @@ namespace {
 
 // Confirmed space goes back to the kernel this much at a time.
 constexpr uint64_t kSegmentBytes = 256 * limits::kKiB;
+constexpr uint64_t kPreparedBytes = limits::kStepBytes + 2 * kSegmentBytes;
 
 enum class Progress : uint32_t { kBegun, kFinished, kHashed, kUnhashed };
 
@@ -36,6 +37,14 @@ std::array<std::span<char>, 2> actions_at(StepRing& ring, uint64_t position, siz
       std::span(ring.bytes).subspan((position + sizeof(Entry)) % StepRing::kBytes);
   const size_t before_wrap = std::min(size, rest.size());
   return {rest.first(before_wrap), std::span(ring.bytes).first(size - before_wrap)};
+}
+
+// Has the kernel find and clear the pages that come next, so that the tick thread need not.
+void prepare_space(StepRing& ring) {
+  const uint64_t first = ring.written / kSegmentBytes * kSegmentBytes;
+  for (uint64_t at = first; at < first + kPreparedBytes; at += kSegmentBytes) {
+    madvise(&ring.bytes[at % StepRing::kBytes], kSegmentBytes, MADV_POPULATE_WRITE);
+  }
 }
 
 }  // namespace
@@ -71,6 +80,10 @@ void StepWriter::settle(std::optional<StateHash> hash) {
   entry.progress = hash ? Progress::kHashed : Progress::kUnhashed;
 }
 
+StepReader::StepReader(StepRing& ring) : ring_(ring), next_at_(ring.confirmed) {
+  prepare_space(ring_);
+}
+
 std::optional<StepReader::Peeked> StepReader::peek() const {
   if (next_at_ == ring_.written) return std::nullopt;
   const Entry& entry = entry_at(ring_, next_at_);
@@ -96,6 +109,7 @@ void StepReader::confirm(Step step) {
   }
   // In this order, a crash in between can neither lose a record nor wipe a new one.
   ring_.confirmed = to;
+  if (ring_.freed + kSegmentBytes <= to) prepare_space(ring_);
   for (uint64_t at = ring_.freed; at + kSegmentBytes <= to; at += kSegmentBytes) {
     madvise(&ring_.bytes[at % StepRing::kBytes], kSegmentBytes, MADV_REMOVE);
     ring_.freed = at + kSegmentBytes;

@@ -41,7 +41,7 @@ class StepWriter {
 class StepReader {
  public:
   // Starts at the oldest record that is not confirmed.
-  explicit StepReader(StepRing& ring) : ring_(ring), next_at_(ring.confirmed) {}
+  explicit StepReader(StepRing& ring);
 
   // The next record, whatever state it is in.
   struct Peeked {

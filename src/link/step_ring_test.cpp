@@ -69,7 +69,7 @@ TEST_F(StepRingTest, AFullRingDropsNewRecordsAndKeepsOldOnes) {
 TEST_F(StepRingTest, ManyLapsArriveIntactAndLeaveLittleMemoryInUse) {
   constexpr uint64_t kSteps = 6000;
   const auto expected = [](uint64_t step) { return record_of(step, step * 7919 % 70'000); };
-  const std::jthread room([&] {
+  std::jthread room([&] {
     for (uint64_t step = 0; step < kSteps; ++step) {
       while (!write(expected(step))) std::this_thread::yield();
     }
@@ -81,6 +81,7 @@ TEST_F(StepRingTest, ManyLapsArriveIntactAndLeaveLittleMemoryInUse) {
     reader_.advance();
     reader_.confirm(Step(step));
   }
+  room.join();
   EXPECT_GT(ring_.written, 2 * StepRing::kBytes);
   struct stat status{};
   fstat(file_.fd(), &status);

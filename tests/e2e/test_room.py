@@ -21,8 +21,8 @@ PATTERNS = {"clustered": 16, "scattered": 100, "sweep": 1300}
 def public_folder():
     """Has a copy of the room's programs, which an unprivileged user can reach."""
     with tempfile.TemporaryDirectory() as name:
-        for path in (BIN / "tickrec", BIN / "synthetic-room", BUILD / "games/synthetic/synthetic.so"):
-            shutil.copy(path, name)
+        for path in ("bin/tickrec", "bin/synthetic-room", "games/synthetic/synthetic.so"):
+            shutil.copy(BUILD / path, name)
         os.chmod(name, 0o777)
         yield Path(name)
 
@@ -35,7 +35,8 @@ def record(folder, *launcher):
     done = run(*launcher, folder / "synthetic-room", "--game", folder / "synthetic.so",
                "--folder", into / "saved", "--world-mb", 5, "--round-s", 2, "--players", 4,
                "--steps", 100, "--unpaced", "--mark", 100, env=env, cwd=folder)
-    run(BIN / "tickrec", "rerun", *(into / "saved").glob("*.tickrec"), env=clean_environment(folder))
+    [recording] = (into / "saved").glob("*.tickrec")
+    run(BIN / "tickrec", "rerun", recording, env=clean_environment(folder))
     events = [json.loads(line) for line in done.stdout.splitlines()]
     hashes = [event["hash"] for event in events if event["event"] == "step"]
     assert len(hashes) == 101 and all(hashes)
@@ -100,5 +101,7 @@ def test_show_has_the_time_that_recording_added(shared_cluster):
     room = shared_cluster.room("--steps", 60, "--unpaced", "--mark", 60)
     session = room.wait_for("started")[0]["session"]
     room.wait()
-    wait_until(lambda: "added to a step" in shared_cluster.tickrec("show", session, code=None).stdout,
-               "the room's report is shown")
+
+    def shown():
+        return "added to a step" in shared_cluster.tickrec("show", session, code=None).stdout
+    wait_until(shown, "the room's report is shown")
