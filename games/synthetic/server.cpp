@@ -14,7 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kStepTime = Clock::duration(1s) / kStepsPerSecond;
-constexpr auto kMostCatchUp = 3 * kStepTime;
+constexpr auto kMostBehind = 3 * kStepTime;
 constexpr auto kAnswerPatience = 10s;
 constexpr size_t kMessageBytes = 128;
 
@@ -67,16 +67,19 @@ void Server::run() {
   print({{"event", "started"}, {"session", room_.session()}, {"port", requests_.port()}});
   costs_.push_back({{"event", "step"}, {"step", 0}});
   Clock::time_point due = next_message_ = Clock::now();
+  Clock::time_point began = due;
   while (true) {
     print_steps();
     if (bots_port_ != 0) inputs_.send(bots_port_, Snapshot{room_.step_number()});
     if (options_.marks.contains(room_.step_number())) press_now();
     if (room_.step_number() == options_.steps) break;
-    due = options_.room.unpaced ? Clock::now()
-                                : std::max(due + kStepTime, Clock::now() - kMostCatchUp);
+    due = std::max(due + kStepTime, Clock::now() - kMostBehind);
+    // A room that is behind catches up at double speed.
+    const Clock::time_point next = options_.room.unpaced ? began : std::max(due, began + kStepTime / 2);
     do {
-      serve_until(due);
-    } while (Clock::now() < due && !ending_);
+      serve_until(next);
+    } while (Clock::now() < next && !ending_);
+    began = Clock::now();
     if (ending_) break;
     step(due);
   }

@@ -52,13 +52,13 @@ std::string elements(const std::vector<Connection>& open, const std::set<uint16_
   return keys.empty() ? "" : fmt::format("elements = {{ {} }};", fmt::join(keys, ", "));
 }
 
-// A new queue of 20 Mbit/s on the loopback device.
+// A new queue of 20 Mbit/s on the loopback device, as nft names it.
 std::string slow_queue() {
   static unsigned queues = 0;
-  std::string id = fmt::format("1:{:x}", ++queues);
+  const std::string id = fmt::format("1:{:x}", ++queues);
   run_tool({"tc", "class", "add", "dev", "lo", "parent", "1:", "classid", id, "htb", "rate",
             "20mbit", "quantum", "60000"});
-  return id;
+  return '"' + id + '"';
 }
 
 // What to do to packets that go out and that come in.
