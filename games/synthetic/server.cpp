@@ -75,7 +75,8 @@ void Server::run() {
     if (room_.step_number() == options_.steps) break;
     due = std::max(due + kStepTime, Clock::now() - kMostBehind);
     // A room that is behind catches up at double speed.
-    const Clock::time_point next = options_.room.unpaced ? began : std::max(due, began + kStepTime / 2);
+    const Clock::time_point next =
+        options_.room.unpaced ? began : std::max(due, began + kStepTime / 2);
     do {
       serve_until(next);
     } while (Clock::now() < next && !ending_);

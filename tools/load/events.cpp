@@ -150,6 +150,7 @@ os::Task<std::optional<Presses::Newest>> Events::wait_for_mark(std::vector<size_
 os::Task<> Events::run_together(std::vector<size_t> batch) {
   const std::vector<Event>& events = run_.workload.events;
   co_await run_.sleep_until(events[batch.front()].at_s);
+  faults_.survey();
   if (run_.layout.separate()) {
     // What one driver finds must not delay, or change, what all draw.
     std::erase_if(batch, [&](size_t index) {
@@ -164,8 +165,8 @@ os::Task<> Events::run_together(std::vector<size_t> batch) {
     chosen[index] = draw_victims(index);
     if (is_found_at_run_time(events[index])) chosen[index] = co_await find_victims(index, newest);
   }
-  const Connections connections;
-  for (const auto& [index, victims] : chosen) happen(index, victims, connections);
+
+  for (const auto& [index, victims] : chosen) happen(index, victims);
   for (const auto& [index, victims] : chosen) {
     for (const Victim& victim : victims)
       run_.layout.note_hit(events[index], victim.role, victim.unit);
@@ -186,12 +187,11 @@ os::Task<> Events::find_and_tell(size_t index) {
 os::Task<Json> Events::take_strike(Json entry) {
   const size_t index = entry.at("event");
   const Role role = role_of(run_.workload.events.at(index).target);
-  happen(index, {{role, entry.at("unit"), run_.layout.machine_of(role, entry.at("unit"))}},
-         Connections());
+  happen(index, {{role, entry.at("unit"), run_.layout.machine_of(role, entry.at("unit"))}});
   co_return true;
 }
 
-void Events::happen(size_t index, const Victims& victims, const Connections& connections) {
+void Events::happen(size_t index, const Victims& victims) {
   const Event& event = run_.workload.events[index];
   times_s_.push_back(run_.now_s());
   if (event.for_s > 0) times_s_.push_back(run_.now_s() + event.for_s);
@@ -201,18 +201,20 @@ void Events::happen(size_t index, const Victims& victims, const Connections& con
     std::vector<PlannedPress> presses = burst_presses(run_.workload, index, victims.front().unit);
     // The wait for a mark is no part of the time that a press takes.
     const double waited_s = follows_new_mark(event) ? run_.now_s() - event.at_s : 0;
-    for (PlannedPress& press : presses) press.at_s += waited_s;
+    for (PlannedPress& press : presses) {
+      press.at_s += waited_s;
+      *press.burst_began_s += waited_s;
+    }
     return presses_.plan(presses);
   }
-  for (const Victim& victim : victims)
-    faults_.warn_of(event, victim.role, victim.unit, connections);
+  for (const Victim& victim : victims) faults_.warn_of(event, victim.role, victim.unit);
   bool loses_data = false;
   for (const Victim& victim : victims) {
     if (event.kind == Kind::kDestroy) repairs_.note_destroyed(run_.layout.name(victim.machine));
     loses_data |= victim.machine < run_.layout.recorders().size();
     const bool by_owner_alone = run_.layout.separate() && event.kind == Kind::kPowerLoss;
     if (run_.layout.is_local(victim.machine) && !by_owner_alone)
-      faults_.strike(event, victim.role, victim.unit, victim.machine, connections);
+      faults_.strike(event, victim.role, victim.unit, victim.machine);
   }
   if (!loses_data || !run_.layout.is_observer()) return;
   if (event.kind == Kind::kDestroy) repairs_.time_from(run_.now_s());

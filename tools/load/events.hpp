@@ -44,7 +44,7 @@ class Events {
   os::Task<> run_together(std::vector<size_t> batch);
   os::Task<> find_and_tell(size_t index);
   os::Task<Json> take_strike(Json entry);
-  void happen(size_t index, const Victims& victims, const Connections& connections);
+  void happen(size_t index, const Victims& victims);
 
   Run& run_;
   Peers& peers_;

@@ -11,6 +11,7 @@ namespace {
 
 // How long after a recorder fails its rooms' presses are still said to have met the fault.
 constexpr double kFailoverS = 5;
+constexpr double kSurveyLeadS = 0.1;
 
 }  // namespace
 
@@ -22,28 +23,44 @@ Faults::Faults(Run& run, Servers& servers, Rooms& rooms, Presses& presses)
       ended_(run.loop()),
       scope_(run.loop()) {}
 
-void Faults::warn_of(const Event& event, Role role, uint64_t unit, const Connections& connections) {
+void Faults::survey() {
+  const Connections connections;
+  surveyed_.clear();
+  for (const auto& room : rooms_.all()) {
+    for (const Connection& connection : connections.of(room->pids())) {
+      surveyed_.emplace_back(room.get(), connection);
+    }
+  }
+}
+
+void Faults::warn_of(const Event& event, Role role, uint64_t unit) {
   const Layout& layout = run_.layout;
   const Machine machine = layout.machine_of(role, unit);
   const bool whole_machine = event.kind == Kind::kDestroy || layout.needs_owner(event);
   if (role != Role::kRecorder && !(whole_machine && machine < layout.recorders().size())) return;
-
-  const os::HostAndPort where = layout.endpoint(machine, Port::kRecorder);
-  const Endpoint victim{ip_of(where.host), where.port};
+  if (event.kind == Kind::kOldDisk)
+    return scope_.spawn(warn_of_roll_back(machine, run_.now_s() + event.for_s));
   // A room can leave a failed recorder behind, but not a slow one or the last three.
-  const bool lasts = event.kind == Kind::kSlow || event.kind == Kind::kOldDisk ||
-                     event.target == Target::kAllRecorders ||
+  const bool lasts = event.kind == Kind::kSlow || event.target == Target::kAllRecorders ||
                      layout.recorders().size() < kCopies + event.count;
-  const double until_s = run_.now_s() + kFailoverS + (lasts ? event.for_s : 0);
-  for (const auto& room : rooms_.all()) {
-    if (room->over()) continue;
-    if (std::ranges::count(room->connections(connections), victim, &Connection::remote) > 0)
-      presses_.note_fault(*room, until_s);
+  warn_rooms_of(machine, lasts ? event.for_s : 0);
+}
+
+void Faults::warn_rooms_of(Machine recorder, double for_s) {
+  const os::HostAndPort where = run_.layout.endpoint(recorder, Port::kRecorder);
+  const Endpoint victim{ip_of(where.host), where.port};
+  for (const auto& [room, connection] : surveyed_) {
+    if (connection.remote == victim) presses_.note_fault(*room, run_.now_s() + for_s + kFailoverS);
   }
 }
 
-void Faults::strike(const Event& event, Role role, uint64_t unit, Machine machine,
-                    const Connections& connections) {
+os::Task<> Faults::warn_of_roll_back(Machine recorder, double at_s) {
+  co_await wait_out(at_s - kSurveyLeadS);
+  survey();
+  warn_rooms_of(recorder, kSurveyLeadS);
+}
+
+void Faults::strike(const Event& event, Role role, uint64_t unit, Machine machine) {
   log::info("fault", "at_s", fmt::format("{:.2f}", run_.now_s()), "kind", name_of(event.kind),
             name_of(role), role == Role::kRoom || role == Role::kUplink ? unit + 1 : unit);
   run_.findings.cluster.add(fmt::format("faults.{}", name_of(event.kind)));
@@ -52,13 +69,13 @@ void Faults::strike(const Event& event, Role role, uint64_t unit, Machine machin
     if (event.for_s > 0) back_s = run_.now_s() + event.for_s;
     scope_.spawn(destroy(machine, back_s));
   } else if (role == Role::kRoom || role == Role::kUplink) {
-    strike_room(event, role, unit, connections);
+    strike_room(event, role, unit);
   } else {
-    strike_server(event, *servers_.find(role, unit), connections);
+    strike_server(event, *servers_.find(role, unit));
   }
 }
 
-void Faults::strike_server(const Event& event, Server& server, const Connections& connections) {
+void Faults::strike_server(const Event& event, Server& server) {
   const double until_s = run_.now_s() + event.for_s;
   switch (event.kind) {
     case Kind::kCorrupt:
@@ -69,11 +86,8 @@ void Faults::strike_server(const Event& event, Server& server, const Connections
       server.signal(SIGSTOP);
       return scope_.spawn(undo_at([&server] { server.signal(SIGCONT); }, until_s));
     case Kind::kPartition:
-    case Kind::kSlow: {
-      const auto fault = std::make_shared<NetworkFault>(run_.layout, event.kind, *server.group(),
-                                                        server.connections(connections));
-      return scope_.spawn(undo_at([fault] {}, until_s));
-    }
+    case Kind::kSlow:
+      return cut_off(event, *server.group(), server.pids());
     default:
       server.stop(event.kind == Kind::kRestart ? SIGTERM : SIGKILL);
       if (event.kind == Kind::kPowerLoss) server.cut_power();
@@ -81,8 +95,7 @@ void Faults::strike_server(const Event& event, Server& server, const Connections
   }
 }
 
-void Faults::strike_room(const Event& event, Role role, uint64_t rank,
-                         const Connections& connections) {
+void Faults::strike_room(const Event& event, Role role, uint64_t rank) {
   const double until_s = run_.now_s() + event.for_s;
   const std::shared_ptr<LiveRoom> room = rooms_.at(rank);
   if (!room) return;
@@ -96,16 +109,18 @@ void Faults::strike_room(const Event& event, Role role, uint64_t rank,
       room->signal(role, SIGSTOP);
       return scope_.spawn(undo_at([room, role] { room->signal(role, SIGCONT); }, until_s));
     case Kind::kPartition:
-    case Kind::kSlow: {
-      const auto fault = std::make_shared<NetworkFault>(
-          run_.layout, event.kind, *room->process_group(), room->connections(connections));
-      return scope_.spawn(undo_at([fault] {}, until_s));
-    }
+    case Kind::kSlow:
+      return cut_off(event, *room->process_group(), room->pids());
     default:
       if (role == Role::kUplink) return room->signal(role, SIGKILL);
       rooms_.hold_back(rank, until_s);
       return event.kind == Kind::kRestart ? room->end() : room->crash();
   }
+}
+
+void Faults::cut_off(const Event& event, gid_t group, const std::vector<pid_t>& pids) {
+  auto fault = std::make_shared<NetworkFault>(run_.layout, event.kind, group, pids);
+  scope_.spawn(undo_at([fault]() mutable { fault.reset(); }, run_.now_s() + event.for_s));
 }
 
 os::Task<> Faults::wait_out(double until_s) {
@@ -114,7 +129,7 @@ os::Task<> Faults::wait_out(double until_s) {
 
 os::Task<> Faults::undo_at(std::function<void()> undo, double until_s) {
   co_await wait_out(until_s);
-  std::exchange(undo, nullptr)();
+  undo();
 }
 
 os::Task<> Faults::restart_at(Server& server, double until_s) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "load/observe.hpp"
 #include "load/presses.hpp"
 #include "load/rooms.hpp"
 #include "load/servers.hpp"
@@ -11,21 +12,25 @@ class Faults {
  public:
   Faults(Run& run, Servers& servers, Rooms& rooms, Presses& presses);
 
-  // Every driver calls this for every victim before it is hit, to learn which of its rooms are
-  // connected to it. `unit` is a machine or a rank, as `role` implies.
-  void warn_of(const Event& event, Role role, uint64_t unit, const Connections& connections);
+  // Notes which servers each room is connected to. Call it shortly before an event.
+  void survey();
+  // Every driver calls this for every victim, so that presses that meet it are reported apart.
+  // `unit` is a machine or a rank, as `role` implies.
+  void warn_of(const Event& event, Role role, uint64_t unit);
   // `machine` is where the victim was when it was chosen. It must be one of this driver's.
-  void strike(const Event& event, Role role, uint64_t unit, Machine machine,
-              const Connections& connections);
+  void strike(const Event& event, Role role, uint64_t unit, Machine machine);
   // Ends those that are still in force, and returns when they are undone.
   os::Task<> end_all();
 
  private:
-  void strike_server(const Event& event, Server& server, const Connections& connections);
-  void strike_room(const Event& event, Role role, uint64_t rank, const Connections& connections);
+  void strike_server(const Event& event, Server& server);
+  void strike_room(const Event& event, Role role, uint64_t rank);
+
+  void cut_off(const Event& event, gid_t group, const std::vector<pid_t>& pids);
+  void warn_rooms_of(Machine recorder, double for_s);
+  os::Task<> warn_of_roll_back(Machine recorder, double at_s);
 
   os::Task<> wait_out(double until_s);
-  // Calls `undo`, and then lets go of all that it holds.
   os::Task<> undo_at(std::function<void()> undo, double until_s);
   os::Task<> restart_at(Server& server, double until_s);
   os::Task<> corrupt(Server& server, Draws draws);
@@ -36,6 +41,7 @@ class Faults {
   Servers& servers_;
   Rooms& rooms_;
   Presses& presses_;
+  std::vector<std::pair<const LiveRoom*, Connection>> surveyed_;
   uint64_t disk_faults_ = 0;
   bool ending_ = false;
   os::Signal ended_;

@@ -2,6 +2,8 @@
 
 #include <csignal>
 
+#include "load/observe.hpp"
+
 namespace tickrec::load {
 namespace {
 
@@ -169,12 +171,6 @@ std::vector<pid_t> LiveRoom::pids() {
   if (server_ && !server_gone_) all.push_back(server_->pid());
   for (const auto& [pid, uplink] : uplinks_) all.push_back(pid);
   return all;
-}
-
-std::vector<Connection> LiveRoom::connections(const Connections& all) {
-  std::vector<Connection> own;
-  for (const pid_t pid : pids()) std::ranges::copy(all.of(pid), std::back_inserter(own));
-  return own;
 }
 
 double LiveRoom::cpu_s() {

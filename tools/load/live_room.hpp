@@ -5,7 +5,6 @@
 #include <memory>
 
 #include "load/ledger.hpp"
-#include "load/observe.hpp"
 #include "load/run.hpp"
 
 namespace tickrec::load {
@@ -68,7 +67,8 @@ class LiveRoom {
   bool has_uplink();
 
   std::optional<gid_t> process_group() const { return process_group_; }
-  std::vector<Connection> connections(const Connections& all);
+  // Of its server and uplinks, as far as they are running.
+  std::vector<pid_t> pids();
   // Of the server and its uplinks so far, without the synthetic game's arithmetic.
   double cpu_s();
   uint64_t memory_bytes();
@@ -79,7 +79,6 @@ class LiveRoom {
   void take(const Json& line);
   void take_step(const Json& line);
   void find_uplinks();
-  std::vector<pid_t> pids();
 
   Run& run_;
   RoomPlan plan_;

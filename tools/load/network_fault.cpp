@@ -5,6 +5,7 @@
 
 #include "base/log.hpp"
 #include "load/child.hpp"
+#include "load/observe.hpp"
 
 namespace tickrec::load {
 namespace {
@@ -77,17 +78,17 @@ std::pair<std::string, std::string> treatment(const Layout& layout, Kind kind) {
 }  // namespace
 
 NetworkFault::NetworkFault(const Layout& layout, Kind kind, gid_t group,
-                           const std::vector<Connection>& open) {
+                           const std::vector<pid_t>& pids) {
   static unsigned faults = 0;
   table_ = table_prefix(layout) + std::to_string(++faults);
   const std::set<uint16_t> ports = server_ports(layout);
   const auto [sent, received] = treatment(layout, kind);
-  run_tool(
-      {"nft", fmt::format(fmt::runtime(kRules), fmt::arg("table", table_),
-                          fmt::arg("elements", elements(open, ports)), fmt::arg("group", group),
-                          fmt::arg("ports", fmt::to_string(fmt::join(ports, ", "))),
-                          fmt::arg("from_it", kFromIt), fmt::arg("sent", sent),
-                          fmt::arg("received", received))});
+  run_tool({"nft", fmt::format(fmt::runtime(kRules), fmt::arg("table", table_),
+                               fmt::arg("elements", elements(Connections().of(pids), ports)),
+                               fmt::arg("group", group),
+                               fmt::arg("ports", fmt::to_string(fmt::join(ports, ", "))),
+                               fmt::arg("from_it", kFromIt), fmt::arg("sent", sent),
+                               fmt::arg("received", received))});
 }
 
 NetworkFault::~NetworkFault() {

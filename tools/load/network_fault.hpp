@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "load/layout.hpp"
-#include "load/observe.hpp"
 
 namespace tickrec::load {
 
@@ -14,8 +13,8 @@ namespace tickrec::load {
 // system, both ways. Its other traffic, such as that with bots, goes on. Needs root and nft.
 class NetworkFault {
  public:
-  // The process is known by its `group`, and by the connections that it has `open` already.
-  NetworkFault(const Layout& layout, Kind kind, gid_t group, const std::vector<Connection>& open);
+  // Its packets are known by `group`, and by the connections that `pids` have open already.
+  NetworkFault(const Layout& layout, Kind kind, gid_t group, const std::vector<pid_t>& pids);
   NetworkFault(const NetworkFault&) = delete;
   ~NetworkFault();
 

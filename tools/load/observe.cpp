@@ -138,12 +138,14 @@ Connections::Connections() {
   }
 }
 
-std::vector<Connection> Connections::of(pid_t pid) const {
+std::vector<Connection> Connections::of(const std::vector<pid_t>& pids) const {
   std::vector<Connection> connections;
-  for (const fs::path& fd : entries_of(fmt::format("/proc/{}/fd", pid))) {
-    std::error_code closed;
-    const auto found = by_socket_.find(fs::read_symlink(fd, closed));
-    if (found != by_socket_.end()) connections.push_back(found->second);
+  for (const pid_t pid : pids) {
+    for (const fs::path& fd : entries_of(fmt::format("/proc/{}/fd", pid))) {
+      std::error_code closed;
+      const auto found = by_socket_.find(fs::read_symlink(fd, closed));
+      if (found != by_socket_.end()) connections.push_back(found->second);
+    }
   }
   return connections;
 }

@@ -41,7 +41,7 @@ struct Connection {
 class Connections {
  public:
   Connections();
-  std::vector<Connection> of(pid_t pid) const;
+  std::vector<Connection> of(const std::vector<pid_t>& pids) const;
 
  private:
   std::map<std::string, Connection> by_socket_;

@@ -52,6 +52,8 @@ os::Task<> Presses::make(PlannedPress press) {
   if (!room) co_return tally.add("after_room_ended");
   const PressRecord record = co_await room->press(press.number, run_.workload.marks.lead_s,
                                                   run_.at(press.at_s) + kPressPatience);
+  if (press.burst_began_s && record.answer)
+    tally.peak("burst_answered_ms", 1000 * (run_.now_s() - *press.burst_began_s));
   if (record.answer && record.answer->contains("mark"))
     co_return co_await follow(press, room, record);
 
@@ -63,6 +65,7 @@ os::Task<> Presses::make(PlannedPress press) {
   tally.sample("ack_ms" + ending, kInfinitelySlow);
   tally.sample("f8_to_rerun_ms" + ending, kInfinitelySlow);
   const std::string where = fmt::format("{} at {:.1f} s", room->plan().name, press.at_s);
+  if (press.burst_began_s && !record.answer) tally.peak("burst_answered_ms", kInfinitelySlow);
   if (!record.answer) co_return run_.findings.fault(tally, "unanswered", where);
   const std::string reason = record.answer->at("refused");
   run_.findings.fault(tally, "refused." + reason, where + ": " + record.answer->value("text", ""));
@@ -84,7 +87,8 @@ os::Task<> Presses::follow(PlannedPress press, std::shared_ptr<LiveRoom> room, P
   tally.add("acknowledged");
   tally.sample("ack_ms" + ending,
                verdict.shortened ? kInfinitelySlow : answer.at("ack_us").get<double>() / 1000);
-  if (verdict.shortened) run_.findings.fault(tally, "shortened", answer.dump());
+  if (verdict.shortened)
+    run_.findings.fault(tally, "shortened", saved.mark.id + ": " + answer.value("text", ""));
   if (verdict.breach)
     run_.findings.fault(tally, verdict.breach->count, saved.mark.id + ": " + verdict.breach->what);
   const std::set holders(saved.machines.begin() + 1, saved.machines.end());
@@ -104,7 +108,7 @@ os::Task<> Presses::follow(PlannedPress press, std::shared_ptr<LiveRoom> room, P
 std::string Presses::class_of(const PlannedPress& press, const LiveRoom& room) const {
   const auto fault = at_fault_until_s_.find(&room);
   if (fault != at_fault_until_s_.end() && press.at_s <= fault->second) return "_at_fault";
-  if (press.in_burst) return "_in_burst";
+  if (press.burst_began_s) return "_in_burst";
   return press.at_s < kStartS ? "_at_start" : "";
 }
 

@@ -99,18 +99,23 @@ os::Task<> Reruns::verify_patched(Mark mark, const Scratch& scratch) {
   rerun.option("--build", library.string());
 
   const os::Time began = run_.loop().now();
-  const Finished finished = co_await play(rerun);
+  Finished finished = co_await play(rerun);
   Tally& tally = run_.findings.of(mark.window.group);
+  // If the mark cannot be played at all just now, there is no report, right or wrong.
+  if (finished.status == kCouldNotRun) {
+    const Finished unpatched = co_await play(launch(mark.id, mark.window, scratch));
+    if (!played(unpatched)) {
+      tally.sample("patched_rerun_ms", kInfinitelySlow);
+      co_return run_.findings.fault(tally, "failed_reruns",
+                                    mark.id + ": " + printable(finished.output));
+    }
+    finished = co_await play(rerun);
+  }
   tally.add("patched_reruns");
   std::optional<uint64_t> differs_at;
   if (patch.change != planted::Change::kNothing) differs_at = patch.step;
-  // With no answer from the cluster there is no report, right or wrong. Any other failure is wrong.
-  if (finished.status == kCouldNotRun) {
-    run_.findings.fault(tally, "failed_reruns",
-                        mark.id + ", patched: " + printable(finished.output));
-  } else if (const std::optional<Breach> breach = judge_patched(finished, differs_at)) {
+  if (const std::optional<Breach> breach = judge_patched(finished, differs_at))
     run_.findings.fault(tally, breach->count, mark.id + ": " + breach->what);
-  }
   tally.sample("patched_rerun_ms",
                played(finished) ? in_ms(run_.loop().now() - began) : kInfinitelySlow);
 }

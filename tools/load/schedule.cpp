@@ -45,7 +45,8 @@ std::vector<PlannedPress> burst_presses(const Workload& workload, size_t event, 
   for (uint64_t i = 0; i < burst.count && workload.room_count() > 0; ++i) {
     const double part = static_cast<double>(i) / static_cast<double>(burst.count);
     if (burst.target == Target::kAnyRoom) rank = ranks.below(workload.room_count());
-    presses.push_back({(event + 1) * kSeries + i, burst.at_s + part * burst.for_s, rank, true});
+    presses.push_back(
+        {(event + 1) * kSeries + i, burst.at_s + part * burst.for_s, rank, burst.at_s});
   }
   return presses;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "load/layout.hpp"
@@ -14,7 +15,7 @@ struct PlannedPress {
   uint64_t number = 0;
   double at_s = 0;
   uint64_t rank = 0;
-  bool in_burst = false;
+  std::optional<double> burst_began_s;
 };
 
 // Arrival times from 0 to `duration_s`.

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "load/observe.hpp"
 #include "load/queries.hpp"
 
 namespace tickrec::load {
@@ -52,8 +53,8 @@ void Server::launch() {
   child_ = std::make_shared<Child>(run_.real, launch);
 }
 
-std::vector<Connection> Server::connections(const Connections& all) const {
-  return child_ ? all.of(child_->pid()) : std::vector<Connection>();
+std::vector<pid_t> Server::pids() const {
+  return child_ ? std::vector{child_->pid()} : std::vector<pid_t>();
 }
 
 void Server::signal(int number) const {
@@ -129,7 +130,9 @@ os::Task<> Servers::watch() {
 }
 
 os::Task<> Servers::wait_until_ready() {
-  const os::Time deadline = run_.layout.separate() ? run_.at(0) : run_.loop().now() + 30s;
+  // A status lists every recorder, so a whole fleet must not ask for one.
+  if (!run_.layout.is_observer()) co_return;
+  const os::Time deadline = run_.layout.separate() ? run_.at(0) : run_.loop().now() + 60s;
   while (true) {
     auto status = co_await os::attempt(read_status(run_));
     const auto is_up = [&](const Server* server) { return status->up.contains(server->machine()); };

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "load/disk_fault.hpp"
-#include "load/observe.hpp"
+
 #include "load/run.hpp"
 
 namespace tickrec::load {
@@ -18,7 +18,8 @@ class Server {
   Machine machine() const { return machine_; }
   std::filesystem::path data() const { return disk() / "data"; }
   std::optional<gid_t> group() const { return group_; }
-  std::vector<Connection> connections(const Connections& all) const;
+  // Of its process, unless it is down.
+  std::vector<pid_t> pids() const;
   void signal(int number) const;
 
   // Faults may overlap, so it runs again when each stop() has had its start(). It begins stopped.
@@ -59,7 +60,7 @@ class Servers {
   explicit Servers(Run& run);
 
   os::Task<> start();
-  // Returns once the gateways have heard from this driver's recorders.
+  // For the observer, returns once the gateways have heard from its recorders.
   os::Task<> wait_until_ready();
   // Null if `machine` has no such server, or is another driver's.
   Server* find(Role role, Machine machine);

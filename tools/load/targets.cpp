@@ -16,6 +16,12 @@ double figure(const Json& report, const std::string& path) {
   return report.value(Json::json_pointer("/" + path), 0.0);
 }
 
+// The presses that the product should have acknowledged.
+double presses_with_room(const Json& report) {
+  return figure(report, "presses") - figure(report, "after_room_ended") -
+         figure(report, "cut_off_by_crash") - figure(report, "refused/share_full");
+}
+
 // Builds one gate from the conditions that it needs.
 class GateCheck {
  public:
@@ -74,7 +80,7 @@ constexpr std::array<SpeedTarget, 12> kSpeedTargets{{
     {"  in the first 10 s",           "f8_to_rerun_ms_at_start", "p99",     0,    0, "ms"},
     {"F8 to acknowledgement, p99",    "ack_ms",                  "p99",   100,   30, "ms"},
     {"  at a fault",                  "ack_ms_at_fault",         "p99",  1000,  300, "ms"},
-    {"  in a burst, worst",           "ack_ms_in_burst",         "max",  1000,  200, "ms"},
+    {"  in a burst",                  "ack_ms_in_burst",         "p99",     0,    0, "ms"},
     {"  in the first 10 s",           "ack_ms_at_start",         "p99",     0,    0, "ms"},
     {"Patched re-run, p99",           "patched_rerun_ms",        "p99",  1000,  700, "ms"},
     {"Unmarked moment restored, p99", "unmarked_restore_ms",     "p99",  5000, 2000, "ms"},
@@ -95,7 +101,7 @@ std::string row(std::string_view name, double value, std::string_view unit, doub
                         : value <= aim  ? "aim met"
                         : value <= must ? "met"
                                         : "MISSED";
-  return fmt::format("  {:<32}{:>10}{:>10}  {:<8} {}\n", name, shown(value, unit),
+  return fmt::format("  {:<34}{:>10}{:>10}  {:<8} {}\n", name, shown(value, unit),
                      must == 0 ? "" : shown(must, unit), verdict, detail);
 }
 
@@ -107,6 +113,15 @@ std::string speed_rows(const Json& report) {
     rows += row(target.name, spread[target.quantile], target.unit, target.must, target.aim,
                 fmt::format("median {}, worst {}, of {}", shown(spread["p50"], target.unit),
                             shown(spread["max"], target.unit), spread["count"].dump()));
+  }
+  if (report.contains("burst_answered_ms"))
+    rows += row("Burst, first press to last answer", report["burst_answered_ms"], "ms", 2000, 1200,
+                "the target is for 500 in one second");
+  const double judged = presses_with_room(report);
+  if (judged > 0) {
+    const double in_full = figure(report, "acknowledged") - figure(report, "shortened");
+    rows += row("Presses not saved in full", 100 * (1 - in_full / judged), "%",
+                report.contains("faults") ? 1 : 0.1, 0, "while the share had room");
   }
   return rows;
 }
@@ -177,9 +192,8 @@ std::vector<Gate> judge_gates(const Json& report, const TickRule& tick) {
       GateCheck(report, "Ran as written")
           .none_of({"rooms_died", "servers_died", "prefill_incomplete", "faults_missed",
                     "out_of_time", "ledger_entries_lost", "machines_missing"})
-          .needs(
-              count("acknowledged") > 0 || count("unanswered") + count("refused/unavailable") == 0,
-              "no press was acknowledged")
+          .needs(count("acknowledged") > 0 || presses_with_room(report) == 0,
+                 "no press was acknowledged")
           .or_else(fmt::format("{} rooms started, faults {}", count("rooms"),
                                report.value("faults", Json::object()).dump())),
   };
@@ -202,7 +216,7 @@ std::string summary(const Json& report, const std::vector<Gate>& gates) {
     const char* verdict = gate.held ? "held" : gate.enforced ? "FAILED" : "failed, not enforced:";
     text += fmt::format("  {:<16} {:<6} {}\n", gate.name, verdict, gate.evidence);
   }
-  text += fmt::format("\n{:<34}{:>10}{:>10}\n", "Against the reference room's targets", "measured",
+  text += fmt::format("\n{:<36}{:>10}{:>10}\n", "Against the reference room's targets", "measured",
                       "must");
   text += speed_rows(report) + cost_rows(report);
   const Json& notes = report.at("notes");
