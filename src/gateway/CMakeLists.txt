@@ -1,1 +1,1 @@
-tickrec_library(gateway LINKS tickrec_protocol)
+tickrec_library(gateway LINKS tickrec_protocol TEST_LINKS tickrec_recorder tickrec_sim)

@@ -1,0 +1,81 @@
+#include "gateway/search.hpp"
+
+#include <gmock/gmock.h>
+
+#include "gateway/fake_fleet.hpp"
+#include "gateway/prefix.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+using namespace testing;
+
+struct SearchTest : ::testing::Test, FakeFleet {
+  SearchTest() { add_recorders(4); }
+  protocol::SearchMarks::Reply run() { return search(index, request, 10'000); }
+  void add_at(int64_t unix_ms, const std::string& tester = "") {
+    format::Hold hold = fake_hold(random, fake_session(random));
+    hold.mutable_mark()->set_made_unix_ms(unix_ms);
+    hold.mutable_mark()->set_tester(tester);
+    put(hold, {0, 1, 2});
+  }
+
+  protocol::SearchMarks request;
+  protocol::MarkFilter& filter = *request.mutable_filter();
+};
+
+TEST_F(SearchTest, PagesRepeatAndSkipNothingWhileMarksArrive) {
+  for (int i = 0; i < 25; ++i) add_at(i / 4);
+  request.set_limit(10);
+  std::multiset<Bytes> seen;
+  int64_t previous = INT64_MAX;
+  do {
+    const protocol::SearchMarks::Reply page = run();
+    for (const protocol::MarkSummary& summary : page.marks()) {
+      EXPECT_LE(summary.mark().made_unix_ms(), std::exchange(previous, summary.mark().made_unix_ms()));
+      seen.insert(summary.mark().id());
+    }
+    request.set_after(page.next());
+    add_at(9000);
+  } while (!request.after().empty());
+  EXPECT_EQ(seen.size(), 25);
+  EXPECT_EQ(std::set(seen.begin(), seen.end()).size(), 25);
+}
+
+TEST_F(SearchTest, EveryConditionMustHold) {
+  new_mark({0, 1, 2}, "Enemies stopped taking DAMAGE");
+  new_mark({1, 2, 3}, "damage numbers flicker");
+  filter.set_text("Damage");
+  EXPECT_EQ(run().total(), 2);
+  filter.set_text("damage  enemies");
+  EXPECT_EQ(run().total(), 1);
+  filter.set_holder("m3");
+  EXPECT_EQ(run().total(), 0);
+}
+
+TEST_F(SearchTest, AgesAndUsage) {
+  add_at(1000, "ana");
+  add_at(2000, "ana");
+  add_at(3000, "bo");
+  add_at(20'000, "a clock that is ahead");
+  filter.set_older_than_ms(7000);
+  request.set_usage(true);
+  const protocol::SearchMarks::Reply reply = run();
+  ASSERT_EQ(reply.usage_size(), 2);
+  EXPECT_EQ(reply.usage(0).owner(), "ana");
+  EXPECT_EQ(reply.usage(0).bytes(), 200);
+}
+
+TEST(Prefix, FindsOneValueOrSaysWhyNot) {
+  const std::map<RecorderId, int> values{{RecorderId::parse("ab10000000000000"), 1},
+                                         {RecorderId::parse("ab2fffffffffffff"), 2}};
+  const auto find = [&](const char* hex) {
+    return Prefix<RecorderId>(hex).find_in(values, [](int) { return true; });
+  };
+  EXPECT_EQ(*find("AB2"), 2);
+  EXPECT_EQ(find("ab3"), nullptr);
+  for (const char* bad : {"ab", "", "abg", "ab100000000000000"}) EXPECT_THROW(find(bad), Error) << bad;
+}
+
+}  // namespace
+}  // namespace tickrec::gateway
