@@ -70,19 +70,23 @@ class Bench {
     for (size_t i = 0; i < options.recorders; ++i) {
       recorders_.emplace_back(host.random, fmt::format("m{}", i), fmt::format("z{}", i % 3));
     }
-    for (size_t i = 0; i < options.rooms + options.ended_sessions; ++i) add_session(i < options.rooms);
+    for (size_t i = 0; i < options.rooms + options.ended_sessions; ++i)
+      add_session(i < options.rooms);
     for (size_t i = 0; i < options.marks; ++i) add_mark();
   }
 
   os::Task<> run() {
     gateway_.emplace();
+    // Nothing needs repair, but if an order is given it must stay inside this process.
+    for (FakeRecorder& recorder : recorders_) recorder.info.set_address(gateway_->address());
     const os::Time start = host_.loop.now();
     for (size_t i = 0; i < recorders_.size(); ++i) tasks_.spawn(report(i));
     const SearchMarks all;
     while ((co_await ask(all)).total() < options_.marks || listed_ < recorders_.size()) {
       co_await os::sleep(host_.loop, 100ms);
     }
-    fmt::print("{:<34}{:>9.0f} ms\n", "index rebuilt", Milliseconds(host_.loop.now() - start).count());
+    fmt::print("{:<34}{:>9.0f} ms\n", "index rebuilt",
+               Milliseconds(host_.loop.now() - start).count());
 
     co_await os::sleep(host_.loop, 3s);
     tasks_.spawn(press_f8());
@@ -100,7 +104,7 @@ class Bench {
     return call(host_, gateway_->address(), request, 1min, lane);
   }
   size_t holder(const format::SessionInfo& session, size_t copy) const {
-    return (std::hash<Bytes>()(session.id()) + copy) % recorders_.size();
+    return std::hash<Bytes>()(session.id()) % (recorders_.size() - 2) + copy;
   }
 
   void add_session(bool live) {
@@ -115,13 +119,14 @@ class Bench {
   // With the follow-up holds of a real one.
   void add_mark() {
     const format::SessionInfo& session = sessions_[host_.random.below(sessions_.size())];
-    const std::string note = fmt::format("enemies stopped taking damage near gate {}", host_.random.below(100));
+    const std::string note =
+        fmt::format("enemies stopped taking damage near gate {}", host_.random.below(100));
     format::Hold hold = fake_hold(host_.random, session, note);
     hold.mutable_mark()->set_tester(fmt::format("tester-{}", host_.random.below(300)));
     hold.mutable_mark()->set_made_unix_ms(host_.loop.unix_ms());
     newest_mark_ = to_hex(hold.mark().id());
-    for (const auto purpose : {format::Hold::WINDOW, format::Hold::SHORTCUT, format::Hold::AFTERMATH,
-                               format::Hold::LEAD_UP}) {
+    for (const auto purpose : {format::Hold::WINDOW, format::Hold::SHORTCUT,
+                               format::Hold::AFTERMATH, format::Hold::LEAD_UP}) {
       hold = follow_up(host_.random, std::move(hold), purpose);
       for (size_t copy = 0; copy < 3; ++copy) recorders_[holder(session, copy)].add(hold);
     }
@@ -196,8 +201,10 @@ class Bench {
       place.set_count(5);
       calls.add(room, ask(place));
     }
-    while (auto placed = co_await calls.next()) TICKREC_ASSERT(!placed->outcome->recorders().empty());
-    fmt::print("{:<34}{:>9.0f} ms\n", "every room placed at once", Milliseconds(host_.loop.now() - start).count());
+    while (auto placed = co_await calls.next())
+      TICKREC_ASSERT(!placed->outcome->recorders().empty());
+    fmt::print("{:<34}{:>9.0f} ms\n", "every room placed at once",
+               Milliseconds(host_.loop.now() - start).count());
   }
 
   os::Host& host_;
@@ -217,7 +224,8 @@ class Bench {
 int main(int argc, char** argv) {
   using namespace tickrec;
   gateway::Options options;
-  CLI::App app("Times one gateway under a large fleet. Example: bench-gateway --recorders 5 --rooms 20");
+  CLI::App app(
+      "Times one gateway under a large fleet. Example: gateway-bench --recorders 5 --rooms 20");
   app.add_option("--recorders", options.recorders)->check(CLI::Range(3, 100'000));
   app.add_option("--rooms", options.rooms)->check(CLI::PositiveNumber);
   app.add_option("--ended-sessions", options.ended_sessions);
@@ -225,8 +233,8 @@ int main(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
 
   log::set_level(log::Level::kWarning);
-  fmt::print("{} recorders, {} rooms, {} ended sessions, {} marks of four holds\n", options.recorders,
-             options.rooms, options.ended_sessions, options.marks);
+  fmt::print("{} recorders, {} rooms, {} ended sessions, {} marks of four holds\n",
+             options.recorders, options.rooms, options.ended_sessions, options.marks);
   os::RealHost real({.token = "bench"});
   gateway::Bench bench(real.host(), options);
   real.run(bench.run());

@@ -34,7 +34,8 @@ inline format::Hold fake_hold(os::Random& random, const format::SessionInfo& ses
   return hold;
 }
 
-inline format::Hold follow_up(os::Random& random, format::Hold hold, format::Hold::Purpose purpose) {
+inline format::Hold follow_up(os::Random& random, format::Hold hold,
+                              format::Hold::Purpose purpose) {
   hold.set_id(random.id<HoldId>().bytes());
   hold.set_purpose(purpose);
   return hold;

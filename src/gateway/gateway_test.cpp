@@ -59,9 +59,11 @@ class GatewayTest : public ::testing::Test {
   std::string save_mark(std::initializer_list<const char*> holders) {
     os::Random& random = user.host().random;
     Keep keep;
-    format::Hold& hold = *keep.mutable_hold() = testing::fake_hold(random, testing::fake_session(random));
+    format::Hold& hold = *keep.mutable_hold() =
+        testing::fake_hold(random, testing::fake_session(random));
     keep.add_objects(random.bytes(1000));
-    *hold.add_pieces() = format::pack(format::Piece::LOG, {}, {format::Object(keep.objects(0))}).piece;
+    *hold.add_pieces() =
+        format::pack(format::Piece::LOG, {}, {format::Object(keep.objects(0))}).piece;
     for (const char* holder : holders) EXPECT_EQ(ask(keep, holder)->answer(), Keep::Reply::HELD);
     return to_hex(hold.mark().id());
   }
@@ -73,7 +75,8 @@ class GatewayTest : public ::testing::Test {
   std::vector<std::string> holders_of(const std::string& mark) {
     std::vector<std::string> machines;
     auto described = ask(about<DescribeMark>(mark));
-    for (const RecorderInfo& holder : described->summary().holders()) machines.push_back(holder.machine());
+    for (const RecorderInfo& holder : described->summary().holders())
+      machines.push_back(holder.machine());
     return machines;
   }
 
@@ -125,7 +128,9 @@ TEST_F(GatewayTest, TwoGatewaysRepairEachMarkOnceAndDropTheSpareLater) {
   start_recorder("a");
   universe.run_for(kGrace + 5s);
   for (const std::string& mark : marks) EXPECT_EQ(holders_of(mark).size(), 3);
-  EXPECT_GT(ask(GetStatus())->repair().spares_dropped() + ask(GetStatus(), "east")->repair().spares_dropped(), 0);
+  EXPECT_GT(ask(GetStatus())->repair().spares_dropped() +
+                ask(GetStatus(), "east")->repair().spares_dropped(),
+            0);
 }
 
 TEST_F(GatewayTest, ARepairGoesElsewhereIfItsTargetCannotBeReached) {

@@ -20,7 +20,8 @@ struct PlacementTest : ::testing::Test, FakeFleet {
   std::vector<std::string> machines(const std::string& map = "dunes") {
     std::vector<std::string> names;
     const protocol::Place::Reply reply = place(map);
-    for (const protocol::RecorderInfo& recorder : reply.recorders()) names.push_back(recorder.machine());
+    for (const protocol::RecorderInfo& recorder : reply.recorders())
+      names.push_back(recorder.machine());
     return names;
   }
 

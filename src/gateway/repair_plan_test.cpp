@@ -73,7 +73,8 @@ TEST_F(RepairPlanTest, ADamagedCopyIsNoSourceAndIsMendedWhereItIs) {
   const format::Hold hold = old_mark({0, 1, 2});
   recorders[1].add(hold).set_damaged(true);
   report();
-  for (const unsigned attempt : {0, 1, 2}) EXPECT_NE(order_for(hold, attempt).value().actor->info.machine(), "m1");
+  for (const unsigned attempt : {0, 1, 2})
+    EXPECT_NE(order_for(hold, attempt).value().actor->info.machine(), "m1");
   EXPECT_EQ(order_for(hold).value().target->info.machine(), "m1");
 }
 
@@ -120,7 +121,8 @@ TEST_F(RepairPlanTest, OnlyTheLostStepsThatAreStillKeptAreCopied) {
   StepSet lost;
   lost.add({Step(0), Step(900)});
   const Session& session = *index.sessions().find(SessionId(info.id()));
-  EXPECT_EQ(plan_session_repair(index, session, lost, 0).value().steps, StepRange(Step(300), Step(900)));
+  EXPECT_EQ(plan_session_repair(index, session, lost, 0).value().steps,
+            StepRange(Step(300), Step(900)));
   recorders[2].add(info, {Step(300), Step(900)}, false);
   report();
   EXPECT_FALSE(plan_session_repair(index, session, lost, 0));

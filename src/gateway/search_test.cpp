@@ -32,7 +32,8 @@ TEST_F(SearchTest, PagesRepeatAndSkipNothingWhileMarksArrive) {
   do {
     const protocol::SearchMarks::Reply page = run();
     for (const protocol::MarkSummary& summary : page.marks()) {
-      EXPECT_LE(summary.mark().made_unix_ms(), std::exchange(previous, summary.mark().made_unix_ms()));
+      EXPECT_LE(summary.mark().made_unix_ms(),
+                std::exchange(previous, summary.mark().made_unix_ms()));
       seen.insert(summary.mark().id());
     }
     request.set_after(page.next());
@@ -74,7 +75,8 @@ TEST(Prefix, FindsOneValueOrSaysWhyNot) {
   };
   EXPECT_EQ(*find("AB2"), 2);
   EXPECT_EQ(find("ab3"), nullptr);
-  for (const char* bad : {"ab", "", "abg", "ab100000000000000"}) EXPECT_THROW(find(bad), Error) << bad;
+  for (const char* bad : {"ab", "", "abg", "ab100000000000000"})
+    EXPECT_THROW(find(bad), Error) << bad;
 }
 
 }  // namespace

@@ -14,7 +14,8 @@ Bits bits_of(const StepSet& set) {
   Bits bits;
   for (const StepRange range : set.ranges()) {
     const uint64_t first = range.first.number();
-    EXPECT_TRUE((bits >> (first == 0 ? 0 : first - 1)).none()) << "ranges touch or are out of order";
+    EXPECT_TRUE((bits >> (first == 0 ? 0 : first - 1)).none())
+        << "ranges touch or are out of order";
     for (Step step = range.first; step <= range.last; ++step) bits.set(step.number());
   }
   return bits;
