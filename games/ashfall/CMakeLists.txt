@@ -33,7 +33,7 @@ add_dependencies(ashfall-server ashfall)
 
 add_library(ashfall_player STATIC bots/driver.cpp bots/screen.cpp bots/tester.cpp)
 target_link_libraries(ashfall_player PUBLIC dep::fmt dep::png)
-tickrec_program(ashfall-bots LINKS ashfall_player tickrec_client
+tickrec_program(ashfall-bots LINKS ashfall_player tickrec_client dep::openssl
   SOURCES bots/bot.cpp bots/connection.cpp bots/crew.cpp bots/main.cpp wire/udp.cpp)
 
 tickrec_program(ashfall_test SOURCES bots/play_test.cpp

@@ -1,6 +1,7 @@
 #include "bots/bot.hpp"
 
 #include <fmt/format.h>
+#include <openssl/sha.h>
 
 #include <algorithm>
 #include <utility>
@@ -20,6 +21,13 @@ constexpr std::array<std::string_view, 5> kChatLines = {
 
 double draw(std::mt19937_64& random, double low, double high) {
   return std::uniform_real_distribution<double>(low, high)(random);
+}
+
+// The name under which tickrec stores these bytes.
+std::string sha256_hex(std::string_view bytes) {
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size(), digest.data());
+  return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
 }  // namespace
@@ -105,7 +113,7 @@ void Bot::take_screenshot(bool for_mark) {
   options_.console.report({{"event", "screenshot"},
                            {"client", client_},
                            {"sequence", ++screenshots_},
-                           {"step", view_->step}});
+                           {"step", view_->step}, {"image", sha256_hex(image)}});
 }
 
 void Bot::press(uint64_t number, const Complaint& complaint, double lead_s) {
@@ -136,10 +144,11 @@ void Bot::hear_about_press(const Packet& packet) {
   presses_.erase(press);
   Json event{{"event", "answered"}, {"press", packet.number}, {"client", client_}};
   event.update(answer);
+  const std::string why = answer.value("text", "");
   const std::string outcome =
       answer.contains("mark") ? "saved as " + answer.value("mark", "") : "refused";
   options_.console.report(event,
-                          fmt::format("{} sees: {}. {}", name_, outcome, answer.value("text", "")));
+                          fmt::format("{} sees: {}{}", name_, outcome, why.empty() ? "" : " (" + why + ")"));
 }
 
 void Bot::repeat_requests() {

@@ -11,20 +11,13 @@
 namespace ashfall {
 namespace {
 
-using Microseconds = std::chrono::duration<double, std::micro>;
-
 constexpr auto kStepTime = Clock::duration(std::chrono::seconds(1)) / kStepsPerSecond;
+constexpr auto kHashWait = std::chrono::milliseconds(10);
 constexpr auto kLastAnswersTime = std::chrono::seconds(10);
 constexpr uint64_t kSilenceSteps = 10 * kStepsPerSecond;
 constexpr int kMaxActionsPerPlayerStep = 32;
 constexpr int kMaxPacketsPerWake = 1024;
 constexpr size_t kBackendMessageBytes = 128;
-
-Microseconds thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
 
 tickrec::Room::Options reporting_hashes(tickrec::Room::Options options, StepReport& report) {
   options.on_hash = [&report](uint64_t, std::optional<uint64_t> hash) { report.add_hash(hash); };
@@ -78,8 +71,9 @@ void Server::serve_until_due() {
   // After a stall it does not rush to catch up.
   due_ = options_.room.unpaced ? Clock::now() + kStepTime
                                : std::max(due_ + kStepTime, Clock::now() - 3 * kStepTime);
-  do {
-    serve_network();
+  if (Clock::now() >= due_) room_.await_hash(kHashWait);  // A heavy step is hashed in idle time.
+ do {
+ serve_network();
   } while (Clock::now() < due_ && !(options_.room.unpaced && everyone_answered()));
 }
 
@@ -156,15 +150,11 @@ void Server::hear_from_backend() {
 }
 
 void Server::step() {
-  const Clock::time_point began = Clock::now();
-  const Microseconds cpu_before = thread_cpu_time();
+  const Stopwatch stopwatch;
   for (const Action& action : actions_)
     room_.add(action.kind, action.client, action.sequence, action.data);
   const auto& messages = room_.step();
-  const StepReport::Cost cost{.step = room_.step_number(),
-                              .cpu_us = (thread_cpu_time() - cpu_before).count(),
-                              .wall_us = Microseconds(Clock::now() - began).count(),
-                              .late = Clock::now() > due_ + kStepTime};
+  const StepReport::Cost cost{room_.step_number(), stopwatch.read(), Clock::now() > due_ + kStepTime};
   for (const auto& message : messages)
     send(message.client, {Packet::Kind::kMessage, cost.step, message.data});
   actions_.clear();

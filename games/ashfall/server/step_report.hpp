@@ -4,6 +4,7 @@
 #include <deque>
 #include <optional>
 
+#include "server/stopwatch.hpp"
 #include "wire/console.hpp"
 
 namespace ashfall {
@@ -13,8 +14,7 @@ class StepReport {
  public:
   struct Cost {
     uint64_t step = 0;
-    double cpu_us = 0;
-    double wall_us = 0;
+    Stopwatch::Reading time;
     bool late = false;
   };
 
