@@ -10,13 +10,6 @@ namespace {
 
 using matching::Screenshot;
 
-template <typename Item>
-Json json_list(const std::vector<Item>& items) {
-  Json list = Json::array();
-  for (const Item& item : items) list.push_back(matching::to_json(item));
-  return list;
-}
-
 void print_drops(const std::vector<format::Drop>& drops) {
   for (const format::Drop& drop : drops) fmt::print("Dropped: {}\n", matching::to_text(drop));
 }
@@ -62,9 +55,9 @@ struct Clients {
     for (const format::Drop& drop : drops)
       dropped += drop.kind() == format::Piece::SCREENSHOT ? drop.count() : 0;
     if (context.json()) {
-      return Context::print({{"screenshots", json_list(screenshots)},
+      return Context::print({{"screenshots", matching::to_json(screenshots)},
                              {"screenshots_dropped", dropped},
-                             {"drops", json_list(drops)}});
+                             {"drops", matching::to_json(drops)}});
     }
     for (const Screenshot& shot : screenshots)
       fmt::print("step {}: client {}\n", shot.step, shot.client);
@@ -77,7 +70,8 @@ struct Clients {
         matching::moment_at(recording, target.one_step(recording), target.player());
     std::erase_if(moment.views, [&](const auto& view) { return unwanted(view.client); });
     const uint32_t tester = recording.mark() != nullptr ? recording.mark()->client() : 0;
-    Json views = Json::array();
+    std::ranges::stable_partition(moment.views, [&](const auto& view) { return view.client == tester; });
+ Json views = Json::array();
     std::string text;
     for (const matching::ClientView& view : moment.views) {
       Json& json = views.emplace_back(matching::to_json(view));
@@ -96,7 +90,7 @@ struct Clients {
     if (context.json()) {
       return Context::print({{"step", moment.step.number()},
                              {"clients", views},
-                             {"drops", json_list(moment.drops)},
+                             {"drops", matching::to_json(moment.drops)},
                              {"messages_unknown", moment.messages_unknown}});
     }
     fmt::print("Step {}\n{}", moment.step,

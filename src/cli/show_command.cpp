@@ -1,11 +1,14 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
+#include <span>
 #include <sstream>
 
 #include "api/json.hpp"
 #include "base/text.hpp"
 #include "cli/mark_choice.hpp"
 #include "cli/table.hpp"
+#include "cli/target.hpp"
+#include "matching/wording.hpp"
 
 namespace tickrec::cli {
 namespace {
@@ -111,6 +114,27 @@ void print_session(const SessionSummary& summary, int64_t now_unix_ms) {
   fmt::print("\nIts marks: tickrec marks --session {}\n", short_id(session.id()));
 }
 
+// Each drop is in the room's reports, which are on recorders. Nothing, if they cannot be had: the
+// rest is still worth showing.
+std::optional<std::vector<format::Drop>> fetch_drops(Context& context, const std::string& id,
+                                                     bool is_session) try {
+  const StepRange all{Step(0), matching::kLastPossibleStep};
+  const rerun::Cluster cluster = cluster_of(context);
+  const auto recording = is_session ? rerun::ClusterRecording::of_session(cluster, id, all)
+                                    : rerun::ClusterRecording::of_mark(cluster, id);
+  return matching::drops_in(*recording, is_session ? all : recording->window());
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+void print_drops(std::span<const format::Drop> drops) {
+  const auto shown = drops.first(std::min<size_t>(drops.size(), 20));
+  if (!drops.empty()) fmt::print("\nDropped:\n");
+  for (const format::Drop& drop : shown) fmt::print("  {}\n", matching::to_text(drop));
+  if (shown.size() < drops.size())
+    fmt::print("  and {} more, which --json lists\n", drops.size() - shown.size());
+}
+
 struct Show {
   std::string id;
 
@@ -120,17 +144,25 @@ struct Show {
 
   Exit run(Context& context) const {
     const int64_t now_unix_ms = context.host().loop.unix_ms();
-    if (names_session(context, id)) {
+    const bool is_session = names_session(context, id);
+ Json json;
+ if (is_session) {
       protocol::DescribeSession request;
       request.set_session(id);
       const SessionSummary session = context.ask(request).summary();
-      context.json() ? Context::print(api::to_json(session)) : print_session(session, now_unix_ms);
+      json = api::to_json(session);
+ if (!context.json()) print_session(session, now_unix_ms);
     } else {
       DescribeMark request;
       request.set_mark(id);
       const DescribeMark::Reply mark = context.ask(request);
-      context.json() ? Context::print(api::to_json(mark)) : print_mark(mark, now_unix_ms);
-    }
+      json = api::to_json(mark);
+ if (!context.json()) print_mark(mark, now_unix_ms);
+ }
+ const auto drops = fetch_drops(context, id, is_session);
+ json["drops"] = drops ? matching::to_json(*drops) : Json();
+ if (context.json()) Context::print(json);
+ if (!context.json() && drops) print_drops(*drops);
     return Exit::kOk;
   }
 };

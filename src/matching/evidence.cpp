@@ -57,8 +57,7 @@ std::vector<Screenshot> screenshots_in(rerun::Recording& recording, StepRange st
 
 std::vector<format::Drop> drops_in(rerun::Recording& recording, StepRange steps) {
   std::vector<format::Drop> drops;
-  // A drop is reported some time after its steps.
-  read_each(recording, Piece::REPORT, {steps.first, kLastPossibleStep}, [&](BytesView object) {
+  read_each(recording, Piece::REPORT, steps, [&](BytesView object) {
     const auto report = format::parse<format::Report>(object, "a room's report");
     for (const format::Drop& drop : report.drops())
       if (format::to_range(drop.steps()).overlaps(steps)) drops.push_back(drop);

@@ -118,13 +118,20 @@ Json to_json(const Screenshot& screenshot) {
           {"image", screenshot.image.hex()}};
 }
 
-Json to_json(const format::Drop& drop) {
-  return {{"kind", name_of(drop.kind())},
-          {"client", drop.client()},
-          {"first_step", drop.steps().first()},
-          {"last_step", drop.steps().last()},
-          {"count", drop.count()},
-          {"cause", drop.cause()}};
+Json to_json(const std::vector<Screenshot>& screenshots) {
+  Json list = Json::array();
+  for (const Screenshot& screenshot : screenshots) list.push_back(to_json(screenshot));
+  return list;
+}
+
+Json to_json(const std::vector<format::Drop>& drops) {
+  Json list = Json::array();
+  for (const format::Drop& drop : drops) {
+    list.push_back({{"kind", name_of(drop.kind())}, {"client", drop.client()},
+          {"first_step", drop.steps().first()}, {"last_step", drop.steps().last()},
+          {"count", drop.count()}, {"cause", drop.cause()}});
+  }
+  return list;
 }
 
 }  // namespace tickrec::matching

@@ -15,6 +15,7 @@ std::string to_text(const format::Drop& drop);
 
 nlohmann::ordered_json to_json(const ClientView& view);
 nlohmann::ordered_json to_json(const Screenshot& screenshot);
-nlohmann::ordered_json to_json(const format::Drop& drop);
+nlohmann::ordered_json to_json(const std::vector<Screenshot>& screenshots);
+nlohmann::ordered_json to_json(const std::vector<format::Drop>& drops);
 
 }  // namespace tickrec::matching

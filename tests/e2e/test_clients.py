@@ -6,6 +6,7 @@ import zlib
 from collections import Counter
 from pathlib import Path
 
+from ashfall import play_until, start_bots, start_room
 from harness import wait_until
 
 # The dashboard's digits, as games/ashfall/bots/screen.cpp draws them.
@@ -30,20 +31,6 @@ def step_on_dashboard(png):
     return int("".join(digit(width - 70 + 8 * place) for place in range(7)))
 
 
-def start_room(cluster, *flags):
-    room = cluster.spawn("ashfall-server", "--port", 0, "--json", *flags)
-    vars(room).update(room.wait_for("started")[0])
-    return room
-
-
-def start_bots(cluster, room, *flags):
-    return cluster.spawn("ashfall-bots", "--port", room.port, "--json", "--stay-s", 0, *flags)
-
-
-def play_until(room, step):
-    room.wait_for("step", step + 1)
-
-
 def check_every_screenshot_is_accounted_for(cluster, room, crews):
     """Stops everything, and returns the listing."""
     for bots in crews:
@@ -59,6 +46,9 @@ def check_every_screenshot_is_accounted_for(cluster, room, crews):
     listing = wait_until(complete_listing, "every screenshot is stored or reported dropped")
     stored = Counter((shot["client"], shot["step"]) for shot in listing["screenshots"])
     assert stored <= offered
+    assert {(shot["client"], shot["step"], shot["image"]) for shot in listing["screenshots"]} <= {
+        (shot["client"], shot["step"], shot["image"])
+        for bots in crews for shot in bots.events("screenshot")}
     assert stored.total() + listing["screenshots_dropped"] == offered.total()
     for client, step in offered - stored:
         assert any(drop["client"] == client and drop["first_step"] <= step <= drop["last_step"]
@@ -115,6 +105,8 @@ def test_a_flood_of_uploads_harms_neither_the_log_nor_another_clients_f8(cluster
     assert {drop["client"] for drop in listing["drops"]} == flooders
     assert {drop["kind"] for drop in listing["drops"]} == {"screenshots"}
     assert all(left["screenshots_dropped"] > 0 for left in flood.events("left"))
+    assert cluster.json("show", room.session)["drops"] == listing["drops"]
+    assert ": client_link" in cluster.tickrec("show", answer["mark"]).stdout
     cluster.tickrec("rerun", answer["mark"])
     view, = cluster.json("clients", answer["mark"], "--client", answer["client"],
                          "--out", tmp_path)["clients"]
