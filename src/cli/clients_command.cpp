@@ -70,8 +70,9 @@ struct Clients {
         matching::moment_at(recording, target.one_step(recording), target.player());
     std::erase_if(moment.views, [&](const auto& view) { return unwanted(view.client); });
     const uint32_t tester = recording.mark() != nullptr ? recording.mark()->client() : 0;
-    std::ranges::stable_partition(moment.views, [&](const auto& view) { return view.client == tester; });
- Json views = Json::array();
+    std::ranges::stable_partition(moment.views,
+                                  [&](const auto& view) { return view.client == tester; });
+    Json views = Json::array();
     std::string text;
     for (const matching::ClientView& view : moment.views) {
       Json& json = views.emplace_back(matching::to_json(view));

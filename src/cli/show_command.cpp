@@ -145,24 +145,24 @@ struct Show {
   Exit run(Context& context) const {
     const int64_t now_unix_ms = context.host().loop.unix_ms();
     const bool is_session = names_session(context, id);
- Json json;
- if (is_session) {
+    Json json;
+    if (is_session) {
       protocol::DescribeSession request;
       request.set_session(id);
       const SessionSummary session = context.ask(request).summary();
       json = api::to_json(session);
- if (!context.json()) print_session(session, now_unix_ms);
+      if (!context.json()) print_session(session, now_unix_ms);
     } else {
       DescribeMark request;
       request.set_mark(id);
       const DescribeMark::Reply mark = context.ask(request);
       json = api::to_json(mark);
- if (!context.json()) print_mark(mark, now_unix_ms);
- }
- const auto drops = fetch_drops(context, id, is_session);
- json["drops"] = drops ? matching::to_json(*drops) : Json();
- if (context.json()) Context::print(json);
- if (!context.json() && drops) print_drops(*drops);
+      if (!context.json()) print_mark(mark, now_unix_ms);
+    }
+    const auto drops = fetch_drops(context, id, is_session);
+    json["drops"] = drops ? matching::to_json(*drops) : Json();
+    if (context.json()) Context::print(json);
+    if (!context.json() && drops) print_drops(*drops);
     return Exit::kOk;
   }
 };

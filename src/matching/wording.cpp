@@ -127,9 +127,12 @@ Json to_json(const std::vector<Screenshot>& screenshots) {
 Json to_json(const std::vector<format::Drop>& drops) {
   Json list = Json::array();
   for (const format::Drop& drop : drops) {
-    list.push_back({{"kind", name_of(drop.kind())}, {"client", drop.client()},
-          {"first_step", drop.steps().first()}, {"last_step", drop.steps().last()},
-          {"count", drop.count()}, {"cause", drop.cause()}});
+    list.push_back({{"kind", name_of(drop.kind())},
+                    {"client", drop.client()},
+                    {"first_step", drop.steps().first()},
+                    {"last_step", drop.steps().last()},
+                    {"count", drop.count()},
+                    {"cause", drop.cause()}});
   }
   return list;
 }

@@ -113,7 +113,8 @@ void Bot::take_screenshot(bool for_mark) {
   options_.console.report({{"event", "screenshot"},
                            {"client", client_},
                            {"sequence", ++screenshots_},
-                           {"step", view_->step}, {"image", sha256_hex(image)}});
+                           {"step", view_->step},
+                           {"image", sha256_hex(image)}});
 }
 
 void Bot::press(uint64_t number, const Complaint& complaint, double lead_s) {
@@ -147,8 +148,8 @@ void Bot::hear_about_press(const Packet& packet) {
   const std::string why = answer.value("text", "");
   const std::string outcome =
       answer.contains("mark") ? "saved as " + answer.value("mark", "") : "refused";
-  options_.console.report(event,
-                          fmt::format("{} sees: {}{}", name_, outcome, why.empty() ? "" : " (" + why + ")"));
+  options_.console.report(
+      event, fmt::format("{} sees: {}{}", name_, outcome, why.empty() ? "" : " (" + why + ")"));
 }
 
 void Bot::repeat_requests() {

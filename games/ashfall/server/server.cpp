@@ -72,8 +72,8 @@ void Server::serve_until_due() {
   due_ = options_.room.unpaced ? Clock::now() + kStepTime
                                : std::max(due_ + kStepTime, Clock::now() - 3 * kStepTime);
   if (Clock::now() >= due_) room_.await_hash(kHashWait);  // A heavy step is hashed in idle time.
- do {
- serve_network();
+  do {
+    serve_network();
   } while (Clock::now() < due_ && !(options_.room.unpaced && everyone_answered()));
 }
 
@@ -154,7 +154,8 @@ void Server::step() {
   for (const Action& action : actions_)
     room_.add(action.kind, action.client, action.sequence, action.data);
   const auto& messages = room_.step();
-  const StepReport::Cost cost{room_.step_number(), stopwatch.read(), Clock::now() > due_ + kStepTime};
+  const StepReport::Cost cost{room_.step_number(), stopwatch.read(),
+                              Clock::now() > due_ + kStepTime};
   for (const auto& message : messages)
     send(message.client, {Packet::Kind::kMessage, cost.step, message.data});
   actions_.clear();

@@ -18,7 +18,9 @@ void StepReport::print_ready() {
     console_.report({{"event", "step"},
                      {"step", cost.step},
                      {"hash", hash ? Json(fmt::format("{:016x}", *hash)) : Json()},
-                     {"cpu_us", cost.time.cpu_us}, {"wall_us", cost.time.wall_us}, {"blocked_us", cost.time.blocked_us},
+                     {"cpu_us", cost.time.cpu_us},
+                     {"wall_us", cost.time.wall_us},
+                     {"blocked_us", cost.time.blocked_us},
                      {"late", cost.late}});
   }
 }
