@@ -46,6 +46,7 @@ class Check {
 
   // Throws kInvalid for an error in the check itself, which is neither a pass nor a failure.
   void look_at(const Sight& sight);
+  void forget_passes() { result_.exercised = result_.failures; }
   const CheckResult& result() const { return result_; }
 
  private:

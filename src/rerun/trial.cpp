@@ -132,6 +132,9 @@ class TrialRun {
     }
     if (!patched_.replay) return;
     patched_.look();
+    // The world that is handed over is the original's work, so passing on it is no credit.
+    const bool handed_over = step == trial_.steps.first && step != Step(0);
+    if (patched_.check && handed_over) patched_.check->forget_passes();
     if (report_.first_difference) return;
     if (comparison_) {
       compare(step);

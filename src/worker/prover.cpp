@@ -13,6 +13,7 @@ using rerun::Report;
 
 constexpr size_t kMostWaiting = 256;
 constexpr size_t kMostRemembered = 1024;
+constexpr std::array<os::Duration, 2> kWaitsForACheckpoint = {5s, 75s};
 constexpr uint64_t kSampleSeconds = 20;
 
 Report rerun_quietly(rerun::Recording& recording, StepRange steps, const Bench& bench) {
@@ -41,6 +42,7 @@ Prover::Prover(os::Host& host, protocol::Gateways& gateways, Jobs& jobs, unsigne
       copies_(copies),
       offered_(host.loop),
       hungry_(host.loop),
+      explaining_(host.loop),
       scope_(host.loop) {
   // Half of the slots are left for engineers who are waiting.
   for (unsigned slot = 0; slot < jobs.slots(); slot += 2) scope_.spawn(prove_waiting_marks());
@@ -73,7 +75,8 @@ os::Task<> Prover::prove_waiting_marks() {
     while (marks_.empty()) co_await offered_.wait();
     const MarkId mark = marks_.front();
     marks_.pop_front();
-    const os::Outcome<> proved = co_await os::attempt(prove(mark));
+    os::Outcome<bool> proved = co_await os::attempt(prove(mark));
+    if (proved && !*proved && explaining_.size() < kMostWaiting) explaining_.spawn(explain_later(mark));
     if (!proved) {
       log::warning("mark not proved", "mark", mark, "error", proved.error().what());
       std::erase(recent_, mark.bytes());
@@ -82,7 +85,17 @@ os::Task<> Prover::prove_waiting_marks() {
   }
 }
 
-os::Task<> Prover::prove(MarkId mark) {
+// The checkpoint that tells which fields diverged may not have been cut yet.
+os::Task<> Prover::explain_later(MarkId mark) {
+  for (const os::Duration wait : kWaitsForACheckpoint) {
+    co_await os::sleep(host_.loop, wait);
+    os::Outcome<bool> explained = co_await os::attempt(prove(mark, true));
+    if (explained && *explained) co_return;
+  }
+}
+
+// False if it diverged in fields that cannot be named yet.
+os::Task<bool> Prover::prove(MarkId mark, bool has_diverged) {
   Report report;
   const auto job = [&](const Bench& bench) {
     const auto recording = ClusterRecording::of_mark(bench.cluster, mark.hex());
@@ -90,6 +103,8 @@ os::Task<> Prover::prove(MarkId mark) {
   };
   const os::Outcome<> ran = co_await os::attempt(jobs_.run(job));
   if (!ran && !would_happen_again(ran.error())) throw Error(ran.error());
+
+  if (has_diverged && !report.from_live) co_return false;
 
   const bool verified = ran && report.verdict() == Report::Verdict::kIdentical;
   const char* const proof = verified ? "verified" : ran ? "diverged" : "failed";
@@ -100,8 +115,9 @@ os::Task<> Prover::prove(MarkId mark) {
   facts["proof"] = proof;
   if (!verified) facts["proof_detail"] = as_detail(ran ? to_text(report) : ran.error().what());
   co_await gateways_.call(edit);
-  ++(verified ? counts_.verified : ran ? counts_.diverged : counts_.failed);
+  if (!has_diverged) ++(verified ? counts_.verified : ran ? counts_.diverged : counts_.failed);
   log::info("mark re-run", "mark", mark, "proof", proof);
+  co_return !ran || verified || report.from_live;
 }
 
 os::Task<> Prover::sample_waiting_sessions() {

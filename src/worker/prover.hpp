@@ -33,7 +33,8 @@ class Prover {
 
  private:
   os::Task<> prove_waiting_marks();
-  os::Task<> prove(MarkId mark);
+  os::Task<bool> prove(MarkId mark, bool has_diverged = false);
+  os::Task<> explain_later(MarkId mark);
   os::Task<> sample_waiting_sessions();
   os::Task<> sample(protocol::Enlist::Sample sample);
 
@@ -47,6 +48,7 @@ class Prover {
   ProofCounts counts_;
   os::Signal offered_;
   os::Signal hungry_;
+  os::Scope explaining_;
   os::Scope scope_;
 };
 

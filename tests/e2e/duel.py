@@ -1,0 +1,65 @@
+"""Records tests/rerun/duel.cpp, whose bug starts in step 112 and first shows in step 130."""
+import json
+from pathlib import Path
+from types import SimpleNamespace
+
+from harness import BIN, BUILD, OK, clean_environment, run, wait_until
+
+DAMAGE_CHECK = """
+function check(world, step)
+  for _, hit in each(world.hits) do
+    if step.number < 105 or step.number > 112 then
+      expect(hit.damage > 0, "%s took no damage", world.fighters[hit.fighter].name)
+    end
+  end
+end
+"""
+SHIELD_CHECK = """
+function check(world)
+  expect(world.fighters[2].shield_steps >= 0)
+end
+"""
+
+
+def build(variant):
+    return BUILD / "tests" / "rerun" / f"duel_{variant}.so"
+
+
+def read_output(text):
+    events = [json.loads(line) for line in text.splitlines() if line.startswith("{")]
+    answer = next((event for event in events if event["event"] == "answer"), {})
+    hashes = {event["step"]: event["hash"] for event in events if event["event"] == "step"}
+    return SimpleNamespace(mark=answer.get("mark"), session=answer.get("session"), hashes=hashes)
+
+
+def record_in(cluster, quirk=""):
+    server = cluster.spawn("duel-server", build("original"), quirk, "")
+    assert server.wait() == 0, server.log.read_text()
+    return read_output(server.output.read_text())
+
+
+class Desk:
+    """An engineer with a folder and no cluster."""
+
+    def __init__(self, folder):
+        self.folder, self.env = Path(folder), clean_environment(folder)
+
+    def tickrec(self, *arguments, code=OK):
+        return run(BIN / "tickrec", *arguments, env=self.env, code=code)
+
+    def json(self, *arguments, code=OK):
+        return json.loads(self.tickrec(*arguments, "--json", code=code).stdout)
+
+    def write(self, name, text):
+        (self.folder / name).write_text(text)
+        return self.folder / name
+
+    def record(self, quirk=""):
+        folder = self.folder / f"room{len(list(self.folder.glob('room*')))}"
+        done = run(BIN / "duel-server", build("original"), quirk, folder, env=self.env, code=None)
+        assert (done.returncode != 0) == (quirk == "crash"), done.stderr
+        recording = read_output(done.stdout)
+        recording.file, = wait_until(lambda: list(folder.glob("*.tickrec")), "the file is there")
+        wait_until(lambda: self.tickrec("export", recording.file, "-o", folder / "probe",
+                                        code=None).returncode == OK, "the file has a mark")
+        return recording

@@ -1,0 +1,80 @@
+"""Moving marks between clusters and files, and re-runs that need a cluster."""
+import random
+import signal
+
+import pytest
+
+from duel import Desk, build, read_output, record_in
+from harness import BIN, COULD_NOT_RUN, DIFFERS, SOURCE
+
+
+@pytest.fixture(scope="module")
+def room(shared_cluster):
+    return record_in(shared_cluster)
+
+
+def live_hashes(room):
+    return [room.hashes[step] for step in range(100, 201)]
+
+
+def test_an_export_reruns_with_no_cluster_and_imports_under_a_new_id(shared_cluster, tmp_path):
+    room, file = record_in(shared_cluster), tmp_path / "bug.tickrec"
+    shared_cluster.tickrec("edit", room.mark, "--owner", "ana")
+    shared_cluster.tickrec("export", room.mark, "-o", file)
+    shared_cluster.tickrec("release", room.mark, "--yes")
+    assert Desk(tmp_path).json("rerun", file, "--hashes")["hashes"] == live_hashes(room)
+
+    mark = shared_cluster.json("import", file)["mark"]
+    assert mark != room.mark
+    assert shared_cluster.json("rerun", mark, "--hashes")["hashes"] == live_hashes(room)
+    assert "ana" in shared_cluster.tickrec("show", mark).stdout
+
+
+def test_a_cut_or_damaged_export_is_a_clear_error(shared_cluster, room, tmp_path):
+    desk, file, draws = Desk(tmp_path), tmp_path / "bug.tickrec", random.Random(1)
+    shared_cluster.tickrec("export", room.mark, "-o", file)
+    whole = file.read_bytes()
+    for at in [0, 1, 20, 40, len(whole) - 1, *draws.sample(range(len(whole)), 15)]:
+        for broken in (whole[:at], whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1:]):
+            file.write_bytes(broken)
+            assert "archive" in desk.tickrec("rerun", file, code=COULD_NOT_RUN).stderr
+
+
+def test_an_export_of_the_first_version_still_opens(tmp_path):
+    file = SOURCE / "tests" / "fixtures" / "export-1.tickrec"
+    assert Desk(tmp_path).json("inspect", file, "fighters[2].shield_steps")["value"] == -1
+
+
+def test_a_session_is_named_by_a_prefix_and_a_step(shared_cluster, room):
+    report = shared_cluster.json("rerun", room.session[:8], "--step", 33, "--hashes")
+    assert report["hashes"] == [room.hashes[33]]
+    assert "--step" in shared_cluster.tickrec("rerun", room.session, code=COULD_NOT_RUN).stderr
+
+
+def test_a_spoilt_cache_is_not_trusted(shared_cluster, room, tmp_path):
+    flags = ["--cache", tmp_path, "--build", build("fixed")]
+    shared_cluster.tickrec("rerun", room.mark, *flags, code=DIFFERS)
+    cached = [path for path in tmp_path.rglob("*") if path.is_file()]
+    assert cached
+    for path in cached:
+        path.write_bytes(path.read_bytes()[:-1])
+    report = shared_cluster.json("rerun", room.mark, *flags, code=DIFFERS)
+    assert report["first_difference"]["step"] == 112
+
+
+def test_a_take_over_is_a_new_session_that_names_its_parent(shared_cluster, room):
+    done = shared_cluster.tickrec("rerun", room.mark, "--serve", "--take-over", "--",
+                                  BIN / "duel-server", "", "", "")
+    child = read_output(done.stdout)
+    assert child.hashes[200] == room.hashes[200]
+    report = shared_cluster.json("rerun", child.mark, "--from", 200, "--hashes")
+    assert report["hashes"] == [child.hashes[step] for step in range(200, 401)]
+    assert room.session in shared_cluster.tickrec("show", child.session, "--json").stdout
+
+
+def test_a_mark_reruns_while_all_but_one_of_its_holders_hang(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    room = record_in(cluster)
+    for recorder in cluster.recorders[1:]:
+        recorder.signal(signal.SIGSTOP)
+    assert cluster.json("rerun", room.mark, "--hashes")["hashes"] == live_hashes(room)

@@ -1,0 +1,104 @@
+"""Checks, and the commands that use them: find, prove and batch."""
+import shutil
+from xml.etree import ElementTree
+
+import pytest
+
+from duel import DAMAGE_CHECK, SHIELD_CHECK, Desk, build
+from harness import CHECK_FAILED, COULD_NOT_RUN, DIFFERS, OK
+
+CANNOT_BE_TESTED = 125
+
+
+@pytest.fixture
+def desk(tmp_path):
+    return Desk(tmp_path)
+
+
+@pytest.fixture(scope="module")
+def room(tmp_path_factory):
+    return Desk(tmp_path_factory.mktemp("desk")).record()
+
+
+@pytest.mark.parametrize("variant, check, flags, verdict", [
+    ("fixed", DAMAGE_CHECK, [], "proved"),
+    ("fixed", DAMAGE_CHECK, ["--from", 0], "proved"),
+    ("fixed", DAMAGE_CHECK, ["--to", 125], "not_reproduced"),
+    ("fixed", SHIELD_CHECK, ["--from", 120], "already_broken"),
+    ("wrong_fix", DAMAGE_CHECK, [], "still_fails"),
+    ("pacifist", DAMAGE_CHECK, [], "never_exercised"),
+    ("crashing", DAMAGE_CHECK, [], "crashed")], ids=lambda value: str(value)[:16].strip())
+def test_only_a_real_fix_is_proved(desk, room, variant, check, flags, verdict):
+    proof = desk.json("prove", room.file, "--build", build(variant), "--check",
+                      desk.write("check.lua", check), *flags,
+                      code=OK if verdict == "proved" else CHECK_FAILED)
+    assert proof["verdict"] == verdict
+
+
+@pytest.mark.parametrize("check", [DAMAGE_CHECK, SHIELD_CHECK], ids=["symptom", "cause"])
+def test_a_proof_that_starts_too_late_says_how_to_start_earlier(desk, room, check):
+    done = desk.tickrec("prove", room.file, "--build", build("fixed"), "--from", 120, "--check",
+                        desk.write("check.lua", check), code=CHECK_FAILED)
+    assert "already" in done.stdout and "--from 0" in done.stdout
+
+
+def test_a_fix_for_a_crash_needs_no_check(desk):
+    room = desk.record("crash")
+    assert desk.json("rerun", room.file)["original"]["stop"]["step"] == 170
+    assert desk.json("prove", room.file, "--build", build("fixed"))["verdict"] == "proved"
+    assert desk.json("prove", room.file, "--build", build("talkative"),
+                     code=CHECK_FAILED)["verdict"] == "crashed"
+
+
+def test_find_reaches_back_before_the_window(desk, room):
+    check = desk.write("check.lua", "function check(w) expect(w.fighters[1].health > 980) end")
+    assert desk.json("find", room.file, "--check", check, code=CHECK_FAILED)["step"] == 25
+    check = desk.write("check.lua", "function check(w) expect(#w.fighters == 4) end")
+    assert desk.json("find", room.file, "--check", check)["step"] is None
+
+
+def test_a_check_sees_actions_and_messages_and_keeps_its_locals(desk, room):
+    check = desk.write("check.lua", """
+        local hits = 0
+        function check(world, step)
+          expect(step.messages[1].data == "step " .. step.number)
+          for _, action in each(step.actions) do
+            if action.data:find("hit") then hits = hits + 1 end
+          end
+          if step.number == 200 then note("%d hits", hits) end
+        end""")
+    result = desk.json("rerun", room.file, "--check", check)["original"]["check"]
+    assert (result["exercised"], result["notes"]) == (101, ["step 200: 21 hits"])
+
+
+@pytest.mark.parametrize("body, word", [
+    ("expect(world.fihgters)", "fighters"),
+    ("if kept then expect(kept.health > 0) end kept = world.fighters[0]", "from step 100"),
+    ("io.open('x')", "io"),
+    ("while true do end", "ran for over"),
+    ("local t = {} while true do t[#t + 1] = string.rep('x', 1 << 20) .. #t end", "memory"),
+    ("this is not Lua", "check.lua:1")])
+def test_a_broken_check_is_neither_a_pass_nor_a_failure(desk, room, body, word):
+    check = desk.write("check.lua", f"function check(world) {body} end")
+    assert word in desk.tickrec("rerun", room.file, "--check", check, code=COULD_NOT_RUN).stderr
+
+
+def test_batch_suits_ci_and_bisect(desk, room):
+    suite = desk.folder / "suite"
+    suite.mkdir()
+    for name in ("damage", "shield <&>"):
+        desk.tickrec("export", room.file, "-o", suite / f"{name}.tickrec")
+    assert desk.json("batch", suite)["passed"] == 2
+    desk.tickrec("batch", suite, "--build", build("fixed"), code=DIFFERS)
+
+    (suite / "damage.lua").write_text(DAMAGE_CHECK)
+    (suite / "shield <&>.lua").write_text(SHIELD_CHECK)
+    assert desk.json("batch", suite, "--build", build("fixed"))["passed"] == 2
+    desk.tickrec("batch", suite, "--build", build("pacifist"), "--junit", desk.folder / "out.xml",
+                 code=CHECK_FAILED)
+    cases = ElementTree.parse(desk.folder / "out.xml").getroot()
+    assert [[child.tag for child in case] for case in cases] == [["skipped"], ["failure"]]
+
+    shutil.copy(suite / "damage.lua", suite / "broken.tickrec")
+    assert desk.json("batch", suite, "--build", build("fixed"),
+                     code=CANNOT_BE_TESTED)["errors"] == 1
