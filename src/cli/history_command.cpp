@@ -16,7 +16,7 @@ struct History {
 
   Exit run(Context& context) const {
     const auto recording = target.open(context);
-    const StepRange steps = recording->steps(target.choice);
+    const StepRange steps = recording->finished_steps(target.choice);
     rerun::Replay replay(*recording, steps, {.player = target.player(), .watch = true});
     Json changes = Json::array();
     rerun::Follower follower(path);

@@ -46,7 +46,7 @@ struct Inspect {
 
   Exit run(Context& context) const {
     const auto recording = target.open(context);
-    const Step step = target.one_step(*recording);
+    const Step step = recording->finished_steps(target.choice).last;
     rerun::Replay replay(*recording, {step, step},
                          {.player = target.player(), .watch = true, .play_first_step = true});
     replay.catch_up();

@@ -78,6 +78,7 @@ struct Rerun {
     const auto recording = target.open(context);
     rerun::Trial trial = target.trial(*recording, build, check);
     if (!server.empty()) become_server(context, *recording, std::move(trial));
+    trial.finish_original = trial.check || hashes || full_hash;
     trial.list_hashes = hashes;
     trial.hash_from_scratch = full_hash;
     const Report report = rerun::run_trial(*recording, trial);

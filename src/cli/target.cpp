@@ -1,6 +1,6 @@
 #include "cli/target.hpp"
 
-#include <sched.h>
+#include <malloc.h>
 
 #include <nlohmann/json.hpp>
 
@@ -8,6 +8,7 @@
 #include "base/limits.hpp"
 #include "base/text.hpp"
 #include "game/definition.hpp"
+#include "rerun/cores.hpp"
 #include "rerun/file_recording.hpp"
 
 namespace tickrec::cli {
@@ -27,6 +28,11 @@ void Target::declare_with_steps(Arguments& arguments) {
 }
 
 std::unique_ptr<rerun::Recording> Target::open(Context& context) const {
+  // Otherwise each reply's buffers go back to the kernel, and the next one's are faulted in anew.
+  constexpr int kKeptBytes = 32 << 20;
+  mallopt(M_MMAP_THRESHOLD, kKeptBytes);
+  mallopt(M_TRIM_THRESHOLD, kKeptBytes);
+
   if (names_a_file(name)) return std::make_unique<rerun::FileRecording>(name, mark_in_file);
   const rerun::Cluster cluster = cluster_of(context);
   const std::optional<uint64_t> last = choice.step ? choice.step : choice.to;
@@ -42,8 +48,6 @@ std::unique_ptr<rerun::Recording> Target::open(Context& context) const {
   const StepRange steps{Step(std::min(*last, choice.from.value_or(*last))), Step(*last)};
   return rerun::ClusterRecording::of_session(cluster, name, steps);
 }
-
-Step Target::one_step(rerun::Recording& recording) const { return recording.steps(choice).last; }
 
 rerun::PlayerOptions Target::player() const {
   return {.step_timeout = parse_duration(step_timeout), .show_output = game_output};
@@ -86,9 +90,7 @@ unsigned job_count(std::optional<uint64_t> asked) {
   if (asked && (*asked == 0 || *asked > kMostJobs)) {
     fail(Cause::kInvalid, "--jobs must be from 1 to {}", kMostJobs);
   }
-  cpu_set_t cores{};
-  sched_getaffinity(0, sizeof cores, &cores);
-  return asked.value_or(std::max(CPU_COUNT(&cores), 2));
+  return asked.value_or(std::max(rerun::usable_cores(), 2U));
 }
 
 rerun::Progress progress_line() {

@@ -22,8 +22,6 @@ struct Target {
   void declare_with_steps(Arguments& arguments);
 
   std::unique_ptr<rerun::Recording> open(Context& context) const;
-  // For a command that looks at one step: --step, or else the marked one.
-  Step one_step(rerun::Recording& recording) const;
   rerun::PlayerOptions player() const;
   // With the steps, the player and progress filled in. Empty paths are left out.
   rerun::Trial trial(rerun::Recording& recording, const std::string& build_path,

@@ -23,7 +23,7 @@ void Recording::choose_mark(std::vector<format::Hold> holds, std::vector<format:
   }
 }
 
-StepRange Recording::window() const {
+StepRange Recording::guaranteed() const {
   TICKREC_ASSERT(mark() != nullptr);
   std::optional<StepRange> widest;
   for (const format::Hold& hold : holds_) {
@@ -35,11 +35,16 @@ StepRange Recording::window() const {
     fail(Cause::kUnavailable, "no recorder that holds the window of mark {} is in reach",
          MarkId(mark()->id()));
   }
+  return *widest;
+}
+
+StepRange Recording::window() const {
+  StepRange steps = guaranteed();
   // The step in which a room died has no hash, so no mark guarantees it.
   const bool may_have_died =
       mark()->origin() != format::MarkInfo::PRESS && mark()->origin() != format::MarkInfo::COMMAND;
-  if (may_have_died && widest->last + 1 == Step(mark()->step())) ++widest->last;
-  return *widest;
+  if (may_have_died && steps.last + 1 == Step(mark()->step())) ++steps.last;
+  return steps;
 }
 
 StepRange Recording::steps(const StepChoice& choice) {
@@ -52,6 +57,11 @@ StepRange Recording::steps(const StepChoice& choice) {
   if (last) steps = {std::min(steps.first, Step(*last)), Step(*last)};
   if (choice.from) steps.first = Step(*choice.from);
   return steps;
+}
+
+StepRange Recording::finished_steps(StepChoice choice) {
+  if (mark() && !choice.step && !choice.to) choice.to = guaranteed().last.number();
+  return steps(choice);
 }
 
 StepRange Recording::last_stretch() {
@@ -129,11 +139,12 @@ bool Recording::is_on_its_way(const format::Piece& piece) const {
       return names(other, ObjectId(piece.objects(0)));
     });
   };
-  return std::ranges::any_of(holds_, [&](const auto& hold) { return among(hold.hints()); }) &&
+  return !has_waited_ && std::ranges::any_of(holds_, [&](const auto& hold) { return among(hold.hints()); }) &&
          std::ranges::none_of(holds_, [&](const auto& hold) { return among(hold.pieces()); });
 }
 
 void Recording::do_without(const std::vector<ObjectId>& missing, StepRange steps) {
+  has_waited_ = true;
   if (add_pieces(steps)) return;
   unfetchable_.insert(unfetchable_.end(), missing.begin(), missing.end());
   pieces_around(steps);

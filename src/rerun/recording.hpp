@@ -30,6 +30,8 @@ class Recording {
   StepRange window() const;
   // What `choice` leaves open is taken from the window or, with no mark, from the end of the log.
   StepRange steps(const StepChoice& choice);
+  // The same, but by default without a step in which the room died, since that has no world.
+  StepRange finished_steps(StepChoice choice);
   // `steps` and as much of the ten minutes before them as can be re-run.
   StepRange with_lead_up(StepRange steps);
   // The last step that the log reaches from `step` with no gap, within ten minutes.
@@ -50,7 +52,7 @@ class Recording {
   // Throws kUnavailable unless all of them arrive. `what` names them, such as "the build".
   void fetch_all(std::vector<protocol::Wanted> wanted, const protocol::Fetcher::Take& take,
                  std::string_view what);
-  // True if a hold announced the piece, but none keeps it yet.
+  // True if a hold announced the piece, none keeps it yet, and no fetch has missed it.
   bool is_on_its_way(const format::Piece& piece) const;
   // Says that objects of `steps` could not be fetched. Later plans use other holders if there are
   // any, and otherwise other pieces.
@@ -69,6 +71,7 @@ class Recording {
   format::SessionInfo session_;
 
  private:
+  StepRange guaranteed() const;
   StepRange last_stretch();
   bool add_pieces(StepRange steps);
 
@@ -77,6 +80,7 @@ class Recording {
   std::vector<format::Piece> pieces_;
   std::vector<StepRange> looked_for_;
   std::vector<ObjectId> unfetchable_;
+  bool has_waited_ = false;
   bool out_of_reach_ = false;
 };
 

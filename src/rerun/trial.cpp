@@ -54,6 +54,7 @@ class TrialRun {
       report_.full_hash = original_.replay->hash_from_scratch();
     }
     report_.play_ms = stopwatch.lap_ms();
+    end_comparison();
     report_.original = original_.side();
     if (trial_.patched) report_.patched = patched_.side();
     return std::move(report_);
@@ -86,7 +87,11 @@ class TrialRun {
            trial_.steps.first, error.what());
     }
     comparison_.emplace(original_.replay->world(), patched_.replay->world());
-    report_.not_compared = comparison_->not_compared();
+  }
+
+  void end_comparison() {
+    if (comparison_) report_.not_compared = comparison_->not_compared();
+    comparison_.reset();
   }
 
   void play() {
@@ -109,7 +114,7 @@ class TrialRun {
       if (trial_.progress) trial_.progress(runner.replay->step(), trial_.steps);
     } catch (const Stopped& stopped) {
       runner.stop = stopped.stop();
-      comparison_.reset();
+      end_comparison();
       runner.replay.reset();
     }
   }
@@ -146,6 +151,7 @@ class TrialRun {
   void note_hash(Step step) {
     if (trial_.list_hashes) report_.hashes.push_back(StateHash{original_.replay->answer().hash()});
     if (original_.replay->record().hash) return;
+    if (!original_.replay->record().messages) report_.outlived_live_room = true;
     std::vector<StepRange>& unverified = report_.unverified;
     if (unverified.empty() || unverified.back().last + 1 != step) unverified.push_back({step});
     unverified.back().last = step;
@@ -171,9 +177,8 @@ class TrialRun {
     if (found.values.empty()) return;
 
     report_.first_difference = {step, std::move(found.values), found.more_values};
-    comparison_.reset();
-    const bool original_is_wanted = trial_.check || trial_.list_hashes || trial_.hash_from_scratch;
-    if (!original_is_wanted) original_.replay.reset();
+    end_comparison();
+    if (!trial_.finish_original) original_.replay.reset();
   }
 
   Recording& recording_;

@@ -17,6 +17,7 @@ struct Trial {
   std::optional<Bytes> patched;  // A library to run beside the original.
   std::optional<CheckSource> check;
   bool stop_at_failed_check = false;
+  bool finish_original = true;  // If not, it ends at the first difference.
   bool list_hashes = false;
   bool hash_from_scratch = false;
   PlayerOptions player;

@@ -29,6 +29,24 @@ Worker::Worker(os::RealHost& real, const protocol::Settings& settings, unsigned 
     return answer(std::move(query));
   });
   for (const os::Address& gateway : settings.gateways) enlist_with(gateway);
+  if (settings.http.empty()) return;
+  const auto trouble = [this]() -> std::string {
+    return host_.loop.now() > last_heard_ + 2 * kEnlistTimeout ? "no gateway answers" : "";
+  };
+  site_.emplace(real, settings.http, settings.credentials, gatekeeper_,
+                http::Site::Monitor{trouble, std::bind_front(&Worker::measure, this)});
+}
+
+void Worker::measure(http::Metrics& metrics) const {
+  const ProofCounts& counts = prover_.counts();
+  metrics.gauge("worker_slots", "Re-runs that it can do at once", jobs_.slots());
+  metrics.gauge("worker_running", "Re-runs in progress", jobs_.running());
+  metrics.counter("worker_samples", "Live sessions that it has re-run", counts.sampled);
+  for (const auto& [proof, count] : {std::pair{"verified", counts.verified},
+                                     {"diverged", counts.diverged},
+                                     {"failed", counts.failed}}) {
+    metrics.counter("worker_proofs", "Marks that it has re-run", count, {{"proof", proof}});
+  }
 }
 
 void Worker::enlist_with(const os::Address& gateway) {
@@ -56,6 +74,7 @@ os::Task<> Worker::stay_enlisted(os::Address gateway) {
     enlist.set_wanted(prover_.wanted());
     auto reply = co_await os::attempt(protocol::call(host_, gateway, enlist, kEnlistTimeout));
     if (reply) {
+      last_heard_ = host_.loop.now();
       for (const std::string& token : reply->revoked_tokens()) gatekeeper_.revoke(token);
       prover_.take(*reply);
       for (const os::Address& other : reply->gateways()) enlist_with(other);

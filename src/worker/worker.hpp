@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "http/site.hpp"
 #include "worker/prover.hpp"
 #include "worker/views.hpp"
 
@@ -15,11 +16,10 @@ class Worker {
   Worker(os::RealHost& real, const protocol::Settings& settings, unsigned slots);
 
   const os::Address& address() const { return address_; }
-  const ProofCounts& proofs() const { return prover_.counts(); }
-  unsigned running() const { return jobs_.running(); }
 
  private:
   os::Task<protocol::Query::Reply> answer(protocol::Query query);
+  void measure(http::Metrics& metrics) const;
   void enlist_with(const os::Address& gateway);
   os::Task<> stay_enlisted(os::Address gateway);
 
@@ -32,6 +32,8 @@ class Worker {
   protocol::Server server_;
   os::Address address_;
   std::set<os::Address> enlisted_;
+  os::Time last_heard_;  // From any gateway.
+  std::optional<http::Site> site_;
   os::Scope scope_;
 };
 

@@ -45,6 +45,7 @@ def test_a_proof_that_starts_too_late_says_how_to_start_earlier(desk, room, chec
 def test_a_fix_for_a_crash_needs_no_check(desk):
     room = desk.record("crash")
     assert desk.json("rerun", room.file)["original"]["stop"]["step"] == 170
+    assert desk.json("inspect", room.file, "luck")["step"] == 169
     assert desk.json("prove", room.file, "--build", build("fixed"))["verdict"] == "proved"
     assert desk.json("prove", room.file, "--build", build("talkative"),
                      code=CHECK_FAILED)["verdict"] == "crashed"
