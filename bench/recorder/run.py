@@ -5,6 +5,7 @@
   jetstream  the same for the peer (needs Debian's nats-server)
   streams    logs, bases and marks on full disks: rooms for one core, and the time of a hold
   restart    a recorder's restart, with many marks held
+  soak       memory, open files and disk, in rounds that each write the budget and release marks
 """
 import argparse
 import asyncio
@@ -31,9 +32,9 @@ def cpu_seconds(programs):
     return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
 
-def peak_memory_mb(program):
+def memory_mb(program, field="VmHWM:"):
     status = Path(f"/proc/{program.process.pid}/status").read_text()
-    return round(int(status.split("VmHWM:")[1].split()[0]) * 1.024 / 1000)
+    return round(int(status.split(field)[1].split()[0]) * 1.024 / 1000)
 
 
 def rooms_per_core(runs, cpu_s):
@@ -57,7 +58,7 @@ def stream(cluster, options, base_bytes, marks_per_s):
                    base_bytes, marks_per_s / CONNECTIONS, processes=CONNECTIONS)
     cpu_s = cpu_seconds(cluster.recorders) - before
     figures = {"rooms_per_core": rooms_per_core(sum(r["runs"] for r in results), cpu_s),
-               "memory_mb": max(map(peak_memory_mb, cluster.recorders))}
+               "memory_mb": max(map(memory_mb, cluster.recorders))}
     if holds := sorted(ms for result in results for ms in result["hold_ms"]):
         figures["hold_ms"] = {"count": len(holds), "p50": holds[len(holds) // 2],
                               "p99": holds[len(holds) * 99 // 100], "max": holds[-1]}
@@ -86,7 +87,7 @@ def peer(cluster, options):
     runs = asyncio.run(jetstream.publish(cluster.ip, port, options.rooms, options.seconds,
                                          LOG_BYTES, CONNECTIONS))
     return {"rooms_per_core": rooms_per_core(runs, cpu_seconds(servers) - before),
-            "memory_mb": max(map(peak_memory_mb, servers))}
+            "memory_mb": max(map(memory_mb, servers))}
 
 
 def restart(cluster, options):
@@ -103,10 +104,25 @@ def restart(cluster, options):
     for figure, event, count in (("ready_s", "recorder ready", 2), ("listed_s", "caught up", 1)):
         wait_until(lambda: recorder.log.read_text().count(event) >= count, event)
         figures[figure] = round(time.monotonic() - started, 2)
-    return {**figures, "memory_mb": peak_memory_mb(recorder)}
+    return {**figures, "memory_mb": memory_mb(recorder)}
 
 
-BENCHMARKS = {"logs": logs, "jetstream": peer, "streams": streams, "restart": restart}
+def soak(cluster, options):
+    recorder, rounds = cluster.start().recorders[0], []
+    end = time.monotonic() + options.seconds
+    while time.monotonic() < end:
+        send(cluster, "stream", 20, 30, LOG_BYTES, BASE_BYTES, 2)
+        send(cluster, "fill", options.budget_mb * 10**6)
+        cluster.tickrec("release", "--room", "benchmark", "--yes")
+        rounds.append((memory_mb(recorder, "VmRSS:"),
+                       len(os.listdir(f"/proc/{recorder.process.pid}/fd"))))
+    memory, files = zip(*rounds)
+    return {"memory_mb": memory, "open_files": files,
+            **cluster.json("status")["recorders"][0]["counters"]}
+
+
+BENCHMARKS = {"logs": logs, "jetstream": peer, "streams": streams, "restart": restart,
+              "soak": soak}
 
 
 def main():

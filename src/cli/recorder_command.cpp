@@ -1,10 +1,17 @@
 #include "cli/command.hpp"
+#include "http/site.hpp"
+#include "http/usage_metrics.hpp"
 #include "recorder/recorder.hpp"
 
 namespace tickrec::cli {
 namespace {
 
 constexpr const char* kDefaultAddress = "127.0.0.1:7410";
+
+http::Site::Monitor monitor(const recorder::Recorder& recorder) {
+  return {[&] { return recorder.ready() ? recorder.usage().trouble() : "it is checking its disk"; },
+          [&](http::Metrics& metrics) { http::measure_usage(metrics, recorder.usage()); }};
+}
 
 struct RunRecorder {
   void declare(Arguments& /*arguments*/) {}
@@ -24,6 +31,11 @@ struct RunRecorder {
          .mark_share = settings.mark_share,
          .copies = settings.copies},
         gatekeeper);
+    std::optional<http::Site> site;
+    if (!settings.http.empty()) {
+      site.emplace(context.real(), settings.http, settings.credentials, gatekeeper,
+                   monitor(recorder));
+    }
     context.run(context.real().stop_requested());
     context.run(recorder.sync());
     return Exit::kOk;

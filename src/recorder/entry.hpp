@@ -23,6 +23,7 @@ enum class EntryKind : uint8_t {
   kTombstone = 7,
   kFact = 8,
   kReceipt = 9,
+  kNeighbours = 10,
 };
 
 constexpr uint32_t kEntryHeaderBytes = 24;

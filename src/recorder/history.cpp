@@ -57,7 +57,7 @@ void History::end(const SessionId& id) {
   if (session.ended()) return;
   session.end();
   session.live = false;
-  volume_.write(session.record, Lane::kPieces);
+  volume_.try_write(session.record, Lane::kPieces);
 }
 
 void History::remove(const SessionId& id) {

@@ -2,8 +2,6 @@
 
 #include <unordered_map>
 
-#include "base/log.hpp"
-
 namespace tickrec::recorder {
 namespace {
 
@@ -65,9 +63,9 @@ Copy& Holds::reserve(const format::Hold& hold, const Bytes& payload) {
 
 void Holds::set_state(Copy& copy, Copy::State state) {
   if (std::exchange(copy.state, state) == state) return;
-  if (!copy.receipt.placed()) write_if_possible(copy.receipt);
+  if (!copy.receipt.placed()) volume_.try_write(copy.receipt, Lane::kHolds);
   reserved_.erase(copy.id);
-  damaged_.erase(copy.id);
+  mended_ += damaged_.erase(copy.id);
   if (state == Copy::State::kDamaged) damaged_.insert(copy.id);
   changes_.hold_changed(copy.id);
   changes_.session_changed(copy.session);
@@ -97,7 +95,8 @@ void Holds::drop(Copy& copy) {
     Bytes payload;
     ByteWriter(payload).fixed(place.segment->id());
     ByteWriter(payload).fixed(place.offset);
-    write_if_possible(add_erasure(payload));
+    // If this is lost, a restart brings back a spare copy, and no more.
+    volume_.try_write(add_erasure(payload), Lane::kHolds);
   }
   end(copy);
 }
@@ -214,15 +213,6 @@ Record& Holds::add_erasure(BytesView payload) {
   ByteReader in(payload);
   const Erased erased{in.fixed<SegmentId>(), in.fixed<uint32_t>()};
   return erasures_.try_emplace(erased, EntryKind::kErasure, Bytes(payload)).first->second;
-}
-
-// For erasures and receipts. Losing one costs a spare copy, or a damaged one, at the next restart.
-void Holds::write_if_possible(Record& record) {
-  try {
-    volume_.write(record, Lane::kHolds);
-  } catch (const Error& error) {
-    log::warning("could not write a note about a copy", "why", error.what());
-  }
 }
 
 }  // namespace tickrec::recorder

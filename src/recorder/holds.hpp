@@ -40,7 +40,7 @@ struct Copy {
 
   State state = State::kReserved;
   os::Time expires;                       // Of a reservation.
-  bool within_share = false;              // It was admitted by the share since boot (rule 13).
+  bool within_share = false;              // Since boot, it was held within the share (rule 13).
   std::optional<uint64_t> leaving_nonce;  // Rule 14.
 };
 
@@ -77,6 +77,8 @@ class Holds {
   std::vector<HoldId> ids() const;
   std::vector<SessionId> sessions() const;
   const std::set<HoldId>& damaged() const { return damaged_; }
+  // How many damaged copies have become complete again, by mending or by repair.
+  uint64_t mended() const { return mended_; }
   size_t size() const { return copies_.size(); }
 
   // What counts against the share.
@@ -90,7 +92,6 @@ class Holds {
   void require_same_session(const format::Hold& hold) const;
   Copy& add(const format::Hold& hold, Bytes payload);
   Record& add_erasure(BytesView payload);
-  void write_if_possible(Record& record);
 
   os::Loop& loop_;
   Volume& volume_;
@@ -103,6 +104,7 @@ class Holds {
   std::set<HoldId> damaged_;
   std::map<Erased, Record> erasures_;
   uint64_t record_bytes_ = 0;
+  uint64_t mended_ = 0;
 };
 
 }  // namespace tickrec::recorder

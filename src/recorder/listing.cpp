@@ -127,6 +127,7 @@ protocol::Usage describe_usage(const Store& store) {
   auto& counters = *usage.mutable_counters();
   counters["evicted_bytes"] = store.reclaimer.evicted_bytes();
   counters["lost_objects"] = store.volume.lost_objects();
+  counters["mended_holds"] = store.holds.mended();
   counters["peak_used_bytes"] = store.volume.peak_used_bytes();
   for (const auto& [purpose, bytes] : store.volume.written_bytes()) {
     counters[fmt::format("written_{}_bytes", purpose)] = bytes;

@@ -67,7 +67,6 @@ class Recorder::Service {
     counters["served_bytes"] = served_bytes_;
     counters["scrubbed_bytes"] = scrubber_->scrubbed_bytes();
     counters["copied_holds"] = repairer_->copied_holds();
-    counters["mended_objects"] = repairer_->mended_objects();
     return usage;
   }
 

@@ -79,6 +79,8 @@ os::Task<> recover(Store& store) {
 
   adopt_history(store.history, records);
   adopt_marks(store.ledger, store.holds, records);
+  take_each(records, EntryKind::kNeighbours,
+            [&](FoundRecord& record) { store.neighbours.adopt(record.place, record.payload); });
   store.objects.forget_unpinned();
   co_await prefer_sound_copies(store, std::move(duplicates));
 }

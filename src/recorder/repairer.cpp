@@ -202,7 +202,6 @@ os::Task<> Repairer::mend(HoldId id) {
       std::vector<format::Object> found;
       const auto take = [&found](format::Object object) { found.push_back(std::move(object)); };
       co_await fetcher.fetch(std::move(wanted), take);
-      mended_objects_ += found.size();
       co_await store_.mend(std::move(found));
     }
   }

@@ -22,7 +22,6 @@ class Repairer {
   os::Task<protocol::DropSpares::Reply> drop_spares(protocol::DropSpares order);
 
   uint64_t copied_holds() const { return copied_holds_; }
-  uint64_t mended_objects() const { return mended_objects_; }
 
  private:
   os::Task<> copy_hold(HoldId id, os::Address to);
@@ -40,7 +39,6 @@ class Repairer {
   Turnstile holds_turnstile_;
   Turnstile sessions_turnstile_;
   uint64_t copied_holds_ = 0;
-  uint64_t mended_objects_ = 0;
   os::Scope tasks_;
 };
 

@@ -58,7 +58,7 @@ TEST_F(Repairing, CopiesThatAreAllDamagedInDifferentPlacesMakeEachOtherWhole) {
   const std::vector<Machine*> m = holders({"", "", ""});
   for (int i = 0; i < 3; ++i) ASSERT_EQ(m[i]->rot(content_of(request.hold().pieces(1), i)), 1);
   for (Machine* machine : m) {
-    EXPECT_TRUE(eventually([&] { return machine->counter("mended_objects") == 1; }));
+    EXPECT_TRUE(eventually([&] { return machine->counter("mended_holds") == 1; }));
   }
   universe.run_for(1s);
   for (Machine* machine : m) {

@@ -77,6 +77,7 @@ os::Task<Inventory> Reporter::next_inventory() {
   Inventory inventory = owner_.blank_inventory();
   inventory.set_sequence(++sequence_);
   inventory.set_first(std::exchange(first_, false));
+  if (inventory.first()) *inventory.mutable_neighbours() = store_.neighbours.list();
   if (std::exchange(backlog_.sessions_due, false)) co_await add_sessions(inventory);
   // A hold that was released is never listed as dropped ahead of its tombstone.
   add_ledger(inventory);

@@ -81,6 +81,18 @@ TEST_F(Reporting, LearnsOfOtherGatewaysFromTheFirst) {
   EXPECT_TRUE(eventually([&] { return second.views["m0"].holds.contains(request.hold().id()); }));
 }
 
+TEST_F(Reporting, RemembersTheNeighboursThatItWasLastGiven) {
+  for (const char* name : {"earlier", "later"}) {
+    gateway.reply.clear_neighbours();
+    gateway.reply.add_neighbours()->set_machine(name);
+    universe.run_for(2s);
+  }
+  gateway.reply.clear_neighbours();
+  machine.lose_power();
+  universe.run_for(1s);
+  EXPECT_THAT(view_of(machine).neighbours, ::testing::ElementsAre("later"));
+}
+
 TEST_F(Reporting, WhileDrainingItTakesNothingNewAndServesAll) {
   const Keep request = held_on(machine);
   gateway.reply.set_draining(true);

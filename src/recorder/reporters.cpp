@@ -37,6 +37,7 @@ bool Reporters::heard(const os::Address& gateway, const protocol::Inventory::Rep
   if (whole && reply.caught_up() && !std::exchange(caught_up_, true)) {
     log::info("caught up on releases", "gateway", gateway);
   }
+  store_.neighbours.offer(reply.neighbours());
   for (const std::string& token : reply.revoked_tokens()) gatekeeper_.revoke(token);
   for (const os::Address& other : reply.gateways()) add(other);
   return true;

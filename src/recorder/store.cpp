@@ -30,6 +30,7 @@ Store::Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, doub
       history(host.loop, volume, objects, changes),
       ledger(volume, changes),
       holds(host.loop, volume, objects, changes),
+      neighbours(host.loop, volume),
       reclaimer(host.loop, volume, history, changes),
       loop_(host.loop),
       share_bytes_(Budget(budget_bytes).share(mark_share)),
@@ -117,12 +118,11 @@ Store::Progress Store::advance(const Attempt& attempt) {
   return Keep::Reply::HELD;
 }
 
-// Rule 13. A reservation that does not fit is dropped at once, unless another call is completing
-// it.
+// Rule 13. A reservation that does not fit is dropped at once.
 bool Store::admit(Copy& copy, bool repair) {
-  if (copy.within_share || (repair && copy.record.placed())) return true;
+  if (copy.within_share || (repair && !copy.reserved())) return true;
   if (holds.held_bytes() <= (repair ? repair_share_bytes_ : share_bytes_)) return true;
-  if (!copy.record.placed()) holds.drop(copy);
+  if (copy.reserved()) holds.drop(copy);
   return false;
 }
 

@@ -8,6 +8,7 @@
 #include "recorder/history.hpp"
 #include "recorder/holds.hpp"
 #include "recorder/ledger.hpp"
+#include "recorder/neighbours.hpp"
 #include "recorder/reclaimer.hpp"
 
 namespace tickrec::recorder {
@@ -40,6 +41,7 @@ class Store {
   History history;
   Ledger ledger;
   Holds holds;
+  Neighbours neighbours;
   Reclaimer reclaimer;
 
  private:

@@ -38,6 +38,7 @@ class FakeGateway {
     std::map<Bytes, Bytes> reports;
     std::vector<format::Tombstone> tombstones;
     std::vector<format::Fact> facts;
+    std::vector<std::string> neighbours;
   };
 
   FakeGateway(sim::Universe& universe, const std::string& machine)
@@ -68,6 +69,7 @@ class FakeGateway {
       return lost;
     }
     view.sequence = sent.sequence();
+    for (const auto& neighbour : sent.neighbours()) view.neighbours.push_back(neighbour.machine());
     for (const auto& entry : sent.holds()) view.holds[entry.hold().id()] = entry;
     for (const Bytes& id : sent.dropped_holds()) view.holds.erase(id);
     for (const auto& entry : sent.sessions()) {

@@ -98,6 +98,16 @@ void Volume::write(Record& record, Lane lane) {
   record.settle(append(lane, record.kind, {record.payload}, "other"));
 }
 
+bool Volume::try_write(Record& record, Lane lane) {
+  try {
+    write(record, lane);
+    return true;
+  } catch (const Error& error) {
+    log::warning("could not write a record", "why", error.what());
+    return false;
+  }
+}
+
 Place Volume::copy(const Segment& from, EntryKind kind, BytesView payload) {
   // A folder that was filled under a larger budget can shrink only by compaction.
   const uint64_t limit = used_bytes() > budget_bytes_ ? UINT64_MAX : budget_.for_compaction();

@@ -34,6 +34,8 @@ class Volume {
   // `purpose` is what written_bytes() counts it under.
   Place append(Lane lane, EntryKind kind, Parts parts, const char* purpose);
   void write(Record& record, Lane lane);
+  // For a record that nothing promised depends on. A failure is only logged.
+  bool try_write(Record& record, Lane lane);
   // Writes an entry of `from` again, in space that is set aside for compaction.
   Place copy(const Segment& from, EntryKind kind, BytesView payload);
   // Keeps disk space allocated for tombstones, so that others filling the disk cannot block them.
