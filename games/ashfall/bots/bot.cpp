@@ -96,7 +96,7 @@ void Bot::play_frame() {
   complaint_ = tester_.watch(*view_);
   if (takes_screenshots_ && frames_ % kStepsPerSecond == screenshot_phase_) take_screenshot(false);
   if (recording_) recording_->frame(view_->step);
-  ++frames_;
+  if (++frames_ % kStepsPerSecond == 0) show_drops();
 }
 
 void Bot::send_action(Packet::Kind kind, std::string_view data) {
@@ -115,6 +115,17 @@ void Bot::take_screenshot(bool for_mark) {
                            {"sequence", ++screenshots_},
                            {"step", view_->step},
                            {"image", sha256_hex(image)}});
+}
+
+void Bot::show_drops() {
+  if (!recording_) return;
+  const tickrec::Client::Status status = recording_->status();
+  const uint64_t drops = status.screenshots.dropped + status.frames.dropped;
+  if (std::exchange(drops_shown_, drops) == drops) return;
+  options_.console.report(
+      {{"event", "dropped"}, {"client", client_}, {"cause", status.last_drop_cause}},
+      fmt::format("{} sees: {} screenshots and {} frames dropped so far ({})", name_,
+                  status.screenshots.dropped, status.frames.dropped, status.last_drop_cause));
 }
 
 void Bot::press(uint64_t number, const Complaint& complaint, double lead_s) {
@@ -179,21 +190,17 @@ bool Bot::upload_the_rest() {
 void Bot::finish(std::chrono::milliseconds patience) {
   if (!recording_) return;
   recording_->finish(patience);
+  show_drops();
   const tickrec::Client::Status status = recording_->status();
   recording_.reset();
-  std::string warning;
-  if (status.screenshots.dropped + status.frames.dropped > 0)
-    warning =
-        fmt::format("{} sees: {} screenshots and {} frames were dropped ({})", name_,
-                    status.screenshots.dropped, status.frames.dropped, status.last_drop_cause);
+  drops_shown_ = 0;
   options_.console.report({{"event", "left"},
                            {"client", client_},
                            {"frames_offered", status.frames.offered},
                            {"frames_stored", status.frames.stored},
                            {"screenshots_offered", status.screenshots.offered},
                            {"screenshots_stored", status.screenshots.stored},
-                           {"screenshots_dropped", status.screenshots.dropped}},
-                          warning);
+                           {"screenshots_dropped", status.screenshots.dropped}});
 }
 
 }  // namespace ashfall

@@ -57,6 +57,7 @@ class Bot {
   void see(const Packet& message);
   void play_frame();
   void send_action(Packet::Kind kind, std::string_view data);
+  void show_drops();
   void hear_about_press(const Packet& packet);
   void repeat_requests();
 
@@ -80,6 +81,7 @@ class Bot {
   uint64_t frames_ = 0;
   uint32_t sequence_ = 0;
   uint64_t screenshots_ = 0;
+  uint64_t drops_shown_ = 0;
   Clock::time_point hello_at_;
   bool room_closed_ = false;
 };

@@ -81,7 +81,8 @@ void leave(World& world, uint32_t client) {
 void drive_vehicles(World& world) {
   for (int seat = 0; seat < kSeats; ++seat) {
     Vehicle& vehicle = world.vehicles[seat];
-    if (vehicle.respawn_steps > 0 && --vehicle.respawn_steps == 0) put_on_road(world, vehicle);
+    if (vehicle.respawn_steps == 1) put_on_road(world, vehicle);
+    if (vehicle.respawn_steps > 0) --vehicle.respawn_steps;
     if (!vehicle.driving()) continue;
     roll(world.terrain, vehicle);
     shoot(world, seat);

@@ -62,7 +62,7 @@ struct Flags {
 void obey_test_hooks([[maybe_unused]] Server& server) {
 #ifdef TICKREC_ROOM_TEST_HOOKS
   static volatile std::sig_atomic_t lose_log = 0;
-  std::signal(SIGUSR1, [](int) { lose_log = 1; });
+  on_signal(SIGUSR1, [](int) { lose_log = 1; });
   if (lose_log == 0) return;
   lose_log = 0;
   tickrec_room_lose_log(server.room().get());
@@ -83,7 +83,9 @@ int main(int argc, char** argv) try {
 
   if (stop_requested()) return 0;
   Server server(flags.options());
-  while (!stop_requested() && server.tick()) obey_test_hooks(server);
+  do {
+    obey_test_hooks(server);
+  } while (!stop_requested() && server.tick());
   server.close();
   return 0;
 } catch (const std::exception& error) {

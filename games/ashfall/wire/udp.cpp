@@ -80,9 +80,16 @@ std::vector<bool> wait_readable(std::span<const int> fds, Clock::time_point dead
   return readable;
 }
 
+void on_signal(int number, void (*handler)(int)) {
+  struct sigaction action{};
+  action.sa_handler = handler;
+  action.sa_flags = SA_ONSTACK | SA_RESTART;
+  sigaction(number, &action, nullptr);
+}
+
 bool stop_requested() {
   [[maybe_unused]] static const bool kCatching = [] {
-    for (const int number : {SIGINT, SIGTERM}) std::signal(number, [](int) { stop_signalled = 1; });
+    for (const int number : {SIGINT, SIGTERM}) on_signal(number, [](int) { stop_signalled = 1; });
     return true;
   }();
   return stop_signalled != 0;

@@ -47,6 +47,9 @@ class UdpSocket {
 // Returns which of `fds` can be read, once one can, at `deadline`, or on a signal.
 std::vector<bool> wait_readable(std::span<const int> fds, Clock::time_point deadline);
 
+// The handler runs on the alternate stack, so it leaves nothing on the one that the game steps on.
+void on_signal(int number, void (*handler)(int));
+
 // From the first call on, SIGINT and SIGTERM only make this true.
 bool stop_requested();
 
