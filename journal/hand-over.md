@@ -16,14 +16,14 @@ crash its reader.
 
 ## Compare only changed pages
 
-Ashfall Rally's 40 MB world, for each step of a 300-step window whose game time is about 2 ms a step:
+Ashfall Rally's 40 MB world, for each step:
 
 | Method | Median |
 |---|---|
 | Every value and every word | 7.0 ms |
 | Large flat tables and undescribed memory by changed pages, and the rest in full | 0.016 ms |
 
-The first would have made the comparison three times the cost of the game. Both remain, since the
+The first costs over three times the 2 ms that a reference room's step does. Both remain, since the
 first step needs the full one. The hand-over itself took 37 ms, into memory that was not yet
 populated, and comparing the builds' types 6 ms.
 

@@ -70,4 +70,5 @@ const tickrec_game tickrec_game_definition = {
     .schema = &saved_type,
     .save = save,
     .load = load,
+    .destroy = free,
 };

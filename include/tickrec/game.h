@@ -59,9 +59,11 @@ typedef struct tickrec_game {
 
   /* Only for tickrec_add_game(OWN_MEMORY), in which the world is what `save` writes, `heap_bytes`
    * is the most that it writes, and `schema` describes those bytes. `save` runs after every step
-   * and calls tickrec_save(). `load` returns a state, as `create` does. */
+   * and calls tickrec_save(). `load` returns a state, as `create` does, and `destroy`, which is
+   * optional, frees one. */
   void (*save)(const void* state);
   void* (*load)(const void* saved, size_t size);
+  void (*destroy)(void* state);
 } tickrec_game;
 
 __attribute__((visibility("default"))) extern const tickrec_game tickrec_game_definition;

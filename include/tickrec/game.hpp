@@ -12,7 +12,7 @@
 // An engine that owns its memory (OWN_MEMORY in tickrec_add_game) also has these:
 //
 //     void save() const;                        // Calls tickrec::save().
-//     static World* load(std::string_view saved);
+//     static World* load(std::string_view saved);  // Made with new.
 //     using Saved = ...;                        // Optional: a described struct that save() writes.
 #pragma once
 
@@ -120,6 +120,7 @@ constexpr tickrec_game define_game(const char* name, uint32_t steps_per_second) 
     game.load = [](const void* saved, size_t size) -> void* {
       return World::load(std::string_view(static_cast<const char*>(saved), size));
     };
+    game.destroy = [](void* world) { delete static_cast<World*>(world); };
     if constexpr (requires { typename World::Saved; }) {
       game.schema = describe::type_of<typename World::Saved>();
     }

@@ -63,10 +63,10 @@ void CallGraph::find_mentions(const std::set<uint64_t>& targets) {
   }
 }
 
-std::vector<std::string> CallGraph::users_of(const elf::Import& import) const {
+std::vector<std::string> CallGraph::users_of(uint64_t address) const {
   std::set<std::string> users;
-  std::set<uint64_t> seen{import.slot};
-  std::vector<uint64_t> pending{import.slot};
+  std::set<uint64_t> seen{address};
+  std::vector<uint64_t> pending{address};
   const auto follow = [&](uint64_t target) {
     if (seen.insert(target).second) pending.push_back(target);
   };
@@ -80,7 +80,7 @@ std::vector<std::string> CallGraph::users_of(const elf::Import& import) const {
         follow(user->address);
       } else if (user != nullptr) {
         users.insert(source_name(*user));
-      } else if (target == import.slot) {
+      } else if (target == address) {
         for (const uint64_t prefix : kStubPrefixBytes) follow(mention->second - prefix);
       }
     }

@@ -15,8 +15,9 @@ class CallGraph {
  public:
   explicit CallGraph(const elf::File& library);
 
-  // The game's own functions that use an import, directly or through the C++ runtime.
-  std::vector<std::string> users_of(const elf::Import& import) const;
+  // The game's own functions that use an import's slot or a function of the runtime, directly or
+  // through the runtime.
+  std::vector<std::string> users_of(uint64_t address) const;
 
  private:
   void find_mentions(const std::set<uint64_t>& targets);

@@ -53,9 +53,8 @@ bool is_part_of_libc(std::string_view library) {
                              [&](const char* prefix) { return library.starts_with(prefix); });
 }
 
-void check_imports(const elf::File& file, const std::vector<std::string>& allowed,
-                   std::vector<Finding>& findings) {
-  const CallGraph graph(file);
+void check_imports(const elf::File& file, const CallGraph& graph,
+                   const std::vector<std::string>& allowed, std::vector<Finding>& findings) {
   for (const Hazard& hazard : kHazards) {
     Finding finding{.is_fault = false,
                     .kind = hazard.kind,
@@ -63,13 +62,29 @@ void check_imports(const elf::File& file, const std::vector<std::string>& allowe
                     .remedy = hazard.remedy};
     for (const elf::Import& import : file.imports()) {
       if (hazard.imports.find(fmt::format(" {} ", import.name)) == std::string_view::npos) continue;
-      for (const std::string& user : graph.users_of(import)) {
+      for (const std::string& user : graph.users_of(import.slot)) {
         finding.places.push_back(fmt::format("{} calls {}", user, import.name));
         if (std::ranges::count(allowed, import.name) == 0) finding.is_fault = hazard.is_fault;
       }
     }
     if (!finding.places.empty()) findings.push_back(std::move(finding));
   }
+}
+
+void check_replaced_clocks(const elf::File& file, const CallGraph& graph,
+                           std::vector<Finding>& findings) {
+  Finding finding{.is_fault = false,
+                  .kind = "game_time",
+                  .what = "It tries to read a clock, and gets the room's age in game time instead.",
+                  .remedy = "That re-runs exactly. For the time of day, pass it in as an action."};
+  for (const std::string name : {"time", "clock"}) {
+    const elf::Symbol* replacement = file.symbol_named("__wrap_" + name);
+    if (replacement == nullptr) continue;
+    for (const std::string& user : graph.users_of(replacement->address)) {
+      finding.places.push_back(fmt::format("{} calls {}", user, name));
+    }
+  }
+  if (!finding.places.empty()) findings.push_back(std::move(finding));
 }
 
 void check_needed_libraries(const elf::File& file, std::vector<Finding>& findings) {
@@ -100,7 +115,9 @@ std::vector<std::string> globals_outside_world(const schema::Program& program) {
 std::vector<Finding> check_library(const schema::Program& program,
                                    const std::vector<std::string>& allowed) {
   std::vector<Finding> findings;
-  check_imports(program.file(), allowed, findings);
+  const CallGraph graph(program.file());
+  check_imports(program.file(), graph, allowed, findings);
+  check_replaced_clocks(program.file(), graph, findings);
   check_needed_libraries(program.file(), findings);
   if (program.root().kind == TICKREC_TYPE_OPAQUE) {
     findings.push_back(

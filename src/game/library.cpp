@@ -92,6 +92,13 @@ Library::Library(const std::filesystem::path& path)
   unmap_world();
 }
 
+Library::~Library() {
+  // After a failure, the game's state may be too broken to destroy.
+  if (definition_.owns_its_memory && exchange().failure[0] != '\0') return;
+  exchange().call = Call::kUnload;
+  enter_(kStackTopAddress);
+}
+
 void Library::reset_globals() const {
   std::ranges::copy(initial_globals_, static_cast<char*>(at(kGlobalsAddress)));
 }

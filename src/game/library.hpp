@@ -25,6 +25,7 @@ class FixedMapping {
 class Library {
  public:
   explicit Library(const std::filesystem::path& path);
+  ~Library();
 
   const Definition& definition() const { return definition_; }
   // Gives the globals in the world the values that they had before any constructor ran.

@@ -23,7 +23,7 @@ target_compile_features(tickrec-ingame PUBLIC cxx_std_20)
 target_compile_options(tickrec-ingame PRIVATE -O2 -Wall -Wextra
   # Full debug information lets a hand-over see which types a patch changed.
   INTERFACE -g2 -ftrivial-auto-var-init=zero -ffp-contract=off -fno-stack-protector
-    -ffunction-sections -fdata-sections)
+    -ffunction-sections -fdata-sections $<$<COMPILE_LANG_AND_ID:CXX,Clang>:-fstandalone-debug>)
 
 if(TICKREC_DEVELOPER)
   tickrec_program(ingame_test SOURCES heap.cpp heap_test.cpp LINKS GTest::gtest_main)

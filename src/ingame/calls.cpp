@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <cstring>
 #include <exception>
+#include <utility>
 
 #include "ingame/process.hpp"
 
@@ -16,6 +17,8 @@ extern void (*const tickrec_constructors_end[])();
 // std::ios_base::Init::Init() and std::locale::classic(), if the game uses them.
 [[gnu::weak]] void _ZNSt8ios_base4InitC1Ev(void* object);
 [[gnu::weak]] void _ZNSt6locale7classicEv();
+// __gnu_cxx::__freeres(), which frees what the C++ runtime allocated as it was loaded.
+void _ZN9__gnu_cxx9__freeresEv();
 }
 
 namespace tickrec::ingame {
@@ -41,6 +44,11 @@ void load() {
   if (_ZNSt8ios_base4InitC1Ev != nullptr) _ZNSt8ios_base4InitC1Ev(&unused);
   if (_ZNSt6locale7classicEv != nullptr) _ZNSt6locale7classicEv();
   if (owns_its_memory()) run_constructors();
+}
+
+void replace_own_state(void* state) {
+  void* old = std::exchange(process.own_state, state);
+  if (old != nullptr && game.destroy != nullptr) game.destroy(old);
 }
 
 void start_world() {
@@ -69,7 +77,7 @@ void create(const Exchange& call) {
   WorldHeader& world = world_header();
   void* created = game.create(call.arguments[0], call.input, call.input_bytes);
   if (owns_its_memory()) {
-    process.own_state = created;
+    replace_own_state(created);
     world.root = world.heap_begin;
   } else {
     world.root = reinterpret_cast<uint64_t>(created);
@@ -80,7 +88,7 @@ void create(const Exchange& call) {
 void resume() {
   if (!owns_its_memory()) return;
   const WorldHeader& world = world_header();
-  process.own_state = game.load(reinterpret_cast<const void*>(world.root), world.saved_bytes);
+  replace_own_state(game.load(reinterpret_cast<const void*>(world.root), world.saved_bytes));
 }
 
 // The constructors get a region of their own, so that the inherited heap goes on to give the same
@@ -105,6 +113,9 @@ void carry_out(Exchange& call) {
   switch (call.call) {
     case Call::kLoad:
       return load();
+    case Call::kUnload:
+      replace_own_state(nullptr);
+      return _ZN9__gnu_cxx9__freeresEv();
     case Call::kHeapBytes:
       start_world();
       call.result = game.heap_bytes(call.input, call.input_bytes);
@@ -144,7 +155,9 @@ void fail_call(const char* format, ...) {
 
 extern "C" void tickrec_carry_out_call() {
   Exchange& call = exchange();
-  process.may_use_heap = !owns_its_memory() && call.call != Call::kLoad && call.call != Call::kDraw;
+  const bool leaves_world_alone =
+      call.call == Call::kLoad || call.call == Call::kUnload || call.call == Call::kDraw;
+  process.may_use_heap = !owns_its_memory() && !leaves_world_alone;
   process.outside_depth = 0;
   errno = 0;
   try {

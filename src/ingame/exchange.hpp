@@ -8,7 +8,8 @@
 namespace tickrec::ingame {
 
 enum class Call : uint32_t {
-  kLoad,       // Once in each process.
+  kLoad,  // Once in each process.
+  kUnload,
   kHeapBytes,  // On a scratch world. The input is the config.
   kCreate,     // Arguments: the seed. The input is the config.
   kResume,

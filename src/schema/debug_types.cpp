@@ -12,7 +12,10 @@
 namespace tickrec::schema {
 namespace {
 
+// Damaged debug information can make a type contain itself, so every walk is bounded.
 constexpr int kDeepestNesting = 64;
+constexpr int kMostTypesInAName = 256;
+constexpr int kMostBaseClasses = 256;
 
 std::string_view name_of(Dwarf_Die& die) {
   const char* name = dwarf_diename(&die);
@@ -55,14 +58,14 @@ bool is_record(int tag) {
 }
 
 // The name of a member's or variable's type, enough to tell whether that type has changed.
-std::string type_name_of(Dwarf_Die& die, int depth = 0) {
+std::string type_name_of(Dwarf_Die& die, int& types_left) {
   std::optional<Dwarf_Die> type = plain_type_of(die);
-  if (!type || depth == kDeepestNesting) return "";
+  if (!type || types_left-- <= 0) return "";
   const int tag = dwarf_tag(&*type);
   if (tag == DW_TAG_array_type) {
     Dwarf_Word bytes = 0;
     dwarf_aggregate_size(&*type, &bytes);
-    return fmt::format("{}[{} bytes]", type_name_of(*type, depth + 1), bytes);
+    return fmt::format("{}[{} bytes]", type_name_of(*type, types_left), bytes);
   }
   if (tag == DW_TAG_base_type) {
     return fmt::format("{} bytes in encoding {}", dwarf_bytesize(&*type),
@@ -72,9 +75,28 @@ std::string type_name_of(Dwarf_Die& die, int depth = 0) {
   if (!name_of(*type).empty()) return std::string(name_of(*type));
   std::string members = "{";
   for_each_child(*type, [&](Dwarf_Die& member) {
-    members += fmt::format("{} {};", type_name_of(member, depth + 1), name_of(member));
+    members += fmt::format("{} {};", type_name_of(member, types_left), name_of(member));
   });
   return members + '}';
+}
+
+std::string type_name_of(Dwarf_Die& die) {
+  int types_left = kMostTypesInAName;
+  return type_name_of(die, types_left);
+}
+
+// clang names a lambda by its line, which a patch moves. The symbols of its manager stay the same.
+std::string name_of_function_holder(Dwarf_Die& manager) {
+  std::string name(name_of(manager));
+  if (name.find("(lambda at ") != std::string::npos) {
+    for_each_child(manager, [&](Dwarf_Die& method) {
+      Dwarf_Attribute found;
+      const char* symbol = dwarf_formstring(dwarf_attr(&method, DW_AT_linkage_name, &found));
+      if (symbol != nullptr && name_of(method) == "_M_get_pointer") name = elf::demangle(symbol);
+    });
+  }
+  const size_t begin = std::min(name.find('<'), name.size());
+  return "std::function" + name.substr(begin, name.rfind('>') - begin + 1);
 }
 
 bool is_const(Dwarf_Die variable) {
@@ -86,7 +108,7 @@ bool is_const(Dwarf_Die variable) {
   return false;
 }
 
-void add_members(Dwarf_Die& record, uint64_t base, int depth, DebugTypes::Layout& layout) {
+void add_members(Dwarf_Die& record, uint64_t base, int& bases_left, DebugTypes::Layout& layout) {
   for_each_child(record, [&](Dwarf_Die& child) {
     const int tag = dwarf_tag(&child);
     if (tag == DW_TAG_enumerator) {
@@ -101,7 +123,7 @@ void add_members(Dwarf_Die& record, uint64_t base, int depth, DebugTypes::Layout
     const uint64_t offset = base + number_of(child, DW_AT_data_member_location) + bit / 8;
     std::optional<Dwarf_Die> type = plain_type_of(child);
     if (tag == DW_TAG_inheritance && type && dwarf_hasattr(&*type, DW_AT_declaration) == 0) {
-      if (depth < kDeepestNesting) add_members(*type, offset, depth + 1, layout);
+      if (bases_left-- > 0) add_members(*type, offset, bases_left, layout);
       return;
     }
     std::string type_name = type_name_of(child);
@@ -145,17 +167,14 @@ class Collector {
 
   // A lambda's captures have no type name, and outlive a step only inside a std::function.
   void visit_standard_library(Dwarf_Die& scope) {
-    constexpr std::string_view kManager = "_Base_manager<";
     for_each_child(scope, [&](Dwarf_Die& type) {
       if (!is_record(dwarf_tag(&type)) || name_of(type) != "_Function_base") return;
       for_each_child(type, [&](Dwarf_Die& manager) {
-        if (!name_of(manager).starts_with(kManager)) return;
+        if (!name_of(manager).starts_with("_Base_manager<")) return;
         for_each_child(manager, [&](Dwarf_Die& parameter) {
           if (dwarf_tag(&parameter) != DW_TAG_template_type_parameter) return;
           std::optional<Dwarf_Die> lambda = plain_type_of(parameter);
-          if (!lambda) return;
-          add_layout(fmt::format("std::function<{}", name_of(manager).substr(kManager.size())),
-                     *lambda);
+          if (lambda) add_layout(name_of_function_holder(manager), *lambda);
         });
       });
     });
@@ -165,7 +184,8 @@ class Collector {
     if (dwarf_hasattr(&record, DW_AT_declaration) != 0) return;
     DebugTypes::Layout layout{.size = number_of(record, DW_AT_byte_size),
                               .is_enum = dwarf_tag(&record) == DW_TAG_enumeration_type};
-    add_members(record, 0, 0, layout);
+    int bases_left = kMostBaseClasses;
+    add_members(record, 0, bases_left, layout);
     types_.layouts[name].insert(std::move(layout));
   }
 

@@ -48,6 +48,12 @@ def test_a_planted_fault_is_named(doctor, game, expected):
         assert place in found.get(kind, ""), found
 
 
+def test_a_replaced_clock_is_pointed_out(doctor):
+    findings = doctor(GAMES / "examples/scripted.so", code=OK)["findings"]
+    [clock] = [finding for finding in findings if finding["kind"] == "game_time"]
+    assert "lua_newstate calls time" in clock["places"]
+
+
 def test_allowing_an_import_does_not_hide_its_effect(doctor):
     report = doctor(GAMES / "patient_wall_clock.so", "--allow", "clock_gettime", code=CHECK_FAILED)
     assert list(faults(report)) == ["nondeterministic"]

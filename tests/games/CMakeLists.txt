@@ -25,3 +25,4 @@ foreach(variant original new_field forgetful)
 endforeach()
 
 add_subdirectory(${tickrec_SOURCE_DIR}/examples examples)
+tickrec_configure(example-server)
