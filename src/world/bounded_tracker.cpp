@@ -16,7 +16,7 @@ constexpr Duration kLeastFaultCost = 2200ns;
 constexpr Duration kAlarmCost = 15us;
 
 // Tracking resumes when a step would cause no more faults than this.
-constexpr int kLightStepFaults = 160;
+constexpr size_t kLightStepFaults = 160;
 // A game that rewrites pages with the bytes they had looks light to a scan, but is not.
 constexpr uint32_t kHastyResumeSteps = 4;
 constexpr uint32_t kMostStepsOpen = 256;
@@ -132,15 +132,19 @@ void BoundedTracker::collect(PageHashes& hashes, Deadline deadline) {
   protect_cold_blocks(hashes, deadline);
 }
 
-bool BoundedTracker::should_resume(const PageHashes& hashes) {
+// A scan that was short of idle time is taken as a sample. A light room then needs tracking most of
+// all, since only under tracking can a scan go on where it stopped.
+bool BoundedTracker::should_resume(const PageHashes& hashes) const {
   if (steps_in_view_ < steps_to_stay_open_) return false;
-  // Only under tracking can a scan that is short of idle time go on where it stopped.
-  if (hashes.stale_pages() > 0) return true;
-  int faults = 0;
-  for (size_t block = 0; block < block_count(pages()); ++block) {
+  const size_t blocks = block_count(pages());
+  size_t scanned = 0;
+  size_t faults = 0;
+  for (size_t block = 0; block < blocks; ++block) {
+    if (hashes.stale(block) != 0) continue;
+    ++scanned;
     if (!stays_open(~PageSet{0}, hashes.hot(block))) faults += std::popcount(hashes.changed(block));
   }
-  return faults <= kLightStepFaults;
+  return faults * blocks <= kLightStepFaults * scanned;
 }
 
 // A block that is left open for lack of time is simply listed as written after the next step too.

@@ -35,7 +35,7 @@ class BoundedTracker {
   Duration cost_so_far() const;
   void open();
   void track();
-  bool should_resume(const PageHashes& hashes);
+  bool should_resume(const PageHashes& hashes) const;
   void protect_cold_blocks(const PageHashes& hashes, Deadline deadline);
 
   WriteTracker tracker_;

@@ -110,6 +110,17 @@ TEST(Capture, TrackingResumesAfterAHeavyStep) {
   EXPECT_EQ(hashed_at_once, room.capture.tracks_writes());
 }
 
+TEST(Capture, ALightRoomWithNoIdleTimeRecoversFromAHeavyStep) {
+  Captured room(10'000);
+  room.run([&] { room.writer.scatter(5000); });
+  bool hashed_at_once = false;
+  for (int count = 0; count < 1000 && !hashed_at_once; ++count) {
+    room.capture.settle(Deadline(Capture::kCatchUp));
+    hashed_at_once = room.run([&] { room.writer.scatter(2); }).has_value();
+  }
+  EXPECT_EQ(hashed_at_once, room.capture.tracks_writes());
+}
+
 TEST(Capture, SeesWritesBySystemCallsAndOtherThreads) {
   Captured room(1000);
   room.check([&] { ASSERT_EQ(getentropy(&room.world.bytes()[500'000], 16), 0); });
