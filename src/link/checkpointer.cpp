@@ -11,8 +11,8 @@ using namespace std::chrono_literals;
 
 static_assert(format::kChunkBytes == world::kBlockBytes);
 
-// Against one thread of normal priority, this gets a tenth of a processor.
-constexpr int kNiceness = 10;
+// On top of the uplink's own. Against one scanner, this gets a tenth of a processor.
+constexpr int kNiceness = 5;
 // A mark's default window, and a margin for a press that is slow to arrive.
 constexpr uint64_t kSecondsKept = 40;
 // Costly checkpoints come up to this many times less often, to stay near 1% of a processor.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/resource.h>
 
 #include "link/checkpointer.hpp"
 #include "os/offload.hpp"
@@ -13,6 +14,8 @@ namespace {
 using namespace std::chrono_literals;
 using Phase = RoomState::Phase;
 
+// Hashing outranks uploads. Against one scanner, this gets a quarter of a processor.
+constexpr int kUplinkNiceness = 5;
 constexpr world::Duration kHangAfter = 10s;
 constexpr world::Duration kBacktracePatience = 200ms;
 
@@ -175,6 +178,7 @@ std::unique_ptr<SharedFeed> SharedFeed::inherit(os::Loop& loop) {
   // A Ctrl-C that ends the room must leave its uplink to save the rest. A session of its own would
   // do that too, but could give its compression an equal share with the room's hashing.
   setpgid(0, 0);
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kUplinkNiceness);
   // Duplicates, since these numbers may belong to something else if no room started this process.
   const auto copy = [](int fd) { return Fd(fcntl(fd, F_DUPFD_CLOEXEC, 0)); };
   return open(loop, {copy(kSharedFd), copy(kWorldFd), copy(kSpoolFd), copy(kDoorbellFd)});

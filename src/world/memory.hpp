@@ -14,7 +14,7 @@ namespace tickrec::world {
 class Memory {
  public:
   // Maps a new file of `size` zero bytes over whatever lies at `address`. Both are whole pages.
-  // It is made of huge pages where the kernel has some, which makes a scan a third faster.
+  // It is made of huge pages where the kernel has them free, which speeds up a scan.
   Memory(uintptr_t address, size_t size);
   // Maps all of `file`, as it is, over whatever lies at `address`.
   Memory(uintptr_t address, MemoryFile file);
