@@ -6,7 +6,6 @@
 
 #include "base/text.hpp"
 #include "os/scope.hpp"
-#include "protocol/gateway.pb.h"
 
 namespace tickrec::protocol {
 namespace {
@@ -26,9 +25,8 @@ struct Candidate {
   State state = State::kUntried;
 
   // Until a recorder has answered, its address may be all that is known.
-  const std::string& machine() const {
-    return info.machine().empty() ? info.address() : info.machine();
-  }
+  bool is_unknown() const { return info.machine().empty(); }
+  const std::string& machine() const { return is_unknown() ? info.address() : info.machine(); }
 };
 using State = Candidate::State;
 
@@ -54,7 +52,7 @@ class Attempt {
         order_(std::move(order)),
         changed_(host_.loop),
         tasks_(host_.loop) {
-    learn(order_.candidates);
+    for (const RecorderInfo& info : order_.candidates) learn(info);
   }
 
   os::Task<HoldResult> run() {
@@ -69,14 +67,9 @@ class Attempt {
   }
 
  private:
-  void learn(const std::vector<RecorderInfo>& recorders) {
-    for (const RecorderInfo& info : recorders) {
-      const auto same = [&](const Candidate& known) {
-        return known.info.address() == info.address();
-      };
-      if (std::ranges::none_of(candidates_, same)) candidates_.push_back({info});
-      if (!info.zone().empty()) order_.zones.insert(info.zone());
-    }
+  void learn(const RecorderInfo& info) {
+    const auto same = [&](const Candidate& known) { return known.info.address() == info.address(); };
+    if (std::ranges::none_of(candidates_, same)) candidates_.push_back({info});
   }
 
   Spread spread(std::initializer_list<State> states) const {
@@ -105,14 +98,27 @@ class Attempt {
           losses[candidate.info.zone()] < kLossesThatEndAZone)
         reachable.add(candidate);
     }
-    const size_t at_least = std::min<size_t>(2, order_.zones.size());
-    return std::min<size_t>(order_.copies, std::max(at_least, reachable.zones.size()));
+    return std::min<size_t>(order_.copies, std::max(fewest_zones(), reachable.zones.size()));
+  }
+
+  size_t fewest_zones() const {
+    std::set<std::string> named = order_.zones;
+    for (const Candidate& candidate : candidates_) {
+      if (!candidate.info.zone().empty()) named.insert(candidate.info.zone());
+    }
+    if (named.empty()) return 0;
+    return named.size() == 1 && !order_.zones.empty() ? 1 : 2;
   }
 
   void ask_enough() {
     while (result_.asked.size() < kMaxAsked) {
       const Spread covered = spread({State::kHeld, State::kAsked});
       if (enough(covered)) return;
+      // A recorder that has yet to say where it is may be in the zone that is lacking.
+      const auto may_do = [](const Candidate& candidate) {
+        return candidate.state == State::kAsked && candidate.is_unknown();
+      };
+      if (covered.machines.size() >= order_.copies && std::ranges::any_of(candidates_, may_do)) return;
       Candidate* next = best_addition(covered);
       if (next == nullptr) {
         if (order_.more && !std::exchange(searching_, true)) tasks_.spawn(search());
@@ -133,7 +139,8 @@ class Attempt {
       if (candidate.state != State::kUntried || covered.machines.contains(candidate.machine()))
         continue;
       if (!needs_zone || covered.lacks_zone_of(candidate)) return &candidate;
-      if (fallback == nullptr && covered.machines.size() < order_.copies) fallback = &candidate;
+      const bool may_help = covered.machines.size() < order_.copies || candidate.is_unknown();
+      if (fallback == nullptr && may_help) fallback = &candidate;
     }
     return fallback;
   }
@@ -142,7 +149,10 @@ class Attempt {
     std::vector<RecorderInfo> known;
     for (const Candidate& candidate : candidates_) known.push_back(candidate.info);
     auto found = co_await os::attempt(order_.more(known));
-    if (found) learn(*found);
+    if (found) {
+      for (const RecorderInfo& info : found->recorders()) learn(info);
+      order_.zones.insert(found->zones().begin(), found->zones().end());
+    }
     if (candidates_.size() == known.size()) order_.more = nullptr;
     searching_ = false;
     changed_.notify();
@@ -168,7 +178,6 @@ class Attempt {
     const os::Address address = candidate.info.address();
     candidate.info = reply.recorder();
     candidate.info.set_address(address);
-    if (!candidate.info.zone().empty()) order_.zones.insert(candidate.info.zone());
     candidate.state = State::kFailed;
 
     if (reply.answer() == Keep::Reply::HELD) {
@@ -253,11 +262,6 @@ class Attempt {
   os::Scope tasks_;
 };
 
-os::Task<std::vector<RecorderInfo>> place(Gateways& gateways, Place request) {
-  const Place::Reply reply = co_await gateways.call(request, 2s);
-  co_return std::vector<RecorderInfo>(reply.recorders().begin(), reply.recorders().end());
-}
-
 os::Task<std::vector<os::Address>> append_everywhere(os::Host& host, Append request,
                                                      std::vector<os::Address> recorders) {
   os::Group<os::Address, Append::Reply> calls(host.loop);
@@ -281,7 +285,7 @@ MoreRecorders placed_by(Gateways& gateways, const format::SessionInfo& session) 
     for (const RecorderInfo& info : known) {
       if (!info.id().empty()) others.add_avoid(info.id());
     }
-    return place(gateways, std::move(others));
+    return gateways.call(others, 2s);
   };
 }
 

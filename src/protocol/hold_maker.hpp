@@ -7,6 +7,7 @@
 
 #include "format/records.hpp"
 #include "protocol/courier.hpp"
+#include "protocol/gateway.pb.h"
 #include "protocol/rpc.hpp"
 
 // The one way to put a hold on enough recorders to acknowledge it (rules 8 and 11).
@@ -17,7 +18,7 @@ namespace tickrec::protocol {
 
 // Names more recorders to try, best first, given those that are already known. None ends the
 // search.
-using MoreRecorders = std::function<os::Task<std::vector<RecorderInfo>>(std::vector<RecorderInfo>)>;
+using MoreRecorders = std::function<os::Task<Place::Reply>(std::vector<RecorderInfo>)>;
 // Asks the gateways, which must outlive the result.
 MoreRecorders placed_by(Gateways& gateways, const format::SessionInfo& session);
 
@@ -27,7 +28,8 @@ struct HoldOrder {
   // Best first: those that already have the objects. An address alone will do.
   std::vector<RecorderInfo> candidates;
   MoreRecorders more;           // Optional. Used when the candidates run out.
-  std::set<std::string> zones;  // Zones known to exist, besides those of the candidates.
+  // All the cluster's zones, if that is known. If not, one named zone is taken to imply a second.
+  std::set<std::string> zones;
   std::vector<Bytes> attached;  // Objects that no recorder has yet; they save a round trip.
   os::Duration timeout = std::chrono::seconds(60);
   // A recorder that has not answered in this time is pinged, and is replaced if the ping takes as

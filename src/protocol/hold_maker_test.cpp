@@ -156,8 +156,22 @@ TEST_F(HoldMaker, SpansEveryZoneWithinReach) {
 
 TEST_F(HoldMaker, NeverSettlesForOneZoneOfTwo) {
   for (const char* name : {"east1", "east2", "east3"}) add(name, "east");
-  order.zones = {"west"};
+  order.zones = {"east", "west"};
   EXPECT_EQ(make().answer, Answer::kUnreachable);
+  order.zones = {};
+  EXPECT_EQ(make().answer, Answer::kUnreachable) << "nobody has said that east is the only one";
+  order.zones = {"east"};
+  EXPECT_TRUE(make().held());
+}
+
+TEST_F(HoldMaker, FindsASecondZoneAmongBareAddresses) {
+  for (const char* name : {"east1", "east2", "east3"}) add(name, "east");
+  for (const char* name : {"west1", "west2"}) add(name, "west");
+  for (RecorderInfo& candidate : order.candidates) {
+    candidate.clear_machine();
+    candidate.clear_zone();
+  }
+  EXPECT_THAT(machines(make()), UnorderedElementsAre("east1", "east2", "east3", "west1"));
 }
 
 TEST_F(HoldMaker, PassesOverFullRecordersAndAsksForMore) {
@@ -171,8 +185,10 @@ TEST_F(HoldMaker, PassesOverFullRecordersAndAsksForMore) {
 
   const RecorderInfo spare = add("c").info;
   order.candidates.pop_back();
-  const auto just = [](RecorderInfo info) -> os::Task<std::vector<RecorderInfo>> {
-    co_return std::vector<RecorderInfo>(1, info);
+  const auto just = [](RecorderInfo info) -> os::Task<Place::Reply> {
+    Place::Reply placed;
+    *placed.add_recorders() = std::move(info);
+    co_return placed;
   };
   order.more = [&](const std::vector<RecorderInfo>&) { return just(spare); };
   EXPECT_THAT(machines(make()), UnorderedElementsAre("a", "b", "c"));

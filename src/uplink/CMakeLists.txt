@@ -1,1 +1,1 @@
-tickrec_library(uplink LINKS tickrec_link tickrec_protocol TEST_LINKS tickrec_recorder tickrec_sim)
+tickrec_library(uplink LINKS tickrec_link tickrec_protocol TEST_LINKS tickrec_simulation)

@@ -9,7 +9,6 @@ using namespace std::chrono_literals;
 using format::Hold;
 using format::Piece;
 using testing::HasSubstr;
-using Fate = FakeRoom::Fate;
 using Outcome = link::Answer::Outcome;
 using Phase = link::RoomState::Phase;
 
@@ -18,7 +17,7 @@ class Marks : public testing::Test, public TestRig {};
 TEST_F(Marks, APressKeepsItsWindowAndThenTheRest) {
   start_all();
   play(700s);
-  const Step marked = room.newest();
+  const Step marked = room.step();
   const MarkId mark = press();
   EXPECT_EQ(answer_to(mark).steps, (StepRange{marked - 300, marked}));
   expect_saved(mark);
@@ -47,7 +46,7 @@ TEST_F(Marks, TheFirstAndTheLastStepCanBeMarked) {
   start_all();
   const MarkId first = press();
   play(3s);
-  const MarkId last = room.press(room.newest());
+  const MarkId last = room.press(room.step(), 0);
   EXPECT_TRUE(end());
   expect_saved(first);
   expect_saved(last);
@@ -56,10 +55,10 @@ TEST_F(Marks, TheFirstAndTheLastStepCanBeMarked) {
 TEST_F(Marks, ManyPressesAtOnceAreAllSaved) {
   start_all();
   play(45s);
-  for (uint64_t i = 0; i < 64; ++i) press_at(room.newest() - i, 10);
+  for (uint64_t i = 0; i < 64; ++i) press_at(room.step() - i, 10);
   play(1s);
-  ASSERT_EQ(room.answers().size(), 64);
-  for (const auto& [mark, answer] : room.answers()) expect_saved(mark);
+  ASSERT_EQ(answers.size(), 64);
+  for (const auto& [mark, answer] : answers) expect_saved(mark);
 }
 
 TEST_F(Marks, AWindowOlderThanTheUplinkRemembersComesFromTheRecorders) {
@@ -92,8 +91,9 @@ TEST_F(Marks, AWindowThatIsPartlyGoneSaysSo) {
 TEST_F(Marks, AGapShortensOrRefusesAndLaterMarksAreWhole) {
   start_all();
   play(10s);
-  room.step(Fate::kLost);
-  const Step lost = room.newest();
+  room.lose_next_record();
+  room.advance();
+  const Step lost = room.step();
   const MarkId in_gap = press();
   play(5s);
   EXPECT_EQ(answer_to(in_gap).outcome, Outcome::kRefused);
@@ -111,7 +111,8 @@ TEST_F(Marks, AGapShortensOrRefusesAndLaterMarksAreWhole) {
 TEST_F(Marks, AnUnhashedStepIsNeverPromised) {
   start_all();
   play(5s);
-  room.step(Fate::kUnhashed);
+  room.leave_next_step_unhashed();
+  room.advance();
   play(5s);
   const link::Answer answer = answer_to(press());
   EXPECT_EQ(answer.reason, "unhashed");
@@ -121,7 +122,6 @@ TEST_F(Marks, AnUnhashedStepIsNeverPromised) {
 TEST_F(Marks, SpillToOtherRecordersUntilNoThreeHaveRoom) {
   recorder_options.budget_bytes = 50'000'000;
   recorder_options.mark_share = 0.01;
-  room.action_bytes = 100;
   start_all();
   std::set<os::Address> holders;
   link::Answer answer;
@@ -148,8 +148,8 @@ TEST_F(Marks, ANoteThatIsNotUtf8IsStillSaved) {
 TEST_F(Marks, ACrashIsMarkedOnceWithItsLastActions) {
   start_all();
   play(5s);
-  room.step(Fate::kUnfinished);
-  room.set_phase(Phase::kCrashed, SIGSEGV);
+  room.get_stuck();
+  room.end(Phase::kCrashed, SIGSEGV);
   universe.run_for(5s);
   start_uplink();
   EXPECT_TRUE(end(Phase::kCrashed, SIGSEGV));
@@ -159,27 +159,27 @@ TEST_F(Marks, ACrashIsMarkedOnceWithItsLastActions) {
   EXPECT_EQ(hold.mark().origin(), format::MarkInfo::CRASH);
   EXPECT_EQ(hold.mark().signal(), SIGSEGV);
   EXPECT_EQ(format::to_range(hold.steps()), (StepRange{Step(0), Step(51)}));
-  expect_saved(MarkId(hold.mark().id()));
+  expect_held(holds(Hold::WINDOW)[0]);
 }
 
 TEST_F(Marks, AHangIsMarkedWithTheStepThatIsStillRunning) {
   start_all();
   play(5s);
-  room.step(Fate::kUnfinished);
-  room.set_phase(Phase::kHung);
+  room.get_stuck();
+  room.end(Phase::kHung);
   universe.run_for(60s);
   ASSERT_EQ(holds(Hold::WINDOW).size(), 1);
   const Hold hold = holds(Hold::WINDOW)[0].hold;
   EXPECT_EQ(hold.mark().origin(), format::MarkInfo::HANG);
   EXPECT_EQ(hold.steps().last(), 51);
-  expect_saved(MarkId(hold.mark().id()));
+  expect_held(holds(Hold::WINDOW)[0]);
 }
 
 TEST(CrashLoop, IsMarkedOnlyAFewTimes) {
   sim::Storage machine;
   size_t marks = 0;
   for (int life = 0; life < 6; ++life) {
-    TestRig rig(life);
+    TestRig rig;
     machine.names.erase("spool");
     rig.universe.storage("room") = machine;
     rig.options.cache = "cache";

@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "base/log.hpp"
-#include "protocol/gateway.pb.h"
 #include "uplink/machine_cache.hpp"
 
 namespace tickrec::uplink {
 namespace {
 
 using namespace std::chrono_literals;
+using Placement = protocol::Place::Reply;
 
 constexpr std::string_view kSpoolKey = "recorders";
 constexpr size_t kMaxUsed = 12;
@@ -19,16 +19,13 @@ constexpr os::Duration kRefreshInterval = 60s;
 constexpr os::Duration kTroubleMemory = 30s;
 constexpr os::Duration kWarmInterval = 20s;
 
-Bytes encode(const std::vector<RecorderInfo>& recorders) {
-  protocol::Place::Reply list;
-  list.mutable_recorders()->Add(recorders.begin(), recorders.end());
-  return list.SerializeAsString();
+Placement decode(const Bytes& bytes) {
+  Placement placement;
+  return placement.ParseFromString(bytes) ? placement : Placement();
 }
 
-std::vector<RecorderInfo> decode(const Bytes& bytes) {
-  protocol::Place::Reply list;
-  if (!list.ParseFromString(bytes)) return {};
-  return {list.recorders().begin(), list.recorders().end()};
+std::vector<RecorderInfo> recorders_of(const Placement& placement) {
+  return {placement.recorders().begin(), placement.recorders().end()};
 }
 
 // One machine may record to several clusters.
@@ -54,11 +51,11 @@ bool lists(const std::vector<RecorderInfo>& recorders, const os::Address& addres
 }
 
 RecorderPool::RecorderPool(Session& session)
-    : session_(session),
-      used_(decode(session.spool.get(kSpoolKey).value_or(""))),
-      ready_(!used_.empty()),
-      changed_(session.loop()),
-      tasks_(session.loop()) {
+    : session_(session), changed_(session.loop()), tasks_(session.loop()) {
+  if (const std::optional<Bytes> saved = session_.spool.get(kSpoolKey)) {
+    used_ = recorders_of(decode(*saved));
+    learn(decode(*saved));
+  }
   if (!session_.options.gateways.empty()) {
     gateways_.emplace(session_.host, session_.options.gateways);
     tasks_.spawn(keep_fresh());
@@ -68,30 +65,39 @@ RecorderPool::RecorderPool(Session& session)
 }
 
 os::Task<> RecorderPool::keep_fresh() {
-  const protocol::MoreRecorders place = protocol::placed_by(*gateways_, session_.info);
-  os::Duration retry = 250ms;
-  while (true) {
-    auto placed = co_await os::attempt(place(std::vector<RecorderInfo>()));
-    if (placed && !placed->empty()) {
-      learn(*placed);
-      write_cache(*placed);
-    }
-    if (!placed && !ready_) log::warning("no placement", "error", placed.error().what());
-    const bool enough = placed && placed->size() >= session_.options.copies;
-    retry = enough ? kRefreshInterval : std::min(2 * retry, kRefreshInterval / 4);
-    co_await os::sleep(session_.loop(), retry / 2 + session_.host.random.up_to(retry));
+  for (os::Duration pause = 125ms;;) {
+    const Placement placed = co_await ask_gateways(std::vector<RecorderInfo>());
+    const bool enough = std::cmp_greater_equal(placed.recorders_size(), session_.options.copies);
+    if (enough) write_cached(session_, cache_name(session_.options), placed.SerializeAsString());
+    pause = enough ? kRefreshInterval : std::min(2 * pause, kRefreshInterval / 4);
+    co_await os::sleep(session_.loop(), pause / 2 + session_.host.random.up_to(pause));
   }
+}
+
+os::Task<Placement> RecorderPool::ask_gateways(std::vector<RecorderInfo> known) {
+  const protocol::MoreRecorders place = protocol::placed_by(gateways_.value(), session_.info);
+  auto placed = co_await os::attempt(place(std::move(known)));
+  if (placed) {
+    learn(*placed);
+    co_return *placed;
+  }
+  if (used_.empty()) log::warning("no placement", "error", placed.error().what());
+  co_return Placement();
 }
 
 os::Task<> RecorderPool::fall_back() {
   if (gateways_) co_await os::sleep(session_.loop(), kPlacementWait);
+  const Placement cached = decode(read_cached(session_, cache_name(session_.options)));
+  zones_.insert(cached.zones().begin(), cached.zones().end());
   std::vector<RecorderInfo> listed(session_.options.recorders.size());
   for (size_t i = 0; i < listed.size(); ++i) listed[i].set_address(session_.options.recorders[i]);
-  // Rooms that read one list must not all pick its first entries.
-  std::vector<RecorderInfo> cached = read_cache();
-  std::ranges::shuffle(cached, session_.host.random);
-  std::ranges::shuffle(listed, session_.host.random);
-  learn(merged(merged(spares_, cached, kMaxSpares), listed, kMaxSpares));
+  for (std::vector<RecorderInfo> recorders : {recorders_of(cached), listed}) {
+    // Rooms that read one list must not all pick its first entries.
+    std::ranges::shuffle(recorders, session_.host.random);
+    spares_ = merged(spares_, recorders, kMaxSpares);
+  }
+  ready_ = true;
+  changed_.notify();
 }
 
 // The first packets to an idle peer can be slow, and a failover has no time for a handshake.
@@ -106,11 +112,10 @@ os::Task<> RecorderPool::keep_spare_warm() {
   }
 }
 
-void RecorderPool::learn(const std::vector<RecorderInfo>& recorders) {
-  spares_ = merged(recorders, spares_, kMaxSpares);
-  for (const RecorderInfo& recorder : all()) {
-    if (!recorder.zone().empty()) zones_.insert(recorder.zone());
-  }
+void RecorderPool::learn(const Placement& placement) {
+  zones_.insert(placement.zones().begin(), placement.zones().end());
+  if (placement.recorders().empty()) return;
+  spares_ = merged(recorders_of(placement), spares_, kMaxSpares);
   ready_ = true;
   changed_.notify();
 }
@@ -125,25 +130,22 @@ std::vector<RecorderInfo> RecorderPool::healthy() const {
   return recorders;
 }
 
-os::Task<std::vector<RecorderInfo>> RecorderPool::more(std::vector<RecorderInfo> known) {
-  std::vector<RecorderInfo> others = all();
-  std::erase_if(others, [&](const RecorderInfo& info) { return lists(known, info.address()); });
-  if (!others.empty() || !gateways_) co_return others;
-
-  const protocol::MoreRecorders place = protocol::placed_by(*gateways_, session_.info);
-  auto placed = co_await os::attempt(place(known));
-  if (!placed) co_return others;
-  learn(*placed);
-  co_return *placed;
+os::Task<Placement> RecorderPool::more(std::vector<RecorderInfo> known) {
+  Placement others;
+  for (const RecorderInfo& recorder : all()) {
+    if (!lists(known, recorder.address())) *others.add_recorders() = recorder;
+  }
+  if (!others.recorders().empty() || !gateways_) co_return others;
+  co_return co_await ask_gateways(std::move(known));
 }
 
 void RecorderPool::prefer(const RecorderInfo& recorder) {
   troubled_until_.erase(recorder.address());
-  if (!recorder.zone().empty()) zones_.insert(recorder.zone());
+  if (!recorder.zone().empty() && !zones_.empty()) zones_.insert(recorder.zone());
   const auto place = std::ranges::find(used_, recorder.address(), &RecorderInfo::address);
   if (place != used_.end() && place - used_.begin() < session_.options.copies) return;
   used_ = merged({recorder}, used_, kMaxUsed);
-  session_.spool.put(kSpoolKey, encode(used_));
+  save();
 }
 
 void RecorderPool::note_trouble(const os::Address& address) {
@@ -163,12 +165,11 @@ std::vector<os::Address> RecorderPool::used() const {
   return addresses;
 }
 
-std::vector<RecorderInfo> RecorderPool::read_cache() const {
-  return decode(read_cached(session_, cache_name(session_.options)));
-}
-
-void RecorderPool::write_cache(const std::vector<RecorderInfo>& recorders) const {
-  write_cached(session_, cache_name(session_.options), encode(recorders));
+void RecorderPool::save() const {
+  Placement saved;
+  saved.mutable_recorders()->Add(used_.begin(), used_.end());
+  for (const std::string& zone : zones_) saved.add_zones(zone);
+  session_.spool.put(kSpoolKey, saved.SerializeAsString());
 }
 
 }  // namespace tickrec::uplink

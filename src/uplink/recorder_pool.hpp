@@ -23,7 +23,8 @@ class RecorderPool {
   // Those not in trouble lately.
   std::vector<RecorderInfo> healthy() const;
   // Others than `known`: the troubled ones, or else whatever the gateways add. It does not throw.
-  os::Task<std::vector<RecorderInfo>> more(std::vector<RecorderInfo> known);
+  os::Task<protocol::Place::Reply> more(std::vector<RecorderInfo> known);
+  // All the cluster's, as far as any gateway has said.
   const std::set<std::string>& zones() const { return zones_; }
 
   // The recorder has the session's recent objects, so it comes first from now on.
@@ -40,11 +41,11 @@ class RecorderPool {
   os::Task<> keep_fresh();
   os::Task<> fall_back();
   os::Task<> keep_spare_warm();
-  void learn(const std::vector<RecorderInfo>& recorders);
+  os::Task<protocol::Place::Reply> ask_gateways(std::vector<RecorderInfo> known);
+  void learn(const protocol::Place::Reply& placement);
   std::vector<RecorderInfo> all() const;
   bool in_trouble(const os::Address& address) const;
-  std::vector<RecorderInfo> read_cache() const;
-  void write_cache(const std::vector<RecorderInfo>& recorders) const;
+  void save() const;
 
   Session& session_;
   std::optional<protocol::Gateways> gateways_;

@@ -173,7 +173,8 @@ os::Task<> Streams::search() {
   std::vector<RecorderInfo> known;
   for (const Stream& stream : streams_) known.push_back(stream.recorder());
   // The first round yields the recorders that were in trouble lately; the second asks the gateways.
-  std::vector<RecorderInfo> doubtful = co_await pool_.more(known);
+  const protocol::Place::Reply others = co_await pool_.more(known);
+  std::vector<RecorderInfo> doubtful(others.recorders().begin(), others.recorders().end());
   known.insert(known.end(), doubtful.begin(), doubtful.end());
   if (!doubtful.empty()) co_await pool_.more(known);
   std::ranges::shuffle(doubtful, session_.host.random);

@@ -12,7 +12,7 @@
 #include "protocol/rpc.hpp"
 #include "recorder/recorder.hpp"
 #include "sim/universe.hpp"
-#include "uplink/fake_room.hpp"
+#include "simulation/fake_room.hpp"
 #include "uplink/uplink.hpp"
 
 namespace tickrec::uplink {
@@ -26,6 +26,9 @@ class TestRig {
     log::set_level(log::Level::kOff);
     universe.wires.on_reply = std::bind_front(&TestRig::overhear, this);
     options.machine = "room";
+    room.on_answer = [this](const link::Press& press, const link::Answer& answer) {
+      answers[press.mark] = answer;
+    };
   }
 
   // ---- Processes ----
@@ -52,10 +55,10 @@ class TestRig {
   void start_uplink() {
     process_.reset();
     process_.emplace(universe, "room", protocol::Role::kRoom);
-    room.expect_new_uplink();
     os::Host& host = process_->host();
     const auto spool = host.disk.open("spool", os::Disk::IfMissing::kCreate);
-    uplink = &process_->start<Uplink>(host, options, room, spool, FakeRoom::build);
+    const auto& feed = process_->start<std::shared_ptr<link::RoomFeed>>(room.open_feed(host.loop));
+    uplink = &process_->start<Uplink>(host, options, *feed, spool, simulation::FakeRoom::build);
   }
 
   static std::string machine_of(const os::Address& address) {
@@ -67,13 +70,13 @@ class TestRig {
   void play(os::Duration time) {
     const os::Duration step_time = os::Duration(std::chrono::seconds(1)) / kStepsPerSecond;
     for (; time >= step_time; time -= step_time) {
-      room.step();
+      room.advance();
       universe.run_for(step_time);
     }
     ASSERT_FALSE(process_->failure()) << process_->failure()->what();
   }
 
-  MarkId press(uint32_t lead_s = 0) { return press_at(room.newest(), lead_s); }
+  MarkId press(uint32_t lead_s = 0) { return press_at(room.step(), lead_s); }
   MarkId press_at(Step step, uint32_t lead_s = 0) {
     const MarkId mark = room.press(step, lead_s * kStepsPerSecond);
     uplink->poll();
@@ -82,12 +85,12 @@ class TestRig {
 
   // Simulated time passes, but the room does not step. Throws if no answer comes.
   link::Answer answer_to(const MarkId& mark, os::Duration limit = std::chrono::seconds(1)) {
-    universe.run_until([&] { return room.answers().contains(mark); }, limit);
-    return room.answers().at(mark);
+    universe.run_until([&] { return answers.contains(mark); }, limit);
+    return answers.at(mark);
   }
 
   bool end(link::RoomState::Phase phase = link::RoomState::Phase::kExited, int signal = 0) {
-    room.set_phase(phase, signal);
+    room.end(phase, signal);
     uplink->poll();
     return process_->run(uplink->finished());
   }
@@ -110,7 +113,7 @@ class TestRig {
   std::vector<format::Piece> pieces_on(const std::vector<os::Address>& addresses) {
     protocol::ListPieces request;
     request.set_session(room.start().session.bytes());
-    *request.mutable_steps() = format::to_steps({Step(0), room.newest()});
+    *request.mutable_steps() = format::to_steps({Step(0), room.step()});
     std::vector<format::Piece> pieces;
     for (const os::Address& to : addresses) {
       if (!recorders.contains(to)) continue;
@@ -143,22 +146,27 @@ class TestRig {
 
   // Rule 8: each of three holders has, for one hold, all that the answer promised.
   void expect_saved(const MarkId& mark) {
-    const link::Answer& answer = room.answers().at(mark);
+    const link::Answer& answer = answers.at(mark);
     ASSERT_NE(answer.outcome, link::Answer::Outcome::kRefused) << answer.text;
     ASSERT_GE(std::set(answer.holders.begin(), answer.holders.end()).size(), 3);
     std::vector<Held> windows = holds(format::Hold::WINDOW);
     std::erase_if(windows, [&](const Held& held) { return held.hold.mark().id() != mark.view(); });
     ASSERT_EQ(windows.size(), 1);
-    const auto& pieces = windows[0].hold.pieces();
-    for (const os::Address& holder : answer.holders) {
-      EXPECT_TRUE(windows[0].by.contains(holder));
-      if (recorders.contains(holder))
-        expect_rerun({pieces.begin(), pieces.end()}, answer.steps, {holder});
+    EXPECT_EQ(format::to_range(windows[0].hold.steps()), answer.steps);
+    EXPECT_THAT(windows[0].by, testing::IsSupersetOf(answer.holders));
+    expect_held(windows[0]);
+  }
+
+  void expect_held(const Held& held) {
+    EXPECT_GE(held.by.size(), 3);
+    const std::vector<format::Piece> pieces(held.hold.pieces().begin(), held.hold.pieces().end());
+    for (const os::Address& holder : held.by) {
+      if (recorders.contains(holder)) expect_rerun(pieces, format::to_range(held.hold.steps()), {holder});
     }
   }
 
   void expect_whole_session() {
-    expect_rerun(pieces_on(options.recorders), {Step(0), room.newest()}, options.recorders);
+    expect_rerun(pieces_on(options.recorders), {Step(0), room.step()}, options.recorders);
   }
 
   // By number.
@@ -179,16 +187,13 @@ class TestRig {
   }
 
   sim::Universe universe;
-  FakeRoom room{universe.random(),
-                {.session = protocol::new_session_id("room", universe.random()),
-                 .room_name = "test",
-                 .steps_per_second = kStepsPerSecond,
-                 .checkpoint_steps = 2 * kStepsPerSecond,
-                 .world_bytes = 40'000}};
+  simulation::FakeRoom room{universe.scheduler, protocol::new_session_id("room", universe.random()), "map",
+                            {.steps_per_second = kStepsPerSecond, .checkpoint_bytes = 10'000, .steps_by_itself = false}};
   UplinkOptions options;
   recorder::RecorderOptions recorder_options{.data = "data", .budget_bytes = 200'000'000};
   std::map<os::Address, sim::Process> recorders;
   Uplink* uplink = nullptr;
+  std::map<MarkId, link::Answer> answers;
   std::set<Bytes> withdrawn;  // Hold ids.
 
  private:

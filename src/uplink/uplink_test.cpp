@@ -21,7 +21,7 @@ class Streaming : public testing::Test, public TestRig {
   void offer_screenshot(size_t bytes, ClientSink::Importance importance = {}) {
     format::Object image(universe.random().bytes(bytes));
     format::Packed packed =
-        format::pack(Piece::SCREENSHOT, {room.newest(), room.newest()}, {image});
+        format::pack(Piece::SCREENSHOT, {room.step(), room.step()}, {image});
     packed.piece.set_client(7);
     uplink->clients().offer(packed, importance, [this, id = image.id()](std::string_view cause) {
       EXPECT_TRUE(fates.emplace(id, cause).second);
@@ -36,7 +36,7 @@ TEST_F(Streaming, ReachesThreeRecordersAndNoMore) {
   play(130s);
   EXPECT_TRUE(end());
   expect_whole_session();
-  EXPECT_EQ(recorders_with({Step(0), room.newest()}), 3);
+  EXPECT_EQ(recorders_with({Step(0), room.step()}), 3);
   EXPECT_EQ(reports().rbegin()->second.steps(), 1300);
 }
 
@@ -55,7 +55,7 @@ TEST_F(Streaming, MovesOnFromADeadOrFrozenRecorderWithNoGap) {
   recorders.erase(holders[0]);
   recorders.at(holders[1]).pause();
   play(10s);
-  EXPECT_EQ(recorders_with({room.newest() - 320, room.newest() - 20}), 3);
+  EXPECT_EQ(recorders_with({room.step() - 320, room.step() - 20}), 3);
   EXPECT_TRUE(end());
   expect_whole_session();
 }
@@ -77,7 +77,7 @@ TEST_F(Streaming, NeverAcknowledgesOnTwoRecorders) {
   recorders.erase("r0:1");
   const MarkId mark = press();
   play(120s);
-  EXPECT_TRUE(room.answers().empty());
+  EXPECT_TRUE(answers.empty());
   start_recorder("r0:1");
   play(5s);
   expect_saved(mark);
@@ -104,11 +104,11 @@ TEST_F(Streaming, TenMinutesCutOffLoseNothing) {
     play(60s);
     if (minute == 5) start_uplink();
   }
-  EXPECT_TRUE(room.answers().empty());
+  EXPECT_TRUE(answers.empty());
   universe.wires.heal();
   play(10s);
-  ASSERT_EQ(room.answers().size(), 10);
-  for (const auto& [mark, answer] : room.answers()) {
+  ASSERT_EQ(answers.size(), 10);
+  for (const auto& [mark, answer] : answers) {
     EXPECT_EQ(answer.outcome, Outcome::kSaved);
     expect_saved(mark);
   }
@@ -129,7 +129,7 @@ TEST_F(Streaming, PastTheBufferThereIsANamedGapAndLaterMarksWork) {
   EXPECT_TRUE(end());
 
   const format::WindowPlan plan =
-      format::plan_window(pieces_on(options.recorders), {Step(0), room.newest()});
+      format::plan_window(pieces_on(options.recorders), {Step(0), room.step()});
   ASSERT_EQ(plan.gaps.size(), 1);
   EXPECT_THAT(plan.shortfall, HasSubstr("the log has a gap at steps"));
   uint64_t counted = 0;
@@ -232,8 +232,8 @@ TEST_P(Havoc, EveryPressIsSavedAndTheLogIsWhole) {
   wires.heal();
   wires.loss = wires.repeats = wires.lateness = 0;
   ASSERT_TRUE(rig.end());
-  ASSERT_EQ(rig.room.answers().size(), kPresses);
-  for (const auto& [mark, answer] : rig.room.answers()) {
+  ASSERT_EQ(rig.answers.size(), kPresses);
+  for (const auto& [mark, answer] : rig.answers) {
     EXPECT_EQ(answer.outcome, Outcome::kSaved) << answer.text;
     rig.expect_saved(mark);
   }

@@ -5,7 +5,7 @@ import signal
 import pytest
 
 from harness import BIN, clean_environment, run, wait_until, Program
-from recordings import (expect_exact, holders_of, newest_step, session_of, wait_for_step,
+from recordings import (expect_exact, holders_of, session_of, wait_for_step,
                         wait_until_kept)
 
 
@@ -61,15 +61,13 @@ def test_a_room_moves_on_when_a_recorder(cluster, fault):
 
 def test_a_press_stays_pending_until_three_recorders_are_back(make_cluster):
     cluster = make_cluster(recorders=3)
-    room = play(cluster, "--mark", 60)
-    wait_for_step(room, 1)
     cluster.recorders[0].kill()
-    pressed = max(newest_step(room), 60)
-    wait_for_step(room, pressed + 90)
+    room = play(cluster, "--mark", 30)
+    wait_for_step(room, 150)
     assert not room.events("answer")
     cluster.recorders[0].start()
     expect_saved(cluster, room, room.wait_for("answer")[0])
-    expect_no_gap(cluster, room, pressed + 90)
+    expect_no_gap(cluster, room, 150)
 
 
 def test_an_uplink_that_keeps_crashing_loses_and_repeats_nothing(cluster):

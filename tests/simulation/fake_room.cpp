@@ -9,31 +9,33 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint32_t kCheckpointSteps = 2 * FakeRoom::kStepsPerSecond;
-constexpr uint64_t kRememberedSteps = 40 * FakeRoom::kStepsPerSecond;
-
-}  // namespace
-
+// Incompressible bytes that follow from `name` alone.
 Bytes bytes_named(const std::string& name, size_t size) {
   return sim::SeededRandom(std::hash<ObjectId>()(format::object_id(name))).bytes(size);
 }
+
+}  // namespace
 
 class FakeRoom::Feed : public link::RoomFeed {
  public:
   Feed(FakeRoom& room, os::Loop& loop) : room_(room), loop_(loop), unread_(room.unconfirmed_) {}
 
   const link::SessionStart& start() const override { return room_.start_; }
-  link::RoomState state() override { return {room_.phase_, room_.step()}; }
+  link::RoomState state() override { return {room_.phase_, room_.step(), room_.signal_}; }
   link::RoomStats stats() const override { return {.steps = room_.step().number()}; }
 
   std::vector<StepRecord> read_steps() override {
     std::vector<StepRecord> records;
     for (; unread_ <= room_.step(); ++unread_) {
+      if (!room_.record(unread_).messages && room_.phase_ != link::RoomState::Phase::kCrashed) break;
       if (!room_.is_lost(unread_)) records.push_back(room_.record(unread_));
     }
     return records;
   }
-  std::optional<StepRecord> unfinished_step() override { return std::nullopt; }
+  std::optional<StepRecord> unfinished_step() override {
+    if (room_.log_.back().messages) return std::nullopt;
+    return room_.log_.back();
+  }
   void confirm(Step step) override { room_.unconfirmed_ = std::max(room_.unconfirmed_, step + 1); }
 
   std::vector<link::Press> read_presses() override {
@@ -49,13 +51,14 @@ class FakeRoom::Feed : public link::RoomFeed {
 
   std::vector<Step> checkpoints() const override {
     std::vector<Step> steps;
-    for (Step step = room_.step() - kRememberedSteps; step <= room_.step(); ++step) {
-      if (step.number() % kCheckpointSteps == 0 && room_.flawless({step, step}))
+    for (Step step = room_.step() - room_.remembered_steps(); step <= room_.step(); ++step) {
+      const bool due = step.number() % room_.start_.checkpoint_steps == 0;
+      if ((due || room_.extra_checkpoints_.contains(step)) && room_.flawless({step, step}))
         steps.push_back(step);
     }
     return steps;
   }
-  void want_checkpoint() override {}
+  void want_checkpoint() override { room_.extra_checkpoints_.insert(room_.step() + 1); }
 
   os::Task<format::Packed> pack(format::Piece::Kind kind, Step step,
                                 std::optional<format::Piece> earlier,
@@ -80,17 +83,23 @@ class FakeRoom::Feed : public link::RoomFeed {
   std::set<MarkId> offered_;
 };
 
-FakeRoom::FakeRoom(sim::Scheduler& scheduler, const SessionId& session, const std::string& map)
+FakeRoom::FakeRoom(sim::Scheduler& scheduler, const SessionId& session, const std::string& map, Traits traits)
     : scheduler_(scheduler),
+      traits_(traits),
       start_{.session = session,
              .seed = scheduler.random(),
              .room_name = "room-" + session.hex().substr(0, 4),
              .map_name = map,
-             .steps_per_second = kStepsPerSecond,
-             .checkpoint_steps = kCheckpointSteps,
-             .world_bytes = 16'000,
+             .steps_per_second = traits.steps_per_second,
+             .checkpoint_steps = 2 * traits.steps_per_second,
+             .world_bytes = 8 * traits.checkpoint_bytes,
              .started_unix_ms = scheduler.unix_ms()} {
   advance();
+}
+
+format::PackedBuild FakeRoom::build() {
+  const Bytes manifest = bytes_named("manifest", 100);
+  return {format::object_id(manifest), "", {manifest, bytes_named("library", 5'000)}};
 }
 
 std::shared_ptr<link::RoomFeed> FakeRoom::open_feed(os::Loop& loop) {
@@ -107,20 +116,30 @@ void FakeRoom::advance() {
   next.chain = next_chain(next.chain_before, next.step, next.actions);
   if (!unhashed_.contains(next.step)) next.hash = StateHash{random()};
   log_.push_back(std::move(next));
-  next_step_ = scheduler_.after(1000ms / kStepsPerSecond, [this] { advance(); });
+  if (traits_.steps_by_itself) next_step_ = scheduler_.after(1000ms / start_.steps_per_second, [this] { advance(); });
 }
 
 MarkId FakeRoom::press() {
-  const link::Press press{.mark = scheduler_.random.id<MarkId>(),
-                          .client = 1,
-                          .step = step() - scheduler_.random.below(3),
-                          .note = "something broke"};
-  unanswered_[press.mark] = press;
-  return press.mark;
+  const MarkId mark = press(step(), 0);
+  unanswered_[mark].step = step() - scheduler_.random.below(3);
+  return mark;
 }
 
-void FakeRoom::end(link::RoomState::Phase phase) {
+MarkId FakeRoom::press(Step step, uint32_t lead_steps, const std::string& note) {
+  const auto mark = scheduler_.random.id<MarkId>();
+  unanswered_[mark] = {.mark = mark, .client = 1, .step = step, .lead_steps = lead_steps, .note = note};
+  return mark;
+}
+
+void FakeRoom::get_stuck() {
+  leave_next_step_unhashed();
+  advance();
+  log_.back().messages.reset();
+}
+
+void FakeRoom::end(link::RoomState::Phase phase, int signal) {
   phase_ = phase;
+  signal_ = signal;
   next_step_ = {};
 }
 
@@ -132,8 +151,8 @@ bool FakeRoom::flawless(StepRange steps) const {
 }
 
 std::vector<format::Object> FakeRoom::checkpoint(Step step) const {
-  const uint64_t era = step.number() / (3 * kRememberedSteps);
-  return {format::Object(bytes_named(fmt::format("{} at {}", start_.session, step), 2'000)),
+  const uint64_t era = step.number() / (3 * remembered_steps());
+  return {format::Object(bytes_named(fmt::format("{} at {}", start_.session, step), traits_.checkpoint_bytes)),
           format::Object(bytes_named(fmt::format("{} in {}", start_.session, era), 4'000)),
           format::Object(bytes_named(start_.map_name, 10'000))};
 }

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "format/build.hpp"
 #include "link/room_feed.hpp"
 #include "sim/scheduler.hpp"
 
@@ -14,15 +15,30 @@ class FakeRoom {
  public:
   static constexpr uint32_t kStepsPerSecond = 4;
 
-  FakeRoom(sim::Scheduler& scheduler, const SessionId& session, const std::string& map);
+  struct Traits {
+    uint32_t steps_per_second = kStepsPerSecond;
+    size_t checkpoint_bytes = 2'000;  // That each has to itself.
+    bool steps_by_itself = true;      // If not, call advance().
+  };
+
+  FakeRoom(sim::Scheduler& scheduler, const SessionId& session, const std::string& map)
+      : FakeRoom(scheduler, session, map, Traits()) {}
+  FakeRoom(sim::Scheduler& scheduler, const SessionId& session, const std::string& map, Traits traits);
+
+  static format::PackedBuild build();
 
   // A new uplink's view. It must not outlive the room.
   std::shared_ptr<link::RoomFeed> open_feed(os::Loop& loop);
 
+  void advance();
+  // On one of the last few steps.
   MarkId press();
+  MarkId press(Step step, uint32_t lead_steps, const std::string& note = "something broke");
   void lose_next_record() { lost_.insert(step() + 1); }
   void leave_next_step_unhashed() { unhashed_.insert(step() + 1); }
-  void end(link::RoomState::Phase phase);
+  // Begins a step that never finishes, for a crash or a hang.
+  void get_stuck();
+  void end(link::RoomState::Phase phase, int signal = 0);
 
   const link::SessionStart& start() const { return start_; }
   bool running() const { return phase_ == link::RoomState::Phase::kRunning; }
@@ -39,20 +55,20 @@ class FakeRoom {
 
  private:
   class Feed;
-  void advance();
+  uint64_t remembered_steps() const { return uint64_t{40} * start_.steps_per_second; }
 
   sim::Scheduler& scheduler_;
+  Traits traits_;
   link::SessionStart start_;
   link::RoomState::Phase phase_ = link::RoomState::Phase::kRunning;
+  int signal_ = 0;
   std::vector<StepRecord> log_;
   std::set<Step> lost_;
   std::set<Step> unhashed_;
+  std::set<Step> extra_checkpoints_;
   Step unconfirmed_;
   std::map<MarkId, link::Press> unanswered_;
   os::Timer next_step_;
 };
-
-// Incompressible bytes that follow from `name` alone.
-Bytes bytes_named(const std::string& name, size_t size);
 
 }  // namespace tickrec::simulation

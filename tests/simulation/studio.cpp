@@ -7,11 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-format::PackedBuild the_build() {
-  const Bytes manifest = bytes_named("manifest", 100);
-  return {format::object_id(manifest), "", {manifest, bytes_named("library", 5'000)}};
-}
-
 }  // namespace
 
 Studio::Studio(sim::Universe& in, const Shape& wanted) : universe(in), shape(wanted) {
@@ -91,7 +86,7 @@ Room& Studio::open_room(const OnAnswer& on_answer) {
                  const auto spool = host.disk.open("/spool/" + room.game->start().session.hex(),
                                                    os::Disk::IfMissing::kCreate);
                  room.uplink = &process.start<uplink::Uplink>(
-                     host, uplink_options(room.node.machine), *feed, spool, the_build);
+                     host, uplink_options(room.node.machine), *feed, spool, FakeRoom::build);
                },
                protocol::Role::kRoom};
   start(room.node);
