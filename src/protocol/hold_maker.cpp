@@ -68,7 +68,9 @@ class Attempt {
 
  private:
   void learn(const RecorderInfo& info) {
-    const auto same = [&](const Candidate& known) { return known.info.address() == info.address(); };
+    const auto same = [&](const Candidate& known) {
+      return known.info.address() == info.address();
+    };
     if (std::ranges::none_of(candidates_, same)) candidates_.push_back({info});
   }
 
@@ -102,11 +104,12 @@ class Attempt {
   }
 
   size_t fewest_zones() const {
-    std::set<std::string> named = order_.zones;
+    std::set<std::string> named;
     for (const Candidate& candidate : candidates_) {
       if (!candidate.info.zone().empty()) named.insert(candidate.info.zone());
     }
     if (named.empty()) return 0;
+    named.insert(order_.zones.begin(), order_.zones.end());
     return named.size() == 1 && !order_.zones.empty() ? 1 : 2;
   }
 
@@ -118,7 +121,8 @@ class Attempt {
       const auto may_do = [](const Candidate& candidate) {
         return candidate.state == State::kAsked && candidate.is_unknown();
       };
-      if (covered.machines.size() >= order_.copies && std::ranges::any_of(candidates_, may_do)) return;
+      if (covered.machines.size() >= order_.copies && std::ranges::any_of(candidates_, may_do))
+        return;
       Candidate* next = best_addition(covered);
       if (next == nullptr) {
         if (order_.more && !std::exchange(searching_, true)) tasks_.spawn(search());

@@ -27,7 +27,7 @@ struct HoldOrder {
   unsigned copies = 3;
   // Best first: those that already have the objects. An address alone will do.
   std::vector<RecorderInfo> candidates;
-  MoreRecorders more;           // Optional. Used when the candidates run out.
+  MoreRecorders more;  // Optional. Used when the candidates run out.
   // All the cluster's zones, if that is known. If not, one named zone is taken to imply a second.
   std::set<std::string> zones;
   std::vector<Bytes> attached;  // Objects that no recorder has yet; they save a round trip.

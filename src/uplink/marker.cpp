@@ -15,18 +15,19 @@ using Phase = link::RoomState::Phase;
 constexpr std::string_view kLastFailureKey = "last failure";
 // A room that crashes in a loop must not fill the share with marks of one bug.
 constexpr size_t kFailureMarksPerPeriod = 3;
-constexpr int64_t kFailurePeriodMs = int64_t{10} * 60 * 1000;
+constexpr std::chrono::milliseconds kFailurePeriod = std::chrono::minutes(10);
 
 // Counts across sessions, by the room's name and build.
 bool may_mark_failure(const Session& session) {
   const ObjectId room = format::object_id(session.info.build() + session.info.room());
   const std::string name = "failures-" + room.hex().substr(0, 16);
   const int64_t now_ms = session.loop().unix_ms();
-  const Bytes earlier = read_cached(session, name);
+  const Bytes earlier = read_cached(session, name, kFailurePeriod);
   Bytes recent;
   for (ByteReader in(earlier); in.rest().size() >= sizeof now_ms;) {
     const auto then_ms = in.fixed<int64_t>();
-    if (then_ms <= now_ms && then_ms > now_ms - kFailurePeriodMs) ByteWriter(recent).fixed(then_ms);
+    if (then_ms <= now_ms && then_ms > now_ms - kFailurePeriod.count())
+      ByteWriter(recent).fixed(then_ms);
   }
   if (recent.size() / sizeof now_ms >= kFailureMarksPerPeriod) return false;
   ByteWriter(recent).fixed(now_ms);

@@ -18,6 +18,9 @@ constexpr os::Duration kPlacementWait = 1s;
 constexpr os::Duration kRefreshInterval = 60s;
 constexpr os::Duration kTroubleMemory = 30s;
 constexpr os::Duration kWarmInterval = 20s;
+// A gateway that has lost its cache may not know of a zone that is down, so a longer list that this
+// machine was given within this time stands.
+constexpr os::Duration kZoneMemory = 1h;
 
 Placement decode(const Bytes& bytes) {
   Placement placement;
@@ -56,6 +59,8 @@ RecorderPool::RecorderPool(Session& session)
     used_ = recorders_of(decode(*saved));
     learn(decode(*saved));
   }
+  const Placement recent = cached(kZoneMemory);
+  zones_.insert(recent.zones().begin(), recent.zones().end());
   if (!session_.options.gateways.empty()) {
     gateways_.emplace(session_.host, session_.options.gateways);
     tasks_.spawn(keep_fresh());
@@ -68,7 +73,8 @@ os::Task<> RecorderPool::keep_fresh() {
   for (os::Duration pause = 125ms;;) {
     const Placement placed = co_await ask_gateways(std::vector<RecorderInfo>());
     const bool enough = std::cmp_greater_equal(placed.recorders_size(), session_.options.copies);
-    if (enough) write_cached(session_, cache_name(session_.options), placed.SerializeAsString());
+    if (enough && placed.zones_size() >= cached(kZoneMemory).zones_size())
+      write_cached(session_, cache_name(session_.options), placed.SerializeAsString());
     pause = enough ? kRefreshInterval : std::min(2 * pause, kRefreshInterval / 4);
     co_await os::sleep(session_.loop(), pause / 2 + session_.host.random.up_to(pause));
   }
@@ -87,11 +93,9 @@ os::Task<Placement> RecorderPool::ask_gateways(std::vector<RecorderInfo> known) 
 
 os::Task<> RecorderPool::fall_back() {
   if (gateways_) co_await os::sleep(session_.loop(), kPlacementWait);
-  const Placement cached = decode(read_cached(session_, cache_name(session_.options)));
-  zones_.insert(cached.zones().begin(), cached.zones().end());
   std::vector<RecorderInfo> listed(session_.options.recorders.size());
   for (size_t i = 0; i < listed.size(); ++i) listed[i].set_address(session_.options.recorders[i]);
-  for (std::vector<RecorderInfo> recorders : {recorders_of(cached), listed}) {
+  for (std::vector<RecorderInfo> recorders : {recorders_of(cached(os::Duration::max())), listed}) {
     // Rooms that read one list must not all pick its first entries.
     std::ranges::shuffle(recorders, session_.host.random);
     spares_ = merged(spares_, recorders, kMaxSpares);
@@ -163,6 +167,10 @@ std::vector<os::Address> RecorderPool::used() const {
   addresses.reserve(used_.size());
   for (const RecorderInfo& recorder : used_) addresses.push_back(recorder.address());
   return addresses;
+}
+
+Placement RecorderPool::cached(os::Duration max_age) const {
+  return decode(read_cached(session_, cache_name(session_.options), max_age));
 }
 
 void RecorderPool::save() const {

@@ -45,6 +45,7 @@ class RecorderPool {
   void learn(const protocol::Place::Reply& placement);
   std::vector<RecorderInfo> all() const;
   bool in_trouble(const os::Address& address) const;
+  protocol::Place::Reply cached(os::Duration max_age) const;
   void save() const;
 
   Session& session_;

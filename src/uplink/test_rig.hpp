@@ -161,7 +161,8 @@ class TestRig {
     EXPECT_GE(held.by.size(), 3);
     const std::vector<format::Piece> pieces(held.hold.pieces().begin(), held.hold.pieces().end());
     for (const os::Address& holder : held.by) {
-      if (recorders.contains(holder)) expect_rerun(pieces, format::to_range(held.hold.steps()), {holder});
+      if (recorders.contains(holder))
+        expect_rerun(pieces, format::to_range(held.hold.steps()), {holder});
     }
   }
 
@@ -187,8 +188,11 @@ class TestRig {
   }
 
   sim::Universe universe;
-  simulation::FakeRoom room{universe.scheduler, protocol::new_session_id("room", universe.random()), "map",
-                            {.steps_per_second = kStepsPerSecond, .checkpoint_bytes = 10'000, .steps_by_itself = false}};
+  simulation::FakeRoom room{
+      universe.scheduler,
+      protocol::new_session_id("room", universe.random()),
+      "map",
+      {.steps_per_second = kStepsPerSecond, .checkpoint_bytes = 10'000, .steps_by_itself = false}};
   UplinkOptions options;
   recorder::RecorderOptions recorder_options{.data = "data", .budget_bytes = 200'000'000};
   std::map<os::Address, sim::Process> recorders;

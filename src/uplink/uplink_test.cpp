@@ -20,8 +20,7 @@ class Streaming : public testing::Test, public TestRig {
 
   void offer_screenshot(size_t bytes, ClientSink::Importance importance = {}) {
     format::Object image(universe.random().bytes(bytes));
-    format::Packed packed =
-        format::pack(Piece::SCREENSHOT, {room.step(), room.step()}, {image});
+    format::Packed packed = format::pack(Piece::SCREENSHOT, {room.step(), room.step()}, {image});
     packed.piece.set_client(7);
     uplink->clients().offer(packed, importance, [this, id = image.id()](std::string_view cause) {
       EXPECT_TRUE(fates.emplace(id, cause).second);

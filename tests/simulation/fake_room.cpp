@@ -27,7 +27,8 @@ class FakeRoom::Feed : public link::RoomFeed {
   std::vector<StepRecord> read_steps() override {
     std::vector<StepRecord> records;
     for (; unread_ <= room_.step(); ++unread_) {
-      if (!room_.record(unread_).messages && room_.phase_ != link::RoomState::Phase::kCrashed) break;
+      if (!room_.record(unread_).messages && room_.phase_ != link::RoomState::Phase::kCrashed)
+        break;
       if (!room_.is_lost(unread_)) records.push_back(room_.record(unread_));
     }
     return records;
@@ -83,7 +84,8 @@ class FakeRoom::Feed : public link::RoomFeed {
   std::set<MarkId> offered_;
 };
 
-FakeRoom::FakeRoom(sim::Scheduler& scheduler, const SessionId& session, const std::string& map, Traits traits)
+FakeRoom::FakeRoom(sim::Scheduler& scheduler, const SessionId& session, const std::string& map,
+                   Traits traits)
     : scheduler_(scheduler),
       traits_(traits),
       start_{.session = session,
@@ -116,7 +118,8 @@ void FakeRoom::advance() {
   next.chain = next_chain(next.chain_before, next.step, next.actions);
   if (!unhashed_.contains(next.step)) next.hash = StateHash{random()};
   log_.push_back(std::move(next));
-  if (traits_.steps_by_itself) next_step_ = scheduler_.after(1000ms / start_.steps_per_second, [this] { advance(); });
+  if (traits_.steps_by_itself)
+    next_step_ = scheduler_.after(1000ms / start_.steps_per_second, [this] { advance(); });
 }
 
 MarkId FakeRoom::press() {
@@ -127,7 +130,8 @@ MarkId FakeRoom::press() {
 
 MarkId FakeRoom::press(Step step, uint32_t lead_steps, const std::string& note) {
   const auto mark = scheduler_.random.id<MarkId>();
-  unanswered_[mark] = {.mark = mark, .client = 1, .step = step, .lead_steps = lead_steps, .note = note};
+  unanswered_[mark] = {
+      .mark = mark, .client = 1, .step = step, .lead_steps = lead_steps, .note = note};
   return mark;
 }
 
@@ -152,7 +156,8 @@ bool FakeRoom::flawless(StepRange steps) const {
 
 std::vector<format::Object> FakeRoom::checkpoint(Step step) const {
   const uint64_t era = step.number() / (3 * remembered_steps());
-  return {format::Object(bytes_named(fmt::format("{} at {}", start_.session, step), traits_.checkpoint_bytes)),
+  return {format::Object(
+              bytes_named(fmt::format("{} at {}", start_.session, step), traits_.checkpoint_bytes)),
           format::Object(bytes_named(fmt::format("{} in {}", start_.session, era), 4'000)),
           format::Object(bytes_named(start_.map_name, 10'000))};
 }

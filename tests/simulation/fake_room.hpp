@@ -23,7 +23,8 @@ class FakeRoom {
 
   FakeRoom(sim::Scheduler& scheduler, const SessionId& session, const std::string& map)
       : FakeRoom(scheduler, session, map, Traits()) {}
-  FakeRoom(sim::Scheduler& scheduler, const SessionId& session, const std::string& map, Traits traits);
+  FakeRoom(sim::Scheduler& scheduler, const SessionId& session, const std::string& map,
+           Traits traits);
 
   static format::PackedBuild build();
 
