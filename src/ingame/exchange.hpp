@@ -7,9 +7,10 @@
 
 namespace tickrec::ingame {
 
+// Recorded builds are run by later versions of tickrec, so add only at the end. Any other
+// change to this file needs a new TICKREC_GAME_INTERFACE.
 enum class Call : uint32_t {
-  kLoad,  // Once in each process.
-  kUnload,
+  kLoad,       // Once in each process.
   kHeapBytes,  // On a scratch world. The input is the config.
   kCreate,     // Arguments: the seed. The input is the config.
   kResume,
@@ -19,6 +20,7 @@ enum class Call : uint32_t {
   kAllocate,   // Arguments: size and alignment.
   kRelease,    // Arguments: the address.
   kConstruct,  // Arguments: the function, the first value and the count.
+  kUnload,
 };
 
 // Precedes each outgoing message in the output.
