@@ -68,10 +68,7 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
 
 os::Task<Place::Reply> Gateway::place(Place request) {
   co_await roll_call_.warm_up();
-  Place::Reply reply = placement_.place(request);
-  // A gateway that is cut off from the recorders leaves the answer to another.
-  if (index_.fleet().ring().empty()) fail(Cause::kUnavailable, "no recorder can be heard");
-  co_return reply;
+  co_return placement_.place(request);
 }
 
 // Catching up also brings the revocations, so the caller is checked against them afterwards.

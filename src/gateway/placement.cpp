@@ -1,7 +1,6 @@
 #include "gateway/placement.hpp"
 
 #include <algorithm>
-#include <cmath>
 
 #include "format/object.hpp"
 #include "gateway/timing.hpp"
@@ -10,17 +9,20 @@ namespace tickrec::gateway {
 namespace {
 
 constexpr size_t kMostPlaced = 64;
-constexpr size_t kDrawnFromStretch = 24;
-constexpr size_t kDrawnFromAnywhere = 6;
-// A recorder outside the map's stretch wins if those inside have this much more than it has: a part
-// of the average load, and a few streams.
-constexpr double kHandicap = 0.5;
+constexpr size_t kRunLength = 6;
+constexpr size_t kRunsCompared = 8;
+// A map's list has this many times the recorders that its rooms would fill to the average.
+constexpr double kListSlack = 3;
+// A recorder that lacks the map wins if those that have it are busier by a part of the average load,
+// and a few streams.
+constexpr double kHandicap = 0.25;
 constexpr double kHandicapStreams = 2;
 constexpr double kNearlyFull = 0.97;
 
-// The same on every gateway, and for as long as the map has that name.
-RecorderId home_of(const std::string& map) {
-  return RecorderId(format::object_id(map).view().substr(0, RecorderId::kSize));
+// Where a run of a map's list starts on the ring. It moves only if that very recorder comes or goes.
+RecorderId start_of_run(const std::string& map, size_t run) {
+  const ObjectId digest = format::object_id(fmt::format("{} {}", run, map));
+  return RecorderId(digest.view().substr(0, RecorderId::kSize));
 }
 
 }  // namespace
@@ -31,21 +33,23 @@ struct Placement::Candidate {
   bool beside_room;  // It would be lost together with the uplink's own copy.
   double cost;
 
-  auto rank() const { return std::tuple(full, beside_room, cost, recorder->id); }
+  auto order() const { return std::tuple(full, beside_room, cost, recorder->id); }
 };
 
 protocol::Place::Reply Placement::place(const protocol::Place& request) {
+  // A gateway that is cut off from the recorders leaves the answer to another.
+  if (index_.fleet().ring().empty()) fail(Cause::kUnavailable, "no recorder can be heard");
   if (host_.loop.now() >= next_census_) take_census();
   const size_t count = std::min<size_t>(std::max(request.count(), 1U), kMostPlaced);
   const size_t streaming = std::min<size_t>(count, index_.copies());
 
-  std::vector<const Recorder*> chosen = choose(candidates(request, false), count);
+  std::vector<const Recorder*> chosen = choose(rank(draw_from_list(request), request), count);
   Spread spread;
   for (const Recorder* recorder : chosen) {
     if (recorder->share_used() < kNearlyFull) spread.add(recorder->info);
   }
   if (spread.machines() < count || spread.zones() < std::min(count, index_.goal().zones)) {
-    chosen = choose(candidates(request, true), count);
+    chosen = choose(rank(index_.fleet().ring(), request), count);
   }
 
   protocol::Place::Reply reply;
@@ -68,6 +72,7 @@ void Placement::take_census() {
   next_census_ = now + 1s;
   streams_by_recorder_.clear();
   streams_by_map_.clear();
+  has_map_.clear();
   streams_ = 0;
   for (const Recorder* recorder : index_.fleet().ring()) {
     for (const auto& [session, grew] : recorder->streams) {
@@ -86,43 +91,48 @@ void Placement::count_stream(const RecorderId& recorder, const std::string& map)
   ++streams_by_recorder_[recorder];
   ++streams_by_map_[map];
   ++streams_;
+  has_map_.emplace(recorder, std::hash<std::string>()(map));
 }
 
-std::vector<Placement::Candidate> Placement::candidates(const protocol::Place& request,
-                                                        bool whole_ring) {
-  const std::vector<const Recorder*>& ring = index_.fleet().ring();
-  if (ring.empty()) return {};
-  const double average = static_cast<double>(streams_) / ring.size();
-  // While rooms are few, a map gets about as many recorders as it has streams, not a wide stretch.
-  const double length = streams_by_map_[request.map()] / std::max(average, kHandicapStreams);
-  const size_t stretch =
-      std::min(std::max<size_t>(std::ceil(length), index_.copies()), ring.size());
-  const size_t start = index_.fleet().position(home_of(request.map())) % ring.size();
+double Placement::average_load() const {
+  return static_cast<double>(streams_) / index_.fleet().ring().size();
+}
 
+std::vector<const Recorder*> Placement::draw_from_list(const protocol::Place& request) {
+  const std::vector<const Recorder*>& ring = index_.fleet().ring();
+  const double filled = streams_by_map_[request.map()] / std::max(average_load(), kHandicapStreams);
+  const size_t runs = 1 + (request.count() + kListSlack * filled) / kRunLength;
+  const bool everywhere = kListSlack * filled > ring.size();
+  std::vector<const Recorder*> drawn;
+  for (size_t compared = 0; compared < std::min(runs, kRunsCompared); ++compared) {
+    const size_t run = runs <= kRunsCompared ? compared : host_.random.below(runs);
+    const size_t start = everywhere ? host_.random.below(ring.size())
+                                    : index_.fleet().position(start_of_run(request.map(), run));
+    for (size_t i = 0; i < kRunLength; ++i) drawn.push_back(ring[(start + i) % ring.size()]);
+  }
+  return drawn;
+}
+
+std::vector<Placement::Candidate> Placement::rank(const std::vector<const Recorder*>& recorders,
+                                                  const protocol::Place& request) {
+  const double handicap = kHandicap * average_load() + kHandicapStreams;
+  const size_t map = std::hash<std::string>()(request.map());
   std::vector<Candidate> candidates;
-  const auto add = [&](size_t offset) {
-    const Recorder* recorder = ring[(start + offset) % ring.size()];
-    if (std::ranges::count(request.avoid(), recorder->id.view()) > 0) return;
-    const double handicap = kHandicap * average + kHandicapStreams;
+  for (const Recorder* recorder : recorders) {
+    if (std::ranges::count(request.avoid(), recorder->id.view()) > 0) continue;
     const double used = recorder->share_used();
     // Squared, a share weighs little until it is well on its way to being full.
-    const double cost = streams_by_recorder_[recorder->id] + (offset < stretch ? 0 : handicap) +
-                        2 * handicap * used * used;
+    const double cost = streams_by_recorder_[recorder->id] + 3 * handicap * used * used +
+                        (has_map_.contains({recorder->id, map}) ? 0 : handicap);
     candidates.push_back(
         {recorder, used >= kNearlyFull, recorder->info.machine() == request.machine(), cost});
-  };
-  const auto draw = [&](size_t count, size_t from) {
-    const bool all = whole_ring || from <= 2 * count;
-    for (size_t i = 0; i < (all ? from : count); ++i) add(all ? i : host_.random.below(from));
-  };
-  if (!whole_ring) draw(kDrawnFromStretch, stretch);
-  draw(kDrawnFromAnywhere + request.count(), ring.size());
+  }
+  std::ranges::sort(candidates, {}, &Candidate::order);
   return candidates;
 }
 
-std::vector<const Recorder*> Placement::choose(std::vector<Candidate> candidates,
+std::vector<const Recorder*> Placement::choose(const std::vector<Candidate>& candidates,
                                                size_t count) const {
-  std::ranges::sort(candidates, {}, &Candidate::rank);
   std::vector<const Recorder*> chosen;
   Spread spread;
   const auto first_to_help = [&](Goal goal) {

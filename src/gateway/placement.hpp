@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -12,15 +13,16 @@ namespace tickrec::gateway {
 
 // Chooses the recorders for a session.
 //
-// Rooms on one map share most of their chunks, and a recorder stores equal chunks once. So each map
-// has a stretch of the ring, as long as its part of the live rooms, and its rooms go to the least
-// loaded recorders there. A few recorders from anywhere compete at a handicap, so that a stretch
-// cannot become a hot spot. The cost of a choice does not grow with the fleet.
+// Rooms on one map share most of their chunks, and a recorder stores equal chunks once. So each
+// map has its own list of recorders, the same on every gateway: short runs of the ring, at places
+// that its name hashes to. The more rooms a map has, the more of its list is used. A room goes to the
+// least loaded few of those, with a preference for those that already stream the map. The cost of a
+// choice does not grow with the fleet. journal/placement.md compares the alternatives.
 class Placement {
  public:
   Placement(os::Host& host, const Index& index) : host_(host), index_(index) {}
 
-  // Fewer than were asked for, if there are too few machines.
+  // Fewer than were asked for, if there are too few machines. Throws kUnavailable if none.
   protocol::Place::Reply place(const protocol::Place& request);
 
  private:
@@ -35,8 +37,10 @@ class Placement {
 
   void take_census();
   void count_stream(const RecorderId& recorder, const std::string& map);
-  std::vector<Candidate> candidates(const protocol::Place& request, bool whole_ring);
-  std::vector<const Recorder*> choose(std::vector<Candidate> candidates, size_t count) const;
+  double average_load() const;
+  std::vector<const Recorder*> draw_from_list(const protocol::Place& request);
+  std::vector<Candidate> rank(const std::vector<const Recorder*>& recorders, const protocol::Place& request);
+  std::vector<const Recorder*> choose(const std::vector<Candidate>& candidates, size_t count) const;
 
   os::Host& host_;
   const Index& index_;
@@ -44,6 +48,7 @@ class Placement {
   os::Time next_census_;
   std::map<RecorderId, unsigned> streams_by_recorder_;
   std::map<std::string, unsigned> streams_by_map_;
+  std::set<std::pair<RecorderId, size_t>> has_map_;  // By the hash of its name.
   unsigned streams_ = 0;
 };
 
