@@ -27,7 +27,10 @@ os::Credentials web_identity(const protocol::Settings& settings, const os::Addre
   if (kept && fs::exists(file))
     return {.certificate = read_file(file), .private_key = read_file(file)};
   const os::Identity made = os::make_web_identity(os::split_address(advertised).host);
-  if (kept) write_file(file, made.certificate + made.private_key, 0600);
+  if (kept) {
+ fs::create_directories(settings.data);
+ write_file(file, made.certificate + made.private_key, 0600);
+}
   return {.certificate = made.certificate, .private_key = made.private_key};
 }
 
@@ -47,7 +50,6 @@ struct Gateway {
     const gateway::GatewayOptions options{.listen = listen,
                                           .advertise = settings.advertised(listen),
                                           .peers = settings.gateways,
-                                          .data = settings.data,
                                           .copies = settings.copies};
     gateway::Gateway gateway(host, options, gatekeeper);
 

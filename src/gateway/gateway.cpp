@@ -27,7 +27,7 @@ void Gateway::serve_people() {
 Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gatekeeper)
     : host_(host),
       index_(host.loop, options.copies),
-      roll_call_(host, index_, options.data),
+      roll_call_(host.loop, index_),
       peers_(host, index_, options.advertise.empty() ? options.listen : options.advertise,
              options.peers),
       placement_(host, index_),

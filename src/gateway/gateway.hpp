@@ -21,7 +21,6 @@ struct GatewayOptions {
   os::Address listen;
   os::Address advertise;           // How others reach it. Empty: `listen`.
   std::vector<os::Address> peers;  // Some of the other gateways. This one may be among them.
-  os::Path data;                   // For the roster of recorders. It may be empty.
   unsigned copies = 3;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cctype>
 #include <map>
+#include <ranges>
 #include <string>
 
 #include "base/ids.hpp"
@@ -30,18 +31,23 @@ class Prefix {
     return hex_.empty() || (lowest_.view() <= id && id <= highest_.view());
   }
 
+  // The entries that match.
+  template <typename Value>
+  auto range_in(const std::map<IdType, Value>& values) const {
+    return std::ranges::subrange(values.lower_bound(lowest_), values.upper_bound(highest_));
+  }
+
   // The one value that matches and is `wanted`, or null. Throws kInvalid if there are several.
   template <typename Value, typename Predicate>
   const Value* find_in(const std::map<IdType, Value>& values, Predicate wanted) const {
     if (hex_.empty()) fail(Cause::kInvalid, "the id is empty");
     const std::pair<const IdType, Value>* found = nullptr;
-    for (auto at = values.lower_bound(lowest_); at != values.end() && at->first <= highest_; ++at) {
-      if (!wanted(at->second)) continue;
+    for (const auto& entry : range_in(values)) {
+      if (!wanted(entry.second)) continue;
       if (found != nullptr) {
-        fail(Cause::kInvalid, "{} could mean {} or {}; give more digits", hex_, found->first,
-             at->first);
+        fail(Cause::kInvalid, "{} could mean {} or {}; give more digits", hex_, found->first, entry.first);
       }
-      found = &*at;
+      found = &entry;
     }
     return found != nullptr ? &found->second : nullptr;
   }

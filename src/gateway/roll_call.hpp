@@ -1,23 +1,17 @@
 #pragma once
 
 #include <functional>
-#include <string>
-#include <vector>
 
 #include "gateway/index.hpp"
-#include "os/host.hpp"
 #include "os/scope.hpp"
 
 namespace tickrec::gateway {
 
-// Decides when the index is complete enough to answer from.
-//
-// A gateway cannot miss a recorder that it has never heard of, so it keeps a roster of them in its
-// data folder. Its peers name others.
+// Decides when the index is complete enough to answer from, and when its silence about an id
+// means that there is no such thing (rule 15).
 class RollCall {
  public:
-  // `folder` may be empty, for a gateway that keeps nothing.
-  RollCall(os::Host& host, Index& index, os::Path folder);
+  RollCall(os::Loop& loop, Index& index);
 
   // True once the recorders have reported, or been waited for long enough. It then stays true.
   bool caught_up() const { return caught_up_; }
@@ -33,13 +27,9 @@ class RollCall {
  private:
   os::Task<> watch();
   bool enough_reported() const;
-  os::Task<> keep_roster();
-  void load_roster();
-  os::Task<> save_roster(Bytes roster);
 
-  os::Host& host_;
+  os::Loop& loop_;
   Index& index_;
-  os::Path folder_;
   os::Time started_;
   bool caught_up_ = false;
   os::Signal became_caught_up_;

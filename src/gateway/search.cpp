@@ -40,6 +40,14 @@ class Page {
     if (!after_ || key < *after_) candidates_.emplace_back(key, &entry);
   }
 
+  // The same as offering every entry of a map from keys to entries, but it reads only one page.
+  template <typename Ordered>
+  void offer_all(const Ordered& entries) {
+    total_ = entries.size();
+    auto next = after_ ? entries.lower_bound(*after_) : entries.end();
+    while (next != entries.begin() && candidates_.size() <= limit_) candidates_.push_back(*--next);
+  }
+
   template <typename Reply, typename Summaries>
   void write(Reply& reply, Summaries& summaries) {
     reply.set_total(total_);
@@ -78,6 +86,7 @@ class MarkMatcher {
     for (std::string word; text >> word;) words_.push_back(word);
   }
 
+  auto candidates(const Marks& marks) const { return mark_.range_in(marks.all()); }
   bool matches(const Mark& mark) const {
     return has_state(mark) && has_ids(mark) && has_names(mark) && has_age(mark) &&
            has_facts(mark) && has_words(mark) && has_holder(mark);
@@ -90,7 +99,7 @@ class MarkMatcher {
     return std::ranges::count(filter_.states(), *mark.state) > 0;
   }
   bool has_ids(const Mark& mark) const {
-    return mark_.matches(mark.id.view()) && session_.matches(mark.session.id()) &&
+    return session_.matches(mark.session.id()) &&
            build_.matches(mark.session.build());
   }
   bool has_names(const Mark& mark) const {
@@ -165,7 +174,7 @@ SearchMarks::Reply search(const Index& index, const SearchMarks& request, int64_
   const MarkMatcher matcher(request.filter(), now_unix_ms);
   Page<Mark> page(request.after(), request.limit());
   UsageByOwner usage;
-  for (const auto& [id, mark] : index.marks().all()) {
+  for (const auto& [id, mark] : matcher.candidates(index.marks())) {
     if (!matcher.matches(mark)) continue;
     const format::Tombstone* release = mark.release();
     page.offer(release != nullptr ? release->unix_ms() : mark.info.made_unix_ms(), mark);
@@ -183,10 +192,18 @@ SearchSessions::Reply search(const Index& index, const SearchSessions& request) 
   const Prefix<SessionId> prefix(request.session());
   const std::string text = fold_case(request.text());
   Page<Session> page(request.after(), request.limit());
-  for (const auto& [id, session] : index.sessions().all()) {
-    const bool matches = prefix.matches(id.view()) && (!request.live() || session.live()) &&
-                         (text.empty() || is_named(session.info, text));
-    if (matches) page.offer(session.info.started_unix_ms(), session);
+  const auto consider = [&](const Session& session) {
+    if (prefix.matches(session.id.view()) && (text.empty() || is_named(session.info, text))) {
+      page.offer(session.info.started_unix_ms(), session);
+    }
+  };
+  const Sessions& sessions = index.sessions();
+  if (request.live()) {
+    for (const Session* session : sessions.live(index.fleet())) consider(*session);
+  } else if (text.empty() && prefix.hex().empty()) {
+    page.offer_all(sessions.by_start());
+  } else {
+    for (const auto& [id, session] : prefix.range_in(sessions.all())) consider(session);
   }
   SearchSessions::Reply reply;
   page.write(reply, *reply.mutable_sessions());

@@ -2,7 +2,7 @@
 
 #include "gateway/index.hpp"
 
-// Searches read the whole index, in memory, and build only the page that was asked for.
+// Searches read the index, in memory, and build only the page that was asked for.
 namespace tickrec::gateway {
 
 protocol::SearchMarks::Reply search(const Index& index, const protocol::SearchMarks& request,

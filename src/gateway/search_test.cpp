@@ -67,6 +67,32 @@ TEST_F(SearchTest, AgesAndUsage) {
   EXPECT_EQ(reply.usage(0).bytes(), 200);
 }
 
+TEST_F(SearchTest, SessionsComeNewestFirstWithOrWithoutAFilter) {
+  for (int64_t start = 0; start < 10; ++start) {
+    format::SessionInfo session = fake_session(random);
+    session.set_started_unix_ms(start);
+    for (const size_t holder : {0, 1}) recorders[holder].add(session, {}, start % 2 == 1);
+  }
+  report();
+  const auto starts = [&](const char* text, bool live) {
+    protocol::SearchSessions sessions;
+    sessions.set_text(text);
+    sessions.set_live(live);
+    sessions.set_limit(4);
+    std::string listed;
+    do {
+      const protocol::SearchSessions::Reply page = search(index, sessions);
+      for (const auto& found : page.sessions()) listed += std::to_string(found.session().started_unix_ms());
+      sessions.set_after(page.next());
+    } while (!sessions.after().empty());
+    return listed;
+  };
+  EXPECT_EQ(starts("", false), "9876543210");
+  EXPECT_EQ(starts("DUNE", false), "9876543210");
+  EXPECT_EQ(starts("", true), "97531");
+  EXPECT_EQ(starts("swamp", false), "");
+}
+
 TEST(Prefix, FindsOneValueOrSaysWhyNot) {
   const std::map<RecorderId, int> values{{RecorderId::parse("ab10000000000000"), 1},
                                          {RecorderId::parse("ab2fffffffffffff"), 2}};

@@ -23,9 +23,12 @@ StepSet Session::kept() const {
 
 void Sessions::put(Recorder& recorder, const protocol::SessionEntry& entry, os::Time now) {
   const SessionId id(entry.id());
-  Session& session = sessions_[id];
-  session.id = id;
-  if (entry.has_info()) session.info = entry.info();
+  const auto [at, is_new] = sessions_.try_emplace(id);
+  Session& session = at->second;
+  if (is_new) {
+    session = {id, entry.info()};
+    by_start_[{session.info.started_unix_ms(), id}] = &session;
+  }
 
   auto part =
       std::ranges::lower_bound(session.parts, recorder.id, {},
@@ -53,15 +56,30 @@ void Sessions::put(Recorder& recorder, const protocol::SessionEntry& entry, os::
 void Sessions::drop(Recorder& recorder, const SessionId& id) {
   if (recorder.sessions.erase(id) == 0) return;
   recorder.streams.erase(id);
-  std::vector<Session::Part>& parts = sessions_.at(id).parts;
-  std::erase_if(parts, [&](const Session::Part& part) { return part.recorder == &recorder; });
-  if (parts.empty()) sessions_.erase(id);
+  Session& session = sessions_.at(id);
+  std::erase_if(session.parts, [&](const Session::Part& part) { return part.recorder == &recorder; });
+  if (!session.parts.empty()) return;
+  by_start_.erase({session.info.started_unix_ms(), id});
+  sessions_.erase(id);
 }
 
 void Sessions::drop_unlisted(Recorder& recorder) {
   for (const SessionId& id : std::set(recorder.sessions)) {
     if (sessions_.at(id).part_on(recorder)->listing != recorder.listing) drop(recorder, id);
   }
+}
+
+std::vector<const Session*> Sessions::live(const Fleet& fleet) const {
+  std::vector<SessionId> ids;
+  for (const auto& [id, recorder] : fleet.all()) {
+    if (!recorder.up()) continue;
+    for (const auto& [session, grew] : recorder.streams) ids.push_back(session);
+  }
+  std::ranges::sort(ids);
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+  std::vector<const Session*> live(ids.size());
+  std::ranges::transform(ids, live.begin(), std::bind_front(&Sessions::find, this));
+  return live;
 }
 
 const Session* Sessions::find(const SessionId& id) const {

@@ -43,9 +43,15 @@ class Sessions {
 
   const Session* find(const SessionId& id) const;
   const std::map<SessionId, Session>& all() const { return sessions_; }
+  // By start and id, oldest first. History may hold millions, of which a list shows the last few.
+  using ByStart = std::map<std::pair<int64_t, SessionId>, const Session*>;
+  const ByStart& by_start() const { return by_start_; }
+  // Each once, in order of id.
+  std::vector<const Session*> live(const Fleet& fleet) const;
 
  private:
   std::map<SessionId, Session> sessions_;
+  ByStart by_start_;
 };
 
 }  // namespace tickrec::gateway

@@ -146,7 +146,6 @@ protocol::SessionSummary summarize(const Session& session) {
 
 GetStatus::Reply summarize(const Index& index, os::Time now) {
   GetStatus::Reply status;
-  std::set<SessionId> live;
   for (const auto& [id, recorder] : index.fleet().all()) {
     protocol::RecorderStatus& entry = *status.add_recorders();
     *entry.mutable_recorder() = recorder.info;
@@ -154,19 +153,16 @@ GetStatus::Reply summarize(const Index& index, os::Time now) {
     entry.set_up(recorder.up());
     entry.set_silent_ms(recorder.up() ? 0 : (now - recorder.last_up) / 1ms);
     entry.set_draining(recorder.draining);
-    if (!recorder.up()) continue;
-    entry.set_live_sessions(recorder.streams.size());
-    for (const auto& [session, grew] : recorder.streams) live.insert(session);
+    entry.set_live_sessions(recorder.up() ? recorder.streams.size() : 0);
   }
   status.set_copies(index.copies());
   for (int state = MarkSummary::State_MIN; state <= MarkSummary::State_MAX; ++state) {
     (*status.mutable_marks())[state] = index.marks().count(static_cast<MarkState>(state));
   }
   status.set_sessions(index.sessions().all().size());
+  const std::vector<const Session*> live = index.sessions().live(index.fleet());
   status.set_live_sessions(live.size());
-  for (const SessionId& session : live) {
-    add_report(*status.mutable_ticks(), index.sessions().find(session)->report);
-  }
+  for (const Session* session : live) add_report(*status.mutable_ticks(), session->report);
   warn_of_marks(status, index.marks());
   warn_of_recorders(status, index);
   return status;

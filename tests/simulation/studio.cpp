@@ -16,7 +16,7 @@ Studio::Studio(sim::Universe& in, const Shape& wanted) : universe(in), shape(wan
     gateways.push_back(
         {machine, [this, number](sim::Process& process) {
            const gateway::GatewayOptions options{
-               .listen = gateway_addresses[number], .peers = gateway_addresses, .data = "/gateway"};
+               .listen = gateway_addresses[number], .peers = gateway_addresses};
            process.start<gateway::Gateway>(process.host(), options, process.gatekeeper());
          }});
   }

@@ -1,0 +1,24 @@
+#include "http/metrics.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tickrec::http {
+namespace {
+
+TEST(Metrics, KeepsFamiliesTogetherAndEscapesLabels) {
+  Metrics metrics;
+  metrics.gauge("used_bytes", "Disk", 500e9, {{"machine", "a\"\n"}, {"zone", "z"}});
+  metrics.counter("calls", "Calls", 3);
+  metrics.gauge("used_bytes", "Disk", 0.5, {{"machine", "b"}});
+  EXPECT_EQ(metrics.text(), R"(# HELP tickrec_calls_total Calls
+# TYPE tickrec_calls_total counter
+tickrec_calls_total 3
+# HELP tickrec_used_bytes Disk
+# TYPE tickrec_used_bytes gauge
+tickrec_used_bytes{machine="a\"\\n",zone="z"} 500000000000
+tickrec_used_bytes{machine="b"} 0.5
+)");
+}
+
+}  // namespace
+}  // namespace tickrec::http
