@@ -17,10 +17,14 @@ Piece piece(Piece::Kind kind, uint64_t first, uint64_t last, uint32_t client = 0
 }
 
 TEST(Timeline, NamesEachThingOnceAndOnlyInsideItsSteps) {
-  const std::vector<Piece> pieces{piece(Piece::BUILD, 0, 0),          piece(Piece::BASE, 0, 0),
-                                  piece(Piece::LOG, 0, 99),           piece(Piece::BASE, 120, 120),
-                                  piece(Piece::SHORTCUT, 120, 120),   piece(Piece::LOG, 120, 300),
-                                  piece(Piece::SCREENSHOT, 60, 60, 7), piece(Piece::SCREENSHOT, 60, 60, 7)};
+  const std::vector<Piece> pieces{piece(Piece::BUILD, 0, 0),
+                                  piece(Piece::BASE, 0, 0),
+                                  piece(Piece::LOG, 0, 99),
+                                  piece(Piece::BASE, 120, 120),
+                                  piece(Piece::SHORTCUT, 120, 120),
+                                  piece(Piece::LOG, 120, 300),
+                                  piece(Piece::SCREENSHOT, 60, 60, 7),
+                                  piece(Piece::SCREENSHOT, 60, 60, 7)};
   format::Report report;
   *report.add_drops()->mutable_steps() = format::to_steps({Step(100), Step(119)});
   *report.add_drops()->mutable_steps() = format::to_steps({Step(10), Step(10)});
@@ -37,8 +41,9 @@ TEST(Timeline, AThumbnailIsTheTestersOwnNearestScreenshot) {
   format::MarkInfo mark;
   mark.set_step(100);
   mark.set_client(7);
-  const std::vector<Piece> pieces{piece(Piece::SCREENSHOT, 100, 100, 1), piece(Piece::SCREENSHOT, 70, 70, 7),
-                                  piece(Piece::SCREENSHOT, 104, 104, 7), piece(Piece::FRAMES, 100, 100, 7)};
+  const std::vector<Piece> pieces{
+      piece(Piece::SCREENSHOT, 100, 100, 1), piece(Piece::SCREENSHOT, 70, 70, 7),
+      piece(Piece::SCREENSHOT, 104, 104, 7), piece(Piece::FRAMES, 100, 100, 7)};
   EXPECT_EQ(thumbnail_of(mark, pieces), &pieces[2]);
   mark.set_client(0);
   EXPECT_EQ(thumbnail_of(mark, pieces), pieces.data());

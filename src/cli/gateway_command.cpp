@@ -28,9 +28,9 @@ os::Credentials web_identity(const protocol::Settings& settings, const os::Addre
     return {.certificate = read_file(file), .private_key = read_file(file)};
   const os::Identity made = os::make_web_identity(os::split_address(advertised).host);
   if (kept) {
- fs::create_directories(settings.data);
- write_file(file, made.certificate + made.private_key, 0600);
-}
+    fs::create_directories(settings.data);
+    write_file(file, made.certificate + made.private_key, 0600);
+  }
   return {.certificate = made.certificate, .private_key = made.private_key};
 }
 

@@ -1,11 +1,14 @@
 #include "gateway/fleet.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "gateway/timing.hpp"
 
 namespace tickrec::gateway {
 namespace {
+
+constexpr size_t kZonesNamed = 5;
 
 bool contains(const std::vector<std::string_view>& names, std::string_view name) {
   return std::ranges::find(names, name) != names.end();
@@ -26,7 +29,7 @@ Recorder& Fleet::expect(const protocol::RecorderInfo& info) {
     recorder.id = id;
     recorder.info = info;
     recorder.last_up = recorder.last_heard = clock_.now() - kSilence;
-    tally(recorder, +1);
+    count(recorder, true);
   }
   return recorder;
 }
@@ -44,16 +47,22 @@ const Recorder* Fleet::find(const RecorderId& id) const {
 void Fleet::erase(const RecorderId& id) {
   const Recorder& recorder = recorders_.at(id);
   TICKREC_ASSERT(!recorder.up() && recorder.marks.empty() && recorder.sessions.empty());
-  tally(recorder, -1);
+  count(recorder, false);
   recorders_.erase(id);
 }
 
-std::vector<const Recorder*> Fleet::neighbours_of(const Recorder& recorder, size_t count) const {
+std::vector<const Recorder*> Fleet::neighbours_of(const Recorder& recorder, size_t few) const {
   std::vector<const Recorder*> neighbours;
   auto next = recorders_.find(recorder.id);
-  while (neighbours.size() < std::min(count, recorders_.size() - 1)) {
+  while (neighbours.size() < std::min(few, recorders_.size() - 1)) {
     if (++next == recorders_.end()) next = recorders_.begin();
     neighbours.push_back(&next->second);
+  }
+  for (const auto& [zone, members] : known_by_zone_ | std::views::take(kZonesNamed)) {
+    const bool named = std::ranges::any_of(neighbours, [&zone = zone](const Recorder* neighbour) {
+      return neighbour->info.zone() == zone;
+    });
+    if (!named && zone != recorder.info.zone()) neighbours.push_back(find(*members.begin()));
   }
   return neighbours;
 }
@@ -62,11 +71,16 @@ size_t Fleet::position(const RecorderId& id) const {
   return std::ranges::lower_bound(ring_, id, {}, &Recorder::id) - ring_.begin();
 }
 
-void Fleet::tally(const Recorder& recorder, int change) {
-  const auto count_in = [&](std::map<std::string, unsigned>& by_zone) {
-    if ((by_zone[recorder.info.zone()] += change) == 0) by_zone.erase(recorder.info.zone());
+void Fleet::count(const Recorder& recorder, bool in) {
+  const auto count_in = [&](ByZone& by_zone) {
+    std::set<RecorderId>& members = by_zone[recorder.info.zone()];
+    if (in) {
+      members.insert(recorder.id);
+    } else if (members.erase(recorder.id); members.empty()) {
+      by_zone.erase(recorder.info.zone());
+    }
   };
-  if (recorder.up()) up_ += change;
+  if (recorder.up()) up_ += in ? 1 : -1;
   if (recorder.usable()) count_in(usable_by_zone_);
   if (!recorder.draining) count_in(known_by_zone_);
 }

@@ -51,6 +51,8 @@ struct Recorder {
 // The recorders. A pointer to one stays valid until the next wait, or while it has copies.
 class Fleet {
  public:
+  using ByZone = std::map<std::string, std::set<RecorderId>>;
+
   explicit Fleet(const os::Loop& clock) : clock_(clock) {}
 
   // Adds the recorder, as silent, if it is new.
@@ -62,9 +64,9 @@ class Fleet {
   template <typename Change>
   void update(Recorder& recorder, Change change) {
     const bool was_usable = recorder.usable();
-    tally(recorder, -1);
+    count(recorder, false);
     change();
-    tally(recorder, +1);
+    count(recorder, true);
     if (was_usable == recorder.usable()) return;
     const auto place = ring_.begin() + position(recorder.id);
     was_usable ? ring_.erase(place) : ring_.insert(place, &recorder);
@@ -73,10 +75,10 @@ class Fleet {
   std::map<RecorderId, Recorder>& all() { return recorders_; }
   const std::map<RecorderId, Recorder>& all() const { return recorders_; }
   unsigned silent() const { return recorders_.size() - up_; }
-  // The next few by id, whether up or not.
-  std::vector<const Recorder*> neighbours_of(const Recorder& recorder, size_t count) const;
-  // With how many recorders each has, leaving out those that are draining.
-  const std::map<std::string, unsigned>& known_zones() const { return known_by_zone_; }
+  // The next few by id, and one from each zone that those leave out, whether up or not.
+  std::vector<const Recorder*> neighbours_of(const Recorder& recorder, size_t few) const;
+  // With their recorders, up or not, leaving out those that are draining.
+  const ByZone& known_zones() const { return known_by_zone_; }
 
   // The usable recorders in order of id, which is random and the same on every gateway.
   const std::vector<const Recorder*>& ring() const { return ring_; }
@@ -86,13 +88,14 @@ class Fleet {
   size_t zones() const { return usable_by_zone_.size(); }
 
  private:
-  void tally(const Recorder& recorder, int change);
+  // Puts it into the totals that it belongs in, or takes it out of them.
+  void count(const Recorder& recorder, bool in);
 
   const os::Loop& clock_;
   std::map<RecorderId, Recorder> recorders_;
   std::vector<const Recorder*> ring_;
-  std::map<std::string, unsigned> usable_by_zone_;
-  std::map<std::string, unsigned> known_by_zone_;
+  ByZone usable_by_zone_;
+  ByZone known_by_zone_;
   size_t up_ = 0;
 };
 

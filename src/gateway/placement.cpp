@@ -13,13 +13,14 @@ constexpr size_t kRunLength = 6;
 constexpr size_t kRunsCompared = 8;
 // A map's list has this many times the recorders that its rooms would fill to the average.
 constexpr double kListSlack = 3;
-// A recorder that lacks the map wins if those that have it are busier by a part of the average load,
-// and a few streams.
+// A recorder that lacks the map wins if those that have it are busier by a part of the average
+// load, and a few streams.
 constexpr double kHandicap = 0.25;
 constexpr double kHandicapStreams = 2;
 constexpr double kNearlyFull = 0.97;
 
-// Where a run of a map's list starts on the ring. It moves only if that very recorder comes or goes.
+// Where a run of a map's list starts on the ring. It moves only if that very recorder comes or
+// goes.
 RecorderId start_of_run(const std::string& map, size_t run) {
   const ObjectId digest = format::object_id(fmt::format("{} {}", run, map));
   return RecorderId(digest.view().substr(0, RecorderId::kSize));

@@ -15,9 +15,9 @@ namespace tickrec::gateway {
 //
 // Rooms on one map share most of their chunks, and a recorder stores equal chunks once. So each
 // map has its own list of recorders, the same on every gateway: short runs of the ring, at places
-// that its name hashes to. The more rooms a map has, the more of its list is used. A room goes to the
-// least loaded few of those, with a preference for those that already stream the map. The cost of a
-// choice does not grow with the fleet. journal/placement.md compares the alternatives.
+// that its name hashes to. The more rooms a map has, the more of its list is used. A room goes to
+// the least loaded few of those, with a preference for those that already stream the map. The cost
+// of a choice does not grow with the fleet. journal/placement.md compares the alternatives.
 class Placement {
  public:
   Placement(os::Host& host, const Index& index) : host_(host), index_(index) {}
@@ -39,7 +39,8 @@ class Placement {
   void count_stream(const RecorderId& recorder, const std::string& map);
   double average_load() const;
   std::vector<const Recorder*> draw_from_list(const protocol::Place& request);
-  std::vector<Candidate> rank(const std::vector<const Recorder*>& recorders, const protocol::Place& request);
+  std::vector<Candidate> rank(const std::vector<const Recorder*>& recorders,
+                              const protocol::Place& request);
   std::vector<const Recorder*> choose(const std::vector<Candidate>& candidates, size_t count) const;
 
   os::Host& host_;

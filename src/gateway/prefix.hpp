@@ -45,7 +45,8 @@ class Prefix {
     for (const auto& entry : range_in(values)) {
       if (!wanted(entry.second)) continue;
       if (found != nullptr) {
-        fail(Cause::kInvalid, "{} could mean {} or {}; give more digits", hex_, found->first, entry.first);
+        fail(Cause::kInvalid, "{} could mean {} or {}; give more digits", hex_, found->first,
+             entry.first);
       }
       found = &entry;
     }

@@ -99,8 +99,7 @@ class MarkMatcher {
     return std::ranges::count(filter_.states(), *mark.state) > 0;
   }
   bool has_ids(const Mark& mark) const {
-    return session_.matches(mark.session.id()) &&
-           build_.matches(mark.session.build());
+    return session_.matches(mark.session.id()) && build_.matches(mark.session.build());
   }
   bool has_names(const Mark& mark) const {
     return (filter_.tester().empty() || filter_.tester() == mark.info.tester()) &&

@@ -82,7 +82,8 @@ TEST_F(SearchTest, SessionsComeNewestFirstWithOrWithoutAFilter) {
     std::string listed;
     do {
       const protocol::SearchSessions::Reply page = search(index, sessions);
-      for (const auto& found : page.sessions()) listed += std::to_string(found.session().started_unix_ms());
+      for (const auto& found : page.sessions())
+        listed += std::to_string(found.session().started_unix_ms());
       sessions.set_after(page.next());
     } while (!sessions.after().empty());
     return listed;

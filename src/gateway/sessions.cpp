@@ -57,7 +57,8 @@ void Sessions::drop(Recorder& recorder, const SessionId& id) {
   if (recorder.sessions.erase(id) == 0) return;
   recorder.streams.erase(id);
   Session& session = sessions_.at(id);
-  std::erase_if(session.parts, [&](const Session::Part& part) { return part.recorder == &recorder; });
+  std::erase_if(session.parts,
+                [&](const Session::Part& part) { return part.recorder == &recorder; });
   if (!session.parts.empty()) return;
   by_start_.erase({session.info.started_unix_ms(), id});
   sessions_.erase(id);

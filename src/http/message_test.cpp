@@ -15,7 +15,8 @@ TEST(Target, IsSplitBeforeItsEscapesAreUndone) {
 }
 
 TEST(Target, RefusesWhatIsMalformed) {
-  for (const char* bad : {"", "a", "/%", "/%4", "/%4g", "/?a=%"}) EXPECT_THROW(parse_target(bad), Error) << bad;
+  for (const char* bad : {"", "a", "/%", "/%4", "/%4g", "/?a=%"})
+    EXPECT_THROW(parse_target(bad), Error) << bad;
 }
 
 TEST(Request, TakesOnlyWholeNumbers) {

@@ -13,12 +13,12 @@ Studio::Studio(sim::Universe& in, const Shape& wanted) : universe(in), shape(wan
   for (unsigned number = 0; number < shape.gateways; ++number) {
     const std::string machine = fmt::format("gateway{}", number);
     gateway_addresses.push_back(machine + ":7400");
-    gateways.push_back(
-        {machine, [this, number](sim::Process& process) {
-           const gateway::GatewayOptions options{
-               .listen = gateway_addresses[number], .peers = gateway_addresses};
-           process.start<gateway::Gateway>(process.host(), options, process.gatekeeper());
-         }});
+    gateways.push_back({machine, [this, number](sim::Process& process) {
+                          const gateway::GatewayOptions options{.listen = gateway_addresses[number],
+                                                                .peers = gateway_addresses};
+                          process.start<gateway::Gateway>(process.host(), options,
+                                                          process.gatekeeper());
+                        }});
   }
   for (unsigned number = 0; number < shape.recorder_machines; ++number) {
     recorder_machines.push_back(fmt::format("disk{}", number));
