@@ -153,7 +153,8 @@ class Collector {
     }
     const std::string_view name = name_of(die);
     if (name == "std" && tag == DW_TAG_namespace) return visit_standard_library(die);
-    if (name.starts_with("__")) return;
+    // A game's definition and schema are constants, never in its world.
+    if (name.starts_with("__") || name.starts_with("tickrec_")) return;
     const std::string qualified = prefix + std::string(name);
     if (tag == DW_TAG_typedef) {
       std::optional<Dwarf_Die> type = type_of(die);

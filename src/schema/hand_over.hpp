@@ -10,7 +10,8 @@
 namespace tickrec::schema {
 
 // Carries a world over to a patched build: pointers to code follow their symbols, and globals and
-// described fields follow their names.
+// described fields follow their names. A refusal's text is only the reason, for the caller to put
+// in context.
 class HandOver {
  public:
   // Compares the builds' types. It needs no world, so it can run while the original catches up.

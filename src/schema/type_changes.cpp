@@ -81,10 +81,7 @@ Layout undescribed_part(const Layout& layout, const Type& type) {
 
 }  // namespace
 
-void refuse_hand_over(const std::string& reason) {
-  fail(Cause::kRefused, "the world cannot be carried over to the patched build: {}",
-       printable(reason));
-}
+void refuse_hand_over(const std::string& reason) { fail(Cause::kRefused, "{}", printable(reason)); }
 
 TypeChanges::TypeChanges(const Program& original, const Program& patched, const Pairing& pairing)
     : pairing_(pairing),
