@@ -1,6 +1,7 @@
 #include "cli/target.hpp"
 
 #include <malloc.h>
+#include <sched.h>
 
 #include <nlohmann/json.hpp>
 
@@ -8,7 +9,6 @@
 #include "base/limits.hpp"
 #include "base/text.hpp"
 #include "game/definition.hpp"
-#include "rerun/cores.hpp"
 #include "rerun/file_recording.hpp"
 
 namespace tickrec::cli {
@@ -90,7 +90,9 @@ unsigned job_count(std::optional<uint64_t> asked) {
   if (asked && (*asked == 0 || *asked > kMostJobs)) {
     fail(Cause::kInvalid, "--jobs must be from 1 to {}", kMostJobs);
   }
-  return asked.value_or(std::max(rerun::usable_cores(), 2U));
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  return asked.value_or(std::max(CPU_COUNT(&cores), 2));
 }
 
 rerun::Progress progress_line() {

@@ -139,8 +139,7 @@ bool Recording::is_on_its_way(const format::Piece& piece) const {
       return names(other, ObjectId(piece.objects(0)));
     });
   };
-  return !has_waited_ &&
-         std::ranges::any_of(holds_, [&](const auto& hold) { return among(hold.hints()); }) &&
+  return !has_waited_ && std::ranges::any_of(holds_, [&](const auto& hold) { return among(hold.hints()); }) &&
          std::ranges::none_of(holds_, [&](const auto& hold) { return among(hold.pieces()); });
 }
 

@@ -1,25 +1,6 @@
 #include "rerun/restorer.hpp"
 
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
-
-#include "rerun/cores.hpp"
-
 namespace tickrec::rerun {
-namespace {
-
-constexpr size_t kMostUnpacking = 32;
-constexpr unsigned kMostThreads = 3;  // They keep up with one thread that fetches.
-
-// Null if there are none.
-boost::asio::thread_pool* other_cores() {
-  static const unsigned count = std::min(usable_cores() - 1, kMostThreads);
-  if (count == 0) return nullptr;
-  static boost::asio::thread_pool pool(count);
-  return &pool;
-}
-
-}  // namespace
 
 Restorer::Restorer(const format::Piece& checkpoint, WorldFile& world)
     : manifest_id_(checkpoint.objects(0)), step_(checkpoint.steps().first()), world_(world) {}
@@ -51,8 +32,12 @@ void Restorer::restore_if_complete(size_t index) {
   if (!chunk.key || !arrived_.contains(chunk.key->id)) return;
   if (chunk.delta && !arrived_.contains(chunk.delta->id)) return;
 
-  unpack(index, arrived_.at(chunk.key->id),
-         chunk.delta ? std::optional(arrived_.at(chunk.delta->id)) : std::nullopt);
+  buffer_.resize(format::chunk_of(world_.bytes(), index).size());
+  format::restore_chunk(arrived_.at(chunk.key->id).content(),
+                        chunk.delta ? BytesView(arrived_.at(chunk.delta->id).content()) : "",
+                        buffer_);
+  world_.write(index * format::kChunkBytes, buffer_);
+
   for (const auto& object : {chunk.key, chunk.delta}) {
     if (!object) continue;
     std::set<size_t>& chunks = needed_by_[object->id];
@@ -63,37 +48,7 @@ void Restorer::restore_if_complete(size_t index) {
   }
 }
 
-void Restorer::unpack(size_t index, const format::Object& key,
-                      const std::optional<format::Object>& delta) {
-  std::packaged_task<void()> task([&world = world_, index, key, delta] {
-    thread_local Bytes buffer;
-    buffer.resize(format::chunk_of(world.bytes(), index).size());
-    format::restore_chunk(key.content(), delta ? BytesView(delta->content()) : "", buffer);
-    world.write(index * format::kChunkBytes, buffer);
-  });
-  unpacking_.push_back(task.get_future());
-  if (boost::asio::thread_pool* const pool = other_cores()) {
-    boost::asio::post(*pool, std::move(task));
-  } else {
-    task();
-  }
-  wait_until_unpacking(kMostUnpacking);
-}
-
-void Restorer::wait_until_unpacking(size_t most) {
-  while (unpacking_.size() > most) {
-    std::future<void> oldest = std::move(unpacking_.front());
-    unpacking_.pop_front();
-    oldest.get();
-  }
-}
-
-Restorer::~Restorer() {
-  for (const std::future<void>& chunk : unpacking_) chunk.wait();
-}
-
 StateHash Restorer::finish() {
-  wait_until_unpacking(0);
   if (!manifest_ || !needed_by_.empty()) {
     fail(Cause::kDamaged, "the checkpoint of step {} does not name all of its objects", step_);
   }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-#include <future>
 #include <map>
 #include <set>
 
@@ -11,12 +9,10 @@
 namespace tickrec::rerun {
 
 // Unpacks a checkpoint into a world while its objects are still arriving, in any order. It keeps an
-// object only until the chunks that need it are done, and uses other cores if there are any.
+// object only until the chunks that need it are done.
 class Restorer {
  public:
   Restorer(const format::Piece& checkpoint, WorldFile& world);
-  Restorer(const Restorer&) = delete;
-  ~Restorer();
 
   void take(const format::Object& object);
   // Call it once every object of the piece was given. Returns the hash that the world should now
@@ -26,8 +22,6 @@ class Restorer {
  private:
   void read_manifest(BytesView content);
   void restore_if_complete(size_t index);
-  void unpack(size_t index, const format::Object& key, const std::optional<format::Object>& delta);
-  void wait_until_unpacking(size_t most);
 
   const ObjectId manifest_id_;
   const Step step_;
@@ -35,7 +29,7 @@ class Restorer {
   std::optional<format::Manifest> manifest_;
   std::map<ObjectId, format::Object> arrived_;
   std::map<ObjectId, std::set<size_t>> needed_by_;  // Chunks that are not yet restored.
-  std::deque<std::future<void>> unpacking_;
+  Bytes buffer_;
 };
 
 }  // namespace tickrec::rerun

@@ -21,8 +21,7 @@ void print_hash(uint64_t step, std::optional<uint64_t> hash) {
 void play(tickrec::Room& room, uint64_t steps) {
   for (; steps > 0; --steps) {
     const uint64_t step = room.step_number() + 1;
-    room.add(TICKREC_ACTION_INPUT, 1, step,
-             step % 5 == 0 ? fmt::format("hit {}", step % 4) : "wait");
+    room.add(TICKREC_ACTION_INPUT, 1, step, step % 5 == 0 ? fmt::format("hit {}", step % 4) : "wait");
     room.step();
   }
 }
