@@ -23,7 +23,7 @@ void Recording::choose_mark(std::vector<format::Hold> holds, std::vector<format:
   }
 }
 
-StepRange Recording::guaranteed() const {
+StepRange Recording::window() const {
   TICKREC_ASSERT(mark() != nullptr);
   std::optional<StepRange> widest;
   for (const format::Hold& hold : holds_) {
@@ -36,15 +36,6 @@ StepRange Recording::guaranteed() const {
          MarkId(mark()->id()));
   }
   return *widest;
-}
-
-StepRange Recording::window() const {
-  StepRange steps = guaranteed();
-  // The step in which a room died has no hash, so no mark guarantees it.
-  const bool may_have_died =
-      mark()->origin() != format::MarkInfo::PRESS && mark()->origin() != format::MarkInfo::COMMAND;
-  if (may_have_died && steps.last + 1 == Step(mark()->step())) ++steps.last;
-  return steps;
 }
 
 StepRange Recording::steps(const StepChoice& choice) {
@@ -60,7 +51,12 @@ StepRange Recording::steps(const StepChoice& choice) {
 }
 
 StepRange Recording::finished_steps(StepChoice choice) {
-  if (mark() && !choice.step && !choice.to) choice.to = guaranteed().last.number();
+  const bool room_died =
+      mark() && (mark()->signal() != 0 || mark()->origin() == format::MarkInfo::CRASH ||
+                 mark()->origin() == format::MarkInfo::HANG);
+  if (room_died && !choice.step && !choice.to) {
+    choice.to = std::min(window().last, Step(mark()->step()) - 1).number();
+  }
   return steps(choice);
 }
 
@@ -139,7 +135,8 @@ bool Recording::is_on_its_way(const format::Piece& piece) const {
       return names(other, ObjectId(piece.objects(0)));
     });
   };
-  return !has_waited_ && std::ranges::any_of(holds_, [&](const auto& hold) { return among(hold.hints()); }) &&
+  return !has_waited_ &&
+         std::ranges::any_of(holds_, [&](const auto& hold) { return among(hold.hints()); }) &&
          std::ranges::none_of(holds_, [&](const auto& hold) { return among(hold.pieces()); });
 }
 

@@ -26,7 +26,7 @@ class Recording {
   const std::vector<format::Hold>& holds() const { return holds_; }
   const std::vector<format::Fact>& facts() const { return facts_; }
 
-  // The steps that the mark guarantees and, if the room crashed or hung, the step in which it did.
+  // The steps that the mark guarantees.
   StepRange window() const;
   // What `choice` leaves open is taken from the window or, with no mark, from the end of the log.
   StepRange steps(const StepChoice& choice);
@@ -71,7 +71,6 @@ class Recording {
   format::SessionInfo session_;
 
  private:
-  StepRange guaranteed() const;
   StepRange last_stretch();
   bool add_pieces(StepRange steps);
 

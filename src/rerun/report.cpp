@@ -71,8 +71,9 @@ std::string verdict_line(const Report& report) {
   uint64_t verified = report.steps.count();
   for (const StepRange steps : report.unverified) verified -= steps.count();
   if (report.original.stop) verified -= report.steps.last - (report.original.stop->step - 1);
-  return fmt::format("Identical: {} re-ran, and {} the live room's.\n", report.steps,
-                     verified == 1 ? "its hash matches" : fmt::format("all {} hashes match", verified));
+  return fmt::format(
+      "Identical: {} re-ran, and {} the live room's.\n", report.steps,
+      verified == 1 ? "its hash matches" : fmt::format("all {} hashes match", verified));
 }
 
 std::string divergence_lines(const Report& report) {
@@ -144,7 +145,7 @@ Json to_json(const Report& report) {
             {"checkpoint_step", report.checkpoint_step.number()},
             {"unverified_steps", Json::array()},
             {"outlived_live_room", report.outlived_live_room},
-{"original", to_json(report.original)},
+            {"original", to_json(report.original)},
             {"difference_from_live", to_json(report.from_live, "live", "rerun")},
             {"patched", report.patched ? to_json(*report.patched) : Json()},
             {"first_difference", to_json(report.first_difference)},
@@ -175,7 +176,9 @@ std::string to_text(const Report& report) {
     text += fmt::format("Unverified: the live room has no hash of {}.\n", steps);
   }
   if (report.outlived_live_room) {
-    text += "The live room died in a step that the re-run finished, so the cause lies outside the game.\n";
+    text +=
+        "The live room died in a step that the re-run finished, so the cause lies outside the "
+        "game.\n";
   }
   text += check_lines(report.original, "original");
   return report.patched ? text + check_lines(*report.patched, "patch") : text;

@@ -76,7 +76,8 @@ os::Task<> Prover::prove_waiting_marks() {
     const MarkId mark = marks_.front();
     marks_.pop_front();
     os::Outcome<bool> proved = co_await os::attempt(prove(mark));
-    if (proved && !*proved && explaining_.size() < kMostWaiting) explaining_.spawn(explain_later(mark));
+    if (proved && !*proved && explaining_.size() < kMostWaiting)
+      explaining_.spawn(explain_later(mark));
     if (!proved) {
       log::warning("mark not proved", "mark", mark, "error", proved.error().what());
       std::erase(recent_, mark.bytes());

@@ -1,8 +1,11 @@
 """Workers: the automatic proof of marks, sampling, and batches."""
+import json
+
 import pytest
 
 from duel import DAMAGE_CHECK, build, record_in
 from harness import CHECK_FAILED, wait_until
+from test_api import Client
 
 
 @pytest.fixture
@@ -37,3 +40,35 @@ def test_a_batch_runs_a_search_of_marks_on_the_workers(cluster, tmp_path):
     assert cluster.json("batch", *flags, "--build", build("crashing"),
                         code=CHECK_FAILED)["failed"] == 3
     assert [worker.stop() for worker in cluster.workers] == [0, 0]
+
+
+def test_the_web_page_can_scrub_both_ways_through_both_builds(cluster):
+    room, api = record_in(cluster), Client(cluster)
+    proof_of(cluster, room.mark)
+    views = f"marks/{room.mark}/rerun"
+    shield = "path=fighters%5B2%5D.shield_steps"
+    for step, value in [(200, -1), (100, 0), (111, 2), (105, 20), (112, -1)]:
+        seen = api.json("GET", f"{views}/inspect?step={step}&{shield}")
+        assert (seen["value"], seen["messages"][0]["text"]) == (value, f"step {step}")
+    assert len(api.json("GET", f"{views}/history?{shield}")["changes"]) == 9
+
+    api.connection.request("POST", f"/api/v1/{views}/report", build("fixed").read_bytes(),
+                           {"Authorization": f"Bearer {api.token}"})
+    report = json.load(api.connection.getresponse())
+    assert report["first_difference"]["step"] == 112
+
+    def healths(build_id):
+        frames = api.json("GET", f"{views}/frames?step=120&count=9&every=40&build={build_id}")
+        return {frame["step"]: frame["shapes"][2][4] for frame in frames["frames"]}
+    assert healths("") == {120: 950, 160: 950, 200: 950}
+    assert healths(report["build"]) == {120: 950, 160: 930, 200: 910}
+
+    for wrong in ["frames?step=99", "frames?step=x", "inspect?path=nothing", "nonsense"]:
+        api.json("GET", f"{views}/{wrong}", status=400)
+
+
+def test_a_live_session_of_a_build_that_diverges_is_marked(cluster):
+    cluster.spawn("duel-server", build("original"), "restless", "")
+    found = wait_until(lambda: cluster.json("marks", "--tag", "nondeterministic")["marks"],
+                       "a worker has sampled the session")
+    assert "not deterministic" in found[0]["note"]

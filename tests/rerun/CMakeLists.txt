@@ -5,3 +5,4 @@ foreach(variant original fixed wrong_fix pacifist talkative crashing looping gre
   target_compile_definitions(duel_${variant} PRIVATE ${macro})
 endforeach()
 tickrec_program(duel-server SOURCES duel_server.cpp LINKS tickrec_room)
+add_dependencies(rerun_test duel_original)

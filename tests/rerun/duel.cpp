@@ -36,7 +36,7 @@ struct World {
     if (number == 105) fighters[2].shield_steps = 20;
     hits.clear();
     for (const tickrec_action& action : actions) strike(tickrec::data_of(action));
-    if (quirk == "nondeterministic" && number == 120) luck = getpid();
+    if ((quirk == "nondeterministic" && number == 120) || quirk == "restless") luck = getpid();
     if (quirk == "crash" && number == 170 && fighters[2].shield_steps < 0) std::abort();
     misbehave(number);
     tickrec::send_message(1, "step " + std::to_string(number));

@@ -21,7 +21,8 @@ void print_hash(uint64_t step, std::optional<uint64_t> hash) {
 void play(tickrec::Room& room, uint64_t steps) {
   for (; steps > 0; --steps) {
     const uint64_t step = room.step_number() + 1;
-    room.add(TICKREC_ACTION_INPUT, 1, step, step % 5 == 0 ? fmt::format("hit {}", step % 4) : "wait");
+    room.add(TICKREC_ACTION_INPUT, 1, step,
+             step % 5 == 0 ? fmt::format("hit {}", step % 4) : "wait");
     room.step();
   }
 }
@@ -52,7 +53,9 @@ int main(int argc, char** argv) try {
                       .on_hash = print_hash});
   play(room, room.replay_steps_left().value_or(kSteps));
   if (!room.replay_steps_left()) press_f8(room);
-  if (argv[2] == std::string_view("nondeterministic")) play(room, kStepsToNextBase);
+  const std::string_view quirk = argv[2];
+  if (quirk == "nondeterministic") play(room, kStepsToNextBase);
+  for (; quirk == "restless"; play(room, 10)) poll(nullptr, 0, 50);
   return room.finish() ? 0 : 1;
 } catch (const std::exception& error) {
   fmt::print(stderr, "duel-server: {}\n", error.what());

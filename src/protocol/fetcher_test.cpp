@@ -1,0 +1,123 @@
+#include "protocol/fetcher.hpp"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "os/signal.hpp"
+#include "protocol/recorder.pb.h"
+#include "protocol/rpc.hpp"
+#include "sim/universe.hpp"
+
+namespace tickrec::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+struct Holder {
+  Holder(sim::Universe& universe, const std::string& name)
+      : process(universe, name), server(process.host(), process.gatekeeper(), name + ":1") {
+    server.on<Fetch>(kReaders, [this](Caller, Fetch request) { return fetch(std::move(request)); });
+  }
+
+  os::Task<Fetch::Reply> fetch(Fetch request) {
+    co_await os::sleep(process.host().loop, delay);
+    Fetch::Reply reply;
+    for (const Bytes& id : request.ids()) reply.add_objects(objects[ObjectId(id)]);
+    served += request.ids_size();
+    co_return reply;
+  }
+
+  std::map<ObjectId, Bytes> objects;
+  os::Duration delay = 5ms;
+  size_t served = 0;
+  sim::Process process;
+  Server server;
+};
+
+// Three holders that each have all of 200 objects.
+class FetcherTest : public testing::Test {
+ protected:
+  static constexpr size_t kObjects = 200;
+
+  FetcherTest() {
+    for (const char* name : {"a", "b", "c"}) holders_.emplace_back(universe_, name);
+    for (size_t i = 0; i < kObjects; ++i) {
+      const format::Object object(fmt::format("object {}", i));
+      wanted_.push_back({object.id()});
+      for (Holder& holder : holders_) holder.objects[object.id()] = object.content();
+    }
+  }
+
+  std::vector<ObjectId> fetch(os::Duration patience = {}, Role role = Role::kEngineer) {
+    sim::Process engineer(universe_, "desk", role);
+    Fetcher fetcher(engineer.host(), {"a:1", "b:1", "c:1"});
+    const auto take = [&](format::Object object) {
+      EXPECT_TRUE(taken_.insert(object.id()).second) << "given twice";
+    };
+    const os::Time began = universe_.now();
+    std::vector<ObjectId> missing = engineer.run(fetcher.fetch(wanted_, take, patience));
+    took_ = universe_.now() - began;
+    EXPECT_EQ(taken_.size() + missing.size(), kObjects);
+    return missing;
+  }
+
+  sim::Universe universe_;
+  std::deque<Holder> holders_;
+  std::vector<Wanted> wanted_;
+  std::set<ObjectId> taken_;
+  os::Duration took_{};  // Of simulated time.
+};
+
+TEST_F(FetcherTest, AllHoldersShareTheWorkAndNothingIsFetchedTwice) {
+  wanted_.push_back(wanted_[0]);
+  EXPECT_THAT(fetch(), IsEmpty());
+  for (const Holder& holder : holders_) EXPECT_GT(holder.served, kObjects / 5);
+  EXPECT_EQ(holders_[0].served + holders_[1].served + holders_[2].served, kObjects);
+}
+
+TEST_F(FetcherTest, NeitherASlowHolderNorASilentOneIsWaitedFor) {
+  holders_[0].delay = 5s;
+  universe_.wires.isolate("b");
+  EXPECT_THAT(fetch(), IsEmpty());
+  EXPECT_LT(took_, holders_[0].delay);
+}
+
+TEST_F(FetcherTest, ABadOrMissingCopyIsFetchedElsewhere) {
+  for (size_t i = 0; i < kObjects; ++i) {
+    holders_[i % 3].objects[wanted_[i].id] = "rotten";
+    holders_[(i + 1) % 3].objects.erase(wanted_[i].id);
+  }
+  EXPECT_THAT(fetch(), IsEmpty());
+}
+
+TEST_F(FetcherTest, WhatNoHolderHasIntactIsReturned) {
+  for (Holder& holder : holders_) holder.objects[wanted_[7].id] = "rotten";
+  EXPECT_THAT(fetch(), ElementsAre(wanted_[7].id));
+}
+
+TEST_F(FetcherTest, PatienceWaitsForAnObjectOnItsWayAndThenEnds) {
+  for (Holder& holder : holders_) {
+    holder.objects.erase(wanted_[0].id);
+    holder.objects.erase(wanted_[1].id);
+  }
+  universe_.wires.isolate("a");
+  const os::Timer arrival = holders_[2].process.host().loop.after(
+      400ms, [&] { holders_[2].objects[wanted_[0].id] = "object 0"; });
+  EXPECT_THAT(fetch(1s), ElementsAre(wanted_[1].id));
+  EXPECT_LT(took_, 2s);
+}
+
+TEST_F(FetcherTest, ItGivesUpWhenEveryHolderIsSilent) {
+  for (const char* name : {"a", "b", "c"}) universe_.wires.isolate(name);
+  EXPECT_EQ(fetch().size(), kObjects);
+}
+
+TEST_F(FetcherTest, ARefusedTokenIsNotTakenForAMissingObject) {
+  EXPECT_THROW(fetch({}, Role::kRoom), Error);
+}
+
+}  // namespace
+}  // namespace tickrec::protocol

@@ -1,0 +1,140 @@
+#include "rerun/opening.hpp"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "base/files.hpp"
+#include "format/checkpoint.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using format::Piece;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+// Steps 0 to 99, with a base at 0 and a shortcut at 50. Objects arrive in any order.
+class MadeUpRecording : public Recording {
+ public:
+  MadeUpRecording() {
+    const format::PackedBuild build =
+        format::pack_build(read_file(TICKREC_BUILD_DIR "/tests/rerun/duel_original.so"));
+    session_.set_build(build.id.bytes());
+    add(format::pack(Piece::BUILD, {}, {build.objects.begin(), build.objects.end()}));
+    add_checkpoint(Piece::BASE, Step(0));
+    add_checkpoint(Piece::SHORTCUT, Step(50));
+    Chain chain = first_chain(0, "");
+    for (Step step; step < Step(100); ++step) {
+      records.push_back({.step = step, .chain_before = chain, .hash = StateHash{}});
+      chain = records.back().chain = next_chain(chain, step, "");
+    }
+  }
+
+  void add_log(size_t first, size_t count) {
+    add(format::pack_run(std::span(records).subspan(first, count)));
+  }
+  void lose(Piece::Kind kind) {
+    objects_.erase(ObjectId(*std::ranges::find(all_, kind, &Piece::kind)->objects().rbegin()));
+  }
+
+  // Two equal chunks, one of zeros, and a short one.
+  static Bytes world_at(Step step) {
+    return Bytes(2 * format::kChunkBytes, 'w') + Bytes(format::kChunkBytes, '\0') +
+           Bytes(world::kPageBytes, static_cast<char>(step.number() + 1));
+  }
+
+  std::vector<ObjectId> fetch(std::vector<protocol::Wanted> wanted,
+                              const protocol::Fetcher::Take& take, os::Duration) override {
+    std::shuffle(wanted.begin(), wanted.end(), random_);
+    std::vector<ObjectId> missing;
+    for (const protocol::Wanted& object : wanted) {
+      objects_.contains(object.id) ? take(objects_.at(object.id)) : missing.push_back(object.id);
+    }
+    return missing;
+  }
+
+  std::vector<StepRecord> records;
+
+ private:
+  Found look_for(StepRange) override { return {all_}; }
+
+  void add(const format::Packed& packed) {
+    all_.push_back(packed.piece);
+    for (const format::Object& object : packed.objects) objects_.emplace(object.id(), object);
+  }
+
+  void add_checkpoint(Piece::Kind kind, Step step) {
+    const Bytes world = world_at(step);
+    format::CheckpointWriter writer(step, world.size());
+    for (size_t i = 0; i < format::chunk_count(world.size()); ++i) {
+      writer.add(format::chunk_of(std::span(world), i), 0);
+    }
+    add(std::move(writer).finish(kind));
+  }
+
+  std::vector<Piece> all_;
+  Objects objects_;
+  std::mt19937 random_;
+};
+
+class OpeningTest : public testing::Test {
+ protected:
+  Opening open(uint64_t first, uint64_t last) {
+    return open_steps(recording_, {Step(first), Step(last)}, format::DebugInfo::kWith, world_);
+  }
+  Cause cause_of_opening(uint64_t first, uint64_t last) {
+    try {
+      open(first, last);
+    } catch (const Error& error) {
+      return error.cause();
+    }
+    return {};
+  }
+
+  MadeUpRecording recording_;
+  WorldFile world_;
+};
+
+TEST_F(OpeningTest, RestoresTheNearestCheckpointInWhateverOrderItArrives) {
+  recording_.add_log(0, 100);
+  for (uint64_t first = 40; first < 60; ++first) {
+    Opening opening = open(first, 99);
+    EXPECT_EQ(opening.step, Step(first < 50 ? 0 : 50));
+    EXPECT_TRUE(world_.view() == MadeUpRecording::world_at(opening.step));
+    EXPECT_EQ(opening.tape.at(Step(99)).chain, recording_.records[99].chain);
+  }
+}
+
+TEST_F(OpeningTest, FallsBackOnTheBaseWhenAShortcutIsIncomplete) {
+  recording_.add_log(0, 100);
+  recording_.lose(Piece::SHORTCUT);
+  EXPECT_EQ(open(60, 99).step, Step(0));
+  EXPECT_TRUE(world_.view() == MadeUpRecording::world_at(Step(0)));
+}
+
+TEST_F(OpeningTest, AGapIsRefusedByItsSteps) {
+  recording_.add_log(0, 70);
+  recording_.add_log(72, 28);
+  EXPECT_THAT([&] { open(60, 99); }, ThrowsMessage<Error>(HasSubstr("steps 70 to 71")));
+  EXPECT_EQ(cause_of_opening(60, 99), Cause::kRefused);
+  EXPECT_EQ(open(60, 69).step, Step(50));
+}
+
+TEST_F(OpeningTest, ALogThatCannotBeFetchedIsNotCalledAGap) {
+  recording_.add_log(0, 100);
+  recording_.lose(Piece::LOG);
+  EXPECT_EQ(cause_of_opening(60, 99), Cause::kUnavailable);
+}
+
+TEST_F(OpeningTest, ARunOfAnotherLogIsRefused) {
+  recording_.add_log(0, 70);
+  StepRecord& foreign = recording_.records[70];
+  foreign.chain_before = Chain{1};
+  foreign.chain = next_chain(foreign.chain_before, foreign.step, "");
+  recording_.add_log(70, 1);
+  EXPECT_EQ(cause_of_opening(60, 70), Cause::kRefused);
+}
+
+}  // namespace
+}  // namespace tickrec::rerun
