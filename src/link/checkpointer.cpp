@@ -12,13 +12,14 @@ using namespace std::chrono_literals;
 static_assert(format::kChunkBytes == world::kBlockBytes);
 
 // On top of the uplink's own. Against one scanner, this gets a tenth of a processor.
-constexpr int kNiceness = 5;
+constexpr int kNiceness = 7;
 // A mark's default window, and a margin for a press that is slow to arrive.
 constexpr uint64_t kSecondsKept = 40;
 // Costly checkpoints come up to this many times less often, to stay near 1% of a processor.
 constexpr uint64_t kMostStretch = 4;
 constexpr int kRestPerCopyTime = 100;
 constexpr world::Duration kRetry = 2ms;
+constexpr size_t kMostUrgentChunks = 32;
 constexpr size_t kChunksWorthTrimming = 64;
 
 world::Mirror::Limits mirror_limits(const SessionStart& start) {
@@ -37,9 +38,13 @@ Checkpointer::Checkpointer(Shared& shared, const SessionStart& start, std::span<
   if (copy_now) copy();
   thread_ = world::start_background_thread("tickrec-mirror", kNiceness,
                                            [this](const std::stop_token& stop) { run(stop); });
+  urgent_thread_ = world::start_thread("tickrec-urgent",
+                                       [this](const std::stop_token& stop) { run_urgent(stop); });
 }
 
 Checkpointer::~Checkpointer() {
+  urgent_thread_.request_stop();
+  urgent_bell_.ring();
   thread_.request_stop();
   shared_.checkpoint_wanted.ring();
 }
@@ -62,7 +67,7 @@ std::future<format::Packed> Checkpointer::pack(format::Piece::Kind kind, Step st
   Earlier basis;
   if (earlier) basis.chunks = format::decode_manifest(read(ObjectId(earlier->objects(0)))).chunks;
 
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   // If it has left memory, the job will say so.
   if (const auto found = chunk_hashes_.find(step); found != chunk_hashes_.end()) {
     for (size_t index = 0; index < basis.chunks.size(); ++index) {
@@ -72,26 +77,39 @@ std::future<format::Packed> Checkpointer::pack(format::Piece::Kind kind, Step st
       }
     }
   }
-  jobs_.emplace_back(
+  const bool urgent =
+      kind == format::Piece::SHORTCUT && earlier && basis.keys.size() <= kMostUrgentChunks;
+  Jobs& jobs = urgent ? urgent_jobs_ : jobs_;
+  jobs.emplace_back(
       [this, kind, step, basis = std::move(basis)] { return encode(kind, step, basis); });
-  shared_.checkpoint_wanted.ring();
-  return jobs_.back().get_future();
+  std::future<format::Packed> packed = jobs.back().get_future();
+  lock.unlock();
+  (urgent ? urgent_bell_ : shared_.checkpoint_wanted).ring();
+  return packed;
 }
 
 void Checkpointer::run(const std::stop_token& stop) {
   for (;;) {
     const uint32_t rung = shared_.checkpoint_wanted.count();
     if (stop.stop_requested()) return;
-    run_jobs();
+    run_jobs(jobs_);
     if (is_due()) copy();
     shared_.checkpoint_wanted.wait(rung, time_until_due());
   }
 }
 
-void Checkpointer::run_jobs() {
-  for (std::unique_lock lock(mutex_); !jobs_.empty(); lock.lock()) {
-    std::packaged_task<format::Packed()> job = std::move(jobs_.front());
-    jobs_.pop_front();
+void Checkpointer::run_urgent(const std::stop_token& stop) {
+  for (uint32_t rung = 0;; urgent_bell_.wait(rung)) {
+    rung = urgent_bell_.count();
+    if (stop.stop_requested()) return;
+    run_jobs(urgent_jobs_);
+  }
+}
+
+void Checkpointer::run_jobs(Jobs& jobs) {
+  for (std::unique_lock lock(mutex_); !jobs.empty(); lock.lock()) {
+    std::packaged_task<format::Packed()> job = std::move(jobs.front());
+    jobs.pop_front();
     lock.unlock();
     job();
   }
@@ -107,7 +125,9 @@ world::Duration Checkpointer::time_until_due() const {
 void Checkpointer::copy() {
   const world::Duration before = world::thread_cpu_time();
   const uint64_t dropped_before = mirror_.dropped();
+  std::unique_lock changing(mirror_mutex_);
   const std::optional<Step> step = mirror_.catch_up();
+  changing.unlock();
   spent_copying_ += world::thread_cpu_time() - before;
   shared_.counters.dropped_shortcuts += mirror_.dropped() - dropped_before;
   {
@@ -132,10 +152,11 @@ void Checkpointer::copy() {
   shared_.newest_checkpoint = *step;
   shared_.checkpoint_made.ring();
   // What was encoded has been stored by now, and malloc would keep its space for good.
-  if (std::exchange(chunks_encoded_, 0) >= kChunksWorthTrimming) malloc_trim(0);
+  if (chunks_encoded_.exchange(0) >= kChunksWorthTrimming) malloc_trim(0);
 }
 
 format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const Earlier& earlier) {
+  const std::shared_lock reading(mirror_mutex_);
   const std::span<const uint64_t> hashes = mirror_.block_hashes(step);
   format::CheckpointWriter writer(step, world_.size());
   Bytes bytes;

@@ -3,6 +3,7 @@
 #include <future>
 #include <map>
 #include <mutex>
+#include <shared_mutex>
 
 #include "format/checkpoint.hpp"
 #include "link/shared.hpp"
@@ -11,7 +12,8 @@
 namespace tickrec::link {
 
 // Keeps a Mirror of the room's world up to date, and compresses its checkpoints on request. Both
-// happen on a thread of its own, which gives way to hashing.
+// happen on a thread that gives way to hashing. A small shortcut, which the answer to a mark waits
+// for, has a second thread to itself.
 class Checkpointer {
  public:
   // With `copy_now`, the first checkpoint is made before this returns.
@@ -34,8 +36,11 @@ class Checkpointer {
     std::map<size_t, format::CheckpointWriter::Key> keys;  // Of the chunks that have changed.
   };
 
+  using Jobs = std::deque<std::packaged_task<format::Packed()>>;  // Bounded by waiting callers.
+
   void run(const std::stop_token& stop);
-  void run_jobs();
+  void run_urgent(const std::stop_token& stop);
+  void run_jobs(Jobs& jobs);
   bool is_due() const;
   world::Duration time_until_due() const;
   void copy();
@@ -45,18 +50,21 @@ class Checkpointer {
   const SessionStart start_;
   const std::span<const char> world_;
 
-  // Only the thread touches these, once it runs.
+  std::shared_mutex mirror_mutex_;  // Only copy() changes the mirror.
   world::Mirror mirror_;
   Step due_;
   world::Duration spent_copying_{};
-  size_t chunks_encoded_ = 0;  // Since the last checkpoint.
-
+  std::atomic<size_t> chunks_encoded_ = 0;  // Since the last checkpoint.
   std::atomic<bool> wanted_ = true;
-  mutable std::mutex mutex_;  // Held only to read or change the two below.
-  std::map<Step, std::vector<uint64_t>> chunk_hashes_;
-  std::deque<std::packaged_task<format::Packed()>> jobs_;  // Bounded by the callers that wait.
 
+  mutable std::mutex mutex_;  // Held only to read or change the three below.
+  std::map<Step, std::vector<uint64_t>> chunk_hashes_;
+  Jobs jobs_;
+  Jobs urgent_jobs_;
+
+  world::Bell urgent_bell_;
   std::jthread thread_;
+  std::jthread urgent_thread_;
 };
 
 }  // namespace tickrec::link

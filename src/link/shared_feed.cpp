@@ -14,8 +14,8 @@ namespace {
 using namespace std::chrono_literals;
 using Phase = RoomState::Phase;
 
-// Hashing outranks uploads. Against one scanner, this gets a quarter of a processor.
-constexpr int kUplinkNiceness = 5;
+// Hashing outranks uploads. Against one scanner, this gets a third of a processor.
+constexpr int kUplinkNiceness = 3;
 constexpr world::Duration kHangAfter = 10s;
 constexpr world::Duration kBacktracePatience = 200ms;
 

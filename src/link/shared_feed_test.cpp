@@ -79,9 +79,10 @@ class SharedFeedTest : public testing::Test {
     }
   }
 
-  format::Piece pack(Step step, const std::optional<format::Piece>& earlier) {
+  format::Piece pack(format::Piece::Kind kind, Step step,
+                     const std::optional<format::Piece>& earlier) {
     const auto read = [&](const ObjectId& id) { return objects_.at(id); };
-    const format::Packed packed = real_.run(feed_->pack(format::Piece::BASE, step, earlier, read));
+    const format::Packed packed = real_.run(feed_->pack(kind, step, earlier, read));
     for (const format::Object& object : packed.objects) objects_[object.id()] = object.content();
     return packed.piece;
   }
@@ -227,17 +228,18 @@ TEST_F(SharedFeedTest, PressesFromManyThreadsAreEachAnsweredOnce) {
 
 TEST_F(SharedFeedTest, EveryCheckpointRestoresToItsStepsHash) {
   EXPECT_THAT(feed_->checkpoints(), ElementsAre(Step(0)));
-  format::Piece base = pack(Step(0), std::nullopt);
+  format::Piece base = pack(format::Piece::BASE, Step(0), std::nullopt);
   for (int round = 0; round < 20; ++round) {
     for (int count = 0; count < 3; ++count) step();
     wait_for_checkpoint();
-    if (round % 6 == 0) base = pack(step_, base);
+    if (round % 6 == 0) base = pack(format::Piece::BASE, step_, base);
   }
   ASSERT_GT(feed_->checkpoints().size(), 5U);
   for (const Step step : feed_->checkpoints()) {
-    EXPECT_EQ(hash_restored(pack(step, base)), hashes_.at(step)) << step.number();
+    EXPECT_EQ(hash_restored(pack(format::Piece::SHORTCUT, step, base)), hashes_.at(step))
+        << step.number();
   }
-  EXPECT_THROW(pack(Step(1000), base), Error);
+  EXPECT_THROW(pack(format::Piece::SHORTCUT, Step(1000), base), Error);
 }
 
 TEST_F(SharedFeedTest, ATicketCarriesTheKeyThatTheUplinkSees) {

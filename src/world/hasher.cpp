@@ -16,8 +16,11 @@ Hasher::Hasher(std::span<char> world, Tracking tracking)
 
 StateHash Hasher::update() {
   if (!tracker_) return reset();
+  // After a heavy step, reading every page again costs less than a fault for each written one.
+  const bool heavy = changed_.size() > page_hashes_.size() / 10;
+  const auto then = heavy ? WriteTracker::Then::kLeaveOpen : WriteTracker::Then::kProtect;
   changed_.clear();
-  for (const WriteTracker::Run& run : tracker_->written(WriteTracker::Then::kProtect)) {
+  for (const WriteTracker::Run& run : tracker_->written(then)) {
     for (size_t page = run.first; page < run.end; ++page) rehash(page);
   }
   return hash();
