@@ -153,6 +153,17 @@ TEST_F(Evicting, MakesRoomForAnObjectOfManySegments) {
   EXPECT_LE(machine.counter("peak_used_bytes"), 10 * kMB);
 }
 
+TEST(Compacting, MergesTheSmallSegmentsThatRestartsLeave) {
+  World world;
+  Machine& machine = world.add_machine(1 * kMB);
+  Room room = world.new_room();
+  for (uint64_t step = 0; step < 300; ++step) {
+    const Keep request = world.keep_of(room, {world.piece(Piece::LOG, step, step, 100)});
+    ASSERT_EQ(world.keep(machine, request), Keep::Reply::HELD);
+    machine.restart();
+  }
+}
+
 TEST_F(Evicting, ShrinksToABudgetThatWasLowered) {
   const Keep request = held_on(machine);
   flood(machine, 15 * kMB);

@@ -19,6 +19,13 @@ bool is_reserve(const Segment& segment) {
   return segment.lane() == Lane::kLedger && !segment.closed();
 }
 
+// Every restart leaves a few stubs, each of which wastes most of a block until they are merged.
+bool gains_from_compaction(const Segment& segment, uint64_t full_segment_bytes) {
+  const bool stub = segment.closed() && segment.size() < full_segment_bytes / 2;
+  return stub ||
+         (!is_reserve(segment) && segment.live_bytes() + kLeastGainBytes <= segment.disk_bytes());
+}
+
 double live_fraction(const Segment& segment) {
   return static_cast<double>(segment.live_bytes()) / static_cast<double>(segment.disk_bytes());
 }
@@ -134,11 +141,11 @@ std::vector<std::shared_ptr<Segment>> Reclaimer::empty_segments() const {
 
 std::shared_ptr<Segment> Reclaimer::segment_to_compact() const {
   const bool short_of_room = volume_.used_bytes() + wanted_bytes_ > budget_.calm();
+  const uint64_t segment_bytes = Budget(volume_.budget_bytes()).segment_bytes();
   std::shared_ptr<Segment> best;
   for (const auto& [id, segment] : volume_.segments()) {
     if (segment->suspect()) return segment;
-    if (!short_of_room || is_reserve(*segment)) continue;
-    if (segment->live_bytes() + kLeastGainBytes > segment->disk_bytes()) continue;
+    if (!short_of_room || !gains_from_compaction(*segment, segment_bytes)) continue;
     if (!best || live_fraction(*segment) < live_fraction(*best)) best = segment;
   }
   return best;

@@ -21,8 +21,9 @@ constexpr os::Duration kOpenPatience = 250ms;  // How long a call waits for the 
 constexpr os::Duration kOpenRetryDelay = 1s;
 // A large disk takes minutes to read. By then the gateways would be copying all that it holds.
 constexpr os::Duration kFirstCheckTime = 3s;
-constexpr size_t kFetchesAtOnce = 32;
-constexpr size_t kFetchesWaiting = 4096;
+// Reads share a few threads with syncs, and must leave some free for a mark's.
+constexpr size_t kFetchesAtOnce = 4;
+constexpr size_t kFetchesWaiting = 1024;
 
 RecorderOptions checked(RecorderOptions options) {
   if (options.data.empty()) fail(Cause::kInvalid, "a recorder needs a folder; give it with --data");

@@ -132,7 +132,7 @@ os::Task<protocol::DropSpares::Reply> Repairer::drop_spares(protocol::DropSpares
     Copy* copy = store_.holds.find(id);
     if (copy != nullptr && !copy->reserved()) store_.holds.set_leaving(*copy, nonce);
   }
-  const bool confirmed = co_await confirmed_by_keepers(order, nonce);
+  os::Outcome<> confirmed = co_await os::attempt(require_keepers(order, nonce));
   for (const HoldId& id : ids) {
     Copy* copy = store_.holds.find(id);
     if (copy == nullptr || copy->leaving_nonce != nonce) continue;
@@ -142,11 +142,11 @@ os::Task<protocol::DropSpares::Reply> Repairer::drop_spares(protocol::DropSpares
       store_.holds.set_leaving(*copy, std::nullopt);
     }
   }
-  if (!confirmed) fail(Cause::kUnavailable, "too few holders confirmed, so the copy stays");
+  if (!confirmed) throw Error(confirmed.error());
   co_return protocol::DropSpares::Reply();
 }
 
-os::Task<bool> Repairer::confirmed_by_keepers(const protocol::DropSpares& order, uint64_t nonce) {
+os::Task<> Repairer::require_keepers(const protocol::DropSpares& order, uint64_t nonce) {
   protocol::ConfirmHolds question;
   *question.mutable_holds() = order.holds();
   question.set_nonce(nonce);
@@ -164,8 +164,13 @@ os::Task<bool> Repairer::confirmed_by_keepers(const protocol::DropSpares& order,
     const protocol::ConfirmHolds::Reply& reply = *answer->outcome;
     if (reply.confirmed() && reply.nonce() == nonce) after.add(reply.recorder());
   }
-  co_return after.machines.size() >= copies_&& after.zones.size() >=
-      std::min<size_t>(before.zones.size(), copies_);
+  const size_t zones = std::min<size_t>(before.zones.size(), copies_);
+  if (after.machines.size() >= copies_ && after.zones.size() >= zones) co_return;
+  fail(Cause::kUnavailable,
+       "the copy on {} stays: of {} keepers, {} machines in {} zones confirmed, and it takes {} in "
+       "{}",
+       self_.machine(), order.keepers_size(), after.machines.size(), after.zones.size(), copies_,
+       zones);
 }
 
 os::Task<> Repairer::mend_all() {

@@ -26,7 +26,7 @@ class Repairer {
  private:
   os::Task<> copy_hold(HoldId id, os::Address to);
   os::Task<> copy_history(protocol::CopySession order);
-  os::Task<bool> confirmed_by_keepers(const protocol::DropSpares& order, uint64_t nonce);
+  os::Task<> require_keepers(const protocol::DropSpares& order, uint64_t nonce);
   os::Task<> mend_all();
   os::Task<> mend(HoldId id);
 

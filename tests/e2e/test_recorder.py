@@ -80,7 +80,7 @@ def test_a_full_share_refuses_f8_until_a_mark_is_released(make_cluster):
     assert "release" in answers[-1]["text"]
     for answer in answers[:-1]:
         cluster.tickrec("release", answer["mark"])
-    wait_until(lambda: all(r["held_bytes"] == 0 for r in recorders(cluster).values()), "it is freed")
+    wait_until(lambda: not any(r["held_bytes"] for r in recorders(cluster).values()), "it is free")
     assert "mark" in press(cluster)
 
 
