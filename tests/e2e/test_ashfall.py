@@ -43,8 +43,12 @@ def test_the_fix_first_differs_in_a_shield_once_the_storm_has_come(shared_cluste
                                      BUILDS / "ashfall_shield_fix.so",
                                      code=DIFFERS)["first_difference"]
     assert STORM_STEP <= difference["step"] < STORM_STEP + 30
-    assert {(field["path"].split(".")[-1], field["original"], field["patched"])
-            for field in difference["fields"]} == {("shield_steps", "65535", "0")}
+    # A shell that lands in that very step changes more, so the shields are checked by themselves.
+    shields = [field for field in difference["fields"] if field["path"].endswith(".shield_steps")]
+    assert {(field["original"], field["patched"]) for field in shields} == {("65535", "0")}
+    before = shared_cluster.tickrec("inspect", report["mark"], "--step", difference["step"] - 1,
+                                    "enemies", "--limit", 1400).stdout
+    assert "shield_steps: 65535" not in before
 
 
 def test_a_watcher_sees_the_bug_again_through_the_testers_eyes(shared_cluster, report):
