@@ -27,6 +27,7 @@ typedef struct tickrec_client tickrec_client;
 tickrec_client* tickrec_client_open(const void* ticket, size_t size);
 // Waits up to `wait_ms` for the uploads to be settled, and returns whether they all were.
 // Screenshots that could not be sent in that time are dropped, and reported if the link allows.
+// What is still without a receipt then counts as dropped too, with the cause "unconfirmed".
 bool tickrec_client_finish(tickrec_client* client, uint32_t wait_ms);
 void tickrec_client_close(tickrec_client* client);
 

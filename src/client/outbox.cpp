@@ -73,6 +73,11 @@ void Outbox::connection_lost() {
   }
 }
 
+void Outbox::give_up() {
+  for (const Entry& entry : entries_) tally(entry, "unconfirmed");
+  entries_.clear();
+}
+
 bool Outbox::awaits_receipt() const {
   return std::ranges::any_of(entries_,
                              [](const Entry& each) { return each.stage > Stage::kAnnounced; });

@@ -34,6 +34,9 @@ class Outbox {
   // What was sent and not settled will be sent again, since it may not have arrived.
   void connection_lost();
 
+  // Stops waiting for receipts. The tester is never told that something is stored without one.
+  void give_up();
+
   bool empty() const { return entries_.empty(); }
   bool awaits_receipt() const;
   tickrec_client_status status() const { return status_; }

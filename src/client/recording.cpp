@@ -73,7 +73,9 @@ bool Recording::finish(std::chrono::milliseconds wait) {
   poll_until(deadline - wait / 4);  // The rest of the time is for saying what was dropped.
   outbox_.drop_unsent_screenshots();
   poll_until(deadline);
-  return outbox_.empty();
+  const bool settled = outbox_.empty();
+  outbox_.give_up();
+  return settled;
 }
 
 tickrec_client_status Recording::status() const {

@@ -175,6 +175,17 @@ TEST_F(IntakeTest, TheTesterHearsWhyTheUplinkDroppedAScreenshot) {
   EXPECT_STREQ(client.status().last_drop_cause, "buffer_full");
 }
 
+TEST_F(IntakeTest, WhatADeadUplinkNeverConfirmedEndsAsDropped) {
+  sink_.stores_at_once = false;
+  Client& client = connect(ticket(1));
+  client.screenshot(1, "image");
+  run_until([&] { return !sink_.offers.empty(); });
+  listener_.reset();
+  EXPECT_FALSE(client.finish(10ms));
+  EXPECT_EQ(client.status().screenshots.dropped, 1);
+  EXPECT_STREQ(client.status().last_drop_cause, "unconfirmed");
+}
+
 TEST_F(IntakeTest, TheNextUplinkIsOfferedTheSamePiece) {
   sink_.stores_at_once = false;
   Client& client = connect(ticket(1));

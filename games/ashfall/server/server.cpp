@@ -12,7 +12,6 @@ namespace ashfall {
 namespace {
 
 constexpr auto kStepTime = Clock::duration(std::chrono::seconds(1)) / kStepsPerSecond;
-constexpr auto kHashWait = std::chrono::milliseconds(10);
 constexpr auto kLastAnswersTime = std::chrono::seconds(10);
 constexpr uint64_t kSilenceSteps = 10 * kStepsPerSecond;
 constexpr int kMaxActionsPerPlayerStep = 32;
@@ -68,17 +67,18 @@ void Server::serve_until_due() {
     const auto answered = [](const Player& player) { return player.actions_this_step > 0; };
     return !lobby_.players().empty() && std::ranges::all_of(lobby_.players(), answered);
   };
-  // After a stall it does not rush to catch up.
+  // Time that was lost in a long stall stays lost.
   due_ = options_.room.unpaced ? Clock::now() + kStepTime
                                : std::max(due_ + kStepTime, Clock::now() - 3 * kStepTime);
-  if (Clock::now() >= due_) room_.await_hash(kHashWait);  // A heavy step is hashed in idle time.
+  // It catches up at double speed at most, since a heavy step is hashed in the time left idle.
+  const Clock::time_point until = std::max(due_, Clock::now() + kStepTime / 2);
   do {
-    serve_network();
-  } while (Clock::now() < due_ && !(options_.room.unpaced && everyone_answered()));
+    serve_network(until);
+  } while (Clock::now() < until && !(options_.room.unpaced && everyone_answered()));
 }
 
-void Server::serve_network() {
-  wait_readable(std::array{socket_.fd(), room_.answer_fd()}, due_);
+void Server::serve_network(Clock::time_point until) {
+  wait_readable(std::array{socket_.fd(), room_.answer_fd()}, until);
   for (int count = 0; count < kMaxPacketsPerWake; ++count) {
     const auto datagram = socket_.receive();
     if (!datagram) break;

@@ -39,7 +39,7 @@ class Server {
   };
 
   void serve_until_due();
-  void serve_network();
+  void serve_network(Clock::time_point until);
   void handle(Endpoint from, const Packet& packet);
   void greet(Endpoint from, const Packet& hello);
   void queue(Player& player, uint16_t kind, const Packet& packet);
