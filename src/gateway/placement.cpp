@@ -10,9 +10,10 @@ namespace {
 
 constexpr size_t kMostPlaced = 64;
 constexpr size_t kRunLength = 6;
+constexpr size_t kLeastRuns = 3;  // Or maps with one room each would pile up by chance.
 constexpr size_t kRunsCompared = 8;
 // A map's list has this many times the recorders that its rooms would fill to the average.
-constexpr double kListSlack = 3;
+constexpr double kListSlack = 2.5;
 // A recorder that lacks the map wins if those that have it are busier by a part of the average
 // load, and a few streams.
 constexpr double kHandicap = 0.25;
@@ -102,7 +103,7 @@ double Placement::average_load() const {
 std::vector<const Recorder*> Placement::draw_from_list(const protocol::Place& request) {
   const std::vector<const Recorder*>& ring = index_.fleet().ring();
   const double filled = streams_by_map_[request.map()] / std::max(average_load(), kHandicapStreams);
-  const size_t runs = 1 + (request.count() + kListSlack * filled) / kRunLength;
+  const size_t runs = kLeastRuns + (request.count() + kListSlack * filled) / kRunLength;
   const bool everywhere = kListSlack * filled > ring.size();
   std::vector<const Recorder*> drawn;
   for (size_t compared = 0; compared < std::min(runs, kRunsCompared); ++compared) {
