@@ -1,5 +1,8 @@
 #include "protocol/courier.hpp"
 
+#include <algorithm>
+#include <optional>
+#include <ranges>
 #include <set>
 
 #include "base/limits.hpp"
@@ -11,8 +14,7 @@ namespace {
 
 constexpr os::Duration kTimeout = std::chrono::seconds(4);
 constexpr os::Duration kTimeoutPerByte = std::chrono::microseconds(10);  // 100 kB/s.
-constexpr size_t kBatchObjects = 32;
-constexpr size_t kMessageBytes = limits::kMiB;
+constexpr size_t kMessageObjects = 256;
 constexpr size_t kUrgentBytes = 64 * limits::kKiB;
 // A recorder that keeps losing what it is sent (it evicts at once, or its disk is failing) must not
 // be fed for ever.
@@ -23,6 +25,35 @@ size_t object_bytes(const Request& request) {
   size_t bytes = 0;
   for (const Bytes& object : request.objects()) bytes += object.size();
   return bytes;
+}
+
+const auto& pieces_of(const Store& request) { return request.pieces(); }
+const auto& pieces_of(const Keep& request) { return request.hold().pieces(); }
+
+// A piece gives only the size of all its objects together.
+template <typename Request>
+std::map<ObjectId, size_t> guess_sizes(const Request& request) {
+  std::map<ObjectId, size_t> sizes;
+  for (const format::Piece& piece : pieces_of(request)) {
+    for (const Bytes& id : piece.objects()) sizes.emplace(id, piece.bytes() / piece.objects_size());
+  }
+  return sizes;
+}
+
+// Takes the objects that are gone out of `sendable`. Any that would make the message far larger than
+// was guessed are left for the next.
+template <typename Request>
+void attach(std::vector<Bytes> contents, const std::vector<ObjectId>& ids, Request& request,
+            std::map<ObjectId, size_t>& sendable) {
+  size_t bytes = 0;
+  for (size_t i = 0; i < ids.size(); ++i) {
+    if (contents[i].empty()) {
+      sendable.erase(ids[i]);
+    } else if (bytes < limits::kObjectBytes) {
+      bytes += contents[i].size();
+      request.add_objects(std::move(contents[i]));
+    }
+  }
 }
 
 }  // namespace
@@ -53,17 +84,21 @@ class Courier::Claim {
     traffic_.landed.notify();
   }
 
-  void offer(const ObjectId& id) {
+  void offer(const ObjectId& id, size_t bytes) {
     const auto landing = traffic_.landed_at.find(id);
     if (landing != traffic_.landed_at.end() && landing->second > asked_at_) return;
-    if (ids_.size() < kBatchObjects && traffic_.in_flight.insert(id).second) ids_.push_back(id);
+    if (!traffic_.in_flight.insert(id).second) return;
+    ids_.push_back(id);
+    bytes_ += bytes;
   }
+  bool fills(size_t bytes) const { return bytes_ >= bytes || ids_.size() >= kMessageObjects; }
   const std::vector<ObjectId>& ids() const { return ids_; }
 
  private:
   Traffic& traffic_;
   uint64_t asked_at_;
   std::vector<ObjectId> ids_;
+  size_t bytes_ = 0;
 };
 
 std::shared_ptr<Courier::Traffic> Courier::traffic_to(const os::Address& recorder) {
@@ -80,57 +115,55 @@ os::Task<typename Request::Reply> Courier::send(os::Address to, Request& request
   const os::Duration timeout = kTimeout + kTimeoutPerByte * static_cast<int64_t>(bytes);
   auto sent = call(host_, std::move(to), request, timeout, lane);
   request.clear_objects();
-  return sent;
+  const os::Time sent_at = host_.loop.now();
+  typename Request::Reply reply = co_await sent;
+  // A hold's last reply waits for a sync, which says nothing of the link.
+  if (std::is_same_v<Request, Store> || !reply.missing().empty())
+    pacer_.measure(bytes, host_.loop.now() - sent_at);
+  co_return reply;
 }
 
 template <typename Request>
-os::Task<typename Request::Reply> Courier::converse(os::Address to, Request request) {
+os::Task<typename Request::Reply> Courier::converse(os::Address to, Request request,
+                                                    Urgency urgency) {
   const std::shared_ptr<Traffic> traffic = traffic_to(to);
   uint64_t asked_at = traffic->landings;
   typename Request::Reply reply = co_await send(to, request);
-  std::set<ObjectId> gone;
-  for (int setbacks = 0; setbacks < kMaxSetbacks;) {
-    Claim claim(*traffic, asked_at);
-    bool anything_to_send = false;
-    for (const Bytes& missing : reply.missing()) {
-      if (gone.contains(ObjectId(missing))) continue;
-      anything_to_send = true;
-      claim.offer(ObjectId(missing));
-    }
-    if (!anything_to_send) co_return reply;
-    if (claim.ids().empty()) {
-      if (asked_at == traffic->landings) co_await traffic->landed.wait();
-      asked_at = traffic->landings;
-      reply = co_await send(to, request);
-      continue;
-    }
+  if (reply.missing().empty()) co_return reply;
 
-    const int missing_before = reply.missing_size();
-    const size_t gone_before = gone.size();
-    std::vector<Bytes> contents = co_await source_(claim.ids());
-    TICKREC_ASSERT(contents.size() == claim.ids().size());
-    for (size_t i = 0; i < contents.size(); ++i) {
-      if (contents[i].empty()) {
-        gone.insert(claim.ids()[i]);
-      } else {
-        request.add_objects(std::move(contents[i]));
-      }
-      const size_t enough = i + 1 == contents.size() ? 1 : kMessageBytes;
-      if (object_bytes(request) < enough) continue;
-      asked_at = traffic->landings;
-      reply = co_await send(to, request);
+  std::map<ObjectId, size_t> sendable = guess_sizes(request);
+  const auto can_send = [&](const Bytes& id) { return sendable.contains(ObjectId(id)); };
+  for (int setbacks = 0; setbacks < kMaxSetbacks;) {
+    if (std::ranges::none_of(reply.missing(), can_send)) co_return reply;
+    std::optional<Pacer::Turn> turn(std::in_place, pacer_, urgency, to);
+    co_await turn->wait();
+    Claim claim(*traffic, asked_at);
+    for (const Bytes& id : reply.missing() | std::views::filter(can_send)) {
+      if (!claim.fills(pacer_.turn_bytes())) claim.offer(ObjectId(id), sendable[ObjectId(id)]);
     }
-    if (reply.missing_size() >= missing_before && gone.size() == gone_before) ++setbacks;
+    if (claim.ids().empty()) {
+      turn.reset();
+      if (asked_at == traffic->landings) co_await traffic->landed.wait();
+    } else {
+      std::vector<Bytes> contents = co_await source_(claim.ids());
+      TICKREC_ASSERT(contents.size() == claim.ids().size());
+      attach(std::move(contents), claim.ids(), request, sendable);
+    }
+    const bool brings_objects = !request.objects().empty();
+    const int missing_before = reply.missing_size();
+    asked_at = traffic->landings;
+    reply = co_await send(to, request);
+    if (brings_objects && reply.missing_size() >= missing_before) ++setbacks;
   }
   fail(Cause::kUnavailable, "the recorder at {} does not keep the objects that it is sent", to);
 }
 
-os::Task<Store::Reply> Courier::deliver(os::Address to, Store request) {
-  return converse(std::move(to), std::move(request));
+os::Task<Store::Reply> Courier::deliver(os::Address to, Store request, Urgency urgency) {
+  return converse(std::move(to), std::move(request), urgency);
 }
 
-os::Task<Keep::Reply> Courier::deliver(os::Address to, Keep request) {
-  return converse(std::move(to), std::move(request));
+os::Task<Keep::Reply> Courier::deliver(os::Address to, Keep request, Urgency urgency) {
+  return converse(std::move(to), std::move(request), urgency);
 }
 
 os::Task<bool> ping(os::Host& host, os::Address to, os::Duration timeout) {

@@ -8,6 +8,7 @@
 
 #include "base/ids.hpp"
 #include "os/host.hpp"
+#include "protocol/pacer.hpp"
 #include "protocol/recorder.pb.h"
 
 namespace tickrec::protocol {
@@ -20,12 +21,12 @@ using ObjectSource = std::function<os::Task<std::vector<Bytes>>(std::vector<Obje
 // Deliveries that run side by side never send one object to one recorder twice.
 class Courier {
  public:
-  Courier(os::Host& host, ObjectSource source) : host_(host), source_(std::move(source)) {}
+  Courier(os::Host& host, ObjectSource source) : host_(host), source_(std::move(source)), pacer_(host.loop) {}
 
   // Both return the recorder's last reply. What that still lists as missing is gone from the
   // source too. Objects that are already in the request go with the first message.
-  os::Task<Store::Reply> deliver(os::Address to, Store request);
-  os::Task<Keep::Reply> deliver(os::Address to, Keep request);
+  os::Task<Store::Reply> deliver(os::Address to, Store request, Urgency urgency = Urgency::kAwaited);
+  os::Task<Keep::Reply> deliver(os::Address to, Keep request, Urgency urgency = Urgency::kAwaited);
 
   os::Host& host() const { return host_; }
 
@@ -34,12 +35,13 @@ class Courier {
   class Claim;
   std::shared_ptr<Traffic> traffic_to(const os::Address& recorder);
   template <typename Request>
-  os::Task<typename Request::Reply> converse(os::Address to, Request request);
+  os::Task<typename Request::Reply> converse(os::Address to, Request request, Urgency urgency);
   template <typename Request>
   os::Task<typename Request::Reply> send(os::Address to, Request& request);
 
   os::Host& host_;
   ObjectSource source_;
+  Pacer pacer_;
   std::map<os::Address, std::weak_ptr<Traffic>> traffic_;
 };
 

@@ -13,7 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 using Answer = HoldResult::Answer;
 
-// Once another recorder is done, one that has taken this many times its patience is slow.
+// After this many times its patience, a recorder is slow if another is done, and silent even if all
+// the others are.
 constexpr int kSlowFactor = 6;
 constexpr int kLossesThatEndAZone = 2;
 constexpr size_t kMaxAsked = 32;
@@ -166,9 +167,10 @@ class Attempt {
     Keep request;
     *request.mutable_hold() = order_.hold;
     for (const Bytes& object : order_.attached) request.add_objects(object);
-    auto delivery = courier_.deliver(candidate.info.address(), std::move(request));
+    auto delivery = courier_.deliver(candidate.info.address(), std::move(request), order_.urgency);
     auto reply = co_await os::attempt(std::move(delivery));
     if (reply) {
+      first_heard_ = std::min(first_heard_, host_.loop.now());
       take(candidate, *reply);
     } else {
       last_error_ = reply.error().what();
@@ -202,18 +204,23 @@ class Attempt {
     }
   }
 
-  // A stalled recorder is replaced, but still counts if it answers after all.
+  // A stalled recorder is replaced, but still counts if it answers after all. While none has been
+  // heard, the delay is more likely on this machine's own link.
   os::Task<> watch(Candidate& candidate, os::Duration patience) {
     const os::Time slow_at = host_.loop.now() + kSlowFactor * patience;
-    while (true) {
-      co_await os::sleep(host_.loop, patience);
-      if (candidate.state != State::kAsked) co_return;
-      if (host_.loop.now() >= slow_at && !result_.holders.empty()) break;
-      const bool alive = co_await ping(host_, candidate.info.address(), patience);
-      if (candidate.state != State::kAsked) co_return;
-      if (!alive) break;
+    co_await os::sleep(host_.loop, patience);
+    while (candidate.state == State::kAsked) {
+      const bool overdue = host_.loop.now() >= slow_at;
+      if (overdue && order_.urgency == Urgency::kAwaited && !result_.holders.empty()) break;
+      const os::Time pinged_at = host_.loop.now();
+      if (co_await ping(host_, candidate.info.address(), patience)) {
+        first_heard_ = std::min(first_heard_, host_.loop.now());
+      } else if (overdue || first_heard_ <= pinged_at) {
+        break;
+      }
+      co_await os::sleep_until(host_.loop, pinged_at + patience);
     }
-    // The trouble may be this machine's own link, which more calls would only make worse.
+    if (candidate.state != State::kAsked) co_return;
     order_.patience = std::max(order_.patience, 2 * patience);
     give_up_on(candidate, State::kStalled);
     changed_.notify();
@@ -256,6 +263,7 @@ class Attempt {
   os::Host& host_;
   HoldOrder order_;
   std::deque<Candidate> candidates_;  // Tasks keep references into it.
+  os::Time first_heard_ = os::kNever;  // From any recorder.
   bool searching_ = false;
   bool decided_ = false;
   uint64_t full_held_bytes_ = 0;

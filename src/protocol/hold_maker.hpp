@@ -31,6 +31,8 @@ struct HoldOrder {
   // All the cluster's zones, if that is known. If not, one named zone is taken to imply a second.
   std::set<std::string> zones;
   std::vector<Bytes> attached;  // Objects that no recorder has yet; they save a round trip.
+  // Only an awaited hold replaces a recorder for being slower than the others.
+  Urgency urgency = Urgency::kAwaited;
   os::Duration timeout = std::chrono::seconds(60);
   // A recorder that has not answered in this time is pinged, and is replaced if the ping takes as
   // long again. Its replacement may need a whole base, so one that is merely busy is waited for.

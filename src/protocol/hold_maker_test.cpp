@@ -66,6 +66,7 @@ class HoldMaker : public testing::Test {
       const format::Object object(fmt::format("object {}", i));
       objects[object.id()] = object.content();
       piece.add_objects(object.id().bytes());
+      piece.set_bytes(piece.bytes() + 10'000);  // Several messages' worth in all.
     }
   }
 
@@ -134,6 +135,13 @@ TEST_F(HoldMaker, ReplacesFrozenAndSlowRecordersAndSaysWhich) {
 
 TEST_F(HoldMaker, WaitsForRecordersThatAreAllBusy) {
   for (const char* name : {"a", "b", "c", "d"}) add(name).sync_time = 1s;
+  EXPECT_EQ(make().asked.size(), 3);
+}
+
+TEST_F(HoldMaker, BringsInNobodyWhenItsOwnLinkIsCongested) {
+  for (const char* name : {"a", "b", "c", "d"}) add(name);
+  for (const auto& [id, content] : objects) order.attached.push_back(content);
+  universe.wires.usual_delay = 120ms;
   EXPECT_EQ(make().asked.size(), 3);
 }
 

@@ -69,6 +69,8 @@ protocol::HoldOrder Attempts::order() const {
       return std::ranges::count(record_.holders(), candidate.address()) > 0;
     });
     order.patience = kFollowUpPatience;
+    order.urgency = order.hold.purpose() == Hold::SHORTCUT ? protocol::Urgency::kShortcut
+                                                           : protocol::Urgency::kExtra;
     return order;
   }
   order.timeout = kRound;

@@ -8,14 +8,15 @@
 namespace tickrec::uplink {
 namespace {
 
-// On a 20 Mbit/s link, an F8 waits behind this much for a tenth of a second.
+// Nothing more urgent from a client can overtake a batch.
 constexpr uint64_t kBatchBytes = 256 * limits::kKiB;
 constexpr std::string_view kBufferFull = "uplink_buffer_full";
 
 // Lower goes first.
+constexpr int kRoutineScreenshot = 2;
 int sending_rank(const Entry* entry) {
   if (entry->essential) return 0;
-  return entry->kind() == format::Piece::FRAMES ? 1 : 2;
+  return entry->kind() == format::Piece::FRAMES ? 1 : kRoutineScreenshot;
 }
 
 // Lower is shed first. Freeing a stored piece loses nothing.
@@ -80,7 +81,7 @@ void ClientPieces::shed(Kind kind, uint64_t limit_bytes) {
 os::Task<> ClientPieces::run() {
   while (true) {
     std::vector<Entry*> batch = next_batch();
-    const Stream* stream = batch.empty() ? nullptr : streams_.idle_stream();
+    const Stream* stream = batch.empty() ? nullptr : streams_.first_current();
     if (stream == nullptr) {
       co_await streams_.changed().wait();
     } else {
@@ -96,8 +97,10 @@ std::vector<Entry*> ClientPieces::next_batch() const {
   }
   std::ranges::stable_sort(waiting, {}, sending_rank);
   size_t count = 0;
-  for (uint64_t bytes = 0; count < waiting.size() && bytes < kBatchBytes; ++count)
+  for (uint64_t bytes = 0; count < waiting.size() && bytes < kBatchBytes; ++count) {
+    if (sending_rank(waiting[count]) != sending_rank(waiting[0])) break;
     bytes += waiting[count]->piece.bytes();
+  }
   waiting.resize(count);
   return waiting;
 }
@@ -109,11 +112,13 @@ os::Task<> ClientPieces::send(os::Address to, std::vector<Entry*> batch) {
   std::list<Pin> pins;
   std::vector<uint64_t> numbers;
   for (Entry* entry : batch) {
-    add_to_store(history_, *entry, request);
+    *request.add_pieces() = entry->piece;
     pins.emplace_back(*entry);
     numbers.push_back(entry->number);
   }
-  auto reply = co_await os::attempt(courier_.deliver(to, std::move(request)));
+  const auto urgency = sending_rank(batch.front()) < kRoutineScreenshot ? protocol::Urgency::kExtra
+                                                                        : protocol::Urgency::kSpare;
+  auto reply = co_await os::attempt(courier_.deliver(to, std::move(request), urgency));
   if (!reply || !reply->missing().empty()) {
     streams_.suspect(to);
     co_await os::sleep(session_.loop(), std::chrono::milliseconds(200));

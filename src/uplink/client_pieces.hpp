@@ -6,8 +6,8 @@
 
 namespace tickrec::uplink {
 
-// Sends frames and screenshots to one recorder, a little at a time, and only while the log and the
-// checkpoints have nothing to send. So under overload they are what piles up and is shed.
+// Sends frames and screenshots to one recorder, with whatever bandwidth is left over. So under
+// overload they are what piles up and is shed.
 class ClientPieces : public ClientSink {
  public:
   ClientPieces(Session& session, History& history, Reporter& reporter, Streams& streams,

@@ -12,7 +12,7 @@
 namespace tickrec::uplink {
 
 inline constexpr std::array kFollowUps{format::Hold::SHORTCUT, format::Hold::AFTERMATH,
-                                       format::Hold::CLIENTS, format::Hold::LEAD_UP};
+                                       format::Hold::LEAD_UP, format::Hold::CLIENTS};
 
 // The hold's steps and pieces, or nothing if it would add none. `pieces` are all that are known.
 std::optional<format::Hold> draft_follow_up(format::Hold::Purpose purpose, const Session& session,

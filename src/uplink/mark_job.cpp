@@ -50,9 +50,10 @@ void MarkJob::send_answer() const {
   if (!record_.answer().empty()) session_.room.answer(id(), link::decode_answer(record_.answer()));
 }
 
-std::optional<Step> MarkJob::wanted_from() const {
-  if (!record_.answer().empty()) return std::nullopt;
-  return Step(record_.asked().first());
+void MarkJob::add_wants(Wants& wants) const {
+  if (record_.answer().empty()) wants.from = std::min(wants.from, Step(record_.asked().first()));
+  if (record_.has_shortcut() && record_.follow_ups_done() == 0)
+    wants.shortcuts.emplace(record_.shortcut().steps().first());
 }
 
 // ---- The first hold ----
@@ -165,18 +166,12 @@ os::Task<> MarkJob::follow_up(Hold::Purpose purpose) {
   const Attempts::Draft draft = [this, purpose] {
     return draft_follow_up(purpose, session_, record_, surviving_pieces());
   };
-  // A re-run may be waiting for the shortcut. Nothing waits for the rest.
   if (purpose == Hold::SHORTCUT) {
     co_await find_shortcut(kLateShortcutWait);
-    co_await attempts_.settle(purpose, draft);
-    co_return;
+  } else {
+    co_await wait_for_aftermath();
   }
-  co_await wait_for_aftermath();
-  while (context_.follow_up_running) co_await context_.follow_up_ended.wait();
-  context_.follow_up_running = true;
   const std::optional<Result> result = co_await attempts_.settle(purpose, draft);
-  context_.follow_up_running = false;
-  context_.follow_up_ended.notify();
   if (result && result->answer == Result::Answer::kEnded) record_.clear_holders();
 }
 

@@ -6,6 +6,7 @@
 #include "uplink/attempts.hpp"
 #include "uplink/checkpointer.hpp"
 #include "uplink/log_writer.hpp"
+#include "uplink/retention.hpp"
 
 namespace tickrec::uplink {
 
@@ -19,9 +20,6 @@ struct MarkContext {
   Streams& streams;
   protocol::Courier& courier;
   os::Signal polled{session.loop()};  // The room was looked at.
-  // The large follow-up holds take turns, so that they leave the link to F8.
-  bool follow_up_running = false;
-  os::Signal follow_up_ended{session.loop()};
 };
 
 // One mark, from its press to its last follow-up hold. Its progress is in the spool, so the next
@@ -34,8 +32,7 @@ class MarkJob {
   os::Task<> run();
   // Tells the room the answer, if there is one yet.
   void send_answer() const;
-  // Until the mark is answered: the first step that it wants.
-  std::optional<Step> wanted_from() const;
+  void add_wants(Wants& wants) const;
 
  private:
   os::Task<> acknowledge();

@@ -56,13 +56,10 @@ void Marker::poll(const link::RoomState& state) {
   if (state.phase == Phase::kCrashed || state.phase == Phase::kHung) mark_failure(state);
 }
 
-std::optional<Step> Marker::wanted_from() const {
-  std::optional<Step> earliest;
-  for (const auto& [id, job] : jobs_) {
-    const std::optional<Step> step = job.wanted_from();
-    if (step && (!earliest || *step < *earliest)) earliest = step;
-  }
-  return earliest;
+Wants Marker::wants() const {
+  Wants wants;
+  for (const auto& [id, job] : jobs_) job.add_wants(wants);
+  return wants;
 }
 
 void Marker::press(const link::Press& press) {

@@ -16,8 +16,7 @@ class Marker {
   void poll(const link::RoomState& state);
 
   bool idle() const { return jobs_.empty(); }
-  // The first step that any unanswered mark wants.
-  std::optional<Step> wanted_from() const;
+  Wants wants() const;
 
  private:
   void press(const link::Press& press);

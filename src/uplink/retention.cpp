@@ -11,17 +11,20 @@ constexpr uint64_t kPressDelaySeconds = 5;
 // A recorder does not sync what is streamed at once. Kept this long, a piece can be sent again
 // after a power loss, however fast the room steps.
 constexpr os::Duration kUnsyncedFor = 10s;
+// For the next press, when several testers report one moment.
+constexpr os::Duration kShortcutKeptFor = 3s;
 constexpr os::Duration kClientPiecesResidentFor = 60s;
 constexpr os::Duration kClientPiecesRememberedFor = 180s;
 
 }  // namespace
 
-void Retention::trim(std::optional<Step> wanted_from) {
+void Retention::trim(const Wants& wants) {
   const std::optional<StepRange> log = history_.unbroken_log();
   if (!log) return;
   const Step recent = log->last - session_.steps_in(session_.options.window_s + kPressDelaySeconds);
-  free_what_is_safe(anchor_for(std::min(recent, wanted_from.value_or(recent))));
-  forget_the_distant_past(std::min(log->last, wanted_from.value_or(log->last)));
+  free_what_is_safe(anchor_for(std::min(recent, wants.from)));
+  forget_used_shortcuts(wants.shortcuts);
+  forget_the_distant_past(std::min(log->last, wants.from));
   shed_checkpoints(anchor_for(recent));
   shed_log();
 }
@@ -47,16 +50,17 @@ void Retention::free_what_is_safe(Step anchor) {
     const os::Duration age = session_.now() - entry.added;
     if (age < kUnsyncedFor) return false;
     if (entry.from_client()) return age >= kClientPiecesResidentFor && entry.stored;
-    return (entry.kind() == Piece::SHORTCUT || entry.steps().last < anchor) &&
-           streams_.is_safe(entry);
+    return entry.steps().last < anchor && streams_.is_safe(entry);
   };
-  for (Entry* entry : select(history_.resident(), unneeded)) {
-    if (entry->kind() == Piece::SHORTCUT) {
-      history_.forget(*entry);
-    } else {
-      history_.only_remember(*entry);
-    }
-  }
+  for (Entry* entry : select(history_.resident(), unneeded)) history_.only_remember(*entry);
+}
+
+void Retention::forget_used_shortcuts(const std::set<Step>& wanted) {
+  const auto used = [&](const Entry& entry) {
+    return entry.kind() == Piece::SHORTCUT && !wanted.contains(entry.steps().first) &&
+           session_.now() - entry.added >= kShortcutKeptFor;
+  };
+  for (Entry* entry : select(history_.resident(), used)) history_.forget(*entry);
 }
 
 void Retention::forget_the_distant_past(Step now) {

@@ -1,11 +1,17 @@
 #pragma once
 
-#include <optional>
+#include <set>
 
 #include "uplink/reporter.hpp"
 #include "uplink/streams.hpp"
 
 namespace tickrec::uplink {
+
+// What the marks in progress are about to send.
+struct Wants {
+  Step from{UINT64_MAX};  // The first step of any that is not yet answered.
+  std::set<Step> shortcuts;
+};
 
 // Bounds the history. It keeps resident what a new recorder would need for an F8 (the newest base
 // that is a window old, and the log since) and whatever the recorders lack. Past the buffers'
@@ -15,14 +21,14 @@ class Retention {
   Retention(Session& session, History& history, Reporter& reporter, const Streams& streams)
       : session_(session), history_(history), reporter_(reporter), streams_(streams) {}
 
-  // `wanted_from` is the first step of any mark that is not yet answered.
-  void trim(std::optional<Step> wanted_from);
+  void trim(const Wants& wants);
 
  private:
   template <typename Predicate>
   std::vector<Entry*> select(History::Entries& entries, Predicate wanted) const;
   Step anchor_for(Step step) const;
   void free_what_is_safe(Step anchor);
+  void forget_used_shortcuts(const std::set<Step>& wanted);
   void forget_the_distant_past(Step now);
   void shed_checkpoints(Step anchor);
   void shed_log();

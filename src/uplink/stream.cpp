@@ -12,8 +12,9 @@ using namespace std::chrono_literals;
 
 // The order of sending. A recorder can use a log only when it has the build and a base.
 constexpr std::array kStreamed{format::Piece::BUILD, format::Piece::BASE, format::Piece::LOG,
-                               format::Piece::SHORTCUT, format::Piece::REPORT};
+                               format::Piece::REPORT};
 constexpr uint64_t kBatchBytes = 512 * limits::kKiB;
+constexpr uint64_t kAttachedBytes = 64 * limits::kKiB;
 constexpr size_t kBatchPieces = 256;
 constexpr os::Duration kHeartbeat = 20s;
 constexpr os::Duration kAllowedLag = 2s;
@@ -22,12 +23,6 @@ constexpr os::Duration kFirstRetry = 50ms;
 constexpr int kRetryDoublings = 4;
 
 }  // namespace
-
-void add_to_store(const History& history, const Entry& entry, protocol::Store& request) {
-  *request.add_pieces() = entry.piece;
-  if (entry.piece.objects_size() == 1)
-    request.add_objects(history.read(ObjectId(entry.piece.objects(0))).value());
-}
 
 Stream::Stream(Session& session, History& history, protocol::Courier& courier,
                RecorderInfo recorder, os::Signal& changed)
@@ -46,7 +41,7 @@ os::Task<> Stream::run() {
     const bool tells_end = batch.request.ended();
     sent_at_ = session_.now();
     sent_bytes_ = batch.bytes;
-    auto delivery = courier_.deliver(recorder_.address(), std::move(batch.request));
+    auto delivery = courier_.deliver(recorder_.address(), std::move(batch.request), protocol::Urgency::kHistory);
     auto reply = co_await os::attempt(std::move(delivery));
     sent_at_ = os::kNever;
     if (!reply) {
@@ -79,9 +74,12 @@ Stream::Batch Stream::next_batch() {
     for (const auto& [number, entry] : resident) {
       if (entry.kind() != kind || has_taken(entry)) continue;
       if (batch.bytes >= kBatchBytes || batch.entries.size() >= kBatchPieces) return batch;
-      add_to_store(history_, entry, batch.request);
+      *batch.request.add_pieces() = entry.piece;
       batch.entries.push_back(number);
       batch.bytes += entry.piece.bytes();
+      // No recorder has a new run yet, so bringing it along saves a round trip.
+      if (entry.piece.objects_size() == 1 && batch.bytes <= kAttachedBytes)
+        batch.request.add_objects(history_.read(ObjectId(entry.piece.objects(0))).value());
     }
   }
   batch.complete = true;
@@ -118,7 +116,7 @@ os::Task<> Stream::back_off(std::string problem) {
 
 bool Stream::lacks_anything() const {
   return std::ranges::any_of(history_.resident(), [&](const auto& numbered) {
-    return !numbered.second.from_client() && !has_taken(numbered.second);
+    return std::ranges::count(kStreamed, numbered.second.kind()) > 0 && !has_taken(numbered.second);
   });
 }
 

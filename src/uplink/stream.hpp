@@ -10,7 +10,7 @@
 
 namespace tickrec::uplink {
 
-// Keeps one recorder supplied with every resident piece but the clients', and never gives up on it.
+// Keeps one recorder supplied with the resident build, bases, log and reports, and never gives up.
 class Stream {
  public:
   // `changed` is notified whenever what the accessors say may have changed.
@@ -67,8 +67,5 @@ class Stream {
   uint64_t sent_bytes_ = 0;
   os::Scope task_;
 };
-
-// Adds an entry's piece to a request. A piece of one object brings it along, to save a round trip.
-void add_to_store(const History& history, const Entry& entry, protocol::Store& request);
 
 }  // namespace tickrec::uplink

@@ -78,10 +78,7 @@ Stream* Streams::find(const os::Address& address) {
   return found == streams_.end() ? nullptr : &*found;
 }
 
-Stream* Streams::idle_stream() {
-  // On a narrow link, even a stream to another recorder would take bandwidth from the log.
-  const auto busy = [](const Stream& stream) { return !stream.troubled() && !stream.drained(); };
-  if (std::ranges::any_of(streams_, busy)) return nullptr;
+Stream* Streams::first_current() {
   const auto found = std::ranges::find_if(streams_, &Stream::current);
   return found == streams_.end() ? nullptr : &*found;
 }

@@ -22,8 +22,8 @@ class Streams {
   // For a hold, best first.
   std::vector<RecorderInfo> candidates() const;
   void suspect(const os::Address& address);
-  // A stream with nothing more important to send. The pointer is good until the caller waits.
-  Stream* idle_stream();
+  // These may be null, and are good until the caller next waits.
+  Stream* first_current();
   Stream* find(const os::Address& address);
 
   os::Signal& changed() { return changed_; }

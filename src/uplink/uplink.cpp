@@ -113,7 +113,7 @@ class Uplink::Parts {
     while (true) {
       poll();
       if (session_.now() >= next_trim) {
-        retention_.trim(marker_.wanted_from());
+        retention_.trim(marker_.wants());
         next_trim = session_.now() + kTrimInterval;
       }
       co_await os::sleep(session_.loop(), kPollInterval);

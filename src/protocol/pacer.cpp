@@ -1,0 +1,66 @@
+#include "protocol/pacer.hpp"
+
+#include <algorithm>
+
+namespace tickrec::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr os::Duration kTurn = 50ms;
+// A recorder that has frozen keeps its own turn, but holds up the others no longer than this.
+constexpr os::Duration kLongestTurn = 200ms;
+constexpr size_t kFewestBytes = 64 * limits::kKiB;
+constexpr size_t kMostBytes = 2 * limits::kMiB;
+
+}  // namespace
+
+Pacer::Turn::Turn(Pacer& pacer, Urgency urgency, os::Address to)
+    : pacer_(pacer), place_(pacer.places_.insert(pacer.places_.end(), {urgency, std::move(to)})) {}
+
+Pacer::Turn::~Turn() {
+  pacer_.places_.erase(place_);
+  pacer_.changed_.notify();
+}
+
+os::Task<> Pacer::Turn::wait() {
+  while (place_->urgency != Urgency::kAwaited) {
+    const os::Time free_at = pacer_.link_free_at();
+    const bool is_free = free_at <= pacer_.loop_.now();
+    if (is_free && pacer_.next_in_line() == &*place_) break;
+    co_await pacer_.changed_.wait_until(is_free ? os::kNever : free_at);
+  }
+  place_->started = pacer_.loop_.now();
+  pacer_.changed_.notify();
+}
+
+os::Time Pacer::link_free_at() const {
+  os::Time free_at = os::Time::min();
+  for (const Place& place : places_) {
+    if (place.started != os::kNever) free_at = std::max(free_at, place.started + kLongestTurn);
+  }
+  return free_at;
+}
+
+const Pacer::Place* Pacer::next_in_line() const {
+  const Place* next = nullptr;
+  for (const Place& place : places_) {
+    if (next != nullptr && next->urgency <= place.urgency) continue;
+    const auto occupies_recorder = [&](const Place& other) {
+      return other.started != os::kNever && other.to == place.to;
+    };
+    if (std::ranges::none_of(places_, occupies_recorder)) next = &place;
+  }
+  return next;
+}
+
+void Pacer::measure(size_t bytes, os::Duration took) {
+  if (bytes == 0) round_trip_ = std::min(round_trip_, took);
+  // A short message says more about the round trip than about the link's width.
+  if (bytes < kFewestBytes / 2) return;
+  const os::Duration sending = std::max<os::Duration>(took - std::min(took, round_trip_), 1ms);
+  const size_t fitting = bytes * kTurn.count() / sending.count();
+  turn_bytes_ = std::clamp(std::min(fitting, 2 * turn_bytes_), kFewestBytes, kMostBytes);
+}
+
+}  // namespace tickrec::protocol

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <list>
+
+#include "base/limits.hpp"
+#include "os/network.hpp"
+#include "os/signal.hpp"
+
+namespace tickrec::protocol {
+
+// What an upload is for. On a narrow link, the later ones get what the earlier ones leave.
+enum class Urgency : uint8_t {
+  kAwaited,   // Someone is waiting for it, so it never waits for a turn.
+  kHistory,   // The log and its bases.
+  kShortcut,  // A re-run may be about to look for it.
+  kExtra,     // Frames, and the rest of what a mark keeps.
+  kSpare,     // Screenshots that no mark has asked for.
+};
+
+// Makes one process's uploads take turns, each of about 50 ms, the most urgent first. Without it
+// they fill the queue of a narrow link, and a mark's few kilobytes wait there for seconds.
+class Pacer {
+  struct Place {
+    Urgency urgency;
+    os::Address to;
+    os::Time started = os::kNever;
+  };
+
+ public:
+  explicit Pacer(os::Loop& loop) : loop_(loop), changed_(loop) {}
+
+  // A place in the queue, and then the turn itself, until it is destroyed.
+  class Turn {
+   public:
+    Turn(Pacer& pacer, Urgency urgency, os::Address to);
+    Turn(const Turn&) = delete;
+    ~Turn();
+
+    os::Task<> wait();
+
+   private:
+    Pacer& pacer_;
+    std::list<Place>::iterator place_;
+  };
+
+  // How much to send in one turn.
+  size_t turn_bytes() const { return turn_bytes_; }
+  // Takes note of how long a call took that carried `bytes` of objects, or none.
+  void measure(size_t bytes, os::Duration took);
+
+ private:
+  os::Time link_free_at() const;
+  const Place* next_in_line() const;
+
+  os::Loop& loop_;
+  std::list<Place> places_;  // In order of arrival.
+  size_t turn_bytes_ = 256 * limits::kKiB;
+  os::Duration round_trip_ = os::Duration::max();
+  os::Signal changed_;
+};
+
+}  // namespace tickrec::protocol

@@ -1,0 +1,66 @@
+#include "protocol/pacer.hpp"
+
+#include <gmock/gmock.h>
+
+#include "os/scope.hpp"
+#include "sim/universe.hpp"
+
+namespace tickrec::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+class PacerTest : public testing::Test {
+ protected:
+  os::Task<> upload(std::string to, Urgency urgency, int turns, os::Duration each) {
+    for (; turns > 0; --turns) {
+      Pacer::Turn turn(pacer, urgency, to);
+      co_await turn.wait();
+      started.push_back(to);
+      co_await os::sleep(loop, each);
+    }
+  }
+
+  sim::Universe universe;
+  sim::Process process{universe, "room"};
+  os::Loop& loop = process.host().loop;
+  Pacer pacer{loop};
+  std::vector<std::string> started;
+  os::Scope uploads{loop};
+};
+
+TEST_F(PacerTest, TheMostUrgentGoesNextAndEqualsAlternate) {
+  uploads.spawn(upload("screenshots", Urgency::kSpare, 2, 50ms));
+  uploads.spawn(upload("a", Urgency::kHistory, 2, 50ms));
+  uploads.spawn(upload("b", Urgency::kHistory, 2, 50ms));
+  process.run(uploads.join());
+  EXPECT_THAT(started, ElementsAre("screenshots", "a", "b", "a", "b", "screenshots"));
+}
+
+TEST_F(PacerTest, AnAwaitedUploadNeverWaits) {
+  uploads.spawn(upload("a", Urgency::kHistory, 1, 50ms));
+  uploads.spawn(upload("a", Urgency::kAwaited, 1, 50ms));
+  universe.run_for(10ms);
+  EXPECT_EQ(started.size(), 2);
+}
+
+TEST_F(PacerTest, AFrozenRecorderHoldsUpOnlyItsOwnUploads) {
+  uploads.spawn(upload("frozen", Urgency::kHistory, 1, 1h));
+  uploads.spawn(upload("frozen", Urgency::kHistory, 1, 1h));
+  uploads.spawn(upload("sound", Urgency::kSpare, 2, 1ms));
+  universe.run_for(1s);
+  EXPECT_THAT(started, ElementsAre("frozen", "sound", "sound"));
+}
+
+TEST_F(PacerTest, ATurnFitsTheLinkWhateverItsRoundTrip) {
+  pacer.measure(0, 80ms);
+  for (const size_t bytes_per_ms : {2'500, 20'000, 2'500}) {
+    for (int i = 0; i < 5; ++i)
+      pacer.measure(pacer.turn_bytes(), 80ms + 1us * (1000 * pacer.turn_bytes() / bytes_per_ms));
+    EXPECT_NEAR(pacer.turn_bytes(), 50 * bytes_per_ms, bytes_per_ms);
+  }
+}
+
+}  // namespace
+}  // namespace tickrec::protocol
