@@ -113,13 +113,13 @@ os::Task<typename Request::Reply> Courier::send(os::Address to, Request& request
   const size_t bytes = object_bytes(request);
   const os::Lane lane = bytes > kUrgentBytes ? os::Lane::kBulk : os::Lane::kUrgent;
   const os::Duration timeout = kTimeout + kTimeoutPerByte * static_cast<int64_t>(bytes);
-  auto sent = call(host_, std::move(to), request, timeout, lane);
+  auto sent = call(host_, to, request, timeout, lane);
   request.clear_objects();
   const os::Time sent_at = host_.loop.now();
   typename Request::Reply reply = co_await sent;
   // A hold's last reply waits for a sync, which says nothing of the link.
   if (std::is_same_v<Request, Store> || !reply.missing().empty())
-    pacer_.measure(bytes, host_.loop.now() - sent_at);
+    pacer_.measure(to, bytes, host_.loop.now() - sent_at);
   co_return reply;
 }
 

@@ -29,6 +29,7 @@ class Courier {
   os::Task<Keep::Reply> deliver(os::Address to, Keep request, Urgency urgency = Urgency::kAwaited);
 
   os::Host& host() const { return host_; }
+  bool link_is_narrow() const { return pacer_.link_is_narrow(); }
 
  private:
   struct Traffic;

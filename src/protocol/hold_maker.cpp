@@ -16,6 +16,7 @@ using Answer = HoldResult::Answer;
 // After this many times its patience, a recorder is slow if another is done, and silent even if all
 // the others are.
 constexpr int kSlowFactor = 6;
+constexpr os::Duration kRetryPause = 1s;
 constexpr int kLossesThatEndAZone = 2;
 constexpr size_t kMaxAsked = 32;
 constexpr uint32_t kPlacedAtOnce = 8;
@@ -163,23 +164,25 @@ class Attempt {
     changed_.notify();
   }
 
+  // A recorder that fails is replaced, but asked again too: it may be back, with the objects, before
+  // its replacement has them.
   os::Task<> ask(Candidate& candidate) {
-    Keep request;
-    *request.mutable_hold() = order_.hold;
-    for (const Bytes& object : order_.attached) request.add_objects(object);
-    auto delivery = courier_.deliver(candidate.info.address(), std::move(request), order_.urgency);
-    auto reply = co_await os::attempt(std::move(delivery));
-    if (reply) {
-      first_heard_ = std::min(first_heard_, host_.loop.now());
-      take(candidate, *reply);
-    } else {
+    while (true) {
+      Keep request;
+      *request.mutable_hold() = order_.hold;
+      for (const Bytes& object : order_.attached) request.add_objects(object);
+      auto delivery = courier_.deliver(candidate.info.address(), std::move(request), order_.urgency);
+      auto reply = co_await os::attempt(std::move(delivery));
+      changed_.notify();
+      if (reply) co_return take(candidate, *reply);
       last_error_ = reply.error().what();
       give_up_on(candidate, State::kFailed);
+      co_await os::sleep(host_.loop, kRetryPause);
     }
-    changed_.notify();
   }
 
   void take(Candidate& candidate, const Keep::Reply& reply) {
+    first_heard_ = std::min(first_heard_, host_.loop.now());
     // Copies are counted by what the recorder says of itself, never by a list that may be stale.
     const os::Address address = candidate.info.address();
     candidate.info = reply.recorder();
@@ -211,7 +214,7 @@ class Attempt {
     co_await os::sleep(host_.loop, patience);
     while (candidate.state == State::kAsked) {
       const bool overdue = host_.loop.now() >= slow_at;
-      if (overdue && order_.urgency == Urgency::kAwaited && !result_.holders.empty()) break;
+      if (overdue && another_may_be_faster()) break;
       const os::Time pinged_at = host_.loop.now();
       if (co_await ping(host_, candidate.info.address(), patience)) {
         first_heard_ = std::min(first_heard_, host_.loop.now());
@@ -224,6 +227,10 @@ class Attempt {
     order_.patience = std::max(order_.patience, 2 * patience);
     give_up_on(candidate, State::kStalled);
     changed_.notify();
+  }
+
+  bool another_may_be_faster() const {
+    return order_.urgency == Urgency::kAwaited && !result_.holders.empty() && !courier_.link_is_narrow();
   }
 
   void give_up_on(Candidate& candidate, State state) const {

@@ -11,6 +11,7 @@ constexpr os::Duration kTurn = 50ms;
 // A recorder that has frozen keeps its own turn, but holds up the others no longer than this.
 constexpr os::Duration kLongestTurn = 200ms;
 constexpr size_t kFewestBytes = 64 * limits::kKiB;
+constexpr size_t kNarrowBytes = 256 * limits::kKiB;  // In a turn: about 40 Mbit/s.
 constexpr size_t kMostBytes = 2 * limits::kMiB;
 
 }  // namespace
@@ -54,13 +55,15 @@ const Pacer::Place* Pacer::next_in_line() const {
   return next;
 }
 
-void Pacer::measure(size_t bytes, os::Duration took) {
+void Pacer::measure(const os::Address& to, size_t bytes, os::Duration took) {
   if (bytes == 0) round_trip_ = std::min(round_trip_, took);
   // A short message says more about the round trip than about the link's width.
   if (bytes < kFewestBytes / 2) return;
   const os::Duration sending = std::max<os::Duration>(took - std::min(took, round_trip_), 1ms);
   const size_t fitting = bytes * kTurn.count() / sending.count();
   turn_bytes_ = std::clamp(std::min(fitting, 2 * turn_bytes_), kFewestBytes, kMostBytes);
+  if (fitting >= kNarrowBytes) slow_to_.clear();
+  if (fitting < kNarrowBytes && !link_is_narrow()) slow_to_.insert(to);
 }
 
 }  // namespace tickrec::protocol

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "base/limits.hpp"
 #include "os/network.hpp"
@@ -46,7 +47,9 @@ class Pacer {
   // How much to send in one turn.
   size_t turn_bytes() const { return turn_bytes_; }
   // Takes note of how long a call took that carried `bytes` of objects, or none.
-  void measure(size_t bytes, os::Duration took);
+  void measure(const os::Address& to, size_t bytes, os::Duration took);
+  // The latest uploads were slow to two different recorders, so a third would be no faster.
+  bool link_is_narrow() const { return slow_to_.size() > 1; }
 
  private:
   os::Time link_free_at() const;
@@ -56,6 +59,7 @@ class Pacer {
   std::list<Place> places_;  // In order of arrival.
   size_t turn_bytes_ = 256 * limits::kKiB;
   os::Duration round_trip_ = os::Duration::max();
+  std::set<os::Address> slow_to_;  // Since the last fast upload.
   os::Signal changed_;
 };
 

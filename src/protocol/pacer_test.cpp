@@ -54,12 +54,22 @@ TEST_F(PacerTest, AFrozenRecorderHoldsUpOnlyItsOwnUploads) {
 }
 
 TEST_F(PacerTest, ATurnFitsTheLinkWhateverItsRoundTrip) {
-  pacer.measure(0, 80ms);
+  pacer.measure("a", 0, 80ms);
   for (const size_t bytes_per_ms : {2'500, 20'000, 2'500}) {
     for (int i = 0; i < 5; ++i)
-      pacer.measure(pacer.turn_bytes(), 80ms + 1us * (1000 * pacer.turn_bytes() / bytes_per_ms));
+      pacer.measure("a", pacer.turn_bytes(), 80ms + 1us * (1000 * pacer.turn_bytes() / bytes_per_ms));
     EXPECT_NEAR(pacer.turn_bytes(), 50 * bytes_per_ms, bytes_per_ms);
   }
+}
+
+TEST_F(PacerTest, TellsANarrowLinkFromOneSlowRecorder) {
+  pacer.measure("b", 0, 1ms);
+  for (int i = 0; i < 3; ++i) pacer.measure("a", 100'000, 40ms);
+  EXPECT_FALSE(pacer.link_is_narrow());
+  pacer.measure("b", 100'000, 40ms);
+  EXPECT_TRUE(pacer.link_is_narrow());
+  pacer.measure("c", 100'000, 2ms);
+  EXPECT_FALSE(pacer.link_is_narrow());
 }
 
 }  // namespace

@@ -106,7 +106,7 @@ void Streams::suspect_laggards() {
   const bool one_keeps_up = std::ranges::any_of(
       streams_, [&](const Stream& stream) { return stream.current() && !late(stream); });
   for (Stream& stream : streams_) {
-    if (one_keeps_up && late(stream)) stream.suspect();
+    if (one_keeps_up && !courier_.link_is_narrow() && late(stream)) stream.suspect();
     if (stream.troubled()) pool_.note_trouble(stream.recorder().address());
   }
 }
