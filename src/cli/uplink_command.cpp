@@ -87,8 +87,6 @@ struct Uplink {
     if (!folder.empty()) local.emplace(host, std::filesystem::absolute(folder), start.session);
     uplink::UplinkOptions options = local ? local->options() : cluster_options(context.settings());
     options.machine = context.settings().machine;
-    if (const char* seconds = getenv("TRIAL_BASE_S")) options.base_interval_s = std::stoi(seconds);
-    options.shortcuts = getenv("TRIAL_NO_SHORTCUTS") == nullptr;
 
     const os::Path spool = fmt::format("/proc/self/fd/{}", room->spool_fd());
     uplink::Uplink uplink(local ? local->host() : host, std::move(options), *room,

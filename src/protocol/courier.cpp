@@ -40,8 +40,8 @@ std::map<ObjectId, size_t> guess_sizes(const Request& request) {
   return sizes;
 }
 
-// Takes the objects that are gone out of `sendable`. Any that would make the message far larger than
-// was guessed are left for the next.
+// Takes the objects that are gone out of `sendable`. Any that would make the message far larger
+// than was guessed are left for the next.
 template <typename Request>
 void attach(std::vector<Bytes> contents, const std::vector<ObjectId>& ids, Request& request,
             std::map<ObjectId, size_t>& sendable) {

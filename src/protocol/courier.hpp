@@ -21,11 +21,13 @@ using ObjectSource = std::function<os::Task<std::vector<Bytes>>(std::vector<Obje
 // Deliveries that run side by side never send one object to one recorder twice.
 class Courier {
  public:
-  Courier(os::Host& host, ObjectSource source) : host_(host), source_(std::move(source)), pacer_(host.loop) {}
+  Courier(os::Host& host, ObjectSource source)
+      : host_(host), source_(std::move(source)), pacer_(host.loop) {}
 
   // Both return the recorder's last reply. What that still lists as missing is gone from the
   // source too. Objects that are already in the request go with the first message.
-  os::Task<Store::Reply> deliver(os::Address to, Store request, Urgency urgency = Urgency::kAwaited);
+  os::Task<Store::Reply> deliver(os::Address to, Store request,
+                                 Urgency urgency = Urgency::kAwaited);
   os::Task<Keep::Reply> deliver(os::Address to, Keep request, Urgency urgency = Urgency::kAwaited);
 
   os::Host& host() const { return host_; }

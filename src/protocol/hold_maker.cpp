@@ -164,14 +164,15 @@ class Attempt {
     changed_.notify();
   }
 
-  // A recorder that fails is replaced, but asked again too: it may be back, with the objects, before
-  // its replacement has them.
+  // A recorder that fails is replaced, but asked again too: it may be back, with the objects,
+  // before its replacement has them.
   os::Task<> ask(Candidate& candidate) {
     while (true) {
       Keep request;
       *request.mutable_hold() = order_.hold;
       for (const Bytes& object : order_.attached) request.add_objects(object);
-      auto delivery = courier_.deliver(candidate.info.address(), std::move(request), order_.urgency);
+      auto delivery =
+          courier_.deliver(candidate.info.address(), std::move(request), order_.urgency);
       auto reply = co_await os::attempt(std::move(delivery));
       changed_.notify();
       if (reply) co_return take(candidate, *reply);
@@ -230,7 +231,8 @@ class Attempt {
   }
 
   bool another_may_be_faster() const {
-    return order_.urgency == Urgency::kAwaited && !result_.holders.empty() && !courier_.link_is_narrow();
+    return order_.urgency == Urgency::kAwaited && !result_.holders.empty() &&
+           !courier_.link_is_narrow();
   }
 
   void give_up_on(Candidate& candidate, State state) const {
@@ -269,7 +271,7 @@ class Attempt {
   Courier& courier_;
   os::Host& host_;
   HoldOrder order_;
-  std::deque<Candidate> candidates_;  // Tasks keep references into it.
+  std::deque<Candidate> candidates_;   // Tasks keep references into it.
   os::Time first_heard_ = os::kNever;  // From any recorder.
   bool searching_ = false;
   bool decided_ = false;

@@ -57,7 +57,8 @@ TEST_F(PacerTest, ATurnFitsTheLinkWhateverItsRoundTrip) {
   pacer.measure("a", 0, 80ms);
   for (const size_t bytes_per_ms : {2'500, 20'000, 2'500}) {
     for (int i = 0; i < 5; ++i)
-      pacer.measure("a", pacer.turn_bytes(), 80ms + 1us * (1000 * pacer.turn_bytes() / bytes_per_ms));
+      pacer.measure("a", pacer.turn_bytes(),
+                    80ms + 1us * (1000 * pacer.turn_bytes() / bytes_per_ms));
     EXPECT_NEAR(pacer.turn_bytes(), 50 * bytes_per_ms, bytes_per_ms);
   }
 }

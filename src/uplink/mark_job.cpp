@@ -112,7 +112,7 @@ os::Task<> MarkJob::recall_distant_past() {
 
 os::Task<> MarkJob::find_shortcut(os::Duration wait) {
   const format::WindowPlan window = plan();
-  if (!session_.options.shortcuts || record_.has_shortcut() || !window.runnable || !window.base) co_return;
+  if (record_.has_shortcut() || !window.runnable || !window.base) co_return;
   const std::optional<Piece> shortcut = co_await context_.checkpointer.shortcut_for(
       window.runnable->first, *window.base, session_.now() + wait);
   if (shortcut) *record_.mutable_shortcut() = *shortcut;

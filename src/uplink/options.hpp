@@ -17,7 +17,6 @@ struct UplinkOptions {
   // Shared by a machine's uplinks: the recorders last heard of, and recent crashes. May be empty.
   os::Path cache;
 
-  bool shortcuts = true;
   uint32_t base_interval_s = 60;
   uint32_t window_s = 30;  // Before the marked step, unless the press says otherwise.
   uint32_t aftermath_s = 10;

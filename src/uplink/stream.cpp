@@ -41,7 +41,8 @@ os::Task<> Stream::run() {
     const bool tells_end = batch.request.ended();
     sent_at_ = session_.now();
     sent_bytes_ = batch.bytes;
-    auto delivery = courier_.deliver(recorder_.address(), std::move(batch.request), protocol::Urgency::kHistory);
+    auto delivery = courier_.deliver(recorder_.address(), std::move(batch.request),
+                                     protocol::Urgency::kHistory);
     auto reply = co_await os::attempt(std::move(delivery));
     sent_at_ = os::kNever;
     if (!reply) {
