@@ -42,8 +42,9 @@ class Lane {
   void run(Case& one) {
     const auto began = std::chrono::steady_clock::now();
     try {
-      one.judge(worker_.empty() || names_a_file(one.name) ? run_here(one.name)
-                                                          : ask_worker(one.name));
+      std::optional<Json> report;
+      if (!worker_.empty() && !names_a_file(one.name)) report = ask_worker(one.name);
+      one.judge(report ? std::move(*report) : run_here(one.name));
     } catch (const std::exception& error) {
       one.summary = printable(error.what());
     }
@@ -68,16 +69,18 @@ class Lane {
     return json;
   }
 
-  Json ask_worker(const std::string& mark) {
+  // Nothing if the worker is down or busy.
+  std::optional<Json> ask_worker(const std::string& mark) {
     protocol::Query query;
     query.set_mark(mark);
     query.set_view("report");
     if (trial_.check) (*query.mutable_params())["check"] = trial_.check->lua;
     if (trial_.patched) query.set_body(*trial_.patched);
     limits::check_bytes("a build for a worker", query.ByteSizeLong(), limits::kMessageBytes);
-    const auto reply =
-        real_->run(protocol::call(real_->host(), worker_, query, kWorkerTimeout, os::Lane::kBulk));
-    return Json::parse(reply.body());
+    auto reply = real_->run(os::attempt(
+        protocol::call(real_->host(), worker_, query, kWorkerTimeout, os::Lane::kBulk)));
+    if (!reply && reply.error().cause() == Cause::kUnavailable) return std::nullopt;
+    return Json::parse(reply->body());
   }
 
   const rerun::Trial& trial_;
@@ -152,6 +155,7 @@ struct Batch {
   void run_cases(Context& context, const rerun::Trial& trial, std::vector<Case>& cases) const {
     const bool all_files = std::ranges::all_of(cases, names_a_file, &Case::name);
     const protocol::Settings* const cluster = all_files ? nullptr : &context.settings();
+    if (!all_files) context.gateways();  // Bad settings are thrown here, and not in a lane.
     std::atomic<size_t> next = 0;
     std::mutex printing;
     size_t finished = 0;

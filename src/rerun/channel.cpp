@@ -10,12 +10,7 @@
 namespace tickrec::rerun {
 namespace {
 
-int milliseconds_until(os::Time deadline) {
-  if (deadline == os::kNever) return -1;
-  const auto left = deadline - std::chrono::steady_clock::now();
-  return std::clamp<int64_t>(std::chrono::ceil<std::chrono::milliseconds>(left).count(), 0,
-                             INT_MAX);
-}
+constexpr std::chrono::milliseconds kSlice{250};
 
 }  // namespace
 
@@ -41,11 +36,15 @@ void Channel::flush() {
   if (peer_is_gone_) throw Closed();
 }
 
-void Channel::fill(os::Time deadline) {
+void Channel::fill(os::Duration& patience) {
   for (;;) {
     send_some();
     pollfd ready{socket_.get(), static_cast<short>(POLLIN | (queued_bytes() > 0 ? POLLOUT : 0))};
-    if (poll(&ready, 1, milliseconds_until(deadline)) == 0) throw TimedOut();
+    if (patience <= os::Duration::zero()) throw TimedOut();
+    const os::Time began = std::chrono::steady_clock::now();
+    poll(&ready, 1, kSlice.count());
+    // Any more than a slice was spent suspended, as by Ctrl-Z, which is no fault of the peer's.
+    patience -= std::min<os::Duration>(std::chrono::steady_clock::now() - began, kSlice);
     const ssize_t count = recv(socket_.get(), buffer_.data(), buffer_.size(), MSG_DONTWAIT);
     if (count > 0) {
       unread_ = std::span(buffer_).first(count);
@@ -55,9 +54,9 @@ void Channel::fill(os::Time deadline) {
   }
 }
 
-void Channel::receive(std::span<char> bytes, os::Time deadline) {
+void Channel::receive(std::span<char> bytes, os::Duration& patience) {
   while (!bytes.empty()) {
-    if (unread_.empty()) fill(deadline);
+    if (unread_.empty()) fill(patience);
     const size_t count = std::min(bytes.size(), unread_.size());
     std::memcpy(bytes.data(), unread_.data(), count);
     bytes = bytes.subspan(count);
@@ -65,12 +64,12 @@ void Channel::receive(std::span<char> bytes, os::Time deadline) {
   }
 }
 
-void Channel::receive(google::protobuf::MessageLite& message, os::Time deadline) {
+void Channel::receive(google::protobuf::MessageLite& message, os::Duration& patience) {
   uint32_t size = 0;
-  receive({reinterpret_cast<char*>(&size), sizeof size}, deadline);
+  receive({reinterpret_cast<char*>(&size), sizeof size}, patience);
   if (size > limits::kMessageBytes) throw Closed();
   Bytes encoded(size, '\0');
-  receive(encoded, deadline);
+  receive(encoded, patience);
   if (!message.ParseFromString(encoded)) throw Closed();
 }
 

@@ -27,12 +27,13 @@ class Channel {
   // Waits until all is sent. Throws Closed.
   void flush();
 
-  // Both throw Closed or TimedOut. A message that makes no sense counts as Closed.
-  void receive(google::protobuf::MessageLite& message, os::Time deadline);
-  void receive(std::span<char> bytes, os::Time deadline);
+  // Both use up `patience` as they wait, and throw Closed or TimedOut. A message that makes no
+  // sense counts as Closed.
+  void receive(google::protobuf::MessageLite& message, os::Duration& patience);
+  void receive(std::span<char> bytes, os::Duration& patience);
 
  private:
-  void fill(os::Time deadline);
+  void fill(os::Duration& patience);
 
   Fd socket_;
   Bytes unsent_;

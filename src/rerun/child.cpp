@@ -45,7 +45,8 @@ class Child {
  public:
   void serve() {
     for (Order order;;) {
-      channel_.receive(order, os::kNever);
+      os::Duration for_ever = os::Duration::max();
+      channel_.receive(order, for_ever);
       answer_.Clear();
       if (carry_out(order)) send_answer();
     }

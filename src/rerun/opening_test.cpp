@@ -125,6 +125,7 @@ TEST_F(OpeningTest, ALogThatCannotBeFetchedIsNotCalledAGap) {
   recording_.add_log(0, 100);
   recording_.lose(Piece::LOG);
   EXPECT_EQ(cause_of_opening(60, 99), Cause::kUnavailable);
+  EXPECT_THAT([&] { open(60, 99); }, ThrowsMessage<Error>(HasSubstr("steps 60 to 99 is in reach")));
 }
 
 TEST_F(OpeningTest, ARunOfAnotherLogIsRefused) {

@@ -78,14 +78,13 @@ void Player::load(BytesView library) {
 }
 
 Answer Player::receive_within(os::Duration timeout) {
-  const os::Time deadline =
-      options_.debuggable ? os::kNever : std::chrono::steady_clock::now() + timeout;
+  os::Duration patience = options_.debuggable ? os::Duration::max() : timeout;
   Answer answer;
-  channel_->receive(answer, deadline);
+  channel_->receive(answer, patience);
   for (const uint64_t page : answer.pages()) {
     const uint64_t offset = page * world::kPageBytes;
     if (offset >= world_.bytes().size()) throw Channel::Closed();
-    channel_->receive(world_.bytes().subspan(offset, world::kPageBytes), deadline);
+    channel_->receive(world_.bytes().subspan(offset, world::kPageBytes), patience);
   }
   return answer;
 }

@@ -108,10 +108,14 @@ format::WindowPlan Recording::plan(StepRange steps) {
   if (plan.whole()) return plan;
 
   if (out_of_reach_ || !unfetchable_.empty()) {
+    // Not the plan's shortfall, which would say that they are gone.
+    const std::string lacking = !plan.build         ? "the build"
+                                : plan.gaps.empty() ? "a checkpoint and the log since"
+                                                    : fmt::format("the log of {}", plan.gaps[0]);
     fail(Cause::kUnavailable,
-         "cannot re-run {} from the copies that are in reach and intact: {}. `tickrec status` "
-         "shows which recorders are down",
-         steps, plan.shortfall);
+         "cannot re-run {} now: no intact copy of {} is in reach. `tickrec status` shows which "
+         "recorders are down",
+         steps, lacking);
   }
   fail(Cause::kRefused, "cannot re-run {}: {}{}", steps, plan.shortfall,
        plan.runnable ? fmt::format(". Try --from {}", plan.runnable->first) : "");

@@ -1,5 +1,7 @@
 #include "rerun/replay.hpp"
 
+#include "base/text.hpp"
+
 namespace tickrec::rerun {
 namespace {
 
@@ -60,7 +62,9 @@ std::vector<std::string> Replay::take_over(const Replay& original) {
     answer_.set_messages(original.answer_.messages());
     answer_.set_digest(original.answer_.digest());
   }
-  return {answer_.notes().begin(), answer_.notes().end()};
+  std::vector<std::string> notes;
+  for (const Bytes& note : answer_.notes()) notes.push_back(printable(note));
+  return notes;
 }
 
 Order Replay::order_for(Order::Kind kind, Step step) const {

@@ -16,7 +16,7 @@ using rerun::Timeline;
 
 constexpr uint64_t kMostValues = 100'000;
 constexpr size_t kMostChanges = 10'000;
-constexpr size_t kMostShapes = 250'000;  // In one answer, which must fit in a message.
+constexpr size_t kMostFrameBytes = 16 << 20;  // In one answer, which must fit in a message.
 
 std::string text(const Query& query, const std::string& name) {
   const auto found = query.params().find(name);
@@ -34,7 +34,11 @@ std::optional<uint64_t> number(const Query& query, const std::string& name) {
   return value;
 }
 
-Json report_view(const Query& query, rerun::Recording& recording, rerun::Trial trial) {
+std::string dump(const Json& json) {
+  return json.dump(-1, ' ', true, Json::error_handler_t::replace);
+}
+
+std::string report_view(const Query& query, rerun::Recording& recording, rerun::Trial trial) {
   if (const std::string lua = text(query, "check"); !lua.empty()) trial.check = {"check", lua};
   const rerun::Report report = rerun::run_trial(recording, trial);
   Json json = to_json(report);
@@ -43,55 +47,70 @@ Json report_view(const Query& query, rerun::Recording& recording, rerun::Trial t
     const rerun::Proof proof = rerun::judge_fix(report, recording.with_lead_up(report.steps).first);
     json["proof"] = {{"verdict", name_of(proof.verdict)}, {"explanation", proof.explanation}};
   }
-  return json;
+  return dump(json);
 }
 
-Json inspect_view(const Query& query, Timeline& timeline) {
+std::string inspect_view(const Query& query, Timeline& timeline) {
   const Step step(number(query, "step").value_or(timeline.steps().last.number()));
   const rerun::Answer answer = timeline.answer(step);
   rerun::Sight sight{timeline.world(step), timeline.record(step)};
   if (timeline.was_played(step)) sight.messages = answer.messages();
-  return sight.json(text(query, "path"),
-                    std::min(number(query, "limit").value_or(1000), kMostValues));
+  return dump(sight.json(text(query, "path"),
+                         std::min(number(query, "limit").value_or(1000), kMostValues)));
 }
 
-Json history_view(const Query& query, Timeline& timeline) {
+std::string history_view(const Query& query, Timeline& timeline) {
   rerun::Follower follower(text(query, "path"));
   Json changes = Json::array();
   Step step = timeline.steps().first;
   for (; step <= timeline.steps().last && changes.size() < kMostChanges; ++step) {
     if (follower.has_changed(timeline.world(step))) changes.push_back(follower.json(step));
   }
-  return {{"path", text(query, "path")},
-          {"changes", std::move(changes)},
-          {"more", step <= timeline.steps().last}};
+  return dump({{"path", text(query, "path")},
+               {"changes", std::move(changes)},
+               {"more", step <= timeline.steps().last}});
 }
 
-// Two decimals are finer than any screen, and print much shorter than a float does.
-double rounded(float value) { return std::round(static_cast<double>(value) * 100) / 100; }
+// Written straight to text: a Json of every shape is too slow for a window to play at real speed.
+void append_shape(std::string& out, const rerun::Shape& shape) {
+  constexpr float kLargest = 1e12;
+  fmt::format_to(std::back_inserter(out), "[{},{}", shape.kind(), shape.rgba());
+  for (const float value : {shape.x(), shape.y(), shape.a(), shape.b()}) {
+    // Two decimals are finer than any screen. JSON has no infinity or NaN.
+    const float rounded = std::abs(value) < kLargest ? std::round(value * 100) / 100 : 0;
+    char digits[32] = ",";
+    out.append(digits, std::to_chars(digits + 1, std::end(digits), rounded).ptr);
+  }
+  out += shape.text().empty() ? R"(,""])" : ',' + dump(shape.text()) + ']';
+}
 
-Json frames_view(const Query& query, Timeline& timeline) {
+std::string frames_view(const Query& query, Timeline& timeline) {
   const StepRange steps = timeline.steps();
-  const uint64_t count = number(query, "count").value_or(1);
   const uint64_t every = std::clamp<uint64_t>(number(query, "every").value_or(1), 1, steps.count());
-  Json frames = Json::array();
-  size_t shapes = 0;
+  uint64_t frames_left = number(query, "count").value_or(1);
+  std::string out = R"({"frames":[)";
   Step step(number(query, "step").value_or(steps.first.number()));
-  do {
-    Json drawn = Json::array();
+  for (;;) {
     const rerun::Answer answer = timeline.answer(step);
+    out += fmt::format(R"({{"step":{},"shapes":[)", step);
     for (const rerun::Shape& shape : answer.shapes()) {
-      drawn.push_back({shape.kind(), shape.rgba(), rounded(shape.x()), rounded(shape.y()),
-                       rounded(shape.a()), rounded(shape.b()), shape.text()});
+      if (out.back() != '[') out += ',';
+      append_shape(out, shape);
     }
-    shapes += drawn.size();
-    frames.push_back({{"step", step.number()}, {"shapes", std::move(drawn)}});
     step = step + every;
-  } while (steps.contains(step) && frames.size() < count && shapes < kMostShapes);
-  return {{"frames", std::move(frames)}};
+    if (!steps.contains(step) || frames_left-- <= 1 || out.size() > kMostFrameBytes) break;
+    out += "]},";
+  }
+  return out + "]}]}";
 }
 
-using TimelineView = Json (*)(const Query&, Timeline&);
+// Both are objects, with members.
+std::string with_members(std::string object, const Json& more) {
+  object.back() = ',';
+  return object + dump(more).substr(1);
+}
+
+using TimelineView = std::string (*)(const Query&, Timeline&);
 
 TimelineView timeline_view(const std::string& name) {
   if (name == "inspect") return inspect_view;
@@ -117,7 +136,7 @@ std::string Views::choose_build(const Query& query, rerun::Trial& trial) {
   return id;
 }
 
-Json Views::answer(const Query& query, const Bench& bench) {
+std::string Views::answer(const Query& query, const Bench& bench) {
   const TimelineView view = query.view() == "report" ? nullptr : timeline_view(query.view());
   // Asked each time, so that a released mark is not shown from memory.
   const auto recording = rerun::ClusterRecording::of_mark(bench.cluster, query.mark());
@@ -126,23 +145,20 @@ Json Views::answer(const Query& query, const Bench& bench) {
       .progress = bench.progress};
   const std::string build = choose_build(query, trial);
 
-  Json json;
-  if (view == nullptr) {
-    json = report_view(query, *recording, std::move(trial));
-  } else {
-    const auto played = timelines_.find_or_keep(
-        fmt::format("{} {} {}", to_hex(recording->session().id()), trial.steps, build),
-        std::make_shared<Played>());
-    const std::lock_guard lock(played->mutex);
-    if (!played->timeline) played->timeline.emplace(*recording, trial);
-    Timeline& timeline = *played->timeline;
-    json = view(query, timeline);
-    json["first_step"] = timeline.steps().first.number();
-    json["last_step"] = timeline.steps().last.number();
-    json["stopped"] = timeline.stop() ? Json(rerun::Stopped(*timeline.stop()).what()) : Json();
-  }
-  json["build"] = build.empty() ? Json() : Json(build);
-  return json;
+  Json common{{"build", build.empty() ? Json() : Json(build)}};
+  if (view == nullptr)
+    return with_members(report_view(query, *recording, std::move(trial)), common);
+
+  const auto played = timelines_.find_or_keep(
+      fmt::format("{} {} {}", to_hex(recording->session().id()), trial.steps, build),
+      std::make_shared<Played>());
+  const std::lock_guard lock(played->mutex);
+  if (!played->timeline) played->timeline.emplace(*recording, trial);
+  Timeline& timeline = *played->timeline;
+  common["first_step"] = timeline.steps().first.number();
+  common["last_step"] = timeline.steps().last.number();
+  common["stopped"] = timeline.stop() ? Json(rerun::Stopped(*timeline.stop()).what()) : Json();
+  return with_members(view(query, timeline), common);
 }
 
 }  // namespace tickrec::worker

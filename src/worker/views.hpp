@@ -1,7 +1,5 @@
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
-
 #include "protocol/worker.pb.h"
 #include "rerun/timeline.hpp"
 #include "worker/jobs.hpp"
@@ -13,8 +11,8 @@ namespace tickrec::worker {
 // from which any step's state and picture come at once. Any thread.
 class Views {
  public:
-  // Throws kInvalid for an unknown view or a bad parameter, and as a re-run does.
-  nlohmann::ordered_json answer(const protocol::Query& query, const Bench& bench);
+  // Returns JSON. Throws kInvalid for an unknown view or a bad parameter, and as a re-run does.
+  std::string answer(const protocol::Query& query, const Bench& bench);
 
  private:
   struct Played {

@@ -1,7 +1,5 @@
 #include "worker/worker.hpp"
 
-#include <nlohmann/json.hpp>
-
 #include "base/log.hpp"
 
 namespace tickrec::worker {
@@ -58,10 +56,7 @@ void Worker::enlist_with(const os::Address& gateway) {
 os::Task<protocol::Query::Reply> Worker::answer(protocol::Query query) {
   protocol::Query::Reply reply;
   reply.set_content_type("application/json");
-  const auto job = [&](const Bench& bench) {
-    const auto json = views_.answer(query, bench);
-    reply.set_body(json.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace));
-  };
+  const auto job = [&](const Bench& bench) { reply.set_body(views_.answer(query, bench)); };
   co_await jobs_.run(job);
   co_return reply;
 }
