@@ -1,0 +1,188 @@
+"""The load driver: it passes the product, fails a broken one, and leaves nothing behind."""
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import BIN, BUILD, PATIENCE_S, SOURCE, clean_environment, run, wait_until
+
+HELD, FAILED, COULD_NOT_RUN = range(3)
+TINY = """
+duration_s = {duration_s}
+[cluster]
+budget_mb = 100
+{cluster}
+[[rooms]]
+world_mb = 0.2
+step_cpu_ms = 0.1
+dirty_pattern = "sweep"
+{rooms}
+[marks]
+per_s = 3
+lead_s = 1
+{marks}
+{more}
+"""
+
+
+def tiny(duration_s=4, cluster="", rooms="players = 4", marks="", more=""):
+    return TINY.format(**locals())
+
+
+def event(**keys):
+    return "[[events]]\n" + "".join(f"{key} = {json.dumps(keys[key])}\n" for key in keys)
+
+
+class Driver:
+    def __init__(self, folder):
+        self.folder = folder
+        self.workload = folder / "workload.toml"
+        self.scratch = folder / "scratch"
+        self.env = clean_environment(folder)
+
+    def command(self, report="report.json"):
+        return [BIN / "tickrec-load", "run", self.workload, "--report-tick",
+                "--dir", self.scratch, "--report", self.folder / report]
+
+    def run(self, workload, *options, code=HELD, **variables):
+        """The report. Nothing, once it is seen that a workload that needs root is refused."""
+        self.workload.write_text(workload)
+        needs_root = any(f'"{kind}"' in workload for kind in ("partition", "slow", "power_loss"))
+        if needs_root and os.geteuid() != 0:
+            refused = run(*self.command(), env=self.env, code=COULD_NOT_RUN)
+            assert "needs root" in refused.stderr
+            return None
+        run(*self.command(), *options, env={**self.env, **variables}, code=code)
+        assert not self.leftovers()
+        return json.loads((self.folder / "report.json").read_text())
+
+    def processes(self):
+        """Every process that has this test's home folder."""
+        found = []
+        for environment in Path("/proc").glob("[0-9]*/environ"):
+            with contextlib.suppress(OSError):
+                if f"HOME={self.folder}\0".encode() in environment.read_bytes():
+                    found.append((environment.parent / "cmdline").read_text())
+        return found
+
+    def leftovers(self):
+        return self.processes() + list(self.scratch.glob("*"))
+
+
+@pytest.fixture
+def driver(tmp_path):
+    return Driver(tmp_path)
+
+
+def failed_gates(report):
+    return {gate["name"] for gate in report["gates"] if gate["enforced"] and not gate["held"]}
+
+
+def test_every_gate_holds_through_every_kind_of_event(driver):
+    if report := driver.run((SOURCE / "bench/workloads/small.toml").read_text(), "--audit-all"):
+        assert set(report["faults"]) == {
+            "corrupt", "crash", "destroy", "lose_log", "old_disk", "partition", "pause",
+            "power_loss", "restart", "slow"}
+        assert report["prefilled_marks"] == 10
+        assert report["audit"]["reruns"] == report["audit"]["held"] >= 10
+        assert report["patched_reruns"] > 0 and report["screenshots"]["stored"] > 0
+        assert report["evicted_bytes"] > 0 and report["repair_ms"]["count"] == 2
+        assert sum(group["presses"] for group in report["groups"]) == report["presses"]
+        classes = ("", "_at_fault", "_in_burst", "_at_start")
+        apart = report["after_room_ended"] + report.get("cut_off_by_crash", 0)
+        assert sum(report["ack_ms" + c]["count"] for c in classes) == report["presses"] - apart
+
+
+def test_ashfall_rooms_are_driven_too(driver):
+    report = driver.run(tiny(rooms='game = "ashfall"\nplayers = 4', marks="patched_percent = 100",
+                             more="[clients]\nscreenshot_clients = 1\nscreenshot_kb = 1"))
+    assert report["patched_reruns"] > 0 and report["screenshots"]["listed"] > 0
+
+
+def test_a_partition_really_cuts_a_room_off(driver):
+    cut = event(at_s=1, kind="partition", target="top_room", for_s=3)
+    if report := driver.run(tiny(duration_s=5, more=cut)):
+        # No answer can come before the partition ends, however fast the product is.
+        assert report["ack_ms_at_fault"]["max"] > 1000
+
+
+def test_the_control_runs_the_same_rooms_without_recording(driver):
+    report = driver.run(tiny(duration_s=2), "--unrecorded")
+    assert report["steps"] > 0 and report["presses"] == 0 and report["peak_disk_mb"] == 0
+
+
+@pytest.mark.parametrize("bug, workload, count, gate", [
+    ("acknowledges_before_syncing",
+     tiny(more=event(at_s=3.9, kind="power_loss", target="all_recorders", for_s=60),
+          marks="rerun_percent = 0"), "lost_marks", "Durable"),
+    ("drops_an_action", tiny(), "hash_mismatches", "Exact"),
+    ("skips_the_gap_check",
+     tiny(rooms="players = 0", more=event(at_s=2, kind="lose_log", target="top_room")),
+     "reruns_across_gap", "No guessing"),
+    ("misses_a_written_page", tiny(), "hash_mismatches", "Exact"),
+    ("reports_the_wrong_step", tiny(marks="patched_percent = 100"), "wrong_patch_reports", "Exact"),
+], ids=lambda value: value if "\n" not in value else "")
+def test_a_broken_product_fails(driver, bug, workload, count, gate):
+    broken = ["--build", BUILD / "broken"]
+    driver.run(workload, *broken)
+    if report := driver.run(workload, *broken, code=FAILED, BUG=bug):
+        assert report[count] > 0 and gate in failed_gates(report)
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
+def test_an_interrupted_run_leaves_nothing(driver, number):
+    driver.workload.write_text(tiny(duration_s=600))
+    with subprocess.Popen(driver.command(), env=driver.env) as running:
+        try:
+            wait_until(lambda: any("uplink" in line for line in driver.processes()), "a room runs")
+        finally:
+            running.send_signal(number)
+        assert running.wait(PATIENCE_S) in (COULD_NOT_RUN, -signal.SIGKILL)
+    wait_until(lambda: not driver.leftovers(), "nothing is left")
+
+
+def test_a_mistake_is_named_by_key_and_line(driver):
+    driver.workload.write_text("seed = 1\n[marks]\nper_second = 2\n")
+    done = run(*driver.command(), env=driver.env, code=COULD_NOT_RUN)
+    assert "line 3: `per_second`" in done.stderr
+
+
+def test_separate_machines_keep_the_ledger_of_one_that_is_destroyed(driver):
+    machines = 6
+    driver.workload.write_text(tiny(
+        cluster="recorders = 5", rooms="count = 6\nplayers = 2", marks="prefill = 6",
+        more=event(at_s=2, kind="destroy") + event(at_s=1, kind="pause", target="new_mark_holder")))
+    plan = json.loads(run(BIN / "tickrec-load", "plan", driver.workload, env=driver.env).stdout)
+    [victim] = plan["owner_faults"][0]["machines"]
+    pid = os.getpid()
+    hosts = driver.folder / "hosts"
+    hosts.write_text("".join(f"127.{1 + i}.{pid >> 8 & 255}.{pid & 255}:7900\n" for i in range(6)))
+    credentials = driver.folder / "credentials"
+    run(BIN / "tickrec", "init", credentials, "--gateways", "unused:1", env=driver.env)
+
+    start = int(time.time()) + 20
+    with contextlib.ExitStack() as stack:
+        drivers = [stack.enter_context(subprocess.Popen(
+            [*driver.command(f"{i}.json"), "--hosts", hosts, "--index", str(i),
+             "--start", str(start), "--credentials", credentials], env=driver.env))
+            for i in range(machines)]
+        for each in drivers:
+            stack.callback(each.terminate)
+        time.sleep(start + 10 - time.time())
+        drivers[victim].kill()
+        codes = [each.wait(2 * PATIENCE_S) for each in drivers]
+    assert codes == [-signal.SIGKILL if i == victim else HELD for i in range(machines)]
+
+    reports = sorted(driver.folder.glob("?.json"))
+    merge = [BIN / "tickrec-load", "merge", "--report-tick", "--report", driver.folder / "all.json"]
+    run(*merge, *reports, env=driver.env)
+    report = json.loads((driver.folder / "all.json").read_text())
+    assert report["presses"] == plan["presses"]
+    assert report["audit"]["held"] == report["acknowledged"] + 6
+    assert report["faults"] == {"destroy": 1, "pause": 1}
+    assert "machines_missing" in run(*merge, *reports[1:], env=driver.env, code=FAILED).stdout
