@@ -5,7 +5,7 @@ target_include_directories(synthetic PRIVATE ..)
 target_include_directories(synthetic_planted PRIVATE ..)
 
 tickrec_library(synthetic LINKS dep::fmt dep::openssl ${CMAKE_DL_LIBS}
-  EXCLUDE game.cpp lose_log.cpp bots_main.cpp)
+  TEST_LINKS tickrec_game EXCLUDE game.cpp lose_log.cpp bots_main.cpp)
 target_include_directories(tickrec_synthetic PUBLIC ..)
 add_dependencies(tickrec_synthetic synthetic synthetic_planted)
 

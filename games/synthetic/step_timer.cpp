@@ -55,8 +55,7 @@ StepTimer::StepTimer() : waits_(thread_waits()), wall_(Clock::now()), cpu_us_(th
 
 StepCost StepTimer::stop() const {
   StepCost cost{.cpu_us = thread_cpu_us() - cpu_us_ - work_cpu_us,
-                .wall_us = microseconds(Clock::now() - wall_ - work_wall),
-                .work_us = work_cpu_us};
+                .wall_us = microseconds(Clock::now() - wall_ - work_wall)};
   if (thread_waits() != waits_) cost.blocked_us = std::max(0.0, cost.wall_us - cost.cpu_us);
   return cost;
 }

@@ -7,13 +7,12 @@
 
 namespace tickrec::synthetic {
 
-// What a step cost the tick thread, in microseconds. The game's arithmetic is left out of all but
-// `work_us`.
+// What a step cost the tick thread, in microseconds, less the game's arithmetic.
 struct StepCost {
   double cpu_us = 0;
   double wall_us = 0;
   double blocked_us = 0;  // All its time off the processor, if it gave that up even once.
-  double work_us = 0;
+  
 };
 
 // Measures from its construction to stop(), with the kernel's clocks and not the SDK's statistics.

@@ -80,7 +80,7 @@ REPLACE(READ_RUN, std::vector<StepRecord>, read_run, (format::LogReader * reader
 // ---- misses_a_written_page: the live room never sees one page change ----
 
 REPLACE(HASH_PAGE, uint64_t, hash_page, (const char* bytes, size_t page)) {
-  constexpr size_t kMissed = 10;
+  constexpr size_t kMissed = 30;
   const bool in_room = std::string_view(program_invocation_short_name).starts_with("synthetic");
   if (page != kMissed || !in_room || !has("misses_a_written_page")) return real::hash_page(bytes, page);
   static const uint64_t first_seen = real::hash_page(bytes, page);

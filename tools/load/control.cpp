@@ -24,15 +24,17 @@ double median(std::vector<double> values) {
 
 }  // namespace
 
-void Control::tally_step(const RoomPlan& plan, const Json& line, Tally& tally) const {
+void Control::tally_step(Run& run, const RoomPlan& plan, const Json& line) const {
+  Tally& tally = run.findings.of(plan.group);
   const uint64_t step = line.at("step");
   if (plan.recorded && line.at("hash").is_null()) tally.add("unhashed_steps");
   if (step == 0) return;
   tally.add("steps");
   if (!line.contains("cpu_us")) return;
   const Cost& usual = steps[refills(plan.shape, step) ? 1 : 0];
-  const double added_us =
-      line.at("cpu_us").get<double>() + line.value("blocked_us", 0.0) - usual.cpu_us;
+  const double added_cpu_us = line.at("cpu_us").get<double>() - usual.cpu_us;
+  const double added_us = added_cpu_us + line.at("blocked_us").get<double>();
+  tally.add(run.by_phase("recording_cpu_s"), std::max(0.0, added_cpu_us) / 1e6);
   tally.sample("added_cpu_us", added_us);
   tally.sample("added_wall_us", line.at("wall_us").get<double>() - usual.wall_us);
   if (added_us > kPromiseUs) tally.add("steps_over_2ms");
@@ -61,23 +63,16 @@ os::Task<Control> measure_control(Run& run, size_t group) {
     wall_us[sort].push_back(line.at("wall_us"));
   };
   LiveRoom room(run, plan, note);
-  co_await room.reach_step(kWarmUpSteps);
-  const double warm_cpu_s = room.cpu_s();
+  
   co_await room.reach_step(kWarmUpSteps + steps);
   if (room.over())
     fail(Cause::kInternal, "a room cannot run: {}", fmt::join(run.findings.notes, "; "));
 
   Control control{
-      .process_cpu_s_per_step = (room.cpu_s() - warm_cpu_s) / static_cast<double>(steps),
+      
       .memory_bytes = static_cast<double>(room.memory_bytes())};
   for (size_t sort = 0; sort < control.steps.size(); ++sort) {
     control.steps[sort] = {median(cpu_us[sort]), median(wall_us[sort])};
-  }
-  // These rounds are more frequent than the real ones, whose cost then counts against recording.
-  if (plan.shape.round_s > 0) {
-    const double refill_us = median(cpu_us[1]) - median(cpu_us[0]);
-    const double share = static_cast<double>(cpu_us[1].size()) / static_cast<double>(steps);
-    control.process_cpu_s_per_step -= share * refill_us / 1e6;
   }
   co_return control;
 }

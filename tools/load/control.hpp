@@ -14,11 +14,11 @@ struct Control {
     double wall_us = 0;
   };
   std::array<Cost, 2> steps;
-  double process_cpu_s_per_step = 0;
+  
   double memory_bytes = 0;
 
   // Counts one step of a room like this one, and what recording added to it.
-  void tally_step(const RoomPlan& plan, const Json& line, Tally& tally) const;
+  void tally_step(Run& run, const RoomPlan& plan, const Json& line) const;
 };
 
 // Runs one room of the group unrecorded, with its bots, for a few seconds.

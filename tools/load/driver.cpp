@@ -120,13 +120,7 @@ os::Task<> Driver::audit() {
 double Driver::audit_starts_s() const { return run_.workload.duration_s + kWindDownS; }
 
 double Driver::closes_s() const {
-  double closes_s = audit_starts_s() + (run_.options.recorded ? run_.options.audit_s : 0);
-  for (const Event& event : run_.workload.events) {
-    if (event.kind != Kind::kDestroy && event.kind != Kind::kOldDisk) continue;
-    const double lost_s = std::min(event.at_s + event.for_s, run_.workload.duration_s);
-    closes_s = std::max(closes_s, lost_s + kRepairPatienceS + 10);
-  }
-  return closes_s;
+  return audit_starts_s() + (run_.options.recorded ? run_.options.audit_s : 0);
 }
 
 void Driver::check_owner_came() {

@@ -31,7 +31,7 @@ LiveRoom::~LiveRoom() { destroy(); }
 
 os::Task<> LiveRoom::live() {
   while (const auto line = co_await server_->next_line()) take(Json::parse(*line, nullptr, false));
-  cpu_s();
+  background_cpu_s();
   const int status = co_await server_->wait(run_.loop().now() + kEndPatience);
   // Before it has started, a server cannot yet catch the signal that ends it.
   const bool clean = fate_ == Fate::kEnded && (status == 0 || !bots_);
@@ -62,7 +62,11 @@ os::Task<> LiveRoom::hear_bots() {
                         fmt::format("the bots of {} ended with {}: {}", plan_.name, status,
                                     log_tail(launch_.bots.log)));
   }
-  run_.findings.of(plan_.group).add("screenshots.offered", std::ssize(session_.screenshots));
+  Tally& tally = run_.findings.of(plan_.group);
+  tally.add("screenshots.offered", std::ssize(session_.screenshots));
+  const Step last(session_.hashes.size());
+  const uint64_t whole_seconds = (last - kStepsPerSecond).number() / kStepsPerSecond;
+  tally.add("screenshots.due", whole_seconds * std::min(plan_.clients.screenshot_clients, plan_.shape.players));
 }
 
 void LiveRoom::take(const Json& line) {
@@ -97,7 +101,7 @@ void LiveRoom::take_step(const Json& line) {
   const uint64_t step = line.at("step");
   session_.hashes.resize(std::max(session_.hashes.size(), step + 1), kUnhashed);
   session_.hashes[step] = parse_hash(line.at("hash"));
-  work_s_ += line.value("work_us", 0.0) / 1e6;
+  
   if (fate_ == Fate::kRunning) on_step_(line);
 }
 
@@ -173,9 +177,12 @@ std::vector<pid_t> LiveRoom::pids() {
   return all;
 }
 
-double LiveRoom::cpu_s() {
-  for (const pid_t pid : pids()) cpu_s_[pid] = std::max(cpu_s_[pid], cpu_seconds(pid));
-  double total = -work_s_;
+double LiveRoom::background_cpu_s() {
+  for (const pid_t pid : pids()) {
+    const double tick_s = uplinks_.contains(pid) ? 0 : first_thread_cpu_seconds(pid);
+    cpu_s_[pid] = std::max(cpu_s_[pid], cpu_seconds(pid) - tick_s);
+  }
+  double total = 0;
   for (const auto& [pid, used] : cpu_s_) total += used;
   return total;
 }

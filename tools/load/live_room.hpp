@@ -69,8 +69,8 @@ class LiveRoom {
   std::optional<gid_t> process_group() const { return process_group_; }
   // Of its server and uplinks, as far as they are running.
   std::vector<pid_t> pids();
-  // Of the server and its uplinks so far, without the synthetic game's arithmetic.
-  double cpu_s();
+  // Of the uplinks, and of the server's threads other than its tick thread, so far.
+  double background_cpu_s();
   uint64_t memory_bytes();
 
  private:
@@ -92,7 +92,7 @@ class LiveRoom {
   bool over_ = false;
 
   std::map<pid_t, double> cpu_s_;
-  double work_s_ = 0;
+  
 
   std::optional<Child> server_;
   std::optional<Child> bots_;

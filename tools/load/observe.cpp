@@ -83,6 +83,12 @@ double cpu_seconds(pid_t pid) {
   return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
 }
 
+double first_thread_cpu_seconds(pid_t pid) {
+  double nanoseconds = 0;
+  std::ifstream(fmt::format("/proc/{0}/task/{0}/schedstat", pid)) >> nanoseconds;
+  return nanoseconds / 1e9;
+}
+
 uint64_t bytes_written_by(pid_t pid) {
   return number_after(fmt::format("/proc/{}/io", pid), "wchar:");
 }

@@ -14,6 +14,7 @@ namespace tickrec::load {
 
 std::vector<pid_t> children_of(pid_t pid);
 double cpu_seconds(pid_t pid);
+double first_thread_cpu_seconds(pid_t pid);
 uint64_t bytes_written_by(pid_t pid);
 uint64_t peak_memory_bytes(pid_t pid);
 // Pages that several processes map are divided among them.

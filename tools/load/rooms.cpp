@@ -59,7 +59,7 @@ std::shared_ptr<LiveRoom> Rooms::start_room(uint64_t rank) {
                       .seed = run_.draws("room", rank, machine, slot.lives++).next(),
                       .recorded = run_.options.recorded};
   slot.room = std::make_shared<LiveRoom>(run_, plan, [this, plan](const Json& line) {
-    controls_[plan.group].tally_step(plan, line, run_.findings.of(plan.group));
+    controls_[plan.group].tally_step(run_, plan, line);
   });
   run_.findings.of(group).add("rooms");
   meters_.spawn(meter(slot.room));
@@ -68,20 +68,20 @@ std::shared_ptr<LiveRoom> Rooms::start_room(uint64_t rank) {
 
 os::Task<> Rooms::meter(std::shared_ptr<LiveRoom> room) {
   Tally& tally = run_.findings.of(room->plan().group);
-  const Control& control = controls_[room->plan().group];
+  
   double counted_cpu_s = 0;
   size_t counted_steps = 0;
   while (!room->over() || room->has_uplink()) {
     co_await run_.sleep(1s);
     const size_t all_steps = room->session().hashes.size();
     const auto steps = static_cast<double>(all_steps - std::exchange(counted_steps, all_steps));
-    const double cpu_s = room->cpu_s();
+    const double cpu_s = room->background_cpu_s();
     const double room_s = steps / kStepsPerSecond;
     tally.add(run_.by_phase("room_seconds"), room_s);
     tally.add(run_.by_phase("naive_bytes"),
               room->plan().shape.world_mb * kMb * room_s / kNaiveCheckpointS);
     tally.add(run_.by_phase("recording_cpu_s"),
-              cpu_s - std::exchange(counted_cpu_s, cpu_s) - steps * control.process_cpu_s_per_step);
+              cpu_s - std::exchange(counted_cpu_s, cpu_s) );
   }
 }
 

@@ -1,0 +1,71 @@
+#include "load/layout.hpp"
+
+#include <gmock/gmock.h>
+
+#include "base/error.hpp"
+#include "base/files.hpp"
+#include "load/schedule.hpp"
+
+namespace tickrec::load {
+namespace {
+
+Workload fleet() {
+  return parse_workload(read_file(TICKREC_SOURCE_DIR "/bench/workloads/fleet.toml"), "fleet");
+}
+
+Layout layout_of(const Workload& workload, std::optional<Machine> own) {
+  return {workload, std::vector<os::HostAndPort>(workload.cluster.machines), own, 3};
+}
+
+TEST(Layout, EveryDriverDrawsTheSameVictimsAndKeepsItsLedgerOffThem) {
+  const Layout first = layout_of(fleet(), 0);
+  const std::vector<Machine>& doomed = first.doomed(2);
+  ASSERT_EQ(doomed.size(), 2);
+  EXPECT_EQ(layout_of(fleet(), 999).doomed(2), doomed);
+
+  std::map<Machine, int> callers;
+  for (Machine machine = 0; machine < first.machines(); ++machine) {
+    const std::vector<Machine> neighbours = first.neighbours(machine);
+    EXPECT_EQ(std::set(neighbours.begin(), neighbours.end()).size(), 5);
+    for (const Machine neighbour : neighbours) ++callers[neighbour];
+  }
+  for (const Machine victim : doomed) EXPECT_FALSE(callers.contains(victim));
+  for (const auto& [machine, count] : callers) EXPECT_LT(count, 15);
+}
+
+TEST(Layout, RefusesEventsThatLeaveNoMachineForTheLedger) {
+  const Workload workload = parse_workload(
+      "[cluster]\nrecorders = 6\n[[events]]\nkind = 'power_loss'\ntarget = 'all_recorders'", "");
+  EXPECT_THROW(layout_of(workload, 0), Error);
+  EXPECT_NO_THROW(layout_of(workload, std::nullopt));
+}
+
+TEST(Layout, ADestroyedMachineLosesItsRoomsAndItsName) {
+  Layout layout = layout_of(parse_workload("[[rooms]]\ncount = 12", ""), std::nullopt);
+  EXPECT_EQ(layout.machine_of(Role::kRoom, 7), 1);
+  layout.note_hit({.at_s = 10, .kind = Kind::kDestroy, .for_s = 5}, Role::kRecorder, 1);
+  EXPECT_THAT(layout.up(Role::kRecorder, 12), testing::ElementsAre(0, 2));
+  EXPECT_THAT(layout.up(Role::kRecorder, 15), testing::ElementsAre(0, 1, 2));
+  EXPECT_EQ(layout.up(Role::kRoom, 12).size(), 12);
+  EXPECT_NE(layout.machine_of(Role::kRoom, 7), 1);
+  EXPECT_EQ(layout.name(1), "m1-2");
+  EXPECT_EQ(layout.machine_called("m1-2"), 1);
+}
+
+TEST(Schedule, PressesFollowTheirRateAndTheirRanksWeights) {
+  const std::vector<PlannedPress> presses = ordinary_presses(
+      parse_workload("duration_s = 1000\n[[rooms]]\ncount = 3\n[marks]\nper_s = 11\nzipf = 1", ""));
+  for (const auto& [rank, expected] : std::map<uint64_t, double>{{0, 6000}, {1, 3000}, {2, 2000}}) {
+    EXPECT_NEAR(std::ranges::count(presses, rank, &PlannedPress::rank), expected, 250);
+  }
+}
+
+TEST(Schedule, ABurstIsEven) {
+  const std::vector<PlannedPress> burst = burst_presses(fleet(), 1, 0);
+  ASSERT_EQ(burst.size(), 500);
+  EXPECT_DOUBLE_EQ(burst[250].at_s, 90.5);
+  EXPECT_NE(burst[0].rank, burst[1].rank);
+}
+
+}  // namespace
+}  // namespace tickrec::load
