@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "load/observe.hpp"
+
 namespace tickrec::load {
 namespace {
 
@@ -70,7 +72,7 @@ os::Task<Control> measure_control(Run& run, size_t group) {
 
   Control control{
       
-      .memory_bytes = static_cast<double>(room.memory_bytes())};
+      .memory_bytes = static_cast<double>(memory_bytes_of(room.pids()))};
   for (size_t sort = 0; sort < control.steps.size(); ++sort) {
     control.steps[sort] = {median(cpu_us[sort]), median(wall_us[sort])};
   }

@@ -187,10 +187,6 @@ double LiveRoom::background_cpu_s() {
   return total;
 }
 
-uint64_t LiveRoom::memory_bytes() {
-  uint64_t total = 0;
-  for (const pid_t pid : pids()) total += memory_share_bytes(pid);
-  return total;
-}
+
 
 }  // namespace tickrec::load

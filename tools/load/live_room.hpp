@@ -71,7 +71,7 @@ class LiveRoom {
   std::vector<pid_t> pids();
   // Of the uplinks, and of the server's threads other than its tick thread, so far.
   double background_cpu_s();
-  uint64_t memory_bytes();
+  
 
  private:
   os::Task<> live();

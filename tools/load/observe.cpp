@@ -97,8 +97,24 @@ uint64_t peak_memory_bytes(pid_t pid) {
   return 1024 * number_after(fmt::format("/proc/{}/status", pid), "VmHWM:");
 }
 
-uint64_t memory_share_bytes(pid_t pid) {
-  return 1024 * number_after(fmt::format("/proc/{}/smaps_rollup", pid), "Pss:");
+uint64_t memory_bytes_of(const std::vector<pid_t>& pids) {
+  uint64_t private_bytes = 0;
+  uint64_t mapped_shared_bytes = 0;
+  std::map<ino_t, uint64_t> files;
+  for (const pid_t pid : pids) {
+    const std::string rollup = fmt::format("/proc/{}/smaps_rollup", pid);
+    private_bytes += 1024 * number_after(rollup, "Pss_Anon:");
+    mapped_shared_bytes += 1024 * number_after(rollup, "Pss_Shmem:");
+    for (const fs::path& fd : entries_of(fmt::format("/proc/{}/fd", pid))) {
+      std::error_code closed;
+      struct stat status {};
+      if (fs::read_symlink(fd, closed).string().starts_with("/memfd:") && stat(fd.c_str(), &status) == 0)
+        files[status.st_ino] = 512 * status.st_blocks;
+    }
+  }
+  uint64_t file_bytes = 0;
+  for (const auto& [inode, bytes] : files) file_bytes += bytes;
+  return private_bytes + std::max(mapped_shared_bytes, file_bytes);
 }
 
 uint64_t disk_bytes(const fs::path& folder) {

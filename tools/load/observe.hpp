@@ -17,8 +17,8 @@ double cpu_seconds(pid_t pid);
 double first_thread_cpu_seconds(pid_t pid);
 uint64_t bytes_written_by(pid_t pid);
 uint64_t peak_memory_bytes(pid_t pid);
-// Pages that several processes map are divided among them.
-uint64_t memory_share_bytes(pid_t pid);
+// Of these processes together, with the memory files that they hold, mapped or not.
+uint64_t memory_bytes_of(const std::vector<pid_t>& pids);
 
 uint64_t disk_bytes(const std::filesystem::path& folder);
 

@@ -1,5 +1,7 @@
 #include "load/rooms.hpp"
 
+#include "load/observe.hpp"
+
 namespace tickrec::load {
 namespace {
 
@@ -7,6 +9,7 @@ constexpr double kNaiveCheckpointS = 10;
 constexpr auto kUplinkPatience = 5s;
 // So that a room that cannot start is not tried again without a pause.
 constexpr double kAfterDeathS = 1;
+constexpr double kPromptS = 1;
 
 }  // namespace
 
@@ -22,18 +25,19 @@ os::Task<> Rooms::measure_controls() {
 }
 
 void Rooms::start_missing() {
+  const bool at_time_zero = ranks_.empty() && run_.now_s() < kPromptS;
   for (uint64_t rank = 0, count = run_.workload.room_count(); rank < count; ++rank) {
     if (!run_.layout.is_local(run_.layout.machine_of(Role::kRoom, rank))) continue;
-    if (!std::exchange(ranks_[rank].kept, true)) keepers_.spawn(keep_alive(rank));
+    if (!std::exchange(ranks_[rank].kept, true)) keepers_.spawn(keep_alive(rank, at_time_zero));
   }
 }
 
-os::Task<> Rooms::keep_alive(uint64_t rank) {
+os::Task<> Rooms::keep_alive(uint64_t rank, bool at_time_zero) {
   Rank& slot = ranks_[rank];
   const double lifetime_s = run_.workload.rooms[run_.workload.group_of(rank)].lifetime_s;
   while (run_.layout.is_local(run_.layout.machine_of(Role::kRoom, rank))) {
-    const bool at_time_zero = slot.lives == 0 && run_.now_s() < 1;
-    const double part = at_time_zero ? run_.draws("age", rank).fraction() : 1;
+    
+    const double part = std::exchange(at_time_zero, false) ? run_.draws("age", rank).fraction() : 1;
     const os::Time ends = lifetime_s > 0 ? run_.at(run_.now_s() + part * lifetime_s) : os::kNever;
     const std::shared_ptr<LiveRoom> room = start_room(rank);
     while (room->fate() == LiveRoom::Fate::kRunning && run_.loop().now() < ends) {
@@ -87,9 +91,9 @@ os::Task<> Rooms::meter(std::shared_ptr<LiveRoom> room) {
 
 void Rooms::end(LiveRoom& room) {
   if (room.fate() != LiveRoom::Fate::kRunning) return;
-  // Reading a process's memory stalls it, so that is done once, when its steps no longer count.
+  // Reading a process's memory can stall it, so that is done once, as its steps cease to count.
   const double added =
-      static_cast<double>(room.memory_bytes()) - controls_[room.plan().group].memory_bytes;
+      static_cast<double>(memory_bytes_of(room.pids())) - controls_[room.plan().group].memory_bytes;
   room.end();
   if (room.session().hashes.size() > kStepsPerSecond)
     run_.findings.of(room.plan().group).sample("room_memory_mb", added / kMb);

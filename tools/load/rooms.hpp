@@ -35,7 +35,7 @@ class Rooms {
     uint64_t lives = 0;
   };
 
-  os::Task<> keep_alive(uint64_t rank);
+  os::Task<> keep_alive(uint64_t rank, bool at_time_zero);
   std::shared_ptr<LiveRoom> start_room(uint64_t rank);
   os::Task<> meter(std::shared_ptr<LiveRoom> room);
   void end(LiveRoom& room);
