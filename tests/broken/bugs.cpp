@@ -5,6 +5,7 @@
 
 #include "format/log.hpp"
 #include "format/window.hpp"
+#include "ingame/layout.hpp"
 
 // Declares the product's function as real::NAME, and begins the definition of its replacement.
 #define REPLACE(symbol, Result, name, parameters)  \
@@ -80,7 +81,7 @@ REPLACE(READ_RUN, std::vector<StepRecord>, read_run, (format::LogReader * reader
 // ---- misses_a_written_page: the live room never sees one page change ----
 
 REPLACE(HASH_PAGE, uint64_t, hash_page, (const char* bytes, size_t page)) {
-  constexpr size_t kMissed = 30;
+  constexpr size_t kMissed = ingame::kWorldGrainBytes / ingame::kPageBytes + 10;  // In the heap.
   const bool in_room = std::string_view(program_invocation_short_name).starts_with("synthetic");
   if (page != kMissed || !in_room || !has("misses_a_written_page")) return real::hash_page(bytes, page);
   static const uint64_t first_seen = real::hash_page(bytes, page);

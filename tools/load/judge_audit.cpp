@@ -14,7 +14,7 @@ constexpr uint64_t kNearEvents = 40;
 constexpr double kNearS = 2;
 constexpr size_t kAtOnce = 16;
 // Recorders that have just come back need a moment to report what they hold.
-constexpr auto kListPatience = 15s;
+constexpr auto kListPatience = 30s;
 
 }  // namespace
 
@@ -35,7 +35,9 @@ os::Task<> Judge::check_listed(std::vector<Case*> of_one_session) {
   const os::Time deadline = run_.loop().now() + kListPatience;
   Holders listed;
   const auto wrong = [&](const Case* each) {
-    return each->state == (listed.contains(each->mark.id) ? State::kReleased : State::kHeld);
+    const auto found = listed.find(each->mark.id);
+    if (each->state == State::kReleased) return found != listed.end();
+    return each->state == State::kHeld && (found == listed.end() || found->second.empty());
   };
   while (true) {
     auto answer = co_await os::attempt(list_marks(run_, session));
@@ -50,7 +52,7 @@ os::Task<> Judge::check_listed(std::vector<Case*> of_one_session) {
     if (each->state == State::kHeld) tally.add("audit.held");
     if (!wrong(each)) continue;
     if (each->state == State::kHeld) {
-      count_lost(*each, each->mark.id + " is not listed");
+      count_lost(*each, each->mark.id + " is not listed with a holder");
     } else {
       run_.findings.fault(tally, "releases_undone", each->mark.id + " is still listed");
     }

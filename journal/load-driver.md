@@ -1,0 +1,75 @@
+# A load driver that cannot flatter
+
+Every published figure comes from `tickrec-load`, so each choice below was made by asking how a bad product
+could look good.
+
+## Baseline
+
+The first product with the driver is commit `389ed7a`. It ran `reference.toml` with every key, at
+`--scale 0.1` (13 rooms, 5 recorders, 240 s), on a 32-core virtual machine that other builds kept busy (load
+average about 33). Every gate held.
+
+| Figure | Result |
+|---|---|
+| F8-to-rerun | median 792 ms, worst 931 ms, of 45 |
+| Of which play, restore and catch-up (medians) | 621, 93 and 6 ms |
+| Acknowledgement | median 17 ms, worst 46 ms |
+| Patched re-run | median 785 ms, worst 967 ms, of 14 |
+| Unmarked restore | median 810 ms, worst 2,870 ms, of 13 |
+| Added to a step | median 61 µs, p99.9 408 µs, worst 1,240 µs, of 93,552 |
+| Bytes written | 4.6% of naive |
+
+With 45 presses the p99 is simply the worst one. That commit's CPU and memory figures are not comparable with
+later ones, for the reasons under "Wrong at first".
+
+## Choices
+
+**Power loss is a real file system.** The options were a preloaded library that tracks unsynced writes, a
+FUSE file system, and ext4 on a loop device, stopped with the shutdown ioctl that file systems' own tests
+use. The first two would be our model of what a disk loses, written by the people who wrote the recorder.
+The third is the kernel's and takes 30 lines. Its price is root. A recorder whose `fsync` does nothing loses
+its marks on it, which is the proof that it works.
+
+**Partitions are firewall rules on one process.** A namespace for each machine would cut off a room together
+with the recorder beside it, and cannot be used between real machines. A proxy would add its own CPU to every
+byte. So each process gets a group id of its own, and a rule that exists only during the fault learns its
+connections by that. Local packets are dropped as they come in: a drop on the way out is reported to the
+sender's TCP, which then would not back off as it does on a silent network.
+
+**One private network, not loopback.** tickrec does not encrypt on loopback, so a run there would have
+measured a product that nobody deploys.
+
+**Delay without timers.** Four rooms of 64 bots send 7,680 inputs a second on a one-core machine, and a timer
+for each would have made the driver the largest load. Each input carries its arrival time instead, and the
+room ignores it until then. A step's 64 datagrams leave in one system call, and each still has its own delay
+and loss. Presses are rare, and use real timers.
+
+**A mark's ledger moves at the acknowledgement.** Mirroring it now and then would lose the marks of the last
+moments before a machine is destroyed, which are the ones most at risk. The re-run has to be on another
+machine anyway, so the message that asks for it also hands the mark over for good.
+
+**"At a fault" is observed, not assumed.** Counting every press during a fault would move almost all of a
+fleet's presses out of the strict class, and bury the few that met the fault among them. The driver reads
+from `/proc` which rooms are connected to the victim.
+
+**Broken products are made by the linker.** Patches to the source would rot, and switches in it would ship.
+`--wrap` replaces single functions from a file in `tests/broken/`, and the build breaks if one is renamed.
+
+## Wrong at first
+
+- Recording CPU was the whole room process less an unrecorded one. The control lasted a second, so its noise
+  was as large as the result. The uplink and the SDK's threads are now read directly.
+- Memory was the processes' proportional set size, which misses memory files that are not mapped.
+- The SDK offers `await_hash` for a server that is behind. Calling it outside the step's timer would hide a
+  wait, so the synthetic room does not: it catches up at no more than double speed, recorded or not.
+- The first "missed page" bug went unnoticed, because the page that it missed lay before the heap and was
+  never written. The test was wrong, and now misses a page of the records.
+- The audit took a mark for listed when the gateway listed it as lost. Only the sample of re-runs would have
+  noticed. A mark now needs a holder.
+- A patched re-run that always failed to start would have passed the Exact gate. It now counts as a wrong
+  report if the same mark plays unpatched.
+
+## What it found
+
+The first run with every kind of event counted 98 screenshots offered, 97 stored and none dropped. One had
+reached an uplink whose machine was then destroyed, and its client waited for a receipt for ever.
