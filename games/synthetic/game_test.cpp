@@ -24,8 +24,8 @@ class Game : public testing::Test {
 
   Records step(std::vector<Action> actions = {}) {
     Bytes packed;
- for (const Action& action : actions) append_action(packed, action);
- room_.game().step(++step_, packed);
+    for (const Action& action : actions) append_action(packed, action);
+    room_.game().step(++step_, packed);
     return records();
   }
 
@@ -37,7 +37,8 @@ class Game : public testing::Test {
     for (size_t at = 0; at < world.size(); at += kRecordBytes) {
       const BytesView head = world.substr(at, kRecordBytes / 2);
       const bool random = std::ranges::count(head, '\0') < 6;
-      if (random && world.substr(at + zeros.size(), zeros.size()) == zeros) found.emplace_back(head);
+      if (random && world.substr(at + zeros.size(), zeros.size()) == zeros)
+        found.emplace_back(head);
     }
     EXPECT_EQ(found.size(), kRecords);
     return found;
@@ -64,7 +65,8 @@ class Game : public testing::Test {
 TEST_F(Game, RoomsOnOneMapDifferOnlyInTheirLeadingPart) {
   const Records first = create(1, {.unique_records = 300});
   EXPECT_EQ(changed(first, create(2, {.unique_records = 300})), range(0, 300));
-  EXPECT_EQ(changed(first, create(1, {.unique_records = 300, .first_map = 1})), range(300, kRecords));
+  EXPECT_EQ(changed(first, create(1, {.unique_records = 300, .first_map = 1})),
+            range(300, kRecords));
   EXPECT_EQ(changed(first, create(1, {.unique_records = 300, .map_set = 1})), range(300, kRecords));
 }
 

@@ -12,7 +12,6 @@ struct StepCost {
   double cpu_us = 0;
   double wall_us = 0;
   double blocked_us = 0;  // All its time off the processor, if it gave that up even once.
-  
 };
 
 // Measures from its construction to stop(), with the kernel's clocks and not the SDK's statistics.

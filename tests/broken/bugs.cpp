@@ -1,5 +1,6 @@
 // Deliberate bugs, to show that the load driver catches them. The variable BUG picks one, and
-// without it these programs work. Where tickrec would notice a bug itself, that check is broken too.
+// without it these programs work. Where tickrec would notice a bug itself, that check is broken
+// too.
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 
@@ -8,11 +9,11 @@
 #include "ingame/layout.hpp"
 
 // Declares the product's function as real::NAME, and begins the definition of its replacement.
-#define REPLACE(symbol, Result, name, parameters)  \
-  namespace real {                                 \
-  Result name parameters asm("__real_" symbol);    \
-  }                                                \
-  Result name parameters asm("__wrap_" symbol);    \
+#define REPLACE(symbol, Result, name, parameters) \
+  namespace real {                                \
+  Result name parameters asm("__real_" symbol);   \
+  }                                               \
+  Result name parameters asm("__wrap_" symbol);   \
   Result name parameters
 
 namespace tickrec::broken {
@@ -83,7 +84,8 @@ REPLACE(READ_RUN, std::vector<StepRecord>, read_run, (format::LogReader * reader
 REPLACE(HASH_PAGE, uint64_t, hash_page, (const char* bytes, size_t page)) {
   constexpr size_t kMissed = ingame::kWorldGrainBytes / ingame::kPageBytes + 10;  // In the heap.
   const bool in_room = std::string_view(program_invocation_short_name).starts_with("synthetic");
-  if (page != kMissed || !in_room || !has("misses_a_written_page")) return real::hash_page(bytes, page);
+  if (page != kMissed || !in_room || !has("misses_a_written_page"))
+    return real::hash_page(bytes, page);
   static const uint64_t first_seen = real::hash_page(bytes, page);
   return first_seen;
 }

@@ -65,13 +65,13 @@ os::Task<Control> measure_control(Run& run, size_t group) {
     wall_us[sort].push_back(line.at("wall_us"));
   };
   LiveRoom room(run, plan, note);
-  
+
   co_await room.reach_step(kWarmUpSteps + steps);
   if (room.over())
     fail(Cause::kInternal, "a room cannot run: {}", fmt::join(run.findings.notes, "; "));
 
   Control control{
-      
+
       .memory_bytes = static_cast<double>(memory_bytes_of(room.pids()))};
   for (size_t sort = 0; sort < control.steps.size(); ++sort) {
     control.steps[sort] = {median(cpu_us[sort]), median(wall_us[sort])};

@@ -14,7 +14,7 @@ struct Control {
     double wall_us = 0;
   };
   std::array<Cost, 2> steps;
-  
+
   double memory_bytes = 0;
 
   // Counts one step of a room like this one, and what recording added to it.

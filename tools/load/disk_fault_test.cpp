@@ -9,7 +9,8 @@ namespace tickrec::load {
 namespace {
 
 TEST(DiskFault, CorruptionInvertsOneByteInEachStartedMegabyte) {
-  const auto folder = std::filesystem::path(testing::TempDir()) / ("corrupt-" + std::to_string(getpid()));
+  const auto folder =
+      std::filesystem::path(testing::TempDir()) / ("corrupt-" + std::to_string(getpid()));
   std::filesystem::create_directories(folder / "inner");
   write_file(folder / "inner/file", Bytes(2'000'001, '\0'));
   corrupt_files(folder, Draws(1));
@@ -17,7 +18,8 @@ TEST(DiskFault, CorruptionInvertsOneByteInEachStartedMegabyte) {
   std::filesystem::remove_all(folder);
 
   std::vector<size_t> megabytes;
-  for (size_t at = 0; (at = damaged.find('\xff', at)) != Bytes::npos; ++at) megabytes.push_back(at / 1'000'000);
+  for (size_t at = 0; (at = damaged.find('\xff', at)) != Bytes::npos; ++at)
+    megabytes.push_back(at / 1'000'000);
   EXPECT_THAT(megabytes, testing::ElementsAre(0, 1, 2));
 }
 

@@ -11,19 +11,22 @@ StepRange steps(uint64_t first, uint64_t last) { return {Step(first), Step(last)
 Session session() { return {.hashes = {1, 2, 3, 4, 5, 6}}; }
 
 Finished rerun(Json changes = Json::object(), int status = 0) {
-  Json said{{"verdict", "identical"}, {"first_step", 1}, {"hashes", {"2", "3", "4"}}, {"full_hash", "4"}};
+  Json said{
+      {"verdict", "identical"}, {"first_step", 1}, {"hashes", {"2", "3", "4"}}, {"full_hash", "4"}};
   said.update(changes);
   return {status, "a warning\n" + said.dump() + "\n"};
 }
 
-std::string count_of(const std::optional<Breach>& breach) { return breach ? breach->count : "none"; }
+std::string count_of(const std::optional<Breach>& breach) {
+  return breach ? breach->count : "none";
+}
 
 TEST(Ledger, ARerunIsJudgedByItsHashesAndNotByItsVerdict) {
   const Window live = session().window(1, 3);
   EXPECT_FALSE(judge_rerun(rerun(), live, true));
-  for (const Json& wrong : {Json{{"hashes", {"2", "9", "4"}}}, Json{{"hashes", {"2", "3"}}},
-                            Json{{"hashes", nullptr}}, Json{{"first_step", 2}},
-                            Json{{"full_hash", "9"}}, Json{{"verdict", "diverged"}}}) {
+  for (const Json& wrong :
+       {Json{{"hashes", {"2", "9", "4"}}}, Json{{"hashes", {"2", "3"}}}, Json{{"hashes", nullptr}},
+        Json{{"first_step", 2}}, Json{{"full_hash", "9"}}, Json{{"verdict", "diverged"}}}) {
     EXPECT_EQ(count_of(judge_rerun(rerun(wrong), live, true)), "hash_mismatches") << wrong;
   }
   EXPECT_TRUE(judge_rerun({0, "no JSON"}, live, false));
@@ -57,8 +60,10 @@ TEST(Ledger, NoPromiseMayIncludeALostOrUnhashedStep) {
   Session damaged = session();
   damaged.lost_steps = {2};
   damaged.hashes[5] = kUnhashed;
-  EXPECT_EQ(count_of(judge_answer(damaged, steps(1, 4), steps(1, 4), false).breach), "reruns_across_gap");
-  EXPECT_EQ(count_of(judge_answer(damaged, steps(3, 5), steps(3, 5), false).breach), "wrong_windows");
+  EXPECT_EQ(count_of(judge_answer(damaged, steps(1, 4), steps(1, 4), false).breach),
+            "reruns_across_gap");
+  EXPECT_EQ(count_of(judge_answer(damaged, steps(3, 5), steps(3, 5), false).breach),
+            "wrong_windows");
   EXPECT_FALSE(judge_answer(damaged, steps(1, 4), steps(3, 4), true).breach);
 }
 

@@ -66,7 +66,8 @@ os::Task<> LiveRoom::hear_bots() {
   tally.add("screenshots.offered", std::ssize(session_.screenshots));
   const Step last(session_.hashes.size());
   const uint64_t whole_seconds = (last - kStepsPerSecond).number() / kStepsPerSecond;
-  tally.add("screenshots.due", whole_seconds * std::min(plan_.clients.screenshot_clients, plan_.shape.players));
+  tally.add("screenshots.due",
+            whole_seconds * std::min(plan_.clients.screenshot_clients, plan_.shape.players));
 }
 
 void LiveRoom::take(const Json& line) {
@@ -101,7 +102,7 @@ void LiveRoom::take_step(const Json& line) {
   const uint64_t step = line.at("step");
   session_.hashes.resize(std::max(session_.hashes.size(), step + 1), kUnhashed);
   session_.hashes[step] = parse_hash(line.at("hash"));
-  
+
   if (fate_ == Fate::kRunning) on_step_(line);
 }
 
@@ -186,7 +187,5 @@ double LiveRoom::background_cpu_s() {
   for (const auto& [pid, used] : cpu_s_) total += used;
   return total;
 }
-
-
 
 }  // namespace tickrec::load

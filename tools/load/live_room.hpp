@@ -71,7 +71,6 @@ class LiveRoom {
   std::vector<pid_t> pids();
   // Of the uplinks, and of the server's threads other than its tick thread, so far.
   double background_cpu_s();
-  
 
  private:
   os::Task<> live();
@@ -92,7 +91,6 @@ class LiveRoom {
   bool over_ = false;
 
   std::map<pid_t, double> cpu_s_;
-  
 
   std::optional<Child> server_;
   std::optional<Child> bots_;

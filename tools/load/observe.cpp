@@ -107,8 +107,9 @@ uint64_t memory_bytes_of(const std::vector<pid_t>& pids) {
     mapped_shared_bytes += 1024 * number_after(rollup, "Pss_Shmem:");
     for (const fs::path& fd : entries_of(fmt::format("/proc/{}/fd", pid))) {
       std::error_code closed;
-      struct stat status {};
-      if (fs::read_symlink(fd, closed).string().starts_with("/memfd:") && stat(fd.c_str(), &status) == 0)
+      struct stat status{};
+      if (fs::read_symlink(fd, closed).string().starts_with("/memfd:") &&
+          stat(fd.c_str(), &status) == 0)
         files[status.st_ino] = 512 * status.st_blocks;
     }
   }

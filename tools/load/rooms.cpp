@@ -36,7 +36,6 @@ os::Task<> Rooms::keep_alive(uint64_t rank, bool at_time_zero) {
   Rank& slot = ranks_[rank];
   const double lifetime_s = run_.workload.rooms[run_.workload.group_of(rank)].lifetime_s;
   while (run_.layout.is_local(run_.layout.machine_of(Role::kRoom, rank))) {
-    
     const double part = std::exchange(at_time_zero, false) ? run_.draws("age", rank).fraction() : 1;
     const os::Time ends = lifetime_s > 0 ? run_.at(run_.now_s() + part * lifetime_s) : os::kNever;
     const std::shared_ptr<LiveRoom> room = start_room(rank);
@@ -72,7 +71,7 @@ std::shared_ptr<LiveRoom> Rooms::start_room(uint64_t rank) {
 
 os::Task<> Rooms::meter(std::shared_ptr<LiveRoom> room) {
   Tally& tally = run_.findings.of(room->plan().group);
-  
+
   double counted_cpu_s = 0;
   size_t counted_steps = 0;
   while (!room->over() || room->has_uplink()) {
@@ -84,8 +83,7 @@ os::Task<> Rooms::meter(std::shared_ptr<LiveRoom> room) {
     tally.add(run_.by_phase("room_seconds"), room_s);
     tally.add(run_.by_phase("naive_bytes"),
               room->plan().shape.world_mb * kMb * room_s / kNaiveCheckpointS);
-    tally.add(run_.by_phase("recording_cpu_s"),
-              cpu_s - std::exchange(counted_cpu_s, cpu_s) );
+    tally.add(run_.by_phase("recording_cpu_s"), cpu_s - std::exchange(counted_cpu_s, cpu_s));
   }
 }
 

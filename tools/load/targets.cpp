@@ -59,7 +59,8 @@ Gate shedding_gate(const Json& report) {
       .needs(count("offered") == count("stored") + count("dropped"), account)
       .none_of({"screenshots/mismatched"})
       // A bot that never gets a ticket from its room has nothing to offer screenshots to.
-      .needs(count("offered") >= count("due") / 2, fmt::format("only {} of {} due were offered", count("offered"), count("due")))
+      .needs(count("offered") >= count("due") / 2,
+             fmt::format("only {} of {} due were offered", count("offered"), count("due")))
       .needs(may_vanish || count("gone") == 0,
              fmt::format("{} said to be stored are not", count("gone")))
       .or_else(account);

@@ -46,7 +46,8 @@ TEST(Workload, AnEventOnRoomsDrawsOneUnlessToldOtherwise) {
 }
 
 TEST(Workload, ReadsWhatWindowsSaves) {
-  EXPECT_EQ(parse_workload("\xEF\xBB\xBFseed = 7\r\n[marks]\r\nper_s = 2.5\r\n", "").marks.per_s, 2.5);
+  EXPECT_EQ(parse_workload("\xEF\xBB\xBFseed = 7\r\n[marks]\r\nper_s = 2.5\r\n", "").marks.per_s,
+            2.5);
 }
 
 TEST(Workload, NamesTheLineAndKeyOfAMistake) {
