@@ -62,8 +62,8 @@ from `/proc` which rooms are connected to the victim.
 - Memory was the processes' proportional set size, which misses memory files that are not mapped.
 - The SDK offers `await_hash` for a server that is behind. Calling it outside the step's timer would hide a
   wait, so the synthetic room does not: it catches up at no more than double speed, recorded or not.
-- The first "missed page" bug went unnoticed, because the page that it missed lay before the heap and was
-  never written. The test was wrong, and now misses a page of the records.
+- The "missed page" bug went unnoticed three times: each fixed page that it missed was one that the game
+  never writes. The bug was too weak, and now misses one page in 32.
 - The audit took a mark for listed when the gateway listed it as lost. Only the sample of re-runs would have
   noticed. A mark now needs a holder.
 - A patched re-run that always failed to start would have passed the Exact gate. It now counts as a wrong

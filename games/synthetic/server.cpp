@@ -161,7 +161,8 @@ void Server::press(const Press& press) {
                                               : options_.note,
                 .tester = fmt::format("bot {}", press.client)});
   } catch (const RoomError& error) {
-    if (unanswered_.erase(press.number) == 0) return;
+    if (!fresh) return;  // The SDK still owes the first request its answer.
+    unanswered_.erase(press.number);
     answered_.insert(press.number);
     print({{"event", "answer"},
            {"press", press.number},

@@ -2,11 +2,12 @@
 // without it these programs work. Where tickrec would notice a bug itself, that check is broken
 // too.
 #include <cstdlib>
+#include <map>
+#include <mutex>
 #include <nlohmann/json.hpp>
 
 #include "format/log.hpp"
 #include "format/window.hpp"
-#include "ingame/layout.hpp"
 
 // Declares the product's function as real::NAME, and begins the definition of its replacement.
 #define REPLACE(symbol, Result, name, parameters) \
@@ -79,15 +80,16 @@ REPLACE(READ_RUN, std::vector<StepRecord>, read_run, (format::LogReader * reader
   return real::read_run(reader, format::encode_run(records));
 }
 
-// ---- misses_a_written_page: the live room never sees one page change ----
+// ---- misses_a_written_page: the live room never sees one page in 32 change ----
 
 REPLACE(HASH_PAGE, uint64_t, hash_page, (const char* bytes, size_t page)) {
-  constexpr size_t kMissed = ingame::kWorldGrainBytes / ingame::kPageBytes + 10;  // In the heap.
+  const uint64_t hash = real::hash_page(bytes, page);
   const bool in_room = std::string_view(program_invocation_short_name).starts_with("synthetic");
-  if (page != kMissed || !in_room || !has("misses_a_written_page"))
-    return real::hash_page(bytes, page);
-  static const uint64_t first_seen = real::hash_page(bytes, page);
-  return first_seen;
+  if (page % 32 != 10 || !in_room || !has("misses_a_written_page")) return hash;
+  static std::mutex mutex;
+  static std::map<size_t, uint64_t> first_seen;
+  const std::lock_guard lock(mutex);
+  return first_seen.try_emplace(page, hash).first->second;
 }
 
 // ---- reports_the_wrong_step ----

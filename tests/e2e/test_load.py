@@ -169,7 +169,8 @@ def test_separate_machines_keep_the_ledger_of_one_that_is_destroyed(driver):
     with contextlib.ExitStack() as stack:
         drivers = [stack.enter_context(subprocess.Popen(
             [*driver.command(f"{i}.json"), "--hosts", hosts, "--index", str(i),
-             "--start", str(start), "--credentials", credentials, "--audit-s", "35"], env=driver.env))
+             "--start", str(start), "--credentials", credentials, "--audit-s", "35"],
+            env=driver.env))
             for i in range(machines)]
         for each in drivers:
             stack.callback(each.terminate)

@@ -213,6 +213,7 @@ void Events::happen(size_t index, const Victims& victims) {
     if (event.kind == Kind::kDestroy) repairs_.note_destroyed(run_.layout.name(victim.machine));
     loses_data |= victim.machine < run_.layout.recorders().size();
     const bool by_owner_alone = run_.layout.separate() && event.kind == Kind::kPowerLoss;
+    if (by_owner_alone && run_.layout.is_observer()) run_.findings.cluster.add("faults.power_loss");
     if (run_.layout.is_local(victim.machine) && !by_owner_alone)
       faults_.strike(event, victim.role, victim.unit, victim.machine);
   }
