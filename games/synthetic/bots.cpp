@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <sstream>
+#include <thread>
 
 #include "synthetic/json_line.hpp"
 #include "synthetic/rules.hpp"
@@ -184,9 +185,13 @@ void Bots::take_screenshot(Bot& bot, Clock::time_point due) {
 }
 
 void Bots::finish() {
+  std::vector<std::jthread> finishing;  // Each may wait for seconds.
   for (Bot& bot : bots_) {
+    if (bot.recording) finishing.emplace_back([&bot] { bot.recording->finish(); });
+  }
+  finishing.clear();
+  for (const Bot& bot : bots_) {
     if (!bot.recording) continue;
-    bot.recording->finish();
     const tickrec_client_counts counts = bot.recording->status().screenshots;
     print({{"event", "left"},
            {"client", bot.client},

@@ -10,7 +10,7 @@
 #include "synthetic/rules.hpp"
 
 extern "C" {
-TICKREC_OUTSIDE [[gnu::visibility("default")]] tickrec::synthetic::Stopwatch exported_stopwatch =
+[[gnu::visibility("default")]] TICKREC_OUTSIDE tickrec::synthetic::Stopwatch exported_stopwatch =
     nullptr;
 }
 

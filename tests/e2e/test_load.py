@@ -118,7 +118,7 @@ def test_the_control_runs_the_same_rooms_without_recording(driver):
 
 @pytest.mark.parametrize("bug, workload, count, gate", [
     ("acknowledges_before_syncing",
-     tiny(more=event(at_s=3.9, kind="power_loss", target="all_recorders", for_s=60),
+     tiny(more=event(at_s=3.9, kind="power_loss", target="all_recorders"),
           marks="rerun_percent = 0"), "lost_marks", "Durable"),
     ("drops_an_action", tiny(), "hash_mismatches", "Exact"),
     ("skips_the_gap_check",
