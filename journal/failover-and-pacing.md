@@ -1,0 +1,62 @@
+# Replacing recorders, and sharing a narrow link
+
+## The problem
+
+A press that meets a failed recorder should be answered in 300 ms, so the uplink cannot wait to learn
+what is wrong. But a replacement needs a base of up to 20 MB. A false alarm is expensive, and it is
+likeliest just when the link or the machines have least to spare.
+
+## What tells the cases apart
+
+| Sign | Taken to mean | Response |
+|---|---|---|
+| No reply in 75 ms, but a ping is answered | It is syncing | Wait |
+| No reply to the ping either, and another recorder has been heard | It is frozen or cut off | Bring in another |
+| Nobody has been heard | The room's own link | Wait until 450 ms |
+| Another is done, this one is not at 450 ms | It is slow | Bring in another |
+| The same, but the last uploads to two recorders were both slow | The room's own link | Wait |
+
+A replaced recorder is never dropped: whichever three finish first count. Streams work the same way,
+and the oldest that are keeping up stay, so a room that was cut off returns to those that have its
+base.
+
+## What failed
+
+The first version (commit 0115958) had only the first, second and fourth rows, without "another has
+been heard", and sent uploads side by side. It put marks on a connection of their own, sent
+screenshots in small batches, and paused those while the log had anything to send. The guess was that
+this would keep the link clear.
+
+It did not. The queue that matters is the link's, which all connections share, and the uploads that
+filled it were the marks' own: shortcuts, and the screenshots that each mark copies to its other two
+holders. Pings waited in that queue too, so healthy recorders looked frozen, and each replacement
+added a base to the queue.
+
+One room, 25 MB/s of screenshots, a press a second, the link capped at 20 Mbit/s for 45 s:
+
+| | Answer, median | Worst | Recorders given up on |
+|---|---|---|---|
+| Uploads side by side | 2,890 ms | 6,060 ms | 6 |
+| Uploads in turns (22fc7e1) | 60 ms | 393 ms | 0 |
+
+Now one upload runs at a time, sized to take 50 ms, and the most urgent goes next (`protocol::Pacer`).
+Shortcuts had been streamed with the log, and held it up; they now travel with their own hold.
+
+A second failure showed when a recorder crashed during the slow spell
+(`bench/workloads/screenshots.toml`). Its replacement was slow, being behind the same narrow link, so
+another was brought in, and another, and the press was not answered in 10 s. With the last row of the
+table, and with the failed recorder asked again each second, it took 5.6 s: the crashed one was back
+after 5.
+
+That is still the weak case. A 16 MB base needs 6.4 s on that link. The cure would be for the new
+recorder to fetch it from the other two, which needs a way for a room to tell a recorder whom to
+call.
+
+## Smaller mistakes, found by tests
+
+- Twenty holds to one new recorder sent some objects twice. Each had checked that nobody was sending
+  an object, but on a list of missing ones that was older than its arrival.
+- Past the log's buffer, reports were shed with the log, so the gap that they counted was counted
+  short. Reports are now never shed; while many wait, the next one grows.
+- A new room acknowledged a mark in one zone, because it had heard of no other. One named zone now
+  implies a second until a gateway says otherwise, and a machine remembers the zones for an hour.
