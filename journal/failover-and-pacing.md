@@ -29,12 +29,12 @@ this would keep the link clear.
 
 It did not. The queue that matters is the link's, which all connections share, and the uploads that
 filled it were the marks' own: shortcuts, and the screenshots that each mark copies to its other two
-holders. Pings waited in that queue too, so healthy recorders looked frozen, and each replacement
-added a base to the queue.
+holders. Pings waited in that queue too, which makes a healthy recorder look frozen, and each
+replacement adds a base to the queue.
 
 One room, 25 MB/s of screenshots, a press a second, the link capped at 20 Mbit/s for 45 s:
 
-| | Answer, median | Worst | Recorders given up on |
+| | Answer, median | Worst | Streams that timed out |
 |---|---|---|---|
 | Uploads side by side | 2,890 ms | 6,060 ms | 6 |
 | Uploads in turns (22fc7e1) | 60 ms | 393 ms | 0 |

@@ -44,13 +44,14 @@ os::Time Pacer::link_free_at() const {
 }
 
 const Pacer::Place* Pacer::next_in_line() const {
+  std::set<std::string_view> occupied;
+  for (const Place& place : places_) {
+    if (place.started != os::kNever) occupied.insert(place.to);
+  }
   const Place* next = nullptr;
   for (const Place& place : places_) {
-    if (next != nullptr && next->urgency <= place.urgency) continue;
-    const auto occupies_recorder = [&](const Place& other) {
-      return other.started != os::kNever && other.to == place.to;
-    };
-    if (std::ranges::none_of(places_, occupies_recorder)) next = &place;
+    if ((next == nullptr || place.urgency < next->urgency) && !occupied.contains(place.to))
+      next = &place;
   }
   return next;
 }

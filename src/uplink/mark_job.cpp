@@ -20,6 +20,7 @@ constexpr os::Duration kRecallWait = 1s;
 constexpr os::Duration kLateShortcutWait = 10s;
 // Clients upload their frames every two seconds.
 constexpr os::Duration kClientDelay = 4s;
+constexpr size_t kMaxQueuedClientHolds = 1024;
 
 }  // namespace
 
@@ -163,14 +164,33 @@ link::Answer MarkJob::answer_for(const std::optional<Result>& result) const {
 // ---- The holds that follow ----
 
 os::Task<> MarkJob::follow_up(Hold::Purpose purpose) {
-  const Attempts::Draft draft = [this, purpose] {
-    return draft_follow_up(purpose, session_, record_, surviving_pieces());
-  };
   if (purpose == Hold::SHORTCUT) {
     co_await find_shortcut(kLateShortcutWait);
   } else {
     co_await wait_for_aftermath();
   }
+  os::Task<> holding = purpose == Hold::CLIENTS ? hold_clients() : settle_follow_up(purpose);
+  co_await holding;
+}
+
+os::Task<> MarkJob::hold_clients() {
+  std::deque<MarkId>& queue = context_.clients_queue;
+  if (queue.size() >= kMaxQueuedClientHolds) {
+    log::warning("mark keeps no frames or screenshots", "mark", id(), "why",
+                 "too many are waiting");
+    co_return;
+  }
+  queue.push_back(id());
+  while (queue.front() != id()) co_await context_.clients_queue_moved.wait();
+  co_await settle_follow_up(Hold::CLIENTS);
+  queue.pop_front();
+  context_.clients_queue_moved.notify();
+}
+
+os::Task<> MarkJob::settle_follow_up(Hold::Purpose purpose) {
+  const Attempts::Draft draft = [this, purpose] {
+    return draft_follow_up(purpose, session_, record_, surviving_pieces());
+  };
   const std::optional<Result> result = co_await attempts_.settle(purpose, draft);
   if (result && result->answer == Result::Answer::kEnded) record_.clear_holders();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "format/window.hpp"
@@ -20,6 +21,9 @@ struct MarkContext {
   Streams& streams;
   protocol::Courier& courier;
   os::Signal polled{session.loop()};  // The room was looked at.
+  // Holds of clients' pieces go one at a time. They are large, and each has most of the next one's.
+  std::deque<MarkId> clients_queue;
+  os::Signal clients_queue_moved{session.loop()};
 };
 
 // One mark, from its press to its last follow-up hold. Its progress is in the spool, so the next
@@ -44,6 +48,8 @@ class MarkJob {
   link::Answer answer_for(const std::optional<protocol::HoldResult>& result) const;
 
   os::Task<> follow_up(format::Hold::Purpose purpose);
+  os::Task<> hold_clients();
+  os::Task<> settle_follow_up(format::Hold::Purpose purpose);
   os::Task<> wait_for_aftermath();
 
   std::vector<format::Piece> surviving_pieces() const;

@@ -13,9 +13,8 @@ namespace {
 Object tampered(const Object& run, std::string_view how, Step step) {
   std::vector<StepRecord> records = decode_run(run.content());
   const auto victim = std::ranges::find(records, step, &StepRecord::step);
-  const StepRecord original = *victim;
   if (how == "remove") records.erase(victim);
-  if (how == "repeat") records.insert(victim, original);
+  if (how == "repeat") records.insert(victim, *victim);
   if (how == "swap") std::iter_swap(victim, victim + 1 == records.end() ? victim - 1 : victim + 1);
   return Object(encode_run(records));
 }
