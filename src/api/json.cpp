@@ -237,7 +237,6 @@ Json to_json(const GetStatus::Reply& status) {
             {"running", repair.running()},
             {"done", repair.done()},
             {"failed", repair.failed()},
-            {"copied_bytes", repair.copied_bytes()},
             {"spares_dropped", repair.spares_dropped()}}},
           {"ticks",
            {{"rooms", ticks.rooms()},

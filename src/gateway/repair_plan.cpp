@@ -150,6 +150,7 @@ class Planner {
     return order;
   }
 
+  // Across as many zones as they can be, even one that takes no new data just now.
   std::vector<const Recorder*> keepers_of(const KnownHold& hold) const {
     std::vector<const Recorder*> candidates;
     for (const Copy& copy : hold.copies) {
@@ -160,7 +161,7 @@ class Planner {
     });
     std::vector<const Recorder*> keepers;
     Spread spread;
-    for (const Goal goal : {goal_, goal_.in_any_zones()}) {
+    for (const Goal goal : {Goal{goal_.machines, goal_.machines}, goal_.in_any_zones()}) {
       for (const Recorder* candidate : candidates) {
         if (keepers.size() == goal.machines || !goal.helped_by(candidate->info, spread)) continue;
         keepers.push_back(candidate);
@@ -176,9 +177,12 @@ class Planner {
       if (hold.ended || hold.copies.size() <= goal_.machines) continue;
       if (!goal_.met_by(standing(hold))) continue;
       const std::vector<const Recorder*> keepers = keepers_of(hold);
+      Spread kept;
+      for (const Recorder* keeper : keepers) kept.add(keeper->info);
       for (const Copy& copy : hold.copies) {
         const Recorder* spare = copy.recorder;
         if (!spare->up() || std::ranges::count(keepers, spare) > 0) continue;
+        if (kept.zones() < goal_.machines && !kept.has_zone(spare->info)) continue;  // Rule 14.
         // Without the pause, a gateway that cannot hear a holder would replace it for ever.
         if (!spare->draining && !has_come(hold.last_copied + kGrace)) continue;
         if (!order) {

@@ -6,7 +6,7 @@
 #include "gateway/index.hpp"
 
 // What to repair next. Every gateway that has heard the same inventories makes the same plan, so
-// their orders coincide, and a recorder does the work once.
+// two that repair one mark at once make one copy, not two.
 namespace tickrec::gateway {
 
 // Its pointers are valid until the next wait.

@@ -91,6 +91,14 @@ TEST_F(RepairPlanTest, TheSpreadOverZonesIsRestoredAndTheSpareIsInTheDoubledZone
   EXPECT_EQ(drop.keepers.size(), 3);
 }
 
+TEST_F(RepairPlanTest, TheOnlyCopyInAZoneIsNeverTheSpare) {
+  add_recorders(5, 3);
+  recorders[2].usage.set_trouble("its disk is full");
+  for (int mark = 0; mark < 20; ++mark) {
+    EXPECT_EQ(order_for(old_mark({0, 1, 2, 3})).value().actor->info.zone(), "z0");
+  }
+}
+
 TEST_F(RepairPlanTest, AFullShareIsTheLastResort) {
   add_recorders(5);
   const format::Hold hold = old_mark({0, 1});

@@ -12,7 +12,7 @@ namespace {
 
 // A recorder is given no further order while it has this much in progress.
 constexpr unsigned kOrdersAtOnce = 32;
-constexpr uint64_t kBytesAtOnce = 32 * limits::kMiB;
+constexpr uint64_t kBytesAtOnce = 16 * limits::kMiB;
 constexpr unsigned kSessionsAtOnce = 8;
 constexpr unsigned kOrdersForSession = 8;
 constexpr size_t kReviewsInRound = 1000;  // Requests get a turn between rounds.
@@ -39,7 +39,7 @@ os::Task<> order(os::Host& host, const Recorder& to, const Request& request, uin
 }  // namespace
 
 Repairer::Repairer(os::Host& host, const Index& index, const RollCall& roll_call)
-    : host_(host), index_(index), roll_call_(roll_call), tasks_(host.loop) {
+    : host_(host), index_(index), roll_call_(roll_call), lot_factor_(host.random() | 1), tasks_(host.loop) {
   tasks_.spawn(run());
 }
 
@@ -74,7 +74,9 @@ void Repairer::review_due() {
     if (time > host_.loop.now()) break;
     agenda_.erase(agenda_.begin());
     due_.erase(mark);
-    if (const auto order = plan(mark)) queues_[order->actor->id].emplace(order->copies_left, mark);
+    if (const auto order = plan(mark)) {
+      queues_[order->actor->id].insert({order->copies_left, std::hash<MarkId>()(mark) * lot_factor_, mark});
+    }
   }
 }
 
@@ -97,7 +99,7 @@ std::optional<RepairOrder> Repairer::plan(const MarkId& mark) {
 
 void Repairer::start_marks(const RecorderId& actor, Queue& queue) {
   for (size_t i = 0; i < kReviewsInRound && !queue.empty() && has_room(actor); ++i) {
-    const MarkId mark = queue.begin()->second;
+    const MarkId mark = queue.begin()->mark;
     const std::optional<RepairOrder> order = plan(mark);  // Much may have changed while it waited.
     const bool ours = order && order->actor->id == actor;
     if (ours && !has_room(order->target->id)) return;
@@ -227,7 +229,6 @@ os::Task<bool> Repairer::see_through(std::set<RecorderId> recorders, uint64_t by
   }
   if (outcome) {
     totals_.set_done(totals_.done() + 1);
-    totals_.set_copied_bytes(totals_.copied_bytes() + bytes);
   } else {
     totals_.set_failed(totals_.failed() + 1);
     log::warning("repair failed", "error", outcome.error().what());

@@ -40,7 +40,16 @@ class Repairer {
     unsigned orders = 0;
     Retry retry;
   };
-  using Queue = std::set<std::pair<unsigned, MarkId>>;
+  // Among equally urgent marks, each gateway has an order of its own. So they share the work without
+  // a word to each other, since each hears of what the others have done before it gets there.
+  struct Turn {
+    unsigned copies_left;
+    uint64_t lot;
+    MarkId mark;
+
+    auto operator<=>(const Turn&) const = default;
+  };
+  using Queue = std::set<Turn>;
 
   os::Task<> run();
   void review_at(const MarkId& mark, os::Time time);
@@ -73,6 +82,7 @@ class Repairer {
   unsigned sessions_running_ = 0;
 
   std::map<RecorderId, Load> loads_;
+  uint64_t lot_factor_;  // Random and odd.
   size_t zones_ = 0;
   protocol::GetStatus::Repair totals_;
   os::Scope tasks_;

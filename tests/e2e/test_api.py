@@ -5,6 +5,7 @@ import socket
 
 import pytest
 
+from ashfall import start_bots, start_room
 from harness import COULD_NOT_RUN, wait_until
 from recorded import Recorded
 
@@ -22,7 +23,8 @@ class Client:
         text = body if body is None or isinstance(body, str) else json.dumps(body)
         self.connection.request(method, path, text, headers)
         response = self.connection.getresponse()
-        response.text = response.read().decode()
+        response.content = response.read()
+        response.text = response.content.decode(errors="replace")
         return response
 
     def json(self, method, path, body=None, status=200):
@@ -58,6 +60,19 @@ def test_a_mark_is_found_edited_widened_and_released(cluster):
     api.json("POST", "releases", {"marks": [made["id"]], "dryrun": True}, status=400)
     assert api.json("DELETE", f"marks/{made['id']}") == {"released": [made["id"]]}
     assert api.json("GET", f"marks/{made['id']}")["state"] == "released"
+
+
+def test_a_marks_screenshots_and_its_rerun_are_served(make_cluster):
+    cluster = make_cluster(workers=1)
+    room = start_room(cluster, "--first-storm-s", 3)
+    bots = start_bots(cluster, room, "--players", 24, "--screenshot-clients", 3)
+    mark, api = f"marks/{bots.wait_for('answered')[0]['mark']}", Client(cluster)
+    shots = wait_until(lambda: api.json("GET", f"{mark}/timeline")["screenshots"], "they are held")
+    for path in [f"{mark}/thumbnail", f"sessions/{room.session}/images/{shots[0]['image']}"]:
+        image = api.send("GET", f"/api/v1/{path}")
+        assert (image.getheader("Content-Type"), image.content[1:4]) == ("image/png", b"PNG")
+    assert api.json("GET", f"{mark}/rerun/report")
+    api.json("GET", f"{mark}/rerun/nonsense", status=400)
 
 
 @pytest.mark.parametrize("role, method, path", [
