@@ -39,7 +39,11 @@ os::Task<> order(os::Host& host, const Recorder& to, const Request& request, uin
 }  // namespace
 
 Repairer::Repairer(os::Host& host, const Index& index, const RollCall& roll_call)
-    : host_(host), index_(index), roll_call_(roll_call), lot_factor_(host.random() | 1), tasks_(host.loop) {
+    : host_(host),
+      index_(index),
+      roll_call_(roll_call),
+      lot_factor_(host.random() | 1),
+      tasks_(host.loop) {
   tasks_.spawn(run());
 }
 
@@ -75,7 +79,8 @@ void Repairer::review_due() {
     agenda_.erase(agenda_.begin());
     due_.erase(mark);
     if (const auto order = plan(mark)) {
-      queues_[order->actor->id].insert({order->copies_left, std::hash<MarkId>()(mark) * lot_factor_, mark});
+      queues_[order->actor->id].insert(
+          {order->copies_left, std::hash<MarkId>()(mark) * lot_factor_, mark});
     }
   }
 }

@@ -40,8 +40,9 @@ class Repairer {
     unsigned orders = 0;
     Retry retry;
   };
-  // Among equally urgent marks, each gateway has an order of its own. So they share the work without
-  // a word to each other, since each hears of what the others have done before it gets there.
+  // Among equally urgent marks, each gateway has an order of its own. So they share the work
+  // without a word to each other, since each hears of what the others have done before it gets
+  // there.
   struct Turn {
     unsigned copies_left;
     uint64_t lot;
