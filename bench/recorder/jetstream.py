@@ -4,9 +4,11 @@ import json
 import os
 import random
 import time
+from pathlib import Path
+from typing import Any
 
 
-def server_arguments(folder, ip, index):
+def server_arguments(folder: Path, ip: str, index: int) -> list[object]:
     """The command for one of three clustered nats-server processes."""
     routes = ",".join(f"nats://{ip}:{6222 + other}" for other in range(3) if other != index)
     return ["nats-server", "--jetstream", "--store_dir", folder / f"nats-{index}",
@@ -18,14 +20,17 @@ def server_arguments(folder, ip, index):
 class Client:
     """As much of the NATS protocol as a request and its reply need."""
 
-    async def connect(self, ip, port):
+    def __init__(self) -> None:
+        self.inbox, self.sent = f"inbox.{os.urandom(8).hex()}", 0
+        self.waiting: dict[str, asyncio.Future[dict[str, Any]]] = {}
+
+    async def connect(self, ip: str, port: int) -> "Client":
         self.reader, self.writer = await asyncio.open_connection(ip, port)
-        self.inbox, self.sent, self.waiting = f"inbox.{os.urandom(8).hex()}", 0, {}
         self.writer.write(f'CONNECT {{"verbose":false}}\r\nSUB {self.inbox}.* 1\r\n'.encode())
         self.listening = asyncio.create_task(self.listen())
         return self
 
-    async def listen(self):
+    async def listen(self) -> None:
         while words := (await self.reader.readline()).decode().split():
             if words[0] == "PING":
                 self.writer.write(b"PONG\r\n")
@@ -35,15 +40,15 @@ class Client:
                 if not reply.done():
                     reply.set_result(json.loads(body))
 
-    async def request(self, subject, body):
+    async def request(self, subject: str, body: bytes) -> dict[str, Any]:
         self.sent += 1
         reply_to = f"{self.inbox}.{self.sent}"
-        reply = self.waiting[reply_to] = asyncio.get_running_loop().create_future()
+        self.waiting[reply_to] = asyncio.Future()
         self.writer.write(f"PUB {subject} {reply_to} {len(body)}\r\n".encode() + body + b"\r\n")
-        return await reply
+        return await self.waiting[reply_to]
 
 
-async def create_stream(ip, budget_bytes):
+async def create_stream(ip: str, budget_bytes: int) -> int:
     """Tries until the servers have elected a leader. Returns the port of the stream's own."""
     config = {"name": "logs", "subjects": ["log.*"], "storage": "file", "num_replicas": 3,
               "max_bytes": budget_bytes}
@@ -60,12 +65,13 @@ async def create_stream(ip, budget_bytes):
     raise RuntimeError("JetStream did not start")
 
 
-async def publish(ip, port, rooms, seconds, log_bytes, connections):
+async def publish(ip: str, port: int, rooms: int, seconds: int, log_bytes: int,
+                  connections: int) -> int:
     """Each room publishes one run a second, straight to the leader. Returns how many were taken."""
     clients = [await Client().connect(ip, port) for _ in range(connections)]
     noise, start = os.urandom(log_bytes), time.monotonic()
 
-    async def play(room):
+    async def play(room: int) -> int:
         phase = random.random()
         for second in range(seconds):
             await asyncio.sleep(start + second + phase - time.monotonic())

@@ -15,34 +15,38 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 import jetstream
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "tests" / "e2e"))
-from harness import Cluster, Program, wait_until  # noqa: E402
+from harness import Cluster, Program, wait_until  # type: ignore  # noqa: E402
 
 LOG_BYTES = 12_000  # A second of the reference room's log,
 BASE_BYTES = 1_300_000  # and a minute of its checkpoints, its share of a start included.
 CONNECTIONS = 20
 
+Figures = dict[str, Any]
+Options = argparse.Namespace
 
-def cpu_seconds(programs):
+
+def cpu_seconds(programs: list[Program]) -> float:
     """User and system time, of all threads."""
     stats = [Path(f"/proc/{p.process.pid}/stat").read_text().split() for p in programs]
     return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
 
-def memory_mb(program, field="VmHWM:"):
+def memory_mb(program: Program, field: str = "VmHWM:") -> int:
     status = Path(f"/proc/{program.process.pid}/status").read_text()
     return round(int(status.split(field)[1].split()[0]) * 1.024 / 1000)
 
 
-def rooms_per_core(runs, cpu_s):
+def rooms_per_core(runs: int, cpu_s: float) -> int:
     """A run is one second of one room, and three servers each take it."""
     return round(3 * runs / cpu_s)
 
 
-def send(cluster, *arguments, processes=1):
+def send(cluster: Cluster, *arguments: object, processes: int = 1) -> list[Figures]:
     """Runs recorder-load, and returns each process's result."""
     settings = {"TICKREC_CONFIG": str(cluster.config),
                 "TICKREC_RECORDERS": ",".join(r.listen for r in cluster.recorders)}
@@ -52,24 +56,24 @@ def send(cluster, *arguments, processes=1):
     return [load.events()[0] for load in loads]
 
 
-def stream(cluster, options, base_bytes, marks_per_s):
+def stream(cluster: Cluster, options: Options, base_bytes: int, marks_per_s: int) -> Figures:
     before = cpu_seconds(cluster.recorders)
     results = send(cluster, "stream", options.rooms // CONNECTIONS, options.seconds, LOG_BYTES,
                    base_bytes, marks_per_s / CONNECTIONS, processes=CONNECTIONS)
     cpu_s = cpu_seconds(cluster.recorders) - before
-    figures = {"rooms_per_core": rooms_per_core(sum(r["runs"] for r in results), cpu_s),
-               "memory_mb": max(map(memory_mb, cluster.recorders))}
+    figures: Figures = {"rooms_per_core": rooms_per_core(sum(r["runs"] for r in results), cpu_s),
+                        "memory_mb": max(map(memory_mb, cluster.recorders))}
     if holds := sorted(ms for result in results for ms in result["hold_ms"]):
         figures["hold_ms"] = {"count": len(holds), "p50": holds[len(holds) // 2],
                               "p99": holds[len(holds) * 99 // 100], "max": holds[-1]}
     return figures
 
 
-def logs(cluster, options):
+def logs(cluster: Cluster, options: Options) -> Figures:
     return stream(cluster.start(), options, 0, 0)
 
 
-def streams(cluster, options):
+def streams(cluster: Cluster, options: Options) -> Figures:
     send(cluster.start(), "fill", options.budget_mb * 10**6)
     figures = stream(cluster, options, BASE_BYTES, options.marks_per_s)
     counters = cluster.json("status")["recorders"][0]["counters"]
@@ -77,7 +81,7 @@ def streams(cluster, options):
                           ("evicted_bytes", "written_compaction_bytes", "peak_used_bytes")}}
 
 
-def peer(cluster, options):
+def peer(cluster: Cluster, options: Options) -> Figures:
     servers = [Program(cluster.folder, f"nats-{i}",
                        jetstream.server_arguments(cluster.folder, cluster.ip, i), cluster.env)
                for i in range(3)]
@@ -90,7 +94,7 @@ def peer(cluster, options):
             "memory_mb": max(map(memory_mb, servers))}
 
 
-def restart(cluster, options):
+def restart(cluster: Cluster, options: Options) -> Figures:
     send(cluster.start(), "marks", options.marks)
     recorder = cluster.recorders[0]
     recorder.kill()
@@ -107,7 +111,7 @@ def restart(cluster, options):
     return {**figures, "memory_mb": memory_mb(recorder)}
 
 
-def soak(cluster, options):
+def soak(cluster: Cluster, options: Options) -> Figures:
     recorder, rounds = cluster.start().recorders[0], []
     end = time.monotonic() + options.seconds
     while time.monotonic() < end:
@@ -125,7 +129,7 @@ BENCHMARKS = {"logs": logs, "jetstream": peer, "streams": streams, "restart": re
               "soak": soak}
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("benchmarks", nargs="+", choices=BENCHMARKS)
