@@ -1,0 +1,38 @@
+# Which checkpoints are sent, and when
+
+## The problem
+
+A re-run starts from the checkpoint before its window, and pays the game's own time for every step
+in between. Frequent checkpoints make F8-to-rerun short, and are most of the bytes written. The
+limits are 2 s at p99, and 5% of a whole world every 10 s.
+
+## Options
+
+`tickrec-load run bench/workloads/checkpoints.toml`: eight reference rooms for 180 s, one run of
+each schedule. Commit 4b7538e has the switches. The machine (32 shared cores) had a load average of
+40 to 50, so trust the bytes more than the times. The last row ran a few minutes after the others,
+beside another workload. Each row has 42 presses and 50 restores, so "worst" stands in for p99.
+
+| Schedule | F8-to-rerun, median | Worst | Answer, median | Unmarked restore, worst | Checkpoints, kB/s a room | All bytes, of naive |
+|---|---|---|---|---|---|---|
+| A base every 10 s | 1,180 ms | 1,690 ms | 6 ms | 1,230 ms | 310 | 8.8% |
+| A base every 60 s | 2,520 ms | 5,250 ms | 4 ms | 4,600 ms | 51 | 2.3% |
+| Every 30 s, and a shortcut for each mark | 910 ms | 1,100 ms | 15 ms | 2,370 ms | 181 | 5.6% |
+| **Every 60 s, and a shortcut for each mark** | 980 ms | 1,410 ms | 20 ms | 3,800 ms | 138 | 4.5% |
+
+## The choice
+
+Only the last row is inside both limits. A shortcut costs about 3 MB, all copies, so its share of the
+bytes follows the rate of marks. Here each room is marked every 32 s. A fleet of 4,000 rooms with ten
+marks a second marks each every 400 s, where by arithmetic shortcuts add 8 kB/s, not 87. At that rate
+a base every 30 s would also fit, at about 3.7%, and would halve the time to an unmarked moment.
+
+Streaming every shortcut to one recorder was not built. At one every 2 s it is 500 kB/s a room.
+
+## What it costs
+
+The answer to a press waits while its shortcut is compressed, which is the difference between 5 ms
+and 20. The first hold names the shortcut's objects, so that a re-run that starts at once knows what
+to wait for. Answering first would be quicker for the tester, but a re-run that missed the shortcut
+by a few milliseconds would get the second row's time. The wait is capped at 500 ms. A world with
+scattered writes has a much larger shortcut, and feels it most.
