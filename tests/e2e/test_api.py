@@ -89,7 +89,8 @@ def test_nothing_but_health_is_served_without_a_good_token(cluster):
     for authorization in ["", "Bearer nonsense", f"Bearer {api.token[:-4]}AAAA"]:
         for path in ["/api/v1/marks", "/metrics"]:
             assert api.send("GET", path, Authorization=authorization).status == 401
-    assert api.send("GET", "/api/v1/me", Authorization="", Cookie=f"token={api.token}").status == 401
+    cookie = f"token={api.token}"
+    assert api.send("GET", "/api/v1/me", Authorization="", Cookie=cookie).status == 401
     assert api.send("GET", "/health", Authorization="").text == "ok\n"
 
 
@@ -117,7 +118,7 @@ def test_bad_requests_get_clear_refusals(cluster):
         api.json("GET", path, status=400)
     for body in ["{", "[]", "[" * 100_000, '{"marks": 3}', " " * (1 << 21)]:
         api.json("POST", "releases", body, status=400)
-    for path in ["/api/v1/nothing", "/../../bin/tickrec", "/%2e%2e/%2e%2e/run.sh", "/a%2f..%2fb.js"]:
+    for path in ["/api/v1/nothing", "/../../bin/tickrec", "/%2e%2e/%2e%2e/a.js", "/a%2f..%2fb.js"]:
         assert api.send("GET", path).status == 404
 
     host, port = cluster.gateways[0].http.split(":")

@@ -1,0 +1,49 @@
+# A gateway that knows what it does not know
+
+## The problem
+
+A gateway is a cache with no consensus behind it, and rule 15 forbids it to call a mark unknown just
+because it has not heard of it. That is easy for a recorder that has gone silent, and hard for one that
+the gateway has never heard at all.
+
+## Knowing who is missing
+
+The first version (844c5b6) kept a roster of recorders in a file, and compared it with its peers'. The
+simulation broke it in 2 of 600 seeds: wipe the gateway while a mark's holders are down and its peer is out
+of reach, and it says "there is no mark". A third seed had it say "lost" while repair had put a copy on a
+recorder that it had not heard since.
+
+| Option | Why not |
+|---|---|
+| A count of the fleet on every recorder | New recorders mask missing ones, and gateways that disagree rewrite it on every disk |
+| The whole roster on every recorder | Grows with the square of the fleet |
+| A membership fact for each recorder, repaired like any other | Its three copies may be on the very recorders that are missing |
+
+These three were reasoned about, not built. What was built (d8b811a) has each recorder keep the names of
+the next three by id. They form a ring, so any part of the fleet names someone outside it, at a constant
+cost for each recorder. The file went (564e715). One more seed then showed an empty gateway that knew of
+only one zone, so a recorder also names one neighbour in each other zone (e1e61bb). With that, and the
+uplink remembering zones, seeds 0 to 999 passed.
+
+"There is no mark" also waits for two reports from every recorder, since the first may have been written
+before the question. That costs a mistyped id up to 2 s, and a right one nothing.
+
+## What is in the index
+
+A hold lists 160 or more objects of 32 bytes each. At 50,000 marks with several holds each, that would be
+about a gigabyte in every gateway, and three times that to rebuild it. So inventories leave the pieces out,
+and a look-up asks the holders for them: one more round trip, to all of them at once, of which the first
+whole answer is used.
+
+Search is a scan. Looking through 50,000 marks for three words took 26 ms on a busy machine, against a
+target of 100 ms, so no full-text index was tried: it would be a second copy to keep in step.
+
+## Repair by three gateways
+
+Every gateway makes the same plan, so that two of them make one copy. The guess was that identical orders
+would cost little. With 5,512 marks to repair after one of five recorders was killed, one gateway alone gave
+4,588 orders: the recorders were doing the work about two and a half times. Now each gateway takes equally
+urgent marks in a random order of its own, and has usually heard of the others' work before it gets there.
+For 6,488 marks, each of the three gave about 2,700. No message between gateways was needed.
+
+The rate rose only from 210 to 260 marks a second, because the recorders' own work for each hold is the limit.
