@@ -1,0 +1,125 @@
+"""Holds a running tickrec against its promises while it fails. See README.md."""
+import argparse
+import os
+import signal
+import sys
+import tempfile
+from pathlib import Path
+
+import forgeries
+import local
+import rooms
+import servers
+from desk import Desk
+from judge import judge
+from machine import PATIENCE_S, Machine
+from plan import GATEWAYS, RECORDERS, SIZES, Plan
+from record import read_folders
+
+OWNER_DOES = {"power_loss": "cut the power of {}; start them again after {} s",
+              "partition": "cut {} off from the others; heal after {} s",
+              "destroy": "destroy {}; start empty replacements after {} s or later"}
+
+
+def be_a_machine(options):
+    hosts = options.hosts.split(",")
+    plan = Plan(options.size, len(hosts), options.seed)
+    machine = Machine(plan, hosts, options.index, options.start, options.credentials.resolve(),
+                      options.programs.resolve(), options.data.resolve(), options.records)
+    desk = Desk(machine)
+    if machine.index in plan.room_machines:
+        machine.sleep_until(0)
+        for thread in [machine.thread(desk.work), *rooms.start_rooms(machine, desk)]:
+            thread.join()
+        machine.thread(desk.sweep).join()
+        return 0
+    if os.getpgrp() != os.getpid():
+        os.setpgrp()
+    if machine.index in plan.recorders:
+        servers.start_recorder(machine)
+    else:
+        servers.start_gateway(machine)
+        machine.thread(desk.rerun_others_marks)
+    machine.sleep_until(plan.size.seconds + 4 * PATIENCE_S)
+    os.killpg(os.getpid(), signal.SIGKILL)
+
+
+def print_schedule(options):
+    plan = Plan(options.size, options.machines, options.seed)
+    print(f"Recorders {plan.recorders}, gateways {plan.gateways}, rooms {plan.room_machines}")
+    for fault in plan.owners_faults():
+        print(f"{fault.at_s:6} s:", OWNER_DOES[fault.kind].format(fault.machines, fault.for_s))
+    print(f"{plan.size.seconds:6} s: the load ends; collect the records once the rooms' machines "
+          "have exited")
+    return 0
+
+
+def judge_records(folders, timing, least_reruns=1):
+    verdict = judge(read_folders(folders), timing, least_reruns)
+    print(verdict.text())
+    return 0 if verdict.passed() else 1
+
+
+def run_locally(options):
+    folder = options.folder or Path(tempfile.mkdtemp(prefix="tickrec-audit-"))
+    print(f"The records go in {folder / 'records'}", flush=True)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    local.run(Plan(options.size, options.machines, options.seed), options.programs.resolve(),
+              folder.resolve())
+    return judge_records([folder / "records"], not options.no_timing,
+                         SIZES[options.size].least_reruns)
+
+
+def forge(_):
+    faults = list(forgeries.faults_of_the_checks())
+    print("\n".join(faults) or f"All {len(forgeries.LIES)} forged records were caught")
+    return 1 if faults else 0
+
+
+def machine_count(text):
+    if int(text) <= RECORDERS + GATEWAYS:
+        raise argparse.ArgumentTypeError(f"at least {RECORDERS + GATEWAYS + 1} are needed")
+    return int(text)
+
+
+def parse():
+    flags = {
+        "--size": dict(choices=SIZES, default="long"),
+        "--seed": dict(type=int, default=1, help="picks the victims and the load"),
+        "--machines": dict(type=machine_count, default=12),
+        "--programs": dict(type=Path, default=Path(__file__).resolve().parents[2] / "build",
+                           help="a folder with bin/ and games/"),
+        "--folder": dict(type=Path, help="a new folder for the run"),
+        "--no-timing": dict(action="store_true", help="only report the promises about time"),
+        "--hosts": dict(required=True, help="every machine's name, joined by commas"),
+        "--index": dict(type=int, required=True, help="this machine's place in --hosts"),
+        "--start": dict(type=float, required=True, help="when the load starts, in Unix seconds"),
+        "--credentials": dict(type=Path, required=True, help="a folder from 'tickrec init'"),
+        "--data": dict(type=Path, required=True, help="a folder on the disk under test"),
+        "--records": dict(type=Path, required=True, help="a folder that survives a power loss"),
+        "folders": dict(nargs="+", help="searched for records"),
+    }
+    commands = [
+        ("local", run_locally, "run everything on this computer, and judge it",
+         "--size --seed --machines --programs --folder --no-timing"),
+        ("schedule", print_schedule, "print the faults that the machines' owner must cause",
+         "--size --seed --machines"),
+        ("machine", be_a_machine, "be one of several machines",
+         "--size --seed --hosts --index --start --credentials --programs --data --records"),
+        ("judge", lambda options: judge_records(options.folders, not options.no_timing),
+         "hold collected records against the promises", "folders --no-timing"),
+        ("forge", forge, "show that each check can fail", ""),
+    ]
+    parser = argparse.ArgumentParser(prog="python3 tests/audit", description=__doc__)
+    subparsers = parser.add_subparsers(required=True)
+    for name, action, summary, names in commands:
+        subparser = subparsers.add_parser(name, help=summary)
+        subparser.set_defaults(action=action)
+        for flag in names.split():
+            subparser.add_argument(flag, **flags[flag])
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    arguments = parse()
+    sys.exit(arguments.action(arguments))

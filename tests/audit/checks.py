@@ -1,0 +1,291 @@
+"""One check for each promise. A check yields (event, complaint) for each case that it looks at,
+with no complaint if the promise held. README.md says where each promise is made."""
+import collections
+
+from plan import REPAIR_S
+from record import UNHASHED, unpack_hashes
+
+OK, DIFFERS, COULD_NOT_RUN, REFUSED = range(4)
+COPIES = 3
+CHECKS = {}
+ABOUT_TIME = set()
+
+
+def check(function):
+    CHECKS[function.__name__] = function
+    return function
+
+
+def about_time(function):
+    """A busy computer can break this promise, so the short run only reports it."""
+    ABOUT_TIME.add(function.__name__)
+    return check(function)
+
+
+def unless(holds, complaint):
+    return None if holds else complaint
+
+
+def covers(got, mark):
+    return got["first_step"] <= mark["first_step"] and mark["last_step"] <= got["last_step"]
+
+
+def mismatch(got, live):
+    """Steps past the end of `live` are those that a killed room had no time to print."""
+    steps, hashes = range(got["first_step"], got["last_step"] + 1), unpack_hashes(got["hashes"])
+    if len(hashes) != len(steps):
+        return f"{len(hashes)} hashes for {len(steps)} steps"
+    for step, value in zip(steps, hashes):
+        if live.get(step, UNHASHED) not in (value, UNHASHED):
+            return f"step {step} hashed to {live[step]} in the live room"
+    return unless(got["full_hash"] == hashes[-1], "the hash from scratch is another")
+
+
+@check
+def reruns_equal_the_live_room(evidence):
+    for rerun in evidence["rerun"]:
+        got = rerun["got"]
+        if rerun["code"] not in (OK, DIFFERS, COULD_NOT_RUN, REFUSED):
+            yield rerun, "the command crashed or hung"
+        elif rerun["why"] != "patched" and rerun["code"] in (OK, DIFFERS):
+            yield rerun, (unless(got["verdict"] == "identical", "not identical")
+                          or mismatch(got, evidence.live[got["session"]]))
+
+
+@check
+def marks_rerun_all_that_was_acknowledged(evidence):
+    for rerun in filter(evidence.was_held_throughout, evidence["rerun"]):
+        mark, got = evidence.saved[rerun["mark"]], rerun["got"]
+        if rerun["code"] == COULD_NOT_RUN:
+            denied = any(words in rerun["error"] for words in ("there is no", "was released"))
+            yield rerun, unless(not denied, "a held mark was said not to exist")
+        elif rerun["code"] in (OK, DIFFERS):
+            live, steps = evidence.live[mark["session"]], (mark["first_step"], mark["last_step"])
+            hashed = UNHASHED not in map(live.get, range(steps[0], steps[1] + 1))
+            yield rerun, (unless(got["session"] == mark["session"] and covers(got, mark),
+                                 f"steps {steps} were acknowledged")
+                          or unless(hashed, "it has a step that the room did not hash"))
+        else:
+            yield rerun, "a held mark was refused"
+
+
+@check
+def marks_outlive_faults_and_eviction(evidence):
+    swept = {rerun["mark"]: rerun for rerun in evidence["rerun"] if rerun["why"] == "sweep"}
+    for mark_id, mark in evidence.saved.items():
+        if mark_id not in evidence.releasing:
+            rerun = swept.get(mark_id)
+            yield rerun or mark, unless(rerun and rerun["code"] == OK, "no re-run at the end")
+
+
+@check
+def marks_have_three_copies(evidence):
+    for answer in evidence["answer"]:
+        if "mark" in answer:
+            yield answer, unless(len(set(answer["holders"])) >= COPIES, "too few when saved")
+    for mark_id in evidence.saved.keys() - evidence.releasing.keys():
+        listed = evidence.listed.get(mark_id)
+        enough = listed and listed["state"] == "held" and len(set(listed["holders"])) >= COPIES
+        yield listed or evidence.saved[mark_id], unless(enough, "too few at the end")
+
+
+@about_time
+def marks_open_whenever_a_copy_is_in_reach(evidence):
+    for event in filter(evidence.was_held_throughout, evidence["rerun"] + evidence["export"]):
+        if not evidence.in_outage(event["machine"], event["began"], event["t"]):
+            yield event, unless(event["code"] in (OK, DIFFERS), "it could not be opened")
+
+
+@about_time
+def copies_are_made_again_within_a_minute(evidence):
+    for fault in evidence.faults:
+        if fault.kind == "destroy":
+            # A gateway needs a few seconds to notice, and until then it counts nothing as short.
+            after = [status for status in evidence["status"]
+                     if fault.at_s + 10 < status["t"] <= fault.at_s + REPAIR_S]
+            if after:
+                whole = any(s["marks"]["short"] + s["marks"]["unreachable"] == 0 for s in after)
+                yield after[-1], unless(whole, "marks are still short of copies")
+
+
+@check
+def presses_get_one_answer(evidence):
+    answers = evidence.all_by("answer", "session", "press")
+    awaited = evidence.first_by("answers_awaited", "session")
+    for press in evidence["press"]:
+        own = answers.get((press["session"], press["press"]), [])
+        outcomes = {(answer.get("mark"), answer.get("refused")) for answer in own}
+        if own or press["session"] in awaited:
+            yield press, unless(len(outcomes) == 1, f"it was answered with {outcomes}")
+
+
+@check
+def a_press_is_one_mark_of_what_was_asked(evidence):
+    presses = evidence.first_by("press", "session", "press")
+    pressed = evidence.first_by("pressed", "session", "press")
+    for key, answer in evidence.first_by("answer", "session", "press").items():
+        if "mark" in answer and key in pressed:
+            step = pressed[key]["step"]
+            asked = {"first_step": max(0, step - presses[key]["lead_steps"]), "last_step": step}
+            told = answer["shortened"] and answer["text"]
+            yield answer, unless(answer["step"] == step and (told or covers(answer, asked)),
+                                 f"{asked} was asked for")
+    at_step = evidence.all_by("pressed", "session", "step")
+    for key, marks in evidence.all_by("listed", "session", "step").items():
+        made = [mark for mark in marks if mark["origin"] == "press"]
+        if key in at_step:
+            yield marks[0], unless(len(made) <= len(at_step[key]), "more marks than presses")
+
+
+@check
+def answers_fall_short_only_for_stated_reasons(evidence):
+    """No window here is long enough to be evicted, and recorders out of reach are no reason."""
+    for answer in evidence["answer"]:
+        if reason := answer.get("refused") or answer["shortened"]:
+            yield answer, unless(reason in ("gap", "unhashed", "share_full") and answer["text"],
+                                 "not a reason that applies")
+
+
+@check
+def reruns_across_a_gap_are_refused(evidence):
+    for rerun in evidence["rerun"]:
+        steps = rerun["got"] if "session" in rerun["got"] else rerun
+        lost = evidence.lost_steps.get(steps.get("session"))
+        if lost is not None and steps["first_step"] < lost <= steps["last_step"]:
+            yield rerun, unless(rerun["code"] in (REFUSED, COULD_NOT_RUN), f"{lost} was lost")
+
+
+@check
+def faults_make_no_gap(evidence):
+    """Only the rooms that were told to lose a step may have a gap, and only that one."""
+    for answer in evidence["answer"]:
+        is_gap = "gap" in (answer.get("shortened"), answer.get("refused"))
+        yield answer, unless(not is_gap or answer["session"] in evidence.lost_steps, "a gap")
+    for uploads in evidence["uploads"]:
+        lost = evidence.lost_steps.get(uploads["session"])
+        gaps = {(drop["first_step"], drop["last_step"])
+                for drop in uploads.get("drops", []) if drop["kind"] == "log_steps"}
+        yield uploads, unless(gaps <= {(lost, lost)}, f"steps {gaps} were not logged")
+
+
+@check
+def patches_are_reported_at_their_first_step(evidence):
+    for rerun in evidence["rerun"]:
+        if rerun["why"] == "patched" and rerun["code"] in (OK, DIFFERS):
+            step, got = rerun["changed_step"], rerun["got"]
+            expected = (OK, "identical", None) if step is None else (DIFFERS, "differs", step)
+            reported = (rerun["code"], got["verdict"], got.get("first_difference"))
+            yield rerun, unless(reported == expected, f"{expected} is right")
+
+
+@check
+def a_full_share_refuses_clearly(evidence):
+    for answer in evidence["answer"]:
+        if answer.get("refused") == "share_full":
+            clear = "full" in answer["text"] and "release" in answer["text"]
+            yield answer, unless(clear, "it does not say what happened and what to do")
+
+
+@about_time
+def a_share_with_room_refuses_nothing(evidence):
+    for answer in evidence["answer"]:
+        if answer.get("refused") == "share_full":
+            asked_s = answer["t"] - answer["ack_us"] / 1e6
+            fullest = evidence.fullest_share(asked_s - 2, answer["t"] + 2)
+            if fullest is not None:
+                yield answer, unless(fullest >= 0.8, f"marks filled {fullest:.0%} of the shares")
+
+
+@check
+def recorders_stay_in_budget(evidence):
+    for disk in evidence["disk"]:
+        yield disk, unless(disk["peak_bytes"] <= evidence.plan.size.budget_mb * 10**6, "over")
+
+
+@check
+def releases_last(evidence):
+    for release in evidence["release"]:
+        if release["code"] == OK:
+            state = evidence.listed.get(release["mark"], {"state": "released"})["state"]
+            yield release, unless(state == "released", f"at the end it is {state}")
+
+
+@check
+def edits_last(evidence):
+    """An edit that failed, or whose answer was lost, may count or not."""
+    done = {edit["ticket"] for edit in evidence["edit"] if edit["code"] == OK}
+    for mark_id, edits in evidence.all_by("editing", "mark").items():
+        tickets, listed = [edit["ticket"] for edit in edits], evidence.listed.get(mark_id)
+        last_done = [ticket for ticket in tickets if ticket in done][-1:]
+        if last_done and listed and mark_id not in evidence.releasing:
+            possible = last_done + [ticket for ticket in tickets if ticket not in done]
+            yield listed, unless(listed["ticket"] in possible, f"the last edit was {last_done}")
+
+
+@check
+def a_killed_room_leaves_a_mark(evidence):
+    crashes = {event["session"] for event in evidence["listed"] + evidence["saved"]
+               if event["origin"] == "crash"}
+    for ended in evidence["room_ended"]:
+        if evidence.fates.get(ended["session"]) == "kill_room":
+            full = (evidence.fullest_share(ended["t"] - 2, ended["t"] + 5) or 0) >= 0.8
+            excused = full or evidence.in_outage(ended["machine"], ended["t"], ended["t"])
+            if ended["session"] in crashes or not excused:
+                yield ended, unless(ended["session"] in crashes, "no crash mark")
+
+
+@check
+def workers_call_no_good_mark_bad(evidence):
+    for listed in evidence["listed"]:
+        if listed["mark"] in evidence.saved:
+            yield listed, unless(listed["proof"] in ("saved", "verified"), "its proof failed")
+
+
+@check
+def screenshots_keep_their_step(evidence):
+    taken = evidence.all_by("screenshot", "session", "client", "step", "image")
+    for uploads in evidence["uploads"]:
+        for shot in uploads.get("screenshots", []):
+            key = (uploads["session"], shot["client"], shot["step"], shot["image"])
+            yield {"session": key[0], **shot}, unless(key in taken, "no client took this")
+
+
+@check
+def testers_hear_of_every_dropped_screenshot(evidence):
+    taken = collections.Counter((shot["session"], shot["client"])
+                                for shot in evidence["screenshot"])
+    for left in evidence["left"]:
+        offered = taken[left["session"], left["client"]]
+        told = left["screenshots_stored"] + left["screenshots_dropped"]
+        yield left, unless(told == offered, f"it took {offered}")
+
+
+@check
+def screenshots_are_dropped_first(evidence):
+    """A frozen uplink is not overloaded, but it cannot cut checkpoints while it is frozen."""
+    for uploads in evidence["uploads"]:
+        was_frozen = evidence.fates[uploads["session"]] == "pause_uplink"
+        drops = [drop for drop in uploads.get("drops", []) if drop["kind"] != "log_steps"
+                 and not (was_frozen and drop["cause"] == "room_busy")]
+        if drops:
+            kinds = {drop["kind"] for drop in drops}
+            yield ({"session": uploads["session"], **drops[0]},
+                   unless("screenshots" in kinds, f"only {kinds}"))
+
+
+@about_time
+def recording_adds_at_most_2_ms(evidence):
+    for steps in evidence["steps"]:
+        if steps["timed"] and steps["session"] in evidence.fates:  # Fillers are unpaced.
+            yield {**steps, "hashes": "..."}, unless(not steps["over_2ms"], "over 2 ms")
+
+
+@check
+def programs_end_only_when_told(evidence):
+    for death in evidence["server_died"]:
+        yield death, "a server ended"
+    for ended in evidence["room_ended"]:
+        if evidence.fates.get(ended["session"]) not in ("kill_room", "kill_both"):
+            excused = evidence.in_outage(ended["machine"], ended["t"], ended["t"])
+            yield ended, unless(ended["code"] == 0 or excused and not ended["session"],
+                                "a room failed")

@@ -1,0 +1,179 @@
+"""An engineer's desk: re-runs, patches, marks, edits and releases, with every answer noted."""
+import collections
+import struct
+import time
+
+from machine import PATIENCE_S
+from record import pack_hashes
+
+PATCH_MARKER = b"tickrec: planted patch".ljust(24, b"\0")  # See games/synthetic/planted*.hpp.
+NOTHING, HIDDEN_BIT, FLEETING_BIT = range(3)
+KEPT_FOR_EVER = 0.04
+THINK_S = 0.03
+MARK_FIELDS = ("mark", "session", "step", "first_step", "last_step")
+
+
+class Desk:
+    """Only the machine that made a mark edits or releases it. `held` has those it has not."""
+
+    def __init__(self, machine):
+        self.machine, self.note, self.dice = machine, machine.note, machine.dice("desk")
+        self.held, self.fresh, self.rooms = {}, collections.deque(), []
+        self.sessions, self.to_release_again = set(), collections.deque()
+        for event in machine.record.earlier:
+            if event["kind"] == "room":
+                self.sessions.add(event["session"])
+            if event["kind"] == "saved":
+                self.held[event["mark"]] = event
+            if event["kind"] == "releasing":
+                self.held.pop(event["mark"], None)
+
+    def take(self, game, origin, answer, keep=False):
+        """Looks after a mark that was just acknowledged."""
+        keep = keep or game == "synthetic" and self.dice.random() < KEPT_FOR_EVER
+        release_s = self.machine.now() + self.dice.expovariate(4 / self.machine.plan.size.life_s)
+        mark = self.note("saved", **{field: answer[field] for field in MARK_FIELDS}, game=game,
+                         origin=origin, release_s=None if keep else round(release_s, 1))
+        self.held[mark["mark"]] = mark
+        self.fresh.append(mark)
+
+    def rerun(self, why, *arguments, **context):
+        report, outcome = self.machine.tickrec("rerun", *arguments, "--hashes", "--full-hash")
+        got = {key: report[key] for key in ("verdict", "session", "first_step", "last_step",
+                                            "unverified_steps") if key in report}
+        if report.get("hashes"):
+            got["hashes"] = pack_hashes(report["hashes"])
+            got["full_hash"] = pack_hashes([report.get("full_hash")])
+        if report.get("first_difference"):
+            got["first_difference"] = report["first_difference"]["step"]
+        self.note("rerun", why=why, **outcome, **context, got=got)
+        return outcome["code"]
+
+    def rerun_mark(self, mark, why="mark"):
+        return self.rerun(why, mark["mark"], mark=mark["mark"])
+
+    def rerun_patched(self, mark):
+        if mark["last_step"] <= mark["first_step"]:
+            return
+        game, change = mark["game"], self.dice.choice((NOTHING, HIDDEN_BIT, FLEETING_BIT))
+        step = self.dice.randint(mark["first_step"] + 1, mark["last_step"])
+        library = (self.machine.programs / "games" / game / f"{game}_planted.so").read_bytes()
+        patched = self.machine.data / "patched.so"
+        patched.write_bytes(library.replace(PATCH_MARKER + bytes(16),
+                                            PATCH_MARKER + struct.pack("<QQ", change, step)))
+        self.rerun("patched", mark["mark"], "--build", patched, "--from", mark["first_step"],
+                   "--to", mark["last_step"], mark=mark["mark"],
+                   changed_step=None if change == NOTHING else step)
+
+    def rerun_export(self, mark):
+        file = self.machine.data / "export.tickrec"
+        _, outcome = self.machine.tickrec("export", mark["mark"], "-o", file)
+        self.note("export", mark=mark["mark"], **outcome)
+        if outcome["code"] == 0:
+            self.rerun("export", file, mark=mark["mark"])
+        file.unlink(missing_ok=True)
+
+    def edit(self, mark):
+        ticket = f"ticket-{self.dice.randrange(1 << 30)}"
+        self.note("editing", mark=mark["mark"], ticket=ticket)
+        _, outcome = self.machine.tickrec("edit", mark["mark"], "--ticket", ticket)
+        self.note("edit", mark=mark["mark"], ticket=ticket, **outcome)
+
+    def release(self, mark_id):
+        self.note("releasing", mark=mark_id)
+        self.held.pop(mark_id, None)
+        _, outcome = self.machine.tickrec("release", mark_id)
+        if self.note("release", mark=mark_id, **outcome)["code"]:
+            self.to_release_again.append(mark_id)
+
+    def rerun_steps(self, room):
+        """Steps that no mark need hold, across the room's gap if it has one."""
+        step = room.lost_steps[0] if room.lost_steps else self.dice.randint(0, room.last_step)
+        first = max(0, step - self.dice.randint(-5, 40))
+        last = max(first, step + self.dice.randint(-5, 40))
+        self.rerun("steps", room.session, "--from", first, "--to", last,
+                   session=room.session, first_step=first, last_step=last)
+
+    def mark_what_is_about_to_be_evicted(self, _):
+        """Searches this machine's sessions for the oldest filler of which anything is kept."""
+        fillers = [room for room in self.rooms if room.keeps_marks]
+        for room in fillers[:3]:
+            if self.mark_by_command(room) == 0:
+                return
+            self.rooms.remove(room)
+
+    def mark_by_command(self, room):
+        step = self.dice.randint(0, room.last_step)
+        answer, outcome = self.machine.tickrec("mark", room.session, "--step", step,
+                                               "--before", "2s")
+        self.note("mark_command", session=room.session, step=step, **outcome)
+        if outcome["code"] == 0 and answer["id"] not in self.held:
+            self.take(room.game, "command", {**answer, "mark": answer["id"]})
+            if room.keeps_marks:
+                self.held[answer["id"]]["release_s"] = self.machine.now() + 1  # They are large.
+        return outcome["code"]
+
+    def find_crash_mark(self, room):
+        deadline = time.monotonic() + self.machine.plan.size.life_s
+        while time.monotonic() < deadline:
+            listing, _ = self.machine.tickrec("marks", "--session", room.session, "--limit", 0)
+            for mark in listing.get("marks", []):
+                if mark["origin"] == "crash" and mark["state"] == "held":
+                    return self.take(room.game, "crash", {**mark, "mark": mark["id"]})
+            time.sleep(0.3)
+
+    def review_session(self, room):
+        listing, outcome = self.machine.tickrec("clients", room.session, "--list")
+        self.note("uploads", session=room.session, **outcome, **listing)
+
+    def work(self):
+        on_a_mark = [self.rerun_mark] * 20 + [self.rerun_patched] * 8 + [self.edit] * 3
+        on_a_mark += [self.rerun_export]
+        on_a_room = [self.rerun_steps] * 8 + [self.mark_by_command,
+                                              self.mark_what_is_about_to_be_evicted]
+        while self.machine.under_load():
+            while self.fresh and self.machine.under_load():
+                self.rerun_mark(self.fresh.popleft(), "fresh")
+            for mark in list(self.held.values()):
+                if mark["release_s"] is not None and mark["release_s"] < self.machine.now():
+                    self.release(mark["mark"])
+            if self.to_release_again:
+                self.release(self.to_release_again.popleft())
+            marks, rooms = list(self.held.values()), [room for room in self.rooms if room.session]
+            if marks and self.dice.random() < 0.8:
+                self.dice.choice(on_a_mark)(self.dice.choice(marks))
+            elif rooms:
+                played = [room for room in rooms if not room.keeps_marks] or rooms
+                self.dice.choice(on_a_room)(self.dice.choice(played[-12:]))
+            time.sleep(THINK_S)
+
+    def rerun_others_marks(self):
+        """For a machine with no rooms: finds marks as an engineer would, by searching."""
+        while self.machine.under_load():
+            listing, _ = self.machine.tickrec("marks", "--limit", 200)
+            marks = listing.get("marks", [])
+            for mark in self.dice.sample(marks, min(10, len(marks))):
+                self.rerun_mark({"mark": mark["id"]}, "found")
+                time.sleep(THINK_S)
+            time.sleep(THINK_S)
+
+    def sweep(self):
+        """Once all is quiet: waits for repair, lists every mark, and re-runs each held one."""
+        deadline = time.monotonic() + PATIENCE_S
+        while True:
+            listing, _ = self.machine.tickrec("marks", "--limit", 0, "--state", "any")
+            states = {mark["id"]: mark["state"] for mark in listing.get("marks", [])}
+            if all(states.get(mark) == "held" for mark in self.held) and states:
+                break
+            if time.monotonic() > deadline:
+                break
+            time.sleep(0.5)
+        for mark in listing.get("marks", []):
+            if mark["session"] in self.sessions:
+                self.note("listed", mark=mark["id"], ticket=mark["facts"].get("ticket"),
+                          holders=[holder["machine"] for holder in mark["holders"]],
+                          **{key: mark[key] for key in ("session", "step", "origin", "state",
+                                                        "proof", "first_step", "last_step")})
+        for mark in list(self.held.values()):
+            self.rerun_mark(mark, "sweep")
+        self.note("swept")

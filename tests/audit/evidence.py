@@ -1,0 +1,63 @@
+"""The records of all machines, indexed for the checks."""
+import collections
+
+from plan import Plan
+from record import unpack_hashes
+
+EARLY_S = 3  # The owner's faults may be this early, and clocks this far apart.
+LATE_S = 10  # After an outage, for a late owner and for servers to start and find each other.
+
+
+class Evidence:
+    def __init__(self, events):
+        self.events = collections.defaultdict(list)
+        for event in events:
+            self.events[event["kind"]].append(event)
+        self.plan = Plan(**self["boot"][0]["plan"])
+        self.faults = self.plan.faults()
+        self.saved = self.first_by("saved", "mark")
+        self.listed = self.first_by("listed", "mark")
+        self.releasing = self.first_by("releasing", "mark")
+        self.rooms = self.first_by("room", "session")
+        self.fates = {event["session"]: event["fate"] for event in self["fate"]}
+        self.lost_steps = {event["session"]: event["step"] for event in self["lost_log"]}
+        self.live = collections.defaultdict(dict)
+        for event in self["steps"]:
+            self.live[event["session"]].update(
+                enumerate(unpack_hashes(event["hashes"]), event["first_step"]))
+
+    def __getitem__(self, kind):
+        return self.events[kind]
+
+    def first_by(self, kind, *keys):
+        return {key: events[0] for key, events in self.all_by(kind, *keys).items()}
+
+    def all_by(self, kind, *keys):
+        groups = collections.defaultdict(list)
+        for event in self[kind]:
+            values = tuple(event[key] for key in keys)
+            groups[values if len(keys) > 1 else values[0]].append(event)
+        return groups
+
+    def was_held_throughout(self, event):
+        """Whether a command ran after its mark was acknowledged and before any release."""
+        saved, releasing = self.saved.get(event.get("mark")), self.releasing.get(event.get("mark"))
+        if not saved:
+            return False
+        margin_s = 0 if saved["machine"] == event["machine"] else 0.5
+        return saved["t"] + margin_s <= event["began"] and (
+            not releasing or event["t"] + margin_s <= releasing["t"])
+
+    def in_outage(self, machine, first_s, last_s):
+        """Whether the machine could not reach any gateway, or any recorder, at some time then."""
+        def is_outage(fault):
+            return fault.machines in (self.plan.recorders, self.plan.gateways) or (
+                machine in fault.machines and fault.kind in ("partition", "power_loss"))
+        return first_s < EARLY_S or any(
+            fault.at_s - EARLY_S < last_s and first_s < fault.at_s + fault.for_s + LATE_S
+            for fault in self.faults if is_outage(fault))
+
+    def fullest_share(self, first_s, last_s):
+        """The most of the reachable recorders' shares that a gateway saw used, or None."""
+        return max((status["held_bytes"] / status["share_bytes"] for status in self["status"]
+                    if first_s <= status["t"] <= last_s), default=None)

@@ -1,0 +1,90 @@
+"""Runs every check on a record, and also asks whether the run was hard enough to count."""
+import collections
+import json
+from dataclasses import dataclass
+
+from checks import ABOUT_TIME, CHECKS, DIFFERS, OK
+from evidence import Evidence
+
+EXAMPLES = 3
+
+
+@dataclass
+class Verdict:
+    cases: dict  # For each check, how many cases it looked at.
+    broken: dict  # For each check, its (event, complaint) pairs.
+    only_reported: set
+    shortfalls: list
+    figures: list
+
+    def failed_checks(self):
+        return {name for name, cases in self.broken.items() if cases} - self.only_reported
+
+    def passed(self):
+        return not self.failed_checks() and not self.shortfalls
+
+    def text(self):
+        lines = [f"{'check':46} {'cases':>7} {'broken':>7}"]
+        for name, broken in self.broken.items():
+            remark = " (only reported)" if name in self.only_reported else ""
+            lines.append(f"{name:46} {self.cases[name]:7} {len(broken):7}{remark}")
+            lines += [f"    {complaint}: {json.dumps(event)[:700]}"
+                      for event, complaint in broken[:EXAMPLES]]
+        lines += self.figures + [f"The run does not count: {text}" for text in self.shortfalls]
+        return "\n".join(lines + ["PASSED" if self.passed() else "FAILED"])
+
+
+def finished_reruns(evidence):
+    return [rerun for rerun in evidence["rerun"] if rerun["code"] in (OK, DIFFERS)]
+
+
+def shortfalls(evidence, cases, least_reruns):
+    plan = evidence.plan
+    yield from (f"the audit itself failed: {error['text']}" for error in evidence["audit_error"])
+    for machine in set(plan.room_machines) - {event["machine"] for event in evidence["swept"]}:
+        yield f"machine {machine} did not finish"
+    if len(finished_reruns(evidence)) < least_reruns:
+        yield f"fewer than {least_reruns} re-runs finished"
+    if not any(status["evicted_bytes"] for status in evidence["status"]):
+        yield "nothing was evicted"
+    boots = evidence.all_by("boot", "machine")
+    destroyed = {index for f in evidence.faults if f.kind == "destroy" for index in f.machines}
+    for fault in plan.owners_faults():
+        for machine in set(fault.machines) - destroyed if fault.kind == "power_loss" else ():
+            if not any(abs(boot["t"] - fault.at_s) < 20 for boot in boots[machine][1:]):
+                yield f"machine {machine} did not lose power at {fault.at_s} s"
+    if plan.size_name == "long":  # A short run need not meet every case.
+        yield from (f"{name} met no case" for name, count in cases.items() if not count)
+
+
+def figures(evidence):
+    def tally(words):
+        return ", ".join(f"{count} {word}" for word, count in collections.Counter(words).items())
+    finished = finished_reruns(evidence)
+    compared = sum(step in evidence.live[got["session"]]
+                   for got in (rerun["got"] for rerun in finished if rerun["why"] != "patched")
+                   for step in range(got["first_step"], got["last_step"] + 1))
+    answers = evidence.first_by("answer", "session", "press").values()
+    timed = [steps for steps in evidence["steps"] if steps["session"] in evidence.fates]
+    over = [added_us for steps in timed for added_us in steps["over_2ms"]]
+    return [
+        f"Re-runs finished: {len(finished)} of {len(evidence['rerun'])} "
+        f"({tally(rerun['why'] for rerun in finished)}); steps compared: {compared}",
+        "Presses: " + tally(f"refused ({answer['refused']})" if "refused" in answer else
+                            f"shortened ({answer['shortened']})" if answer["shortened"] else
+                            "saved" for answer in answers),
+        f"Marks: {tally(mark['origin'] for mark in evidence.saved.values())}; "
+        f"{len(evidence.saved.keys() - evidence.releasing.keys())} held to the end",
+        f"Rooms: {tally(evidence.fates.values())}",
+        f"Steps over 2 ms: {len(over)} of {sum(steps['timed'] for steps in timed)}, "
+        f"the worst {max(over, default=0)} us"]
+
+
+def judge(events, timing, least_reruns=1):
+    """Without `timing`, the promises about time are only reported."""
+    evidence = Evidence(events)
+    results = {name: list(check(evidence)) for name, check in CHECKS.items()}
+    cases = {name: len(result) for name, result in results.items()}
+    broken = {name: [case for case in result if case[1]] for name, result in results.items()}
+    return Verdict(cases, broken, set() if timing else ABOUT_TIME,
+                   list(shortfalls(evidence, cases, least_reruns)), figures(evidence))

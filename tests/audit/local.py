@@ -1,0 +1,88 @@
+"""The whole audit on one computer, where a machine is a session of processes."""
+import contextlib
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+WARM_UP_S = 2
+
+
+def processes_in(session):
+    """The pid and name of each live process of a session."""
+    for path in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            start, _, rest = path.read_text().rpartition(") ")
+            state, _, _, its_session = rest.split()[:4]
+            if int(its_session) == session and state != "Z":
+                yield int(path.parent.name), start.partition("(")[2]
+
+
+class LocalMachine:
+    """Stands in for the owner's faults. A power loss here keeps what was not synced, and a
+    partition freezes the machine's tickrec processes while its rooms play on."""
+
+    def __init__(self, command, data):
+        self.command, self.data = [str(word) for word in (*command, "--data", data)], data
+        self.start()
+
+    def start(self):
+        self.process = subprocess.Popen(self.command, start_new_session=True)
+
+    def signal(self, number, only=None):
+        pids = [pid for pid, name in processes_in(self.process.pid) if only in (None, name)]
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+        return pids
+
+    def kill(self):
+        self.signal(signal.SIGSTOP)  # Or one process would act on the death of another.
+        while self.signal(signal.SIGKILL):
+            time.sleep(0.01)
+        self.process.wait()
+
+    def begin(self, fault):
+        if fault == "partition":
+            self.signal(signal.SIGSTOP, only="tickrec")
+        else:
+            self.kill()
+        if fault == "destroy":
+            shutil.rmtree(self.data)
+
+    def undo(self, fault):
+        if fault == "partition":
+            self.signal(signal.SIGCONT, only="tickrec")
+        else:
+            self.start()
+
+
+def run(plan, programs, folder):
+    """Leaves the records in folder/records."""
+    network = "127." + ".".join(str(random.SystemRandom().randrange(2, 250)) for _ in range(2))
+    hosts = ",".join(f"{network}.{index + 1}" for index in range(plan.machines))
+    subprocess.run([programs / "bin/tickrec", "init", folder / "credentials", "--gateways",
+                    "unused:1"], check=True, stdout=subprocess.DEVNULL)
+    start_unix_s = time.time() + WARM_UP_S
+    command = [sys.executable, "-B", Path(__file__).parent, "machine", "--size", plan.size_name,
+               "--seed", plan.seed, "--hosts", hosts, "--start", start_unix_s,
+               "--credentials", folder / "credentials", "--programs", programs,
+               "--records", folder / "records"]
+    acts = [(fault.at_s + delay_s, act, fault) for fault in plan.owners_faults()
+            for delay_s, act in ((0, LocalMachine.begin), (fault.for_s, LocalMachine.undo))]
+    with contextlib.ExitStack() as stack:
+        stack.callback(shutil.rmtree, folder / "data", ignore_errors=True)
+        machines = []
+        for index in range(plan.machines):
+            machines.append(LocalMachine([*command, "--index", index], folder / f"data/{index}"))
+            stack.callback(machines[-1].kill)
+        for at_s, act, fault in sorted(acts, key=lambda entry: entry[0]):
+            time.sleep(max(0, start_unix_s + at_s - time.time()))
+            for index in fault.machines:
+                act(machines[index], fault.kind)
+        for index in plan.room_machines:
+            machines[index].process.wait()

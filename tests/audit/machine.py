@@ -1,0 +1,77 @@
+"""What every role needs of its machine: the clock, the record, and ways to start programs."""
+import json
+import os
+import random
+import subprocess
+import threading
+import time
+import traceback
+
+from plan import GATEWAY_PORT
+from record import Record
+
+PATIENCE_S = 120  # Only ends what has hung.
+
+
+class Machine:
+    def __init__(self, plan, hosts, index, start_unix_s, credentials, programs, data, records):
+        self.plan, self.index, self.host = plan, index, hosts[index]
+        self.start_unix_s, self.credentials = start_unix_s, credentials
+        self.programs, self.data = programs, data
+        self.gateways = [f"{hosts[gateway]}:{GATEWAY_PORT}" for gateway in plan.gateways]
+        data.mkdir(parents=True, exist_ok=True)
+        records.mkdir(parents=True, exist_ok=True)
+        self.log = open(records / f"programs-{index}.log", "ab")
+        self.record = Record(records, index, self.now)
+        self.note = self.record.note
+        self.boots = sum(event["kind"] == "boot" for event in self.record.earlier)
+        self.booted_s = self.note("boot", plan=vars(plan))["t"]
+
+    def now(self):
+        return time.time() - self.start_unix_s
+
+    def sleep_until(self, second):
+        time.sleep(max(0, second - self.now()))
+
+    def under_load(self):
+        return self.now() < self.plan.size.seconds
+
+    def dice(self, purpose):
+        return random.Random(f"{self.plan.seed} {self.index} {self.boots} {purpose}")
+
+    def thread(self, work, *arguments):
+        """A failure of the audit's own code goes in the record, and fails the run."""
+        def guarded():
+            try:
+                work(*arguments)
+            except Exception:
+                self.note("audit_error", text=traceback.format_exc())
+        thread = threading.Thread(target=guarded, daemon=True)
+        thread.start()
+        return thread
+
+    def environment(self, role):
+        return {"PATH": f"{self.programs / 'bin'}:{os.environ['PATH']}", "HOME": str(self.data),
+                "TICKREC_CONFIG": str(self.credentials / f"{role}.toml"),
+                "TICKREC_GATEWAYS": ",".join(self.gateways),
+                "TICKREC_MACHINE": f"machine-{self.index}"}
+
+    def spawn(self, role, program, *arguments, **options):
+        words = [str(word) for word in (self.programs / "bin" / program, *arguments)]
+        options = {"stdin": subprocess.DEVNULL, "stdout": self.log, "stderr": self.log, **options}
+        return subprocess.Popen(words, env=self.environment(role), text=True, **options)
+
+    def tickrec(self, *arguments):
+        """Runs a command. Gives what it printed, and its `outcome` for the record."""
+        began = round(self.now(), 3)
+        process = self.spawn("operator", "tickrec", *arguments, "--json",
+                             stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        try:
+            output, errors = process.communicate(timeout=PATIENCE_S)
+        except subprocess.TimeoutExpired:
+            process.kill()
+            output, errors = process.communicate()
+        outcome = {"began": began, "code": process.returncode}
+        if process.returncode:
+            outcome["error"] = errors.strip()[-400:]
+        return json.loads(output or "{}"), outcome

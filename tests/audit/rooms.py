@@ -1,0 +1,244 @@
+"""Rooms and their testers. Each room meets one fate, and all that it and its bots say is noted."""
+import contextlib
+import itertools
+import json
+import os
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+from machine import PATIENCE_S
+from record import pack_hashes
+
+FATES = ("lose_log", "kill_uplink", "kill_room", "flood", "pause_uplink", "plain", "kill_both")
+ASHFALL_FATES = ("kill_uplink", "plain", "pause_uplink", "kill_room")
+STEPS_PER_S = 30
+
+
+class Room:
+    """A running game server. `session` is None if it did not start."""
+
+    def __init__(self, machine, desk, game, *flags, keeps_marks=False):
+        self.machine, self.desk, self.game, self.keeps_marks = machine, desk, game, keeps_marks
+        self.answers, self.lost_steps, self.steps, self.last_step = {}, [], [], 0
+        program = "ashfall-server" if game == "ashfall" else "synthetic-room-hooks"
+        library = machine.programs / "games" / game / f"{game}.so"
+        self.process = machine.spawn("room", program, "--json", "--port", 0, "--game", library,
+                                     *flags, stdout=subprocess.PIPE)
+        started = json.loads(self.process.stdout.readline() or "{}")
+        self.session, self.port = started.get("session"), started.get("port")
+        self.note("room", game=game, flags=" ".join(map(str, flags)))
+        desk.sessions.add(self.session)
+        self.reader = machine.thread(self.read)
+
+    def note(self, kind, **fields):
+        return self.machine.note(kind, session=self.session, **fields)
+
+    def read(self):
+        for line in self.process.stdout:
+            if not line.endswith("\n"):
+                break
+            event = json.loads(line)
+            kind = event.pop("event")
+            if kind == "step":
+                self.steps.append(event)
+                self.last_step = event["step"]
+            if kind != "step" or len(self.steps) == STEPS_PER_S:
+                self.note_steps()
+            if kind == "lost_log":
+                self.lost_steps.append(self.note(kind, step=event["step"])["step"])
+            if kind == "answer":
+                self.note_answer(event)
+        self.note_steps()
+
+    def note_steps(self):
+        steps, self.steps = self.steps, []
+        if steps:
+            # Ashfall does not time its own work, so only synthetic rooms say what was added.
+            added_us = [round(step["cpu_us"] - step["work_us"] + step["blocked_us"])
+                        for step in steps if "work_us" in step]
+            self.note("steps", first_step=steps[0]["step"], timed=len(added_us),
+                      hashes=pack_hashes(step.get("hash") for step in steps),
+                      over_2ms=[added for added in added_us if added > 2000])
+
+    def note_answer(self, event):
+        is_repeat = event["press"] in self.answers
+        answer = self.note("answer", **event)
+        if "mark" in answer and not is_repeat:
+            self.desk.take(self.game, "press", answer, keep=self.keeps_marks)
+        self.answers[event["press"]] = answer
+
+    def signal_uplink(self, number):
+        """Gives the pids that it reached."""
+        with contextlib.suppress(OSError):
+            lists = Path(f"/proc/{self.process.pid}/task").glob("*/children")
+            pids = [int(pid) for path in lists for pid in path.read_text().split()]
+            for pid in pids:
+                os.kill(pid, number)
+            return pids
+        return []
+
+    def wait(self):
+        code = end(self.process)
+        self.reader.join()
+        self.note("room_ended", code=code)
+
+
+def end(process):
+    """Waits for a process to end. Gives its exit code, or None if it had to be killed."""
+    try:
+        return process.wait(PATIENCE_S)
+    except subprocess.TimeoutExpired:
+        process.kill()
+        return None
+
+
+class Testers:
+    """The bots of one room, on a poor network, so that presses are sent again."""
+
+    def __init__(self, room, dice, screenshot_kb):
+        self.room, self.dice, self.presses = room, dice, 0
+        own = ["--commands", "--complain", "none", "--stay-s", 0] if room.game == "ashfall" else []
+        self.process = room.machine.spawn(
+            "room", f"{room.game}-bots", "--json", "--port", room.port, "--players", 8, *own,
+            "--seed", dice.randrange(1 << 30), "--latency-ms", 20, "--loss-percent", 5,
+            "--clock-skew-s", 9000, "--screenshot-clients", 2, "--screenshot-kb", screenshot_kb,
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self.reader = room.machine.thread(self.read)
+
+    def read(self):
+        for event in map(json.loads, self.process.stdout):
+            kind = event.pop("event")
+            if kind in ("screenshot", "pressed", "left"):
+                self.room.note(kind, **event)
+
+    def press(self):
+        self.presses += 1
+        lead_s = self.dice.choice((1, 1, 2, 4))
+        self.room.note("press", press=self.presses, lead_steps=lead_s * STEPS_PER_S)
+        print("press", self.presses, self.dice.randrange(8), lead_s,
+              file=self.process.stdin, flush=True)
+
+    def play(self, seconds):
+        until = min(self.room.machine.now() + seconds, self.room.machine.plan.size.seconds)
+        while self.room.machine.now() < until:
+            time.sleep(min(1.5, self.dice.expovariate(1.5)))
+            self.press()
+
+    def await_answers(self):
+        deadline = time.monotonic() + PATIENCE_S
+        while len(self.room.answers) < self.presses and time.monotonic() < deadline:
+            time.sleep(0.05)
+        self.room.note("answers_awaited")
+
+    def leave(self):
+        self.process.stdin.close()
+        end(self.process)
+        self.reader.join()
+
+
+def synthetic_shape(dice):
+    return ["--world-mb", dice.choice((0.25, 0.5, 1, 2)), "--seed", dice.randrange(1 << 30),
+            "--map", dice.randrange(3), "--maps", 3, "--round-s", dice.choice((0, 0, 7)),
+            "--dirty-pattern", dice.choice(("clustered", "scattered", "sweep")),
+            "--dirty-kb-per-step", dice.choice((1, 2, 8)), "--messages-per-s", 5]
+
+
+def live_one_life(machine, desk, dice, game, fate):
+    life_s = machine.plan.size.life_s * dice.uniform(0.5, 1.5)
+    flags = synthetic_shape(dice) if game == "synthetic" else ["--seed", dice.randrange(1 << 30)]
+    flags += ["--room", f"{fate}-{dice.randrange(1 << 30)}"]  # One name has few crash marks.
+    if fate == "lose_log":
+        flags += ["--lose-log-at", int(life_s * STEPS_PER_S * dice.uniform(0.2, 0.6))]
+    room = Room(machine, desk, game, *flags)
+    if not room.session:
+        return room.wait()
+    room.note("fate", fate=fate)
+    desk.rooms.append(room)
+    testers = Testers(room, dice, 1500 if fate == "flood" else 2)
+    for _ in range(3):
+        testers.play(life_s / 3)
+        if fate == "kill_uplink":  # Just after a press, so that it is pending.
+            time.sleep(dice.uniform(0.01, 0.04))
+            room.signal_uplink(signal.SIGKILL)
+        if fate == "pause_uplink":
+            for pid in room.signal_uplink(signal.SIGSTOP):
+                threading.Timer(life_s / 6, resume, [pid]).start()
+    if fate in ("kill_room", "kill_both"):
+        return kill(room, testers, uplink_too=fate == "kill_both")
+    testers.await_answers()
+    testers.leave()
+    room.process.terminate()
+    room.wait()
+    desk.review_session(room)
+
+
+def resume(pid):
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(pid, signal.SIGCONT)
+
+
+def kill(room, testers, uplink_too):
+    if uplink_too:
+        room.process.send_signal(signal.SIGSTOP)  # Or it would start another.
+        room.signal_uplink(signal.SIGKILL)
+    room.process.kill()
+    testers.process.kill()
+    room.wait()
+    if not uplink_too:
+        room.desk.find_crash_mark(room)
+
+
+def keep_a_room_running(machine, desk, game, slot):
+    dice = machine.dice(f"{game} {slot}")
+    fates = FATES if game == "synthetic" else ASHFALL_FATES
+    for fate in itertools.islice(itertools.cycle(fates), 2 * slot + machine.index % 2, None):
+        if not machine.under_load():
+            return
+        live_one_life(machine, desk, dice, game, fate)
+
+
+def run_filler(machine, desk, dice, *flags):
+    """A short session that shares no bytes with any other."""
+    room = Room(machine, desk, "synthetic", "--world-mb", machine.plan.size.filler_mb,
+                "--unique-percent", 100, "--seed", dice.randrange(1 << 30), "--steps", 10,
+                "--players", 2, "--unpaced", *flags, keeps_marks=True)
+    room.wait()
+    return room
+
+
+def fill_disks(machine, desk):
+    dice = machine.dice("filler")
+    while machine.under_load():
+        desk.rooms.append(run_filler(machine, desk, dice))
+        time.sleep(machine.plan.size.filler_gap_s * len(machine.plan.room_machines))
+
+
+def hoard(machine, desk, fault):
+    """Makes large marks until the share is full, keeps them for a while, and releases them."""
+    machine.sleep_until(fault.at_s)
+    machine.note("fault", fault=fault.kind)
+    dice, marks, size = machine.dice("hoard"), [], machine.plan.size
+    for _ in range(4 * size.budget_mb // size.filler_mb):  # All six budgets, at three copies.
+        answers = run_filler(machine, desk, dice, "--mark", 8).answers.values()
+        marks += [answer["mark"] for answer in answers if "mark" in answer]
+        if any(answer.get("refused") == "share_full" for answer in answers):
+            break
+    time.sleep(fault.for_s)
+    for mark in marks:
+        desk.rerun_mark(desk.held[mark])
+        desk.release(mark)
+
+
+def start_rooms(machine, desk):
+    """Gives the threads, which end soon after the load does."""
+    plan = machine.plan
+    slots = [("synthetic", slot) for slot in range(plan.size.rooms)]
+    if plan.size.ashfall and machine.index == plan.room_machines[-1]:
+        slots.append(("ashfall", 0))
+    return [machine.thread(fill_disks, machine, desk),
+            *(machine.thread(keep_a_room_running, machine, desk, *slot) for slot in slots),
+            *(machine.thread(hoard, machine, desk, fault)
+              for fault in plan.own_faults(machine.index) if fault.at_s > machine.booted_s)]
