@@ -56,9 +56,9 @@ class Room:
     def note_steps(self):
         steps, self.steps = self.steps, []
         if steps:
-            # Ashfall does not time its own work, so only synthetic rooms say what was added.
-            added_us = [round(step["cpu_us"] - step["work_us"] + step["blocked_us"])
-                        for step in steps if "work_us" in step]
+            # These synthetic games do next to nothing, so all of a step is charged to recording.
+            added_us = [round(step["cpu_us"] + step["blocked_us"])
+                        for step in steps if self.game == "synthetic" and step["step"]]
             self.note("steps", first_step=steps[0]["step"], timed=len(added_us),
                       hashes=pack_hashes(step.get("hash") for step in steps),
                       over_2ms=[added for added in added_us if added > 2000])
