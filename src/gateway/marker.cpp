@@ -41,18 +41,10 @@ StepRange steps_of(Window window, Step marked, const protocol::SessionSummary& s
   return {std::max(marked - steps(window.before), std::min(start, marked)), last};
 }
 
-os::Task<std::vector<Bytes>> fetch_contents(os::Host& host, std::vector<os::Address> holders,
-                                            std::vector<ObjectId> ids) {
-  std::vector<protocol::Wanted> wanted;
-  wanted.reserve(ids.size());
-  for (const ObjectId& id : ids) wanted.push_back({id});
-  std::vector<Bytes> contents(ids.size());
-  const auto take = [&](const format::Object& object) {
-    contents.at(std::ranges::find(ids, object.id()) - ids.begin()) = object.content();
-  };
-  protocol::Fetcher fetcher(host, std::move(holders));
-  co_await fetcher.fetch(std::move(wanted), take);
-  co_return contents;
+std::vector<os::Address> addresses_of(const LocateSteps::Reply& located) {
+  std::vector<os::Address> addresses;
+  for (const auto& holder : located.holders()) addresses.push_back(holder.address());
+  return addresses;
 }
 
 // Makes holds out of pieces that are on some recorders already.
@@ -60,13 +52,10 @@ class Holder {
  public:
   Holder(os::Host& host, protocol::Gateways& gateways, unsigned copies,
          const LocateSteps::Reply& located)
-      : host_(host), courier_(host, [this](std::vector<ObjectId> ids) {
-          return fetch_contents(host_, sources_, std::move(ids));
-        }) {
-    for (const protocol::RecorderInfo& holder : located.holders()) {
-      sources_.push_back(holder.address());
-      order_.candidates.push_back(holder);
-    }
+      : host_(host),
+        fetcher_(host, addresses_of(located)),
+        courier_(host, std::bind_front(&protocol::Fetcher::fetch_what_is_left, &fetcher_)) {
+    order_.candidates.assign(located.holders().begin(), located.holders().end());
     order_.copies = copies;
     order_.more = protocol::placed_by(gateways, located.session());
   }
@@ -86,7 +75,7 @@ class Holder {
 
  private:
   os::Host& host_;
-  std::vector<os::Address> sources_;
+  protocol::Fetcher fetcher_;
   protocol::Courier courier_;
   protocol::HoldOrder order_;
 };
@@ -150,10 +139,13 @@ os::Task<Marked> Marker::hold(Hold::Purpose purpose, format::MarkInfo mark,
 
   Holder holder(host_, gateways_, copies_, located);
   for (int tries = 1;; ++tries) {
-    const format::WindowPlan plan = format::plan_window(pieces, asked);
-    if (!plan.whole() && located.silent_holders() > 0 && !plan.guaranteed) {
-      fail(Cause::kUnavailable, "{}, but {} of its recorders cannot be heard; try again later",
-           plan.shortfall, located.silent_holders());
+    format::WindowPlan plan = format::plan_window(pieces, asked);
+    if (!plan.whole() && located.silent_holders() > 0) {
+      plan.shortfall += fmt::format(", but {} of its recorders cannot be heard; try again later",
+                                    located.silent_holders());
+      if (!plan.guaranteed) throw Error(Cause::kUnavailable, plan.shortfall);
+    } else if (tries > 1 && !plan.whole()) {
+      plan.shortfall = "part of the window was just evicted: " + plan.shortfall;
     }
     Hold hold = format::hold_for(plan);
     if (purpose == Hold::WIDENED && !plan.guaranteed->contains(Step(mark.step()))) {

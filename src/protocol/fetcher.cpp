@@ -23,6 +23,13 @@ constexpr os::Duration kPauseAfterFailure = 100ms;
 constexpr os::Duration kAskAnotherAfter = 50ms;
 constexpr os::Duration kAskAgainAfter = 10ms;
 
+std::vector<Wanted> want_each(const std::vector<ObjectId>& ids) {
+  std::vector<Wanted> wanted;
+  wanted.reserve(ids.size());
+  for (const ObjectId& id : ids) wanted.push_back({id});
+  return wanted;
+}
+
 // The state of one Fetcher::fetch.
 class Transfer {
  public:
@@ -55,6 +62,13 @@ class Transfer {
     co_return missing;
   }
 
+  // Whether every holder has said that it lacks each object that is still missing.
+  bool missing_are_gone() const {
+    return std::ranges::all_of(remaining_, [&](const auto& entry) {
+      return entry.second.denied_by.size() == holders_.size();
+    });
+  }
+
  private:
   struct Holder {
     os::Address address;
@@ -67,6 +81,7 @@ class Transfer {
     std::set<size_t> asking;  // The holders that are being asked,
     os::Time asked_at;        // and when the last of them was.
     std::map<size_t, os::Time> lacked_at;
+    std::set<size_t> denied_by;  // Those that sent nothing, rather than a bad copy.
   };
   struct Request {
     size_t holder;
@@ -143,6 +158,7 @@ class Transfer {
         take(std::move(object));
       } else {
         item.lacked_at[request.holder] = host_.loop.now();
+        if (object.size() == 0) item.denied_by.insert(request.holder);
       }
     }
   }
@@ -168,13 +184,21 @@ os::Task<std::vector<ObjectId>> Fetcher::fetch(std::vector<Wanted> wanted, Take 
   co_return co_await transfer.run(std::move(take));
 }
 
+os::Task<std::vector<Bytes>> Fetcher::fetch_what_is_left(std::vector<ObjectId> ids) {
+  std::vector<Bytes> contents(ids.size());
+  const Take keep = [&](const format::Object& object) {
+    contents.at(std::ranges::find(ids, object.id()) - ids.begin()) = object.content();
+  };
+  Transfer transfer(host_, holders_, want_each(ids), {});
+  co_await transfer.run(keep);
+  if (transfer.missing_are_gone()) co_return contents;
+  fail(Cause::kUnavailable, "a recorder that may have an object does not give it; try again later");
+}
+
 os::Task<std::vector<format::Object>> Fetcher::fetch_all(std::vector<ObjectId> ids) {
-  std::vector<Wanted> wanted;
-  wanted.reserve(ids.size());
-  for (const ObjectId& id : ids) wanted.push_back({id});
   std::map<ObjectId, format::Object> arrived;
   const Take keep = [&](format::Object object) { arrived.emplace(object.id(), object); };
-  const std::vector<ObjectId> missing = co_await fetch(std::move(wanted), keep);
+  const std::vector<ObjectId> missing = co_await fetch(want_each(ids), keep);
   if (!missing.empty()) {
     fail(Cause::kUnavailable, "none of {} recorders gave object {}; `tickrec status` shows them",
          holders_.size(), missing.front());

@@ -33,6 +33,10 @@ class Fetcher {
   os::Task<std::vector<ObjectId>> fetch(std::vector<Wanted> wanted, Take take,
                                         os::Duration patience = {});
 
+  // The content of each id, in order, and nothing for one that every holder says it lacks. Throws
+  // kUnavailable if silence or a bad copy leaves that in doubt (rule 15).
+  os::Task<std::vector<Bytes>> fetch_what_is_left(std::vector<ObjectId> ids);
+
   // One object for each id, in order. Throws kUnavailable if any cannot be had.
   os::Task<std::vector<format::Object>> fetch_all(std::vector<ObjectId> ids);
 

@@ -119,5 +119,19 @@ TEST_F(FetcherTest, ARefusedTokenIsNotTakenForAMissingObject) {
   EXPECT_THROW(fetch({}, Role::kRoom), Error);
 }
 
+TEST_F(FetcherTest, CallsAnObjectGoneOnlyIfEveryHolderSaysSo) {
+  sim::Process engineer(universe_, "desk", Role::kEngineer);
+  Fetcher fetcher(engineer.host(), {"a:1", "b:1", "c:1"});
+  const std::vector<ObjectId> ids{wanted_[0].id, wanted_[1].id};
+  for (Holder& holder : holders_) holder.objects.erase(ids[0]);
+  EXPECT_THAT(engineer.run(fetcher.fetch_what_is_left(ids)), ElementsAre("", "object 1"));
+
+  holders_[0].objects[ids[0]] = "a bad copy";
+  EXPECT_THROW(engineer.run(fetcher.fetch_what_is_left(ids)), Error);
+  holders_[0].objects.erase(ids[0]);
+  universe_.wires.isolate("b");
+  EXPECT_THROW(engineer.run(fetcher.fetch_what_is_left(ids)), Error);
+}
+
 }  // namespace
 }  // namespace tickrec::protocol
