@@ -85,6 +85,7 @@ void Wires::send(Request request, Respond respond) {
 void Wires::deliver(const std::shared_ptr<const Request>& request, const Respond& respond) {
   const auto send_back = [this, request, respond](os::Outcome<Bytes> outcome) {
     if (outcome && on_reply) on_reply(*request, *outcome);
+    if (outcome && meddle) meddle(*request, *outcome);
     carry(os::split_address(request->to).host, request->from,
           [respond, outcome = std::move(outcome)]() mutable { respond(std::move(outcome)); });
   };

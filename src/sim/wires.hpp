@@ -44,6 +44,8 @@ class Wires {
 
   // Sees each reply as its server sends it, for checkers and counters.
   std::function<void(const Request&, const Bytes& reply)> on_reply;
+  // May alter each reply after that, as a faulty server would.
+  std::function<void(const Request&, Bytes& reply)> meddle;
   std::map<os::Address, Receiver> receivers;
 
  private:

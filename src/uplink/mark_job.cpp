@@ -124,7 +124,8 @@ std::optional<Hold> MarkJob::draft_window() {
   if (!window.guaranteed) return std::nullopt;
   Hold hold = format::hold_for(window);
   if (attempts_.anything_gone() && !hold.shortened().empty())
-    hold.set_shortened("part of the window was already evicted, or is out of reach: " + hold.shortened());
+    hold.set_shortened("part of the window was already evicted, or is out of reach: " +
+                       hold.shortened());
   if (record_.has_shortcut()) *hold.add_hints() = record_.shortcut();
 
   record_.set_window_base(window.checkpoint().steps().first());

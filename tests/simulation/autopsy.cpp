@@ -9,49 +9,89 @@ namespace {
 
 using namespace std::chrono_literals;
 
-bool readable(sim::Process& examiner, const os::Address& recorder, const format::Hold& hold) {
-  std::vector<protocol::Wanted> wanted;
-  for (const format::Piece& piece : hold.pieces()) protocol::want(wanted, piece);
-  protocol::Fetcher fetcher(examiner.host(), {recorder});
-  return examiner.run(fetcher.fetch(wanted, [](const format::Object&) {})).empty();
-}
+bool under_way = false;
 
-}  // namespace
+// Stands in for a gateway that knows of no release, and then for a re-run.
+class Examiner {
+ public:
+  Examiner(sim::Universe& morgue, std::function<bool(const HoldId&)> wanted)
+      : wanted_(std::move(wanted)),
+        process_(morgue, "examiner"),
+        gateway_(process_.host(), process_.gatekeeper(), "examiner:1") {
+    gateway_.on<protocol::Inventory>(
+        protocol::kServers, [this](const auto&, const auto& inventory) { return hear(inventory); });
+  }
 
-Remains autopsy(const sim::Storage& disk, recorder::RecorderOptions options, const MarkId& mark) {
-  Remains remains;
-  sim::Universe morgue;
-  morgue.storage(options.machine) = disk.durable_copy();
+  os::Address address() const { return gateway_.address(); }
+  bool heard_all() const { return heard_all_; }
 
-  // It stands in for a gateway that knows of no release.
-  sim::Process examiner(morgue, "examiner");
-  bool heard_all = false;
-  protocol::Server gateway(examiner.host(), examiner.gatekeeper(), "examiner:1");
-  gateway.on<protocol::Inventory>(protocol::kServers, [&](const auto&, const auto& inventory) {
-    for (const format::Tombstone& tombstone : inventory.tombstones()) {
-      if (tombstone.hold().empty()) remains.released.emplace(tombstone.mark());
+  Remains examine(const os::Address& recorder) {
+    for (const MarkId& mark : std::set(marks_)) {
+      protocol::ListHolds request;
+      request.set_mark(mark.bytes());
+      const auto listed = process_.run(protocol::call(process_.host(), recorder, request, 10s));
+      for (const format::Hold& hold : listed.holds()) {
+        const HoldId id(hold.id());
+        if (wanted_(id) && readable(recorder, hold)) remains_.holds[id] = mark;
+      }
     }
-    heard_all = !inventory.more();
+    return remains_;
+  }
+
+ private:
+  protocol::Inventory::Reply hear(const protocol::Inventory& inventory) {
+    for (const format::Tombstone& tombstone : inventory.tombstones()) {
+      if (tombstone.hold().empty()) {
+        remains_.released.emplace(tombstone.mark());
+      } else {
+        remains_.withdrawn.emplace(tombstone.hold());
+      }
+    }
+    for (const protocol::HoldEntry& entry : inventory.holds()) {
+      if (wanted_(HoldId(entry.hold().id()))) marks_.emplace(entry.hold().mark().id());
+    }
+    heard_all_ = !inventory.more();
     protocol::Inventory::Reply reply;
     reply.set_caught_up(true);
     return reply;
-  });
+  }
 
-  options.gateways = {gateway.address()};
+  bool readable(const os::Address& recorder, const format::Hold& hold) {
+    std::vector<protocol::Wanted> objects;
+    for (const format::Piece& piece : hold.pieces()) protocol::want(objects, piece);
+    std::erase_if(objects, [&](const auto& object) { return read_.contains(object.id); });
+    const protocol::Fetcher::Take note = [&](const auto& object) { read_.insert(object.id()); };
+    protocol::Fetcher fetcher(process_.host(), {recorder});
+    return process_.run(fetcher.fetch(objects, note)).empty();
+  }
+
+  const std::function<bool(const HoldId&)> wanted_;
+  bool heard_all_ = false;
+  std::set<MarkId> marks_;
+  std::set<ObjectId> read_;
+  Remains remains_;
+  sim::Process process_;
+  protocol::Server gateway_;
+};
+
+}  // namespace
+
+Remains autopsy(sim::Storage disk, recorder::RecorderOptions options,
+                const std::function<bool(const HoldId&)>& wanted) {
+  under_way = true;
+  sim::Universe morgue;
+  morgue.storage(options.machine) = std::move(disk);
+  Examiner examiner(morgue, wanted);
+  options.gateways = {examiner.address()};
   sim::Process body(morgue, options.machine);
   body.start<recorder::Recorder>(body.host(), options, body.gatekeeper());
-  morgue.run_until([&] { return heard_all; }, 1min);
-  morgue.run_for(10ms);
-
-  protocol::ListHolds request;
-  request.set_mark(mark.bytes());
-  auto listed =
-      examiner.run(os::attempt(protocol::call(examiner.host(), options.listen, request, 10s)));
-  if (!listed) return remains;
-  for (const format::Hold& hold : listed->holds()) {
-    if (readable(examiner, options.listen, hold)) remains.holds[HoldId(hold.id())] = hold;
-  }
+  morgue.run_until([&] { return examiner.heard_all(); }, 1min);
+  morgue.run_for(2 * morgue.wires.usual_delay);
+  Remains remains = examiner.examine(options.listen);
+  under_way = false;
   return remains;
 }
+
+bool in_autopsy() { return under_way; }
 
 }  // namespace tickrec::simulation

@@ -8,13 +8,19 @@
 
 namespace tickrec::simulation {
 
-// What a recorder would still have if its power failed now and nothing unsynced survived.
+// What a recorder's folder really has.
 struct Remains {
-  std::map<HoldId, format::Hold> holds;  // Of the mark in question, with every object readable.
+  std::map<HoldId, MarkId> holds;  // Those whose every object can be read.
   std::set<MarkId> released;
+  std::set<HoldId> withdrawn;
 };
 
-// Finds out by starting the production recorder on a copy of the disk, in a universe of its own.
-Remains autopsy(const sim::Storage& disk, recorder::RecorderOptions options, const MarkId& mark);
+// Finds out by starting the production recorder on `disk`, in a universe of its own. Only holds
+// that are `wanted` are read.
+Remains autopsy(sim::Storage disk, recorder::RecorderOptions options,
+                const std::function<bool(const HoldId&)>& wanted);
+
+// Whether one is under way. Its recorder's log has no place in a trace.
+bool in_autopsy();
 
 }  // namespace tickrec::simulation

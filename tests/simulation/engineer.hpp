@@ -1,8 +1,8 @@
 #pragma once
 
 #include "format/window.hpp"
+#include "gateway/marker.hpp"
 #include "os/scope.hpp"
-#include "protocol/gateway.pb.h"
 #include "protocol/rpc.hpp"
 #include "simulation/referee.hpp"
 
@@ -16,26 +16,43 @@ class Engineer {
   // While faults last, these may fail to get an answer, but must never get a wrong one.
   void start_rerun(const MarkId& mark);
   void start_release(const MarkId& mark);
-  // Stores a finished session of junk on a recorder, so that eviction always has work.
+  void start_widening(const MarkId& mark);
+  // Marks any steps of the room, which may be gone or going.
+  void start_marking(const FakeRoom& room);
+  // Makes a new mark of steps that this one holds, which therefore cannot be gone.
+  void start_marking_again(const MarkId& mark);
+  // Stores a finished session of junk on a recorder.
   void start_filling(const os::Address& recorder, uint64_t bytes);
 
-  // Once the faults are over: every promise is kept, and every gateway agrees.
-  void audit();
+  // These run the universe until they have an answer.
+  os::Outcome<> rerun_now(const MarkId& mark, StepRange steps);
+  os::Outcome<> restore_now(const FakeRoom& room, StepRange steps);
+  template <typename Request>
+  os::Outcome<typename Request::Reply> ask_now(const os::Address& to, const Request& request) {
+    return process_.run(os::attempt(protocol::call(host_, to, request, kTimeout)));
+  }
+  os::Address any_gateway();
 
  private:
-  os::Task<> rerun(MarkId mark, os::Address gateway);
+  static constexpr auto kTimeout = std::chrono::seconds(10);
+  using Holders = google::protobuf::RepeatedPtrField<protocol::RecorderInfo>;
+
+  os::Task<> rerun(MarkId mark, StepRange steps);
+  os::Task<> restore(const FakeRoom& room, StepRange steps);
+  os::Task<> fetch_and_replay(const FakeRoom& room, format::WindowPlan plan, Holders holders);
   os::Task<> try_rerun(MarkId mark);
   os::Task<> release(MarkId mark);
+  os::Task<> widen(MarkId mark);
+  // `held_by` is a mark that has all of `steps`, if one is known to.
+  os::Task<> mark_steps(const FakeRoom& room, StepRange steps, std::optional<MarkId> held_by);
   os::Task<> fill(os::Address recorder, uint64_t bytes);
-  void check_replay(const MarkId& mark, const format::WindowPlan& plan,
-                    const std::map<ObjectId, Bytes>& objects);
-  void audit_list(const os::Address& gateway);
-  os::Address any_gateway();
 
   Studio& studio_;
   Referee& referee_;
   sim::Process process_;
   os::Host& host_;
+  protocol::Gateways gateways_;
+  gateway::Marker marker_;
   os::Scope tasks_;
 };
 

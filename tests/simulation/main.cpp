@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/log.hpp"
+#include "simulation/autopsy.hpp"
 #include "simulation/scenario.hpp"
 
 int main(int argc, char** argv) {
@@ -19,7 +20,9 @@ int main(int argc, char** argv) {
   app.add_flag("--trace", trace, "Print every service's log, and each fault");
   CLI11_PARSE(app, argc, argv);
   log::set_level(trace ? log::Level::kDebug : log::Level::kOff);
-  log::set_sink([](std::string_view line) { fmt::print("{} {}\n", sim::running_now(), line); });
+  log::set_sink([](std::string_view line) {
+    if (!simulation::in_autopsy()) fmt::print("{} {}\n", sim::running_now(), line);
+  });
 
   uint64_t failed = 0;
   for (uint64_t seed = first; seed < first + count; ++seed) {

@@ -1,15 +1,26 @@
 #pragma once
 
-#include "protocol/inventory.pb.h"
 #include "simulation/studio.hpp"
 
 namespace tickrec::simulation {
 
-// A mark that a tester was told is saved.
+constexpr size_t kCopies = 3;
+
+// A mark that someone was told is saved.
 struct Promise {
   const FakeRoom* room;
-  StepRange steps;
+  std::vector<StepRange> windows;  // The first, and one for each widening.
   enum class Release : uint8_t { kNever, kAsked, kAcknowledged } release = Release::kNever;
+};
+
+// What the network has shown of one hold.
+struct SeenHold {
+  format::Hold hold;
+  std::set<os::Address> asked;
+  std::set<os::Address> confirmed;  // They said "held", other than to a repair.
+  std::set<os::Address> full;
+  bool acknowledged = false;
+  bool withdrawn = false;
 };
 
 struct Verdict {
@@ -18,21 +29,32 @@ struct Verdict {
   uint64_t fingerprint = 0;                 // Of every reply and its time.
 };
 
-// Watches every reply and every answer to a tester, and holds them against the rules of
-// docs/guarantees.md.
+// Keeps the score, and judges each answer that a person is given by the rules of
+// docs/guarantees.md. A Wiretap and an Audit report to it.
 class Referee {
  public:
-  explicit Referee(Studio& studio);
-  ~Referee() { studio_.universe.wires.on_reply = nullptr; }
+  explicit Referee(Studio& studio) : studio_(studio) {}
 
   void on_answer(const FakeRoom& room, const link::Press& press, const link::Answer& answer);
-  void on_released(const MarkId& mark);
-  // Data on this machine was just destroyed, rolled back or damaged.
-  void on_harm(const std::string& machine, bool silent);
+  // `claim` has the mark, purpose, steps and shortfall of what someone was told is saved. Returns
+  // the hold that bears it out, if any does.
+  const SeenHold* on_acknowledged(const FakeRoom& room, const format::Hold& claim);
+
+  // Data on this machine was just destroyed or rolled back.
+  void on_harm(const std::string& machine);
+  // Bytes on this machine have just rotted.
+  void on_rot(const std::string& machine) { rotted_[machine] = studio_.universe.now(); }
+  // Every recorder has had time for a scrub.
+  void on_scrubbed() { rotted_.clear(); }
+  // Whether its disk has rot that neither a restart nor a scrub need have found yet.
+  bool has_hidden_rot(const os::Address& recorder) const;
+  // Whether a reply that is in flight may rest on data that this recorder has since lost.
+  bool recently_harmed(const os::Address& recorder) const;
   void check_budgets();
-  // The machines on which `mark` would survive a power loss.
-  std::set<std::string> durable_copies(const MarkId& mark) const;
-  size_t zones_of(const std::set<std::string>& machines) const;
+
+  // Whether these are on `kCopies` machines, in as many of `zones` as the studio has.
+  bool spread_enough(const std::set<os::Address>& recorders, unsigned zones = 2) const;
+  bool is_released(const MarkId& mark) const;
 
   template <typename... Args>
   void require(bool holds, fmt::format_string<Args...> text, Args&&... args) {
@@ -41,21 +63,17 @@ class Referee {
   void reach(const std::string& situation) { ++verdict.reached[situation]; }
 
   std::map<MarkId, Promise> promises;
+  std::map<HoldId, SeenHold> holds;
+  os::Time repair_refused = os::Time::min();  // When a recorder last had no room for one.
   Verdict verdict;
 
  private:
   void violate(const std::string& text);
-  void on_reply(const sim::Wires::Request& request, const Bytes& reply);
-  void on_keep(const os::Address& recorder, const protocol::Keep& keep,
-               const protocol::Keep::Reply& reply);
-  void on_spare_dropped(const MarkId& mark);
-  // Machines whose copies may be gone without the system knowing yet.
-  size_t recently_harmed() const;
+  void on_refusal(const FakeRoom& room, const link::Press& press, const link::Answer& answer);
 
   Studio& studio_;
-  // For each mark and hold of a window, the machines that said "held" other than to a repair.
-  std::map<MarkId, std::map<HoldId, std::set<std::string>>> confirmed_;
   std::map<std::string, os::Time> harmed_;
+  std::map<std::string, os::Time> rotted_;
 };
 
 }  // namespace tickrec::simulation

@@ -1,6 +1,8 @@
 #include "simulation/saboteur.hpp"
 
 #include "base/log.hpp"
+#include "os/address.hpp"
+#include "protocol/inventory.pb.h"
 
 namespace tickrec::simulation {
 
@@ -15,7 +17,7 @@ void Saboteur::unsettle_network() {
 }
 
 void Saboteur::strike() {
-  static constexpr std::array<Fault, 13> kFaults{
+  static constexpr std::array<Fault, 15> kFaults{
       {{"crash", &Saboteur::crash},
        {"pause", &Saboteur::pause},
        {"power loss", &Saboteur::lose_power},
@@ -25,6 +27,8 @@ void Saboteur::strike() {
        {"destroyed machine", &Saboteur::destroy},
        {"old disk", &Saboteur::roll_back},
        {"damaged bytes", &Saboteur::damage},
+       {"wrong bytes served", &Saboteur::garble},
+       {"wrong orders", &Saboteur::give_wrong_orders},
        {"failed sync", &Saboteur::fail_sync},
        {"full disk", &Saboteur::fill_disk},
        {"empty gateway", &Saboteur::wipe_gateway},
@@ -134,14 +138,14 @@ void Saboteur::cut_one_way() {
 
 void Saboteur::destroy() {
   const std::string machine = victim();
-  referee_.on_harm(machine, false);
+  referee_.on_harm(machine);
   take_down(machine, [](sim::Storage& disk) { disk = {}; });
 }
 
 void Saboteur::roll_back() {
   const std::string machine = victim();
   later([this, machine, old = studio_.universe.storage(machine).copy()] {
-    referee_.on_harm(machine, false);
+    referee_.on_harm(machine);
     take_down(machine, [&](sim::Storage& disk) {
       disk.names = old.names;
       disk.durable_names = old.durable_names;
@@ -151,12 +155,62 @@ void Saboteur::roll_back() {
 
 void Saboteur::damage() {
   const std::string machine = victim();
-  referee_.on_harm(machine, true);
+  referee_.on_rot(machine);
   for (int count = 0; count < 8; ++count) {
     studio_.universe.storage(machine).damage(studio_.universe.random());
   }
-  // A scrub takes hours to come round, and a round lasts minutes. A restart checks everything.
-  later([this, machine] { take_down(machine, [](sim::Storage&) {}); });
+  // Without a restart, it is for the scrub to find.
+  if (studio_.universe.random().chance(0.5))
+    later([this, machine] { take_down(machine, [](sim::Storage&) {}); });
+}
+
+void Saboteur::garble() {
+  sim::Wires& wires = studio_.universe.wires;
+  wires.meddle = [machine = victim()](const sim::Wires::Request& call, Bytes& frame) {
+    const bool from_victim = os::split_address(call.to).host == machine;
+    if (!from_victim || frame.front() != 0 || !protocol::request_in<protocol::Fetch>(call.payload))
+      return;
+    auto reply = format::parse<protocol::Fetch::Reply>(protocol::detail::open_reply(frame), "it");
+    for (Bytes& object : *reply.mutable_objects()) {
+      if (!object.empty()) object[object.size() / 2] ^= 1;
+    }
+    frame = protocol::detail::encode_reply(reply);
+  };
+  later([&wires] { wires.meddle = nullptr; });
+}
+
+// As gateways with the worst views might: a spare copy is made, and then every holder at once is
+// told that its own is the spare.
+void Saboteur::give_wrong_orders() {
+  std::vector<const SeenHold*> acknowledged;
+  for (const auto& [id, seen] : referee_.holds) {
+    if (seen.acknowledged) acknowledged.push_back(&seen);
+  }
+  if (acknowledged.empty()) return;
+  const SeenHold& seen = *any(acknowledged);
+  protocol::CopyHolds copy;
+  copy.set_mark(seen.hold.mark().id());
+  copy.add_holds(seen.hold.id());
+  copy.mutable_to()->set_address(any(studio_.recorder_machines) + ":7410");
+  for (const os::Address& holder : seen.confirmed) order(holder, copy);
+  later([this, &seen] {
+    protocol::DropSpares drop;
+    drop.set_mark(seen.hold.mark().id());
+    drop.add_holds(seen.hold.id());
+    for (const os::Address& holder : seen.asked) {
+      protocol::RecorderInfo& keeper = *drop.add_keepers();
+      keeper.set_address(holder);
+      keeper.set_machine(studio_.recorder_at(holder).machine);
+      keeper.set_zone(studio_.recorder_at(holder).zone);
+    }
+    for (const os::Address& holder : seen.asked) order(holder, drop);
+  });
+}
+
+void Saboteur::order(const os::Address& recorder, const protocol::Message& request) {
+  studio_.universe.wires.send(
+      {"saboteur", recorder, "server/saboteur", protocol::detail::encode_request(request)},
+      [](const os::Outcome<Bytes>&) {});
 }
 
 void Saboteur::fail_sync() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/rpc.hpp"
 #include "simulation/referee.hpp"
 
 namespace tickrec::simulation {
@@ -29,6 +30,8 @@ class Saboteur {
   void destroy();
   void roll_back();
   void damage();
+  void garble();
+  void give_wrong_orders();
   void fail_sync();
   void fill_disk();
   void wipe_gateway();
@@ -44,6 +47,7 @@ class Saboteur {
   // Kills a machine's recorders, does `to_disk`, and starts them later.
   void take_down(const std::string& machine, const std::function<void(sim::Storage&)>& to_disk);
   void kill_for_a_while(Node& node);
+  void order(const os::Address& recorder, const protocol::Message& request);
   void later(std::function<void()> undo);
 
   Studio& studio_;

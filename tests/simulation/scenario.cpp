@@ -1,8 +1,10 @@
 #include "simulation/scenario.hpp"
 
 #include "base/log.hpp"
+#include "simulation/audit.hpp"
 #include "simulation/engineer.hpp"
 #include "simulation/saboteur.hpp"
+#include "simulation/wiretap.hpp"
 
 namespace tickrec::simulation {
 namespace {
@@ -15,7 +17,6 @@ constexpr auto kRepairTime = 60s;
 struct Pace {
   int rounds;
   os::Duration between_events;
-  bool fills_disks;
 };
 
 class Scenario {
@@ -26,7 +27,7 @@ class Scenario {
   Verdict run() {
     universe_.run_for(3s);
     for (const auto& [address, options] : studio_.recorder_options) {
-      for (int count = 0; pace_.fills_disks && count < 10; ++count) {
+      for (int count = 0; studio_.shape.full_disks && count < 10; ++count) {
         engineer_.start_filling(address, options.budget_bytes / 14);
       }
     }
@@ -41,7 +42,7 @@ class Scenario {
         act();
       }
       calm_down();
-      audit();
+      audit(round);
     }
     return referee_.verdict;
   }
@@ -57,9 +58,12 @@ class Scenario {
   void act() {
     Room*& room = live_[random_.below(live_.size())];
     const uint64_t draw = random_.below(100);
-    if (draw < 35) return press(*room);
-    if (draw < 60) return saboteur_.strike();
-    if (draw < 75) return fill_a_disk();
+    if (draw < 25) return press(*room);
+    if (draw < 50) return saboteur_.strike();
+    if (draw < 65) return fill_a_disk();
+    if (draw < 71) return mark_old_history();
+    if (draw < 74) return with_a_mark(&Engineer::start_marking_again);
+    if (draw < 79) return with_a_mark(&Engineer::start_widening);
     if (draw < 85) return with_a_mark(&Engineer::start_rerun);
     if (draw < 95) return with_a_mark(&Engineer::start_release);
     if (draw < 96) return room->game->lose_next_record();
@@ -74,7 +78,14 @@ class Scenario {
     Studio::wake_uplink(room);
   }
 
+  void mark_old_history() {
+    // The eviction that this sets off meets the mark on its way.
+    for (int count = 0; count < 3; ++count) fill_a_disk();
+    engineer_.start_marking(*studio_.rooms[random_.below(studio_.rooms.size())].game);
+  }
+
   void fill_a_disk() {
+    if (!studio_.shape.full_disks) return;
     const auto& recorders = studio_.recorder_options;
     const auto& [address, options] = *std::next(recorders.begin(), random_.below(recorders.size()));
     engineer_.start_filling(address, options.budget_bytes / 6);
@@ -95,17 +106,14 @@ class Scenario {
     }
   }
 
-  void audit() {
+  void audit(int round) {
     log::info("AUDIT");
-    for (const Room& room : studio_.rooms) {
-      for (const auto& [mark, press] : room.game->unanswered()) {
-        referee_.require(false, "the press of mark {} was never answered", mark);
-      }
-      if (const auto& failure = room.node.process->failure()) {
-        referee_.require(false, "an uplink failed: {}", failure->what());
-      }
-    }
-    engineer_.audit();
+    referee_.on_scrubbed();
+    Audit audit(studio_, referee_, engineer_);
+    audit.check_rooms();
+    audit.check_marks();
+    // Unmarked history that rots or is rolled back is not copied again, so it survives one round.
+    audit.check_history(round == 0 && !studio_.shape.full_disks);
     referee_.check_budgets();
   }
 
@@ -114,6 +122,7 @@ class Scenario {
   const Pace pace_;
   Studio studio_;
   Referee referee_{studio_};
+  Wiretap wiretap_{studio_, referee_};
   Engineer engineer_{studio_, referee_};
   Saboteur saboteur_{studio_, referee_};
   std::vector<Room*> live_;
@@ -124,21 +133,28 @@ class Scenario {
 Verdict run_small_studio(uint64_t seed) {
   const auto shape = [](sim::SeededRandom& random) {
     constexpr std::array kZones{0U, 0U, 2U, 3U};
+    const bool full_disks = random.chance(0.85);
     return Shape{.recorder_machines = 5 + static_cast<unsigned>(random.below(3)),
                  .doubled_machines = static_cast<unsigned>(random.below(2)),
                  .zones = kZones[random.below(kZones.size())],
                  .gateways = 1 + static_cast<unsigned>(random.below(3)),
                  .rooms = 1 + static_cast<unsigned>(random.below(3)),
+                 .full_disks = full_disks,
+                 .budget_bytes = full_disks ? 1'000'000U : 10'000'000U,
                  .mark_share = random.chance(0.2) ? 0.08 : 0.5};
   };
-  return Scenario(seed, shape, {.rounds = 2, .between_events = 1200ms, .fills_disks = true}).run();
+  return Scenario(seed, shape, {.rounds = 2, .between_events = 1200ms}).run();
 }
 
 Verdict run_large_studio(uint64_t seed) {
   const auto shape = [](sim::SeededRandom&) {
-    return Shape{.recorder_machines = 1000, .zones = 3, .gateways = 3, .rooms = 200};
+    return Shape{.recorder_machines = 1000,
+                 .zones = 3,
+                 .gateways = 3,
+                 .rooms = 200,
+                 .budget_bytes = 10'000'000};
   };
-  return Scenario(seed, shape, {.rounds = 1, .between_events = 400ms, .fills_disks = false}).run();
+  return Scenario(seed, shape, {.rounds = 1, .between_events = 400ms}).run();
 }
 
 }  // namespace tickrec::simulation

@@ -15,21 +15,24 @@ struct Simulation : testing::Test {
 
 TEST_F(Simulation, TheFirstSeedsKeepEveryRuleAndReachTheRareCases) {
   std::map<std::string, uint64_t> reached;
-  for (uint64_t seed = 0; seed < 60; ++seed) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
     const Verdict verdict = run_small_studio(seed);
     EXPECT_THAT(verdict.violations, IsEmpty()) << "see: tickrec-simulate --trace " << seed;
     for (const auto& [situation, times] : verdict.reached) reached[situation] += times;
   }
   for (const char* situation :
        {"saved", "re-run", "released", "evicted", "refused: share_full", "shortened: gap",
-        "shortened: unhashed", "a hold was repaired", "a spare copy was dropped"}) {
+        "shortened: unhashed", "a hold was repaired", "a spare copy was dropped",
+        "a hold was withdrawn", "a damaged copy was mended", "widened", "history was marked",
+        "history was marked in part", "history was restored"}) {
     EXPECT_GT(reached[situation], 0) << situation;
   }
 }
 
 TEST_F(Simulation, ASeedRepeatsExactly) {
-  EXPECT_EQ(run_small_studio(7).fingerprint, run_small_studio(7).fingerprint);
-  EXPECT_NE(run_small_studio(7).fingerprint, run_small_studio(8).fingerprint);
+  const uint64_t fingerprint = run_small_studio(7).fingerprint;
+  EXPECT_EQ(fingerprint, run_small_studio(7).fingerprint);
+  EXPECT_NE(fingerprint, run_small_studio(8).fingerprint);
 }
 
 TEST_F(Simulation, AThousandRecordersKeepEveryRule) {

@@ -3,11 +3,8 @@
 #include "gateway/gateway.hpp"
 
 namespace tickrec::simulation {
-namespace {
 
 using namespace std::chrono_literals;
-
-}  // namespace
 
 Studio::Studio(sim::Universe& in, const Shape& wanted) : universe(in), shape(wanted) {
   for (unsigned number = 0; number < shape.gateways; ++number) {
@@ -40,7 +37,8 @@ void Studio::add_recorder(unsigned machine_number, unsigned port) {
       .budget_bytes = shape.budget_bytes,
       .mark_share = shape.mark_share};
   recorder_options[options.listen] = options;
-  recorders.push_back({machine, [options](sim::Process& process) {
+  recorders.push_back({machine, [this, options](sim::Process& process) {
+                         booted[options.listen] = universe.now();
                          process.start<recorder::Recorder>(process.host(), options,
                                                            process.gatekeeper());
                        }});
@@ -65,7 +63,7 @@ uplink::UplinkOptions Studio::uplink_options(const std::string& machine) const {
           .machine = machine,
           .cache = "/cache",
           .base_interval_s = 15,
-          .window_s = 8,
+          .window_s = kWindowSeconds,
           .aftermath_s = 3,
           .lead_up_s = 30,
           .spool_slots = 1 << 12};

@@ -15,6 +15,7 @@ struct Shape {
   unsigned zones = 0;
   unsigned gateways = 2;
   unsigned rooms = 2;
+  bool full_disks = false;  // Junk keeps arriving, so that eviction always has work.
   uint64_t budget_bytes = 1'000'000;
   double mark_share = 0.5;
 };
@@ -36,6 +37,7 @@ struct Room {
 // The production recorders, gateways and uplinks, on simulated machines.
 class Studio {
  public:
+  static constexpr uint32_t kWindowSeconds = 8;
   using OnAnswer = std::function<void(const FakeRoom&, const link::Press&, const link::Answer&)>;
 
   Studio(sim::Universe& universe, const Shape& shape);
@@ -55,6 +57,7 @@ class Studio {
   const Shape shape;
   std::vector<os::Address> gateway_addresses;
   std::map<os::Address, recorder::RecorderOptions> recorder_options;
+  std::map<os::Address, os::Time> booted;  // When each recorder last started.
   std::vector<std::string> recorder_machines;
   std::deque<Node> recorders;
   std::deque<Node> gateways;

@@ -1,0 +1,195 @@
+#include "simulation/audit.hpp"
+
+#include <algorithm>
+
+namespace tickrec::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::MarkSummary;
+using Release = Promise::Release;
+
+bool has_mark(const Remains& disk, const MarkId& mark) {
+  return std::ranges::any_of(disk.holds, [&](const auto& hold) { return hold.second == mark; });
+}
+
+bool covers(const std::vector<StepRange>& ranges, StepRange steps) {
+  return std::ranges::any_of(ranges, [&](StepRange range) {
+    return range.contains(steps.first) && range.contains(steps.last);
+  });
+}
+
+}  // namespace
+
+void Audit::check_rooms() {
+  for (const Room& room : studio_.rooms) {
+    for (const auto& [mark, press] : room.game->unanswered()) {
+      referee_.require(false, "the press of mark {} was never answered", mark);
+    }
+    if (const auto& failure = room.node.process->failure()) {
+      referee_.require(false, "an uplink failed: {}", failure->what());
+    }
+  }
+}
+
+void Audit::check_marks() {
+  for (const auto& [address, options] : studio_.recorder_options) {
+    disks_[address] = autopsy(studio_.universe.storage(options.machine).durable_copy(), options,
+                              [](const HoldId&) { return true; });
+  }
+  check_copies();
+  check_releases();
+  for (const os::Address& gateway : studio_.gateway_addresses) check_list(gateway);
+  check_usage();
+  for (const auto& [mark, promise] : std::map(referee_.promises)) {
+    if (promise.release != Release::kNever) continue;
+    for (const StepRange steps : promise.windows) {
+      const auto outcome = engineer_.rerun_now(mark, steps);
+      referee_.require(bool(outcome), "acknowledged mark {} cannot be re-run: {}", mark,
+                       outcome ? "" : outcome.error().what());
+    }
+  }
+}
+
+std::set<os::Address> Audit::recorders_where(
+    const std::function<bool(const Remains&)>& test) const {
+  std::set<os::Address> recorders;
+  for (const auto& [address, disk] : disks_) {
+    if (test(disk)) recorders.insert(address);
+  }
+  return recorders;
+}
+
+// A disk alone would overcount: a restart may bring back a copy that was given up, until a gateway
+// tells of its tombstone.
+std::set<os::Address> Audit::live_holders(const MarkId& mark) {
+  protocol::ListHolds request;
+  request.set_mark(mark.bytes());
+  auto holders = recorders_where([&](const Remains& disk) { return has_mark(disk, mark); });
+  std::erase_if(holders, [&](const os::Address& recorder) {
+    auto listed = engineer_.ask_now(recorder, request);
+    return listed && listed->holds().empty();
+  });
+  return holders;
+}
+
+// One that is refused is tried again within this time.
+bool Audit::repair_had_room() const {
+  return referee_.repair_refused < studio_.universe.now() - 20s;
+}
+
+void Audit::check_copies() {
+  for (const auto& [id, seen] : referee_.holds) {
+    const MarkId mark(seen.hold.mark().id());
+    if (!seen.acknowledged || referee_.is_released(mark)) continue;
+    const auto holders =
+        recorders_where([&id = id](const Remains& disk) { return disk.holds.contains(id); });
+    referee_.require(!holders.empty(), "rule 11: no disk has hold {} of mark {}", id, mark);
+    referee_.require(!repair_had_room() || referee_.spread_enough(holders, kCopies),
+                     "rule 8: repair left hold {} of mark {} only on {}", id, mark,
+                     fmt::join(holders, ", "));
+  }
+}
+
+void Audit::check_releases() {
+  for (const auto& [id, promise] : referee_.promises) {
+    const MarkId& mark = id;
+    if (promise.release != Release::kAcknowledged) continue;
+    const auto tombstones =
+        recorders_where([&](const Remains& disk) { return disk.released.contains(mark); });
+    referee_.require(referee_.spread_enough(tombstones, 0),
+                     "rule 12: repair left the release of {} only on {}", mark,
+                     fmt::join(tombstones, ", "));
+    const std::set<os::Address> holders = live_holders(mark);
+    referee_.require(holders.empty(), "rule 12: released mark {} is still held on {}", mark,
+                     fmt::join(holders, ", "));
+  }
+}
+
+void Audit::check_list(const os::Address& gateway) {
+  protocol::SearchMarks search;
+  search.set_limit(5'000);
+  auto listed = engineer_.ask_now(gateway, search);
+  if (!listed) return referee_.require(false, "{} does not list marks", gateway);
+  std::set<MarkId> found;
+  for (const MarkSummary& summary : listed->marks()) {
+    found.emplace(summary.mark().id());
+    check_listed(gateway, summary);
+  }
+  // A mark whose answer never arrived is listed too.
+  for (const auto& [id, seen] : referee_.holds) {
+    const MarkId mark(seen.hold.mark().id());
+    if (seen.hold.purpose() != format::Hold::WINDOW || referee_.is_released(mark)) continue;
+    referee_.require(found.contains(mark) || (!seen.acknowledged && live_holders(mark).empty()),
+                     "rule 11: {} does not list mark {}", gateway, mark);
+  }
+}
+
+void Audit::check_listed(const os::Address& gateway, const MarkSummary& summary) {
+  const MarkId mark(summary.mark().id());
+  const auto promise = referee_.promises.find(mark);
+  if (promise == referee_.promises.end()) return;
+  referee_.require(promise->second.release != Release::kAcknowledged,
+                   "rule 12: {} lists released mark {}", gateway, mark);
+  if (promise->second.release != Release::kNever) return;
+  std::set<os::Address> holders;
+  for (const auto& holder : summary.holders()) {
+    holders.insert(holder.address());
+    referee_.require(has_mark(disks_.at(holder.address()), mark),
+                     "rule 10: {} counts a copy of mark {} on {}, which has none", gateway, mark,
+                     holder.address());
+  }
+  referee_.require(!repair_had_room() || referee_.spread_enough(holders, kCopies),
+                   "{} says that mark {} is only on {}", gateway, mark, fmt::join(holders, ", "));
+}
+
+void Audit::check_usage() {
+  auto status = engineer_.ask_now(engineer_.any_gateway(), protocol::GetStatus());
+  if (!status) return referee_.require(false, "there is no status: {}", status.error().what());
+  for (const protocol::RecorderStatus& recorder : status->recorders()) {
+    const auto& counters = recorder.usage().counters();
+    const auto counted = [&](const char* name) {
+      return counters.contains(name) && counters.at(name) > 0;
+    };
+    if (counted("evicted_bytes")) referee_.reach("evicted");
+    if (counted("mended_holds")) referee_.reach("a damaged copy was mended");
+  }
+}
+
+std::vector<StepRange> Audit::kept_steps(const FakeRoom& room) {
+  protocol::SearchSessions search;
+  search.set_session(room.start().session.hex());
+  search.set_limit(1);
+  auto found = engineer_.ask_now(engineer_.any_gateway(), search);
+  std::vector<StepRange> kept;
+  if (!found || found->sessions().empty()) return kept;
+  for (const auto& steps : found->sessions(0).kept()) kept.push_back(format::to_range(steps));
+  return kept;
+}
+
+void Audit::check_history(bool complete) {
+  for (const Room& room : studio_.rooms) {
+    const std::vector<StepRange> kept = kept_steps(*room.game);
+    if (complete) check_no_gap(*room.game, kept);
+    for (const StepRange steps : kept) {
+      const auto outcome = engineer_.restore_now(*room.game, steps);
+      if (outcome) continue;
+      studio_.universe.run_for(2s);  // It may have been evicted since the last inventory.
+      referee_.require(!covers(kept_steps(*room.game), steps),
+                       "{} of {} are listed, but cannot be restored: {}", steps,
+                       room.game->start().session, outcome.error().what());
+    }
+  }
+}
+
+void Audit::check_no_gap(const FakeRoom& room, const std::vector<StepRange>& kept) {
+  // The log waits this long to be sent and listed, and after a lost record for a checkpoint.
+  constexpr uint64_t kSlackSteps = Studio::kWindowSeconds * FakeRoom::kStepsPerSecond;
+  for (Step step; step + kSlackSteps <= room.step(); ++step) {
+    if (covers(kept, {step, step}) || !room.flawless({step - kSlackSteps, step})) continue;
+    return referee_.require(false, "step {} of {} was logged, but is lost", step,
+                            room.start().session);
+  }
+}
+
+}  // namespace tickrec::simulation
