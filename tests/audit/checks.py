@@ -260,17 +260,24 @@ def testers_hear_of_every_dropped_screenshot(evidence):
         yield left, unless(told == offered, f"it took {offered}")
 
 
+def drops_before_screenshots(evidence, counts):
+    for uploads in evidence["uploads"]:
+        drops = [drop for drop in uploads.get("drops", []) if drop["kind"] != "log_steps"]
+        kinds = {drop["kind"] for drop in drops
+                 if drop["kind"] == "screenshots" or counts(uploads, drop)}
+        if kinds:
+            yield {**uploads, "screenshots": "..."}, unless("screenshots" in kinds, f"only {kinds}")
+
+
 @check
 def screenshots_are_dropped_first(evidence):
-    """A frozen uplink is not overloaded, but it cannot cut checkpoints while it is frozen."""
-    for uploads in evidence["uploads"]:
-        was_frozen = evidence.fates[uploads["session"]] == "pause_uplink"
-        drops = [drop for drop in uploads.get("drops", []) if drop["kind"] != "log_steps"
-                 and not (was_frozen and drop["cause"] == "room_busy")]
-        if drops:
-            kinds = {drop["kind"] for drop in drops}
-            yield ({"session": uploads["session"], **drops[0]},
-                   unless("screenshots" in kinds, f"only {kinds}"))
+    return drops_before_screenshots(evidence, lambda _, drop: drop["cause"] != "room_busy")
+
+
+@about_time
+def screenshots_are_dropped_before_a_shortcut_is_skipped(evidence):
+    """An uplink that the audit froze was not overloaded, but could cut no checkpoints."""
+    return drops_before_screenshots(evidence, lambda uploads, _: not evidence.was_frozen(uploads))
 
 
 @about_time

@@ -124,7 +124,7 @@ class Desk:
 
     def review_session(self, room):
         listing, outcome = self.machine.tickrec("clients", room.session, "--list")
-        self.note("uploads", session=room.session, **outcome, **listing)
+        self.note("uploads", session=room.session, **{**listing, **outcome})
 
     def work(self):
         on_a_mark = [self.rerun_mark] * 20 + [self.rerun_patched] * 8 + [self.edit] * 3

@@ -14,6 +14,7 @@ class Evidence:
         for event in events:
             self.events[event["kind"]].append(event)
         self.plan = Plan(**self["boot"][0]["plan"])
+        self.on_one_computer = self["boot"][0].get("loopback")
         self.faults = self.plan.faults()
         self.saved = self.first_by("saved", "mark")
         self.listed = self.first_by("listed", "mark")
@@ -56,6 +57,14 @@ class Evidence:
         return first_s < EARLY_S or any(
             fault.at_s - EARLY_S < last_s and first_s < fault.at_s + fault.for_s + LATE_S
             for fault in self.faults if is_outage(fault))
+
+    def was_frozen(self, uploads):
+        """Whether the room's uplink was: as its fate, or for a partition on one computer."""
+        began_s = self.rooms[uploads["session"]]["t"]
+        return self.fates[uploads["session"]] == "pause_uplink" or self.on_one_computer and any(
+            fault.kind == "partition" and uploads["machine"] in fault.machines
+            and began_s < fault.at_s + fault.for_s + 1 and fault.at_s < uploads["t"]
+            for fault in self.faults)
 
     def fullest_share(self, first_s, last_s):
         """The most of the reachable recorders' shares that a gateway saw used, or None."""

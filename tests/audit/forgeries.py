@@ -17,6 +17,7 @@ RERUN = {"kind": "rerun", "mark": "kept", "began": 21, "t": 22, "code": 0, "got"
 
 HONEST = {
     "boot": {"plan": {"size_name": "long", "machines": 12, "seed": 1}},
+    "room": {"session": "s"},
     "fate": {"session": "s", "fate": "plain"},
     "steps": {"session": "s", "first_step": 0, "hashes": HASHES, "timed": 61, "over_2ms": []},
     "press": {"session": "s", "press": 1, "lead_steps": 30},
@@ -84,7 +85,10 @@ LIES = [
     ("workers_call_no_good_mark_bad", "kept", {"proof": "diverged"}),
     ("screenshots_keep_their_step", "screenshot", {"step": 6}),
     ("testers_hear_of_every_dropped_screenshot", "left", {"screenshots_stored": 0}),
-    ("screenshots_are_dropped_first", "uploads", {"drops": [{"kind": "frames"}]}),
+    ("screenshots_are_dropped_first", "uploads",
+     {"drops": [{"kind": "frames", "cause": "client_link"}]}),
+    ("screenshots_are_dropped_before_a_shortcut_is_skipped", "uploads",
+     {"drops": [{"kind": "checkpoints", "cause": "room_busy"}]}),
     ("recording_adds_at_most_2_ms", "steps", {"over_2ms": [2001]}),
     ("programs_end_only_when_told", "room_ended", {"code": -6}),
 ]

@@ -24,10 +24,10 @@ class Verdict:
         return not self.failed_checks() and not self.shortfalls
 
     def text(self):
-        lines = [f"{'check':46} {'cases':>7} {'broken':>7}"]
+        lines = [f"{'check':52} {'cases':>7} {'broken':>7}"]
         for name, broken in self.broken.items():
             remark = " (only reported)" if name in self.only_reported else ""
-            lines.append(f"{name:46} {self.cases[name]:7} {len(broken):7}{remark}")
+            lines.append(f"{name:52} {self.cases[name]:7} {len(broken):7}{remark}")
             lines += [f"    {complaint}: {json.dumps(event)[:700]}"
                       for event, complaint in broken[:EXAMPLES]]
         lines += self.figures + [f"The run does not count: {text}" for text in self.shortfalls]

@@ -25,7 +25,8 @@ class Machine:
         self.record = Record(records, index, self.now)
         self.note = self.record.note
         self.boots = sum(event["kind"] == "boot" for event in self.record.earlier)
-        self.booted_s = self.note("boot", plan=vars(plan))["t"]
+        self.on_loopback = self.host.startswith("127.")
+        self.booted_s = self.note("boot", plan=vars(plan), loopback=self.on_loopback)["t"]
 
     def now(self):
         return time.time() - self.start_unix_s

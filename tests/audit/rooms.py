@@ -17,6 +17,14 @@ ASHFALL_FATES = ("kill_uplink", "plain", "pause_uplink", "kill_room")
 STEPS_PER_S = 30
 
 
+def events_of(process):
+    """A process that is killed can leave half a line."""
+    for line in process.stdout:
+        if line.endswith("\n"):
+            event = json.loads(line)
+            yield event.pop("event"), event
+
+
 class Room:
     """A running game server. `session` is None if it did not start."""
 
@@ -37,11 +45,7 @@ class Room:
         return self.machine.note(kind, session=self.session, **fields)
 
     def read(self):
-        for line in self.process.stdout:
-            if not line.endswith("\n"):
-                break
-            event = json.loads(line)
-            kind = event.pop("event")
+        for kind, event in events_of(self.process):
             if kind == "step":
                 self.steps.append(event)
                 self.last_step = event["step"]
@@ -109,8 +113,7 @@ class Testers:
         self.reader = room.machine.thread(self.read)
 
     def read(self):
-        for event in map(json.loads, self.process.stdout):
-            kind = event.pop("event")
+        for kind, event in events_of(self.process):
             if kind in ("screenshot", "pressed", "left"):
                 self.room.note(kind, **event)
 

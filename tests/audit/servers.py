@@ -12,7 +12,7 @@ from plan import GATEWAY_PORT, RECORDER_PORT, WORKER_PORT
 class Server:
     def __init__(self, machine, role, port, *flags):
         self.machine, self.role, self.data = machine, role, machine.data / role
-        listen = machine.host if machine.host.startswith("127.") else "0.0.0.0"
+        listen = machine.host if machine.on_loopback else "0.0.0.0"
         self.flags = [f"--listen={listen}:{port}", f"--advertise={machine.host}:{port}",
                       f"--data={self.data}", *flags]
         self.being_broken = threading.Lock()
