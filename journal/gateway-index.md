@@ -46,4 +46,7 @@ would cost little. With 5,512 marks to repair after one of five recorders was ki
 urgent marks in a random order of its own, and has usually heard of the others' work before it gets there.
 For 6,488 marks, each of the three gave about 2,700. No message between gateways was needed.
 
-The rate rose only from 210 to 260 marks a second, because the recorders' own work for each hold is the limit.
+The rate rose only from 210 to 260 marks a second. Letting a recorder copy 64 holds at once, not 4, gave 330
+on disk and no more in memory, with the two busiest recorders near the limit of their cores. So the limit is
+their work for each hold, and that change was not kept. These rooms had a press at every step, which gives a
+hold far more runs of log than a real one has.

@@ -26,8 +26,10 @@ gateway::Window take_window(Body& body) {
   return window;
 }
 
-gateway::Marker marker_for(const Backend& backend) {
-  return {backend.host, backend.itself, backend.gateway.index().copies()};
+// It acts with the gateway's own token, so the caller's is checked first.
+os::Task<gateway::Marker> marker_for(Backend backend, Caller caller) {
+  co_await backend.gateway.admit(caller, gateway::kPeople, "make marks");
+  co_return gateway::Marker(backend.host, backend.itself, backend.gateway.index().copies());
 }
 
 Answer get_caller(Backend /*backend*/, Request request) {
@@ -86,7 +88,7 @@ Answer widen_mark(Backend backend, Request request) {
   Body body(request);
   const gateway::Window window = take_window(body);
   body.require_all_taken();
-  gateway::Marker marker = marker_for(backend);
+  gateway::Marker marker = co_await marker_for(backend, request.caller);
   co_return reply(to_json(co_await marker.widen(request.wildcards[0], window)));
 }
 
@@ -102,7 +104,7 @@ Answer make_mark(Backend backend, Request request) {
   if (const auto number = body.take<uint64_t>("step")) step = Step(*number);
   const gateway::Window window = take_window(body);
   body.require_all_taken();
-  gateway::Marker marker = marker_for(backend);
+  gateway::Marker marker = co_await marker_for(backend, request.caller);
   co_return reply(to_json(co_await marker.mark(request.wildcards[0], step, mark, window)), 201);
 }
 

@@ -36,6 +36,10 @@ struct Recorder {
   uint64_t reports = 0;    // Counts the inventories after which it had nothing more to say.
   uint64_t closed_at = 0;  // While it drains: the report that will show the last that it took.
 
+  // How many revocations were in the newest reply, and in the one before, which it must have had.
+  size_t revocations_sent = 0;
+  size_t revocations_known = 0;
+
   std::set<MarkId> marks;    // Those of which it has a hold, a tombstone or a fact.
   std::set<MarkId> unaware;  // Those of which it has a hold that a tombstone has ended.
   std::set<SessionId> sessions;

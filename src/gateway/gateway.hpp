@@ -56,14 +56,16 @@ class Gateway {
   os::Task<protocol::RevokeToken::Reply> ask(protocol::Caller caller,
                                              protocol::RevokeToken request);
 
+  // Those checks alone. Throws kDenied or kUnavailable.
+  os::Task<> admit(const protocol::Caller& caller, protocol::Roles roles, std::string_view action,
+                   unsigned cost = 1);
+
   // What GetStatus says, at once, even if the gateway has not caught up.
   protocol::GetStatus::Reply status() const;
 
  private:
   template <typename... Requests>
   void serve_people();
-  os::Task<> admit(const protocol::Caller& caller, protocol::Roles roles, std::string_view action,
-                   unsigned cost = 1);
   os::Task<protocol::Place::Reply> place(protocol::Place request);
 
   os::Host& host_;

@@ -43,7 +43,11 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
     reply.set_start_over(true);
     return reply;
   }
-  if (!repeated) apply(recorder, inventory);
+  if (!repeated) {
+    apply(recorder, inventory);
+    recorder.revocations_known = inventory.first() ? 0 : recorder.revocations_sent;
+    recorder.revocations_sent = revoked_tokens_.size();
+  }
 
   for (format::Tombstone& missed : marks_.missed_by(recorder, kTombstonesInReply)) {
     *reply.add_tombstones() = std::move(missed);
@@ -51,7 +55,9 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
   const bool named_all = static_cast<size_t>(reply.tombstones_size()) < kTombstonesInReply;
   reply.set_caught_up(caught_up && recorder.listed && named_all);
   reply.set_draining(recorder.draining);
-  reply.mutable_revoked_tokens()->Add(revoked_tokens_.begin(), revoked_tokens_.end());
+  if (recorder.revocations_known < revoked_tokens_.size()) {
+    reply.mutable_revoked_tokens()->Add(revoked_tokens_.begin(), revoked_tokens_.end());
+  }
   for (const Recorder* neighbour : fleet_.neighbours_of(recorder, copies_)) {
     *reply.add_neighbours() = neighbour->info;
   }

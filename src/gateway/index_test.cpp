@@ -122,6 +122,20 @@ TEST_F(IndexTest, TheHighestCounterWinsAndTiesGoById) {
   EXPECT_EQ(summarize(mark_of(hold)).facts().at("owner"), "b");
 }
 
+TEST_F(IndexTest, RevocationsAreSentUntilTheyHaveArrivedAndAgainAfterARestart) {
+  format::Fact& fact = *recorders[0].next.add_facts();
+  fact.set_mark(kCluster.bytes());
+  fact.set_key(kRevokedKey + "stolen");
+  report(0);
+  const protocol::Inventory unanswered = recorders[1].take_inventory();
+  for (int sent = 0; sent < 2; ++sent) {
+    EXPECT_THAT(index.hear(unanswered, true).revoked_tokens(), ::testing::ElementsAre("stolen"));
+  }
+  EXPECT_EQ(report(1).revoked_tokens_size(), 0);
+  recorders[1].restart();
+  EXPECT_EQ(report(1).revoked_tokens_size(), 1);
+}
+
 TEST_F(IndexTest, ARecorderIsForgottenOnceAnotherHasItsAddress) {
   const Mark& mark = mark_of(new_mark({0, 1, 2}));
   recorders[0] = FakeRecorder(random, "m0");

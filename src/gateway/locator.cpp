@@ -174,6 +174,8 @@ os::Task<LocateSteps::Reply> Locator::locate(LocateSteps request) {
 
   // The steps may be on their way, or on a recorder to which the room has only just moved.
   const StepRange wanted = format::to_range(request.steps());
+  const uint64_t steps_in_flight = kStreamIdle.count() * session->info.steps_per_second();
+  if (wanted.last - session->kept().last() > steps_in_flight) co_return reply;
   const auto news = [&] {
     return recorders() != asked || index_.sessions().find(id)->kept().covers(wanted);
   };
@@ -213,6 +215,12 @@ os::Task<LocateSteps::Reply> Locator::ask_recorders(SessionId id, format::Steps 
   if (!reply.has_session()) {
     fail(Cause::kUnavailable,
          "session {} is unreachable: none of its recorders answers; see 'tickrec status'", id);
+  }
+  // Nothing is known of what a recorder has until it has listed it.
+  if (index_.fleet().silent() > 0 && !is_whole(reply, steps)) {
+    silent += std::ranges::count_if(index_.fleet().all(), [&](const auto& entry) {
+      return !entry.second.listed && !entry.second.sessions.contains(id);
+    });
   }
   reply.set_silent_holders(silent);
   co_return reply;

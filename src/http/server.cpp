@@ -27,14 +27,13 @@ constexpr uint32_t kHeaderBytes = 16 * limits::kKiB;
 constexpr auto kHeaderTime = 30s;  // Which is also how long a connection may be idle.
 constexpr auto kBodyTime = 2min;
 
-// A socket, with TLS if it is given a session. Both calls throw kUnavailable once it is of no use.
+// A socket, with TLS if it is given a session. Its calls throw once it is of no use.
 class Stream {
  public:
   Stream(os::Loop& loop, os::Socket socket, std::unique_ptr<os::TlsSession> tls)
       : loop_(loop), socket_(std::move(socket)), tls_(std::move(tls)) {
-    ErrorCode ignored;
-    socket_.non_blocking(true, ignored);
-    socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
+    socket_.non_blocking(true);
+    socket_.set_option(asio::ip::tcp::no_delay(true));
   }
 
   // Appends what arrives next. That is nothing, while TLS is being set up.
@@ -58,10 +57,7 @@ class Stream {
     return write_raw(tls_->take_output(), deadline);
   }
 
-  void finish_writing() {
-    ErrorCode ignored;
-    socket_.shutdown(os::Socket::shutdown_send, ignored);
-  }
+  void finish_writing() { socket_.shutdown(os::Socket::shutdown_send); }
 
  private:
   static void check(const ErrorCode& error) {
