@@ -105,6 +105,7 @@ def test_a_flood_of_uploads_harms_neither_the_log_nor_another_clients_f8(cluster
     assert {drop["client"] for drop in listing["drops"]} == flooders
     assert {drop["kind"] for drop in listing["drops"]} == {"screenshots"}
     assert {shown["client"] for shown in flood.events("dropped")} == flooders
+    assert all(left["screenshots_dropped"] > 0 for left in flood.events("left"))
     assert cluster.json("show", room.session)["drops"] == listing["drops"]
     assert ": client_link" in cluster.tickrec("show", answer["mark"]).stdout
     cluster.tickrec("rerun", answer["mark"])

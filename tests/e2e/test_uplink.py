@@ -1,11 +1,12 @@
 """Rooms, uplinks, recorders and gateways fail, and recording and F8 go on."""
 import os
 import signal
+import subprocess
 
 import pytest
 
 from harness import BIN, clean_environment, run, wait_until, Program
-from recordings import (expect_exact, holders_of, session_of, wait_for_step,
+from recordings import (expect_exact, holders_of, newest_step, session_of, wait_for_step,
                         wait_until_kept)
 
 
@@ -68,6 +69,25 @@ def test_a_press_stays_pending_until_three_recorders_are_back(make_cluster):
     cluster.recorders[0].start()
     expect_saved(cluster, room, room.wait_for("answer")[0])
     expect_no_gap(cluster, room, 150)
+
+
+def test_a_press_stays_pending_when_a_recorder_of_the_stream_dies_with_no_spare(make_cluster):
+    cluster = make_cluster(recorders=3)
+    room = cluster.room("--mark", 10)
+    expect_saved(cluster, room, room.wait_for("answer")[0])
+    cluster.recorders[0].kill()
+    port = room.wait_for("started")[0]["port"]
+    with subprocess.Popen([BIN / "synthetic-bots", "--port", str(port), "--players", "2"],
+                          env=cluster.env, text=True, stdin=subprocess.PIPE,
+                          stdout=subprocess.DEVNULL) as bots:
+        print("press 2 0 2", file=bots.stdin, flush=True)
+        room.wait_for("press")
+        later = newest_step(room) + 90
+        wait_for_step(room, later)
+        assert len(room.events("answer")) == 1
+        cluster.recorders[0].start()
+        expect_saved(cluster, room, room.wait_for("answer", 2)[1])
+    expect_no_gap(cluster, room, later)
 
 
 def test_an_uplink_that_keeps_crashing_loses_and_repeats_nothing(cluster):
