@@ -61,11 +61,11 @@ class Room:
         steps, self.steps = self.steps, []
         if steps:
             # These synthetic games do next to nothing, so all of a step is charged to recording.
-            added_us = [round(step["cpu_us"] + step["blocked_us"])
-                        for step in steps if self.game == "synthetic" and step["step"]]
-            self.note("steps", first_step=steps[0]["step"], timed=len(added_us),
+            timed = [step for step in steps if self.game == "synthetic" and step["step"]]
+            slow = [step for step in timed if step["cpu_us"] + step["blocked_us"] > 2000]
+            self.note("steps", first_step=steps[0]["step"], timed=len(timed), slow=slow,
                       hashes=pack_hashes(step.get("hash") for step in steps),
-                      over_2ms=[added for added in added_us if added > 2000])
+                      over_2ms=[step["cpu_us"] + step["blocked_us"] for step in slow])
 
     def note_answer(self, event):
         is_repeat = event["press"] in self.answers
