@@ -64,6 +64,10 @@ from `/proc` which rooms are connected to the victim.
   wait, so the synthetic room does not: it catches up at no more than double speed, recorded or not.
 - The "missed page" bug went unnoticed three times: each fixed page that it missed was one that the game
   never writes. The bug was too weak, and now misses one page in 32.
+- Ashfall's steps were compared with an unrecorded median, like the synthetic game's. In `faults.toml` that
+  gave a median of 0 µs and 303 of 42,897 steps over 2 ms: the game's own variation, in both directions. A twin
+  process now plays the same steps unrecorded. The median is then 137 µs, against 12 µs with recording off in
+  both. The p99.9 is still the machine's noise: 1,190 µs against 1,110 µs, at a load average of 42.
 - The audit took a mark for listed when the gateway listed it as lost. Only the sample of re-runs would have
   noticed. A mark now needs a holder.
 - A patched re-run that always failed to start would have passed the Exact gate. It now counts as a wrong

@@ -33,10 +33,12 @@ void Control::tally_step(Run& run, const RoomPlan& plan, const Json& line) const
   if (step == 0) return;
   tally.add("steps");
   if (!line.contains("cpu_us")) return;
-  const Cost& usual = steps[refills(plan.shape, step) ? 1 : 0];
+  const Cost& median = steps[refills(plan.shape, step) ? 1 : 0];
+  const Cost usual{line.value("unrecorded_cpu_us", median.cpu_us),
+                   line.value("unrecorded_wall_us", median.wall_us)};
   const double added_cpu_us = line.at("cpu_us").get<double>() - usual.cpu_us;
   const double added_us = added_cpu_us + line.at("blocked_us").get<double>();
-  tally.add(run.by_phase("recording_cpu_s"), std::max(0.0, added_cpu_us) / 1e6);
+  tally.add(run.by_phase("recording_cpu_s"), added_cpu_us / 1e6);
   tally.sample("added_cpu_us", added_us);
   tally.sample("added_wall_us", line.at("wall_us").get<double>() - usual.wall_us);
   if (added_us > kPromiseUs) tally.add("steps_over_2ms");
@@ -65,14 +67,11 @@ os::Task<Control> measure_control(Run& run, size_t group) {
     wall_us[sort].push_back(line.at("wall_us"));
   };
   LiveRoom room(run, plan, note);
-
   co_await room.reach_step(kWarmUpSteps + steps);
   if (room.over())
     fail(Cause::kInternal, "a room cannot run: {}", fmt::join(run.findings.notes, "; "));
 
-  Control control{
-
-      .memory_bytes = static_cast<double>(memory_bytes_of(room.pids()))};
+  Control control{.memory_bytes = static_cast<double>(memory_bytes_of(room.pids()))};
   for (size_t sort = 0; sort < control.steps.size(); ++sort) {
     control.steps[sort] = {median(cpu_us[sort]), median(wall_us[sort])};
   }

@@ -14,10 +14,10 @@ struct Control {
     double wall_us = 0;
   };
   std::array<Cost, 2> steps;
-
   double memory_bytes = 0;
 
-  // Counts one step of a room like this one, and what recording added to it.
+  // Counts one step of a room like this one, and what recording added to it. A real game's step is
+  // compared with its unrecorded twin's, and the synthetic game's with the median.
   void tally_step(Run& run, const RoomPlan& plan, const Json& line) const;
 };
 

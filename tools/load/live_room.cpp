@@ -76,6 +76,8 @@ void LiveRoom::take(const Json& line) {
   const auto press = presses_.find(line.value("press", uint64_t{0}));
   if (event == "step") {
     take_step(line);
+  } else if (event == "twin") {
+    take_cost(line);
   } else if (event == "started") {
     session_.id = line.at("session");
     bots_.emplace(run_.real, launch_.bots.option("--port", line.at("port").get<int>()));
@@ -103,7 +105,16 @@ void LiveRoom::take_step(const Json& line) {
   session_.hashes.resize(std::max(session_.hashes.size(), step + 1), kUnhashed);
   session_.hashes[step] = parse_hash(line.at("hash"));
 
-  if (fate_ == Fate::kRunning) on_step_(line);
+  take_cost(line);
+}
+
+void LiveRoom::take_cost(const Json& line) {
+  if (fate_ != Fate::kRunning) return;
+  if (plan_.shape.synthetic() || line.at("step") == 0) return on_step_(line);
+  const auto [other, is_first] = unpaired_.try_emplace(line.at("step"), line);
+  if (is_first) return;
+  other->second.update(line);
+  on_step_(unpaired_.extract(other).mapped());
 }
 
 os::Task<> LiveRoom::wait_until_over() {

@@ -40,7 +40,7 @@ struct PressRecord {
 class LiveRoom {
  public:
   enum class Fate : uint8_t { kRunning, kEnded, kKilled };
-  // Gets each line of the server's that is about a step.
+  // Gets the server's line about each step, with its twin's keys added if it has a twin.
   using OnStep = std::function<void(const Json& line)>;
 
   LiveRoom(Run& run, RoomPlan plan, OnStep on_step);
@@ -77,6 +77,7 @@ class LiveRoom {
   os::Task<> hear_bots();
   void take(const Json& line);
   void take_step(const Json& line);
+  void take_cost(const Json& line);
   void find_uplinks();
 
   Run& run_;
@@ -86,6 +87,7 @@ class LiveRoom {
   RoomLaunch launch_;
   Session session_;
   std::map<uint64_t, PressRecord> presses_;  // Those that somebody waits for.
+  std::map<uint64_t, Json> unpaired_;        // By step: a line of the server's or of its twin's.
   Fate fate_ = Fate::kRunning;
   bool server_gone_ = false;
   bool over_ = false;

@@ -21,6 +21,7 @@ Launch server_launch(const Run& run, const RoomPlan& plan) {
 
   uint64_t map = Draws(plan.seed, "map").below(shape.maps);
   if (!shape.synthetic()) {
+    server.arguments.emplace_back("--twin");
     // Groups share no map.
     for (size_t group = 0; group < plan.group; ++group) map += run.workload.rooms[group].maps;
     return server.option("--map", map);

@@ -71,7 +71,6 @@ std::shared_ptr<LiveRoom> Rooms::start_room(uint64_t rank) {
 
 os::Task<> Rooms::meter(std::shared_ptr<LiveRoom> room) {
   Tally& tally = run_.findings.of(room->plan().group);
-
   double counted_cpu_s = 0;
   size_t counted_steps = 0;
   while (!room->over() || room->has_uplink()) {

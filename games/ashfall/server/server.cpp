@@ -27,6 +27,7 @@ tickrec::Room::Options reporting_hashes(tickrec::Room::Options options, StepRepo
 
 Server::Server(const ServerOptions& options)
     : options_(options),
+      twin_(options.twin ? std::make_unique<Twin>(options.room) : nullptr),
       socket_(options.listen),
       report_(options.console, options.room.recording != TICKREC_OFF),
       room_(reporting_hashes(options.room, report_)),
@@ -158,6 +159,7 @@ void Server::step() {
                               Clock::now() > due_ + kStepTime};
   for (const auto& message : messages)
     send(message.client, {Packet::Kind::kMessage, cost.step, message.data});
+  if (twin_) twin_->step(actions_);
   actions_.clear();
   for (Player& player : lobby_.players()) player.actions_this_step = 0;
   if (is_rerun_ && (steps_played_ == 0 || room_.replay_steps_left())) recast(messages);

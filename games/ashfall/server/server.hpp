@@ -6,6 +6,7 @@
 #include "server/lobby.hpp"
 #include "server/mark_desk.hpp"
 #include "server/step_report.hpp"
+#include "server/twin.hpp"
 
 namespace ashfall {
 
@@ -15,6 +16,7 @@ struct ServerOptions {
   uint64_t steps = 0;  // How many to play; 0 for no end.
   double backend_messages_per_s = 0;
   uint32_t first_identity = 0;  // In a re-run: the recorded client that the first newcomer becomes.
+  bool twin = false;
   Console console;
 };
 
@@ -31,13 +33,6 @@ class Server {
   void close();
 
  private:
-  struct Action {
-    uint16_t kind = 0;
-    uint32_t client = 0;
-    uint32_t sequence = 0;
-    std::string data;
-  };
-
   void serve_until_due();
   void serve_network(Clock::time_point until);
   void handle(Endpoint from, const Packet& packet);
@@ -51,6 +46,7 @@ class Server {
   void send(uint32_t client, const Packet& packet);
 
   ServerOptions options_;
+  std::unique_ptr<Twin> twin_;
   UdpSocket socket_;
   StepReport report_;
   tickrec::Room room_;
