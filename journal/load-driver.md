@@ -77,3 +77,9 @@ from `/proc` which rooms are connected to the victim.
 
 The first run with every kind of event counted 98 screenshots offered, 97 stored and none dropped. One had
 reached an uplink whose machine was then destroyed, and its client waited for a receipt for ever.
+
+The same workload lost a mark in two runs of about a dozen. In the one that was traced, the mark was saved at
+1.4 s, one holder went back to an older disk at 4 s, and the other two were destroyed at 18 s. Repair leaves a
+new hold alone for 20 s, so all three copies went inside the minute that repair is given. tickrec promises
+two. The test now runs twice: once with the two machines destroyed, and once with the old disk and the
+damaged one.

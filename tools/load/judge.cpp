@@ -18,22 +18,22 @@ Judge::Judge(Run& run, Peers& peers)
   peers.on("moment", [this](Json entry) { return take_moment(std::move(entry)); });
 }
 
-Machine Judge::choose_machine(const std::vector<Machine>& avoid) {
-  std::vector<Machine> candidates = run_.layout.neighbours(avoid.front());
+Machine Judge::choose_machine(Machine room_machine, const std::vector<Machine>& holders) {
+  std::vector<Machine> candidates = run_.layout.neighbours(room_machine);
   std::ranges::rotate(candidates, candidates.begin() + turn_++ % candidates.size());
   const auto unsuitability = [&](Machine machine) {
-    return (machine == avoid.front() ? 2 : 0) + (std::ranges::count(avoid, machine) > 0 ? 1 : 0);
+    return (machine == room_machine ? 2 : 0) + (std::ranges::count(holders, machine) > 0 ? 1 : 0);
   };
   return std::ranges::min(candidates, {}, unsuitability);
 }
 
-os::Task<Judge::Verdict> Judge::hand_over(Mark mark, std::vector<Machine> avoid) {
-  const Machine machine = choose_machine(avoid);
+os::Task<Judge::Verdict> Judge::hand_over(Mark mark, Machine room_machine) {
+  const Machine machine = choose_machine(room_machine, mark.holders);
   const Json entry{{"mark", mark}, {"machine", machine}};
   const std::optional<Json> reply = co_await peers_.tell(machine, "mark", entry);
   if (!reply) co_return Verdict{.rerun = true};
   const Verdict verdict{reply->at("rerun"), reply->at("exact")};
-  if (verdict.rerun && std::ranges::count(avoid, machine) > 0)
+  if (verdict.rerun && (machine == room_machine || std::ranges::count(mark.holders, machine) > 0))
     run_.findings.cluster.add("reruns_beside_data");
   co_return verdict;
 }
@@ -108,7 +108,7 @@ os::Task<> Judge::release(Case& held, double at_s) {
 }
 
 os::Task<bool> Judge::restore(Window moment, Machine room_machine) {
-  const Machine machine = choose_machine({room_machine});
+  const Machine machine = choose_machine(room_machine, {});
   const Json entry{{"window", moment}, {"machine", machine}};
   const std::optional<Json> reply = co_await peers_.tell(machine, "moment", entry);
   co_return reply && *reply == true;

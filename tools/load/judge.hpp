@@ -17,9 +17,9 @@ class Judge {
     bool rerun = false;  // Whether the mark was drawn for a re-run.
     bool exact = false;
   };
-  // Hands the mark to a judge on none of the machines in `avoid`, of which the first is the room's.
+  // Hands the mark to a judge on neither the room's machine nor, if possible, a holder's.
   // Returns at the end of its first re-run.
-  os::Task<Verdict> hand_over(Mark mark, std::vector<Machine> avoid);
+  os::Task<Verdict> hand_over(Mark mark, Machine room_machine);
   // Restores a step that has no mark, on another machine. Returns whether it was exact.
   os::Task<bool> restore(Window moment, Machine room_machine);
   Reruns& reruns() { return reruns_; }
@@ -45,7 +45,7 @@ class Judge {
     bool lost = false;
   };
 
-  Machine choose_machine(const std::vector<Machine>& avoid);
+  Machine choose_machine(Machine room_machine, const std::vector<Machine>& holders);
   os::Task<Json> take_mark(Json entry);
   os::Task<Json> take_moment(Json entry);
   os::Task<Reruns::Result> rerun(Case& held, const Reruns::Scratch& scratch);

@@ -52,7 +52,7 @@ os::Task<> Judge::check_listed(std::vector<Case*> of_one_session) {
     if (each->state == State::kHeld) tally.add("audit.held");
     if (!wrong(each)) continue;
     if (each->state == State::kHeld) {
-      count_lost(*each, each->mark.id + " is not listed with a holder");
+      count_lost(*each, "it is not listed with a holder");
     } else {
       run_.findings.fault(tally, "releases_undone", each->mark.id + " is still listed");
     }
@@ -99,7 +99,10 @@ os::Task<> Judge::check_plays(Case& held) {
 
 void Judge::count_lost(Case& held, const std::string& why) {
   if (std::exchange(held.lost, true)) return;
-  run_.findings.fault(run_.findings.of(held.mark.window.group), "lost_marks", why);
+  run_.findings.fault(
+      run_.findings.of(held.mark.window.group), "lost_marks",
+      fmt::format("{}, saved at {:.1f} s on m{}: {}", held.mark.id, held.mark.acknowledged_s,
+                  fmt::join(held.mark.holders, ", m"), why));
 }
 
 }  // namespace tickrec::load

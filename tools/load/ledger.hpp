@@ -54,9 +54,10 @@ struct Mark {
   uint64_t press = 0;  // Its number, from which all random choices about it are drawn.
   Window window;
   double acknowledged_s = 0;
+  std::vector<uint64_t> holders;  // The machines that its answer named.
   bool prefill = false;
 
-  NLOHMANN_DEFINE_TYPE_INTRUSIVE(Mark, id, press, window, acknowledged_s, prefill)
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(Mark, id, press, window, acknowledged_s, holders, prefill)
 };
 
 // A broken promise: the count of the report that it adds to, and what happened.

@@ -53,10 +53,10 @@ os::Task<> save_mark(Run& run, Judge& judge, LiveRoom& room, uint64_t number, os
         co_await room.press(prefill_press_number(number * kFailuresInARow + attempt),
                             run.workload.marks.lead_s, run.loop().now() + kPressPatience);
     if (record.answer && record.answer->contains("mark")) {
-      Acknowledged saved = read_acknowledgement(run, room, *record.answer);
-      saved.mark.prefill = true;
+      Mark mark = read_acknowledgement(run, room, *record.answer);
+      mark.prefill = true;
       run.findings.cluster.add("prefilled_marks");
-      co_await judge.hand_over(saved.mark, saved.machines);
+      co_await judge.hand_over(mark, room.plan().machine);
       co_return;
     }
     why = record.answer ? record.answer->dump() : "no answer";

@@ -10,17 +10,15 @@ constexpr int kRestoreDraws = 8;
 
 }  // namespace
 
-Acknowledged read_acknowledgement(const Run& run, const LiveRoom& room, const Json& answer) {
-  Acknowledged read{
-      .mark = {.id = answer.at("mark"),
-               .press = answer.at("press"),
-               .window = room.session().window(answer.at("first_step"), answer.at("last_step")),
-               .acknowledged_s = run.now_s()},
-      .machines = {room.plan().machine}};
+Mark read_acknowledgement(const Run& run, const LiveRoom& room, const Json& answer) {
+  Mark mark{.id = answer.at("mark"),
+            .press = answer.at("press"),
+            .window = room.session().window(answer.at("first_step"), answer.at("last_step")),
+            .acknowledged_s = run.now_s()};
   for (const Json& holder : answer.value("holders", Json::array())) {
-    if (const auto machine = run.layout.machine_called(holder)) read.machines.push_back(*machine);
+    if (const auto machine = run.layout.machine_called(holder)) mark.holders.push_back(*machine);
   }
-  return read;
+  return mark;
 }
 
 Presses::Presses(Run& run, Rooms& rooms, Judge& judge, Meter& meter)
@@ -75,8 +73,8 @@ os::Task<> Presses::make(PlannedPress press) {
 os::Task<> Presses::follow(PlannedPress press, std::shared_ptr<LiveRoom> room, PressRecord record) {
   Tally& tally = run_.findings.of(room->plan().group);
   const Json& answer = *record.answer;
-  const Acknowledged saved = read_acknowledgement(run_, *room, answer);
-  const Window& window = saved.mark.window;
+  const Mark mark = read_acknowledgement(run_, *room, answer);
+  const Window& window = mark.window;
   const Step marked(record.step);
   const uint64_t lead_steps = std::llround(run_.workload.marks.lead_s * kStepsPerSecond);
   const AnswerVerdict verdict = judge_answer(room->session(), {marked - lead_steps, marked},
@@ -88,17 +86,17 @@ os::Task<> Presses::follow(PlannedPress press, std::shared_ptr<LiveRoom> room, P
   tally.sample("ack_ms" + ending,
                verdict.shortened ? kInfinitelySlow : answer.at("ack_us").get<double>() / 1000);
   if (verdict.shortened)
-    run_.findings.fault(tally, "shortened", saved.mark.id + ": " + answer.value("text", ""));
+    run_.findings.fault(tally, "shortened", mark.id + ": " + answer.value("text", ""));
   if (verdict.breach)
-    run_.findings.fault(tally, verdict.breach->count, saved.mark.id + ": " + verdict.breach->what);
-  const std::set holders(saved.machines.begin() + 1, saved.machines.end());
+    run_.findings.fault(tally, verdict.breach->count, mark.id + ": " + verdict.breach->what);
+  const std::set holders(mark.holders.begin(), mark.holders.end());
   if (holders.size() < kCopies) run_.findings.fault(tally, "too_few_copies", answer.dump());
 
   marked_steps_[room.get()].insert(record.step);
-  newest_ = Newest{press.rank, {saved.machines.begin() + 1, saved.machines.end()}};
+  newest_ = Newest{press.rank, mark.holders};
   acknowledged_.notify();
 
-  const Judge::Verdict judged = co_await judge_.hand_over(saved.mark, saved.machines);
+  const Judge::Verdict judged = co_await judge_.hand_over(mark, room->plan().machine);
   if (!judged.rerun && !verdict.shortened) co_return;
   const bool counts = judged.exact && !verdict.shortened;
   tally.sample("f8_to_rerun_ms" + ending,

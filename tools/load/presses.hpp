@@ -10,13 +10,7 @@
 
 namespace tickrec::load {
 
-// The mark that an answer acknowledges, and the machines that its re-run must keep off: the room's,
-// then its holders.
-struct Acknowledged {
-  Mark mark;
-  std::vector<Machine> machines;
-};
-Acknowledged read_acknowledgement(const Run& run, const LiveRoom& room, const Json& answer);
+Mark read_acknowledgement(const Run& run, const LiveRoom& room, const Json& answer);
 
 // Presses F8 in this driver's rooms, restores their unmarked steps, and times both. Every clock
 // starts at the planned time, so a driver or a room that is behind cannot hide its delay.
