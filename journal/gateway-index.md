@@ -50,3 +50,7 @@ The rate rose only from 210 to 260 marks a second. Letting a recorder copy 64 ho
 on disk and no more in memory, with the two busiest recorders near the limit of their cores. So the limit is
 their work for each hold, and that change was not kept. These rooms had a press at every step, which gives a
 hold far more runs of log than a real one has.
+
+A benchmark that ran on a badly overloaded machine showed one more flaw. The gateway stalled, took its own
+stall for the silence of hundreds of recorders, and ordered their copies replaced, which slowed it further.
+It now takes its own stalls off their silence.

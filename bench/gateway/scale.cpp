@@ -81,12 +81,12 @@ class Bench {
     for (FakeRecorder& recorder : recorders_) recorder.info.set_address(gateway_->address());
     const os::Time start = host_.loop.now();
     for (size_t i = 0; i < recorders_.size(); ++i) tasks_.spawn(report(i));
+    while (listed_ < recorders_.size()) co_await os::sleep(host_.loop, 20ms);
     const SearchMarks all;
-    while ((co_await ask(all)).total() < options_.marks || listed_ < recorders_.size()) {
-      co_await os::sleep(host_.loop, 100ms);
-    }
-    fmt::print("{:<34}{:>9.0f} ms\n", "index rebuilt",
-               Milliseconds(host_.loop.now() - start).count());
+    const SearchMarks::Reply found = co_await ask(all);
+    TICKREC_ASSERT(found.total() == options_.marks);
+    fmt::print("{:<34}{:>9.0f} ms, of which {:.0f} were its CPU\n", "index rebuilt",
+               Milliseconds(host_.loop.now() - start).count(), gateway_->cpu().count());
 
     co_await os::sleep(host_.loop, 3s);
     tasks_.spawn(press_f8());
@@ -138,8 +138,11 @@ class Bench {
     co_await os::sleep(host_.loop, host_.random.up_to(1s));
     for (uint64_t second = 0;;) {
       Inventory inventory = recorder.take_inventory();
-      while (inventory.holds_size() > 1000) {
-        recorder.next.mutable_holds()->AddAllocated(inventory.mutable_holds()->ReleaseLast());
+      if (inventory.holds_size() > 1000) {
+        inventory.mutable_holds()->Swap(recorder.next.mutable_holds());
+        while (inventory.holds_size() < 1000) {
+          inventory.mutable_holds()->AddAllocated(recorder.next.mutable_holds()->ReleaseLast());
+        }
         inventory.set_more(true);
       }
       co_await ask(inventory, os::Lane::kBulk);

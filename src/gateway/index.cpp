@@ -26,7 +26,12 @@ void check_ids(const protocol::Inventory& inventory) {
 }  // namespace
 
 Index::Index(os::Loop& loop, unsigned copies)
-    : loop_(loop), copies_(copies), fleet_(loop), marks_(loop, copies), changed_(loop) {}
+    : loop_(loop),
+      copies_(copies),
+      fleet_(loop),
+      marks_(loop, copies),
+      last_check_(loop.now()),
+      changed_(loop) {}
 
 protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, bool caught_up) {
   check_ids(inventory);
@@ -115,10 +120,19 @@ void Index::learn(const protocol::Append& records) {
 
 void Index::check_presence() {
   const os::Time now = loop_.now();
+  // While this gateway was paused or starved, it could not have heard anyone. To blame the
+  // recorders would start a storm of repairs, and starve it further.
+  const os::Duration own_stall =
+      std::max<os::Duration>(now - std::exchange(last_check_, now) - 1s, 0s);
   for (auto& [id, recorder] : fleet_.all()) {
+    recorder.last_up = std::min(recorder.last_up + own_stall, now);
+    recorder.last_heard = std::min(recorder.last_heard + own_stall, now);
     const os::Duration silence = now - recorder.last_up;
-    if (silence >= kSilence) {
-      set_presence(recorder, silence >= kGrace ? Presence::kGone : Presence::kSilent);
+    const bool listing = now - recorder.last_heard < kSilence && silence < kLongestListing;
+    if (silence >= kGrace && !listing) {
+      set_presence(recorder, Presence::kGone);
+    } else if (silence >= kSilence && recorder.up()) {
+      set_presence(recorder, Presence::kSilent);
     }
     std::erase_if(recorder.streams,
                   [&](const auto& stream) { return now - stream.second >= kStreamIdle; });

@@ -37,7 +37,7 @@ class Index {
   void expect(const protocol::RecorderInfo& recorder);
   // Records that this gateway has just had stored, so that its next answer shows them.
   void learn(const protocol::Append& records);
-  // Notices silence. Call it a few times a second.
+  // Notices silence. Call it at least once a second.
   void check_presence();
 
   unsigned copies() const { return copies_; }
@@ -63,6 +63,7 @@ class Index {
   Marks marks_;
   Sessions sessions_;
   std::vector<std::string> revoked_tokens_;
+  os::Time last_check_;
   os::Signal changed_;
 };
 

@@ -38,6 +38,25 @@ TEST_F(IndexTest, AMarkIsShortThenUnreachableThenHeldAgain) {
   EXPECT_EQ(index.marks().count(MarkSummary::UNREACHABLE), 0);
 }
 
+TEST_F(IndexTest, ItsOwnStallIsNotTheRecordersSilence) {
+  recorders[0].silent = true;
+  universe.run_for(3 * kGrace);
+  index.check_presence();
+  EXPECT_EQ(index.fleet().silent(), 0);
+  pass(kSilence);
+  EXPECT_EQ(index.fleet().silent(), 1);
+}
+
+TEST_F(IndexTest, ARecorderThatIsStillListingIsGivenLonger) {
+  const Recorder& recorder = *index.fleet().find(RecorderId(recorders[0].info.id()));
+  recorders[0].restart();
+  for (auto listing = 1s; listing <= kLongestListing; ++listing) {
+    recorders[0].next.set_more(true);
+    pass(1s);
+    EXPECT_EQ(recorder.presence, listing < kLongestListing ? Presence::kSilent : Presence::kGone);
+  }
+}
+
 TEST_F(IndexTest, OnlyWholeCopiesOnDistinctMachinesCount) {
   recorders[1].info.set_machine("m0");
   const format::Hold hold = new_mark({0, 1, 2});

@@ -236,7 +236,10 @@ os::Task<bool> Repairer::see_through(std::set<RecorderId> recorders, uint64_t by
     totals_.set_done(totals_.done() + 1);
   } else {
     totals_.set_failed(totals_.failed() + 1);
-    log::warning("repair failed", "error", outcome.error().what());
+    if (host_.loop.now() >= next_complaint_) {
+      next_complaint_ = host_.loop.now() + 1s;
+      log::warning("repair failed", "error", outcome.error().what(), "so_far", totals_.failed());
+    }
   }
   co_return static_cast<bool>(outcome);
 }

@@ -86,6 +86,7 @@ class Repairer {
   uint64_t lot_factor_;  // Random and odd.
   size_t zones_ = 0;
   protocol::GetStatus::Repair totals_;
+  os::Time next_complaint_;
   os::Scope tasks_;
 };
 

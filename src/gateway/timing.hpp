@@ -14,6 +14,8 @@ constexpr auto kWarmUp = 1300ms;
 constexpr auto kSilence = 3s;
 // Repair leaves a silent recorder this long to come back, and a new hold to reach all its holders.
 constexpr auto kGrace = 20s;
+// A recorder that is busy listing what it has gets this long instead.
+constexpr auto kLongestListing = 40s;
 // After a partition or a pause, recorders come back one by one. The first to return is not asked to
 // repair what the others seem to lack until they have had this long to follow.
 constexpr auto kSettle = 3s;
