@@ -6,6 +6,7 @@
 #include "base/text.hpp"
 #include "game/definition.hpp"
 #include "rerun/proof.hpp"
+#include "worker/frames.hpp"
 
 namespace tickrec::worker {
 namespace {
@@ -16,7 +17,6 @@ using rerun::Timeline;
 
 constexpr uint64_t kMostValues = 100'000;
 constexpr size_t kMostChanges = 10'000;
-constexpr size_t kMostFrameBytes = 16 << 20;  // In one answer, which must fit in a message.
 
 std::string text(const Query& query, const std::string& name) {
   const auto found = query.params().find(name);
@@ -71,37 +71,11 @@ std::string history_view(const Query& query, Timeline& timeline) {
                {"more", step <= timeline.steps().last}});
 }
 
-// Written straight to text: a Json of every shape is too slow for a window to play at real speed.
-void append_shape(std::string& out, const rerun::Shape& shape) {
-  constexpr float kLargest = 1e12;
-  fmt::format_to(std::back_inserter(out), "[{},{}", shape.kind(), shape.rgba());
-  for (const float value : {shape.x(), shape.y(), shape.a(), shape.b()}) {
-    // Two decimals are finer than any screen. JSON has no infinity or NaN.
-    const float rounded = std::abs(value) < kLargest ? std::round(value * 100) / 100 : 0;
-    char digits[32] = ",";
-    out.append(digits, std::to_chars(digits + 1, std::end(digits), rounded).ptr);
-  }
-  out += shape.text().empty() ? R"(,""])" : ',' + dump(shape.text()) + ']';
-}
-
 std::string frames_view(const Query& query, Timeline& timeline) {
   const StepRange steps = timeline.steps();
-  const uint64_t every = std::clamp<uint64_t>(number(query, "every").value_or(1), 1, steps.count());
-  uint64_t frames_left = number(query, "count").value_or(1);
-  std::string out = R"({"frames":[)";
-  Step step(number(query, "step").value_or(steps.first.number()));
-  for (;;) {
-    const rerun::Answer answer = timeline.answer(step);
-    out += fmt::format(R"({{"step":{},"shapes":[)", step);
-    for (const rerun::Shape& shape : answer.shapes()) {
-      if (out.back() != '[') out += ',';
-      append_shape(out, shape);
-    }
-    step = step + every;
-    if (!steps.contains(step) || frames_left-- <= 1 || out.size() > kMostFrameBytes) break;
-    out += "]},";
-  }
-  return out + "]}]}";
+  return pack_frames(timeline, Step(number(query, "step").value_or(steps.first.number())),
+                     number(query, "count").value_or(1),
+                     std::clamp<uint64_t>(number(query, "every").value_or(1), 1, steps.count()));
 }
 
 // Both are objects, with members.

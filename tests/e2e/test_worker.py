@@ -58,8 +58,11 @@ def test_the_web_page_can_scrub_both_ways_through_both_builds(cluster):
     assert report["first_difference"]["step"] == 112
 
     def healths(build_id):
-        frames = api.json("GET", f"{views}/frames?step=120&count=9&every=40&build={build_id}")
-        return {frame["step"]: frame["shapes"][2][4] for frame in frames["frames"]}
+        film = api.json("GET", f"{views}/frames?step=120&count=9&every=40&build={build_id}")
+        opening = film["frames"][0]["shapes"]
+        drawn = {frame["step"]: opening[:3 * frame["shared"]] + frame["shapes"]
+                 for frame in film["frames"]}
+        return {step: film["looks"][shapes[3 * 2]][2] for step, shapes in drawn.items()}
     assert healths("") == {120: 950, 160: 950, 200: 950}
     assert healths(report["build"]) == {120: 950, 160: 930, 200: 910}
 
