@@ -52,11 +52,11 @@ Json timeline(StepRange steps, const std::vector<Piece>& pieces,
   std::map<std::pair<uint64_t, Bytes>, Json> screenshots;
   for (const Piece& piece : pieces) {
     const uint64_t step = piece.steps().first();
-    if (!steps.contains(Step(step))) continue;
+    if (Step(step) > steps.last) continue;
     if (piece.kind() == Piece::BASE ||
         (piece.kind() == Piece::SHORTCUT && !checkpoints.contains(step))) {
       checkpoints[step] = {{"step", step}, {"kind", name_of(piece.kind())}};
-    } else if (has_image(piece)) {
+    } else if (has_image(piece) && steps.contains(Step(step))) {
       screenshots[{step, piece.objects(0)}] = {
           {"step", step}, {"client", piece.client()}, {"image", to_hex(piece.objects(1))}};
     }

@@ -16,7 +16,7 @@ Piece piece(Piece::Kind kind, uint64_t first, uint64_t last, uint32_t client = 0
   return made;
 }
 
-TEST(Timeline, NamesEachThingOnceAndOnlyInsideItsSteps) {
+TEST(Timeline, NamesEachThingInItsStepsOnceAndTheCheckpointsBeforeThem) {
   const std::vector<Piece> pieces{piece(Piece::BUILD, 0, 0),
                                   piece(Piece::BASE, 0, 0),
                                   piece(Piece::LOG, 0, 99),
@@ -32,7 +32,7 @@ TEST(Timeline, NamesEachThingOnceAndOnlyInsideItsSteps) {
   const Json json = timeline({Step(50), Step(200)}, pieces, {report, report});
   EXPECT_EQ(json["gaps"].dump(), R"([{"first":100,"last":119}])");
   EXPECT_EQ(json["runnable"].dump(), R"({"first":120,"last":200})");
-  EXPECT_EQ(json["checkpoints"].dump(), R"([{"step":120,"kind":"base"}])");
+  EXPECT_EQ(json["checkpoints"].dump(), R"([{"step":0,"kind":"base"},{"step":120,"kind":"base"}])");
   EXPECT_EQ(json["screenshots"].size(), 1);
   EXPECT_EQ(json["drops"].size(), 1);
 }
