@@ -41,3 +41,5 @@ tickrec_program(ashfall_test SOURCES bots/play_test.cpp
 target_compile_definitions(ashfall_test PRIVATE ASHFALL_BUILDS="${CMAKE_CURRENT_BINARY_DIR}")
 add_dependencies(ashfall_test ashfall ashfall_shield_fix ashfall_shield_wrong_fix ashfall_limpet_fix)
 add_test(NAME ashfall COMMAND ashfall_test)
+
+add_subdirectory(browser)

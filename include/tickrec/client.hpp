@@ -43,6 +43,13 @@ class Client {
     return status;
   }
 
+  // Whether every upload so far is stored, or counted as dropped.
+  bool settled() const {
+    const auto none_left = [](auto of) { return of.offered == of.stored + of.dropped; };
+    const Status now = status();
+    return none_left(now.frames) && none_left(now.screenshots);
+  }
+
   bool finish(std::chrono::milliseconds wait = std::chrono::seconds(5)) {
     return tickrec_client_finish(get(), static_cast<uint32_t>(wait.count()));
   }

@@ -182,9 +182,7 @@ void Bot::leave() { connection_.send_at_once({Packet::Kind::kBye}); }
 bool Bot::upload_the_rest() {
   if (!recording_) return true;
   recording_->poll();
-  const auto settled = [](auto counts) { return counts.offered == counts.stored + counts.dropped; };
-  const tickrec::Client::Status status = recording_->status();
-  return settled(status.frames) && settled(status.screenshots);
+  return recording_->settled();
 }
 
 void Bot::finish(std::chrono::milliseconds patience) {

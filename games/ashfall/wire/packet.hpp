@@ -24,6 +24,11 @@ struct Packet {
     kPending = 8,     // the press's number
     kAnswer = 9,      // the press's number    JSON: mark, first_step, last_step, shortened;
                       //                       or refused, text
+    // Only between a browser and its relay
+    kShown = 10,      // the step on screen
+    kScreenshot = 11, // the step it shows     an image
+    kF8Screenshot = 12,
+    kDropped = 13,    // uploads lost so far   the last cause
   };
   // clang-format on
 

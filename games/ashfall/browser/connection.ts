@@ -1,0 +1,108 @@
+// The way to the server, through the relay. The last hop is UDP, so requests are repeated.
+import {
+  decodePacket,
+  decodeView,
+  encodeInput,
+  encodePacket,
+  type Input,
+  type Packet,
+  PacketKind,
+  type View,
+} from "./wire";
+
+const REPEAT_MS = 200;
+const SILENCE_MS = 1500;
+/** With this much still unsent, a routine screenshot is not taken. */
+const BACKLOG_BYTES = 1 << 20;
+
+export interface Answer {
+  /** Missing if it was refused. */
+  mark?: string;
+  /** Why it was refused or shortened. */
+  text?: string;
+}
+
+export interface Listener {
+  see(view: View): void;
+  /** Empty once all is well again. */
+  trouble(text: string): void;
+}
+
+export class Connection {
+  private readonly socket = new WebSocket(`ws://${location.host}/`);
+  private readonly secret = Math.floor(Math.random() * Number.MAX_SAFE_INTEGER);
+  private readonly presses = new Map<number, { request: string; settle(answer: Answer): void }>();
+  private pressCount = 0;
+  private sequence = 0;
+  private step = -1;
+  private heardAt = -Infinity;
+  private drops = "";
+
+  constructor(
+    private readonly name: string,
+    private readonly listener: Listener,
+  ) {
+    const repeating = setInterval(() => this.repeatRequests(), REPEAT_MS);
+    this.socket.binaryType = "arraybuffer";
+    this.socket.onmessage = ({ data }) => this.handle(decodePacket(data as ArrayBuffer));
+    this.socket.onclose = () => {
+      clearInterval(repeating);
+      listener.trouble("The connection has ended. Reload the page to join again.");
+    };
+  }
+
+  get isBackedUp(): boolean {
+    return this.socket.bufferedAmount > BACKLOG_BYTES;
+  }
+
+  sendInput(input: Input): void {
+    this.send(PacketKind.Input, ++this.sequence, encodeInput(input));
+  }
+
+  shown(step: number): void {
+    this.send(PacketKind.Shown, step, "");
+  }
+
+  async sendScreenshot(step: number, image: Blob, forMark: boolean): Promise<void> {
+    const bytes = new Uint8Array(await image.arrayBuffer());
+    this.send(forMark ? PacketKind.F8Screenshot : PacketKind.Screenshot, step, bytes);
+  }
+
+  /** However often it is repeated, it is one mark. */
+  press(step: number, note: string): Promise<Answer> {
+    return new Promise((settle) => {
+      this.presses.set(++this.pressCount, { request: JSON.stringify({ step, note }), settle });
+      this.repeatRequests();
+    });
+  }
+
+  private send(kind: PacketKind, number: number, body: Uint8Array | string): void {
+    if (this.socket.readyState !== WebSocket.OPEN) return;
+    this.socket.send(encodePacket(kind, number, body));
+  }
+
+  private repeatRequests(): void {
+    const silent = performance.now() - this.heardAt > SILENCE_MS;
+    if (silent) this.send(PacketKind.Hello, this.secret, this.name);
+    this.listener.trouble(silent ? "Waiting for the server…" : this.drops);
+    for (const [number, { request }] of this.presses) this.send(PacketKind.Press, number, request);
+  }
+
+  private handle({ kind, number, body }: Packet): void {
+    const text = () => new TextDecoder().decode(body);
+    if (kind === PacketKind.Message) {
+      this.heardAt = performance.now();
+      const view = decodeView(body);
+      if (!view || view.step <= this.step) return;
+      this.step = view.step;
+      this.listener.see(view);
+    } else if (kind === PacketKind.Answer) {
+      this.presses.get(number)?.settle(JSON.parse(text()) as Answer);
+      this.presses.delete(number);
+    } else if (kind === PacketKind.Dropped) {
+      this.drops = `Screenshots and frames dropped so far: ${number} (${text()})`;
+    } else if (kind === PacketKind.Bye) {
+      this.socket.close();
+    }
+  }
+}
