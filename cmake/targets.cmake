@@ -42,6 +42,20 @@ function(tickrec_program name)
   endif()
 endfunction()
 
+# tickrec_page(NAME FOLDER) bundles the current folder's web page into share/FOLDER: index.html and
+# icon.svg as they are, and main.ts and style.css with all that they import.
+function(tickrec_page name folder)
+  find_program(TICKREC_ESBUILD esbuild REQUIRED)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.ts *.css *.html *.svg)
+  set(out ${PROJECT_BINARY_DIR}/share/${folder})
+  add_custom_command(OUTPUT ${out}/main.js ${out}/style.css ${out}/index.html ${out}/icon.svg
+    COMMAND ${TICKREC_ESBUILD} main.ts style.css --bundle --format=esm --target=es2022
+      --log-level=warning --outdir=${out}
+    COMMAND ${CMAKE_COMMAND} -E copy index.html icon.svg ${out}
+    WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR} DEPENDS ${sources} VERBATIM)
+  add_custom_target(${name} ALL DEPENDS ${out}/main.js)
+endfunction()
+
 function(tickrec_compile_protos target)
   file(GLOB protos CONFIGURE_DEPENDS *.proto)
   foreach(proto IN LISTS protos)

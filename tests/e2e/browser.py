@@ -1,0 +1,75 @@
+"""Headless Chromium, driven as a user would drive it."""
+import os
+import shutil
+
+from selenium import webdriver
+from selenium.common.exceptions import StaleElementReferenceException
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+
+from harness import wait_until
+
+FLAGS = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",
+         "--disable-background-networking", "--disable-component-update",
+         "--disable-dev-shm-usage", "--window-size=1440,1000"]
+
+PIXELS = """
+const [image] = arguments;
+const canvas = document.createElement("canvas");
+[canvas.width, canvas.height] = [image.naturalWidth, image.naturalHeight];
+canvas.getContext("2d").drawImage(image, 0, 0);
+return image.complete && image.naturalWidth > 0 && canvas.toDataURL();
+"""
+
+
+class Browser:
+    """Elements are named by CSS selectors, and waited for."""
+
+    def __init__(self, profile):
+        options = webdriver.ChromeOptions()
+        options.binary_location = shutil.which("chromium")
+        options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
+        as_root = ["--no-sandbox"] if os.geteuid() == 0 else []  # It will not start otherwise.
+        for flag in [*FLAGS, *as_root, f"--user-data-dir={profile}"]:
+            options.add_argument(flag)
+        self.driver = webdriver.Chrome(service=Service(shutil.which("chromedriver")),
+                                       options=options)
+
+    def all(self, selector):
+        return self.driver.find_elements(By.CSS_SELECTOR, selector)
+
+    def find(self, selector):
+        return wait_until(lambda: self.all(selector), f"the page has {selector}")[0]
+
+    def click(self, selector):
+        def clicked():
+            try:
+                self.find(selector).click()
+            except StaleElementReferenceException:  # It was redrawn just then.
+                return False
+            return True
+        wait_until(clicked, f"{selector} is clicked")
+
+    def texts(self, selector):
+        return self.driver.execute_script(
+            "return [...document.querySelectorAll(arguments[0])].map((e) => e.textContent)",
+            selector)
+
+    def expect(self, selector, text):
+        wait_until(lambda: any(text in found for found in self.texts(selector)),
+                   f"{selector} says {text!r}")
+
+    def keyboard(self):
+        return webdriver.ActionChains(self.driver)
+
+    def press(self, *keys):
+        self.keyboard().send_keys(*keys).perform()
+
+    def pixels(self, selector):
+        return wait_until(lambda: self.driver.execute_script(PIXELS, self.find(selector)),
+                          f"{selector} has loaded")
+
+    def errors(self):
+        """Uncaught exceptions and breaches of the content policy, since the last call."""
+        return [entry["message"] for entry in self.driver.get_log("browser")
+                if entry["source"] != "network"]

@@ -1,0 +1,88 @@
+// Calls to the gateway that served this page. docs/api.md has the routes.
+import { sleep } from "./async";
+import { address, type Params } from "./router";
+
+const TOKEN_KEY = "tickrec.token";
+const MOST_ATTEMPTS = 4;
+
+export class ApiError extends Error {
+  constructor(
+    readonly status: number,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+/** An integer that a JavaScript number would round, such as a random generator's state. */
+export class BigInteger {
+  constructor(readonly digits: string) {}
+}
+
+export function isSignedOut(error: unknown): error is ApiError {
+  return error instanceof ApiError && error.status === 401;
+}
+
+export function keepToken(token: string): void {
+  localStorage.setItem(TOKEN_KEY, token.replace(/[^!-~]/g, ""));
+}
+
+/** Removes the token from the address, so that a link copied from there gives no access. */
+export function takeTokenFromLink(): boolean {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (!token) return false;
+  keepToken(token);
+  history.replaceState(null, "", location.pathname + location.search);
+  return true;
+}
+
+async function failureOf(response: Response): Promise<ApiError> {
+  const body = (await response.json().catch(() => ({}))) as { error?: { message: string } };
+  return new ApiError(response.status, body.error?.message ?? `status ${response.status}`);
+}
+
+/** Throws ApiError unless the answer is a success. Waits out the rate limit. */
+export async function request(path: string, params: Params, init: RequestInit): Promise<Response> {
+  const token = localStorage.getItem(TOKEN_KEY);
+  const headers: HeadersInit = token ? { Authorization: `Bearer ${token}` } : {};
+  for (let attempt = 1; ; attempt++) {
+    const response = await fetch(address(`/api/v1/${path}`, params), { ...init, headers }).catch(
+      () => Promise.reject(new ApiError(0, "the gateway does not answer; any other one will do")),
+    );
+    if (response.ok) return response;
+    if (response.status !== 429 || attempt === MOST_ATTEMPTS) throw await failureOf(response);
+    await sleep(1000);
+  }
+}
+
+export async function get<T>(path: string, params: Params, signal: AbortSignal): Promise<T> {
+  return (await (await request(path, params, { signal })).json()) as T;
+}
+
+export async function send<T>(
+  method: string,
+  path: string,
+  params: Params,
+  body: BodyInit,
+): Promise<T> {
+  return (await (await request(path, params, { method, body })).json()) as T;
+}
+
+/** As `get`, but long integers arrive as BigInteger. */
+export async function getExact<T>(path: string, params: Params, signal: AbortSignal): Promise<T> {
+  const text = await (await request(path, params, { signal })).text();
+  // No field of a C++ struct can have this key. Strings are matched only to be skipped.
+  const boxed = text.replace(/"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g, (token) =>
+    /^-?\d{16,}$/.test(token) ? `{"#":"${token}"}` : token,
+  );
+  return JSON.parse(boxed, (_key, value: { "#"?: string } | null) =>
+    value?.["#"] ? new BigInteger(value["#"]) : value,
+  ) as T;
+}
+
+/** The address of an image, for as long as `signal` lasts. An <img> cannot send the token. */
+export async function getImage(path: string, signal: AbortSignal): Promise<string> {
+  const url = URL.createObjectURL(await (await request(path, {}, { signal })).blob());
+  signal.addEventListener("abort", () => URL.revokeObjectURL(url));
+  return url;
+}

@@ -1,0 +1,42 @@
+import { type Child, h, userText } from "./dom";
+import type { Mark } from "./types";
+
+export type Tone = "good" | "warn" | "bad" | "plain";
+
+const PROOFS: Record<Mark["proof"], [Tone, string]> = {
+  saved: ["plain", "Acknowledged, and not re-run yet"],
+  verified: ["good", "A re-run matched the live room at every step"],
+  diverged: ["bad", "A re-run differed from the live room: the build is not deterministic"],
+  failed: ["bad", "The re-run was refused, or found damage"],
+};
+
+const STATES: Partial<Record<Mark["state"], [Tone, string]>> = {
+  short: ["warn", "It has too few copies, and is being repaired"],
+  unreachable: ["bad", "All of its holders are silent"],
+  lost: ["bad", "No recorder has a whole copy"],
+  released: ["plain", "It was released, and can be evicted"],
+};
+
+export function badge(tone: Tone, title: string, ...children: Child[]): HTMLElement {
+  return h("span", { className: `badge ${tone}`, title }, ...children);
+}
+
+/** Its proof, and whatever else is out of the ordinary. */
+export function badgesOf(mark: Mark): Child[] {
+  const state = STATES[mark.state];
+  const died = mark.origin === "crash" || mark.origin === "hang";
+  return [
+    badge(...PROOFS[mark.proof], mark.proof),
+    state && badge(...state, mark.state),
+    died && badge("bad", "The room made this mark as it died", mark.origin),
+    mark.shortened && badge("warn", mark.shortened, "shortened"),
+  ];
+}
+
+export function tagsOf(mark: Mark): HTMLElement[] {
+  return mark.tags.map((tag) => h("span", "tag", userText(tag)));
+}
+
+export function noteOf(mark: Mark): HTMLElement {
+  return mark.note.trim() ? userText(mark.note) : h("span", "dim", "No note");
+}

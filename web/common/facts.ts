@@ -1,0 +1,101 @@
+// A mark's owner, status and ticket, edited in place.
+import { send } from "./api";
+import type { Watched } from "./async";
+import { h, messageOf, toast } from "./dom";
+import type { Binding } from "./keys";
+import type { Mark, Me } from "./types";
+
+/** The usual ones, which have keys. A status can be any text. */
+export const STATUSES = ["open", "fixing", "fixed", "duplicate", "ignored"];
+
+const KEYS = ["owner", "status", "ticket"] as const;
+type Key = (typeof KEYS)[number];
+
+export class FactsEditor {
+  readonly element: HTMLElement;
+  private readonly inputs = {
+    owner: this.input("owner"),
+    status: this.input("status"),
+    ticket: this.input("ticket"),
+  };
+  private readonly ticketLink = h(
+    "a",
+    { target: "_blank", rel: "noopener noreferrer", title: "Open the ticket" },
+    "↗",
+  );
+  private saving = Promise.resolve();
+  private unsaved = 0;
+
+  constructor(private readonly mark: Watched<Mark>) {
+    this.inputs.status.setAttribute("list", "statuses");
+    this.element = h("div", "facts", ...Object.values(this.inputs), this.ticketLink);
+    mark.watch(() => this.show());
+  }
+
+  focus(key: Key): void {
+    this.inputs[key].select();
+    this.inputs[key].focus();
+  }
+
+  /** Edits are sent in order. One that fails is undone on the screen, with a message. */
+  save(key: Key, value: string): void {
+    this.inputs[key].value = value;
+    this.unsaved++;
+    this.saving = this.saving.then(async () => {
+      try {
+        const body = JSON.stringify({ [key]: value });
+        this.mark.set(await send<Mark>("PATCH", `marks/${this.mark.value.id}`, {}, body));
+        this.inputs[key].animate({ borderColor: ["var(--good)", "transparent"] }, 900);
+      } catch (error) {
+        toast(`The ${key} was not saved. ${messageOf(error)}`, "bad");
+      }
+      this.unsaved--;
+      this.show();
+    });
+  }
+
+  private input(key: Key): HTMLInputElement {
+    const input = h("input", { className: key, placeholder: key, ariaLabel: key, dir: "auto" });
+    input.spellcheck = false;
+    input.onchange = () => this.save(key, input.value.trim());
+    input.onkeydown = (event) => {
+      if (event.key === "Escape") input.value = this.mark.value.facts[key] ?? "";
+      if (event.key === "Enter") input.blur();
+    };
+    return input;
+  }
+
+  private show(): void {
+    if (this.unsaved > 0) return;
+    const { facts } = this.mark.value;
+    for (const key of KEYS) {
+      if (document.activeElement !== this.inputs[key]) this.inputs[key].value = facts[key] ?? "";
+    }
+    this.inputs.status.dataset["status"] = facts["status"] ?? "";
+    // A ticket such as "javascript:..." stays text.
+    const ticket = facts["ticket"] ?? "";
+    if (/^https?:\/\//i.test(ticket)) this.ticketLink.href = ticket;
+    else this.ticketLink.removeAttribute("href");
+  }
+}
+
+/** The suggestions of every status box. A view that has editors includes it once. */
+export function statusChoices(): HTMLElement {
+  return h("datalist", { id: "statuses" }, ...STATUSES.map((value) => h("option", { value })));
+}
+
+export function factKeys(me: Me, editor: () => FactsEditor | undefined): Binding[] {
+  return [
+    { keys: ["a"], does: "Assign it to me", run: () => editor()?.save("owner", me.name) },
+    {
+      keys: STATUSES.map((_status, index) => String(index + 1)),
+      does: `Set its status: ${STATUSES.join(", ")}`,
+      run: (index) => editor()?.save("status", STATUSES[index] ?? ""),
+    },
+    {
+      keys: ["o", "s", "t"],
+      does: "Edit its owner, status or ticket",
+      run: (index) => editor()?.focus(KEYS[index] ?? "owner"),
+    },
+  ];
+}

@@ -1,0 +1,144 @@
+// The parts of the API's answers that this page reads. docs/api.md and docs/workers.md explain them.
+import type { BigInteger } from "./api";
+
+export interface Steps {
+  first: number;
+  last: number;
+}
+
+export interface Me {
+  name: string;
+}
+
+export interface Mark {
+  id: string;
+  session: string;
+  step: number;
+  first_step: number;
+  last_step: number;
+  asked: Steps;
+  shortened: string;
+  state: "held" | "short" | "unreachable" | "lost" | "released";
+  proof: "saved" | "verified" | "diverged" | "failed";
+  origin: string;
+  note: string;
+  tester: string;
+  client: number;
+  tags: string[];
+  made_unix_ms: number;
+  facts: Partial<Record<string, string>>;
+  room: string;
+  map: string;
+  build: string;
+  revision: string;
+  steps_per_second: number;
+  bytes: number;
+  holders: { machine: string }[];
+  backtrace?: string;
+}
+
+export interface MarkList {
+  marks: Mark[];
+  total: number;
+  next: string;
+  silent_recorders: number;
+}
+
+export interface Screenshot {
+  step: number;
+  client: number;
+  image: string;
+}
+
+export interface Timeline {
+  runnable: Steps | null;
+  checkpoints: { step: number; kind: string }[];
+  gaps: Steps[];
+  unhashed: Steps[];
+  screenshots: Screenshot[];
+  drops: { kind: string; steps: Steps; client: number; count: number; cause: string }[];
+}
+
+export type Value =
+  null | boolean | number | string | BigInteger | Value[] | { [_: string]: Value };
+
+export interface Traffic {
+  client: number;
+  hex: string;
+  text?: string;
+}
+
+export interface Inspection {
+  step: number;
+  verified: boolean;
+  value: Value;
+  actions: (Traffic & { kind_name: string; sequence: number })[];
+  messages: Traffic[] | null;
+}
+
+export interface History {
+  changes: { step: number; value: Value }[];
+  more: boolean;
+}
+
+export type Look = [kind: number, rgba: number, a: number, b: number, text: string];
+
+export interface Frames {
+  looks: Look[];
+  frames: { step: number; shared: number; shapes: number[] }[];
+  last_step: number;
+  stopped: string | null;
+}
+
+export interface Report {
+  verdict: "identical" | "differs" | "diverged" | "crashed";
+  text: string;
+  build: string;
+  first_difference: {
+    step: number;
+    fields: { path: string; original: string; patched: string }[];
+    more_fields: boolean;
+  } | null;
+  patched: { stop: { step: number } | null };
+  carried_over: string[];
+  not_compared: string[];
+}
+
+export interface Recorder {
+  machine: string;
+  address: string;
+  zone: string;
+  up: boolean;
+  silent_ms: number;
+  draining: boolean;
+  trouble: string;
+  live_sessions: number;
+  budget_bytes: number;
+  used_bytes: number;
+  share_bytes: number;
+  held_bytes: number;
+  oldest_unix_ms: number;
+}
+
+export interface Status {
+  warnings: string[];
+  copies: number;
+  marks: Partial<Record<Mark["state"], number>>;
+  sessions: number;
+  live_sessions: number;
+  silent_recorders: number;
+  repair: Record<"waiting" | "running" | "done" | "failed" | "copied_bytes", number>;
+  ticks: {
+    rooms: number;
+    steps: number;
+    steps_over_2ms: number;
+    unhashed_steps: number;
+    unlogged_steps: number;
+    screenshots_dropped: number;
+    added_p999_us: number;
+    added_max_us: number;
+  };
+  gateways: string[];
+  workers: string[];
+  recorders: Recorder[];
+}

@@ -1,0 +1,82 @@
+// The frame around every view: the top bar, and which view an address shows.
+import { get, isSignedOut, keepToken, takeTokenFromLink } from "./common/api";
+import { fill, h, link, problem } from "./common/dom";
+import { bindKeys, showKeys } from "./common/keys";
+import { navigate, onNavigation, type Visit } from "./common/router";
+import type { Me } from "./common/types";
+import { healthView } from "./health/view";
+import { markView } from "./mark/view";
+import { marksView } from "./marks/view";
+
+const main = h("main", "");
+const tabs = [link("/", "", "Marks"), link("/cluster", "", "Cluster")] as const;
+const account = h("span", "account");
+let me: Me | undefined;
+
+function topBar(): HTMLElement {
+  return h(
+    "header",
+    "top",
+    link("/", "brand", h("img", { src: "/icon.svg", alt: "" }), "tickrec"),
+    h("nav", "", ...tabs),
+    h("button", { className: "quiet", onclick: showKeys }, "Keys ", h("kbd", "", "?")),
+    account,
+  );
+}
+
+function signIn(token: string): void {
+  keepToken(token);
+  me = undefined;
+  fill(account);
+  navigate(location.href, "replace");
+}
+
+function signInForm(why: string): HTMLElement {
+  const token = h("input", { type: "password", placeholder: "tickrec1-…", ariaLabel: "Token" });
+  const onsubmit = (event: Event) => {
+    event.preventDefault();
+    signIn(token.value.trim());
+  };
+  return h(
+    "form",
+    { className: "notice", onsubmit },
+    h("h1", "", "Sign in"),
+    h(
+      "p",
+      "",
+      "Open the link that tickrec up printed, or paste a token. An operator makes one with:",
+    ),
+    h("pre", "", "tickrec token YOUR_NAME"),
+    h("div", "row", token, h("button", "primary", "Sign in")),
+    h("p", "dim", `The gateway says: ${why}`),
+  );
+}
+
+async function viewOf(visit: Visit): Promise<HTMLElement> {
+  me ??= await get<Me>("me", {}, visit.signal);
+  const signOut = h("button", { className: "quiet", onclick: () => signIn("") }, "Sign out");
+  fill(account, me.name, signOut);
+
+  const [, section, id] = location.pathname.split("/");
+  tabs[0].classList.toggle("current", section !== "cluster");
+  tabs[1].classList.toggle("current", section === "cluster");
+  if (section === "cluster") return healthView(visit);
+  return section === "marks" && id ? markView(id, me, visit) : marksView(me, visit);
+}
+
+async function show(visit: Visit): Promise<void> {
+  bindKeys(visit, [{ keys: ["?"], does: "Show these keys", run: showKeys }]);
+  fill(main, h("div", "loading"));
+  const view = await viewOf(visit).catch((error: unknown) =>
+    isSignedOut(error)
+      ? signInForm(error.message)
+      : h("div", "notice", h("h1", "", "This cannot be shown"), problem(error)),
+  );
+  if (!visit.signal.aborted) fill(main, view);
+}
+
+document.body.append(topBar(), main);
+onNavigation((visit) => {
+  if (takeTokenFromLink()) me = undefined;
+  void show(visit);
+});

@@ -1,0 +1,88 @@
+import { Watched } from "../common/async";
+import { clamp } from "../common/format";
+import { type Box, boxOf, type Frame, Kind } from "./frame";
+
+/** How much nearer than the whole area a followed shape is first seen. */
+const CLOSE_UP = 11;
+const ZOOM_LIMITS = [0.5, 2000] as const;
+
+export interface Point {
+  x: number;
+  y: number;
+}
+
+/** A value, or a client: by convention, a game labels a player with its client's number. */
+export type Target = { path: string } | { client: number };
+
+interface Aim {
+  /** 1 fits the game's whole area. */
+  zoom: number;
+  centre?: Point;
+  target?: Target;
+}
+
+/** Where a canvas looks: `centre` is in its middle, and one of the game's units is `scale` pixels. */
+export interface Projection {
+  centre: Point;
+  scale: number;
+}
+
+export function centreOf({ left, top, right, bottom }: Box): Point {
+  return { x: (left + right) / 2, y: (top + bottom) / 2 };
+}
+
+function locate(frame: Frame, target: Target): Point | undefined {
+  const shape =
+    "path" in target
+      ? frame.showing(target.path)
+      : frame.find(({ kind, text }) => kind === Kind.Text && text === String(target.client));
+  return shape?.kind === Kind.Text ? shape : shape && centreOf(boxOf(shape, shape.x, shape.y));
+}
+
+/** Shared by the original and the patched world, so that they always show the same place. */
+export class Camera {
+  readonly aim = new Watched<Aim>({ zoom: 1 });
+  private lastSeen: Point | undefined;
+
+  fit(): void {
+    this.aim.set({ zoom: 1 });
+  }
+
+  follow(target: Target): void {
+    this.aim.set({ zoom: Math.max(this.aim.value.zoom, CLOSE_UP), target });
+  }
+
+  lookAt(centre: Point): void {
+    this.aim.set({ zoom: this.zoomShown(), centre });
+  }
+
+  /** Keeps `anchor` still on the screen, unless it is following something. */
+  zoom(by: number, { centre }: Projection, anchor: Point = centre): void {
+    const { target } = this.aim.value;
+    const before = this.zoomShown();
+    const zoom = clamp(before * by, ...ZOOM_LIMITS);
+    if (target && this.lastSeen) return this.aim.set({ zoom, target });
+    const towards = (from: number, to: number) => to + ((from - to) * before) / zoom;
+    this.aim.set({
+      zoom,
+      centre: { x: towards(centre.x, anchor.x), y: towards(centre.y, anchor.y) },
+    });
+  }
+
+  /** It waits where its target was last seen. If that was never, it shows the whole area. */
+  project(frame: Frame, area: Box, width: number, height: number): Projection {
+    const { zoom, centre, target } = this.aim.value;
+    const whole = Math.min(
+      width / (area.right - area.left || 1),
+      height / (area.bottom - area.top || 1),
+    );
+    if (!target) return { centre: centre ?? centreOf(area), scale: whole * zoom };
+    this.lastSeen = locate(frame, target) ?? this.lastSeen;
+    return { centre: this.lastSeen ?? centreOf(area), scale: whole * this.zoomShown() };
+  }
+
+  private zoomShown(): number {
+    const { zoom, target } = this.aim.value;
+    return target && !this.lastSeen ? 1 : zoom;
+  }
+}

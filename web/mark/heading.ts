@@ -1,0 +1,43 @@
+import type { Watched } from "../common/async";
+import { badgesOf, noteOf, tagsOf } from "../common/badges";
+import { type Child, fill, h, link, userText } from "../common/dom";
+import { dateTime, shortId } from "../common/format";
+import { address } from "../common/router";
+import type { Mark } from "../common/types";
+
+/** Things to read before trusting what the page shows. */
+function cautions({ facts, shortened, backtrace, proof }: Mark): Child[] {
+  const detail = proof !== "verified" && facts["proof_detail"];
+  return [
+    detail && h("p", "banner bad", detail),
+    shortened && h("p", "banner warn", `This mark holds less than was asked for: ${shortened}`),
+    backtrace && h("details", "banner bad", h("summary", "", "Backtrace"), h("pre", "", backtrace)),
+  ];
+}
+
+export function heading(mark: Watched<Mark>, ...controls: HTMLElement[]): HTMLElement {
+  const { tester, room, map, made_unix_ms, id, revision, build } = mark.value;
+  const badges = h("div", "badges");
+  const banners = h("div", "cautions");
+  let shown = "";
+  mark.watch((now) => {
+    const condition = [now.state, now.proof, now.facts["proof_detail"]].join();
+    if (condition === shown) return;
+    shown = condition;
+    fill(badges, ...badgesOf(now));
+    fill(banners, ...cautions(now));
+  });
+  const byline = h(
+    "div",
+    "byline",
+    tester && link(address("/", { tester }), "tester", userText(tester)),
+    link(address("/", { room }), "", userText(room)),
+    map && h("span", "", userText(map)),
+    h("span", "", dateTime(made_unix_ms)),
+    h("code", { title: `Mark ${id}` }, shortId(id)),
+    h("code", { title: `Build ${build}` }, `@${revision || shortId(build)}`),
+    ...tagsOf(mark.value),
+  );
+  const title = h("div", "row", h("h1", "note", noteOf(mark.value)), badges);
+  return h("header", "mark-head", h("div", "summary", title, byline), ...controls, banners);
+}

@@ -1,0 +1,109 @@
+// From a mark's id and a link's parameters to a Scene.
+import { get } from "../common/api";
+import { poll, Watched } from "../common/async";
+import { clamp } from "../common/format";
+import { numberIn, type Visit } from "../common/router";
+import type { Mark, MarkList, Report, Steps, Timeline } from "../common/types";
+import { firstDifferingPath, reportOn } from "./compare";
+import { Film } from "./film";
+import { Playhead } from "./playhead";
+import { Rerun } from "./rerun";
+import type { Scene, Surroundings } from "./scene";
+
+/** A worker keeps every step that it plays, so a longer mark is played a stretch at a time. */
+const MOST_STEPS = 3600;
+const MOST_NEIGHBOURS = 200;
+/** Screenshots and the proof arrive in the seconds after F8. Little changes later. */
+const EAGER_POLLS = 20;
+
+export interface Opened {
+  scene: Scene;
+  /** All the steps that the mark holds and that can be re-run. */
+  held: Steps;
+  report: Report | undefined;
+}
+
+async function surroundingsOf({ id, session }: Mark, signal: AbortSignal): Promise<Surroundings> {
+  const [timeline, { marks }, { gaps }] = await Promise.all([
+    get<Timeline>(`marks/${id}/timeline`, {}, signal).catch(() => NO_TIMELINE),
+    get<MarkList>("marks", { session, limit: MOST_NEIGHBOURS }, signal).catch(() => ({
+      marks: [],
+    })),
+    get<{ gaps: Steps[] }>(`sessions/${session}`, {}, signal).catch(() => ({ gaps: [] })),
+  ]);
+  const neighbours = marks.filter((mark) => mark.id !== id);
+  return { ...timeline, gaps: [...timeline.gaps, ...gaps], neighbours };
+}
+
+/** A mark that is out of reach still opens, for its note and facts. Its world says what is wrong. */
+const NO_TIMELINE: Timeline = {
+  runnable: null,
+  checkpoints: [],
+  gaps: [],
+  unhashed: [],
+  screenshots: [],
+  drops: [],
+};
+
+/** The window, and whatever is held without a break around it. */
+function heldSteps({ first_step: first, last_step: last }: Mark, { runnable }: Timeline): Steps {
+  return runnable && runnable.first <= first && runnable.last >= last ? runnable : { first, last };
+}
+
+function stepsToPlay(mark: Mark, held: Steps, query: URLSearchParams): Steps {
+  const within = (step: number) => clamp(step, held.first, held.last);
+  const [from, to] = [numberIn(query, "from"), numberIn(query, "to")];
+  if (from !== undefined && to !== undefined && from <= to) {
+    return { first: within(from), last: within(to) };
+  }
+  const step = within(numberIn(query, "step") ?? mark.step);
+  const first = step < mark.first_step ? held.first : mark.first_step;
+  const last = Math.min(held.last, Math.max(step + MOST_STEPS / 2, first + MOST_STEPS));
+  return { first: Math.max(first, last - MOST_STEPS), last };
+}
+
+function keepFresh({ mark, surroundings, signal }: Scene): void {
+  let polls = 0;
+  const refresh = async () => {
+    const before = mark.value;
+    const fresh = await get<Mark>(`marks/${before.id}`, {}, signal);
+    if (mark.value === before) mark.set(fresh); // Or else it was edited meanwhile.
+    const around = await surroundingsOf(fresh, signal);
+    const changed = JSON.stringify(around) !== JSON.stringify(surroundings.value);
+    if (changed && around.runnable) surroundings.set(around);
+  };
+  poll(signal, () => (polls++ < EAGER_POLLS ? 1000 : 10_000), refresh);
+}
+
+export async function openMark(id: string, { query, signal }: Visit): Promise<Opened> {
+  const mark = await get<Mark>(`marks/${id}`, {}, signal);
+  const surroundings = await surroundingsOf(mark, signal);
+  const held = heldSteps(mark, surroundings);
+  const steps = stepsToPlay(mark, held, query);
+  const build = query.get("build");
+  const report = build ? await reportOn(mark.id, steps, build, signal) : undefined;
+  const firstDifference = report?.first_difference?.step ?? report?.patched.stop?.step;
+
+  const wanted = numberIn(query, "step") ?? firstDifference ?? mark.step;
+  const playhead = new Playhead(steps, mark.steps_per_second || 30, wanted, signal);
+  const options = { mark: mark.id, steps, opening: playhead.step.value, signal };
+  const original = new Film(new Rerun(options), playhead.step);
+  const patched = build && new Film(new Rerun({ ...options, build }), playhead.step);
+  const lostFrom = steps.first === mark.first_step ? mark.asked.first : steps.first;
+  const scene: Scene = {
+    mark: new Watched(mark),
+    surroundings: new Watched(surroundings),
+    playhead,
+    shown: { first: clamp(lostFrom, steps.first - MOST_STEPS, steps.first), last: steps.last },
+    films: patched ? [original, patched] : [original],
+    path: new Watched(query.get("path") ?? (report && firstDifferingPath(report)) ?? ""),
+    client: new Watched(
+      numberIn(query, "client") ?? (mark.client || (surroundings.screenshots[0]?.client ?? 0)),
+    ),
+    firstDifference,
+    signal,
+  };
+  playhead.isReady = (step) => scene.films.every((film) => film.at(step));
+  keepFresh(scene);
+  return { scene, held, report };
+}

@@ -1,0 +1,72 @@
+import { get, getExact } from "../common/api";
+import { Watched } from "../common/async";
+import type { Params } from "../common/router";
+import type { Frames, History, Inspection, Steps } from "../common/types";
+
+const INSPECTED_VALUES = 3000;
+
+export interface RerunOptions {
+  mark: string;
+  steps: Steps;
+  /** A patched build that the worker already has. */
+  build?: string;
+  /** The step that is wanted first. */
+  opening: number;
+  signal: AbortSignal;
+}
+
+/** Some steps of a mark, as a worker re-runs them with one build. */
+export class Rerun {
+  /** Set once the worker has played all of the steps, after which any of them comes at once. */
+  readonly end = new Watched<{ step: number; stopped: string | null } | undefined>(undefined);
+  private playing: Promise<number> | undefined;
+
+  constructor(readonly options: RerunOptions) {}
+
+  /** Resolves to the last step that the game finished. */
+  play(): Promise<number> {
+    this.playing ??= this.ask<Frames>(get, "frames", {}).then(
+      ({ last_step: step, stopped }) => {
+        this.end.set({ step, stopped });
+        return step;
+      },
+      (error: unknown) => {
+        this.playing = undefined;
+        throw error;
+      },
+    );
+    return this.playing;
+  }
+
+  frames(step: number, count: number): Promise<Frames> {
+    return this.askAt<Frames>(get, "frames", step, { count });
+  }
+
+  inspect(step: number, path: string): Promise<Inspection> {
+    return this.askAt<Inspection>(getExact, "inspect", step, { path, limit: INSPECTED_VALUES });
+  }
+
+  async history(path: string): Promise<History> {
+    await this.play();
+    return this.ask<History>(getExact, "history", { path });
+  }
+
+  /**
+   * Reaching one step takes a fraction of the time of drawing and keeping all of them, so the
+   * opening step has a re-run of its own. A patched build must start at the first step.
+   */
+  private async askAt<T>(getter: typeof get, view: string, step: number, params: Params) {
+    const played = this.play();
+    const usual = async () =>
+      this.ask<T>(getter, view, { ...params, step: Math.min(step, await played) });
+    if (this.end.value || this.options.build || step !== this.options.opening) return usual();
+    played.catch(() => undefined); // Whoever asks next is told.
+    return this.ask<T>(getter, view, { ...params, from: step, to: step }).catch(usual);
+  }
+
+  private ask<T>(getter: typeof get, view: string, params: Params): Promise<T> {
+    const { mark, steps, build, signal } = this.options;
+    const all = { from: steps.first, to: steps.last, build, ...params };
+    return getter<T>(`marks/${mark}/rerun/${view}`, all, signal);
+  }
+}

@@ -1,0 +1,28 @@
+import type { Watched } from "../common/async";
+import type { Mark, Steps, Timeline } from "../common/types";
+import type { Film } from "./film";
+import type { Playhead } from "./playhead";
+
+/** What lies around a mark. It grows for a while after F8, as uploads arrive. */
+export interface Surroundings extends Timeline {
+  /** The session's other marks. */
+  neighbours: Mark[];
+}
+
+/** All that the panels of one open mark share. */
+export interface Scene {
+  mark: Watched<Mark>;
+  surroundings: Watched<Surroundings>;
+  playhead: Playhead;
+  /** The steps that the timeline shows: those that can be played, and any that were lost. */
+  shown: Steps;
+  /** The original's, then the patched build's if there is one. */
+  films: [Film] | [Film, Film];
+  /** The value in the inspector, such as "enemies[412]". Empty for the whole world. */
+  path: Watched<string>;
+  /** Whose screenshots are shown. */
+  client: Watched<number>;
+  /** Where the patched build first differs, if there is one and it does. */
+  firstDifference: number | undefined;
+  signal: AbortSignal;
+}

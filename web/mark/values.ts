@@ -1,0 +1,52 @@
+// Values of a world, as a worker sends them.
+import { BigInteger } from "../common/api";
+import type { Value } from "../common/types";
+
+const PREVIEW_LETTERS = 90;
+
+/** The part's own step of a path, such as ".health" or "[3]", and its value. */
+export type Part = [step: string, value: Value];
+
+export function isScalar(value: Value): value is null | boolean | number | string | BigInteger {
+  return value === null || typeof value !== "object" || value instanceof BigInteger;
+}
+
+/** A worker cuts a long list short, and ends it with "... 12 more". */
+export function elementsLeftOut(value: Value): number {
+  const last = Array.isArray(value) ? value.at(-1) : undefined;
+  return typeof last === "string" ? Number(/^\.\.\. (\d+) more$/.exec(last)?.[1] ?? 0) : 0;
+}
+
+export function partsOf(value: Value): Part[] {
+  if (isScalar(value)) return [];
+  if (!Array.isArray(value)) return Object.entries(value).map(([name, part]) => [`.${name}`, part]);
+  const elements = elementsLeftOut(value) > 0 ? value.slice(0, -1) : value;
+  return elements.map((element, index) => [`[${index}]`, element]);
+}
+
+export function join(path: string, step: string): string {
+  return (path + step).replace(/^\./, "");
+}
+
+/** "a.b[3]" gives "a", ".b" and "[3]". */
+export function stepsOf(path: string): string[] {
+  return path.match(/\[[^\]]*\]|\.?[^.[]+/g) ?? [];
+}
+
+export function preview(value: Value): string {
+  if (value instanceof BigInteger) return value.digits;
+  if (isScalar(value)) return String(value);
+  if (Array.isArray(value)) return `[${partsOf(value).length + elementsLeftOut(value)}]`;
+  const fields = Object.entries(value).map(([name, part]) => `${name}: ${preview(part)}`);
+  const text = fields.join(", ");
+  return `{${text.length > PREVIEW_LETTERS ? `${text.slice(0, PREVIEW_LETTERS)}…` : text}}`;
+}
+
+/** Two lists that were cut short at different places are compared as far as both go. */
+export function differ(one: Value | undefined, other: Value | undefined): boolean {
+  if (one === undefined || other === undefined) return one !== other;
+  if (isScalar(one) || isScalar(other)) return preview(one) !== preview(other);
+  if (Array.isArray(one) && preview(one) !== preview(other)) return true;
+  const others = new Map(partsOf(other));
+  return partsOf(one).some(([step, part]) => others.has(step) && differ(part, others.get(step)));
+}

@@ -1,0 +1,142 @@
+// One mark: its panels, its keys and its address.
+import { button, copy, h, link, setTitle } from "../common/dom";
+import { factKeys, FactsEditor, statusChoices } from "../common/facts";
+import { type Binding, bindKeys } from "../common/keys";
+import { address, type Visit } from "../common/router";
+import type { Me, Steps } from "../common/types";
+import { actionsPanel } from "./actions";
+import { Camera } from "./camera";
+import { commandsPanel, rerunCommand } from "./commands";
+import { differencePanel, patchChooser } from "./compare";
+import { heading } from "./heading";
+import { Inspector } from "./inspector";
+import { openMark } from "./open";
+import type { Scene } from "./scene";
+import { ScreenshotPanel, screenshotsOf } from "./screenshots";
+import { timelinePanel } from "./timeline";
+import { WorldPanel } from "./world";
+
+/** Browsers limit how often a page may rewrite its address. */
+const ADDRESS_PAUSE_MS = 150;
+
+function linkTo({ mark, playhead, path, client, films }: Scene): string {
+  const build = films[1]?.rerun.options.build;
+  return address(`/marks/${mark.value.id}`, {
+    step: playhead.step.value,
+    path: path.value,
+    client: client.value === mark.value.client ? undefined : client.value,
+    // A patch takes over at the first step, so another first step would be another comparison.
+    ...(build && { build, from: playhead.steps.first, to: playhead.steps.last }),
+  });
+}
+
+function keepAddress(scene: Scene): void {
+  let timer = 0;
+  for (const part of [scene.playhead.step, scene.path, scene.client]) {
+    part.watch(() => {
+      clearTimeout(timer);
+      timer = setTimeout(() => {
+        if (!scene.signal.aborted) history.replaceState(null, "", linkTo(scene));
+      }, ADDRESS_PAUSE_MS);
+    });
+  }
+}
+
+function linksToTheRest({ mark, playhead: { steps } }: Scene, held: Steps): HTMLElement[] {
+  const to = (step: number, label: string) =>
+    link(address(`/marks/${mark.value.id}`, { step }), "", label);
+  return [
+    ...(held.first < steps.first ? [to(steps.first - 1, "← Earlier")] : []),
+    ...(held.last > steps.last ? [to(steps.last + 1, "Later →")] : []),
+  ];
+}
+
+function playKeys(scene: Scene): Binding[] {
+  const { playhead, mark, firstDifference } = scene;
+  const move = (steps: number) => (way: number) => playhead.move(way ? steps : -steps);
+  const toScreenshot = (way: number) => {
+    const steps = screenshotsOf(scene).map(({ step }) => step);
+    const now = playhead.step.value;
+    const found = way ? steps.find((at) => at > now) : steps.filter((at) => at < now).at(-1);
+    playhead.seek(found ?? now);
+  };
+  const keys: Binding[] = [
+    { keys: [" "], does: "Play or pause", run: () => playhead.toggle() },
+    { keys: ["ArrowLeft", "ArrowRight"], does: "One step", run: move(1) },
+    {
+      keys: ["Shift+ArrowLeft", "Shift+ArrowRight"],
+      does: "One second",
+      run: move(playhead.stepsPerSecond),
+    },
+    { keys: ["Home", "End"], does: "The first or last step", run: move(Infinity) },
+    { keys: ["m"], does: "The marked step", run: () => playhead.seek(mark.value.step) },
+    { keys: ["[", "]"], does: "The previous or next screenshot", run: toScreenshot },
+  ];
+  if (firstDifference === undefined) return keys;
+  return [
+    ...keys,
+    { keys: ["d"], does: "The first difference", run: () => playhead.seek(firstDifference) },
+  ];
+}
+
+function lookKeys(
+  scene: Scene,
+  camera: Camera,
+  world: WorldPanel,
+  inspector: Inspector,
+): Binding[] {
+  return [
+    { keys: ["-", "+", "="], does: "Zoom", run: (way) => world.zoom(way ? 1.5 : 1 / 1.5) },
+    { keys: ["w"], does: "Show the whole map", run: () => camera.fit() },
+    {
+      keys: ["p"],
+      does: "Follow the player",
+      run: () => camera.follow({ client: scene.client.value }),
+    },
+    {
+      keys: ["f"],
+      does: "Follow what is inspected",
+      run: () => camera.follow({ path: scene.path.value }),
+    },
+    { keys: ["/"], does: "Inspect a path", run: () => inspector.pathBox.select() },
+    { keys: ["Backspace"], does: "Inspect what contains it", run: () => inspector.goUp() },
+  ];
+}
+
+export async function markView(id: string, me: Me, visit: Visit): Promise<HTMLElement> {
+  const { scene, held, report } = await openMark(id, visit);
+  const { mark, films, path } = scene;
+  setTitle(mark.value.note || "Mark");
+  keepAddress(scene);
+
+  const camera = new Camera();
+  scene.client.watch((client) => camera.follow({ client }));
+  const world = new WorldPanel(report ? "Original" : "Re-run", films[0], camera, scene);
+  const beside = films[1]
+    ? new WorldPanel("Patched", films[1], camera, scene)
+    : new ScreenshotPanel(scene);
+  if (path.value) camera.follow({ path: path.value });
+  const inspector = new Inspector(scene);
+  const editor = new FactsEditor(mark);
+  const copyLink = () => copy(location.origin + linkTo(scene));
+
+  bindKeys(visit, [
+    ...playKeys(scene),
+    ...lookKeys(scene, camera, world, inspector),
+    { keys: ["l"], does: "Copy a link to this step", run: copyLink },
+    { keys: ["c"], does: "Copy the command that re-runs it", run: () => copy(rerunCommand(scene)) },
+    ...factKeys(me, () => editor),
+  ]);
+  return h(
+    "div",
+    report ? "mark comparing" : "mark",
+    heading(mark, editor.element, button("", copyLink, "Copy link"), patchChooser(scene)),
+    world.element,
+    beside.element,
+    inspector.element,
+    timelinePanel(scene, linksToTheRest(scene, held)),
+    actionsPanel(scene, inspector.inspection),
+    report ? differencePanel(scene, report) : commandsPanel(scene),
+    statusChoices(),
+  );
+}

@@ -1,0 +1,130 @@
+// The list of marks. The gateway searches, and the page holds one page of the answer at a time.
+import { get } from "../common/api";
+import { poll } from "../common/async";
+import { badge } from "../common/badges";
+import { button, fill, h, link, problem, setTitle } from "../common/dom";
+import { factKeys, statusChoices } from "../common/facts";
+import { count } from "../common/format";
+import { bindKeys } from "../common/keys";
+import { address, navigate, type Params, type Visit } from "../common/router";
+import type { MarkList, Me } from "../common/types";
+import { FilterBar } from "./filters";
+import { MarkRows } from "./list";
+
+const PAGE_MARKS = 200;
+const REFRESH_MS = 3000;
+
+/** So that coming back from a mark carries on where triage left off. */
+let lastSelected = "";
+
+function nothingFound(params: Params): HTMLElement {
+  const filtered = Object.values(params).some(Boolean);
+  return h(
+    "div",
+    "notice",
+    h("h1", "", filtered ? "No mark matches" : "No marks yet"),
+    filtered
+      ? link("/", "", "Clear the filters")
+      : h("p", "", "When a tester presses F8, the mark appears here."),
+  );
+}
+
+class Results {
+  readonly summary = h("div", "list-summary");
+  readonly body = h("div", "");
+  rows: MarkRows | undefined;
+  private params: Params = {};
+  private showing = new AbortController();
+  private readonly news = h("span", "");
+
+  constructor(private readonly signal: AbortSignal) {
+    signal.addEventListener("abort", () => {
+      this.showing.abort();
+      lastSelected = this.rows?.selected?.mark.value.id ?? "";
+    });
+  }
+
+  async show(params: Params = this.params): Promise<void> {
+    if (this.signal.aborted) return;
+    this.params = params;
+    this.showing.abort();
+    const { signal } = (this.showing = new AbortController());
+    history.replaceState(null, "", address("/", params));
+    try {
+      this.draw(await this.search(signal), signal);
+    } catch (error) {
+      if (signal.aborted) return;
+      this.rows = undefined;
+      fill(this.summary);
+      fill(this.body, problem(error));
+    }
+  }
+
+  /** Rows never move under the user's hands: new marks wait behind a button. */
+  async refresh(): Promise<void> {
+    const { signal } = this.showing;
+    const list = await this.search(signal);
+    if (!this.rows?.selected) return this.draw(list, signal);
+    const fresh = this.rows.update(list.marks);
+    const label = `Show ${count(fresh, "new mark")}`;
+    fill(this.news, fresh > 0 && button("primary", () => void this.show(), label));
+  }
+
+  private search(signal: AbortSignal): Promise<MarkList> {
+    return get<MarkList>("marks", { ...this.params, limit: PAGE_MARKS }, signal);
+  }
+
+  private draw({ marks, total, next, silent_recorders }: MarkList, signal: AbortSignal): void {
+    const page = (after: string, label: string) =>
+      link(address("/", { ...this.params, after }), "button", label);
+    const pages = () => [
+      Boolean(this.params["after"]) && page("", "← Newest"),
+      next && page(next, "Older →"),
+    ];
+    const silent = `${count(silent_recorders, "recorder")} silent`;
+    this.rows = new MarkRows(marks, signal);
+    fill(this.news);
+    fill(
+      this.summary,
+      h("strong", "", count(total, "mark")),
+      total > marks.length && h("span", "dim", `${marks.length} on this page`),
+      silent_recorders > 0 && badge("warn", "Marks that only they hold may be missing", silent),
+      this.news,
+      h("span", "spacer"),
+      ...pages(),
+    );
+    fill(
+      this.body,
+      marks.length > 0 ? this.rows.element : nothingFound(this.params),
+      h("footer", "row", h("span", "spacer"), ...pages()),
+    );
+    requestAnimationFrame(() => this.rows?.moveTo(lastSelected));
+  }
+}
+
+export function marksView(me: Me, visit: Visit): HTMLElement {
+  setTitle("Marks");
+  const bar = new FilterBar(me, visit.query);
+  const results = new Results(visit.signal);
+  let after = visit.query.get("after") ?? "";
+  bar.filters.watch((filters) => {
+    void results.show({ ...filters, after });
+    after = "";
+  });
+  poll(visit.signal, () => REFRESH_MS, results.refresh.bind(results));
+
+  const open = () => {
+    const row = results.rows?.selected;
+    if (row) navigate(`/marks/${row.mark.value.id}`);
+  };
+  bindKeys(visit, [
+    { keys: ["/"], does: "Search", run: () => bar.search.focus() },
+    { keys: ["j", "ArrowDown"], does: "Select the next mark", run: () => results.rows?.move(1) },
+    { keys: ["k", "ArrowUp"], does: "Select the one before", run: () => results.rows?.move(-1) },
+    { keys: ["Enter"], does: "Open it", run: open },
+    ...factKeys(me, () => results.rows?.selected?.editor),
+    { keys: ["r"], does: "Show new marks", run: () => void results.show() },
+  ]);
+  const head = h("div", "list-head", bar.element, results.summary);
+  return h("div", "page marks", head, results.body, statusChoices());
+}
