@@ -73,3 +73,12 @@ class Browser:
         """Uncaught exceptions and breaches of the content policy, since the last call."""
         return [entry["message"] for entry in self.driver.get_log("browser")
                 if entry["source"] != "network"]
+
+
+def sign_in(browser, cluster, name="ana"):
+    """Returns the address of a gateway's web page."""
+    token = cluster.json("token", name, "--dir", cluster.folder)["token"]
+    page = f"http://{cluster.gateways[0].http}"
+    browser.driver.get(f"{page}/cluster#token={token}")
+    browser.expect(".account", name)
+    return page

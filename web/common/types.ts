@@ -127,7 +127,7 @@ export interface Status {
   sessions: number;
   live_sessions: number;
   silent_recorders: number;
-  repair: Record<"waiting" | "running" | "done" | "failed" | "copied_bytes", number>;
+  repair: Record<"waiting" | "running" | "done" | "failed", number>;
   ticks: {
     rooms: number;
     steps: number;

@@ -86,7 +86,6 @@ function repairCard({ repair }: Status): HTMLElement {
     count(repair.waiting),
     `waiting, ${count(repair.running)} running`,
     `${count(repair.done)} done and ${count(repair.failed)} failed since this gateway started`,
-    `${size(repair.copied_bytes)} copied`,
   );
 }
 

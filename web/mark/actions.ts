@@ -54,6 +54,9 @@ export function actionsPanel(scene: Scene, inspection: Watched<Inspection | unde
       (incoming.value ? actionTable : messageTable)(now, scene.client.value),
       hidden > 0 && h("p", "hint", `${hidden} more: tickrec inspect lists them all.`),
     );
+    const chosen = body.querySelector<HTMLElement>(".chosen");
+    if (chosen && !body.matches(":hover"))
+      body.scrollTop = chosen.offsetTop - body.clientHeight / 2;
   };
   for (const part of [inspection, incoming, scene.client]) part.watch(draw);
   return panel("actions", [actionsTab, messagesTab], body);

@@ -3,7 +3,7 @@ import { clamp } from "../common/format";
 import { type Box, boxOf, type Frame, Kind } from "./frame";
 
 /** How much nearer than the whole area a followed shape is first seen. */
-const CLOSE_UP = 11;
+const CLOSE_UP = 18;
 const ZOOM_LIMITS = [0.5, 2000] as const;
 
 export interface Point {

@@ -2,8 +2,8 @@
 import { get } from "../common/api";
 import { poll, Watched } from "../common/async";
 import { clamp } from "../common/format";
-import { numberIn, type Visit } from "../common/router";
-import type { Mark, MarkList, Report, Steps, Timeline } from "../common/types";
+import { numberIn, type Params, type Visit } from "../common/router";
+import type { Mark, Report, Steps, Timeline } from "../common/types";
 import { firstDifferingPath, reportOn } from "./compare";
 import { Film } from "./film";
 import { Playhead } from "./playhead";
@@ -23,19 +23,6 @@ export interface Opened {
   report: Report | undefined;
 }
 
-async function surroundingsOf({ id, session }: Mark, signal: AbortSignal): Promise<Surroundings> {
-  const [timeline, { marks }, { gaps }] = await Promise.all([
-    get<Timeline>(`marks/${id}/timeline`, {}, signal).catch(() => NO_TIMELINE),
-    get<MarkList>("marks", { session, limit: MOST_NEIGHBOURS }, signal).catch(() => ({
-      marks: [],
-    })),
-    get<{ gaps: Steps[] }>(`sessions/${session}`, {}, signal).catch(() => ({ gaps: [] })),
-  ]);
-  const neighbours = marks.filter((mark) => mark.id !== id);
-  return { ...timeline, gaps: [...timeline.gaps, ...gaps], neighbours };
-}
-
-/** A mark that is out of reach still opens, for its note and facts. Its world says what is wrong. */
 const NO_TIMELINE: Timeline = {
   runnable: null,
   checkpoints: [],
@@ -44,6 +31,38 @@ const NO_TIMELINE: Timeline = {
   screenshots: [],
   drops: [],
 };
+
+function union<T>(one: T[], other: T[]): T[] {
+  return [...new Map([...one, ...other].map((item) => [JSON.stringify(item), item])).values()];
+}
+
+/**
+ * A mark gets its screenshots some seconds after F8, but its session has them at once, and also
+ * knows of gaps. Any part may be out of reach: the mark still opens, and its world says what is wrong.
+ */
+async function surroundingsOf(mark: Mark, signal: AbortSignal): Promise<Surroundings> {
+  const { id, session, last_step: last } = mark;
+  const first = Math.max(mark.asked.first, last - MOST_STEPS);
+  const getOr = <T>(otherwise: T, path: string, params: Params = {}) =>
+    get<T>(path, params, signal).catch(() => otherwise);
+  const [own, sessions, { marks }] = await Promise.all([
+    getOr(NO_TIMELINE, `marks/${id}/timeline`),
+    getOr(NO_TIMELINE, `sessions/${session}/timeline`, { first, last }),
+    getOr({ marks: [] as Mark[] }, "marks", { session, limit: MOST_NEIGHBOURS }),
+  ]);
+  const inOrder = (a: { step: number }, b: { step: number }) => a.step - b.step;
+  return {
+    ...own,
+    checkpoints: union(own.checkpoints, sessions.checkpoints).sort(inOrder),
+    screenshots: union(own.screenshots, sessions.screenshots).sort(inOrder),
+    drops: union(own.drops, sessions.drops),
+    gaps: union(
+      own.gaps,
+      sessions.gaps.filter((gap) => gap.last < mark.first_step),
+    ),
+    neighbours: marks.filter((other) => other.id !== id),
+  };
+}
 
 /** The window, and whatever is held without a break around it. */
 function heldSteps({ first_step: first, last_step: last }: Mark, { runnable }: Timeline): Steps {

@@ -28,7 +28,7 @@ function choices(me: Me): HTMLSelectElement[] {
       ["1d", "past day"],
       ["7d", "past week"],
     ]),
-    choice("state", "Any state", [
+    choice("state", "Not released", [
       ["short", "short of copies"],
       ["unreachable,lost", "unreachable or lost"],
       ["released", "released"],

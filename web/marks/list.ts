@@ -1,6 +1,6 @@
 // One page of marks, grouped by room and time, with one of them selected.
 import { getImage } from "../common/api";
-import { Watched } from "../common/async";
+import { sleep, Watched } from "../common/async";
 import { badgesOf, noteOf, tagsOf } from "../common/badges";
 import { fill, h, link, userText } from "../common/dom";
 import { FactsEditor } from "../common/facts";
@@ -10,6 +10,9 @@ import type { Mark } from "../common/types";
 
 /** Marks of one room that are further apart than this are about different playtests. */
 const GROUP_GAP_MS = 10 * 60_000;
+/** A mark's screenshots are added within this time after F8. */
+const UPLOAD_MS = 20_000;
+const THUMBNAIL_ATTEMPTS = 5;
 
 export interface Row {
   mark: Watched<Mark>;
@@ -70,6 +73,16 @@ function rowOf(first: Mark): Row {
   return { mark, element, thumbnail, editor };
 }
 
+async function showThumbnail(mark: Mark, place: HTMLElement, signal: AbortSignal): Promise<void> {
+  for (let attempt = 1; !signal.aborted; attempt++) {
+    const src = await getImage(`marks/${mark.id}/thumbnail`, signal).catch(() => undefined);
+    fill(place, src ? h("img", { src, alt: "" }) : "no image");
+    const mayStillArrive = Date.now() - mark.made_unix_ms < UPLOAD_MS;
+    if (src || !mayStillArrive || attempt === THUMBNAIL_ATTEMPTS) return;
+    await sleep(UPLOAD_MS / THUMBNAIL_ATTEMPTS);
+  }
+}
+
 export class MarkRows {
   readonly element = h("div", "groups");
   private readonly rows: Row[] = [];
@@ -119,12 +132,7 @@ export class MarkRows {
   }
 
   private loadThumbnailsInSight(signal: AbortSignal): void {
-    const load = ({ mark, thumbnail }: Row) => {
-      getImage(`marks/${mark.value.id}/thumbnail`, signal).then(
-        (src) => fill(thumbnail, h("img", { src, alt: "" })),
-        () => fill(thumbnail, "no image"),
-      );
-    };
+    const load = ({ mark, thumbnail }: Row) => void showThumbnail(mark.value, thumbnail, signal);
     const observer = new IntersectionObserver((entries) => {
       for (const { target } of entries.filter((entry) => entry.isIntersecting)) {
         observer.unobserve(target);
