@@ -74,11 +74,7 @@ TEST_F(Marks, AWindowOlderThanTheUplinkRemembersComesFromTheRecorders) {
 TEST_F(Marks, AWindowThatIsPartlyGoneSaysSo) {
   start_all();
   play(200s);
-  for (const os::Address& address : options.recorders) {
-    recorders.erase(address);
-    universe.storage(machine_of(address)) = {};
-    start_recorder(address);
-  }
+  for (const os::Address& address : options.recorders) wipe_recorder(address);
   const MarkId mark = press(190);
   const link::Answer answer = answer_to(mark, 30s);
   EXPECT_EQ(answer.outcome, Outcome::kShortened);

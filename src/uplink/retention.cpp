@@ -74,16 +74,31 @@ void Retention::forget_the_distant_past(Step now) {
   for (Entry* entry : select(history_.remembered(), distant)) history_.forget(*entry);
 }
 
+// The recorders may evict their copy of it while the room is cut off, and the log that has piled up
+// since would then have nothing to start from.
+const Entry* Retention::base_of_resident_log() const {
+  Step log_start(UINT64_MAX);
+  for (const auto& [number, entry] : history_.resident()) {
+    if (entry.kind() == Piece::LOG) log_start = std::min(log_start, entry.steps().first);
+  }
+  for (const auto& [number, entry] : history_.resident()) {
+    if (entry.kind() == Piece::BASE && entry.steps().first >= log_start) return &entry;
+  }
+  return nullptr;
+}
+
 void Retention::shed_checkpoints(Step anchor) {
   const uint64_t limit = session_.options.checkpoint_buffer_bytes + 2 * session_.info.world_bytes();
   const auto over = [&] {
     return history_.resident_bytes(Piece::BASE) + history_.resident_bytes(Piece::SHORTCUT) > limit;
   };
+  if (!over()) return;
+  const Entry* const first_base = base_of_resident_log();
   for (const auto& [kind, essential] :
        {std::pair(Piece::SHORTCUT, false), {Piece::BASE, false}, {Piece::BASE, true}}) {
     if (!over()) return;
     const auto sheddable = [&, wanted = std::pair(kind, essential)](const Entry& entry) {
-      return std::pair(entry.kind(), entry.essential) == wanted &&
+      return std::pair(entry.kind(), entry.essential) == wanted && &entry != first_base &&
              (entry.kind() == Piece::SHORTCUT || entry.steps().first < anchor);
     };
     for (Entry* entry : select(history_.resident(), sheddable)) {

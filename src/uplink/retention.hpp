@@ -30,6 +30,7 @@ class Retention {
   void free_what_is_safe(Step anchor);
   void forget_used_shortcuts(const std::set<Step>& wanted);
   void forget_the_distant_past(Step now);
+  const Entry* base_of_resident_log() const;
   void shed_checkpoints(Step anchor);
   void shed_log();
   void shed(Entry& entry);

@@ -51,6 +51,12 @@ class TestRig {
     process.start<recorder::Recorder>(process.host(), own, process.gatekeeper());
   }
 
+  void wipe_recorder(const os::Address& address) {
+    recorders.erase(address);
+    universe.storage(machine_of(address)) = {};
+    start_recorder(address);
+  }
+
   // Kills the one that is running, if any.
   void start_uplink() {
     process_.reset();
