@@ -159,6 +159,7 @@ class Attempt {
       for (const RecorderInfo& info : found->recorders()) learn(info);
       order_.zones.insert(found->zones().begin(), found->zones().end());
     }
+    if (!found && found.error().cause() == Cause::kDenied) denial_ = found.error().what();
     if (candidates_.size() == known.size()) order_.more = nullptr;
     searching_ = false;
     changed_.notify();
@@ -177,6 +178,10 @@ class Attempt {
       changed_.notify();
       if (reply) co_return take(candidate, *reply);
       last_error_ = reply.error().what();
+      if (reply.error().cause() == Cause::kDenied) {
+        denial_ = last_error_;
+        denied_by_.insert(candidate.machine());
+      }
       give_up_on(candidate, State::kFailed);
       co_await os::sleep(host_.loop, kRetryPause);
     }
@@ -247,10 +252,17 @@ class Attempt {
     result_.problem = std::move(problem);
   }
 
+  // One recorder's word is not enough, since its clock may be wrong.
+  bool is_denied() const {
+    if (denial_.empty() || first_heard_ != os::kNever) return false;
+    return result_.asked.empty() || denied_by_.size() >= std::min(order_.copies, 2U);
+  }
+
   void conclude() {
     const Spread held = spread({State::kHeld});
     if (enough(held)) return decide(Answer::kHeld, "");
     if (decided_) return;
+    if (is_denied()) return decide(Answer::kDenied, "it was not saved, because " + denial_);
     // Recorders that are down are no reason to say "full": the rest must suffice but for their
     // shares.
     if (full_share_bytes_ > 0 && enough(spread({State::kHeld, State::kFull}))) {
@@ -278,6 +290,8 @@ class Attempt {
   uint64_t full_held_bytes_ = 0;
   uint64_t full_share_bytes_ = 0;
   std::string last_error_ = "no others were found";
+  std::string denial_;
+  std::set<std::string> denied_by_;  // Machines.
   HoldResult result_;
   os::Signal changed_;
   os::Scope tasks_;
@@ -312,6 +326,7 @@ MoreRecorders placed_by(Gateways& gateways, const format::SessionInfo& session) 
 
 void HoldResult::require_held() const {
   if (held()) return;
+  if (answer == Answer::kDenied) throw Error(Cause::kDenied, problem);
   throw Error(answer == Answer::kUnreachable ? Cause::kUnavailable : Cause::kRefused, problem);
 }
 

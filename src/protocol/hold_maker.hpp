@@ -17,7 +17,7 @@
 namespace tickrec::protocol {
 
 // Names more recorders to try, best first, given those that are already known. None ends the
-// search.
+// search. It throws kDenied if the gateways turn the token away.
 using MoreRecorders = std::function<os::Task<Place::Reply>(std::vector<RecorderInfo>)>;
 // Asks the gateways, which must outlive the result.
 MoreRecorders placed_by(Gateways& gateways, const format::SessionInfo& session);
@@ -47,6 +47,7 @@ struct HoldResult {
     kShareFull,    // Too few recorders have room.
     kObjectsGone,  // See `gone`. A smaller hold may still work.
     kEnded,        // The mark was released, or this hold withdrawn.
+    kDenied,       // The token is expired, revoked or not this cluster's.
     kUnreachable,  // Too few recorders answered. The same order may be tried again.
   };
   Answer answer = Answer::kUnreachable;
@@ -57,7 +58,8 @@ struct HoldResult {
   double share_used = 0;  // Of the fullest holder, from 0 to 1.
 
   bool held() const { return answer == Answer::kHeld; }
-  // Throws `problem` unless held: as kUnavailable if unreachable, and otherwise as kRefused.
+  // Throws `problem` unless held: as kUnavailable if unreachable, as kDenied if denied, and
+  // otherwise as kRefused.
   void require_held() const;
 };
 

@@ -61,7 +61,7 @@ protocol::HoldOrder Attempts::order() const {
   protocol::HoldOrder order{.hold = record_.attempt(),
                             .copies = session_.options.copies,
                             .candidates = streams_.candidates(),
-                            .more = std::bind_front(&RecorderPool::more, &pool_),
+                            .more = std::bind_front(&RecorderPool::more_for_hold, &pool_),
                             .zones = pool_.zones()};
   if (order.hold.purpose() != Hold::WINDOW) {
     // The first hold's recorders already have the base that the others build on.

@@ -22,6 +22,11 @@ constexpr os::Duration kLateShortcutWait = 10s;
 constexpr os::Duration kClientDelay = 4s;
 constexpr size_t kMaxQueuedClientHolds = 1024;
 
+const char* word_for(Result::Answer refusal) {
+  if (refusal == Result::Answer::kShareFull) return "share_full";
+  return refusal == Result::Answer::kDenied ? "denied" : "released";
+}
+
 }  // namespace
 
 MarkJob::MarkJob(MarkContext& context, SpooledMark record)
@@ -148,10 +153,7 @@ link::Answer MarkJob::answer_for(const std::optional<Result>& result) const {
             .text = fmt::format("step {} cannot be re-run, so it was not saved: {}", step(),
                                 window.shortfall)};
   }
-  if (!result->held()) {
-    const bool is_full = result->answer == Result::Answer::kShareFull;
-    return {.reason = is_full ? "share_full" : "released", .text = result->problem};
-  }
+  if (!result->held()) return {.reason = word_for(result->answer), .text = result->problem};
   const Hold& hold = record_.attempt();
   link::Answer answer{.outcome = hold.shortened().empty() ? link::Answer::Outcome::kSaved
                                                           : link::Answer::Outcome::kShortened,

@@ -83,10 +83,12 @@ os::Task<> RecorderPool::keep_fresh() {
 os::Task<Placement> RecorderPool::ask_gateways(std::vector<RecorderInfo> known) {
   const protocol::MoreRecorders place = protocol::placed_by(gateways_.value(), session_.info);
   auto placed = co_await os::attempt(place(std::move(known)));
+  denial_.reset();
   if (placed) {
     learn(*placed);
     co_return *placed;
   }
+  if (placed.error().cause() == Cause::kDenied) denial_ = placed.error();
   if (used_.empty()) log::warning("no placement", "error", placed.error().what());
   co_return Placement();
 }
@@ -141,6 +143,12 @@ os::Task<Placement> RecorderPool::more(std::vector<RecorderInfo> known) {
   }
   if (!others.recorders().empty() || !gateways_) co_return others;
   co_return co_await ask_gateways(std::move(known));
+}
+
+os::Task<Placement> RecorderPool::more_for_hold(std::vector<RecorderInfo> known) {
+  Placement others = co_await more(std::move(known));
+  if (others.recorders().empty() && denial_) throw Error(*denial_);
+  co_return others;
 }
 
 void RecorderPool::prefer(const RecorderInfo& recorder) {

@@ -24,6 +24,8 @@ class RecorderPool {
   std::vector<RecorderInfo> healthy() const;
   // Others than `known`: the troubled ones, or else whatever the gateways add. It does not throw.
   os::Task<protocol::Place::Reply> more(std::vector<RecorderInfo> known);
+  // The same, but it throws kDenied if there are none because the gateways turn the token away.
+  os::Task<protocol::Place::Reply> more_for_hold(std::vector<RecorderInfo> known);
   // All the cluster's, as far as any gateway has said.
   const std::set<std::string>& zones() const { return zones_; }
 
@@ -54,6 +56,7 @@ class RecorderPool {
   std::vector<RecorderInfo> spares_;
   std::map<os::Address, os::Time> troubled_until_;
   std::set<std::string> zones_;
+  std::optional<Error> denial_;  // If that was the gateways' latest answer.
   bool ready_ = false;
   os::Signal changed_;
   os::Scope tasks_;

@@ -159,6 +159,22 @@ def test_recorders_on_one_machine_count_once(make_cluster):
     expect_saved(cluster, room, room.wait_for("answer")[0])
 
 
+def test_a_press_is_refused_when_the_rooms_token_is_turned_away(cluster):
+    def room_with_token(lifetime, *arguments, **environment):
+        settings = cluster.folder / f"brief-{lifetime}.toml"
+        settings.write_text(cluster.tickrec("token", "brief", "--role", "room", "--expires",
+                                            lifetime, "--dir", cluster.folder).stdout)
+        return play(cluster, *arguments, TICKREC_CONFIG=str(settings), **environment)
+
+    expires_midway = room_with_token("3s", "--mark", 150)
+    knows_no_recorder = room_with_token("1ms", "--mark", 30,
+                                        TICKREC_CACHE=str(cluster.folder / "empty"))
+    for room in (expires_midway, knows_no_recorder):
+        answer = room.wait_for("answer")[0]
+        assert answer["refused"] == "denied"
+        assert "has expired; ask an operator" in answer["text"]
+
+
 def test_a_room_records_to_a_folder_through_crashes_of_its_uplink(tmp_path):
     env = clean_environment(tmp_path)
     room = Program(tmp_path, "room", [BIN / "synthetic-room", "--folder", tmp_path / "new",
