@@ -31,7 +31,8 @@ void Intake::take(uint32_t client, Upload upload) {
   if (!plausible(upload)) return drop(client, header, "invalid");
   if (header.kind == Upload::Kind::kFramesDropped ||
       header.kind == Upload::Kind::kScreenshotsDropped) {
-    sink_.count_drop(piece_kind(header), client, header.steps, header.count, upload.body);
+    sink_.count_drop(piece_kind(header), {client, header.number}, header.steps, header.count,
+                     upload.body);
     return settle(client, header.number, {});
   }
   if (state.announced.size() + state.offered_bytes.size() >= kMaxUnsettled)
@@ -66,10 +67,15 @@ Intake::Client& Intake::hear_from(uint32_t client) {
 
 // If it was settled before, the client is told again.
 bool Intake::is_repeat(uint32_t client, uint64_t number) {
-  const Client& state = clients_.at(client);
+  Client& state = clients_.at(client);
   const auto receipt = std::ranges::find(state.receipts, number, &client::Receipt::number);
   if (receipt != state.receipts.end()) notify_(client, *receipt);
-  return receipt != state.receipts.end() || state.offered_bytes.contains(number);
+  if (receipt != state.receipts.end() || !state.offered_bytes.emplace(number, 0).second)
+    return true;
+  if (sink_.recall({client, number}, std::bind_front(&Intake::settle, this, client, number)))
+    return true;
+  state.offered_bytes.erase(number);
+  return false;
 }
 
 // A client is believed about what it saw, but not about steps that have yet to happen.
@@ -123,7 +129,8 @@ void Intake::offer_screenshot(uint32_t client, const Header& header, Bytes image
   format::Packed packed = format::pack(Piece::SCREENSHOT, header.steps,
                                        {std::move(label), format::Object(std::move(image))});
   packed.piece.set_client(client);
-  sink_.offer(std::move(packed), important ? Importance::kWithPress : Importance::kRoutine,
+  sink_.offer(std::move(packed), {{client, header.number}},
+              important ? Importance::kWithPress : Importance::kRoutine,
               std::bind_front(&Intake::settle, this, client, header.number));
 }
 
@@ -155,14 +162,14 @@ void Intake::merge_frames() {
 void Intake::offer_frames(std::span<Batch> batches) {
   StepRange steps = batches.front().steps;
   std::vector<format::FrameBatch> merged;
-  std::vector<std::pair<uint32_t, uint64_t>> uploads;
+  std::vector<uplink::UploadId> uploads;
   for (Batch& batch : batches) {
     steps.last = std::max(steps.last, batch.steps.last);
-    uploads.emplace_back(batch.frames.client, batch.upload_number);
+    uploads.push_back({batch.frames.client, batch.upload_number});
     merged.push_back(std::move(batch.frames));
   }
   sink_.offer(format::pack(Piece::FRAMES, steps, {format::Object(format::encode_batches(merged))}),
-              Importance::kRoutine, [this, uploads](std::string_view drop_cause) {
+              uploads, Importance::kRoutine, [this, uploads](std::string_view drop_cause) {
                 for (const auto& [client, number] : uploads) settle(client, number, drop_cause);
               });
 }
@@ -170,7 +177,7 @@ void Intake::offer_frames(std::span<Batch> batches) {
 void Intake::drop(uint32_t client, Header header, std::string_view cause) {
   const Step newest = newest_step_();
   const StepRange steps{std::min(header.steps.first, newest), std::min(header.steps.last, newest)};
-  sink_.count_drop(piece_kind(header), client, steps, 1, cause);
+  sink_.count_drop(piece_kind(header), {client, header.number}, steps, 1, cause);
   settle(client, header.number, cause);
 }
 

@@ -49,16 +49,22 @@ struct FakeSink : uplink::ClientSink {
     Settled settled;
   };
 
-  void offer(format::Packed packed, Importance importance, Settled settled) override {
+  void offer(format::Packed packed, std::vector<uplink::UploadId> /*uploads*/,
+             Importance importance, Settled settled) override {
     offers.push_back({std::move(packed), importance, settled});
     if (stores_at_once) settled({});
   }
-  void count_drop(Piece::Kind /*kind*/, uint32_t client, StepRange /*steps*/, uint64_t count,
-                  std::string_view cause) override {
-    drops[{client, std::string(cause)}] += count;
+  void count_drop(Piece::Kind /*kind*/, uplink::UploadId upload, StepRange /*steps*/,
+                  uint64_t count, std::string_view cause) override {
+    drops[{upload.client, std::string(cause)}] += count;
+  }
+  bool recall(uplink::UploadId /*upload*/, Settled settled) override {
+    if (earlier_fate) settled(*earlier_fate);
+    return earlier_fate.has_value();
   }
 
   bool stores_at_once = true;
+  std::optional<std::string> earlier_fate;  // Of every upload.
   std::vector<Offer> offers;
   std::map<std::pair<uint32_t, std::string>, uint64_t> drops;
 };
@@ -196,6 +202,16 @@ TEST_F(IntakeTest, TheNextUplinkIsOfferedTheSamePiece) {
   run_until_settled(client);
   ASSERT_EQ(sink_.offers.size(), 2);
   EXPECT_EQ(sink_.offers[0].packed.objects[0].id(), sink_.offers[1].packed.objects[0].id());
+}
+
+TEST_F(IntakeTest, WhatAnEarlierUplinkSettledIsNotTakenOrCountedAgain) {
+  sink_.earlier_fate = "uplink_buffer_full";
+  Client& client = connect(ticket(1));
+  client.screenshot(1, "image");
+  run_until_settled(client);
+  EXPECT_EQ(client.status().screenshots.dropped, 1);
+  EXPECT_TRUE(sink_.offers.empty());
+  EXPECT_TRUE(sink_.drops.empty());
 }
 
 TEST_F(IntakeTest, AFloodLosesOnlyItsOwnScreenshotsAndEveryOneIsCounted) {

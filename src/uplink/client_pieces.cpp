@@ -19,9 +19,11 @@ int sending_rank(const Entry* entry) {
   return entry->kind() == format::Piece::FRAMES ? 1 : kRoutineScreenshot;
 }
 
-// Lower is shed first. Freeing a stored piece loses nothing.
+// Lower is shed first. Freeing a stored piece loses nothing, and one whose receipt never came may
+// be stored as well.
 int shedding_rank(const Entry* entry) {
   if (entry->stored) return 0;
+  if (entry->sent) return 3;
   return entry->essential ? 2 : 1;
 }
 
@@ -34,29 +36,61 @@ ClientPieces::ClientPieces(Session& session, History& history, Reporter& reporte
       reporter_(reporter),
       streams_(streams),
       courier_(courier),
+      fates_(session.spool),
       task_(session.loop()) {
   task_.spawn(run());
 }
 
-void ClientPieces::offer(format::Packed packed, Importance importance, Settled settled) {
+void ClientPieces::offer(format::Packed packed, std::vector<UploadId> uploads,
+                         Importance importance, Settled settled) {
   const Kind kind = packed.piece.kind();
   TICKREC_ASSERT(kind == format::Piece::FRAMES || kind == format::Piece::SCREENSHOT);
-  Entry* entry = history_.find(packed.piece);
-  if (entry == nullptr) entry = &history_.add(packed, importance == Importance::kWithPress);
-  if (!entry->stored) {
-    entry->settled = std::move(settled);
-  } else if (settled) {
-    settled("");
-  }
+  const UploadId first = uploads.at(0);
+  history_.add(packed, importance == Importance::kWithPress, std::move(uploads)).settled[first] =
+      std::move(settled);
   const UplinkOptions& options = session_.options;
   shed(kind, kind == format::Piece::FRAMES ? options.frames_buffer_bytes
                                            : options.screenshot_buffer_bytes);
   streams_.changed().notify();
 }
 
-void ClientPieces::count_drop(Kind kind, uint32_t client, StepRange steps, uint64_t count,
+void ClientPieces::count_drop(Kind kind, UploadId upload, StepRange steps, uint64_t count,
                               std::string_view cause) {
-  reporter_.count_drop(kind, client, steps, count, valid_utf8(cause));
+  session_.spool.atomically([&] {
+    reporter_.count_drop(kind, upload.client, steps, count, valid_utf8(cause));
+    fates_.note(upload, cause);
+  });
+}
+
+bool ClientPieces::recall(UploadId upload, Settled settled) {
+  if (const std::optional<std::string> drop_cause = fates_.find(upload)) {
+    settled(*drop_cause);
+    return true;
+  }
+  for (auto& [number, entry] : history_.resident()) {
+    if (std::ranges::count(entry.uploads, upload) == 0) continue;
+    entry.settled[upload] = std::move(settled);
+    return true;
+  }
+  return false;
+}
+
+// The piece, the counts and the fates change together, and only then is anyone told.
+void ClientPieces::settle(Entry& entry, std::string_view drop_cause) {
+  const auto listeners = std::exchange(entry.settled, {});
+  session_.spool.atomically([&] {
+    for (const UploadId& upload : entry.uploads) fates_.note(upload, drop_cause);
+    if (drop_cause.empty()) {
+      history_.note_stored(entry);
+      if (entry.kind() == format::Piece::SCREENSHOT) reporter_.count_stored_screenshot();
+    } else {
+      reporter_.count_drop(entry.kind(), entry.piece.client(), entry.steps(), 1, drop_cause);
+      history_.forget(entry);
+    }
+  });
+  for (const auto& [upload, settled] : listeners) {
+    if (settled) settled(drop_cause);
+  }
 }
 
 void ClientPieces::shed(Kind kind, uint64_t limit_bytes) {
@@ -69,12 +103,9 @@ void ClientPieces::shed(Kind kind, uint64_t limit_bytes) {
     if (victim == nullptr) return;
     if (victim->stored) {
       history_.only_remember(*victim);
-      continue;
+    } else {
+      settle(*victim, kBufferFull);
     }
-    const Settled settled = std::move(victim->settled);
-    reporter_.count_drop(kind, victim->piece.client(), victim->steps(), 1, kBufferFull);
-    history_.forget(*victim);
-    if (settled) settled(kBufferFull);
   }
 }
 
@@ -114,6 +145,7 @@ os::Task<> ClientPieces::send(os::Address to, std::vector<Entry*> batch) {
   for (Entry* entry : batch) {
     *request.add_pieces() = entry->piece;
     pins.emplace_back(*entry);
+    history_.note_sent(*entry);
     numbers.push_back(entry->number);
   }
   const auto urgency = sending_rank(batch.front()) < kRoutineScreenshot ? protocol::Urgency::kExtra
@@ -126,10 +158,7 @@ os::Task<> ClientPieces::send(os::Address to, std::vector<Entry*> batch) {
   }
   if (Stream* stream = streams_.find(to)) stream->note_stored(*reply, numbers);
   for (Entry* entry : batch) {
-    if (entry->stored) continue;
-    history_.note_stored(*entry);
-    if (entry->kind() == format::Piece::SCREENSHOT) reporter_.count_stored_screenshot();
-    if (const Settled settled = std::exchange(entry->settled, nullptr)) settled("");
+    if (!entry->stored) settle(*entry, "");
   }
 }
 

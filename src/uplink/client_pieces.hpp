@@ -1,6 +1,7 @@
 #pragma once
 
 #include "uplink/client_sink.hpp"
+#include "uplink/fates.hpp"
 #include "uplink/reporter.hpp"
 #include "uplink/streams.hpp"
 
@@ -13,9 +14,11 @@ class ClientPieces : public ClientSink {
   ClientPieces(Session& session, History& history, Reporter& reporter, Streams& streams,
                protocol::Courier& courier);
 
-  void offer(format::Packed packed, Importance importance, Settled settled) override;
-  void count_drop(Kind kind, uint32_t client, StepRange steps, uint64_t count,
+  void offer(format::Packed packed, std::vector<UploadId> uploads, Importance importance,
+             Settled settled) override;
+  void count_drop(Kind kind, UploadId upload, StepRange steps, uint64_t count,
                   std::string_view cause) override;
+  bool recall(UploadId upload, Settled settled) override;
 
   bool drained() const { return next_batch().empty(); }
 
@@ -24,12 +27,14 @@ class ClientPieces : public ClientSink {
   std::vector<Entry*> next_batch() const;
   os::Task<> send(os::Address to, std::vector<Entry*> batch);
   void shed(Kind kind, uint64_t limit_bytes);
+  void settle(Entry& entry, std::string_view drop_cause);
 
   Session& session_;
   History& history_;
   Reporter& reporter_;
   Streams& streams_;
   protocol::Courier& courier_;
+  Fates fates_;
   os::Scope task_;
 };
 

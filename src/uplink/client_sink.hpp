@@ -2,10 +2,19 @@
 
 #include <functional>
 #include <string_view>
+#include <vector>
 
 #include "format/records.hpp"
 
 namespace tickrec::uplink {
+
+// An upload that is sent again has the same.
+struct UploadId {
+  uint32_t client = 0;
+  uint64_t number = 0;
+
+  auto operator<=>(const UploadId&) const = default;
+};
 
 // Where the intake puts what clients upload. Every piece ends as stored, or as a counted drop.
 class ClientSink {
@@ -21,13 +30,18 @@ class ClientSink {
 
   virtual ~ClientSink() = default;
 
-  // Takes a FRAMES or SCREENSHOT piece, with its client and steps set. It survives a crash of the
-  // uplink from then on, and offering it again changes nothing. `settled` may be empty.
-  virtual void offer(format::Packed packed, Importance importance, Settled settled) = 0;
+  // Takes a FRAMES or SCREENSHOT piece that was made of `uploads`, with its client and steps set.
+  // It survives a crash of the uplink from then on. `settled` may be empty.
+  virtual void offer(format::Packed packed, std::vector<UploadId> uploads, Importance importance,
+                     Settled settled) = 0;
 
   // Counts pieces that a client or the intake dropped before they were offered. `cause` is a word.
-  virtual void count_drop(format::Piece::Kind kind, uint32_t client, StepRange steps,
+  virtual void count_drop(format::Piece::Kind kind, UploadId upload, StepRange steps,
                           uint64_t count, std::string_view cause) = 0;
+
+  // Whether this uplink or an earlier one was given the upload lately, by either call. If so it
+  // must not be given again, and `settled` is called as for an offer, perhaps at once.
+  virtual bool recall(UploadId upload, Settled settled) = 0;
 };
 
 }  // namespace tickrec::uplink

@@ -21,8 +21,13 @@ History::History(os::Loop& loop, Spool& spool) : loop_(loop), spool_(spool), gre
   for (const Bytes& key : spool_.keys(kPiecePrefix)) {
     const auto saved = format::parse<SpooledPiece>(spool_.get(key).value(), "a spooled piece");
     next_number_ = std::stoull(key.substr(kPiecePrefix.size()));
-    insert({.piece = saved.piece(), .essential = saved.essential(), .stored = saved.stored()},
-           saved.resident());
+    Entry entry{.piece = saved.piece(),
+                .essential = saved.essential(),
+                .stored = saved.stored(),
+                .sent = saved.sent()};
+    for (int i = 0; i < saved.upload_numbers_size(); ++i)
+      entry.uploads.push_back({saved.upload_clients(i), saved.upload_numbers(i)});
+    insert(std::move(entry), saved.resident());
   }
   // The last uplink may have died between a piece's objects and its record.
   for (const Bytes& key : spool_.keys(kObjectPrefix)) {
@@ -30,12 +35,13 @@ History::History(os::Loop& loop, Spool& spool) : loop_(loop), spool_(spool), gre
   }
 }
 
-Entry& History::add(const format::Packed& packed, bool essential) {
+Entry& History::add(const format::Packed& packed, bool essential, std::vector<UploadId> uploads) {
   for (const format::Object& object : packed.objects) {
     if (!objects_.contains(object.id()))
       spool_.put(object_key(object.id().view()), object.content());
   }
-  Entry& entry = insert({.piece = packed.piece, .essential = essential}, true);
+  Entry& entry =
+      insert({.piece = packed.piece, .essential = essential, .uploads = std::move(uploads)}, true);
   save(entry, true);
   grew_.notify();
   return entry;
@@ -66,11 +72,21 @@ void History::save(const Entry& entry, bool resident) {
   saved.set_resident(resident);
   saved.set_essential(entry.essential);
   saved.set_stored(entry.stored);
+  saved.set_sent(entry.sent);
+  for (const UploadId& upload : entry.uploads) {
+    saved.add_upload_clients(upload.client);
+    saved.add_upload_numbers(upload.number);
+  }
   spool_.put(piece_key(entry.number), saved.SerializeAsString());
+}
+
+void History::note_sent(Entry& entry) {
+  if (!std::exchange(entry.sent, true)) save(entry, true);
 }
 
 void History::note_stored(Entry& entry) {
   entry.stored = true;
+  entry.uploads.clear();
   save(entry, true);
 }
 

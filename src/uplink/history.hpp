@@ -20,9 +20,11 @@ struct Entry {
   format::Piece piece;
   bool essential = false;  // An F8's own screenshot, or the base that starts an unbroken log.
   bool stored = false;     // Of a client's piece: a recorder took it, so it is never a drop.
+  bool sent = false;       // Of a client's piece: a recorder may have taken it.
+  std::vector<UploadId> uploads;  // Of a client's piece, until it is stored.
   os::Time added;
   int pins = 0;
-  ClientSink::Settled settled;
+  std::map<UploadId, ClientSink::Settled> settled;
 
   Kind kind() const { return piece.kind(); }
   StepRange steps() const { return format::to_range(piece.steps()); }
@@ -52,7 +54,9 @@ class History {
   History(os::Loop& loop, Spool& spool);
 
   // Objects that do not come with the piece must be those of a resident one.
-  Entry& add(const format::Packed& packed, bool essential = false);
+  Entry& add(const format::Packed& packed, bool essential = false,
+             std::vector<UploadId> uploads = {});
+  void note_sent(Entry& entry);
   void note_stored(Entry& entry);
   // Frees a resident entry's objects.
   void only_remember(Entry& entry);

@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <array>
 #include <limits>
+#include <utility>
 
 namespace tickrec::uplink {
 namespace {
 
 constexpr uint64_t kEndless = std::numeric_limits<uint64_t>::max();
 constexpr uint64_t kPageBytes = 4096;
+constexpr std::string_view kChangesKey = "changes";
 
 // It never crosses a page, so a kill cannot tear its write.
 struct Slot {
@@ -28,12 +30,20 @@ void write_slot(os::File& file, uint32_t index, const Slot& slot) {
   file.write(index * sizeof(Slot), bytes);
 }
 
+void add_change(Bytes& changes, BytesView key, std::optional<BytesView> value) {
+  ByteWriter out(changes);
+  out.sized(key);
+  out.fixed<uint8_t>(value ? 1 : 0);
+  out.sized(value.value_or(""));
+}
+
 }  // namespace
 
 Spool::Spool(std::shared_ptr<os::File> file, uint32_t slots)
     : file_(std::move(file)), slots_(slots) {
   load_table();
   find_gaps();
+  finish_changes();
 }
 
 void Spool::load_table() {
@@ -67,6 +77,7 @@ void Spool::find_gaps() {
 
 void Spool::put(BytesView key, BytesView value) {
   TICKREC_ASSERT(key.size() <= kMaxKeyBytes);
+  if (changes_) return add_change(*changes_, key, value);
   const auto old = places_.find(key);
   const Place place{old == places_.end() ? take_slot() : old->second.slot, allocate(value.size())};
   file_->write(place.value.offset, value);
@@ -89,12 +100,33 @@ std::optional<Bytes> Spool::get(BytesView key) const {
 }
 
 void Spool::erase(BytesView key) {
+  if (changes_) return add_change(*changes_, key, std::nullopt);
   const auto found = places_.find(key);
   if (found == places_.end()) return;
   write_slot(*file_, found->second.slot, {});
   free_slots_.insert(found->second.slot);
   release(found->second.value);
   places_.erase(found);
+}
+
+void Spool::atomically(const std::function<void()>& changes) {
+  TICKREC_ASSERT(!changes_);
+  changes_.emplace();
+  changes();
+  put(kChangesKey, std::exchange(changes_, std::nullopt).value());
+  finish_changes();
+}
+
+// Making them again does no harm, so the next process starts over if this one is killed here.
+void Spool::finish_changes() {
+  const Bytes changes = get(kChangesKey).value_or("");
+  for (ByteReader in(changes); !in.rest().empty();) {
+    const BytesView key = in.sized();
+    const bool is_put = in.fixed<uint8_t>() != 0;
+    const BytesView value = in.sized();
+    is_put ? put(key, value) : erase(key);
+  }
+  erase(kChangesKey);
 }
 
 std::vector<Bytes> Spool::keys(BytesView prefix) const {

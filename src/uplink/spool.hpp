@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -26,6 +27,10 @@ class Spool {
   std::optional<Bytes> get(BytesView key) const;
   void erase(BytesView key);
 
+  // The puts and erasures that `changes` makes happen together, once it returns. Until then it does
+  // not see them. Each value is written twice, so this is for small ones.
+  void atomically(const std::function<void()>& changes);
+
   // In order.
   std::vector<Bytes> keys(BytesView prefix) const;
   std::optional<uint64_t> size_of(BytesView key) const;
@@ -42,6 +47,7 @@ class Spool {
 
   void load_table();
   void find_gaps();
+  void finish_changes();
   uint32_t take_slot();
   Extent allocate(uint64_t size);
   void release(Extent extent);
@@ -52,6 +58,7 @@ class Spool {
   std::set<uint32_t> free_slots_;
   std::map<Bytes, Place, std::less<>> places_;
   std::map<uint64_t, uint64_t> gaps_;  // From start to end. The last one is endless.
+  std::optional<Bytes> changes_;       // Within atomically().
 };
 
 }  // namespace tickrec::uplink

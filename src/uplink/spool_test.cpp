@@ -78,6 +78,26 @@ TEST_F(SpoolTest, EachChangeIsWholeOrAbsentWhereverTheProcessIsKilled) {
   }
 }
 
+TEST_F(SpoolTest, ChangesMadeTogetherAreAllThereOrNone) {
+  const Contents before{{"gone", "1"}, {"kept", "2"}};
+  const Contents after{{"kept", "3"}, {"new", "4"}};
+  std::set<Contents> seen;
+  for (uint64_t writes = 0; writes < 30; ++writes) {
+    file->truncate(0);
+    for (const auto& [key, value] : before) Spool(file, kSlots).put(key, value);
+    Spool spool(std::make_shared<MortalFile>(file, writes), kSlots);
+    try {
+      spool.atomically([&] {
+        spool.erase("gone");
+        for (const auto& [key, value] : after) spool.put(key, value);
+      });
+    } catch (const Killed&) {
+      seen.insert(read_back());
+    }
+  }
+  EXPECT_EQ(seen, (std::set{before, after}));
+}
+
 TEST_F(SpoolTest, GivesItsMemoryBack) {
   Spool spool(file, kSlots);
   for (int i = 0; i < 2000; ++i)

@@ -22,12 +22,14 @@ class Streaming : public testing::Test, public TestRig {
     format::Object image(universe.random().bytes(bytes));
     format::Packed packed = format::pack(Piece::SCREENSHOT, {room.step(), room.step()}, {image});
     packed.piece.set_client(7);
-    uplink->clients().offer(packed, importance, [this, id = image.id()](std::string_view cause) {
-      EXPECT_TRUE(fates.emplace(id, cause).second);
-    });
+    uplink->clients().offer(packed, {{7, uploads++}}, importance,
+                            [this, id = image.id()](std::string_view cause) {
+                              EXPECT_TRUE(fates.emplace(id, cause).second);
+                            });
   }
 
   std::map<ObjectId, std::string> fates;  // Of screenshots: the cause of the drop, or nothing.
+  uint64_t uploads = 0;
 };
 
 TEST_F(Streaming, ReachesThreeRecordersAndNoMore) {
@@ -115,6 +117,28 @@ TEST_F(Streaming, TenMinutesCutOffLoseNothing) {
   expect_whole_session();
 }
 
+TEST_F(Streaming, ACutOffRoomNeedsNothingThatTheRecordersHadBefore) {
+  options.checkpoint_buffer_bytes = 0;
+  start_all();
+  play(200s);
+  universe.wires.isolate("room");
+  const Step cut = room.step();
+  for (int minute = 0; minute < 20; ++minute) {
+    press();
+    play(60s);
+  }
+  for (const os::Address& address : options.recorders) wipe_recorder(address);
+  universe.wires.heal();
+  EXPECT_TRUE(end());
+  EXPECT_GT(reports().rbegin()->second.bases_dropped(), 0);
+  ASSERT_EQ(answers.size(), 20);
+  for (const auto& [mark, answer] : answers) {
+    EXPECT_EQ(answer.outcome, Outcome::kSaved) << answer.text;
+    expect_saved(mark);
+  }
+  expect_rerun(pieces_on(options.recorders), {cut, room.step()}, options.recorders);
+}
+
 TEST_F(Streaming, PastTheBufferThereIsANamedGapAndLaterMarksWork) {
   options.log_buffer_bytes = 500'000;
   start_all();
@@ -179,6 +203,39 @@ TEST_F(Streaming, EveryScreenshotIsStoredOrCountedAsDropped) {
   EXPECT_EQ(last.screenshots_stored(), stored.size());
   EXPECT_EQ(last.screenshots_dropped(), 300 - stored.size());
   EXPECT_GT(last.screenshots_dropped(), 0);
+}
+
+TEST_F(Streaming, EachScreenshotHasOneFateThroughCrashesAndLostReceipts) {
+  options.screenshot_buffer_bytes = 100'000;
+  start_all();
+  for (int i = 0; i < 300; ++i) {
+    if (i % 100 == 30) {
+      for (const os::Address& address : options.recorders)
+        universe.wires.cut(machine_of(address), "room");
+    }
+    if (i % 100 == 80) universe.wires.heal();
+    offer_screenshot(10'000);
+    if (i % 7 == 0) start_uplink();
+    play(200ms);
+  }
+  uplink->clients().count_drop(Piece::SCREENSHOT, {7, uploads++}, {}, 1, "disconnected");
+  start_uplink();
+  size_t told_stored = 0;
+  for (uint64_t number = 0; number < uploads; ++number) {
+    const auto settled = [&](std::string_view cause) { told_stored += cause.empty() ? 1 : 0; };
+    EXPECT_TRUE(uplink->clients().recall({7, number}, settled));
+  }
+  EXPECT_TRUE(end());
+
+  std::set<Bytes> stored;
+  for (const Piece& piece : pieces_on(options.recorders)) {
+    if (piece.kind() == Piece::SCREENSHOT) stored.insert(piece.objects(0));
+  }
+  const format::Report last = reports().rbegin()->second;
+  EXPECT_EQ(told_stored, stored.size());
+  EXPECT_EQ(last.screenshots_stored(), stored.size());
+  EXPECT_EQ(last.screenshots_dropped(), uploads - stored.size());
+  EXPECT_GT(last.screenshots_dropped(), 1);
 }
 
 TEST_F(Streaming, AMarkKeepsItsOwnScreenshotWhenTheRestAreShed) {
