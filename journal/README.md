@@ -1,0 +1,13 @@
+# Design journal
+
+One file for each key decision: the problem, the options with their numbers, the choice, and what went
+wrong. Unlike docs/, entries describe the time at which they were written. Start with
+[prior-art.md](prior-art.md) and [no-consensus.md](no-consensus.md).
+
+| Tag | Commit | What it is |
+|---|---|---|
+| `first-working` | a25b118 | The first commit on which `./run demo` passed, from F8 to a proven fix |
+| `baseline` | 389ed7a | The untuned product with the load driver. Later versions are timed against it |
+
+Between the two, some robustness work had already landed, so `baseline` is slightly more than
+`first-working` with a driver.
