@@ -4,6 +4,7 @@
 
 #include "base/limits.hpp"
 #include "base/text.hpp"
+#include "schema/doubts.hpp"
 #include "schema/migration.hpp"
 #include "schema/transplant.hpp"
 #include "schema/value_comparer.hpp"
@@ -90,6 +91,9 @@ std::vector<std::string> HandOver::apply(BytesView original_world, game::Game& g
     transplant.relocate_heap();
     transplant.carry_globals(plan_->changes, notes);
     transplant.note_changed_assets(notes);
+    const std::vector<std::string> doubts =
+        find_doubts(original, plan_->changes, transplant, migration ? &*migration : nullptr);
+    notes.insert(notes.begin(), doubts.begin(), doubts.end());
   }
   if (migration) migration->run(patched, game);
   check_values(original, patched);

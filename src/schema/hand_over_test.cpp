@@ -102,7 +102,7 @@ TEST(HandOver, TheSameBuildDiffersInNothing) {
 TEST(HandOver, MovingEveryFunctionChangesNothing) {
   const Outcome outcome = run_patched("unoptimised");
   expect_same_behaviour(outcome);
-  EXPECT_THAT(outcome.notes, IsEmpty());
+  EXPECT_THAT(outcome.notes, testing::ElementsAre(HasSubstr("lookalike may be an integer that")));
 }
 
 TEST(HandOver, AllocatingMoreChangesNoValue) { expect_same_behaviour(run_patched("temporaries")); }

@@ -18,6 +18,7 @@ class Migration {
 
   // How much more heap the patched world needs.
   uint64_t spare_bytes() const;
+  bool moves(uint64_t address) const { return move_of(address) != nullptr; }
   // `patched` is the world in place, which still has the original's layouts.
   void run(const WorldView& patched, game::Game& game);
 

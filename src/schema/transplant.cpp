@@ -34,6 +34,7 @@ Transplant::Transplant(const WorldView& original, const WorldView& patched, game
       patched_(patched),
       game_(game),
       relocation_(original.program(), patched.program()),
+      lambdas_(original.program(), patched.program()),
       places_(original) {}
 
 void Transplant::relocate_heap() {
@@ -57,8 +58,15 @@ void Transplant::relocate_word(uint64_t from, uint64_t to, uint64_t value) {
 }
 
 uint64_t Transplant::relocated(uint64_t address, uint64_t pointer) {
-  if (const std::optional<uint64_t> found = relocation_.translate(pointer)) return *found;
-  if (const elf::Symbol* symbol = original_.program().file().symbol_at(pointer)) {
+  const elf::Symbol* symbol = original_.program().file().symbol_at(pointer);
+  if (const std::optional<uint64_t> found = relocation_.translate(pointer)) {
+    if (symbol == nullptr || !lambdas_.may_be_renumbered(*symbol)) return *found;
+    refuse_hand_over(
+        fmt::format("{} points to {}, and the patch adds, removes or reorders lambdas beside that "
+                    "one, which have only their numbers for names",
+                    places_.locate(address).name, display_name(*symbol)));
+  }
+  if (symbol != nullptr) {
     const bool is_inside_code =
         symbol->kind == elf::Symbol::Kind::kFunction && pointer != symbol->address;
     if (is_inside_code) return pointer;  // No C++ pointer is, so this is a number or a stale word.

@@ -6,6 +6,7 @@
 
 #include "game/game.hpp"
 #include "schema/heap_blocks.hpp"
+#include "schema/lambdas.hpp"
 #include "schema/locator.hpp"
 #include "schema/relocation.hpp"
 #include "schema/type_changes.hpp"
@@ -25,6 +26,9 @@ class Transplant {
   void carry_globals(const TypeChanges& changes, std::vector<std::string>& notes);
   void note_changed_assets(std::vector<std::string>& notes) const;
 
+  Relocation& relocation() { return relocation_; }
+  const Locator& places() const { return places_; }
+
  private:
   void relocate(uint64_t from, uint64_t to, uint64_t size);
   void relocate_word(uint64_t from, uint64_t to, uint64_t value);
@@ -35,6 +39,7 @@ class Transplant {
   WorldView patched_;
   game::Game& game_;
   Relocation relocation_;
+  Lambdas lambdas_;
   Locator places_;
   std::unordered_map<uint64_t, uint64_t> copied_literals_;
   std::optional<HeapBlocks> blocks_;

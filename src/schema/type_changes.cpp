@@ -39,6 +39,21 @@ bool holds_by_value(std::string_view type, std::string_view name) {
   return false;
 }
 
+// True for "vector<map<pair<int, Cell*>, int>>", and not for "map<int, Cell*>".
+bool has_pointer_keys(std::string_view type) {
+  for (size_t at = 0; (at = type.find('<', at)) != std::string_view::npos; ++at) {
+    if (!type.substr(0, at).ends_with("map") && !type.substr(0, at).ends_with("set")) continue;
+    int depth = 0;
+    for (const char c : type.substr(at + 1)) {
+      if (c == '*') return true;
+      depth += c == '<' || c == '(' ? 1 : 0;
+      depth -= c == '>' || c == ')' ? 1 : 0;
+      if (depth < 0 || (depth == 0 && c == ',')) break;
+    }
+  }
+  return false;
+}
+
 // Appending to an enum is harmless, even though a last enumerator such as kCount then moves.
 bool still_fits(const Layout& original, const Layout& patched) {
   if (!original.is_enum) return original == patched;
@@ -217,6 +232,20 @@ const std::vector<TypeChanges::UndescribedMember>& TypeChanges::undescribed_memb
   static const std::vector<UndescribedMember> none;
   const auto found = undescribed_members_.find(&match);
   return found == undescribed_members_.end() ? none : found->second;
+}
+
+std::optional<std::string> TypeChanges::address_keyed_table() const {
+  std::vector<std::string> tables;
+  for (const auto& [holder, layouts] : original_.layouts) {
+    for (const Member& member : layouts.begin()->members) {
+      if (has_pointer_keys(member.type)) tables.push_back(holder + "::" + member.name);
+    }
+  }
+  for (const auto& [address, global] : original_.globals) {
+    if (has_pointer_keys(global.type)) tables.push_back("a global " + global.type);
+  }
+  if (tables.empty()) return std::nullopt;
+  return fmt::to_string(fmt::join(tables, " or "));
 }
 
 bool TypeChanges::is_const_global(uint64_t original_address) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -31,6 +32,8 @@ class TypeChanges {
   const std::vector<UndescribedMember>& undescribed_members(const Match& match) const;
   bool is_const_global(uint64_t original_address) const;
   bool is_retyped_global(uint64_t original_address, uint64_t patched_address) const;
+  // Names the members and globals that hold a map or set with pointers in its keys, if any do.
+  std::optional<std::string> address_keyed_table() const;
   const std::vector<std::string>& notes() const { return notes_; }
 
  private:

@@ -1,0 +1,130 @@
+#include "schema/doubts.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+
+namespace tickrec::schema {
+namespace {
+
+using ingame::kLibraryAddress;
+
+constexpr uint64_t kPointerBytes = 6;  // The other two are where a tag goes.
+constexpr char kHighestByte = static_cast<char>(ingame::kWorldAddress >> 40);
+static_assert(kLibraryAddress >> 40 == ingame::kWorldLimitAddress >> 40);
+constexpr uint64_t kLargestLowTag = 7;
+// In a node of the standard library's.
+constexpr uint64_t kHashKeyOffset = 8;
+constexpr uint64_t kTreeKeyOffset = 32;
+constexpr size_t kMostDoubts = 5;
+
+class Search {
+ public:
+  Search(const WorldView& world, const TypeChanges& changes, Transplant& transplant,
+         const Migration* migration)
+      : world_(world),
+        header_(world.header()),
+        relocation_(transplant.relocation()),
+        places_(transplant.places()),
+        migration_(migration),
+        keyed_table_(changes.address_keyed_table()) {}
+
+  std::vector<std::string> run() {
+    const BytesView bytes =
+        world_.bytes(ingame::kGlobalsAddress, header_.heap_end - ingame::kGlobalsAddress);
+    for (size_t end = bytes.find(kHighestByte, kPointerBytes - 1);
+         end != BytesView::npos && doubts_.size() < kMostDoubts;
+         end = bytes.find(kHighestByte, end + 1)) {
+      const size_t start = end + 1 - kPointerBytes;
+      uint64_t pointer = 0;
+      std::memcpy(&pointer, bytes.data() + start, kPointerBytes);
+      if (pointer >= kLibraryAddress && pointer <= header_.heap_end && moves(pointer))
+        judge(ingame::kGlobalsAddress + start, pointer);
+    }
+    return std::move(doubts_);
+  }
+
+ private:
+  // Whether it could point to something that the patch moves. Most of a library could not: a
+  // pointer is to the start of a function, a table or a text, but for a tag in its lowest bits.
+  bool moves(uint64_t pointer) {
+    if (pointer >= header_.heap_begin) return migration_ != nullptr && migration_->moves(pointer);
+    const Program& program = world_.program();
+    if (!program.holds(pointer)) return false;
+    const elf::Symbol* symbol = program.file().symbol_at(pointer);
+    if (symbol == nullptr)
+      return program.literal_at(pointer) && relocation_.translate(pointer) != pointer;
+    const bool is_code = symbol->kind == elf::Symbol::Kind::kFunction;
+    if (is_code && pointer - symbol->address > kLargestLowTag) return false;
+    const uint64_t target = is_code ? symbol->address : pointer;
+    return relocation_.translate(target) != target;
+  }
+
+  bool is_tagged_function(uint64_t pointer) const {
+    const elf::Symbol* symbol =
+        pointer < header_.heap_begin ? world_.program().file().symbol_at(pointer) : nullptr;
+    return symbol != nullptr && symbol->kind == elf::Symbol::Kind::kFunction &&
+           symbol->address != pointer;
+  }
+
+  void judge(uint64_t address, uint64_t pointer) {
+    const bool is_plain =
+        address % 8 == 0 && world_.read(address) == pointer && !is_tagged_function(pointer);
+    const Type* type = places_.type_at(address);
+    const bool is_number = type != nullptr && type->is_number();
+    if (is_number && (type->size != 8 || places_.locate(address).address != address)) return;
+    if (type != nullptr && (type->kind == TICKREC_TYPE_TEXT || type->kind == TICKREC_TYPE_STRING))
+      return;
+    if (is_number || !is_plain) {
+      doubt(address, pointer,
+            fmt::format("may be {} pointer", is_number ? "an integer that is a"
+                                                        : "a tagged or unaligned"),
+            "It was not corrected");
+    } else if ((type == nullptr || !type->owns_elements()) && is_key(address)) {
+      doubt(address, pointer, fmt::format("may be a key of {}, and is a pointer", *keyed_table_),
+            "The table was not put back in order");
+      keyed_table_.reset();
+    }
+  }
+
+  bool is_key(uint64_t address) {
+    if (!keyed_table_) return false;
+    if (!blocks_) blocks_.emplace(world_);
+    const HeapBlocks::Block* node = blocks_->target_of(address);
+    if (node == nullptr) return false;
+    const uint64_t first_word = world_.read(node->payload);
+    if (address == node->payload + kTreeKeyOffset) {
+      const bool has_colour = static_cast<uint32_t>(first_word) <= 1;
+      const uint64_t parent = world_.read(node->payload + 8);
+      return has_colour && parent >= ingame::kGlobalsAddress && parent < header_.heap_end;
+    }
+    const HeapBlocks::Block* next = blocks_->target_of(first_word);
+    return address == node->payload + kHashKeyOffset &&
+           (first_word == 0 || (next != nullptr && next->payload == first_word));
+  }
+
+  void doubt(uint64_t address, uint64_t pointer, std::string_view what, std::string_view harm) {
+    doubts_.push_back(fmt::format(
+        "{} {} to {}, which the patch moves. {}, so this report cannot be trusted; confirm it with "
+        "--from 0",
+        places_.locate(address).name, what, places_.locate(pointer).name, harm));
+  }
+
+  const WorldView& world_;
+  const ingame::WorldHeader header_;
+  Relocation& relocation_;
+  const Locator& places_;
+  const Migration* migration_;
+  std::optional<std::string> keyed_table_;  // Until it has been named.
+  std::optional<HeapBlocks> blocks_;
+  std::vector<std::string> doubts_;
+};
+
+}  // namespace
+
+std::vector<std::string> find_doubts(const WorldView& original, const TypeChanges& changes,
+                                     Transplant& transplant, const Migration* migration) {
+  return Search(original, changes, transplant, migration).run();
+}
+
+}  // namespace tickrec::schema
