@@ -16,6 +16,7 @@ using Result = protocol::HoldResult;
 
 // Without its shortcut a re-run may take seconds longer, which is worth delaying the answer for.
 constexpr os::Duration kShortcutWait = 500ms;
+constexpr os::Duration kSlowAnswer = 500ms;
 constexpr os::Duration kRecallWait = 1s;
 constexpr os::Duration kLateShortcutWait = 10s;
 // Clients upload their frames every two seconds.
@@ -70,6 +71,7 @@ os::Task<> MarkJob::acknowledge() {
     co_await recall_distant_past();
     co_await find_shortcut(kShortcutWait);
   }
+  const os::Time prepared = session_.now();
   const Attempts::Draft draft = [this] { return draft_window(); };
   const std::optional<Result> result = co_await attempts_.settle(Hold::WINDOW, draft);
   const link::Answer answer = answer_for(result);
@@ -81,6 +83,11 @@ os::Task<> MarkJob::acknowledge() {
   log::debug("mark answered", "mark", id(), "step", step(), "took_ms",
              (session_.now() - started_) / 1ms, "holders",
              fmt::to_string(fmt::join(answer.holders, ",")));
+  if (session_.now() - started_ >= kSlowAnswer) {
+    log::info("mark was slow", "mark", id(), "preparing_ms", (prepared - started_) / 1ms,
+              "holding_ms", (session_.now() - prepared) / 1ms, "asked",
+              result ? fmt::to_string(fmt::join(result->asked, ",")) : "");
+  }
   if (!answer.reason.empty())
     log::warning("mark not saved in full", "mark", id(), "why", answer.text);
 }
