@@ -42,7 +42,7 @@ std::string format_arguments(lua_State* lua, int first, const std::string& other
   lua_getfield(lua, -1, "format");
   lua_remove(lua, -2);
   lua_insert(lua, first);
-  lua_call(lua, count, 1);
+  call_watched(lua, count, 1);
   return printable(std::string_view(luaL_checkstring(lua, -1)).substr(0, kMessageBytes));
 }
 
@@ -52,7 +52,8 @@ CheckSource CheckSource::read(const std::filesystem::path& path) {
   return {path.filename().string(), read_file(path)};
 }
 
-Check::Check(const CheckSource& source) : lua_(lua_newstate(allocate, this), lua_close) {
+Check::Check(const CheckSource& source)
+    : memory_(kMemoryBytes), lua_(lua_newstate(allocate, this), lua_close) {
   limits::check_bytes("the check", source.lua.size(), kSourceBytes);
   const auto watch_clock = [](lua_State* lua, lua_Debug* /*event*/) {
     if (Clock::now() > of(lua).deadline_) luaL_error(lua, "it ran for over %d s", kSecondsPerStep);
@@ -70,11 +71,19 @@ void Check::look_at(const Sight& sight) {
 
 void Check::run(lua_CFunction function, const void* argument, std::string_view occasion) {
   lua_State* const lua = lua_.get();
+  TICKREC_ASSERT(lua != nullptr);
   deadline_ = Clock::now() + std::chrono::seconds(kSecondsPerStep);
   lua_settop(lua, 0);
   lua_pushcfunction(lua, function);
   lua_pushlightuserdata(lua, const_cast<void*>(argument));
-  if (lua_pcall(lua, 1, 0, 0) == LUA_OK) return;
+  int status = LUA_OK;
+  // The hook gives the check's line, but it is not called inside one of Lua's own functions.
+  if (!finishes_within(std::chrono::seconds(kSecondsPerStep + 1),
+                       [&] { status = lua_pcall(lua, 1, 0, 0); })) {
+    std::ignore = lua_.release();  // It is in no state to be closed. `memory_` frees it.
+    fail(Cause::kInvalid, "the check {}: it ran for over {} s", occasion, kSecondsPerStep);
+  }
+  if (status == LUA_OK) return;
   const char* const text = lua_tostring(lua, -1);
   fail(Cause::kInvalid, "the check {}: {}", occasion, printable(text ? text : "unknown error"));
 }
@@ -89,7 +98,7 @@ int Check::load(lua_State* lua) {
   if (luaL_loadbufferx(lua, source.lua.data(), source.lua.size(), name.c_str(), "t") != LUA_OK) {
     return lua_error(lua);
   }
-  lua_call(lua, 0, 0);
+  call_watched(lua, 0, 0);
   if (lua_getglobal(lua, "check") != LUA_TFUNCTION) {
     fail(Cause::kInvalid, "{} must define function check(world, step)", source.name);
   }
@@ -101,7 +110,7 @@ int Check::call_check(lua_State* lua) {
   const auto& sight = *static_cast<const Sight*>(lua_touserdata(lua, 1));
   lua_getglobal(lua, "check");
   push_world_and_step(lua, sight);
-  lua_call(lua, 2, 0);
+  call_watched(lua, 2, 0);
   return 0;
 }
 
@@ -133,12 +142,7 @@ Check& Check::of(lua_State* lua) {
 }
 
 void* Check::allocate(void* check, void* block, size_t old_size, size_t size) {
-  size_t& used = static_cast<Check*>(check)->memory_bytes_;
-  const size_t others = used - (block != nullptr ? old_size : 0);
-  if (size > kMemoryBytes - others) return nullptr;
-  void* const resized = size == 0 ? (std::free(block), nullptr) : std::realloc(block, size);
-  if (size == 0 || resized != nullptr) used = others + size;
-  return resized;
+  return static_cast<Check*>(check)->memory_.resize(block, old_size, size);
 }
 
 }  // namespace tickrec::rerun

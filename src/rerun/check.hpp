@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "rerun/inspection.hpp"
+#include "rerun/lua_memory.hpp"
 
 struct lua_State;
 
@@ -44,7 +45,8 @@ class Check {
   Check(const Check&) = delete;
   ~Check();
 
-  // Throws kInvalid for an error in the check itself, which is neither a pass nor a failure.
+  // Throws kInvalid for an error in the check itself, which is neither a pass nor a failure. It
+  // must not be called again after that.
   void look_at(const Sight& sight);
   void forget_passes() { result_.exercised = result_.failures; }
   const CheckResult& result() const { return result_; }
@@ -60,7 +62,7 @@ class Check {
 
   CheckResult result_;
   Step step_;
-  size_t memory_bytes_ = 0;
+  LuaMemory memory_;
   std::chrono::steady_clock::time_point deadline_;
   std::unique_ptr<lua_State, void (*)(lua_State*)> lua_;
 };

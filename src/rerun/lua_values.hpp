@@ -3,6 +3,7 @@
 #include <lua.hpp>
 
 #include "rerun/inspection.hpp"
+#include "rerun/watchdog.hpp"
 
 // How a check sees a step. Lua is built as C++ here, so its errors unwind like any exception.
 namespace tickrec::rerun {
@@ -14,9 +15,16 @@ void open_world_library(lua_State* lua);
 // read, since they would show this step's values and not the ones that the check meant to keep.
 void push_world_and_step(lua_State* lua, const Sight& sight);
 
+// lua_call(), which the watchdog may abandon.
+inline void call_watched(lua_State* lua, int arguments, int results) {
+  const Abandonable yes(true);
+  lua_call(lua, arguments, results);
+}
+
 // Lets a C function throw Error, and its text become a Lua error with the check's line.
 template <lua_CFunction function>
 int guarded(lua_State* lua) {
+  const Abandonable no(false);
   try {
     return function(lua);
   } catch (const std::exception& error) {

@@ -77,8 +77,8 @@ class Search {
       return;
     if (is_number || !is_plain) {
       doubt(address, pointer,
-            fmt::format("may be {} pointer", is_number ? "an integer that is a"
-                                                        : "a tagged or unaligned"),
+            fmt::format("may be {} pointer",
+                        is_number ? "an integer that is a" : "a tagged or unaligned"),
             "It was not corrected");
     } else if ((type == nullptr || !type->owns_elements()) && is_key(address)) {
       doubt(address, pointer, fmt::format("may be a key of {}, and is a pointer", *keyed_table_),

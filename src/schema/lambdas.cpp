@@ -16,7 +16,8 @@ std::string family_name(const elf::Symbol& symbol) {
   const std::string name = elf::demangle(symbol.name);
   std::string family;
   for (const char c : name) {
-    const bool is_number = c >= '0' && c <= '9' && (family.ends_with('#') || family.ends_with("$_"));
+    const bool is_number =
+        c >= '0' && c <= '9' && (family.ends_with('#') || family.ends_with("$_"));
     if (!is_number) family += c;
   }
   return family == name ? "" : family;

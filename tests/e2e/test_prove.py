@@ -77,6 +77,8 @@ def test_a_check_sees_actions_and_messages_and_keeps_its_locals(desk, room):
     ("if kept then expect(kept.health > 0) end kept = world.fighters[0]", "from step 100"),
     ("io.open('x')", "io"),
     ("while true do end", "ran for over"),
+    ("string.find(('a'):rep(200), ('a-'):rep(50) .. 'b')", "ran for over"),
+    ("table.move({}, 1, 1 << 60, 2)", "ran for over"),
     ("local t = {} while true do t[#t + 1] = string.rep('x', 1 << 20) .. #t end", "memory"),
     ("this is not Lua", "check.lua:1")])
 def test_a_broken_check_is_neither_a_pass_nor_a_failure(desk, room, body, word):
