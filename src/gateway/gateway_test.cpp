@@ -94,6 +94,27 @@ TEST_F(GatewayTest, AMarkOpensTheMomentItIsHeldEvenIfTheGatewayHasJustStarted) {
   }
 }
 
+TEST_F(GatewayTest, OneEmptyRecorderIsNoProofThatThereIsNoMark) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  running.clear();
+  start_gateway("east");
+  start_recorder("new");
+  universe.run_for(kGrace);
+  EXPECT_EQ(ask(about<LocateMark>(mark), "east").error().cause(), Cause::kUnavailable);
+}
+
+TEST_F(GatewayTest, StepsMayBeOnSilentRecordersIfThoseCouldHaveEveryCopy) {
+  auto located = ask(about<LocateMark>(save_mark({"a", "b", "c"})));
+  LocateSteps request;
+  request.set_session(to_hex(located->holds(0).session().id()));
+  for (const char* name : {"d", "e"}) running.erase(name);
+  universe.run_for(2 * kSilence);
+  EXPECT_EQ(ask(request)->silent_holders(), 0);
+  running.erase("f");
+  universe.run_for(2 * kSilence);
+  EXPECT_EQ(ask(request)->silent_holders(), 3);
+}
+
 TEST_F(GatewayTest, AFrozenHolderDelaysNoLookUp) {
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(1s);

@@ -216,11 +216,13 @@ os::Task<LocateSteps::Reply> Locator::ask_recorders(SessionId id, format::Steps 
     fail(Cause::kUnavailable,
          "session {} is unreachable: none of its recorders answers; see 'tickrec status'", id);
   }
-  // Nothing is known of what a recorder has until it has listed it.
-  if (index_.fleet().silent() > 0 && !is_whole(reply, steps)) {
+  if (!is_whole(reply, steps)) {
+    // Nothing is known of what a recorder has until it has listed it, and the session may have
+    // moved to others since they fell silent.
     silent += std::ranges::count_if(index_.fleet().all(), [&](const auto& entry) {
       return !entry.second.listed && !entry.second.sessions.contains(id);
     });
+    silent = std::max<size_t>(silent, roll_call_.could_hide_steps());
   }
   reply.set_silent_holders(silent);
   co_return reply;

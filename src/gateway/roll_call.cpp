@@ -75,7 +75,26 @@ os::Task<unsigned> RollCall::wait_for(std::function<bool()> known) {
       return recorder == nullptr || recorder->reports >= entry.second;
     });
   }
-  co_return std::max<unsigned>(awaited.size(), index_.fleet().silent());
+  co_return std::max({static_cast<unsigned>(awaited.size()), index_.fleet().silent(), unmet()});
+}
+
+unsigned RollCall::could_hide_steps() const {
+  std::set<std::string_view> machines;
+  for (const auto& [id, recorder] : index_.fleet().all()) {
+    if (!recorder.up()) machines.insert(recorder.info.machine());
+  }
+  return machines.size() >= index_.copies() ? index_.fleet().silent() : unmet();
+}
+
+// A recorder with an empty disk names no neighbours, so its report is no sign that there are no
+// more. Among `copies` machines, one has kept its disk.
+unsigned RollCall::unmet() const {
+  std::set<std::string_view> machines;
+  for (const auto& [id, recorder] : index_.fleet().all()) {
+    machines.insert(recorder.info.machine());
+    if (machines.size() == index_.copies()) break;
+  }
+  return index_.copies() - machines.size();
 }
 
 }  // namespace tickrec::gateway

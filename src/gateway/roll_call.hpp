@@ -23,8 +23,12 @@ class RollCall {
   // Waits until `known()`, or until every recorder has said what it had when this was called, or
   // has had time to. Returns how many have not: if `known()` is false, only 0 makes that certain.
   os::Task<unsigned> wait_for(std::function<bool()> known);
+  // How many recorders are silent, if they are enough to have every copy of some steps. Else 0.
+  unsigned could_hide_steps() const;
 
  private:
+  // How many more machines there must be than are known.
+  unsigned unmet() const;
   os::Task<> watch();
   bool enough_reported() const;
 
