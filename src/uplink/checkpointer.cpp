@@ -41,9 +41,29 @@ std::optional<Step> Checkpointer::base_due() {
     if (!history_.has_logged(from)) return std::nullopt;
   }
   const std::vector<Step> steps = session_.room.checkpoints();
+  if (const auto between = has_base ? std::nullopt : start_between_gaps(steps)) return between;
   const auto earliest = std::ranges::lower_bound(steps, from);
   if (earliest != steps.end()) return *earliest;
   if (!has_base) session_.room.want_checkpoint();
+  return std::nullopt;
+}
+
+// An uplink that was frozen may read several gaps at once, and the log after each needs a base.
+std::optional<Step> Checkpointer::start_between_gaps(const std::vector<Step>& checkpoints) const {
+  const Entry* base = history_.latest(format::Piece::BASE);
+  std::optional<StepRange> stretch;
+  for (const auto& [number, entry] : history_.resident()) {
+    if (entry.kind() != format::Piece::LOG) continue;
+    if (stretch && stretch->last + 1 == entry.steps().first) {
+      stretch->last = entry.steps().last;
+      continue;
+    }
+    if (stretch && (base == nullptr || base->steps().first < stretch->first)) {
+      const auto start = std::ranges::lower_bound(checkpoints, stretch->first);
+      if (start != checkpoints.end() && *start <= stretch->last) return *start;
+    }
+    stretch = entry.steps();
+  }
   return std::nullopt;
 }
 
@@ -88,6 +108,7 @@ os::Task<> Checkpointer::pack(Kind kind, Step step, std::optional<format::Piece>
   }
   if (kind == format::Piece::BASE) {
     packing_base_ = false;
+    if (packed && !has_base_for_log()) poll();
   } else {
     packing_shortcuts_.erase(step);
   }

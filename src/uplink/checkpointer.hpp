@@ -29,6 +29,7 @@ class Checkpointer {
  private:
   bool has_base_for_log() const;
   std::optional<Step> base_due();
+  std::optional<Step> start_between_gaps(const std::vector<Step>& checkpoints) const;
   os::Task<> pack(Kind kind, Step step, std::optional<format::Piece> earlier, bool essential);
 
   Session& session_;

@@ -104,6 +104,20 @@ TEST_F(Marks, AGapShortensOrRefusesAndLaterMarksAreWhole) {
   EXPECT_EQ(answer_to(press()).outcome, Outcome::kSaved);
 }
 
+TEST_F(Marks, TheStepsBetweenTwoGapsThatAreReadAtOnceCanBeMarked) {
+  start_all();
+  play(10s);
+  room.lose_next_record();
+  for (int count = 0; count < 100; ++count) room.advance();
+  const Step between = room.step();
+  room.lose_next_record();
+  for (int count = 0; count < 30; ++count) room.advance();
+
+  const MarkId mark = press_at(between, 5);
+  EXPECT_EQ(answer_to(mark).outcome, Outcome::kSaved);
+  expect_saved(mark);
+}
+
 TEST_F(Marks, AnUnhashedStepIsNeverPromised) {
   start_all();
   play(5s);
