@@ -34,7 +34,10 @@ class File : public os::File {
   void truncate(uint64_t size) override {
     inode_->cached.resize(size);
     Storage& storage = device_.storage;
-    storage.peak_bytes = std::max(storage.peak_bytes, storage.used_bytes());
+    constexpr uint64_t kBlock = Content::kPageBytes;
+    uint64_t blocks = 0;
+    for (const auto& [path, inode] : storage.names) blocks += (inode->cached.size + kBlock - 1) / kBlock;
+    storage.peak_bytes = std::max(storage.peak_bytes, blocks * kBlock);
   }
   void allocate(uint64_t offset, uint64_t count) override {
     if (offset + count <= size()) return;

@@ -32,6 +32,25 @@ void Audit::check_rooms() {
   }
 }
 
+void Audit::check_a_press(Room& room) {
+  const MarkId mark = room.game->press();
+  Studio::wake_uplink(room);
+  const auto answered = [&] { return !room.game->unanswered().contains(mark); };
+  referee_.require(studio_.universe.run_until(answered, 1s),
+                   "with no fault, the press of mark {} took over a second", mark);
+  std::set<os::Address> with_room;
+  for (const auto& [address, options] : studio_.recorder_options) with_room.insert(address);
+  bool refused = false;
+  for (const auto& [id, seen] : referee_.holds) {
+    if (seen.hold.mark().id() != mark.view()) continue;
+    for (const os::Address& full : seen.full) with_room.erase(full);
+    refused = !referee_.promises.contains(mark);
+  }
+  referee_.require(!refused || !referee_.spread_enough(with_room),
+                   "rule 13: mark {} was refused, though {} did not say that they were full", mark,
+                   fmt::join(with_room, ", "));
+}
+
 void Audit::check_marks() {
   for (const auto& [address, options] : studio_.recorder_options) {
     disks_[address] = autopsy(studio_.universe.storage(options.machine).durable_copy(), options,

@@ -35,10 +35,7 @@ void Engineer::start_filling(const os::Address& recorder, uint64_t bytes) {
   tasks_.spawn(fill(recorder, bytes));
 }
 
-void Engineer::start_marking(const FakeRoom& room) {
-  const Step last(host_.random.below(room.step().number() + 1));
-  tasks_.spawn(mark_steps(room, {last - host_.random.below(100), last}, std::nullopt));
-}
+void Engineer::start_marking(const FakeRoom& room) { tasks_.spawn(mark_old_history(room)); }
 
 void Engineer::start_marking_again(const MarkId& mark) {
   const Promise& promise = referee_.promises.at(mark);
@@ -126,6 +123,7 @@ os::Task<> Engineer::widen(MarkId mark) {
   auto widened = co_await os::attempt(marker_.widen(mark.hex(), window));
   if (widened) {
     referee_.reach("widened");
+    if (says(widened->hold.shortened(), "evicted")) referee_.reach("a widening met an eviction");
     referee_.on_acknowledged(*referee_.promises.at(mark).room, widened->hold);
     start_rerun(mark);
     co_return;
@@ -134,6 +132,20 @@ os::Task<> Engineer::widen(MarkId mark) {
   referee_.require(
       cause == Cause::kUnavailable || cause == Cause::kRefused || referee_.is_released(mark),
       "rule 15: the widening of acknowledged mark {} was told: {}", mark, widened.error().what());
+}
+
+os::Task<> Engineer::mark_old_history(const FakeRoom& room) {
+  Step last(host_.random.below(room.step().number() + 1));
+  protocol::DescribeSession request;
+  request.set_session(room.start().session.hex());
+  auto described = co_await os::attempt(gateways_.call(request));
+  if (described && !described->summary().kept().empty() && host_.random.below(4) > 0) {
+    const auto& kept = described->summary().kept();
+    const StepRange some = format::to_range(kept[static_cast<int>(host_.random.below(kept.size()))]);
+    last = some.first + host_.random.below(some.count());
+  }
+  const StepRange steps{last - host_.random.below(100), last};
+  co_await mark_steps(room, steps, std::nullopt);
 }
 
 os::Task<> Engineer::mark_steps(const FakeRoom& room, StepRange steps,
@@ -160,6 +172,8 @@ os::Task<> Engineer::mark_steps(const FakeRoom& room, StepRange steps,
 }
 
 os::Task<> Engineer::fill(os::Address recorder, uint64_t bytes) {
+  // About as long as a command takes to find its pieces, so that eviction may come at any stage.
+  co_await os::sleep(host_.loop, host_.random.up_to(6ms));
   protocol::Store store;
   store.mutable_session()->set_id(host_.random.id<SessionId>().bytes());
   store.set_ended(true);

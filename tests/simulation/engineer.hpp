@@ -43,6 +43,7 @@ class Engineer {
   os::Task<> try_rerun(MarkId mark);
   os::Task<> release(MarkId mark);
   os::Task<> widen(MarkId mark);
+  os::Task<> mark_old_history(const FakeRoom& room);
   // `held_by` is a mark that has all of `steps`, if one is known to.
   os::Task<> mark_steps(const FakeRoom& room, StepRange steps, std::optional<MarkId> held_by);
   os::Task<> fill(os::Address recorder, uint64_t bytes);

@@ -180,7 +180,7 @@ void Saboteur::garble() {
 }
 
 // As gateways with the worst views might: a spare copy is made, and then every holder at once is
-// told that its own is the spare.
+// told that its own is the spare. Some get a very late repeat of the hold as well.
 void Saboteur::give_wrong_orders() {
   std::vector<const SeenHold*> acknowledged;
   for (const auto& [id, seen] : referee_.holds) {
@@ -203,7 +203,12 @@ void Saboteur::give_wrong_orders() {
       keeper.set_machine(studio_.recorder_at(holder).machine);
       keeper.set_zone(studio_.recorder_at(holder).zone);
     }
-    for (const os::Address& holder : seen.asked) order(holder, drop);
+    protocol::Keep keep;
+    *keep.mutable_hold() = seen.hold;
+    for (const os::Address& holder : seen.asked) {
+      order(holder, drop);
+      if (studio_.universe.random().chance(0.3)) order(holder, keep);
+    }
   });
 }
 

@@ -60,12 +60,8 @@ class Scenario {
     const uint64_t draw = random_.below(100);
     if (draw < 25) return press(*room);
     if (draw < 50) return saboteur_.strike();
-    if (draw < 65) return fill_a_disk();
-    if (draw < 71) return mark_old_history();
-    if (draw < 74) return with_a_mark(&Engineer::start_marking_again);
-    if (draw < 79) return with_a_mark(&Engineer::start_widening);
-    if (draw < 85) return with_a_mark(&Engineer::start_rerun);
-    if (draw < 95) return with_a_mark(&Engineer::start_release);
+    if (draw < 56) return fill(any_recorder());
+    if (draw < 95) return use_the_cluster();
     if (draw < 96) return room->game->lose_next_record();
     if (draw < 97) return room->game->leave_next_step_unhashed();
     press(*room);
@@ -78,17 +74,25 @@ class Scenario {
     Studio::wake_uplink(room);
   }
 
-  void mark_old_history() {
-    // The eviction that this sets off meets the mark on its way.
-    for (int count = 0; count < 3; ++count) fill_a_disk();
+  void use_the_cluster() {
+    if (random_.chance(0.12)) {  // The eviction that this sets off meets what follows on its way.
+      for (const auto& [address, options] : studio_.recorder_options) fill(address);
+    }
+    const uint64_t draw = random_.below(100);
+    if (draw < 15) return with_a_mark(&Engineer::start_rerun);
+    if (draw < 45) return with_a_mark(&Engineer::start_release);
+    if (draw < 65) return with_a_mark(&Engineer::start_widening);
+    if (draw < 75) return with_a_mark(&Engineer::start_marking_again);
     engineer_.start_marking(*studio_.rooms[random_.below(studio_.rooms.size())].game);
   }
 
-  void fill_a_disk() {
-    if (!studio_.shape.full_disks) return;
+  const os::Address& any_recorder() {
     const auto& recorders = studio_.recorder_options;
-    const auto& [address, options] = *std::next(recorders.begin(), random_.below(recorders.size()));
-    engineer_.start_filling(address, options.budget_bytes / 6);
+    return std::next(recorders.begin(), random_.below(recorders.size()))->first;
+  }
+
+  void fill(const os::Address& recorder) {
+    if (studio_.shape.full_disks) engineer_.start_filling(recorder, studio_.shape.budget_bytes / 6);
   }
 
   void with_a_mark(void (Engineer::*start)(const MarkId&)) {
@@ -114,6 +118,7 @@ class Scenario {
     audit.check_marks();
     // Unmarked history that rots or is rolled back is not copied again, so it survives one round.
     audit.check_history(round == 0 && !studio_.shape.full_disks);
+    audit.check_a_press(*live_.front());
     referee_.check_budgets();
   }
 

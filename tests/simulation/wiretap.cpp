@@ -51,6 +51,9 @@ void Wiretap::on(const Call& call, const Keep& keep, const Keep::Reply& reply) {
     if (keep.repair()) referee_.repair_refused = studio_.universe.now();
   }
   if (reply.answer() != Keep::Reply::HELD) return;
+  const auto tombstone = tombstones_[mark].find(call.to);
+  referee_.require(tombstone == tombstones_[mark].end() || tombstone->second < studio_.booted.at(call.to),
+                   "rule 12: {} held mark {} after it confirmed its release", call.to, mark);
   if (keep.repair()) {
     referee_.reach("a hold was repaired");
   } else {
@@ -90,7 +93,7 @@ void Wiretap::on(const Call& call, const Append& append, const Append::Reply& /*
     check_tombstone(call, tombstone);
     if (tombstone.hold().empty()) released.emplace_back(tombstone.mark());
   }
-  for (const MarkId& mark : released) tombstones_[mark].insert(call.to);
+  for (const MarkId& mark : released) tombstones_[mark][call.to] = studio_.universe.now();
   if (released.empty() || referee_.has_hidden_rot(call.to)) return;
   const Remains remains = autopsy(disk_of(call.to).durable_copy(), studio_.recorder_at(call.to),
                                   [](const HoldId&) { return false; });
@@ -121,7 +124,9 @@ void Wiretap::on(const Call& /*call*/, const ReleaseMarks& release,
     const MarkId mark = MarkId::parse(hex);
     referee_.reach("released");
     referee_.promises.at(mark).release = Promise::Release::kAcknowledged;
-    referee_.require(referee_.spread_enough(tombstones_[mark], 0),
+    std::set<os::Address> confirmed;
+    for (const auto& [recorder, time] : tombstones_[mark]) confirmed.insert(recorder);
+    referee_.require(referee_.spread_enough(confirmed, 0),
                      "rule 12: the release of {} was acknowledged on too few machines", mark);
   }
 }

@@ -39,7 +39,7 @@ class Wiretap {
   Studio& studio_;
   Referee& referee_;
   std::set<std::pair<Bytes, HoldId>> within_share_;  // By recorder id.
-  std::map<MarkId, std::set<os::Address>> tombstones_;
+  std::map<MarkId, std::map<os::Address, os::Time>> tombstones_;  // When each was confirmed.
   std::map<os::Address, os::Time> caught_up_at_;
   std::map<std::pair<os::Address, HoldId>, os::Time> kept_at_;
 };
