@@ -36,7 +36,8 @@ class File : public os::File {
     Storage& storage = device_.storage;
     constexpr uint64_t kBlock = Content::kPageBytes;
     uint64_t blocks = 0;
-    for (const auto& [path, inode] : storage.names) blocks += (inode->cached.size + kBlock - 1) / kBlock;
+    for (const auto& [path, inode] : storage.names)
+      blocks += (inode->cached.size + kBlock - 1) / kBlock;
     storage.peak_bytes = std::max(storage.peak_bytes, blocks * kBlock);
   }
   void allocate(uint64_t offset, uint64_t count) override {

@@ -141,7 +141,8 @@ os::Task<> Engineer::mark_old_history(const FakeRoom& room) {
   auto described = co_await os::attempt(gateways_.call(request));
   if (described && !described->summary().kept().empty() && host_.random.below(4) > 0) {
     const auto& kept = described->summary().kept();
-    const StepRange some = format::to_range(kept[static_cast<int>(host_.random.below(kept.size()))]);
+    const StepRange some =
+        format::to_range(kept[static_cast<int>(host_.random.below(kept.size()))]);
     last = some.first + host_.random.below(some.count());
   }
   const StepRange steps{last - host_.random.below(100), last};

@@ -52,8 +52,9 @@ void Wiretap::on(const Call& call, const Keep& keep, const Keep::Reply& reply) {
   }
   if (reply.answer() != Keep::Reply::HELD) return;
   const auto tombstone = tombstones_[mark].find(call.to);
-  referee_.require(tombstone == tombstones_[mark].end() || tombstone->second < studio_.booted.at(call.to),
-                   "rule 12: {} held mark {} after it confirmed its release", call.to, mark);
+  referee_.require(
+      tombstone == tombstones_[mark].end() || tombstone->second < studio_.booted.at(call.to),
+      "rule 12: {} held mark {} after it confirmed its release", call.to, mark);
   if (keep.repair()) {
     referee_.reach("a hold was repaired");
   } else {
@@ -140,6 +141,7 @@ void Wiretap::on(const Call& call, const DropSpares& drop, const DropSpares::Rep
     if (seen == referee_.holds.end() || !seen->second.acknowledged) continue;
     // A drop is not synced, so the disks are read as they are now.
     std::set<os::Address> left = seen->second.asked;
+    left.insert(listed_by_[id].begin(), listed_by_[id].end());
     std::erase_if(left, [&](const os::Address& holder) {
       return !referee_.recently_harmed(holder) &&
              autopsy(disk_of(holder).copy(), studio_.recorder_at(holder), [&](const HoldId& hold) {
@@ -154,8 +156,7 @@ void Wiretap::on(const Call& call, const DropSpares& drop, const DropSpares::Rep
 void Wiretap::on(const Call& /*call*/, const Inventory& inventory, const Inventory::Reply& reply) {
   // A recorder that crashed before it could answer may have the hold all the same.
   for (const HoldEntry& entry : inventory.holds()) {
-    const auto seen = referee_.holds.find(HoldId(entry.hold().id()));
-    if (seen != referee_.holds.end()) seen->second.asked.insert(inventory.recorder().address());
+    listed_by_[HoldId(entry.hold().id())].insert(inventory.recorder().address());
   }
   if (reply.caught_up()) caught_up_at_[inventory.recorder().address()] = studio_.universe.now();
 }

@@ -38,8 +38,9 @@ class Wiretap {
 
   Studio& studio_;
   Referee& referee_;
-  std::set<std::pair<Bytes, HoldId>> within_share_;  // By recorder id.
+  std::set<std::pair<Bytes, HoldId>> within_share_;               // By recorder id.
   std::map<MarkId, std::map<os::Address, os::Time>> tombstones_;  // When each was confirmed.
+  std::map<HoldId, std::set<os::Address>> listed_by_;
   std::map<os::Address, os::Time> caught_up_at_;
   std::map<std::pair<os::Address, HoldId>, os::Time> kept_at_;
 };
