@@ -51,6 +51,8 @@ on disk and no more in memory, with the two busiest recorders near the limit of 
 their work for each hold, and that change was not kept. These rooms had a press at every step, which gives a
 hold far more runs of log than a real one has.
 
-A benchmark that ran on a badly overloaded machine showed one more flaw. The gateway stalled, took its own
-stall for the silence of hundreds of recorders, and ordered their copies replaced, which slowed it further.
-It now takes its own stalls off their silence.
+On a badly overloaded machine, the benchmark's gateway gave up on hundreds of recorders and ordered their
+copies replaced. The first guess was that it took its own stall for their silence. It would have, and no
+longer does. But the cause here was the benchmark: its fake recorders shared an address, so each one that was
+3 s late looked like a replaced disk. The profile of that run also showed most of the time going to walks
+down ordered maps, so marks and sessions are now found through hash tables.

@@ -77,8 +77,9 @@ class Bench {
 
   os::Task<> run() {
     gateway_.emplace();
-    // Nothing needs repair, but if an order is given it must stay inside this process.
-    for (FakeRecorder& recorder : recorders_) recorder.info.set_address(gateway_->address());
+    // Nothing needs repair. If an order is given all the same, an address with no port goes
+    // nowhere.
+    for (FakeRecorder& recorder : recorders_) recorder.info.set_address(recorder.info.machine());
     const os::Time start = host_.loop.now();
     for (size_t i = 0; i < recorders_.size(); ++i) tasks_.spawn(report(i));
     while (listed_ < recorders_.size()) co_await os::sleep(host_.loop, 20ms);

@@ -60,11 +60,11 @@ std::string fold_case(std::string text) {
 }
 
 Mark& Marks::change(const MarkId& id, Recorder* recorder) {
-  Mark& mark = marks_[id];
-  mark.id = id;
+  Mark*& mark = by_id_[id];
+  if (mark == nullptr) mark = &(marks_[id] = {id});
   changed_.insert(id);
   if (recorder != nullptr) recorder->marks.insert(id);
-  return mark;
+  return *mark;
 }
 
 void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
@@ -144,7 +144,7 @@ void Marks::reassess(const Recorder& recorder) {
 std::set<MarkId> Marks::settle(bool all_heard) {
   if (std::exchange(all_heard_, all_heard) != all_heard) changed_.merge(without_copies_);
   for (const MarkId& id : changed_) {
-    Mark& mark = marks_.at(id);
+    Mark& mark = *by_id_.at(id);
     // A window with no copy stays, so that its mark is reported as lost and never as unknown.
     std::erase_if(mark.holds, [&](const KnownHold& hold) {
       const bool over = hold.copies.empty() && (hold.ended || !hold.is_window());
@@ -166,7 +166,7 @@ std::set<MarkId> Marks::settle(bool all_heard) {
 std::vector<format::Tombstone> Marks::missed_by(Recorder& recorder, size_t limit) const {
   std::vector<format::Tombstone> missed;
   for (auto id = recorder.unaware.begin(); id != recorder.unaware.end() && missed.size() < limit;) {
-    const Mark& mark = marks_.at(*id);
+    const Mark& mark = *by_id_.at(*id);
     std::set<const format::Tombstone*> named;
     for (const KnownHold& hold : mark.holds) {
       if (!hold.ended || hold.copy_on(recorder) == nullptr) continue;
@@ -179,8 +179,8 @@ std::vector<format::Tombstone> Marks::missed_by(Recorder& recorder, size_t limit
 }
 
 const Mark* Marks::find(const MarkId& id) const {
-  const auto at = marks_.find(id);
-  return at == marks_.end() ? nullptr : &at->second;
+  const auto at = by_id_.find(id);
+  return at == by_id_.end() ? nullptr : at->second;
 }
 
 }  // namespace tickrec::gateway

@@ -45,6 +45,7 @@ class Marks {
   const os::Loop& clock_;
   unsigned copies_;
   std::map<MarkId, Mark> marks_;
+  std::unordered_map<MarkId, Mark*> by_id_;  // Much faster, where order does not matter.
   std::unordered_map<HoldId, MarkId> mark_of_hold_;
   std::set<MarkId> changed_;
   std::set<MarkId> without_copies_;

@@ -23,18 +23,21 @@ StepSet Session::kept() const {
 
 void Sessions::put(Recorder& recorder, const protocol::SessionEntry& entry, os::Time now) {
   const SessionId id(entry.id());
-  const auto [at, is_new] = sessions_.try_emplace(id);
-  Session& session = at->second;
-  if (is_new) {
-    session = {id, entry.info()};
-    by_start_[{session.info.started_unix_ms(), id}] = &session;
+  Session*& known = by_id_[id];
+  if (known == nullptr) {
+    known = &(sessions_[id] = {id, entry.info()});
+    by_start_[{known->info.started_unix_ms(), id}] = known;
   }
+  Session& session = *known;
 
   auto part =
       std::ranges::lower_bound(session.parts, recorder.id, {},
                                [](const Session::Part& other) { return other.recorder->id; });
-  const bool added = recorder.sessions.insert(id).second;
-  if (added) part = session.parts.insert(part, {.recorder = &recorder});
+  const bool added = part == session.parts.end() || part->recorder != &recorder;
+  if (added) {
+    part = session.parts.insert(part, {.recorder = &recorder});
+    recorder.sessions.insert(id);
+  }
 
   StepSet kept;
   for (const format::Steps& steps : entry.kept()) kept.add(format::to_range(steps));
@@ -56,17 +59,18 @@ void Sessions::put(Recorder& recorder, const protocol::SessionEntry& entry, os::
 void Sessions::drop(Recorder& recorder, const SessionId& id) {
   if (recorder.sessions.erase(id) == 0) return;
   recorder.streams.erase(id);
-  Session& session = sessions_.at(id);
+  Session& session = *by_id_.at(id);
   std::erase_if(session.parts,
                 [&](const Session::Part& part) { return part.recorder == &recorder; });
   if (!session.parts.empty()) return;
   by_start_.erase({session.info.started_unix_ms(), id});
+  by_id_.erase(id);
   sessions_.erase(id);
 }
 
 void Sessions::drop_unlisted(Recorder& recorder) {
   for (const SessionId& id : std::set(recorder.sessions)) {
-    if (sessions_.at(id).part_on(recorder)->listing != recorder.listing) drop(recorder, id);
+    if (find(id)->part_on(recorder)->listing != recorder.listing) drop(recorder, id);
   }
 }
 
@@ -84,8 +88,8 @@ std::vector<const Session*> Sessions::live(const Fleet& fleet) const {
 }
 
 const Session* Sessions::find(const SessionId& id) const {
-  const auto at = sessions_.find(id);
-  return at == sessions_.end() ? nullptr : &at->second;
+  const auto at = by_id_.find(id);
+  return at == by_id_.end() ? nullptr : at->second;
 }
 
 }  // namespace tickrec::gateway

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <unordered_map>
 #include <vector>
 
 #include "format/records.hpp"
@@ -51,6 +52,7 @@ class Sessions {
 
  private:
   std::map<SessionId, Session> sessions_;
+  std::unordered_map<SessionId, Session*> by_id_;  // Much faster, where order does not matter.
   ByStart by_start_;
 };
 
