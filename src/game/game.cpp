@@ -78,6 +78,18 @@ std::vector<Message> unpack_messages(BytesView packed) {
   return messages;
 }
 
+std::vector<Shape> unpack_shapes(BytesView packed) {
+  std::vector<Shape> shapes;
+  for (ByteReader in(packed); !in.done();) {
+    const auto shape = in.fixed<ShapeHeader>();
+    const BytesView text = in.raw(shape.text_size);
+    if (shape.kind > TICKREC_SHAPE_TEXT) continue;
+    shapes.push_back({static_cast<tickrec_shape_kind>(shape.kind), shape.rgba, shape.x, shape.y,
+                      shape.a, shape.b, text});
+  }
+  return shapes;
+}
+
 Game::Game(const std::filesystem::path& library) : library_(std::make_unique<Library>(library)) {}
 Game::~Game() = default;
 
@@ -117,18 +129,10 @@ Outgoing Game::step(Step step, BytesView packed_actions) {
   return outgoing();
 }
 
-std::vector<Shape> Game::draw() {
+BytesView Game::draw() {
   if (!library_->definition().draws) return {};
   library_->call(Call::kDraw);
-  std::vector<Shape> shapes;
-  for (ByteReader in(output()); !in.done();) {
-    const auto shape = in.fixed<ShapeHeader>();
-    const BytesView text = in.raw(shape.text_size);
-    if (shape.kind > TICKREC_SHAPE_TEXT) continue;
-    shapes.push_back({static_cast<tickrec_shape_kind>(shape.kind), shape.rgba, shape.x, shape.y,
-                      shape.a, shape.b, std::string(text)});
-  }
-  return shapes;
+  return output();
 }
 
 void Game::adopt(uint64_t constructor_bytes, uint64_t spare_bytes) {

@@ -31,8 +31,12 @@ struct Shape {
   tickrec_shape_kind kind = TICKREC_SHAPE_VIEW;
   uint32_t rgba = 0;
   float x = 0, y = 0, a = 0, b = 0;
-  std::string text;
+  BytesView text;
+
+  bool operator==(const Shape&) const = default;
 };
+// The shapes' texts point into `packed`.
+std::vector<Shape> unpack_shapes(BytesView packed);
 
 // A game's library, loaded at its fixed address. A process can have one at a time. Use it in this
 // order, from one thread at a time:
@@ -62,8 +66,9 @@ class Game {
   void resume();
   // `packed_actions` is as in StepRecord.
   Outgoing step(Step step, BytesView packed_actions);
-  // Leaves the world as it is. Empty if the game does not draw.
-  std::vector<Shape> draw();
+  // Leaves the world as it is. The packed shapes last until the next call into the game, and are
+  // empty if it does not draw.
+  BytesView draw();
 
   // For schema::HandOver, on a world whose heap another build made. adopt() gives the globals their
   // first values, with `constructor_bytes` of new heap for their constructors, and then adds

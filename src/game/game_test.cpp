@@ -61,7 +61,7 @@ TEST(Game, DrawingLeavesTheWorldAlone) {
   PrivateRoom room(kZoo);
   room.create(1, "");
   const Bytes before(room.world());
-  const std::vector<Shape> shapes = room.game().draw();
+  const std::vector<Shape> shapes = unpack_shapes(room.game().draw());
   ASSERT_EQ(shapes.size(), 4);
   EXPECT_THAT(shapes[3].text, HasSubstr("animals[3]"));
   EXPECT_TRUE(room.world() == before);

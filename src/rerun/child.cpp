@@ -128,16 +128,8 @@ class Child {
   }
 
   void draw() {
-    for (game::Shape& drawn : game_->draw()) {
-      Shape& shape = *answer_.add_shapes();
-      shape.set_kind(drawn.kind);
-      shape.set_rgba(drawn.rgba);
-      shape.set_x(drawn.x);
-      shape.set_y(drawn.y);
-      shape.set_a(drawn.a);
-      shape.set_b(drawn.b);
-      shape.set_text(std::move(drawn.text));
-    }
+    const BytesView packed = game_->draw();
+    answer_.set_shapes(packed.data(), packed.size());
   }
 
   void send_answer() {

@@ -9,11 +9,12 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.hpp"
+#include "game/game.hpp"
 
 namespace tickrec::worker {
 namespace {
 
-using rerun::Shape;
+using game::Shape;
 
 constexpr size_t kMostBytes = 16 << 20;  // In one answer, which must fit in a message.
 
@@ -29,12 +30,8 @@ void append_pair(std::string& out, float one, float other) {
 
 // All of a shape but its place. Most things move from step to step and otherwise stay the same.
 auto look_of(const Shape& shape) {
-  return std::tuple(shape.kind(), shape.rgba(), std::bit_cast<uint32_t>(shape.a()),
-                    std::bit_cast<uint32_t>(shape.b()), shape.text());
-}
-
-bool same(const Shape& one, const Shape& other) {
-  return one.x() == other.x() && one.y() == other.y() && look_of(one) == look_of(other);
+  return std::tuple(uint32_t{shape.kind}, shape.rgba, std::bit_cast<uint32_t>(shape.a),
+                    std::bit_cast<uint32_t>(shape.b), Bytes(shape.text));
 }
 
 class Looks {
@@ -50,9 +47,9 @@ class Looks {
  private:
   void add(const Shape& shape) {
     using Json = nlohmann::json;
-    text_ += fmt::format("{}[{},{}", text_.empty() ? "" : ",", shape.kind(), shape.rgba());
-    append_pair(text_, shape.a(), shape.b());
-    text_ += ',' + Json(shape.text()).dump(-1, ' ', true, Json::error_handler_t::replace) + ']';
+    text_ += fmt::format("{}[{},{}", text_.empty() ? "" : ",", uint32_t{shape.kind}, shape.rgba);
+    append_pair(text_, shape.a, shape.b);
+    text_ += ',' + Json(shape.text).dump(-1, ' ', true, Json::error_handler_t::replace) + ']';
   }
 
   boost::unordered_flat_map<decltype(look_of(Shape())), size_t> numbers_;
@@ -64,20 +61,21 @@ class Looks {
 std::string pack_frames(const rerun::Timeline& timeline, Step first, uint64_t count,
                         uint64_t every) {
   const rerun::Answer opening = timeline.answer(first);
+  const std::vector<Shape> backdrop = game::unpack_shapes(opening.shapes());
   Looks looks;
   std::string frames;
   Step step = first;
   do {
     const rerun::Answer answer = timeline.answer(step);
-    const auto& shapes = answer.shapes();
+    const std::vector<Shape> shapes = game::unpack_shapes(answer.shapes());
     const auto own =
-        step == first ? shapes.begin() : std::ranges::mismatch(shapes, opening.shapes(), same).in1;
+        step == first ? shapes.begin() : std::ranges::mismatch(shapes, backdrop).in1;
     frames += fmt::format(R"({}{{"step":{},"shared":{},"shapes":[)", step == first ? "" : ",", step,
                           own - shapes.begin());
     for (auto shape = own; shape != shapes.end(); ++shape) {
       if (shape != own) frames += ',';
       frames += std::to_string(looks.number_of(*shape));
-      append_pair(frames, shape->x(), shape->y());
+      append_pair(frames, shape->x, shape->y);
     }
     frames += "]}";
     step = step + every;
