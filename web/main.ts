@@ -1,5 +1,5 @@
 // The frame around every view: the top bar, and which view an address shows.
-import { get, isSignedOut, keepToken, takeTokenFromLink } from "./common/api";
+import { get, hasToken, isSignedOut, keepToken, takeTokenFromLink } from "./common/api";
 import { fill, h, link, problem } from "./common/dom";
 import { bindKeys, showKeys } from "./common/keys";
 import { navigate, onNavigation, type Visit } from "./common/router";
@@ -48,7 +48,7 @@ function signInForm(why: string): HTMLElement {
     ),
     h("pre", "", "tickrec token YOUR_NAME"),
     h("div", "row", token, h("button", "primary", "Sign in")),
-    h("p", "dim", `The gateway says: ${why}`),
+    hasToken() && problem(why),
   );
 }
 

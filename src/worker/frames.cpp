@@ -68,8 +68,7 @@ std::string pack_frames(const rerun::Timeline& timeline, Step first, uint64_t co
   do {
     const rerun::Answer answer = timeline.answer(step);
     const std::vector<Shape> shapes = game::unpack_shapes(answer.shapes());
-    const auto own =
-        step == first ? shapes.begin() : std::ranges::mismatch(shapes, backdrop).in1;
+    const auto own = step == first ? shapes.begin() : std::ranges::mismatch(shapes, backdrop).in1;
     frames += fmt::format(R"({}{{"step":{},"shared":{},"shapes":[)", step == first ? "" : ",", step,
                           own - shapes.begin());
     for (auto shape = own; shape != shapes.end(); ++shape) {

@@ -123,7 +123,8 @@ std::string Views::answer(const Query& query, const Bench& bench) {
   if (view == nullptr)
     return with_members(report_view(query, *recording, std::move(trial)), common);
 
-  const auto played = timelines_.find_or_keep(
+  Recent<Played>& recent = trial.steps.count() == 1 ? single_steps_ : timelines_;
+  const auto played = recent.find_or_keep(
       fmt::format("{} {} {}", to_hex(recording->session().id()), trial.steps, build),
       std::make_shared<Played>());
   const std::lock_guard lock(played->mutex);

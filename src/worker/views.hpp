@@ -26,6 +26,8 @@ class Views {
   std::string choose_build(const protocol::Query& query, rerun::Trial& trial);
 
   Recent<Played> timelines_{kMostTimelines};
+  // The web page opens with one of these, which must not push out another person's window.
+  Recent<Played> single_steps_{kMostTimelines};
   Recent<const Bytes> builds_{kMostBuilds};
 };
 

@@ -59,11 +59,16 @@ class Browser:
         wait_until(lambda: any(text in found for found in self.texts(selector)),
                    f"{selector} says {text!r}")
 
-    def keyboard(self):
+    def middle_x(self, selector):
+        return self.driver.execute_script(
+            "const box = document.querySelector(arguments[0]).getBoundingClientRect();"
+            "return box.x + box.width / 2", selector)
+
+    def actions(self):
         return webdriver.ActionChains(self.driver)
 
     def press(self, *keys):
-        self.keyboard().send_keys(*keys).perform()
+        self.actions().send_keys(*keys).perform()
 
     def pixels(self, selector):
         return wait_until(lambda: self.driver.execute_script(PIXELS, self.find(selector)),

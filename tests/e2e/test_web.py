@@ -62,10 +62,10 @@ def step_on_screen(browser):
 def drive_and_press_f8(browser, note):
     """Returns the marked step, and the picture that the player saw."""
     joined = step_on_screen(browser)
-    browser.keyboard().key_down("w").key_down(" ").perform()
+    browser.actions().key_down("w").key_down(" ").perform()
     wait_until(lambda: step_on_screen(browser) > joined + 60, "two seconds are played")
     browser.press(Keys.F8)
-    browser.keyboard().key_up("w").key_up(" ").perform()
+    browser.actions().key_up("w").key_up(" ").perform()
     step = int(re.search(r"\d+", browser.texts("#question")[0])[0])
     picture = browser.pixels("#preview")
     browser.press(note, Keys.ENTER)
@@ -89,9 +89,12 @@ def test_a_player_presses_f8_and_finds_that_step_with_its_screenshot(demo, brows
     shows_step(browser, int(browser.find(".track").get_attribute("aria-valuemin")))
     assert not browser.all(f".screenshot img[alt$=' {step}']")
 
-    browser.click("input.step")
-    browser.keyboard().key_down(Keys.CONTROL).send_keys("a").key_up(Keys.CONTROL).perform()
-    browser.press(str(step - 2), Keys.ENTER, Keys.RIGHT)
+    to_pin = browser.middle_x(".lane .pin:not(.other)") - browser.middle_x(".ruler")
+    drag = browser.actions().click_and_hold(browser.find(".ruler"))
+    drag.move_by_offset(round(to_pin), 0).release().perform()
+    near = int(browser.find(".track").get_attribute("aria-valuenow"))
+    assert abs(near - step) <= 5
+    browser.press(*[Keys.LEFT] * (near - step + 1), *[Keys.RIGHT] * (step - 1 - near))
     shows_step(browser, step - 1)
     browser.press(Keys.RIGHT)
     shows_step(browser, step)

@@ -61,7 +61,8 @@ const search = $("input[name=text]");
 search.value = "note-0.";
 const type = () => search.dispatchEvent(new Event("input", {bubbles: true}));
 const summary = $(".list-summary strong");
-return {"open the list": opened,
+const [asked] = performance.getEntriesByType("resource").filter(({name}) => /marks[?]/.test(name));
+return {"open the list": opened, "open the list: the gateway's part": asked.duration,
         "search, with its 150 ms pause": await timed(type, () => !summary.isConnected)};
 """
 
@@ -104,7 +105,7 @@ def time_list(cluster, browser, page, options):
         presses = [word for step in range(MARKS_OF_A_ROOM) for word in ("--mark", step + 1)]
         room = cluster.room("--room", f"room-{number}", "--steps", MARKS_OF_A_ROOM + 1, "--unpaced",
                             "--note", f"enemies stopped taking damage note-{number}.", *presses)
-        assert room.wait() == 0
+        assert room.wait() == 0, room.log.read_text()
 
     rooms = 0
     for wanted in [2 * MARKS_OF_A_ROOM, options.marks]:

@@ -23,6 +23,10 @@ export function isSignedOut(error: unknown): error is ApiError {
   return error instanceof ApiError && error.status === 401;
 }
 
+export function hasToken(): boolean {
+  return Boolean(localStorage.getItem(TOKEN_KEY));
+}
+
 export function keepToken(token: string): void {
   localStorage.setItem(TOKEN_KEY, token.replace(/[^!-~]/g, ""));
 }

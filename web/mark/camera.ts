@@ -44,6 +44,14 @@ export class Camera {
   readonly aim = new Watched<Aim>({ zoom: 1 });
   private lastSeen: Point | undefined;
 
+  constructor(private readonly client: Watched<number>) {
+    client.watch(() => this.followPlayer());
+  }
+
+  followPlayer(): void {
+    this.follow({ client: this.client.value });
+  }
+
   fit(): void {
     this.aim.set({ zoom: 1 });
   }
@@ -69,7 +77,7 @@ export class Camera {
     });
   }
 
-  /** It waits where its target was last seen. If that was never, it shows the whole area. */
+  /** It waits where its target was last seen. If never, it shows the player or else everything. */
   project(frame: Frame, area: Box, width: number, height: number): Projection {
     const { zoom, centre, target } = this.aim.value;
     const whole = Math.min(
@@ -77,7 +85,8 @@ export class Camera {
       height / (area.bottom - area.top || 1),
     );
     if (!target) return { centre: centre ?? centreOf(area), scale: whole * zoom };
-    this.lastSeen = locate(frame, target) ?? this.lastSeen;
+    this.lastSeen =
+      locate(frame, target) ?? this.lastSeen ?? locate(frame, { client: this.client.value });
     return { centre: this.lastSeen ?? centreOf(area), scale: whole * this.zoomShown() };
   }
 

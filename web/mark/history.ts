@@ -5,7 +5,6 @@ import type { History } from "../common/types";
 import type { Playhead } from "./playhead";
 import { preview } from "./values";
 
-const MOST_ROWS = 300;
 const CHART = { width: 720, height: 150, margin: 8 };
 
 function chart({ changes }: History, playhead: Playhead): HTMLElement | false {
@@ -35,7 +34,7 @@ function chart({ changes }: History, playhead: Playhead): HTMLElement | false {
 
 export function historyOf(title: string, history: History, playhead: Playhead): HTMLElement {
   const { changes, more } = history;
-  const rows = changes.slice(-MOST_ROWS).map(({ step, value }) => {
+  const rows = changes.map(({ step, value }) => {
     const jump = button("link", () => playhead.seek(step), String(step));
     return cells("", jump, preview(value));
   });
@@ -45,7 +44,6 @@ export function historyOf(title: string, history: History, playhead: Playhead): 
     "history",
     h("h3", "", `${title}: ${total}`),
     chart(history, playhead),
-    changes.length > MOST_ROWS && h("p", "hint", `The last ${MOST_ROWS}:`),
     h("div", "changes", table(["Step", "Value"], rows)),
   );
 }

@@ -14,7 +14,7 @@ import type { Scene, Surroundings } from "./scene";
 const MOST_STEPS = 3600;
 const MOST_NEIGHBOURS = 200;
 /** Screenshots and the proof arrive in the seconds after F8. Little changes later. */
-const EAGER_POLLS = 20;
+const YOUNG_MS = 30_000;
 
 export interface Opened {
   scene: Scene;
@@ -82,7 +82,7 @@ function stepsToPlay(mark: Mark, held: Steps, query: URLSearchParams): Steps {
 }
 
 function keepFresh({ mark, surroundings, signal }: Scene): void {
-  let polls = 0;
+  const isYoung = () => Math.abs(Date.now() - mark.value.made_unix_ms) < YOUNG_MS;
   const refresh = async () => {
     const before = mark.value;
     const fresh = await get<Mark>(`marks/${before.id}`, {}, signal);
@@ -91,7 +91,7 @@ function keepFresh({ mark, surroundings, signal }: Scene): void {
     const changed = JSON.stringify(around) !== JSON.stringify(surroundings.value);
     if (changed && around.runnable) surroundings.set(around);
   };
-  poll(signal, () => (polls++ < EAGER_POLLS ? 1000 : 10_000), refresh);
+  poll(signal, () => (isYoung() ? 1000 : 20_000), refresh);
 }
 
 export async function openMark(id: string, { query, signal }: Visit): Promise<Opened> {

@@ -91,7 +91,7 @@ function lookKeys(
     {
       keys: ["p"],
       does: "Follow the player",
-      run: () => camera.follow({ client: scene.client.value }),
+      run: () => camera.followPlayer(),
     },
     {
       keys: ["f"],
@@ -109,8 +109,7 @@ export async function markView(id: string, me: Me, visit: Visit): Promise<HTMLEl
   setTitle(mark.value.note || "Mark");
   keepAddress(scene);
 
-  const camera = new Camera();
-  scene.client.watch((client) => camera.follow({ client }));
+  const camera = new Camera(scene.client);
   const world = new WorldPanel(report ? "Original" : "Re-run", films[0], camera, scene);
   const beside = films[1]
     ? new WorldPanel("Patched", films[1], camera, scene)

@@ -28,7 +28,7 @@ export class WorldPanel {
       h("h2", "", title),
       this.caption,
       h("span", "spacer"),
-      button("quiet", () => camera.follow({ client: scene.client.value }), "Player"),
+      button("quiet", () => camera.followPlayer(), "Player"),
       button("quiet", () => camera.fit(), "Whole map"),
     ];
     this.element = panel("world", heading, h("div", "screen", this.canvas, this.overlay));

@@ -6,7 +6,7 @@ import { fill, h, link, userText } from "../common/dom";
 import { FactsEditor } from "../common/facts";
 import { clamp, count, dateTime, shortId, time } from "../common/format";
 import { address } from "../common/router";
-import type { Mark } from "../common/types";
+import type { Mark, MarkList } from "../common/types";
 
 /** Marks of one room that are further apart than this are about different playtests. */
 const GROUP_GAP_MS = 10 * 60_000;
@@ -115,12 +115,13 @@ export class MarkRows {
     if (index >= 0) this.move(index - this.index);
   }
 
-  /** Refreshes the rows in place. Returns how many of `marks` have no row. */
-  update(marks: Mark[]): number {
-    const fresh = new Map(marks.map((mark) => [mark.id, mark]));
-    for (const { mark } of this.rows) {
-      mark.set(fresh.get(mark.value.id) ?? mark.value);
-      fresh.delete(mark.value.id);
+  /** Refreshes the rows that are not edited meanwhile. Returns how many marks have no row. */
+  async update(listing: Promise<MarkList>): Promise<number> {
+    const rows = this.rows.map(({ mark }) => ({ mark, before: mark.value }));
+    const fresh = new Map((await listing).marks.map((mark) => [mark.id, mark]));
+    for (const { mark, before } of rows) {
+      if (mark.value === before) mark.set(fresh.get(before.id) ?? before);
+      fresh.delete(before.id);
     }
     return fresh.size;
   }

@@ -4,7 +4,7 @@ import { poll } from "../common/async";
 import { badge } from "../common/badges";
 import { button, fill, h, link, problem, setTitle } from "../common/dom";
 import { factKeys, statusChoices } from "../common/facts";
-import { count } from "../common/format";
+import { clamp, count } from "../common/format";
 import { bindKeys } from "../common/keys";
 import { address, navigate, type Params, type Visit } from "../common/router";
 import type { MarkList, Me } from "../common/types";
@@ -12,7 +12,9 @@ import { FilterBar } from "./filters";
 import { MarkRows } from "./list";
 
 const PAGE_MARKS = 200;
-const REFRESH_MS = 3000;
+/** A search reads every mark that the gateway has, so a slow one is repeated less often. */
+const PAUSE_PER_SEARCH_TIME = 200;
+const PAUSE_LIMITS_MS = [3000, 30_000] as const;
 
 /** So that coming back from a mark carries on where triage left off. */
 let lastSelected = "";
@@ -33,6 +35,7 @@ class Results {
   readonly summary = h("div", "list-summary");
   readonly body = h("div", "");
   rows: MarkRows | undefined;
+  pauseMs: number = PAUSE_LIMITS_MS[0];
   private params: Params = {};
   private showing = new AbortController();
   private readonly news = h("span", "");
@@ -63,15 +66,19 @@ class Results {
   /** Rows never move under the user's hands: new marks wait behind a button. */
   async refresh(): Promise<void> {
     const { signal } = this.showing;
-    const list = await this.search(signal);
-    if (!this.rows?.selected) return this.draw(list, signal);
-    const fresh = this.rows.update(list.marks);
+    const { rows } = this;
+    if (!rows?.selected) return this.draw(await this.search(signal), signal);
+    const fresh = await rows.update(this.search(signal));
+    if (rows !== this.rows) return;
     const label = `Show ${count(fresh, "new mark")}`;
     fill(this.news, fresh > 0 && button("primary", () => void this.show(), label));
   }
 
-  private search(signal: AbortSignal): Promise<MarkList> {
-    return get<MarkList>("marks", { ...this.params, limit: PAGE_MARKS }, signal);
+  private async search(signal: AbortSignal): Promise<MarkList> {
+    const began = performance.now();
+    const list = await get<MarkList>("marks", { ...this.params, limit: PAGE_MARKS }, signal);
+    this.pauseMs = clamp(PAUSE_PER_SEARCH_TIME * (performance.now() - began), ...PAUSE_LIMITS_MS);
+    return list;
   }
 
   private draw({ marks, total, next, silent_recorders }: MarkList, signal: AbortSignal): void {
@@ -111,7 +118,7 @@ export function marksView(me: Me, visit: Visit): HTMLElement {
     void results.show({ ...filters, after });
     after = "";
   });
-  poll(visit.signal, () => REFRESH_MS, results.refresh.bind(results));
+  poll(visit.signal, () => results.pauseMs, results.refresh.bind(results));
 
   const open = () => {
     const row = results.rows?.selected;

@@ -9,7 +9,7 @@ namespace {
 namespace draw = tickrec::draw;
 
 constexpr int kTileCells = 8;  // The ground is drawn coarsely, to keep a frame small.
-constexpr std::array<uint32_t, 4> kGroundColours = {0x2b2724ff, 0x4a4540ff, 0x6b5d52ff, 0x15130fff};
+constexpr std::array<uint32_t, 4> kGroundColours = {0x2b2724ff, 0x312c28ff, 0x473e37ff, 0x15130fff};
 constexpr std::array<uint32_t, 5> kSpeciesColours = {0, 0xe0533dff, 0x9ccc3cff, 0xb06ee8ff,
                                                      0xf2a33aff};
 constexpr uint32_t kShieldColour = 0x5ad1ff70;
