@@ -48,8 +48,13 @@ void write_file(const std::filesystem::path& path, BytesView content, mode_t mod
     ::unlink(temporary.c_str());
     throw;
   }
-  const auto parent = std::filesystem::absolute(path).parent_path();
-  const Fd folder(::open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), doing);
+  sync_name(path);
+}
+
+void sync_name(const std::filesystem::path& path) {
+  const std::string doing = "sync the folder of " + printable(path.native());
+  const auto named = std::filesystem::absolute(path.has_filename() ? path : path.parent_path());
+  const Fd folder(::open(named.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), doing);
   if (::fsync(folder.get()) != 0) fail_errno(doing);
 }
 

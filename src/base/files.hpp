@@ -12,6 +12,8 @@ namespace tickrec {
 Bytes read_file(const std::filesystem::path& path);
 // Readers see the old content or the new, never a part, and the new survives a power loss.
 void write_file(const std::filesystem::path& path, BytesView content, mode_t mode = 0644);
+// Makes the name of a file or folder, new or renamed, survive a power loss.
+void sync_name(const std::filesystem::path& path);
 
 // Both go on after interruptions and short transfers.
 Bytes read_to_end(int fd);

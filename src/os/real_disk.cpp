@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "base/fd.hpp"
+#include "base/files.hpp"
 #include "base/text.hpp"
 #include "os/offload.hpp"
 
@@ -127,11 +128,9 @@ class RealDisk : public Disk {
   // A new folder's name is in its parent, which must be synced too, or a power loss takes it all.
   void make_folder(const Path& folder) override {
     if (std::error_code ignored; std::filesystem::is_directory(folder, ignored)) return;
-    const Path parent = std::filesystem::absolute(folder).parent_path();
-    make_folder(parent);
+    make_folder(std::filesystem::absolute(folder).parent_path());
     if (::mkdir(folder.c_str(), 0700) != 0 && errno != EEXIST) checked(-1, "create", folder);
-    const Fd directory(checked(::open(parent.c_str(), O_RDONLY | O_CLOEXEC), "open", parent));
-    checked(::fsync(directory.get()), "sync", parent);
+    sync_name(folder);
   }
 
   void remove(const Path& path) override {

@@ -22,6 +22,7 @@ Authority Authority::create(const std::filesystem::path& folder) {
   }
   const os::Identity identity = os::make_authority();
   std::filesystem::create_directories(folder);
+  sync_name(folder);
   write_file(folder / kCertificateFile, identity.certificate);
   write_file(folder / kKeyFile, identity.private_key, 0600);
   return Authority(identity);

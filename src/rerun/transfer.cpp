@@ -82,6 +82,7 @@ uint64_t export_mark(Recording& recording, Extent extent, const std::filesystem:
   try {
     const uint64_t size = write_archive(recording, holds, file.get());
     if (rename(partial.c_str(), path.c_str()) != 0) fail_errno("write " + path.string());
+    sync_name(path);  // The mark may be released next, leaving this as its only copy.
     return size;
   } catch (const Error&) {
     unlink(partial.c_str());
@@ -99,6 +100,7 @@ Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copie
   for (Hold& hold : holds_to_move(file, Extent::kEverything)) {
     hold.set_id(host.random.id<HoldId>().bytes());
     hold.mutable_mark()->set_id(imported.mark.bytes());
+    hold.mutable_mark()->clear_salt();
     hold.mutable_mark()->set_origin(format::MarkInfo::IMPORT);
     const protocol::HoldResult result = cluster.real.run(protocol::make_hold(
         courier, {.hold = hold,
