@@ -100,7 +100,8 @@ BuildManifest parse_build(const BuildId& expected, BytesView manifest_object) {
          expected);
   }
   if (!manifest_object.starts_with(kMagic)) {
-    fail(Cause::kDamaged, "object {} is not a build that this tickrec can read", expected);
+    fail(Cause::kDamaged, "object {} is not a build of format 1; if it is newer, upgrade tickrec",
+         expected);
   }
   ByteReader in(manifest_object.substr(kMagic.size()));
   BuildManifest manifest{.revision = std::string(in.sized())};

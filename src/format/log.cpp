@@ -125,8 +125,13 @@ Packed pack_run(std::span<const StepRecord> records) {
 
 std::vector<StepRecord> decode_run(BytesView run) {
   ByteReader in(run);
-  if (in.fixed<Magic>() != kMagic)
-    fail(Cause::kDamaged, "the object is not a log run of version {}", int{kMagic.back()});
+  const auto magic = in.fixed<Magic>();
+  if (!std::equal(kMagic.begin(), kMagic.end() - 1, magic.begin()))
+    fail(Cause::kDamaged, "the object is not a log run");
+  if (magic != kMagic) {
+    fail(Cause::kDamaged, "this log has format {}, and this tickrec reads {}; upgrade it",
+         int{magic.back()}, int{kMagic.back()});
+  }
   const Step first(in.varint());
   const uint64_t count = in.varint();
   if (count == 0 || count > kMaxRunSteps || first + count < first)
