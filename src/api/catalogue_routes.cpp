@@ -28,7 +28,7 @@ gateway::Window take_window(Body& body) {
 
 // It acts with the gateway's own token, so the caller's is checked first.
 os::Task<gateway::Marker> marker_for(Backend backend, Caller caller) {
-  co_await backend.gateway.admit(caller, gateway::kPeople, "make marks");
+  co_await backend.gateway.admit(caller, protocol::kPeople, "make marks");
   co_return gateway::Marker(backend.host, backend.itself, backend.gateway.index().copies());
 }
 
@@ -148,12 +148,12 @@ void add_catalogue_routes(http::Site& site, const Backend& backend) {
   add("GET", "marks", kReaders, get_marks);
   add("GET", "marks/*", kReaders, get_mark);
   add("PATCH", "marks/*", kReaders, edit_mark);
-  add("DELETE", "marks/*", gateway::kPeople, release_mark);
-  add("POST", "marks/*/widen", gateway::kPeople, widen_mark);
-  add("POST", "releases", gateway::kPeople, release_marks);
+  add("DELETE", "marks/*", protocol::kPeople, release_mark);
+  add("POST", "marks/*/widen", protocol::kPeople, widen_mark);
+  add("POST", "releases", protocol::kPeople, release_marks);
   add("GET", "sessions", kReaders, get_sessions);
   add("GET", "sessions/*", kReaders, get_session);
-  add("POST", "sessions/*/marks", gateway::kPeople, make_mark);
+  add("POST", "sessions/*/marks", protocol::kPeople, make_mark);
   add("GET", "recorders/*/drain", kOperators, drain<Drain::NONE>);
   add("PUT", "recorders/*/drain", kOperators, drain<Drain::START>);
   add("DELETE", "recorders/*/drain", kOperators, drain<Drain::STOP>);

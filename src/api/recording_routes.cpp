@@ -152,7 +152,7 @@ void add_recording_routes(http::Site& site, const Backend& backend) {
   add("sessions/*/timeline", get_timeline<locate_steps>);
   add("sessions/*/images/*", get_image);
   // The body is a patched build, which must fit in one message to the worker.
-  site.add({"POST", "/api/v1/marks/*/rerun/*", gateway::kPeople,
+  site.add({"POST", "/api/v1/marks/*/rerun/*", protocol::kPeople,
             std::bind_front(ask_worker, backend), limits::kMessageBytes - limits::kMiB});
 }
 

@@ -15,8 +15,6 @@
 
 namespace tickrec::gateway {
 
-constexpr protocol::Roles kPeople{protocol::Role::kEngineer, protocol::Role::kOperator};
-
 struct GatewayOptions {
   os::Address listen;
   os::Address advertise;           // How others reach it. Empty: `listen`.

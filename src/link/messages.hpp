@@ -29,7 +29,8 @@ struct SessionStart {
 };
 
 struct Press {
-  MarkId mark;  // Follows from the session, client, number and step: a repeat has the same id.
+  MarkId mark;  // derive_mark_id of the session and `salt`.
+  Bytes salt;   // The same for a press that is sent again, and unlike that of any other.
   uint32_t client = 0;
   uint64_t number = 0;
   Step step;                // Never past the step that the room has reached.

@@ -67,8 +67,8 @@ void Caller::require(Roles roles, std::string_view action) const {
        action);
 }
 
-void Caller::require_writer_of(const SessionId& session) const {
-  if (role != Role::kRoom) return;
+void Caller::require_writer_of(const SessionId& session, Roles others) const {
+  if (others.has(role)) return;
   if (session == session_id_from(session.bytes().substr(0, kSessionNonceBytes), name)) return;
   fail(Cause::kDenied, "'{}' may not write session {}, which is another room's", printable(name),
        session);

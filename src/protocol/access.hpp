@@ -37,6 +37,7 @@ class Roles {
 
 constexpr Roles kAnyone{Role::kRoom, Role::kEngineer, Role::kOperator, Role::kServer};
 constexpr Roles kReaders{Role::kEngineer, Role::kOperator, Role::kServer};
+constexpr Roles kPeople{Role::kEngineer, Role::kOperator};
 constexpr Roles kOperators{Role::kOperator};
 constexpr Roles kServers{Role::kServer};
 
@@ -49,8 +50,8 @@ struct Caller {
 
   // Throws kDenied unless this caller has one of `roles`. `action` completes "may not ...".
   void require(Roles roles, std::string_view action) const;
-  // Throws kDenied if this is a room and `session` is not one that its name made.
-  void require_writer_of(const SessionId& session) const;
+  // Throws kDenied unless `session` is one that this caller's name made, or it has one of `others`.
+  void require_writer_of(const SessionId& session, Roles others) const;
 };
 
 // A session's id ends in a digest of its writer's name, so that any recorder can tell whose it is.

@@ -341,6 +341,8 @@ os::Task<std::vector<os::Address>> withdraw_hold(os::Host& host, const format::H
   // A tombstone without a hold id would release the whole mark.
   TICKREC_ASSERT(hold.id().size() == HoldId::kSize);
   Append request;
+  request.set_session(hold.mark().session());
+  request.set_salt(hold.mark().salt());
   format::Tombstone& tombstone = *request.add_tombstones();
   tombstone.set_mark(hold.mark().id());
   tombstone.set_hold(hold.id());

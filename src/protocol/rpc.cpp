@@ -75,11 +75,17 @@ os::Task<Bytes> Gateways::ask(Bytes request, os::Duration timeout) {
 }
 
 Server::Server(os::Host& host, Gatekeeper& gatekeeper, const os::Address& address)
-    : gatekeeper_(gatekeeper), listener_(host.network.listen(address, *this)) {}
+    : gatekeeper_(gatekeeper),
+      rate_limit_(host.loop, kCallsPerSecond, kCallsInBurst),
+      listener_(host.network.listen(address, *this)) {}
 
 os::Task<Bytes> Server::answer(std::string token, Bytes request) {
   try {
     Caller caller = gatekeeper_.identify(token);
+    if (!rate_limit_.admit(caller.token_id, kPeople.has(caller.role) ? kCostForPeople : 1)) {
+      fail(Cause::kUnavailable, "the token of '{}' has made too many calls; slow down",
+           printable(caller.name));
+    }
     ByteReader in(request);
     const BytesView name = in.sized();
     const auto route = routes_.find(name);

@@ -8,6 +8,7 @@
 #include "format/records.hpp"
 #include "os/host.hpp"
 #include "protocol/access.hpp"
+#include "protocol/rate_limit.hpp"
 
 // Typed calls. A request is a protobuf message X with a nested X::Reply. An Error thrown by a
 // handler is thrown again at the caller, with its cause and text.
@@ -70,10 +71,14 @@ class Gateways {
 // Routes requests to handlers. Destroying it cancels the ones in progress, so declare it after
 // everything that they use.
 //
-//   server.on<Fetch>(kReaders, [this](Caller, Fetch request) { return fetch(std::move(request));
-//   });
+//   server.on<Fetch>(kReaders, [this](Caller, Fetch ids) { return fetch(std::move(ids)); });
 class Server : os::Service {
  public:
+  // For each token. A whole fleet may share one, and a room makes a few calls a second.
+  static constexpr double kCallsPerSecond = 100'000;
+  static constexpr double kCallsInBurst = 200'000;
+  static constexpr unsigned kCostForPeople = 10;
+
   Server(os::Host& host, Gatekeeper& gatekeeper, const os::Address& address);
 
   // `handler(Caller, Request)` returns Request::Reply or a Task of it.
@@ -109,6 +114,7 @@ class Server : os::Service {
   os::Task<Bytes> answer(std::string token, Bytes request) override;
 
   Gatekeeper& gatekeeper_;
+  RateLimit rate_limit_;
   std::map<std::string, Route, std::less<>> routes_;
   std::unique_ptr<os::Listener> listener_;
 };

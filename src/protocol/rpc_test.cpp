@@ -3,9 +3,11 @@
 #include <gmock/gmock.h>
 
 #include "os/real_host.hpp"
+#include "os/scope.hpp"
 #include "os/signal.hpp"
 #include "os/signing.hpp"
 #include "protocol/recorder.pb.h"
+#include "sim/universe.hpp"
 
 namespace tickrec::protocol {
 namespace {
@@ -83,11 +85,39 @@ TEST(Rpc, GatewaysPassOverOneThatIsDown) {
   EXPECT_EQ(echo.real.run(gateways.call(request)).objects(0), "x");
 }
 
+// How many of `calls` are answered, when they all arrive within a few simulated milliseconds.
+os::Task<int> count_answers(os::Host& host, int calls) {
+  os::Group<int, Ping::Reply> pings(host.loop);
+  for (int sent = 0; sent < calls; ++sent) pings.add(sent, call(host, "server:1", Ping(), 10s));
+  int answers = 0;
+  while (auto finished = co_await pings.next()) answers += finished->outcome ? 1 : 0;
+  co_return answers;
+}
+
+int answered(sim::Process& caller, int calls) {
+  return caller.run(count_answers(caller.host(), calls));
+}
+
+TEST(Rpc, AFloodSlowsOnlyItsOwnTokenAndAFleetIsNoFlood) {
+  sim::Universe universe;
+  sim::Process process(universe, "server");
+  process.start<Server>(process.host(), process.gatekeeper(), "server:1")
+      .on<Ping>(kAnyone, [](const Caller&, const Ping&) { return Ping::Reply(); });
+  sim::Process flooder(universe, "flooder", Role::kEngineer);
+  sim::Process fleet(universe, "fleet", Role::kRoom);
+
+  constexpr int kCalls = 40'000;  // Ten for each of 4,000 rooms.
+  EXPECT_THAT(answered(flooder, kCalls), testing::AllOf(testing::Ge(20'000), testing::Lt(kCalls)));
+  EXPECT_EQ(answered(fleet, kCalls), kCalls);
+  universe.run_for(1s);
+  EXPECT_EQ(answered(flooder, 100), 100);
+}
+
 TEST(Access, ARoomWritesOnlyTheSessionsThatItsNameMade) {
   os::RealHost real;
   const SessionId session = new_session_id("east", real.host().random);
-  EXPECT_NO_THROW(Caller({"1", "east", Role::kRoom}).require_writer_of(session));
-  EXPECT_THROW(Caller({"2", "west", Role::kRoom}).require_writer_of(session), Error);
+  EXPECT_NO_THROW(Caller({"1", "east", Role::kRoom}).require_writer_of(session, kReaders));
+  EXPECT_THROW(Caller({"2", "west", Role::kRoom}).require_writer_of(session, kReaders), Error);
 }
 
 }  // namespace

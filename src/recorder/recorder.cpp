@@ -166,11 +166,6 @@ class Recorder::Service {
 
   Answer<protocol::Append> append(Caller caller, protocol::Append request) {
     check(caller, request);
-    for (const format::Tombstone& tombstone : request.tombstones()) {
-      if (tombstone.hold().empty()) continue;
-      const Copy* copy = store_->holds.find(HoldId(tombstone.hold()));
-      if (copy != nullptr) caller.require_writer_of(copy->session);
-    }
     co_await store_->append(std::move(request));
     co_return protocol::Append::Reply();
   }
@@ -189,7 +184,7 @@ class Recorder::Service {
 
   Answer<protocol::ListPieces> pieces(Caller caller, protocol::ListPieces request) {
     const SessionId session(request.session());
-    caller.require_writer_of(session);
+    caller.require_writer_of(session, protocol::kReaders);
     co_return list_pieces(*store_, session, format::to_range(request.steps()));
   }
 

@@ -10,42 +10,61 @@ struct Requests : OneRecorder {
   sim::Process engineer{universe, "e", protocol::Role::kEngineer};
   Room room = new_room("alice");
   Keep hold = keep_of(room, play(room, 10));
+
+  // Ends `hold`, with the session and salt of `proof`.
+  protocol::Append withdrawal_with(const Keep& proof) const {
+    protocol::Append withdrawal = release_of(hold);
+    withdrawal.mutable_tombstones(0)->set_hold(hold.hold().id());
+    withdrawal.set_session(proof.hold().session().id());
+    withdrawal.set_salt(proof.hold().mark().salt());
+    return withdrawal;
+  }
 };
 
 TEST_F(Requests, ARoomTouchesOnlyItsOwnSessions) {
   ASSERT_EQ(keep(machine, hold), Keep::Reply::HELD);
   protocol::ListPieces list;
   list.set_session(room.info.id());
-  protocol::Append withdrawal = release_of(hold);
-  withdrawal.mutable_tombstones(0)->set_hold(hold.hold().id());
   for (sim::Process* caller : {&bob, &alice}) {
     const auto expected = caller == &bob ? std::optional(Cause::kDenied) : std::nullopt;
     EXPECT_EQ(refusal(machine, store_of(room, {}), caller), expected);
     EXPECT_EQ(refusal(machine, hold, caller), expected);
     EXPECT_EQ(refusal(machine, list, caller), expected);
-    EXPECT_EQ(refusal(machine, withdrawal, caller), expected);
+    EXPECT_EQ(refusal(machine, withdrawal_with(hold), caller), expected);
   }
 }
 
-TEST_F(Requests, ARoomCannotAddToAnotherRoomsMark) {
-  ASSERT_EQ(keep(machine, hold), Keep::Reply::HELD);
+TEST_F(Requests, ARoomCannotJoinOrWithdrawAnothersMarkEvenWhereItIsUnknown) {
   Keep intruder = keep_of(new_room("bob"), {});
   intruder.mutable_hold()->mutable_mark()->set_id(hold.hold().mark().id());
-  EXPECT_EQ(refusal(machine, intruder, &bob), Cause::kInvalid);
+  intruder.mutable_hold()->mutable_mark()->set_salt(hold.hold().mark().salt());
+  EXPECT_EQ(refusal(machine, intruder, &bob), Cause::kDenied);
+  for (const Keep& proof : {hold, intruder, Keep()}) {
+    EXPECT_EQ(refusal(machine, withdrawal_with(proof), &bob), Cause::kDenied);
+  }
+  EXPECT_EQ(keep(machine, hold), Keep::Reply::HELD);
+  EXPECT_EQ(refusal(machine, intruder, &engineer), Cause::kInvalid);
 }
 
-TEST_F(Requests, ARoomNeitherReleasesNorListsMarks) {
-  EXPECT_EQ(refusal(machine, release_of(hold), &alice), Cause::kDenied);
+TEST_F(Requests, ARoomListsNoMarksAndAnEngineerRewritesNoSession) {
   EXPECT_EQ(refusal(machine, protocol::ListHolds(), &alice), Cause::kDenied);
-  EXPECT_EQ(refusal(machine, release_of(hold), &engineer), std::nullopt);
+  EXPECT_EQ(refusal(machine, store_of(room, {}), &engineer), Cause::kDenied);
+  EXPECT_EQ(refusal(machine, hold, &engineer), std::nullopt);
 }
 
-TEST_F(Requests, OnlyServersRepairOrChangeTheCluster) {
+TEST_F(Requests, NobodyReleasesTheClustersOwnFacts) {
+  hold.mutable_hold()->mutable_mark()->set_id(MarkId().bytes());
+  EXPECT_EQ(refusal(machine, hold), Cause::kInvalid);
+  EXPECT_EQ(refusal(machine, release_of(hold)), Cause::kInvalid);
+}
+
+TEST_F(Requests, OnlyServersRepairReleaseOrStoreFacts) {
   hold.set_repair(true);
   protocol::Append cluster_fact;
   cluster_fact.add_facts()->set_mark(MarkId().bytes());
   for (sim::Process* caller : {&alice, &engineer}) {
     EXPECT_EQ(refusal(machine, hold, caller), Cause::kDenied);
+    EXPECT_EQ(refusal(machine, release_of(hold), caller), Cause::kDenied);
     EXPECT_EQ(refusal(machine, cluster_fact, caller), Cause::kDenied);
     EXPECT_EQ(refusal(machine, protocol::CopyHolds(), caller), Cause::kDenied);
     EXPECT_EQ(refusal(machine, protocol::DropSpares(), caller), Cause::kDenied);

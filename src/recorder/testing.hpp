@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/log.hpp"
+#include "base/mark_id.hpp"
 #include "os/scope.hpp"
 #include "protocol/courier.hpp"
 #include "protocol/gateway.pb.h"
@@ -248,7 +249,9 @@ class World {
     Keep request;
     format::Hold& hold = *request.mutable_hold();
     hold.set_id(client.host().random.id<HoldId>().bytes());
-    hold.mutable_mark()->set_id(client.host().random.id<MarkId>().bytes());
+    const Bytes salt = client.host().random.bytes(8);
+    hold.mutable_mark()->set_id(derive_mark_id(SessionId(room.info.id()), salt).bytes());
+    hold.mutable_mark()->set_salt(salt);
     hold.mutable_mark()->set_session(room.info.id());
     *hold.mutable_session() = room.info;
     hold.mutable_pieces()->Add(pieces.begin(), pieces.end());

@@ -1,8 +1,8 @@
 #include "room/live_room.hpp"
 
 #include <fcntl.h>
-#include <xxhash.h>
 
+#include "base/mark_id.hpp"
 #include "base/text.hpp"
 
 namespace tickrec::room {
@@ -71,15 +71,12 @@ world::Memory restored_world(const std::string& path) {
   return memory;
 }
 
-// The same for a press that is sent again, and unlike that of any other.
-MarkId mark_id(const SessionId& session, const tickrec_press& press) {
-  Bytes name = session.bytes();
+Bytes salt_of(const tickrec_press& press) {
+  Bytes salt;
   for (const uint64_t part : {uint64_t{press.client}, press.number, press.step}) {
-    ByteWriter(name).fixed(part);
+    ByteWriter(salt).fixed(part);
   }
-  XXH128_canonical_t hash;
-  XXH128_canonicalFromHash(&hash, XXH3_128bits(name.data(), name.size()));
-  return MarkId(BytesView(reinterpret_cast<const char*>(hash.digest), MarkId::kSize));
+  return salt;
 }
 
 }  // namespace
@@ -169,7 +166,8 @@ void LiveRoom::mark(const tickrec_press& press) {
   if (press.tag_count > limits::kTags) {
     fail(Cause::kInvalid, "the mark has {} tags; the limit is {}", press.tag_count, limits::kTags);
   }
-  link::Press checked{.mark = mark_id(link()->shared().session, press),
+  link::Press checked{.mark = derive_mark_id(link()->shared().session, salt_of(press)),
+                      .salt = salt_of(press),
                       .client = press.client,
                       .number = press.number,
                       .step = Step(press.step),

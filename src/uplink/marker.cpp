@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/log.hpp"
+#include "base/mark_id.hpp"
 #include "format/log.hpp"
 #include "uplink/machine_cache.hpp"
 #include "uplink/utf8.hpp"
@@ -65,7 +66,7 @@ Wants Marker::wants() const {
 void Marker::press(const link::Press& press) {
   if (const auto known = jobs_.find(press.mark); known != jobs_.end())
     return known->second.send_answer();
-  SpooledMark record = record_for(press.mark, press.step, press.lead_steps);
+  SpooledMark record = record_for(press.salt, press.step, press.lead_steps);
   format::MarkInfo& mark = *record.mutable_mark();
   mark.set_client(press.client);
   mark.set_note(valid_utf8(press.note));
@@ -77,12 +78,12 @@ void Marker::press(const link::Press& press) {
 void Marker::mark_failure(const link::RoomState& state) {
   const std::string note = describe(state);
   if (session_.spool.get(kLastFailureKey) == note) return;
-  const MarkId id(format::object_id(session_.info.id() + note).view().substr(0, MarkId::kSize));
+  const MarkId id = derive_mark_id(session_.id(), note);
   if (!jobs_.contains(id) && may_mark_failure(session_)) {
     // A room that is killed between steps may not have left the newest one behind.
     const std::optional<StepRange> log = context_.history.unbroken_log();
     const bool hung = state.phase == Phase::kHung;
-    SpooledMark record = record_for(id, hung || !log ? state.step : log->last, 0);
+    SpooledMark record = record_for(note, hung || !log ? state.step : log->last, 0);
     format::MarkInfo& mark = *record.mutable_mark();
     mark.set_origin(hung ? format::MarkInfo::HANG : format::MarkInfo::CRASH);
     mark.set_note(note);
@@ -98,13 +99,14 @@ void Marker::mark_failure(const link::RoomState& state) {
   session_.spool.put(kLastFailureKey, note);
 }
 
-SpooledMark Marker::record_for(const MarkId& id, Step step, uint64_t lead_steps) const {
+SpooledMark Marker::record_for(const Bytes& salt, Step step, uint64_t lead_steps) const {
   if (lead_steps == 0) lead_steps = session_.steps_in(session_.options.window_s);
   SpooledMark record;
   const Step first = std::min(step, std::max(session_.first_step(), step - lead_steps));
   *record.mutable_asked() = format::to_steps({first, step});
   format::MarkInfo& mark = *record.mutable_mark();
-  mark.set_id(id.bytes());
+  mark.set_id(derive_mark_id(session_.id(), salt).bytes());
+  mark.set_salt(salt);
   mark.set_session(session_.info.id());
   mark.set_step(step.number());
   mark.set_made_unix_ms(session_.loop().unix_ms());

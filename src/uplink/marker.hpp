@@ -21,7 +21,7 @@ class Marker {
  private:
   void press(const link::Press& press);
   void mark_failure(const link::RoomState& state);
-  SpooledMark record_for(const MarkId& id, Step step, uint64_t lead_steps) const;
+  SpooledMark record_for(const Bytes& salt, Step step, uint64_t lead_steps) const;
   void start(SpooledMark record);
   os::Task<> run(MarkId id);
 

@@ -176,7 +176,7 @@ os::Task<> Engineer::fill(os::Address recorder, uint64_t bytes) {
   // About as long as a command takes to find its pieces, so that eviction may come at any stage.
   co_await os::sleep(host_.loop, host_.random.up_to(6ms));
   protocol::Store store;
-  store.mutable_session()->set_id(host_.random.id<SessionId>().bytes());
+  store.mutable_session()->set_id(protocol::new_session_id("desk", host_.random).bytes());
   store.set_ended(true);
   for (const auto kind : {format::Piece::BUILD, format::Piece::BASE, format::Piece::LOG}) {
     store.add_objects(host_.random.bytes(16) + Bytes(bytes / 3, '.'));

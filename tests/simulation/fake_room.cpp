@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/mark_id.hpp"
 #include "os/signal.hpp"
 
 namespace tickrec::simulation {
@@ -129,9 +130,14 @@ MarkId FakeRoom::press() {
 }
 
 MarkId FakeRoom::press(Step step, uint32_t lead_steps, const std::string& note) {
-  const auto mark = scheduler_.random.id<MarkId>();
-  unanswered_[mark] = {
-      .mark = mark, .client = 1, .step = step, .lead_steps = lead_steps, .note = note};
+  const Bytes salt = scheduler_.random.id<MarkId>().bytes();
+  const MarkId mark = derive_mark_id(start_.session, salt);
+  unanswered_[mark] = {.mark = mark,
+                       .salt = salt,
+                       .client = 1,
+                       .step = step,
+                       .lead_steps = lead_steps,
+                       .note = note};
   return mark;
 }
 
