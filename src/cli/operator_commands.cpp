@@ -17,7 +17,8 @@ struct Drain {
   bool no_wait = false;
 
   void declare(Arguments& arguments) {
-    arguments.required("RECORDER", recorder, "Its id, address or machine, from 'tickrec status'");
+    arguments.required("RECORDER", recorder,
+                       "Its id, address, host or machine, from 'tickrec status'");
     arguments.flag("--undo", undo, "Put it back to work");
     arguments.flag("--no-wait", no_wait, "Say how far the drain has come, and leave it going");
   }

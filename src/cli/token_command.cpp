@@ -37,7 +37,7 @@ struct Token {
                       {"expires_unix_ms", caller.expires_unix_ms},
                       {"settings", text}});
     } else {
-      fmt::print("{}# To end it early: tickrec revoke {}\n", text, caller.token_id);
+      fmt::print("{}", text);
     }
     return Exit::kOk;
   }

@@ -37,8 +37,9 @@ void check_fact(const std::string& key, const std::string& value) {
 const Recorder& find_recorder(const Fleet& fleet, const std::string& name) {
   std::vector<const Recorder*> found;
   for (const auto& [id, recorder] : fleet.all()) {
-    const bool named = recorder.info.address() == name || recorder.info.machine() == name ||
-                       (name.size() >= 4 && id.hex().starts_with(name));
+    const bool named =
+        recorder.info.address() == name || recorder.info.address().starts_with(name + ":") ||
+        recorder.info.machine() == name || (name.size() >= 4 && id.hex().starts_with(name));
     if (named) found.push_back(&recorder);
   }
   if (found.size() == 1) return *found.front();

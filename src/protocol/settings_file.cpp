@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/text.hpp"
+#include "protocol/access.hpp"
 
 namespace tickrec::protocol {
 namespace {
@@ -54,6 +55,9 @@ std::string settings_text(const Membership& membership) {
   add("authority", membership.credentials.authority);
   add("certificate", membership.credentials.certificate);
   add("private_key", membership.credentials.private_key);
+  if (const std::string& token = membership.credentials.token; !token.empty()) {
+    out << "# To end it early: tickrec revoke " << read_token(token).token_id << "\n";
+  }
   return out.str();
 }
 

@@ -2,6 +2,7 @@
 import pytest
 
 from harness import Cluster
+from lan import Lan
 
 
 @pytest.fixture
@@ -32,3 +33,11 @@ def shared_cluster(tmp_path_factory):
         yield cluster.start()
     finally:
         cluster.close()
+
+
+@pytest.fixture
+def lan(tmp_path):
+    """lan.add(NAME) makes a machine with a network of its own."""
+    made = Lan(tmp_path / "lan")
+    yield made
+    made.close()

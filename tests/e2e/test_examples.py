@@ -1,13 +1,12 @@
 """The examples, built outside the checkout against the installed package, as a studio would."""
 import json
 import re
-import shutil
 
 import pytest
 
-from harness import BUILD, DIFFERS, SOURCE, clean_environment, run
+from harness import DIFFERS, SOURCE
+from studio import COMPILERS, Studio
 
-COMPILERS = {"g++": "gcc", "clang++-19": "clang-19"}
 # glibc then behaves as on a processor from before 2011.
 OLD_PROCESSOR = "glibc.cpu.hwcaps=-AVX512F,-AVX2,-FMA,-FMA4,-AVX"
 
@@ -15,35 +14,6 @@ CLIENT = """
 #include <tickrec/client.h>
 int main(int count, char**) { return count > 1 && tickrec_client_open("", 0) != nullptr; }
 """
-
-
-class Studio:
-    """A folder with tickrec installed and a copy of examples/."""
-
-    def __init__(self, folder, compiler):
-        self.folder, self.compiler, self.source = folder, compiler, folder / "examples"
-        self.env = clean_environment(folder)
-        self.env["PATH"] = f"{folder}/installed/bin:/usr/bin:/bin"
-        self.run("cmake", "--install", BUILD, "--prefix", folder / "first")
-        (folder / "first").rename(folder / "installed")  # The package does not care where it is.
-        shutil.copytree(SOURCE / "examples", self.source)
-
-    def run(self, *arguments, **options):
-        return run(*arguments, env=self.env, cwd=self.folder, **options)
-
-    def build(self, name, flags, *targets):
-        self.run("cmake", "-S", self.source, "-B", name, "-G", "Ninja",
-                 f"-DCMAKE_PREFIX_PATH={self.folder}/installed", f"-DCMAKE_CXX_FLAGS={flags}",
-                 f"-DCMAKE_CXX_COMPILER={self.compiler}",
-                 f"-DCMAKE_C_COMPILER={COMPILERS[self.compiler]}")
-        self.run("ninja", "-C", name, *targets)
-
-    def record(self, game):
-        output = self.run("build/example-server", f"build/{game}.so", "sessions", errors="replace")
-        return re.search(r"saved mark \w+ in (\S+)", output.stdout)[1]
-
-    def rerun(self, *arguments, **options):
-        return json.loads(self.run("tickrec", "rerun", *arguments, "--json", **options).stdout)
 
 
 @pytest.fixture(scope="module", params=COMPILERS)

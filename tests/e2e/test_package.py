@@ -1,0 +1,59 @@
+"""The .deb, and FetchContent. test_examples.py builds against the tarball."""
+import json
+import shutil
+import urllib.request
+
+import pytest
+
+from harness import SOURCE
+from studio import Studio
+
+
+@pytest.fixture
+def studio(tmp_path):
+    return Studio(tmp_path, package="DEB")
+
+
+def test_the_installed_package_does_the_main_job_and_serves_the_page(studio):
+    studio.build("build", "-O2", "orchard", "example-server")
+    session = studio.record("orchard")
+    up = studio.run("tickrec", "up", "--detach", "--json", "--port", 22400)
+    try:
+        mark = json.loads(studio.run("tickrec", "import", session, "--json").stdout)["mark"]
+        assert studio.rerun(mark)["verdict"] == "identical"
+        gateway = next(m for m in json.loads(up.stdout)["members"] if "gateway" in m["name"])
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        assert b"<script" in direct.open(f"http://{gateway['http']}/").read()
+    finally:
+        studio.run("tickrec", "down")
+
+
+def test_the_unit_is_sound_and_the_shell_completes(studio, lan):
+    machine = lan.add("server")
+    machine.shell(f"mount --bind {studio.folder}/installed /usr/local")
+    verified = machine.shell("systemd-analyze verify --man=no tickrec@recorder.service")
+    assert "tickrec" not in verified.stdout + verified.stderr
+
+    def completions(*words):
+        script = ('source installed/share/bash-completion/completions/tickrec; COMP_WORDS=("$@"); '
+                  'COMP_CWORD=$(($# - 1)); _tickrec tickrec; echo "${COMPREPLY[@]}"')
+        return studio.run("bash", "-c", script, "bash", "tickrec", *words).stdout.split()
+    assert completions("rer") == ["rerun"]
+    assert completions("rerun", "--bui") == ["--build"]
+
+
+def test_a_game_builds_with_the_sdk_from_a_git_url(studio):
+    repository = studio.folder / "repository"
+    for folder in ["cmake", "include", "src", "web"]:
+        shutil.copytree(SOURCE / folder, repository / folder)
+    shutil.copy(SOURCE / "CMakeLists.txt", repository)
+    for words in ["init -b main", "add .", "-c user.name=t -c user.email=t@t.invalid commit -m all"]:
+        studio.run("git", "-C", repository, *words.split())
+
+    lists = studio.source / "CMakeLists.txt"
+    lists.write_text(lists.read_text().replace("find_package(tickrec REQUIRED)", f"""
+        include(FetchContent)
+        FetchContent_Declare(tickrec GIT_REPOSITORY file://{repository} GIT_TAG main)
+        FetchContent_MakeAvailable(tickrec)"""))
+    studio.build("build", "", "orchard", "example-server")
+    assert studio.rerun(studio.record("orchard"))["verdict"] == "identical"
