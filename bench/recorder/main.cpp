@@ -40,8 +40,12 @@ struct Room {
 
 class Load {
  public:
-  Load(os::Host& host, std::vector<os::Address> recorders)
-      : host_(host), recorders_(std::move(recorders)), random_(host.random()), tasks_(host.loop) {
+  Load(os::Host& host, const protocol::Settings& settings)
+      : host_(host),
+        recorders_(settings.recorders),
+        writer_(protocol::read_token(settings.credentials.token).name),
+        random_(host.random()),
+        tasks_(host.loop) {
     while (noise_.size() < limits::kMiB) ByteWriter(noise_).fixed(random_());
   }
 
@@ -126,7 +130,7 @@ class Load {
   }
 
   os::Task<> begin(Room& room, size_t base_bytes) {
-    room.info.set_id(host_.random.id<SessionId>().bytes());
+    room.info.set_id(protocol::new_session_id(writer_, host_.random).bytes());
     room.info.set_room("benchmark");
     room.info.set_steps_per_second(kStepsPerSecond);
     protocol::Store request = store_request(room);
@@ -187,6 +191,7 @@ class Load {
 
   os::Host& host_;
   std::vector<os::Address> recorders_;
+  std::string writer_;
   std::mt19937_64 random_;
   Bytes noise_;
   uint64_t runs_ = 0;
@@ -197,7 +202,7 @@ class Load {
 int run(const std::vector<std::string>& words) {
   const protocol::Settings settings = protocol::load_settings();
   os::RealHost real(settings.credentials);
-  Load load(real.host(), settings.recorders);
+  Load load(real.host(), settings);
   const auto number = [&](size_t index) { return std::stoull(words[index]); };
   if (words.size() == 6 && words[0] == "stream") {
     real.run(load.stream(number(1), number(2), number(3), number(4), std::stod(words[5])));

@@ -70,7 +70,7 @@ void Caller::require(Roles roles, std::string_view action) const {
 void Caller::require_writer_of(const SessionId& session, Roles others) const {
   if (others.has(role)) return;
   if (session == session_id_from(session.bytes().substr(0, kSessionNonceBytes), name)) return;
-  fail(Cause::kDenied, "'{}' may not write session {}, which is another room's", printable(name),
+  fail(Cause::kDenied, "'{}' may not write session {}, which is another's", printable(name),
        session);
 }
 
