@@ -76,8 +76,10 @@ Bytes TlsSession::take_output() {
 
 TlsContext::TlsContext(Side side, const Credentials& credentials)
     : side_(side), context_(SSL_CTX_new(TLS_method())) {
+  // A system may put P-384 first, which costs each end of each connection over a millisecond.
   check(context_ != nullptr && SSL_CTX_set_min_proto_version(context_.get(), TLS1_3_VERSION) == 1 &&
-            SSL_CTX_set_ciphersuites(context_.get(), "TLS_AES_128_GCM_SHA256") == 1,
+            SSL_CTX_set_ciphersuites(context_.get(), "TLS_AES_128_GCM_SHA256") == 1 &&
+            SSL_CTX_set1_groups_list(context_.get(), "X25519:P-256:P-384") == 1,
         "set up TLS");
   SSL_CTX_set_mode(context_.get(), SSL_MODE_RELEASE_BUFFERS);
   if (side == Side::kClient) {
