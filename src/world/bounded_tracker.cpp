@@ -50,8 +50,6 @@ BoundedTracker::BoundedTracker(const Memory& memory, size_t size)
       alarm_(std::in_place, [this] { on_alarm(); }),
       alarm_thread_(std::this_thread::get_id()) {
   measure_costs();
-  track();
-  tracker_.protect(0, pages());
 }
 
 BoundedTracker::~BoundedTracker() {
@@ -60,6 +58,7 @@ BoundedTracker::~BoundedTracker() {
 
 void BoundedTracker::measure_costs() {
   const size_t samples = std::min<size_t>(pages(), FaultAlarm::kPeriod);
+  if (!is_open_) open();
   Duration fault = 1s;
   Duration swap = 1s;
   for (int round = 0; round < 3; ++round) {
@@ -75,8 +74,10 @@ void BoundedTracker::measure_costs() {
     fault = std::min<Duration>(fault, (written - start) / samples);
     swap = std::min(swap, thread_cpu_time() - written);
   }
-  fault_cost_ = std::max(kLeastFaultCost, fault * kColdFactor);
-  swap_cost_ = swap * kColdFactor + 100us;
+  fault_cost_ = std::min(fault_cost_, std::max(kLeastFaultCost, fault * kColdFactor));
+  swap_cost_ = std::min<Duration>(swap_cost_, swap * kColdFactor + 100us);
+  track();
+  tracker_.protect(0, pages());
 }
 
 void BoundedTracker::begin_step(Duration allowance) {
@@ -101,6 +102,9 @@ Duration BoundedTracker::cost_so_far() const {
 void BoundedTracker::on_alarm() {
   if (!stepping_) return;
   spent_in_alarms_ = spent_in_alarms_.load() + kAlarmCost;
+  // The alarm counts on from step to step, so it also rings in steps that have barely written.
+  // Waiting for its next ring then risks half a period of faults more than was planned.
+  if (FaultAlarm::faults() - faults_before_ < FaultAlarm::kPeriod / 2) return;
   const Duration cost = cost_so_far();
   if (cost + least_allowance() <= allowance_.load()) return;
 

@@ -22,6 +22,8 @@ class BoundedTracker {
   // With less than this, it cannot keep its bound. It grows with the size.
   Duration least_allowance() const { return fault_cost_ * FaultAlarm::kPeriod + swap_cost_; }
   uint64_t escapes() const { return escapes_; }
+  // Times faults and swaps again, and keeps the best. Only before the first step.
+  void measure_costs();
 
   void begin_step(Duration allowance);
   // Returns what tracking cost during the step.
@@ -30,7 +32,6 @@ class BoundedTracker {
   void collect(PageHashes& hashes, Deadline deadline);
 
  private:
-  void measure_costs();
   void on_alarm();
   Duration cost_so_far() const;
   void open();
@@ -42,8 +43,8 @@ class BoundedTracker {
   Views views_;
   std::optional<FaultAlarm> alarm_;
   std::thread::id alarm_thread_;
-  Duration fault_cost_{};
-  Duration swap_cost_{};
+  Duration fault_cost_ = std::chrono::seconds(1);
+  Duration swap_cost_ = std::chrono::seconds(1);
 
   uint32_t steps_in_view_ = 0;  // Since the last swap.
   uint32_t steps_to_stay_open_ = 1;

@@ -14,6 +14,19 @@ constexpr size_t kMostTrackedBytes = 160 * limits::kMiB;
 constexpr size_t kTrackedBytesStep = 32 * limits::kMiB;
 // Covers 40 MB in about 40 s.
 constexpr size_t kPagesAuditedPerStep = 8;
+constexpr int kMostRetimings = 20;
+constexpr Duration kPauseBeforeRetiming = std::chrono::milliseconds(25);
+
+// A machine is at its slowest while many rooms start together, and a room that judged it by that
+// moment would scan for the rest of its life.
+bool fits_in_a_step(BoundedTracker& tracker, int retimings) {
+  for (; tracker.least_allowance() > Capture::kAllowance * 5 / 6; --retimings) {
+    if (retimings == 0) return false;
+    std::this_thread::sleep_for(kPauseBeforeRetiming);
+    tracker.measure_costs();
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -38,7 +51,8 @@ Capture::Capture(const Memory& memory, Step step, Bulletin& bulletin, Tracking t
 void Capture::start_tracking(const Memory& memory) {
   for (size_t size = kMostTrackedBytes;; size -= kTrackedBytesStep) {
     tracker_.emplace(memory, std::min(size, memory.bytes().size()));
-    if (tracker_->least_allowance() <= kAllowance * 5 / 6) return;
+    const bool is_all = tracker_->pages() == pages_;
+    if (fits_in_a_step(*tracker_, is_all || size == kTrackedBytesStep ? kMostRetimings : 0)) return;
     if (size == kTrackedBytesStep) {
       fail(Cause::kSystem,
            "page faults are too slow here to fit in a step; use hardware virtualisation, or none");
