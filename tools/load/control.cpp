@@ -1,5 +1,9 @@
 #include "load/control.hpp"
 
+#include <cmath>
+
+#include "base/log.hpp"
+
 #include <algorithm>
 
 #include "load/observe.hpp"
@@ -41,7 +45,11 @@ void Control::tally_step(Run& run, const RoomPlan& plan, const Json& line) const
   tally.add(run.by_phase("recording_cpu_s"), added_cpu_us / 1e6);
   tally.sample("added_cpu_us", added_us);
   tally.sample("added_wall_us", line.at("wall_us").get<double>() - usual.wall_us);
-  if (added_us > kPromiseUs) tally.add("steps_over_2ms");
+  if (added_us > kPromiseUs) {
+    tally.add("steps_over_2ms");
+    log::warning("slow step", "room", plan.name, "step", step, "cpu_us", std::lround(added_cpu_us),
+                 "blocked_us", std::lround(added_us - added_cpu_us));
+  }
   if (line.at("late")) tally.add("late_steps");
 }
 
