@@ -7,6 +7,7 @@
 
 #include "base/files.hpp"
 #include "game/game.hpp"
+#include "rerun/changed_lines.hpp"
 #include "rerun/channel.hpp"
 #include "rerun/player.pb.h"
 #include "rerun/sandbox.hpp"
@@ -66,6 +67,10 @@ class Child {
       case Order::LOAD:
         game_.emplace(library_path());
         return false;
+      case Order::COMMIT_MEMORY:
+        world::populate(
+            world::Mapping(inherited(kWorldFd), world::Mapping::Access::kRead).bytes());
+        return false;
       case Order::PLAN_HAND_OVER:
         original_.emplace(read_inherited(kOriginalLibraryFd));
         patched_.emplace(read_inherited(kLibraryFd));
@@ -121,8 +126,11 @@ class Child {
   void describe_step(const Order& order) {
     if (order.with_hash()) answer_.set_hash(static_cast<uint64_t>(hasher_->update()));
     if (order.with_world()) {
-      answer_.mutable_pages()->Add(hasher_->changed_pages().begin(),
-                                   hasher_->changed_pages().end());
+      if (!sent_) sent_.emplace(world_);
+      for (const uint32_t page : hasher_->changed_pages()) {
+        answer_.add_pages(page);
+        answer_.add_lines(sent_->take_changes(page));
+      }
     }
     if (order.with_shapes()) draw();
   }
@@ -134,8 +142,9 @@ class Child {
 
   void send_answer() {
     channel_.queue(answer_);
-    for (const uint32_t page : answer_.pages()) {
-      channel_.queue(BytesView(&world_[page * world::kPageBytes], world::kPageBytes));
+    for (int i = 0; i < answer_.pages_size(); ++i) {
+      for_each_run(&world_[answer_.pages(i) * world::kPageBytes], answer_.lines(i),
+                   [&](std::span<char> run) { channel_.queue(BytesView(run.data(), run.size())); });
       if (channel_.queued_bytes() >= kFlushBytes) channel_.flush();
     }
     channel_.flush();
@@ -146,6 +155,7 @@ class Child {
   std::optional<game::Game> game_;
   std::span<char> world_;
   std::optional<world::Hasher> hasher_;
+  std::optional<SentPages> sent_;
 
   std::optional<schema::Program> original_, patched_;
   std::optional<schema::HandOver> hand_over_;

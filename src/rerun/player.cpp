@@ -10,6 +10,7 @@
 #include "base/files.hpp"
 #include "base/limits.hpp"
 #include "base/text.hpp"
+#include "rerun/changed_lines.hpp"
 #include "rerun/child.hpp"
 
 namespace tickrec::rerun {
@@ -81,10 +82,12 @@ Answer Player::receive_within(os::Duration timeout) {
   os::Duration patience = options_.debuggable ? os::Duration::max() : timeout;
   Answer answer;
   channel_->receive(answer, patience);
-  for (const uint64_t page : answer.pages()) {
-    const uint64_t offset = page * world::kPageBytes;
+  if (answer.lines_size() != answer.pages_size()) throw Channel::Closed();
+  for (int i = 0; i < answer.pages_size(); ++i) {
+    const uint64_t offset = uint64_t{answer.pages(i)} * world::kPageBytes;
     if (offset >= world_.bytes().size()) throw Channel::Closed();
-    channel_->receive(world_.bytes().subspan(offset, world::kPageBytes), patience);
+    for_each_run(&world_.bytes()[offset], answer.lines(i),
+                 [&](std::span<char> run) { channel_->receive(run, patience); });
   }
   return answer;
 }

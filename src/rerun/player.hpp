@@ -20,7 +20,7 @@ struct PlayerOptions {
 // A sandboxed child process that runs one build. Nothing that the game does can harm this process.
 // Destroying it, or the end of the thread that made it, kills the child.
 //
-// The child maps world() copy-on-write, and answers a step with the pages that changed. So world()
+// The child maps world() copy-on-write, and answers a step with the lines that changed. So world()
 // is exactly the step that was last received, however far ahead the child has run.
 class Player {
  public:

@@ -15,48 +15,64 @@ StepRange steps_to_open(Recording& recording, StepRange steps, const ReplayOptio
 
 }  // namespace
 
-Replay::Replay(Recording& recording, StepRange steps, const ReplayOptions& options)
+Replay::Replay(Recording& recording, StepRange steps, const ReplayOptions& options,
+ const Bytes* patched)
     : session_(recording.session()),
       steps_(steps),
       options_(options),
-      player_(options.player, session_.world_bytes()),
+      player_(std::make_unique<Player>(options.player, session_.world_bytes())),
+      patched_player_(patched != nullptr ? start_patched(*patched) : nullptr),
       opening_(open_steps(recording, steps_to_open(recording, steps, options), options.debug_info,
-                          player_.world())),
+                          player_->world())),
       step_(opening_.step),
       ordered_(step_) {
-  player_.load(opening_.library);
-  player_.send(order_for(Order::RESUME, step_));
+  player_->load(opening_.library);
+  player_->send(order_for(Order::RESUME, step_));
   run_ahead();
-  answer_ = player_.receive("while loading");
+  if (patched_player_ && steps_.first != Step(0)) {
+    patched_player_->send(order_for(Order::PLAN_HAND_OVER, steps_.first));
+    patched_player_->flush();
+  }
+  answer_ = player_->receive("while loading");
   if (StateHash{answer_.hash()} != opening_.hash ||
       record().hash.value_or(opening_.hash) != opening_.hash) {
     fail(Cause::kDamaged, "the checkpoint of step {} does not have that step's hash", step_);
   }
 }
 
-Replay::Replay(const Replay& original, Bytes library)
+Replay::Replay(Replay& original, Bytes library)
     : session_(original.session_),
       steps_(original.steps_),
       options_(original.options_),
-      player_(options_.player, session_.world_bytes(), &original.player_),
+      player_(std::move(original.patched_player_)),
       opening_{steps_.first, {}, std::move(library), original.opening_.tape},
       step_(steps_.first),
       ordered_(step_) {
+  TICKREC_ASSERT(player_ != nullptr);
   options_.verify = false;
-  player_.load(opening_.library);
-  if (step_ != Step(0)) player_.send(order_for(Order::PLAN_HAND_OVER, step_));
-  player_.flush();
+}
+
+// Finding memory for a world takes as long as restoring one, so the two are done side by side.
+std::unique_ptr<Player> Replay::start_patched(const Bytes& library) const {
+  auto player = std::make_unique<Player>(options_.player, session_.world_bytes(), player_.get());
+  player->load(library);
+  if (steps_.first != Step(0)) {
+    player->world().resize(session_.world_bytes());
+    player->send(order_for(Order::COMMIT_MEMORY, steps_.first));
+  }
+  player->flush();
+  return player;
 }
 
 std::vector<std::string> Replay::take_over(const Replay& original) {
   TICKREC_ASSERT(original.options_.watch && original.step_ == step_);
   const bool creates = step_ == Step(0);
   const char* const occasion = creates ? "while creating its world" : "while taking the world over";
-  player_.send(order_for(creates ? Order::MEASURE : Order::MEASURE_HAND_OVER, step_));
-  player_.world().clear(player_.receive(occasion).world_bytes());
-  player_.send(order_for(creates ? Order::CREATE : Order::HAND_OVER, step_));
+  player_->send(order_for(creates ? Order::MEASURE : Order::MEASURE_HAND_OVER, step_));
+  player_->world().resize(player_->receive(occasion).world_bytes());
+  player_->send(order_for(creates ? Order::CREATE : Order::HAND_OVER, step_));
   run_ahead();
-  answer_ = player_.receive(occasion);
+  answer_ = player_->receive(occasion);
   was_played_ = creates || original.was_played_;
   if (!creates) {
     answer_.set_messages(original.answer_.messages());
@@ -89,9 +105,9 @@ void Replay::run_ahead() {
   while (ordered_ < std::min(last, step_ + kStepsAhead)) {
     Order order = order_for(Order::STEP, ++ordered_);
     order.set_actions(opening_.tape.at(ordered_).actions);
-    player_.send(order);
+    player_->send(order);
   }
-  player_.flush();
+  player_->flush();
 }
 
 void Replay::catch_up() {
@@ -101,7 +117,7 @@ void Replay::catch_up() {
 void Replay::advance() {
   TICKREC_ASSERT(!at_end());
   run_ahead();
-  answer_ = player_.receive_step(step_ + 1);
+  answer_ = player_->receive_step(step_ + 1);
   was_played_ = true;
   opening_.tape.forget_before(++step_);
   if (options_.verify) verify();
@@ -123,7 +139,7 @@ void Replay::verify() {
 
 schema::WorldView Replay::world() const {
   TICKREC_ASSERT(options_.watch);
-  return {program(), player_.world().view()};
+  return {program(), player_->world().view()};
 }
 
 Sight Replay::sight() {
@@ -138,8 +154,8 @@ const schema::Program& Replay::program() const {
 
 StateHash Replay::hash_from_scratch() {
   TICKREC_ASSERT(at_end());
-  player_.send(order_for(Order::HASH_FROM_SCRATCH, step_));
-  return StateHash{player_.receive("while hashing").hash()};
+  player_->send(order_for(Order::HASH_FROM_SCRATCH, step_));
+  return StateHash{player_->receive("while hashing").hash()};
 }
 
 }  // namespace tickrec::rerun

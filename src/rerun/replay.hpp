@@ -28,9 +28,11 @@ struct ReplayOptions {
 class Replay {
  public:
   // The original build, at the nearest checkpoint at or before `steps`. Throws as open_steps does.
-  Replay(Recording& recording, StepRange steps, const ReplayOptions& options);
-  // A patched build, which starts loading at once. Call take_over() next.
-  Replay(const Replay& original, Bytes library);
+  // With `patched`, that build's process gets ready meanwhile, for the next constructor.
+  Replay(Recording& recording, StepRange steps, const ReplayOptions& options,
+         const Bytes* patched = nullptr);
+  // The patched build that `original` was given. Call take_over() next.
+  Replay(Replay& original, Bytes library);
 
   // Starts from the world of `original`, which is watched and has caught up; from step 0 it makes
   // its own. Returns notes on what was carried over. Throws kRefused if that cannot be done.
@@ -58,11 +60,12 @@ class Replay {
 
   // Reads every byte of the game's own memory. Only at the end.
   StateHash hash_from_scratch();
-  Player& player() { return player_; }
+  Player& player() { return *player_; }
   const Tape& tape() const { return opening_.tape; }
   const Bytes& library() const { return opening_.library; }
 
  private:
+  std::unique_ptr<Player> start_patched(const Bytes& library) const;
   Order order_for(Order::Kind kind, Step step) const;
   void run_ahead();
   void verify();
@@ -70,7 +73,8 @@ class Replay {
   const format::SessionInfo& session_;
   const StepRange steps_;
   ReplayOptions options_;
-  Player player_;
+  std::unique_ptr<Player> player_;
+  std::unique_ptr<Player> patched_player_;  // Until the patched build's replay takes it.
   Opening opening_;
   mutable std::optional<schema::Program> program_;
   Step step_;

@@ -17,6 +17,8 @@ class WorldFile {
   int fd() const { return file_.get(); }
   // Makes it `size` zeros. Views of it are then invalid.
   void clear(uint64_t size);
+  // The same, but what it already holds stays.
+  void resize(uint64_t size);
   // Quicker than bytes() for pages that were never touched. Any thread.
   void write(uint64_t offset, BytesView bytes) const;
 
