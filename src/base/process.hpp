@@ -57,4 +57,8 @@ class Process {
 
 std::filesystem::path own_program();
 
+// For a process that moves many large messages. Otherwise each one's buffers go back to the kernel,
+// and the next one's are faulted in anew.
+void keep_freed_buffers();
+
 }  // namespace tickrec

@@ -1,3 +1,4 @@
+#include "base/process.hpp"
 #include "cli/command.hpp"
 #include "http/site.hpp"
 #include "http/usage_metrics.hpp"
@@ -17,6 +18,7 @@ struct RunRecorder {
   void declare(Arguments& /*arguments*/) {}
 
   Exit run(Context& context) const {
+    keep_freed_buffers();
     const protocol::Settings& settings = context.settings();
     protocol::Gatekeeper gatekeeper(context.host().loop, settings.credentials.authority);
     recorder::Recorder recorder(

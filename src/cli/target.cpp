@@ -1,6 +1,5 @@
 #include "cli/target.hpp"
 
-#include <malloc.h>
 #include <sched.h>
 
 #include <nlohmann/json.hpp>
@@ -28,11 +27,7 @@ void Target::declare_with_steps(Arguments& arguments) {
 }
 
 std::unique_ptr<rerun::Recording> Target::open(Context& context) const {
-  // Otherwise each reply's buffers go back to the kernel, and the next one's are faulted in anew.
-  constexpr int kKeptBytes = 32 << 20;
-  mallopt(M_MMAP_THRESHOLD, kKeptBytes);
-  mallopt(M_TRIM_THRESHOLD, kKeptBytes);
-
+  keep_freed_buffers();
   if (names_a_file(name)) return std::make_unique<rerun::FileRecording>(name, mark_in_file);
   const rerun::Cluster cluster = cluster_of(context);
   const std::optional<uint64_t> last = choice.step ? choice.step : choice.to;
