@@ -68,8 +68,7 @@ class Child {
         game_.emplace(library_path());
         return false;
       case Order::COMMIT_MEMORY:
-        world::populate(
-            world::Mapping(inherited(kWorldFd), world::Mapping::Access::kRead).bytes());
+        world::populate(world::Mapping(inherited(kWorldFd), world::Mapping::Access::kRead).bytes());
         return false;
       case Order::PLAN_HAND_OVER:
         original_.emplace(read_inherited(kOriginalLibraryFd));

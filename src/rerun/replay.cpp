@@ -16,7 +16,7 @@ StepRange steps_to_open(Recording& recording, StepRange steps, const ReplayOptio
 }  // namespace
 
 Replay::Replay(Recording& recording, StepRange steps, const ReplayOptions& options,
- const Bytes* patched)
+               const Bytes* patched)
     : session_(recording.session()),
       steps_(steps),
       options_(options),

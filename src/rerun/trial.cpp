@@ -60,7 +60,8 @@ class TrialRun {
     report_.original = original_.side();
     if (trial_.patched) report_.patched = patched_.side();
     // The kernel is slow to take a world's pages back, and can do two at once.
-    const auto freed = std::async(std::launch::async | std::launch::deferred, [this] { patched_.replay.reset(); });
+    const auto freed =
+        std::async(std::launch::async | std::launch::deferred, [this] { patched_.replay.reset(); });
     original_.replay.reset();
     return std::move(report_);
   }
@@ -73,7 +74,7 @@ class TrialRun {
         .play_first_step = trial_.check.has_value(),
         .debug_info = trial_.patched ? format::DebugInfo::kWith : format::DebugInfo::kWithout};
     original_.replay.emplace(recording_, trial_.steps, options,
- trial_.patched ? &*trial_.patched : nullptr);
+                             trial_.patched ? &*trial_.patched : nullptr);
     report_.checkpoint_step = original_.replay->checkpoint_step();
     if (!trial_.patched) return;
     patched_.replay.emplace(*original_.replay, *trial_.patched);
