@@ -12,6 +12,15 @@ namespace {
 constexpr size_t kNeighbourhood = 16;
 constexpr size_t kTargetsTried = 4;
 constexpr auto kNoTargetPause = 5s;
+constexpr auto kReliefPause = 1s;
+// Marks move from shares that are fuller than the first to those that are emptier than the second.
+constexpr double kCrowded = 0.9;
+constexpr double kRoomy = 0.8;
+// In a larger fleet, fewer than `copies` machines have room only when nearly all of it is full.
+constexpr size_t kMostRecordersPerCopy = 10;
+
+bool is_crowded(const Recorder* recorder) { return recorder->share_used() > kCrowded; }
+bool is_roomy(const Recorder* recorder) { return recorder->share_used() < kRoomy; }
 
 bool is_staying(const Copy& copy) { return copy.whole() && !copy.recorder->draining; }
 
@@ -62,6 +71,7 @@ class Planner {
     std::optional<RepairOrder> order = copy_holds();
     if (!order) order = copy_records();
     if (!order) order = drop_spares();
+    if (!order) order = relieve_crowding();
     return {std::move(order), look_again_};
   }
 
@@ -97,7 +107,8 @@ class Planner {
     return sources.empty() ? nullptr : sources[(seed() + attempt_) % sources.size()];
   }
 
-  const Recorder* target_for(const Replicated& stored) {
+  // Those that already have some of its bytes.
+  std::vector<const Recorder*> familiar_with(const Replicated& stored) const {
     std::vector<const Recorder*> familiar = mark_.holders();
     for (const Copy& copy : stored.copies) familiar.push_back(copy.recorder);
     if (mark_.session.id().size() == SessionId::kSize) {
@@ -105,7 +116,12 @@ class Planner {
         for (const Session::Part& part : session->parts) familiar.push_back(part.recorder);
       }
     }
-    const Recorder* target = choose_target(index_, standing(stored), familiar, seed(), attempt_);
+    return familiar;
+  }
+
+  const Recorder* target_for(const Replicated& stored) {
+    const Recorder* target =
+        choose_target(index_, standing(stored), familiar_with(stored), seed(), attempt_);
     if (target == nullptr) has_come(now_ + kNoTargetPause);
     return target != nullptr && has_come(target->up_since + kSettle) ? target : nullptr;
   }
@@ -157,7 +173,7 @@ class Planner {
       if (is_staying(copy) && copy.recorder->up()) candidates.push_back(copy.recorder);
     }
     std::ranges::sort(candidates, {}, [&](const Recorder* recorder) {
-      return std::pair(recorder->share_used() > 1, std::hash<RecorderId>()(recorder->id) ^ seed());
+      return std::pair(is_crowded(recorder), std::hash<RecorderId>()(recorder->id) ^ seed());
     });
     std::vector<const Recorder*> keepers;
     Spread spread;
@@ -184,7 +200,9 @@ class Planner {
         if (!spare->up() || std::ranges::count(keepers, spare) > 0) continue;
         if (kept.zones() < goal_.machines && !kept.has_zone(spare->info)) continue;  // Rule 14.
         // Without the pause, a gateway that cannot hear a holder would replace it for ever.
-        if (!spare->draining && !has_come(hold.last_copied + kGrace)) continue;
+        const bool is_relief = is_crowded(spare) && !std::ranges::all_of(keepers, is_crowded);
+        const os::Duration pause = is_relief ? kReliefPause : kGrace;
+        if (!spare->draining && !has_come(hold.last_copied + pause)) continue;
         if (!order) {
           order = {RepairOrder::Kind::kDropSpares, spare, spare, index_.copies() + 1};
           order->keepers = keepers;
@@ -193,6 +211,46 @@ class Planner {
       }
     }
     return order;
+  }
+
+  // One copy more, on a recorder with room, so that a crowded one's becomes the spare.
+  std::optional<RepairOrder> relieve_crowding() {
+    const auto is_settled = [&](const KnownHold& hold) {
+      return hold.ended || (hold.copies.size() == goal_.machines && goal_.met_by(standing(hold)));
+    };
+    if (!needs_balancing(index_) || !std::ranges::all_of(mark_.holds, is_settled))
+      return std::nullopt;
+    std::optional<RepairOrder> order;
+    for (const KnownHold& hold : mark_.holds) {
+      if (hold.ended || !has_come(hold.last_copied + kSettle)) continue;
+      for (const Copy& copy : hold.copies) {
+        const Recorder* target = is_crowded(copy.recorder) ? stand_in_for(copy, hold) : nullptr;
+        if (target == nullptr) continue;
+        if (!order)
+          order = {RepairOrder::Kind::kCopyHolds, copy.recorder, target, index_.copies() + 2};
+        if (order->actor != copy.recorder || order->target != target) continue;
+        order->holds.push_back(hold.id);
+        order->bytes += hold.bytes;
+      }
+    }
+    if (order) order->batch = seed();
+    return order;
+  }
+
+  const Recorder* stand_in_for(const Copy& leaving, const KnownHold& hold) const {
+    Spread others;
+    for (const Copy& copy : hold.copies) {
+      if (&copy != &leaving) others.add(copy.recorder->info);
+    }
+    const Goal as_now{goal_.machines, standing(hold).zones()};
+    std::vector<const Recorder*> candidates = familiar_with(hold);
+    const std::vector<const Recorder*>& ring = index_.fleet().ring();
+    for (size_t i = 0; i < ring.size(); ++i)
+      candidates.push_back(ring[(seed() + attempt_ + i) % ring.size()]);
+    const auto found = std::ranges::find_if(candidates, [&](const Recorder* recorder) {
+      return recorder->usable() && is_roomy(recorder) && as_now.helped_by(recorder->info, others);
+    });
+    return found == candidates.end() ? nullptr : *found;
   }
 
   const Index& index_;
@@ -207,6 +265,26 @@ class Planner {
 
 RepairPlan plan_repair(const Index& index, const Mark& mark, os::Time now, unsigned attempt) {
   return Planner(index, mark, now, attempt).plan();
+}
+
+bool needs_balancing(const Index& index) {
+  const std::vector<const Recorder*>& ring = index.fleet().ring();
+  if (ring.size() > kMostRecordersPerCopy * index.copies()) return false;
+  Spread with_room;
+  for (const Recorder* recorder : ring) {
+    if (!is_crowded(recorder)) with_room.add(recorder->info);
+  }
+  return with_room.machines() < size_t{2} * index.copies() &&
+         std::ranges::any_of(ring, is_crowded) && std::ranges::any_of(ring, is_roomy);
+}
+
+std::set<MarkId> marks_to_balance(const Index& index) {
+  std::set<MarkId> marks;
+  if (!needs_balancing(index)) return marks;
+  for (const Recorder* recorder : index.fleet().ring()) {
+    if (is_crowded(recorder)) marks.insert(recorder->marks.begin(), recorder->marks.end());
+  }
+  return marks;
 }
 
 bool is_safe_from_drain(const Index& index, const Mark& mark, const Recorder& draining) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "gateway/index.hpp"
@@ -16,11 +17,13 @@ struct RepairOrder {
   Kind kind;
   const Recorder* actor;   // Who is given the order.
   const Recorder* target;  // Who gains or loses a copy.
-  unsigned copies_left;    // Fewest first. Spares come last.
+  unsigned copies_left;    // Fewest first. Then come spares, and last moves.
   uint64_t bytes = 0;
   std::vector<HoldId> holds;
   std::vector<const Recorder*> keepers;
   protocol::Append records;
+  // Marks of one session share bytes, so a move frees little until the rest of its batch follows.
+  std::optional<size_t> batch;
 };
 
 struct RepairPlan {
@@ -31,6 +34,12 @@ struct RepairPlan {
 
 // Each `attempt` after the first tries other recorders.
 RepairPlan plan_repair(const Index& index, const Mark& mark, os::Time now, unsigned attempt);
+
+// Whether some shares are nearly full and others have room, and so few have that an F8 may soon be
+// refused, as after empty recorders join a small, full cluster.
+bool needs_balancing(const Index& index);
+// Those that plan_repair() may then move.
+std::set<MarkId> marks_to_balance(const Index& index);
 
 // Whether the mark would have all its copies without the recorders that are draining.
 bool is_safe_from_drain(const Index& index, const Mark& mark, const Recorder& draining);

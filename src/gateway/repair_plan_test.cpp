@@ -99,6 +99,31 @@ TEST_F(RepairPlanTest, TheOnlyCopyInAZoneIsNeverTheSpare) {
   }
 }
 
+TEST_F(RepairPlanTest, AMarkMovesFromACrowdedShareToOneWithRoomInItsZone) {
+  add_recorders(6, 3);
+  const format::Hold hold = old_mark({0, 1, 2});
+  EXPECT_FALSE(order_for(hold));
+  recorders[1].usage.set_held_bytes(950);
+  report();
+  EXPECT_TRUE(marks_to_balance(index).contains(mark_of(hold).id));
+  EXPECT_EQ(order_for(hold).value().target->info.machine(), "m4");
+
+  put(hold, {4});
+  pass(1s);
+  const RepairOrder drop = order_for(hold).value();
+  EXPECT_EQ(drop.kind, Kind::kDropSpares);
+  EXPECT_EQ(drop.actor->info.machine(), "m1");
+}
+
+TEST_F(RepairPlanTest, NothingMovesToAShareThatIsNearlyCrowded) {
+  add_recorders(4);
+  const format::Hold hold = old_mark({0, 1, 2});
+  recorders[0].usage.set_held_bytes(1100);
+  recorders[3].usage.set_held_bytes(850);
+  report();
+  EXPECT_FALSE(order_for(hold));
+}
+
 TEST_F(RepairPlanTest, AFullShareIsTheLastResort) {
   add_recorders(5);
   const format::Hold hold = old_mark({0, 1});

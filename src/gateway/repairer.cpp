@@ -57,6 +57,10 @@ os::Task<> Repairer::run() {
     if (std::exchange(zones_, index_.goal().zones) < index_.goal().zones) {
       for (const auto& [id, mark] : index_.marks().all()) review(id);
     }
+    if (queues_.empty() && host_.loop.now() >= next_balancing_) {
+      next_balancing_ = host_.loop.now() + kSettle;
+      for (const MarkId& mark : marks_to_balance(index_)) review(mark);
+    }
     review_due();
     for (auto& [actor, queue] : queues_) start_marks(actor, queue);
     std::erase_if(queues_, [](const auto& entry) { return entry.second.empty(); });
@@ -79,8 +83,8 @@ void Repairer::review_due() {
     agenda_.erase(agenda_.begin());
     due_.erase(mark);
     if (const auto order = plan(mark)) {
-      queues_[order->actor->id].insert(
-          {order->copies_left, std::hash<MarkId>()(mark) * lot_factor_, mark});
+      const uint64_t lot = order->batch.value_or(std::hash<MarkId>()(mark)) * lot_factor_;
+      queues_[order->actor->id].insert({order->copies_left, lot, mark});
     }
   }
 }

@@ -85,6 +85,7 @@ class Repairer {
   std::map<RecorderId, Load> loads_;
   uint64_t lot_factor_;  // Random and odd.
   size_t zones_ = 0;
+  os::Time next_balancing_;
   protocol::GetStatus::Repair totals_;
   os::Time next_complaint_;
   os::Scope tasks_;

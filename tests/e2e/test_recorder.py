@@ -84,6 +84,20 @@ def test_a_full_share_refuses_f8_until_a_mark_is_released(make_cluster):
     assert "mark" in press(cluster)
 
 
+def test_two_empty_recorders_make_room_in_a_full_cluster(make_cluster):
+    cluster = make_cluster(recorders=4, gateways=2, budget="40MB")
+    marks = []
+    while "mark" in (answer := press(cluster)):
+        marks.append(answer["mark"])
+    cluster.recorders += [cluster.add("recorder").start() for _ in range(2)]
+    cluster.wait_ready()
+    wait_until(lambda: all(r["held_bytes"] <= 0.9 * r["share_bytes"]
+                           for r in recorders(cluster).values()), "marks have moved")
+    assert "mark" in press(cluster)
+    for mark in marks:
+        cluster.tickrec("rerun", mark)
+
+
 def test_rot_in_every_file_of_a_recorder_is_mended(make_cluster):
     cluster = make_cluster(recorders=3, gateways=1)
     mark, server = press(cluster)["mark"], cluster.recorders[0]
