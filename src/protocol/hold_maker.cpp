@@ -17,6 +17,8 @@ using Answer = HoldResult::Answer;
 // the others are.
 constexpr int kSlowFactor = 6;
 constexpr os::Duration kRetryPause = 1s;
+// Before saying "full", for recorders that may have room and be restarting.
+constexpr os::Duration kRestartWait = 3s;
 constexpr int kLossesThatEndAZone = 2;
 constexpr size_t kMaxAsked = 32;
 constexpr uint32_t kPlacedAtOnce = 8;
@@ -59,10 +61,15 @@ class Attempt {
 
   os::Task<HoldResult> run() {
     const os::Time deadline = host_.loop.now() + order_.timeout;
+    const os::Time hope_until = std::min(deadline, host_.loop.now() + kRestartWait);
     while (!decided_ && !enough(spread({State::kHeld})) && host_.loop.now() < deadline) {
       ask_enough();
-      if (!searching_ && spread({State::kAsked, State::kStalled}).machines.empty()) break;
-      co_await changed_.wait_until(deadline);
+      os::Time give_up = deadline;
+      if (!searching_ && spread({State::kAsked, State::kStalled}).machines.empty()) {
+        if (!is_full_unless_one_returns() || host_.loop.now() >= hope_until) break;
+        give_up = hope_until;
+      }
+      co_await changed_.wait_until(give_up);
     }
     conclude();
     co_return std::move(result_);
@@ -250,6 +257,10 @@ class Attempt {
     decided_ = true;
     result_.answer = answer;
     result_.problem = std::move(problem);
+  }
+
+  bool is_full_unless_one_returns() const {
+    return full_share_bytes_ > 0 && enough(spread({State::kHeld, State::kFailed}));
   }
 
   // One recorder's word is not enough, since its clock may be wrong.

@@ -32,6 +32,7 @@ struct ScriptedRecorder {
   }
 
   os::Task<Keep::Reply> keep(Keep request) {
+    if (refusals-- > 0) fail(refusal, "not now");
     for (const Bytes& content : request.objects()) received.insert(format::object_id(content));
     Keep::Reply reply;
     *reply.mutable_recorder() = info;
@@ -49,6 +50,8 @@ struct ScriptedRecorder {
 
   RecorderInfo info;
   Keep::Reply::Answer answer = Keep::Reply::HELD;
+  int refusals = 0;  // Of the next calls.
+  Cause refusal = Cause::kUnavailable;
   os::Duration sync_time = 1ms;
   std::multiset<ObjectId> received;
   std::vector<format::Tombstone> tombstones;
@@ -206,6 +209,26 @@ TEST_F(HoldMaker, DoesNotSayFullWhenRecordersAreDown) {
   add("a");
   add("full").answer = Keep::Reply::SHARE_FULL;
   add("down").process.pause();
+  EXPECT_EQ(make().answer, Answer::kUnreachable);
+}
+
+TEST_F(HoldMaker, DoesNotSayFullWhileARecorderWithRoomRestarts) {
+  for (const char* name : {"a", "b", "restarting"}) add(name);
+  add("full").answer = Keep::Reply::SHARE_FULL;
+  std::next(recorders.begin(), 2)->refusals = 2;
+  EXPECT_THAT(machines(make()), UnorderedElementsAre("a", "b", "restarting"));
+}
+
+TEST_F(HoldMaker, BelievesThatATokenIsBadOnlyIfSeveralSaySoAndNoneAcceptsIt) {
+  const auto deny = [](ScriptedRecorder& recorder) {
+    recorder.refusals = 1000;
+    recorder.refusal = Cause::kDenied;
+  };
+  deny(add("wrong clock"));
+  EXPECT_EQ(make().answer, Answer::kUnreachable);
+  deny(add("b"));
+  EXPECT_EQ(make().answer, Answer::kDenied);
+  add("c");
   EXPECT_EQ(make().answer, Answer::kUnreachable);
 }
 
