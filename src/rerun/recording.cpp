@@ -60,12 +60,17 @@ StepRange Recording::finished_steps(StepChoice choice) {
   return steps(choice);
 }
 
-StepRange Recording::last_stretch() {
-  Step last;
+std::optional<Step> Recording::newest_logged_step() const {
+  std::optional<Step> last;
   for (const format::Piece& piece : pieces_) {
-    if (piece.kind() == format::Piece::LOG) last = std::max(last, Step(piece.steps().last()));
+    if (piece.kind() == format::Piece::LOG)
+      last = std::max(last.value_or(Step()), Step(piece.steps().last()));
   }
-  return runnable_end_of({Step(session_.first_step()), last});
+  return last;
+}
+
+StepRange Recording::last_stretch() {
+  return runnable_end_of({Step(session_.first_step()), newest_logged_step().value_or(Step())});
 }
 
 StepRange Recording::with_lead_up(StepRange steps) {
@@ -116,6 +121,13 @@ format::WindowPlan Recording::plan(StepRange steps) {
          "cannot re-run {} now: no intact copy of {} is in reach. `tickrec status` shows which "
          "recorders are down",
          steps, lacking);
+  }
+  pieces_around({steps.last, steps.last + kNearSeconds * session_.steps_per_second()});
+  const std::optional<Step> newest = newest_logged_step();
+  if (newest && *newest < steps.last && !out_of_reach_) {
+    fail(Cause::kRefused,
+         "cannot re-run {}: the stored log goes only as far as step {}. Steps from {} on were not "
+ "played, have not reached a recorder yet, or are no longer kept", steps, *newest, *newest + 1);
   }
   fail(Cause::kRefused, "cannot re-run {}: {}{}", steps, plan.shortfall,
        plan.runnable ? fmt::format(". Try --from {}", plan.runnable->first) : "");

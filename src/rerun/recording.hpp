@@ -71,6 +71,7 @@ class Recording {
   format::SessionInfo session_;
 
  private:
+  std::optional<Step> newest_logged_step() const;
   StepRange last_stretch();
   bool add_pieces(StepRange steps);
 

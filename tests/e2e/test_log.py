@@ -97,6 +97,21 @@ def test_an_untouched_copy_of_a_folders_log_reruns(recording):
     assert json.loads(rerun_tampered(recording, "keep", 45, 0).stdout)["verdict"] == "identical"
 
 
+def test_a_step_with_no_live_hash_is_labelled_unverified(recording):
+    report = json.loads(rerun_tampered(recording, "unhash", 45, 0).stdout)
+    assert report["unverified_steps"] == [[45, 45]]
+    text = run(BIN / "tickrec", "rerun", recording.with_name("unhash-45.copy"), "--from", 0,
+               "--to", 100, env=clean_environment(recording.parent)).stdout
+    assert "all 100 hashes match" in text
+    assert "Unverified: the live room has no hash of step 45." in text
+
+
+def test_steps_past_the_end_are_not_called_a_gap(recording):
+    refusal = run(BIN / "tickrec", "rerun", recording, "--to", 200, code=REFUSED,
+                  env=clean_environment(recording.parent)).stderr
+    assert "only as far as step 100" in refusal and "gap" not in refusal
+
+
 @pytest.mark.parametrize("step", [30, 45, 59])
 @pytest.mark.parametrize("how", ["remove", "repeat", "swap"])
 def test_a_log_with_one_wrong_record_is_refused(recording, how, step):

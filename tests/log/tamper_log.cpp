@@ -1,4 +1,4 @@
-// tamper-log FILE keep|remove|repeat|swap STEP prints a copy of a recording in which that step's
+// tamper-log FILE keep|remove|repeat|swap|unhash STEP prints a copy of a recording in which that step's
 // record is tampered with. Every checksum in the copy is right, so only the chain can tell.
 #include <algorithm>
 #include <iostream>
@@ -15,6 +15,7 @@ Object tampered(const Object& run, std::string_view how, Step step) {
   const auto victim = std::ranges::find(records, step, &StepRecord::step);
   if (how == "remove") records.erase(victim);
   if (how == "repeat") records.insert(victim, *victim);
+  if (how == "unhash") victim->hash.reset();
   if (how == "swap") std::iter_swap(victim, victim + 1 == records.end() ? victim - 1 : victim + 1);
   return Object(encode_run(records));
 }
