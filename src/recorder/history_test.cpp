@@ -145,6 +145,18 @@ TEST_F(Evicting, WhenLiveSessionsFillTheDiskItRefusesStreamsAndStillTakesMarks) 
   EXPECT_EQ(client.run(courier.deliver(machine.address(), request)).missing_size(), 0);
 }
 
+TEST_F(Evicting, APowerLossNeverBringsBackSoMuchThatTheBudgetIsExceeded) {
+  for (int round = 0; round < 400; ++round) {
+    flood(machine, 50'000);
+    sim::Storage worst = machine.storage;
+    worst.names.insert(worst.durable_names.begin(), worst.durable_names.end());
+    ASSERT_LE(worst.used_bytes(), machine.options.budget_bytes);
+  }
+  universe.run_for(5s);
+  for (const auto& [path, inode] : machine.storage.durable_names)
+    EXPECT_TRUE(machine.storage.names.contains(path)) << path << " would come back";
+}
+
 TEST_F(Evicting, MakesRoomForAnObjectOfManySegments) {
   flood(machine, 15 * kMB);
   const Piece build = piece(Piece::BUILD, 0, 0, 4 * kMB);

@@ -127,7 +127,8 @@ format::WindowPlan Recording::plan(StepRange steps) {
   if (newest && *newest < steps.last && !out_of_reach_) {
     fail(Cause::kRefused,
          "cannot re-run {}: the stored log goes only as far as step {}. Steps from {} on were not "
- "played, have not reached a recorder yet, or are no longer kept", steps, *newest, *newest + 1);
+         "played, have not reached a recorder yet, or are no longer kept",
+         steps, *newest, *newest + 1);
   }
   fail(Cause::kRefused, "cannot re-run {}: {}{}", steps, plan.shortfall,
        plan.runnable ? fmt::format(". Try --from {}", plan.runnable->first) : "");

@@ -1,5 +1,5 @@
-// tamper-log FILE keep|remove|repeat|swap|unhash STEP prints a copy of a recording in which that step's
-// record is tampered with. Every checksum in the copy is right, so only the chain can tell.
+// tamper-log FILE keep|remove|repeat|swap|unhash STEP prints a copy of a recording in which that
+// step's record is tampered with. Every checksum in the copy is right, so only the chain can tell.
 #include <algorithm>
 #include <iostream>
 
