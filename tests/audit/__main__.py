@@ -7,6 +7,7 @@ import tempfile
 from pathlib import Path
 
 import forgeries
+import isolation
 import local
 import rooms
 import servers
@@ -61,11 +62,14 @@ def judge_records(folders, timing, least_reruns=1):
 
 
 def run_locally(options):
+    if options.isolate:
+        isolation.enter_own_namespaces()
     folder = options.folder or Path(tempfile.mkdtemp(prefix="tickrec-audit-"))
     print(f"The records go in {folder / 'records'}", flush=True)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    machine_class = isolation.IsolatedMachine if options.isolate else local.LocalMachine
     local.run(Plan(options.size, options.machines, options.seed), options.programs.resolve(),
-              folder.resolve())
+              folder.resolve(), machine_class)
     return judge_records([folder / "records"], not options.no_timing,
                          SIZES[options.size].least_reruns)
 
@@ -91,6 +95,7 @@ def parse():
                            help="a folder with bin/ and games/"),
         "--folder": dict(type=Path, help="a new folder for the run"),
         "--no-timing": dict(action="store_true", help="only report the promises about time"),
+        "--isolate": dict(action="store_true", help="real partitions and power loss; needs root"),
         "--hosts": dict(required=True, help="every machine's name, joined by commas"),
         "--index": dict(type=int, required=True, help="this machine's place in --hosts"),
         "--start": dict(type=float, required=True, help="when the load starts, in Unix seconds"),
@@ -101,7 +106,7 @@ def parse():
     }
     commands = [
         ("local", run_locally, "run everything on this computer, and judge it",
-         "--size --seed --machines --programs --folder --no-timing"),
+         "--size --seed --machines --programs --folder --isolate --no-timing"),
         ("schedule", print_schedule, "print the faults that the machines' owner must cause",
          "--size --seed --machines"),
         ("machine", be_a_machine, "be one of several machines",

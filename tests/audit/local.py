@@ -9,7 +9,7 @@ import sys
 import time
 from pathlib import Path
 
-WARM_UP_S = 2
+WARM_UP_S = 3
 
 
 def processes_in(session):
@@ -26,9 +26,15 @@ class LocalMachine:
     """Stands in for the owner's faults. A power loss here keeps what was not synced, and a
     partition freezes the machine's tickrec processes while its rooms play on."""
 
-    def __init__(self, command, data):
-        self.command, self.data = [str(word) for word in (*command, "--data", data)], data
+    def __init__(self, command, index, data):
+        self.command = [str(word) for word in (*command, "--index", index, "--data", data)]
+        self.data = data
         self.start()
+
+    @staticmethod
+    def make_network():
+        """Gives the first three numbers of the machines' addresses."""
+        return "127." + ".".join(str(random.SystemRandom().randrange(2, 250)) for _ in range(2))
 
     def start(self):
         self.process = subprocess.Popen(self.command, start_new_session=True)
@@ -40,7 +46,7 @@ class LocalMachine:
                 os.kill(pid, number)
         return pids
 
-    def kill(self):
+    def shut_down(self):
         self.signal(signal.SIGSTOP)  # Or one process would act on the death of another.
         while self.signal(signal.SIGKILL):
             time.sleep(0.01)
@@ -50,7 +56,7 @@ class LocalMachine:
         if fault == "partition":
             self.signal(signal.SIGSTOP, only="tickrec")
         else:
-            self.kill()
+            self.shut_down()
         if fault == "destroy":
             shutil.rmtree(self.data)
 
@@ -61,9 +67,9 @@ class LocalMachine:
             self.start()
 
 
-def run(plan, programs, folder):
+def run(plan, programs, folder, machine_class):
     """Leaves the records in folder/records."""
-    network = "127." + ".".join(str(random.SystemRandom().randrange(2, 250)) for _ in range(2))
+    network = machine_class.make_network()
     hosts = ",".join(f"{network}.{index + 1}" for index in range(plan.machines))
     subprocess.run([programs / "bin/tickrec", "init", folder / "credentials", "--gateways",
                     "unused:1"], check=True, stdout=subprocess.DEVNULL)
@@ -73,13 +79,13 @@ def run(plan, programs, folder):
                "--credentials", folder / "credentials", "--programs", programs,
                "--records", folder / "records"]
     acts = [(fault.at_s + delay_s, act, fault) for fault in plan.owners_faults()
-            for delay_s, act in ((0, LocalMachine.begin), (fault.for_s, LocalMachine.undo))]
+            for delay_s, act in ((0, machine_class.begin), (fault.for_s, machine_class.undo))]
     with contextlib.ExitStack() as stack:
         stack.callback(shutil.rmtree, folder / "data", ignore_errors=True)
         machines = []
         for index in range(plan.machines):
-            machines.append(LocalMachine([*command, "--index", index], folder / f"data/{index}"))
-            stack.callback(machines[-1].kill)
+            machines.append(machine_class(command, index, folder / f"data/{index}"))
+            stack.callback(machines[-1].shut_down)
         for at_s, act, fault in sorted(acts, key=lambda entry: entry[0]):
             time.sleep(max(0, start_unix_s + at_s - time.time()))
             for index in fault.machines:

@@ -1,0 +1,83 @@
+"""Machines on one computer that have a network and a disk of their own. It needs root."""
+import fcntl
+import os
+import signal
+import struct
+import subprocess
+import sys
+
+from local import LocalMachine
+
+FS_IOC_SHUTDOWN, WITHOUT_FLUSHING_THE_JOURNAL = 0x8004587D, 2
+DISK_BYTES = 2 << 30
+NETWORK = "10.0.0"
+
+
+def shell(*lines):
+    for line in lines:
+        subprocess.run(line.split() if isinstance(line, str) else line, check=True)
+
+
+def enter_own_namespaces():
+    """Starts this program again in new network and mount namespaces, unless it is in them."""
+    if os.environ.get("AUDIT_IN_NAMESPACES") != str(os.getpid()):
+        os.environ["AUDIT_IN_NAMESPACES"] = str(os.getpid())
+        os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.orig_argv[1:]])
+
+
+class IsolatedMachine(LocalMachine):
+    """A partition silently drops packets, and a power loss drops what was not synced."""
+
+    def __init__(self, command, index, data):
+        self.name, self.image = f"machine{index}", data.with_suffix(".ext4")
+        name = self.name
+        shell(f"ip netns add {name}", f"ip link add {name} up type veth peer eth0 netns {name}",
+              f"ip -n {name} address add {NETWORK}.{index + 1}/24 dev eth0",
+              f"ip -n {name} link set eth0 up", f"ip -n {name} link set lo up")
+        data.mkdir(parents=True)
+        self.make_disk()
+        super().__init__(["nsenter", f"--net=/run/netns/{name}", *command], index, data)
+
+    @staticmethod
+    def make_network():
+        """A machine is plugged into one of two switches, or into none."""
+        os.makedirs("/run/netns", exist_ok=True)
+        shell("mount -t tmpfs none /run/netns", "ip link add name main up type bridge",
+              "ip link add name apart up type bridge")
+        return NETWORK
+
+    def make_disk(self):
+        self.image.unlink(missing_ok=True)
+        self.image.touch()
+        os.truncate(self.image, DISK_BYTES)
+        shell(["mkfs.ext4", "-q", "-b", "4096", self.image])
+
+    def plug_into(self, switch):
+        shell(f"ip link set {self.name} " + (f"master {switch}" if switch else "nomaster"))
+
+    def start(self):
+        shell(["mount", "-o", "loop", self.image, self.data])
+        self.plug_into("main")
+        super().start()
+
+    def shut_down(self):
+        super().shut_down()
+        subprocess.run(["umount", "--lazy", "--quiet", self.data], check=False)
+
+    def begin(self, fault):
+        if fault == "partition":
+            return self.plug_into("apart")
+        self.signal(signal.SIGSTOP)
+        folder = os.open(self.data, os.O_RDONLY)
+        fcntl.ioctl(folder, FS_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING_THE_JOURNAL))
+        os.close(folder)
+        self.plug_into(None)
+
+    def undo(self, fault):
+        if fault == "partition":
+            return self.plug_into("main")
+        super().shut_down()
+        shell(["umount", self.data])
+        if fault == "destroy":
+            self.make_disk()
+        self.start()
