@@ -24,6 +24,9 @@ class Engineer {
   // Stores a finished session of junk on a recorder.
   void start_filling(const os::Address& recorder, uint64_t bytes);
 
+  void pause() { process_.pause(); }
+  void resume() { process_.resume(); }
+
   // These run the universe until they have an answer.
   os::Outcome<> rerun_now(const MarkId& mark, StepRange steps);
   os::Outcome<> restore_now(const FakeRoom& room, StepRange steps);

@@ -9,14 +9,17 @@ int main(int argc, char** argv) {
   using namespace tickrec;
   uint64_t first = 1;
   uint64_t count = 1;
-  bool large = false;
+  auto* scenario = simulation::run_small_studio;
   bool trace = false;
   CLI::App app("Runs the production services under seeded faults.");
   app.footer(
       "Example:\n  seq 0 100 9999 | xargs -P \"$(nproc)\" -I{} tickrec-simulate {} --count 100");
   app.add_option("SEED", first, "The first seed");
   app.add_option("--count", count, "How many seeds");
-  app.add_flag("--large", large, "1,000 recorders");
+  app.add_flag_callback(
+      "--large", [&] { scenario = simulation::run_large_studio; }, "1,000 recorders");
+  app.add_flag_callback(
+      "--races", [&] { scenario = simulation::run_eviction_races; }, "Eviction overtakes marks");
   app.add_flag("--trace", trace, "Print every service's log, and each fault");
   CLI11_PARSE(app, argc, argv);
   log::set_level(trace ? log::Level::kDebug : log::Level::kOff);
@@ -26,8 +29,7 @@ int main(int argc, char** argv) {
 
   uint64_t failed = 0;
   for (uint64_t seed = first; seed < first + count; ++seed) {
-    const auto verdict =
-        (large ? simulation::run_large_studio : simulation::run_small_studio)(seed);
+    const auto verdict = scenario(seed);
     for (const std::string& violation : verdict.violations)
       fmt::print("seed {} {}\n", seed, violation);
     if (trace) {

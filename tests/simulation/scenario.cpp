@@ -17,6 +17,7 @@ constexpr auto kRepairTime = 60s;
 struct Pace {
   int rounds;
   os::Duration between_events;
+  bool races = false;
 };
 
 class Scenario {
@@ -56,6 +57,7 @@ class Scenario {
   }
 
   void act() {
+    if (pace_.races && random_.chance(0.4)) return race_eviction();
     Room*& room = live_[random_.below(live_.size())];
     const uint64_t draw = random_.below(100);
     if (draw < 25) return press(*room);
@@ -86,6 +88,33 @@ class Scenario {
     engineer_.start_marking(*studio_.rooms[random_.below(studio_.rooms.size())].game);
   }
 
+  // A command is frozen just after it has found its pieces. Meanwhile every recorder evicts, and a
+  // colleague is at work.
+  void race_eviction() {
+    if (!colleague_) colleague_.emplace(studio_, referee_);
+    const uint64_t& look_ups = referee_.verdict.reached["steps were located"];
+    if (random_.chance(0.3)) {
+      with_a_mark(&Engineer::start_widening);
+    } else {
+      // All of a session that has ended may go, and presses have had little time to hold it.
+      Room*& room = live_[random_.below(live_.size())];
+      room->game->end(Phase::kExited);
+      const FakeRoom& ended = *std::exchange(room, &open_room())->game;
+      universe_.run_for(random_.up_to(2s));
+      engineer_.start_marking(ended);
+    }
+    universe_.run_until([&, before = look_ups] { return look_ups > before; }, 100ms);
+    engineer_.pause();
+    for (const auto& [address, options] : studio_.recorder_options) {
+      for (uint64_t count = 2 + random_.below(5); count > 0; --count)
+        colleague_->start_filling(address, options.budget_bytes / 6);
+    }
+    if (const auto mark = any_mark()) colleague_->start_release(*mark);
+    if (const auto mark = any_mark()) colleague_->start_rerun(*mark);
+    universe_.run_for(random_.up_to(200ms));
+    engineer_.resume();
+  }
+
   const os::Address& any_recorder() {
     const auto& recorders = studio_.recorder_options;
     return std::next(recorders.begin(), random_.below(recorders.size()))->first;
@@ -95,10 +124,14 @@ class Scenario {
     if (studio_.shape.full_disks) engineer_.start_filling(recorder, studio_.shape.budget_bytes / 6);
   }
 
-  void with_a_mark(void (Engineer::*start)(const MarkId&)) {
+  std::optional<MarkId> any_mark() {
     const auto& promises = referee_.promises;
-    if (promises.empty()) return;
-    (engineer_.*start)(std::next(promises.begin(), random_.below(promises.size()))->first);
+    if (promises.empty()) return std::nullopt;
+    return std::next(promises.begin(), random_.below(promises.size()))->first;
+  }
+
+  void with_a_mark(void (Engineer::*start)(const MarkId&)) {
+    if (const auto mark = any_mark()) (engineer_.*start)(*mark);
   }
 
   void calm_down() {
@@ -129,26 +162,38 @@ class Scenario {
   Referee referee_{studio_};
   Wiretap wiretap_{studio_, referee_};
   Engineer engineer_{studio_, referee_};
+  std::optional<Engineer> colleague_;
   Saboteur saboteur_{studio_, referee_};
   std::vector<Room*> live_;
 };
 
+Shape small_shape(sim::SeededRandom& random) {
+  constexpr std::array kZones{0U, 0U, 2U, 3U};
+  const bool full_disks = random.chance(0.85);
+  return Shape{.recorder_machines = 5 + static_cast<unsigned>(random.below(3)),
+               .doubled_machines = static_cast<unsigned>(random.below(2)),
+               .zones = kZones[random.below(kZones.size())],
+               .gateways = 1 + static_cast<unsigned>(random.below(3)),
+               .rooms = 1 + static_cast<unsigned>(random.below(3)),
+               .full_disks = full_disks,
+               .budget_bytes = full_disks ? 1'000'000U : 10'000'000U,
+               .mark_share = random.chance(0.2) ? 0.08 : 0.5};
+}
+
 }  // namespace
 
 Verdict run_small_studio(uint64_t seed) {
+  return Scenario(seed, small_shape, {.rounds = 2, .between_events = 1200ms}).run();
+}
+
+Verdict run_eviction_races(uint64_t seed) {
   const auto shape = [](sim::SeededRandom& random) {
-    constexpr std::array kZones{0U, 0U, 2U, 3U};
-    const bool full_disks = random.chance(0.85);
-    return Shape{.recorder_machines = 5 + static_cast<unsigned>(random.below(3)),
-                 .doubled_machines = static_cast<unsigned>(random.below(2)),
-                 .zones = kZones[random.below(kZones.size())],
-                 .gateways = 1 + static_cast<unsigned>(random.below(3)),
-                 .rooms = 1 + static_cast<unsigned>(random.below(3)),
-                 .full_disks = full_disks,
-                 .budget_bytes = full_disks ? 1'000'000U : 10'000'000U,
-                 .mark_share = random.chance(0.2) ? 0.08 : 0.5};
+    Shape full = small_shape(random);
+    full.full_disks = true;
+    full.budget_bytes = Shape().budget_bytes;
+    return full;
   };
-  return Scenario(seed, shape, {.rounds = 2, .between_events = 1200ms}).run();
+  return Scenario(seed, shape, {.rounds = 2, .between_events = 2500ms, .races = true}).run();
 }
 
 Verdict run_large_studio(uint64_t seed) {

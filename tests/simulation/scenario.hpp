@@ -8,7 +8,10 @@ namespace tickrec::simulation {
 // followed by a calm minute and an audit.
 Verdict run_small_studio(uint64_t seed);
 
-// The same with 1,000 recorders.
+// The same, but many marks and widenings are overtaken by eviction, releases and re-runs.
+Verdict run_eviction_races(uint64_t seed);
+
+// One round with 1,000 recorders.
 Verdict run_large_studio(uint64_t seed);
 
 }  // namespace tickrec::simulation

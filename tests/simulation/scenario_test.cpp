@@ -29,6 +29,16 @@ TEST_F(Simulation, TheFirstSeedsKeepEveryRuleAndReachTheRareCases) {
   }
 }
 
+TEST_F(Simulation, MarksThatEvictionOvertakesAreWholeOrSayWhatIsGone) {
+  uint64_t overtaken = 0;
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    Verdict verdict = run_eviction_races(seed);
+    EXPECT_THAT(verdict.violations, IsEmpty()) << "see: tickrec-simulate --races --trace " << seed;
+    overtaken += verdict.reached["a mark met an eviction"];
+  }
+  EXPECT_GT(overtaken, 0);
+}
+
 TEST_F(Simulation, ASeedRepeatsExactly) {
   const uint64_t fingerprint = run_small_studio(7).fingerprint;
   EXPECT_EQ(fingerprint, run_small_studio(7).fingerprint);

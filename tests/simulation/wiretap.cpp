@@ -30,6 +30,7 @@ void Wiretap::on_reply(const Call& call, const Bytes& frame) {
   const size_t hashed = request_in<GetStatus>(call.payload) ? 0 : frame.size();
   fingerprint = XXH3_64bits_withSeed(frame.data(), hashed, fingerprint ^ time);
   if (frame.front() != 0) return;
+  if (request_in<LocateSteps>(call.payload)) referee_.reach("steps were located");
   dispatch<Keep, Append, ReleaseMarks, DropSpares, Inventory, ListHolds, ConfirmHolds>(call, frame);
 }
 
