@@ -29,6 +29,7 @@ struct Copy {
 struct Replicated {
   os::Time first_seen;
   os::Time last_copied;
+  bool lost_a_copy = false;  // For certain: its recorder came back without it, or was replaced.
   std::vector<Copy> copies;  // In order of recorder id.
 
   const Copy* copy_on(const Recorder& recorder) const;

@@ -131,7 +131,8 @@ void Marks::end_holds(Mark& mark) {
 
 void Marks::drop_unlisted(Recorder& recorder) {
   for (const MarkId& id : std::set(recorder.marks)) {
-    remove_copies(change(id, nullptr), recorder, [&](const Replicated&, const Copy& copy) {
+    remove_copies(change(id, nullptr), recorder, [&](Replicated& stored, const Copy& copy) {
+      stored.lost_a_copy = stored.lost_a_copy || copy.listing != recorder.listing;
       return copy.listing != recorder.listing;
     });
   }

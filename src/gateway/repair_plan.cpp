@@ -88,7 +88,7 @@ class Planner {
     if (goal_.met_by(present))
       return true;  // Only a drain is in the way, so nothing is to wait for.
     if (present.machines() > 1 && goal_.met_by(hoped_for(stored))) return false;
-    return has_come(stored.first_seen + kGrace);
+    return stored.lost_a_copy || has_come(stored.first_seen + kGrace);
   }
 
   // Marks of one session make the same choices, and so go on sharing their bytes.

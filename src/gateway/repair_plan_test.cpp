@@ -50,6 +50,15 @@ TEST_F(RepairPlanTest, ASilentRecorderHasItsGraceAndThenAllHoldsMoveTogether) {
   EXPECT_TRUE(retry.actor != order.actor && retry.target != order.target);
 }
 
+TEST_F(RepairPlanTest, ACopyThatIsKnownToBeLostIsNotWaitedFor) {
+  add_recorders(5);
+  pass(kSettle);
+  const format::Hold hold = new_mark({0, 1, 2});
+  recorders[0].restart();
+  report();
+  EXPECT_EQ(order_for(hold).value().kind, Kind::kCopyHolds);
+}
+
 TEST_F(RepairPlanTest, TheLastCopyDoesNotWait) {
   add_recorders(5);
   const format::Hold hold = old_mark({0, 1, 2});
