@@ -57,3 +57,15 @@ constructors wrote it, or if it is `const` and its contents differ. `days_to_ope
 The patch's constructors allocate in a region of their own, so that the inherited heap goes on
 giving the same addresses as in the original, and a patch that changes nothing leaves undescribed
 memory equal too.
+
+## Pointers that cannot be followed
+
+Three cases first stood in the manual as limits, and each could give a wrong report with no warning.
+
+- A lambda's symbol is its number. It is now refused if the numbers among its like differ between the
+  builds, or if another one's code resembles it more than its namesake's does.
+- A tagged or unaligned pointer can be found, since the fixed address is unlike any common number.
+  It cannot be corrected or refused, because stale padding and random bytes make the same pattern. So
+  the report names it and says that it cannot be trusted.
+- Keys that move are found by their place in a node, if the debug information shows any table with
+  pointers for keys. The first rule also took a vector after a zero for a node.

@@ -63,3 +63,5 @@ tail belongs to the disk.
 A session was to be protected until it had been silent for ten minutes. But every failover leaves a
 silent session behind, and a recorder full of those would refuse streaming rooms for that long. So
 a session that has been silent for 30 s gives way, but only when the alternative is such a refusal.
+That is safe only if a room that was cut off needs nothing from the recorders, and at first it did: an
+uplink whose bases outgrew its buffer shed the one that its waiting log started from. That base now stays.
