@@ -1,5 +1,8 @@
 # build/broken is a second build for tickrec-load --build, in which the linker puts a function of
 # bugs.cpp in place of each of these. If one's signature changes, `nm` gives its new name.
+if(TICKREC_SANITIZE)
+  return() # It needs the linker to drop unused code, which instrumentation keeps.
+endif()
 set(replaced
   FDATASYNC=fdatasync
   FSYNC=fsync

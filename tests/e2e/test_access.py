@@ -152,7 +152,7 @@ def test_a_room_with_a_revoked_token_saves_nothing(cluster):
     issued = issue(cluster, "room")
     cluster.tickrec("revoke", issued["id"])
     for server in cluster.recorders:
-        wait_until(lambda: connect(server, issued["token"]).call("Ping")[0] == DENIED, "it is known")
+        wait_until(lambda: connect(server, issued["token"]).call("Ping")[0] == DENIED, "it knows")
     room = cluster.room("--mark", 10, TICKREC_TOKEN=issued["token"])
     wait_for_step(room, 90)
     assert not any(answer.get("mark") for answer in room.events("answer"))
@@ -184,7 +184,8 @@ class Wiretap:
 
 def test_everything_off_loopback_is_encrypted(lan):
     server, desk = lan.add("server"), lan.add("desk")
-    desk.shell("tickrec init studio --gateways server:7400; tickrec init other --gateways server:7400")
+    for name in ["studio", "other"]:
+        desk.shell(f"tickrec init {name} --gateways server:7400")
     shutil.copy(desk.folder / "studio/server.toml", server.folder)
     server.env.update(TICKREC_CONFIG="server.toml", TICKREC_COPIES="1")
     server.start("tickrec gateway --listen 0.0.0.0:7400 --data /srv/gateway")

@@ -47,7 +47,7 @@ def test_a_game_builds_with_the_sdk_from_a_git_url(studio):
     for folder in ["cmake", "include", "src", "web"]:
         shutil.copytree(SOURCE / folder, repository / folder)
     shutil.copy(SOURCE / "CMakeLists.txt", repository)
-    for words in ["init -b main", "add .", "-c user.name=t -c user.email=t@t.invalid commit -m all"]:
+    for words in ["init -b main", "add .", "-c user.name=t -c user.email=t@t.invalid commit -m a"]:
         studio.run("git", "-C", repository, *words.split())
 
     lists = studio.source / "CMakeLists.txt"
