@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/error.hpp"
@@ -25,6 +26,10 @@ constexpr uint64_t kFailIfUntracked = 1 << 1;
 constexpr uint64_t kProtectShared = 1 << 12;
 constexpr uint64_t kProtectUnpopulated = 1 << 13;
 constexpr uint64_t kProtectAsync = 1 << 15;
+
+// The kernel makes a buffer for the runs in each call. A small one comes from a slab, but a large
+// one is new pages, and a virtual machine's first touch of a page can take 10 ms.
+constexpr size_t kRunsPerCall = 40;
 
 [[noreturn]] void not_allowed(std::string_view what, std::string_view remedy) {
   fail(Cause::kSystem, "{} is not available ({}); {}", what, std::strerror(errno), remedy);
@@ -71,17 +76,23 @@ std::span<const WriteTracker::Run> WriteTracker::written(Then then) {
 // The runs that it returns hold addresses.
 std::span<WriteTracker::Run> WriteTracker::scan(size_t first, size_t end, Then then) {
   const auto base = reinterpret_cast<uint64_t>(world_.data());
-  PagemapScan request{.size = sizeof request,
-                      .flags = kFailIfUntracked | (then == Then::kProtect ? kProtectMatching : 0),
-                      .start = base + first * kPageBytes,
-                      .end = base + end * kPageBytes,
-                      .regions = reinterpret_cast<uint64_t>(runs_.data()),
-                      .region_count = runs_.size(),
-                      .all_of = kPageIsWritten,
-                      .returned = kPageIsWritten};
-  const int count = ioctl(pagemap_.get(), kPagemapScan, &request);
-  if (count < 0) fail_errno("list the world's written pages");
-  return std::span(runs_).first(count);
+  size_t found = 0;
+  for (uint64_t from = base + first * kPageBytes; from < base + end * kPageBytes;) {
+    PagemapScan request{.size = sizeof request,
+                        .flags = kFailIfUntracked | (then == Then::kProtect ? kProtectMatching : 0),
+                        .start = from,
+                        .end = base + end * kPageBytes,
+                        .regions = reinterpret_cast<uint64_t>(runs_.data() + found),
+                        .region_count = std::min(kRunsPerCall, runs_.size() - found),
+                        .all_of = kPageIsWritten,
+                        .returned = kPageIsWritten};
+    const int count = ioctl(pagemap_.get(), kPagemapScan, &request);
+    if (count < 0) fail_errno("list the world's written pages");
+    TICKREC_ASSERT(request.walk_end > from);
+    found += count;
+    from = request.walk_end;
+  }
+  return std::span(runs_).first(found);
 }
 
 }  // namespace tickrec::world
