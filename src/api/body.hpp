@@ -10,7 +10,7 @@
 namespace tickrec::api {
 
 inline http::Response reply(const Json& json, int status = 200) {
-  return {status, "application/json", json.dump(-1, ' ', true, Json::error_handler_t::replace)};
+  return {status, "application/json", to_line(json)};
 }
 
 // A request's JSON object. No body counts as an empty one. All of it throws kInvalid.

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "gateway/step_set.hpp"
+#include "base/step_set.hpp"
 
 namespace tickrec::api {
 namespace {
@@ -111,7 +111,7 @@ std::string proof_of(const MarkSummary& mark) {
 }
 
 std::vector<format::Steps> gaps_of(const SessionSummary& session) {
-  gateway::StepSet known;
+  StepSet known;
   for (const format::Steps& steps : session.kept()) known.add(format::to_range(steps));
   for (const format::Steps& steps : session.unreachable()) known.add(format::to_range(steps));
   std::vector<format::Steps> gaps;

@@ -1,15 +1,13 @@
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
 #include <string_view>
 
+#include "base/json.hpp"
 #include "gateway/marker.hpp"
 #include "protocol/gateway.pb.h"
 
 // The gateway's answers as JSON. Commands and the HTTP API print the same, and docs/api.md has it.
 namespace tickrec::api {
-
-using Json = nlohmann::ordered_json;
 
 Json to_json(const format::Steps& steps);
 Json to_json(const protocol::MarkSummary& mark);

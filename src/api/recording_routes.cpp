@@ -34,8 +34,7 @@ os::Task<Recording> locate_mark(Backend backend, const Request& request) {
   for (const format::Hold& hold : located.holds()) {
     const StepRange steps = format::to_range(hold.steps());
     if (hold.has_steps()) {
-      recording.steps = {std::min(recording.steps.first, steps.first),
-                         std::max(recording.steps.last, steps.last)};
+      recording.steps = recording.steps.spanning(steps);
     }
     recording.pieces.insert(recording.pieces.end(), hold.pieces().begin(), hold.pieces().end());
   }

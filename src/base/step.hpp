@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 
@@ -38,6 +39,10 @@ struct StepRange {
   constexpr bool contains(Step step) const { return first <= step && step <= last; }
   constexpr bool overlaps(StepRange other) const {
     return first <= other.last && other.first <= last;
+  }
+  // The shortest range that takes in both.
+  constexpr StepRange spanning(StepRange other) const {
+    return {std::min(first, other.first), std::max(last, other.last)};
   }
 };
 

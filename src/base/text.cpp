@@ -84,6 +84,13 @@ std::string printable(std::string_view text) {
   return safe;
 }
 
+uint64_t parse_whole_number(std::string_view text, std::string_view what) {
+  uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error == std::errc() && end == text.end()) return value;
+  fail(Cause::kInvalid, "{}: '{}' is not a whole number", what, printable(text));
+}
+
 uint64_t parse_size(std::string_view text) {
   if (const auto bytes = parse_quantity(text, kSizes)) return *bytes;
   if (const auto bytes = parse_quantity(text, kOtherSizes)) return *bytes;

@@ -11,6 +11,9 @@ namespace tickrec {
 // bytes that are not UTF-8 become visible escapes. Every script is kept.
 std::string printable(std::string_view text);
 
+// Decimal digits and nothing else. Throws kInvalid, with a text that starts with `what`.
+uint64_t parse_whole_number(std::string_view text, std::string_view what);
+
 // "500GB", "1.5 TiB", "64 kb" or a plain count of bytes. Throws kInvalid.
 uint64_t parse_size(std::string_view text);
 // "1.5 GB".

@@ -16,6 +16,13 @@ TEST(Printable, KeepsEveryScriptAndDisarmsTheRest) {
   EXPECT_EQ(printable("\xff!\xe6\x95"), "\\xff!\\xe6\\x95");
 }
 
+TEST(WholeNumbers, AreDigitsAndNothingElse) {
+  EXPECT_EQ(parse_whole_number("010", "step"), 10);
+  for (const char* wrong : {"", "-1", "+1", "1 ", "1.0", "0x1", "18446744073709551616"}) {
+    EXPECT_THROW(parse_whole_number(wrong, "step"), Error) << wrong;
+  }
+}
+
 TEST(Sizes, AreReadAsPeopleWriteThem) {
   EXPECT_EQ(parse_size("500GB"), 500'000'000'000);
   EXPECT_EQ(parse_size(" 1.5 TiB "), 1'649'267'441'664);

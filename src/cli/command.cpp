@@ -2,8 +2,6 @@
 
 #include <unistd.h>
 
-#include <nlohmann/json.hpp>
-
 namespace tickrec::cli {
 
 std::vector<Command>& commands() {
@@ -27,8 +25,7 @@ protocol::Gateways& Context::gateways() {
 }
 
 void Context::print(const Json& value) {
-  // ASCII alone, so that no user's text can steer a terminal that shows it.
-  fmt::print("{}\n", value.dump(-1, ' ', true, Json::error_handler_t::replace));
+  fmt::print("{}\n", to_line(value));
   std::fflush(stdout);
 }
 

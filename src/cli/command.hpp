@@ -4,11 +4,11 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
-#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/json.hpp"
 #include "os/real_host.hpp"
 #include "protocol/rpc.hpp"
 #include "protocol/settings.hpp"
@@ -26,8 +26,6 @@ class App;
 //   };
 //   const Registered<Show> kShow("show", "Describe a mark", "tickrec show 3fa9c2");
 namespace tickrec::cli {
-
-using Json = nlohmann::ordered_json;
 
 // An Error that leaves a command is printed, and gives kRefused if that is its cause, else
 // kCouldNotRun.

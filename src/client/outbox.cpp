@@ -153,8 +153,7 @@ void Outbox::drop(Place entry, std::string_view cause) {
         other.upload.body != cause || notice.count == std::numeric_limits<uint16_t>::max())
       continue;
     ++notice.count;
-    notice.steps = {std::min(notice.steps.first, header.steps.first),
-                    std::max(notice.steps.last, header.steps.last)};
+    notice.steps = notice.steps.spanning(header.steps);
     entries_.erase(entry);
     return;
   }

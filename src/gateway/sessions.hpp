@@ -4,10 +4,10 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/step_set.hpp"
 #include "format/records.hpp"
 #include "format/report.pb.h"
 #include "gateway/fleet.hpp"
-#include "gateway/step_set.hpp"
 
 namespace tickrec::gateway {
 

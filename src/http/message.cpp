@@ -1,8 +1,8 @@
 #include "http/message.hpp"
 
-#include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "base/json.hpp"
 #include "base/text.hpp"
 
 namespace tickrec::http {
@@ -57,19 +57,12 @@ std::string Request::text(const std::string& parameter) const { return value_in(
 
 std::optional<uint64_t> Request::number(const std::string& parameter) const {
   if (!query.contains(parameter)) return std::nullopt;
-  const std::string& digits = query.at(parameter);
-  uint64_t value = 0;
-  const auto [end, error] = std::from_chars(digits.data(), digits.data() + digits.size(), value);
-  if (error != std::errc() || end != digits.data() + digits.size()) {
-    fail(Cause::kInvalid, "{}: '{}' is not a whole number", parameter, printable(digits));
-  }
-  return value;
+  return parse_whole_number(query.at(parameter), parameter);
 }
 
 Response error_response(int status, std::string_view cause, std::string_view message) {
-  const nlohmann::json body{{"error", {{"cause", cause}, {"message", message}}}};
-  return {status, "application/json",
-          body.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace)};
+  const Json body{{"error", {{"cause", cause}, {"message", message}}}};
+  return {status, "application/json", to_line(body)};
 }
 
 Response error_response(const Error& error) {

@@ -8,7 +8,6 @@
 namespace tickrec::matching {
 namespace {
 
-using Json = nlohmann::ordered_json;
 using format::Piece;
 
 std::string_view name_of(Fate fate) {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
 #include <string>
 
+#include "base/json.hpp"
 #include "matching/evidence.hpp"
 
 // Clients' views, screenshots and drops, for a terminal and as JSON.
@@ -13,9 +13,9 @@ std::string to_text(const ClientView& view, Step step);
 // One line, such as "3 screenshots of client 7, steps 90 to 150: client_link".
 std::string to_text(const format::Drop& drop);
 
-nlohmann::ordered_json to_json(const ClientView& view);
-nlohmann::ordered_json to_json(const Screenshot& screenshot);
-nlohmann::ordered_json to_json(const std::vector<Screenshot>& screenshots);
-nlohmann::ordered_json to_json(const std::vector<format::Drop>& drops);
+Json to_json(const ClientView& view);
+Json to_json(const Screenshot& screenshot);
+Json to_json(const std::vector<Screenshot>& screenshots);
+Json to_json(const std::vector<format::Drop>& drops);
 
 }  // namespace tickrec::matching

@@ -91,7 +91,6 @@ void Connection::read_available() {
   if (error == asio::error::would_block) return;
   if (error == asio::error::eof) fail(Cause::kUnavailable, "it closed the connection");
   if (error) fail(Cause::kUnavailable, "{}", error.message());
-  traffic_.received += count;
   if (!tls_) return take_frames({raw.data(), count});
   decrypted.clear();
   tls_->receive({raw.data(), count}, decrypted);
@@ -156,7 +155,7 @@ void Connection::write_more() {
                     [self = shared_from_this()](const auto& error, size_t count) {
                       if (self->closed_) return;
                       if (error) return self->break_off({Cause::kUnavailable, error.message()});
-                      self->traffic_.sent += count;
+                      self->bytes_sent_ += count;
                       Bytes().swap(self->writing_);
                       self->write_more();
                       self->resume_reading();

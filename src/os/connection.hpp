@@ -18,11 +18,6 @@ constexpr uint32_t kGreetingId = 0;
 constexpr BytesView kProtocolName = "tickrec";
 constexpr uint8_t kWireVersion = 1;
 
-struct Traffic {
-  uint64_t sent = 0;
-  uint64_t received = 0;
-};
-
 // Loopback traffic never leaves the machine, so it alone goes unencrypted.
 bool is_loopback(const boost::asio::ip::address& address);
 
@@ -38,8 +33,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     std::function<bool()> wants_more = [] { return true; };    // See resume_reading().
   };
 
-  Connection(Socket socket, Traffic& traffic, Callbacks callbacks)
-      : socket_(std::move(socket)), traffic_(traffic), callbacks_(std::move(callbacks)) {}
+  Connection(Socket socket, uint64_t& bytes_sent, Callbacks callbacks)
+      : socket_(std::move(socket)), bytes_sent_(bytes_sent), callbacks_(std::move(callbacks)) {}
 
   Socket& socket() { return socket_; }
   // Call once the socket is connected. `tls` is null on loopback.
@@ -74,7 +69,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void break_off(const Error& error);
 
   Socket socket_;
-  Traffic& traffic_;
+  uint64_t& bytes_sent_;
   Callbacks callbacks_;
   std::unique_ptr<TlsSession> tls_;
   bool started_ = false;

@@ -16,16 +16,16 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   const Fd sender(ends[0]);
 
   boost::asio::io_context io;
-  os::Traffic traffic;
+  uint64_t bytes_sent = 0;
   Bytes seen;
   const auto on_frame = [&](uint32_t id, const Bytes& payload) {
     ByteWriter(seen).fixed(static_cast<uint32_t>(payload.size()));
     ByteWriter(seen).fixed(id);
     seen += payload;
   };
-  const auto connection =
-      std::make_shared<os::Connection>(os::Socket(io, boost::asio::ip::tcp::v4(), ends[1]), traffic,
-                                       os::Connection::Callbacks{on_frame, [](const Error&) {}});
+  const auto connection = std::make_shared<os::Connection>(
+      os::Socket(io, boost::asio::ip::tcp::v4(), ends[1]), bytes_sent,
+      os::Connection::Callbacks{on_frame, [](const Error&) {}});
   connection->limit_frames(1000);
   connection->start(nullptr);
   for (size_t at = 0; at < stream.size() && !connection->closed(); at += data[0]) {

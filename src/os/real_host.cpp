@@ -119,12 +119,8 @@ RealHost::~RealHost() = default;
 
 Host& RealHost::host() { return parts_->host; }
 asio::io_context& RealHost::io() { return parts_->loop.io(); }
-uint64_t RealHost::bytes_sent() const { return parts_->network.traffic().sent; }
-uint64_t RealHost::bytes_received() const { return parts_->network.traffic().received; }
+uint64_t RealHost::bytes_sent() const { return parts_->network.bytes_sent(); }
 void RealHost::run_until(const std::function<bool()>& done) { parts_->loop.run_until(done); }
-void RealHost::post_from_thread(std::function<void()> callback) {
-  asio::post(io(), std::move(callback));
-}
 
 Task<> RealHost::readable(int fd) { return wait_for_fd(parts_->loop, fd, Descriptor::wait_read); }
 Task<> RealHost::writable(int fd) { return wait_for_fd(parts_->loop, fd, Descriptor::wait_write); }

@@ -34,14 +34,11 @@ class RealHost {
   // Ends when `fd` can be read without blocking, or has hung up.
   Task<> readable(int fd);
   Task<> writable(int fd);
-  // The one call that other threads may make.
-  void post_from_thread(std::function<void()> callback);
   // For Beast and other code with sockets of its own. Its handlers run on the loop's thread.
   boost::asio::io_context& io();
 
   // Bytes so far, over all connections.
   uint64_t bytes_sent() const;
-  uint64_t bytes_received() const;
 
  private:
   void run_until(const std::function<bool()>& done);

@@ -27,7 +27,7 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
         address_(std::move(address)),
         resolver_(network.io_) {
     connection_ = std::make_shared<Connection>(
-        Socket(network.io_), network.traffic_,
+        Socket(network.io_), network.bytes_sent_,
         Connection::Callbacks{[this](uint32_t id, Bytes reply) { on_reply(id, std::move(reply)); },
                               [this](const Error& error) { give_up(error); }});
     connection_->limit_frames(limits::kMessageBytes);

@@ -100,7 +100,7 @@ class TcpNetwork::TcpListener : public Listener {
     const auto place = clients_.insert(clients_.end(), std::make_shared<Client>());
     Client& client = **place;
     client.connection = std::make_shared<Connection>(
-        std::move(socket), network_.traffic_,
+        std::move(socket), network_.bytes_sent_,
         Connection::Callbacks{
             [this, place](uint32_t id, Bytes frame) { on_frame(*place, id, std::move(frame)); },
             [this, place](const Error&) { drop(place); },

@@ -17,7 +17,7 @@ class TcpNetwork : public Network {
   Task<Bytes> call(Address to, Bytes request, Duration timeout, Lane lane) override;
   std::unique_ptr<Listener> listen(const Address& address, Service& service) override;
 
-  const Traffic& traffic() const { return traffic_; }
+  uint64_t bytes_sent() const { return bytes_sent_; }
 
  private:
   class Peer;
@@ -31,7 +31,7 @@ class TcpNetwork : public Network {
   Loop& loop_;
   const Credentials credentials_;
   std::optional<TlsContext> client_tls_;
-  Traffic traffic_;
+  uint64_t bytes_sent_ = 0;
   std::map<std::pair<Address, Lane>, std::shared_ptr<Peer>> peers_;
   Timer next_sweep_;
 };

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <map>
 #include <set>
 #include <vector>
 
+#include "base/step_set.hpp"
 #include "format/records.hpp"
 
 namespace tickrec::recorder {
@@ -21,9 +21,7 @@ class Coverage {
   Step start_for(Step step) const;
 
  private:
-  void add_log(StepRange steps);
-
-  std::map<Step, Step> log_;  // First to last step of runs that neither overlap nor touch.
+  StepSet log_;
   std::set<Step> checkpoints_;
   std::set<Step> bases_;
   bool build_ = false;

@@ -45,7 +45,7 @@ Copy::Copy(const format::Hold& hold, Bytes payload, ObjectTable& objects)
     coverage.add(piece.kind(), steps);
     bytes += piece.bytes();
     if (piece.kind() == format::Piece::BUILD) continue;
-    reach = {std::min(reach.first, steps.first), std::max(reach.last, steps.last)};
+    reach = reach.spanning(steps);
   }
 }
 

@@ -9,7 +9,6 @@
 namespace tickrec::rerun {
 namespace {
 
-using Json = nlohmann::ordered_json;
 using enum Case::Outcome;
 
 std::string xml(std::string_view text) {

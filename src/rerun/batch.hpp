@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
+#include "base/json.hpp"
 
 // The results of running one build over many recordings.
 namespace tickrec::rerun {
@@ -20,16 +21,16 @@ struct Case {
   bool has_check = false;
   std::string summary;  // One line, safe for a terminal.
   double seconds = 0;
-  nlohmann::ordered_json report;  // As to_json(Report) gives it, with "text"; null after an error.
+  Json report;  // As to_json(Report) gives it, with "text"; null after an error.
 
   // With a check, the case passes if that does. Without, if the build makes no difference.
-  void judge(nlohmann::ordered_json new_report);
+  void judge(Json new_report);
 };
 
 std::string_view name_of(Case::Outcome outcome);
 size_t count(const std::vector<Case>& cases, Case::Outcome outcome);
 
-nlohmann::ordered_json to_json(const std::vector<Case>& cases);
+Json to_json(const std::vector<Case>& cases);
 std::string to_junit(const std::vector<Case>& cases);
 
 }  // namespace tickrec::rerun

@@ -9,8 +9,6 @@
 namespace tickrec::rerun {
 namespace {
 
-using Json = nlohmann::ordered_json;
-
 bool is_flat(const schema::Type& type) {
   if (type.owns_elements() || (type.embeds_elements() && !is_flat(*type.element))) return false;
   return std::ranges::all_of(type.fields, [](const auto& field) { return is_flat(*field.type); });

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
-
+#include "base/json.hpp"
 #include "base/step_record.hpp"
 #include "schema/value.hpp"
 
@@ -17,7 +16,7 @@ struct Sight {
   // Throws kInvalid for a path that no step could have, and kNotFound if this step lacks it.
   schema::Value value(std::string_view path) const;
   // The value, and the step's actions and messages.
-  nlohmann::ordered_json json(std::string_view path, uint64_t most_values) const;
+  Json json(std::string_view path, uint64_t most_values) const;
 };
 
 // Notices when any part of one value changes from a step to the next.
@@ -29,7 +28,7 @@ class Follower {
   bool has_changed(const schema::WorldView& world);
   // Absent while the world has no such element.
   const std::optional<schema::Value>& value() const { return value_; }
-  nlohmann::ordered_json json(Step step) const;
+  Json json(Step step) const;
 
  private:
   std::string path_;

@@ -5,7 +5,6 @@
 namespace tickrec::rerun {
 namespace {
 
-using Json = nlohmann::ordered_json;
 using Verdict = Report::Verdict;
 
 std::string hex(StateHash hash) { return fmt::format("{:016x}", static_cast<uint64_t>(hash)); }

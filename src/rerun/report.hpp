@@ -1,11 +1,11 @@
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/ids.hpp"
+#include "base/json.hpp"
 #include "rerun/check.hpp"
 #include "rerun/stop.hpp"
 #include "schema/comparison.hpp"
@@ -65,7 +65,7 @@ std::string_view name_of(Report::Verdict verdict);
 std::string_view name_of(CheckResult::Outcome outcome);
 
 // docs/reruns.md lists the keys.
-nlohmann::ordered_json to_json(const Report& report);
+Json to_json(const Report& report);
 // Whole lines, safe for a terminal. The first is the verdict.
 std::string to_text(const Report& report);
 // "failed first at step 9: ...", "passed ..." or "was never exercised".

@@ -9,8 +9,6 @@
 namespace tickrec::rerun {
 namespace {
 
-using Json = nlohmann::ordered_json;
-
 constexpr size_t kShownBytes = 32;
 constexpr size_t kShownTextBytes = 200;
 

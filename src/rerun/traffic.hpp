@@ -1,9 +1,9 @@
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 
+#include "base/json.hpp"
 #include "base/step_record.hpp"
 #include "schema/comparison.hpp"
 
@@ -14,8 +14,8 @@ namespace tickrec::rerun {
 std::string actions_as_text(BytesView packed);
 std::string messages_as_text(BytesView packed);
 // Each has `hex`, and `text` too if its bytes read as such.
-nlohmann::ordered_json actions_as_json(BytesView packed);
-nlohmann::ordered_json messages_as_json(BytesView packed);
+Json actions_as_json(BytesView packed);
+Json messages_as_json(BytesView packed);
 
 // The first message that is not the same in both.
 std::optional<schema::Difference> compare_messages(BytesView original, BytesView patched);

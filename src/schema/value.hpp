@@ -1,11 +1,11 @@
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 #include <variant>
 #include <vector>
 
+#include "base/json.hpp"
 #include "schema/elements.hpp"
 
 namespace tickrec::schema {
@@ -42,7 +42,7 @@ class Value {
 
   // Both stop after about `most_values` scalars, and show how much they left out.
   std::string text(uint64_t most_values = 64) const;  // One line, safe for a terminal.
-  nlohmann::ordered_json json(uint64_t most_values = 10'000) const;
+  Json json(uint64_t most_values = 10'000) const;
 
  private:
   const Elements& elements() const;

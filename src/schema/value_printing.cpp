@@ -10,8 +10,6 @@
 namespace tickrec::schema {
 namespace {
 
-using Json = nlohmann::ordered_json;
-
 constexpr size_t kLongestText = 200;
 
 bool is_too_deep(uint64_t budget, int depth) { return depth > (budget == 0 ? 4 : 32); }

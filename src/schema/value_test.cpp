@@ -44,7 +44,7 @@ TEST_F(ZooWorld, EveryKindOfValueReadsByPath) {
 }
 
 TEST_F(ZooWorld, ALongListDoesNotHideWhatFollowsIt) {
-  const nlohmann::ordered_json json = Value::root(world).json(1000);
+  const Json json = Value::root(world).json(1000);
   EXPECT_THAT(json["ground"].back().get<std::string>(), HasSubstr("more"));
   EXPECT_EQ(json["keepers"][0]["second"]["meals"], 80);
 }

@@ -42,8 +42,7 @@ void Reporter::count_drop(Kind kind, uint32_t client, StepRange steps, uint64_t 
   format::Drop& drop = drop_for(kind, client, steps, cause);
   drop.set_count(drop.count() + count);
   const StepRange before = format::to_range(drop.steps());
-  *drop.mutable_steps() =
-      format::to_steps({std::min(before.first, steps.first), std::max(before.last, steps.last)});
+  *drop.mutable_steps() = format::to_steps(before.spanning(steps));
 
   if (kind == format::Piece::SCREENSHOT)
     report_.set_screenshots_dropped(report_.screenshots_dropped() + count);

@@ -8,6 +8,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "base/json.hpp"
 #include "base/text.hpp"
 #include "game/game.hpp"
 
@@ -46,10 +47,9 @@ class Looks {
 
  private:
   void add(const Shape& shape) {
-    using Json = nlohmann::json;
     text_ += fmt::format("{}[{},{}", text_.empty() ? "" : ",", uint32_t{shape.kind}, shape.rgba);
     append_pair(text_, shape.a, shape.b);
-    text_ += ',' + Json(shape.text).dump(-1, ' ', true, Json::error_handler_t::replace) + ']';
+    text_ += ',' + to_line(shape.text) + ']';
   }
 
   boost::unordered_flat_map<decltype(look_of(Shape())), size_t> numbers_;

@@ -1,8 +1,8 @@
 #include "worker/views.hpp"
 
-#include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "base/json.hpp"
 #include "base/text.hpp"
 #include "game/definition.hpp"
 #include "rerun/proof.hpp"
@@ -11,7 +11,6 @@
 namespace tickrec::worker {
 namespace {
 
-using Json = nlohmann::ordered_json;
 using protocol::Query;
 using rerun::Timeline;
 
@@ -26,16 +25,7 @@ std::string text(const Query& query, const std::string& name) {
 std::optional<uint64_t> number(const Query& query, const std::string& name) {
   const std::string digits = text(query, name);
   if (digits.empty()) return std::nullopt;
-  uint64_t value = 0;
-  const char* const end = digits.data() + digits.size();
-  if (std::from_chars(digits.data(), end, value) != std::from_chars_result{end, std::errc()}) {
-    fail(Cause::kInvalid, "{} must be a whole number, not '{}'", name, printable(digits));
-  }
-  return value;
-}
-
-std::string dump(const Json& json) {
-  return json.dump(-1, ' ', true, Json::error_handler_t::replace);
+  return parse_whole_number(digits, name);
 }
 
 std::string report_view(const Query& query, rerun::Recording& recording, rerun::Trial trial) {
@@ -47,7 +37,7 @@ std::string report_view(const Query& query, rerun::Recording& recording, rerun::
     const rerun::Proof proof = rerun::judge_fix(report, recording.with_lead_up(report.steps).first);
     json["proof"] = {{"verdict", name_of(proof.verdict)}, {"explanation", proof.explanation}};
   }
-  return dump(json);
+  return to_line(json);
 }
 
 std::string inspect_view(const Query& query, Timeline& timeline) {
@@ -55,8 +45,8 @@ std::string inspect_view(const Query& query, Timeline& timeline) {
   const rerun::Answer answer = timeline.answer(step);
   rerun::Sight sight{timeline.world(step), timeline.record(step)};
   if (timeline.was_played(step)) sight.messages = answer.messages();
-  return dump(sight.json(text(query, "path"),
-                         std::min(number(query, "limit").value_or(1000), kMostValues)));
+  return to_line(sight.json(text(query, "path"),
+                            std::min(number(query, "limit").value_or(1000), kMostValues)));
 }
 
 std::string history_view(const Query& query, Timeline& timeline) {
@@ -66,9 +56,9 @@ std::string history_view(const Query& query, Timeline& timeline) {
   for (; step <= timeline.steps().last && changes.size() < kMostChanges; ++step) {
     if (follower.has_changed(timeline.world(step))) changes.push_back(follower.json(step));
   }
-  return dump({{"path", text(query, "path")},
-               {"changes", std::move(changes)},
-               {"more", step <= timeline.steps().last}});
+  return to_line({{"path", text(query, "path")},
+                  {"changes", std::move(changes)},
+                  {"more", step <= timeline.steps().last}});
 }
 
 std::string frames_view(const Query& query, Timeline& timeline) {
@@ -81,7 +71,7 @@ std::string frames_view(const Query& query, Timeline& timeline) {
 // Both are objects, with members.
 std::string with_members(std::string object, const Json& more) {
   object.back() = ',';
-  return object + dump(more).substr(1);
+  return object + to_line(more).substr(1);
 }
 
 using TimelineView = std::string (*)(const Query&, Timeline&);

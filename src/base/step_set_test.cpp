@@ -1,11 +1,11 @@
-#include "gateway/step_set.hpp"
+#include "base/step_set.hpp"
 
 #include <gtest/gtest.h>
 
 #include <bitset>
 #include <random>
 
-namespace tickrec::gateway {
+namespace tickrec {
 namespace {
 
 using Bits = std::bitset<40>;
@@ -45,4 +45,4 @@ TEST(StepSet, AgreesWithASetOfBits) {
 }
 
 }  // namespace
-}  // namespace tickrec::gateway
+}  // namespace tickrec

@@ -5,7 +5,7 @@
 
 #include "base/step.hpp"
 
-namespace tickrec::gateway {
+namespace tickrec {
 
 // Steps as ranges that are in order and neither overlap nor touch.
 class StepSet {
@@ -14,9 +14,8 @@ class StepSet {
     const auto first = std::ranges::partition_point(
         ranges_, [&](StepRange other) { return range.first - other.last > 1; });
     auto end = first;
-    for (; end != ranges_.end() && end->first - range.last <= 1; ++end) {
-      range = {std::min(range.first, end->first), std::max(range.last, end->last)};
-    }
+    for (; end != ranges_.end() && end->first - range.last <= 1; ++end)
+      range = range.spanning(*end);
     ranges_.insert(ranges_.erase(first, end), range);
   }
   void add(const StepSet& other) {
@@ -53,4 +52,4 @@ class StepSet {
   std::vector<StepRange> ranges_;
 };
 
-}  // namespace tickrec::gateway
+}  // namespace tickrec
