@@ -86,6 +86,13 @@ class Desk:
         if self.note("release", mark=mark_id, **outcome)["code"]:
             self.to_release_again.append(mark_id)
 
+    def release_if_intact(self, mark):
+        """A release would hide the loss of a mark, so one that does not re-run is kept."""
+        if self.rerun_mark(mark, "last") == 0:
+            self.release(mark["mark"])
+        else:
+            mark["release_s"] = self.machine.now() + 3
+
     def rerun_steps(self, room):
         """Steps that no mark need hold, across the room's gap if it has one."""
         step = room.lost_steps[0] if room.lost_steps else self.dice.randint(0, room.last_step)
@@ -135,8 +142,9 @@ class Desk:
             while self.fresh and self.machine.under_load():
                 self.rerun_mark(self.fresh.popleft(), "fresh")
             for mark in list(self.held.values()):
-                if mark["release_s"] is not None and mark["release_s"] < self.machine.now():
-                    self.release(mark["mark"])
+                is_due = mark["release_s"] is not None and mark["release_s"] < self.machine.now()
+                if is_due and self.machine.under_load():
+                    self.release_if_intact(mark)
             if self.to_release_again:
                 self.release(self.to_release_again.popleft())
             marks, rooms = list(self.held.values()), [room for room in self.rooms if room.session]

@@ -231,8 +231,7 @@ def hoard(machine, desk, fault):
             break
     time.sleep(fault.for_s)
     for mark in marks:
-        desk.rerun_mark(desk.held[mark])
-        desk.release(mark)
+        desk.held[mark]["release_s"] = machine.now()
 
 
 def start_rooms(machine, desk):
