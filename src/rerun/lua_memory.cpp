@@ -23,7 +23,8 @@ void* LuaMemory::resize(void* block, size_t old_size, size_t size) {
     if (memory == nullptr) return nullptr;
     resized = new (memory) Header;
     blocks_.push_back(*resized);
-    if (block != nullptr) std::memcpy(resized + 1, block, std::min(old_size, size));
+    void* const payload = resized + 1;
+    if (block != nullptr) std::memcpy(payload, block, std::min(old_size, size));
   }
   if (block != nullptr) {
     Header* const old = static_cast<Header*>(block) - 1;
