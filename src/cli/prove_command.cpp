@@ -35,7 +35,8 @@ struct Prove {
       Context::print(json);
     } else {
       print(context, report);
-      fmt::print("{}: {}\n", proved ? "Proved" : "Not proved", proof.explanation);
+      fmt::print("{}{}: {}\n", proved ? "Proved" : "Not proved",
+                 report.trusted() ? "" : ", but in doubt (see above)", proof.explanation);
     }
     if (proof.verdict == Proof::Verdict::kDiverged) return Exit::kDiffers;
     return proved ? Exit::kOk : Exit::kCheckFailed;

@@ -60,6 +60,8 @@ void Case::judge(Json new_report) {
     summary =
         fmt::format("The check was exercised {} times.", check.at("exercised").get<uint64_t>());
   }
+  if (!report.value("trusted", true) && !summary.starts_with("In doubt"))
+    summary = "In doubt. " + summary;
 }
 
 std::string_view name_of(Case::Outcome outcome) {

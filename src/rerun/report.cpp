@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "schema/hand_over.hpp"
+
 namespace tickrec::rerun {
 namespace {
 
@@ -149,6 +151,7 @@ Json to_json(const Report& report) {
             {"patched", report.patched ? to_json(*report.patched) : Json()},
             {"first_difference", to_json(report.first_difference)},
             {"first_undescribed_difference", to_json(report.first_undescribed_difference)},
+            {"trusted", report.trusted()},
             {"carried_over", report.hand_over_notes},
             {"not_compared", report.not_compared},
             {"times_ms",
@@ -163,8 +166,14 @@ Json to_json(const Report& report) {
   return json;
 }
 
+bool Report::trusted() const {
+  return std::ranges::none_of(hand_over_notes, [](const std::string& note) {
+    return note.find(schema::kDoubt) != std::string::npos;
+  });
+}
+
 std::string to_text(const Report& report) {
-  std::string text = verdict_line(report);
+  std::string text = (report.trusted() ? "" : "In doubt. ") + verdict_line(report);
   if (report.verdict() == Verdict::kDiverged) return text + divergence_lines(report);
   if (report.patched) text += patch_lines(report);
   if (report.original.stop) {

@@ -56,6 +56,8 @@ struct Report {
   double catch_up_ms = 0;
   double play_ms = 0;
 
+  // False if the hand-over met pointers that it could not follow. Its notes name them.
+  bool trusted() const;
   Verdict verdict() const;
   // The patched build if there is one.
   const Side& subject() const { return patched ? *patched : original; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "schema/hand_over.hpp"
 
 namespace tickrec::schema {
 namespace {
@@ -105,9 +106,9 @@ class Search {
 
   void doubt(uint64_t address, uint64_t pointer, std::string_view what, std::string_view harm) {
     doubts_.push_back(fmt::format(
-        "{} {} to {}, which the patch moves. {}, so this report cannot be trusted; confirm it with "
+        "{} {} to {}, which the patch moves. {}, so this report {}; confirm it with "
         "--from 0",
-        places_.locate(address).name, what, places_.locate(pointer).name, harm));
+        places_.locate(address).name, what, places_.locate(pointer).name, harm, kDoubt));
   }
 
   const WorldView& world_;

@@ -9,6 +9,9 @@
 
 namespace tickrec::schema {
 
+// In each note that casts doubt on all that follows the hand-over.
+constexpr std::string_view kDoubt = "cannot be trusted";
+
 // Carries a world over to a patched build: pointers to code follow their symbols, and globals and
 // described fields follow their names. A refusal's text is only the reason, for the caller to put
 // in context.
