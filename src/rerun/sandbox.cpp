@@ -25,6 +25,9 @@ constexpr std::array kHarmlessCalls = {
     SYS_read, SYS_pread64, SYS_readv, SYS_write, SYS_writev, SYS_recvfrom, SYS_sendto, SYS_lseek,
     SYS_close, SYS_dup, SYS_fstat, SYS_poll, SYS_ppoll,
     SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_madvise, SYS_brk, SYS_userfaultfd,
+#ifdef TICKREC_SANITIZED
+    SYS_pipe, SYS_pipe2,  // UBSan tries an address by writing it to a pipe.
+#endif
     SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_sigaltstack, SYS_restart_syscall,
     SYS_futex, SYS_set_robust_list, SYS_rseq, SYS_sched_yield, SYS_sched_getaffinity,
     SYS_clock_gettime, SYS_clock_nanosleep, SYS_nanosleep, SYS_gettimeofday, SYS_time,
@@ -114,11 +117,16 @@ void enter_sandbox(const std::vector<std::string>& readable, uint64_t memory_byt
   sigaction(SIGSYS, &action, nullptr);
 
   limit(RLIMIT_CORE, 0);
-  limit(RLIMIT_FSIZE, memory_bytes);                                 // Memory files are memory too.
-#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // They reserve terabytes.
+  limit(RLIMIT_FSIZE, memory_bytes);  // Memory files are memory too.
+#ifndef TICKREC_SANITIZED             // A sanitizer reserves terabytes.
   limit(RLIMIT_AS, memory_bytes);
 #endif
   load_filter();
 }
 
 }  // namespace tickrec::rerun
+
+#ifdef TICKREC_SANITIZED
+// A game's crash must be seen as its signal, and the sandbox has no environment to say so in.
+extern "C" const char* __asan_default_options() { return "handle_segv=0"; }
+#endif
