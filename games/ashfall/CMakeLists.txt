@@ -1,5 +1,5 @@
 # Ashfall Rally uses tickrec as a studio would: through the public headers alone.
-include_directories(.)
+include_directories(. ..)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 
 file(GLOB game_sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} game/*.cpp)
@@ -43,3 +43,8 @@ add_dependencies(ashfall_test ashfall ashfall_shield_fix ashfall_shield_wrong_fi
 add_test(NAME ashfall COMMAND ashfall_test)
 
 add_subdirectory(browser)
+
+# All that the demo and the tutorial use.
+add_custom_target(demo)
+add_dependencies(demo tickrec ashfall-server ashfall-bots ashfall-browser ashfall_shield_fix
+  ashfall_shield_wrong_fix ashfall_limpet_fix)
