@@ -1,7 +1,6 @@
 #include "synthetic/step_timer.hpp"
 
 #include <dlfcn.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <ctime>
@@ -12,30 +11,16 @@
 namespace tickrec::synthetic {
 namespace {
 
-double thread_cpu_us() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) * 1e6 + static_cast<double>(time.tv_nsec) / 1e3;
-}
-
-int64_t thread_waits() {
-  rusage usage{};
-  getrusage(RUSAGE_THREAD, &usage);
-  return usage.ru_nvcsw;
-}
-
-double microseconds(Clock::duration time) {
-  return std::chrono::duration<double, std::micro>(time).count();
-}
+double thread_cpu_us() { return games::Stopwatch::now_us(CLOCK_THREAD_CPUTIME_ID); }
 
 // The game's arithmetic in the current step.
 double work_cpu_us = 0;
-Clock::duration work_wall{};
+double work_wall_us = 0;
 
 void time_work(bool running) {
   const int sign = running ? -1 : 1;
   work_cpu_us += sign * thread_cpu_us();
-  work_wall += sign * Clock::now().time_since_epoch();
+  work_wall_us += sign * games::Stopwatch::now_us(CLOCK_MONOTONIC);
 }
 
 }  // namespace
@@ -48,17 +33,9 @@ void StepTimer::attach_to(const std::string& game_library) {
   dlclose(library);
 }
 
-StepTimer::StepTimer() : waits_(thread_waits()), wall_(Clock::now()), cpu_us_(thread_cpu_us()) {
-  work_cpu_us = 0;
-  work_wall = {};
-}
+StepTimer::StepTimer() { work_cpu_us = work_wall_us = 0; }
 
-StepCost StepTimer::stop() const {
-  StepCost cost{.cpu_us = thread_cpu_us() - cpu_us_ - work_cpu_us,
-                .wall_us = microseconds(Clock::now() - wall_ - work_wall)};
-  if (thread_waits() != waits_) cost.blocked_us = std::max(0.0, cost.wall_us - cost.cpu_us);
-  return cost;
-}
+StepCost StepTimer::stop() const { return stopwatch_.read(work_cpu_us, work_wall_us); }
 
 uint64_t calibrate_work() {
   constexpr uint64_t kOperations = 500'000;

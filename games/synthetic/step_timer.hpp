@@ -3,18 +3,14 @@
 #include <cstdint>
 #include <string>
 
-#include "synthetic/wire.hpp"
+#include "common/stopwatch.hpp"
 
 namespace tickrec::synthetic {
 
 // What a step cost the tick thread, in microseconds, less the game's arithmetic.
-struct StepCost {
-  double cpu_us = 0;
-  double wall_us = 0;
-  double blocked_us = 0;  // All its time off the processor, if it gave that up even once.
-};
+using StepCost = games::Stopwatch::Reading;
 
-// Measures from its construction to stop(), with the kernel's clocks and not the SDK's statistics.
+// Measures from its construction to stop().
 class StepTimer {
  public:
   // Has the loaded game report its arithmetic to each StepTimer.
@@ -24,9 +20,7 @@ class StepTimer {
   StepCost stop() const;
 
  private:
-  int64_t waits_;
-  Clock::time_point wall_;
-  double cpu_us_;
+  games::Stopwatch stopwatch_;
 };
 
 // How many operations of the game's work this processor does in a millisecond, at its best.

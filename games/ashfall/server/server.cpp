@@ -151,7 +151,7 @@ void Server::hear_from_backend() {
 }
 
 void Server::step() {
-  const Stopwatch stopwatch;
+  const games::Stopwatch stopwatch;
   for (const Action& action : actions_)
     room_.add(action.kind, action.client, action.sequence, action.data);
   const auto& messages = room_.step();

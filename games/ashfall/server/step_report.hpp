@@ -4,7 +4,7 @@
 #include <deque>
 #include <optional>
 
-#include "server/stopwatch.hpp"
+#include "common/stopwatch.hpp"
 #include "wire/console.hpp"
 
 namespace ashfall {
@@ -14,7 +14,7 @@ class StepReport {
  public:
   struct Cost {
     uint64_t step = 0;
-    Stopwatch::Reading time;
+    games::Stopwatch::Reading time;
     bool late = false;
   };
 

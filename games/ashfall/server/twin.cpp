@@ -7,7 +7,7 @@
 #include <array>
 #include <system_error>
 
-#include "server/stopwatch.hpp"
+#include "common/stopwatch.hpp"
 #include "wire/console.hpp"
 
 namespace ashfall {
@@ -25,11 +25,11 @@ void follow(int socket, tickrec::Room::Options options) {
     for (const Json& action : Json::from_cbor(message.begin(), message.begin() + size)) {
       actions.push_back({action[0], action[1], action[2], action[3]});
     }
-    const Stopwatch stopwatch;
+    const games::Stopwatch stopwatch;
     for (const Action& action : actions)
       room.add(action.kind, action.client, action.sequence, action.data);
     room.step();
-    const Stopwatch::Reading time = stopwatch.read();
+    const games::Stopwatch::Reading time = stopwatch.read();
     Console{.json = true}.report({{"event", "twin"},
                                   {"step", room.step_number()},
                                   {"unrecorded_cpu_us", time.cpu_us},
