@@ -126,6 +126,10 @@ struct Batch {
     }
     std::vector<Case> cases;
     for (const std::string& name : names) {
+      const bool may_be_an_id =
+          std::ranges::all_of(name, [](unsigned char c) { return std::isxdigit(c); });
+      if (!may_be_an_id && !names_a_file(name) && !fs::is_directory(name))
+        fail(Cause::kNotFound, "there is no folder or file {}", printable(name));
       fs::is_directory(name) ? add_exports_in(name, cases) : cases.push_back({name});
     }
     if (all || !search.empty()) {
@@ -200,7 +204,7 @@ struct Batch {
 };
 
 const Registered<Batch> kBatch(
-    "batch", "Test a build against many exports or marks, in parallel",
+    Topic::kReruns, "batch", "Test a build against many exports or marks, in parallel",
     "tickrec batch regressions/ --build build/ashfall.so --junit out.xml");
 
 }  // namespace

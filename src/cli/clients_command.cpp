@@ -116,7 +116,8 @@ struct Clients {
 };
 
 const Registered<Clients> kClients(
-    "clients", "Show what each client saw and sent at a step, and save its screenshot",
+    Topic::kReruns, "clients",
+    "Show what each client saw and sent at a step, and save its screenshot",
     "tickrec clients 3fa9c2 --step 5400");
 
 }  // namespace

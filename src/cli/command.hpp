@@ -24,7 +24,7 @@ class App;
 //     void declare(Arguments& arguments) { arguments.required("MARK", mark, "A mark's id"); }
 //     Exit run(Context& context) const { ... }
 //   };
-//   const Registered<Show> kShow("show", "Describe a mark", "tickrec show 3fa9c2");
+//   const Registered<Show> kShow(Topic::kMarks, "show", "Describe a mark", "tickrec show 3fa9c2");
 namespace tickrec::cli {
 
 // An Error that leaves a command is printed, and gives kRefused if that is its cause, else
@@ -92,7 +92,11 @@ class Context {
   std::optional<protocol::Gateways> gateways_;
 };
 
+// The sections of `tickrec --help`, in order.
+enum class Topic : uint8_t { kMarks, kReruns, kCluster, kServices };
+
 struct Command {
+  Topic topic;
   std::string name;
   std::string summary;  // Empty for a command that only tickrec itself runs, which hides it.
   std::string example;
@@ -103,8 +107,8 @@ std::vector<Command>& commands();
 
 template <typename Definition>
 struct Registered {
-  Registered(const char* name, const char* summary, const char* example) {
-    commands().push_back({name, summary, example, [](Arguments& arguments) {
+  Registered(Topic topic, const char* name, const char* summary, const char* example) {
+    commands().push_back({topic, name, summary, example, [](Arguments& arguments) {
                             auto definition = std::make_shared<Definition>();
                             definition->declare(arguments);
                             return

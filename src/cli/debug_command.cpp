@@ -46,7 +46,8 @@ struct Debug {
   }
 };
 
-const Registered<Debug> kDebug("debug", "Open gdb on the recorded build, just before a step",
+const Registered<Debug> kDebug(Topic::kReruns, "debug",
+                               "Open gdb on the recorded build, just before a step",
                                "tickrec debug 3fa9c2 --step 5400 --ex 'break apply_damage'");
 
 }  // namespace

@@ -117,7 +117,8 @@ struct Doctor {
   }
 };
 
-const Registered<Doctor> kDoctor("doctor", "Tell whether a game is safe to record, and if not, why",
+const Registered<Doctor> kDoctor(Topic::kReruns, "doctor",
+                                 "Tell whether a game is safe to record, and if not, why",
                                  "tickrec doctor build/orchard.so");
 
 }  // namespace

@@ -70,9 +70,11 @@ struct Import {
   }
 };
 
-const Registered<Export> kExport("export", "Write a mark to one file that re-runs with no cluster",
+const Registered<Export> kExport(Topic::kMarks, "export",
+                                 "Write a mark to one file that re-runs with no cluster",
                                  "tickrec export 3fa9c2 -o regressions/no-damage.tickrec");
-const Registered<Import> kImport("import", "Save a file's mark in the cluster, under a new id",
+const Registered<Import> kImport(Topic::kMarks, "import",
+                                 "Save a file's mark in the cluster, under a new id",
                                  "tickrec import regressions/no-damage.tickrec");
 
 }  // namespace

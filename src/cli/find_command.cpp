@@ -55,7 +55,7 @@ struct Find {
   }
 };
 
-const Registered<Find> kFind("find",
+const Registered<Find> kFind(Topic::kReruns, "find",
                              "Find the first step at which a check fails, up to ten minutes back",
                              "tickrec find 3fa9c2 --check damage.lua");
 

@@ -67,7 +67,7 @@ struct Gateway {
   }
 };
 
-const Registered<Gateway> kGateway("gateway",
+const Registered<Gateway> kGateway(Topic::kServices, "gateway",
                                    "Serve the index, the web page and the API; order repairs",
                                    "tickrec gateway --config server.toml --listen 0.0.0.0:7400");
 

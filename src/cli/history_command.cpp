@@ -44,7 +44,8 @@ struct History {
   }
 };
 
-const Registered<History> kHistory("history", "List each change of a value, with its step",
+const Registered<History> kHistory(Topic::kReruns, "history",
+                                   "List each change of a value, with its step",
                                    "tickrec history 3fa9c2 'enemies[412].shield_steps'");
 
 }  // namespace

@@ -54,7 +54,8 @@ struct Init {
   }
 };
 
-const Registered<Init> kInit("init", "Make a cluster's credentials and settings files",
+const Registered<Init> kInit(Topic::kCluster, "init",
+                             "Make a cluster's credentials and settings files",
                              "tickrec init studio --gateways gw1:7400,gw2:7400,gw3:7400");
 
 }  // namespace

@@ -71,7 +71,8 @@ struct Inspect {
   }
 };
 
-const Registered<Inspect> kInspect("inspect", "Print hidden state, actions and messages at a step",
+const Registered<Inspect> kInspect(Topic::kReruns, "inspect",
+                                   "Print hidden state, actions and messages at a step",
                                    "tickrec inspect 3fa9c2 --step 5400 'enemies[412]'");
 
 }  // namespace

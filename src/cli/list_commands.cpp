@@ -122,9 +122,10 @@ struct Sessions {
   }
 };
 
-const Registered<Marks> kMarks("marks", "List and search marks",
+const Registered<Marks> kMarks(Topic::kMarks, "marks", "List and search marks",
                                "tickrec marks damage --tester ana --newer-than 2d");
-const Registered<Sessions> kSessions("sessions", "List sessions, and the steps of each that remain",
+const Registered<Sessions> kSessions(Topic::kMarks, "sessions",
+                                     "List sessions, and the steps of each that remain",
                                      "tickrec sessions --live");
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Parses the command line and runs one command. This is the only file that includes CLI11, which is
 // slow to compile.
 #include <CLI/CLI.hpp>
+#include <array>
 #include <csignal>
 #include <nlohmann/json.hpp>
 
@@ -9,6 +10,10 @@
 
 namespace tickrec::cli {
 namespace {
+
+// By Topic.
+constexpr std::array kHeadings{"Commands for marks and sessions", "Commands that re-run a game",
+                               "Commands for a cluster", "Commands that run a service"};
 
 template <typename T>
 CLI::Option* add(CLI::App& app, const std::string& name, T& value, const std::string& help) {
@@ -57,14 +62,17 @@ class Program {
     app_.set_version_flag("--version", "tickrec " TICKREC_VERSION);
     app_.require_subcommand(0, 1);
     add_common_options(app_);
-    std::ranges::sort(commands(), {}, &Command::name);
+    std::ranges::sort(commands(), {}, [](const Command& c) { return std::tie(c.topic, c.name); });
     for (const Command& command : commands()) add_command(command);
     app_.footer(general_footer());
   }
 
   Exit run(int argc, char** argv) {
+    // For failures that come before the flag has been parsed.
+    const bool asks_for_json =
+        std::find(argv, argv + argc, std::string_view("--json")) != argv + argc;
     try {
-      app_.parse(argc, argv);
+      app_.parse(words_of(argc, argv));
       if (app_.get_subcommands().empty())
         fail(Cause::kInvalid, "name a command\n\n{}", app_.help());
       Context context(flags_, json_);
@@ -77,19 +85,35 @@ class Program {
       return report(Cause::kInvalid,
                     fmt::format("{}; see 'tickrec {}--help'", error.what(),
                                 chosen.empty() ? "" : chosen.front()->get_name() + " "),
-                    std::find(argv, argv + argc, std::string_view("--json")) != argv + argc);
+                    asks_for_json);
     } catch (const Error& error) {
-      return report(error.cause(), error.what(), json_);
+      return report(error.cause(), error.what(), app_.parsed() ? json_ : asks_for_json);
     } catch (const std::exception& error) {
       return report(Cause::kInternal, error.what(), json_);
     }
   }
 
  private:
+  // Last first, as CLI11 takes them. "help COMMAND" stands for "COMMAND --help".
+  static std::vector<std::string> words_of(int argc, char** argv) {
+    std::vector<std::string> words(argv + std::min(argc, 1), argv + argc);
+    if (!words.empty() && words.front() == "help") {
+      words.erase(words.begin());
+      words.emplace_back("--help");
+    }
+    if (!words.empty() && !words.front().starts_with('-') &&
+        std::ranges::count(commands(), words.front(), &Command::name) == 0) {
+      fail(Cause::kInvalid, "there is no command '{}'; 'tickrec --help' lists them", words.front());
+    }
+    std::ranges::reverse(words);
+    return words;
+  }
+
   void add_command(const Command& command) {
     CLI::App& app = *app_.add_subcommand(command.name, command.summary);
-    app.group(command.summary.empty() ? "" : "Commands");
-    app.footer("Example:\n  " + command.example);
+    app.group(command.summary.empty() ? "" : kHeadings.at(static_cast<size_t>(command.topic)));
+    app.footer("Each setting that 'tickrec --help' lists is also an option.\n\nExample:\n  " +
+               command.example);
     Arguments arguments(app);
     actions_[&app] = command.declare(arguments);
     add_common_options(app);
@@ -97,7 +121,7 @@ class Program {
 
   void add_common_options(CLI::App& app) {
     app.add_flag_callback("--json", [this] { json_ = true; }, "Print JSON, for programs");
-    add_setting(app, "config")->description("The settings file; see 'tickrec --help'");
+    add_setting(app, "config")->description("A file of settings");
     for (const auto& setting : protocol::setting_keys()) {
       // A command may give the name a meaning of its own.
       if (app.get_option_no_throw(protocol::setting_flag(setting.key)) != nullptr) continue;

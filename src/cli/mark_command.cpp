@@ -88,9 +88,9 @@ struct Edit {
   }
 };
 
-const Registered<Mark> kMark("mark", "Mark a moment of a session, or widen a mark",
+const Registered<Mark> kMark(Topic::kMarks, "mark", "Mark a moment of a session, or widen a mark",
                              "tickrec mark 7be0c1 --step 5400 --note 'the bridge fell twice'");
-const Registered<Edit> kEdit("edit", "Set a mark's owner, status or ticket",
+const Registered<Edit> kEdit(Topic::kMarks, "edit", "Set a mark's owner, status or ticket",
                              "tickrec edit 3fa9c2 --owner ana --status fixed");
 
 }  // namespace

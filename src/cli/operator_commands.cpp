@@ -82,9 +82,10 @@ struct Revoke {
   }
 };
 
-const Registered<Drain> kDrain("drain", "Move everything off a recorder, and say when it can stop",
+const Registered<Drain> kDrain(Topic::kCluster, "drain",
+                               "Move everything off a recorder, and say when it can stop",
                                "tickrec drain rack2-07");
-const Registered<Revoke> kRevoke("revoke", "End a token before it expires",
+const Registered<Revoke> kRevoke(Topic::kCluster, "revoke", "End a token before it expires",
                                  "tickrec revoke 9c41d07a5be2f318");
 
 }  // namespace

@@ -16,7 +16,8 @@ struct Player {
   Exit run(Context& /*context*/) const { rerun::run_child(memory_bytes, debuggable); }
 };
 
-const Registered<Player> kPlayer("player", "", "A re-run starts this to run its game.");
+const Registered<Player> kPlayer(Topic::kReruns, "player", "",
+                                 "A re-run starts this to run its game.");
 
 }  // namespace
 }  // namespace tickrec::cli

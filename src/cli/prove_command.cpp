@@ -43,7 +43,7 @@ struct Prove {
   }
 };
 
-const Registered<Prove> kProve("prove",
+const Registered<Prove> kProve(Topic::kReruns, "prove",
                                "Show that a check fails on the original and passes on a patch",
                                "tickrec prove 3fa9c2 --build build/ashfall.so --check damage.lua");
 

@@ -45,7 +45,7 @@ struct RunRecorder {
 };
 
 const Registered<RunRecorder> kRecorder(
-    "recorder", "Store sessions and marks in a folder, within a budget",
+    Topic::kServices, "recorder", "Store sessions and marks in a folder, within a budget",
     "tickrec recorder --config server.toml --data /var/lib/tickrec --budget 500GB");
 
 }  // namespace

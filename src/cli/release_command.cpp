@@ -105,7 +105,8 @@ struct Release {
   }
 };
 
-const Registered<Release> kRelease("release", "Let marks go, so that their space can be used again",
+const Registered<Release> kRelease(Topic::kMarks, "release",
+                                   "Let marks go, so that their space can be used again",
                                    "tickrec release --status fixed --older-than 30d --dry-run");
 
 }  // namespace

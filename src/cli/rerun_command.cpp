@@ -71,9 +71,13 @@ struct Rerun {
   }
 
   Exit run(Context& context) const {
-    if ((serve || take_over) == server.empty()) {
+    if (!serve && !take_over && !server.empty()) {
       fail(Cause::kInvalid,
-           "--serve and a server go together: tickrec rerun MARK --serve -- ashfall-server");
+           "'{}' was not expected; a patched library needs --build, and a server --serve",
+           printable(server[0]));
+    }
+    if ((serve || take_over) && server.empty()) {
+      fail(Cause::kInvalid, "name the server to run: tickrec rerun MARK --serve -- ashfall-server");
     }
     const auto recording = target.open(context);
     rerun::Trial trial = target.trial(*recording, build, check);
@@ -87,7 +91,8 @@ struct Rerun {
   }
 };
 
-const Registered<Rerun> kRerun("rerun", "Re-run a moment exactly, or find what a patch changes",
+const Registered<Rerun> kRerun(Topic::kReruns, "rerun",
+                               "Re-run a moment exactly, or find what a patch changes",
                                "tickrec rerun 3fa9c2 --build build/ashfall.so");
 
 }  // namespace

@@ -167,7 +167,8 @@ struct Show {
   }
 };
 
-const Registered<Show> kShow("show", "Describe a mark or a session", "tickrec show 3fa9c2");
+const Registered<Show> kShow(Topic::kMarks, "show", "Describe a mark or a session",
+                             "tickrec show 3fa9c2");
 
 }  // namespace
 }  // namespace tickrec::cli

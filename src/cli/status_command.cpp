@@ -137,7 +137,8 @@ struct Status {
   }
 };
 
-const Registered<Status> kStatus("status", "Show recorders, space, missing copies and repair",
+const Registered<Status> kStatus(Topic::kCluster, "status",
+                                 "Show recorders, space, missing copies and repair",
                                  "tickrec status");
 
 }  // namespace

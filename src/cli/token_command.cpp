@@ -43,7 +43,7 @@ struct Token {
   }
 };
 
-const Registered<Token> kToken("token", "Print a settings file with a new token",
+const Registered<Token> kToken(Topic::kCluster, "token", "Print a settings file with a new token",
                                "tickrec token qa-lead --role engineer --dir studio > qa-lead.toml");
 
 }  // namespace

@@ -102,9 +102,10 @@ struct Down {
   }
 };
 
-const Registered<Up> kUp("up", "Start a whole cluster on this machine",
+const Registered<Up> kUp(Topic::kCluster, "up", "Start a whole cluster on this machine",
                          "tickrec up --detach --budget 20GB");
-const Registered<Down> kDown("down", "Stop the cluster that 'tickrec up' started", "tickrec down");
+const Registered<Down> kDown(Topic::kCluster, "down", "Stop the cluster that 'tickrec up' started",
+                             "tickrec down");
 
 }  // namespace
 }  // namespace tickrec::cli

@@ -101,7 +101,8 @@ struct Uplink {
   }
 };
 
-const Registered<Uplink> kUplink("uplink", "Send one room's recording; each room starts its own",
+const Registered<Uplink> kUplink(Topic::kServices, "uplink",
+                                 "Send one room's recording; each room starts its own",
                                  "tickrec uplink --config room.toml");
 
 }  // namespace

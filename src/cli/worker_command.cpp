@@ -20,7 +20,7 @@ struct Worker {
   }
 };
 
-const Registered<Worker> kWorker("worker",
+const Registered<Worker> kWorker(Topic::kServices, "worker",
                                  "Prove marks, and run re-runs for the web page and batches",
                                  "tickrec worker --config server.toml");
 

@@ -52,12 +52,19 @@ def test_ctrl_c_stops_every_member(tickrec, tmp_path):
 
 
 def test_every_command_has_an_example_and_json(tickrec):
-    listing = tickrec("--help").stdout.split("Commands:")[1].split("\n\n")[0]
+    listing = tickrec("--help").stdout.split("Commands ", 1)[1].split("\nSettings")[0]
     commands = re.findall(r"^  (\w+)", listing, re.MULTILINE)
     assert "rerun" in commands
     for command in commands:
         text = tickrec(command, "--help").stdout
         assert "--json" in text and re.search(r"Example:\n +\S", text), command
+
+
+def test_help_is_a_command_and_an_unknown_command_is_named(tickrec):
+    assert tickrec("help").stdout == tickrec("--help").stdout
+    assert tickrec("help", "rerun").stdout == tickrec("rerun", "--help").stdout
+    mistake = tickrec("reurn", "3fa9c2", "--json", code=COULD_NOT_RUN)
+    assert "there is no command 'reurn'" in mistake.stderr and '"error"' in mistake.stdout
 
 
 @pytest.mark.parametrize("text, complaint", [
