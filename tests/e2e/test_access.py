@@ -12,8 +12,7 @@ import threading
 import pytest
 
 from harness import COULD_NOT_RUN, wait_until
-from recorded import Recorded
-from recordings import wait_for_step
+from recordings import Recorded, wait_for_step
 from wire import ANSWERED, DENIED, Caller, endpoint
 
 ROLES = {"room", "engineer", "operator", "server"}

@@ -7,7 +7,7 @@ import pytest
 
 from ashfall import start_bots, start_room
 from harness import COULD_NOT_RUN, wait_until
-from recorded import Recorded
+from recordings import Recorded
 
 
 class Client:

@@ -2,7 +2,7 @@
 import pytest
 
 from harness import COULD_NOT_RUN, REFUSED, wait_until
-from recorded import Recorded
+from recordings import Recorded
 
 
 @pytest.fixture

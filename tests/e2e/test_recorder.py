@@ -5,7 +5,7 @@ import threading
 import urllib.request
 
 from harness import COULD_NOT_RUN, wait_until
-from recorded import Recorded
+from recordings import Recorded
 
 MB = 10**6
 

@@ -9,7 +9,7 @@ from selenium.webdriver import Keys
 from ashfall import BUILDS, play_until, start_bots, start_room
 from browser import Browser, sign_in
 from harness import BUILD, SOURCE, Cluster, Program, clean_environment, run, wait_until
-from recorded import Recorded
+from recordings import Recorded
 
 MARKUP = "<img src=x onerror=document.title='ran'> \"a\" 'b' &amp; </script>"
 HOSTILE = f"{MARKUP} \x1b[31m\x1b]0;x\x07 \u202eright مرحبا 敵が無敵"
