@@ -6,7 +6,7 @@ only programs that a user has, and judges afterwards, so a record can be judged 
 
 ## Runs
 
-Each had 12 machines on one shared 32-core computer, at a load average of 45 to 130, for 240 s.
+Each had 12 machines on one shared 32-core computer, at a load average of 30 to 130, for 240 s.
 **None was on separate hosts**, since none were available. That mode has only been started over loopback.
 
 | Commit | Seed | `--isolate` | Re-runs | Marks | Mismatches | Marks lost | Steps over 2 ms | Verdict |
@@ -29,14 +29,14 @@ killed half way. All 42 presses were saved afterwards, and both sessions re-ran 
 |---|---|---|
 | 1 | Two of six recorders were destroyed and replaced by empty ones. Repair had taken the other four to 110% of their shares, and nothing moved marks off them, so F8 was refused 490 times as "share full" at 74 to 78%. Adding two recorders to four full ones did the same at 67%, for as long as it was watched | Fixed in 2ee29a5 |
 | 2 | Steps past the end of a session's log were called a gap | Fixed in 2ee9619 |
-| 3 | With its recorders down, a held mark's build was said to be "no longer stored" | Fixed in 7d5338c |
+| 3 | With its recorders down, a held mark's build was said to be "no longer stored" | Fixed in 2e19180 |
 | 4 | On an oversubscribed computer, about one step in 100,000 takes 3 to 7 ms. Most of those that were timed in parts were blocked, with under 0.3 ms of CPU | **Open** |
 | 5 | Restarted gateways that heard only two new, empty recorders said "there is no mark" while its holders were down | Fixed in 7945812, which the simulation found first |
 
 For finding 4, 30 recorded rooms ran beside 30 unrecorded ones: 2 of 210,000 recorded steps were blocked for
 over 2 ms, and 0 of 210,000 unrecorded. That is too few to be sure that recording is the cause. In one audit,
 three rooms on different machines stalled within 3 s, which suggests a cause in the kernel. Page migration was
-the first guess, but a later run had 1.9 million pages migrated and no slow step. The last run's pass fixes nothing.
+the first guess, but a later run had 2 million pages migrated and no slow step. The last run's pass fixes nothing.
 
 ## Can it fail?
 
