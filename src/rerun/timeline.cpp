@@ -23,7 +23,8 @@ Timeline::Timeline(Recording& recording, const Trial& trial) : first_(trial.step
                                  .watch = true,
                                  .draw = true,
                                  .play_first_step = true,
-                                 .debug_info = debug_info});
+                                 .debug_info = debug_info},
+                   trial.patched ? &*trial.patched : nullptr);
   original->catch_up();
   if (!trial.patched) {
     play(*original, trial.progress);
