@@ -131,9 +131,15 @@ Answer ask_worker(Backend backend, Request request) {
     fail(Cause::kUnavailable, "no worker is up; start one with 'tickrec worker'");
   auto answer =
       co_await os::attempt(call(backend.host, workers[0], query, kRerunTime, os::Lane::kBulk));
-  if (!answer && answer.error().cause() == Cause::kUnavailable && workers.size() > 1) {
-    answer =
-        co_await os::attempt(call(backend.host, workers[1], query, kRerunTime, os::Lane::kBulk));
+  // A build that was sent earlier is with whichever worker came first then.
+  const auto another_may_answer = [&](size_t asked) {
+    const Cause cause = answer.error().cause();
+    return (cause == Cause::kUnavailable && asked == 1) ||
+           (cause == Cause::kNotFound && query.params().contains("build"));
+  };
+  for (size_t asked = 1; !answer && asked < workers.size() && another_may_answer(asked); ++asked) {
+    answer = co_await os::attempt(
+        call(backend.host, workers[asked], query, kRerunTime, os::Lane::kBulk));
   }
   http::Response response{200, answer->content_type(), std::move(*answer->mutable_body())};
   co_return response;

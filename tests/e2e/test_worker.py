@@ -75,3 +75,17 @@ def test_a_live_session_of_a_build_that_diverges_is_marked(cluster):
     found = wait_until(lambda: cluster.json("marks", "--tag", "nondeterministic")["marks"],
                        "a worker has sampled the session")
     assert "not deterministic" in found[0]["note"]
+
+
+def test_a_build_that_was_sent_is_still_found_after_more_workers_join(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1, workers=1)
+    room, api = record_in(cluster), Client(cluster)
+    proof_of(cluster, room.mark)
+    view = f"marks/{room.mark}/rerun/report"
+    api.connection.request("POST", f"/api/v1/{view}", build("fixed").read_bytes(),
+                           {"Authorization": f"Bearer {api.token}"})
+    sent = json.load(api.connection.getresponse())["build"]
+    for _ in range(5):
+        cluster.add("worker").start()
+    wait_until(lambda: len(cluster.json("status")["workers"]) == 6, "they have joined")
+    assert api.json("GET", f"{view}?build={sent}")["first_difference"]["step"] == 112
