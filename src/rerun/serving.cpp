@@ -22,7 +22,8 @@ std::string prepare_resume(Recording& recording, const Trial& trial, Serving ser
                   {.player = trial.player,
                    .watch = true,
                    .wait_at_first_step = true,
-                   .debug_info = format::DebugInfo::kWith});
+                   .debug_info = format::DebugInfo::kWith},
+                  trial.patched ? &*trial.patched : nullptr);
   original.catch_up();
   std::optional<Replay> patched;
   if (trial.patched) patched.emplace(original, *trial.patched).take_over(original);
