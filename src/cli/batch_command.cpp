@@ -126,9 +126,7 @@ struct Batch {
     }
     std::vector<Case> cases;
     for (const std::string& name : names) {
-      const bool may_be_an_id =
-          std::ranges::all_of(name, [](unsigned char c) { return std::isxdigit(c); });
-      if (!may_be_an_id && !names_a_file(name) && !fs::is_directory(name))
+      if (!is_hex(name) && !names_a_file(name) && !fs::is_directory(name))
         fail(Cause::kNotFound, "there is no folder or file {}", printable(name));
       fs::is_directory(name) ? add_exports_in(name, cases) : cases.push_back({name});
     }

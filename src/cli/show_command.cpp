@@ -143,6 +143,9 @@ struct Show {
   }
 
   Exit run(Context& context) const {
+    if (!is_hex(id) && names_a_file(id))
+      fail(Cause::kInvalid,
+           "'show' takes an id; for a file, use 'tickrec inspect' or 'tickrec import'");
     const int64_t now_unix_ms = context.host().loop.unix_ms();
     const bool is_session = names_session(context, id);
     Json json;

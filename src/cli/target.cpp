@@ -28,6 +28,9 @@ void Target::declare_with_steps(Arguments& arguments) {
 
 std::unique_ptr<rerun::Recording> Target::open(Context& context) const {
   keep_freed_buffers();
+  if (!is_hex(name) && std::filesystem::is_directory(name))
+    fail(Cause::kInvalid, "{} is a folder; name one file in it, or use 'tickrec batch'",
+         printable(name));
   if (names_a_file(name)) return std::make_unique<rerun::FileRecording>(name, mark_in_file);
   const rerun::Cluster cluster = cluster_of(context);
   const std::optional<uint64_t> last = choice.step ? choice.step : choice.to;
@@ -55,6 +58,10 @@ rerun::Trial Target::trial(rerun::Recording& recording, const std::string& build
   if (!build_path.empty()) trial.patched = read_build(build_path);
   if (!check_path.empty()) trial.check = rerun::CheckSource::read(check_path);
   return trial;
+}
+
+bool is_hex(const std::string& name) {
+  return std::ranges::all_of(name, [](unsigned char c) { return std::isxdigit(c); });
 }
 
 bool names_a_file(const std::string& name) {

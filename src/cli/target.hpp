@@ -28,6 +28,8 @@ struct Target {
                      const std::string& check_path) const;
 };
 
+// Whether it could be the start of an id.
+bool is_hex(const std::string& name);
 bool names_a_file(const std::string& name);
 // It has a cache only if --cache is given, so that a command leaves nothing behind unasked.
 rerun::Cluster cluster_of(Context& context);

@@ -67,6 +67,17 @@ def test_help_is_a_command_and_an_unknown_command_is_named(tickrec):
     assert "there is no command 'reurn'" in mistake.stderr and '"error"' in mistake.stdout
 
 
+@pytest.mark.parametrize("arguments, advice", [
+    (["rerun", "3fa9c2", "patched.so"], "a patched library needs --build"),
+    (["rerun", "3fa9c2", "--serve"], "name the server"),
+    (["rerun", BIN], "is a folder"),
+    (["batch", "regresions"], "there is no folder or file regresions"),
+    (["show", "bug.tickrec"], "for a file, use"),
+])
+def test_a_slip_is_explained_before_any_cluster_is_asked(tickrec, arguments, advice):
+    assert advice in tickrec(*arguments, code=COULD_NOT_RUN).stderr
+
+
 @pytest.mark.parametrize("text, complaint", [
     ('zone = "a"\nbudgit = "1GB"\n', "tickrec.toml:2: setting 'budgit' is unknown"),
     ('budget = "lots"\n', "tickrec.toml:1: setting 'budget': 'lots' is not a size"),
