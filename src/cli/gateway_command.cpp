@@ -1,6 +1,7 @@
 #include "api/routes.hpp"
 #include "base/files.hpp"
 #include "base/log.hpp"
+#include "base/process.hpp"
 #include "cli/command.hpp"
 #include "os/address.hpp"
 #include "os/signing.hpp"
@@ -35,9 +36,7 @@ os::Credentials web_identity(const protocol::Settings& settings, const os::Addre
 }
 
 // The build folder and an installation have the same layout.
-fs::path page_folder() {
-  return fs::read_symlink("/proc/self/exe").parent_path().parent_path() / "share/tickrec/web";
-}
+fs::path page_folder() { return own_program().parent_path().parent_path() / "share/tickrec/web"; }
 
 struct Gateway {
   void declare(Arguments& /*arguments*/) {}

@@ -4,6 +4,7 @@
 
 #include "base/log.hpp"
 #include "base/text.hpp"
+#include "os/turnstile.hpp"
 #include "protocol/rpc.hpp"
 #include "recorder/listing.hpp"
 #include "recorder/repairer.hpp"
@@ -45,7 +46,8 @@ class Recorder::Service {
         identity_(host, options_.data),
         boot_(host.random()),
         opened_(host.loop),
-        fetches_(host.loop, "reads", kFetchesAtOnce, kFetchesWaiting),
+        fetches_(host.loop, "the recorder is too busy with reads; try again", kFetchesAtOnce,
+                 kFetchesWaiting),
         tasks_(host.loop),
         server_(host, gatekeeper, options_.listen) {
     info_.set_id(identity_.id().bytes());
@@ -248,7 +250,7 @@ class Recorder::Service {
   uint64_t received_bytes_ = 0;
   uint64_t served_bytes_ = 0;
   os::Signal opened_;
-  Turnstile fetches_;
+  os::Turnstile fetches_;
 
   std::optional<Store> store_;
   std::optional<Scrubber> scrubber_;

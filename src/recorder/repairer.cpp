@@ -18,6 +18,7 @@ using protocol::Keep;
 constexpr size_t kHoldsAtOnce = 4;
 constexpr size_t kSessionsAtOnce = 1;
 constexpr size_t kOrdersWaiting = 256;
+constexpr const char* kTooBusy = "the recorder is too busy with repairs; try again";
 constexpr os::Duration kPeerTimeout = 3s;
 constexpr os::Duration kMendPeriod = 2s;
 constexpr size_t kMendBatchObjects = 32;
@@ -76,8 +77,8 @@ Repairer::Repairer(os::Host& host, Store& store, const protocol::RecorderInfo& s
       copies_(copies),
       courier_(host,
                [&store](std::vector<ObjectId> ids) { return store.objects.read(std::move(ids)); }),
-      holds_turnstile_(host.loop, "repairs", kHoldsAtOnce, kOrdersWaiting),
-      sessions_turnstile_(host.loop, "repairs", kSessionsAtOnce, kOrdersWaiting),
+      holds_turnstile_(host.loop, kTooBusy, kHoldsAtOnce, kOrdersWaiting),
+      sessions_turnstile_(host.loop, kTooBusy, kSessionsAtOnce, kOrdersWaiting),
       tasks_(host.loop) {
   tasks_.spawn(mend_all());
 }

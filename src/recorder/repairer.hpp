@@ -2,10 +2,10 @@
 
 #include <vector>
 
+#include "os/turnstile.hpp"
 #include "protocol/courier.hpp"
 #include "protocol/inventory.pb.h"
 #include "recorder/store.hpp"
-#include "recorder/turnstile.hpp"
 
 namespace tickrec::recorder {
 
@@ -36,8 +36,8 @@ class Repairer {
   const std::vector<os::Address>& gateways_;
   unsigned copies_;
   protocol::Courier courier_;
-  Turnstile holds_turnstile_;
-  Turnstile sessions_turnstile_;
+  os::Turnstile holds_turnstile_;
+  os::Turnstile sessions_turnstile_;
   uint64_t copied_holds_ = 0;
   os::Scope tasks_;
 };

@@ -3,32 +3,12 @@
 #include <sys/eventfd.h>
 
 namespace tickrec::worker {
-namespace {
-
-// Counts one for as long as it lives, even in a task that is cancelled.
-class Counted {
- public:
-  Counted(unsigned& count, os::Signal& lowered) : count_(++count), lowered_(lowered) {}
-  Counted(const Counted&) = delete;
-  ~Counted() {
-    --count_;
-    lowered_.notify();
-  }
-
- private:
-  unsigned& count_;
-  os::Signal& lowered_;
-};
-
-}  // namespace
 
 os::Task<> Jobs::run(std::function<void(const Bench&)> job) {
-  if (running_ == slots_) {
-    if (waiting_ == kMostWaiting) fail(Cause::kUnavailable, "this worker is busy; try again soon");
-    const Counted waiting(waiting_, freed_);
-    while (running_ == slots_) co_await freed_.wait();
-  }
-  const Counted running(running_, freed_);
+  return turnstile_.pass(run_on_a_thread(std::move(job)));
+}
+
+os::Task<> Jobs::run_on_a_thread(std::function<void(const Bench&)> job) {
   const Fd finished(eventfd(0, EFD_CLOEXEC), "start a job");
   std::optional<Error> failure;
   std::jthread thread([&](const std::stop_token& cancelled) {

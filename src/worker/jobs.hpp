@@ -4,7 +4,7 @@
 #include <functional>
 #include <thread>
 
-#include "os/signal.hpp"
+#include "os/turnstile.hpp"
 #include "protocol/settings.hpp"
 #include "rerun/cluster_recording.hpp"
 #include "rerun/trial.hpp"
@@ -24,10 +24,13 @@ class Jobs {
   static constexpr std::chrono::minutes kLongest{10};
 
   Jobs(os::RealHost& real, const protocol::Settings& settings, unsigned slots)
-      : real_(real), settings_(settings), slots_(slots), freed_(real.loop()) {}
+      : real_(real),
+        settings_(settings),
+        slots_(slots),
+        turnstile_(real.loop(), "this worker is busy; try again soon", slots, kMostWaiting) {}
 
   unsigned slots() const { return slots_; }
-  unsigned running() const { return running_; }
+  unsigned running() const { return turnstile_.running(); }
 
   // Waits for a slot, and then for `job`, whose Error it throws. Cancelling the task stops the job
   // at its next step and waits for that, so `job` may use whatever outlives the task.
@@ -35,14 +38,13 @@ class Jobs {
   os::Task<> run(std::function<void(const Bench&)> job);
 
  private:
+  os::Task<> run_on_a_thread(std::function<void(const Bench&)> job);
   void work(const std::function<void(const Bench&)>& job, const std::stop_token& cancelled) const;
 
   os::RealHost& real_;
   const protocol::Settings& settings_;
   const unsigned slots_;
-  unsigned running_ = 0;
-  unsigned waiting_ = 0;
-  os::Signal freed_;
+  os::Turnstile turnstile_;
 };
 
 }  // namespace tickrec::worker
