@@ -54,3 +54,8 @@ About 45% of a seed is booting recorders on copies of disks, and a quarter of al
 Preloading mimalloc cut six seeds from 8.1 s to 5.2 s of CPU, which did not seem worth a dependency. Tuning
 glibc's cache gained nothing. Reading the folder's format in the referee would be faster, but would test a second
 reader instead of the real one.
+
+## Results
+
+Seeds 0 to 9,999 passed with the fixes above, on the code just before ce7cdc9, in 20 minutes on 10 to 12 jobs of
+a busy machine. Seeds 0 to 499 of `--races` passed just before 64a698a. The large studio has been run with seed 1 only.
