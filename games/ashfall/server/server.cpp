@@ -36,8 +36,9 @@ Server::Server(const ServerOptions& options)
       is_rerun_(room_.step_number() > 0 || room_.replay_steps_left()) {
   options_.console.report(
       {{"event", "started"}, {"session", room_.session()}, {"port", socket_.port()}},
-      fmt::format("Room {} is on UDP port {}, as session {}", options.room.room_name,
-                  socket_.port(), room_.session()));
+      fmt::format(
+          "Room {} is on UDP port {}, {}", options.room.room_name, socket_.port(),
+          room_.session().empty() ? "and is not recorded" : "as session " + room_.session()));
   report_.add_cost({.step = room_.step_number()});
 }
 
