@@ -1,7 +1,7 @@
 # The audit
 
 The simulation and the load driver were written alongside the product, and could share its blind spots.
-[tests/audit](../tests/audit/README.md) was written from the brief, the docs and `--help` alone. It drives
+[tests/audit](../tests/audit/README.md) was written from the requirements, the docs and `--help` alone. It drives
 only programs that a user has, and judges afterwards, so a record can be judged again by a better check.
 
 ## Runs
