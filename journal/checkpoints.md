@@ -44,6 +44,22 @@ Most of the gain is from storing a checkpoint only once a minute, which the shor
 At the same interval the format is only 15% smaller than a chain of patches, though its restore stays
 bounded while the chain's grows. The run has no marks; each mark adds its shortcut.
 
+## The size of a chunk
+
+`bench/bytes/chunk_sizes`: the reference room's first base, and the next a minute later.
+
+| Chunk | Objects | First base, kB | Next base, kB | Of which names, kB |
+|---|--:|--:|--:|--:|
+| 16 KiB | 2,464 | 20,610 | 1,213 | 190 |
+| 64 KiB | 616 | 20,345 | 1,090 | 47 |
+| **256 KiB** | 154 | 20,306 | 1,155 | 12 |
+| 1 MiB | 39 | 20,350 | 1,423 | 3 |
+| 4 MiB | 10 | 20,339 | 1,981 | 1 |
+
+The table leaves out deltas, which help the larger sizes. 64 KiB saves 6% of a base, but every hold names
+every chunk, on three recorders, and each object has an entry in their memory. So 256 KiB stayed. Only
+clustered writes were measured: scattered ones change every chunk of any size, and rely on deltas.
+
 ## What it costs
 
 The raw mirror is a whole world. With the spool's compressed base and 40 s of changes, the reference

@@ -36,6 +36,24 @@ The same pages make the web page's timeline: a worker keeps each step's change a
 which leads either way. Crossing all 900 steps of an Ashfall Rally window took about 100 ms, against
 780 ms to re-run them.
 
+## Patched re-runs
+
+A profile showed two costs that a plain re-run lacks, and 24a4f8a has both changes. The figures are
+medians of three to five alternating runs at a load average of 20, and include the move to X25519, which
+is the only change to a plain re-run: 754 ms became 732.
+
+| Cost | Change | Before | After |
+|---|---|---|---|
+| The patched process started after the restore, and then took 45 ms to find memory | It does both during the restore | 797 ms | 774 ms |
+| At 1,500 pages a step, the parent spent 1.8 s receiving whole pages | Only changed 64-byte lines are sent | 2,638 ms | 1,803 ms |
+
+We expected 50 ms more from the first. It gains no more than the plain re-run did, so its worth is not
+shown, and on one core nothing changed (1,435 and 1,445 ms). The second costs the child a copy of each page
+that it has ever sent. What remains in a heavy room is hashing the whole world in each step.
+
+The first change also made the web page's patched timelines and `--serve --build` abort, since it missed
+those two callers. A test of the timelines caught it after it had landed (c658a74).
+
 ## Restoring
 
 Fetching and restoring 40 MB on one core took 104 ms from start to exit. SHA-256 was the largest
