@@ -60,7 +60,7 @@ class TrialRun {
     report_.original = original_.side();
     if (trial_.patched) report_.patched = patched_.side();
     // The kernel is slow to take a world's pages back, and can do two at once.
-    const auto freed =
+    [[maybe_unused]] const auto freed =
         std::async(std::launch::async | std::launch::deferred, [this] { patched_.replay.reset(); });
     original_.replay.reset();
     return std::move(report_);
