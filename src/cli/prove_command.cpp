@@ -35,10 +35,10 @@ struct Prove {
       Context::print(json);
     } else {
       print(context, report);
-      fmt::print("{}{}: {}\n", proved ? "Proved" : "Not proved",
-                 report.trusted() ? "" : ", but in doubt (see above)", proof.explanation);
+      fmt::print("{}: {}\n", proved ? "Proved" : "Not proved", proof.explanation);
     }
     if (proof.verdict == Proof::Verdict::kDiverged) return Exit::kDiffers;
+    if (proof.verdict == Proof::Verdict::kRefused) return Exit::kRefused;
     return proved ? Exit::kOk : Exit::kCheckFailed;
   }
 };

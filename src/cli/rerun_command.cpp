@@ -14,6 +14,7 @@ using rerun::Report;
 
 Exit exit_for(const Report& report) {
   const Report::Verdict verdict = report.verdict();
+  if (verdict == Report::Verdict::kRefused) return Exit::kRefused;
   const bool finished =
       verdict == Report::Verdict::kIdentical || verdict == Report::Verdict::kDiffers;
   const auto& check = report.subject().check;

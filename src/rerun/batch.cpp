@@ -44,7 +44,7 @@ void Case::judge(Json new_report) {
 
   // A recorded crash is the bug, so a build that gets past it differs and is right to.
   const bool recorded_a_crash = !report.at("original").at("stop").is_null();
-  if (verdict == "diverged") {
+  if (verdict == "diverged" || verdict == "refused") {
     outcome = kError;
   } else if (!subject.at("stop").is_null()) {
     outcome = kFailed;
@@ -60,8 +60,6 @@ void Case::judge(Json new_report) {
     summary =
         fmt::format("The check was exercised {} times.", check.at("exercised").get<uint64_t>());
   }
-  if (!report.value("trusted", true) && !summary.starts_with("In doubt"))
-    summary = "In doubt. " + summary;
 }
 
 std::string_view name_of(Case::Outcome outcome) {

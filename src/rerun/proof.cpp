@@ -37,6 +37,9 @@ Proof judge_fix(const Report& report, Step earliest) {
   if (report.verdict() == Report::Verdict::kDiverged) {
     return {kDiverged, "this build is not deterministic, so the bug cannot be repeated."};
   }
+  if (report.verdict() == Report::Verdict::kRefused) {
+    return {kRefused, "the hand-over is in doubt. Prove it with --from 0."};
+  }
   const std::optional<CheckResult>& before = report.original.check;
   const std::optional<CheckResult>& after = report.patched->check;
   if (!report.original.stop && (!before || before->outcome() != Outcome::kFailed)) {
@@ -56,7 +59,7 @@ Proof judge_fix(const Report& report, Step earliest) {
 std::string_view name_of(Proof::Verdict verdict) {
   constexpr std::string_view kNames[] = {"proved",      "not_reproduced",  "already_broken",
                                          "still_fails", "never_exercised", "crashed",
-                                         "diverged"};
+                                         "diverged",    "refused"};
   return kNames[static_cast<int>(verdict)];
 }
 

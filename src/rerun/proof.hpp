@@ -19,6 +19,7 @@ struct Proof {
     kNeverExercised,  // On the patch, the check never applies.
     kCrashed,
     kDiverged,
+    kRefused,  // The hand-over is in doubt.
   };
   Verdict verdict;
   std::string explanation;  // Whole sentences.

@@ -53,8 +53,22 @@ std::string list_fields(const StepDifference& difference, std::string_view first
   return difference.more_fields ? text + "  and more\n" : text;
 }
 
+bool is_doubt(const std::string& note) { return note.find(schema::kDoubt) != std::string::npos; }
+
+// The patched build's end and first difference, which a refusal reports without vouching for them.
+std::string seen_line(const Report& report) {
+  std::string seen = fmt::format("the builds agreed in {}", report.steps);
+  if (const auto& first = report.first_difference)
+    seen = fmt::format("the builds parted at step {}", first->step);
+  if (report.patched->stop) seen = "the patched build " + report.patched->stop->how;
+  return fmt::format("On that doubtful world, {}.\n", seen);
+}
+
 std::string verdict_line(const Report& report) {
   switch (report.verdict()) {
+    case Verdict::kRefused:
+      return fmt::format("Refused: {}\n{}", refusal_for(report.hand_over_notes).value(),
+                         seen_line(report));
     case Verdict::kDiverged:
       return fmt::format("Diverged: this build is not deterministic. It {}.\n",
                          report.original.stop->how);
@@ -100,7 +114,9 @@ std::string patch_lines(const Report& report) {
         "allocation alone can cause:\n{}",
         undescribed->step, list_fields(*undescribed, "original", "patched"));
   }
-  for (const std::string& note : report.hand_over_notes) text += "Carried over: " + note + "\n";
+  for (const std::string& note : report.hand_over_notes) {
+    if (!is_doubt(note)) text += "Carried over: " + note + "\n";
+  }
   for (const std::string& part : report.not_compared) text += "Not compared: " + part + "\n";
   return text;
 }
@@ -116,12 +132,13 @@ std::string check_lines(const Side& side, std::string_view whose) {
 
 Verdict Report::verdict() const {
   if (original.stop && original.stop->kind == Stop::Kind::kDiverged) return Verdict::kDiverged;
+  if (std::ranges::any_of(hand_over_notes, is_doubt)) return Verdict::kRefused;
   if (patched && patched->stop) return Verdict::kCrashed;
   return first_difference ? Verdict::kDiffers : Verdict::kIdentical;
 }
 
 std::string_view name_of(Verdict verdict) {
-  constexpr std::string_view kNames[] = {"identical", "differs", "diverged", "crashed"};
+  constexpr std::string_view kNames[] = {"identical", "differs", "diverged", "crashed", "refused"};
   return kNames[static_cast<int>(verdict)];
 }
 
@@ -151,13 +168,13 @@ Json to_json(const Report& report) {
             {"patched", report.patched ? to_json(*report.patched) : Json()},
             {"first_difference", to_json(report.first_difference)},
             {"first_undescribed_difference", to_json(report.first_undescribed_difference)},
-            {"trusted", report.trusted()},
             {"carried_over", report.hand_over_notes},
             {"not_compared", report.not_compared},
             {"times_ms",
              {{"restore", report.restore_ms},
               {"catch_up", report.catch_up_ms},
               {"play", report.play_ms}}}};
+  if (const auto refusal = refusal_for(report.hand_over_notes)) json["error"] = *refusal;
   for (const StepRange steps : report.unverified) {
     json["unverified_steps"].push_back({steps.first.number(), steps.last.number()});
   }
@@ -166,14 +183,18 @@ Json to_json(const Report& report) {
   return json;
 }
 
-bool Report::trusted() const {
-  return std::ranges::none_of(hand_over_notes, [](const std::string& note) {
-    return note.find(schema::kDoubt) != std::string::npos;
-  });
+std::optional<std::string> refusal_for(const std::vector<std::string>& hand_over_notes) {
+  std::string doubts;
+  for (const std::string& note : hand_over_notes) {
+    if (is_doubt(note)) doubts += "\n  " + note;
+  }
+  if (doubts.empty()) return std::nullopt;
+  return "the hand-over is in doubt. With --from 0 the patched build makes a world of its own." +
+         doubts;
 }
 
 std::string to_text(const Report& report) {
-  std::string text = (report.trusted() ? "" : "In doubt. ") + verdict_line(report);
+  std::string text = verdict_line(report);
   if (report.verdict() == Verdict::kDiverged) return text + divergence_lines(report);
   if (report.patched) text += patch_lines(report);
   if (report.original.stop) {

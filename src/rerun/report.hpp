@@ -31,6 +31,7 @@ struct Report {
     kDiffers,    // The patch changed something.
     kDiverged,   // The original build did not repeat itself, so nothing can be said of a patch.
     kCrashed,    // The patched build crashed or hung.
+    kRefused,    // The hand-over is in doubt, so what the patched build did says nothing.
   };
 
   SessionId session;
@@ -56,12 +57,13 @@ struct Report {
   double catch_up_ms = 0;
   double play_ms = 0;
 
-  // False if the hand-over met pointers that it could not follow. Its notes name them.
-  bool trusted() const;
   Verdict verdict() const;
   // The patched build if there is one.
   const Side& subject() const { return patched ? *patched : original; }
 };
+
+// Why a hand-over with these notes is refused, and the way out. Nothing if none is a doubt.
+std::optional<std::string> refusal_for(const std::vector<std::string>& hand_over_notes);
 
 std::string_view name_of(Report::Verdict verdict);
 std::string_view name_of(CheckResult::Outcome outcome);

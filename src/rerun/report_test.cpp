@@ -3,27 +3,40 @@
 #include <gmock/gmock.h>
 
 #include "rerun/batch.hpp"
+#include "rerun/proof.hpp"
 #include "schema/hand_over.hpp"
 
 namespace tickrec::rerun {
 namespace {
 
+using testing::AllOf;
+using testing::HasSubstr;
 using testing::StartsWith;
 
-TEST(Report, ADoubtAboutTheHandOverLeadsTheVerdictEvenInABatch) {
-  Report report;
-  report.patched = Side{.check = CheckResult{.exercised = 1}};
-  report.hand_over_notes = {"armour is new"};
-  EXPECT_THAT(to_text(report), StartsWith("No difference"));
+TEST(Report, ADoubtAboutTheHandOverIsARefusalWhateverWasSeen) {
+  Report agrees;
+  agrees.original.check = CheckResult{.exercised = 1, .failures = 1, .first_failure = Step(1)};
+  agrees.patched = Side{.check = CheckResult{.exercised = 1}};
+  agrees.hand_over_notes = {"armour is new"};
+  EXPECT_THAT(to_text(agrees), StartsWith("No difference"));
+  EXPECT_EQ(judge_fix(agrees, Step(0)).verdict, Proof::Verdict::kProved);
 
-  report.hand_over_notes.push_back(fmt::format("a pointer moves, so this {}", schema::kDoubt));
-  nlohmann::ordered_json json = to_json(report);
-  json["text"] = to_text(report);
-  EXPECT_EQ(json["trusted"], false);
-  EXPECT_THAT(to_text(report), StartsWith("In doubt. No difference"));
-  Case one;
-  one.judge(json);
-  EXPECT_THAT(one.summary, StartsWith("In doubt. The check"));
+  agrees.hand_over_notes.push_back(fmt::format("a pointer moves, so this {}", schema::kDoubt));
+  Report differs = agrees;
+  differs.first_difference = {Step(1), {}};
+  Report crashes = agrees;
+  crashes.patched->stop = {Stop::Kind::kCrashed, Step(1), "crashed"};
+  for (const Report& report : {agrees, differs, crashes}) {
+    Json json = to_json(report);
+    json["text"] = to_text(report);
+    EXPECT_EQ(json["verdict"], "refused");
+    EXPECT_THAT(to_text(report), AllOf(StartsWith("Refused"), HasSubstr("a pointer moves"),
+                                       HasSubstr("--from 0"), HasSubstr("the check passed")));
+    EXPECT_EQ(judge_fix(report, Step(0)).verdict, Proof::Verdict::kRefused);
+    Case one;
+    one.judge(json);
+    EXPECT_EQ(one.outcome, Case::Outcome::kError);
+  }
 }
 
 }  // namespace

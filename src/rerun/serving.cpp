@@ -26,7 +26,10 @@ std::string prepare_resume(Recording& recording, const Trial& trial, Serving ser
                   trial.patched ? &*trial.patched : nullptr);
   original.catch_up();
   std::optional<Replay> patched;
-  if (trial.patched) patched.emplace(original, *trial.patched).take_over(original);
+  if (trial.patched) {
+    const auto refusal = refusal_for(patched.emplace(original, *trial.patched).take_over(original));
+    if (refusal) fail(Cause::kRefused, "{}", *refusal);
+  }
   const Replay& restored = patched ? *patched : original;
 
   const format::SessionInfo& session = recording.session();

@@ -31,7 +31,8 @@ Timeline::Timeline(Recording& recording, const Trial& trial) : first_(trial.step
     return;
   }
   Replay patched(*original, *trial.patched);
-  patched.take_over(*original);
+  if (const auto refusal = refusal_for(patched.take_over(*original)))
+    fail(Cause::kRefused, "{}", *refusal);
   original.reset();
   play(patched, trial.progress);
 }

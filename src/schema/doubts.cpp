@@ -19,6 +19,13 @@ constexpr uint64_t kHashKeyOffset = 8;
 constexpr uint64_t kTreeKeyOffset = 32;
 constexpr size_t kMostDoubts = 5;
 
+// Whether these two highest bytes are a usual tag: one byte of flags or of a count, or a NaN's.
+// One random pair in 121 is.
+bool is_usual_tag(uint64_t tag) {
+  constexpr uint64_t kNan = 0x7ff0;
+  return tag >> 8 == 0 || (tag & 0xff) == 0 || (tag & kNan) == kNan;
+}
+
 class Search {
  public:
   Search(const WorldView& world, const TypeChanges& changes, Transplant& transplant,
@@ -34,13 +41,14 @@ class Search {
     const BytesView bytes =
         world_.bytes(ingame::kGlobalsAddress, header_.heap_end - ingame::kGlobalsAddress);
     for (size_t end = bytes.find(kHighestByte, kPointerBytes - 1);
-         end != BytesView::npos && doubts_.size() < kMostDoubts;
+         end < bytes.size() - 2 && doubts_.size() < kMostDoubts;
          end = bytes.find(kHighestByte, end + 1)) {
       const size_t start = end + 1 - kPointerBytes;
       uint64_t pointer = 0;
       std::memcpy(&pointer, bytes.data() + start, kPointerBytes);
-      if (pointer >= kLibraryAddress && pointer <= header_.heap_end && moves(pointer))
-        judge(ingame::kGlobalsAddress + start, pointer);
+      if (pointer < kLibraryAddress || pointer > header_.heap_end) continue;
+      const uint64_t address = ingame::kGlobalsAddress + start;
+      if (moves(pointer) && is_beyond_chance(address, pointer)) judge(address, pointer);
     }
     return std::move(doubts_);
   }
@@ -61,6 +69,18 @@ class Search {
     return relocation_.translate(target) != target;
   }
 
+  // Six random bytes often spell some address in a large world, so a tagged pointer must show more.
+  // journal/doubtful-hand-overs.md works out the odds.
+  bool is_beyond_chance(uint64_t address, uint64_t pointer) const {
+    const uint64_t tag = world_.read(address) >> 8 * kPointerBytes;
+    if (tag == 0) return true;
+    if (address % 8 != 0) return false;
+    if (pointer >= header_.heap_begin)
+      return is_usual_tag(tag) && places_.path_of_target(pointer, nullptr);
+    const elf::Symbol* symbol = world_.program().file().symbol_at(pointer);
+    return is_usual_tag(tag) || (symbol != nullptr && symbol->address == pointer);
+  }
+
   bool is_tagged_function(uint64_t pointer) const {
     const elf::Symbol* symbol =
         pointer < header_.heap_begin ? world_.program().file().symbol_at(pointer) : nullptr;
@@ -77,6 +97,8 @@ class Search {
     if (type != nullptr && (type->kind == TICKREC_TYPE_TEXT || type->kind == TICKREC_TYPE_STRING))
       return;
     if (is_number || !is_plain) {
+      if (address >= header_.heap_begin && blocks().target_of(address) == nullptr)
+        return;  // Freed.
       doubt(address, pointer,
             fmt::format("may be {} pointer",
                         is_number ? "an integer that is a" : "a tagged or unaligned"),
@@ -88,10 +110,11 @@ class Search {
     }
   }
 
+  const HeapBlocks& blocks() { return blocks_ ? *blocks_ : blocks_.emplace(world_); }
+
   bool is_key(uint64_t address) {
     if (!keyed_table_) return false;
-    if (!blocks_) blocks_.emplace(world_);
-    const HeapBlocks::Block* node = blocks_->target_of(address);
+    const HeapBlocks::Block* node = blocks().target_of(address);
     if (node == nullptr) return false;
     const uint64_t first_word = world_.read(node->payload);
     if (address == node->payload + kTreeKeyOffset) {
@@ -99,16 +122,15 @@ class Search {
       const uint64_t parent = world_.read(node->payload + 8);
       return has_colour && parent >= ingame::kGlobalsAddress && parent < header_.heap_end;
     }
-    const HeapBlocks::Block* next = blocks_->target_of(first_word);
+    const HeapBlocks::Block* next = blocks().target_of(first_word);
     return address == node->payload + kHashKeyOffset &&
            (first_word == 0 || (next != nullptr && next->payload == first_word));
   }
 
   void doubt(uint64_t address, uint64_t pointer, std::string_view what, std::string_view harm) {
-    doubts_.push_back(fmt::format(
-        "{} {} to {}, which the patch moves. {}, so this report {}; confirm it with "
-        "--from 0",
-        places_.locate(address).name, what, places_.locate(pointer).name, harm, kDoubt));
+    doubts_.push_back(fmt::format("{} {} to {}, which the patch moves. {}, so the patched world {}",
+                                  places_.locate(address).name, what, places_.locate(pointer).name,
+                                  harm, kDoubt));
   }
 
   const WorldView& world_;

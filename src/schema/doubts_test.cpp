@@ -10,6 +10,8 @@ namespace {
 
 using testing::AllOf;
 using testing::Contains;
+using testing::Each;
+using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Not;
@@ -20,11 +22,12 @@ std::string library(std::string_view variant) {
 }
 
 // The notes of a hand-over, from a world that keeps a pointer in this way.
-std::vector<std::string> hand_over(std::string_view way, std::string_view variant) {
+std::vector<std::string> hand_over(std::string_view way, std::string_view variant,
+                                   uint64_t seed = 1) {
   Bytes world;
   {
     game::PrivateRoom room(library("original"));
-    room.create(1, std::string(way));
+    room.create(seed, std::string(way));
     world = room.world();
   }
   const Program original(read_file(library("original")));
@@ -54,9 +57,15 @@ TEST(Doubts, ATableWhoseKeysMoveIsNamed) {
 TEST(Doubts, ThereAreNoneAboutWhatStaysWhereItIs) {
   for (const char* way : {"high tag", "low tag", "unaligned", "hash key"})
     EXPECT_THAT(hand_over(way, "original"), IsEmpty()) << way;
-  for (const char* way : {"tagged coin", "tree key", "lambda"})
-    EXPECT_THAT(hand_over(way, "unoptimised"), IsEmpty()) << way;
+  for (const char* way : {"tagged coin", "tree key", "lambda", "freed"})
+    EXPECT_THAT(hand_over(way, "unoptimised"), ElementsAre(kUnseenPointers)) << way;
   EXPECT_THAT(hand_over("", "new_field"), Not(doubts("")));
+}
+
+// Six of these bytes spell an address among the 20 MB of coins about three times in each world.
+TEST(Doubts, FortyMegabytesOfNoiseRaiseNone) {
+  for (uint64_t seed = 1; seed <= 3; ++seed)
+    EXPECT_THAT(hand_over("noise", "new_field", seed), Not(doubts(""))) << seed;
 }
 
 TEST(Doubts, RenumberedLambdasAreRefusedOnlyIfTheWorldHoldsOne) {
@@ -64,9 +73,9 @@ TEST(Doubts, RenumberedLambdasAreRefusedOnlyIfTheWorldHoldsOne) {
     EXPECT_THAT([&] { hand_over("lambda", variant); },
                 ThrowsMessage<Error>(HasSubstr("adds, removes or reorders lambdas")))
         << variant;
-    EXPECT_THAT(hand_over("", variant), IsEmpty());
+    EXPECT_THAT(hand_over("", variant), Each(kUnseenPointers));
   }
-  EXPECT_THAT(hand_over("lambda", "edited_lambda"), IsEmpty());
+  EXPECT_THAT(hand_over("lambda", "edited_lambda"), Each(kUnseenPointers));
 }
 
 }  // namespace

@@ -94,6 +94,7 @@ std::vector<std::string> HandOver::apply(BytesView original_world, game::Game& g
     const std::vector<std::string> doubts =
         find_doubts(original, plan_->changes, transplant, migration ? &*migration : nullptr);
     notes.insert(notes.begin(), doubts.begin(), doubts.end());
+    if (migration || transplant.relocation().moves_code()) notes.emplace_back(kUnseenPointers);
   }
   if (migration) migration->run(patched, game);
   check_values(original, patched);

@@ -11,6 +11,11 @@ namespace tickrec::schema {
 
 // In each note that casts doubt on all that follows the hand-over.
 constexpr std::string_view kDoubt = "cannot be trusted";
+// The note of every hand-over that moves code or data, whatever the search for doubts finds.
+constexpr std::string_view kUnseenPointers =
+    "plain pointers only. The patch moves code or data, and a pointer that is kept as an offset or "
+    "a hash, or is a key of a Lua or custom table, cannot be seen. If the game has any, use "
+    "--from 0";
 
 // Carries a world over to a patched build: pointers to code follow their symbols, and globals and
 // described fields follow their names. A refusal's text is only the reason, for the caller to put

@@ -102,7 +102,8 @@ TEST(HandOver, TheSameBuildDiffersInNothing) {
 TEST(HandOver, MovingEveryFunctionChangesNothing) {
   const Outcome outcome = run_patched("unoptimised");
   expect_same_behaviour(outcome);
-  EXPECT_THAT(outcome.notes, testing::ElementsAre(HasSubstr("lookalike may be an integer that")));
+  EXPECT_THAT(outcome.notes,
+              testing::ElementsAre(HasSubstr("lookalike may be an integer that"), kUnseenPointers));
 }
 
 TEST(HandOver, AllocatingMoreChangesNoValue) { expect_same_behaviour(run_patched("temporaries")); }

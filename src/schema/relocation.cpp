@@ -55,6 +55,14 @@ const elf::Symbol* Relocation::counterpart(const elf::Symbol& original) const {
   return moved_to_another_file ? first->second : best;
 }
 
+bool Relocation::moves_code() const {
+  return std::ranges::any_of(original_.file().symbols(), [this](const elf::Symbol& symbol) {
+    const elf::Symbol* patched = counterpart(symbol);
+    return patched == nullptr ? symbol.kind == elf::Symbol::Kind::kFunction
+                              : patched->address != symbol.address;
+  });
+}
+
 std::optional<uint64_t> Relocation::translate(uint64_t address) {
   const std::vector<uint64_t>& found = candidates(address);
   return found.empty() ? std::nullopt : std::optional(found.front());

@@ -15,6 +15,7 @@ class Relocation {
   Relocation(const Program& original, const Program& patched);
 
   const elf::Symbol* counterpart(const elf::Symbol& original) const;
+  bool moves_code() const;
 
   // For an address that the original holds(). Nothing if the patch has no such thing.
   std::optional<uint64_t> translate(uint64_t address);

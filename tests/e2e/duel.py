@@ -54,9 +54,9 @@ class Desk:
         (self.folder / name).write_text(text)
         return self.folder / name
 
-    def record(self, quirk=""):
+    def record(self, quirk="", game=build("original")):
         folder = self.folder / f"room{len(list(self.folder.glob('room*')))}"
-        done = run(BIN / "duel-server", build("original"), quirk, folder, env=self.env, code=None)
+        done = run(BIN / "duel-server", game, quirk, folder, env=self.env, code=None)
         assert (done.returncode != 0) == (quirk == "crash"), done.stderr
         recording = read_output(done.stdout)
         recording.file, = wait_until(lambda: list(folder.glob("*.tickrec")), "the file is there")

@@ -5,7 +5,7 @@ from xml.etree import ElementTree
 import pytest
 
 from duel import DAMAGE_CHECK, SHIELD_CHECK, Desk, build
-from harness import CHECK_FAILED, COULD_NOT_RUN, DIFFERS, OK
+from harness import BUILD, CHECK_FAILED, COULD_NOT_RUN, DIFFERS, OK, REFUSED
 
 CANNOT_BE_TESTED = 125
 
@@ -49,6 +49,23 @@ def test_a_fix_for_a_crash_needs_no_check(desk):
     assert desk.json("prove", room.file, "--build", build("fixed"))["verdict"] == "proved"
     assert desk.json("prove", room.file, "--build", build("talkative"),
                      code=CHECK_FAILED)["verdict"] == "crashed"
+
+
+def test_a_doubtful_hand_over_is_refused_until_the_patch_starts_at_step_0(desk):
+    games = BUILD / "tests" / "games"
+    patch = ["--build", games / "hoarder_unoptimised.so"]
+    file = desk.record("high tag", games / "hoarder_original.so").file
+    for command in ("rerun", "prove"):
+        report = desk.json(command, file, *patch, code=REFUSED)
+        assert report["verdict"] == "refused"
+        assert "appraise" in report["error"] and "--from 0" in report["error"]
+    assert "agreed in steps 100 to 200" in desk.tickrec("rerun", file, *patch, code=REFUSED).stdout
+    assert desk.json("batch", file, *patch, code=CANNOT_BE_TESTED)["errors"] == 1
+    desk.tickrec("rerun", file, *patch, "--serve", "--", "true", code=REFUSED)
+    assert desk.json("rerun", file, *patch, "--from", 0)["verdict"] == "identical"
+
+    plain = desk.record("lambda", games / "hoarder_original.so").file
+    assert "an offset or a hash" in desk.tickrec("rerun", plain, *patch).stdout
 
 
 def test_find_reaches_back_before_the_window(desk, room):

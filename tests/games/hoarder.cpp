@@ -1,6 +1,8 @@
 // A game that keeps pointers in every way that a hand-over cannot follow. Its config chooses which
 // way, and each macro that CMakeLists.txt defines makes one patch of it.
+#include <algorithm>
 #include <functional>
+#include <random>
 
 #include "tickrec/game.hpp"
 
@@ -21,9 +23,9 @@ TICKREC_DESCRIBE(Coin, worth);
 [[gnu::aligned(16)]] int appraise(int worth) { return 2 * worth; }
 
 struct World {
-  static uint64_t heap_bytes(std::string_view) { return 1 << 20; }
+  static uint64_t heap_bytes(std::string_view way) { return way == "noise" ? 128 << 20 : 1 << 20; }
 
-  World(uint64_t, std::string_view way) : coins(4) {
+  World(uint64_t seed, std::string_view way) : coins(way == "noise" ? 5'000'000 : 4) {
     const auto function = reinterpret_cast<uint64_t>(&appraise);
     const auto coin = reinterpret_cast<uint64_t>(&coins[2]);
     if (way == "high tag") hidden = {function | 0xfff9ULL << 48};
@@ -33,6 +35,16 @@ struct World {
     if (way == "hash key") by_function[appraise] = 1;
     if (way == "tree key") by_coin[&coins[2]] = 1;
     if (way == "lambda") plan();
+    if (way == "freed") free_a_pointer(function | 1);
+    if (way == "noise") {
+      hidden.resize(5'000'000);
+      std::ranges::generate(hidden, std::mt19937_64(seed));
+    }
+  }
+
+  void free_a_pointer(uint64_t pointer) {
+    hidden.assign(64, pointer);
+    hidden = std::vector<uint64_t>(128);
   }
 
   void plan() {

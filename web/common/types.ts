@@ -91,7 +91,7 @@ export interface Frames {
 }
 
 export interface Report {
-  verdict: "identical" | "differs" | "diverged" | "crashed";
+  verdict: "identical" | "differs" | "diverged" | "crashed" | "refused";
   text: string;
   build: string;
   first_difference: {

@@ -59,9 +59,7 @@ export function differencePanel(scene: Scene, report: Report): HTMLElement {
     ...report.carried_over.map((note) => `Carried over: ${note}`),
     ...report.not_compared.map((part) => `Not compared: ${part}`),
   ];
-  const tone = ({ identical: "good", differs: "warn", crashed: "bad", diverged: "bad" } as const)[
-    verdict
-  ];
+  const tone = verdict === "identical" ? "good" : verdict === "differs" ? "warn" : "bad";
   const heading = [
     h("h2", "", difference ? `First difference: step ${difference.step}` : "Patched build"),
     badge(tone, "", verdict),
