@@ -196,9 +196,19 @@ class TrialRun {
   std::optional<schema::Comparison> comparison_;
 };
 
+// A patch takes the world over after the first step, so of a lone step it would play nothing.
+Trial from_the_step_before(Recording& recording, Trial trial) {
+  const Step step = trial.steps.last;
+  trial.steps = recording.runnable_end_of({step - 1, step});
+  if (trial.steps.first != step) return trial;
+  fail(Cause::kRefused, "a patch cannot play step {}: the step before it is not kept", step);
+}
+
 }  // namespace
 
 Report run_trial(Recording& recording, const Trial& trial) {
+  if (trial.patched && trial.steps.first == trial.steps.last && trial.steps.first != Step(0))
+    return run_trial(recording, from_the_step_before(recording, trial));
   Report report = TrialRun(recording, trial).run();
   if (report.verdict() == Report::Verdict::kDiverged)
     explain_divergence(recording, trial.player, report);

@@ -25,7 +25,8 @@ struct Trial {
 };
 
 // Re-runs the steps with the recorded build and compares each with the live room's. A patched build
-// takes the world over at the first of them, and is compared with the original by value.
+// takes the world over at the first of them, and is compared with the original by value. A lone
+// step is played by both, from the step before it.
 // Throws if the steps cannot be re-run. What a game does is reported instead.
 Report run_trial(Recording& recording, const Trial& trial);
 

@@ -68,6 +68,14 @@ def test_a_doubtful_hand_over_is_refused_until_the_patch_starts_at_step_0(desk):
     assert "an offset or a hash" in desk.tickrec("rerun", plain, *patch).stdout
 
 
+@pytest.mark.parametrize("flag", ["--step", "--from"])
+def test_a_patch_must_play_the_step_that_crashed_to_be_proved(desk, flag):
+    room = desk.record("crash")
+    proof = desk.json("prove", room.file, "--build", build("talkative"), flag, 170,
+                      code=CHECK_FAILED)
+    assert (proof["verdict"], proof["patched"]["stop"]["step"]) == ("crashed", 170)
+
+
 def test_find_reaches_back_before_the_window(desk, room):
     check = desk.write("check.lua", "function check(w) expect(w.fighters[1].health > 980) end")
     assert desk.json("find", room.file, "--check", check, code=CHECK_FAILED)["step"] == 25

@@ -43,6 +43,11 @@ def test_a_patch_that_changes_nothing_in_the_steps_makes_no_difference(desk, roo
                                            *flags).stdout
 
 
+def test_a_patch_plays_a_lone_step_itself(desk, room):
+    report = desk.json("rerun", room.file, "--build", build("fixed"), "--step", 112, code=DIFFERS)
+    assert report["first_difference"]["step"] == 112
+
+
 def test_a_patch_that_changes_only_a_message_differs(desk, room):
     report = desk.json("rerun", room.file, "--build", build("talkative"), code=DIFFERS)
     assert report["first_difference"]["step"] == 150
