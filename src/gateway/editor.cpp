@@ -194,7 +194,10 @@ Drain::Reply Editor::drain_progress(const RecorderId& id) const {
   if (index_.fleet().find(id) == nullptr) {
     reply.mutable_recorder()->set_id(id.bytes());
     reply.set_draining(true);
-    reply.set_safe_to_stop(true);
+    // It may have fallen silent half way, and which marks it had is forgotten with it.
+    reply.set_marks_left(index_.marks().count(protocol::MarkSummary::SHORT) +
+                         index_.marks().count(protocol::MarkSummary::UNREACHABLE));
+    reply.set_safe_to_stop(reply.marks_left() == 0);
     return reply;
   }
   const Recorder& recorder = *index_.fleet().find(id);

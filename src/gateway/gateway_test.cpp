@@ -207,6 +207,27 @@ TEST_F(GatewayTest, ADrainSurvivesTheGatewaysAndEndsWithThreeCopiesElsewhere) {
   EXPECT_EQ(ask(GetStatus())->warnings_size(), 0);
 }
 
+TEST_F(GatewayTest, ARecorderThatFallsSilentWhileDrainingIsNotSafeUntilItsMarksAre) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(kGrace);
+  Drain drain;
+  drain.set_recorder("a");
+  drain.set_change(Drain::START);
+  drain.set_recorder(to_hex(ask(drain)->recorder().id()));
+  drain.set_change(Drain::NONE);
+  std::erase_if(running, [](const auto& entry) {
+    return !std::set<std::string>{"b", "c", "east", "west"}.contains(entry.first);
+  });
+  universe.run_for(3 * kGrace);
+  ASSERT_EQ(holders_of(mark).size(), 2);
+  EXPECT_FALSE(ask(drain)->safe_to_stop());
+
+  start_recorder("d");
+  universe.run_for(3 * kGrace);
+  EXPECT_EQ(holders_of(mark).size(), 3);
+  EXPECT_TRUE(ask(drain)->safe_to_stop());
+}
+
 TEST_F(GatewayTest, ATokenThatFloodsItIsSlowedDown) {
   int answered = 0;
   while (answered < 10'000 && ask(SearchMarks())) ++answered;
