@@ -56,7 +56,7 @@ struct Import {
     const rerun::Imported imported =
         rerun::import_mark(recording, cluster_of(context), context.settings().copies);
     Context::progress("");
-    const StepRange window = recording.window();
+    const StepRange window = imported.window;
     if (context.json()) {
       Context::print({{"mark", imported.mark.hex()},
                       {"first_step", window.first.number()},

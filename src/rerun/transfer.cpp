@@ -108,6 +108,9 @@ Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copie
                   .candidates = holders,
                   .more = protocol::placed_by(cluster.gateways, file.session())}));
     if (result.held()) {
+      const StepRange steps = format::to_range(hold.steps());
+      if (holders.empty() || (is_window(hold) && steps.count() > imported.window.count()))
+        imported.window = steps;
       holders = result.holders;
       continue;
     }
