@@ -66,8 +66,8 @@ struct Clients {
   }
 
   void print_moment(const Context& context, rerun::Recording& recording) const {
-    matching::Moment moment = matching::moment_at(
-        recording, recording.finished_steps(target.choice).last, target.player());
+    const Step step = recording.one_step_of(recording.finished_steps(target.choice), target.choice);
+    matching::Moment moment = matching::moment_at(recording, step, target.player());
     std::erase_if(moment.views, [&](const auto& view) { return unwanted(view.client); });
     const uint32_t tester = recording.mark() != nullptr ? recording.mark()->client() : 0;
     std::ranges::stable_partition(moment.views,

@@ -21,7 +21,7 @@ struct Debug {
 
   Exit run(Context& context) const {
     const auto recording = target.open(context);
-    const Step step = recording->steps(target.choice).last;
+    const Step step = recording->one_step_of(recording->steps(target.choice), target.choice);
     if (step == Step(0))
       fail(Cause::kInvalid, "step 0 is the world as created; choose a later one");
     const Step end = last ? Step(*last) : recording->mark() ? recording->window().last : step;

@@ -46,7 +46,8 @@ struct Inspect {
 
   Exit run(Context& context) const {
     const auto recording = target.open(context);
-    const Step step = recording->finished_steps(target.choice).last;
+    const Step step =
+        recording->one_step_of(recording->finished_steps(target.choice), target.choice);
     rerun::Replay replay(*recording, {step, step},
                          {.player = target.player(), .watch = true, .play_first_step = true});
     replay.catch_up();

@@ -48,9 +48,11 @@ struct Rerun {
 
   // A watcher sees the window and what follows it. A take-over starts at the marked step.
   StepRange steps_to_serve(rerun::Recording& recording, StepRange steps) const {
-    if (take_over)
-      return target.choice.from ? StepRange{steps.first, steps.first}
-                                : StepRange{steps.last, steps.last};
+    if (take_over) {
+      const Step step =
+          target.choice.from ? steps.first : recording.one_step_of(steps, target.choice);
+      return {step, step};
+    }
     return {steps.first, target.choice.to ? steps.last : recording.log_end_after(steps.first)};
   }
 

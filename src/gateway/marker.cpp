@@ -115,22 +115,29 @@ os::Task<Marked> Marker::mark(std::string session, std::optional<Step> step, for
   mark.set_step(step ? step->number() : summary.kept().rbegin()->last());
   mark.set_origin(format::MarkInfo::COMMAND);
   mark.set_made_unix_ms(host_.loop.unix_ms());
-  co_return co_await hold(Hold::WINDOW, std::move(mark), summary, window);
+  const StepRange asked = steps_of(window, Step(mark.step()), summary);
+  co_return co_await hold(Hold::WINDOW, std::move(mark), asked);
 }
 
 os::Task<Marked> Marker::widen(std::string mark, Window window) {
   protocol::LocateMark locate;
   locate.set_mark(mark);
-  const format::MarkInfo info = (co_await gateways_.call(locate)).holds(0).mark();
+  const protocol::LocateMark::Reply located = co_await gateways_.call(locate);
+  const format::MarkInfo info = located.holds(0).mark();
   protocol::DescribeSession request;
   request.set_session(to_hex(info.session()));
   const protocol::SessionSummary summary = (co_await gateways_.call(request)).summary();
-  co_return co_await hold(Hold::WIDENED, info, summary, window);
+  StepRange asked = steps_of(window, Step(info.step()), summary);
+  // A mark's window is that of its widest hold, so the new one must take in the earlier ones.
+  for (const Hold& earlier : located.holds()) {
+    if (earlier.purpose() != Hold::WINDOW && earlier.purpose() != Hold::WIDENED) continue;
+    const StepRange steps = format::to_range(earlier.steps());
+    asked = {std::min(asked.first, steps.first), std::max(asked.last, steps.last)};
+  }
+  co_return co_await hold(Hold::WIDENED, info, asked);
 }
 
-os::Task<Marked> Marker::hold(Hold::Purpose purpose, format::MarkInfo mark,
-                              protocol::SessionSummary session, Window window) {
-  const StepRange asked = steps_of(window, Step(mark.step()), session);
+os::Task<Marked> Marker::hold(Hold::Purpose purpose, format::MarkInfo mark, StepRange asked) {
   LocateSteps request;
   request.set_session(to_hex(mark.session()));
   *request.mutable_steps() = format::to_steps(asked);

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "format/window.hpp"
 #include "protocol/gateway.pb.h"
 #include "protocol/rpc.hpp"
 
@@ -30,12 +31,11 @@ class Marker {
   // Both throw kRefused if the step cannot be re-run or there is no room.
   os::Task<Marked> mark(std::string session, std::optional<Step> step, format::MarkInfo mark,
                         Window window);
-  // Adds a hold to a mark. What it held before stays held.
+  // Adds a hold to a mark, of `window` together with the steps that it already guarantees.
   os::Task<Marked> widen(std::string mark, Window window);
 
  private:
-  os::Task<Marked> hold(format::Hold::Purpose purpose, format::MarkInfo mark,
-                        protocol::SessionSummary session, Window window);
+  os::Task<Marked> hold(format::Hold::Purpose purpose, format::MarkInfo mark, StepRange asked);
 
   os::Host& host_;
   protocol::Gateways& gateways_;

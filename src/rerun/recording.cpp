@@ -60,6 +60,11 @@ StepRange Recording::finished_steps(StepChoice choice) {
   return steps(choice);
 }
 
+Step Recording::one_step_of(StepRange steps, const StepChoice& choice) const {
+  if (mark() == nullptr || choice.step || choice.to) return steps.last;
+  return std::min(steps.last, Step(mark()->step()));
+}
+
 std::optional<Step> Recording::newest_logged_step() const {
   std::optional<Step> last;
   for (const format::Piece& piece : pieces_) {

@@ -32,6 +32,8 @@ class Recording {
   StepRange steps(const StepChoice& choice);
   // The same, but by default without a step in which the room died, since that has no world.
   StepRange finished_steps(StepChoice choice);
+  // For a command about one step: the last of `steps`, but by default none past the marked one.
+  Step one_step_of(StepRange steps, const StepChoice& choice) const;
   // `steps` and as much of the ten minutes before them as can be re-run.
   StepRange with_lead_up(StepRange steps);
   // The last step that the log reaches from `step` with no gap, within ten minutes.

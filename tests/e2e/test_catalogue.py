@@ -36,6 +36,15 @@ def test_an_old_moment_is_marked_and_widened(cluster):
     assert "5000" in cluster.tickrec("mark", room.session, "--step", 5000, code=REFUSED).stderr
 
 
+def test_widening_keeps_the_old_window_and_the_marked_step(cluster):
+    mark = cluster.json("mark", Recorded(cluster).session, "--step", 1000, "--before", "5s")["id"]
+    wider = cluster.json("mark", mark, "--before", "1s", "--after", "10s")
+    assert (wider["first_step"], wider["last_step"]) == (850, 1300)
+    wait_until(lambda: cluster.json("rerun", mark)["last_step"] == 1300, "it re-runs wider")
+    assert cluster.json("rerun", mark)["first_step"] == 850
+    assert cluster.json("inspect", mark)["step"] == 1000
+
+
 def test_search_and_edits(cluster):
     fire, ice = Recorded(cluster, 100, 200, note="Lava is COLD"), Recorded(cluster, 100, note="ice")
     assert found(cluster, "cold", "lava") == set(fire.marks)
