@@ -5,7 +5,8 @@ import signal
 import pytest
 
 from duel import Desk, build, read_output, record_in
-from harness import BIN, COULD_NOT_RUN, DIFFERS, SOURCE
+from harness import BIN, COULD_NOT_RUN, DIFFERS, SOURCE, wait_until
+from recordings import session_of, wait_until_kept
 
 
 @pytest.fixture(scope="module")
@@ -28,6 +29,22 @@ def test_an_export_reruns_with_no_cluster_and_imports_under_a_new_id(shared_clus
     assert mark != room.mark
     assert shared_cluster.json("rerun", mark, "--hashes")["hashes"] == live_hashes(room)
     assert "ana" in shared_cluster.tickrec("show", mark).stdout
+
+
+def test_an_import_names_only_the_window_that_had_room(shared_cluster, make_cluster, tmp_path):
+    room, file = shared_cluster.room("--steps", 9000, "--unpaced", "--players", 64), tmp_path / "w"
+    assert room.wait() == 0
+    wait_until_kept(shared_cluster, session_of(room), 9000)
+    mark = shared_cluster.json("mark", session_of(room), "--step", 30)["id"]
+    shared_cluster.tickrec("mark", mark, "--after", "10min")
+
+    def exported_wider():
+        shared_cluster.tickrec("export", mark, "-o", file)
+        return shared_cluster.json("rerun", file)["last_step"] == 9000
+    wait_until(exported_wider, "the export is wider")
+    imported = make_cluster(budget="20MB", mark_share=0.05).json("import", file)
+    assert (imported["first_step"], imported["last_step"]) == (0, 30)
+    assert "steps 0 to 9000 is not held" in imported["problems"][0]
 
 
 def test_a_cut_or_damaged_export_is_a_clear_error(shared_cluster, room, tmp_path):
