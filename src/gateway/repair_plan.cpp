@@ -22,6 +22,13 @@ constexpr size_t kMostRecordersPerCopy = 10;
 bool is_crowded(const Recorder* recorder) { return recorder->share_used() > kCrowded; }
 bool is_roomy(const Recorder* recorder) { return recorder->share_used() < kRoomy; }
 
+// A copy that crowded its new recorder would only be moved on again, or back.
+bool has_room_for(const Recorder* recorder, uint64_t bytes) {
+  const auto after_bytes = static_cast<double>(recorder->usage.held_bytes() + bytes);
+  return is_roomy(recorder) &&
+         after_bytes <= kCrowded * static_cast<double>(recorder->usage.share_bytes());
+}
+
 bool is_staying(const Copy& copy) { return copy.whole() && !copy.recorder->draining; }
 
 // The copies that count, and will go on counting.
@@ -248,7 +255,8 @@ class Planner {
     for (size_t i = 0; i < ring.size(); ++i)
       candidates.push_back(ring[(seed() + attempt_ + i) % ring.size()]);
     const auto found = std::ranges::find_if(candidates, [&](const Recorder* recorder) {
-      return recorder->usable() && is_roomy(recorder) && as_now.helped_by(recorder->info, others);
+      return recorder->usable() && has_room_for(recorder, hold.bytes) &&
+             as_now.helped_by(recorder->info, others);
     });
     return found == candidates.end() ? nullptr : *found;
   }

@@ -124,6 +124,20 @@ TEST_F(RepairPlanTest, AMarkMovesFromACrowdedShareToOneWithRoomInItsZone) {
   EXPECT_EQ(drop.actor->info.machine(), "m1");
 }
 
+TEST_F(RepairPlanTest, NothingMovesToAShareThatItWouldCrowd) {
+  add_recorders(4);
+  const format::Hold hold = old_mark({0, 1, 2});
+  const uint64_t bytes = mark_of(hold).window()->bytes;
+  recorders[0].usage.set_held_bytes(1100);
+  recorders[3].usage.set_share_bytes(4 * bytes);
+  recorders[3].usage.set_held_bytes(3 * bytes);
+  report();
+  EXPECT_FALSE(order_for(hold));
+  recorders[3].usage.set_held_bytes(2 * bytes);
+  report();
+  EXPECT_TRUE(order_for(hold));
+}
+
 TEST_F(RepairPlanTest, NothingMovesToAShareThatIsNearlyCrowded) {
   add_recorders(4);
   const format::Hold hold = old_mark({0, 1, 2});
