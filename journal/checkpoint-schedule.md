@@ -34,5 +34,15 @@ Streaming every shortcut to one recorder was not built. At one every 2 s it is 5
 The answer to a press waits while its shortcut is compressed, which is the difference between 5 ms
 and 20. The first hold names the shortcut's objects, so that a re-run that starts at once knows what
 to wait for. Answering first would be quicker for the tester, but a re-run that missed the shortcut
-by a few milliseconds would get the second row's time. The wait is capped at 500 ms. A world with
-scattered writes has a much larger shortcut, and feels it most.
+by a few milliseconds would get the second row's time. The wait was first capped at 500 ms, and a
+world with scattered writes, whose shortcut is much larger, often reached that.
+
+It is now capped at 20 ms. A later shortcut is announced by its step alone, and the re-run asks the gateway
+again until it is held. At first that made re-runs slower, so they now fetch the base while they wait, since
+the shortcut reuses its chunks. One run each of ten 40 MB rooms with scattered writes, 72 presses, on a shared machine:
+
+| | Answer, median | Answer, worst | F8 to re-run, median | F8 to re-run, worst |
+|---|--:|--:|--:|--:|
+| The answer waits | 108 ms | 160 ms | 704 ms | 823 ms |
+| The re-run waits | 22 ms | 145 ms | 724 ms | 877 ms |
+| And fetches the base meanwhile | 23 ms | 134 ms | 704 ms | 825 ms |

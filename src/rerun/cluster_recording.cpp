@@ -1,6 +1,7 @@
 #include "rerun/cluster_recording.hpp"
 
 #include <algorithm>
+#include <thread>
 
 #include "protocol/gateway.pb.h"
 
@@ -8,17 +9,35 @@ namespace tickrec::rerun {
 
 std::unique_ptr<ClusterRecording> ClusterRecording::of_mark(const Cluster& cluster,
                                                             const std::string& mark) {
+  auto recording = std::make_unique<ClusterRecording>(cluster);
+  recording->locate_mark(mark);
+  return recording;
+}
+
+void ClusterRecording::locate_mark(const std::string& mark) {
   protocol::LocateMark request;
   request.set_mark(mark);
-  const auto reply = cluster.real.run(cluster.gateways.call(request));
+  const auto reply = cluster_.real.run(cluster_.gateways.call(request));
   if (reply.holds().empty()) {
     fail(Cause::kUnavailable, "no holder of mark {} is in reach; see `tickrec status`", mark);
   }
-  auto recording = std::make_unique<ClusterRecording>(cluster);
-  recording->choose_mark({reply.holds().begin(), reply.holds().end()},
-                         {reply.facts().begin(), reply.facts().end()});
-  recording->add_holders(reply.holders());
-  return recording;
+  if (!holds().empty() && std::ssize(holds()) >= reply.holds_size()) return;
+  choose_mark({reply.holds().begin(), reply.holds().end()},
+              {reply.facts().begin(), reply.facts().end()});
+  add_holders(reply.holders());
+}
+
+void ClusterRecording::await_late_shortcut(os::Duration patience) {
+  constexpr std::chrono::milliseconds kPause(5);
+  const os::Time give_up = std::chrono::steady_clock::now() + patience;
+  while (late_shortcut() && std::chrono::steady_clock::now() < give_up) {
+    try {
+      locate_mark(to_hex(mark()->id()));
+    } catch (const Error&) {
+      return;  // The window's hold is enough.
+    }
+    if (late_shortcut()) std::this_thread::sleep_for(kPause);
+  }
 }
 
 std::unique_ptr<ClusterRecording> ClusterRecording::of_session(const Cluster& cluster,

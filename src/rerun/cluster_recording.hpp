@@ -28,8 +28,10 @@ class ClusterRecording : public Recording {
 
   std::vector<ObjectId> fetch(std::vector<protocol::Wanted> wanted,
                               const protocol::Fetcher::Take& take, os::Duration patience) override;
+  void await_late_shortcut(os::Duration patience) override;
 
  private:
+  void locate_mark(const std::string& mark);
   Found look_for(StepRange steps) override;
   Found locate(const std::string& session, StepRange steps);
   bool add_holders(const google::protobuf::RepeatedPtrField<protocol::RecorderInfo>& holders);

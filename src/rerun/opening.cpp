@@ -13,10 +13,27 @@ using namespace std::chrono_literals;
 constexpr uint64_t kSmallBuildBytes = 1 << 20;
 
 // A shortcut that is on its way is worth a wait, but not as long as the steps that it saves.
+os::Duration patience_to_save(uint64_t steps) { return std::min<os::Duration>(steps * 1ms, 1s); }
+
 os::Duration patience_for(const Recording& recording, const format::WindowPlan& plan) {
   if (!plan.shortcut || !plan.base || !recording.is_on_its_way(*plan.shortcut)) return {};
-  const uint64_t steps_saved = plan.shortcut->steps().first() - plan.base->steps().first();
-  return std::min<os::Duration>(steps_saved * 1ms, 1s);
+  return patience_to_save(plan.shortcut->steps().first() - plan.base->steps().first());
+}
+
+// Meanwhile it fetches the base, whose chunks the shortcut reuses, and returns those.
+Objects await_late_shortcut(Recording& recording, StepRange steps) {
+  const std::optional<Step> late = recording.late_shortcut();
+  if (!late || *late > steps.first) return {};
+  const format::WindowPlan plan = recording.plan(steps);
+  const Step nearest(plan.checkpoint().steps().first());
+  if (nearest >= *late) return {};
+
+  Objects early;
+  std::vector<protocol::Wanted> wanted;
+  protocol::want(wanted, plan.base.value_or(plan.checkpoint()));
+  recording.fetch(wanted, [&](format::Object object) { early.emplace(object.id(), object); }, {});
+  recording.await_late_shortcut(patience_to_save(*late - nearest));
+  return early;
 }
 
 Bytes unpack_library(Recording& recording, const format::Piece& build, format::DebugInfo debug_info,
@@ -38,6 +55,7 @@ Bytes unpack_library(Recording& recording, const format::Piece& build, format::D
 
 Opening open_steps(Recording& recording, StepRange steps, format::DebugInfo debug_info,
                    WorldFile& world) {
+  const Objects early = await_late_shortcut(recording, steps);
   for (;;) {  // Each round gains a holder or loses a piece, until there is no plan.
     const format::WindowPlan plan = recording.plan(steps);
     Tape tape(recording, plan);
@@ -57,6 +75,11 @@ Opening open_steps(Recording& recording, StepRange steps, format::DebugInfo debu
       if (to_keep.contains(object.id())) objects.emplace(object.id(), object);
       restorer.take(object);
     };
+    std::erase_if(wanted, [&](const protocol::Wanted& object) {
+      const auto found = early.find(object.id);
+      if (found != early.end()) take(found->second);
+      return found != early.end();
+    });
     const auto missing = recording.fetch(std::move(wanted), take, patience_for(recording, plan));
     if (!missing.empty()) {
       recording.do_without(missing, steps);

@@ -38,6 +38,22 @@ class MadeUpRecording : public Recording {
     objects_.erase(ObjectId(*std::ranges::find(all_, kind, &Piece::kind)->objects().rbegin()));
   }
 
+  // Makes this a mark whose shortcut is still being compressed.
+  void announce_late_shortcut(bool arrives) {
+    const auto shortcut = std::ranges::find(all_, Piece::SHORTCUT, &Piece::kind);
+    if (arrives) *shortcut_hold_.add_pieces() = *shortcut;
+    all_.erase(shortcut);
+    format::Hold window;
+    *window.mutable_session() = *shortcut_hold_.mutable_session() = session_;
+    window.set_late_shortcut(50);
+    choose_mark({window}, {});
+  }
+  void await_late_shortcut(os::Duration patience) override {
+    waited += patience;
+    shortcut_hold_.set_purpose(format::Hold::SHORTCUT);
+    if (!shortcut_hold_.pieces().empty()) choose_mark({holds()[0], shortcut_hold_}, {});
+  }
+
   // Two equal chunks, one of zeros, and a short one.
   static Bytes world_at(Step step) {
     return Bytes(2 * format::kChunkBytes, 'w') + Bytes(format::kChunkBytes, '\0') +
@@ -55,6 +71,7 @@ class MadeUpRecording : public Recording {
   }
 
   std::vector<StepRecord> records;
+  os::Duration waited{};
 
  private:
   Found look_for(StepRange) override { return {all_}; }
@@ -74,6 +91,7 @@ class MadeUpRecording : public Recording {
   }
 
   std::vector<Piece> all_;
+  format::Hold shortcut_hold_;
   Objects objects_;
   std::mt19937 random_;
 };
@@ -111,6 +129,22 @@ TEST_F(OpeningTest, FallsBackOnTheBaseWhenAShortcutIsIncomplete) {
   recording_.lose(Piece::SHORTCUT);
   EXPECT_EQ(open(60, 99).step, Step(0));
   EXPECT_TRUE(world_.view() == MadeUpRecording::world_at(Step(0)));
+}
+
+TEST_F(OpeningTest, WaitsForALateShortcutOnlyIfItWouldHelp) {
+  recording_.add_log(0, 100);
+  recording_.announce_late_shortcut(true);
+  EXPECT_EQ(open(40, 99).step, Step(0));
+  EXPECT_EQ(recording_.waited, os::Duration());
+  EXPECT_EQ(open(60, 99).step, Step(50));
+  EXPECT_EQ(recording_.late_shortcut(), std::nullopt);
+}
+
+TEST_F(OpeningTest, WaitsNoLongerThanALateShortcutWouldSave) {
+  recording_.add_log(0, 100);
+  recording_.announce_late_shortcut(false);
+  EXPECT_EQ(open(60, 99).step, Step(0));
+  EXPECT_EQ(recording_.waited, std::chrono::milliseconds(50));
 }
 
 TEST_F(OpeningTest, AGapIsRefusedByItsSteps) {

@@ -162,6 +162,15 @@ bool Recording::is_on_its_way(const format::Piece& piece) const {
          std::ranges::none_of(holds_, [&](const auto& hold) { return among(hold.pieces()); });
 }
 
+std::optional<Step> Recording::late_shortcut() const {
+  std::optional<Step> step;
+  for (const format::Hold& hold : holds_) {
+    if (hold.purpose() == format::Hold::SHORTCUT) return std::nullopt;
+    if (hold.has_late_shortcut()) step = Step(hold.late_shortcut());
+  }
+  return step;
+}
+
 void Recording::do_without(const std::vector<ObjectId>& missing, StepRange steps) {
   has_waited_ = true;
   if (add_pieces(steps)) return;

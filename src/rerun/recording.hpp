@@ -56,6 +56,10 @@ class Recording {
                  std::string_view what);
   // True if a hold announced the piece, none keeps it yet, and no fetch has missed it.
   bool is_on_its_way(const format::Piece& piece) const;
+  // The step of a shortcut that was being compressed when the mark was answered, until it is held.
+  std::optional<Step> late_shortcut() const;
+  // Takes in the mark's later holds, until that shortcut is among them or `patience` has passed.
+  virtual void await_late_shortcut(os::Duration /*patience*/) {}
   // Says that objects of `steps` could not be fetched. Later plans use other holders if there are
   // any, and otherwise other pieces.
   void do_without(const std::vector<ObjectId>& missing, StepRange steps);

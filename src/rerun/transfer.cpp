@@ -25,7 +25,10 @@ std::vector<Hold> holds_to_move(const Recording& recording, Extent extent) {
   std::erase_if(holds, [&](const Hold& hold) {
     return extent == Extent::kWindow && !is_window(hold) && hold.purpose() != Hold::SHORTCUT;
   });
-  for (Hold& hold : holds) hold.clear_hints();
+  for (Hold& hold : holds) {
+    hold.clear_hints();
+    hold.clear_late_shortcut();
+  }
   std::ranges::stable_sort(holds, {}, &Hold::purpose);
   return holds;
 }

@@ -67,11 +67,12 @@ std::optional<Step> Checkpointer::start_between_gaps(const std::vector<Step>& ch
   return std::nullopt;
 }
 
-os::Task<std::optional<format::Piece>> Checkpointer::shortcut_for(Step step, format::Piece base,
-                                                                  os::Time deadline) {
+os::Task<Checkpointer::Shortcut> Checkpointer::shortcut_for(Step step, format::Piece base,
+                                                            os::Time deadline) {
   const Step worthwhile = Step(base.steps().first()) + session_.room.start().checkpoint_steps;
   const std::vector<Step> steps = session_.room.checkpoints();
   const auto after = std::ranges::upper_bound(steps, step);
+  Shortcut found;
   if (after != steps.begin() && after[-1] > worthwhile) {
     const Step nearest = after[-1];
     const Entry* known = history_.latest(format::Piece::SHORTCUT, step);
@@ -80,10 +81,11 @@ os::Task<std::optional<format::Piece>> Checkpointer::shortcut_for(Step step, for
       tasks_.spawn(pack(format::Piece::SHORTCUT, nearest, base, false));
     while (packing_shortcuts_.contains(nearest) && session_.now() < deadline)
       co_await history_.grew().wait_until(deadline);
+    if (packing_shortcuts_.contains(nearest)) found.late = nearest;
   }
   const Entry* best = history_.latest(format::Piece::SHORTCUT, step);
-  if (best == nullptr || best->steps().first <= worthwhile) co_return std::nullopt;
-  co_return best->piece;
+  if (best != nullptr && best->steps().first > worthwhile) found.piece = best->piece;
+  co_return found;
 }
 
 os::Task<> Checkpointer::pack(Kind kind, Step step, std::optional<format::Piece> earlier,

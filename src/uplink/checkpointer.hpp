@@ -21,10 +21,12 @@ class Checkpointer {
   // Whether a base that is being packed will give the log its only starting point.
   bool restarting_log() const { return packing_base_ && !has_base_for_log(); }
 
+  struct Shortcut {
+    std::optional<format::Piece> piece;  // The best that is ready.
+    std::optional<Step> late;            // A better one, which was not by the deadline.
+  };
   // The shortcut that starts a re-run at `step` soonest, if one is enough better than `base`.
-  // Nothing if it is not ready by the deadline.
-  os::Task<std::optional<format::Piece>> shortcut_for(Step step, format::Piece base,
-                                                      os::Time deadline);
+  os::Task<Shortcut> shortcut_for(Step step, format::Piece base, os::Time deadline);
 
  private:
   bool has_base_for_log() const;

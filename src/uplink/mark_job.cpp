@@ -14,8 +14,8 @@ using format::Hold;
 using format::Piece;
 using Result = protocol::HoldResult;
 
-// Without its shortcut a re-run may take seconds longer, which is worth delaying the answer for.
-constexpr os::Duration kShortcutWait = 500ms;
+// A shortcut that is ready this soon is named in the first hold, so a re-run need not ask twice.
+constexpr os::Duration kShortcutWait = 20ms;
 constexpr os::Duration kSlowAnswer = 500ms;
 constexpr os::Duration kRecallWait = 1s;
 constexpr os::Duration kLateShortcutWait = 10s;
@@ -61,6 +61,7 @@ void MarkJob::add_wants(Wants& wants) const {
   if (record_.answer().empty()) wants.from = std::min(wants.from, Step(record_.asked().first()));
   if (record_.has_shortcut() && record_.follow_ups_done() == 0)
     wants.shortcuts.emplace(record_.shortcut().steps().first());
+  if (late_shortcut_ && record_.follow_ups_done() == 0) wants.shortcuts.emplace(*late_shortcut_);
 }
 
 // ---- The first hold ----
@@ -126,9 +127,11 @@ os::Task<> MarkJob::recall_distant_past() {
 os::Task<> MarkJob::find_shortcut(os::Duration wait) {
   const format::WindowPlan window = plan();
   if (record_.has_shortcut() || !window.runnable || !window.base) co_return;
-  const std::optional<Piece> shortcut = co_await context_.checkpointer.shortcut_for(
+  const Checkpointer::Shortcut shortcut = co_await context_.checkpointer.shortcut_for(
       window.runnable->first, *window.base, session_.now() + wait);
-  if (shortcut) *record_.mutable_shortcut() = *shortcut;
+  late_shortcut_ = shortcut.late;
+  if (shortcut.piece && (!shortcut.late || !record_.answer().empty()))
+    *record_.mutable_shortcut() = *shortcut.piece;
 }
 
 std::optional<Hold> MarkJob::draft_window() {
@@ -139,6 +142,7 @@ std::optional<Hold> MarkJob::draft_window() {
     hold.set_shortened("part of the window was already evicted, or is out of reach: " +
                        hold.shortened());
   if (record_.has_shortcut()) *hold.add_hints() = record_.shortcut();
+  if (late_shortcut_) hold.set_late_shortcut(late_shortcut_->number());
 
   record_.set_window_base(window.checkpoint().steps().first());
   record_.mutable_window_log()->set_first(window.log.front().steps().first());

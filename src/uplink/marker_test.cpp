@@ -35,11 +35,31 @@ TEST_F(Marks, APressKeepsItsWindowAndThenTheRest) {
 TEST_F(Marks, TheHintIsTheShortcutJustBeforeTheWindow) {
   start_all();
   play(35s);
+  room.packing_time = 5ms;
   answer_to(press(10));
   play(1s);
   const Piece hint = holds(Hold::WINDOW).at(0).hold.hints(0);
   EXPECT_EQ(hint.steps().first(), 240);
   EXPECT_EQ(holds(Hold::SHORTCUT).at(0).hold.pieces(0).objects(0), hint.objects(0));
+}
+
+TEST_F(Marks, TheAnswerGoesBeforeASlowShortcut) {
+  start_all();
+  play(35s);
+  answer_to(press(14));  // Its shortcut is ready, but is not the best for the next.
+  play(1s);
+  room.packing_time = 400ms;
+  const MarkId mark = press(11);
+  answer_to(mark, 100ms);
+  play(1s);
+  expect_saved(mark);
+  const auto hold_of = [&](Hold::Purpose purpose) {
+    std::vector<Held> found = holds(purpose);
+    std::erase_if(found, [&](const Held& held) { return MarkId(held.hold.mark().id()) != mark; });
+    return found.at(0).hold;
+  };
+  EXPECT_EQ(hold_of(Hold::WINDOW).late_shortcut(), 240);
+  EXPECT_EQ(hold_of(Hold::SHORTCUT).pieces(0).steps().first(), 240);
 }
 
 TEST_F(Marks, TheFirstAndTheLastStepCanBeMarked) {

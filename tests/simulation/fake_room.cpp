@@ -70,7 +70,8 @@ class FakeRoom::Feed : public link::RoomFeed {
     std::erase_if(packed.objects, [&](const format::Object& object) {
       return earlier && std::ranges::count(earlier->objects(), object.id().bytes()) > 0;
     });
-    co_await os::sleep(loop_, room_.scheduler_.random.up_to(50ms));
+    const os::Duration time = room_.packing_time.value_or(room_.scheduler_.random.up_to(50ms));
+    co_await os::sleep(loop_, time);
     co_return packed;
   }
 
