@@ -27,6 +27,24 @@ Each column is one run of `reference.toml`, cut short, on a newly started 32-cor
   two allocations a step, both `PAGEMAP_SCAN`'s buffer for 512 runs. Asking for 40 runs at a time takes it
   from a slab, and the trace no longer shows any.
 
+## Unhashed steps in heavy rooms
+
+`faults.toml` still had 14 unhashed steps, some among a room's first eight. Its synthetic rooms write 313 pages
+a step, so they scan. Timing the scanner showed a scan of 2 ms that had waited up to 27 ms in the run queue,
+while rooms made their worlds and first bases. It queued twice: once when woken, and again after the 150 µs
+sleep that gives the tick thread its core back. It now sleeps only if it woke at once on that core.
+
+Starting 8 or 14 such rooms together on four cores, for about 2,650 timed scans each way, in alternate runs:
+
+| | Always sleeps | Sleeps if needed |
+|---|--:|--:|
+| Scans that ended over 10 ms after their step | 193 | 44 |
+| Over 20 ms | 20 | 0 |
+| Unhashed steps | 10 | 0 |
+
+The last row flatters the change. In several of those ten the scanner never woke in time, or a stalled step left
+no idle time at all, and either can still happen on an overloaded machine.
+
 ## Wrong guesses
 
 We took the slow steps and the unhashed ones for one fault. Ending the needless escapes removed the unhashed

@@ -11,9 +11,6 @@ constexpr auto kRelaxed = std::memory_order_relaxed;
 
 // One thread reads this much in under a third of a 33 ms step.
 constexpr size_t kBytesPerScanner = 96 * limits::kMiB;
-// Waking a thread on its own core can cost the tick thread its turn. This hands the core back, so
-// that the step's messages leave before the scan and not after it.
-constexpr Duration kCourtesy = std::chrono::microseconds(150);
 
 }  // namespace
 
@@ -78,6 +75,7 @@ bool PageHashes::audit(size_t page) const {
 
 void PageHashes::start_scan(Step step) {
   scanned_step_ = step;
+  courtesy_.ask(Whereabouts::now());
   ++scan_;
   bell_.ring();
 }
@@ -119,7 +117,7 @@ void PageHashes::serve_scans(size_t first_block, size_t stride, const std::stop_
       continue;
     }
     served = scan;
-    std::this_thread::sleep_for(kCourtesy);
+    if (courtesy_.is_owed(Whereabouts::now())) std::this_thread::sleep_for(Courtesy::kLength);
     for (size_t block = first_block; block < blocks_.size() && scan_ == scan; block += stride) {
       offer(block, scan);
     }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "world/bulletin.hpp"
+#include "world/courtesy.hpp"
 #include "world/threads.hpp"
 
 namespace tickrec::world {
@@ -74,6 +75,7 @@ class PageHashes {
 
   std::atomic<uint32_t> scan_ = 0;  // Odd while a scan is open.
   std::atomic<Step> scanned_step_;
+  Courtesy courtesy_;
   Bell bell_;
   std::vector<std::jthread> scanners_;
 };
