@@ -104,9 +104,11 @@ def test_a_player_presses_f8_and_finds_that_step_with_its_screenshot(demo, brows
     browser.expect(".inspector .badge", f"step {step} matches live")
 
     mark = urlsplit(browser.driver.current_url).path.split("/")[-1]
-    client = run("tickrec", "clients", mark, env=demo.commands, cwd=demo.output.parent).stdout
-    number = re.search(r"Client (\d+) \(pressed F8\)", client)[1]
-    assert f"saw         step {step}" in client
+
+    def tester_who_saw_the_step():  # Frames reach a mark a few seconds after its screenshot.
+        views = run("tickrec", "clients", mark, env=demo.commands, cwd=demo.output.parent).stdout
+        return re.search(rf"Client (\d+) \(pressed F8\)\n  saw         step {step}\b", views)
+    number = wait_until(tester_who_saw_the_step, "the tester's frames are kept")[1]
     browser.press("/", "vehicles", Keys.ENTER)
     wait_until(lambda: browser.all(".values [data-path='vehicles[0]']"), "vehicles are listed")
     seat = next(row for row in browser.texts(".values tr") if f"{{client: {number}," in row)
