@@ -22,6 +22,24 @@ average about 33). Every gate held.
 With 45 presses the p99 is simply the worst one. That commit's CPU and memory figures are not comparable with
 later ones, for the reasons under "Wrong at first".
 
+The same commit later ran `reference.toml` three times at full size (128 rooms, 12 recorders), on a 32-core
+shared-host virtual machine that ran nothing else. The small run had flattered it:
+
+| Figure | Must | Runs 1, 2 and 3 |
+|---|--:|--:|
+| Tick gate: steps over 2 ms, of about 920,000 | 0 | 136, 0, 157 |
+| F8-to-rerun, p99 | 2 s | 1.21, 2.41, 9.01 s |
+| Acknowledgement, p99 | 100 ms | 68, 608, 4,740 ms |
+| Presses not saved in full | 0.1% | 0.6, 0.2, 3.0% |
+| Patched re-run, p99 | 1 s | 1.07, 0.96, 1.22 s |
+| Unmarked restore, p99 | 5 s | 3.70, 3.90, 8.28 s |
+| Added to a step, p99.9 | 500 µs | 623, 589, 712 µs |
+| Unhashed steps | 0 | 19, 7, 2 |
+| Bytes written, of naive | 5% | 3.9, 4.0, 3.9% |
+
+The other gates held. The first run started 152 rooms in all, and the others 161.
+[Performance](../docs/performance.md#the-reference-run) sets these runs beside the current commit's.
+
 ## Choices
 
 **Power loss is a real file system.** The options were a preloaded library that tracks unsynced writes, a
