@@ -6,7 +6,7 @@ only programs that a user has, and judges afterwards, so a record can be judged 
 
 ## Runs
 
-Each had 12 machines on one shared 32-core computer, at a load average of 30 to 130, for 240 s.
+Each had 12 machines on one shared 32-core computer, for 240 s. The load average was 30 to 130, but 5 to 10 in the last.
 **None was on separate hosts**, since none were available. That mode has only been started over loopback.
 
 | Commit | Seed | `--isolate` | Re-runs | Marks | Mismatches | Marks lost | Steps over 2 ms | Verdict |
@@ -16,8 +16,11 @@ Each had 12 machines on one shared 32-core computer, at a load average of 30 to 
 | Before 73fb342 | 1 | Yes | 10,713 | 4,562 | 0 | 0 | 0 of 81,800 | Passed |
 | 0725a46 | 1 | Yes | 11,732 | 4,686 | 0 | 0 | 4 of 82,262 | Failed: finding 4 |
 | Before 028a417 | 1 | Yes | 15,564 | 4,672 | 0 | 0 | 0 of 82,357 | Passed |
+| b3f8ce3 | 1 | Yes | 21,574 | 4,890 | 0 | 0 | 0 of 83,609 | Passed |
 
-Only the last run re-ran each mark before its release, so "0 lost" is weaker in the others (see below).
+Only the last two runs re-ran each mark before its release, so "0 lost" is weaker in the others (see below).
+At b3f8ce3, which was run once, 1,128 more re-runs did not finish: 173 were refused and 955 could not run.
+None of them broke a check.
 One more run was void, because the programs were relinked under it. It too had a slow step, of 4.7 ms.
 
 Apart from these, two rooms of 64 players played for ten minutes with every server frozen, and one's uplink was
@@ -36,7 +39,7 @@ killed half way. All 42 presses were saved afterwards, and both sessions re-ran 
 For finding 4, 30 recorded rooms ran beside 30 unrecorded ones: 2 of 210,000 recorded steps were blocked for
 over 2 ms, and 0 of 210,000 unrecorded. That is too few to be sure that recording is the cause. In one audit,
 three rooms on different machines stalled within 3 s, which suggests a cause in the kernel. Page migration was
-the first guess, but a later run had 2 million pages migrated and no slow step. The last run's pass fixes nothing.
+the first guess, but a later run had 2 million pages migrated and no slow step. The last two runs' passes fix nothing.
 
 ## Can it fail?
 

@@ -59,3 +59,6 @@ reader instead of the real one.
 
 Seeds 0 to 9,999 passed with the fixes above, on the code just before ce7cdc9, in 20 minutes on 10 to 12 jobs of
 a busy machine. Seeds 0 to 499 of `--races` passed just before 64a698a. The large studio has been run with seed 1 only.
+
+Seeds 0 to 9,999 passed again at b3f8ce3, in one run of 9 minutes on 16 jobs. Seeds 0 to 199 of `--races` passed at
+ae5aa8a.
