@@ -23,6 +23,17 @@ Piece::Kind piece_kind(const Upload::Header& header) {
 
 }  // namespace
 
+Intake::Intake(os::Loop& loop, uplink::ClientSink& sink, std::function<Step()> newest_step,
+               Notify notify)
+    : loop_(loop), sink_(sink), newest_step_(std::move(newest_step)), notify_(std::move(notify)) {
+  // The crash of the last uplink ended these clients' connections.
+  for (const auto& [upload, step] : sink_.expected_screenshots()) {
+    hear_from(upload.client).announced[upload.number] = {
+        .number = upload.number, .steps = {step, step}, .kind = Upload::Kind::kScreenshot};
+    connection_ended(upload.client);
+  }
+}
+
 void Intake::take(uint32_t client, Upload upload) {
   Client& state = hear_from(client);
   const Header header = upload.header;
@@ -38,7 +49,8 @@ void Intake::take(uint32_t client, Upload upload) {
   if (state.announced.size() + state.offered_bytes.size() >= kMaxUnsettled)
     return drop(client, header, kClientQuota);
   if (header.kind == Upload::Kind::kFrames) return take_frames(client, std::move(upload));
-  state.announced.emplace(header.number, header);
+  state.announced[header.number] = header;
+  sink_.expect_screenshot({client, header.number}, header.steps.first);
 }
 
 void Intake::connection_ended(uint32_t client) {

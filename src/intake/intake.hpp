@@ -24,11 +24,8 @@ class Intake {
   static constexpr uint64_t kUnsettledBytesPerClient = 1 << 20;
 
   // `newest_step` is the step that the room has reached. `notify` is given each receipt.
-  Intake(os::Loop& loop, uplink::ClientSink& sink, std::function<Step()> newest_step, Notify notify)
-      : loop_(loop),
-        sink_(sink),
-        newest_step_(std::move(newest_step)),
-        notify_(std::move(notify)) {}
+  Intake(os::Loop& loop, uplink::ClientSink& sink, std::function<Step()> newest_step,
+         Notify notify);
 
   void take(uint32_t client, client::Upload upload);
   // Unless the client is heard again soon, the screenshots that it announced count as dropped.

@@ -49,13 +49,17 @@ struct FakeSink : uplink::ClientSink {
     Settled settled;
   };
 
-  void offer(format::Packed packed, std::vector<uplink::UploadId> /*uploads*/,
-             Importance importance, Settled settled) override {
+  void expect_screenshot(uplink::UploadId upload, Step step) override { expected[upload] = step; }
+  std::map<uplink::UploadId, Step> expected_screenshots() const override { return expected; }
+  void offer(format::Packed packed, std::vector<uplink::UploadId> uploads, Importance importance,
+             Settled settled) override {
+    expected.erase(uploads.at(0));
     offers.push_back({std::move(packed), importance, settled});
     if (stores_at_once) settled({});
   }
   void count_drop(Piece::Kind /*kind*/, uplink::UploadId upload, StepRange /*steps*/,
                   uint64_t count, std::string_view cause) override {
+    expected.erase(upload);
     drops[{upload.client, std::string(cause)}] += count;
   }
   bool recall(uplink::UploadId /*upload*/, Settled settled) override {
@@ -65,6 +69,7 @@ struct FakeSink : uplink::ClientSink {
 
   bool stores_at_once = true;
   std::optional<std::string> earlier_fate;  // Of every upload.
+  std::map<uplink::UploadId, Step> expected;
   std::vector<Offer> offers;
   std::map<std::pair<uint32_t, std::string>, uint64_t> drops;
 };
@@ -269,6 +274,23 @@ TEST_F(IntakeTest, AScreenshotCutShortIsSentAgainOrCounted) {
   ASSERT_EQ(sink_.offers.size(), 1);
   EXPECT_EQ(sink_.offers[0].packed.objects.at(1).content(), Bytes(40'000, 'x'));
   EXPECT_EQ((sink_.drops[{1, "disconnected"}]), 1);
+}
+
+TEST_F(IntakeTest, AScreenshotAnnouncedToADeadUplinkIsSentAgainOrCounted) {
+  const Bytes uploads = screenshot(1, Step(1), "image");
+  for (const uint32_t client : {1, 2}) {
+    connect_raw(ticket(client)).send(uploads.substr(0, sizeof(Upload::Header)));
+    ASSERT_EQ(raw_receipt(screenshot(2, kNewestStep + 1, "")), "invalid");
+  }
+  restart_listener();
+  connect_raw(ticket(1));
+  EXPECT_EQ(raw_receipt(uploads), "");
+  raw_.reset();
+  real_.run(listener_->drain(60s));
+
+  EXPECT_EQ(sink_.offers.size(), 1);
+  EXPECT_EQ((sink_.drops[{1, "disconnected"}]), 0);
+  EXPECT_EQ((sink_.drops[{2, "disconnected"}]), 1);
 }
 
 TEST_F(IntakeTest, MalformedFramesAreDroppedAndAnOversizedUploadEndsTheConnection) {

@@ -41,6 +41,14 @@ ClientPieces::ClientPieces(Session& session, History& history, Reporter& reporte
   task_.spawn(run());
 }
 
+std::map<UploadId, Step> ClientPieces::expected_screenshots() const {
+  std::map<UploadId, Step> expected = fates_.undecided();
+  for (const auto& [number, entry] : history_.resident()) {
+    for (const UploadId& offered : entry.uploads) expected.erase(offered);
+  }
+  return expected;
+}
+
 void ClientPieces::offer(format::Packed packed, std::vector<UploadId> uploads,
                          Importance importance, Settled settled) {
   const Kind kind = packed.piece.kind();

@@ -14,6 +14,8 @@ class ClientPieces : public ClientSink {
   ClientPieces(Session& session, History& history, Reporter& reporter, Streams& streams,
                protocol::Courier& courier);
 
+  void expect_screenshot(UploadId upload, Step step) override { fates_.announce(upload, step); }
+  std::map<UploadId, Step> expected_screenshots() const override;
   void offer(format::Packed packed, std::vector<UploadId> uploads, Importance importance,
              Settled settled) override;
   void count_drop(Kind kind, UploadId upload, StepRange steps, uint64_t count,

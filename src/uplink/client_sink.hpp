@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string_view>
 #include <vector>
 
@@ -30,6 +31,11 @@ class ClientSink {
 
   virtual ~ClientSink() = default;
 
+  // Takes note of a screenshot whose image is still to come, until it is offered or dropped.
+  virtual void expect_screenshot(UploadId upload, Step step) = 0;
+  // Those that this uplink or an earlier one still expects. Only their intake can count them.
+  virtual std::map<UploadId, Step> expected_screenshots() const = 0;
+
   // Takes a FRAMES or SCREENSHOT piece that was made of `uploads`, with its client and steps set.
   // It survives a crash of the uplink from then on. `settled` may be empty.
   virtual void offer(format::Packed packed, std::vector<UploadId> uploads, Importance importance,
@@ -39,8 +45,8 @@ class ClientSink {
   virtual void count_drop(format::Piece::Kind kind, UploadId upload, StepRange steps,
                           uint64_t count, std::string_view cause) = 0;
 
-  // Whether this uplink or an earlier one was given the upload lately, by either call. If so it
-  // must not be given again, and `settled` is called as for an offer, perhaps at once.
+  // Whether this uplink or an earlier one was given the upload lately, as an offer or a drop. If so
+  // it must not be given again, and `settled` is called as for an offer, perhaps at once.
   virtual bool recall(UploadId upload, Settled settled) = 0;
 };
 

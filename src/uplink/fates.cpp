@@ -4,8 +4,20 @@ namespace tickrec::uplink {
 namespace {
 
 constexpr std::string_view kPrefix = "fate/";
+constexpr std::string_view kAnnouncedPrefix = "announced/";
 
 Bytes key_of(uint64_t place) { return fmt::format("{}{}", kPrefix, place); }
+
+Bytes encode(const UploadId& upload) {
+  Bytes bytes;
+  ByteWriter(bytes).fixed(upload.client);
+  ByteWriter(bytes).fixed(upload.number);
+  return bytes;
+}
+
+UploadId read_upload(ByteReader& in) { return {in.fixed<uint32_t>(), in.fixed<uint64_t>()}; }
+
+Bytes announcement_key(const UploadId& upload) { return Bytes(kAnnouncedPrefix) + encode(upload); }
 
 }  // namespace
 
@@ -13,7 +25,7 @@ Fates::Fates(Spool& spool) : spool_(spool) {
   for (const Bytes& key : spool_.keys(kPrefix)) {
     const Bytes saved = spool_.get(key).value();
     ByteReader in(saved);
-    const UploadId upload{in.fixed<uint32_t>(), in.fixed<uint64_t>()};
+    const UploadId upload = read_upload(in);
     insert(std::stoull(key.substr(kPrefix.size())), upload, in.rest());
   }
 }
@@ -25,15 +37,26 @@ std::optional<std::string> Fates::find(const UploadId& upload) const {
 
 void Fates::note(const UploadId& upload, std::string_view drop_cause) {
   const uint64_t place = by_place_.empty() ? 0 : by_place_.rbegin()->first + 1;
-  Bytes saved;
-  ByteWriter(saved).fixed(upload.client);
-  ByteWriter(saved).fixed(upload.number);
-  spool_.put(key_of(place), saved.append(drop_cause));
+  spool_.put(key_of(place), encode(upload).append(drop_cause));
+  spool_.erase(announcement_key(upload));
   insert(place, upload, drop_cause);
   if (by_place_.size() <= kRemembered) return;
   const auto oldest = by_place_.extract(by_place_.begin());
   spool_.erase(key_of(oldest.key()));
   causes_.erase(oldest.mapped());
+}
+
+void Fates::announce(const UploadId& upload, Step step) {
+  spool_.put(announcement_key(upload), std::to_string(step.number()));
+}
+
+std::map<UploadId, Step> Fates::undecided() const {
+  std::map<UploadId, Step> steps;
+  for (const Bytes& key : spool_.keys(kAnnouncedPrefix)) {
+    ByteReader in(BytesView(key).substr(kAnnouncedPrefix.size()));
+    steps.emplace(read_upload(in), std::stoull(spool_.get(key).value()));
+  }
+  return steps;
 }
 
 void Fates::insert(uint64_t place, const UploadId& upload, std::string_view drop_cause) {

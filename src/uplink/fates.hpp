@@ -10,7 +10,8 @@
 namespace tickrec::uplink {
 
 // What became of the latest uploads. A crash can take their receipts, and when they come again the
-// next uplink must not store one that was counted as dropped, or count one twice.
+// next uplink must not store one that was counted as dropped, or count one twice. Nor may it forget
+// a screenshot that was announced, and never comes again.
 class Fates {
  public:
   static constexpr uint64_t kRemembered = 8192;
@@ -20,6 +21,10 @@ class Fates {
   // The cause of the upload's drop, which is empty if it was stored.
   std::optional<std::string> find(const UploadId& upload) const;
   void note(const UploadId& upload, std::string_view drop_cause);
+
+  void announce(const UploadId& upload, Step step);
+  // Those that were announced and have no fate yet.
+  std::map<UploadId, Step> undecided() const;
 
  private:
   void insert(uint64_t place, const UploadId& upload, std::string_view drop_cause);

@@ -238,6 +238,20 @@ TEST_F(Streaming, EachScreenshotHasOneFateThroughCrashesAndLostReceipts) {
   EXPECT_GT(last.screenshots_dropped(), 1);
 }
 
+TEST_F(Streaming, TheNextUplinkExpectsOnlyTheScreenshotsThatNeverCame) {
+  start_all();
+  for (uint64_t number = 0; number < 4; ++number)
+    uplink->clients().expect_screenshot({7, number}, Step(number));
+  offer_screenshot(100);
+  play(1s);
+  universe.wires.isolate("room");
+  offer_screenshot(100);
+  uplink->clients().count_drop(Piece::SCREENSHOT, {7, 2}, {}, 1, "client_link");
+  start_uplink();
+  EXPECT_THAT(uplink->clients().expected_screenshots(),
+              testing::ElementsAre(testing::Pair(UploadId{7, 3}, Step(3))));
+}
+
 TEST_F(Streaming, AMarkKeepsItsOwnScreenshotWhenTheRestAreShed) {
   options.screenshot_buffer_bytes = 100'000;
   start_all();
