@@ -114,6 +114,10 @@ constexpr tickrec_game define_game(const char* name, uint32_t steps_per_second) 
   };
   if constexpr (requires(const World& world) { world.draw(); }) {
     game.draw = [](const void* world) { static_cast<const World*>(world)->draw(); };
+  } else {
+    static_assert(
+        !requires(World& world) { world.draw(); },
+        "make draw() const, or rename it if it is not for tickrec's web page");
   }
   if constexpr (requires(const World& world) { world.save(), World::load(std::string_view()); }) {
     game.save = [](const void* world) { static_cast<const World*>(world)->save(); };

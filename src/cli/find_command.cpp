@@ -5,6 +5,13 @@
 namespace tickrec::cli {
 namespace {
 
+using Outcome = rerun::CheckResult::Outcome;
+
+std::string_view verdict_of(Outcome outcome) {
+  if (outcome == Outcome::kNeverExercised) return name_of(outcome);
+  return outcome == Outcome::kFailed ? "found" : "not_found";
+}
+
 void print_finding(const rerun::Report& report) {
   const rerun::CheckResult& check = *report.original.check;
   if (!check.first_failure) {
@@ -19,6 +26,7 @@ void print_finding(const rerun::Report& report) {
                *check.first_failure, report.steps.first, check.message);
   }
   for (const std::string& note : check.notes) fmt::print("  {}\n", note);
+  fmt::print("{}", rerun::unverified_lines(report.unverified));
 }
 
 struct Find {
@@ -42,16 +50,17 @@ struct Find {
     }
 
     const std::optional<Step> found = report.original.check->first_failure;
+    const Outcome outcome = report.original.check->outcome();
     Context::progress("");
     if (context.json()) {
       Json json = to_json(report);
-      json["verdict"] = found ? "found" : "not_found";
+      json["verdict"] = verdict_of(outcome);
       json["step"] = found ? Json(found->number()) : Json();
       Context::print(json);
     } else {
       print_finding(report);
     }
-    return found ? Exit::kCheckFailed : Exit::kOk;
+    return outcome == Outcome::kPassed ? Exit::kOk : Exit::kCheckFailed;
   }
 };
 

@@ -22,12 +22,12 @@ struct History {
     rerun::Follower follower(path);
     const rerun::Progress progress = progress_line();
     for (replay.catch_up();; replay.advance()) {
-      const bool has_changed = follower.has_changed(replay.world());
+      const bool has_changed = follower.has_changed(replay.world(), replay.record());
       if (has_changed && context.json()) {
-        changes.push_back(follower.json(replay.step()));
+        changes.push_back(follower.json(replay.record()));
       } else if (has_changed) {
         Context::progress("");
-        fmt::print("step {}: {}\n", replay.step(),
+        fmt::print("step {}{}: {}\n", replay.step(), replay.record().hash ? "" : " (unverified)",
                    follower.value() ? follower.value()->text() : "(absent)");
       }
       progress(replay.step(), steps);
@@ -38,7 +38,10 @@ struct History {
       Context::print({{"path", path},
                       {"first_step", steps.first.number()},
                       {"last_step", steps.last.number()},
+                      {"unverified_steps", rerun::to_json(follower.unverified())},
                       {"changes", std::move(changes)}});
+    } else {
+      fmt::print("{}", rerun::unverified_lines(follower.unverified()));
     }
     return Exit::kOk;
   }

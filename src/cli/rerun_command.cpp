@@ -41,7 +41,7 @@ struct Rerun {
     arguments.flag("--hashes", hashes, "With --json, list the hash of every step");
     arguments.flag("--full-hash", full_hash, "With --json, hash the last step from scratch too");
     arguments.flag("--serve", serve,
-                   "Replay the steps in SERVER, at real speed, for clients to watch");
+                   "Replay the steps in SERVER, outside the sandbox, for clients to watch");
     arguments.flag("--take-over", take_over, "Let clients of SERVER play on, as a new session");
     arguments.optional("SERVER", server, "After --, the game's server and its arguments");
   }
@@ -63,8 +63,8 @@ struct Rerun {
     setenv(room::kResumeVariable, rerun::prepare_resume(recording, trial, serving).c_str(), 1);
     if (context.flags().contains("config"))
       setenv("TICKREC_CONFIG", context.settings().file.c_str(), 1);
-    fmt::print(stderr, "{} {} in {}\n", take_over ? "Playing on from" : "Replaying", trial.steps,
-               printable(server[0]));
+    fmt::print(stderr, "{} {} in {}, outside the sandbox\n",
+               take_over ? "Playing on from" : "Replaying", trial.steps, printable(server[0]));
     std::vector<char*> words(server.size() + 1);
     std::ranges::transform(server, words.begin(),
                            [](auto& word) { return const_cast<char*>(word.c_str()); });
@@ -83,10 +83,12 @@ struct Rerun {
     if ((serve || take_over) && server.empty()) {
       fail(Cause::kInvalid, "name the server to run: tickrec rerun MARK --serve -- ashfall-server");
     }
+    const rerun::Laps laps = rerun::Laps::since_process_start();
     const auto recording = target.open(context);
     rerun::Trial trial = target.trial(*recording, build, check);
     if (!server.empty()) become_server(context, *recording, std::move(trial));
     trial.finish_original = trial.check || hashes || full_hash;
+    trial.laps = laps;
     trial.list_hashes = hashes;
     trial.hash_from_scratch = full_hash;
     const Report report = rerun::run_trial(*recording, trial);

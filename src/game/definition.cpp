@@ -45,7 +45,8 @@ Definition::Definition(const elf::File& file) {
   const bool has_globals_in_world = last.address == ingame::kGlobalsAddress;
   if (has_globals_in_world == owns_its_memory) {
     fail(Cause::kInvalid,
-         "a game has save and load callbacks if, and only if, it is built with OWN_MEMORY");
+         "a game has save and load callbacks if, and only if, it is built with OWN_MEMORY. In C++ "
+         "they are `void save() const` and `static World* load(std::string_view)`, both public");
   }
   if (!has_globals_in_world) return;
   globals_bytes = last.memory_bytes;

@@ -38,15 +38,18 @@ Json Sight::json(std::string_view path, uint64_t most_values) const {
           {"messages", messages ? messages_as_json(*messages) : Json()}};
 }
 
-bool Follower::has_changed(const schema::WorldView& world) {
+bool Follower::has_changed(const schema::WorldView& world, const StepRecord& record) {
+  if (!record.hash) unverified_.add({record.step, record.step});
   value_ = schema::Value::root(world).find(path_);
   const std::optional<Bytes> before = std::exchange(fingerprint_, fingerprint_of(world, value_));
   return before != fingerprint_;
 }
 
-Json Follower::json(Step step) const {
+Json Follower::json(const StepRecord& record) const {
   constexpr uint64_t kMostValues = 256;
-  return {{"step", step.number()}, {"value", value_ ? value_->json(kMostValues) : Json()}};
+  return {{"step", record.step.number()},
+          {"verified", record.hash.has_value()},
+          {"value", value_ ? value_->json(kMostValues) : Json()}};
 }
 
 }  // namespace tickrec::rerun

@@ -2,6 +2,7 @@
 
 #include "base/json.hpp"
 #include "base/step_record.hpp"
+#include "base/step_set.hpp"
 #include "schema/value.hpp"
 
 // Reading a re-run's hidden state by name.
@@ -25,15 +26,18 @@ class Follower {
   explicit Follower(std::string path) : path_(std::move(path)) {}
 
   // True for the first world too.
-  bool has_changed(const schema::WorldView& world);
+  bool has_changed(const schema::WorldView& world, const StepRecord& record);
   // Absent while the world has no such element.
   const std::optional<schema::Value>& value() const { return value_; }
-  Json json(Step step) const;
+  Json json(const StepRecord& record) const;
+  // The steps so far that the live room left unhashed, in which a change may be wrong or missing.
+  const StepSet& unverified() const { return unverified_; }
 
  private:
   std::string path_;
   std::optional<schema::Value> value_;
   std::optional<Bytes> fingerprint_;
+  StepSet unverified_;
 };
 
 }  // namespace tickrec::rerun

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "format/log.hpp"
+
 namespace tickrec::rerun {
 namespace {
 
@@ -50,12 +52,23 @@ StepRange Recording::steps(const StepChoice& choice) {
   return steps;
 }
 
+// The log is asked, and not the mark's origin, which an import replaces.
+bool Recording::room_finished(Step step) {
+  std::vector<protocol::Wanted> wanted;
+  protocol::want(wanted, plan({step, step}).log.back());
+  bool finished = true;
+  const auto read = [&](const format::Object& run) {
+    for (const StepRecord& record : format::decode_run(run.content())) {
+      if (record.step == step) finished = record.messages.has_value();
+    }
+  };
+  fetch_all(wanted, read, fmt::format("the log of step {}", step));
+  return finished;
+}
+
 StepRange Recording::finished_steps(StepChoice choice) {
-  const bool room_died =
-      mark() && (mark()->signal() != 0 || mark()->origin() == format::MarkInfo::CRASH ||
-                 mark()->origin() == format::MarkInfo::HANG);
-  if (room_died && !choice.step && !choice.to) {
-    choice.to = std::min(window().last, Step(mark()->step()) - 1).number();
+  if (mark() && !choice.step && !choice.to && !room_finished(window().last)) {
+    choice.to = (window().last - 1).number();
   }
   return steps(choice);
 }

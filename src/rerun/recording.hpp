@@ -79,6 +79,7 @@ class Recording {
  private:
   std::optional<Step> newest_logged_step() const;
   StepRange last_stretch();
+  bool room_finished(Step step);
   bool add_pieces(StepRange steps);
 
   std::vector<format::Hold> holds_;

@@ -84,7 +84,7 @@ std::string verdict_line(const Report& report) {
     return fmt::format("No difference in described values or messages, in {}.\n", report.steps);
   }
   uint64_t verified = report.steps.count();
-  for (const StepRange steps : report.unverified) verified -= steps.count();
+  for (const StepRange steps : report.unverified.ranges()) verified -= steps.count();
   if (report.original.stop) verified -= report.steps.last - (report.original.stop->step - 1);
   return fmt::format(
       "Identical: {} re-ran, and {} the live room's.\n", report.steps,
@@ -154,6 +154,22 @@ std::string describe(const CheckResult& check) {
                      *check.first_failure, check.message);
 }
 
+Json to_json(const StepSet& steps) {
+  Json pairs = Json::array();
+  for (const StepRange range : steps.ranges()) {
+    pairs.push_back({range.first.number(), range.last.number()});
+  }
+  return pairs;
+}
+
+std::string unverified_lines(const StepSet& unverified) {
+  std::string text;
+  for (const StepRange steps : unverified.ranges()) {
+    text += fmt::format("Unverified: the live room has no hash of {}.\n", steps);
+  }
+  return text;
+}
+
 Json to_json(const Report& report) {
   Json json{{"verdict", name_of(report.verdict())},
             {"session", report.session.hex()},
@@ -161,7 +177,7 @@ Json to_json(const Report& report) {
             {"first_step", report.steps.first.number()},
             {"last_step", report.steps.last.number()},
             {"checkpoint_step", report.checkpoint_step.number()},
-            {"unverified_steps", Json::array()},
+            {"unverified_steps", to_json(report.unverified)},
             {"outlived_live_room", report.outlived_live_room},
             {"original", to_json(report.original)},
             {"difference_from_live", to_json(report.from_live, "live", "rerun")},
@@ -170,14 +186,8 @@ Json to_json(const Report& report) {
             {"first_undescribed_difference", to_json(report.first_undescribed_difference)},
             {"carried_over", report.hand_over_notes},
             {"not_compared", report.not_compared},
-            {"times_ms",
-             {{"restore", report.restore_ms},
-              {"catch_up", report.catch_up_ms},
-              {"play", report.play_ms}}}};
+            {"times_ms", report.laps.json()}};
   if (const auto refusal = refusal_for(report.hand_over_notes)) json["error"] = *refusal;
-  for (const StepRange steps : report.unverified) {
-    json["unverified_steps"].push_back({steps.first.number(), steps.last.number()});
-  }
   for (const StateHash hash : report.hashes) json["hashes"].push_back(hex(hash));
   if (report.full_hash) json["full_hash"] = hex(*report.full_hash);
   return json;
@@ -201,9 +211,7 @@ std::string to_text(const Report& report) {
     text += fmt::format("The recorded build {}, which the live room never finished either.\n",
                         report.original.stop->how);
   }
-  for (const StepRange steps : report.unverified) {
-    text += fmt::format("Unverified: the live room has no hash of {}.\n", steps);
-  }
+  text += unverified_lines(report.unverified);
   if (report.outlived_live_room) {
     text +=
         "The live room died in a step that the re-run finished, so the cause lies outside the "

@@ -6,7 +6,9 @@
 
 #include "base/ids.hpp"
 #include "base/json.hpp"
+#include "base/step_set.hpp"
 #include "rerun/check.hpp"
+#include "rerun/laps.hpp"
 #include "rerun/stop.hpp"
 #include "schema/comparison.hpp"
 
@@ -40,9 +42,9 @@ struct Report {
   Step checkpoint_step;
 
   Side original;
-  std::vector<StepRange> unverified;  // The live room has no hash of these.
-  bool outlived_live_room = false;    // It finished a step in which the live room died.
-  std::vector<StateHash> hashes;      // Of the original, if asked for.
+  StepSet unverified;               // The live room has no hash of these.
+  bool outlived_live_room = false;  // It finished a step in which the live room died.
+  std::vector<StateHash> hashes;    // Of the original, if asked for.
   std::optional<StateHash> full_hash;
   // After a divergence: what differs from the next live checkpoint.
   std::optional<StepDifference> from_live;
@@ -53,9 +55,7 @@ struct Report {
   std::optional<StepDifference> first_undescribed_difference;
   std::vector<std::string> not_compared;
 
-  double restore_ms = 0;
-  double catch_up_ms = 0;
-  double play_ms = 0;
+  Laps laps;
 
   Verdict verdict() const;
   // The patched build if there is one.
@@ -72,6 +72,10 @@ std::string_view name_of(CheckResult::Outcome outcome);
 Json to_json(const Report& report);
 // Whole lines, safe for a terminal. The first is the verdict.
 std::string to_text(const Report& report);
+// Pairs of first and last step.
+Json to_json(const StepSet& steps);
+// A line for each run of steps that the live room left unhashed (rule 9).
+std::string unverified_lines(const StepSet& unverified);
 // "failed first at step 9: ...", "passed ..." or "was never exercised".
 std::string describe(const CheckResult& check);
 

@@ -8,17 +8,6 @@
 namespace tickrec::rerun {
 namespace {
 
-class Stopwatch {
- public:
-  double lap_ms() {
-    const auto before = std::exchange(start_, std::chrono::steady_clock::now());
-    return std::round(std::chrono::duration<double, std::micro>(start_ - before).count()) / 1000;
-  }
-
- private:
-  os::Time start_ = std::chrono::steady_clock::now();
-};
-
 // One build and its check. It has a replay for as long as it runs.
 struct Runner {
   explicit Runner(const Trial& trial) {
@@ -42,20 +31,21 @@ class TrialRun {
     report_.session = SessionId(recording.session().id());
     if (recording.mark()) report_.mark = MarkId(recording.mark()->id());
     report_.steps = trial.steps;
+    report_.laps = trial.laps.value_or(Laps());
   }
 
   Report run() {
-    Stopwatch stopwatch;
+    report_.laps.end("locate");
     start();
-    report_.restore_ms = stopwatch.lap_ms();
+    report_.laps.end("restore");
     while (original_.replay && original_.replay->step() < trial_.steps.first) advance_original();
     if (original_.replay && patched_.replay) hand_over();
-    report_.catch_up_ms = stopwatch.lap_ms();
+    report_.laps.end("catch_up");
     if (original_.replay) play();
     if (trial_.hash_from_scratch && original_.replay && original_.replay->at_end()) {
       report_.full_hash = original_.replay->hash_from_scratch();
     }
-    report_.play_ms = stopwatch.lap_ms();
+    report_.laps.end("play");
     end_comparison();
     report_.original = original_.side();
     if (trial_.patched) report_.patched = patched_.side();
@@ -159,9 +149,7 @@ class TrialRun {
     if (trial_.list_hashes) report_.hashes.push_back(StateHash{original_.replay->answer().hash()});
     if (original_.replay->record().hash) return;
     if (!original_.replay->record().messages) report_.outlived_live_room = true;
-    std::vector<StepRange>& unverified = report_.unverified;
-    if (unverified.empty() || unverified.back().last + 1 != step) unverified.push_back({step});
-    unverified.back().last = step;
+    report_.unverified.add({step, step});
   }
 
   void compare(Step step) {
@@ -212,6 +200,7 @@ Report run_trial(Recording& recording, const Trial& trial) {
   Report report = TrialRun(recording, trial).run();
   if (report.verdict() == Report::Verdict::kDiverged)
     explain_divergence(recording, trial.player, report);
+  report.laps.end("finish");
   return report;
 }
 

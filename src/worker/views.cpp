@@ -54,9 +54,12 @@ std::string history_view(const Query& query, Timeline& timeline) {
   Json changes = Json::array();
   Step step = timeline.steps().first;
   for (; step <= timeline.steps().last && changes.size() < kMostChanges; ++step) {
-    if (follower.has_changed(timeline.world(step))) changes.push_back(follower.json(step));
+    const StepRecord& record = timeline.record(step);
+    if (follower.has_changed(timeline.world(step), record))
+      changes.push_back(follower.json(record));
   }
   return to_line({{"path", text(query, "path")},
+                  {"unverified_steps", rerun::to_json(follower.unverified())},
                   {"changes", std::move(changes)},
                   {"more", step <= timeline.steps().last}});
 }

@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from harness import DIFFERS, SOURCE
+from harness import DIFFERS, SOURCE, run
 from studio import COMPILERS, Studio
 
 # glibc then behaves as on a processor from before 2011.
@@ -60,3 +60,11 @@ def test_the_guide_shows_the_example_as_it_is():
     shown = "".join(re.findall(r"<!-- orchard -->\n```cpp\n(.*?)```", guide, re.S))
     assert shown.split() == example.split("\n", 1)[1].split()
     assert len(example.splitlines()) <= 50
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_a_draw_that_is_not_const_does_not_compile(compiler):
+    example = (SOURCE / "examples/orchard/orchard.cpp").read_text()
+    done = run(compiler, "-std=c++20", "-fsyntax-only", "-I", SOURCE / "include", "-xc++", "-",
+               input=example.replace("draw() const", "draw()"), env=None, code=1)
+    assert "make draw() const" in done.stderr

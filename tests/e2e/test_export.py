@@ -31,6 +31,16 @@ def test_an_export_reruns_with_no_cluster_and_imports_under_a_new_id(shared_clus
     assert "ana" in shared_cluster.tickrec("show", mark).stdout
 
 
+def test_an_imported_hang_is_inspected_at_the_last_step_that_finished(shared_cluster, tmp_path):
+    room = shared_cluster.room("--room", "stuck", "--unpaced", "--players", 2, "--hang-at", 100)
+    hang, = wait_until(lambda: shared_cluster.json("marks", "--room", "stuck")["marks"], "it hangs")
+    room.kill()
+    shared_cluster.tickrec("export", hang["id"], "-o", tmp_path / "hang.tickrec")
+    mark = shared_cluster.json("import", tmp_path / "hang.tickrec")["mark"]
+    assert shared_cluster.json("inspect", mark, "steps")["value"] == 99
+    assert shared_cluster.json("history", mark, "steps")["last_step"] == 99
+
+
 def test_an_import_names_only_the_window_that_had_room(shared_cluster, make_cluster, tmp_path):
     room, file = shared_cluster.room("--steps", 9000, "--unpaced", "--players", 64), tmp_path / "w"
     assert room.wait() == 0

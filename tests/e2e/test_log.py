@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 
+from duel import Desk
 from harness import BIN, BUILD, REFUSED, clean_environment, run
 from recordings import expect_exact, session_of, wait_until_kept
 
@@ -117,3 +118,15 @@ def test_steps_past_the_end_are_not_called_a_gap(recording):
 def test_a_log_with_one_wrong_record_is_refused(recording, how, step):
     refusal = rerun_tampered(recording, how, step, REFUSED)
     assert re.search(r"(the log of|gap at) steps? \d", refusal.stderr)
+
+
+def test_history_and_find_label_a_step_with_no_live_hash(recording):
+    rerun_tampered(recording, "unhash", 45, 0)
+    desk, copy = Desk(recording.parent), recording.with_name("unhash-45.copy")
+    check = desk.write("check.lua", "function check(world) expect(world.steps <= 100) end")
+    for command in (["history", copy, "steps"], ["find", copy, "--check", check]):
+        assert desk.json(*command)["unverified_steps"] == [[45, 45]]
+        assert "Unverified: the live room has no hash of step 45." in desk.tickrec(*command).stdout
+    changes = desk.json("history", copy, "steps")["changes"]
+    assert [change["step"] for change in changes if not change["verified"]] == [45]
+    assert "step 45 (unverified): 45" in desk.tickrec("history", copy, "steps").stdout

@@ -83,6 +83,12 @@ def test_find_reaches_back_before_the_window(desk, room):
     assert desk.json("find", room.file, "--check", check)["step"] is None
 
 
+def test_find_does_not_pass_a_check_that_was_never_exercised(desk, room):
+    check = desk.write("check.lua", "function check(w) if w.luck > 0 then expect(false) end end")
+    report = desk.json("find", room.file, "--check", check, code=CHECK_FAILED)
+    assert (report["verdict"], report["step"]) == ("never_exercised", None)
+
+
 def test_a_check_sees_actions_and_messages_and_keeps_its_locals(desk, room):
     check = desk.write("check.lua", """
         local hits = 0

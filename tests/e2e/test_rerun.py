@@ -24,6 +24,13 @@ def test_any_steps_rerun_to_the_live_hashes(desk, room, flags, first, last):
     assert report["full_hash"] == room.hashes[last]
 
 
+def test_the_times_cover_the_whole_command(desk, room):
+    times = desk.json("rerun", room.file)["times_ms"]
+    total = times.pop("total")
+    assert {"start", "locate", "restore", "catch_up", "play", "finish"} <= set(times)
+    assert sum(times.values()) == pytest.approx(total, abs=0.01)
+
+
 def test_steps_that_were_never_run_are_refused(desk, room):
     assert "201" in desk.tickrec("rerun", room.file, "--to", 230, code=REFUSED).stderr
     desk.tickrec("rerun", room.file, "--from", 9, "--to", 8, code=COULD_NOT_RUN)
