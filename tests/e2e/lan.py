@@ -59,7 +59,7 @@ class Lan:
     def add(self, name):
         machine = Machine(self.folder, name, *self.switch.enter, "unshare")
         self.machines.append(machine)
-        machine.ip = f"10.77.0.{len(self.machines)}"
+        machine.ip = f"10.0.0.{len(self.machines)}"
         with open(self.folder / "hosts", "a") as hosts:
             hosts.write(f"{machine.ip} {name}\n")
         self.switch.shell(f"ip link add {name} type veth peer name eth0 netns {machine.idler.pid}\n"
