@@ -18,27 +18,48 @@ Judge::Judge(Run& run, Peers& peers)
   peers.on("moment", [this](Json entry) { return take_moment(std::move(entry)); });
 }
 
-Machine Judge::choose_machine(Machine room_machine, const std::vector<Machine>& holders) {
-  std::vector<Machine> candidates = run_.layout.neighbours(room_machine);
-  std::ranges::rotate(candidates, candidates.begin() + turn_++ % candidates.size());
+std::vector<Machine> Judge::suitable_machines(Machine room_machine,
+                                              const std::vector<Machine>& holders) {
+  std::vector<Machine> machines = run_.layout.neighbours(room_machine);
+  std::ranges::rotate(machines, machines.begin() + turn_++ % machines.size());
   const auto unsuitability = [&](Machine machine) {
     return (machine == room_machine ? 2 : 0) + (std::ranges::count(holders, machine) > 0 ? 1 : 0);
   };
-  return std::ranges::min(candidates, {}, unsuitability);
+  const int least = unsuitability(std::ranges::min(machines, {}, unsuitability));
+  std::erase_if(machines, [&](Machine machine) { return unsuitability(machine) > least; });
+  return machines;
+}
+
+os::Task<std::optional<Json>> Judge::offer(std::string topic, Json entry,
+                                           std::vector<Machine> machines) {
+  std::optional<Json> reply;
+  for (const Machine machine : machines) {
+    entry["machine"] = machine;
+    entry["may_decline"] = machine != machines.back();
+    reply = co_await peers_.tell(machine, topic, entry);
+    if (!reply || !reply->is_null()) break;
+  }
+  co_return reply;
+}
+
+bool Judge::declines(const Json& entry) const {
+  return entry.at("may_decline") && reruns_.under_way_on(entry.at("machine"));
 }
 
 os::Task<Judge::Verdict> Judge::hand_over(Mark mark, Machine room_machine) {
-  const Machine machine = choose_machine(room_machine, mark.holders);
-  const Json entry{{"mark", mark}, {"machine", machine}};
-  const std::optional<Json> reply = co_await peers_.tell(machine, "mark", entry);
+  const std::vector<Machine> machines = suitable_machines(room_machine, mark.holders);
+  const Json entry{{"mark", mark}};
+  const std::optional<Json> reply = co_await offer("mark", entry, machines);
   if (!reply) co_return Verdict{.rerun = true};
   const Verdict verdict{reply->at("rerun"), reply->at("exact")};
-  if (verdict.rerun && (machine == room_machine || std::ranges::count(mark.holders, machine) > 0))
+  const Machine any = machines.front();
+  if (verdict.rerun && (any == room_machine || std::ranges::count(mark.holders, any) > 0))
     run_.findings.cluster.add("reruns_beside_data");
   co_return verdict;
 }
 
 os::Task<Json> Judge::take_mark(Json entry) {
+  if (declines(entry)) co_return Json();
   Case& held = cases_.emplace_back(Case{entry.at("mark"), entry.at("machine")});
   MarkId::parse(held.mark.id);
   const Workload::Marks& marks = run_.workload.marks;
@@ -108,13 +129,14 @@ os::Task<> Judge::release(Case& held, double at_s) {
 }
 
 os::Task<bool> Judge::restore(Window moment, Machine room_machine) {
-  const Machine machine = choose_machine(room_machine, {});
-  const Json entry{{"window", moment}, {"machine", machine}};
-  const std::optional<Json> reply = co_await peers_.tell(machine, "moment", entry);
+  const std::vector<Machine> machines = suitable_machines(room_machine, {});
+  const Json entry{{"window", moment}};
+  const std::optional<Json> reply = co_await offer("moment", entry, machines);
   co_return reply && *reply == true;
 }
 
 os::Task<Json> Judge::take_moment(Json entry) {
+  if (declines(entry)) co_return Json();
   const Window moment = entry.at("window");
   const Reruns::Scratch scratch(reruns_, entry.at("machine"));
   const std::string session = SessionId::parse(moment.session).hex();

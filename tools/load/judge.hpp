@@ -45,7 +45,12 @@ class Judge {
     bool lost = false;
   };
 
-  Machine choose_machine(Machine room_machine, const std::vector<Machine>& holders);
+  // The neighbours that are furthest from the data, all equally so.
+  std::vector<Machine> suitable_machines(Machine room_machine, const std::vector<Machine>& holders);
+  // Gives the entry to the first of the machines that has no re-run under way, or else to the last:
+  // two re-runs on one core each take twice as long. A null reply declines.
+  os::Task<std::optional<Json>> offer(std::string topic, Json entry, std::vector<Machine> machines);
+  bool declines(const Json& entry) const;
   os::Task<Json> take_mark(Json entry);
   os::Task<Json> take_moment(Json entry);
   os::Task<Reruns::Result> rerun(Case& held, const Reruns::Scratch& scratch);

@@ -34,11 +34,14 @@ void write_patched(Bytes library, const planted::Patch& patch, const std::filesy
 
 Reruns::Scratch::Scratch(Reruns& reruns, Machine where)
     : machine(where),
-      folder(reruns.run_.options.folder / fmt::format("rerun-{}", ++reruns.scratches_)) {
+      folder(reruns.run_.options.folder / fmt::format("rerun-{}", ++reruns.scratches_)),
+      reruns_(reruns) {
   std::filesystem::create_directories(folder);
+  reruns_.in_use_.insert(machine);
 }
 
 Reruns::Scratch::~Scratch() {
+  reruns_.in_use_.erase(reruns_.in_use_.find(machine));
   std::error_code ignored;
   std::filesystem::remove_all(folder, ignored);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "load/ledger.hpp"
 #include "load/run.hpp"
@@ -22,7 +23,11 @@ class Reruns {
     Machine machine;
     std::filesystem::path folder;
     bool cached = false;  // Whether the re-run leaves what it fetched for a patched one.
+
+   private:
+    Reruns& reruns_;
   };
+  bool under_way_on(Machine machine) const { return in_use_.contains(machine); }
 
   struct Result {
     bool exact = false;
@@ -45,6 +50,7 @@ class Reruns {
 
   Run& run_;
   uint64_t scratches_ = 0;
+  std::multiset<Machine> in_use_;  // The machine of each scratch.
   std::map<std::string, Bytes> planted_libraries_;
 };
 
