@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "world/mapping.hpp"
+
 namespace tickrec::link {
 namespace {
 
@@ -39,15 +41,20 @@ std::array<std::span<char>, 2> actions_at(StepRing& ring, uint64_t position, siz
   return {rest.first(before_wrap), std::span(ring.bytes).first(size - before_wrap)};
 }
 
-// Has the kernel find and clear the pages that come next, so that the tick thread need not.
-void prepare_space(StepRing& ring) {
-  const uint64_t first = ring.written / kSegmentBytes * kSegmentBytes;
-  for (uint64_t at = first; at < first + kPreparedBytes; at += kSegmentBytes) {
-    madvise(&ring.bytes[at % StepRing::kBytes], kSegmentBytes, MADV_POPULATE_WRITE);
+// Has the kernel find, clear and map the pages that come next. In a memory file a read does that.
+void prepare_space(const StepRing& ring) {
+  const uint64_t first = ring.written;
+  for (uint64_t at = first; at < first + kPreparedBytes; at += world::kPageBytes) {
+    world::touch(&ring.bytes[at % StepRing::kBytes]);
   }
 }
 
 }  // namespace
+
+StepWriter::StepWriter(StepRing& ring)
+    : ring_(ring), preparing_("tickrec-ring", [&ring] { prepare_space(ring); }) {
+  prepare_space(ring_);
+}
 
 bool StepWriter::begin(Step step, BytesView actions, Chain before, Chain after) {
   const uint64_t at = ring_.written;
@@ -63,6 +70,7 @@ bool StepWriter::begin(Step step, BytesView actions, Chain before, Chain after) 
   }
   ring_.written = end;
   open_at_ = at;
+  if (end / kSegmentBytes != at / kSegmentBytes) preparing_.ask();
   return true;
 }
 
@@ -80,9 +88,7 @@ void StepWriter::settle(std::optional<StateHash> hash) {
   entry.progress = hash ? Progress::kHashed : Progress::kUnhashed;
 }
 
-StepReader::StepReader(StepRing& ring) : ring_(ring), next_at_(ring.confirmed) {
-  prepare_space(ring_);
-}
+StepReader::StepReader(StepRing& ring) : ring_(ring), next_at_(ring.confirmed) {}
 
 std::optional<StepReader::Peeked> StepReader::peek() const {
   if (next_at_ == ring_.written) return std::nullopt;
@@ -109,7 +115,6 @@ void StepReader::confirm(Step step) {
   }
   // In this order, a crash in between can neither lose a record nor wipe a new one.
   ring_.confirmed = to;
-  if (ring_.freed + kSegmentBytes <= to) prepare_space(ring_);
   for (uint64_t at = ring_.freed; at + kSegmentBytes <= to; at += kSegmentBytes) {
     madvise(&ring_.bytes[at % StepRing::kBytes], kSegmentBytes, MADV_REMOVE);
     ring_.freed = at + kSegmentBytes;

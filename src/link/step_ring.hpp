@@ -6,6 +6,7 @@
 
 #include "base/limits.hpp"
 #include "base/step_record.hpp"
+#include "world/threads.hpp"
 
 namespace tickrec::link {
 
@@ -22,10 +23,11 @@ struct StepRing {
   alignas(4096) std::array<char, kBytes> bytes;
 };
 
-// A record is written in three parts, as each becomes known.
+// A record is written in three parts, as each becomes known. A thread of its own keeps the space
+// ahead mapped, so that writing causes no page fault, whatever the reader does.
 class StepWriter {
  public:
-  explicit StepWriter(StepRing& ring) : ring_(ring) {}
+  explicit StepWriter(StepRing& ring);
 
   // Before the step runs. Returns false, and drops the record, if the ring is full.
   bool begin(Step step, BytesView actions, Chain before, Chain after);
@@ -36,6 +38,7 @@ class StepWriter {
  private:
   StepRing& ring_;
   std::optional<uint64_t> open_at_;
+  world::Errand preparing_;
 };
 
 class StepReader {

@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "world/fault_alarm.hpp"
 #include "world/mapping.hpp"
 
 namespace tickrec::link {
@@ -64,6 +65,15 @@ TEST_F(StepRingTest, AFullRingDropsNewRecordsAndKeepsOldOnes) {
   reader_.confirm(Step(kept));
   EXPECT_TRUE(write(record_of(99, limits::kStepBytes)));
   EXPECT_TRUE(reader_.peek()->record == record_of(99, limits::kStepBytes));
+}
+
+TEST_F(StepRingTest, WritingCausesNoPageFaults) {
+  const StepRecord record = record_of(1, 2000);
+  write(record);
+  const int64_t before = world::FaultAlarm::faults();
+  for (int count = 0; count < 500; ++count) write(record);
+  // Without its space prepared it would be 250. The kernel may cause a few, by moving pages.
+  EXPECT_LT(world::FaultAlarm::faults() - before, 10);
 }
 
 TEST_F(StepRingTest, ManyLapsArriveIntactAndLeaveLittleMemoryInUse) {

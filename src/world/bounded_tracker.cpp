@@ -21,10 +21,6 @@ constexpr size_t kLightStepFaults = 160;
 constexpr uint32_t kHastyResumeSteps = 4;
 constexpr uint32_t kMostStepsOpen = 256;
 
-// A call protects at most this many blocks, and passes over this few rather than being split.
-constexpr size_t kBlocksPerProtect = 16;
-constexpr size_t kBlocksWorthSkipping = 4;
-
 // Before 6.12.11, moving a tracked view leaves stale protection behind.
 std::span<char> trackable_part(const Memory& memory, size_t size) {
   utsname system{};
@@ -37,16 +33,12 @@ std::span<char> trackable_part(const Memory& memory, size_t size) {
   return memory.bytes().first(size);
 }
 
-// Hashing an open page costs a third of a fault, so a block whose open pages are hot stays open.
-bool stays_open(PageSet open, PageSet hot) {
-  return hot != 0 && 3 * std::popcount(hot) >= std::popcount(open);
-}
-
 }  // namespace
 
 BoundedTracker::BoundedTracker(const Memory& memory, size_t size)
     : tracker_(trackable_part(memory, size)),
       views_(memory, size),
+      protector_(pages(), [this](size_t first, size_t end) { tracker_.protect(first, end); }),
       alarm_(std::in_place, [this] { on_alarm(); }),
       alarm_thread_(std::this_thread::get_id()) {
   measure_costs();
@@ -85,6 +77,7 @@ void BoundedTracker::begin_step(Duration allowance) {
     alarm_.emplace([this] { on_alarm(); });
     alarm_thread_ = std::this_thread::get_id();
   }
+  protector_.begin_step();
   allowance_ = allowance;
   spent_in_alarms_ = 0s;
   faults_before_ = FaultAlarm::faults();
@@ -133,7 +126,7 @@ void BoundedTracker::collect(PageHashes& hashes, Deadline deadline) {
     track();
     steps_in_view_ = 0;
   }
-  protect_cold_blocks(hashes, deadline);
+  protector_.end_step(hashes, deadline);
 }
 
 // A scan that was short of idle time is taken as a sample. A light room then needs tracking most of
@@ -149,27 +142,6 @@ bool BoundedTracker::should_resume(const PageHashes& hashes) const {
     if (!stays_open(~PageSet{0}, hashes.hot(block))) faults += std::popcount(hashes.changed(block));
   }
   return faults * blocks <= kLightStepFaults * scanned;
-}
-
-// A block that is left open for lack of time is simply listed as written after the next step too.
-void BoundedTracker::protect_cold_blocks(const PageHashes& hashes, Deadline deadline) {
-  const size_t blocks = block_count(pages());
-  const auto is_open = [&](size_t block) { return hashes.stale(block) != 0; };
-  const auto is_hot = [&](size_t block) {
-    return is_open(block) && stays_open(hashes.stale(block), hashes.hot(block));
-  };
-  for (size_t first = 0; first < blocks; ++first) {
-    if (!is_open(first) || is_hot(first)) continue;
-    if (deadline.passed()) return;
-    size_t last = first;
-    const size_t limit = std::min(blocks, first + kBlocksPerProtect);
-    for (size_t next = first + 1; next < limit && next <= last + kBlocksWorthSkipping; ++next) {
-      if (is_hot(next)) break;
-      if (is_open(next)) last = next;
-    }
-    tracker_.protect(first * kBlockPages, std::min(pages(), (last + 1) * kBlockPages));
-    first = last;
-  }
 }
 
 void BoundedTracker::open() {

@@ -4,6 +4,7 @@
 
 #include "world/fault_alarm.hpp"
 #include "world/page_hashes.hpp"
+#include "world/protector.hpp"
 #include "world/views.hpp"
 #include "world/write_tracker.hpp"
 
@@ -37,10 +38,10 @@ class BoundedTracker {
   void open();
   void track();
   bool should_resume(const PageHashes& hashes) const;
-  void protect_cold_blocks(const PageHashes& hashes, Deadline deadline);
 
   WriteTracker tracker_;
   Views views_;
+  Protector protector_;
   std::optional<FaultAlarm> alarm_;
   std::thread::id alarm_thread_;
   Duration fault_cost_ = std::chrono::seconds(1);

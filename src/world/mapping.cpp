@@ -57,4 +57,8 @@ std::span<char> map_populated(const MemoryFile& file, uintptr_t address) {
   return bytes;
 }
 
+[[gnu::no_sanitize("thread")]] void touch(const void* byte) {
+  *static_cast<const volatile char*>(byte);
+}
+
 }  // namespace tickrec::world

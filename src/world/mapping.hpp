@@ -51,5 +51,8 @@ std::span<char> map_at(const MemoryFile& file, uintptr_t address, size_t size);
 void populate(std::span<char> bytes);
 // Both of these, for all of `file`.
 std::span<char> map_populated(const MemoryFile& file, uintptr_t address);
+// Populates the page that holds `byte`, whatever other threads do with it. Unlike populate(), it
+// does not lock the whole address space meanwhile.
+void touch(const void* byte);
 
 }  // namespace tickrec::world

@@ -8,6 +8,7 @@
 
 #include <climits>
 #include <csignal>
+#include <utility>
 
 #include "world/mapping.hpp"
 
@@ -104,6 +105,21 @@ bool Bell::wait_until(const std::function<bool()>& condition, Duration patience)
     if (now >= end) return false;
     wait(seen, end - now);
   }
+}
+
+Errand::Errand(const char* name, std::function<void()> work)
+    : thread_(start_background_thread(
+          name, 0, [this, work = std::move(work)](const std::stop_token& stop) {
+            for (uint32_t served = 0;; bell_.wait(served)) {
+              const uint32_t asked = bell_.count();
+              if (stop.stop_requested()) return;
+              if (std::exchange(served, asked) != asked) work();
+            }
+          })) {}
+
+Errand::~Errand() {
+  thread_.request_stop();
+  bell_.ring();
 }
 
 }  // namespace tickrec::world

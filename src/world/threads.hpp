@@ -20,12 +20,15 @@ class Deadline {
  public:
   // Never passes.
   Deadline() = default;
-  explicit Deadline(Duration from_now) : end_(thread_cpu_time() + from_now) {}
+  explicit Deadline(Duration from_now)
+      : earliest_(Clock::now() + from_now), end_(thread_cpu_time() + from_now) {}
 
   Duration left() const { return end_ == Duration::max() ? end_ : end_ - thread_cpu_time(); }
-  bool passed() const { return left() <= Duration::zero(); }
+  bool passed() const { return Clock::now() >= earliest_ && left() <= Duration::zero(); }
 
  private:
+  // Reading the wall clock takes no system call, and none of the scheduler's locks.
+  Clock::time_point earliest_ = Clock::time_point::max();
   Duration end_ = Duration::max();
 };
 
@@ -55,6 +58,20 @@ class Bell {
 
  private:
   std::atomic<uint32_t> count_{};
+};
+
+// Work that the tick thread leaves to a background thread, because the kernel may stall it.
+class Errand {
+ public:
+  Errand(const char* name, std::function<void()> work);
+  ~Errand();
+
+  // The work runs at least once from now on. Never waits.
+  void ask() { bell_.ring(); }
+
+ private:
+  Bell bell_;
+  std::jthread thread_;
 };
 
 }  // namespace tickrec::world

@@ -15,12 +15,13 @@ namespace tickrec::world {
 namespace {
 
 // Linux 6.7 interfaces that Debian 12's headers lack.
+constexpr uint64_t kPageIsWritten = 1 << 1;
 struct PagemapScan {
-  uint64_t size, flags, start, end, walk_end, regions, region_count, max_pages;
-  uint64_t inverted, all_of, any_of, returned;
+  uint64_t size = sizeof(PagemapScan);
+  uint64_t flags, start, end, walk_end, regions, region_count, max_pages, inverted;
+  uint64_t all_of = kPageIsWritten, any_of, returned = kPageIsWritten;
 };
 constexpr unsigned long kPagemapScan = _IOWR('f', 16, PagemapScan);
-constexpr uint64_t kPageIsWritten = 1 << 1;
 constexpr uint64_t kProtectMatching = 1 << 0;
 constexpr uint64_t kFailIfUntracked = 1 << 1;
 constexpr uint64_t kProtectShared = 1 << 12;
@@ -33,6 +34,18 @@ constexpr size_t kRunsPerCall = 40;
 
 [[noreturn]] void not_allowed(std::string_view what, std::string_view remedy) {
   fail(Cause::kSystem, "{} is not available ({}); {}", what, std::strerror(errno), remedy);
+}
+
+uint64_t address_of(std::span<char> world, size_t page) {
+  return reinterpret_cast<uint64_t>(world.data()) + page * kPageBytes;
+}
+
+// Returns how many runs of written pages it listed.
+size_t scan(const Fd& pagemap, PagemapScan& request) {
+  const int count = ioctl(pagemap.get(), kPagemapScan, &request);
+  if (count < 0) fail_errno("scan the world's page tables");
+  TICKREC_ASSERT(request.walk_end > request.start);
+  return count;
 }
 
 }  // namespace
@@ -61,36 +74,28 @@ void WriteTracker::attach() {
 }
 
 // PAGEMAP_SCAN protects several times faster than UFFDIO_WRITEPROTECT.
-void WriteTracker::protect(size_t first, size_t end) { scan(first, end, Then::kProtect); }
-
-std::span<const WriteTracker::Run> WriteTracker::written(Then then) {
-  const auto base = reinterpret_cast<uint64_t>(world_.data());
-  const std::span<Run> runs = scan(0, world_.size() / kPageBytes, then);
-  for (Run& run : runs) {
-    run.first = (run.first - base) / kPageBytes;
-    run.end = (run.end - base) / kPageBytes;
-  }
-  return runs;
+void WriteTracker::protect(size_t first, size_t end) const {
+  PagemapScan request{.flags = kProtectMatching,
+                      .start = address_of(world_, first),
+                      .end = address_of(world_, end)};
+  scan(pagemap_, request);
 }
 
-// The runs that it returns hold addresses.
-std::span<WriteTracker::Run> WriteTracker::scan(size_t first, size_t end, Then then) {
-  const auto base = reinterpret_cast<uint64_t>(world_.data());
+std::span<const WriteTracker::Run> WriteTracker::written(Then then) {
+  const uint64_t base = address_of(world_, 0);
   size_t found = 0;
-  for (uint64_t from = base + first * kPageBytes; from < base + end * kPageBytes;) {
-    PagemapScan request{.size = sizeof request,
-                        .flags = kFailIfUntracked | (then == Then::kProtect ? kProtectMatching : 0),
+  for (uint64_t from = base; from < base + world_.size();) {
+    PagemapScan request{.flags = kFailIfUntracked | (then == Then::kProtect ? kProtectMatching : 0),
                         .start = from,
-                        .end = base + end * kPageBytes,
+                        .end = base + world_.size(),
                         .regions = reinterpret_cast<uint64_t>(runs_.data() + found),
-                        .region_count = std::min(kRunsPerCall, runs_.size() - found),
-                        .all_of = kPageIsWritten,
-                        .returned = kPageIsWritten};
-    const int count = ioctl(pagemap_.get(), kPagemapScan, &request);
-    if (count < 0) fail_errno("list the world's written pages");
-    TICKREC_ASSERT(request.walk_end > from);
-    found += count;
+                        .region_count = std::min(kRunsPerCall, runs_.size() - found)};
+    found += scan(pagemap_, request);
     from = request.walk_end;
+  }
+  for (Run& run : std::span(runs_).first(found)) {
+    run.first = (run.first - base) / kPageBytes;
+    run.end = (run.end - base) / kPageBytes;
   }
   return std::span(runs_).first(found);
 }

@@ -18,8 +18,9 @@ class WriteTracker {
 
   // Needed again whenever other page tables have been moved to the world's address.
   void attach();
-  // Protects the pages from `first` up to, but not including, `end`.
-  void protect(size_t first, size_t end);
+  // Protects the pages from `first` up to, but not including, `end`. Any thread may call it.
+  // It does nothing while other page tables are at the world's address.
+  void protect(size_t first, size_t end) const;
 
   // Pages from `first` up to, but not including, `end`.
   struct Run {
@@ -27,12 +28,10 @@ class WriteTracker {
     uint64_t categories;  // The kernel's.
   };
   enum class Then { kLeaveOpen, kProtect };
-  // The unprotected pages, in order. Valid until the next call to this or to protect().
+  // The unprotected pages, in order. Valid until the next call.
   std::span<const Run> written(Then then);
 
  private:
-  std::span<Run> scan(size_t first, size_t end, Then then);
-
   std::span<char> world_;
   Fd pagemap_;
   Fd faults_;
