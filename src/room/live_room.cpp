@@ -4,9 +4,13 @@
 
 #include "base/mark_id.hpp"
 #include "base/text.hpp"
+#include "ingame/exchange.hpp"
 
 namespace tickrec::room {
 namespace {
+
+// As much as a usual step needs for its actions, or for its messages.
+constexpr size_t kUsualBufferBytes = 128 * limits::kKiB;
 
 std::string text_of(const char* text) { return text != nullptr ? text : ""; }
 
@@ -71,6 +75,14 @@ world::Memory restored_world(const std::string& path) {
   return memory;
 }
 
+// A virtual machine's first use of a page can take 10 ms, so that is not left to the first step.
+void use_the_start_of(void* buffer) {
+  for (size_t at = 0; at < kUsualBufferBytes; at += world::kPageBytes) {
+    volatile char& byte = static_cast<char*>(buffer)[at];
+    byte = +byte;
+  }
+}
+
 Bytes salt_of(const tickrec_press& press) {
   Bytes salt;
   for (const uint64_t part : {uint64_t{press.client}, press.number, press.step}) {
@@ -100,6 +112,7 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
     outgoing = game_.create(memory_->bytes().size(), start.seed, start.config);
   }
   take_messages(outgoing);
+  prepare_buffers();
   start.world_bytes = memory_->bytes().size();
   if (options.recording == TICKREC_OFF) return;
 
@@ -111,6 +124,15 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
   }
   recording_ = std::make_unique<Recording>(std::move(recording), *memory_, outgoing.digest);
   if (link() != nullptr) session_ = link()->shared().session.hex();
+}
+
+void LiveRoom::prepare_buffers() {
+  ingame::Exchange& exchange = ingame::exchange();
+  use_the_start_of(exchange.actions);
+  use_the_start_of(exchange.input);
+  use_the_start_of(exchange.output);
+  actions_.resize(kUsualBufferBytes);
+  actions_.clear();
 }
 
 void LiveRoom::add(const Action& action) {

@@ -31,6 +31,7 @@ class LiveRoom {
   link::RoomEnd* link() const;
 
  private:
+  void prepare_buffers();
   void take_messages(const game::Outgoing& outgoing);
 
   std::unique_ptr<Resume> resume_;

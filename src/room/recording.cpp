@@ -24,6 +24,8 @@ Recording::Recording(Options options, const world::Memory& memory, MessageDigest
       step_(options_.start.first_step),
       chain_(first_chain(options_.start.seed, options_.start.config)) {
   shared_.counters.tracks_writes = capture_.tracks_writes();
+  // The counters span two pages at most, and the first step must find both there.
+  world::touch(&shared_.counters.steps_by_added.back());
   follow_tick_thread();
   log({});
   writer_.finish(messages);
