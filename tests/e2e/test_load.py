@@ -122,6 +122,13 @@ def test_the_control_runs_the_same_rooms_without_recording(driver):
     assert report["steps"] > 0 and report["presses"] == 0 and report["peak_disk_mb"] == 0
 
 
+def test_a_control_beside_the_rooms_is_counted_apart(driver):
+    report = driver.run(tiny(duration_s=4), "--with-control")
+    assert report["control"]["steps"] > 0
+    assert report["control"]["added_cpu_us"]["count"] <= report["control"]["steps"]
+    assert report["added_cpu_us"]["count"] <= report["steps"]
+
+
 @pytest.mark.parametrize("bug, workload, count, gate", [
     ("acknowledges_before_syncing",
      tiny(more=event(at_s=3.9, kind="power_loss", target="all_recorders"),

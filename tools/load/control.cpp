@@ -1,11 +1,9 @@
 #include "load/control.hpp"
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/log.hpp"
-
-#include <algorithm>
-
 #include "load/observe.hpp"
 
 namespace tickrec::load {
@@ -33,24 +31,26 @@ double median(std::vector<double> values) {
 void Control::tally_step(Run& run, const RoomPlan& plan, const Json& line) const {
   Tally& tally = run.findings.of(plan.group);
   const uint64_t step = line.at("step");
+  const bool is_beside = run.options.with_control && !plan.recorded;
+  const std::string whose = is_beside ? "control." : "";
   if (plan.recorded && line.at("hash").is_null()) tally.add("unhashed_steps");
   if (step == 0) return;
-  tally.add("steps");
+  tally.add(whose + "steps");
   if (!line.contains("cpu_us")) return;
   const Cost& median = steps[refills(plan.shape, step) ? 1 : 0];
   const Cost usual{line.value("unrecorded_cpu_us", median.cpu_us),
                    line.value("unrecorded_wall_us", median.wall_us)};
   const double added_cpu_us = line.at("cpu_us").get<double>() - usual.cpu_us;
   const double added_us = added_cpu_us + line.at("blocked_us").get<double>();
-  tally.add(run.by_phase("recording_cpu_s"), added_cpu_us / 1e6);
-  tally.sample("added_cpu_us", added_us);
-  tally.sample("added_wall_us", line.at("wall_us").get<double>() - usual.wall_us);
+  if (!is_beside) tally.add(run.by_phase("recording_cpu_s"), added_cpu_us / 1e6);
+  tally.sample(whose + "added_cpu_us", added_us);
+  tally.sample(whose + "added_wall_us", line.at("wall_us").get<double>() - usual.wall_us);
   if (added_us > kPromiseUs) {
-    tally.add("steps_over_2ms");
+    tally.add(whose + "steps_over_2ms");
     log::warning("slow step", "room", plan.name, "step", step, "cpu_us", std::lround(added_cpu_us),
                  "blocked_us", std::lround(added_us - added_cpu_us));
   }
-  if (line.at("late")) tally.add("late_steps");
+  if (line.at("late")) tally.add(whose + "late_steps");
 }
 
 os::Task<Control> measure_control(Run& run, size_t group) {

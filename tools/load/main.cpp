@@ -27,9 +27,14 @@ void declare(CLI::App& command, RunChoice& choice) {
   RunOptions& options = choice.options;
   options.build = own_program().parent_path().parent_path();
   options.folder = std::filesystem::temp_directory_path();
-  command.add_flag_callback(
+  CLI::Option* unrecorded = command.add_flag_callback(
       "--unrecorded", [&] { options.recorded = false; },
       "The control: the same rooms with recording off");
+  command
+      .add_flag("--with-control", options.with_control,
+                "Run an unrecorded copy beside each room, whose stalls the Tick gate allows")
+      ->excludes(unrecorded)
+      ->excludes("--control");
   command.add_flag("--audit-all", options.audit_all, "Re-run every held mark in the audit");
   command.add_option("--dir", options.folder, "Where the run's files go until it ends");
   command.add_option("--logs", options.logs, "Keep every process's log in this folder");

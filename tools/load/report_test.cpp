@@ -62,6 +62,15 @@ TEST(Gates, TickAllowsTheStallsOfTheControlAndNoMore) {
   EXPECT_THAT(failed(report, {.control_steps_over_2ms = 2}), ElementsAre("Tick"));
 }
 
+TEST(Gates, TickAllowsTheStallsOfTheRoomsBesideAndNoMore) {
+  const auto failed_with = [](double unrecorded) {
+    const Tally tally{.sums = {{"steps_over_2ms", 3}, {"control.steps_over_2ms", unrecorded}}};
+    return failed(report_of({part(0, tally)}));
+  };
+  EXPECT_THAT(failed_with(3), IsEmpty());
+  EXPECT_THAT(failed_with(2), ElementsAre("Tick"));
+}
+
 TEST(Report, BytesThatTheRecordersDoNotOwnUpToAreCounted) {
   const Tally tally{.sums = {{"written_log_bytes", 10}, {"kernel_bytes_written", 50}}};
   const Json written = report_of({part(0, tally)})["bytes_written"];

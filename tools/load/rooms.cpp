@@ -13,7 +13,8 @@ constexpr double kPromptS = 1;
 
 }  // namespace
 
-Rooms::Rooms(Run& run) : run_(run), keepers_(run.loop()), meters_(run.loop()) {}
+Rooms::Rooms(Run& run)
+    : run_(run), keepers_(run.loop()), meters_(run.loop()), beside_(run.loop()) {}
 
 os::Task<> Rooms::measure_controls() {
   controls_.resize(run_.workload.rooms.size());
@@ -64,9 +65,26 @@ std::shared_ptr<LiveRoom> Rooms::start_room(uint64_t rank) {
   slot.room = std::make_shared<LiveRoom>(run_, plan, [this, plan](const Json& line) {
     controls_[plan.group].tally_step(run_, plan, line);
   });
+  if (run_.options.with_control) beside_.spawn(run_control_beside(slot.room));
   run_.findings.of(group).add("rooms");
   meters_.spawn(meter(slot.room));
   return all_.emplace_back(slot.room);
+}
+
+// The same game and bots on the same machine for the same time, so it meets the same stalls.
+os::Task<> Rooms::run_control_beside(std::shared_ptr<LiveRoom> room) {
+  RoomPlan plan = room->plan();
+  plan.name += "-control";
+  plan.recorded = false;
+  plan.clients.screenshot_clients = 0;
+  const LiveRoom::OnStep count = [&](const Json& line) {
+    // It opens sooner, and may not be given more time in which to meet one.
+    if (!room->session().hashes.empty()) controls_[plan.group].tally_step(run_, plan, line);
+  };
+  LiveRoom control(run_, plan, count);
+  while (room->fate() == LiveRoom::Fate::kRunning) co_await room->changed().wait();
+  control.end();
+  co_await control.wait_until_over();
 }
 
 os::Task<> Rooms::meter(std::shared_ptr<LiveRoom> room) {
@@ -100,6 +118,7 @@ os::Task<> Rooms::stop() {
   keepers_.cancel();
   for (const auto& room : all_) end(*room);
   for (const auto& room : all_) co_await room->wait_until_over();
+  co_await beside_.join();
   const os::Time deadline = run_.loop().now() + kUplinkPatience;
   for (const auto& room : all_) {
     while (room->has_uplink() && run_.loop().now() < deadline) co_await run_.sleep(50ms);

@@ -31,6 +31,7 @@ struct RunOptions {
   std::filesystem::path logs;         // The standard error of every process.
   std::filesystem::path credentials;  // As `tickrec init` makes it.
   bool recorded = true;
+  bool with_control = false;  // Each room has an unrecorded one beside it.
   bool audit_all = false;
   uint64_t operations_per_ms = 0;
 

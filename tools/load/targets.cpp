@@ -16,6 +16,11 @@ double figure(const Json& report, const std::string& path) {
   return report.value(Json::json_pointer("/" + path), 0.0);
 }
 
+std::string shown(double value, std::string_view unit) {
+  if (value >= kInfinitelySlow) return "never";
+  return fmt::format("{:.{}f} {}", value, value < 100 ? 1 : 0, unit);
+}
+
 // The presses that the product should have acknowledged.
 double presses_with_room(const Json& report) {
   return figure(report, "presses") - figure(report, "after_room_ended") -
@@ -66,6 +71,24 @@ Gate shedding_gate(const Json& report) {
       .or_else(account);
 }
 
+Gate tick_gate(const Json& report, const TickRule& rule) {
+  const auto slow_steps = [&](const std::string& whose) {
+    return fmt::format("{} steps over 2 ms, worst {}", figure(report, whose + "steps_over_2ms"),
+                       shown(figure(report, whose + "added_cpu_us/max"), "us"));
+  };
+  const bool beside = report.contains("control");
+  const double allowed =
+      beside ? figure(report, "control/steps_over_2ms") : rule.control_steps_over_2ms;
+  const std::string evidence =
+      beside ? fmt::format("{}; unrecorded beside them: {}", slow_steps(""), slow_steps("control/"))
+             : fmt::format("{} ({} unrecorded)", slow_steps(""), allowed);
+  Gate gate = GateCheck(report, "Tick")
+                  .needs(figure(report, "steps_over_2ms") <= allowed, evidence)
+                  .or_else(evidence);
+  gate.enforced = rule.enforced && report["run"]["recorded"];
+  return gate;
+}
+
 struct SpeedTarget {
   const char* name;
   const char* spread;
@@ -91,11 +114,6 @@ constexpr std::array<SpeedTarget, 12> kSpeedTargets{{
     {"Added to a step, wall clock",       "added_wall_us",           "p999",    0,    0, "us"},
 }};
 // clang-format on
-
-std::string shown(double value, std::string_view unit) {
-  if (value >= kInfinitelySlow) return "never";
-  return fmt::format("{:.{}f} {}", value, value < 100 ? 1 : 0, unit);
-}
 
 // A `must` of 0 means that there is no target.
 std::string row(std::string_view name, double value, std::string_view unit, double must, double aim,
@@ -164,13 +182,6 @@ std::vector<Gate> judge_gates(const Json& report, const TickRule& tick) {
   const std::string repair = "repair took " + shown(count("repair_ms/max"), "ms");
   const std::string disk =
       fmt::format("{:.1f} MB of {} MB at the peak", count("peak_disk_mb"), count("run/budget_mb"));
-  const std::string steps =
-      fmt::format("{} steps over 2 ms ({} unrecorded), worst {}", count("steps_over_2ms"),
-                  tick.control_steps_over_2ms, shown(count("added_cpu_us/max"), "us"));
-  Gate tick_gate = GateCheck(report, "Tick")
-                       .needs(count("steps_over_2ms") <= tick.control_steps_over_2ms, steps)
-                       .or_else(steps);
-  tick_gate.enforced = tick.enforced && report["run"]["recorded"];
   return {
       GateCheck(report, "Exact")
           .none_of({"hash_mismatches", "wrong_patch_reports", "wrong_windows"})
@@ -189,7 +200,7 @@ std::vector<Gate> judge_gates(const Json& report, const TickRule& tick) {
           .needs(count("peak_disk_mb") <= count("run/budget_mb"), disk)
           .none_of({"early_share_full"})
           .or_else(disk),
-      tick_gate,
+      tick_gate(report, tick),
       shedding_gate(report),
       // Without this one, a product could pass the others by doing nothing.
       GateCheck(report, "Ran as written")
