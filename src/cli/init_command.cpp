@@ -31,6 +31,7 @@ struct Init {
     for (const Role role : {Role::kServer, Role::kRoom, Role::kOperator}) {
       const std::string name(protocol::role_name(role));
       protocol::Membership member{settings.gateways};
+      if (context.flags().contains("copies")) member.copies = settings.copies;
       if (context.flags().contains("recorders")) member.recorders = settings.recorders;
       member.credentials = authority.issue(context.host(), name, role, token_life);
       const auto file = std::filesystem::path(folder) / (name + ".toml");

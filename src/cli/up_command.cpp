@@ -12,26 +12,20 @@ namespace {
 struct Up {
   std::string folder = protocol::default_cluster_folder();
   std::optional<uint64_t> port;
-  uint64_t recorders = 5;
+  std::optional<uint64_t> recorders;
   bool detach = false;
 
   void declare(Arguments& arguments) {
     arguments.optional("--dir", folder, "Its data and settings (default: ~/.local/state/tickrec)");
     arguments.optional("--port", port,
                        "The first of its ports (default: the first free from 7400)");
-    arguments.optional("--size", recorders, "How many recorders (default: 5)");
+    arguments.optional("--size", recorders, "How many recorders (default: as before, or 5)");
     arguments.flag("--detach", detach, "Leave it running, until 'tickrec down'");
   }
 
   Exit run(Context& context) const {
-    if (recorders < 1 || recorders > 64) fail(Cause::kInvalid, "--size must be from 1 to 64");
-    const local::Layout layout(std::filesystem::absolute(folder),
-                               port ? *port : local::Layout::find_ports(recorders), recorders);
-    std::vector<std::string> passed_on;
-    for (const auto& [key, value] : context.flags()) {
-      passed_on.insert(passed_on.end(), {protocol::setting_flag(key), value});
-    }
-    local::Cluster cluster(os::RealHost().host(), layout, passed_on);
+    const local::Layout layout(std::filesystem::absolute(folder), port, recorders);
+    local::Cluster cluster(os::RealHost().host(), layout, context.flags());
 
     os::RealHost real(protocol::load_settings({{"config", layout.user_settings()}}).credentials);
     real.run(serve(real, context, layout, cluster));
@@ -69,8 +63,9 @@ struct Up {
       return Context::print(
           {{"config", layout.user_settings()}, {"web", web}, {"members", members}});
     }
-    fmt::print("A cluster of {} recorders is running on loopback.\n  Web page: {}\n", recorders,
-               web);
+    const size_t size = layout.addresses("recorder").size();
+    fmt::print("A cluster of {} recorder{} is running on loopback.\n  Web page: {}\n", size,
+               size == 1 ? "" : "s", web);
     const bool usual = layout.folder() == protocol::default_cluster_folder();
     if (!usual) {
       fmt::print("  To use it: export TICKREC_CONFIG={}\n",

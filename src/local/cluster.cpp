@@ -11,6 +11,7 @@
 #include "os/signal.hpp"
 #include "protocol/gateway.pb.h"
 #include "protocol/rpc.hpp"
+#include "protocol/settings.hpp"
 
 namespace tickrec::local {
 namespace {
@@ -44,7 +45,7 @@ std::vector<pid_t> live_members(const fs::path& folder) {
   return pids;
 }
 
-Process start(const Layout& layout, const Member& member, const std::vector<std::string>& extra) {
+Process start(const Layout& layout, const Member& member, const Flags& flags) {
   const Fd log = open_file(layout.log_of(member), O_WRONLY | O_APPEND);
   const Fd lock = open_file(pid_folder(layout.folder()) / member.name, O_WRONLY | O_TRUNC);
   const Fd nothing(::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null");
@@ -55,7 +56,9 @@ Process start(const Layout& layout, const Member& member, const std::vector<std:
                     layout.folder() / member.name},
       .fds = {{0, nothing.get()}, {1, log.get()}, {2, log.get()}, {kInheritedLockFd, lock.get()}},
       .own_session = true};
-  options.arguments.insert(options.arguments.end(), extra.begin(), extra.end());
+  for (const auto& [key, value] : flags) {
+    options.arguments.insert(options.arguments.end(), {protocol::setting_flag(key), value});
+  }
   Process process(options);
   write_all(lock.get(), std::to_string(process.pid()));
   return process;
@@ -69,16 +72,16 @@ std::string last_line(const fs::path& file) {
 
 }  // namespace
 
-Cluster::Cluster(os::Host& host, Layout layout, const std::vector<std::string>& extra_arguments)
+Cluster::Cluster(os::Host& host, Layout layout, const Flags& flags)
     : layout_(std::move(layout)) {
-  if (!live_members(layout_.folder()).empty()) {
+  if (is_running(layout_.folder())) {
     fail(Cause::kRefused,
          "a cluster is already running in {0}; stop it with 'tickrec down --dir {0}'",
          printable(layout_.folder().native()));
   }
-  layout_.write_settings(host);
+  layout_.write_settings(host, flags);
   for (const Member& member : layout_.members()) {
-    running_.push_back({member, start(layout_, member, extra_arguments)});
+    running_.push_back({member, start(layout_, member, flags)});
   }
 }
 
@@ -114,12 +117,14 @@ void Cluster::detach() {
   for (Running& running : running_) running.process.detach();
 }
 
+bool is_running(const fs::path& folder) { return !live_members(folder).empty(); }
+
 size_t stop_cluster(const fs::path& folder) {
   const size_t count = live_members(folder).size();
   for (const int signal : {SIGTERM, SIGKILL}) {
     for (const pid_t pid : live_members(folder)) ::kill(pid, signal);
     const auto deadline = std::chrono::steady_clock::now() + kStopTimeout;
-    while (!live_members(folder).empty() && std::chrono::steady_clock::now() < deadline) {
+    while (is_running(folder) && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(kPollInterval);
     }
   }

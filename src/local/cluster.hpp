@@ -10,9 +10,9 @@ namespace tickrec::local {
 // The processes of a local cluster. Destroying it kills them, unless they were detached.
 class Cluster {
  public:
-  // Starts every member, passing each `extra_arguments`. Throws kRefused if the folder's cluster is
+  // Starts every member, passing each `flags`. Throws kRefused if the folder's cluster is
   // already running.
-  Cluster(os::Host& host, Layout layout, const std::vector<std::string>& extra_arguments);
+  Cluster(os::Host& host, Layout layout, const Flags& flags);
 
   // Ends once every gateway knows every recorder. Throws, with its log, if a member stops first.
   os::Task<> ready(os::Host& caller);
@@ -31,6 +31,7 @@ class Cluster {
   std::list<Running> running_;
 };
 
+bool is_running(const std::filesystem::path& folder);
 // Stops the members of the cluster in `folder`, whoever started it, and says how many there were.
 size_t stop_cluster(const std::filesystem::path& folder);
 

@@ -5,6 +5,7 @@
 
 #include "base/fd.hpp"
 #include "base/files.hpp"
+#include "base/text.hpp"
 #include "protocol/authority.hpp"
 #include "protocol/settings_file.hpp"
 
@@ -13,6 +14,8 @@ namespace {
 
 constexpr unsigned kGateways = 3;
 constexpr unsigned kWorkers = 1;
+constexpr unsigned kUsualRecorders = 5;
+constexpr unsigned kMostRecorders = 64;
 constexpr unsigned kLowestPort = 7400;
 constexpr unsigned kHighestPort = 16000;
 constexpr std::chrono::days kTokenLife(730);
@@ -25,30 +28,56 @@ bool is_free(unsigned port) {
   return ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
 }
 
-}  // namespace
-
-Layout::Layout(std::filesystem::path folder, unsigned first_port, unsigned recorders)
-    : folder_(std::move(folder)) {
-  unsigned port = first_port;
-  const auto next_address = [&] { return fmt::format("127.0.0.1:{}", port++); };
-  const auto add = [&](const char* role, unsigned count) {
-    for (unsigned number = 1; number <= count; ++number) {
-      members_.push_back(
-          {role, fmt::format("{}-{}", role, number), next_address(), next_address()});
-    }
-  };
-  add("gateway", kGateways);
-  add("recorder", recorders);
-  add("worker", kWorkers);
-}
-
-unsigned Layout::find_ports(unsigned recorders) {
-  const unsigned needed = 2 * (kGateways + recorders + kWorkers);
+unsigned choose_first_port(std::optional<uint64_t> asked, unsigned needed) {
+  if (asked) {
+    const unsigned highest = UINT16_MAX + 1 - needed;
+    if (*asked < 1 || *asked > highest) fail(Cause::kInvalid, "--port must be from 1 to {}", highest);
+    return *asked;
+  }
   for (unsigned first = kLowestPort, port = first; port < kHighestPort; ++port) {
     if (!is_free(port)) first = port + 1;
     if (port + 1 - first == needed) return first;
   }
   fail(Cause::kSystem, "found no {} free ports in a row; choose some with --port", needed);
+}
+
+std::string name_of(std::string_view role, unsigned number) {
+  return fmt::format("{}-{}", role, number);
+}
+
+unsigned choose_size(const std::filesystem::path& folder, std::optional<uint64_t> asked) {
+  unsigned had = kMostRecorders;
+  while (had > 0 && !exists(folder / name_of("recorder", had))) --had;
+  if (!asked) return had > 0 ? had : kUsualRecorders;
+  if (*asked < 1 || *asked > kMostRecorders) {
+    fail(Cause::kInvalid, "--size must be from 1 to {}", kMostRecorders);
+  }
+  if (*asked < had) {
+    fail(Cause::kRefused,
+         "this cluster has {0} recorders, and marks may be on any. To do without one, start it, run "
+         "'tickrec drain {1}', stop it and delete {2}",
+         had, name_of("recorder", had), printable((folder / name_of("recorder", had)).native()));
+  }
+  return *asked;
+}
+
+}  // namespace
+
+Layout::Layout(std::filesystem::path folder, std::optional<uint64_t> first_port,
+               std::optional<uint64_t> size)
+    : folder_(std::move(folder)) {
+  const unsigned recorders = choose_size(folder_, size);
+  unsigned port = choose_first_port(first_port, 2 * (kGateways + recorders + kWorkers));
+  const auto next_address = [&] { return fmt::format("127.0.0.1:{}", port++); };
+  const auto add = [&](const char* role, unsigned count) {
+    for (unsigned number = 1; number <= count; ++number) {
+      members_.push_back(
+          {role, name_of(role, number), next_address(), next_address()});
+    }
+  };
+  add("gateway", kGateways);
+  add("recorder", recorders);
+  add("worker", kWorkers);
 }
 
 std::vector<os::Address> Layout::addresses(std::string_view role) const {
@@ -59,13 +88,23 @@ std::vector<os::Address> Layout::addresses(std::string_view role) const {
   return found;
 }
 
-void Layout::write_settings(os::Host& host) const {
+void Layout::write_settings(os::Host& host, Flags flags) const {
+  flags["config"] = exists(server_settings()) ? server_settings() : "";
+  const protocol::Settings settings = protocol::load_settings(flags);
+  if (const size_t size = addresses("recorder").size(); size < settings.copies) {
+    fail(Cause::kInvalid, "a mark needs {} recorders; raise --size, or give --copies {}",
+         settings.copies, size);
+  }
+  const Flags more{{"cache", "cache"},
+                   {"budget", std::to_string(settings.budget_bytes)},
+                   {"mark_share", fmt::to_string(settings.mark_share)}};
+
   using protocol::Authority;
   const Authority authority =
       Authority::exists_in(folder_) ? Authority::open(folder_) : Authority::create(folder_);
   const auto write = [&](const auto& file, const std::string& name, protocol::Role role) {
     const protocol::Membership member{addresses("gateway"), addresses("recorder"),
-                                      authority.issue(host, name, role, kTokenLife), "cache"};
+                                      authority.issue(host, name, role, kTokenLife), settings.copies, more};
     write_file(file, protocol::settings_text(member), 0600);
   };
   const char* const user = std::getenv("USER");

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -8,6 +10,8 @@
 
 // A whole cluster on this machine's loopback, for trying tickrec out and for a single developer.
 namespace tickrec::local {
+
+using Flags = std::map<std::string, std::string>;  // Settings, by key.
 
 struct Member {
   std::string role;  // The tickrec command that it runs.
@@ -19,10 +23,10 @@ struct Member {
 // Where a local cluster's parts listen and keep their files.
 class Layout {
  public:
-  Layout(std::filesystem::path folder, unsigned first_port, unsigned recorders);
-
-  // The first port, from 7400 up, that starts a free run long enough for such a cluster.
-  static unsigned find_ports(unsigned recorders);
+  // By default it has as many recorders as it had before, or else five, and the first free run of
+  // ports from 7400. Throws kRefused rather than leave out a recorder that has a folder.
+  Layout(std::filesystem::path folder, std::optional<uint64_t> first_port,
+         std::optional<uint64_t> size);
 
   const std::filesystem::path& folder() const { return folder_; }
   const std::vector<Member>& members() const { return members_; }
@@ -35,8 +39,9 @@ class Layout {
     return folder_ / "logs" / (member.name + ".log");
   }
 
-  // Writes both settings files with fresh tokens, and the cluster's key if there is none.
-  void write_settings(os::Host& host) const;
+  // Writes both settings files with fresh tokens, and the cluster's key if there is none. They keep
+  // the budget, share and copies of the last start, unless `flags` or the environment change them.
+  void write_settings(os::Host& host, Flags flags) const;
 
  private:
   std::filesystem::path folder_;

@@ -50,7 +50,8 @@ std::string settings_text(const Membership& membership) {
   };
   add_list("gateways", membership.gateways);
   add_list("recorders", membership.recorders);
-  add("cache", membership.cache);
+  if (membership.copies != Settings().copies) out << "copies = " << membership.copies << "\n";
+  for (const auto& [key, text] : membership.more) add(key.c_str(), text);
   add("token", membership.credentials.token);
   add("authority", membership.credentials.authority);
   add("certificate", membership.credentials.certificate);

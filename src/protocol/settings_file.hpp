@@ -4,8 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "os/credentials.hpp"
-#include "os/network.hpp"
+#include "protocol/settings.hpp"
 
 // Settings as a TOML file.
 namespace tickrec::protocol {
@@ -24,7 +23,8 @@ struct Membership {
   std::vector<os::Address> gateways;
   std::vector<os::Address> recorders;
   os::Credentials credentials;
-  std::filesystem::path cache;  // Left out if empty.
+  unsigned copies = Settings().copies;
+  std::map<std::string, std::string> more;  // Other settings, by key.
 };
 std::string settings_text(const Membership& membership);
 
