@@ -38,14 +38,10 @@ class Body {
     }
     fail(Cause::kInvalid, "'{}' must be a whole number", printable(name));
   }
-  // The name of a field that has not been taken.
-  std::optional<std::string> next_field() const {
-    return json_.empty() ? std::nullopt : std::optional(json_.begin().key());
-  }
   // A misspelt "dry_run" must not be taken for a real release.
   void require_all_taken() const {
-    if (const auto name = next_field())
-      fail(Cause::kInvalid, "'{}' is not a field here", printable(*name));
+    if (!json_.empty())
+      fail(Cause::kInvalid, "'{}' is not a field here", printable(json_.begin().key()));
   }
 
  private:

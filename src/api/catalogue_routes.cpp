@@ -47,7 +47,7 @@ Answer get_status(Backend backend, Request request) {
 Answer get_marks(Backend backend, Request request) {
   auto search = paged<SearchMarks>(request);
   *search.mutable_filter() = parse_filter(request.query);
-  search.set_usage(request.text("usage") == "true");
+  search.set_usage(request.flag("usage"));
   co_return reply(to_json(co_await backend.gateway.ask(request.caller, search)));
 }
 
@@ -61,12 +61,15 @@ Answer edit_mark(Backend backend, Request request) {
   Body body(request);
   EditMark edit;
   edit.set_mark(request.wildcards[0]);
-  while (const auto key = body.next_field())
-    (*edit.mutable_facts())[*key] = *body.take<std::string>(*key);
+  for (const char* key : {"owner", "status", "ticket"}) {
+    if (const auto value = body.take<std::string>(key)) (*edit.mutable_facts())[key] = *value;
+  }
+  body.require_all_taken();
   co_return reply(to_json((co_await backend.gateway.ask(request.caller, edit)).summary()));
 }
 
 Answer release_mark(Backend backend, Request request) {
+  Body(request).require_all_taken();
   ReleaseMarks release;
   release.add_marks(request.wildcards[0]);
   co_return reply(to_json(co_await backend.gateway.ask(request.caller, release), false));
@@ -111,7 +114,7 @@ Answer make_mark(Backend backend, Request request) {
 Answer get_sessions(Backend backend, Request request) {
   auto search = paged<SearchSessions>(request);
   search.set_text(request.text("text"));
-  search.set_live(request.text("live") == "true");
+  search.set_live(request.flag("live"));
   co_return reply(to_json(co_await backend.gateway.ask(request.caller, search)));
 }
 
@@ -140,18 +143,22 @@ Answer revoke(Backend backend, Request request) {
 }  // namespace
 
 void add_catalogue_routes(http::Site& site, const Backend& backend) {
-  const auto add = [&](const char* method, const std::string& path, Roles roles, auto answer) {
-    site.add({method, "/api/v1/" + path, roles, std::bind_front(answer, backend)});
+  const auto add = [&](const char* method, const std::string& path, Roles roles, auto answer,
+                       const std::vector<std::string>& parameters = {}) {
+    site.add({method, "/api/v1/" + path, roles, std::bind_front(answer, backend), parameters});
   };
+  std::vector<std::string> mark_search{"limit", "after", "usage"};
+  for (const FilterKey& key : filter_keys()) mark_search.emplace_back(key.name);
+
   add("GET", "me", kAnyone, get_caller);
   add("GET", "status", kReaders, get_status);
-  add("GET", "marks", kReaders, get_marks);
+  add("GET", "marks", kReaders, get_marks, mark_search);
   add("GET", "marks/*", kReaders, get_mark);
   add("PATCH", "marks/*", kReaders, edit_mark);
   add("DELETE", "marks/*", protocol::kPeople, release_mark);
   add("POST", "marks/*/widen", protocol::kPeople, widen_mark);
   add("POST", "releases", protocol::kPeople, release_marks);
-  add("GET", "sessions", kReaders, get_sessions);
+  add("GET", "sessions", kReaders, get_sessions, {"limit", "after", "text", "live"});
   add("GET", "sessions/*", kReaders, get_session);
   add("POST", "sessions/*/marks", protocol::kPeople, make_mark);
   add("GET", "recorders/*/drain", kOperators, drain<Drain::NONE>);

@@ -1,9 +1,12 @@
 #include "api/mark_filter.hpp"
 
+#include <algorithm>
 #include <array>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <sstream>
 
 #include "api/json.hpp"
+#include "base/limits.hpp"
 #include "base/text.hpp"
 
 namespace tickrec::api {
@@ -14,7 +17,7 @@ using protocol::MarkSummary;
 using Text = const std::string&;
 
 void set_states(Filter& filter, Text text) {
-  std::istringstream names(text);
+  std::istringstream names(boost::to_lower_copy(text));
   for (std::string name; std::getline(names, name, ',');) {
     const int before = filter.states_size();
     for (int value = MarkSummary::State_MIN; value <= MarkSummary::State_MAX; ++value) {
@@ -33,6 +36,15 @@ void set_fact(Filter& filter, const char* key, Text text, const char* unset = "n
   (*filter.mutable_facts())[key] = text == unset ? "" : text;
 }
 
+void set_proof(Filter& filter, Text text) {
+  constexpr std::array kProofs{"saved", "verified", "diverged", "failed"};
+  const std::string proof = boost::to_lower_copy(text);
+  if (std::ranges::count(kProofs, proof) == 0) {
+    fail(Cause::kInvalid, "'{}' is not saved, verified, diverged or failed", printable(text));
+  }
+  set_fact(filter, "proof", proof, "saved");
+}
+
 // clang-format off
 const std::array<FilterKey, 14> kKeys{{
     {"text", "Words that all occur in the note, tester, tags, room, map or facts",
@@ -45,10 +57,9 @@ const std::array<FilterKey, 14> kKeys{{
     {"id", "The start of its own id", [](Filter& f, Text t) { f.set_mark(t); }},
     {"owner", "Its owner, or none", [](Filter& f, Text t) { set_fact(f, "owner", t); }},
     {"status", "Its status, or none", [](Filter& f, Text t) { set_fact(f, "status", t); }},
-    {"proof", "saved, verified, diverged or failed",
-     [](Filter& f, Text t) { set_fact(f, "proof", t, "saved"); }},
+    {"proof", "saved, verified, diverged or failed", set_proof},
     {"state", "held, short, unreachable, lost, released or any; commas join them", set_states},
-    {"holder", "A recorder that has it: its machine or its id",
+    {"holder", "A recorder that has it: its id, address, host or machine",
      [](Filter& f, Text t) { f.set_holder(t); }},
     {"older_than", "An age, such as 30d",
      [](Filter& f, Text t) { f.set_older_than_ms(parse_duration(t).count()); }},
@@ -71,6 +82,7 @@ protocol::MarkFilter parse_filter(const std::map<std::string, std::string>& give
       if (text->second.find_first_not_of(" \t\r\n") == std::string::npos) {
         fail(Cause::kInvalid, "it is empty; leave it out to match every mark");
       }
+      check_text("it", text->second, limits::kNoteBytes);
       key.set(filter, text->second);
     } catch (const Error& error) {
       fail(Cause::kInvalid, "{}: {}", key.name, error.what());

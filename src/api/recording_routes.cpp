@@ -148,17 +148,20 @@ Answer ask_worker(Backend backend, Request request) {
 }  // namespace
 
 void add_recording_routes(http::Site& site, const Backend& backend) {
-  const auto add = [&](const std::string& path, auto answer) {
-    site.add({"GET", "/api/v1/" + path, kReaders, std::bind_front(answer, backend)});
+  const auto add = [&](const std::string& path, auto answer,
+                       const std::vector<std::string>& parameters = {}) {
+    site.add({"GET", "/api/v1/" + path, kReaders, std::bind_front(answer, backend), parameters});
   };
+  const std::vector<std::string> of_views{"from", "to",    "build", "check", "step",
+                                          "path", "limit", "count", "every"};
   add("marks/*/timeline", get_timeline<locate_mark>);
   add("marks/*/thumbnail", get_thumbnail);
-  add("marks/*/rerun/*", ask_worker);
-  add("sessions/*/timeline", get_timeline<locate_steps>);
+  add("marks/*/rerun/*", ask_worker, of_views);
+  add("sessions/*/timeline", get_timeline<locate_steps>, {"first", "last"});
   add("sessions/*/images/*", get_image);
   // The body is a patched build, which must fit in one message to the worker.
   site.add({"POST", "/api/v1/marks/*/rerun/*", protocol::kPeople,
-            std::bind_front(ask_worker, backend), limits::kMessageBytes - limits::kMiB});
+            std::bind_front(ask_worker, backend), of_views, limits::kMessageBytes - limits::kMiB});
 }
 
 }  // namespace tickrec::api

@@ -4,13 +4,13 @@
 #include <array>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/trim.hpp>
-#include <boost/locale/utf.hpp>
+#include <boost/locale/encoding_utf.hpp>
 #include <charconv>
 #include <cmath>
 #include <optional>
 #include <span>
 
-#include "base/error.hpp"
+#include "base/limits.hpp"
 
 namespace tickrec {
 namespace {
@@ -82,6 +82,13 @@ std::string printable(std::string_view text) {
     }
   }
   return safe;
+}
+
+void check_text(std::string_view what, std::string_view text, uint64_t limit) {
+  limits::check_bytes(what, text.size(), limit);
+  if (boost::locale::conv::utf_to_utf<char>(text.begin(), text.end()) != text) {
+    fail(Cause::kInvalid, "{} must be UTF-8, and '{}' is not", what, printable(text));
+  }
 }
 
 uint64_t parse_whole_number(std::string_view text, std::string_view what) {

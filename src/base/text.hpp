@@ -11,6 +11,10 @@ namespace tickrec {
 // bytes that are not UTF-8 become visible escapes. Every script is kept.
 std::string printable(std::string_view text);
 
+// For text that is stored or sent as a protobuf string, which no peer could read otherwise. Throws
+// kInvalid if it is not UTF-8 or has over `limit` bytes. `what` is a subject, such as "the note".
+void check_text(std::string_view what, std::string_view text, uint64_t limit);
+
 // Decimal digits and nothing else. Throws kInvalid, with a text that starts with `what`.
 uint64_t parse_whole_number(std::string_view text, std::string_view what);
 

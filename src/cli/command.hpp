@@ -40,6 +40,7 @@ enum class Exit : uint8_t {
 
 // A command's arguments. A name that starts with "--" is an option, and any other is positional.
 // T is std::string, uint64_t or double, a std::optional of one, or std::vector<std::string>.
+// An option may be given an empty text only if it is a std::optional.
 // Every command also has --json, --config and a flag for each setting.
 class Arguments {
  public:
@@ -64,6 +65,8 @@ class Context {
   // The settings given as flags, by key.
   const std::map<std::string, std::string>& flags() const { return flags_; }
   const protocol::Settings& settings();
+  // Empty unless settings() has read one.
+  std::filesystem::path settings_file() const { return settings_ ? settings_->file : ""; }
   os::RealHost& real();
   os::Host& host() { return real().host(); }
   protocol::Gateways& gateways();

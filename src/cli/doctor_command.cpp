@@ -39,7 +39,7 @@ Json json_of(const std::vector<Finding>& findings) {
 struct Doctor {
   std::string game;
   uint64_t seed = 1;
-  std::string game_config;
+  std::optional<std::string> game_config;
   std::optional<uint64_t> steps;
   Target like;
   std::vector<std::string> allowed;
@@ -59,7 +59,7 @@ struct Doctor {
     doctor::Exercise exercise{.step_timeout = like.player().step_timeout};
     if (recording == nullptr) {
       exercise.seed = seed;
-      exercise.config = game_config;
+      exercise.config = game_config.value_or("");
       exercise.last_step = Step(steps.value_or(300));
       exercise.actions = doctor::made_up_actions(seed, exercise.last_step);
     } else {

@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/json.hpp"
+#include "base/limits.hpp"
 #include "base/text.hpp"
 #include "cli/mark_choice.hpp"
 #include "cli/table.hpp"
@@ -35,6 +36,7 @@ struct Marks {
     SearchMarks request;
     *request.mutable_filter() = choice.filter();
     for (const std::string& word : words) *request.mutable_filter()->mutable_text() += " " + word;
+    check_text("the search", request.filter().text(), limits::kNoteBytes);
     request.set_usage(usage);
     const SearchMarks::Reply found =
         usage ? context.ask(request) : search_marks(context, request.filter(), limit);
@@ -94,6 +96,7 @@ struct Sessions {
 
   Exit run(Context& context) const {
     protocol::SearchSessions request;
+    check_text("the search", text, limits::kNoteBytes);
     request.set_text(text);
     request.set_live(live);
     const auto found =

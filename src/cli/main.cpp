@@ -7,6 +7,7 @@
 
 #include "base/text.hpp"
 #include "cli/command.hpp"
+#include "local/cluster.hpp"
 
 namespace tickrec::cli {
 namespace {
@@ -20,15 +21,16 @@ CLI::Option* add(CLI::App& app, const std::string& name, T& value, const std::st
   CLI::Option* const option = app.add_option(name, value, help);
   // Otherwise "--tag a MARK" would take MARK for a second tag.
   if (name.starts_with('-')) option->allow_extra_args(false);
+  if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, std::vector<std::string>>) {
+    // Otherwise --build "$UNSET" would be taken for no --build, and the recorded build would pass.
+    if (name.starts_with('-'))
+      option->check([](const std::string& text) { return text.empty() ? "it is empty" : ""; });
+  }
   if constexpr (std::is_assignable_v<T&, uint64_t> && !std::is_assignable_v<T&, std::string> &&
                 !std::is_same_v<T, double> && !std::is_same_v<T, std::optional<double>>) {
     // CLI11 alone would read "-1" as a huge number and "010" as eight.
-    option->transform([](std::string text) {
-      if (text.empty() || text.find_first_not_of("0123456789") != std::string::npos) {
-        throw CLI::ValidationError("'" + text + "' is not a whole number");
-      }
-      return text.erase(0, std::min(text.find_first_not_of('0'), text.size() - 1));
-    });
+    option->transform(
+        [name](const std::string& text) { return std::to_string(parse_whole_number(text, name)); });
   }
   return option;
 }
@@ -56,14 +58,25 @@ Exit report(Cause cause, std::string_view text, bool json) {
   return refused ? Exit::kRefused : Exit::kCouldNotRun;
 }
 
+// A cluster that was tried once, and stopped, still comes before the user's own settings.
+std::string advice_on(const Error& error, const std::optional<Context>& context) {
+  const std::filesystem::path local = protocol::default_cluster_folder() / "tickrec.toml";
+  if (error.cause() != Cause::kUnavailable || !context || context->settings_file() != local ||
+      local::is_running(local.parent_path())) {
+    return "";
+  }
+  return fmt::format(
+      "\nThe local cluster is not running. Start it with 'tickrec up', or delete {} to use "
+      "~/.config/tickrec/tickrec.toml",
+      local.native());
+}
+
 class Program {
  public:
   Program() {
     app_.set_version_flag("--version", "tickrec " TICKREC_VERSION);
     app_.require_subcommand(0, 1);
     add_common_options(app_);
-    std::ranges::sort(commands(), {}, [](const Command& c) { return std::tie(c.topic, c.name); });
-    for (const Command& command : commands()) add_command(command);
     app_.footer(general_footer());
   }
 
@@ -71,12 +84,14 @@ class Program {
     // For failures that come before the flag has been parsed.
     const bool asks_for_json =
         std::find(argv, argv + argc, std::string_view("--json")) != argv + argc;
+    std::optional<Context> context;
     try {
-      app_.parse(words_of(argc, argv));
+      std::vector<std::string> words = words_of(argc, argv);
+      add_commands(words.empty() ? "" : words.back());
+      app_.parse(std::move(words));
       if (app_.get_subcommands().empty())
         fail(Cause::kInvalid, "name a command\n\n{}", app_.help());
-      Context context(flags_, json_);
-      return actions_.at(app_.get_subcommands().front())(context);
+      return actions_.at(app_.get_subcommands().front())(context.emplace(flags_, json_));
     } catch (const CLI::Success& help) {
       app_.exit(help);
       return Exit::kOk;
@@ -87,7 +102,8 @@ class Program {
                                 chosen.empty() ? "" : chosen.front()->get_name() + " "),
                     asks_for_json);
     } catch (const Error& error) {
-      return report(error.cause(), error.what(), app_.parsed() ? json_ : asks_for_json);
+      return report(error.cause(), error.what() + advice_on(error, context),
+                    context ? json_ : asks_for_json);
     } catch (const std::exception& error) {
       return report(Cause::kInternal, error.what(), json_);
     }
@@ -107,6 +123,14 @@ class Program {
     }
     std::ranges::reverse(words);
     return words;
+  }
+
+  // Declaring them all takes milliseconds, which a re-run would pay for each process it starts.
+  void add_commands(const std::string& first_word) {
+    const auto named = std::ranges::find(commands(), first_word, &Command::name);
+    if (named != commands().end()) return add_command(*named);
+    std::ranges::sort(commands(), {}, [](const Command& c) { return std::tie(c.topic, c.name); });
+    for (const Command& command : commands()) add_command(command);
   }
 
   void add_command(const Command& command) {

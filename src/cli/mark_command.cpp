@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/json.hpp"
+#include "base/limits.hpp"
 #include "base/text.hpp"
 #include "cli/mark_choice.hpp"
 #include "cli/table.hpp"
@@ -14,7 +15,7 @@ struct Mark {
   std::optional<uint64_t> step;
   std::string before = "30s";
   std::string after = "0s";
-  std::string note;
+  std::optional<std::string> note;
   std::vector<std::string> tags;
 
   void declare(Arguments& arguments) {
@@ -30,7 +31,7 @@ struct Mark {
     const gateway::Window window{parse_duration(before), parse_duration(after)};
     gateway::Marker marker(context.host(), context.gateways(), context.settings().copies);
     const bool is_new = step || names_session(context, id);
-    if (!is_new && !(note.empty() && tags.empty())) {
+    if (!is_new && (note || !tags.empty())) {
       fail(Cause::kInvalid, "a mark's note and tags never change; see 'tickrec edit'");
     }
     const std::optional<Step> marked_step = step ? std::optional(Step(*step)) : std::nullopt;
@@ -52,7 +53,7 @@ struct Mark {
 
   format::MarkInfo info(Context& context) const {
     format::MarkInfo mark;
-    mark.set_note(note);
+    mark.set_note(note.value_or(""));
     mark.set_tester(protocol::read_token(context.settings().credentials.token).name);
     mark.mutable_tags()->Add(tags.begin(), tags.end());
     return mark;
@@ -75,7 +76,9 @@ struct Edit {
     request.set_mark(mark);
     request.set_nonce(context.host().random());
     for (const auto& [key, value] : facts) {
-      if (value) (*request.mutable_facts())[key] = *value;
+      if (!value) continue;
+      check_text("the " + key, *value, limits::kNoteBytes);
+      (*request.mutable_facts())[key] = *value;
     }
     if (request.facts().empty()) fail(Cause::kInvalid, "give --owner, --status or --ticket");
     const protocol::MarkSummary edited = context.ask(request).summary();

@@ -69,14 +69,15 @@ struct Revoke {
 
   Exit run(Context& context) const {
     protocol::RevokeToken request;
-    request.set_token_id(token);
+    request.set_token_id(protocol::parse_token_id(token));
     context.ask(request);
     if (context.json()) {
       Context::print({{"revoked", token}});
     } else {
       fmt::print(
-          "Token {} is revoked. Every server that a gateway can reach knows within seconds.\n",
-          printable(token));
+          "The token with id {} is revoked. Every server that a gateway can reach knows within "
+          "seconds.\n",
+          token);
     }
     return Exit::kOk;
   }

@@ -6,6 +6,7 @@
 #include "base/log.hpp"
 #include "base/text.hpp"
 #include "gateway/scribe.hpp"
+#include "gateway/search.hpp"
 #include "gateway/summaries.hpp"
 #include "gateway/timing.hpp"
 #include "os/scope.hpp"
@@ -37,10 +38,7 @@ void check_fact(const std::string& key, const std::string& value) {
 const Recorder& find_recorder(const Fleet& fleet, const std::string& name) {
   std::vector<const Recorder*> found;
   for (const auto& [id, recorder] : fleet.all()) {
-    const bool named =
-        recorder.info.address() == name || recorder.info.address().starts_with(name + ":") ||
-        recorder.info.machine() == name || (name.size() >= 4 && id.hex().starts_with(name));
-    if (named) found.push_back(&recorder);
+    if (is_called(recorder.info, name)) found.push_back(&recorder);
   }
   if (found.size() == 1) return *found.front();
   fail(found.empty() ? Cause::kNotFound : Cause::kInvalid,
@@ -55,10 +53,13 @@ os::Task<ReleaseMarks::Reply> Editor::release(std::string by, ReleaseMarks reque
     fail(Cause::kInvalid, "a release has up to {} marks", kMarksInRelease);
   }
   std::vector<const Mark*> marks;
+  std::set<const Mark*> named;
   ReleaseMarks::Reply reply;
   for (const std::string& hex : request.marks()) {
-    marks.push_back(co_await locator_.find_mark(hex));
-    reply.add_marks(marks.back()->id.bytes());
+    const Mark* const mark = co_await locator_.find_mark(hex);
+    if (!named.insert(mark).second) continue;
+    marks.push_back(mark);
+    reply.add_marks(mark->id.bytes());
     if (marks.size() % 256 == 0) co_await os::yield(host_.loop);
   }
   if (request.dry_run()) {
@@ -159,9 +160,7 @@ os::Task<> Editor::set_cluster_fact(std::string key, std::string value, std::str
 }
 
 os::Task<> Editor::revoke(std::string by, std::string token_id) {
-  limits::check_bytes("the token's id", token_id.size(), limits::kNameBytes);
-  if (token_id.empty()) fail(Cause::kInvalid, "the token's id is empty");
-  co_await set_cluster_fact(kRevokedKey + token_id, "yes", std::move(by));
+  co_await set_cluster_fact(kRevokedKey + protocol::parse_token_id(token_id), "yes", std::move(by));
 }
 
 os::Task<Drain::Reply> Editor::drain(std::string by, Drain request) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/limits.hpp"
+#include "base/text.hpp"
 #include "format/window.hpp"
 #include "protocol/fetcher.hpp"
 #include "protocol/hold_maker.hpp"
@@ -18,27 +19,46 @@ using protocol::LocateSteps;
 constexpr int kTriesAgainstEviction = 5;
 
 void check_limits(const format::MarkInfo& mark) {
-  limits::check_bytes("the note", mark.note().size(), limits::kNoteBytes);
-  limits::check_bytes("the tester's name", mark.tester().size(), limits::kNameBytes);
+  check_text("the note", mark.note(), limits::kNoteBytes);
+  check_text("the tester's name", mark.tester(), limits::kNameBytes);
   if (static_cast<uint64_t>(mark.tags_size()) > limits::kTags) {
     fail(Cause::kInvalid, "a mark has up to {} tags", limits::kTags);
   }
-  for (const std::string& tag : mark.tags()) {
-    limits::check_bytes("a tag", tag.size(), limits::kNameBytes);
-  }
+  for (const std::string& tag : mark.tags()) check_text("a tag", tag, limits::kNameBytes);
 }
 
+// Within the steps that the session has, or may yet have.
 StepRange steps_of(Window window, Step marked, const protocol::SessionSummary& summary) {
   const auto steps = [&](std::chrono::milliseconds time) -> uint64_t {
-    return time.count() * summary.session().steps_per_second() / 1000;
+    constexpr std::chrono::milliseconds kLongest = std::chrono::years(10);  // Against overflow.
+    return std::min(time, kLongest).count() * summary.session().steps_per_second() / 1000;
   };
-  Step last = marked;
-  for (const format::Steps& kept : summary.kept()) {
-    const StepRange range = format::to_range(kept);
-    if (range.contains(marked)) last = std::min(range.last, marked + steps(window.after));
+  Step last = marked + steps(window.after);
+  if (summary.streaming().empty()) {
+    Step end = marked;
+    for (const auto* ranges : {&summary.kept(), &summary.unreachable()}) {
+      for (const format::Steps& range : *ranges) end = std::max(end, Step(range.last()));
+    }
+    last = std::min(last, end);
   }
   const Step start(summary.session().first_step());
   return {std::max(marked - steps(window.before), std::min(start, marked)), last};
+}
+
+// The last step of `asked` that a re-run can reach from the marked one.
+Step last_in_reach(StepRange asked, Step marked, const protocol::SessionSummary& summary) {
+  for (const format::Steps& kept : summary.kept()) {
+    if (format::to_range(kept).contains(marked)) return std::min(asked.last, Step(kept.last()));
+  }
+  return marked;
+}
+
+void note_missing_end(Hold& hold, StepRange asked, Step last) {
+  if (last == asked.last) return;
+  *hold.mutable_asked() = format::to_steps(asked);
+  hold.set_shortened(fmt::format(
+      "{}{}the log breaks off after step {}, at a gap or because the rest is not recorded yet",
+      hold.shortened(), hold.shortened().empty() ? "" : "; ", last));
 }
 
 std::vector<os::Address> addresses_of(const LocateSteps::Reply& located) {
@@ -116,7 +136,8 @@ os::Task<Marked> Marker::mark(std::string session, std::optional<Step> step, for
   mark.set_origin(format::MarkInfo::COMMAND);
   mark.set_made_unix_ms(host_.loop.unix_ms());
   const StepRange asked = steps_of(window, Step(mark.step()), summary);
-  co_return co_await hold(Hold::WINDOW, std::move(mark), asked);
+  const Step last = last_in_reach(asked, Step(mark.step()), summary);
+  co_return co_await hold(Hold::WINDOW, std::move(mark), asked, last);
 }
 
 os::Task<Marked> Marker::widen(std::string mark, Window window) {
@@ -128,25 +149,29 @@ os::Task<Marked> Marker::widen(std::string mark, Window window) {
   request.set_session(to_hex(info.session()));
   const protocol::SessionSummary summary = (co_await gateways_.call(request)).summary();
   StepRange asked = steps_of(window, Step(info.step()), summary);
+  Step last = last_in_reach(asked, Step(info.step()), summary);
   // A mark's window is that of its widest hold, so the new one must take in the earlier ones.
   for (const Hold& earlier : located.holds()) {
     if (earlier.purpose() != Hold::WINDOW && earlier.purpose() != Hold::WIDENED) continue;
     const StepRange steps = format::to_range(earlier.steps());
-    asked = {std::min(asked.first, steps.first), std::max(asked.last, steps.last)};
+    asked = asked.spanning(steps);
+    last = std::max(last, steps.last);
   }
-  co_return co_await hold(Hold::WIDENED, info, asked);
+  co_return co_await hold(Hold::WIDENED, info, asked, last);
 }
 
-os::Task<Marked> Marker::hold(Hold::Purpose purpose, format::MarkInfo mark, StepRange asked) {
+os::Task<Marked> Marker::hold(Hold::Purpose purpose, format::MarkInfo mark, StepRange asked,
+                              Step last) {
+  const StepRange in_reach{asked.first, last};
   LocateSteps request;
   request.set_session(to_hex(mark.session()));
-  *request.mutable_steps() = format::to_steps(asked);
+  *request.mutable_steps() = format::to_steps(in_reach);
   const LocateSteps::Reply located = co_await gateways_.call(request);
   std::vector<Piece> pieces(located.pieces().begin(), located.pieces().end());
 
   Holder holder(host_, gateways_, copies_, located);
   for (int tries = 1;; ++tries) {
-    format::WindowPlan plan = format::plan_window(pieces, asked);
+    format::WindowPlan plan = format::plan_window(pieces, in_reach);
     if (!plan.whole() && located.silent_holders() > 0) {
       plan.shortfall += fmt::format(", but {} of its recorders cannot be heard; try again later",
                                     located.silent_holders());
@@ -158,6 +183,7 @@ os::Task<Marked> Marker::hold(Hold::Purpose purpose, format::MarkInfo mark, Step
     if (purpose == Hold::WIDENED && !plan.guaranteed->contains(Step(mark.step()))) {
       fail(Cause::kRefused, "the mark cannot be widened that far: {}", plan.shortfall);
     }
+    note_missing_end(hold, asked, last);
     hold.set_purpose(purpose);
     *hold.mutable_mark() = mark;
     *hold.mutable_session() = located.session();

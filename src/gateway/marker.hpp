@@ -14,11 +14,11 @@ namespace tickrec::gateway {
 
 struct Window {
   std::chrono::milliseconds before = std::chrono::seconds(30);
-  std::chrono::milliseconds after{0};  // As much of it as has been recorded.
+  std::chrono::milliseconds after{0};
 };
 
 struct Marked {
-  format::Hold hold;  // Its `shortened` says what was already gone.
+  format::Hold hold;  // Its `shortened` says what could not be held.
   std::vector<protocol::RecorderInfo> holders;
 };
 
@@ -35,7 +35,9 @@ class Marker {
   os::Task<Marked> widen(std::string mark, Window window);
 
  private:
-  os::Task<Marked> hold(format::Hold::Purpose purpose, format::MarkInfo mark, StepRange asked);
+  // Holds `asked` as far as `last`.
+  os::Task<Marked> hold(format::Hold::Purpose purpose, format::MarkInfo mark, StepRange asked,
+                        Step last);
 
   os::Host& host_;
   protocol::Gateways& gateways_;

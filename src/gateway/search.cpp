@@ -127,7 +127,7 @@ class MarkMatcher {
   bool has_holder(const Mark& mark) const {
     if (filter_.holder().empty()) return true;
     return std::ranges::any_of(mark.holders(), [&](const Recorder* holder) {
-      return holder->info.machine() == filter_.holder() || holder->id.hex() == filter_.holder();
+      return is_called(holder->info, filter_.holder());
     });
   }
 
@@ -168,6 +168,13 @@ bool is_named(const format::SessionInfo& session, const std::string& text) {
 }
 
 }  // namespace
+
+bool is_called(const protocol::RecorderInfo& recorder, const std::string& name) {
+  constexpr size_t kFewestDigits = 4;
+  return recorder.machine() == name || recorder.address() == name ||
+         recorder.address().starts_with(name + ":") ||
+         (name.size() >= kFewestDigits && to_hex(recorder.id()).starts_with(fold_case(name)));
+}
 
 SearchMarks::Reply search(const Index& index, const SearchMarks& request, int64_t now_unix_ms) {
   const MarkMatcher matcher(request.filter(), now_unix_ms);

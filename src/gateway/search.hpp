@@ -9,4 +9,7 @@ protocol::SearchMarks::Reply search(const Index& index, const protocol::SearchMa
                                     int64_t now_unix_ms);
 protocol::SearchSessions::Reply search(const Index& index, const protocol::SearchSessions& request);
 
+// Whether `name` is its machine, its address, its host or the start of its id.
+bool is_called(const protocol::RecorderInfo& recorder, const std::string& name);
+
 }  // namespace tickrec::gateway

@@ -1,5 +1,6 @@
 #include "http/message.hpp"
 
+#include <boost/algorithm/string/case_conv.hpp>
 #include <nlohmann/json.hpp>
 
 #include "base/json.hpp"
@@ -19,6 +20,7 @@ std::string unescape(std::string_view text, bool plus_is_space) {
       plain += plus_is_space && text[i] == '+' ? ' ' : text[i];
     }
   }
+  check_text("a part of the URL", plain, text.size());
   return plain;
 }
 
@@ -46,7 +48,8 @@ Target parse_target(std::string_view target) {
   while (!target.empty()) {
     std::string_view value = take_until(target, '&');
     const std::string_view name = take_until(value, '=');
-    if (!name.empty()) parsed.query[unescape(name, true)] = unescape(value, true);
+    if (!name.empty() && !parsed.query.emplace(unescape(name, true), unescape(value, true)).second)
+      fail(Cause::kInvalid, "the parameter '{}' is given twice", printable(name));
   }
   return parsed;
 }
@@ -58,6 +61,14 @@ std::string Request::text(const std::string& parameter) const { return value_in(
 std::optional<uint64_t> Request::number(const std::string& parameter) const {
   if (!query.contains(parameter)) return std::nullopt;
   return parse_whole_number(query.at(parameter), parameter);
+}
+
+bool Request::flag(const std::string& parameter) const {
+  const std::string word = boost::to_lower_copy(text(parameter));
+  if (query.contains(parameter) && word != "true" && word != "false") {
+    fail(Cause::kInvalid, "{}: '{}' is not true or false", parameter, printable(text(parameter)));
+  }
+  return word == "true";
 }
 
 Response error_response(int status, std::string_view cause, std::string_view message) {

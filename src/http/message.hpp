@@ -37,6 +37,8 @@ struct Request : Target {
   std::string text(const std::string& parameter) const;
   // Throws kInvalid if it is there and not a whole number.
   std::optional<uint64_t> number(const std::string& parameter) const;
+  // Throws kInvalid if it is there and neither true nor false.
+  bool flag(const std::string& parameter) const;
 };
 
 struct Response {

@@ -1,8 +1,12 @@
 #include "http/site.hpp"
 
+#include <fmt/ranges.h>
+
+#include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "base/log.hpp"
+#include "base/text.hpp"
 
 namespace tickrec::http {
 namespace {
@@ -28,6 +32,14 @@ bool is_cross_site(const Request& request) {
   if (!site.empty()) return site != "same-origin" && site != "none";
   const std::string origin = request.header("origin");
   return !origin.empty() && !origin.ends_with("://" + request.header("host"));
+}
+
+void require_known(const Fields& query, const std::vector<std::string>& known) {
+  for (const auto& [name, value] : query) {
+    if (std::ranges::count(known, name) > 0) continue;
+    fail(Cause::kInvalid, "'{}' is not a parameter here; this route takes {}", printable(name),
+         known.empty() ? "none" : fmt::to_string(fmt::join(known, ", ")));
+  }
 }
 
 }  // namespace
@@ -84,6 +96,7 @@ Handler::Admission Site::admit(Request& request) {
   if (refusal) return *refusal;
   if (!route->roles) return uint64_t{0};
   request.caller.require(*route->roles, request.method + " " + route->path);
+  require_known(request.query, route->parameters);
   return route->body_bytes;
 }
 

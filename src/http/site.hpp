@@ -26,6 +26,8 @@ class Site : Handler {
     std::string path;  // A * stands for one part, and a final ** for any number.
     std::optional<protocol::Roles> roles;  // Without them, no token is needed.
     std::function<os::Task<Response>(Request)> answer;
+    // If it needs a token, any other is refused: a misspelt filter must not match every mark.
+    std::vector<std::string> parameters;
     uint64_t body_bytes = limits::kMiB;
   };
 

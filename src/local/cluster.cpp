@@ -72,8 +72,7 @@ std::string last_line(const fs::path& file) {
 
 }  // namespace
 
-Cluster::Cluster(os::Host& host, Layout layout, const Flags& flags)
-    : layout_(std::move(layout)) {
+Cluster::Cluster(os::Host& host, Layout layout, const Flags& flags) : layout_(std::move(layout)) {
   if (is_running(layout_.folder())) {
     fail(Cause::kRefused,
          "a cluster is already running in {0}; stop it with 'tickrec down --dir {0}'",

@@ -31,7 +31,8 @@ bool is_free(unsigned port) {
 unsigned choose_first_port(std::optional<uint64_t> asked, unsigned needed) {
   if (asked) {
     const unsigned highest = UINT16_MAX + 1 - needed;
-    if (*asked < 1 || *asked > highest) fail(Cause::kInvalid, "--port must be from 1 to {}", highest);
+    if (*asked < 1 || *asked > highest)
+      fail(Cause::kInvalid, "--port must be from 1 to {}", highest);
     return *asked;
   }
   for (unsigned first = kLowestPort, port = first; port < kHighestPort; ++port) {
@@ -53,10 +54,11 @@ unsigned choose_size(const std::filesystem::path& folder, std::optional<uint64_t
     fail(Cause::kInvalid, "--size must be from 1 to {}", kMostRecorders);
   }
   if (*asked < had) {
-    fail(Cause::kRefused,
-         "this cluster has {0} recorders, and marks may be on any. To do without one, start it, run "
-         "'tickrec drain {1}', stop it and delete {2}",
-         had, name_of("recorder", had), printable((folder / name_of("recorder", had)).native()));
+    fail(
+        Cause::kRefused,
+        "this cluster has {0} recorders, and marks may be on any. To do without one, start it, run "
+        "'tickrec drain {1}', stop it and delete {2}",
+        had, name_of("recorder", had), printable((folder / name_of("recorder", had)).native()));
   }
   return *asked;
 }
@@ -71,8 +73,7 @@ Layout::Layout(std::filesystem::path folder, std::optional<uint64_t> first_port,
   const auto next_address = [&] { return fmt::format("127.0.0.1:{}", port++); };
   const auto add = [&](const char* role, unsigned count) {
     for (unsigned number = 1; number <= count; ++number) {
-      members_.push_back(
-          {role, name_of(role, number), next_address(), next_address()});
+      members_.push_back({role, name_of(role, number), next_address(), next_address()});
     }
   };
   add("gateway", kGateways);
@@ -104,7 +105,8 @@ void Layout::write_settings(os::Host& host, Flags flags) const {
       Authority::exists_in(folder_) ? Authority::open(folder_) : Authority::create(folder_);
   const auto write = [&](const auto& file, const std::string& name, protocol::Role role) {
     const protocol::Membership member{addresses("gateway"), addresses("recorder"),
-                                      authority.issue(host, name, role, kTokenLife), settings.copies, more};
+                                      authority.issue(host, name, role, kTokenLife),
+                                      settings.copies, more};
     write_file(file, protocol::settings_text(member), 0600);
   };
   const char* const user = std::getenv("USER");

@@ -79,7 +79,7 @@ SessionId new_session_id(std::string_view writer_name, os::Random& random) {
 }
 
 std::string make_token(const Caller& caller, const std::string& authority_key) {
-  limits::check_bytes("the name", caller.name.size(), limits::kNameBytes);
+  check_text("the name", caller.name, limits::kNameBytes);
   Bytes claims;
   ByteWriter fields(claims);
   fields.sized(caller.token_id);
@@ -89,6 +89,16 @@ std::string make_token(const Caller& caller, const std::string& authority_key) {
   Bytes token;
   ByteWriter(token).sized(claims);
   return std::string(kTokenPrefix) + to_hex(token + os::sign(to_sign(claims), authority_key));
+}
+
+std::string parse_token_id(std::string_view text) {
+  const auto is_digit = [](unsigned char letter) { return std::isxdigit(letter) != 0; };
+  if (text.size() != 2 * kTokenIdBytes || !std::ranges::all_of(text, is_digit)) {
+    fail(Cause::kInvalid,
+         "that is not a token's id, which is the {} hex digits on the last line of its file",
+         2 * kTokenIdBytes);
+  }
+  return to_hex(from_hex(text));
 }
 
 Caller read_token(std::string_view token) { return split_token(token).caller; }

@@ -57,6 +57,10 @@ struct Caller {
 // A session's id ends in a digest of its writer's name, so that any recorder can tell whose it is.
 SessionId new_session_id(std::string_view writer_name, os::Random& random);
 
+constexpr size_t kTokenIdBytes = 8;
+// As a person typed it. Throws kInvalid, without repeating the text, which may be a whole token.
+std::string parse_token_id(std::string_view text);
+
 // Signs with the cluster's private key (PEM).
 std::string make_token(const Caller& caller, const std::string& authority_key);
 // What a token claims, unverified: for its own bearer. Throws kDenied if it is malformed.

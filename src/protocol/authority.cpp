@@ -38,7 +38,8 @@ Authority Authority::open(const std::filesystem::path& folder) {
 
 os::Credentials Authority::issue(os::Host& host, const std::string& name, Role role,
                                  std::chrono::milliseconds life) const {
-  const Caller caller{to_hex(host.random.bytes(8)), name, role, host.loop.unix_ms() + life.count()};
+  const Caller caller{to_hex(host.random.bytes(kTokenIdBytes)), name, role,
+                      host.loop.unix_ms() + life.count()};
   os::Credentials credentials{make_token(caller, identity_.private_key), identity_.certificate};
   if (role == Role::kServer) {
     os::Identity server = os::make_server_identity(identity_);

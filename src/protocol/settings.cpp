@@ -7,6 +7,7 @@
 #include <climits>
 
 #include "base/files.hpp"
+#include "base/limits.hpp"
 #include "base/log.hpp"
 #include "base/text.hpp"
 #include "format/object.hpp"
@@ -27,6 +28,11 @@ std::vector<os::Address> addresses(Text text) {
   std::erase(list, "");
   std::ranges::transform(list, list.begin(), address);
   return list;
+}
+
+std::string name_from(Text text) {
+  check_text("a name", text, limits::kNameBytes);
+  return text;
 }
 
 template <typename Number>
@@ -68,9 +74,9 @@ const std::array<Key, 17> kKeys{{
     {{"private_key", "A server's key (PEM)"},
      [](Settings& s, Text t) { s.credentials.private_key = t; }},
     {{"machine", "This failure domain's name (default: from the host name and machine id)"},
-     [](Settings& s, Text t) { s.machine = t; }},
+     [](Settings& s, Text t) { s.machine = name_from(t); }},
     {{"zone", "A rack or site; a mark's copies span zones"},
-     [](Settings& s, Text t) { s.zone = t; }},
+     [](Settings& s, Text t) { s.zone = name_from(t); }},
     {{"copies", "Machines that hold each mark (default: 3)"},
      [](Settings& s, Text t) { s.copies = number(t, 1U, 9U); }},
     {{"listen", "HOST:PORT at which a server takes calls"},

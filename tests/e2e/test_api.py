@@ -128,6 +128,31 @@ def test_bad_requests_get_clear_refusals(cluster):
             assert raw.recv(100).startswith(b"HTTP/1.1 400")
 
 
+def test_a_slip_in_a_request_is_refused_and_never_ignored(cluster):
+    api, [mark] = Client(cluster), Recorded(cluster, 100, steps=200).marks
+    for path in ["marks?older-than=30d", "marks?tag=a&tag=b", "marks?proof=verfied",
+                 "marks?usage=yes", "marks?text=caf%E9", "sessions?live=1", "sessions?room=a",
+                 f"marks/{mark}/rerun/report?chek=x"]:
+        api.json("GET", path, status=400)
+    api.json("PATCH", f"marks/{mark}", {"onwer": "ana"}, status=400)
+    api.json("PATCH", f"marks/{mark}", {"proof": "verified"}, status=400)
+    api.json("POST", "releases?dry_run=true", {"marks": [mark]}, status=400)
+    api.json("DELETE", f"marks/{mark}?dry_run=true", status=400)
+    api.json("DELETE", f"marks/{mark}", {"dry_run": True}, status=400)
+    assert api.json("GET", f"marks?id={mark}&state=Held&proof=Saved")["total"] == 1
+    twice = api.json("POST", "releases", {"marks": [mark, mark[:12]], "dry_run": True})
+    assert twice["would_release"] == [mark]
+
+
+def test_only_a_tokens_id_is_reported_as_revoked(cluster):
+    api, operator = Client(cluster), Client(cluster, "operator")
+    for mistake in ["an-engineer", api.token_id[:8], api.token]:
+        operator.json("DELETE", f"tokens/{mistake}", status=400)
+        assert mistake not in cluster.tickrec("revoke", mistake, code=COULD_NOT_RUN).stderr
+    operator.json("DELETE", f"tokens/{api.token_id.upper()}")
+    wait_until(lambda: api.send("GET", "/api/v1/me").status == 401, "it is revoked")
+
+
 def test_metrics_name_every_recorder(cluster):
     lines = Client(cluster).send("GET", "/metrics").text.splitlines()
     assert sum(line.startswith("tickrec_recorder_budget_bytes{") for line in lines) == 5

@@ -2,7 +2,7 @@
 import pytest
 
 from harness import COULD_NOT_RUN, REFUSED, wait_until
-from recordings import Recorded
+from recordings import Recorded, session_of, wait_until_kept
 
 
 @pytest.fixture
@@ -33,6 +33,8 @@ def test_an_old_moment_is_marked_and_widened(cluster):
     wider = cluster.json("mark", made["id"], "--before", "10min", "--after", "10min")
     assert (wider["id"], wider["first_step"], wider["last_step"]) == (made["id"], 0, 1500)
     wait_until(lambda: cluster.json("show", made["id"])["first_step"] == 0, "it is shown wider")
+    assert "UTF-8" in cluster.tickrec("mark", room.session, "--note", "caf\udce9",
+                                      code=COULD_NOT_RUN).stderr
     assert "5000" in cluster.tickrec("mark", room.session, "--step", 5000, code=REFUSED).stderr
 
 
@@ -43,6 +45,25 @@ def test_widening_keeps_the_old_window_and_the_marked_step(cluster):
     wait_until(lambda: cluster.json("rerun", mark)["last_step"] == 1300, "it re-runs wider")
     assert cluster.json("rerun", mark)["first_step"] == 850
     assert cluster.json("inspect", mark)["step"] == 1000
+
+
+def test_a_window_whose_end_is_missing_is_called_shortened(cluster):
+    torn = cluster.spawn("synthetic-room-hooks", "--steps", 500, "--unpaced", "--lose-log-at", 340)
+    live = cluster.room()
+    for room, step, kept in [(torn, 330, 500), (live, 10, 10)]:
+        wait_until_kept(cluster, session_of(room), kept)
+        made = cluster.json("mark", session_of(room), "--step", step, "--after", "10min")
+        for answer in [made, cluster.json("mark", made["id"], "--after", "20min")]:
+            assert f"breaks off after step {answer['last_step']}" in answer["shortened"]
+            assert step <= answer["last_step"] < answer["asked"]["last"]
+    live.stop()
+
+
+def test_a_holder_is_named_as_status_prints_it(cluster):
+    [mark] = Recorded(cluster, 100, steps=200).marks
+    holder = cluster.json("show", mark)["holders"][0]
+    for name in [holder["recorder"][:12], holder["address"], holder["machine"]]:
+        assert found(cluster, "--id", mark, "--holder", name) == {mark}
 
 
 def test_search_and_edits(cluster):

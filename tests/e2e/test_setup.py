@@ -42,6 +42,24 @@ def test_a_detached_cluster_needs_no_settings_and_keeps_its_marks(tickrec, tmp_p
     assert "Identical" in tickrec("rerun", mark).stdout
 
 
+def test_a_restarted_cluster_keeps_its_size_and_settings(tickrec, tmp_path):
+    up = ["up", "--detach", "--port", 22500]
+    assert "--copies 2" in tickrec(*up, "--size", 2, code=COULD_NOT_RUN).stderr
+    tickrec(*up, "--size", 7, "--copies", 2, "--budget", "20GB", "--mark-share", 0.25)
+    tickrec("down")
+    assert "local cluster is not running" in tickrec("marks", code=COULD_NOT_RUN).stderr
+    assert "drain recorder-7" in tickrec(*up, "--size", 5, code=REFUSED).stderr
+
+    tickrec(*up)
+    status = json.loads(tickrec("status", "--json").stdout)
+    assert [(r["budget_bytes"], r["share_bytes"]) for r in status["recorders"]] == [(20e9, 5e9)] * 7
+    room = run(BIN / "synthetic-room", "--steps", 90, "--unpaced", "--mark", 80,
+               env=clean_environment(tmp_path))
+    [answer] = [json.loads(line) for line in room.stdout.splitlines() if '"answer"' in line]
+    assert len(answer["holders"]) == status["copies"] == 2
+    assert "copies = 2" in tickrec("token", "ana").stdout
+
+
 def test_ctrl_c_stops_every_member(tickrec, tmp_path):
     up = Program(tmp_path, "up", [BIN / "tickrec", "up", "--json", "--port", 22200],
                  clean_environment(tmp_path)).start()
@@ -73,6 +91,13 @@ def test_help_is_a_command_and_an_unknown_command_is_named(tickrec):
     (["rerun", BIN], "is a folder"),
     (["batch", "regresions"], "there is no folder or file regresions"),
     (["show", "bug.tickrec"], "for a file, use"),
+    (["batch", "3fa9c2", "--build", ""], "--build: it is empty"),
+    (["rerun", "3fa9c2", "--check", ""], "--check: it is empty"),
+    (["rerun", "3fa9c2", "--step", 2**64], "is not a whole number"),
+    (["up", "--port", 2**32 + 22600], "--port must be from"),
+    (["marks", "caf\udce9"], "must be UTF-8"),
+    (["edit", "3fa9c2", "--owner", "ren\udce9"], "must be UTF-8"),
+    (["status", "--zone", "z\udcfcrich"], "must be UTF-8"),
 ])
 def test_a_slip_is_explained_before_any_cluster_is_asked(tickrec, arguments, advice):
     assert advice in tickrec(*arguments, code=COULD_NOT_RUN).stderr
@@ -105,8 +130,9 @@ def test_a_flag_beats_a_variable_which_beats_the_file(tickrec, tmp_path):
 
 
 def test_init_never_replaces_a_key_and_keeps_secrets_private(tickrec, tmp_path):
-    arguments = ["init", tmp_path / "studio", "--gateways", "127.0.0.1:22304"]
+    arguments = ["init", tmp_path / "studio", "--gateways", "127.0.0.1:22304", "--copies", 4]
     tickrec(*arguments)
+    assert "copies = 4" in (tmp_path / "studio/room.toml").read_text()
     for name in ["authority.key", "server.toml", "room.toml", "operator.toml"]:
         assert (tmp_path / "studio" / name).stat().st_mode & 0o077 == 0
     assert "already has" in tickrec(*arguments, code=REFUSED).stderr
