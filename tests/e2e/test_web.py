@@ -183,6 +183,8 @@ def test_marks_are_triaged_by_keyboard_and_their_text_stays_text(cluster, browse
     assert browser.all("h1 *") == browser.all("h1 bdi") and "ran" != browser.driver.title
     browser.driver.get(f"{page}/?owner=ana&room={room.name}")
     browser.expect(".list-summary", "1 mark")
+    browser.driver.get(f"{page}/?room={room.name}&older_than=30d")
+    browser.expect("h1", "No mark matches")
 
     for printed in [cluster.tickrec("marks", "--room", room.name), cluster.tickrec("show", mark)]:
         assert "<img" in printed.stdout and not set("\x1b\x07\u202e") & set(printed.stdout)
@@ -211,6 +213,9 @@ def test_the_page_asks_for_a_token_and_shows_a_recorder_that_stops(make_cluster,
     cluster = make_cluster(recorders=3, gateways=1)
     browser.driver.get(f"http://{cluster.gateways[0].http}/")
     browser.expect("h1", "Sign in")
+    settings = cluster.tickrec("token", "ravi", "--dir", cluster.folder).stdout
+    browser.find("form input").send_keys(settings.replace("\n", " "), Keys.ENTER)
+    browser.expect(".account", "ravi")
     page = sign_in(browser, cluster)
     browser.expect(".figure", "3of 3 up")
     assert not re.search("NaN|undefined", browser.texts("main")[0])

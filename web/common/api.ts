@@ -27,8 +27,9 @@ export function hasToken(): boolean {
   return Boolean(localStorage.getItem(TOKEN_KEY));
 }
 
-export function keepToken(token: string): void {
-  localStorage.setItem(TOKEN_KEY, token.replace(/[^!-~]/g, ""));
+/** Takes the token alone, or with any of the settings file that `tickrec token` prints around it. */
+export function keepToken(text: string): void {
+  localStorage.setItem(TOKEN_KEY, /tickrec1-\w+/.exec(text)?.[0] ?? text.replace(/[^!-~]/g, ""));
 }
 
 /** Removes the token from the address, so that a link copied from there gives no access. */

@@ -81,6 +81,11 @@ function stepsToPlay(mark: Mark, held: Steps, query: URLSearchParams): Steps {
   return { first: Math.max(first, last - MOST_STEPS), last };
 }
 
+/** A worker takes ten seconds to find that a step hangs, and the one before comes at once. */
+function usualStep({ origin, step }: Mark): number {
+  return origin === "hang" ? step - 1 : step;
+}
+
 function keepFresh({ mark, surroundings, signal }: Scene): void {
   const isYoung = () => Math.abs(Date.now() - mark.value.made_unix_ms) < YOUNG_MS;
   const refresh = async () => {
@@ -103,7 +108,7 @@ export async function openMark(id: string, { query, signal }: Visit): Promise<Op
   const report = build ? await reportOn(mark.id, steps, build, signal) : undefined;
   const firstDifference = report?.first_difference?.step ?? report?.patched.stop?.step;
 
-  const wanted = numberIn(query, "step") ?? firstDifference ?? mark.step;
+  const wanted = numberIn(query, "step") ?? firstDifference ?? usualStep(mark);
   const playhead = new Playhead(steps, mark.steps_per_second || 30, wanted, signal);
   const options = { mark: mark.id, steps, opening: playhead.step.value, signal };
   const original = new Film(new Rerun(options), playhead.step);

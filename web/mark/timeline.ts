@@ -32,7 +32,7 @@ function ruler(shown: Steps): HTMLElement[] {
 }
 
 function lanes(scene: Scene): [name: string, events: HTMLElement[]][] {
-  const { shown, firstDifference } = scene;
+  const { shown, playhead, firstDifference } = scene;
   const mark = scene.mark.value;
   const { neighbours, checkpoints, gaps, unhashed, drops } = scene.surroundings.value;
   const event = (steps: Steps, className: string, title: string, label = "") => {
@@ -56,9 +56,17 @@ function lanes(scene: Scene): [name: string, events: HTMLElement[]][] {
       ? []
       : event(only(firstDifference), "pin differs", "The first difference", "≠")),
   ];
+  const dropsOf = (...kinds: string[]) =>
+    drops
+      .filter(({ kind }) => kinds.includes(kind))
+      .flatMap(({ steps, kind, client, count: dropped, cause }) => {
+        const whose = client ? ` of client ${client}` : "";
+        return event(steps, "drop", `Dropped ${count(dropped)} × ${kind}${whose} (${cause})`);
+      });
   const start = checkpoints.filter(({ step }) => step < shown.first).at(-1);
   const recording = [
-    ...event(shown, "recorded", "Recorded"),
+    ...event(playhead.steps, "recorded", "Can be re-run"),
+    ...dropsOf("log", "base", "shortcut"),
     ...unhashed.flatMap((steps) => event(steps, "unhashed", "Unhashed, so not verified")),
     ...gaps.flatMap((steps) => event(steps, "gap", "A gap in the log")),
     ...(start ? event(only(shown.first), "checkpoint", `Restored from step ${start.step}`) : []),
@@ -66,9 +74,7 @@ function lanes(scene: Scene): [name: string, events: HTMLElement[]][] {
   ];
   const screens = [
     ...screenshotsOf(scene).flatMap(({ step }) => event(only(step), "shot", "A screenshot")),
-    ...drops.flatMap(({ steps, kind, client, count: dropped, cause }) =>
-      event(steps, "drop", `Dropped ${count(dropped)} × ${kind} of client ${client} (${cause})`),
-    ),
+    ...dropsOf("screenshot", "frames"),
   ];
   return [
     ["Marks", marks],

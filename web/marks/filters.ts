@@ -7,6 +7,8 @@ import type { Me } from "../common/types";
 export type Filters = Record<string, string>;
 
 const TYPING_PAUSE_MS = 150;
+/** These get a box only when the address has them. */
+const RARE = ["id", "session", "build", "holder", "older_than"];
 
 function choice(name: string, any: string, options: [value: string, label: string][]) {
   const all = [["", any] as const, ...options];
@@ -47,8 +49,8 @@ export class FilterBar {
   });
 
   constructor(me: Me, query: URLSearchParams) {
-    const exact = ["room", "tester", "tag"].map((name) =>
-      h("input", { name, placeholder: name, ariaLabel: name }),
+    const exact = ["room", "tester", "tag", ...RARE.filter((name) => query.has(name))].map((name) =>
+      h("input", { name, placeholder: name, ariaLabel: name, title: name }),
     );
     const controls = [this.search, ...exact, ...choices(me)];
     for (const control of controls) {
