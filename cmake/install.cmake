@@ -17,6 +17,8 @@ list(REMOVE_DUPLICATES archives)
 set(package_folder lib/cmake/tickrec)
 install(TARGETS ${archives} DESTINATION lib)
 install(TARGETS tickrec tickrec-ingame EXPORT tickrec RUNTIME DESTINATION bin ARCHIVE DESTINATION lib)
+add_custom_target(tickrec_installable)
+add_dependencies(tickrec_installable ${archives} tickrec tickrec-ingame)
 install(DIRECTORY include/tickrec DESTINATION include)
 install(EXPORT tickrec NAMESPACE tickrec:: FILE tickrec-targets.cmake DESTINATION ${package_folder})
 
