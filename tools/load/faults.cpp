@@ -87,7 +87,7 @@ void Faults::strike_server(const Event& event, Server& server) {
       return scope_.spawn(undo_at([&server] { server.signal(SIGCONT); }, until_s));
     case Kind::kPartition:
     case Kind::kSlow:
-      return cut_off(event, *server.group(), server.pids());
+      return scope_.spawn(cut_off(event, *server.group(), server.pids()));
     default:
       server.stop(event.kind == Kind::kRestart ? SIGTERM : SIGKILL);
       if (event.kind == Kind::kPowerLoss) server.cut_power();
@@ -110,7 +110,7 @@ void Faults::strike_room(const Event& event, Role role, uint64_t rank) {
       return scope_.spawn(undo_at([room, role] { room->signal(role, SIGCONT); }, until_s));
     case Kind::kPartition:
     case Kind::kSlow:
-      return cut_off(event, *room->process_group(), room->pids());
+      return scope_.spawn(cut_off(event, *room->process_group(), room->pids()));
     default:
       if (role == Role::kUplink) return room->signal(role, SIGKILL);
       rooms_.hold_back(rank, until_s);
@@ -118,9 +118,14 @@ void Faults::strike_room(const Event& event, Role role, uint64_t rank) {
   }
 }
 
-void Faults::cut_off(const Event& event, gid_t group, const std::vector<pid_t>& pids) {
-  auto fault = std::make_shared<NetworkFault>(run_.layout, event.kind, group, pids);
-  scope_.spawn(undo_at([fault]() mutable { fault.reset(); }, run_.now_s() + event.for_s));
+// Changing the firewall takes a tenth of a second, for which presses must not wait.
+os::Task<> Faults::cut_off(Event event, gid_t group, std::vector<pid_t> pids) {
+  const auto fault = std::make_shared<std::optional<NetworkFault>>();
+  const auto begin = [=, layout = run_.layout] { fault->emplace(layout, event.kind, group, pids); };
+  const auto end = [fault] { fault->reset(); };
+  co_await os::offload(run_.loop(), begin);
+  co_await wait_out(run_.now_s() + event.for_s);
+  co_await os::offload(run_.loop(), end);
 }
 
 os::Task<> Faults::wait_out(double until_s) {
@@ -150,7 +155,7 @@ os::Task<> Faults::roll_back(Server& server, double at_s) {
   co_await wait_out(at_s);
   server.stop(SIGKILL);
   co_await server.ended();
-  server.wipe();
+  co_await server.wipe();
   const auto put_back = [data, old] {
     copy_folder(old, data);
     std::filesystem::remove_all(old);
@@ -173,7 +178,7 @@ os::Task<> Faults::destroy(Machine machine, std::optional<double> back_s) {
   std::filesystem::remove_all(run_.folder_of(machine) / "cache", ignored);
   for (Server* server : lost) {
     co_await server->ended();
-    server->wipe();
+    co_await server->wipe();
   }
   if (!back_s) co_return;
   co_await wait_out(*back_s);

@@ -26,7 +26,7 @@ class Faults {
   void strike_server(const Event& event, Server& server);
   void strike_room(const Event& event, Role role, uint64_t rank);
 
-  void cut_off(const Event& event, gid_t group, const std::vector<pid_t>& pids);
+  os::Task<> cut_off(Event event, gid_t group, std::vector<pid_t> pids);
   void warn_rooms_of(Machine recorder, double for_s);
   os::Task<> warn_of_roll_back(Machine recorder, double at_s);
 

@@ -138,6 +138,8 @@ os::Task<PressRecord> LiveRoom::press(uint64_t number, double lead_s, os::Time d
     if (!sent && bots_) sent = bots_->tell(fmt::format("press {} {} {}\n", number, bot, lead_s));
     co_await changed_.wait_until(deadline);
   }
+  // The bot said which step it saw before the room could answer, but on another pipe.
+  while (record.answer && !record.step && !over_) co_await changed_.wait();
   co_return presses_.extract(number).mapped();
 }
 

@@ -30,7 +30,7 @@ RoomLaunch launch_of(const Run& run, const RoomPlan& plan);
 
 // What the bot and the room have said of one press.
 struct PressRecord {
-  uint64_t step = 0;
+  std::optional<uint64_t> step;
   bool reached_room = false;
   std::optional<Json> answer;
   bool answer_reached_bot = false;

@@ -8,6 +8,7 @@ namespace tickrec::load {
 namespace {
 
 constexpr auto kLately = 5s;
+constexpr auto kLagEvery = 50ms;
 constexpr double kFullEnough = 0.8;
 
 double total_of(const ClusterStatus::Counters& counters, const std::string& name) {
@@ -33,6 +34,8 @@ os::Task<> Meter::zero() {
 }
 
 os::Task<> Meter::run() {
+  os::Scope lag(run_.loop());
+  lag.spawn(time_own_lag());
   os::Scope reader(run_.loop());
   if (run_.options.recorded && run_.layout.is_observer()) reader.spawn(count_recorders_totals());
   while (true) {
@@ -53,6 +56,14 @@ void Meter::count_kernel_totals() {
     run_.findings.cluster.add(run_.by_phase(name), totals[name] - before);
   }
   last_totals_ = totals;
+}
+
+os::Task<> Meter::time_own_lag() {
+  while (true) {
+    const os::Time due = run_.loop().now() + kLagEvery;
+    co_await run_.sleep(kLagEvery);
+    run_.findings.cluster.sample("driver_lag_ms", in_ms(run_.loop().now() - due));
+  }
 }
 
 os::Task<> Meter::count_recorders_totals() {

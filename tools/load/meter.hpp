@@ -31,6 +31,7 @@ class Meter {
   };
 
   void count_kernel_totals();
+  os::Task<> time_own_lag();
   os::Task<> count_recorders_totals();
   os::Task<> take_reading();
 

@@ -1,5 +1,6 @@
 #include "load/network_fault.hpp"
 
+#include <atomic>
 #include <set>
 #include <sstream>
 
@@ -55,7 +56,7 @@ std::string elements(const std::vector<Connection>& open, const std::set<uint16_
 
 // A new queue of 20 Mbit/s on the loopback device, as nft names it.
 std::string slow_queue() {
-  static unsigned queues = 0;
+  static std::atomic<unsigned> queues = 0;
   const std::string id = fmt::format("1:{:x}", ++queues);
   run_tool({"tc", "class", "add", "dev", "lo", "parent", "1:", "classid", id, "htb", "rate",
             "20mbit", "quantum", "60000"});
@@ -79,7 +80,7 @@ std::pair<std::string, std::string> treatment(const Layout& layout, Kind kind) {
 
 NetworkFault::NetworkFault(const Layout& layout, Kind kind, gid_t group,
                            const std::vector<pid_t>& pids) {
-  static unsigned faults = 0;
+  static std::atomic<unsigned> faults = 0;
   table_ = table_prefix(layout) + std::to_string(++faults);
   const std::set<uint16_t> ports = server_ports(layout);
   const auto [sent, received] = treatment(layout, kind);

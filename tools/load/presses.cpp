@@ -37,7 +37,8 @@ void Presses::plan(std::vector<PlannedPress> presses) {
 os::Task<> Presses::make_all(std::vector<PlannedPress> presses) {
   for (const PlannedPress& press : presses) {
     if (press.at_s < run_.joined_s) continue;
-    co_await run_.sleep_until(press.at_s);
+    // Even a sleep of no length waits for the loop's next turn, which would stretch a burst.
+    if (press.at_s > run_.now_s()) co_await run_.sleep_until(press.at_s);
     if (run_.layout.is_local(run_.layout.machine_of(Role::kRoom, press.rank)))
       scope_.spawn(make(press));
   }
@@ -75,7 +76,7 @@ os::Task<> Presses::follow(PlannedPress press, std::shared_ptr<LiveRoom> room, P
   const Json& answer = *record.answer;
   const Mark mark = read_acknowledgement(run_, *room, answer);
   const Window& window = mark.window;
-  const Step marked(record.step);
+  const Step marked(record.step.value_or(0));
   const uint64_t lead_steps = std::llround(run_.workload.marks.lead_s * kStepsPerSecond);
   const AnswerVerdict verdict = judge_answer(room->session(), {marked - lead_steps, marked},
                                              {Step(window.first_step), Step(window.last_step)},
@@ -92,7 +93,7 @@ os::Task<> Presses::follow(PlannedPress press, std::shared_ptr<LiveRoom> room, P
   const std::set holders(mark.holders.begin(), mark.holders.end());
   if (holders.size() < kCopies) run_.findings.fault(tally, "too_few_copies", answer.dump());
 
-  marked_steps_[room.get()].insert(record.step);
+  marked_steps_[room.get()].insert(marked.number());
   newest_ = Newest{press.rank, mark.holders};
   acknowledged_.notify();
 

@@ -4,6 +4,7 @@
 
 #include "load/observe.hpp"
 #include "load/queries.hpp"
+#include "os/offload.hpp"
 
 namespace tickrec::load {
 namespace {
@@ -84,9 +85,10 @@ os::Task<> Server::start() {
 
 void Server::cut_power() { volume_.value().cut_power(); }
 
-void Server::wipe() {
+os::Task<> Server::wipe() {
   if (volume_) volume_->restore_power();
-  std::filesystem::remove_all(data());
+  const auto remove = [folder = data()] { std::filesystem::remove_all(folder); };
+  co_await os::offload(run_.loop(), remove);
 }
 
 void Server::observe() {
@@ -124,8 +126,12 @@ os::Task<> Servers::start() {
 
 os::Task<> Servers::watch() {
   while (true) {
-    co_await run_.sleep(kObserveEvery);
-    for (auto& [key, server] : servers_) server.observe();
+    const os::Time next = run_.loop().now() + kObserveEvery;
+    for (auto& [key, server] : servers_) {
+      server.observe();
+      co_await run_.sleep(0s);  // A press must not wait for a thousand of these.
+    }
+    co_await run_.sleep(next - run_.loop().now());
   }
 }
 

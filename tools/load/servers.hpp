@@ -28,7 +28,7 @@ class Server {
   os::Task<> start();
   void cut_power();
   // Deletes its files. It must have ended.
-  void wipe();
+  os::Task<> wipe();
 
   // Brings the figures below up to date, and deals with an end that no event caused.
   void observe();
