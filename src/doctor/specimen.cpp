@@ -39,14 +39,14 @@ void Specimen::create(uint64_t seed, BytesView config) {
   order.set_seed(seed);
   order.set_config(Bytes(config));
   player_.send(order);
-  player_.world().clear(player_.receive("while sizing its world").world_bytes());
+  player_.file().clear(player_.receive("while sizing its world").world_bytes());
   order.set_kind(Order::CREATE);
   start(order);
 }
 
 void Specimen::restore(BytesView world) {
-  player_.world().clear(world.size());
-  player_.world().write(0, world);
+  player_.file().clear(world.size());
+  player_.file().write(0, world);
   Order order;
   order.set_kind(Order::RESUME);
   start(order);

@@ -15,10 +15,11 @@ class PrivateRoom {
   Game& game() { return game_; }
   BytesView world() const { return {reinterpret_cast<const char*>(kWorldAddress), world_bytes_}; }
 
-  // Replaces the world with zeros.
-  void map(uint64_t world_bytes) {
+  // Replaces the world with `start`, and then zeros.
+  void map(uint64_t world_bytes, BytesView start = {}) {
     memory_.emplace(kWorldAddress, world_bytes);
     world_bytes_ = world_bytes;
+    start.copy(reinterpret_cast<char*>(kWorldAddress), world_bytes);
   }
 
   Outgoing create(uint64_t seed, BytesView config) {
@@ -28,8 +29,7 @@ class PrivateRoom {
   }
 
   void restore(BytesView world) {
-    map(world.size());
-    world.copy(reinterpret_cast<char*>(kWorldAddress), world.size());
+    map(world.size(), world);
     game_.resume();
   }
 

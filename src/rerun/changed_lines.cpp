@@ -17,16 +17,13 @@ bool lines_differ(const char* first, const char* second) {
 
 }  // namespace
 
-LineSet SentPages::take_changes(size_t page) {
-  const char* const now = &world_[page * world::kPageBytes];
-  char* const sent = &copy_.bytes()[page * world::kPageBytes];
-  LineSet lines = was_sent_[page] ? 0 : ~LineSet{0};
-  for (size_t line = 0; was_sent_[page] && line < 64; ++line) {
-    lines |= LineSet{lines_differ(now + line * kLineBytes, sent + line * kLineBytes)} << line;
+LineSet copy_changed_lines(const char* page, char* copy) {
+  LineSet lines = 0;
+  for (size_t line = 0; line < 64; ++line) {
+    lines |= LineSet{lines_differ(page + line * kLineBytes, copy + line * kLineBytes)} << line;
   }
-  was_sent_[page] = true;
-  for_each_run(now, lines, [&](std::span<const char> run) {
-    std::memcpy(sent + (run.data() - now), run.data(), run.size());
+  for_each_run(page, lines, [&](std::span<const char> run) {
+    std::memcpy(copy + (run.data() - page), run.data(), run.size());
   });
   return lines;
 }

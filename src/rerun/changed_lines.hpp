@@ -1,7 +1,6 @@
 #pragma once
 
 #include <bit>
-#include <vector>
 
 #include "world/mapping.hpp"
 
@@ -23,19 +22,7 @@ void for_each_run(Char* page, LineSet lines, const auto& visit) {
   }
 }
 
-// Remembers each page of a world as it was last sent. Only pages that were sent take memory.
-class SentPages {
- public:
-  explicit SentPages(std::span<const char> world)
-      : world_(world), copy_(world.size()), was_sent_(world.size() / world::kPageBytes) {}
-
-  // The lines of `page` that differ from the last call's: all of them, the first time.
-  LineSet take_changes(size_t page);
-
- private:
-  std::span<const char> world_;
-  world::Mapping copy_;
-  std::vector<bool> was_sent_;
-};
+// Makes the page at `copy` equal to the one at `page`, and returns the lines that it had to change.
+LineSet copy_changed_lines(const char* page, char* copy);
 
 }  // namespace tickrec::rerun

@@ -1,6 +1,5 @@
 #include "rerun/child.hpp"
 
-#include <sys/mman.h>
 #include <sys/prctl.h>
 
 #include <csignal>
@@ -11,6 +10,7 @@
 #include "rerun/channel.hpp"
 #include "rerun/player.pb.h"
 #include "rerun/sandbox.hpp"
+#include "rerun/watched_world.hpp"
 #include "schema/hand_over.hpp"
 #include "world/hasher.hpp"
 
@@ -27,19 +27,6 @@ world::MemoryFile inherited(int fd) { return world::MemoryFile(Fd(dup(fd), "use 
 Bytes read_inherited(int fd) {
   const world::Mapping mapping(inherited(fd), world::Mapping::Access::kRead);
   return {mapping.bytes().data(), mapping.bytes().size()};
-}
-
-// From here on the game's writes are its own, and the file is the parent's view of the world.
-std::span<char> map_world_privately() {
-  const size_t size = inherited(kWorldFd).size();
-  void* const address = reinterpret_cast<void*>(game::kWorldAddress);
-  // Populating a writable mapping would copy every page.
-  if (mmap(address, size, PROT_READ, MAP_PRIVATE | MAP_FIXED | MAP_POPULATE, kWorldFd, 0) !=
-          address ||
-      mprotect(address, size, PROT_READ | PROT_WRITE) != 0) {
-    fail_errno("map the world");
-  }
-  return {static_cast<char*>(address), size};
 }
 
 class Child {
@@ -67,54 +54,89 @@ class Child {
       case Order::LOAD:
         game_.emplace(library_path());
         return false;
-      case Order::COMMIT_MEMORY:
-        world::populate(world::Mapping(inherited(kWorldFd), world::Mapping::Access::kRead).bytes());
+      case Order::OVERWRITE:
+        overwrites_.push_back(order);
         return false;
       case Order::PLAN_HAND_OVER:
-        original_.emplace(read_inherited(kOriginalLibraryFd));
-        patched_.emplace(read_inherited(kLibraryFd));
-        hand_over_.emplace(*original_, *patched_);
-        original_world_.emplace(inherited(kOriginalWorldFd), world::Mapping::Access::kRead);
+        plan_hand_over(order);
         return false;
       case Order::MEASURE:
         answer_.set_world_bytes(game_->world_bytes(order.config()));
         return true;
       case Order::MEASURE_HAND_OVER:
-        answer_.set_world_bytes(hand_over_->world_bytes(original_world()));
+        original_world_.emplace(kWorldFd, inherited(kWorldFd).size());
+        for (const Order& pages : overwrites_) overwrite(original_world_->bytes(), pages);
+        answer_.set_world_bytes(hand_over_->world_bytes(original_world_->view()));
+        return true;
+      case Order::HASH_FROM_SCRATCH:
+        answer_.set_hash(static_cast<uint64_t>(world::hash_from_scratch(world_->bytes())));
         return true;
       case Order::STEP:
         note(order, game_->step(Step(order.step()), order.actions()));
-        describe_step(order);
-        return true;
-      case Order::HASH_FROM_SCRATCH:
-        answer_.set_hash(static_cast<uint64_t>(world::hash_from_scratch(world_)));
-        return true;
+        break;
+      case Order::CREATE:
+        create(order);
+        break;
+      case Order::HAND_OVER:
+        take_over();
+        break;
       default:
-        start(order);
-        return true;
+        resume(order);
+    }
+    describe_step(order);
+    return true;
+  }
+
+  void plan_hand_over(const Order& order) {
+    original_.emplace(read_inherited(kOriginalLibraryFd));
+    patched_.emplace(read_inherited(kLibraryFd));
+    if (order.has_control()) {
+      const auto& moved = order.control().moved_types();
+      hand_over_.emplace(*original_, *patched_, schema::TypeNames(moved.begin(), moved.end()));
+    } else {
+      hand_over_.emplace(*original_, *patched_);
     }
   }
 
-  void start(const Order& order) {
-    if (order.kind() != Order::RESUME) {
-      const size_t size = world::map_populated(inherited(kWorldFd), game::kWorldAddress).size();
-      if (order.kind() == Order::CREATE) {
-        note(order, game_->create(size, order.seed(), order.config()));
-      } else {
-        for (const auto& text : hand_over_->apply(original_world(), *game_)) {
-          answer_.add_notes(text);
-        }
-      }
-    }
-    world_ = map_world_privately();
-    hasher_.emplace(world_);
-    answer_.set_hash(static_cast<uint64_t>(hasher_->hash()));
-    if (order.kind() == Order::RESUME) game_->resume();
-    if (order.with_shapes()) draw();
+  void create(const Order& order) {
+    const size_t size = world::map_populated(inherited(kWorldFd), game::kWorldAddress).size();
+    note(order, game_->create(size, order.seed(), order.config()));
+    start_from_file(size, std::nullopt);
   }
 
-  BytesView original_world() const {
-    return {original_world_->bytes().data(), original_world_->bytes().size()};
+  void resume(const Order& order) {
+    start_from_file(inherited(kWorldFd).size(), order.has_file_hash()
+                                                    ? std::optional(StateHash{order.file_hash()})
+                                                    : std::nullopt);
+    game_->resume();
+  }
+
+  // Only the changes in a patched world's hash mean anything, so it can start at zero.
+  void take_over() {
+    start_from_file(hand_over_->world_bytes(original_world_->view()), StateHash{});
+    find_changes();
+    const auto changed_pages = [this] { return find_changes(); };
+    for (const auto& text : hand_over_->apply(original_world_->view(), *game_, changed_pages)) {
+      answer_.add_notes(text);
+    }
+  }
+
+  // From here on the game's writes are its own.
+  void start_from_file(size_t size, std::optional<StateHash> hash) {
+    hasher_.reset();
+    world_.emplace(kWorldFd, size, game::kWorldAddress);
+    sent_.emplace(kWorldFd, size);
+    hasher_.emplace(world_->bytes(), sent_->bytes(),
+                    hash ? *hash : world::hash_from_scratch(sent_->bytes()));
+    for (const Order& pages : overwrites_) overwrite(world_->bytes(), pages);
+  }
+
+  // Returns the pages that have changed since the last answer, in order.
+  std::span<const uint32_t> find_changes() {
+    hasher_->update();
+    std::vector<uint32_t> pages;
+    std::ranges::set_union(changed_, hasher_->changed_pages(), std::back_inserter(pages));
+    return changed_ = std::move(pages);
   }
 
   void note(const Order& order, const game::Outgoing& outgoing) {
@@ -123,13 +145,15 @@ class Child {
   }
 
   void describe_step(const Order& order) {
-    if (order.with_hash()) answer_.set_hash(static_cast<uint64_t>(hasher_->update()));
-    if (order.with_world()) {
-      if (!sent_) sent_.emplace(world_);
-      for (const uint32_t page : hasher_->changed_pages()) {
-        answer_.add_pages(page);
-        answer_.add_lines(sent_->take_changes(page));
-      }
+    if (order.with_hash() || order.kind() != Order::STEP) {
+      find_changes();
+      answer_.set_hash(static_cast<uint64_t>(hasher_->hash()));
+    }
+    for (const uint64_t page : std::exchange(changed_, {})) {
+      if (!order.with_world()) break;
+      const uint64_t offset = page * world::kPageBytes;
+      answer_.add_pages(page);
+      answer_.add_lines(copy_changed_lines(&world_->bytes()[offset], &sent_->bytes()[offset]));
     }
     if (order.with_shapes()) draw();
   }
@@ -142,7 +166,7 @@ class Child {
   void send_answer() {
     channel_.queue(answer_);
     for (int i = 0; i < answer_.pages_size(); ++i) {
-      for_each_run(&world_[answer_.pages(i) * world::kPageBytes], answer_.lines(i),
+      for_each_run(&world_->bytes()[answer_.pages(i) * world::kPageBytes], answer_.lines(i),
                    [&](std::span<char> run) { channel_.queue(BytesView(run.data(), run.size())); });
       if (channel_.queued_bytes() >= kFlushBytes) channel_.flush();
     }
@@ -152,13 +176,15 @@ class Child {
   Channel channel_{Fd(kChannelFd)};
   Answer answer_;
   std::optional<game::Game> game_;
-  std::span<char> world_;
+  std::vector<Order> overwrites_;
+  std::optional<WorldCopy> world_;
+  std::optional<WorldCopy> sent_;  // The world as the re-run has it.
   std::optional<world::Hasher> hasher_;
-  std::optional<SentPages> sent_;
+  std::vector<uint32_t> changed_;
 
   std::optional<schema::Program> original_, patched_;
   std::optional<schema::HandOver> hand_over_;
-  std::optional<world::Mapping> original_world_;
+  std::optional<WorldCopy> original_world_;
 };
 
 }  // namespace

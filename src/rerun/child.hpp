@@ -6,13 +6,12 @@
 // The process in which a re-run's game runs: `tickrec player`, which Player starts.
 namespace tickrec::rerun {
 
-// The descriptors that it inherits. The last two are only for a patched build.
+// The descriptors that it inherits. The last is only for a patched build.
 enum ChildFd : int {
   kChannelFd = 3,
   kLibraryFd,
   kWorldFd,
   kOriginalLibraryFd,
-  kOriginalWorldFd,
 };
 
 // Carries out orders (player.proto) until the channel closes. Given a memory limit, it first enters

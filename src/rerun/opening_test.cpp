@@ -6,6 +6,7 @@
 
 #include "base/files.hpp"
 #include "format/checkpoint.hpp"
+#include "world/page_hash.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -13,6 +14,10 @@ namespace {
 using format::Piece;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
+
+uint64_t hash_of(std::span<const char> world) {
+  return static_cast<uint64_t>(world::hash_from_scratch(world));
+}
 
 // Steps 0 to 99, with a base at 0 and a shortcut at 50. Objects arrive in any order.
 class MadeUpRecording : public Recording {
@@ -85,7 +90,10 @@ class MadeUpRecording : public Recording {
     const Bytes world = world_at(step);
     format::CheckpointWriter writer(step, world.size());
     for (size_t i = 0; i < format::chunk_count(world.size()); ++i) {
-      writer.add(format::chunk_of(std::span(world), i), 0);
+      const auto chunk = format::chunk_of(std::span(world), i);
+      const auto before = std::span(world).first(i * format::kChunkBytes);
+      writer.add(chunk,
+                 hash_of(std::span(world).first(before.size() + chunk.size())) - hash_of(before));
     }
     add(std::move(writer).finish(kind));
   }

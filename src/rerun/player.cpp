@@ -10,7 +10,6 @@
 #include "base/files.hpp"
 #include "base/limits.hpp"
 #include "base/text.hpp"
-#include "rerun/changed_lines.hpp"
 #include "rerun/child.hpp"
 
 namespace tickrec::rerun {
@@ -34,17 +33,22 @@ std::string text_of(os::Duration duration) {
 
 }  // namespace
 
-Player::Player(const PlayerOptions& options, uint64_t world_bytes, const Player* original)
-    : options_(options), library_(memfd_create("tickrec-game", MFD_CLOEXEC), "make a memory file") {
+Player::Player(const PlayerOptions& options, uint64_t world_bytes,
+               const std::shared_ptr<WorldFile>& file, const Player* original)
+    : options_(options),
+      library_(memfd_create("tickrec-game", MFD_CLOEXEC), "make a memory file"),
+      world_(file ? file : std::make_shared<WorldFile>()) {
   int ends[2];
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) fail_errno("make a socket");
   channel_.emplace(Fd(ends[0]));
   const Fd child_end(ends[1]);
   const int ahead_bytes = 4 << 20;  // The kernel grants what it allows.
-  setsockopt(ends[1], SOL_SOCKET, SO_SNDBUF, &ahead_bytes, sizeof ahead_bytes);
+  for (const int end : ends)
+    setsockopt(end, SOL_SOCKET, SO_SNDBUF, &ahead_bytes, sizeof ahead_bytes);
 
   const Fd nothing(open("/dev/null", O_RDWR | O_CLOEXEC), "open /dev/null");
   const int output = options.show_output ? STDERR_FILENO : nothing.get();
+  const Fd shared_file = file ? read_only(file->fd()) : Fd();
   ProcessOptions child{.arguments = {"/proc/self/exe", "player"},
                        .environment = options.environment,
                        .inherit_environment = false,
@@ -53,18 +57,13 @@ Player::Player(const PlayerOptions& options, uint64_t world_bytes, const Player*
                                {STDERR_FILENO, output},
                                {kChannelFd, child_end.get()},
                                {kLibraryFd, library_.get()},
-                               {kWorldFd, world_.fd()}},
+                               {kWorldFd, file ? shared_file.get() : world_.file()->fd()}},
                        .own_session = options.debuggable};
   if (options.sandboxed)
     child.arguments.push_back(fmt::format("--sandbox={}", memory_limit(world_bytes)));
   if (options.debuggable) child.arguments.emplace_back("--debuggable");
-  Fd original_library, original_world;
-  if (original != nullptr) {
-    original_library = read_only(original->library_.get());
-    original_world = read_only(original->world_.fd());
-    child.fds[kOriginalLibraryFd] = original_library.get();
-    child.fds[kOriginalWorldFd] = original_world.get();
-  }
+  const Fd original_library = original != nullptr ? read_only(original->library_.get()) : Fd();
+  if (original_library) child.fds[kOriginalLibraryFd] = original_library.get();
   process_.emplace(child);
   if (options.in_background) setpriority(PRIO_PROCESS, pid(), kBackgroundNiceness);
 }
@@ -82,13 +81,7 @@ Answer Player::receive_within(os::Duration timeout) {
   os::Duration patience = options_.debuggable ? os::Duration::max() : timeout;
   Answer answer;
   channel_->receive(answer, patience);
-  if (answer.lines_size() != answer.pages_size()) throw Channel::Closed();
-  for (int i = 0; i < answer.pages_size(); ++i) {
-    const uint64_t offset = uint64_t{answer.pages(i)} * world::kPageBytes;
-    if (offset >= world_.bytes().size()) throw Channel::Closed();
-    for_each_run(&world_.bytes()[offset], answer.lines(i),
-                 [&](std::span<char> run) { channel_->receive(run, patience); });
-  }
+  world_.take(answer, [&](std::span<char> run) { channel_->receive(run, patience); });
   return answer;
 }
 

@@ -4,7 +4,7 @@
 #include "rerun/channel.hpp"
 #include "rerun/player.pb.h"
 #include "rerun/stop.hpp"
-#include "rerun/world_file.hpp"
+#include "rerun/watched_world.hpp"
 
 namespace tickrec::rerun {
 
@@ -20,15 +20,18 @@ struct PlayerOptions {
 // A sandboxed child process that runs one build. Nothing that the game does can harm this process.
 // Destroying it, or the end of the thread that made it, kills the child.
 //
-// The child maps world() copy-on-write, and answers a step with the lines that changed. So world()
+// The child maps file() copy-on-write, and answers a step with the lines that changed. So world()
 // is exactly the step that was last received, however far ahead the child has run.
 class Player {
  public:
-  // `world_bytes` sets its memory limit. A patched build can read the files of its `original`.
-  Player(const PlayerOptions& options, uint64_t world_bytes, const Player* original = nullptr);
+  // `world_bytes` sets its memory limit. It can only read `file`, and has a new one of its own
+  // if that is null. A patched build can read the library of its `original`.
+  Player(const PlayerOptions& options, uint64_t world_bytes,
+         const std::shared_ptr<WorldFile>& file = nullptr, const Player* original = nullptr);
 
-  WorldFile& world() { return world_; }
-  const WorldFile& world() const { return world_; }
+  WatchedWorld& world() { return world_; }
+  const WatchedWorld& world() const { return world_; }
+  WorldFile& file() const { return *world_.file(); }
   pid_t pid() const { return process_->pid(); }
   void kill() const;  // Any thread.
 
@@ -48,7 +51,7 @@ class Player {
 
   const PlayerOptions options_;
   Fd library_;
-  WorldFile world_;
+  WatchedWorld world_;
   std::optional<Channel> channel_;
   std::optional<Process> process_;
 };

@@ -23,19 +23,44 @@ Replay::Replay(Recording& recording, StepRange steps, const ReplayOptions& optio
       player_(std::make_unique<Player>(options.player, session_.world_bytes())),
       patched_player_(patched != nullptr ? start_patched(*patched) : nullptr),
       opening_(open_steps(recording, steps_to_open(recording, steps, options), options.debug_info,
-                          player_->world())),
+                          player_->file())),
       step_(opening_.step),
       ordered_(step_) {
+  start();
+}
+
+Replay::Replay(const format::SessionInfo& session, Snapshot snapshot, Step last,
+               const ReplayOptions& options, const Bytes* patched)
+    : session_(session),
+      steps_{snapshot.step, last},
+      options_(options),
+      player_(
+          std::make_unique<Player>(options.player, session_.world_bytes(), snapshot.world.file)),
+      patched_player_(patched != nullptr ? start_patched(*patched) : nullptr),
+      opening_{snapshot.step, snapshot.world.file_hash, std::move(snapshot.library),
+               std::move(snapshot.tape)},
+      overwrites_(std::move(snapshot.world.overwrites)),
+      step_(opening_.step),
+      ordered_(step_) {
+  player_->world().leave_file(snapshot.world.file->view().size());
+  start();
+}
+
+void Replay::start() {
   player_->load(opening_.library);
-  player_->send(order_for(Order::RESUME, step_));
+  for (const Order& pages : overwrites_) player_->send(pages);
+  Order resume = order_for(Order::RESUME, step_);
+  resume.set_file_hash(static_cast<uint64_t>(opening_.hash));
+  player_->send(resume);
   run_ahead();
-  if (patched_player_ && steps_.first != Step(0)) {
-    patched_player_->send(order_for(Order::PLAN_HAND_OVER, steps_.first));
+  if (patched_player_ && takes_over()) {
+    Order plan = order_for(Order::PLAN_HAND_OVER, steps_.first);
+    if (options_.control) *plan.mutable_control() = *options_.control;
+    patched_player_->send(plan);
     patched_player_->flush();
   }
   answer_ = player_->receive("while loading");
-  if (StateHash{answer_.hash()} != opening_.hash ||
-      record().hash.value_or(opening_.hash) != opening_.hash) {
+  if (record().hash && *record().hash != StateHash{answer_.hash()}) {
     fail(Cause::kDamaged, "the checkpoint of step {} does not have that step's hash", step_);
   }
 }
@@ -52,24 +77,26 @@ Replay::Replay(Replay& original, Bytes library)
   options_.verify = false;
 }
 
-// Finding memory for a world takes as long as restoring one, so the two are done side by side.
 std::unique_ptr<Player> Replay::start_patched(const Bytes& library) const {
-  auto player = std::make_unique<Player>(options_.player, session_.world_bytes(), player_.get());
+  auto player =
+      std::make_unique<Player>(options_.player, session_.world_bytes(),
+                               takes_over() ? player_->world().file() : nullptr, player_.get());
   player->load(library);
-  if (steps_.first != Step(0)) {
-    player->world().resize(session_.world_bytes());
-    player->send(order_for(Order::COMMIT_MEMORY, steps_.first));
-  }
   player->flush();
   return player;
 }
 
-std::vector<std::string> Replay::take_over(const Replay& original) {
+std::vector<std::string> Replay::take_over(Replay& original) {
   TICKREC_ASSERT(original.options_.watch && original.step_ == step_);
-  const bool creates = step_ == Step(0);
+  const bool creates = !takes_over();
   const char* const occasion = creates ? "while creating its world" : "while taking the world over";
+  original.player_->world().leave_file(original.player_->file().view().size(),
+                                       StateHash{original.answer_.hash()});
+
+  for (const Order& pages : original.overwrites_) player_->send(pages);
   player_->send(order_for(creates ? Order::MEASURE : Order::MEASURE_HAND_OVER, step_));
-  player_->world().resize(player_->receive(occasion).world_bytes());
+  const uint64_t size = player_->receive(occasion).world_bytes();
+  creates ? player_->file().clear(size) : player_->world().leave_file(size);
   player_->send(order_for(creates ? Order::CREATE : Order::HAND_OVER, step_));
   run_ahead();
   answer_ = player_->receive(occasion);
@@ -81,6 +108,11 @@ std::vector<std::string> Replay::take_over(const Replay& original) {
   std::vector<std::string> notes;
   for (const Bytes& note : answer_.notes()) notes.push_back(printable(note));
   return notes;
+}
+
+Snapshot Replay::snapshot(Step step) const {
+  TICKREC_ASSERT(step == step_ || step + 1 == step_);
+  return {step, player_->world().save(step != step_), opening_.library, opening_.tape};
 }
 
 Order Replay::order_for(Order::Kind kind, Step step) const {
@@ -119,7 +151,8 @@ void Replay::advance() {
   run_ahead();
   answer_ = player_->receive_step(step_ + 1);
   was_played_ = true;
-  opening_.tape.forget_before(++step_);
+  opening_.tape.forget_before(step_);
+  ++step_;
   if (options_.verify) verify();
 }
 

@@ -18,6 +18,15 @@ struct ReplayOptions {
   bool wait_at_first_step = false;  // The game runs no further until go_on().
   bool verify = true;               // Compares every step with the log. Never for a patched build.
   format::DebugInfo debug_info = format::DebugInfo::kWithout;
+  std::optional<Control> control;  // If the patched build is a control's.
+};
+
+// The original build's world at one step, from which it can be played again.
+struct Snapshot {
+  Step step;
+  SavedWorld world;
+  Bytes library;
+  Tape tape;
 };
 
 // One build moving forwards through a recording. The game runs ahead in its own process while the
@@ -31,12 +40,17 @@ class Replay {
   // With `patched`, that build's process gets ready meanwhile, for the next constructor.
   Replay(Recording& recording, StepRange steps, const ReplayOptions& options,
          const Bytes* patched = nullptr);
+  // The same, from a snapshot's step to `last`.
+  Replay(const format::SessionInfo& session, Snapshot snapshot, Step last,
+         const ReplayOptions& options, const Bytes* patched);
   // The patched build that `original` was given. Call take_over() next.
   Replay(Replay& original, Bytes library);
 
   // Starts from the world of `original`, which is watched and has caught up; from step 0 it makes
   // its own. Returns notes on what was carried over. Throws kRefused if that cannot be done.
-  std::vector<std::string> take_over(const Replay& original);
+  std::vector<std::string> take_over(Replay& original);
+  // Of an original that has been taken over from: at this step, or the one before if it was played.
+  Snapshot snapshot(Step step) const;
 
   void go_on() { options_.wait_at_first_step = false; }
   // Goes on to the first of the steps. Those before it are not hashed, and cannot be looked at.
@@ -60,12 +74,15 @@ class Replay {
 
   // Reads every byte of the game's own memory. Only at the end.
   StateHash hash_from_scratch();
+  const format::SessionInfo& session() const { return session_; }
   Player& player() { return *player_; }
   const Tape& tape() const { return opening_.tape; }
   const Bytes& library() const { return opening_.library; }
 
  private:
   std::unique_ptr<Player> start_patched(const Bytes& library) const;
+  void start();
+  bool takes_over() const { return steps_.first != Step(0); }
   Order order_for(Order::Kind kind, Step step) const;
   void run_ahead();
   void verify();
@@ -76,6 +93,7 @@ class Replay {
   std::unique_ptr<Player> player_;
   std::unique_ptr<Player> patched_player_;  // Until the patched build's replay takes it.
   Opening opening_;
+  std::vector<Order> overwrites_;
   mutable std::optional<schema::Program> program_;
   Step step_;
   Step ordered_;  // The last step that the game was told to run.

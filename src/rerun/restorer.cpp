@@ -1,5 +1,7 @@
 #include "rerun/restorer.hpp"
 
+#include "world/page_hash.hpp"
+
 namespace tickrec::rerun {
 
 Restorer::Restorer(const format::Piece& checkpoint, WorldFile& world)
@@ -36,6 +38,7 @@ void Restorer::restore_if_complete(size_t index) {
   format::restore_chunk(arrived_.at(chunk.key->id).content(),
                         chunk.delta ? BytesView(arrived_.at(chunk.delta->id).content()) : "",
                         buffer_);
+  check_hash(index, buffer_);
   world_.write(index * format::kChunkBytes, buffer_);
 
   for (const auto& object : {chunk.key, chunk.delta}) {
@@ -48,9 +51,25 @@ void Restorer::restore_if_complete(size_t index) {
   }
 }
 
+// The game's process starts from the sum of these hashes, and reads only what the game changes.
+void Restorer::check_hash(size_t index, BytesView chunk) const {
+  uint64_t sum = 0;
+  for (size_t at = 0; at < chunk.size(); at += world::kPageBytes) {
+    sum += world::hash_page(&chunk[at], (index * format::kChunkBytes + at) / world::kPageBytes);
+  }
+  if (sum != manifest_->chunks[index].hash) {
+    fail(Cause::kDamaged, "the checkpoint of step {} does not have that step's hash", step_);
+  }
+}
+
 StateHash Restorer::finish() {
   if (!manifest_ || !needed_by_.empty()) {
     fail(Cause::kDamaged, "the checkpoint of step {} does not name all of its objects", step_);
+  }
+  for (size_t index = 0; index < manifest_->chunks.size(); ++index) {
+    if (manifest_->chunks[index].key) continue;
+    buffer_.assign(format::chunk_of(world_.bytes(), index).size(), '\0');
+    check_hash(index, buffer_);
   }
   return manifest_->hash();
 }

@@ -21,6 +21,7 @@ class Restorer {
 
  private:
   void read_manifest(BytesView content);
+  void check_hash(size_t index, BytesView chunk) const;
   void restore_if_complete(size_t index);
 
   const ObjectId manifest_id_;

@@ -2,8 +2,10 @@
 
 #include <future>
 
+#include "rerun/control.hpp"
 #include "rerun/divergence.hpp"
-#include "rerun/traffic.hpp"
+#include "rerun/side_by_side.hpp"
+#include "schema/hand_over.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -49,6 +51,7 @@ class TrialRun {
     end_comparison();
     report_.original = original_.side();
     if (trial_.patched) report_.patched = patched_.side();
+    if (const std::optional<Step> last = last_step_relied_on()) run_control(*last);
     // The kernel is slow to take a world's pages back, and can do two at once.
     [[maybe_unused]] const auto freed =
         std::async(std::launch::async | std::launch::deferred, [this] { patched_.replay.reset(); });
@@ -83,7 +86,7 @@ class TrialRun {
            "world of its own, if the session is still kept from its start.",
            trial_.steps.first, error.what());
     }
-    comparison_.emplace(original_.replay->world(), patched_.replay->world());
+    comparison_.emplace(*original_.replay, *patched_.replay);
   }
 
   void end_comparison() {
@@ -111,6 +114,7 @@ class TrialRun {
       if (trial_.progress) trial_.progress(runner.replay->step(), trial_.steps);
     } catch (const Stopped& stopped) {
       runner.stop = stopped.stop();
+      note_parting(runner.stop->step);
       end_comparison();
       runner.replay.reset();
     }
@@ -153,27 +157,39 @@ class TrialRun {
   }
 
   void compare(Step step) {
-    const Answer& ours = original_.replay->answer();
-    const Answer& theirs = patched_.replay->answer();
-    std::vector<uint32_t> pages(ours.pages().begin(), ours.pages().end());
-    pages.insert(pages.end(), theirs.pages().begin(), theirs.pages().end());
-    schema::Differences found =
-        step == trial_.steps.first ? comparison_->compare() : comparison_->compare(pages);
-
+    schema::Differences found = comparison_->compare();
+    if (found.values.empty() && found.undescribed.empty()) return;
+    note_parting(step);
     if (!found.undescribed.empty())
       report_.first_undescribed_difference = {step, found.undescribed};
-    if (original_.replay->was_played()) {
-      const auto message = compare_messages(ours.messages(), theirs.messages());
-      if (message) found.values.push_back(*message);
-    } else if (step == Step(0) &&
-               original_.replay->record().messages != MessageDigest{theirs.digest()}) {
-      found.values.push_back({"outgoing messages", "as logged", "others"});
-    }
     if (found.values.empty()) return;
 
     report_.first_difference = {step, std::move(found.values), found.more_values};
     end_comparison();
     if (!trial_.finish_original) original_.replay.reset();
+    if (!trial_.check) run_control(step);  // Now, while the patched build plays on.
+  }
+
+  // The builds are no longer alike in every way, as of `step`.
+  void note_parting(Step step) {
+    const bool moved = std::ranges::count(report_.hand_over_notes, schema::kUnseenPointers) > 0;
+    if (control_ || !comparison_ || !moved) return;
+    control_.emplace(*original_.replay, std::max(trial_.steps.first, step - 1),
+                     patched_.replay->program(), trial_.player);
+  }
+
+  // Nothing if the report does not put anything down to the patch.
+  std::optional<Step> last_step_relied_on() const {
+    if (report_.verdict() == Report::Verdict::kCrashed) return patched_.stop->step;
+    if (report_.verdict() != Report::Verdict::kDiffers) return std::nullopt;
+    return trial_.check || original_.stop ? report_.steps.last : report_.first_difference->step;
+  }
+
+  void run_control(Step last) {
+    if (!control_ || report_.verdict() == Report::Verdict::kRefused) return;
+    report_.laps.end("play");
+    if (auto doubt = control_->doubt_by(last)) report_.hand_over_notes.push_back(*doubt);
+    report_.laps.end("control");
   }
 
   Recording& recording_;
@@ -181,7 +197,8 @@ class TrialRun {
   Report report_;
   Runner original_;
   Runner patched_;
-  std::optional<schema::Comparison> comparison_;
+  std::optional<SideBySide> comparison_;
+  std::optional<ControlRun> control_;
 };
 
 // A patch takes the world over after the first step, so of a lone step it would play nothing.

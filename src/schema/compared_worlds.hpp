@@ -20,6 +20,7 @@ class ComparedWorlds {
   const WorldView& original;
   const WorldView& patched;
   Relocation& relocation;
+  bool are_copies = false;  // They have the same bytes, but for the changed pages.
 
   // Each walks its world when it is first asked for, which equal worlds never need.
   const Locator& original_places() { return places(original_places_, original); }

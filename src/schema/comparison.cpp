@@ -12,6 +12,13 @@ namespace {
 using ingame::kPageBytes;
 using ingame::kWorldAddress;
 
+std::vector<uint32_t> in_order(std::span<const uint32_t> pages) {
+  std::vector<uint32_t> ordered(pages.begin(), pages.end());
+  std::ranges::sort(ordered);
+  ordered.erase(std::unique(ordered.begin(), ordered.end()), ordered.end());
+  return ordered;
+}
+
 std::string text_of_word(const WorldView& world, BytesView bytes) {
   uint64_t word = 0;
   bytes.copy(reinterpret_cast<char*>(&word), sizeof word);
@@ -115,9 +122,19 @@ class Comparison::State {
     }
   }
 
-  Differences compare(std::optional<std::span<const uint32_t>> changed_pages) {
+  // Equal bytes among the globals need not be equal globals.
+  Differences compare_copies(std::vector<uint32_t> changed_pages) {
+    const uint64_t heap = original_.header().heap_begin - kWorldAddress;
+    for (uint32_t page = 0; page < heap / kPageBytes; ++page) changed_pages.push_back(page);
+    has_compared_ = true;
+    return compare(in_order(changed_pages), true);
+  }
+
+  Differences compare(std::optional<std::span<const uint32_t>> changed_pages,
+                      bool are_copies = false) {
     if (!std::exchange(has_compared_, true)) changed_pages.reset();
     ComparedWorlds worlds(original_, patched_, relocation_, changed_pages);
+    worlds.are_copies = are_copies;
     Differences found;
     compare_values(worlds, pairing_, equal_tables_, found);
     if (!undescribed_has_differed_) compare_undescribed(worlds, found.undescribed);
@@ -201,10 +218,11 @@ Comparison::~Comparison() = default;
 Differences Comparison::compare() { return state_->compare(std::nullopt); }
 
 Differences Comparison::compare(std::span<const uint32_t> changed_pages) {
-  std::vector<uint32_t> ordered(changed_pages.begin(), changed_pages.end());
-  std::ranges::sort(ordered);
-  ordered.erase(std::unique(ordered.begin(), ordered.end()), ordered.end());
-  return state_->compare(ordered);
+  return state_->compare(in_order(changed_pages));
+}
+
+Differences Comparison::compare_copies(std::span<const uint32_t> changed_pages) {
+  return state_->compare_copies({changed_pages.begin(), changed_pages.end()});
 }
 
 std::vector<std::string> Comparison::not_compared() const { return state_->not_compared(); }

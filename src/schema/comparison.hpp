@@ -39,6 +39,8 @@ class Comparison {
   // The same answer, from only the pages (4 KiB, numbered from the world's start) that either world
   // has changed since the last call. They may be in any order, and repeat.
   Differences compare(std::span<const uint32_t> changed_pages);
+  // In place of the first compare(), if the worlds have the same bytes in all other pages.
+  Differences compare_copies(std::span<const uint32_t> changed_pages);
 
   // What `values` cannot cover, as phrases, such as "enemies[].armour (only in the patch)". A
   // report of "no difference" must name them.

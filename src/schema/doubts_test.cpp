@@ -34,7 +34,7 @@ std::vector<std::string> hand_over(std::string_view way, std::string_view varian
   const Program patched(read_file(library(variant)));
   const HandOver plan(original, patched);
   game::PrivateRoom room(library(variant));
-  room.map(plan.world_bytes(world));
+  room.map(plan.world_bytes(world), world);
   return plan.apply(world, room.game());
 }
 

@@ -20,15 +20,16 @@ uint64_t constructor_bytes(const WorldView& original) {
   return ingame::round_up(2 * needed + 4 * ingame::kWorldGrainBytes, ingame::kWorldGrainBytes);
 }
 
-void copy_all_but_globals(const WorldView& original) {
-  const ingame::WorldHeader header = original.header();
-  std::memcpy(reinterpret_cast<void*>(kWorldAddress), &header, sizeof header);
-  std::ranges::copy(original.bytes(header.heap_begin, header.heap_end - header.heap_begin),
-                    reinterpret_cast<char*>(header.heap_begin));
+void clear_globals(const WorldView& original) {
+  std::memset(reinterpret_cast<void*>(ingame::kGlobalsAddress), 0,
+              original.header().heap_begin - ingame::kGlobalsAddress);
 }
 
-void check_values(const WorldView& original, const WorldView& patched) {
-  const Differences found = compare_values_once(original, patched);
+void check_values(const WorldView& original, const WorldView& patched,
+                  const HandOver::ChangedPages& changed_pages) {
+  const Differences found = changed_pages
+                                ? Comparison(original, patched).compare_copies(changed_pages())
+                                : compare_values_once(original, patched);
   if (found.values.empty()) return;
   const Difference& first = found.values.front();
   refuse_hand_over(
@@ -44,6 +45,11 @@ class HandOver::Plan {
         patched(patched),
         pairing(original, patched),
         changes(original, patched, pairing) {}
+  Plan(const Program& original, const Program& displaced, TypeNames moved)
+      : original(original),
+        patched(displaced),
+        pairing(original, displaced, std::move(moved)),
+        changes(original, original, pairing) {}
 
   std::optional<Migration> migration(const WorldView& world) const {
     if (!changes.any()) return std::nullopt;
@@ -58,6 +64,8 @@ class HandOver::Plan {
 
 HandOver::HandOver(const Program& original, const Program& patched)
     : plan_(std::make_unique<Plan>(original, patched)) {}
+HandOver::HandOver(const Program& original, const Program& displaced, TypeNames moved)
+    : plan_(std::make_unique<Plan>(original, displaced, std::move(moved))) {}
 HandOver::~HandOver() = default;
 
 uint64_t HandOver::world_bytes(BytesView original_world) const {
@@ -71,7 +79,8 @@ uint64_t HandOver::world_bytes(BytesView original_world) const {
   return bytes;
 }
 
-std::vector<std::string> HandOver::apply(BytesView original_world, game::Game& game) const {
+std::vector<std::string> HandOver::apply(BytesView original_world, game::Game& game,
+                                         const ChangedPages& changed_pages) const {
   const WorldView original(plan_->original, original_world);
   const WorldView patched(
       plan_->patched, {reinterpret_cast<const char*>(kWorldAddress), world_bytes(original_world)});
@@ -84,7 +93,7 @@ std::vector<std::string> HandOver::apply(BytesView original_world, game::Game& g
 
   std::vector<std::string> notes = plan_->changes.notes();
   std::optional<Migration> migration = plan_->migration(original);
-  copy_all_but_globals(original);
+  clear_globals(original);
   game.adopt(constructor_bytes(original), migration ? migration->spare_bytes() : 0);
   if (!definition.owns_its_memory) {
     Transplant transplant(original, patched, game);
@@ -97,7 +106,7 @@ std::vector<std::string> HandOver::apply(BytesView original_world, game::Game& g
     if (migration || transplant.relocation().moves_code()) notes.emplace_back(kUnseenPointers);
   }
   if (migration) migration->run(patched, game);
-  check_values(original, patched);
+  check_values(original, patched, changed_pages);
   game.resume();
   for (std::string& note : notes) note = printable(note);
   return notes;

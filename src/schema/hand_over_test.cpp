@@ -58,7 +58,7 @@ Outcome run_patched(const std::string& variant) {
   Bytes original = recording().at(kHandOverStep).world;
   const HandOver hand_over(zoo::program("original"), zoo::program(variant));
   game::PrivateRoom room(zoo::library(variant));
-  room.map(hand_over.world_bytes(original));
+  room.map(hand_over.world_bytes(original), original);
   Outcome outcome{.notes = hand_over.apply(original, room.game())};
 
   Comparison comparison({zoo::program("original"), original},
@@ -173,7 +173,7 @@ TEST(HandOver, SavedStateGainsAField) {
   const Program after(read_file(games + "saver_new_field.so"));
   const HandOver hand_over(before, after);
   game::PrivateRoom room(games + "saver_new_field.so");
-  room.map(hand_over.world_bytes(original));
+  room.map(hand_over.world_bytes(original), original);
   hand_over.apply(original, room.game());
   EXPECT_EQ(game::unpack_messages(room.game().step(Step(4), "").packed).at(0).data, "bcde");
   EXPECT_EQ(zoo::text_at({after, room.world()}, ""), "{bonus: 5, sum: 392, streak: 4}");

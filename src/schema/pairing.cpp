@@ -32,7 +32,8 @@ std::string element_path(const Match& container) {
 
 }  // namespace
 
-Pairing::Pairing(const Program& original, const Program& patched) {
+Pairing::Pairing(const Program& original, const Program& patched, TypeNames moved)
+    : moved_(std::move(moved)) {
   match(original.root(), patched.root(), "");
   // Afterwards, because an element that is not embedded may lead back to a type still being
   // matched.
@@ -41,6 +42,16 @@ Pairing::Pairing(const Program& original, const Program& patched) {
     holder.element =
         match(*holder.original->element, *holder.patched->element, element_path(holder));
   }
+}
+
+TypeNames Pairing::changed_structs() const {
+  TypeNames names;
+  for (const Match& match : matches_) {
+    const Type& type = *match.original;
+    if (type.kind == TICKREC_TYPE_STRUCT && !match.same_bytes && !type.name.empty())
+      names.insert(type.name);
+  }
+  return names;
 }
 
 const Match* Pairing::match(const Type& original, const Type& patched, const std::string& path) {
@@ -56,7 +67,7 @@ const Match* Pairing::match(const Type& original, const Type& patched, const std
 
   made.is_compatible = is_compatible;
   made.same_bytes = is_compatible && original.kind == patched.kind &&
-                    original.size == patched.size &&
+                    original.size == patched.size && !moved_.contains(original.name) &&
                     std::ranges::includes(patched.enumerators, original.enumerators);
   if (!is_compatible || original.is_number()) return &made;
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,20 +30,26 @@ struct Match {
   bool has_pointers = false;  // It, or something that it embeds, is of kind POINTER.
 };
 
+using TypeNames = std::set<std::string>;
+
 // Matches two builds' schemas, field by field, by name.
 class Pairing {
  public:
-  Pairing(const Program& original, const Program& patched);
+  // The structs named in `moved` count as changed, even if they are not.
+  Pairing(const Program& original, const Program& patched, TypeNames moved = {});
   Pairing(const Pairing&) = delete;
   Pairing& operator=(const Pairing&) = delete;
 
   const Match& root() const { return matches_.front(); }
   const std::deque<Match>& matches() const { return matches_; }
+  // The structs whose values a hand-over moves to new blocks.
+  TypeNames changed_structs() const;
 
  private:
   const Match* match(const Type& original, const Type& patched, const std::string& path);
   void match_fields(Match& parent);
 
+  const TypeNames moved_;
   std::deque<Match> matches_;
   std::map<std::pair<const Type*, const Type*>, const Match*> known_;
   std::vector<Match*> lacking_element_;

@@ -102,7 +102,8 @@ TypeChanges::TypeChanges(const Program& original, const Program& patched, const 
     : pairing_(pairing),
       original_(original.file()),
       patched_(patched.file()),
-      owns_its_memory_(original.definition().owns_its_memory) {
+      owns_its_memory_(original.definition().owns_its_memory),
+      is_control_(&original == &patched) {
   if (owns_its_memory_ != patched.definition().owns_its_memory) {
     refuse_hand_over("only one of the builds has save and load callbacks");
   }
@@ -256,7 +257,7 @@ bool TypeChanges::is_const_global(uint64_t original_address) const {
 bool TypeChanges::is_retyped_global(uint64_t original_address, uint64_t patched_address) const {
   const auto original = original_.globals.find(original_address);
   const auto patched = patched_.globals.find(patched_address);
-  return original != original_.globals.end() && patched != patched_.globals.end() &&
+  return !is_control_ && original != original_.globals.end() && patched != patched_.globals.end() &&
          original->second.type != patched->second.type;
 }
 

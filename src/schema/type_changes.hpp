@@ -24,7 +24,7 @@ class TypeChanges {
     uint64_t size;
   };
 
-  // Refuses a change that cannot be carried over.
+  // Refuses a change that cannot be carried over. For a control, give the original twice.
   TypeChanges(const Program& original, const Program& patched, const Pairing& pairing);
 
   bool any() const { return any_; }
@@ -50,6 +50,7 @@ class TypeChanges {
   DebugTypes original_;
   DebugTypes patched_;
   bool owns_its_memory_;
+  bool is_control_;
   bool any_ = false;
   std::map<const Match*, std::vector<UndescribedMember>> undescribed_members_;
   std::vector<std::string> notes_;

@@ -60,12 +60,18 @@ class ValueComparer {
     if (!is_table) return compare_part(run, 0, run.count);
 
     const size_t found_before = found_.values.size();
-    if (were_equal_.contains(run)) {
+    if (were_equal_.contains(run) || was_copied(run)) {
       for (const auto& [first, end] : changed_parts(run)) compare_part(run, first, end);
     } else {
       compare_part(run, 0, run.count);
     }
     if (found_.values.size() == found_before && !found_.more_values) are_equal_.insert(run);
+  }
+
+  bool was_copied(const Run& run) const {
+    return worlds_.are_copies && run.original == run.patched &&
+           run.original >= ingame::kWorldAddress && run.match->same_bytes &&
+           !run.match->has_pointers;
   }
 
   // Ranges of indexes, in order and apart.

@@ -4,14 +4,22 @@
 
 namespace tickrec::world {
 
-Hasher::Hasher(std::span<char> world, Tracking tracking)
-    : world_(world), page_hashes_(world.size() / kPageBytes) {
+Hasher::Hasher(std::span<char> world, Tracking tracking) : Hasher(world, {}, {}, tracking) {
+  reset();
+}
+
+Hasher::Hasher(std::span<char> world, std::span<const char> before, StateHash hash,
+               Tracking tracking)
+    : world_(world),
+      before_(before),
+      page_hashes_(world.size() / kPageBytes),
+      is_known_(page_hashes_.size(), before.empty()),
+      sum_(static_cast<uint64_t>(hash)) {
   try {
-    if (tracking == Tracking::kAutomatic) tracker_.emplace(world);
+    if (tracking == Tracking::kAutomatic) tracker_.emplace(world).protect(0, page_hashes_.size());
   } catch (const Error&) {
     tracker_.reset();  // Scanning gives the same hashes.
   }
-  reset();
 }
 
 StateHash Hasher::update() {
@@ -34,7 +42,10 @@ StateHash Hasher::reset() {
 }
 
 void Hasher::rehash(size_t page) {
-  const uint64_t difference = hash_page(&world_[page * kPageBytes], page) - page_hashes_[page];
+  const uint64_t hash = hash_page(&world_[page * kPageBytes], page);
+  if (!is_known_[page]) page_hashes_[page] = hash_page(&before_[page * kPageBytes], page);
+  is_known_[page] = true;
+  const uint64_t difference = hash - page_hashes_[page];
   if (difference == 0) return;
   page_hashes_[page] += difference;
   sum_ += difference;

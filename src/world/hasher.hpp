@@ -20,6 +20,10 @@ class Hasher {
  public:
   // Hashes all of `world`, which must stay mapped. One Hasher to a world.
   explicit Hasher(std::span<char> world, Tracking tracking = Tracking::kAutomatic);
+  // Reads nothing yet. `before` has the same bytes as `world`, whose hash is `hash`. A page of it
+  // must stay as it is until an update has listed that page as changed.
+  Hasher(std::span<char> world, std::span<const char> before, StateHash hash,
+         Tracking tracking = Tracking::kAutomatic);
 
   // Takes in what this process has written since the last call, over any number of steps.
   StateHash update();
@@ -29,15 +33,16 @@ class Hasher {
   StateHash hash() const { return StateHash{sum_}; }
   // The pages whose bytes the last update() or reset() found changed, in order.
   std::span<const uint32_t> changed_pages() const { return changed_; }
-  std::span<const uint64_t> page_hashes() const { return page_hashes_; }
   bool tracks_writes() const { return tracker_.has_value(); }
 
  private:
   void rehash(size_t page);
 
   std::span<char> world_;
+  std::span<const char> before_;
   std::optional<WriteTracker> tracker_;
   std::vector<uint64_t> page_hashes_;
+  std::vector<bool> is_known_;
   std::vector<uint32_t> changed_;
   uint64_t sum_ = 0;
 };

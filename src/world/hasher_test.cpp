@@ -53,6 +53,18 @@ TEST_P(HasherTest, EqualsAHashFromScratch) {
   }
 }
 
+TEST_P(HasherTest, GoesOnFromAKnownHash) {
+  const ScratchWorld world(512 * kPageBytes);
+  TestWriter writer(world.bytes(), 512);
+  writer.step();
+  const std::vector<char> before(world.bytes().begin(), world.bytes().end());
+  Hasher hasher(world.bytes(), before, hash_from_scratch(before), GetParam());
+  for (int step = 0; step < 100; ++step) {
+    writer.step();
+    ASSERT_EQ(hasher.update(), hash_from_scratch(world.bytes())) << step;
+  }
+}
+
 TEST_P(HasherTest, ListsThePagesThatChanged) {
   const ScratchWorld world(1024 * kPageBytes);
   Hasher hasher(world.bytes(), GetParam());

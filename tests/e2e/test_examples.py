@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from harness import DIFFERS, SOURCE, run
+from harness import DIFFERS, REFUSED, SOURCE, run
 from studio import COMPILERS, Studio
 
 # glibc then behaves as on a processor from before 2011.
@@ -52,6 +52,29 @@ def test_every_example_reruns_exactly_and_through_patches(studio):
     report = studio.rerun(sessions["orchard"], "--build", "moved/orchard.so", code=DIFFERS)
     assert report["first_difference"]["step"] == 151
     assert "players[0].second.score" in json.dumps(report["first_difference"])
+
+
+def test_a_patch_to_a_lua_game_is_refused_only_if_a_table_has_addresses_for_keys(studio):
+    scripted = studio.source / "scripted/scripted.cpp"
+    plain = scripted.read_text()
+    keyed = plain.replace("lua_settop(lua, 0);", """for (const char& key : kKeys) {
+        lua_pushboolean(lua, true);
+        lua_rawsetp(lua, LUA_REGISTRYINDEX, &key);
+      }
+      lua_settop(lua, 0);""").replace("    cpSpaceStep(", """for (const char& key : kKeys) {
+        if (lua_rawgetp(lua, LUA_REGISTRYINDEX, &key) == LUA_TNIL) tickrec_fail("a key is lost");
+        lua_pop(lua, 1);
+      }
+      cpSpaceStep(""").replace("constexpr double kBall", "const char kKeys[9]{}; constexpr double kBall")
+    for source, code in ((keyed, REFUSED), (plain, DIFFERS)):
+        scripted.write_text(source)
+        studio.build("build", "-O2", "scripted")
+        session = studio.record("scripted")
+        scripted.write_text(source.replace("1.0 / kStepsPerSecond", "2.0 / kStepsPerSecond"))
+        studio.build("moved", "-O0", "scripted")
+        assert "control" in studio.rerun(session, "--build", "moved/scripted.so",
+                                         code=code)["times_ms"]
+    scripted.write_text(plain)
 
 
 def test_the_guide_shows_the_example_as_it_is():

@@ -8,6 +8,7 @@ from duel import DAMAGE_CHECK, SHIELD_CHECK, Desk, build
 from harness import BUILD, CHECK_FAILED, COULD_NOT_RUN, DIFFERS, OK, REFUSED
 
 CANNOT_BE_TESTED = 125
+GAMES = BUILD / "tests" / "games"
 
 
 @pytest.fixture
@@ -52,9 +53,8 @@ def test_a_fix_for_a_crash_needs_no_check(desk):
 
 
 def test_a_doubtful_hand_over_is_refused_until_the_patch_starts_at_step_0(desk):
-    games = BUILD / "tests" / "games"
-    patch = ["--build", games / "hoarder_unoptimised.so"]
-    file = desk.record("high tag", games / "hoarder_original.so").file
+    patch = ["--build", GAMES / "hoarder_unoptimised.so"]
+    file = desk.record("high tag", GAMES / "hoarder_original.so").file
     for command in ("rerun", "prove"):
         report = desk.json(command, file, *patch, code=REFUSED)
         assert report["verdict"] == "refused"
@@ -64,8 +64,30 @@ def test_a_doubtful_hand_over_is_refused_until_the_patch_starts_at_step_0(desk):
     desk.tickrec("rerun", file, *patch, "--serve", "--", "true", code=REFUSED)
     assert desk.json("rerun", file, *patch, "--from", 0)["verdict"] == "identical"
 
-    plain = desk.record("lambda", games / "hoarder_original.so").file
-    assert "an offset or a hash" in desk.tickrec("rerun", plain, *patch).stdout
+
+@pytest.mark.parametrize("way, variant", [
+    ("offset", "generous"), ("hash", "generous"), ("constant key", "generous"),
+    ("global key", "generous"), ("coin key", "new_field")])
+def test_a_patch_is_not_blamed_for_an_address_that_its_hand_over_cannot_see(desk, way, variant):
+    file = desk.record(way, GAMES / "hoarder_original.so").file
+    patch = ["--build", GAMES / f"hoarder_{variant}.so", "--to", 155]
+    assert desk.json("rerun", file, *patch, "--from", 0)["verdict"] == "identical"
+    error = desk.json("rerun", file, *patch, code=REFUSED)["error"]
+    assert "With no patch" in error and "step 150" in error
+
+
+def test_a_proof_does_not_rest_on_an_unseen_address_that_is_used_late(desk):
+    file = desk.record("hash", GAMES / "hoarder_original.so").file
+    check = desk.write("check.lua", "function check(world) expect(world.total < 20) end")
+    assert desk.json("prove", file, "--build", GAMES / "hoarder_generous.so", "--check", check,
+                     code=REFUSED)["verdict"] == "refused"
+
+
+def test_a_control_that_agrees_leaves_the_difference_to_the_patch(desk):
+    file = desk.record("lambda", GAMES / "hoarder_original.so").file
+    report = desk.json("rerun", file, "--build", GAMES / "hoarder_generous.so", code=DIFFERS)
+    assert report["first_difference"]["step"] == 160
+    assert "control" in report["times_ms"]
 
 
 @pytest.mark.parametrize("flag", ["--step", "--from"])

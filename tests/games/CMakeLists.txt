@@ -15,10 +15,11 @@ foreach(variant original unoptimised blip temporaries new_global tuned_global tu
 endforeach()
 target_compile_options(zoo_unoptimised PRIVATE -O0)
 
-foreach(variant original unoptimised new_field new_lambda swapped_lambdas edited_lambda)
+foreach(variant original unoptimised new_field new_lambda swapped_lambdas edited_lambda generous)
   tickrec_add_variant(hoarder ${variant})
 endforeach()
 target_compile_options(hoarder_unoptimised PRIVATE -O0)
+target_compile_options(hoarder_generous PRIVATE -O0)
 
 foreach(variant healthy wall_clock unseeded_random outside_cache address_order stored_file
     second_thread cycle_counter drawing_writes kept_action)

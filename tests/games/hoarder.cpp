@@ -1,6 +1,7 @@
 // A game that keeps pointers in every way that a hand-over cannot follow. Its config chooses which
 // way, and each macro that CMakeLists.txt defines makes one patch of it.
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <random>
 
@@ -21,6 +22,25 @@ TICKREC_DESCRIBE(Coin, worth);
 #endif
 
 [[gnu::aligned(16)]] int appraise(int worth) { return 2 * worth; }
+#ifdef GENEROUS
+[[gnu::aligned(16), gnu::used, gnu::retain]] int tax(int worth) { return worth / 5; }
+#endif
+[[gnu::aligned(16)]] int discount(int worth) { return worth / 2; }
+#ifdef GENEROUS
+const volatile int kGift[50] = {7};
+int gift[50] = {1};
+#endif
+const char kConstantKey = 'k';
+int global_key = 0;
+
+// A table of the game's own, with addresses for keys, as Lua's are.
+struct Registry {
+  size_t slot_of(const void* key) const { return reinterpret_cast<uint64_t>(key) % keys.size(); }
+  void add(const void* key) { keys[slot_of(key)] = key; }
+  bool has(const void* key) const { return keys[slot_of(key)] == key; }
+
+  std::array<const void*, 1021> keys{};
+};
 
 struct World {
   static uint64_t heap_bytes(std::string_view way) { return way == "noise" ? 128 << 20 : 1 << 20; }
@@ -36,6 +56,11 @@ struct World {
     if (way == "tree key") by_coin[&coins[2]] = 1;
     if (way == "lambda") plan();
     if (way == "freed") free_a_pointer(function | 1);
+    if (way == "offset") offset = reinterpret_cast<uint64_t>(&discount) - function;
+    if (way == "hash") hash = hash_of(reinterpret_cast<void*>(&appraise));
+    if (way == "constant key") registry.add(&kConstantKey);
+    if (way == "global key") registry.add(&global_key);
+    if (way == "coin key") registry.add(&coins[2]);
     if (way == "noise") {
       hidden.resize(5'000'000);
       std::ranges::generate(hidden, std::mt19937_64(seed));
@@ -64,13 +89,31 @@ struct World {
 #endif
   }
 
-  void step(uint64_t, tickrec::Actions) {
+  static uint32_t hash_of(const void* address) {
+    return reinterpret_cast<uint64_t>(address) * 0x9e3779b97f4a7c15 >> 32;
+  }
+
+  void use_hidden_addresses() {
+    const auto function = reinterpret_cast<uint64_t>(&appraise);
+    if (offset != 0) total += reinterpret_cast<int (*)(int)>(function + offset)(10);
+    total += hash == hash_of(reinterpret_cast<void*>(&appraise));
+    total += registry.has(&kConstantKey) + registry.has(&global_key) + registry.has(&coins[2]);
+  }
+
+  void step(uint64_t number, tickrec::Actions) {
+    if (number >= 150) use_hidden_addresses();
+#ifdef GENEROUS
+    if (number == 160) total += kGift[0] + gift[0]++;
+#endif
     for (const auto& chore : chores) chore(total);
   }
 
   int total = 0;
   std::vector<Coin> coins;
   std::vector<uint64_t> hidden;
+  uint64_t offset = 0;
+  uint32_t hash = 0;
+  Registry registry;
   std::unordered_map<int (*)(int), int> by_function;
   std::map<Coin*, int> by_coin;
   std::vector<std::function<void(int&)>> chores;

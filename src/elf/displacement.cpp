@@ -1,0 +1,229 @@
+// Code that is position-independent can be moved only as a whole, so the whole image moves, and the
+// address of each function becomes that of a new jump to it.
+#include "elf/displacement.hpp"
+
+#include <elf.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <ranges>
+
+#include "base/error.hpp"
+#include "base/limits.hpp"
+
+namespace tickrec::elf {
+namespace {
+
+constexpr uint64_t kPageBytes = 4096;
+constexpr uint64_t kJumpBytes = 16;
+// Binary 101011 changes every short run of bits, and a prime changes every small remainder.
+constexpr uint64_t kAlignmentsMoved = 43;
+constexpr uint64_t kLargestMultipliedAlignment = 1024;  // The globals have 64 KiB of room.
+constexpr uint64_t kLargestGapBytes = 1 << 20;
+
+constexpr std::array<int64_t, 13> kAddressTags{
+    DT_PLTGOT, DT_HASH,       DT_STRTAB,     DT_SYMTAB,   DT_RELA,   DT_INIT,   DT_FINI,
+    DT_JMPREL, DT_INIT_ARRAY, DT_FINI_ARRAY, DT_GNU_HASH, DT_VERSYM, DT_VERNEED};
+
+uint64_t round_up(uint64_t value, uint64_t unit) { return (value + unit - 1) / unit * unit; }
+
+// Lua takes an address modulo one less than a power of two, and other tables its lowest bits.
+bool changes_buckets(uint64_t distance) {
+  return distance % 3 != 0 && distance % 7 != 0 && distance % 31 != 0 && (distance & 16) != 0;
+}
+
+class Displacement {
+ public:
+  explicit Displacement(const File& library)
+      : library_(library),
+        image_(library.bytes()),
+        header_(ByteReader(image_).fixed<Elf64_Ehdr>()) {
+    choose_distance();
+    group_segments();
+    place_jumps();
+  }
+
+  Bytes finish() && {
+    for (const Segment& segment : library_.segments()) {
+      if (segment.is_code) edit_code(segment);
+    }
+    for (const Section& section : library_.sections()) edit_section(section);
+    edit_each<Elf64_Shdr>(section_headers(), [&](Elf64_Shdr& section) {
+      if ((section.sh_flags & SHF_ALLOC) != 0) section.sh_addr += distance_;
+    });
+    append_groups();
+    edit_program_headers();
+    return std::move(image_);
+  }
+
+ private:
+  // Segments that lie close together share pages once they have moved, so they become one.
+  struct Group {
+    uint64_t address;  // Where its first segment's page was, and is.
+    uint64_t data_end = 0;
+    uint64_t end = 0;
+    std::vector<Segment> segments;
+    uint64_t offset = 0;
+  };
+
+  BytesView section_headers() const {
+    return library_.bytes().substr(header_.e_shoff, header_.e_shnum * sizeof(Elf64_Shdr));
+  }
+
+  // `table` is part of the library. The same part of the image is edited.
+  template <typename Entry>
+  void edit_each(BytesView table, const auto& edit) {
+    for (size_t at = 0; at + sizeof(Entry) <= table.size(); at += sizeof(Entry)) {
+      char* const place = in_image(table) + at;
+      Entry entry;
+      std::memcpy(&entry, place, sizeof entry);
+      edit(entry);
+      std::memcpy(place, &entry, sizeof entry);
+    }
+  }
+  char* in_image(BytesView part) { return &image_[part.data() - library_.bytes().data()]; }
+
+  void choose_distance() {
+    uint64_t alignment = 16;
+    edit_each<Elf64_Shdr>(section_headers(), [&](const Elf64_Shdr& section) {
+      if ((section.sh_flags & SHF_ALLOC) != 0)
+        alignment = std::max(alignment, section.sh_addralign);
+    });
+    limits::check_bytes("the library's alignment", alignment, kLargestGapBytes / 2);
+    distance_ = alignment * (alignment <= kLargestMultipliedAlignment ? kAlignmentsMoved : 1);
+  }
+
+  void group_segments() {
+    for (const Segment& segment : library_.segments()) {
+      limits::check_bytes("a segment", segment.memory_bytes, limits::kBuildBytes);
+      const uint64_t address = segment.address + distance_;
+      if (groups_.empty() || address - groups_.back().end > kLargestGapBytes) {
+        groups_.push_back({segment.address / kPageBytes * kPageBytes});
+      }
+      Group& group = groups_.back();
+      group.segments.push_back(segment);
+      group.data_end = address + segment.data.size();
+      group.end = std::max(group.data_end, address + segment.memory_bytes);
+    }
+    if (groups_.empty()) fail(Cause::kInvalid, "the library has no code");
+  }
+
+  // Last function first, so that their order changes too.
+  void place_jumps() {
+    Group& code = groups_.front();
+    uint64_t next = round_up(code.end, kJumpBytes);
+    for (const Symbol& symbol : std::views::reverse(library_.symbols())) {
+      if (symbol.kind != Symbol::Kind::kFunction || jumps_.contains(symbol.address)) continue;
+      while (!changes_buckets(next - symbol.address)) next += kJumpBytes;
+      jumps_[symbol.address] = next;
+      next += kJumpBytes;
+    }
+    code.data_end = code.end = next;
+  }
+
+  uint64_t new_address(uint64_t address) const {
+    const auto jump = jumps_.find(address);
+    return jump != jumps_.end() ? jump->second : address + distance_;
+  }
+
+  // Code takes a function's address with `lea reg, [rip + offset]`. Other bytes that look like one
+  // have no real chance of also leading exactly to a function.
+  void edit_code(const Segment& segment) {
+    constexpr size_t kLeaBytes = 7;
+    const BytesView code = segment.data;
+    for (size_t at = 0; at + kLeaBytes <= code.size(); ++at) {
+      if (code[at + 1] != '\x8d' || (code[at] & 0xfb) != 0x48 || (code[at + 2] & 0xc7) != 0x05)
+        continue;
+      const uint64_t next_instruction = segment.address + at + kLeaBytes;
+      edit_each<int32_t>(code.substr(at + 3, 4), [&](int32_t& offset) {
+        offset = static_cast<int32_t>(new_address(next_instruction + offset) -
+                                      (next_instruction + distance_));
+      });
+    }
+  }
+
+  void edit_section(const Section& section) {
+    if (section.type == SHT_SYMTAB || section.type == SHT_DYNSYM) {
+      edit_each<Elf64_Sym>(section.data, [&](Elf64_Sym& symbol) { edit_symbol(symbol); });
+    } else if (section.type == SHT_RELA && section.address != 0) {
+      edit_each<Elf64_Rela>(section.data, [&](Elf64_Rela& entry) { edit_relocation(entry); });
+    } else if (section.type == SHT_DYNAMIC) {
+      edit_each<Elf64_Dyn>(section.data, [&](Elf64_Dyn& entry) {
+        if (entry.d_tag == DT_VERDEF || std::ranges::count(kAddressTags, entry.d_tag) > 0)
+          entry.d_un.d_ptr += distance_;
+      });
+    }
+  }
+
+  void edit_symbol(Elf64_Sym& symbol) const {
+    const bool has_address = symbol.st_shndx != SHN_UNDEF && symbol.st_shndx != SHN_ABS &&
+                             ELF64_ST_TYPE(symbol.st_info) != STT_TLS;
+    if (!has_address) return;
+    if (jumps_.contains(symbol.st_value) && symbol.st_size > 0) symbol.st_size = kJumpBytes;
+    symbol.st_value = new_address(symbol.st_value);
+  }
+
+  // The word in the file is edited too, since a schema is read from there.
+  void edit_relocation(Elf64_Rela& entry) {
+    const uint64_t type = ELF64_R_TYPE(entry.r_info);
+    if (type == R_X86_64_RELATIVE || type == R_X86_64_IRELATIVE) {
+      entry.r_addend = static_cast<int64_t>(new_address(entry.r_addend));
+      edit_each<int64_t>(library_.from(entry.r_offset).substr(0, 8),
+                         [&](int64_t& word) { word = entry.r_addend; });
+    }
+    entry.r_offset += distance_;
+  }
+
+  void append_groups() {
+    for (Group& group : groups_) {
+      group.offset = round_up(image_.size(), kPageBytes);
+      image_.resize(group.offset + group.data_end - group.address);
+      for (const Segment& segment : group.segments) {
+        std::copy_n(in_image(segment.data), segment.data.size(),
+                    &image_[group.offset + segment.address + distance_ - group.address]);
+      }
+    }
+    for (const auto& [function, jump] : jumps_) {
+      Bytes code = "\xe9";
+      ByteWriter(code).fixed(static_cast<int32_t>(function + distance_ - (jump + 5)));
+      std::ranges::copy(code, &image_[groups_.front().offset + jump - groups_.front().address]);
+    }
+  }
+
+  void edit_program_headers() {
+    auto group = groups_.begin();
+    const BytesView headers =
+        library_.bytes().substr(header_.e_phoff, header_.e_phnum * sizeof(Elf64_Phdr));
+    edit_each<Elf64_Phdr>(headers, [&](Elf64_Phdr& header) {
+      if (header.p_type == PT_LOAD && group != groups_.end()) {
+        header = {.p_type = PT_LOAD,
+                  .p_flags = PF_R | PF_W | (group == groups_.begin() ? PF_X : 0U),
+                  .p_offset = group->offset,
+                  .p_vaddr = group->address,
+                  .p_paddr = group->address,
+                  .p_filesz = group->data_end - group->address,
+                  .p_memsz = group->end - group->address,
+                  .p_align = kPageBytes};
+        ++group;
+      } else if (header.p_type == PT_LOAD || header.p_type == PT_GNU_RELRO) {
+        header = {};
+      } else if (header.p_memsz > 0) {
+        header.p_paddr = header.p_vaddr += distance_;
+      }
+    });
+  }
+
+  const File& library_;
+  Bytes image_;
+  const Elf64_Ehdr header_;
+  uint64_t distance_ = 0;
+  std::vector<Group> groups_;
+  std::map<uint64_t, uint64_t> jumps_;  // By the old address of each function.
+};
+
+}  // namespace
+
+Bytes displace(const File& library) { return Displacement(library).finish(); }
+
+}  // namespace tickrec::elf

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "rerun/replay.hpp"
+#include "schema/comparison.hpp"
+
+namespace tickrec::rerun {
+
+// Compares two builds after each step, from the one at which the second took over. Both replays
+// must outlive it.
+class SideBySide {
+ public:
+  SideBySide(Replay& original, const Replay& patched)
+      : original_(original), patched_(patched), worlds_(original.world(), patched.world()) {}
+
+  // Both are at one step. A difference in their messages is among the values.
+  schema::Differences compare();
+  std::vector<std::string> not_compared() const { return worlds_.not_compared(); }
+
+ private:
+  schema::Differences compare_worlds();
+
+  Replay& original_;
+  const Replay& patched_;
+  schema::Comparison worlds_;
+};
+
+}  // namespace tickrec::rerun
