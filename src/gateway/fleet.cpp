@@ -9,6 +9,7 @@ namespace tickrec::gateway {
 namespace {
 
 constexpr size_t kZonesNamed = 5;
+constexpr size_t kMostInARow = 32;
 
 bool contains(const std::vector<std::string_view>& names, std::string_view name) {
   return std::ranges::find(names, name) != names.end();
@@ -51,12 +52,13 @@ void Fleet::erase(const RecorderId& id) {
   recorders_.erase(id);
 }
 
-std::vector<const Recorder*> Fleet::neighbours_of(const Recorder& recorder, size_t few) const {
+std::vector<const Recorder*> Fleet::neighbours_of(const Recorder& recorder, size_t machines) const {
   std::vector<const Recorder*> neighbours;
   auto next = recorders_.find(recorder.id);
-  while (neighbours.size() < std::min(few, recorders_.size() - 1)) {
+  for (Spread spread; spread.machines() < machines && neighbours.size() < std::min(kMostInARow, recorders_.size() - 1);) {
     if (++next == recorders_.end()) next = recorders_.begin();
     neighbours.push_back(&next->second);
+    spread.add(next->second.info);
   }
   for (const auto& [zone, members] : known_by_zone_ | std::views::take(kZonesNamed)) {
     const bool named = std::ranges::any_of(neighbours, [&zone = zone](const Recorder* neighbour) {

@@ -79,8 +79,8 @@ class Fleet {
   std::map<RecorderId, Recorder>& all() { return recorders_; }
   const std::map<RecorderId, Recorder>& all() const { return recorders_; }
   unsigned silent() const { return recorders_.size() - up_; }
-  // The next few by id, and one from each zone that those leave out, whether up or not.
-  std::vector<const Recorder*> neighbours_of(const Recorder& recorder, size_t few) const;
+  // The next by id until they span `machines`, and one from each other zone, whether up or not.
+  std::vector<const Recorder*> neighbours_of(const Recorder& recorder, size_t machines) const;
   // With their recorders, up or not, leaving out those that are draining.
   const ByZone& known_zones() const { return known_by_zone_; }
 

@@ -13,6 +13,7 @@ namespace tickrec::gateway {
 namespace {
 
 using namespace protocol;
+using ::testing::Contains;
 using ::testing::HasSubstr;
 using ::testing::UnorderedElementsAre;
 
@@ -173,6 +174,36 @@ TEST_F(GatewayTest, AReleaseOutlivesItsHoldersSilence) {
   universe.run_for(kGrace);
   EXPECT_THAT(ask(about<LocateMark>(mark)).error().what(), HasSubstr("released by desk"));
   EXPECT_EQ(ask(about<ListHolds>(from_hex(mark)), "a")->holds_size(), 0);
+}
+
+TEST_F(GatewayTest, AReleaseIsNotUndoneByNewGatewaysThatHearOnlyThoseWhoMissedIt) {
+  const std::string released = save_mark({"a", "b", "c"});
+  const std::string kept = save_mark({"a", "b", "c"});
+  universe.run_for(1s);
+  for (const char* name : {"a", "e", "f"}) universe.wires.isolate(name);
+  ASSERT_TRUE(release(released));
+  for (const char* name : {"b", "c", "d"}) running.erase(name);
+  for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  universe.wires.heal();
+  universe.run_for(3 * kGrace);  // Repair copies it to e and f meanwhile.
+  EXPECT_EQ(ask(about<LocateMark>(released)).error().cause(), Cause::kUnavailable);
+  EXPECT_EQ(ask(SearchMarks())->total(), 0);
+  EXPECT_THAT(ask(GetStatus())->warnings(), Contains(HasSubstr("may have been released")));
+  EXPECT_TRUE(ask(about<LocateMark>(save_mark({"a", "e", "f"}))));
+
+  start_recorder("d");
+  universe.run_for(2s);
+  EXPECT_THAT(ask(about<LocateMark>(released)).error().what(), HasSubstr("released by desk"));
+  EXPECT_TRUE(ask(about<LocateMark>(kept)));
+}
+
+TEST_F(GatewayTest, GatewaysThatRestartInTurnDuringAnOutageVouchForEachOther) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  for (const char* name : {"b", "c", "d"}) running.erase(name);
+  for (const char* gateway : {"east", "west"}) {
+    start_gateway(gateway);
+    EXPECT_TRUE(ask(about<LocateMark>(mark), gateway));
+  }
 }
 
 TEST_F(GatewayTest, AReleaseIsNotAcknowledgedOnTwoMachines) {

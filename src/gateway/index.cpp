@@ -118,6 +118,24 @@ void Index::learn(const protocol::Append& records) {
   settle();
 }
 
+bool Index::vouches_for(const Mark& mark) const {
+  return knows_releases_ || mark.vouched || mark.release() != nullptr;
+}
+
+bool Index::vouches_for(const Recorder& recorder) const {
+  const auto is_sure = [this](const MarkId& id) {
+    const Mark& mark = *marks_.find(id);
+    return !mark.state || vouches_for(mark);
+  };
+  return recorder.up() && recorder.unaware.empty() &&
+         (knows_releases_ || std::ranges::all_of(recorder.marks, is_sure));
+}
+
+void Index::take_word_for(const RecorderId& recorder) {
+  const Recorder* known = fleet_.find(recorder);
+  if (!knows_releases_ && known != nullptr && known->up()) marks_.vouch_for(*known);
+}
+
 void Index::check_presence() {
   const os::Time now = loop_.now();
   // While this gateway was paused or starved, it could not have heard anyone. To blame the

@@ -40,6 +40,15 @@ class Index {
   // Notices silence. Call it at least once a second.
   void check_presence();
 
+  // A new gateway may hear a recorder that missed a release, and none that has the tombstone. So it
+  // shows a mark only if it knows all earlier releases, saw the mark being made, or is told by a
+  // peer that one of the holders has missed none. Repair does not wait for that.
+  bool vouches_for(const Mark& mark) const;
+  bool vouches_for(const Recorder& recorder) const;
+  bool knows_releases() const { return knows_releases_; }
+  void set_knows_releases() { knows_releases_ = true; }
+  void take_word_for(const RecorderId& recorder);
+
   unsigned copies() const { return copies_; }
   Goal goal() const { return {copies_, std::min<size_t>(copies_, fleet_.zones())}; }
   const Fleet& fleet() const { return fleet_; }
@@ -63,6 +72,7 @@ class Index {
   Marks marks_;
   Sessions sessions_;
   std::vector<std::string> revoked_tokens_;
+  bool knows_releases_ = false;
   os::Time last_check_;
   os::Signal changed_;
 };

@@ -74,6 +74,7 @@ struct Mark {
   // is known of it: only withdrawn attempts, or facts.
   std::optional<MarkState> state;
   std::string words;  // What a search looks through, in lower case.
+  bool vouched = false;  // No release of it can date from before this gateway started.
 
   const format::Tombstone* release() const;
   // The tombstone that ends this hold, or null.

@@ -71,6 +71,7 @@ void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
   const HoldId id(entry.hold().id());
   Mark& mark = change(MarkId(entry.hold().mark().id()), &recorder);
   if (mark.info.id().empty()) {
+    mark.vouched = recorder.listed && !entry.second_hand();  // It has only just been made.
     mark.info = entry.hold().mark();
     mark.session = entry.hold().session();
     mark.words = words_of(mark);
@@ -140,6 +141,10 @@ void Marks::drop_unlisted(Recorder& recorder) {
 
 void Marks::reassess(const Recorder& recorder) {
   changed_.insert(recorder.marks.begin(), recorder.marks.end());
+}
+
+void Marks::vouch_for(const Recorder& recorder) {
+  for (const MarkId& id : recorder.marks) by_id_.at(id)->vouched = true;
 }
 
 std::set<MarkId> Marks::settle(bool all_heard) {

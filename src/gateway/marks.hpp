@@ -28,6 +28,7 @@ class Marks {
   void drop_unlisted(Recorder& recorder);
   // Its copies now count for more or less than they did.
   void reassess(const Recorder& recorder);
+  void vouch_for(const Recorder& recorder);
   // Brings the changed marks' states up to date, and returns those marks.
   std::set<MarkId> settle(bool all_heard);
 

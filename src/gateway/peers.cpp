@@ -24,6 +24,7 @@ protocol::Roster::Reply Peers::answer(const protocol::Roster& request) {
   name_gateways(reply);
   for (const auto& [id, recorder] : index_.fleet().all()) {
     if (recorder.up()) *reply.add_recorders() = recorder.info;
+    if (index_.vouches_for(recorder)) reply.add_vouched_for(id.bytes());
   }
   return reply;
 }
@@ -45,6 +46,7 @@ os::Task<> Peers::keep_in_touch(os::Address peer, bool configured) {
       if (reply->gateways(0) != self_) heard_[reply->gateways(0)] = answered;
       for (const os::Address& gateway : reply->gateways()) meet(gateway, false);
       for (const protocol::RecorderInfo& recorder : reply->recorders()) index_.expect(recorder);
+      for (const Bytes& id : reply->vouched_for()) index_.take_word_for(RecorderId(id));
     }
     co_await os::sleep(host_.loop, kPeriod);
   }

@@ -10,9 +10,9 @@
 
 namespace tickrec::gateway {
 
-// The other gateways. They tell each other which gateways and recorders exist, and nothing else. So
-// a new machine needs the address of only one, and a gateway that is cut off from a recorder knows
-// it.
+// The other gateways. They tell each other which gateways and recorders exist, and which recorders
+// have missed no release. So a new machine needs the address of only one, and a gateway that is cut
+// off from a recorder knows it.
 class Peers {
  public:
   Peers(os::Host& host, Index& index, os::Address self, const std::vector<os::Address>& configured);

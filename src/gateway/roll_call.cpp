@@ -10,6 +10,8 @@ namespace {
 
 constexpr auto kLongestCatchUp = 6s;  // For recorders that are known of, but say nothing at all.
 constexpr auto kTwoReports = 2500ms;
+// A large fleet always has a few machines down, and cannot wait for all of them.
+constexpr size_t kMachinesForEachUnheard = 10;
 
 }  // namespace
 
@@ -22,8 +24,9 @@ os::Task<> RollCall::watch() {
   for (;;) {
     co_await os::sleep(loop_, caught_up_ ? 500ms : 50ms);
     index_.check_presence();
-    if (caught_up_ || !enough_reported()) continue;
-    caught_up_ = true;
+    const bool was_caught_up = std::exchange(caught_up_, caught_up_ || enough_reported());
+    check_releases();
+    if (caught_up_ == was_caught_up) continue;
     became_caught_up_.notify();
     log::info("caught up", "recorders", index_.fleet().all().size(), "silent",
               index_.fleet().silent(), "marks", index_.marks().all().size(), "took_ms",
@@ -44,6 +47,19 @@ bool RollCall::enough_reported() const {
   }
   const bool enough = up >= index_.copies() && silent_machines.size() < index_.copies();
   return up > 0 && now - started_ >= (enough ? os::Duration(kWarmUp) : kLongestCatchUp);
+}
+
+// A release is on `copies` machines, so it has been heard of once fewer than that never reported.
+void RollCall::check_releases() {
+  if (!caught_up_ || index_.knows_releases() || unmet() > 0) return;
+  std::set<std::string_view> machines;
+  std::set<std::string_view> unheard;
+  for (const auto& [id, recorder] : index_.fleet().all()) {
+    machines.insert(recorder.info.machine());
+    if (recorder.reports == 0) unheard.insert(recorder.info.machine());
+  }
+  if (unheard.size() < std::max<size_t>(index_.copies(), machines.size() / kMachinesForEachUnheard))
+    index_.set_knows_releases();
 }
 
 os::Task<> RollCall::catch_up() {
@@ -75,6 +91,7 @@ os::Task<unsigned> RollCall::wait_for(std::function<bool()> known) {
       return recorder == nullptr || recorder->reports >= entry.second;
     });
   }
+  check_releases();  // Or a mark that is being withheld might be said not to exist.
   co_return std::max({static_cast<unsigned>(awaited.size()), index_.fleet().silent(), unmet()});
 }
 

@@ -31,6 +31,7 @@ class RollCall {
   unsigned unmet() const;
   os::Task<> watch();
   bool enough_reported() const;
+  void check_releases();
 
   os::Loop& loop_;
   Index& index_;

@@ -181,7 +181,7 @@ SearchMarks::Reply search(const Index& index, const SearchMarks& request, int64_
   Page<Mark> page(request.after(), request.limit());
   UsageByOwner usage;
   for (const auto& [id, mark] : matcher.candidates(index.marks())) {
-    if (!matcher.matches(mark)) continue;
+    if (!matcher.matches(mark) || !index.vouches_for(mark)) continue;
     const format::Tombstone* release = mark.release();
     page.offer(release != nullptr ? release->unix_ms() : mark.info.made_unix_ms(), mark);
     if (request.usage()) usage.add(mark);

@@ -63,6 +63,18 @@ void warn_of_recorders(GetStatus::Reply& status, const Index& index) {
   }
 }
 
+void warn_of_withheld_marks(GetStatus::Reply& status, const Index& index) {
+  if (index.knows_releases()) return;
+  const auto withheld = std::ranges::count_if(index.marks().all(), [&](const auto& entry) {
+    return entry.second.state && !index.vouches_for(entry.second);
+  });
+  if (withheld == 0) return;
+  status.add_warnings(
+      fmt::format("marks not shown, as they may have been released: {}; start the recorders that "
+                  "cannot be heard, or 'tickrec drain' those that are gone for good",
+                  withheld));
+}
+
 void warn_of_marks(GetStatus::Reply& status, const Marks& marks) {
   const std::tuple<MarkState, const char*, const char*> troubles[] = {
       {MarkSummary::SHORT, "short of copies", "short"},
@@ -164,6 +176,7 @@ GetStatus::Reply summarize(const Index& index, os::Time now) {
   status.set_live_sessions(live.size());
   for (const Session* session : live) add_report(*status.mutable_ticks(), session->report);
   warn_of_marks(status, index.marks());
+  warn_of_withheld_marks(status, index);
   warn_of_recorders(status, index);
   return status;
 }

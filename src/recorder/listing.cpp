@@ -86,6 +86,7 @@ protocol::HoldEntry describe(const Copy& copy) {
   entry.set_bytes(copy.bytes);
   entry.set_leaving(copy.leaving_nonce.has_value());
   entry.set_damaged(copy.state == Copy::State::kDamaged);
+  entry.set_second_hand(!copy.within_share);
   return entry;
 }
 

@@ -29,6 +29,7 @@ Engineer::Engineer(Studio& studio, Referee& referee)
       tasks_(host_.loop) {}
 
 void Engineer::start_rerun(const MarkId& mark) { tasks_.spawn(try_rerun(mark)); }
+void Engineer::start_listing() { tasks_.spawn(list()); }
 void Engineer::start_release(const MarkId& mark) { tasks_.spawn(release(mark)); }
 void Engineer::start_widening(const MarkId& mark) { tasks_.spawn(widen(mark)); }
 void Engineer::start_filling(const os::Address& recorder, uint64_t bytes) {
@@ -101,6 +102,13 @@ os::Task<> Engineer::try_rerun(MarkId mark) {
   referee_.require(outcome.error().cause() == Cause::kUnavailable,
                    "rule 15: an engineer was told of acknowledged mark {}: {}", mark,
                    outcome.error().what());
+}
+
+// The wiretap judges the answer.
+os::Task<> Engineer::list() {
+  protocol::SearchMarks request;
+  request.set_limit(5'000);
+  co_await os::attempt(protocol::call(host_, any_gateway(), request, kTimeout));
 }
 
 os::Task<> Engineer::release(MarkId mark) {

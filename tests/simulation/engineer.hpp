@@ -15,6 +15,7 @@ class Engineer {
 
   // While faults last, these may fail to get an answer, but must never get a wrong one.
   void start_rerun(const MarkId& mark);
+  void start_listing();
   void start_release(const MarkId& mark);
   void start_widening(const MarkId& mark);
   // Marks any steps of the room, which may be gone or going.
@@ -44,6 +45,7 @@ class Engineer {
   os::Task<> restore(const FakeRoom& room, StepRange steps);
   os::Task<> fetch_and_replay(const FakeRoom& room, format::WindowPlan plan, Holders holders);
   os::Task<> try_rerun(MarkId mark);
+  os::Task<> list();
   os::Task<> release(MarkId mark);
   os::Task<> widen(MarkId mark);
   os::Task<> mark_old_history(const FakeRoom& room);

@@ -41,6 +41,24 @@ void Saboteur::strike() {
   (this->*fault.cause)();
 }
 
+void Saboteur::hide_release(const MarkId& mark, const std::function<void()>& release) {
+  const auto seen = std::ranges::find_if(referee_.holds, [&](const auto& entry) {
+    return entry.second.acknowledged && entry.second.hold.mark().id() == mark.view();
+  });
+  if (seen == referee_.holds.end()) return;
+  const std::string machine = studio_.recorder_at(*seen->second.confirmed.begin()).machine;
+  log::info("HIDING", "mark", mark, "from", machine);
+  referee_.reach("fault: hidden release");
+  studio_.universe.wires.isolate(machine);
+  release();
+  studio_.universe.run_for(1s);
+  for (Node& node : studio_.recorders) {
+    if (node.machine != machine) kill_for_a_while(node);
+  }
+  stop_all_gateways();
+  studio_.universe.wires.rejoin(machine);
+}
+
 void Saboteur::end_faults() {
   // By index, since an undo may add another.
   for (size_t index = 0; index < undos_.size(); ++index) {

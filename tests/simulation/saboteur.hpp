@@ -13,6 +13,8 @@ class Saboteur {
 
   void unsettle_network();
   void strike();
+  // Cuts off one of the mark's holders during `release`, and then kills all other servers.
+  void hide_release(const MarkId& mark, const std::function<void()>& release);
   void end_faults();
 
  private:

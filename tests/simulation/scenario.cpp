@@ -77,15 +77,22 @@ class Scenario {
   }
 
   void use_the_cluster() {
+    engineer_.start_listing();
     if (random_.chance(0.12)) {  // The eviction that this sets off meets what follows on its way.
       for (const auto& [address, options] : studio_.recorder_options) fill(address);
     }
     const uint64_t draw = random_.below(100);
     if (draw < 15) return with_a_mark(&Engineer::start_rerun);
+    if (draw < 20) return hide_a_release();
     if (draw < 45) return with_a_mark(&Engineer::start_release);
     if (draw < 65) return with_a_mark(&Engineer::start_widening);
     if (draw < 75) return with_a_mark(&Engineer::start_marking_again);
     engineer_.start_marking(*studio_.rooms[random_.below(studio_.rooms.size())].game);
+  }
+
+  void hide_a_release() {
+    if (const auto mark = any_mark())
+      saboteur_.hide_release(*mark, [&] { engineer_.start_release(*mark); });
   }
 
   // A command is frozen just after it has found its pieces. Meanwhile every recorder evicts, and a

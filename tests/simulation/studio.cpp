@@ -11,6 +11,7 @@ Studio::Studio(sim::Universe& in, const Shape& wanted) : universe(in), shape(wan
     const std::string machine = fmt::format("gateway{}", number);
     gateway_addresses.push_back(machine + ":7400");
     gateways.push_back({machine, [this, number](sim::Process& process) {
+                          booted[gateway_addresses[number]] = universe.now();
                           const gateway::GatewayOptions options{.listen = gateway_addresses[number],
                                                                 .peers = gateway_addresses};
                           process.start<gateway::Gateway>(process.host(), options,

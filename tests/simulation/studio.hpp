@@ -57,7 +57,7 @@ class Studio {
   const Shape shape;
   std::vector<os::Address> gateway_addresses;
   std::map<os::Address, recorder::RecorderOptions> recorder_options;
-  std::map<os::Address, os::Time> booted;  // When each recorder last started.
+  std::map<os::Address, os::Time> booted;  // When each recorder and gateway last started.
   std::vector<std::string> recorder_machines;
   std::deque<Node> recorders;
   std::deque<Node> gateways;

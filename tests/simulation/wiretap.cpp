@@ -31,7 +31,7 @@ void Wiretap::on_reply(const Call& call, const Bytes& frame) {
   fingerprint = XXH3_64bits_withSeed(frame.data(), hashed, fingerprint ^ time);
   if (frame.front() != 0) return;
   if (request_in<LocateSteps>(call.payload)) referee_.reach("steps were located");
-  dispatch<Keep, Append, ReleaseMarks, DropSpares, Inventory, ListHolds, ConfirmHolds>(call, frame);
+  dispatch<Keep, Append, ReleaseMarks, DropSpares, Inventory, ListHolds, ConfirmHolds, LocateMark, SearchMarks>(call, frame);
 }
 
 sim::Storage& Wiretap::disk_of(const os::Address& recorder) {
@@ -126,6 +126,7 @@ void Wiretap::on(const Call& /*call*/, const ReleaseMarks& release,
     const MarkId mark = MarkId::parse(hex);
     referee_.reach("released");
     referee_.promises.at(mark).release = Promise::Release::kAcknowledged;
+    released_at_.try_emplace(mark, studio_.universe.now());
     std::set<os::Address> confirmed;
     for (const auto& [recorder, time] : tombstones_[mark]) confirmed.insert(recorder);
     referee_.require(referee_.spread_enough(confirmed, 0),
@@ -169,6 +170,29 @@ void Wiretap::on(const Call& call, const ListHolds& /*request*/, const ListHolds
 void Wiretap::on(const Call& call, const ConfirmHolds& question, const ConfirmHolds::Reply& reply) {
   if (!reply.confirmed()) return;
   for (const Bytes& hold : question.holds()) check_caught_up(call.to, HoldId(hold));
+}
+
+void Wiretap::on(const Call& call, const LocateMark& locate, const LocateMark::Reply& /*reply*/) {
+  check_not_released(call.to, MarkId::parse(locate.mark()));
+}
+
+void Wiretap::on(const Call& call, const SearchMarks& /*search*/, const SearchMarks::Reply& reply) {
+  for (const MarkSummary& summary : reply.marks())
+    check_not_released(call.to, MarkId(summary.mark().id()));
+}
+
+// A gateway that was running at the time may have been cut off from the release. One that started
+// later has no such excuse, unless a tombstone has since been destroyed.
+void Wiretap::check_not_released(const os::Address& gateway, const MarkId& mark) {
+  const auto released = released_at_.find(mark);
+  if (released == released_at_.end()) return;
+  const auto was_running = [&](const os::Address& other) {
+    return studio_.booted.at(other) <= released->second;
+  };
+  const auto was_harmed = [&](const auto& stored) { return referee_.recently_harmed(stored.first); };
+  referee_.require(std::ranges::any_of(studio_.gateway_addresses, was_running) ||
+                       std::ranges::any_of(tombstones_[mark], was_harmed),
+                   "rule 12: new gateway {} shows released mark {}", gateway, mark);
 }
 
 void Wiretap::check_caught_up(const os::Address& recorder, const HoldId& hold) {

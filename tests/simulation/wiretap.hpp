@@ -28,7 +28,10 @@ class Wiretap {
   void on(const Call& call, const protocol::ListHolds&, const protocol::ListHolds::Reply& reply);
   void on(const Call& call, const protocol::ConfirmHolds& question,
           const protocol::ConfirmHolds::Reply& reply);
+  void on(const Call& call, const protocol::LocateMark& locate, const protocol::LocateMark::Reply&);
+  void on(const Call& call, const protocol::SearchMarks&, const protocol::SearchMarks::Reply& reply);
 
+  void check_not_released(const os::Address& gateway, const MarkId& mark);
   void check_share(const os::Address& recorder, const HoldId& hold,
                    const protocol::Keep::Reply& reply);
   void check_durable(const os::Address& recorder, const HoldId& hold, const MarkId& mark);
@@ -40,6 +43,7 @@ class Wiretap {
   Referee& referee_;
   std::set<std::pair<Bytes, HoldId>> within_share_;               // By recorder id.
   std::map<MarkId, std::map<os::Address, os::Time>> tombstones_;  // When each was confirmed.
+  std::map<MarkId, os::Time> released_at_;
   std::map<HoldId, std::set<os::Address>> listed_by_;
   std::map<os::Address, os::Time> caught_up_at_;
   std::map<std::pair<os::Address, HoldId>, os::Time> kept_at_;
