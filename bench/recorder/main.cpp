@@ -22,7 +22,7 @@ using format::Piece;
 constexpr const char* kUsage =
     "usage: recorder-load stream ROOMS SECONDS LOG_BYTES BASE_BYTES MARKS_PER_SECOND\n"
     "       recorder-load fill BYTES\n"
-    "       recorder-load marks COUNT\n"
+    "       recorder-load marks COUNT RUNS HOLDS\n"
     "TICKREC_RECORDERS names the recorders, and each gets everything.\n";
 
 constexpr uint64_t kStepsPerSecond = 30;
@@ -60,7 +60,7 @@ class Load {
       const std::chrono::duration<double> wait(gap(random_));
       if (host_.loop.now() + wait >= end) break;
       co_await os::sleep(host_.loop, std::chrono::duration_cast<os::Duration>(wait));
-      tasks_.spawn(mark(rooms[random_() % count], log_bytes / 2));
+      tasks_.spawn(hold(rooms[random_() % count], host_.random.id<MarkId>(), format::Hold::WINDOW, log_bytes / 2));
     }
     co_await tasks_.join();
   }
@@ -76,15 +76,18 @@ class Load {
     }
   }
 
-  // Marks with ten runs of log each, a hundred to a session.
-  os::Task<> marks(uint64_t count) {
+  // A hundred to a session. Each has `holds`, and each of those has `runs` of log and one of its own.
+  os::Task<> marks(uint64_t count, uint64_t runs, uint64_t holds) {
     constexpr uint64_t kMarksInASession = 100;
     for (uint64_t made = 0; made < count;) {
       Room room;
       co_await begin(room, 4 * kChunkBytes);
-      for (int run = 0; run < 10; ++run) co_await send_log(room, 1000);
-      for (uint64_t i = 0; i < kMarksInASession && made++ < count; ++i)
-        tasks_.spawn(mark(room, 500));
+      for (uint64_t run = 0; run < runs; ++run) co_await send_log(room, 1000);
+      for (uint64_t i = 0; i < kMarksInASession && made++ < count; ++i) {
+        const auto id = host_.random.id<MarkId>();
+        for (uint64_t number = 0; number < holds; ++number)
+          tasks_.spawn(hold(room, id, number == 0 ? format::Hold::WINDOW : format::Hold::AFTERMATH, 500));
+      }
       co_await tasks_.join();
     }
   }
@@ -170,11 +173,12 @@ class Load {
   }
 
   // As at a press, the newest steps have not been streamed, and travel with the hold.
-  os::Task<> mark(const Room& room, size_t tail_bytes) {
+  os::Task<> hold(const Room& room, MarkId mark, format::Hold::Purpose purpose, size_t tail_bytes) {
     protocol::Keep request;
     format::Hold& hold = *request.mutable_hold();
     hold.set_id(host_.random.id<HoldId>().bytes());
-    hold.mutable_mark()->set_id(host_.random.id<MarkId>().bytes());
+    hold.set_purpose(purpose);
+    hold.mutable_mark()->set_id(mark.bytes());
     hold.mutable_mark()->set_session(room.info.id());
     hold.mutable_mark()->set_note("enemies stopped taking damage");
     *hold.mutable_session() = room.info;
@@ -208,8 +212,8 @@ int run(const std::vector<std::string>& words) {
     real.run(load.stream(number(1), number(2), number(3), number(4), std::stod(words[5])));
   } else if (words.size() == 2 && words[0] == "fill") {
     real.run(load.fill(number(1)));
-  } else if (words.size() == 2 && words[0] == "marks") {
-    real.run(load.marks(number(1)));
+  } else if (words.size() == 4 && words[0] == "marks") {
+    real.run(load.marks(number(1), number(2), number(3)));
   } else {
     std::cerr << kUsage;
     return 2;

@@ -5,15 +5,18 @@
   jetstream  the same for the peer (needs Debian's nats-server)
   streams    logs, bases and marks on full disks: rooms for one core, and the time of a hold
   restart    a recorder's restart, with many marks held
+  repair     two of five recorders are destroyed: the time until every mark has three copies
   soak       memory, open files and disk, in rounds that each write the budget and release marks
 """
 import argparse
 import asyncio
+import itertools
 import json
 import os
 import sys
 import tempfile
 import time
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
@@ -46,14 +49,28 @@ def rooms_per_core(runs: int, cpu_s: float) -> int:
     return round(3 * runs / cpu_s)
 
 
+def start_load(cluster: Cluster, recorders: Iterable[Program], *arguments: object) -> Program:
+    return cluster.spawn("recorder-load", *arguments, TICKREC_CONFIG=str(cluster.config),
+                         TICKREC_RECORDERS=",".join(r.listen for r in recorders))
+
+
 def send(cluster: Cluster, *arguments: object, processes: int = 1) -> list[Figures]:
-    """Runs recorder-load, and returns each process's result."""
-    settings = {"TICKREC_CONFIG": str(cluster.config),
-                "TICKREC_RECORDERS": ",".join(r.listen for r in cluster.recorders)}
-    loads = [cluster.spawn("recorder-load", *arguments, **settings) for _ in range(processes)]
+    """Runs recorder-load on all recorders, and returns each process's result."""
+    return results_of([start_load(cluster, cluster.recorders, *arguments)
+                       for _ in range(processes)])
+
+
+def results_of(loads: list[Program]) -> list[Figures]:
     for load in loads:
         assert load.process.wait() == 0, load.log.read_text()
     return [load.events()[0] for load in loads]
+
+
+def hold_times(results: list[Figures]) -> Figures:
+    if holds := sorted(ms for result in results for ms in result["hold_ms"]):
+        return {"hold_ms": {"count": len(holds), "p50": holds[len(holds) // 2],
+                            "p99": holds[len(holds) * 99 // 100], "max": holds[-1]}}
+    return {}
 
 
 def stream(cluster: Cluster, options: Options, base_bytes: int, marks_per_s: int) -> Figures:
@@ -63,10 +80,7 @@ def stream(cluster: Cluster, options: Options, base_bytes: int, marks_per_s: int
     cpu_s = cpu_seconds(cluster.recorders) - before
     figures: Figures = {"rooms_per_core": rooms_per_core(sum(r["runs"] for r in results), cpu_s),
                         "memory_mb": max(map(memory_mb, cluster.recorders))}
-    if holds := sorted(ms for result in results for ms in result["hold_ms"]):
-        figures["hold_ms"] = {"count": len(holds), "p50": holds[len(holds) // 2],
-                              "p99": holds[len(holds) * 99 // 100], "max": holds[-1]}
-    return figures
+    return {**figures, **hold_times(results)}
 
 
 def logs(cluster: Cluster, options: Options) -> Figures:
@@ -95,7 +109,7 @@ def peer(cluster: Cluster, options: Options) -> Figures:
 
 
 def restart(cluster: Cluster, options: Options) -> Figures:
-    send(cluster.start(), "marks", options.marks)
+    send(cluster.start(), "marks", options.marks, 10, 1)
     recorder = cluster.recorders[0]
     recorder.kill()
     for path in recorder.data.iterdir():
@@ -109,6 +123,31 @@ def restart(cluster: Cluster, options: Options) -> Figures:
         wait_until(lambda: recorder.log.read_text().count(event) >= count, event)
         figures[figure] = round(time.monotonic() - started, 2)
     return {**figures, "memory_mb": memory_mb(recorder)}
+
+
+def repair(cluster: Cluster, options: Options) -> Figures:
+    """Marks have four holds of 43 pieces. Meanwhile a room goes on making marks, which are timed."""
+    cluster.recorders += [cluster.add("recorder") for _ in range(2)]
+    cluster.gateways += [cluster.add("gateway") for _ in range(2)]
+    triples = list(itertools.combinations(cluster.start().recorders, 3))
+    results_of([start_load(cluster, triple, "marks", options.marks // len(triples), 40, 4)
+                for triple in triples])
+    time.sleep(20)  # A new hold's grace.
+    survivors = cluster.recorders[2:]
+    before = {"recorders": cpu_seconds(survivors), "gateways": cpu_seconds(cluster.gateways)}
+    for recorder in cluster.recorders[:2]:
+        recorder.kill()
+    started = time.monotonic()
+    room = start_load(cluster, survivors, "stream", 1, 60, LOG_BYTES, BASE_BYTES, 5)
+    time.sleep(5)
+    while (marks := cluster.json("status", code=None)["marks"])["short"]:
+        assert time.monotonic() < started + 600, marks
+        time.sleep(0.5)
+    assert marks["held"] >= options.marks, marks
+    return {"marks": options.marks, "repaired_s": round(time.monotonic() - started, 1),
+            "recorders_cpu_s": round(cpu_seconds(survivors) - before["recorders"], 1),
+            "gateways_cpu_s": round(cpu_seconds(cluster.gateways) - before["gateways"], 1),
+            **hold_times(results_of([room]))}
 
 
 def soak(cluster: Cluster, options: Options) -> Figures:
@@ -126,7 +165,7 @@ def soak(cluster: Cluster, options: Options) -> Figures:
 
 
 BENCHMARKS = {"logs": logs, "jetstream": peer, "streams": streams, "restart": restart,
-              "soak": soak}
+              "repair": repair, "soak": soak}
 
 
 def main() -> None:

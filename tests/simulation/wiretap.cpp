@@ -186,11 +186,11 @@ void Wiretap::on(const Call& call, const SearchMarks& /*search*/, const SearchMa
 void Wiretap::check_not_released(const os::Address& gateway, const MarkId& mark) {
   const auto released = released_at_.find(mark);
   if (released == released_at_.end()) return;
-  const auto was_running = [&](const os::Address& other) {
-    return studio_.booted.at(other) <= released->second;
+  const auto has_run_since = [&](const Node& node) {
+    return node.process && studio_.booted.at(node.machine + ":7400") <= released->second;
   };
   const auto was_harmed = [&](const auto& stored) { return referee_.recently_harmed(stored.first); };
-  referee_.require(std::ranges::any_of(studio_.gateway_addresses, was_running) ||
+  referee_.require(std::ranges::any_of(studio_.gateways, has_run_since) ||
                        std::ranges::any_of(tombstones_[mark], was_harmed),
                    "rule 12: new gateway {} shows released mark {}", gateway, mark);
 }
