@@ -5,6 +5,7 @@
 #include "base/limits.hpp"
 #include "base/log.hpp"
 #include "base/text.hpp"
+#include "gateway/repair_plan.hpp"
 #include "gateway/scribe.hpp"
 #include "gateway/search.hpp"
 #include "gateway/summaries.hpp"
@@ -205,7 +206,7 @@ Drain::Reply Editor::drain_progress(const RecorderId& id) const {
   reply.set_marks_left(std::ranges::count_if(recorder.marks, [&](const MarkId& mark) {
     return !is_safe_from_drain(index_, *index_.marks().find(mark), recorder);
   }));
-  reply.set_sessions_left(repairer_.sessions_left(id) + recorder.streams.size());
+  reply.set_sessions_left(history_.sessions_left(id) + recorder.streams.size());
   // By now it has been told, takes nothing new, and has reported the last that it took.
   const bool closed =
       recorder.draining && (!recorder.up() || recorder.reports >= recorder.closed_at);

@@ -3,7 +3,7 @@
 #include <string>
 
 #include "gateway/locator.hpp"
-#include "gateway/repairer.hpp"
+#include "gateway/history_repairer.hpp"
 #include "protocol/access.hpp"
 
 namespace tickrec::gateway {
@@ -12,8 +12,8 @@ namespace tickrec::gateway {
 // recorders, and is safe to repeat. `by` is the name on the caller's token.
 class Editor {
  public:
-  Editor(os::Host& host, Index& index, Locator& locator, const Repairer& repairer)
-      : host_(host), index_(index), locator_(locator), repairer_(repairer) {}
+  Editor(os::Host& host, Index& index, Locator& locator, const HistoryRepairer& history)
+      : host_(host), index_(index), locator_(locator), history_(history) {}
 
   os::Task<protocol::ReleaseMarks::Reply> release(std::string by, protocol::ReleaseMarks request);
   os::Task<protocol::EditMark::Reply> edit(std::string by, protocol::EditMark request);
@@ -30,7 +30,7 @@ class Editor {
   os::Host& host_;
   Index& index_;
   Locator& locator_;
-  const Repairer& repairer_;
+  const HistoryRepairer& history_;
 };
 
 }  // namespace tickrec::gateway

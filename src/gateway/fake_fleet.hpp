@@ -51,6 +51,11 @@ class FakeFleet {
   format::Hold new_mark(std::initializer_list<size_t> holders, const std::string& note = "") {
     return put(fake_hold(random, fake_session(random), note), holders);
   }
+  format::Hold old_mark(std::initializer_list<size_t> holders) {
+    format::Hold hold = new_mark(holders);
+    pass(kGrace);
+    return hold;
+  }
   const Mark& mark_of(const format::Hold& hold) const {
     return *index.marks().find(MarkId(hold.mark().id()));
   }

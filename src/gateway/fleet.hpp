@@ -17,6 +17,10 @@ enum class Presence : uint8_t {
   kGone,    // Its grace is over, and its copies are being replaced.
 };
 
+// Marks may be moved from shares that are fuller than the first to those emptier than the second.
+constexpr unsigned kCrowdedPercent = 90;
+constexpr unsigned kRoomyPercent = 80;
+
 // What a gateway knows of one recorder.
 struct Recorder {
   RecorderId id;
@@ -50,6 +54,8 @@ struct Recorder {
   bool usable() const { return up() && !draining && usage.trouble().empty(); }
   // From 0, and past 1 if repair has exceeded the share.
   double share_used() const;
+  bool crowded() const { return 100 * share_used() > kCrowdedPercent; }
+  bool roomy() const { return 100 * share_used() < kRoomyPercent; }
 };
 
 // The recorders. A pointer to one stays valid until the next wait, or while it has copies.

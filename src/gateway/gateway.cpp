@@ -33,7 +33,7 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
       placement_(host, index_),
       locator_(host, index_, roll_call_),
       repairer_(host, index_, roll_call_),
-      editor_(host, index_, locator_, repairer_),
+      editor_(host, index_, locator_, repairer_.history()),
       workers_(host.loop, index_),
       rate_limit_(host.loop, kRequestsPerSecond, kRequestsInBurst),
       server_(host, gatekeeper, options.listen) {
@@ -43,7 +43,7 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
             repairer_.review(id);
             workers_.review(*index_.marks().find(id));
           },
-      .recorder_departing = [this](const Recorder& from) { repairer_.replace_sessions_of(from); },
+      .history_lost = std::bind_front(&HistoryRepairer::replace, &repairer_.history()),
       .token_revoked = [&gatekeeper](const std::string& token_id) { gatekeeper.revoke(token_id); }};
 
   server_.on<Inventory>(kServers, [this](const Caller&, const Inventory& inventory) {
@@ -67,7 +67,7 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
 }
 
 os::Task<Place::Reply> Gateway::place(Place request) {
-  co_await roll_call_.warm_up();
+  co_await roll_call_.wait_for_zones();
   co_return placement_.place(request);
 }
 

@@ -1,90 +1,18 @@
-// Gateways with real recorders, in simulated time.
 #include "gateway/gateway.hpp"
 
 #include <gmock/gmock.h>
 
-#include "base/log.hpp"
-#include "gateway/fake_inventories.hpp"
-#include "gateway/timing.hpp"
-#include "recorder/recorder.hpp"
-#include "sim/universe.hpp"
+#include "gateway/small_cluster.hpp"
 
 namespace tickrec::gateway {
 namespace {
 
 using namespace protocol;
 using ::testing::Contains;
+using ::testing::ElementsAre;
 using ::testing::HasSubstr;
-using ::testing::UnorderedElementsAre;
 
-class GatewayTest : public ::testing::Test {
- protected:
-  GatewayTest() {
-    log::set_level(log::Level::kOff);
-    for (const char* name : {"east", "west"}) start_gateway(name);
-    for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_recorder(name);
-    universe.run_for(2 * kSettle);
-  }
-
-  // Everything is told of one gateway only, and finds the other by itself.
-  void start_gateway(const std::string& name) {
-    sim::Process& process = restart(name);
-    const GatewayOptions options{.listen = name + ":1", .peers = {"east:1"}};
-    process.start<Gateway>(process.host(), options, process.gatekeeper());
-  }
-  void start_recorder(const std::string& name) {
-    sim::Process& process = restart(name);
-    const recorder::RecorderOptions options{.listen = name + ":1",
-                                            .machine = name,
-                                            .gateways = {"east:1"},
-                                            .data = "/data",
-                                            .budget_bytes = 20'000'000};
-    process.start<recorder::Recorder>(process.host(), options, process.gatekeeper());
-  }
-  sim::Process& restart(const std::string& name) {
-    running.erase(name);
-    return running.try_emplace(name, universe, name).first->second;
-  }
-
-  template <typename Request>
-  os::Outcome<typename Request::Reply> ask(const Request& request, const std::string& to = "west") {
-    return user.run(os::attempt(call(user.host(), to + ":1", request, 10s)));
-  }
-  template <typename Request>
-  static Request about(const std::string& mark) {
-    Request request;
-    request.set_mark(mark);
-    return request;
-  }
-
-  std::string save_mark(std::initializer_list<const char*> holders) {
-    os::Random& random = user.host().random;
-    Keep keep;
-    format::Hold& hold = *keep.mutable_hold() =
-        testing::fake_hold(random, testing::fake_session(random));
-    keep.add_objects(random.bytes(1000));
-    *hold.add_pieces() =
-        format::pack(format::Piece::LOG, {}, {format::Object(keep.objects(0))}).piece;
-    for (const char* holder : holders) EXPECT_EQ(ask(keep, holder)->answer(), Keep::Reply::HELD);
-    return to_hex(hold.mark().id());
-  }
-  os::Outcome<ReleaseMarks::Reply> release(const std::string& mark) {
-    ReleaseMarks request;
-    request.add_marks(mark);
-    return ask(request);
-  }
-  std::vector<std::string> holders_of(const std::string& mark) {
-    std::vector<std::string> machines;
-    auto described = ask(about<DescribeMark>(mark));
-    for (const RecorderInfo& holder : described->summary().holders())
-      machines.push_back(holder.machine());
-    return machines;
-  }
-
-  sim::Universe universe;
-  std::map<std::string, sim::Process> running;
-  sim::Process user{universe, "desk", Role::kOperator};
-};
+using GatewayTest = testing::SmallCluster;
 
 TEST_F(GatewayTest, AMarkOpensTheMomentItIsHeldEvenIfTheGatewayHasJustStarted) {
   for (const bool restarted : {false, true}) {
@@ -141,27 +69,19 @@ TEST_F(GatewayTest, AnEmptyGatewayKnowsThatItIsMissingAMarksHolders) {
   EXPECT_EQ(ask(about<LocateMark>(mark), "east").error().cause(), Cause::kUnavailable);
 }
 
-TEST_F(GatewayTest, TwoGatewaysRepairEachMarkOnceAndDropTheSpareLater) {
-  std::vector<std::string> marks(20);
-  for (std::string& mark : marks) mark = save_mark({"a", "b", "c"});
-  running.erase("a");
-  universe.run_for(kGrace + 5s);
-  for (const std::string& mark : marks) EXPECT_EQ(holders_of(mark).size(), 3);
-  start_recorder("a");
-  universe.run_for(kGrace + 5s);
-  for (const std::string& mark : marks) EXPECT_EQ(holders_of(mark).size(), 3);
-  EXPECT_GT(ask(GetStatus())->repair().spares_dropped() +
-                ask(GetStatus(), "east")->repair().spares_dropped(),
-            0);
-}
+TEST_F(GatewayTest, TheFirstRoomOfANewClusterIsToldOfAZoneThatStartsLate) {
+  running.clear();
+  start_gateway("east");
+  for (const char* name : {"n1", "n2", "n3"}) start_recorder(name, "north");
+  const os::Timer late = universe.scheduler.after(4s, [this] { start_recorder("s1", "south"); });
+  Place place;
+  place.set_session(user.host().random.id<SessionId>().bytes());
+  EXPECT_THAT(ask(place, "east")->zones(), ElementsAre("north", "south"));
 
-TEST_F(GatewayTest, ARepairGoesElsewhereIfItsTargetCannotBeReached) {
-  const std::string mark = save_mark({"a", "b"});
-  for (const char* source : {"a", "b"}) {
-    for (const char* target : {"c", "d", "e"}) universe.wires.cut(source, target);
-  }
-  universe.run_for(3 * kGrace);
-  EXPECT_THAT(holders_of(mark), UnorderedElementsAre("a", "b", "f"));
+  running.clear();
+  start_gateway("east");
+  for (const char* name : {"n1", "n2", "n3"}) start_recorder(name, "north");
+  EXPECT_THAT(ask(place, "east")->zones(), ElementsAre("north", "south"));
 }
 
 TEST_F(GatewayTest, AReleaseOutlivesItsHoldersSilence) {

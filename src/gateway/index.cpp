@@ -87,13 +87,15 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
     marks_.put(&recorder, tombstone);
   for (const format::Fact& fact : inventory.facts()) marks_.put(&recorder, fact);
   for (const Bytes& id : inventory.dropped_sessions()) sessions_.drop(recorder, SessionId(id));
-  for (const auto& entry : inventory.sessions()) sessions_.put(recorder, entry, loop_.now());
+  for (const auto& entry : inventory.sessions()) {
+    const Loss loss{sessions_.put(recorder, entry, loop_.now()), true};
+    if (!loss.steps.empty()) watchers.history_lost(recorder.id, SessionId(entry.id()), loss);
+  }
 
   if (!inventory.more()) ++recorder.reports;
   if (!inventory.more() && !recorder.listed) {
     recorder.listed = true;
-    marks_.drop_unlisted(recorder);
-    sessions_.drop_unlisted(recorder);
+    if (recorder.listing > 1) drop_unlisted(recorder);
   }
   if (recorder.listed) {
     recorder.last_up = loop_.now();
@@ -102,6 +104,19 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
     set_presence(recorder, Presence::kSilent);
   }
   settle();
+}
+
+void Index::drop_unlisted(Recorder& recorder) {
+  marks_.drop_unlisted(recorder);
+  for (const SessionId& session : sessions_.unlisted(recorder)) {
+    write_off(recorder, session);
+    sessions_.drop(recorder, session);
+  }
+}
+
+void Index::write_off(const Recorder& recorder, const SessionId& session) const {
+  const Loss loss{sessions_.find(session)->part_on(recorder)->kept, recorder.draining};
+  watchers.history_lost(recorder.id, session, loss);
 }
 
 void Index::expect(const protocol::RecorderInfo& recorder) {
@@ -171,7 +186,7 @@ void Index::set_presence(Recorder& recorder, Presence presence) {
     log::warning("recorder silent", "recorder", recorder.id, "address", address);
   } else {
     log::warning("recorder given up on", "recorder", recorder.id, "address", address);
-    watchers.recorder_departing(recorder);
+    for (const SessionId& session : recorder.sessions) write_off(recorder, session);
   }
 }
 
@@ -195,8 +210,7 @@ void Index::forget_departed() {
     Recorder& recorder = *fleet_.find(id);
     set_presence(recorder, Presence::kGone);
     ++recorder.listing;
-    marks_.drop_unlisted(recorder);
-    sessions_.drop_unlisted(recorder);
+    drop_unlisted(recorder);
     fleet_.erase(id);
     log::info("recorder forgotten", "recorder", id);
   }
@@ -226,7 +240,8 @@ void Index::apply_cluster_facts() {
     fleet_.update(recorder, [&] { recorder.draining = draining; });
     recorder.closed_at = recorder.reports + 3;
     for (const MarkId& mark : recorder.marks) watchers.mark_changed(mark);
-    if (draining) watchers.recorder_departing(recorder);
+    if (!draining) continue;
+    for (const SessionId& session : recorder.sessions) write_off(recorder, session);
   }
 }
 

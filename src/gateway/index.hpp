@@ -23,8 +23,8 @@ class Index {
   // Called after each change. They must not change the index.
   struct Watchers {
     std::function<void(const MarkId&)> mark_changed = [](const MarkId&) {};
-    // It has just been given up on, or is being drained.
-    std::function<void(const Recorder&)> recorder_departing = [](const Recorder&) {};
+    std::function<void(const RecorderId&, const SessionId&, const Loss&)> history_lost =
+        [](const RecorderId&, const SessionId&, const Loss&) {};
     std::function<void(const std::string& token_id)> token_revoked = [](const std::string&) {};
   };
 
@@ -61,6 +61,8 @@ class Index {
  private:
   void apply(Recorder& recorder, const protocol::Inventory& inventory);
   void set_presence(Recorder& recorder, Presence presence);
+  void drop_unlisted(Recorder& recorder);
+  void write_off(const Recorder& recorder, const SessionId& session) const;
   void forget_departed();
   bool is_last_hope(const Recorder& recorder) const;
   void apply_cluster_facts();

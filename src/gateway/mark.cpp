@@ -42,6 +42,14 @@ Spread Replicated::spread() const {
   return spread;
 }
 
+Spread Replicated::standing() const {
+  Spread spread;
+  for (const Copy& copy : copies) {
+    if (copy.stands()) spread.add(copy.recorder->info);
+  }
+  return spread;
+}
+
 const format::Tombstone* Mark::release() const {
   for (const KnownTombstone& tombstone : tombstones) {
     if (tombstone.record.hold().empty()) return &tombstone.record;
@@ -92,6 +100,11 @@ std::vector<const Recorder*> Mark::holders() const {
   if (const KnownHold* best = window()) add(*best, true);
   for (const KnownHold& hold : holds) add(hold, false);
   return holders;
+}
+
+size_t Mark::batch() const {
+  const bool has_session = session.id().size() == SessionId::kSize;
+  return has_session ? std::hash<SessionId>()(SessionId(session.id())) : std::hash<MarkId>()(id);
 }
 
 std::optional<MarkState> Mark::assess(unsigned copies) const {

@@ -23,6 +23,8 @@ struct Copy {
   bool whole() const { return condition == Condition::kWhole; }
   bool readable() const { return recorder->up() && condition != Condition::kDamaged; }
   bool counts() const { return recorder->up() && whole(); }
+  bool stays() const { return whole() && !recorder->draining; }
+  bool stands() const { return recorder->up() && stays(); }
 };
 
 // Anything that is stored on several recorders and repaired.
@@ -30,12 +32,15 @@ struct Replicated {
   os::Time first_seen;
   os::Time last_copied;
   bool lost_a_copy = false;  // For certain: its recorder came back without it, or was replaced.
+  bool from_listing = false;  // It was there before this gateway heard its recorder.
   std::vector<Copy> copies;  // In order of recorder id.
 
   const Copy* copy_on(const Recorder& recorder) const;
   void put(Recorder& recorder, os::Time now, Copy::Condition condition = Copy::Condition::kWhole);
   // Of the copies that count now.
   Spread spread() const;
+  // Of those that will go on counting.
+  Spread standing() const;
 };
 
 struct KnownHold : Replicated {
@@ -87,6 +92,9 @@ struct Mark {
   std::string_view fact(std::string_view key) const;
   // The recorders that are up and have any of its holds, those with a whole window first.
   std::vector<const Recorder*> holders() const;
+
+  // Equal for marks of one session, which share most of their bytes.
+  size_t batch() const;
 
   std::optional<MarkState> assess(unsigned copies) const;
 

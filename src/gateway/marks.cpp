@@ -79,6 +79,7 @@ void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
   auto hold = std::ranges::find(mark.holds, id, &KnownHold::id);
   if (hold == mark.holds.end()) {
     hold = mark.holds.insert(hold, known_hold(entry, clock_.now()));
+    hold->from_listing = !recorder.listed;
     mark_of_hold_[id] = mark.id;
   }
   hold->put(recorder, clock_.now(), condition_of(entry));

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <optional>
-#include <set>
 #include <vector>
 
+#include "gateway/dispatcher.hpp"
 #include "gateway/index.hpp"
 
 // What to repair next. Every gateway that has heard the same inventories makes the same plan, so
@@ -11,19 +11,14 @@
 namespace tickrec::gateway {
 
 // Its pointers are valid until the next wait.
-struct RepairOrder {
-  enum class Kind : uint8_t { kCopyHolds, kCopyRecords, kDropSpares };
+struct RepairOrder : Burden {
+  enum class Kind : uint8_t { kCopyHolds, kCopyRecords, kDropSpares, kMoveHolds };
 
   Kind kind;
-  const Recorder* actor;   // Who is given the order.
-  const Recorder* target;  // Who gains or loses a copy.
-  unsigned copies_left;    // Fewest first. Then come spares, and last moves.
-  uint64_t bytes = 0;
+  unsigned copies_left;  // Fewest first. Then come spares, and last moves.
   std::vector<HoldId> holds;
   std::vector<const Recorder*> keepers;
   protocol::Append records;
-  // Marks of one session share bytes, so a move frees little until the rest of its batch follows.
-  std::optional<size_t> batch;
 };
 
 struct RepairPlan {
@@ -35,30 +30,21 @@ struct RepairPlan {
 // Each `attempt` after the first tries other recorders.
 RepairPlan plan_repair(const Index& index, const Mark& mark, os::Time now, unsigned attempt);
 
-// Whether some shares are nearly full and others have room, and so few have that an F8 may soon be
-// refused, as after empty recorders join a small, full cluster.
-bool needs_balancing(const Index& index);
-// Those that plan_repair() may then move.
-std::set<MarkId> marks_to_balance(const Index& index);
-
 // Whether the mark would have all its copies without the recorders that are draining.
 bool is_safe_from_drain(const Index& index, const Mark& mark, const Recorder& draining);
 
-struct SessionOrder {
-  const Recorder* source;
-  const Recorder* target;
-  StepRange steps;
-  uint64_t bytes;
+struct Wish {
+  // They already have some of the bytes, and come first. Then come those near them on the ring,
+  // which are likely to have the same map.
+  std::vector<const Recorder*> familiar;
+  size_t seed = 0;
+  unsigned attempt = 0;
+  uint64_t spare_bytes = 0;  // It must take this much without evicting.
 };
 
-// A copy of the newest of the `lost` steps that are still kept, but on too few machines.
-std::optional<SessionOrder> plan_session_repair(const Index& index, const Session& session,
-                                                const StepSet& lost, unsigned attempt);
-
-// Where to add a copy, or null. `familiar` recorders already have some of the bytes, and come
-// first. Then come those near them on the ring, which are likely to have the same map.
-const Recorder* choose_target(const Index& index, const Spread& spread,
-                              const std::vector<const Recorder*>& familiar, size_t seed,
-                              unsigned attempt);
+// Where to add a copy to `spread`, or null.
+const Recorder* choose_target(const Index& index, const Spread& spread, const Wish& wish);
+// For a copy of any part of the mark. Marks of one session wish alike, and so go on sharing bytes.
+Wish wish_for(const Index& index, const Mark& mark, unsigned attempt);
 
 }  // namespace tickrec::gateway

@@ -15,11 +15,6 @@ struct RepairPlanTest : ::testing::Test, FakeFleet {
   std::optional<RepairOrder> order_for(const format::Hold& hold, unsigned attempt = 0) {
     return plan_repair(index, mark_of(hold), process.host().loop.now(), attempt).order;
   }
-  format::Hold old_mark(std::initializer_list<size_t> holders) {
-    format::Hold hold = new_mark(holders);
-    pass(kGrace);
-    return hold;
-  }
 };
 
 TEST_F(RepairPlanTest, ANewHoldHasItsGrace) {
@@ -57,6 +52,19 @@ TEST_F(RepairPlanTest, ACopyThatIsKnownToBeLostIsNotWaitedFor) {
   recorders[0].restart();
   report();
   EXPECT_EQ(order_for(hold).value().kind, Kind::kCopyHolds);
+}
+
+TEST_F(RepairPlanTest, ANewGatewayThatHearsEveryoneDoesNotWaitForAnOldHold) {
+  add_recorders(5);
+  const format::Hold hold = fake_hold(random, fake_session(random));
+  for (FakeRecorder& recorder : recorders) recorder.restart();
+  recorders[4].silent = true;
+  put(hold, {0, 1});
+  pass(2 * kSettle);
+  EXPECT_FALSE(order_for(hold));
+  recorders[4].silent = false;
+  pass(kSettle + 1s);
+  EXPECT_TRUE(order_for(hold));
 }
 
 TEST_F(RepairPlanTest, TheLastCopyDoesNotWait) {
@@ -108,45 +116,6 @@ TEST_F(RepairPlanTest, TheOnlyCopyInAZoneIsNeverTheSpare) {
   }
 }
 
-TEST_F(RepairPlanTest, AMarkMovesFromACrowdedShareToOneWithRoomInItsZone) {
-  add_recorders(6, 3);
-  const format::Hold hold = old_mark({0, 1, 2});
-  EXPECT_FALSE(order_for(hold));
-  recorders[1].usage.set_held_bytes(950);
-  report();
-  EXPECT_TRUE(marks_to_balance(index).contains(mark_of(hold).id));
-  EXPECT_EQ(order_for(hold).value().target->info.machine(), "m4");
-
-  put(hold, {4});
-  pass(1s);
-  const RepairOrder drop = order_for(hold).value();
-  EXPECT_EQ(drop.kind, Kind::kDropSpares);
-  EXPECT_EQ(drop.actor->info.machine(), "m1");
-}
-
-TEST_F(RepairPlanTest, NothingMovesToAShareThatItWouldCrowd) {
-  add_recorders(4);
-  const format::Hold hold = old_mark({0, 1, 2});
-  const uint64_t bytes = mark_of(hold).window()->bytes;
-  recorders[0].usage.set_held_bytes(1100);
-  recorders[3].usage.set_share_bytes(4 * bytes);
-  recorders[3].usage.set_held_bytes(3 * bytes);
-  report();
-  EXPECT_FALSE(order_for(hold));
-  recorders[3].usage.set_held_bytes(2 * bytes);
-  report();
-  EXPECT_TRUE(order_for(hold));
-}
-
-TEST_F(RepairPlanTest, NothingMovesToAShareThatIsNearlyCrowded) {
-  add_recorders(4);
-  const format::Hold hold = old_mark({0, 1, 2});
-  recorders[0].usage.set_held_bytes(1100);
-  recorders[3].usage.set_held_bytes(850);
-  report();
-  EXPECT_FALSE(order_for(hold));
-}
-
 TEST_F(RepairPlanTest, AFullShareIsTheLastResort) {
   add_recorders(5);
   const format::Hold hold = old_mark({0, 1});
@@ -167,21 +136,6 @@ TEST_F(RepairPlanTest, AReleasedMarksTombstoneIsRepairedAndItsHoldIsNot) {
   const RepairOrder order = order_for(hold).value();
   EXPECT_EQ(order.kind, Kind::kCopyRecords);
   EXPECT_EQ(order.records.tombstones_size(), 1);
-}
-
-TEST_F(RepairPlanTest, OnlyTheLostStepsThatAreStillKeptAreCopied) {
-  add_recorders(5);
-  const format::SessionInfo info = fake_session(random);
-  for (const size_t holder : {0, 1}) recorders[holder].add(info, {Step(300), Step(2000)}, false);
-  report();
-  StepSet lost;
-  lost.add({Step(0), Step(900)});
-  const Session& session = *index.sessions().find(SessionId(info.id()));
-  EXPECT_EQ(plan_session_repair(index, session, lost, 0).value().steps,
-            StepRange(Step(300), Step(900)));
-  recorders[2].add(info, {Step(300), Step(900)}, false);
-  report();
-  EXPECT_FALSE(plan_session_repair(index, session, lost, 0));
 }
 
 }  // namespace

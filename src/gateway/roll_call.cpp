@@ -24,6 +24,7 @@ os::Task<> RollCall::watch() {
   for (;;) {
     co_await os::sleep(loop_, caught_up_ ? 500ms : 50ms);
     index_.check_presence();
+    if (!index_.fleet().ring().empty()) first_heard_ = std::min(first_heard_, loop_.now());
     const bool was_caught_up = std::exchange(caught_up_, caught_up_ || enough_reported());
     check_releases();
     if (caught_up_ == was_caught_up) continue;
@@ -71,6 +72,15 @@ os::Task<> RollCall::catch_up() {
 
 os::Task<> RollCall::warm_up() {
   if (!caught_up_) co_await os::sleep_until(loop_, started_ + kWarmUp);
+}
+
+os::Task<> RollCall::wait_for_zones() {
+  co_await warm_up();
+  const Fleet::ByZone& zones = index_.fleet().known_zones();
+  while (zones.size() == 1 && !zones.begin()->first.empty() && !index_.fleet().ring().empty() &&
+         first_heard_ > loop_.now() - kLongestCatchUp) {
+    co_await os::sleep(loop_, 50ms);
+  }
 }
 
 os::Task<unsigned> RollCall::wait_for(std::function<bool()> known) {

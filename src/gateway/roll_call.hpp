@@ -19,6 +19,9 @@ class RollCall {
   os::Task<> catch_up();
   // Waits only until every recorder that can reach this gateway has had time to.
   os::Task<> warm_up();
+  // The same, and longer if its recorders are all in one zone. They may be the first of a new
+  // cluster, and a room that is told of one zone will have its marks acknowledged there.
+  os::Task<> wait_for_zones();
 
   // Waits until `known()`, or until every recorder has said what it had when this was called, or
   // has had time to. Returns how many have not: if `known()` is false, only 0 makes that certain.
@@ -36,6 +39,7 @@ class RollCall {
   os::Loop& loop_;
   Index& index_;
   os::Time started_;
+  os::Time first_heard_ = os::kNever;
   bool caught_up_ = false;
   os::Signal became_caught_up_;
   os::Scope tasks_;

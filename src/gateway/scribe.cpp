@@ -66,7 +66,7 @@ class Scribe {
       taken.add(holder->info);
     }
     while (expected.machines() < index_.copies()) {
-      const Recorder* target = choose_target(index_, taken, {}, std::hash<MarkId>()(id), 0);
+      const Recorder* target = choose_target(index_, taken, {.seed = std::hash<MarkId>()(id)});
       if (target == nullptr) target = any_other(taken);
       if (target == nullptr) break;
       chosen.push_back(target);

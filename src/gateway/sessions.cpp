@@ -3,6 +3,15 @@
 #include <algorithm>
 
 namespace tickrec::gateway {
+namespace {
+
+StepSet to_set(const google::protobuf::RepeatedPtrField<format::Steps>& ranges) {
+  StepSet set;
+  for (const format::Steps& steps : ranges) set.add(format::to_range(steps));
+  return set;
+}
+
+}  // namespace
 
 const Session::Part* Session::part_on(const Recorder& recorder) const {
   const auto at = std::ranges::find(parts, &recorder, &Part::recorder);
@@ -21,7 +30,7 @@ StepSet Session::kept() const {
   return kept;
 }
 
-void Sessions::put(Recorder& recorder, const protocol::SessionEntry& entry, os::Time now) {
+StepSet Sessions::put(Recorder& recorder, const protocol::SessionEntry& entry, os::Time now) {
   const SessionId id(entry.id());
   Session*& known = by_id_[id];
   if (known == nullptr) {
@@ -39,10 +48,12 @@ void Sessions::put(Recorder& recorder, const protocol::SessionEntry& entry, os::
     recorder.sessions.insert(id);
   }
 
-  StepSet kept;
-  for (const format::Steps& steps : entry.kept()) kept.add(format::to_range(steps));
-  const bool grew = added || kept.last() > part->kept.last();
-  *part = {&recorder, recorder.listing, std::move(kept), entry.bytes()};
+  Session::Part told{&recorder, recorder.listing, to_set(entry.kept()), entry.bytes(), to_set(entry.lost())};
+  const bool grew = added || told.kept.last() > part->kept.last();
+  StepSet lost = told.damaged.without(part->damaged);
+  // A recorder that has restarted does not know what it had.
+  if (part->listing != told.listing) lost.add(part->kept.without(told.kept));
+  *part = std::move(told);
 
   if (!entry.live()) {
     recorder.streams.erase(id);
@@ -54,6 +65,7 @@ void Sessions::put(Recorder& recorder, const protocol::SessionEntry& entry, os::
   if (report.ParseFromString(entry.report()) && report.number() > session.report.number()) {
     session.report = std::move(report);
   }
+  return lost;
 }
 
 void Sessions::drop(Recorder& recorder, const SessionId& id) {
@@ -68,10 +80,12 @@ void Sessions::drop(Recorder& recorder, const SessionId& id) {
   sessions_.erase(id);
 }
 
-void Sessions::drop_unlisted(Recorder& recorder) {
-  for (const SessionId& id : std::set(recorder.sessions)) {
-    if (find(id)->part_on(recorder)->listing != recorder.listing) drop(recorder, id);
+std::vector<SessionId> Sessions::unlisted(const Recorder& recorder) const {
+  std::vector<SessionId> ids;
+  for (const SessionId& id : recorder.sessions) {
+    if (find(id)->part_on(recorder)->listing != recorder.listing) ids.push_back(id);
   }
+  return ids;
 }
 
 std::vector<const Session*> Sessions::live(const Fleet& fleet) const {

@@ -11,6 +11,13 @@
 
 namespace tickrec::gateway {
 
+// Steps that a recorder had, and has lost other than by eviction.
+struct Loss {
+  StepSet steps;
+  // They are worth evicting for: a drain must leave every copy, and damage is mended by a few bytes.
+  bool insists = false;
+};
+
 struct Session {
   // What one recorder has of it.
   struct Part {
@@ -18,6 +25,7 @@ struct Session {
     uint32_t listing = 0;  // The recorder's listing that last named it.
     StepSet kept;
     uint64_t bytes = 0;
+    StepSet damaged;  // As last reported.
   };
 
   SessionId id;
@@ -37,10 +45,11 @@ struct Session {
 // Which recorders have which steps of which sessions. A session goes with its last part.
 class Sessions {
  public:
-  void put(Recorder& recorder, const protocol::SessionEntry& entry, os::Time now);
+  // Returns the steps that the entry shows to have been lost since the last one.
+  StepSet put(Recorder& recorder, const protocol::SessionEntry& entry, os::Time now);
   void drop(Recorder& recorder, const SessionId& id);
-  // Drops what the recorder's newest listing has not named.
-  void drop_unlisted(Recorder& recorder);
+  // Those that the recorder's newest listing has not named.
+  std::vector<SessionId> unlisted(const Recorder& recorder) const;
 
   const Session* find(const SessionId& id) const;
   const std::map<SessionId, Session>& all() const { return sessions_; }

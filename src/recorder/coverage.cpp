@@ -18,12 +18,12 @@ void Coverage::add(const Coverage& other) {
   bases_.insert(other.bases_.begin(), other.bases_.end());
 }
 
-std::vector<StepRange> Coverage::restorable() const {
-  std::vector<StepRange> ranges;
+StepSet Coverage::restorable() const {
+  StepSet ranges;
   if (!build_) return ranges;
   for (const auto& [first, last] : log_.ranges()) {
     const auto start = checkpoints_.lower_bound(first);
-    if (start != checkpoints_.end() && *start <= last) ranges.push_back({*start, last});
+    if (start != checkpoints_.end() && *start <= last) ranges.add({*start, last});
   }
   return ranges;
 }

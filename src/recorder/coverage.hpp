@@ -1,7 +1,6 @@
 #pragma once
 
 #include <set>
-#include <vector>
 
 #include "base/step_set.hpp"
 #include "format/records.hpp"
@@ -15,8 +14,8 @@ class Coverage {
   void add(format::Piece::Kind kind, StepRange steps);
   void add(const Coverage& other);
 
-  // In order. Each is an unbroken log with a checkpoint at its start. None without the build.
-  std::vector<StepRange> restorable() const;
+  // Each range is an unbroken log with a checkpoint at its start. None without the build.
+  StepSet restorable() const;
   // The last base at or before `step`, or failing that the last shortcut, or else `step` itself.
   Step start_for(Step step) const;
 

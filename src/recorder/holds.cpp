@@ -13,10 +13,16 @@ uint64_t record_footprint(const Copy& copy) {
   return entry_bytes({copy.record.payload}) + entry_bytes({copy.receipt.payload});
 }
 
+// Field by field, since a copy of its pieces would cost more than all the rest.
 Bytes summarise(const format::Hold& hold) {
-  format::Hold summary = hold;
-  summary.clear_pieces();
-  summary.clear_hints();
+  format::Hold summary;
+  summary.set_id(hold.id());
+  summary.set_purpose(hold.purpose());
+  *summary.mutable_mark() = hold.mark();
+  *summary.mutable_steps() = hold.steps();
+  *summary.mutable_asked() = hold.asked();
+  summary.set_shortened(hold.shortened());
+  *summary.mutable_session() = hold.session();
   summary.mutable_session()->clear_config();
   return summary.SerializeAsString();
 }

@@ -97,12 +97,13 @@ std::optional<protocol::SessionEntry> describe(const Store& store, const Session
   entry.set_id(id.bytes());
   info->clear_config();
   *entry.mutable_info() = std::move(*info);
-  for (const StepRange steps : coverage_of(store, id).restorable()) {
-    *entry.add_kept() = format::to_steps(steps);
-  }
+  const StepSet kept = coverage_of(store, id).restorable();
+  for (const StepRange steps : kept.ranges()) *entry.add_kept() = format::to_steps(steps);
   if (const Session* session = store.history.find(id)) {
     entry.set_live(session->live);
     entry.set_bytes(session->bytes());
+    const StepSet lost = session->ever_damaged().without(kept);
+    for (const StepRange steps : lost.ranges()) *entry.add_lost() = format::to_steps(steps);
   }
   return entry;
 }
@@ -123,6 +124,7 @@ protocol::Usage describe_usage(const Store& store) {
   usage.set_share_bytes(store.share_bytes());
   usage.set_held_bytes(store.holds.held_bytes());
   usage.set_oldest_unix_ms(store.history.oldest_log_unix_ms());
+  usage.set_spare_bytes(store.reclaimer.spare_bytes());
   usage.set_trouble(store.reclaimer.trouble());
 
   auto& counters = *usage.mutable_counters();

@@ -66,6 +66,11 @@ os::Task<> Reclaimer::make_room(uint64_t bytes, Writer writer) {
   }
 }
 
+uint64_t Reclaimer::spare_bytes() const {
+  const uint64_t nearly_full_bytes = budget_.live_target() / 10 * 9;
+  return nearly_full_bytes - std::min(nearly_full_bytes, volume_.live_bytes());
+}
+
 std::string Reclaimer::trouble() const {
   const bool refusing = refused_ > loop_.now() - kTroubleMemory;
   return refusing || !has_room(1, Writer::kHold) ? why_full() : "";

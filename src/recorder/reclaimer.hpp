@@ -20,6 +20,8 @@ class Reclaimer {
   // Ends when has_room(). Throws kDiskFull if there is nothing more to reclaim.
   os::Task<> make_room(uint64_t bytes, Writer writer);
 
+  // What can be added before eviction starts. The little that it has just freed does not count.
+  uint64_t spare_bytes() const;
   uint64_t evicted_bytes() const { return evicted_bytes_; }
   // Why streams are being refused; empty if they are not.
   std::string trouble() const;

@@ -14,8 +14,11 @@ using namespace std::chrono_literals;
 using format::Piece;
 using protocol::Keep;
 
-// Few at a time, and each a megabyte at a time, so that marks keep most of the disk and network.
-constexpr size_t kHoldsAtOnce = 4;
+// Most holds share nearly all their objects with others, and take only a sync, which many can share.
+// Few of the rest go at a time, so that marks keep most of the disk and network.
+constexpr size_t kHoldsAtOnce = 32;
+constexpr size_t kHeavyHoldsAtOnce = 4;
+constexpr uint64_t kLightBytes = 64 * limits::kKiB;
 constexpr size_t kSessionsAtOnce = 1;
 constexpr size_t kOrdersWaiting = 256;
 constexpr const char* kTooBusy = "the recorder is too busy with repairs; try again";
@@ -33,6 +36,16 @@ struct Spread {
     if (!recorder.zone().empty()) zones.insert(recorder.zone());
   }
 };
+
+std::vector<ObjectId> unshared_objects(const Copy& copy) {
+  std::vector<ObjectId> ids;
+  for (const StoredObject* object : copy.pins.objects()) {
+    if (object->held_pins == 1) ids.push_back(*object->id);
+  }
+  return ids;
+}
+
+std::vector<ObjectId> missing_in(const Keep::Reply& reply) { return to_ids<ObjectId>(reply.missing()); }
 
 // The build, and then each base with the log that follows it, as one Store each.
 std::vector<protocol::Store> split_at_bases(const protocol::ListPieces::Reply& listed) {
@@ -78,6 +91,7 @@ Repairer::Repairer(os::Host& host, Store& store, const protocol::RecorderInfo& s
       courier_(host,
                [&store](std::vector<ObjectId> ids) { return store.objects.read(std::move(ids)); }),
       holds_turnstile_(host.loop, kTooBusy, kHoldsAtOnce, kOrdersWaiting),
+      heavy_turnstile_(host.loop, kTooBusy, kHeavyHoldsAtOnce, kHoldsAtOnce),
       sessions_turnstile_(host.loop, kTooBusy, kSessionsAtOnce, kOrdersWaiting),
       tasks_(host.loop) {
   tasks_.spawn(mend_all());
@@ -85,12 +99,12 @@ Repairer::Repairer(os::Host& host, Store& store, const protocol::RecorderInfo& s
 
 os::Task<protocol::CopyHolds::Reply> Repairer::copy_holds(protocol::CopyHolds order) {
   for (const HoldId& id : to_ids<HoldId>(order.holds())) {
-    co_await holds_turnstile_.pass(copy_hold(id, order.to().address()));
+    co_await holds_turnstile_.pass(copy_hold(id, order.to().address(), order.up_to_percent()));
   }
   co_return protocol::CopyHolds::Reply();
 }
 
-os::Task<> Repairer::copy_hold(HoldId id, os::Address to) {
+os::Task<> Repairer::copy_hold(HoldId id, os::Address to, uint32_t up_to_percent) {
   const Copy* copy = store_.holds.find(id);
   if (copy == nullptr || copy->reserved()) {
     fail(Cause::kUnavailable, "hold {} is not at {}; try another holder", id, self_.address());
@@ -98,7 +112,18 @@ os::Task<> Repairer::copy_hold(HoldId id, os::Address to) {
   Keep request;
   *request.mutable_hold() = copy->hold();
   request.set_repair(true);
-  const Keep::Reply reply = co_await courier_.deliver(to, std::move(request));
+  request.set_up_to_percent(up_to_percent);
+  // What no other hold here needs is likely to be missing, so it need not be asked about.
+  const std::vector<ObjectId> own = unshared_objects(*copy);
+  if (is_light(own)) co_await attach(own, request);
+  Keep::Reply reply = co_await protocol::call(host_, to, request, kPeerTimeout);
+  request.clear_objects();
+  if (!is_light(missing_in(reply)))
+    reply = co_await heavy_turnstile_.pass(deliver_if_heavy(to, request));
+  if (!reply.missing().empty() && is_light(missing_in(reply))) {
+    co_await attach(missing_in(reply), request);
+    reply = co_await courier_.deliver(to, std::move(request));
+  }
   if (reply.answer() == Keep::Reply::SHARE_FULL) {
     fail(Cause::kDiskFull, "the recorder at {} has no room for repairs; try another", to);
   }
@@ -106,6 +131,28 @@ os::Task<> Repairer::copy_hold(HoldId id, os::Address to) {
     fail(Cause::kUnavailable, "hold {} is damaged at {}; try another holder", id, self_.address());
   }
   ++copied_holds_;
+}
+
+// While it waited for its turn, another hold may have brought most of its objects.
+os::Task<Keep::Reply> Repairer::deliver_if_heavy(os::Address to, const Keep& request) {
+  Keep::Reply reply = co_await protocol::call(host_, to, request, kPeerTimeout);
+  if (!is_light(missing_in(reply))) reply = co_await courier_.deliver(to, request);
+  co_return reply;
+}
+
+os::Task<> Repairer::attach(std::vector<ObjectId> ids, Keep& request) {
+  std::vector<Bytes> contents = co_await store_.objects.read(std::move(ids));
+  for (Bytes& content : contents) {
+    if (!content.empty()) request.add_objects(std::move(content));
+  }
+}
+
+bool Repairer::is_light(const std::vector<ObjectId>& ids) const {
+  uint64_t bytes = 0;
+  for (const ObjectId& id : ids) {
+    if (const StoredObject* object = store_.objects.find(id)) bytes += object->footprint();
+  }
+  return bytes <= kLightBytes;
 }
 
 os::Task<protocol::CopySession::Reply> Repairer::copy_session(protocol::CopySession order) {

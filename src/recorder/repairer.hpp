@@ -24,7 +24,10 @@ class Repairer {
   uint64_t copied_holds() const { return copied_holds_; }
 
  private:
-  os::Task<> copy_hold(HoldId id, os::Address to);
+  os::Task<> copy_hold(HoldId id, os::Address to, uint32_t up_to_percent);
+  os::Task<protocol::Keep::Reply> deliver_if_heavy(os::Address to, const protocol::Keep& request);
+  os::Task<> attach(std::vector<ObjectId> ids, protocol::Keep& request);
+  bool is_light(const std::vector<ObjectId>& ids) const;
   os::Task<> copy_history(protocol::CopySession order);
   os::Task<> require_keepers(const protocol::DropSpares& order, uint64_t nonce);
   os::Task<> mend_all();
@@ -37,6 +40,7 @@ class Repairer {
   unsigned copies_;
   protocol::Courier courier_;
   os::Turnstile holds_turnstile_;
+  os::Turnstile heavy_turnstile_;
   os::Turnstile sessions_turnstile_;
   uint64_t copied_holds_ = 0;
   os::Scope tasks_;

@@ -79,6 +79,7 @@ void Session::remove_before(Step step) {
 }
 
 bool Session::remove_damaged() {
+  const StepSet before = coverage().restorable();
   bool removed = false;
   for (Shelf& shelf : shelves_) {
     for (auto piece = shelf.begin(); piece != shelf.end();) {
@@ -87,6 +88,7 @@ bool Session::remove_damaged() {
       removed = removed || damaged;
     }
   }
+  if (removed) ever_damaged_.add(before.without(coverage().restorable()));
   return removed;
 }
 

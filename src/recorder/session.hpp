@@ -73,6 +73,8 @@ class Session {
   std::vector<format::Piece> touching(Kind kind, StepRange steps) const;
   Step newest_step() const;
   const Coverage& coverage() const;
+  // The steps that remove_damaged() has left unrestorable, whether or not they still are.
+  const StepSet& ever_damaged() const { return ever_damaged_; }
 
   format::SessionInfo info() const { return SessionEntry::decode(record.payload).info; }
   uint32_t steps_per_second() const { return steps_per_second_; }
@@ -90,6 +92,7 @@ class Session {
   std::array<Shelf, format::Piece::Kind_ARRAYSIZE> shelves_;
   std::array<uint64_t, format::Piece::Kind_ARRAYSIZE> longest_steps_{};  // Bounds a search.
   mutable std::optional<Coverage> coverage_;  // Worked out again after a removal.
+  StepSet ever_damaged_;
   uint32_t steps_per_second_;
   bool ended_;
   uint64_t bytes_ = 0;

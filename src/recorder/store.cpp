@@ -22,6 +22,7 @@ struct Store::Attempt {
   Bytes payload;
   std::vector<format::Object> objects;
   bool repair;
+  uint64_t most_held_bytes;
 };
 
 Store::Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, double mark_share)
@@ -64,6 +65,7 @@ os::Task<Keep::Reply> Store::keep(Keep request) {
   attempt.payload = request.hold().SerializeAsString();
   attempt.hold = std::move(*request.mutable_hold());
   attempt.repair = request.repair();
+  attempt.most_held_bytes = most_held_bytes(request);
 
   for (int waits = 0; waits < kMostWaits; ++waits) {
     Progress progress = advance(attempt);
@@ -91,7 +93,7 @@ Store::Progress Store::advance(const Attempt& attempt) {
   const format::Hold& hold = attempt.hold;
   if (ledger.ends(MarkId(hold.mark().id()), HoldId(hold.id()))) return Keep::Reply::ENDED;
   Copy& copy = holds.reserve(hold, attempt.payload);
-  if (!admit(copy, attempt.repair)) return Keep::Reply::SHARE_FULL;
+  if (!admit(copy, attempt)) return Keep::Reply::SHARE_FULL;
 
   if (std::vector<Place> unverified = copy.pins.unverified(); !unverified.empty()) {
     return volume.verify(std::move(unverified));
@@ -104,7 +106,7 @@ Store::Progress Store::advance(const Attempt& attempt) {
   objects.put(attempt.objects,
               attempt.repair ? ObjectTable::Arrival::kRepair : ObjectTable::Arrival::kHold);
   // Until now, the size of what was missing was an estimate.
-  if (!admit(copy, attempt.repair)) return Keep::Reply::SHARE_FULL;
+  if (!admit(copy, attempt)) return Keep::Reply::SHARE_FULL;
   if (!copy.pins.present()) return Keep::Reply::MISSING;
 
   if (!copy.record.placed()) volume.write(copy.record, Lane::kHolds);
@@ -118,10 +120,16 @@ Store::Progress Store::advance(const Attempt& attempt) {
   return Keep::Reply::HELD;
 }
 
-// Rule 13. A reservation that does not fit is dropped at once.
-bool Store::admit(Copy& copy, bool repair) {
-  if (copy.within_share || (repair && !copy.reserved())) return true;
-  if (holds.held_bytes() <= (repair ? repair_share_bytes_ : share_bytes_)) return true;
+uint64_t Store::most_held_bytes(const Keep& request) const {
+  if (!request.repair()) return share_bytes_;
+  if (request.up_to_percent() == 0) return repair_share_bytes_;
+  return share_bytes_ / 100 * std::min(request.up_to_percent(), 100U);
+}
+
+// Rule 13. Copies on their way count, as reservations. One that does not fit is dropped at once.
+bool Store::admit(Copy& copy, const Attempt& attempt) {
+  if (copy.within_share || (attempt.repair && !copy.reserved())) return true;
+  if (holds.held_bytes() <= attempt.most_held_bytes) return true;
   if (copy.reserved()) holds.drop(copy);
   return false;
 }

@@ -50,7 +50,8 @@ class Store {
   // Either the answer, or what must be waited for before there can be one.
   using Progress = std::variant<protocol::Keep::Reply::Answer, os::Task<>>;
   Progress advance(const Attempt& attempt);
-  bool admit(Copy& copy, bool repair);
+  uint64_t most_held_bytes(const protocol::Keep& request) const;
+  bool admit(Copy& copy, const Attempt& attempt);
   void publish_ledger();
   os::Task<> look_after();
 

@@ -119,19 +119,7 @@ class Machine {
     start();
   }
 
-  // Inverts the first byte of `bytes` wherever they are on disk. Returns how many places that is.
-  int rot(BytesView bytes) {
-    int places = 0;
-    for (auto& [path, inode] : storage.names) {
-      const size_t offset = inode->cached.read(0, inode->cached.size).find(bytes);
-      if (offset == Bytes::npos) continue;
-      const Bytes inverted(1, static_cast<char>(~bytes[0]));
-      inode->cached.write(offset, inverted);
-      if (offset < inode->durable.size) inode->durable.write(offset, inverted);
-      ++places;
-    }
-    return places;
-  }
+  int rot(BytesView bytes) { return storage.rot(bytes); }
 
   const os::Address& address() const { return options.listen; }
   const protocol::RecorderInfo& info() const { return recorder_->info(); }

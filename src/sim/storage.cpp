@@ -23,6 +23,12 @@ Content after_power_loss(const Inode& inode, SeededRandom& random) {
   return kept;
 }
 
+void invert(Inode& inode, uint64_t offset) {
+  const Bytes inverted(1, static_cast<char>(~inode.cached.read(offset, 1)[0]));
+  inode.cached.write(offset, inverted);
+  if (offset < inode.durable.size) inode.durable.write(offset, inverted);
+}
+
 }  // namespace
 
 Bytes Content::read(uint64_t offset, size_t count) const {
@@ -108,10 +114,19 @@ bool Storage::damage(SeededRandom& random) {
   Inode& inode = *written[random.below(written.size())];
   const auto page = std::next(inode.cached.pages.begin(), random.below(inode.cached.pages.size()));
   const uint64_t offset = (page->first * kPageBytes + random.below(kPageBytes)) % inode.cached.size;
-  const Bytes inverted(1, static_cast<char>(~inode.cached.read(offset, 1)[0]));
-  inode.cached.write(offset, inverted);
-  if (offset < inode.durable.size) inode.durable.write(offset, inverted);
+  invert(inode, offset);
   return true;
+}
+
+int Storage::rot(BytesView bytes) {
+  int places = 0;
+  for (const auto& [path, inode] : names) {
+    const size_t offset = inode->cached.read(0, inode->cached.size).find(bytes);
+    if (offset == Bytes::npos) continue;
+    invert(*inode, offset);
+    ++places;
+  }
+  return places;
 }
 
 uint64_t Storage::used_bytes() const {

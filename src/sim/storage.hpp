@@ -44,6 +44,8 @@ class Storage {
   Storage durable_copy() const;
   // Inverts one byte of a random file. False if there are no bytes.
   bool damage(SeededRandom& random);
+  // Inverts the first byte of `bytes` wherever they are. Returns how many places that is.
+  int rot(BytesView bytes);
   uint64_t used_bytes() const;
 
   Names names;

@@ -2,7 +2,6 @@
 
 #include "base/log.hpp"
 #include "os/address.hpp"
-#include "protocol/inventory.pb.h"
 
 namespace tickrec::simulation {
 
@@ -41,12 +40,39 @@ void Saboteur::strike() {
   (this->*fault.cause)();
 }
 
-void Saboteur::hide_release(const MarkId& mark, const std::function<void()>& release) {
+const SeenHold* Saboteur::hold_of(const MarkId& mark) const {
   const auto seen = std::ranges::find_if(referee_.holds, [&](const auto& entry) {
     return entry.second.acknowledged && entry.second.hold.mark().id() == mark.view();
   });
-  if (seen == referee_.holds.end()) return;
-  const std::string machine = studio_.recorder_at(*seen->second.confirmed.begin()).machine;
+  return seen == referee_.holds.end() ? nullptr : &seen->second;
+}
+
+void Saboteur::interrupt_repair(const MarkId& mark, const std::function<void()>& meanwhile) {
+  const SeenHold* seen = hold_of(mark);
+  if (seen == nullptr) return;
+  const os::Address source = *seen->confirmed.begin();
+  protocol::CopyHolds holds = copy_order(*seen);
+  for (int tries = 0; tries < 8 && seen->asked.contains(holds.to().address()); ++tries)
+    holds = copy_order(*seen);
+  protocol::CopySession history;
+  history.set_session(seen->hold.session().id());
+  *history.mutable_steps() = format::to_steps({Step(), Step(seen->hold.steps().last())});
+  *history.mutable_to() = holds.to();
+  order(source, holds);
+  order(source, history);
+
+  const uint64_t& begun = referee_.verdict.reached["a repair was under way"];
+  studio_.universe.run_until([&, before = begun] { return begun > before; }, 100ms);
+  Node& node = studio_.node_at(source);
+  if (node.process) node.process->pause();
+  meanwhile();
+  if (node.process) node.process->resume();
+}
+
+void Saboteur::hide_release(const MarkId& mark, const std::function<void()>& release) {
+  const SeenHold* seen = hold_of(mark);
+  if (seen == nullptr) return;
+  const std::string machine = studio_.recorder_at(*seen->confirmed.begin()).machine;
   log::info("HIDING", "mark", mark, "from", machine);
   referee_.reach("fault: hidden release");
   studio_.universe.wires.isolate(machine);
@@ -206,10 +232,7 @@ void Saboteur::give_wrong_orders() {
   }
   if (acknowledged.empty()) return;
   const SeenHold& seen = *any(acknowledged);
-  protocol::CopyHolds copy;
-  copy.set_mark(seen.hold.mark().id());
-  copy.add_holds(seen.hold.id());
-  copy.mutable_to()->set_address(any(studio_.recorder_machines) + ":7410");
+  const protocol::CopyHolds copy = copy_order(seen);
   for (const os::Address& holder : seen.confirmed) order(holder, copy);
   later([this, &seen] {
     protocol::DropSpares drop;
@@ -228,6 +251,14 @@ void Saboteur::give_wrong_orders() {
       if (studio_.universe.random().chance(0.3)) order(holder, keep);
     }
   });
+}
+
+protocol::CopyHolds Saboteur::copy_order(const SeenHold& seen) {
+  protocol::CopyHolds copy;
+  copy.set_mark(seen.hold.mark().id());
+  copy.add_holds(seen.hold.id());
+  copy.mutable_to()->set_address(any(studio_.recorder_machines) + ":7410");
+  return copy;
 }
 
 void Saboteur::order(const os::Address& recorder, const protocol::Message& request) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/inventory.pb.h"
 #include "protocol/rpc.hpp"
 #include "simulation/referee.hpp"
 
@@ -15,6 +16,9 @@ class Saboteur {
   void strike();
   // Cuts off one of the mark's holders during `release`, and then kills all other servers.
   void hide_release(const MarkId& mark, const std::function<void()>& release);
+  // Has a mark and its session copied, and freezes the source during `meanwhile`, just after it has
+  // learnt what the target lacks.
+  void interrupt_repair(const MarkId& mark, const std::function<void()>& meanwhile);
   void end_faults();
 
  private:
@@ -44,11 +48,14 @@ class Saboteur {
     return list[studio_.universe.random().below(list.size())];
   }
   Node& any_node();
+  // Null if it has no acknowledged hold.
+  const SeenHold* hold_of(const MarkId& mark) const;
   // A machine whose data may be harmed in this round.
   std::string victim();
   // Kills a machine's recorders, does `to_disk`, and starts them later.
   void take_down(const std::string& machine, const std::function<void(sim::Storage&)>& to_disk);
   void kill_for_a_while(Node& node);
+  protocol::CopyHolds copy_order(const SeenHold& seen);
   void order(const os::Address& recorder, const protocol::Message& request);
   void later(std::function<void()> undo);
 

@@ -44,6 +44,8 @@ class Scenario {
       }
       calm_down();
       audit(round);
+      // Among faults, a source or target is often down.
+      for (int count = 0; pace_.races && count < 4; ++count) race_repair();
     }
     return referee_.verdict;
   }
@@ -58,6 +60,7 @@ class Scenario {
 
   void act() {
     if (pace_.races && random_.chance(0.4)) return race_eviction();
+    if (pace_.races && random_.chance(0.2)) return race_repair();
     Room*& room = live_[random_.below(live_.size())];
     const uint64_t draw = random_.below(100);
     if (draw < 25) return press(*room);
@@ -98,7 +101,6 @@ class Scenario {
   // A command is frozen just after it has found its pieces. Meanwhile every recorder evicts, and a
   // colleague is at work.
   void race_eviction() {
-    if (!colleague_) colleague_.emplace(studio_, referee_);
     const uint64_t& look_ups = referee_.verdict.reached["steps were located"];
     if (random_.chance(0.3)) {
       with_a_mark(&Engineer::start_widening);
@@ -112,14 +114,28 @@ class Scenario {
     }
     universe_.run_until([&, before = look_ups] { return look_ups > before; }, 100ms);
     engineer_.pause();
+    flood();
+    universe_.run_for(random_.up_to(200ms));
+    engineer_.resume();
+  }
+
+  // The same for a repair, long enough for the target to report what it evicted.
+  void race_repair() {
+    const auto meanwhile = [this] {
+      flood();
+      universe_.run_for(1s + random_.up_to(1s));
+    };
+    if (const auto mark = any_mark()) saboteur_.interrupt_repair(*mark, meanwhile);
+  }
+
+  void flood() {
+    if (!colleague_) colleague_.emplace(studio_, referee_);
     for (const auto& [address, options] : studio_.recorder_options) {
       for (uint64_t count = 2 + random_.below(5); count > 0; --count)
         colleague_->start_filling(address, options.budget_bytes / 6);
     }
     if (const auto mark = any_mark()) colleague_->start_release(*mark);
     if (const auto mark = any_mark()) colleague_->start_rerun(*mark);
-    universe_.run_for(random_.up_to(200ms));
-    engineer_.resume();
   }
 
   const os::Address& any_recorder() {

@@ -31,12 +31,15 @@ TEST_F(Simulation, TheFirstSeedsKeepEveryRuleAndReachTheRareCases) {
 
 TEST_F(Simulation, MarksThatEvictionOvertakesAreWholeOrSayWhatIsGone) {
   uint64_t overtaken = 0;
+  uint64_t repairs_overtaken = 0;
   for (uint64_t seed = 0; seed < 4; ++seed) {
     Verdict verdict = run_eviction_races(seed);
     EXPECT_THAT(verdict.violations, IsEmpty()) << "see: tickrec-simulate --races --trace " << seed;
     overtaken += verdict.reached["a mark met an eviction"];
+    repairs_overtaken += verdict.reached["a repair met an eviction"];
   }
   EXPECT_GT(overtaken, 0);
+  EXPECT_GT(repairs_overtaken, 0);
 }
 
 TEST_F(Simulation, ASeedRepeatsExactly) {

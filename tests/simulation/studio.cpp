@@ -17,6 +17,7 @@ Studio::Studio(sim::Universe& in, const Shape& wanted) : universe(in), shape(wan
                           process.start<gateway::Gateway>(process.host(), options,
                                                           process.gatekeeper());
                         }});
+    nodes_[gateway_addresses.back()] = &gateways.back();
   }
   for (unsigned number = 0; number < shape.recorder_machines; ++number) {
     recorder_machines.push_back(fmt::format("disk{}", number));
@@ -43,6 +44,7 @@ void Studio::add_recorder(unsigned machine_number, unsigned port) {
                          process.start<recorder::Recorder>(process.host(), options,
                                                            process.gatekeeper());
                        }});
+  nodes_[options.listen] = &recorders.back();
 }
 
 void Studio::start(Node& node) {

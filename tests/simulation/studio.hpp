@@ -53,6 +53,8 @@ class Studio {
     return recorder_options.at(address);
   }
 
+  Node& node_at(const os::Address& server) { return *nodes_.at(server); }
+
   sim::Universe& universe;
   const Shape shape;
   std::vector<os::Address> gateway_addresses;
@@ -66,6 +68,8 @@ class Studio {
  private:
   void add_recorder(unsigned machine_number, unsigned port);
   uplink::UplinkOptions uplink_options(const std::string& machine) const;
+
+  std::map<os::Address, Node*> nodes_;
 };
 
 }  // namespace tickrec::simulation

@@ -51,6 +51,7 @@ void Wiretap::on(const Call& call, const Keep& keep, const Keep::Reply& reply) {
     seen.full.insert(call.to);
     if (keep.repair()) referee_.repair_refused = studio_.universe.now();
   }
+  if (keep.repair()) follow_repair(call.to, id, reply);
   if (reply.answer() != Keep::Reply::HELD) return;
   const auto tombstone = tombstones_[mark].find(call.to);
   referee_.require(
@@ -66,6 +67,17 @@ void Wiretap::on(const Call& call, const Keep& keep, const Keep::Reply& reply) {
   const auto purpose = keep.hold().purpose();
   if (purpose == format::Hold::WINDOW || purpose == format::Hold::WIDENED)
     check_durable(call.to, id, mark);
+}
+
+void Wiretap::follow_repair(const os::Address& recorder, const HoldId& hold,
+                            const Keep::Reply& reply) {
+  if (reply.answer() == Keep::Reply::MISSING) {
+    referee_.reach("a repair was under way");
+    evicted_before_repair_.try_emplace({recorder, hold}, evicted_bytes_[recorder]);
+  } else if (const auto before = evicted_before_repair_.extract({recorder, hold})) {
+    if (reply.answer() == Keep::Reply::HELD && evicted_bytes_[recorder] > before.mapped())
+      referee_.reach("a repair met an eviction");
+  }
 }
 
 void Wiretap::check_share(const os::Address& recorder, const HoldId& hold,
@@ -160,6 +172,8 @@ void Wiretap::on(const Call& /*call*/, const Inventory& inventory, const Invento
   for (const HoldEntry& entry : inventory.holds()) {
     listed_by_[HoldId(entry.hold().id())].insert(inventory.recorder().address());
   }
+  const auto& counters = inventory.usage().counters();
+  evicted_bytes_[inventory.recorder().address()] = counters.at("evicted_bytes");
   if (reply.caught_up()) caught_up_at_[inventory.recorder().address()] = studio_.universe.now();
 }
 
@@ -186,11 +200,11 @@ void Wiretap::on(const Call& call, const SearchMarks& /*search*/, const SearchMa
 void Wiretap::check_not_released(const os::Address& gateway, const MarkId& mark) {
   const auto released = released_at_.find(mark);
   if (released == released_at_.end()) return;
-  const auto has_run_since = [&](const Node& node) {
-    return node.process && studio_.booted.at(node.machine + ":7400") <= released->second;
+  const auto has_run_since = [&](const os::Address& other) {
+    return studio_.node_at(other).process && studio_.booted.at(other) <= released->second;
   };
   const auto was_harmed = [&](const auto& stored) { return referee_.recently_harmed(stored.first); };
-  referee_.require(std::ranges::any_of(studio_.gateways, has_run_since) ||
+  referee_.require(std::ranges::any_of(studio_.gateway_addresses, has_run_since) ||
                        std::ranges::any_of(tombstones_[mark], was_harmed),
                    "rule 12: new gateway {} shows released mark {}", gateway, mark);
 }

@@ -31,6 +31,8 @@ class Wiretap {
   void on(const Call& call, const protocol::LocateMark& locate, const protocol::LocateMark::Reply&);
   void on(const Call& call, const protocol::SearchMarks&, const protocol::SearchMarks::Reply& reply);
 
+  void follow_repair(const os::Address& recorder, const HoldId& hold,
+                     const protocol::Keep::Reply& reply);
   void check_not_released(const os::Address& gateway, const MarkId& mark);
   void check_share(const os::Address& recorder, const HoldId& hold,
                    const protocol::Keep::Reply& reply);
@@ -47,6 +49,8 @@ class Wiretap {
   std::map<HoldId, std::set<os::Address>> listed_by_;
   std::map<os::Address, os::Time> caught_up_at_;
   std::map<std::pair<os::Address, HoldId>, os::Time> kept_at_;
+  std::map<os::Address, uint64_t> evicted_bytes_;
+  std::map<std::pair<os::Address, HoldId>, uint64_t> evicted_before_repair_;
 };
 
 }  // namespace tickrec::simulation

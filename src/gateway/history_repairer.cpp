@@ -1,0 +1,124 @@
+#include "gateway/history_repairer.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "gateway/repair_plan.hpp"
+#include "gateway/timing.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+constexpr unsigned kSessionsAtOnce = 8;
+constexpr unsigned kOrdersForSession = 8;
+constexpr size_t kJobsInRound = 200;
+// An order's effect shows in the next inventory. Until then the same plan would be made again.
+constexpr auto kReportTime = 1500ms;
+
+bool counts(const Session::Part& part) { return part.recorder->up() && !part.recorder->draining; }
+
+// Holders start and end at different steps, so a range may be safe though none has all of it.
+StepSet steps_with_copies(const Session& session, unsigned copies) {
+  std::map<std::string_view, StepSet> by_machine;
+  for (const Session::Part& part : session.parts) {
+    if (counts(part)) by_machine[part.recorder->info.machine()].add(part.kept);
+  }
+  std::vector<StepSet> on_more_than(copies);
+  for (const auto& [machine, kept] : by_machine) {
+    for (size_t count = copies - 1; count > 0; --count)
+      on_more_than[count].add(on_more_than[count - 1].within(kept));
+    on_more_than[0].add(kept);
+  }
+  return on_more_than.back();
+}
+
+Spread spread_of(const Session& session, StepRange steps) {
+  Spread spread;
+  for (const Session::Part& part : session.parts) {
+    if (counts(part) && part.kept.covers(steps)) spread.add(part.recorder->info);
+  }
+  return spread;
+}
+
+std::optional<HistoryOrder> plan_copy(const Index& index, const Session& session,
+                                      const StepSet& wanted, bool may_evict, unsigned attempt) {
+  Wish wish{.seed = std::hash<SessionId>()(session.id), .attempt = attempt};
+  for (const Session::Part& part : session.parts) wish.familiar.push_back(part.recorder);
+  for (size_t i = 0; i < session.parts.size(); ++i) {
+    const Session::Part& source = session.parts[(i + attempt) % session.parts.size()];
+    if (!source.recorder->up()) continue;
+    wish.spare_bytes = may_evict ? 0 : std::max<uint64_t>(source.bytes, 1);
+    const StepSet available = wanted.within(source.kept);
+    for (const StepRange steps : available.ranges() | std::views::reverse) {
+      if (const Recorder* target = choose_target(index, spread_of(session, steps), wish))
+        return HistoryOrder{{source.recorder, target, wish.seed, source.bytes}, steps};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<HistoryOrder> plan_history_repair(const Index& index, const Session& session,
+                                                const Loss& loss, unsigned attempt) {
+  const StepSet wanted = loss.steps.without(steps_with_copies(session, index.copies()));
+  if (auto order = plan_copy(index, session, wanted, false, attempt)) return order;
+  const StepSet urgent = loss.insists ? wanted : wanted.without(steps_with_copies(session, 2));
+  return plan_copy(index, session, urgent, true, attempt);
+}
+
+void HistoryRepairer::replace(const RecorderId& recorder, const SessionId& session,
+                              const Loss& loss) {
+  Job& job = jobs_[{recorder, session}];
+  job.loss.steps.add(loss.steps);
+  job.loss.insists = job.loss.insists || loss.insists;
+  job.orders = 0;
+  // The marks of the same recorder are about to be queued, and go first.
+  job.retry.not_before = std::max(job.retry.not_before, host_.loop.now() + kSettle);
+}
+
+void HistoryRepairer::work() {
+  for (size_t left = std::min(jobs_.size(), kJobsInRound); left > 0 && running_ < kSessionsAtOnce;
+       --left) {
+    auto next = jobs_.upper_bound(last_looked_at_);
+    if (next == jobs_.end()) next = jobs_.begin();
+    last_looked_at_ = next->first;
+    if (!advance(next->first, next->second)) jobs_.erase(next);
+  }
+}
+
+bool HistoryRepairer::advance(const Key& key, Job& job) {
+  if (job.retry.not_before > host_.loop.now()) return true;
+  const Session* session = index_.sessions().find(key.second);
+  if (session == nullptr || job.orders == kOrdersForSession) return false;
+  const auto order = plan_history_repair(index_, *session, job.loss, job.retry.attempt);
+  if (!order || !dispatcher_.has_room(*order)) return order.has_value();
+
+  protocol::CopySession request;
+  request.set_session(session->id.bytes());
+  *request.mutable_steps() = format::to_steps(order->steps);
+  *request.mutable_to() = order->target->info;
+  ++running_;
+  ++job.orders;
+  job.retry.not_before = os::kNever;  // So it stays where it is.
+  tasks_.spawn(follow(job, dispatcher_.give(*order, request)));
+  return true;
+}
+
+os::Task<> HistoryRepairer::follow(Job& job, os::Task<bool> order) {
+  const bool done = co_await order;
+  --running_;
+  job.retry.not_before = host_.loop.now() + kReportTime;
+  if (!done) job.retry.after_failure(host_.loop.now());
+}
+
+uint64_t HistoryRepairer::sessions_left(const RecorderId& recorder) const {
+  uint64_t left = 0;
+  for (auto job = jobs_.lower_bound({recorder, {}});
+       job != jobs_.end() && job->first.first == recorder; ++job) {
+    ++left;
+  }
+  return left;
+}
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "gateway/dispatcher.hpp"
+#include "gateway/index.hpp"
+#include "os/scope.hpp"
+
+namespace tickrec::gateway {
+
+struct HistoryOrder : Burden {
+  StepRange steps;
+};
+
+// A copy of the newest of the lost steps that are still kept, but on too few machines.
+//
+// Disks are meant to be full, and there a copy evicts as much history as it saves. So it goes to a
+// recorder with room to spare, unless it is the second copy or the loss insists.
+std::optional<HistoryOrder> plan_history_repair(const Index& index, const Session& session,
+                                                const Loss& loss, unsigned attempt);
+
+// Copies unmarked log and bases, but only those that were lost. Otherwise it would undo eviction.
+class HistoryRepairer {
+ public:
+  HistoryRepairer(os::Host& host, const Index& index, Dispatcher& dispatcher)
+      : host_(host), index_(index), dispatcher_(dispatcher), tasks_(host.loop) {}
+
+  void replace(const RecorderId& recorder, const SessionId& session, const Loss& loss);
+  // Gives some orders. Call it a few times a second, while no mark is waiting.
+  void work();
+
+  uint64_t waiting() const { return jobs_.size() - running_; }
+  uint64_t running() const { return running_; }
+  uint64_t sessions_left(const RecorderId& recorder) const;
+
+ private:
+  using Key = std::pair<RecorderId, SessionId>;  // Who lost it.
+  struct Job {
+    Loss loss;
+    unsigned orders = 0;
+    Retry retry;
+  };
+
+  // False if the job is over.
+  bool advance(const Key& key, Job& job);
+  os::Task<> follow(Job& job, os::Task<bool> order);
+
+  os::Host& host_;
+  const Index& index_;
+  Dispatcher& dispatcher_;
+  std::map<Key, Job> jobs_;
+  Key last_looked_at_;
+  unsigned running_ = 0;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,152 @@
+#include <gmock/gmock.h>
+
+#include "gateway/small_cluster.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+using namespace protocol;
+using ::testing::UnorderedElementsAre;
+
+struct RepairerTest : testing::SmallCluster {
+  // An ended session, whose last object is its log.
+  Store store_history(std::initializer_list<const char*> holders, size_t bytes = 1000) {
+    os::Random& random = user.host().random;
+    Store store;
+    store.mutable_session()->set_id(new_session_id("desk", random).bytes());
+    store.set_ended(true);
+    for (const auto kind : {format::Piece::BUILD, format::Piece::BASE, format::Piece::LOG}) {
+      store.add_objects(random.bytes(bytes / 3));
+      *store.add_pieces() = format::pack(kind, {}, {format::Object(*store.objects().rbegin())}).piece;
+    }
+    for (const char* holder : holders) EXPECT_TRUE(ask(store, holder));
+    return store;
+  }
+  void fill_disks() {
+    for (const char* name : {"a", "b", "c", "d", "e", "f"}) {
+      for (int i = 0; i < 50; ++i) store_history({name}, kBudgetBytes / 50);
+    }
+  }
+  size_t copies_of(const Store& history) {
+    Fetch fetch;
+    fetch.add_ids(history.pieces().rbegin()->objects(0));
+    return std::ranges::count_if(running, [&](const auto& process) {
+      auto fetched = ask(fetch, process.first);
+      return fetched && !fetched->objects(0).empty();
+    });
+  }
+
+  double fullest_share_after_c() {
+    double fullest = 0;
+    auto status = ask(GetStatus());
+    for (const RecorderStatus& recorder : status->recorders()) {
+      const Usage& usage = recorder.usage();
+      if (recorder.recorder().machine() > "c")
+        fullest = std::max(fullest, 1.0 * usage.held_bytes() / usage.share_bytes());
+    }
+    return fullest;
+  }
+  uint64_t orders_given() {
+    uint64_t orders = 0;
+    for (const char* gateway : {"east", "west"}) {
+      const GetStatus::Repair repair = ask(GetStatus(), gateway)->repair();
+      orders += repair.done() + repair.failed();
+    }
+    return orders;
+  }
+};
+
+TEST_F(RepairerTest, TwoGatewaysRepairEachMarkOnceAndDropTheSpareLater) {
+  std::vector<std::string> marks(20);
+  for (std::string& mark : marks) mark = save_mark({"a", "b", "c"});
+  running.erase("a");
+  universe.run_for(kGrace + 5s);
+  for (const std::string& mark : marks) EXPECT_EQ(holders_of(mark).size(), 3);
+  start_recorder("a");
+  universe.run_for(kGrace + 5s);
+  for (const std::string& mark : marks) EXPECT_EQ(holders_of(mark).size(), 3);
+  EXPECT_GT(ask(GetStatus())->repair().spares_dropped() +
+                ask(GetStatus(), "east")->repair().spares_dropped(),
+            0);
+}
+
+TEST_F(RepairerTest, ARepairGoesElsewhereIfItsTargetCannotBeReached) {
+  const std::string mark = save_mark({"a", "b"});
+  for (const char* source : {"a", "b"}) {
+    for (const char* target : {"c", "d", "e"}) universe.wires.cut(source, target);
+  }
+  universe.run_for(3 * kGrace);
+  EXPECT_THAT(holders_of(mark), UnorderedElementsAre("a", "b", "f"));
+}
+
+TEST_F(RepairerTest, AnOldDiskIsMadeGoodSoonThoughTheGatewaysRestartWithIt) {
+  const sim::Storage old_disk = universe.storage("a").copy();
+  const std::string mark = save_mark({"a", "b", "c"});
+  running.erase("a");
+  universe.storage("a") = old_disk.copy();
+  for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  start_recorder("a");
+  universe.run_for(2 * kSettle);
+  for (const char* destroyed : {"b", "c"}) running.erase(destroyed);
+  universe.run_for(2 * kGrace);
+  EXPECT_EQ(holders_of(mark).size(), 3);
+}
+
+TEST_F(RepairerTest, LargeMarksAreBalancedWithoutCrowdingAnotherShareAndThenRest) {
+  for (const char* name : {"e", "f"}) running.erase(name);
+  for (int i = 0; i < 19; ++i) save_mark({"a", "b", "c"}, kBudgetBytes / 2 / 20);
+  for (int tenth = 0; tenth < 600; ++tenth) {
+    universe.run_for(100ms);
+    ASSERT_LE(fullest_share_after_c(), 0.9);
+  }
+  EXPECT_GT(fullest_share_after_c(), 0.4);
+  const uint64_t orders = orders_given();
+  universe.run_for(3 * kGrace);
+  EXPECT_EQ(orders_given(), orders);
+}
+
+TEST_F(RepairerTest, RottenHistoryIsCopiedAgainEvenOnFullDisks) {
+  fill_disks();
+  const Store history = store_history({"a", "b", "c"});
+  ASSERT_EQ(universe.storage("a").rot(history.objects(2)), 1);
+  ASSERT_EQ(copies_of(history), 2);
+  universe.run_for(kGrace);
+  EXPECT_EQ(copies_of(history), 3);
+}
+
+TEST_F(RepairerTest, HistoryThatAnOldDiskLacksIsCopiedAgain) {
+  const sim::Storage old_disk = universe.storage("a").copy();
+  const Store history = store_history({"a", "b", "c"});
+  universe.run_for(1s);
+  running.erase("a");
+  universe.storage("a") = old_disk.copy();
+  start_recorder("a");
+  universe.run_for(kGrace);
+  EXPECT_EQ(copies_of(history), 3);
+}
+
+TEST_F(RepairerTest, OnFullDisksALostRecordersHistoryKeepsTwoCopies) {
+  fill_disks();
+  const Store history = store_history({"a", "b", "c"});
+  for (const char* lost : {"a", "b"}) {
+    universe.run_for(1s);
+    running.erase(lost);
+    universe.run_for(2 * kGrace);
+    EXPECT_EQ(copies_of(history), 2);
+  }
+}
+
+TEST_F(RepairerTest, ADrainLeavesThreeCopiesOfHistoryEvenOnFullDisks) {
+  fill_disks();
+  const Store history = store_history({"a", "b", "c"});
+  Drain drain;
+  drain.set_recorder("a");
+  drain.set_change(Drain::START);
+  ASSERT_TRUE(ask(drain));
+  universe.run_for(3 * kGrace);
+  running.erase("a");
+  EXPECT_EQ(copies_of(history), 3);
+}
+
+}  // namespace
+}  // namespace tickrec::gateway

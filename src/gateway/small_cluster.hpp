@@ -1,0 +1,87 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "base/log.hpp"
+#include "gateway/fake_inventories.hpp"
+#include "gateway/gateway.hpp"
+#include "gateway/timing.hpp"
+#include "recorder/recorder.hpp"
+#include "sim/universe.hpp"
+
+namespace tickrec::gateway::testing {
+
+// The gateways east and west, and the real recorders a to f, in simulated time.
+class SmallCluster : public ::testing::Test {
+ protected:
+  static constexpr uint64_t kBudgetBytes = 20'000'000;
+
+  SmallCluster() {
+    log::set_level(log::Level::kOff);
+    for (const char* name : {"east", "west"}) start_gateway(name);
+    for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_recorder(name);
+    universe.run_for(2 * kSettle);
+  }
+
+  // Everything is told of one gateway only, and finds the other by itself.
+  void start_gateway(const std::string& name) {
+    sim::Process& process = restart(name);
+    const GatewayOptions options{.listen = name + ":1", .peers = {"east:1"}};
+    process.start<Gateway>(process.host(), options, process.gatekeeper());
+  }
+  void start_recorder(const std::string& name, const std::string& zone = "") {
+    sim::Process& process = restart(name);
+    const recorder::RecorderOptions options{.listen = name + ":1",
+                                            .machine = name,
+                                            .zone = zone,
+                                            .gateways = {"east:1"},
+                                            .data = "/data",
+                                            .budget_bytes = kBudgetBytes};
+    process.start<recorder::Recorder>(process.host(), options, process.gatekeeper());
+  }
+  sim::Process& restart(const std::string& name) {
+    running.erase(name);
+    return running.try_emplace(name, universe, name).first->second;
+  }
+
+  template <typename Request>
+  os::Outcome<typename Request::Reply> ask(const Request& request, const std::string& to = "west") {
+    return user.run(os::attempt(protocol::call(user.host(), to + ":1", request, 10s)));
+  }
+  template <typename Request>
+  static Request about(const std::string& mark) {
+    Request request;
+    request.set_mark(mark);
+    return request;
+  }
+
+  std::string save_mark(std::initializer_list<const char*> holders, size_t bytes = 1000) {
+    os::Random& random = user.host().random;
+    protocol::Keep keep;
+    format::Hold& hold = *keep.mutable_hold() =
+        fake_hold(random, fake_session(random));
+    keep.add_objects(random.bytes(bytes));
+    *hold.add_pieces() =
+        format::pack(format::Piece::LOG, {}, {format::Object(keep.objects(0))}).piece;
+    for (const char* holder : holders) EXPECT_EQ(ask(keep, holder)->answer(), protocol::Keep::Reply::HELD);
+    return to_hex(hold.mark().id());
+  }
+  os::Outcome<protocol::ReleaseMarks::Reply> release(const std::string& mark) {
+    protocol::ReleaseMarks request;
+    request.add_marks(mark);
+    return ask(request);
+  }
+  std::vector<std::string> holders_of(const std::string& mark) {
+    std::vector<std::string> machines;
+    auto described = ask(about<protocol::DescribeMark>(mark));
+    for (const protocol::RecorderInfo& holder : described->summary().holders())
+      machines.push_back(holder.machine());
+    return machines;
+  }
+
+  sim::Universe universe;
+  std::map<std::string, sim::Process> running;
+  sim::Process user{universe, "desk", protocol::Role::kOperator};
+};
+
+}  // namespace tickrec::gateway::testing
