@@ -60,7 +60,8 @@ class Load {
       const std::chrono::duration<double> wait(gap(random_));
       if (host_.loop.now() + wait >= end) break;
       co_await os::sleep(host_.loop, std::chrono::duration_cast<os::Duration>(wait));
-      tasks_.spawn(hold(rooms[random_() % count], host_.random.id<MarkId>(), format::Hold::WINDOW, log_bytes / 2));
+      tasks_.spawn(hold(rooms[random_() % count], host_.random.id<MarkId>(), format::Hold::WINDOW,
+                        log_bytes / 2));
     }
     co_await tasks_.join();
   }
@@ -76,7 +77,8 @@ class Load {
     }
   }
 
-  // A hundred to a session. Each has `holds`, and each of those has `runs` of log and one of its own.
+  // A hundred to a session. Each has `holds`, and each of those has `runs` of log and one of its
+  // own.
   os::Task<> marks(uint64_t count, uint64_t runs, uint64_t holds) {
     constexpr uint64_t kMarksInASession = 100;
     for (uint64_t made = 0; made < count;) {
@@ -86,7 +88,8 @@ class Load {
       for (uint64_t i = 0; i < kMarksInASession && made++ < count; ++i) {
         const auto id = host_.random.id<MarkId>();
         for (uint64_t number = 0; number < holds; ++number)
-          tasks_.spawn(hold(room, id, number == 0 ? format::Hold::WINDOW : format::Hold::AFTERMATH, 500));
+          tasks_.spawn(
+              hold(room, id, number == 0 ? format::Hold::WINDOW : format::Hold::AFTERMATH, 500));
       }
       co_await tasks_.join();
     }

@@ -22,7 +22,8 @@ bool needs_balancing(const Index& index) {
   for (const Recorder* recorder : ring) {
     if (!recorder->crowded()) with_room.insert(recorder->info.machine());
   }
-  const size_t enough = std::max<size_t>(2 * index.copies(), ring.size() / kRecordersForEachWithRoom);
+  const size_t enough =
+      std::max<size_t>(2 * index.copies(), ring.size() / kRecordersForEachWithRoom);
   return with_room.size() < enough && std::ranges::any_of(ring, &Recorder::roomy);
 }
 

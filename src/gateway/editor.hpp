@@ -2,8 +2,8 @@
 
 #include <string>
 
-#include "gateway/locator.hpp"
 #include "gateway/history_repairer.hpp"
+#include "gateway/locator.hpp"
 #include "protocol/access.hpp"
 
 namespace tickrec::gateway {

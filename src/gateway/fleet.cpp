@@ -55,7 +55,8 @@ void Fleet::erase(const RecorderId& id) {
 std::vector<const Recorder*> Fleet::neighbours_of(const Recorder& recorder, size_t machines) const {
   std::vector<const Recorder*> neighbours;
   auto next = recorders_.find(recorder.id);
-  for (Spread spread; spread.machines() < machines && neighbours.size() < std::min(kMostInARow, recorders_.size() - 1);) {
+  for (Spread spread; spread.machines() < machines &&
+                      neighbours.size() < std::min(kMostInARow, recorders_.size() - 1);) {
     if (++next == recorders_.end()) next = recorders_.begin();
     neighbours.push_back(&next->second);
     spread.add(next->second.info);

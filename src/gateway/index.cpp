@@ -63,7 +63,8 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
   if (recorder.revocations_known < revoked_tokens_.size()) {
     reply.mutable_revoked_tokens()->Add(revoked_tokens_.begin(), revoked_tokens_.end());
   }
-  for (const Recorder* neighbour : fleet_.neighbours_of(recorder, copies_)) {
+  // All but one of `copies` may come back with empty disks, and name nobody.
+  for (const Recorder* neighbour : fleet_.neighbours_of(recorder, 2 * copies_ - 1)) {
     *reply.add_neighbours() = neighbour->info;
   }
   return reply;

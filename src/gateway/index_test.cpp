@@ -174,6 +174,19 @@ TEST_F(IndexTest, NeighboursTellAnEmptyIndexWhomItIsMissing) {
   EXPECT_GE(empty.fleet().silent(), 2);
 }
 
+TEST_F(IndexTest, NeighboursSpanThreeMachinesBesidesAnyTwoThatAreWiped) {
+  add_recorders(15);
+  for (size_t i = 0; i < recorders.size(); ++i)
+    recorders[i].info.set_machine(fmt::format("m{}", i / 2));
+  report();
+  for (size_t i = 0; i < recorders.size(); ++i) {
+    const protocol::Inventory::Reply told = report(i);
+    Spread spread;
+    for (const protocol::RecorderInfo& neighbour : told.neighbours()) spread.add(neighbour);
+    EXPECT_EQ(spread.machines(), 5);
+  }
+}
+
 TEST_F(IndexTest, ASessionIsTheUnionOfItsParts) {
   const format::SessionInfo info = fake_session(random);
   recorders[0].add(info, {Step(0), Step(500)}, true);

@@ -69,7 +69,9 @@ os::Task<const Mark*> Locator::find_mark(std::string hex) {
   const Prefix<MarkId> prefix(hex);
   const Mark* mark = nullptr;
   const auto known = [&] {
-    mark = prefix.find_in(index_.marks().all(), [&](const Mark& found) { return found.state && index_.vouches_for(found); });
+    mark = prefix.find_in(index_.marks().all(), [&](const Mark& found) {
+      return found.state && index_.vouches_for(found);
+    });
     return mark != nullptr;
   };
   const unsigned silent = co_await roll_call_.wait_for(known);

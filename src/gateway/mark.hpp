@@ -31,9 +31,9 @@ struct Copy {
 struct Replicated {
   os::Time first_seen;
   os::Time last_copied;
-  bool lost_a_copy = false;  // For certain: its recorder came back without it, or was replaced.
+  bool lost_a_copy = false;   // For certain: its recorder came back without it, or was replaced.
   bool from_listing = false;  // It was there before this gateway heard its recorder.
-  std::vector<Copy> copies;  // In order of recorder id.
+  std::vector<Copy> copies;   // In order of recorder id.
 
   const Copy* copy_on(const Recorder& recorder) const;
   void put(Recorder& recorder, os::Time now, Copy::Condition condition = Copy::Condition::kWhole);
@@ -78,7 +78,7 @@ struct Mark {
   // The index keeps these two up to date. An id has no state if nothing that was ever acknowledged
   // is known of it: only withdrawn attempts, or facts.
   std::optional<MarkState> state;
-  std::string words;  // What a search looks through, in lower case.
+  std::string words;     // What a search looks through, in lower case.
   bool vouched = false;  // No release of it can date from before this gateway started.
 
   const format::Tombstone* release() const;

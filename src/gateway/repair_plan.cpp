@@ -92,7 +92,8 @@ class Planner {
   }
 
   const Recorder* target_for(const Replicated& stored) {
-    const Recorder* target = choose_target(index_, stored.standing(), wish_for(index_, mark_, attempt_));
+    const Recorder* target =
+        choose_target(index_, stored.standing(), wish_for(index_, mark_, attempt_));
     if (target == nullptr) has_come(now_ + kNoTargetPause);
     return target != nullptr && has_come(target->up_since + kSettle) ? target : nullptr;
   }
@@ -142,7 +143,8 @@ class Planner {
       if (copy.stands()) candidates.push_back(copy.recorder);
     }
     std::ranges::sort(candidates, {}, [&](const Recorder* recorder) {
-      return std::tuple(recorder->crowded(), !recorder->roomy(), std::hash<RecorderId>()(recorder->id) ^ mark_.batch());
+      return std::tuple(recorder->crowded(), !recorder->roomy(),
+                        std::hash<RecorderId>()(recorder->id) ^ mark_.batch());
     });
     std::vector<const Recorder*> keepers;
     Spread spread;
@@ -169,7 +171,8 @@ class Planner {
         if (!spare->up() || std::ranges::count(keepers, spare) > 0) continue;
         if (kept.zones() < goal_.machines && !kept.has_zone(spare->info)) continue;  // Rule 14.
         // Without the pause, a gateway that cannot hear a holder would replace it for ever.
-        const bool is_relief = spare->crowded() && !std::ranges::all_of(keepers, &Recorder::crowded);
+        const bool is_relief =
+            spare->crowded() && !std::ranges::all_of(keepers, &Recorder::crowded);
         const os::Duration pause = is_relief ? kReliefPause : kGrace;
         if (!spare->draining && !has_come(hold.last_copied + pause)) continue;
         if (!order) {
@@ -227,7 +230,8 @@ const Recorder* choose_target(const Index& index, const Spread& spread, const Wi
   const std::vector<const Recorder*>& familiar = wish.familiar;
   if (ring.empty()) return nullptr;
   const size_t near = familiar.empty() ? wish.seed : index.fleet().position(familiar.front()->id);
-  const size_t start = near % ring.size() + kNeighbourhood * ring.size() - wish.seed % kNeighbourhood;
+  const size_t start =
+      near % ring.size() + kNeighbourhood * ring.size() - wish.seed % kNeighbourhood;
   // Room to spare is only a wish, and not worth a walk round a large fleet.
   const size_t walk = wish.spare_bytes > 0 ? std::min(ring.size(), kLongestWalk) : ring.size();
 
@@ -237,7 +241,8 @@ const Recorder* choose_target(const Index& index, const Spread& spread, const Wi
     for (size_t i = 0; i < familiar.size() + walk && targets.size() < wanted; ++i) {
       const Recorder* recorder =
           i < familiar.size() ? familiar[i] : ring[(start + i - familiar.size()) % ring.size()];
-      const bool fits = recorder->usable() && recorder->share_used() < most_share_used && recorder->usage.spare_bytes() >= wish.spare_bytes &&
+      const bool fits = recorder->usable() && recorder->share_used() < most_share_used &&
+                        recorder->usage.spare_bytes() >= wish.spare_bytes &&
                         goal.helped_by(recorder->info, spread);
       if (fits && std::ranges::count(targets, recorder) == 0) targets.push_back(recorder);
     }

@@ -17,7 +17,8 @@ struct RepairerTest : testing::SmallCluster {
     store.set_ended(true);
     for (const auto kind : {format::Piece::BUILD, format::Piece::BASE, format::Piece::LOG}) {
       store.add_objects(random.bytes(bytes / 3));
-      *store.add_pieces() = format::pack(kind, {}, {format::Object(*store.objects().rbegin())}).piece;
+      *store.add_pieces() =
+          format::pack(kind, {}, {format::Object(*store.objects().rbegin())}).piece;
     }
     for (const char* holder : holders) EXPECT_TRUE(ask(store, holder));
     return store;

@@ -14,7 +14,8 @@ namespace tickrec::gateway {
 // Steps that a recorder had, and has lost other than by eviction.
 struct Loss {
   StepSet steps;
-  // They are worth evicting for: a drain must leave every copy, and damage is mended by a few bytes.
+  // They are worth evicting for: a drain must leave every copy, and damage is mended by a few
+  // bytes.
   bool insists = false;
 };
 

@@ -58,12 +58,12 @@ class SmallCluster : public ::testing::Test {
   std::string save_mark(std::initializer_list<const char*> holders, size_t bytes = 1000) {
     os::Random& random = user.host().random;
     protocol::Keep keep;
-    format::Hold& hold = *keep.mutable_hold() =
-        fake_hold(random, fake_session(random));
+    format::Hold& hold = *keep.mutable_hold() = fake_hold(random, fake_session(random));
     keep.add_objects(random.bytes(bytes));
     *hold.add_pieces() =
         format::pack(format::Piece::LOG, {}, {format::Object(keep.objects(0))}).piece;
-    for (const char* holder : holders) EXPECT_EQ(ask(keep, holder)->answer(), protocol::Keep::Reply::HELD);
+    for (const char* holder : holders)
+      EXPECT_EQ(ask(keep, holder)->answer(), protocol::Keep::Reply::HELD);
     return to_hex(hold.mark().id());
   }
   os::Outcome<protocol::ReleaseMarks::Reply> release(const std::string& mark) {

@@ -14,8 +14,8 @@ using namespace std::chrono_literals;
 using format::Piece;
 using protocol::Keep;
 
-// Most holds share nearly all their objects with others, and take only a sync, which many can share.
-// Few of the rest go at a time, so that marks keep most of the disk and network.
+// Most holds share nearly all their objects with others, and take only a sync, which many can
+// share. Few of the rest go at a time, so that marks keep most of the disk and network.
 constexpr size_t kHoldsAtOnce = 32;
 constexpr size_t kHeavyHoldsAtOnce = 4;
 constexpr uint64_t kLightBytes = 64 * limits::kKiB;
@@ -45,7 +45,9 @@ std::vector<ObjectId> unshared_objects(const Copy& copy) {
   return ids;
 }
 
-std::vector<ObjectId> missing_in(const Keep::Reply& reply) { return to_ids<ObjectId>(reply.missing()); }
+std::vector<ObjectId> missing_in(const Keep::Reply& reply) {
+  return to_ids<ObjectId>(reply.missing());
+}
 
 // The build, and then each base with the log that follows it, as one Store each.
 std::vector<protocol::Store> split_at_bases(const protocol::ListPieces::Reply& listed) {

@@ -31,7 +31,8 @@ void Wiretap::on_reply(const Call& call, const Bytes& frame) {
   fingerprint = XXH3_64bits_withSeed(frame.data(), hashed, fingerprint ^ time);
   if (frame.front() != 0) return;
   if (request_in<LocateSteps>(call.payload)) referee_.reach("steps were located");
-  dispatch<Keep, Append, ReleaseMarks, DropSpares, Inventory, ListHolds, ConfirmHolds, LocateMark, SearchMarks>(call, frame);
+  dispatch<Keep, Append, ReleaseMarks, DropSpares, Inventory, ListHolds, ConfirmHolds, LocateMark,
+           SearchMarks>(call, frame);
 }
 
 sim::Storage& Wiretap::disk_of(const os::Address& recorder) {
@@ -203,7 +204,9 @@ void Wiretap::check_not_released(const os::Address& gateway, const MarkId& mark)
   const auto has_run_since = [&](const os::Address& other) {
     return studio_.node_at(other).process && studio_.booted.at(other) <= released->second;
   };
-  const auto was_harmed = [&](const auto& stored) { return referee_.recently_harmed(stored.first); };
+  const auto was_harmed = [&](const auto& stored) {
+    return referee_.recently_harmed(stored.first);
+  };
   referee_.require(std::ranges::any_of(studio_.gateway_addresses, has_run_since) ||
                        std::ranges::any_of(tombstones_[mark], was_harmed),
                    "rule 12: new gateway {} shows released mark {}", gateway, mark);

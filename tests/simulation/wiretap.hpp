@@ -29,7 +29,8 @@ class Wiretap {
   void on(const Call& call, const protocol::ConfirmHolds& question,
           const protocol::ConfirmHolds::Reply& reply);
   void on(const Call& call, const protocol::LocateMark& locate, const protocol::LocateMark::Reply&);
-  void on(const Call& call, const protocol::SearchMarks&, const protocol::SearchMarks::Reply& reply);
+  void on(const Call& call, const protocol::SearchMarks&,
+          const protocol::SearchMarks::Reply& reply);
 
   void follow_repair(const os::Address& recorder, const HoldId& hold,
                      const protocol::Keep::Reply& reply);
