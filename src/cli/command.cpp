@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <system_error>
+
 namespace tickrec::cli {
 
 std::vector<Command>& commands() {
@@ -26,7 +28,12 @@ protocol::Gateways& Context::gateways() {
 
 void Context::print(const Json& value) {
   fmt::print("{}\n", to_line(value));
-  std::fflush(stdout);
+  flush();
+}
+
+void Context::flush() {
+  if (std::fflush(stdout) != 0)
+    throw std::system_error(errno, std::generic_category(), "could not write the output");
 }
 
 void Context::progress(std::string_view text) {

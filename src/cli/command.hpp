@@ -84,6 +84,8 @@ class Context {
   bool json() const { return json_; }
   // One line on standard output. Text that is not UTF-8 is replaced, never an error.
   static void print(const Json& value);
+  // Throws std::system_error if standard output cannot take what was printed.
+  static void flush();
   // Rewrites one line of standard error, if that is a terminal. Empty text clears it.
   static void progress(std::string_view text);
 

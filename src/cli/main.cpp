@@ -48,12 +48,14 @@ std::string general_footer() {
 Exit report(Cause cause, std::string_view text, bool json) {
   Context::progress("");
   const bool refused = cause == Cause::kRefused;
-  if (json) Context::print({{"verdict", refused ? "refused" : "error"}, {"error", text}});
+  // Not fmt::print, which throws: the failure may be that of the output itself.
+  const Json answer{{"verdict", refused ? "refused" : "error"}, {"error", text}};
+  if (json) std::puts(to_line(answer).c_str());
   std::istringstream lines{std::string(text)};
   std::string line;
   for (auto prefix = refused ? "tickrec: refused: " : "tickrec: "; getline(lines, line);
        prefix = "") {
-    fmt::print(stderr, "{}{}\n", prefix, printable(line));
+    std::fprintf(stderr, "%s%s\n", prefix, printable(line).c_str());
   }
   return refused ? Exit::kRefused : Exit::kCouldNotRun;
 }
@@ -91,7 +93,9 @@ class Program {
       app_.parse(std::move(words));
       if (app_.get_subcommands().empty())
         fail(Cause::kInvalid, "name a command\n\n{}", app_.help());
-      return actions_.at(app_.get_subcommands().front())(context.emplace(flags_, json_));
+      const Exit exit = actions_.at(app_.get_subcommands().front())(context.emplace(flags_, json_));
+      Context::flush();
+      return exit;
     } catch (const CLI::Success& help) {
       app_.exit(help);
       return Exit::kOk;
@@ -104,6 +108,10 @@ class Program {
     } catch (const Error& error) {
       return report(error.cause(), error.what() + advice_on(error, context),
                     context ? json_ : asks_for_json);
+    } catch (const std::system_error& error) {
+      // A reader such as `head` has seen all that it wants.
+      if (error.code() == std::errc::broken_pipe) return Exit::kCouldNotRun;
+      return report(Cause::kSystem, error.what(), json_);
     } catch (const std::exception& error) {
       return report(Cause::kInternal, error.what(), json_);
     }

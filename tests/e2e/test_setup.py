@@ -1,7 +1,9 @@
 """Starting and stopping a local cluster, and the messages that wrong settings get."""
 import json
+import os
 import re
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -127,6 +129,19 @@ def test_a_flag_beats_a_variable_which_beats_the_file(tickrec, tmp_path):
     assert port_tried() == 22301
     assert port_tried(TICKREC_GATEWAYS="127.0.0.1:22302") == 22302
     assert port_tried("--gateways", "127.0.0.1:22303", TICKREC_GATEWAYS="127.0.0.1:22302") == 22303
+
+
+def test_output_that_cannot_be_written_is_a_failure(tickrec, tmp_path):
+    tickrec("init", tmp_path, "--gateways", "127.0.0.1:22305")
+    reader, closed_pipe = os.pipe()
+    os.close(reader)
+    with open("/dev/full", "w") as full_disk:
+        for output, complaint in [(full_disk, "No space left"), (closed_pipe, "^$")]:
+            done = subprocess.run([BIN / "tickrec", "token", "ana", "--dir", tmp_path], text=True,
+                                  env=clean_environment(tmp_path), stdout=output,
+                                  stderr=subprocess.PIPE)
+            assert done.returncode == COULD_NOT_RUN and re.search(complaint, done.stderr)
+    os.close(closed_pipe)
 
 
 def test_init_never_replaces_a_key_and_keeps_secrets_private(tickrec, tmp_path):
