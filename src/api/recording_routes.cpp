@@ -3,6 +3,7 @@
 #include "api/body.hpp"
 #include "api/routes.hpp"
 #include "api/timeline.hpp"
+#include "format/image.hpp"
 #include "protocol/fetcher.hpp"
 #include "protocol/worker.pb.h"
 
@@ -79,19 +80,11 @@ Answer get_timeline(Backend backend, Request request) {
   co_return reply(timeline(recording.steps, recording.pieces, reports));
 }
 
-// A client chose these bytes, so they are given only a type that cannot run.
-const char* image_type(BytesView image) {
-  if (image.starts_with("\x89PNG")) return "image/png";
-  if (image.starts_with("\xff\xd8\xff")) return "image/jpeg";
-  if (image.starts_with("RIFF")) return "image/webp";
-  return "application/octet-stream";
-}
-
 Answer fetch_image(Backend backend, std::vector<os::Address> holders, ObjectId id) {
   Fetcher fetcher(backend.host, std::move(holders));
   const std::vector<ObjectId> ids(1, id);
   const format::Object image = (co_await fetcher.fetch_all(ids)).front();
-  http::Response response{200, image_type(image.content()), image.content()};
+  http::Response response{200, format::image_type(image.content()).media_type, image.content()};
   response.headers["Cache-Control"] = "private, max-age=600";
   co_return response;
 }

@@ -2,7 +2,9 @@
 
 #include "base/files.hpp"
 #include "base/text.hpp"
+#include "cli/mark_choice.hpp"
 #include "cli/target.hpp"
+#include "format/image.hpp"
 #include "matching/wording.hpp"
 
 namespace tickrec::cli {
@@ -12,12 +14,6 @@ using matching::Screenshot;
 
 void print_drops(const std::vector<format::Drop>& drops) {
   for (const format::Drop& drop : drops) fmt::print("Dropped: {}\n", matching::to_text(drop));
-}
-
-std::string_view extension_for(BytesView image) {
-  if (image.starts_with("\x89PNG")) return "png";
-  if (image.starts_with("\xff\xd8\xff")) return "jpg";
-  return image.starts_with("RIFF") ? "webp" : "bin";
 }
 
 struct Clients {
@@ -34,8 +30,8 @@ struct Clients {
   }
 
   Exit run(Context& context) {
-    const bool names_session = target.name.size() > 2 * MarkId::kSize && !names_a_file(target.name);
-    if (list && names_session && !target.choice.to && !target.choice.step)
+    if (list && !target.choice.to && !target.choice.step && !names_a_file(target.name) &&
+        names_session(context, target.name))
       target.choice = {.from = target.choice.from.value_or(0),
                        .to = matching::kLastPossibleStep.number()};
     const auto recording = target.open(context);
@@ -107,7 +103,7 @@ struct Clients {
     const auto write = [&](const format::Object& image) {
       std::filesystem::create_directories(folder);
       path = fmt::format("{}/client-{}-step-{}.{}", folder, shot.client, shot.step,
-                         extension_for(image.content()));
+                         format::image_type(image.content()).extension);
       write_file(*path, image.content());
     };
     recording.fetch({{shot.image}}, write, {});

@@ -7,6 +7,7 @@
 #include "base/files.hpp"
 #include "base/limits.hpp"
 #include "base/text.hpp"
+#include "cli/mark_choice.hpp"
 #include "game/definition.hpp"
 #include "rerun/file_recording.hpp"
 
@@ -33,15 +34,8 @@ std::unique_ptr<rerun::Recording> Target::open(Context& context) const {
          printable(name));
   if (names_a_file(name)) return std::make_unique<rerun::FileRecording>(name, mark_in_file);
   const rerun::Cluster cluster = cluster_of(context);
+  if (!names_session(context, name)) return rerun::ClusterRecording::of_mark(cluster, name);
   const std::optional<uint64_t> last = choice.step ? choice.step : choice.to;
-  if (name.size() <= 2 * MarkId::kSize) {
-    try {
-      return rerun::ClusterRecording::of_mark(cluster, name);
-    } catch (const Error& error) {
-      const bool may_be_a_session = last && name.size() < 2 * MarkId::kSize;
-      if (error.cause() != Cause::kNotFound || !may_be_a_session) throw;
-    }
-  }
   if (!last) fail(Cause::kInvalid, "a session needs --step, or --from and --to");
   const StepRange steps{Step(std::min(*last, choice.from.value_or(*last))), Step(*last)};
   return rerun::ClusterRecording::of_session(cluster, name, steps);

@@ -111,6 +111,16 @@ def test_an_unknown_id_gets_a_clear_answer(cluster):
     assert "not an id" in cluster.tickrec("show", "xyz", code=COULD_NOT_RUN).stderr
 
 
+def test_the_start_of_a_sessions_id_will_do_while_a_recorder_is_down(make_cluster):
+    cluster = make_cluster(gateways=1)
+    start = Recorded(cluster, steps=200).session[:12]
+    cluster.recorders[0].kill()
+    wait_until(lambda: cluster.json("status")["silent_recorders"], "it is missed")
+    assert cluster.json("rerun", start, "--step", 100)["verdict"] == "identical"
+    assert cluster.json("clients", start, "--list")["screenshots"] == []
+    assert "needs --step" in cluster.tickrec("rerun", start, code=COULD_NOT_RUN).stderr
+
+
 def test_drain_moves_marks_away_and_says_when_to_stop(make_cluster):
     cluster = make_cluster(recorders=4)
     room = Recorded(cluster, 300)
