@@ -209,6 +209,16 @@ def test_a_gap_and_a_crash_are_shown(cluster, browser):
     shows_step(browser, 99)
 
 
+def test_a_link_outlives_its_patched_build_and_its_mark(cluster, browser):
+    room = Recorded(cluster, 100, steps=200)
+    link = f"{sign_in(browser, cluster)}/marks/{room.marks[0]}"
+    browser.driver.get(f"{link}?build=abcd")
+    shows_step(browser, 100)
+    cluster.tickrec("release", room.marks[0], "--gateways", cluster.gateways[0].listen)
+    browser.driver.get(link)
+    browser.expect(".notice pre", f"tickrec mark {room.session} --step 100")
+
+
 def test_the_page_asks_for_a_token_and_shows_a_recorder_that_stops(make_cluster, browser):
     cluster = make_cluster(recorders=3, gateways=1)
     browser.driver.get(f"http://{cluster.gateways[0].http}/")
@@ -222,6 +232,7 @@ def test_the_page_asks_for_a_token_and_shows_a_recorder_that_stops(make_cluster,
     [mark] = Recorded(cluster, 100, steps=200).marks
     cluster.recorders[2].kill()
     browser.expect(".recorders tbody tr:first-child", "recorder-3silent")
+    browser.expect(".figure", "of 2 GB")
 
     browser.driver.get(f"{page}/marks/{mark}")
     browser.expect(".world .problem", "No worker is up")

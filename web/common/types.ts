@@ -10,7 +10,13 @@ export interface Me {
   name: string;
 }
 
+export interface Release {
+  by: string;
+  unix_ms: number;
+}
+
 export interface Mark {
+  released?: Release;
   id: string;
   session: string;
   step: number;
@@ -20,7 +26,7 @@ export interface Mark {
   shortened: string;
   state: "held" | "short" | "unreachable" | "lost" | "released";
   proof: "saved" | "verified" | "diverged" | "failed";
-  origin: string;
+  origin: "press" | "command" | "crash" | "hang" | "import";
   note: string;
   tester: string;
   client: number;

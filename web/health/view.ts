@@ -2,7 +2,17 @@
 import { get } from "../common/api";
 import { poll } from "../common/async";
 import { badge, type Tone } from "../common/badges";
-import { cells, type Child, fill, h, panel, problem, setTitle, table } from "../common/dom";
+import {
+  cells,
+  type Child,
+  fill,
+  h,
+  messageOf,
+  panel,
+  problem,
+  setTitle,
+  table,
+} from "../common/dom";
 import { clamp, count, duration, size } from "../common/format";
 import type { Visit } from "../common/router";
 import type { Recorder, Status } from "../common/types";
@@ -31,7 +41,8 @@ function card(title: string, tone: Tone, figure: string, unit: string, ...more: 
 }
 
 function storageCards({ recorders }: Status): HTMLElement[] {
-  const sum = (key: Bytes) => recorders.reduce((total, recorder) => total + recorder[key], 0);
+  const up = recorders.filter((recorder) => recorder.up);
+  const sum = (key: Bytes) => up.reduce((total, recorder) => total + recorder[key], 0);
   const [used, budget] = [sum("used_bytes"), sum("budget_bytes")];
   const [held, share] = [sum("held_bytes"), sum("share_bytes")];
   const tone = shareTone(held, share);
@@ -155,7 +166,7 @@ export async function healthView({ signal }: Visit): Promise<HTMLElement> {
   const filter = h("input", { type: "search", placeholder: "Machine, zone or address" });
 
   const draw = () => {
-    const lines = status.warnings.map((warning) => h("p", "banner warn", warning));
+    const lines = status.warnings.map((warning) => h("p", "banner warn", messageOf(warning)));
     fill(warnings, ...(lines.length > 0 ? lines : [h("p", "banner good", "All is well.")]));
     fill(cards, clusterCard(status), ...storageCards(status));
     cards.append(marksCard(status), repairCard(status), ticksCard(status));

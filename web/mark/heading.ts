@@ -3,7 +3,7 @@ import { badgesOf, noteOf, tagsOf } from "../common/badges";
 import { type Child, fill, h, link, userText } from "../common/dom";
 import { dateTime, shortId } from "../common/format";
 import { address } from "../common/router";
-import type { Mark } from "../common/types";
+import type { Mark, Release } from "../common/types";
 
 /** Things to read before trusting what the page shows. */
 function cautions({ facts, shortened, backtrace, proof }: Mark): Child[] {
@@ -40,4 +40,18 @@ export function heading(mark: Watched<Mark>, ...controls: HTMLElement[]): HTMLEl
   );
   const title = h("div", "row", h("h1", "note", noteOf(mark.value)), badges);
   return h("header", "mark-head", h("div", "summary", title, byline), ...controls, banners);
+}
+
+/** A gateway that started after the release knows only the mark's id. */
+export function releasedNotice(mark: Mark, { by, unix_ms }: Release): HTMLElement {
+  const { session, step, note } = mark;
+  return h(
+    "div",
+    "notice",
+    h("h1", "", "This mark was released"),
+    note && h("p", "", userText(note)),
+    h("p", "dim", "By ", userText(by), `, ${dateTime(unix_ms)}.`),
+    session && h("p", "", "Until its steps are evicted, they can be marked again:"),
+    session && h("pre", "", `tickrec mark ${session} --step ${step}`),
+  );
 }

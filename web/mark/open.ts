@@ -1,6 +1,7 @@
 // From a mark's id and a link's parameters to a Scene.
 import { get } from "../common/api";
 import { poll, Watched } from "../common/async";
+import { messageOf, toast } from "../common/dom";
 import { clamp } from "../common/format";
 import { numberIn, type Params, type Visit } from "../common/router";
 import type { Mark, Report, Steps, Timeline } from "../common/types";
@@ -99,13 +100,23 @@ function keepFresh({ mark, surroundings, signal }: Scene): void {
   poll(signal, () => (isYoung() ? 1000 : 20_000), refresh);
 }
 
-export async function openMark(id: string, { query, signal }: Visit): Promise<Opened> {
-  const mark = await get<Mark>(`marks/${id}`, {}, signal);
+/** If it cannot be had, as when a link outlives the worker's copy of a build, the mark opens alone. */
+async function comparisonOf(mark: Mark, steps: Steps, { query, signal }: Visit) {
+  const build = query.get("build");
+  if (!build) return undefined;
+  return reportOn(mark.id, steps, build, signal).catch((error: unknown) => {
+    if (!signal.aborted) toast(`The comparison cannot be shown. ${messageOf(error)}`, "bad");
+    return undefined;
+  });
+}
+
+export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
+  const { query, signal } = visit;
   const surroundings = await surroundingsOf(mark, signal);
   const held = heldSteps(mark, surroundings);
   const steps = stepsToPlay(mark, held, query);
-  const build = query.get("build");
-  const report = build ? await reportOn(mark.id, steps, build, signal) : undefined;
+  const report = await comparisonOf(mark, steps, visit);
+  const build = report?.build;
   const firstDifference = report?.first_difference?.step ?? report?.patched.stop?.step;
 
   const wanted = numberIn(query, "step") ?? firstDifference ?? usualStep(mark);

@@ -7,6 +7,7 @@ import { screenshotsOf } from "./screenshots";
 
 const SPEEDS = [0.1, 0.25, 0.5, 1, 2, 4];
 const RULER_LABELS = 10;
+const PIN_LABELS = { press: "F8", command: "mark", import: "mark", crash: "crash", hang: "hang" };
 
 const only = (step: number): Steps => ({ first: step, last: step });
 
@@ -51,7 +52,7 @@ function lanes(scene: Scene): [name: string, events: HTMLElement[]][] {
         pin.title = visible(`${tester}, at step ${step}: ${note}`);
         return pin;
       }),
-    ...event(only(mark.step), "pin", "This mark", mark.origin === "press" ? "F8" : mark.origin),
+    ...event(only(mark.step), "pin", "This mark", PIN_LABELS[mark.origin]),
     ...(firstDifference === undefined
       ? []
       : event(only(firstDifference), "pin differs", "The first difference", "≠")),

@@ -1,14 +1,15 @@
 // One mark: its panels, its keys and its address.
+import { get } from "../common/api";
 import { button, copy, h, link, setTitle } from "../common/dom";
 import { factKeys, FactsEditor, statusChoices } from "../common/facts";
 import { type Binding, bindKeys } from "../common/keys";
 import { address, type Visit } from "../common/router";
-import type { Me, Steps } from "../common/types";
+import type { Mark, Me, Steps } from "../common/types";
 import { actionsPanel } from "./actions";
 import { Camera } from "./camera";
 import { commandsPanel, rerunCommand } from "./commands";
 import { differencePanel, patchChooser } from "./compare";
-import { heading } from "./heading";
+import { heading, releasedNotice } from "./heading";
 import { Inspector } from "./inspector";
 import { openMark } from "./open";
 import type { Scene } from "./scene";
@@ -104,9 +105,11 @@ function lookKeys(
 }
 
 export async function markView(id: string, me: Me, visit: Visit): Promise<HTMLElement> {
-  const { scene, held, report } = await openMark(id, visit);
+  const found = await get<Mark>(`marks/${id}`, {}, visit.signal);
+  setTitle(found.note || "Mark");
+  if (found.released) return releasedNotice(found, found.released);
+  const { scene, held, report } = await openMark(found, visit);
   const { mark, films, path } = scene;
-  setTitle(mark.value.note || "Mark");
   keepAddress(scene);
 
   const camera = new Camera(scene.client);
