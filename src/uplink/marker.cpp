@@ -5,6 +5,7 @@
 #include "base/log.hpp"
 #include "base/mark_id.hpp"
 #include "format/log.hpp"
+#include "uplink/backtrace.hpp"
 #include "uplink/machine_cache.hpp"
 #include "uplink/utf8.hpp"
 
@@ -88,7 +89,8 @@ void Marker::mark_failure(const link::RoomState& state) {
     mark.set_origin(hung ? format::MarkInfo::HANG : format::MarkInfo::CRASH);
     mark.set_note(note);
     mark.set_signal(state.signal);
-    mark.set_backtrace(valid_utf8(state.backtrace));
+    const BuildId build(session_.info.build());
+    mark.set_backtrace(valid_utf8(with_function_names(state.backtrace, context_.history, build)));
     const std::optional<StepRecord> running = hung ? session_.room.unfinished_step() : std::nullopt;
     if (running && running->step == state.step)
       record.set_unfinished_run(format::encode_run(std::span(&*running, 1)));

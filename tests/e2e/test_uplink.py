@@ -117,7 +117,8 @@ def test_a_crash_is_marked_and_its_rerun_crashes_in_the_same_step(cluster):
     assert room.wait() < 0
     mark = failure_mark(cluster, "crash")
     assert (mark["step"], mark["signal"]) == (100, -room.wait())
-    assert "synthetic" in cluster.json("show", mark["id"])["backtrace"]
+    backtrace = cluster.json("show", mark["id"])["backtrace"]
+    assert "synthetic.so+" in backtrace and "tickrec::synthetic::World" in backtrace
     report = cluster.json("rerun", mark["id"])
     assert report["original"]["stop"]["step"] == 100
 
