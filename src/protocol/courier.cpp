@@ -138,6 +138,9 @@ os::Task<typename Request::Reply> Courier::converse(os::Address to, Request requ
     std::optional<Pacer::Turn> turn(std::in_place, pacer_, urgency, to);
     co_await turn->wait();
     Claim claim(*traffic, asked_at);
+    // Rooms that start together on one map then each send a different part of what they share.
+    std::shuffle(reply.mutable_missing()->pointer_begin(), reply.mutable_missing()->pointer_end(),
+                 host_.random);
     for (const Bytes& id : reply.missing() | std::views::filter(can_send)) {
       if (!claim.fills(pacer_.turn_bytes())) claim.offer(ObjectId(id), sendable[ObjectId(id)]);
     }

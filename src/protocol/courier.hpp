@@ -31,7 +31,7 @@ class Courier {
   os::Task<Keep::Reply> deliver(os::Address to, Keep request, Urgency urgency = Urgency::kAwaited);
 
   os::Host& host() const { return host_; }
-  bool link_is_narrow() const { return pacer_.link_is_narrow(); }
+  Pacer& pacer() { return pacer_; }
 
  private:
   struct Traffic;

@@ -244,7 +244,7 @@ class Attempt {
 
   bool another_may_be_faster() const {
     return order_.urgency == Urgency::kAwaited && !result_.holders.empty() &&
-           !courier_.link_is_narrow();
+           !courier_.pacer().link_is_narrow();
   }
 
   void give_up_on(Candidate& candidate, State state) const {

@@ -13,6 +13,7 @@ constexpr os::Duration kLongestTurn = 200ms;
 constexpr size_t kFewestBytes = 64 * limits::kKiB;
 constexpr size_t kNarrowBytes = 256 * limits::kKiB;  // In a turn: about 40 Mbit/s.
 constexpr size_t kMostBytes = 2 * limits::kMiB;
+constexpr int kRestPerTurn = 7;
 
 }  // namespace
 
@@ -35,8 +36,18 @@ os::Task<> Pacer::Turn::wait() {
   pacer_.changed_.notify();
 }
 
+void Pacer::hurry() {
+  least_bytes_per_s_ = 0;
+  if (std::exchange(rests_until_, os::Time::min()) > loop_.now()) changed_.notify();
+}
+
+void Pacer::rest_after(size_t bytes, os::Duration took) {
+  const os::Duration slowest = os::Duration(os::Duration(1s).count() * bytes / least_bytes_per_s_);
+  rests_until_ = loop_.now() + std::min(kRestPerTurn * took, slowest - took);
+}
+
 os::Time Pacer::link_free_at() const {
-  os::Time free_at = os::Time::min();
+  os::Time free_at = rests_until_;
   for (const Place& place : places_) {
     if (place.started != os::kNever) free_at = std::max(free_at, place.started + kLongestTurn);
   }
@@ -60,6 +71,7 @@ void Pacer::measure(const os::Address& to, size_t bytes, os::Duration took) {
   if (bytes == 0) round_trip_ = std::min(round_trip_, took);
   // A short message says more about the round trip than about the link's width.
   if (bytes < kFewestBytes / 2) return;
+  if (spreading()) rest_after(bytes, took);
   const os::Duration sending = std::max<os::Duration>(took - std::min(took, round_trip_), 1ms);
   const size_t fitting = bytes * kTurn.count() / sending.count();
   turn_bytes_ = std::clamp(std::min(fitting, 2 * turn_bytes_), kFewestBytes, kMostBytes);

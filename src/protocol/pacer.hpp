@@ -44,6 +44,13 @@ class Pacer {
     std::list<Place>::iterator place_;
   };
 
+  // Until hurry(), the link rests between turns, for longer the slower they are, so that many
+  // processes that upload at once leave cores and disks free for one that is awaited. Resting never
+  // takes it below `least_bytes_per_s`.
+  void spread(uint64_t least_bytes_per_s) { least_bytes_per_s_ = least_bytes_per_s; }
+  void hurry();
+  bool spreading() const { return least_bytes_per_s_ > 0; }
+
   // How much to send in one turn.
   size_t turn_bytes() const { return turn_bytes_; }
   // Takes note of how long a call took that carried `bytes` of objects, or none.
@@ -52,6 +59,7 @@ class Pacer {
   bool link_is_narrow() const { return slow_to_.size() > 1; }
 
  private:
+  void rest_after(size_t bytes, os::Duration took);
   os::Time link_free_at() const;
   const Place* next_in_line() const;
 
@@ -60,6 +68,8 @@ class Pacer {
   size_t turn_bytes_ = 256 * limits::kKiB;
   os::Duration round_trip_ = os::Duration::max();
   std::set<os::Address> slow_to_;  // Since the last fast upload.
+  uint64_t least_bytes_per_s_ = 0;
+  os::Time rests_until_ = os::Time::min();
   os::Signal changed_;
 };
 

@@ -13,6 +13,8 @@ constexpr os::Duration kRound = 10s;
 constexpr os::Duration kRetryPause = 100ms;
 // Nobody waits for a follow-up, and it may have much to upload.
 constexpr os::Duration kFollowUpPatience = 2s;
+// A recorder that is taking first bases is slow to answer, and its replacement would be no faster.
+constexpr os::Duration kFirstBasePatience = 300ms;
 constexpr int kWithdrawalRounds = 5;
 
 }  // namespace
@@ -74,6 +76,7 @@ protocol::HoldOrder Attempts::order() const {
     return order;
   }
   order.timeout = kRound;
+  if (!streams_.established()) order.patience = kFirstBasePatience;
   order.on_trouble = std::bind_front(&Streams::suspect, &streams_);
   if (!record_.unfinished_run().empty()) order.attached.push_back(record_.unfinished_run());
   const Entry* last_run = history_.latest(format::Piece::LOG, Step(record_.mark().step()));

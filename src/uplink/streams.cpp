@@ -13,6 +13,9 @@ constexpr os::Duration kCheckInterval = 500ms;
 // While every stream fails, the trouble is probably this machine's, so others are tried slowly.
 constexpr os::Duration kRotationInterval = 250ms;
 constexpr os::Duration kSearchInterval = 2s;
+// Three copies of a world that compresses 2:1 then take at most 6 s.
+constexpr uint64_t kSlowestSecondsPerWorld = 4;
+constexpr uint64_t kSlowestBytesPerSecond = 10'000'000;
 
 bool is_sound(const Stream& stream) { return !stream.troubled(); }
 
@@ -25,6 +28,9 @@ Streams::Streams(Session& session, History& history, RecorderPool& pool, protoco
       courier_(courier),
       changed_(session.loop()),
       tasks_(session.loop()) {
+  // Rooms often start together, and one with a press must not queue behind every first base.
+  courier_.pacer().spread(
+      std::max(kSlowestBytesPerSecond, session_.info.world_bytes() / kSlowestSecondsPerWorld));
   tasks_.spawn(manage());
 }
 
@@ -86,6 +92,9 @@ Stream* Streams::first_current() {
 os::Task<> Streams::manage() {
   while (!pool_.ready()) co_await pool_.changed().wait();
   while (true) {
+    if (!established_ && history_.latest(format::Piece::BASE) != nullptr)
+      established_ = is_safe(*history_.latest(format::Piece::BASE));
+    if (established_ || session_.ended) courier_.pacer().hurry();
     suspect_laggards();
     retire_surplus();
     while (machines_that(is_sound).size() < session_.options.copies) {
@@ -101,12 +110,12 @@ os::Task<> Streams::manage() {
 // likely cause, and one more upload would make it worse.
 void Streams::suspect_laggards() {
   const int surplus = static_cast<int>(streams_.size()) - static_cast<int>(session_.options.copies);
-  const int tolerance = 1 + std::max(0, surplus);
+  const int tolerance = (courier_.pacer().spreading() ? 2 : 1) + std::max(0, surplus);
   const auto late = [&](const Stream& stream) { return session_.now() >= stream.due(tolerance); };
   const bool one_keeps_up = std::ranges::any_of(
       streams_, [&](const Stream& stream) { return stream.current() && !late(stream); });
   for (Stream& stream : streams_) {
-    if (one_keeps_up && !courier_.link_is_narrow() && late(stream)) stream.suspect();
+    if (one_keeps_up && !courier_.pacer().link_is_narrow() && late(stream)) stream.suspect();
     if (stream.troubled()) pool_.note_trouble(stream.recorder().address());
   }
 }

@@ -18,6 +18,8 @@ class Streams {
   // Whether `copies` machines are keeping up, or have everything.
   bool flowing() const;
   bool drained() const;
+  // Whether `copies` machines have had a base, so that a hold will normally have little to send.
+  bool established() const { return established_; }
 
   // For a hold, best first.
   std::vector<RecorderInfo> candidates() const;
@@ -45,6 +47,7 @@ class Streams {
   os::Signal changed_;
   std::list<Stream> streams_;  // Oldest first.
   os::Time next_rotation_;
+  bool established_ = false;
   bool searching_ = false;
   bool settled_ = false;  // The pool knows which streams are in use.
   os::Scope tasks_;
