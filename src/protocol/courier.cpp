@@ -16,6 +16,7 @@ constexpr os::Duration kTimeout = std::chrono::seconds(4);
 constexpr os::Duration kTimeoutPerByte = std::chrono::microseconds(10);  // 100 kB/s.
 constexpr size_t kMessageObjects = 256;
 constexpr size_t kUrgentBytes = 64 * limits::kKiB;
+constexpr size_t kBytesWorthProbing = 4 * limits::kMiB;
 // A recorder that keeps losing what it is sent (it evicts at once, or its disk is failing) must not
 // be fed for ever.
 constexpr int kMaxSetbacks = 8;
@@ -38,6 +39,15 @@ std::map<ObjectId, size_t> guess_sizes(const Request& request) {
     for (const Bytes& id : piece.objects()) sizes.emplace(id, piece.bytes() / piece.objects_size());
   }
   return sizes;
+}
+
+template <typename Ids>
+size_t total_of(const Ids& ids, const std::map<ObjectId, size_t>& sizes) {
+  size_t bytes = 0;
+  for (const Bytes& id : ids) {
+    if (const auto size = sizes.find(ObjectId(id)); size != sizes.end()) bytes += size->second;
+  }
+  return bytes;
 }
 
 // Takes the objects that are gone out of `sendable`. Any that would make the message far larger
@@ -127,11 +137,14 @@ template <typename Request>
 os::Task<typename Request::Reply> Courier::converse(os::Address to, Request request,
                                                     Urgency urgency) {
   const std::shared_ptr<Traffic> traffic = traffic_to(to);
+  const bool may_borrow = request.borrow();
+  request.clear_borrow();
   uint64_t asked_at = traffic->landings;
   typename Request::Reply reply = co_await send(to, request);
   if (reply.missing().empty()) co_return reply;
 
   std::map<ObjectId, size_t> sendable = guess_sizes(request);
+  if (may_borrow && total_of(reply.missing(), sendable) >= kBytesWorthProbing) pacer_.probe();
   const auto can_send = [&](const Bytes& id) { return sendable.contains(ObjectId(id)); };
   for (int setbacks = 0; setbacks < kMaxSetbacks;) {
     if (std::ranges::none_of(reply.missing(), can_send)) co_return reply;
@@ -152,6 +165,7 @@ os::Task<typename Request::Reply> Courier::converse(os::Address to, Request requ
       TICKREC_ASSERT(contents.size() == claim.ids().size());
       attach(std::move(contents), claim.ids(), request, sendable);
     }
+    request.set_borrow(may_borrow && pacer_.is_slow_for(total_of(reply.missing(), sendable)));
     const bool brings_objects = !request.objects().empty();
     const int missing_before = reply.missing_size();
     asked_at = traffic->landings;

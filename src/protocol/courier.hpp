@@ -25,7 +25,8 @@ class Courier {
       : host_(host), source_(std::move(source)), pacer_(host.loop) {}
 
   // Both return the recorder's last reply. What that still lists as missing is gone from the
-  // source too. Objects that are already in the request go with the first message.
+  // source too. Objects that are already in the request go with the first message. A
+  // request's `borrow` is passed on only while sending the rest would take long.
   os::Task<Store::Reply> deliver(os::Address to, Store request,
                                  Urgency urgency = Urgency::kAwaited);
   os::Task<Keep::Reply> deliver(os::Address to, Keep request, Urgency urgency = Urgency::kAwaited);

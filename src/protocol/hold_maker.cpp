@@ -178,6 +178,7 @@ class Attempt {
     while (true) {
       Keep request;
       *request.mutable_hold() = order_.hold;
+      request.set_borrow(order_.borrow);
       for (const Bytes& object : order_.attached) request.add_objects(object);
       auto delivery =
           courier_.deliver(candidate.info.address(), std::move(request), order_.urgency);

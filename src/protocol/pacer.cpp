@@ -13,6 +13,7 @@ constexpr os::Duration kLongestTurn = 200ms;
 constexpr size_t kFewestBytes = 64 * limits::kKiB;
 constexpr size_t kNarrowBytes = 256 * limits::kKiB;  // In a turn: about 40 Mbit/s.
 constexpr size_t kMostBytes = 2 * limits::kMiB;
+constexpr size_t kSlowTurns = 4;
 constexpr int kRestPerTurn = 7;
 
 }  // namespace
@@ -67,13 +68,19 @@ const Pacer::Place* Pacer::next_in_line() const {
   return next;
 }
 
+void Pacer::probe() { turn_bytes_ = std::min(turn_bytes_, kNarrowBytes); }
+
+bool Pacer::is_slow_for(size_t bytes) const {
+  return fitting_bytes_ < kMostBytes / 2 && bytes > kSlowTurns * fitting_bytes_;
+}
+
 void Pacer::measure(const os::Address& to, size_t bytes, os::Duration took) {
   if (bytes == 0) round_trip_ = std::min(round_trip_, took);
   // A short message says more about the round trip than about the link's width.
   if (bytes < kFewestBytes / 2) return;
   if (spreading()) rest_after(bytes, took);
   const os::Duration sending = std::max<os::Duration>(took - std::min(took, round_trip_), 1ms);
-  const size_t fitting = bytes * kTurn.count() / sending.count();
+  const size_t fitting = fitting_bytes_ = bytes * kTurn.count() / sending.count();
   turn_bytes_ = std::clamp(std::min(fitting, 2 * turn_bytes_), kFewestBytes, kMostBytes);
   if (fitting >= kNarrowBytes) slow_to_.clear();
   if (fitting < kNarrowBytes && !link_is_narrow()) slow_to_.insert(to);

@@ -55,6 +55,10 @@ class Pacer {
   size_t turn_bytes() const { return turn_bytes_; }
   // Takes note of how long a call took that carried `bytes` of objects, or none.
   void measure(const os::Address& to, size_t bytes, os::Duration took);
+  // The link may have narrowed since it was measured, so the next turn is a short one.
+  void probe();
+  // Whether sending this much would take long, for want of bandwidth.
+  bool is_slow_for(size_t bytes) const;
   // The latest uploads were slow to two different recorders, so a third would be no faster.
   bool link_is_narrow() const { return slow_to_.size() > 1; }
 
@@ -66,6 +70,7 @@ class Pacer {
   os::Loop& loop_;
   std::list<Place> places_;  // In order of arrival.
   size_t turn_bytes_ = 256 * limits::kKiB;
+  size_t fitting_bytes_ = SIZE_MAX;  // What a turn would have carried, at the last one's speed.
   os::Duration round_trip_ = os::Duration::max();
   std::set<os::Address> slow_to_;  // Since the last fast upload.
   uint64_t least_bytes_per_s_ = 0;

@@ -6,6 +6,7 @@
 #include "base/text.hpp"
 #include "os/turnstile.hpp"
 #include "protocol/rpc.hpp"
+#include "recorder/borrower.hpp"
 #include "recorder/listing.hpp"
 #include "recorder/repairer.hpp"
 #include "recorder/reporters.hpp"
@@ -87,6 +88,7 @@ class Recorder::Service {
     }
     reporters_.emplace(host_, *store_, gatekeeper_, [this] { return blank_inventory(); });
     scrubber_.emplace(host_.loop, *store_, identity_);
+    borrower_.emplace(host_, *store_, identity_.id(), reporters_->gateways());
     repairer_.emplace(host_, *store_, info_, reporters_->gateways(), options_.copies);
     opened_.notify();
     log::info("recorder ready", "id", identity_.id(), "address", info_.address(), "holds",
@@ -148,16 +150,23 @@ class Recorder::Service {
       store_->history.end(SessionId(request.session().id()));
     }
     receive(request);
+    const SessionId session(request.session().id());
+    const bool borrow = request.borrow();
     protocol::Store::Reply reply;
     const std::set<ObjectId> missing = co_await store_->store(std::move(request));
     for (const ObjectId& id : missing) reply.add_missing(id.bytes());
+    if (borrow) borrower_->borrow(session, {missing.begin(), missing.end()});
     co_return reply;
   }
 
   Answer<protocol::Keep> keep(Caller caller, protocol::Keep request) {
     check(caller, request);
     receive(request);
-    co_return co_await store_->keep(std::move(request));
+    const SessionId session(request.hold().session().id());
+    const bool borrow = request.borrow();
+    protocol::Keep::Reply reply = co_await store_->keep(std::move(request));
+    if (borrow) borrower_->borrow(session, to_ids<ObjectId>(reply.missing()));
+    co_return reply;
   }
 
   void receive(const protocol::Message& request) {
@@ -255,6 +264,7 @@ class Recorder::Service {
   std::optional<Store> store_;
   std::optional<Scrubber> scrubber_;
   std::optional<Reporters> reporters_;
+  std::optional<Borrower> borrower_;
   std::optional<Repairer> repairer_;
   os::Scope tasks_;
   protocol::Server server_;

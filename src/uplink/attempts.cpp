@@ -76,6 +76,7 @@ protocol::HoldOrder Attempts::order() const {
     return order;
   }
   order.timeout = kRound;
+  order.borrow = streams_.established();
   if (!streams_.established()) order.patience = kFirstBasePatience;
   order.on_trouble = std::bind_front(&Streams::suspect, &streams_);
   if (!record_.unfinished_run().empty()) order.attached.push_back(record_.unfinished_run());

@@ -25,11 +25,12 @@ constexpr int kRetryDoublings = 4;
 }  // namespace
 
 Stream::Stream(Session& session, History& history, protocol::Courier& courier,
-               RecorderInfo recorder, os::Signal& changed)
+               RecorderInfo recorder, bool replacement, os::Signal& changed)
     : session_(session),
       history_(history),
       courier_(courier),
       recorder_(std::move(recorder)),
+      replacement_(replacement),
       changed_(changed),
       task_(session.loop()) {
   task_.spawn(run());
@@ -55,6 +56,7 @@ os::Task<> Stream::run() {
     // What was added meanwhile does not count, or a busy room's streams would never catch up.
     if (batch.complete && reply->missing().empty()) {
       caught_up_ = true;
+      replacement_ = false;
       troubled_ = false;
     }
     changed_.notify();
@@ -71,6 +73,7 @@ Stream::Batch Stream::next_batch() {
 
   Batch batch;
   *batch.request.mutable_session() = session_.info;
+  batch.request.set_borrow(replacement_);
   for (const Kind kind : kStreamed) {
     for (const auto& [number, entry] : resident) {
       if (entry.kind() != kind || has_taken(entry)) continue;

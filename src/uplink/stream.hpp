@@ -13,9 +13,10 @@ namespace tickrec::uplink {
 // Keeps one recorder supplied with the resident build, bases, log and reports, and never gives up.
 class Stream {
  public:
-  // `changed` is notified whenever what the accessors say may have changed.
+  // `changed` is notified whenever what the accessors say may have changed. A
+  // `replacement` joins other recorders that have the history, and may fetch it from them.
   Stream(Session& session, History& history, protocol::Courier& courier, RecorderInfo recorder,
-         os::Signal& changed);
+         bool replacement, os::Signal& changed);
 
   const RecorderInfo& recorder() const { return recorder_; }
   // Until the recorder has answered, its address may be all that is known.
@@ -56,6 +57,7 @@ class Stream {
   History& history_;
   protocol::Courier& courier_;
   RecorderInfo recorder_;
+  bool replacement_;  // Until it has first caught up.
   os::Signal& changed_;
   std::set<uint64_t> taken_;
   uint64_t boot_ = 0;

@@ -151,7 +151,7 @@ bool Streams::add_from(const std::vector<RecorderInfo>& recorders) {
       best = &recorder;
   }
   if (best == nullptr || !make_room()) return false;
-  streams_.emplace_back(session_, history_, courier_, *best, changed_);
+  streams_.emplace_back(session_, history_, courier_, *best, established_, changed_);
   settled_ = false;
   return true;
 }
