@@ -12,6 +12,8 @@ using protocol::Keep;
 
 constexpr os::Duration kChorePeriod = 1s;
 constexpr int kMostWaits = 8;  // To verify, make room and sync, with setbacks.
+constexpr uint64_t kBulkBytes = 64 * limits::kKiB;
+constexpr uint64_t kMostUnsyncedBytes = 4 * limits::kMiB;
 constexpr size_t kReviewsPerTurn = 1000;
 
 }  // namespace
@@ -56,7 +58,22 @@ os::Task<std::set<ObjectId>> Store::store(protocol::Store request) {
     if (request.ended()) history.end(SessionId(request.session().id()));
     throw Error(room.error());
   }
-  co_return history.store(request, offered);
+  const std::set<ObjectId> missing = history.store(request, offered);
+  streamed_bytes_ += bytes;
+  if (bytes >= kBulkBytes && streamed_bytes_ - synced_bytes_ > kMostUnsyncedBytes)
+    co_await os::attempt(sync_streamed(offered));
+  co_return missing;
+}
+
+// A mark's sync queues behind all that the disk has yet to write, so bulk senders are held back.
+os::Task<> Store::sync_streamed(std::span<const format::Object> latest) {
+  const uint64_t streamed_bytes = streamed_bytes_;
+  std::vector<Place> places;
+  for (const format::Object& object : latest) {
+    if (objects.has(object.id())) places.push_back(objects.find(object.id())->place());
+  }
+  co_await volume.sync(std::move(places));
+  synced_bytes_ = std::max(synced_bytes_, streamed_bytes);
 }
 
 os::Task<Keep::Reply> Store::keep(Keep request) {

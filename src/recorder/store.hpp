@@ -49,6 +49,7 @@ class Store {
 
   // Either the answer, or what must be waited for before there can be one.
   using Progress = std::variant<protocol::Keep::Reply::Answer, os::Task<>>;
+  os::Task<> sync_streamed(std::span<const format::Object> latest);
   Progress advance(const Attempt& attempt);
   uint64_t most_held_bytes(const protocol::Keep& request) const;
   bool admit(Copy& copy, const Attempt& attempt);
@@ -58,6 +59,8 @@ class Store {
   os::Loop& loop_;
   uint64_t share_bytes_;
   uint64_t repair_share_bytes_;
+  uint64_t streamed_bytes_ = 0;
+  uint64_t synced_bytes_ = 0;  // Of those, as far as is known.
   os::Scope tasks_;
 };
 
