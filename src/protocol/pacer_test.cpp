@@ -63,6 +63,39 @@ TEST_F(PacerTest, ATurnFitsTheLinkWhateverItsRoundTrip) {
   }
 }
 
+TEST_F(PacerTest, SpreadUploadsRestButKeepTheirLeastRate) {
+  pacer.spread(10'000'000);
+  const auto rest_after = [&](os::Duration took) {
+    const os::Time ended = loop.now();
+    pacer.measure("a", 1'000'000, took);
+    process.run(upload("a", Urgency::kHistory, 1, 0ms));
+    return std::chrono::round<std::chrono::milliseconds>(loop.now() - ended);
+  };
+  EXPECT_EQ(rest_after(2ms), 14ms);
+  EXPECT_EQ(rest_after(40ms), 60ms);
+  EXPECT_EQ(rest_after(400ms), 0ms);
+  pacer.hurry();
+  EXPECT_EQ(rest_after(40ms), 0ms);
+}
+
+TEST_F(PacerTest, AnAwaitedUploadDoesNotRest) {
+  pacer.spread(1'000'000);
+  pacer.measure("a", 1'000'000, 100ms);
+  uploads.spawn(upload("base", Urgency::kHistory, 1, 1ms));
+  uploads.spawn(upload("mark", Urgency::kAwaited, 1, 1ms));
+  universe.run_for(10ms);
+  EXPECT_THAT(started, ElementsAre("mark"));
+}
+
+TEST_F(PacerTest, OnlyMuchOnASlowLinkIsWorthBorrowing) {
+  pacer.measure("a", 0, 1ms);
+  pacer.measure("a", 250'000, 2ms);
+  EXPECT_FALSE(pacer.is_slow_for(200'000'000));
+  pacer.measure("a", 250'000, 101ms);
+  EXPECT_TRUE(pacer.is_slow_for(1'000'000));
+  EXPECT_FALSE(pacer.is_slow_for(100'000));
+}
+
 TEST_F(PacerTest, TellsANarrowLinkFromOneSlowRecorder) {
   pacer.measure("b", 0, 1ms);
   for (int i = 0; i < 3; ++i) pacer.measure("a", 100'000, 40ms);
