@@ -32,12 +32,23 @@ bool Checkpointer::has_base_for_log() const {
   return base != nullptr && (!log || base->steps().first >= log->first);
 }
 
+Step Checkpointer::next_base() const {
+  return history_.latest(format::Piece::BASE)->steps().first + interval_steps_;
+}
+
+// Otherwise a full buffer would shed the log between a mark's window and the last base before it.
+bool Checkpointer::log_outgrows_base() const {
+  const Step base = history_.latest(format::Piece::BASE)->steps().first;
+  return history_.resident_log_bytes_after(base) > session_.options.log_buffer_bytes / 2;
+}
+
 std::optional<Step> Checkpointer::base_due() {
   const std::optional<StepRange> log = history_.unbroken_log();
   Step from = log ? log->first : session_.first_step();
   const bool has_base = has_base_for_log();
   if (has_base) {
-    from = history_.latest(format::Piece::BASE)->steps().first + interval_steps_;
+    from = next_base();
+    if (log_outgrows_base()) from = std::min(from, history_.latest(format::Piece::LOG)->steps().first);
     if (!history_.has_logged(from)) return std::nullopt;
   }
   const std::vector<Step> steps = session_.room.checkpoints();
@@ -83,9 +94,18 @@ os::Task<Checkpointer::Shortcut> Checkpointer::shortcut_for(Step step, format::P
       co_await history_.grew().wait_until(deadline);
     if (packing_shortcuts_.contains(nearest)) found.late = nearest;
   }
-  const Entry* best = history_.latest(format::Piece::SHORTCUT, step);
-  if (best != nullptr && best->steps().first > worthwhile) found.piece = best->piece;
+  found.piece = best_shortcut(step);
+  if (found.piece && Step(found.piece->steps().first()) <= worthwhile) found.piece.reset();
   co_return found;
+}
+
+std::optional<format::Piece> Checkpointer::best_shortcut(Step step) const {
+  std::optional<format::Piece> best;
+  for (format::Piece& piece : history_.pieces({format::Piece::SHORTCUT})) {
+    const uint64_t first = piece.steps().first();
+    if (Step(first) <= step && (!best || first >= best->steps().first())) best = std::move(piece);
+  }
+  return best;
 }
 
 os::Task<> Checkpointer::pack(Kind kind, Step step, std::optional<format::Piece> earlier,

@@ -18,6 +18,8 @@ class Checkpointer {
   // Starts a base if one is due.
   void poll();
   bool idle() const { return !packing_base_; }
+  // When the next base is due, if the log stays unbroken. There must be a base.
+  Step next_base() const;
   // Whether a base that is being packed will give the log its only starting point.
   bool restarting_log() const { return packing_base_ && !has_base_for_log(); }
 
@@ -25,11 +27,14 @@ class Checkpointer {
     std::optional<format::Piece> piece;  // The best that is ready.
     std::optional<Step> late;            // A better one, which was not by the deadline.
   };
-  // The shortcut that starts a re-run at `step` soonest, if one is enough better than `base`.
+  // The shortcut that starts a re-run at `step` soonest, if one is enough better than `base`. For a
+  // step that the room no longer has in memory, that may be a waypoint that only a recorder has.
   os::Task<Shortcut> shortcut_for(Step step, format::Piece base, os::Time deadline);
 
  private:
   bool has_base_for_log() const;
+  bool log_outgrows_base() const;
+  std::optional<format::Piece> best_shortcut(Step step) const;
   std::optional<Step> base_due();
   std::optional<Step> start_between_gaps(const std::vector<Step>& checkpoints) const;
   os::Task<> pack(Kind kind, Step step, std::optional<format::Piece> earlier, bool essential);

@@ -120,11 +120,11 @@ void ClientPieces::shed(Kind kind, uint64_t limit_bytes) {
 os::Task<> ClientPieces::run() {
   while (true) {
     std::vector<Entry*> batch = next_batch();
-    const Stream* stream = batch.empty() ? nullptr : streams_.first_current();
-    if (stream == nullptr) {
+    const std::vector<os::Address> recorders = streams_.current();
+    if (batch.empty() || recorders.empty()) {
       co_await streams_.changed().wait();
     } else {
-      co_await send(stream->recorder().address(), std::move(batch));
+      co_await send(recorders.front(), std::move(batch));
     }
   }
 }

@@ -160,4 +160,13 @@ uint64_t History::resident_bytes(Kind kind) const {
   return found == bytes_.end() ? 0 : found->second;
 }
 
+uint64_t History::resident_log_bytes_after(Step step) const {
+  uint64_t bytes = 0;
+  for (const auto& [number, entry] : resident_) {
+    if (entry.kind() == format::Piece::LOG && entry.steps().first > step)
+      bytes += std::max(kLeastObjectBytes, entry.piece.bytes());
+  }
+  return bytes;
+}
+
 }  // namespace tickrec::uplink

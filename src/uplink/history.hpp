@@ -19,7 +19,7 @@ struct Entry {
   uint64_t number = 0;  // In order of arrival.
   format::Piece piece;
   bool essential = false;  // An F8's own screenshot, or the base that starts an unbroken log.
-  bool stored = false;     // Of a client's piece: a recorder took it, so it is never a drop.
+  bool stored = false;     // Of a client's piece or a waypoint: a recorder took it, so it is no drop.
   bool sent = false;       // Of a client's piece: a recorder may have taken it.
   std::vector<UploadId> uploads;  // Of a client's piece, until it is stored.
   os::Time added;
@@ -72,6 +72,7 @@ class History {
   Entry* latest(Kind kind, Step step = Step(UINT64_MAX));
   std::optional<Bytes> read(const ObjectId& id) const;
   uint64_t resident_bytes(Kind kind) const;
+  uint64_t resident_log_bytes_after(Step step) const;
 
   // The steps at the end of the log that have no gap. Nothing before the first run.
   std::optional<StepRange> unbroken_log() const { return unbroken_log_; }

@@ -14,8 +14,6 @@ using format::Hold;
 using format::Piece;
 using Result = protocol::HoldResult;
 
-// A shortcut that is ready this soon is named in the first hold, so a re-run need not ask twice.
-constexpr os::Duration kShortcutWait = 20ms;
 constexpr os::Duration kSlowAnswer = 500ms;
 constexpr os::Duration kRecallWait = 1s;
 constexpr os::Duration kLateShortcutWait = 10s;
@@ -70,7 +68,7 @@ os::Task<> MarkJob::acknowledge() {
   if (!record_.has_attempt()) {
     co_await wait_for_history();
     co_await recall_distant_past();
-    co_await find_shortcut(kShortcutWait);
+    co_await find_shortcut(session_.options.shortcut_wait);
   }
   const os::Time prepared = session_.now();
   const Attempts::Draft draft = [this] { return draft_window(); };

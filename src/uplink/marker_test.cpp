@@ -62,6 +62,20 @@ TEST_F(Marks, TheAnswerGoesBeforeASlowShortcut) {
   EXPECT_EQ(hold_of(Hold::SHORTCUT).pieces(0).steps().first(), 240);
 }
 
+TEST_F(Marks, AWindowOlderThanTheRoomsMemoryStartsFromAWaypoint) {
+  start_all();
+  play(89s);
+  const MarkId mark = press(55);
+  answer_to(mark);
+  play(1s);
+  expect_saved(mark);
+  EXPECT_EQ(holds(Hold::WINDOW).at(0).hold.pieces(1).steps().first(), 0);
+  const Held shortcut = holds(Hold::SHORTCUT).at(0);
+  EXPECT_GE(shortcut.hold.pieces(0).steps().first(), 200);
+  ASSERT_EQ(shortcut.by.size(), 3);
+  for (const os::Address& holder : shortcut.by) fetch(shortcut.hold.pieces(0), {holder});
+}
+
 TEST_F(Marks, TheFirstAndTheLastStepCanBeMarked) {
   start_all();
   const MarkId first = press();

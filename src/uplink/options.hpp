@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/limits.hpp"
+#include "format/records.hpp"
 #include "os/host.hpp"
 
 namespace tickrec::uplink {
@@ -17,7 +18,10 @@ struct UplinkOptions {
   // Shared by a machine's uplinks: the recorders last heard of, and recent crashes. May be empty.
   os::Path cache;
 
-  uint32_t base_interval_s = 60;
+  uint32_t base_interval_s = 120;
+  uint32_t waypoint_interval_s = 20;
+  format::Piece::Kind waypoint_kind = format::Piece::BASE;
+  os::Duration shortcut_wait = std::chrono::milliseconds(20);
   uint32_t window_s = 30;  // Before the marked step, unless the press says otherwise.
   uint32_t aftermath_s = 10;
   uint32_t lead_up_s = 600;

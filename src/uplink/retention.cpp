@@ -60,7 +60,8 @@ void Retention::forget_used_shortcuts(const std::set<Step>& wanted) {
     return entry.kind() == Piece::SHORTCUT && !wanted.contains(entry.steps().first) &&
            session_.now() - entry.added >= kShortcutKeptFor;
   };
-  for (Entry* entry : select(history_.resident(), used)) history_.forget(*entry);
+  for (Entry* entry : select(history_.resident(), used))
+    entry->stored ? history_.only_remember(*entry) : history_.forget(*entry);
 }
 
 void Retention::forget_the_distant_past(Step now) {
@@ -122,7 +123,7 @@ void Retention::shed_log() {
 }
 
 void Retention::shed(Entry& entry) {
-  if (streams_.is_safe(entry)) return history_.only_remember(entry);
+  if (entry.stored || streams_.is_safe(entry)) return history_.only_remember(entry);
   const uint64_t count = entry.kind() == Piece::LOG ? entry.steps().count() : 1;
   reporter_.count_drop(entry.kind(), 0, entry.steps(), count, "uplink_buffer_full");
   history_.forget(entry);

@@ -57,6 +57,14 @@ bool Streams::drained() const {
   return machines_that(&Stream::drained).size() >= session_.options.copies;
 }
 
+std::vector<os::Address> Streams::current() const {
+  std::vector<os::Address> addresses;
+  for (const Stream& stream : streams_) {
+    if (stream.current()) addresses.push_back(stream.recorder().address());
+  }
+  return addresses;
+}
+
 std::vector<RecorderInfo> Streams::candidates() const {
   std::vector<RecorderInfo> recorders;
   std::vector<RecorderInfo> passed_over;
@@ -81,11 +89,6 @@ void Streams::suspect(const os::Address& address) {
 Stream* Streams::find(const os::Address& address) {
   const auto found = std::ranges::find(
       streams_, address, [](const Stream& stream) { return stream.recorder().address(); });
-  return found == streams_.end() ? nullptr : &*found;
-}
-
-Stream* Streams::first_current() {
-  const auto found = std::ranges::find_if(streams_, &Stream::current);
   return found == streams_.end() ? nullptr : &*found;
 }
 
@@ -128,13 +131,9 @@ void Streams::retire_surplus() {
            !kept.insert(stream.machine()).second;
   });
   if (retired == 0 && std::exchange(settled_, true)) return;
-  std::vector<os::Address> addresses;
-  for (const Stream& stream : streams_) {
-    pool_.prefer(stream.recorder());
-    addresses.push_back(stream.recorder().address());
-  }
+  for (const Stream& stream : streams_) pool_.prefer(stream.recorder());
   log::debug("streaming", "session", session_.id(), "recorders",
-             fmt::to_string(fmt::join(addresses, ",")));
+             fmt::to_string(fmt::join(current(), ",")));
 }
 
 // Adds the first recorder that is on a new machine, and in a new zone if there is one.

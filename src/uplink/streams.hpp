@@ -21,11 +21,12 @@ class Streams {
   // Whether `copies` machines have had a base, so that a hold will normally have little to send.
   bool established() const { return established_; }
 
+  // The recorders that are keeping up.
+  std::vector<os::Address> current() const;
   // For a hold, best first.
   std::vector<RecorderInfo> candidates() const;
   void suspect(const os::Address& address);
-  // These may be null, and are good until the caller next waits.
-  Stream* first_current();
+  // It may be null, and is good until the caller next waits.
   Stream* find(const os::Address& address);
 
   os::Signal& changed() { return changed_; }

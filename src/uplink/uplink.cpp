@@ -5,6 +5,7 @@
 #include "uplink/marker.hpp"
 #include "uplink/retention.hpp"
 #include "uplink/utf8.hpp"
+#include "uplink/waypoints.hpp"
 
 namespace tickrec::uplink {
 namespace {
@@ -146,6 +147,7 @@ class Uplink::Parts {
   protocol::Courier courier_{session_.host, std::bind_front(&Parts::read_objects, this)};
   Streams streams_{session_, history_, pool_, courier_};
   ClientPieces clients_{session_, history_, reporter_, streams_, courier_};
+  Waypoints waypoints_{session_, history_, checkpointer_, streams_, courier_};
   Retention retention_{session_, history_, reporter_, streams_};
   MarkContext marks_{session_, history_, log_, checkpointer_, pool_, streams_, courier_};
   Marker marker_{marks_};

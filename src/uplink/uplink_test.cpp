@@ -41,6 +41,28 @@ TEST_F(Streaming, ReachesThreeRecordersAndNoMore) {
   EXPECT_EQ(reports().rbegin()->second.steps(), 1300);
 }
 
+TEST_F(Streaming, EveryMomentIsNearACheckpointAndEachRecorderHasOneAMinute) {
+  start_all(3);
+  play(10min);
+  EXPECT_TRUE(end());
+  const auto longest_lead_in_s = [&](const std::vector<os::Address>& addresses) {
+    const std::vector<Piece> pieces = pieces_on(addresses);
+    uint64_t longest = 0;
+    for (Step step; step < room.step(); step = step + kStepsPerSecond) {
+      const Step start(format::plan_window(pieces, {step, step}).checkpoint().steps().first());
+      longest = std::max(longest, (step - start) / kStepsPerSecond);
+    }
+    return longest;
+  };
+  EXPECT_LE(longest_lead_in_s(options.recorders), 27);
+  size_t copies = 0;
+  for (const os::Address& address : options.recorders) {
+    EXPECT_LE(longest_lead_in_s({address}), 67);
+    copies += std::ranges::count(pieces_on({address}), Piece::BASE, &Piece::kind);
+  }
+  EXPECT_LE(copies, 3 * 6 + 5 * 5);
+}
+
 TEST_F(Streaming, MemoryDoesNotGrowWithTheSession) {
   start_all();
   play(15min);

@@ -66,6 +66,7 @@ uplink::UplinkOptions Studio::uplink_options(const std::string& machine) const {
           .machine = machine,
           .cache = "/cache",
           .base_interval_s = 15,
+          .waypoint_interval_s = 5,
           .window_s = kWindowSeconds,
           .aftermath_s = 3,
           .lead_up_s = 30,

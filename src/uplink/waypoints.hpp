@@ -1,0 +1,32 @@
+#pragma once
+
+#include "uplink/checkpointer.hpp"
+#include "uplink/streams.hpp"
+
+namespace tickrec::uplink {
+
+// Between two bases, sends checkpoints to one recorder each, in turn. They shorten the way to an
+// unmarked moment for a third of what more bases would cost. Nothing depends on them, so one that
+// cannot be sent is skipped.
+class Waypoints {
+ public:
+  Waypoints(Session& session, History& history, Checkpointer& checkpointer, Streams& streams,
+            protocol::Courier& courier);
+
+ private:
+  os::Task<> run();
+  std::optional<Step> due() const;
+  os::Task<> send(Step step);
+
+  Session& session_;
+  History& history_;
+  Checkpointer& checkpointer_;
+  Streams& streams_;
+  protocol::Courier& courier_;
+  const uint64_t spacing_steps_;
+  Step earliest_;  // For the next.
+  uint64_t turn_;
+  os::Scope task_;
+};
+
+}  // namespace tickrec::uplink
