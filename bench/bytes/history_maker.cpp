@@ -1,6 +1,6 @@
-// Plays the reference room flat out, recording it to FOLDER/tickrec. Every 10 s of play it writes
-// FOLDER/world, appends to FOLDER/log, prints the step and waits for a line, so that
-// bench/bytes/run can give the peers the very same history.
+// Plays the reference room flat out, recording it to the cluster that SETTINGS names, or else to
+// FOLDER/tickrec. Every 10 s of play it writes FOLDER/world, appends to FOLDER/log, prints the step
+// and waits for a line, so that bench/bytes/run can give the peers the very same history.
 #include <fstream>
 #include <iostream>
 #include <random>
@@ -28,13 +28,14 @@ void dump_world(const std::string& path) {
              static_cast<std::streamsize>(header->heap_end - ingame::kWorldAddress));
 }
 
-void run(const std::string& game, const std::string& folder, uint64_t steps) {
+void run(const std::string& game, const std::string& folder, uint64_t steps, const std::string& settings) {
   Bytes log;
   Room room(
       {.game = game,
        .seed = 1,
        .config = {reinterpret_cast<const char*>(&kReference), sizeof kReference},
-       .folder = folder + "/tickrec",
+       .settings = settings,
+       .folder = settings.empty() ? folder + "/tickrec" : "",
        .unpaced = true,
        .on_hash = [&](uint64_t, std::optional<uint64_t> hash) { ByteWriter(log).fixed(*hash); }});
   std::mt19937_64 random(1);
@@ -67,8 +68,8 @@ void run(const std::string& game, const std::string& folder, uint64_t steps) {
 
 int main(int argc, char** argv) {
   try {
-    if (argc != 4) throw std::runtime_error("usage: history-maker GAME.so FOLDER STEPS");
-    tickrec::bench::run(argv[1], argv[2], std::stoull(argv[3]));
+    if (argc != 4 && argc != 5) throw std::runtime_error("usage: history-maker GAME.so FOLDER STEPS [SETTINGS]");
+    tickrec::bench::run(argv[1], argv[2], std::stoull(argv[3]), argc == 5 ? argv[4] : "");
     return 0;
   } catch (const std::exception& error) {
     std::cerr << "history-maker: " << error.what() << '\n';
