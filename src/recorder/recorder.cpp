@@ -26,6 +26,16 @@ constexpr os::Duration kFirstCheckTime = 3s;
 // Reads share a few threads with syncs, and must leave some free for a mark's.
 constexpr size_t kFetchesAtOnce = 4;
 constexpr size_t kFetchesWaiting = 1024;
+// In a burst of marks, the shortcuts of the first must not fill the disk's queue before the rest
+// are answered.
+constexpr size_t kFollowUpsAtOnce = 4;
+constexpr size_t kFollowUpsWaiting = 256;
+constexpr size_t kBulkyBytes = 64 * limits::kKiB;
+
+bool is_bulky_follow_up(const protocol::Keep& request) {
+  return request.hold().purpose() >= format::Hold::SHORTCUT && !request.objects().empty() &&
+         request.ByteSizeLong() >= kBulkyBytes;
+}
 
 RecorderOptions checked(RecorderOptions options) {
   if (options.data.empty()) fail(Cause::kInvalid, "a recorder needs a folder; give it with --data");
@@ -49,6 +59,8 @@ class Recorder::Service {
         opened_(host.loop),
         fetches_(host.loop, "the recorder is too busy with reads; try again", kFetchesAtOnce,
                  kFetchesWaiting),
+        follow_ups_(host.loop, "the recorder is too busy with marks; try again", kFollowUpsAtOnce,
+                    kFollowUpsWaiting),
         tasks_(host.loop),
         server_(host, gatekeeper, options_.listen) {
     info_.set_id(identity_.id().bytes());
@@ -164,7 +176,10 @@ class Recorder::Service {
     receive(request);
     const SessionId session(request.hold().session().id());
     const bool borrow = request.borrow();
-    protocol::Keep::Reply reply = co_await store_->keep(std::move(request));
+    const bool gives_way = is_bulky_follow_up(request);
+    Answer<protocol::Keep> keeping = store_->keep(std::move(request));
+    if (gives_way) keeping = follow_ups_.pass(std::move(keeping));
+    protocol::Keep::Reply reply = co_await keeping;
     if (borrow) borrower_->borrow(session, to_ids<ObjectId>(reply.missing()));
     co_return reply;
   }
@@ -260,6 +275,7 @@ class Recorder::Service {
   uint64_t served_bytes_ = 0;
   os::Signal opened_;
   os::Turnstile fetches_;
+  os::Turnstile follow_ups_;
 
   std::optional<Store> store_;
   std::optional<Scrubber> scrubber_;
