@@ -1,5 +1,4 @@
 #include <nlohmann/json.hpp>
-#include <sstream>
 
 #include "base/files.hpp"
 #include "base/log.hpp"
@@ -87,15 +86,6 @@ struct Uplink {
     std::optional<uplink::Folder> local;
     if (!folder.empty()) local.emplace(host, std::filesystem::absolute(folder), start.session);
     uplink::UplinkOptions options = local ? local->options() : cluster_options(context.settings());
-    // For comparing schedules: "BASE_S WAYPOINT_S WAYPOINT_KIND SHORTCUT_WAIT_MS".
-    if (const char* trial = std::getenv("UPLINK_SCHEDULE")) {
-      int kind = 0;
-      int wait_ms = 0;
-      std::istringstream(trial) >> options.base_interval_s >> options.waypoint_interval_s >> kind >>
-          wait_ms;
-      options.waypoint_kind = static_cast<format::Piece::Kind>(kind);
-      options.shortcut_wait = std::chrono::milliseconds(wait_ms);
-    }
     options.machine = context.settings().machine;
 
     const os::Path spool = fmt::format("/proc/self/fd/{}", room->spool_fd());

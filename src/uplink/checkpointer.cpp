@@ -80,7 +80,7 @@ std::optional<Step> Checkpointer::start_between_gaps(const std::vector<Step>& ch
 
 os::Task<Checkpointer::Shortcut> Checkpointer::shortcut_for(Step step, format::Piece base,
                                                             os::Time deadline) {
-  const Step worthwhile = Step(base.steps().first()) + session_.room.start().checkpoint_steps;
+  const Step worthwhile = worthwhile_after(base);
   const std::vector<Step> steps = session_.room.checkpoints();
   const auto after = std::ranges::upper_bound(steps, step);
   Shortcut found;
@@ -94,18 +94,28 @@ os::Task<Checkpointer::Shortcut> Checkpointer::shortcut_for(Step step, format::P
       co_await history_.grew().wait_until(deadline);
     if (packing_shortcuts_.contains(nearest)) found.late = nearest;
   }
-  found.piece = best_shortcut(step);
-  if (found.piece && Step(found.piece->steps().first()) <= worthwhile) found.piece.reset();
+  found.piece = waypoint_for(step, base);
+  const Step beaten = found.piece ? Step(found.piece->steps().first()) : worthwhile;
+  const Entry* best = history_.latest(format::Piece::SHORTCUT, step);
+  if (best != nullptr && best->steps().first > beaten) found.piece = best->piece;
   co_return found;
 }
 
-std::optional<format::Piece> Checkpointer::best_shortcut(Step step) const {
-  std::optional<format::Piece> best;
-  for (format::Piece& piece : history_.pieces({format::Piece::SHORTCUT})) {
-    const uint64_t first = piece.steps().first();
-    if (Step(first) <= step && (!best || first >= best->steps().first())) best = std::move(piece);
+std::optional<format::Piece> Checkpointer::waypoint_for(Step step,
+                                                        const format::Piece& base) const {
+  const Entry* best = nullptr;
+  for (const History::Entries* entries : {&history_.remembered(), &history_.resident()}) {
+    for (const auto& [number, entry] : *entries) {
+      if (entry.kind() != format::Piece::SHORTCUT || !entry.stored) continue;
+      const Step beaten = best != nullptr ? best->steps().first : worthwhile_after(base);
+      if (entry.steps().first > beaten && entry.steps().first <= step) best = &entry;
+    }
   }
-  return best;
+  return best != nullptr ? std::optional(best->piece) : std::nullopt;
+}
+
+Step Checkpointer::worthwhile_after(const format::Piece& base) const {
+  return Step(base.steps().first()) + session_.room.start().checkpoint_steps;
 }
 
 os::Task<> Checkpointer::pack(Kind kind, Step step, std::optional<format::Piece> earlier,

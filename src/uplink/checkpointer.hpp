@@ -30,11 +30,13 @@ class Checkpointer {
   // The shortcut that starts a re-run at `step` soonest, if one is enough better than `base`. For a
   // step that the room no longer has in memory, that may be a waypoint that only a recorder has.
   os::Task<Shortcut> shortcut_for(Step step, format::Piece base, os::Time deadline);
+  // The same, of those that a recorder already has.
+  std::optional<format::Piece> waypoint_for(Step step, const format::Piece& base) const;
 
  private:
   bool has_base_for_log() const;
   bool log_outgrows_base() const;
-  std::optional<format::Piece> best_shortcut(Step step) const;
+  Step worthwhile_after(const format::Piece& base) const;
   std::optional<Step> base_due();
   std::optional<Step> start_between_gaps(const std::vector<Step>& checkpoints) const;
   os::Task<> pack(Kind kind, Step step, std::optional<format::Piece> earlier, bool essential);

@@ -68,7 +68,7 @@ os::Task<> MarkJob::acknowledge() {
   if (!record_.has_attempt()) {
     co_await wait_for_history();
     co_await recall_distant_past();
-    co_await find_shortcut(session_.options.shortcut_wait);
+    co_await find_shortcut(0s);
   }
   const os::Time prepared = session_.now();
   const Attempts::Draft draft = [this] { return draft_window(); };
@@ -128,8 +128,11 @@ os::Task<> MarkJob::find_shortcut(os::Duration wait) {
   const Checkpointer::Shortcut shortcut = co_await context_.checkpointer.shortcut_for(
       window.runnable->first, *window.base, session_.now() + wait);
   late_shortcut_ = shortcut.late;
-  if (shortcut.piece && (!shortcut.late || !record_.answer().empty()))
+  if (shortcut.late && record_.answer().empty()) {
+    stand_in_ = context_.checkpointer.waypoint_for(window.runnable->first, *window.base);
+  } else if (shortcut.piece) {
     *record_.mutable_shortcut() = *shortcut.piece;
+  }
 }
 
 std::optional<Hold> MarkJob::draft_window() {
@@ -140,6 +143,7 @@ std::optional<Hold> MarkJob::draft_window() {
     hold.set_shortened("part of the window was already evicted, or is out of reach: " +
                        hold.shortened());
   if (record_.has_shortcut()) *hold.add_hints() = record_.shortcut();
+  if (stand_in_) *hold.add_hints() = *stand_in_;
   if (late_shortcut_) hold.set_late_shortcut(late_shortcut_->number());
 
   record_.set_window_base(window.checkpoint().steps().first());

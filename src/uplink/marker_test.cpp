@@ -12,7 +12,14 @@ using testing::HasSubstr;
 using Outcome = link::Answer::Outcome;
 using Phase = link::RoomState::Phase;
 
-class Marks : public testing::Test, public TestRig {};
+class Marks : public testing::Test, public TestRig {
+ protected:
+  Hold hold_of(const MarkId& mark, Hold::Purpose purpose) const {
+    std::vector<Held> found = holds(purpose);
+    std::erase_if(found, [&](const Held& held) { return MarkId(held.hold.mark().id()) != mark; });
+    return found.at(0).hold;
+  }
+};
 
 TEST_F(Marks, APressKeepsItsWindowAndThenTheRest) {
   start_all();
@@ -32,15 +39,28 @@ TEST_F(Marks, APressKeepsItsWindowAndThenTheRest) {
   expect_rerun(pieces, {marked - 6000, marked + 100}, {answer_to(mark).holders[0]});
 }
 
-TEST_F(Marks, TheHintIsTheShortcutJustBeforeTheWindow) {
+TEST_F(Marks, TheHintIsTheShortcutJustBeforeTheWindowIfThatIsReady) {
   start_all();
   play(35s);
-  room.packing_time = 5ms;
   answer_to(press(10));
+  universe.run_for(1s);
+  const MarkId mark = press(10);
   play(1s);
-  const Piece hint = holds(Hold::WINDOW).at(0).hold.hints(0);
+  const Piece hint = hold_of(mark, Hold::WINDOW).hints(0);
   EXPECT_EQ(hint.steps().first(), 240);
-  EXPECT_EQ(holds(Hold::SHORTCUT).at(0).hold.pieces(0).objects(0), hint.objects(0));
+  EXPECT_EQ(hold_of(mark, Hold::SHORTCUT).pieces(0).objects(0), hint.objects(0));
+}
+
+TEST_F(Marks, AWaypointStandsInForAShortcutThatIsNotReady) {
+  start_all();
+  play(45s);
+  const MarkId mark = press(10);
+  play(1s);
+  const Hold window = hold_of(mark, Hold::WINDOW);
+  EXPECT_EQ(window.late_shortcut(), 340);
+  EXPECT_GE(window.hints(0).steps().first(), 200);
+  fetch(window.hints(0), answer_to(mark).holders);
+  EXPECT_EQ(hold_of(mark, Hold::SHORTCUT).pieces(0).steps().first(), 340);
 }
 
 TEST_F(Marks, TheAnswerGoesBeforeASlowShortcut) {
@@ -53,13 +73,8 @@ TEST_F(Marks, TheAnswerGoesBeforeASlowShortcut) {
   answer_to(mark, 100ms);
   play(1s);
   expect_saved(mark);
-  const auto hold_of = [&](Hold::Purpose purpose) {
-    std::vector<Held> found = holds(purpose);
-    std::erase_if(found, [&](const Held& held) { return MarkId(held.hold.mark().id()) != mark; });
-    return found.at(0).hold;
-  };
-  EXPECT_EQ(hold_of(Hold::WINDOW).late_shortcut(), 240);
-  EXPECT_EQ(hold_of(Hold::SHORTCUT).pieces(0).steps().first(), 240);
+  EXPECT_EQ(hold_of(mark, Hold::WINDOW).late_shortcut(), 240);
+  EXPECT_EQ(hold_of(mark, Hold::SHORTCUT).pieces(0).steps().first(), 240);
 }
 
 TEST_F(Marks, AWindowOlderThanTheRoomsMemoryStartsFromAWaypoint) {

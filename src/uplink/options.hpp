@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "base/limits.hpp"
-#include "format/records.hpp"
 #include "os/host.hpp"
 
 namespace tickrec::uplink {
@@ -20,8 +19,6 @@ struct UplinkOptions {
 
   uint32_t base_interval_s = 120;
   uint32_t waypoint_interval_s = 20;
-  format::Piece::Kind waypoint_kind = format::Piece::BASE;
-  os::Duration shortcut_wait = std::chrono::milliseconds(20);
   uint32_t window_s = 30;  // Before the marked step, unless the press says otherwise.
   uint32_t aftermath_s = 10;
   uint32_t lead_up_s = 600;

@@ -60,7 +60,7 @@ os::Task<> Waypoints::send(Step step) {
   *request.mutable_session() = session_.info;
   *request.add_pieces() = entry->piece;
   // A full recorder evicts shortcuts first, but keeps a base for as long as the log around it.
-  request.mutable_pieces(0)->set_kind(session_.options.waypoint_kind);
+  request.mutable_pieces(0)->set_kind(Piece::BASE);
   const os::Address& to = recorders[turn_++ % recorders.size()];
   auto delivery = courier_.deliver(to, std::move(request), protocol::Urgency::kExtra);
   auto reply = co_await os::attempt(std::move(delivery));
