@@ -28,7 +28,8 @@ void dump_world(const std::string& path) {
              static_cast<std::streamsize>(header->heap_end - ingame::kWorldAddress));
 }
 
-void run(const std::string& game, const std::string& folder, uint64_t steps, const std::string& settings) {
+void run(const std::string& game, const std::string& folder, uint64_t steps,
+         const std::string& settings) {
   Bytes log;
   Room room(
       {.game = game,
@@ -68,7 +69,8 @@ void run(const std::string& game, const std::string& folder, uint64_t steps, con
 
 int main(int argc, char** argv) {
   try {
-    if (argc != 4 && argc != 5) throw std::runtime_error("usage: history-maker GAME.so FOLDER STEPS [SETTINGS]");
+    if (argc != 4 && argc != 5)
+      throw std::runtime_error("usage: history-maker GAME.so FOLDER STEPS [SETTINGS]");
     tickrec::bench::run(argv[1], argv[2], std::stoull(argv[3]), argc == 5 ? argv[4] : "");
     return 0;
   } catch (const std::exception& error) {

@@ -31,7 +31,7 @@ struct HoldOrder {
   // All the cluster's zones, if that is known. If not, one named zone is taken to imply a second.
   std::set<std::string> zones;
   std::vector<Bytes> attached;  // Objects that no recorder has yet; they save a round trip.
-  bool borrow = false;  // The session's other recorders probably have the objects.
+  bool borrow = false;          // The session's other recorders probably have the objects.
   // Only an awaited hold replaces a recorder for being slower than the others.
   Urgency urgency = Urgency::kAwaited;
   os::Duration timeout = std::chrono::seconds(60);

@@ -48,7 +48,8 @@ std::optional<Step> Checkpointer::base_due() {
   const bool has_base = has_base_for_log();
   if (has_base) {
     from = next_base();
-    if (log_outgrows_base()) from = std::min(from, history_.latest(format::Piece::LOG)->steps().first);
+    if (log_outgrows_base())
+      from = std::min(from, history_.latest(format::Piece::LOG)->steps().first);
     if (!history_.has_logged(from)) return std::nullopt;
   }
   const std::vector<Step> steps = session_.room.checkpoints();

@@ -19,8 +19,8 @@ struct Entry {
   uint64_t number = 0;  // In order of arrival.
   format::Piece piece;
   bool essential = false;  // An F8's own screenshot, or the base that starts an unbroken log.
-  bool stored = false;     // Of a client's piece or a waypoint: a recorder took it, so it is no drop.
-  bool sent = false;       // Of a client's piece: a recorder may have taken it.
+  bool stored = false;  // Of a client's piece or a waypoint: a recorder took it, so it is no drop.
+  bool sent = false;    // Of a client's piece: a recorder may have taken it.
   std::vector<UploadId> uploads;  // Of a client's piece, until it is stored.
   os::Time added;
   int pins = 0;
