@@ -4,6 +4,7 @@
 
 #include "base/files.hpp"
 #include "base/text.hpp"
+#include "os/offload.hpp"
 #include "synthetic/planted_patch.hpp"
 
 namespace tickrec::load {
@@ -26,6 +27,7 @@ void write_patched(Bytes library, const planted::Patch& patch, const std::filesy
   const size_t place = library.find(BytesView(reinterpret_cast<const char*>(&blank), sizeof blank));
   if (place == Bytes::npos) fail(Cause::kInternal, "the planted library has no place for a patch");
   std::memcpy(&library[place], &patch, sizeof patch);
+  std::filesystem::create_directories(path.parent_path());
   if (!(std::ofstream(path, std::ios::binary) << library << std::flush))
     fail_errno("write " + path.string());
 }
@@ -36,14 +38,16 @@ Reruns::Scratch::Scratch(Reruns& reruns, Machine where)
     : machine(where),
       folder(reruns.run_.options.folder / fmt::format("rerun-{}", ++reruns.scratches_)),
       reruns_(reruns) {
-  std::filesystem::create_directories(folder);
   reruns_.in_use_.insert(machine);
 }
 
 Reruns::Scratch::~Scratch() {
   reruns_.in_use_.erase(reruns_.in_use_.find(machine));
-  std::error_code ignored;
-  std::filesystem::remove_all(folder, ignored);
+  const auto remove = [folder = folder] {
+    std::error_code ignored;
+    std::filesystem::remove_all(folder, ignored);
+  };
+  reruns_.run_.loop().run_elsewhere(remove, [] {});
 }
 
 Launch Reruns::launch(const std::string& subject, const Window& window,
@@ -97,7 +101,9 @@ const Bytes& Reruns::planted_library(const std::string& game) {
 os::Task<> Reruns::verify_patched(Mark mark, const Scratch& scratch) {
   const planted::Patch patch = draw_patch(run_.draws("patch", mark.press), mark.window);
   const std::filesystem::path library = scratch.folder / "patched.so";
-  write_patched(planted_library(run_.workload.rooms.at(mark.window.group).game), patch, library);
+  const Bytes& blank = planted_library(run_.workload.rooms.at(mark.window.group).game);
+  const auto write = [blank, patch, library] { write_patched(blank, patch, library); };
+  co_await os::offload(run_.loop(), write);
   Launch rerun = launch(mark.id, mark.window, scratch);
   rerun.option("--build", library.string());
 

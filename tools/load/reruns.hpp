@@ -13,7 +13,8 @@ class Reruns {
  public:
   explicit Reruns(Run& run) : run_(run) {}
 
-  // A folder for one re-run's files, which goes with this object.
+  // A folder for one re-run's files, which goes with this object. Whoever writes there makes it:
+  // a busy disk must not stall the driver's loop.
   class Scratch {
    public:
     Scratch(Reruns& reruns, Machine machine);
