@@ -34,8 +34,11 @@ std::vector<Wanted> want_each(const std::vector<ObjectId>& ids) {
 class Transfer {
  public:
   Transfer(os::Host& host, const std::vector<os::Address>& addresses,
-           const std::vector<Wanted>& wanted, os::Duration patience)
+           std::set<os::Address>& laggards, const std::vector<Wanted>& wanted,
+           os::Duration patience)
       : host_(host),
+        laggards_(laggards),
+        last_object_(host.loop.now()),
         patient_until_(patience > 0s ? host.loop.now() + patience : os::kNever),
         calls_(host.loop) {
     for (const os::Address& address : addresses) holders_.push_back({address});
@@ -57,6 +60,9 @@ class Transfer {
       auto finished = co_await calls_.next(look_again);
       if (finished) settle(finished->key, finished->outcome, take);
     }
+    for (const Holder& holder : holders_) {
+      if (holder.requests > 0 && !holder.has_replied) laggards_.insert(holder.address);
+    }
     std::vector<ObjectId> missing;
     for (const auto& [place, item] : remaining_) missing.push_back(item.wanted.id);
     co_return missing;
@@ -75,6 +81,7 @@ class Transfer {
     unsigned requests = 0;
     unsigned failures = 0;  // In a row.
     os::Time rests_until;
+    bool has_replied = false;
   };
   struct Item {
     Wanted wanted;
@@ -85,6 +92,7 @@ class Transfer {
   };
   struct Request {
     size_t holder;
+    os::Time sent_at;
     std::vector<size_t> places;
   };
 
@@ -106,21 +114,28 @@ class Transfer {
     });
   }
 
+  // Sooner, once replies have shown how quick this network is.
+  os::Duration ask_another_after() const {
+    if (slowest_reply_ == 0s) return kAskAnotherAfter;
+    return std::clamp<os::Duration>(3 * slowest_reply_, kAskAgainAfter, kAskAnotherAfter);
+  }
+
   bool should_ask(size_t holder, const Item& item, os::Time now) const {
     if (!may_have(holder, item)) return false;
     const auto lacked = item.lacked_at.find(holder);
     if (lacked != item.lacked_at.end() && now < lacked->second + kAskAgainAfter) return false;
     return item.asking.empty() ||
-           (holders_[holder].requests == 0 && now >= item.asked_at + kAskAnotherAfter);
+           (holders_[holder].requests == 0 && now >= item.asked_at + ask_another_after());
   }
 
   void ask(size_t index) {
     Holder& holder = holders_[index];
     const os::Time now = host_.loop.now();
     if (holder.requests == kRequestsPerHolder || now < holder.rests_until) return;
+    if (laggards_.contains(holder.address) && now < last_object_ + kAskAnotherAfter) return;
     // The size of a request may be what made it fail.
     const uint64_t room = holder.failures == 0 ? kRequestBytes : 1;
-    Request request{index};
+    Request request{index, now};
     Fetch fetch;
     uint64_t bytes = 0;
     for (auto& [place, item] : remaining_) {
@@ -137,6 +152,12 @@ class Transfer {
     calls_.add(std::move(request), call(host_, holder.address, fetch, kTimeout, os::Lane::kBulk));
   }
 
+  void note_reply(Holder& holder, const Request& request) {
+    holder.has_replied = true;
+    laggards_.erase(holder.address);
+    slowest_reply_ = std::max(slowest_reply_, host_.loop.now() - request.sent_at);
+  }
+
   void settle(const Request& request, os::Outcome<Fetch::Reply>& reply, const Fetcher::Take& take) {
     Holder& holder = holders_[request.holder];
     --holder.requests;
@@ -145,6 +166,8 @@ class Transfer {
       if (reply.error().cause() == Cause::kDenied) throw Error(reply.error());
       log::debug("fetch failed", "from", holder.address, "error", reply.error().what());
       holder.rests_until = host_.loop.now() + kPauseAfterFailure;
+    } else {
+      note_reply(holder, request);
     }
     for (int i = 0; i < std::ssize(request.places); ++i) {
       const auto found = remaining_.find(request.places[i]);
@@ -155,6 +178,7 @@ class Transfer {
       format::Object object(i < reply->objects_size() ? std::move(*reply->mutable_objects(i)) : "");
       if (object.id() == item.wanted.id) {
         remaining_.erase(found);
+        last_object_ = host_.loop.now();
         take(std::move(object));
       } else {
         item.lacked_at[request.holder] = host_.loop.now();
@@ -164,6 +188,9 @@ class Transfer {
   }
 
   os::Host& host_;
+  std::set<os::Address>& laggards_;
+  os::Time last_object_;  // Arrived, or else the transfer began.
+  os::Duration slowest_reply_{};
   os::Time patient_until_;
   std::vector<Holder> holders_;
   std::map<size_t, Item> remaining_;  // By place in the order wanted.
@@ -180,7 +207,7 @@ void want(std::vector<Wanted>& wanted, const format::Piece& piece) {
 
 os::Task<std::vector<ObjectId>> Fetcher::fetch(std::vector<Wanted> wanted, Take take,
                                                os::Duration patience) {
-  Transfer transfer(host_, holders_, wanted, patience);
+  Transfer transfer(host_, holders_, laggards_, wanted, patience);
   co_return co_await transfer.run(std::move(take));
 }
 
@@ -189,7 +216,7 @@ os::Task<std::vector<Bytes>> Fetcher::fetch_what_is_left(std::vector<ObjectId> i
   const Take keep = [&](const format::Object& object) {
     contents.at(std::ranges::find(ids, object.id()) - ids.begin()) = object.content();
   };
-  Transfer transfer(host_, holders_, want_each(ids), {});
+  Transfer transfer(host_, holders_, laggards_, want_each(ids), {});
   co_await transfer.run(keep);
   if (transfer.missing_are_gone()) co_return contents;
   fail(Cause::kUnavailable, "a recorder that may have an object does not give it; try again later");

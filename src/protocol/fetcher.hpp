@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "format/records.hpp"
@@ -18,6 +19,7 @@ void want(std::vector<Wanted>& wanted, const format::Piece& piece);
 
 // The one way to read objects from recorders. All holders work at once and each is given more as it
 // answers, so a fast one does most. What a slow or dead holder was given is soon asked of another.
+// A holder that one fetch heard nothing from is asked by later ones only if the others fall silent.
 // Every object is checked against its id, and a bad copy counts as a missing one.
 class Fetcher {
  public:
@@ -43,6 +45,7 @@ class Fetcher {
  private:
   os::Host& host_;
   std::vector<os::Address> holders_;
+  std::set<os::Address> laggards_;
 };
 
 }  // namespace tickrec::protocol

@@ -85,6 +85,21 @@ TEST_F(FetcherTest, NeitherASlowHolderNorASilentOneIsWaitedFor) {
   EXPECT_LT(took_, holders_[0].delay);
 }
 
+TEST_F(FetcherTest, AHolderThatLaggedIsLeftOutUntilItIsNeeded) {
+  sim::Process engineer(universe_, "desk", Role::kEngineer);
+  Fetcher fetcher(engineer.host(), {"a:1", "b:1", "c:1"});
+  holders_[0].delay = 200ms;
+  engineer.run(fetcher.fetch(wanted_, [](const format::Object&) {}));
+  universe_.run_for(1s);
+  holders_[0].delay = 0ms;
+  holders_[0].served = 0;
+  for (size_t i = 0; i < 20; ++i) engineer.run(fetcher.fetch_all({wanted_[i].id}));
+  EXPECT_EQ(holders_[0].served, 0);
+
+  for (const char* name : {"b", "c"}) universe_.wires.isolate(name);
+  EXPECT_EQ(engineer.run(fetcher.fetch_all({wanted_[0].id})).at(0).content(), "object 0");
+}
+
 TEST_F(FetcherTest, ABadOrMissingCopyIsFetchedElsewhere) {
   for (size_t i = 0; i < kObjects; ++i) {
     holders_[i % 3].objects[wanted_[i].id] = "rotten";

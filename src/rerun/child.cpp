@@ -6,6 +6,7 @@
 
 #include "base/files.hpp"
 #include "game/game.hpp"
+#include "rerun/absent_chunks.hpp"
 #include "rerun/changed_lines.hpp"
 #include "rerun/channel.hpp"
 #include "rerun/player.pb.h"
@@ -108,7 +109,21 @@ class Child {
     start_from_file(inherited(kWorldFd).size(), order.has_file_hash()
                                                     ? std::optional(StateHash{order.file_hash()})
                                                     : std::nullopt);
+    if (const auto& absent = order.absent_chunks(); !absent.empty()) {
+      absent_.emplace(world_->bytes(), std::span(absent.data(), absent.size()),
+                      [this](uint32_t chunk) { return await(chunk); });
+    }
     game_->resume();
+  }
+
+  bool await(uint32_t chunk) {
+    Answer request;
+    request.set_wanted_chunk(chunk);
+    channel_.queue(request);
+    channel_.flush();
+    bool has_all = false;
+    if (TEMP_FAILURE_RETRY(read(kSuppliedFd, &has_all, 1)) != 1) _exit(0);
+    return has_all;
   }
 
   // Only the changes in a patched world's hash mean anything, so it can start at zero.
@@ -133,7 +148,7 @@ class Child {
 
   // Returns the pages that have changed since the last answer, in order.
   std::span<const uint32_t> find_changes() {
-    hasher_->update();
+    absent_ ? hasher_->update(absent_->present_pages()) : hasher_->update();
     std::vector<uint32_t> pages;
     std::ranges::set_union(changed_, hasher_->changed_pages(), std::back_inserter(pages));
     return changed_ = std::move(pages);
@@ -180,6 +195,7 @@ class Child {
   std::optional<WorldCopy> world_;
   std::optional<WorldCopy> sent_;  // The world as the re-run has it.
   std::optional<world::Hasher> hasher_;
+  std::optional<AbsentChunks> absent_;
   std::vector<uint32_t> changed_;
 
   std::optional<schema::Program> original_, patched_;

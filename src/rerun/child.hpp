@@ -11,6 +11,7 @@ enum ChildFd : int {
   kChannelFd = 3,
   kLibraryFd,
   kWorldFd,
+  kSuppliedFd,
   kOriginalLibraryFd,
 };
 

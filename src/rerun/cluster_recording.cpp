@@ -76,6 +76,7 @@ bool ClusterRecording::add_holders(
   for (const protocol::RecorderInfo& holder : holders) {
     if (std::ranges::count(holders_, holder.address()) == 0) holders_.push_back(holder.address());
   }
+  if (holders_.size() > before) fetcher_.reset();
   return holders_.size() > before;
 }
 
@@ -92,8 +93,8 @@ std::vector<ObjectId> ClusterRecording::fetch(std::vector<protocol::Wanted> want
     if (cache) cache->keep(object);
     take(std::move(object));
   };
-  protocol::Fetcher fetcher(cluster_.real.host(), holders_);
-  return cluster_.real.run(fetcher.fetch(std::move(wanted), keep_and_take, patience));
+  if (!fetcher_) fetcher_.emplace(cluster_.real.host(), holders_);
+  return cluster_.real.run(fetcher_->fetch(std::move(wanted), keep_and_take, patience));
 }
 
 }  // namespace tickrec::rerun

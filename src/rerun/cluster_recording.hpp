@@ -38,6 +38,7 @@ class ClusterRecording : public Recording {
 
   Cluster cluster_;
   std::vector<os::Address> holders_;
+  std::optional<protocol::Fetcher> fetcher_;            // Kept, since it learns which of them lag.
   std::optional<std::pair<StepRange, Found>> located_;  // By of_session(), so as not to ask twice.
 };
 

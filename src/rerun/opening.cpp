@@ -1,5 +1,6 @@
 #include "rerun/opening.hpp"
 
+#include <numeric>
 #include <set>
 
 #include "rerun/restorer.hpp"
@@ -11,6 +12,9 @@ using namespace std::chrono_literals;
 
 // Up to this size, fetching a build's debug information costs less than learning which part it is.
 constexpr uint64_t kSmallBuildBytes = 1 << 20;
+// A world is restored whole if it is smaller, or has changed in more of its chunks.
+constexpr int kObjectsWorthPaging = 32;
+constexpr int kObjectsForEachChanged = 4;
 
 // A shortcut that is on its way is worth a wait, but not as long as the steps that it saves.
 os::Duration patience_to_save(uint64_t steps) { return std::min<os::Duration>(steps * 1ms, 1s); }
@@ -20,21 +24,63 @@ os::Duration patience_for(const Recording& recording, const format::WindowPlan& 
   return patience_to_save(plan.shortcut->steps().first() - plan.base->steps().first());
 }
 
-// Meanwhile it fetches the base, whose chunks the shortcut reuses, and returns those.
-Objects await_late_shortcut(Recording& recording, StepRange steps) {
+void await_late_shortcut(Recording& recording, StepRange steps) {
   const std::optional<Step> late = recording.late_shortcut();
-  if (!late || *late > steps.first) return {};
-  const format::WindowPlan plan = recording.plan(steps);
-  const Step nearest(plan.checkpoint().steps().first());
-  if (nearest >= *late) return {};
-
-  Objects early;
-  std::vector<protocol::Wanted> wanted;
-  protocol::want(wanted, plan.base.value_or(plan.checkpoint()));
-  recording.fetch(wanted, [&](format::Object object) { early.emplace(object.id(), object); }, {});
-  recording.await_late_shortcut(patience_to_save(*late - nearest));
-  return early;
+  if (!late || *late > steps.first) return;
+  const Step nearest(recording.plan(steps).checkpoint().steps().first());
+  if (nearest < *late) recording.await_late_shortcut(patience_to_save(*late - nearest));
 }
+
+// The manifest, and the objects that are newer than the base. Nothing if paging is not worth it.
+std::vector<protocol::Wanted> wanted_before_paging(const format::WindowPlan& plan) {
+  const format::Piece& checkpoint = plan.checkpoint();
+  if (!plan.base || checkpoint.objects_size() < kObjectsWorthPaging) return {};
+  const std::set<BytesView> old(plan.base->objects().begin() + 1, plan.base->objects().end());
+  std::vector<protocol::Wanted> wanted;
+  protocol::want(wanted, checkpoint);
+  std::erase_if(wanted, [&](const auto& object) { return old.contains(object.id.view()); });
+  if (std::ssize(wanted) * kObjectsForEachChanged > checkpoint.objects_size()) return {};
+  return wanted;
+}
+
+format::Manifest read_manifest(const format::Piece& checkpoint, BytesView content,
+                               WorldFile& world) {
+  format::Manifest manifest = format::decode_manifest(content);
+  if (const Step step(checkpoint.steps().first()); manifest.step != step) {
+    fail(Cause::kDamaged, "the checkpoint of step {} is that of step {}", step, manifest.step);
+  }
+  world.clear(manifest.world_bytes);
+  return manifest;
+}
+
+// Restores all of a checkpoint, from objects that may come before its manifest.
+class WholeRestore {
+ public:
+  WholeRestore(const format::Piece& checkpoint, WorldFile& world)
+      : checkpoint_(checkpoint), world_(world) {}
+
+  void take(const format::Object& object) {
+    if (restorer_) return restorer_->take(object);
+    if (object.id().view() != checkpoint_.objects(0)) return early_.push_back(object);
+    manifest_ = read_manifest(checkpoint_, object.content(), world_);
+    std::vector<size_t> chunks(manifest_.chunks.size());
+    std::iota(chunks.begin(), chunks.end(), 0);
+    restorer_.emplace(manifest_, chunks, &world_);
+    for (const format::Object& early : std::exchange(early_, {})) restorer_->take(early);
+  }
+
+  StateHash finish() {
+    restorer_.value().finish();
+    return manifest_.hash();
+  }
+
+ private:
+  const format::Piece& checkpoint_;
+  WorldFile& world_;
+  std::vector<format::Object> early_;
+  format::Manifest manifest_;
+  std::optional<Restorer> restorer_;
+};
 
 Bytes unpack_library(Recording& recording, const format::Piece& build, format::DebugInfo debug_info,
                      Objects& objects) {
@@ -51,44 +97,58 @@ Bytes unpack_library(Recording& recording, const format::Piece& build, format::D
   });
 }
 
+// Nothing if some objects were missing, which `recording` has then been told.
+std::optional<Opening> try_to_open(Recording& recording, StepRange steps,
+                                   format::DebugInfo debug_info, WorldFile& world,
+                                   Restoring restoring) {
+  const format::WindowPlan plan = recording.plan(steps);
+  const format::Piece& checkpoint = plan.checkpoint();
+  Opening opening{.step = Step(checkpoint.steps().first()), .tape = Tape(recording, plan)};
+  std::vector<protocol::Wanted> wanted;
+  if (restoring == Restoring::kOnDemand) wanted = wanted_before_paging(plan);
+  const bool pages = !wanted.empty();
+  std::ranges::copy(opening.tape.next_wanted(), std::back_inserter(wanted));
+  if (plan.build->bytes() <= kSmallBuildBytes) {
+    protocol::want(wanted, *plan.build);
+  } else {
+    wanted.push_back({ObjectId(plan.build->objects(0)), 1});
+  }
+  std::set<ObjectId> to_keep;
+  for (const protocol::Wanted& object : wanted) to_keep.insert(object.id);
+  if (!pages) protocol::want(wanted, checkpoint);
+
+  Objects objects;
+  WholeRestore whole(checkpoint, world);
+  const auto take = [&](const format::Object& object) {
+    if (to_keep.contains(object.id())) objects.emplace(object.id(), object);
+    if (!pages) whole.take(object);
+  };
+  const auto missing = recording.fetch(std::move(wanted), take, patience_for(recording, plan));
+  if (!missing.empty()) {
+    recording.do_without(missing, steps);
+    return std::nullopt;
+  }
+  opening.tape.take_next(objects);
+  opening.library = unpack_library(recording, *plan.build, debug_info, objects);
+  if (pages) {
+    format::Manifest manifest =
+        read_manifest(checkpoint, objects.at(ObjectId(checkpoint.objects(0))).content(), world);
+    opening.hash = manifest.hash();
+    opening.pager = std::make_unique<Pager>(recording, std::move(manifest), world, objects);
+  } else {
+    opening.hash = whole.finish();
+  }
+  return opening;
+}
+
 }  // namespace
 
 Opening open_steps(Recording& recording, StepRange steps, format::DebugInfo debug_info,
-                   WorldFile& world) {
-  const Objects early = await_late_shortcut(recording, steps);
+                   WorldFile& world, Restoring restoring) {
+  await_late_shortcut(recording, steps);
   for (;;) {  // Each round gains a holder or loses a piece, until there is no plan.
-    const format::WindowPlan plan = recording.plan(steps);
-    Tape tape(recording, plan);
-    std::vector<protocol::Wanted> wanted = tape.next_wanted();
-    if (plan.build->bytes() <= kSmallBuildBytes) {
-      protocol::want(wanted, *plan.build);
-    } else {
-      wanted.push_back({ObjectId(plan.build->objects(0)), 1});
-    }
-    std::set<ObjectId> to_keep;
-    for (const protocol::Wanted& object : wanted) to_keep.insert(object.id);
-    protocol::want(wanted, plan.checkpoint());
-
-    Objects objects;
-    Restorer restorer(plan.checkpoint(), world);
-    const auto take = [&](format::Object object) {
-      if (to_keep.contains(object.id())) objects.emplace(object.id(), object);
-      restorer.take(object);
-    };
-    std::erase_if(wanted, [&](const protocol::Wanted& object) {
-      const auto found = early.find(object.id);
-      if (found != early.end()) take(found->second);
-      return found != early.end();
-    });
-    const auto missing = recording.fetch(std::move(wanted), take, patience_for(recording, plan));
-    if (!missing.empty()) {
-      recording.do_without(missing, steps);
-      continue;
-    }
-    tape.take_next(objects);
-    Bytes library = unpack_library(recording, *plan.build, debug_info, objects);
-    return {Step(plan.checkpoint().steps().first()), restorer.finish(), std::move(library),
-            std::move(tape)};
+    auto opening = try_to_open(recording, steps, debug_info, world, restoring);
+    if (opening) return std::move(*opening);
   }
 }
 

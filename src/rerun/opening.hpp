@@ -1,6 +1,7 @@
 #pragma once
 
 #include "format/build.hpp"
+#include "rerun/pager.hpp"
 #include "rerun/tape.hpp"
 #include "rerun/world_file.hpp"
 
@@ -12,12 +13,18 @@ struct Opening {
   StateHash hash;  // That the world must have.
   Bytes library;
   Tape tape;
+  std::unique_ptr<Pager> pager;  // If some of the world is still absent.
+};
+
+enum class Restoring : uint8_t {
+  kWhole,
+  kOnDemand,  // Unless the world is small, or much of it has changed lately.
 };
 
 // Fetches the build, the start of the log and the nearest checkpoint at or before `steps`, all at
 // once, and restores the checkpoint into `world`. If one cannot be had, it falls back on others.
 // Throws as Recording::plan does.
 Opening open_steps(Recording& recording, StepRange steps, format::DebugInfo debug_info,
-                   WorldFile& world);
+                   WorldFile& world, Restoring restoring = Restoring::kWhole);
 
 }  // namespace tickrec::rerun

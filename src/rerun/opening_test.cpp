@@ -6,7 +6,7 @@
 
 #include "base/files.hpp"
 #include "format/checkpoint.hpp"
-#include "world/page_hash.hpp"
+#include "rerun/restorer.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -15,14 +15,10 @@ using format::Piece;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-uint64_t hash_of(std::span<const char> world) {
-  return static_cast<uint64_t>(world::hash_from_scratch(world));
-}
-
 // Steps 0 to 99, with a base at 0 and a shortcut at 50. Objects arrive in any order.
 class MadeUpRecording : public Recording {
  public:
-  MadeUpRecording() {
+  explicit MadeUpRecording(std::optional<size_t> torn_chunk = {}) : torn_chunk_(torn_chunk) {
     const format::PackedBuild build =
         format::pack_build(read_file(TICKREC_BUILD_DIR "/tests/rerun/duel_original.so"));
     session_.set_build(build.id.bytes());
@@ -59,10 +55,12 @@ class MadeUpRecording : public Recording {
     if (!shortcut_hold_.pieces().empty()) choose_mark({holds()[0], shortcut_hold_}, {});
   }
 
-  // Two equal chunks, one of zeros, and a short one.
+  // Forty different chunks, two equal ones, one of zeros, and a short one that changes.
   static Bytes world_at(Step step) {
-    return Bytes(2 * format::kChunkBytes, 'w') + Bytes(format::kChunkBytes, '\0') +
-           Bytes(world::kPageBytes, static_cast<char>(step.number() + 1));
+    Bytes world;
+    for (char fill = 1; fill <= 40; ++fill) world.append(format::kChunkBytes, fill);
+    return world + Bytes(2 * format::kChunkBytes, 'w') + Bytes(format::kChunkBytes, '\0') +
+           Bytes(world::kPageBytes, static_cast<char>(step.number() + 'A'));
   }
 
   std::vector<ObjectId> fetch(std::vector<protocol::Wanted> wanted,
@@ -91,13 +89,12 @@ class MadeUpRecording : public Recording {
     format::CheckpointWriter writer(step, world.size());
     for (size_t i = 0; i < format::chunk_count(world.size()); ++i) {
       const auto chunk = format::chunk_of(std::span(world), i);
-      const auto before = std::span(world).first(i * format::kChunkBytes);
-      writer.add(chunk,
-                 hash_of(std::span(world).first(before.size() + chunk.size())) - hash_of(before));
+      writer.add(chunk, hash_chunk(i, {chunk.data(), chunk.size()}) + (i == torn_chunk_ ? 1 : 0));
     }
     add(std::move(writer).finish(kind));
   }
 
+  std::optional<size_t> torn_chunk_;
   std::vector<Piece> all_;
   format::Hold shortcut_hold_;
   Objects objects_;
@@ -108,6 +105,9 @@ class OpeningTest : public testing::Test {
  protected:
   Opening open(uint64_t first, uint64_t last) {
     return open_steps(recording_, {Step(first), Step(last)}, format::DebugInfo::kWith, world_);
+  }
+  Opening open_on_demand(Recording& recording) {
+    return open_steps(recording, {Step(60), Step(99)}, {}, world_, Restoring::kOnDemand);
   }
   Cause cause_of_opening(uint64_t first, uint64_t last) {
     try {
@@ -130,6 +130,32 @@ TEST_F(OpeningTest, RestoresTheNearestCheckpointInWhateverOrderItArrives) {
     EXPECT_TRUE(world_.view() == MadeUpRecording::world_at(opening.step));
     EXPECT_EQ(opening.tape.at(Step(99)).chain, recording_.records[99].chain);
   }
+}
+
+TEST_F(OpeningTest, OnDemandItRestoresWhatChangedAndThenWhatIsAskedFor) {
+  recording_.add_log(0, 100);
+  const auto pager = open_on_demand(recording_).pager;
+  const Bytes whole = MadeUpRecording::world_at(Step(50));
+  EXPECT_EQ(pager->absent().size(), 41);
+  EXPECT_EQ(world_.view().back(), whole.back());
+  pager->check_the_rest();
+  EXPECT_EQ(world_.view()[7 * format::kChunkBytes], 0);
+  EXPECT_FALSE(pager->supply(7));
+  EXPECT_EQ(world_.view()[7 * format::kChunkBytes], whole[7 * format::kChunkBytes]);
+
+  size_t chunk = 8;
+  while (!pager->supply(chunk)) ++chunk;
+  EXPECT_LT(chunk, 30) << "a game that keeps asking is given the rest";
+  EXPECT_TRUE(world_.view() == whole);
+}
+
+TEST_F(OpeningTest, AChunkThatDoesNotHaveItsHashIsFoundEvenIfNobodyAsksForIt) {
+  MadeUpRecording torn(20);
+  torn.add_log(0, 100);
+  const auto is_damaged = ThrowsMessage<Error>(HasSubstr("does not have that step's hash"));
+  EXPECT_THAT([&] { open_steps(torn, {Step(60), Step(99)}, {}, world_); }, is_damaged);
+  const auto pager = open_on_demand(torn).pager;
+  EXPECT_THAT([&] { pager->check_the_rest(); }, is_damaged);
 }
 
 TEST_F(OpeningTest, FallsBackOnTheBaseWhenAShortcutIsIncomplete) {

@@ -46,6 +46,11 @@ Player::Player(const PlayerOptions& options, uint64_t world_bytes,
   for (const int end : ends)
     setsockopt(end, SOL_SOCKET, SO_SNDBUF, &ahead_bytes, sizeof ahead_bytes);
 
+  if (pipe2(ends, O_CLOEXEC) != 0) fail_errno("make a pipe");
+  const Fd child_supplied(ends[0]);
+  supplied_ = Fd(ends[1]);
+  fcntl(supplied_.get(), F_SETFL, O_NONBLOCK);
+
   const Fd nothing(open("/dev/null", O_RDWR | O_CLOEXEC), "open /dev/null");
   const int output = options.show_output ? STDERR_FILENO : nothing.get();
   const Fd shared_file = file ? read_only(file->fd()) : Fd();
@@ -57,6 +62,7 @@ Player::Player(const PlayerOptions& options, uint64_t world_bytes,
                                {STDERR_FILENO, output},
                                {kChannelFd, child_end.get()},
                                {kLibraryFd, library_.get()},
+                               {kSuppliedFd, child_supplied.get()},
                                {kWorldFd, file ? shared_file.get() : world_.file()->fd()}},
                        .own_session = options.debuggable};
   if (options.sandboxed)
@@ -80,7 +86,11 @@ void Player::load(BytesView library) {
 Answer Player::receive_within(os::Duration timeout) {
   os::Duration patience = options_.debuggable ? os::Duration::max() : timeout;
   Answer answer;
-  channel_->receive(answer, patience);
+  while (channel_->receive(answer, patience), answer.has_wanted_chunk()) {
+    if (!supply_) throw Channel::Closed();
+    const bool has_all = supply_(answer.wanted_chunk());
+    if (write(supplied_.get(), &has_all, 1) != 1) throw Channel::Closed();
+  }
   world_.take(answer, [&](std::span<char> run) { channel_->receive(run, patience); });
   return answer;
 }

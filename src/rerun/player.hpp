@@ -35,6 +35,9 @@ class Player {
   pid_t pid() const { return process_->pid(); }
   void kill() const;  // Any thread.
 
+  // Called while receiving, for each absent chunk that the game touches: as Pager::supply().
+  void on_wanted_chunk(std::function<bool(size_t)> supply) { supply_ = std::move(supply); }
+
   // None of these waits for the child.
   void load(BytesView library);
   void send(const Order& order) { channel_->queue(order); }
@@ -53,6 +56,8 @@ class Player {
   Fd library_;
   WatchedWorld world_;
   std::optional<Channel> channel_;
+  std::function<bool(size_t)> supply_;
+  Fd supplied_;
   std::optional<Process> process_;
 };
 

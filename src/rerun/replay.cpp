@@ -5,7 +5,7 @@
 namespace tickrec::rerun {
 namespace {
 
-constexpr uint64_t kStepsAhead = 128;
+constexpr uint64_t kStepsAhead = 256;
 
 StepRange steps_to_open(Recording& recording, StepRange steps, const ReplayOptions& options) {
   if (!options.play_first_step) return steps;
@@ -23,7 +23,7 @@ Replay::Replay(Recording& recording, StepRange steps, const ReplayOptions& optio
       player_(std::make_unique<Player>(options.player, session_.world_bytes())),
       patched_player_(patched != nullptr ? start_patched(*patched) : nullptr),
       opening_(open_steps(recording, steps_to_open(recording, steps, options), options.debug_info,
-                          player_->file())),
+                          player_->file(), options.restoring)),
       step_(opening_.step),
       ordered_(step_) {
   start();
@@ -51,6 +51,11 @@ void Replay::start() {
   for (const Order& pages : overwrites_) player_->send(pages);
   Order resume = order_for(Order::RESUME, step_);
   resume.set_file_hash(static_cast<uint64_t>(opening_.hash));
+  if (Pager* const pager = opening_.pager.get()) {
+    TICKREC_ASSERT(!options_.watch);
+    for (const size_t chunk : pager->absent()) resume.add_absent_chunks(chunk);
+    player_->on_wanted_chunk([pager](size_t chunk) { return pager->supply(chunk); });
+  }
   player_->send(resume);
   run_ahead();
   if (patched_player_ && takes_over()) {
@@ -63,6 +68,15 @@ void Replay::start() {
   if (record().hash && *record().hash != StateHash{answer_.hash()}) {
     fail(Cause::kDamaged, "the checkpoint of step {} does not have that step's hash", step_);
   }
+  check_the_rest_in_time();
+}
+
+// Late, so that little is fetched again for the game, but while it still has steps to play.
+void Replay::check_the_rest_in_time() {
+  const uint64_t left = steps_.last - step_;
+  if (!is_paged() || left > std::min(kStepsAhead, (steps_.last - opening_.step + 1) / 2)) return;
+  order_steps();
+  opening_.pager->check_the_rest();
 }
 
 Replay::Replay(Replay& original, Bytes library)
@@ -132,7 +146,10 @@ Order Replay::order_for(Order::Kind kind, Step step) const {
 }
 
 void Replay::run_ahead() {
-  if (ordered_ - step_ > kStepsAhead / 2) return;
+  if (ordered_ - step_ <= kStepsAhead / 2) order_steps();
+}
+
+void Replay::order_steps() {
   const Step last = options_.wait_at_first_step ? steps_.first : steps_.last;
   while (ordered_ < std::min(last, step_ + kStepsAhead)) {
     Order order = order_for(Order::STEP, ++ordered_);
@@ -154,6 +171,7 @@ void Replay::advance() {
   opening_.tape.forget_before(step_);
   ++step_;
   if (options_.verify) verify();
+  check_the_rest_in_time();
 }
 
 void Replay::verify() {

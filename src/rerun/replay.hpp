@@ -18,6 +18,9 @@ struct ReplayOptions {
   bool wait_at_first_step = false;  // The game runs no further until go_on().
   bool verify = true;               // Compares every step with the log. Never for a patched build.
   format::DebugInfo debug_info = format::DebugInfo::kWithout;
+  // On demand only if nothing is watched. Any call may then throw Pager::Failed, and a game that
+  // gives an absent chunk to the system, or handles SIGSEGV itself, may diverge.
+  Restoring restoring = Restoring::kWhole;
   std::optional<Control> control;  // If the patched build is a control's.
 };
 
@@ -59,6 +62,7 @@ class Replay {
   void advance();
   bool at_end() const { return step_ == steps_.last; }
 
+  bool is_paged() const { return opening_.pager != nullptr; }
   Step checkpoint_step() const { return opening_.step; }
   Step step() const { return step_; }
   StepRange steps() const { return steps_; }
@@ -85,7 +89,9 @@ class Replay {
   bool takes_over() const { return steps_.first != Step(0); }
   Order order_for(Order::Kind kind, Step step) const;
   void run_ahead();
+  void order_steps();
   void verify();
+  void check_the_rest_in_time();
 
   const format::SessionInfo& session_;
   const StepRange steps_;

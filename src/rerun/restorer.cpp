@@ -1,45 +1,103 @@
 #include "rerun/restorer.hpp"
 
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <deque>
+#include <future>
+
 #include "world/page_hash.hpp"
+#include "world/threads.hpp"
 
 namespace tickrec::rerun {
+namespace {
 
-Restorer::Restorer(const format::Piece& checkpoint, WorldFile& world)
-    : manifest_id_(checkpoint.objects(0)), step_(checkpoint.steps().first()), world_(world) {}
+// The thread that fetches can keep no more than this many busy.
+constexpr unsigned kMostHelpers = 2;
+constexpr size_t kChunksWorthHelp = 32;
+constexpr size_t kMostChunksWaiting = 16;
+
+}  // namespace
+
+uint64_t hash_chunk(size_t index, BytesView chunk) {
+  uint64_t sum = 0;
+  for (size_t at = 0; at < chunk.size(); at += world::kPageBytes) {
+    sum += world::hash_page(&chunk[at], (index * format::kChunkBytes + at) / world::kPageBytes);
+  }
+  return sum;
+}
+
+// With no threads, work is done on the spot.
+class Restorer::Helpers {
+ public:
+  explicit Helpers(unsigned threads) {
+    if (threads > 0) pool_.emplace(threads);
+  }
+
+  void run(std::function<void()> work) {
+    if (!pool_) return work();
+    wait_until_left(kMostChunksWaiting - 1);
+    std::packaged_task<void()> task(std::move(work));
+    results_.push_back(task.get_future());
+    boost::asio::post(*pool_, [task = std::move(task)]() mutable { task(); });
+  }
+
+  // Throws what the work threw.
+  void wait_until_left(size_t count) {
+    for (; results_.size() > count; results_.pop_front()) results_.front().get();
+  }
+
+ private:
+  std::deque<std::future<void>> results_;
+  std::optional<boost::asio::thread_pool> pool_;
+};
+
+Restorer::Restorer(const format::Manifest& manifest, const std::vector<size_t>& chunks,
+                   WorldFile* world)
+    : manifest_(manifest),
+      chunks_(chunks),
+      world_(world),
+      helpers_(
+          std::make_unique<Helpers>(chunks.size() < kChunksWorthHelp
+                                        ? 0
+                                        : std::min(kMostHelpers, world::usable_processors() - 1))) {
+  for (const size_t index : chunks) {
+    const format::Chunk& chunk = manifest.chunks[index];
+    if (chunk.key) needed_by_[chunk.key->id].insert(index);
+    if (chunk.delta) needed_by_[chunk.delta->id].insert(index);
+    if (!chunk.key) helpers_->run([this, index] { unpack(index, "", ""); });
+  }
+}
+
+Restorer::~Restorer() = default;
+
+std::vector<protocol::Wanted> Restorer::wanted() const {
+  std::vector<protocol::Wanted> wanted;
+  for (const size_t index : chunks_) {
+    for (const auto& object : {manifest_.chunks[index].key, manifest_.chunks[index].delta}) {
+      if (object && needed_by_.contains(object->id) && !arrived_.contains(object->id))
+        wanted.push_back({object->id, object->size});
+    }
+  }
+  return wanted;
+}
 
 void Restorer::take(const format::Object& object) {
-  if (object.id() == manifest_id_) return read_manifest(object.content());
-  arrived_.emplace(object.id(), object);
   const auto found = needed_by_.find(object.id());
   if (found == needed_by_.end()) return;
+  arrived_.emplace(object.id(), object);
   for (const size_t index : std::set(found->second)) restore_if_complete(index);
 }
 
-void Restorer::read_manifest(BytesView content) {
-  manifest_ = format::decode_manifest(content);
-  if (manifest_->step != step_) {
-    fail(Cause::kDamaged, "the checkpoint of step {} is that of step {}", step_, manifest_->step);
-  }
-  world_.clear(manifest_->world_bytes);
-  for (size_t index = 0; index < manifest_->chunks.size(); ++index) {
-    for (const auto& object : {manifest_->chunks[index].key, manifest_->chunks[index].delta}) {
-      if (object) needed_by_[object->id].insert(index);
-    }
-  }
-  for (size_t index = 0; index < manifest_->chunks.size(); ++index) restore_if_complete(index);
-}
-
 void Restorer::restore_if_complete(size_t index) {
-  const format::Chunk& chunk = manifest_->chunks[index];
-  if (!chunk.key || !arrived_.contains(chunk.key->id)) return;
+  const format::Chunk& chunk = manifest_.chunks[index];
+  if (!arrived_.contains(chunk.key->id)) return;
   if (chunk.delta && !arrived_.contains(chunk.delta->id)) return;
 
-  buffer_.resize(format::chunk_of(world_.bytes(), index).size());
-  format::restore_chunk(arrived_.at(chunk.key->id).content(),
-                        chunk.delta ? BytesView(arrived_.at(chunk.delta->id).content()) : "",
-                        buffer_);
-  check_hash(index, buffer_);
-  world_.write(index * format::kChunkBytes, buffer_);
+  const format::Object key = arrived_.at(chunk.key->id);
+  const auto delta = chunk.delta ? std::optional(arrived_.at(chunk.delta->id)) : std::nullopt;
+  helpers_->run([=, this] {
+    unpack(index, key.content(), delta ? BytesView(delta->content()) : BytesView());
+  });
 
   for (const auto& object : {chunk.key, chunk.delta}) {
     if (!object) continue;
@@ -51,27 +109,26 @@ void Restorer::restore_if_complete(size_t index) {
   }
 }
 
-// The game's process starts from the sum of these hashes, and reads only what the game changes.
-void Restorer::check_hash(size_t index, BytesView chunk) const {
-  uint64_t sum = 0;
-  for (size_t at = 0; at < chunk.size(); at += world::kPageBytes) {
-    sum += world::hash_page(&chunk[at], (index * format::kChunkBytes + at) / world::kPageBytes);
+// Any thread. The game's process starts from the sum of the chunks' hashes, and hashes only what
+// the game changes, so this is the one check of the rest.
+void Restorer::unpack(size_t index, BytesView key, BytesView delta) const {
+  const uint64_t offset = index * format::kChunkBytes;
+  thread_local Bytes chunk;
+  chunk.resize(std::min(format::kChunkBytes, manifest_.world_bytes - offset));
+  format::restore_chunk(key, delta, chunk);
+  if (hash_chunk(index, chunk) != manifest_.chunks[index].hash) {
+    fail(Cause::kDamaged, "the checkpoint of step {} does not have that step's hash",
+         manifest_.step);
   }
-  if (sum != manifest_->chunks[index].hash) {
-    fail(Cause::kDamaged, "the checkpoint of step {} does not have that step's hash", step_);
-  }
+  if (world_ != nullptr && !key.empty()) world_->write(offset, chunk);
 }
 
-StateHash Restorer::finish() {
-  if (!manifest_ || !needed_by_.empty()) {
-    fail(Cause::kDamaged, "the checkpoint of step {} does not name all of its objects", step_);
+void Restorer::finish() {
+  helpers_->wait_until_left(0);
+  if (!needed_by_.empty()) {
+    fail(Cause::kDamaged, "the checkpoint of step {} does not name all of its objects",
+         manifest_.step);
   }
-  for (size_t index = 0; index < manifest_->chunks.size(); ++index) {
-    if (manifest_->chunks[index].key) continue;
-    buffer_.assign(format::chunk_of(world_.bytes(), index).size(), '\0');
-    check_hash(index, buffer_);
-  }
-  return manifest_->hash();
 }
 
 }  // namespace tickrec::rerun

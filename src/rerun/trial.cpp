@@ -28,26 +28,26 @@ struct Runner {
 
 class TrialRun {
  public:
-  TrialRun(Recording& recording, const Trial& trial)
-      : recording_(recording), trial_(trial), original_(trial), patched_(trial) {
+  TrialRun(Recording& recording, const Trial& trial, Laps& laps)
+      : recording_(recording), trial_(trial), laps_(laps), original_(trial), patched_(trial) {
     report_.session = SessionId(recording.session().id());
     if (recording.mark()) report_.mark = MarkId(recording.mark()->id());
     report_.steps = trial.steps;
-    report_.laps = trial.laps.value_or(Laps());
   }
 
-  Report run() {
-    report_.laps.end("locate");
-    start();
-    report_.laps.end("restore");
+  bool was_paged() const { return was_paged_; }
+
+  Report run(Restoring restoring) {
+    start(restoring);
+    laps_.end("restore");
     while (original_.replay && original_.replay->step() < trial_.steps.first) advance_original();
     if (original_.replay && patched_.replay) hand_over();
-    report_.laps.end("catch_up");
+    laps_.end("catch_up");
     if (original_.replay) play();
     if (trial_.hash_from_scratch && original_.replay && original_.replay->at_end()) {
       report_.full_hash = original_.replay->hash_from_scratch();
     }
-    report_.laps.end("play");
+    laps_.end("play");
     end_comparison();
     report_.original = original_.side();
     if (trial_.patched) report_.patched = patched_.side();
@@ -60,15 +60,17 @@ class TrialRun {
   }
 
  private:
-  void start() {
+  void start(Restoring restoring) {
     const ReplayOptions options{
         .player = trial_.player,
         .watch = trial_.patched || trial_.check,
         .play_first_step = trial_.check.has_value(),
-        .debug_info = trial_.patched ? format::DebugInfo::kWith : format::DebugInfo::kWithout};
+        .debug_info = trial_.patched ? format::DebugInfo::kWith : format::DebugInfo::kWithout,
+        .restoring = restoring};
     original_.replay.emplace(recording_, trial_.steps, options,
                              trial_.patched ? &*trial_.patched : nullptr);
     report_.checkpoint_step = original_.replay->checkpoint_step();
+    was_paged_ = original_.replay->is_paged();
     if (!trial_.patched) return;
     patched_.replay.emplace(*original_.replay, *trial_.patched);
     // Read the schemas now, while the game is catching up.
@@ -187,13 +189,15 @@ class TrialRun {
 
   void run_control(Step last) {
     if (!control_ || report_.verdict() == Report::Verdict::kRefused) return;
-    report_.laps.end("play");
+    laps_.end("play");
     if (auto doubt = control_->doubt_by(last)) report_.hand_over_notes.push_back(*doubt);
-    report_.laps.end("control");
+    laps_.end("control");
   }
 
   Recording& recording_;
   const Trial& trial_;
+  Laps& laps_;
+  bool was_paged_ = false;
   Report report_;
   Runner original_;
   Runner patched_;
@@ -209,15 +213,33 @@ Trial from_the_step_before(Recording& recording, Trial trial) {
   fail(Cause::kRefused, "a patch cannot play step {}: the step before it is not kept", step);
 }
 
+// A world is restored on demand if nothing needs all of it. If that may be why the game diverged,
+// the whole world has the last word.
+Report run_steps(Recording& recording, const Trial& trial, Laps& laps) {
+  if (!trial.patched && !trial.check && !trial.hash_from_scratch) {
+    try {
+      TrialRun attempt(recording, trial, laps);
+      Report report = attempt.run(Restoring::kOnDemand);
+      if (report.verdict() == Report::Verdict::kIdentical || !attempt.was_paged()) return report;
+    } catch (const Pager::Failed&) {
+      laps.end("restore");
+    }
+  }
+  return TrialRun(recording, trial, laps).run(Restoring::kWhole);
+}
+
 }  // namespace
 
 Report run_trial(Recording& recording, const Trial& trial) {
   if (trial.patched && trial.steps.first == trial.steps.last && trial.steps.first != Step(0))
     return run_trial(recording, from_the_step_before(recording, trial));
-  Report report = TrialRun(recording, trial).run();
+  Laps laps = trial.laps.value_or(Laps());
+  laps.end("locate");
+  Report report = run_steps(recording, trial, laps);
   if (report.verdict() == Report::Verdict::kDiverged)
     explain_divergence(recording, trial.player, report);
-  report.laps.end("finish");
+  laps.end("finish");
+  report.laps = laps;
   return report;
 }
 

@@ -22,14 +22,17 @@ Hasher::Hasher(std::span<char> world, std::span<const char> before, StateHash ha
   }
 }
 
-StateHash Hasher::update() {
-  if (!tracker_) return reset();
+StateHash Hasher::update(std::span<const WriteTracker::Run> parts) {
   // After a heavy step, reading every page again costs less than a fault for each written one.
   const bool heavy = changed_.size() > page_hashes_.size() / 10;
   const auto then = heavy ? WriteTracker::Then::kLeaveOpen : WriteTracker::Then::kProtect;
   changed_.clear();
-  for (const WriteTracker::Run& run : tracker_->written(then)) {
-    for (size_t page = run.first; page < run.end; ++page) rehash(page);
+  for (const WriteTracker::Run& part : parts) {
+    const auto runs =
+        tracker_ ? tracker_->written(then, part.first, part.end) : std::span(&part, 1);
+    for (const WriteTracker::Run& run : runs) {
+      for (size_t page = run.first; page < run.end; ++page) rehash(page);
+    }
   }
   return hash();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <span>
 #include <vector>
@@ -26,7 +27,9 @@ class Hasher {
          Tracking tracking = Tracking::kAutomatic);
 
   // Takes in what this process has written since the last call, over any number of steps.
-  StateHash update();
+  StateHash update() { return update(std::array{WriteTracker::Run{0, page_hashes_.size()}}); }
+  // The same, if it can have written only in these parts, which are in order. It reads no others.
+  StateHash update(std::span<const WriteTracker::Run> parts);
   // Reads everything. Needed after the world was written through another mapping.
   StateHash reset();
 

@@ -81,13 +81,14 @@ void WriteTracker::protect(size_t first, size_t end) const {
   scan(pagemap_, request);
 }
 
-std::span<const WriteTracker::Run> WriteTracker::written(Then then) {
+std::span<const WriteTracker::Run> WriteTracker::written(Then then, size_t first, size_t end) {
   const uint64_t base = address_of(world_, 0);
   size_t found = 0;
-  for (uint64_t from = base; from < base + world_.size();) {
+  const uint64_t until = address_of(world_, std::min(end, world_.size() / kPageBytes));
+  for (uint64_t from = address_of(world_, first); from < until;) {
     PagemapScan request{.flags = kFailIfUntracked | (then == Then::kProtect ? kProtectMatching : 0),
                         .start = from,
-                        .end = base + world_.size(),
+                        .end = until,
                         .regions = reinterpret_cast<uint64_t>(runs_.data() + found),
                         .region_count = std::min(kRunsPerCall, runs_.size() - found)};
     found += scan(pagemap_, request);

@@ -28,8 +28,9 @@ class WriteTracker {
     uint64_t categories;  // The kernel's.
   };
   enum class Then { kLeaveOpen, kProtect };
-  // The unprotected pages, in order. Valid until the next call.
-  std::span<const Run> written(Then then);
+  // The unprotected pages, in order, among those from `first` up to `end`. Valid until the next
+  // call.
+  std::span<const Run> written(Then then, size_t first = 0, size_t end = SIZE_MAX);
 
  private:
   std::span<char> world_;

@@ -21,6 +21,8 @@ endforeach()
 target_compile_options(hoarder_unoptimised PRIVATE -O0)
 target_compile_options(hoarder_generous PRIVATE -O0)
 
+tickrec_add_variant(wanderer original)
+
 foreach(variant healthy wall_clock unseeded_random outside_cache address_order stored_file
     second_thread cycle_counter drawing_writes kept_action)
   tickrec_add_variant(patient ${variant})
