@@ -6,6 +6,7 @@
 #include "base/limits.hpp"
 #include "base/text.hpp"
 #include "cli/mark_choice.hpp"
+#include "cli/table.hpp"
 #include "cli/target.hpp"
 #include "protocol/worker.pb.h"
 #include "rerun/batch.hpp"
@@ -132,6 +133,7 @@ struct Batch {
     }
     if (all || !search.empty()) {
       const auto found = search_marks(context, search.filter());
+      warn_of_silence(found.silent_recorders());
       for (const auto& summary : found.marks()) cases.push_back({to_hex(summary.mark().id())});
     }
     if (cases.empty()) fail(Cause::kNotFound, "no export or mark matches, so nothing was tested");

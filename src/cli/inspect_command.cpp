@@ -51,13 +51,14 @@ struct Inspect {
     rerun::Replay replay(*recording, {step, step},
                          {.player = target.player(), .watch = true, .play_first_step = true});
     replay.catch_up();
-    const rerun::Sight sight = replay.sight();
+    rerun::Sight sight = replay.sight();
+    sight.unfinished = recording->unfinished_step_after(step);
     if (context.json()) {
       Context::print(sight.json(path, limit.value_or(10'000)));
       return Exit::kOk;
     }
 
-    if (path.empty()) fmt::print("Step {}\n", step);
+    if (path.empty() || sight.unfinished != nullptr) fmt::print("Step {}\n", step);
     if (!sight.record.hash) fmt::print("Unverified: the live room has no hash of this step.\n");
     print_value(printable(path), sight.value(path), limit.value_or(50));
     if (actions || path.empty()) {
@@ -67,6 +68,10 @@ struct Inspect {
       fmt::print("Outgoing messages:\n{}", sight.messages
                                                ? rerun::messages_as_text(*sight.messages)
                                                : "  not known: no earlier step is kept\n");
+    }
+    if (sight.unfinished != nullptr && (actions || path.empty())) {
+      fmt::print("Actions of step {}, which never finished:\n{}", sight.unfinished->step,
+                 rerun::actions_as_text(sight.unfinished->actions));
     }
     return Exit::kOk;
   }

@@ -83,6 +83,9 @@ struct Rerun {
     if ((serve || take_over) && server.empty()) {
       fail(Cause::kInvalid, "name the server to run: tickrec rerun MARK --serve -- ashfall-server");
     }
+    if (!server.empty() && (!check.empty() || hashes || full_hash)) {
+      fail(Cause::kInvalid, "a server gives no report, so leave out --check and the hashes");
+    }
     const rerun::Laps laps = rerun::Laps::since_process_start();
     const auto recording = target.open(context);
     rerun::Trial trial = target.trial(*recording, build, check);

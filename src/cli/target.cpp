@@ -33,6 +33,8 @@ std::unique_ptr<rerun::Recording> Target::open(Context& context) const {
     fail(Cause::kInvalid, "{} is a folder; name one file in it, or use 'tickrec batch'",
          printable(name));
   if (names_a_file(name)) return std::make_unique<rerun::FileRecording>(name, mark_in_file);
+  if (!mark_in_file.empty())
+    fail(Cause::kInvalid, "--mark is only for a file; give the mark's id alone");
   const rerun::Cluster cluster = cluster_of(context);
   if (!names_session(context, name)) return rerun::ClusterRecording::of_mark(cluster, name);
   const std::optional<uint64_t> last = choice.step ? choice.step : choice.to;

@@ -118,6 +118,7 @@ int Check::expect(lua_State* lua) {
   luaL_checkany(lua, 1);
   Check& check = of(lua);
   ++check.result_.exercised;
+  check.result_.last_exercised = check.step_;
   if (lua_toboolean(lua, 1) != 0 || ++check.result_.failures > 1) return 0;
   luaL_where(lua, 1);
   const std::string line = printable(lua_tostring(lua, -1));

@@ -26,6 +26,7 @@ struct CheckResult {
 
   uint64_t exercised = 0;  // Calls of expect().
   uint64_t failures = 0;
+  Step last_exercised;
   std::optional<Step> first_failure;
   std::string message;  // Of the first failure. Safe for a terminal, as the notes are.
   std::vector<std::string> notes;

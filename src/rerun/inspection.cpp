@@ -30,12 +30,16 @@ schema::Value Sight::value(std::string_view path) const {
 }
 
 Json Sight::json(std::string_view path, uint64_t most_values) const {
-  return {{"step", record.step.number()},
-          {"verified", record.hash.has_value()},
-          {"path", path},
-          {"value", value(path).json(most_values)},
-          {"actions", actions_as_json(record.actions)},
-          {"messages", messages ? messages_as_json(*messages) : Json()}};
+  return {
+      {"step", record.step.number()},
+      {"verified", record.hash.has_value()},
+      {"path", path},
+      {"value", value(path).json(most_values)},
+      {"actions", actions_as_json(record.actions)},
+      {"messages", messages ? messages_as_json(*messages) : Json()},
+      {"unfinished", unfinished != nullptr ? Json{{"step", unfinished->step.number()},
+                                                  {"actions", actions_as_json(unfinished->actions)}}
+                                           : Json()}};
 }
 
 bool Follower::has_changed(const schema::WorldView& world, const StepRecord& record) {

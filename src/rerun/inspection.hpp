@@ -12,7 +12,8 @@ namespace tickrec::rerun {
 struct Sight {
   schema::WorldView world;
   const StepRecord& record;
-  std::optional<BytesView> messages;  // Not known of a step that was restored and not played.
+  std::optional<BytesView> messages;       // Not known of a step that was restored and not played.
+  const StepRecord* unfinished = nullptr;  // The next step, if the room died in it.
 
   // Throws kInvalid for a path that no step could have, and kNotFound if this step lacks it.
   schema::Value value(std::string_view path) const;

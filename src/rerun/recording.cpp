@@ -53,23 +53,27 @@ StepRange Recording::steps(const StepChoice& choice) {
 }
 
 // The log is asked, and not the mark's origin, which an import replaces.
-bool Recording::room_finished(Step step) {
+const std::optional<StepRecord>& Recording::unfinished_step() {
+  if (mark() == nullptr || std::exchange(has_read_last_step_, true)) return unfinished_;
+  const Step last = window().last;
   std::vector<protocol::Wanted> wanted;
-  protocol::want(wanted, plan({step, step}).log.back());
-  bool finished = true;
+  protocol::want(wanted, plan({last, last}).log.back());
   const auto read = [&](const format::Object& run) {
     for (const StepRecord& record : format::decode_run(run.content())) {
-      if (record.step == step) finished = record.messages.has_value();
+      if (record.step == last && !record.messages) unfinished_ = record;
     }
   };
-  fetch_all(wanted, read, fmt::format("the log of step {}", step));
-  return finished;
+  fetch_all(wanted, read, fmt::format("the log of step {}", last));
+  return unfinished_;
+}
+
+const StepRecord* Recording::unfinished_step_after(Step step) {
+  if (mark() == nullptr || step + 1 != window().last || !unfinished_step()) return nullptr;
+  return &*unfinished_;
 }
 
 StepRange Recording::finished_steps(StepChoice choice) {
-  if (mark() && !choice.step && !choice.to && !room_finished(window().last)) {
-    choice.to = (window().last - 1).number();
-  }
+  if (!choice.step && !choice.to && unfinished_step()) choice.to = (unfinished_->step - 1).number();
   return steps(choice);
 }
 

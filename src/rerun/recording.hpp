@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/step_record.hpp"
 #include "format/window.hpp"
 #include "protocol/fetcher.hpp"
 
@@ -32,6 +33,8 @@ class Recording {
   StepRange steps(const StepChoice& choice);
   // The same, but by default without a step in which the room died, since that has no world.
   StepRange finished_steps(StepChoice choice);
+  // The step after `step`, if the mark is of the room dying in it. Otherwise null.
+  const StepRecord* unfinished_step_after(Step step);
   // For a command about one step: the last of `steps`, but by default none past the marked one.
   Step one_step_of(StepRange steps, const StepChoice& choice) const;
   // `steps` and as much of the ten minutes before them as can be re-run.
@@ -79,7 +82,7 @@ class Recording {
  private:
   std::optional<Step> newest_logged_step() const;
   StepRange last_stretch();
-  bool room_finished(Step step);
+  const std::optional<StepRecord>& unfinished_step();
   bool add_pieces(StepRange steps);
 
   std::vector<format::Hold> holds_;
@@ -87,6 +90,8 @@ class Recording {
   std::vector<format::Piece> pieces_;
   std::vector<StepRange> looked_for_;
   std::vector<ObjectId> unfetchable_;
+  std::optional<StepRecord> unfinished_;
+  bool has_read_last_step_ = false;
   bool has_waited_ = false;
   bool out_of_reach_ = false;
 };

@@ -102,6 +102,11 @@ std::unique_ptr<Player> Replay::start_patched(const Bytes& library) const {
 
 std::vector<std::string> Replay::take_over(Replay& original) {
   TICKREC_ASSERT(original.options_.watch && original.step_ == step_);
+  if (const std::string& name = program().definition().name;
+      name != original.program().definition().name) {
+    fail(Cause::kInvalid, "the build is of the game '{}', and the recording is of '{}'",
+         printable(name), printable(original.program().definition().name));
+  }
   const bool creates = !takes_over();
   const char* const occasion = creates ? "while creating its world" : "while taking the world over";
   original.player_->world().leave_file(original.player_->file().view().size(),

@@ -50,6 +50,7 @@ void Timeline::play(Replay& replay, const Progress& progress) {
     }
   } catch (const Stopped& stopped) {
     stop_ = stopped.stop();
+    if (stop_->kind != Stop::Kind::kDiverged) unfinished_ = replay.next_record();
   }
 }
 

@@ -18,6 +18,8 @@ class Timeline {
   // They end early if the game stopped.
   StepRange steps() const { return {first_, first_ + (moments_.size() - 1)}; }
   const std::optional<Stop>& stop() const { return stop_; }
+  // The step in which it crashed or hung, or null.
+  const StepRecord* unfinished() const { return unfinished_ ? &*unfinished_ : nullptr; }
 
   // These throw kInvalid for a step that is not among steps().
   const StepRecord& record(Step step) const { return moment(step).record; }
@@ -44,6 +46,7 @@ class Timeline {
   std::vector<Moment> moments_;
   uint64_t bytes_ = 0;
   std::optional<Stop> stop_;
+  std::optional<StepRecord> unfinished_;
   std::optional<schema::Program> program_;
   Bytes world_;
   Step shown_;

@@ -49,6 +49,7 @@ class TrialRun {
     }
     laps_.end("play");
     end_comparison();
+    forget_unearned_passes();
     report_.original = original_.side();
     if (trial_.patched) report_.patched = patched_.side();
     if (const std::optional<Step> last = last_step_relied_on()) run_control(*last);
@@ -170,6 +171,15 @@ class TrialRun {
     end_comparison();
     if (!trial_.finish_original) original_.replay.reset();
     if (!trial_.check) run_control(step);  // Now, while the patched build plays on.
+  }
+
+  // Until its first difference the patch only repeats the original. If that goes on to fail, those
+  // passes say nothing of the patch.
+  void forget_unearned_passes() {
+    if (!report_.first_difference || !trial_.check || original_.check->result().failures == 0)
+      return;
+    if (patched_.check->result().last_exercised < report_.first_difference->step)
+      patched_.check->forget_passes();
   }
 
   // The builds are no longer alike in every way, as of `step`.

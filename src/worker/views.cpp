@@ -44,6 +44,7 @@ std::string inspect_view(const Query& query, Timeline& timeline) {
   const Step step(number(query, "step").value_or(timeline.steps().last.number()));
   const rerun::Answer answer = timeline.answer(step);
   rerun::Sight sight{timeline.world(step), timeline.record(step)};
+  if (step == timeline.steps().last) sight.unfinished = timeline.unfinished();
   if (timeline.was_played(step)) sight.messages = answer.messages();
   return to_line(sight.json(text(query, "path"),
                             std::min(number(query, "limit").value_or(1000), kMostValues)));

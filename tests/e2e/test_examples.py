@@ -65,7 +65,7 @@ def test_a_patch_to_a_lua_game_is_refused_only_if_a_table_has_addresses_for_keys
         if (lua_rawgetp(lua, LUA_REGISTRYINDEX, &key) == LUA_TNIL) tickrec_fail("a key is lost");
         lua_pop(lua, 1);
       }
-      cpSpaceStep(""").replace("constexpr double kBall", "const char kKeys[9]{}; constexpr double kBall")
+      cpSpaceStep(""").replace("struct Ball {", "const char kKeys[9]{}; struct Ball {")
     for source, code in ((keyed, REFUSED), (plain, DIFFERS)):
         scripted.write_text(source)
         studio.build("build", "-O2", "scripted")

@@ -28,6 +28,7 @@ def room(tmp_path_factory):
     ("fixed", SHIELD_CHECK, ["--from", 120], "already_broken"),
     ("wrong_fix", DAMAGE_CHECK, [], "still_fails"),
     ("pacifist", DAMAGE_CHECK, [], "never_exercised"),
+    ("shy", DAMAGE_CHECK, [], "never_exercised"),
     ("crashing", DAMAGE_CHECK, [], "crashed")], ids=lambda value: str(value)[:16].strip())
 def test_only_a_real_fix_is_proved(desk, room, variant, check, flags, verdict):
     proof = desk.json("prove", room.file, "--build", build(variant), "--check",
@@ -46,7 +47,13 @@ def test_a_proof_that_starts_too_late_says_how_to_start_earlier(desk, room, chec
 def test_a_fix_for_a_crash_needs_no_check(desk):
     room = desk.record("crash")
     assert desk.json("rerun", room.file)["original"]["stop"]["step"] == 170
-    assert desk.json("inspect", room.file, "luck")["step"] == 169
+    seen = desk.json("inspect", room.file, "luck")
+    assert (seen["step"], seen["unfinished"]["step"]) == (169, 170)
+    assert [action["text"] for action in seen["unfinished"]["actions"]] == ["hit 2"]
+    assert "Step 169" in desk.tickrec("inspect", room.file, "luck").stdout
+    assert 'step 170, which never finished:\n  input from client 1: "hit 2"' in desk.tickrec(
+        "inspect", room.file).stdout
+    assert desk.json("inspect", room.file, "--step", 168)["unfinished"] is None
     assert desk.json("prove", room.file, "--build", build("fixed"))["verdict"] == "proved"
     assert desk.json("prove", room.file, "--build", build("talkative"),
                      code=CHECK_FAILED)["verdict"] == "crashed"

@@ -2,7 +2,7 @@
 import pytest
 
 from duel import Desk, build, read_output
-from harness import BIN, COULD_NOT_RUN, DIFFERS, REFUSED
+from harness import BIN, BUILD, COULD_NOT_RUN, DIFFERS, REFUSED
 
 
 @pytest.fixture(scope="module")
@@ -81,6 +81,20 @@ def test_a_build_reaches_no_file_socket_process_or_setting(tmp_path):
     assert report["first_difference"]["fields"] == [
         {"path": "luck", "original": "0", "patched": "32"}]
     assert not (tmp_path / "secret.new").exists()
+
+
+@pytest.mark.parametrize("start", [0, 100])
+def test_another_game_is_no_patch(desk, room, start):
+    done = desk.tickrec("rerun", room.file, "--from", start, "--build",
+                        BUILD / "tests/log/diary.so", code=COULD_NOT_RUN)
+    assert "'diary'" in done.stderr and "'duel'" in done.stderr
+
+
+def test_an_option_that_would_be_ignored_is_an_error(desk, room):
+    check = desk.write("check.lua", "function check() end")
+    assert "--check" in desk.tickrec("rerun", room.file, "--serve", "--check", check, "--", "true",
+                                     code=COULD_NOT_RUN).stderr
+    assert "--mark" in desk.tickrec("rerun", "3fa9", "--mark", "3f", code=COULD_NOT_RUN).stderr
 
 
 def test_a_file_that_is_no_game_is_refused_by_name(desk, room):

@@ -57,6 +57,9 @@ struct World {
   void strike([[maybe_unused]] std::string_view order) {
 #ifndef PACIFIST
     if (!order.starts_with("hit ")) return;
+#ifdef SHY
+    if (fighters[2].shield_steps < 0 && fighters[1].health < 940) return;  // From step 130 on.
+#endif
     const int target = order.back() - '0';
     hits.push_back({target, fighters.at(target).shield_steps != 0 ? 0 : 10});
     fighters[target].health -= hits.back().damage;
