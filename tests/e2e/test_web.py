@@ -203,10 +203,13 @@ def test_a_gap_and_a_crash_are_shown(cluster, browser):
     assert "340" in browser.find(".lane .gap").get_attribute("title")
     shows_step(browser, 400)
 
-    cluster.room("--room", "doomed", "--steps", 200, "--unpaced", "--crash-at", 100)
+    cluster.room("--room", "doomed", "--steps", 200, "--unpaced", "--crash-at", 100, "--players", 1)
     browser.driver.get(f"{page}/marks/{mark_in(cluster, 'doomed')}")
     browser.expect(".world .problem", "last finished step")
     shows_step(browser, 99)
+    browser.expect(".actions tr", "input1100")  # Client 1's hundredth, in the step that crashed.
+    browser.press(Keys.LEFT)
+    browser.expect(".actions tr", "input199")
 
 
 def test_a_link_outlives_its_patched_build_and_its_mark(cluster, browser):

@@ -74,12 +74,16 @@ export interface Traffic {
   text?: string;
 }
 
+export type Action = Traffic & { kind_name: string; sequence: number };
+
 export interface Inspection {
   step: number;
   verified: boolean;
   value: Value;
-  actions: (Traffic & { kind_name: string; sequence: number })[];
+  actions: Action[];
   messages: Traffic[] | null;
+  /** The next step, if the game stopped in it. */
+  unfinished: { step: number; actions: Action[] } | null;
 }
 
 export interface History {

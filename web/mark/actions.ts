@@ -2,7 +2,7 @@
 import { Watched } from "../common/async";
 import { button, cells, fill, h, panel, table, userText } from "../common/dom";
 import { size } from "../common/format";
-import type { Inspection, Traffic } from "../common/types";
+import type { Action, Inspection, Traffic } from "../common/types";
 import type { Scene } from "./scene";
 
 const SHOWN_BYTES = 16;
@@ -14,8 +14,13 @@ function bytesOf({ hex }: Traffic): string {
   return hex.length > 2 * SHOWN_BYTES ? `${shown} …` : shown;
 }
 
+interface StepTraffic {
+  actions: Action[];
+  messages: Traffic[] | null;
+}
+
 /** In the order in which the room applied them. */
-function actionTable({ actions }: Inspection, chosen: number): HTMLElement {
+function actionTable({ actions }: StepTraffic, chosen: number): HTMLElement {
   const rows = actions.slice(0, MOST_ROWS).map((action, index) => {
     const { kind_name: kind, client, sequence, text } = action;
     const data = text && kind !== "input" ? userText(text) : bytesOf(action);
@@ -25,7 +30,7 @@ function actionTable({ actions }: Inspection, chosen: number): HTMLElement {
   return table(["#", "Kind", "Client", "Sequence", "Data"], rows);
 }
 
-function messageTable({ messages }: Inspection, chosen: number): HTMLElement {
+function messageTable({ messages }: StepTraffic, chosen: number): HTMLElement {
   const rows = (messages ?? []).slice(0, MOST_ROWS).map((message) => {
     const { client, hex, text } = message;
     const to = client === EVERY_CLIENT ? "everyone" : String(client);
@@ -41,7 +46,9 @@ export function actionsPanel(scene: Scene, inspection: Watched<Inspection | unde
   const messagesTab = button("tab", () => incoming.set(false));
   const body = h("div", "scroll");
   const draw = () => {
-    const now = inspection.value;
+    const unfinished = inspection.value?.unfinished;
+    const isUnfinished = unfinished?.step === scene.playhead.step.value;
+    const now = isUnfinished ? { actions: unfinished.actions, messages: [] } : inspection.value;
     const tally = (items?: unknown[] | null) => items && h("span", "tally", String(items.length));
     fill(actionsTab, "Actions in", tally(now?.actions));
     fill(messagesTab, "Messages out", tally(now?.messages));
