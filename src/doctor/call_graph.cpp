@@ -76,6 +76,8 @@ std::vector<std::string> CallGraph::users_of(uint64_t address) const {
     const auto [first, last] = mentions_.equal_range(target);
     for (auto mention = first; mention != last; ++mention) {
       const elf::Symbol* user = library_.symbol_at(mention->second);
+      // It makes a system call only to wait for another thread that is setting up the same static.
+      if (user != nullptr && user->name.starts_with("__cxa_guard_")) continue;
       if (user != nullptr && is_runtime(*user)) {
         follow(user->address);
       } else if (user != nullptr) {

@@ -48,7 +48,10 @@ std::vector<Region> regions_outside_game(pid_t pid) {
 
 std::vector<std::string> escaped_pointers(const schema::WorldView& world, pid_t pid) {
   std::vector<Region> regions = regions_outside_game(pid);
-  regions.insert(regions.begin(), {kExchangeAddress, kExchangeAddress + sizeof(Exchange),
+  // A game is given no address below the actions. One gets into the world only from the SDK's own
+  // stack frames, as padding that nothing reads.
+  const uint64_t actions = kExchangeAddress + offsetof(Exchange, actions);
+  regions.insert(regions.begin(), {actions, kExchangeAddress + sizeof(Exchange),
                                    "an action or the config, which lasts for one call"});
   const schema::Locator places(world);
   std::vector<std::string> found;

@@ -48,6 +48,10 @@ def test_a_planted_fault_is_named(doctor, game, expected):
         assert place in found.get(kind, ""), found
 
 
+def test_the_standard_librarys_own_habits_are_no_finding(doctor):
+    assert doctor(GAMES / "patient_regex.so", code=OK)["findings"] == []
+
+
 def test_a_replaced_clock_is_pointed_out(doctor):
     findings = doctor(GAMES / "examples/scripted.so", code=OK)["findings"]
     [clock] = [finding for finding in findings if finding["kind"] == "game_time"]

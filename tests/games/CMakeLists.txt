@@ -24,7 +24,7 @@ target_compile_options(hoarder_generous PRIVATE -O0)
 tickrec_add_variant(wanderer original)
 
 foreach(variant healthy wall_clock unseeded_random outside_cache address_order stored_file
-    second_thread cycle_counter drawing_writes kept_action)
+    second_thread cycle_counter drawing_writes kept_action regex)
   tickrec_add_variant(patient ${variant})
 endforeach()
 

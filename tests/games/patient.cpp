@@ -5,6 +5,7 @@
 #include <cmath>
 #include <cstdio>
 #include <random>
+#include <regex>
 #include <thread>
 
 #include "tickrec/game.hpp"
@@ -55,6 +56,9 @@ struct World {
     std::thread([this] {
       for (;; ++loaded_chunks) std::this_thread::sleep_for(std::chrono::microseconds(100));
     }).detach();
+#elif defined(REGEX)  // No fault: it copies padding from the stack into the world.
+    static const std::regex digits("(\\d)(\\d+)");
+    loot += std::regex_search(std::to_string(number), digits) ? 1 : 0;
 #elif defined(KEPT_ACTION)
     if (!actions.empty()) last_input = actions.back().data;
 #endif
