@@ -1,23 +1,23 @@
 // One gateway, on a thread of its own, under the inventories and requests of a large fleet. The
-// recorders are fakes that share a few loopback connections, so TLS and idle sockets are left out.
-#include <pthread.h>
-
+// recorders and rooms are fakes. Each has its own connection, which is encrypted if the system lets
+// the benchmark have a network of its own.
 #include <CLI/CLI.hpp>
-#include <future>
-#include <thread>
 
 #include "base/log.hpp"
 #include "gateway/fake_inventories.hpp"
-#include "gateway/gateway.hpp"
-#include "gateway/timing.hpp"
-#include "os/real_host.hpp"
+#include "load/isolation.hpp"
+#include "os/signing.hpp"
+#include "os/tcp_network.hpp"
+#include "threads.hpp"
 
 namespace tickrec::gateway {
 namespace {
 
 using namespace protocol;
 using namespace testing;
-using Milliseconds = std::chrono::duration<double, std::milli>;
+
+constexpr size_t kProbed = 3;  // The first recorders, which hold the mark that is located.
+constexpr size_t kRoomsAtOnce = 1000;
 
 struct Options {
   size_t recorders = 2500;
@@ -26,49 +26,31 @@ struct Options {
   size_t marks = 50'000;
 };
 
-class GatewayThread {
- public:
-  GatewayThread() : thread_([this] { serve(); }), address_(started_.get_future().get()) {}
-  ~GatewayThread() {
-    stopping_ = true;
-    thread_.join();
-  }
+// A machine's own connections.
+struct Machine {
+  Machine(os::RealHost& real, const os::Credentials& credentials)
+      : network(real.io(), real.loop(), credentials),
+        host{real.loop(), real.host().random, network, real.host().disk} {}
 
-  const os::Address& address() const { return address_; }
-  Milliseconds cpu() {
-    clockid_t clock{};
-    timespec time{};
-    ::pthread_getcpuclockid(thread_.native_handle(), &clock);
-    ::clock_gettime(clock, &time);
-    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-  }
-
- private:
-  void serve() {
-    os::RealHost real;
-    Gatekeeper gatekeeper(real.loop(), [](const std::string& token) {
-      return Caller{token, token, Role::kServer, INT64_MAX};
-    });
-    const Gateway gateway(real.host(), {.listen = "127.0.0.1:0"}, gatekeeper);
-    started_.set_value(gateway.address());
-    real.run(until_stopped(real.loop()));
-  }
-  os::Task<> until_stopped(os::Loop& loop) const {
-    while (!stopping_) co_await os::sleep(loop, 100ms);
-  }
-
-  std::atomic<bool> stopping_ = false;
-  std::promise<os::Address> started_;
-  std::thread thread_;
-  os::Address address_;
+  os::TcpNetwork network;
+  os::Host host;
 };
 
 class Bench {
  public:
-  Bench(os::Host& host, const Options& options)
-      : host_(host), options_(options), streams_(options.recorders), tasks_(host.loop) {
+  Bench(os::RealHost& real, const os::Credentials& credentials, const std::string& ip,
+        const Options& options)
+      : real_(real),
+        host_(real.host()),
+        credentials_(credentials),
+        ip_(ip),
+        options_(options),
+        streams_(options.recorders),
+        tasks_(host_.loop) {
     for (size_t i = 0; i < options.recorders; ++i) {
-      recorders_.emplace_back(host.random, fmt::format("m{}", i), fmt::format("z{}", i % 3));
+      recorders_.emplace_back(host_.random, fmt::format("m{}", i), fmt::format("z{}", i % 3));
+      // With no port, an order goes nowhere. It fails, and is planned again and again.
+      recorders_[i].info.set_address(recorders_[i].info.machine());
     }
     for (size_t i = 0; i < options.rooms + options.ended_sessions; ++i)
       add_session(i < options.rooms);
@@ -76,33 +58,70 @@ class Bench {
   }
 
   os::Task<> run() {
-    gateway_.emplace();
-    // Nothing needs repair. If an order is given all the same, an address with no port goes
-    // nowhere.
-    for (FakeRecorder& recorder : recorders_) recorder.info.set_address(recorder.info.machine());
-    const os::Time start = host_.loop.now();
-    for (size_t i = 0; i < recorders_.size(); ++i) tasks_.spawn(report(i));
-    while (listed_ < recorders_.size()) co_await os::sleep(host_.loop, 20ms);
-    const SearchMarks all;
-    const SearchMarks::Reply found = co_await ask(all);
-    TICKREC_ASSERT(found.total() == options_.marks);
-    fmt::print("{:<34}{:>9.0f} ms, of which {:.0f} were its CPU\n", "index rebuilt",
-               Milliseconds(host_.loop.now() - start).count(), gateway_->cpu().count());
-
-    co_await os::sleep(host_.loop, 3s);
+    start();
+    fmt::print("{:<40}{:>8}{:>8}   locating a mark meanwhile, ms\n", "", "ms", "CPU ms");
+    co_await measure("index rebuilt", rebuild());
+    co_await measure("a third of the recorders list again", restart_a_third());
     tasks_.spawn(press_f8());
-    const Milliseconds before = gateway_->cpu();
-    co_await os::sleep(host_.loop, 10s);
-    fmt::print("{:<34}{:>9.1f} % of a core\n", "inventories and 25 marks a second",
-               100 * ((gateway_->cpu() - before) / 10s));
-    co_await time_requests();
-    co_await place_all_rooms();
+    co_await measure("inventories, and 25 marks a second", pause(10s));
+    co_await measure("every room connects and is placed", place_all_rooms());
+    co_await measure("searches", time_requests());
+    for (size_t i = kProbed; i < recorders_.size(); ++i) recorders_[i].silent = host_.random.below(20) == 0;
+    co_await measure("a twentieth fall silent; repair fails", pause(kGrace + 10s));
+    for (FakeRecorder& recorder : recorders_) recorder.usage.set_held_bytes(990);
+    co_await pause(2s);
+    co_await measure("every room is placed, on full shares", place_all_rooms());
+    fmt::print("{}", request_times_);
   }
 
  private:
+  void start() {
+    const format::Hold probed = fake_hold(host_.random, sessions_.front());
+    gateway_.emplace(credentials_, ip_ + ":0");
+    prober_.emplace(credentials_, (*gateway_)->address, probed);
+    for (size_t i = 0; i < kProbed; ++i) {
+      recorders_[i].info.set_address((*prober_)->holders[i]);
+      recorders_[i].add(probed);
+    }
+    for (const FakeRecorder& recorder : recorders_) listings_.push_back(recorder.next);
+  }
+
+  os::Task<> measure(const char* what, os::Task<> phase) {
+    (*prober_)->take_times_ms();
+    const os::Time start = host_.loop.now();
+    const Milliseconds cpu_before = gateway_->cpu();
+    co_await phase;
+    fmt::print("{:<40}{:>8.0f}{:>8.0f}", what, Milliseconds(host_.loop.now() - start).count(),
+               (gateway_->cpu() - cpu_before).count());
+    co_await pause(200ms);
+    const std::vector<double> times = (*prober_)->take_times_ms();
+    fmt::print("   median {:.1f}, p99 {:.1f}, worst {:.1f}\n", times.at(times.size() / 2),
+               times[times.size() * 99 / 100], times.back());
+    std::ignore = std::fflush(stdout);
+  }
+
+  os::Task<> pause(os::Duration time) { co_await os::sleep(host_.loop, time); }
+
+  os::Task<> rebuild() {
+    for (size_t i = 0; i < recorders_.size(); ++i) tasks_.spawn(report(i));
+    while (listed_ < recorders_.size()) co_await pause(20ms);
+    const SearchMarks all;
+    const SearchMarks::Reply found = co_await ask(all, host_);
+    TICKREC_ASSERT(found.total() == options_.marks + 1);
+  }
+
+  os::Task<> restart_a_third() {
+    for (size_t i = kProbed; i < recorders_.size(); i += 3) {
+      recorders_[i].restart();
+      recorders_[i].next = listings_[i];
+      --listed_;
+    }
+    while (listed_ < recorders_.size()) co_await pause(20ms);
+  }
+
   template <typename Request>
-  os::Task<typename Request::Reply> ask(const Request& request, os::Lane lane = os::Lane::kUrgent) {
-    return call(host_, gateway_->address(), request, 1min, lane);
+  os::Task<typename Request::Reply> ask(const Request& request, os::Host& from) {
+    return call(from, (*gateway_)->address, request, 1min);
   }
   size_t holder(const format::SessionInfo& session, size_t copy) const {
     return std::hash<Bytes>()(session.id()) % (recorders_.size() - 2) + copy;
@@ -136,9 +155,12 @@ class Bench {
   // A listing goes a thousand holds at a time, as a real one does.
   os::Task<> report(size_t index) {
     FakeRecorder& recorder = recorders_[index];
-    co_await os::sleep(host_.loop, host_.random.up_to(1s));
-    for (uint64_t second = 0;;) {
+    co_await pause(host_.random.up_to(1s));
+    Machine machine(real_, credentials_);
+    bool listing = false;
+    for (uint64_t second = 1; !recorder.silent; ++second) {
       Inventory inventory = recorder.take_inventory();
+      listing = listing || inventory.first();
       if (inventory.holds_size() > 1000) {
         inventory.mutable_holds()->Swap(recorder.next.mutable_holds());
         while (inventory.holds_size() < 1000) {
@@ -146,9 +168,9 @@ class Bench {
         }
         inventory.set_more(true);
       }
-      co_await ask(inventory, os::Lane::kBulk);
+      co_await ask(inventory, machine.host);
       if (inventory.more()) continue;
-      if (second++ == 0) ++listed_;
+      if (std::exchange(listing, false)) ++listed_;
       co_await os::sleep(host_.loop, 1s);
       for (const auto* session : streams_[index]) {
         recorder.add(*session, {Step(0), Step(900 + 30 * second)}, true);
@@ -168,12 +190,12 @@ class Bench {
     std::vector<double> times;
     while (times.size() < 40) {
       const os::Time start = host_.loop.now();
-      co_await ask(request);
+      co_await ask(request, host_);
       times.push_back(Milliseconds(host_.loop.now() - start).count());
       co_await os::sleep(host_.loop, 20ms);
     }
     std::ranges::sort(times);
-    fmt::print("{:<34}{:>9.1f} ms, worst {:.1f}\n", what, times[times.size() / 2], times.back());
+    request_times_ += fmt::format("{:<40}{:>8.1f} ms, worst {:.1f}\n", what, times[times.size() / 2], times.back());
   }
 
   os::Task<> time_requests() {
@@ -196,29 +218,41 @@ class Bench {
   }
 
   os::Task<> place_all_rooms() {
-    os::Group<size_t, Place::Reply> calls(host_.loop);
-    const os::Time start = host_.loop.now();
-    for (size_t room = 0; room < options_.rooms; ++room) {
-      Place place;
-      place.set_session(host_.random.id<SessionId>().bytes());
-      place.set_map(sessions_[room].map());
-      place.set_count(5);
-      calls.add(room, ask(place));
+    os::Group<size_t> rooms(host_.loop);
+    for (size_t room = 0; room < options_.rooms || rooms.pending() > 0;) {
+      while (room < options_.rooms && rooms.pending() < kRoomsAtOnce) {
+        rooms.add(room, place(sessions_[room].map()));
+        ++room;
+      }
+      const auto placed = co_await rooms.next();
+      TICKREC_ASSERT(static_cast<bool>(placed->outcome));
     }
-    while (auto placed = co_await calls.next())
-      TICKREC_ASSERT(!placed->outcome->recorders().empty());
-    fmt::print("{:<34}{:>9.0f} ms\n", "every room placed at once",
-               Milliseconds(host_.loop.now() - start).count());
   }
 
+  os::Task<> place(std::string map) {
+    Machine machine(real_, credentials_);
+    Place request;
+    request.set_session(host_.random.id<SessionId>().bytes());
+    request.set_map(map);
+    request.set_count(5);
+    const Place::Reply placed = co_await ask(request, machine.host);
+    TICKREC_ASSERT(placed.recorders_size() >= 3);
+  }
+
+  os::RealHost& real_;
   os::Host& host_;
+  os::Credentials credentials_;
+  std::string ip_;
   Options options_;
   std::deque<FakeRecorder> recorders_;
   std::deque<format::SessionInfo> sessions_;
   std::vector<std::vector<const format::SessionInfo*>> streams_;  // Of each recorder.
+  std::vector<Inventory> listings_;
   size_t listed_ = 0;
+  std::string request_times_;
   std::string newest_mark_;
-  std::optional<GatewayThread> gateway_;
+  std::optional<Thread<OpenGateway>> gateway_;
+  std::optional<Thread<Prober>> prober_;
   os::Scope tasks_;
 };
 
@@ -230,16 +264,22 @@ int main(int argc, char** argv) {
   gateway::Options options;
   CLI::App app(
       "Times one gateway under a large fleet. Example: gateway-bench --recorders 5 --rooms 20");
-  app.add_option("--recorders", options.recorders)->check(CLI::Range(3, 100'000));
+  app.add_option("--recorders", options.recorders)->check(CLI::Range(5, 100'000));
   app.add_option("--rooms", options.rooms)->check(CLI::PositiveNumber);
   app.add_option("--ended-sessions", options.ended_sessions);
   app.add_option("--marks", options.marks)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
 
-  log::set_level(log::Level::kWarning);
-  fmt::print("{} recorders, {} rooms, {} ended sessions, {} marks of four holds\n",
-             options.recorders, options.rooms, options.ended_sessions, options.marks);
-  os::RealHost real({.token = "bench"});
-  gateway::Bench bench(real.host(), options);
+  log::set_level(log::Level::kError);
+  const std::string ip = load::enter_private_network();
+  fmt::print("{} recorders, {} rooms, {} ended sessions, {} marks of four holds, {}encrypted\n",
+             options.recorders, options.rooms, options.ended_sessions, options.marks,
+             ip.starts_with("127.") ? "not " : "");
+  const os::Identity authority = os::make_authority();
+  const os::Identity server = os::make_server_identity(authority);
+  const os::Credentials credentials{"bench", authority.certificate, server.certificate,
+                                    server.private_key};
+  os::RealHost real(credentials);
+  gateway::Bench bench(real, credentials, ip, options);
   real.run(bench.run());
 }

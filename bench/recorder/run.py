@@ -178,8 +178,9 @@ def main() -> None:
     options = parser.parse_args()
     for name in options.benchmarks:
         with tempfile.TemporaryDirectory() as folder:
-            cluster = Cluster(Path(folder), recorders=3, gateways=1,
-                              budget=f"{options.budget_mb}MB")
+            # After the repair, three recorders have what five had.
+            budget_mb = options.budget_mb * (2 if name == "repair" else 1)
+            cluster = Cluster(Path(folder), recorders=3, gateways=1, budget=f"{budget_mb}MB")
             try:
                 print(json.dumps({"benchmark": name, **BENCHMARKS[name](cluster, options)}),
                       flush=True)

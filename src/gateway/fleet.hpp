@@ -27,6 +27,7 @@ struct Recorder {
   protocol::RecorderInfo info;
   protocol::Usage usage;
   Presence presence = Presence::kSilent;
+  bool long_gone = false;  // For kLongSilence.
   bool draining = false;
   os::Time up_since;
   os::Time last_up;

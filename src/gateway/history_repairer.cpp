@@ -63,7 +63,9 @@ std::optional<HistoryOrder> plan_history_repair(const Index& index, const Sessio
                                                 const Loss& loss, unsigned attempt) {
   const StepSet wanted = loss.steps.without(steps_with_copies(session, index.copies()));
   if (auto order = plan_copy(index, session, wanted, false, attempt)) return order;
-  const StepSet urgent = loss.insists ? wanted : wanted.without(steps_with_copies(session, 2));
+  if (loss.worth == Loss::Worth::kSpareRoom) return std::nullopt;
+  const StepSet urgent =
+      loss.worth == Loss::Worth::kEveryCopy ? wanted : wanted.without(steps_with_copies(session, 2));
   return plan_copy(index, session, urgent, true, attempt);
 }
 
@@ -71,7 +73,7 @@ void HistoryRepairer::replace(const RecorderId& recorder, const SessionId& sessi
                               const Loss& loss) {
   Job& job = jobs_[{recorder, session}];
   job.loss.steps.add(loss.steps);
-  job.loss.insists = job.loss.insists || loss.insists;
+  job.loss.worth = std::max(job.loss.worth, loss.worth);
   job.orders = 0;
   // The marks of the same recorder are about to be queued, and go first.
   job.retry.not_before = std::max(job.retry.not_before, host_.loop.now() + kSettle);

@@ -14,9 +14,6 @@ struct HistoryOrder : Burden {
 };
 
 // A copy of the newest of the lost steps that are still kept, but on too few machines.
-//
-// Disks are meant to be full, and there a copy evicts as much history as it saves. So it goes to a
-// recorder with room to spare, unless it is the second copy or the loss insists.
 std::optional<HistoryOrder> plan_history_repair(const Index& index, const Session& session,
                                                 const Loss& loss, unsigned attempt);
 

@@ -35,12 +35,13 @@ TEST_F(HistoryPlanTest, OnlyTheLostStepsThatAreStillKeptAreCopied) {
   EXPECT_FALSE(order());
 }
 
-TEST_F(HistoryPlanTest, AThirdCopyEvictsNothingUnlessTheLossInsists) {
+TEST_F(HistoryPlanTest, AThirdCopyEvictsNothingUnlessEveryCopyIsWorthIt) {
   for (const size_t holder : {0, 1}) keep(holder, 0, 900);
+  loss.worth = Loss::Worth::kSecondCopy;
   EXPECT_FALSE(order());
-  loss.insists = true;
+  loss.worth = Loss::Worth::kEveryCopy;
   EXPECT_TRUE(order());
-  loss.insists = false;
+  loss.worth = Loss::Worth::kSpareRoom;
   recorders[4].usage.set_spare_bytes(1000);
   EXPECT_EQ(order().value().target->info.machine(), "m4");
 }
@@ -49,6 +50,8 @@ TEST_F(HistoryPlanTest, StepsWithOneCopyGetASecondEvenOnFullDisks) {
   keep(0, 0, 900);
   keep(1, 0, 400);
   keep(2, 601, 900);
+  EXPECT_FALSE(order());
+  loss.worth = Loss::Worth::kSecondCopy;
   EXPECT_EQ(order().value().steps, StepRange(Step(401), Step(600)));
 }
 

@@ -89,7 +89,7 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
   for (const format::Fact& fact : inventory.facts()) marks_.put(&recorder, fact);
   for (const Bytes& id : inventory.dropped_sessions()) sessions_.drop(recorder, SessionId(id));
   for (const auto& entry : inventory.sessions()) {
-    const Loss loss{sessions_.put(recorder, entry, loop_.now()), true};
+    const Loss loss{sessions_.put(recorder, entry, loop_.now()), Loss::Worth::kEveryCopy};
     if (!loss.steps.empty()) watchers.history_lost(recorder.id, SessionId(entry.id()), loss);
   }
 
@@ -110,14 +110,17 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
 void Index::drop_unlisted(Recorder& recorder) {
   marks_.drop_unlisted(recorder);
   for (const SessionId& session : sessions_.unlisted(recorder)) {
-    write_off(recorder, session);
+    write_off(recorder, session, Loss::Worth::kSecondCopy);
     sessions_.drop(recorder, session);
   }
 }
 
-void Index::write_off(const Recorder& recorder, const SessionId& session) const {
-  const Loss loss{sessions_.find(session)->part_on(recorder)->kept, recorder.draining};
-  watchers.history_lost(recorder.id, session, loss);
+void Index::write_off(const Recorder& recorder, const SessionId& session, Loss::Worth worth) const {
+  watchers.history_lost(recorder.id, session, {sessions_.find(session)->part_on(recorder)->kept, worth});
+}
+
+void Index::write_off(const Recorder& recorder, Loss::Worth worth) const {
+  for (const SessionId& session : recorder.sessions) write_off(recorder, session, worth);
 }
 
 void Index::expect(const protocol::RecorderInfo& recorder) {
@@ -168,6 +171,8 @@ void Index::check_presence() {
     } else if (silence >= kSilence && recorder.up()) {
       set_presence(recorder, Presence::kSilent);
     }
+    const bool long_gone = silence >= kLongSilence;
+    if (!std::exchange(recorder.long_gone, long_gone) && long_gone) write_off(recorder, Loss::Worth::kSecondCopy);
     std::erase_if(recorder.streams,
                   [&](const auto& stream) { return now - stream.second >= kStreamIdle; });
   }
@@ -187,7 +192,7 @@ void Index::set_presence(Recorder& recorder, Presence presence) {
     log::warning("recorder silent", "recorder", recorder.id, "address", address);
   } else {
     log::warning("recorder given up on", "recorder", recorder.id, "address", address);
-    for (const SessionId& session : recorder.sessions) write_off(recorder, session);
+    write_off(recorder, Loss::Worth::kSpareRoom);
   }
 }
 
@@ -241,8 +246,7 @@ void Index::apply_cluster_facts() {
     fleet_.update(recorder, [&] { recorder.draining = draining; });
     recorder.closed_at = recorder.reports + 3;
     for (const MarkId& mark : recorder.marks) watchers.mark_changed(mark);
-    if (!draining) continue;
-    for (const SessionId& session : recorder.sessions) write_off(recorder, session);
+    if (draining) write_off(recorder, Loss::Worth::kEveryCopy);
   }
 }
 

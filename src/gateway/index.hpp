@@ -62,7 +62,8 @@ class Index {
   void apply(Recorder& recorder, const protocol::Inventory& inventory);
   void set_presence(Recorder& recorder, Presence presence);
   void drop_unlisted(Recorder& recorder);
-  void write_off(const Recorder& recorder, const SessionId& session) const;
+  void write_off(const Recorder& recorder, const SessionId& session, Loss::Worth worth) const;
+  void write_off(const Recorder& recorder, Loss::Worth worth) const;
   void forget_departed();
   bool is_last_hope(const Recorder& recorder) const;
   void apply_cluster_facts();

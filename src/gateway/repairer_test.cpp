@@ -126,15 +126,18 @@ TEST_F(RepairerTest, HistoryThatAnOldDiskLacksIsCopiedAgain) {
   EXPECT_EQ(copies_of(history), 3);
 }
 
-TEST_F(RepairerTest, OnFullDisksALostRecordersHistoryKeepsTwoCopies) {
+TEST_F(RepairerTest, OnFullDisksOnlyALastCopyOfHistoryIsDoubledAndOnlyAfterALongSilence) {
   fill_disks();
   const Store history = store_history({"a", "b", "c"});
-  for (const char* lost : {"a", "b"}) {
-    universe.run_for(1s);
-    running.erase(lost);
-    universe.run_for(2 * kGrace);
-    EXPECT_EQ(copies_of(history), 2);
-  }
+  universe.run_for(1s);
+  running.erase("a");
+  universe.run_for(kLongSilence + kGrace);
+  EXPECT_EQ(copies_of(history), 2);
+  running.erase("b");
+  universe.run_for(kLongSilence - kGrace);
+  EXPECT_EQ(copies_of(history), 1);
+  universe.run_for(2 * kGrace);
+  EXPECT_EQ(copies_of(history), 2);
 }
 
 TEST_F(RepairerTest, ADrainLeavesThreeCopiesOfHistoryEvenOnFullDisks) {

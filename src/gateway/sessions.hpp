@@ -13,10 +13,15 @@ namespace tickrec::gateway {
 
 // Steps that a recorder had, and has lost other than by eviction.
 struct Loss {
+  // Disks are meant to be full, and there a copy evicts as much history as it saves.
+  enum class Worth : uint8_t {
+    kSpareRoom,   // The recorder may well come back.
+    kSecondCopy,  // Steps that have only one left are worth evicting for.
+    kEveryCopy,   // A drain must leave them all, and damage is mended with a few bytes.
+  };
+
   StepSet steps;
-  // They are worth evicting for: a drain must leave every copy, and damage is mended by a few
-  // bytes.
-  bool insists = false;
+  Worth worth = Worth::kSpareRoom;
 };
 
 struct Session {

@@ -19,6 +19,8 @@ constexpr auto kLongestListing = 40s;
 // After a partition or a pause, recorders come back one by one. The first to return is not asked to
 // repair what the others seem to lack until they have had this long to follow.
 constexpr auto kSettle = 3s;
+// Longer than a reboot. Only then is other history evicted to copy what a silent recorder had.
+constexpr auto kLongSilence = 5min;
 // A recorder that has been silent this long, and is no mark's last hope, is forgotten.
 constexpr auto kForget = 1h;
 // A session whose log has not grown on a recorder for this long is no longer streaming there.

@@ -1,7 +1,5 @@
 #include "recorder/holds.hpp"
 
-#include <unordered_map>
-
 namespace tickrec::recorder {
 namespace {
 
@@ -27,8 +25,8 @@ Bytes summarise(const format::Hold& hold) {
   return summary.SerializeAsString();
 }
 
-template <typename Key>
-void unlist(std::map<Key, std::set<HoldId>>& index, const Key& key, const HoldId& id) {
+template <typename Index>
+void unlist(Index& index, const typename Index::key_type& key, const HoldId& id) {
   const auto listed = index.find(key);
   listed->second.erase(id);
   if (listed->second.empty()) index.erase(listed);

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <unordered_map>
 #include <vector>
 
 #include "recorder/changes.hpp"
@@ -97,8 +98,8 @@ class Holds {
   Volume& volume_;
   ObjectTable& objects_;
   Changes& changes_;
-  std::map<HoldId, Copy> copies_;
-  std::map<MarkId, std::set<HoldId>> by_mark_;
+  std::unordered_map<HoldId, Copy> copies_;
+  std::unordered_map<MarkId, std::set<HoldId>> by_mark_;
   std::map<SessionId, std::set<HoldId>> by_session_;
   std::set<HoldId> reserved_;
   std::set<HoldId> damaged_;
