@@ -17,6 +17,7 @@ using namespace protocol;
 using namespace testing;
 
 constexpr size_t kProbed = 3;  // The first recorders, which hold the mark that is located.
+constexpr size_t kNeighbours = 5;
 constexpr size_t kRoomsAtOnce = 1000;
 
 struct Options {
@@ -66,7 +67,8 @@ class Bench {
     co_await measure("inventories, and 25 marks a second", pause(10s));
     co_await measure("every room connects and is placed", place_all_rooms());
     co_await measure("searches", time_requests());
-    for (size_t i = kProbed; i < recorders_.size(); ++i) recorders_[i].silent = host_.random.below(20) == 0;
+    for (size_t i = kProbed; i < recorders_.size(); ++i)
+      recorders_[i].silent = host_.random.below(20) == 0;
     co_await measure("a twentieth fall silent; repair fails", pause(kGrace + 10s));
     for (FakeRecorder& recorder : recorders_) recorder.usage.set_held_bytes(990);
     co_await pause(2s);
@@ -83,7 +85,11 @@ class Bench {
       recorders_[i].info.set_address((*prober_)->holders[i]);
       recorders_[i].add(probed);
     }
-    for (const FakeRecorder& recorder : recorders_) listings_.push_back(recorder.next);
+    for (size_t i = 0; i < recorders_.size(); ++i) {
+      for (size_t next = i + 1; next <= i + kNeighbours; ++next)
+        *recorders_[i].next.add_neighbours() = recorders_[next % recorders_.size()].info;
+      listings_.push_back(recorders_[i].next);
+    }
   }
 
   os::Task<> measure(const char* what, os::Task<> phase) {
@@ -195,7 +201,8 @@ class Bench {
       co_await os::sleep(host_.loop, 20ms);
     }
     std::ranges::sort(times);
-    request_times_ += fmt::format("{:<40}{:>8.1f} ms, worst {:.1f}\n", what, times[times.size() / 2], times.back());
+    request_times_ += fmt::format("{:<40}{:>8.1f} ms, worst {:.1f}\n", what,
+                                  times[times.size() / 2], times.back());
   }
 
   os::Task<> time_requests() {

@@ -16,7 +16,7 @@ import os
 import sys
 import tempfile
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
@@ -139,12 +139,23 @@ def repair(cluster: Cluster, options: Options) -> Figures:
         recorder.kill()
     started = time.monotonic()
     room = start_load(cluster, survivors, "stream", 1, 60, LOG_BYTES, BASE_BYTES, 5)
+
+    def seconds_until(done: Callable[[], bool]) -> float:
+        while not done():
+            assert time.monotonic() < started + 600, cluster.json("status", code=None)
+            time.sleep(0.5)
+        return round(time.monotonic() - started, 1)
+
+    def count(*conditions: str) -> int:
+        return int(cluster.json("marks", "--limit", "1", *conditions)["total"])
+
+    def windows_are_whole() -> bool:
+        """A recorder is given a mark's window before its other holds."""
+        return all(count() <= count("--holder", r.name) for r in survivors)
+
     time.sleep(5)
-    while (marks := cluster.json("status", code=None)["marks"])["short"]:
-        assert time.monotonic() < started + 600, marks
-        time.sleep(0.5)
-    assert marks["held"] >= options.marks, marks
-    return {"marks": options.marks, "repaired_s": round(time.monotonic() - started, 1),
+    return {"marks": options.marks, "windows_s": seconds_until(windows_are_whole),
+            "all_holds_s": seconds_until(lambda: count("--state", "short") == 0),
             "recorders_cpu_s": round(cpu_seconds(survivors) - before["recorders"], 1),
             "gateways_cpu_s": round(cpu_seconds(cluster.gateways) - before["gateways"], 1),
             **hold_times(results_of([room]))}

@@ -30,7 +30,14 @@ class Id {
   std::string hex() const { return to_hex(view()); }
 
   bool operator==(const Id&) const = default;
-  std::strong_ordering operator<=>(const Id& other) const { return view() <=> other.view(); }
+  // By bytes. The first two nearly always decide, which is faster than a call to memcmp.
+  std::strong_ordering operator<=>(const Id& other) const {
+    for (size_t i = 0; i < Size; ++i) {
+      if (bytes_[i] != other.bytes_[i])
+        return static_cast<uint8_t>(bytes_[i]) <=> static_cast<uint8_t>(other.bytes_[i]);
+    }
+    return std::strong_ordering::equal;
+  }
 
  private:
   std::array<char, Size> bytes_{};

@@ -140,7 +140,7 @@ std::optional<RepairOrder> order_for(const Index& index, const Mark& mark, const
   const Recorder* to = index.fleet().find(move.to);
   if (from == nullptr || to == nullptr || !from->up() || !to->usable() || !to->roomy())
     return std::nullopt;
-  RepairOrder order{{from, to, mark.batch()}, RepairOrder::Kind::kMoveHolds, index.copies() + 2};
+  RepairOrder order{{from, to, mark.batch()}, RepairOrder::Kind::kMoveHolds};
   for (const KnownHold& hold : mark.holds) {
     if (!is_on(hold, *from) || !can_move(index, hold, *from, *to)) continue;
     order.holds.push_back(hold.id);

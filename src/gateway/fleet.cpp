@@ -11,11 +11,16 @@ namespace {
 constexpr size_t kZonesNamed = 5;
 constexpr size_t kMostInARow = 32;
 
-bool contains(const std::vector<std::string_view>& names, std::string_view name) {
+bool contains(const auto& names, std::string_view name) {
   return std::ranges::find(names, name) != names.end();
 }
 
 }  // namespace
+
+void Recorder::end_idle_streams(os::Time now) {
+  for (auto stream = streams.begin(); stream != streams.end();)
+    stream = now - stream->second.grew >= kStreamIdle ? streams.erase(stream) : std::next(stream);
+}
 
 double Recorder::share_used() const {
   if (usage.share_bytes() == 0) return 1;
@@ -50,6 +55,17 @@ void Fleet::erase(const RecorderId& id) {
   TICKREC_ASSERT(!recorder.up() && recorder.marks.empty() && recorder.sessions.empty());
   count(recorder, false);
   recorders_.erase(id);
+}
+
+void Fleet::describe(Recorder& recorder, const protocol::RecorderInfo& info,
+                     const protocol::Usage& usage) {
+  const auto change = [&] {
+    recorder.info = info;
+    recorder.usage = usage;
+  };
+  const bool counts_as_before =
+      info.zone() == recorder.info.zone() && usage.trouble() == recorder.usage.trouble();
+  counts_as_before ? change() : update(recorder, change);
 }
 
 std::vector<const Recorder*> Fleet::neighbours_of(const Recorder& recorder, size_t machines) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 #include <map>
 #include <set>
 #include <string>
@@ -20,6 +22,12 @@ enum class Presence : uint8_t {
 // Marks may be moved from shares that are fuller than the first to those emptier than the second.
 constexpr unsigned kCrowdedPercent = 90;
 constexpr unsigned kRoomyPercent = 80;
+
+// A session whose log is growing on a recorder.
+struct Stream {
+  os::Time grew;
+  size_t map;  // The hash of its name.
+};
 
 // What a gateway knows of one recorder.
 struct Recorder {
@@ -48,8 +56,9 @@ struct Recorder {
   std::set<MarkId> marks;    // Those of which it has a hold, a tombstone or a fact.
   std::set<MarkId> unaware;  // Those of which it has a hold that a tombstone has ended.
   std::set<SessionId> sessions;
-  std::map<SessionId, os::Time>
-      streams;  // Sessions whose log is growing here, and when it last did.
+  boost::container::flat_map<SessionId, Stream> streams;  // All are read several times a second.
+
+  void end_idle_streams(os::Time now);
 
   bool up() const { return presence == Presence::kUp; }
   bool usable() const { return up() && !draining && usage.trouble().empty(); }
@@ -82,6 +91,8 @@ class Fleet {
     const auto place = ring_.begin() + position(recorder.id);
     was_usable ? ring_.erase(place) : ring_.insert(place, &recorder);
   }
+  void describe(Recorder& recorder, const protocol::RecorderInfo& info,
+                const protocol::Usage& usage);
 
   std::map<RecorderId, Recorder>& all() { return recorders_; }
   const std::map<RecorderId, Recorder>& all() const { return recorders_; }
@@ -121,8 +132,9 @@ class Spread {
 
  private:
   // They borrow from the recorders, and are too short to be worth a set.
-  std::vector<std::string_view> machines_;
-  std::vector<std::string_view> zones_;
+  using Names = boost::container::small_vector<std::string_view, 6>;
+  Names machines_;
+  Names zones_;
 };
 
 // What rule 8 asks of copies, given the zones that can be reached now.

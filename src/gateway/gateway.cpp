@@ -35,21 +35,20 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
       repairer_(host, index_, roll_call_),
       editor_(host, index_, locator_, repairer_.history()),
       workers_(host.loop, index_),
+      inbox_(host.loop, std::bind_front(&Gateway::hear, this)),
       rate_limit_(host.loop, kRequestsPerSecond, kRequestsInBurst),
       server_(host, gatekeeper, options.listen) {
   index_.watchers = {
       .mark_changed =
-          [this](const MarkId& id) {
-            repairer_.review(id);
-            workers_.review(*index_.marks().find(id));
+          [this](const Mark& mark) {
+            repairer_.review(mark.id);
+            workers_.review(mark);
           },
       .history_lost = std::bind_front(&HistoryRepairer::replace, &repairer_.history()),
       .token_revoked = [&gatekeeper](const std::string& token_id) { gatekeeper.revoke(token_id); }};
 
-  server_.on<Inventory>(kServers, [this](const Caller&, const Inventory& inventory) {
-    Inventory::Reply reply = index_.hear(inventory, caught_up());
-    peers_.name_gateways(reply);
-    return reply;
+  server_.on_unparsed<Inventory>(kServers, [this](const Caller&, BytesView inventory) {
+    return inbox_.take(Bytes(inventory));
   });
   server_.on<Roster>(
       kServers, [this](const Caller&, const Roster& request) { return peers_.answer(request); });
@@ -64,6 +63,12 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
                     [this](const Caller&, Place request) { return place(std::move(request)); });
   serve_people<LocateMark, LocateSteps, SearchMarks, DescribeMark, SearchSessions, DescribeSession,
                ReleaseMarks, EditMark, GetStatus, Drain, RevokeToken>();
+}
+
+Inventory::Reply Gateway::hear(const Inventory& inventory) {
+  Inventory::Reply reply = index_.hear(inventory, caught_up());
+  peers_.name_gateways(reply);
+  return reply;
 }
 
 os::Task<Place::Reply> Gateway::place(Place request) {

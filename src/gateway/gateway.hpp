@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "gateway/editor.hpp"
+#include "gateway/inbox.hpp"
 #include "gateway/index.hpp"
 #include "gateway/locator.hpp"
 #include "gateway/peers.hpp"
@@ -64,6 +65,7 @@ class Gateway {
  private:
   template <typename... Requests>
   void serve_people();
+  protocol::Inventory::Reply hear(const protocol::Inventory& inventory);
   os::Task<protocol::Place::Reply> place(protocol::Place request);
 
   os::Host& host_;
@@ -75,6 +77,7 @@ class Gateway {
   Repairer repairer_;
   Editor editor_;
   Workers workers_;
+  Inbox inbox_;
   protocol::RateLimit rate_limit_;
   protocol::Server server_;
 };

@@ -23,6 +23,20 @@ TEST_F(GatewayTest, AMarkOpensTheMomentItIsHeldEvenIfTheGatewayHasJustStarted) {
   }
 }
 
+TEST_F(GatewayTest, ANewGatewayGoesOnCatchingUpWhileRecordersKeepArriving) {
+  save_mark({"d", "e", "f"});
+  running.clear();
+  start_gateway("east");
+  start_recorder("a");
+  universe.run_for(5s);
+  std::vector<os::Timer> arrivals;
+  for (const char* name : {"b", "c", "d"}) {
+    const os::Duration delay = 900ms * static_cast<int>(arrivals.size());
+    arrivals.push_back(universe.scheduler.after(delay, [this, name] { start_recorder(name); }));
+  }
+  EXPECT_EQ(ask(SearchMarks(), "east")->total(), 1);
+}
+
 TEST_F(GatewayTest, OneEmptyRecorderIsNoProofThatThereIsNoMark) {
   const std::string mark = save_mark({"a", "b", "c"});
   running.clear();

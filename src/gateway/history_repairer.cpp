@@ -64,8 +64,9 @@ std::optional<HistoryOrder> plan_history_repair(const Index& index, const Sessio
   const StepSet wanted = loss.steps.without(steps_with_copies(session, index.copies()));
   if (auto order = plan_copy(index, session, wanted, false, attempt)) return order;
   if (loss.worth == Loss::Worth::kSpareRoom) return std::nullopt;
-  const StepSet urgent =
-      loss.worth == Loss::Worth::kEveryCopy ? wanted : wanted.without(steps_with_copies(session, 2));
+  const StepSet urgent = loss.worth == Loss::Worth::kEveryCopy
+                             ? wanted
+                             : wanted.without(steps_with_copies(session, 2));
   return plan_copy(index, session, urgent, true, attempt);
 }
 

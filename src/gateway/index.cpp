@@ -73,10 +73,7 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
 void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
   recorder.boot = inventory.boot();
   recorder.sequence = inventory.sequence();
-  fleet_.update(recorder, [&] {
-    recorder.info = inventory.recorder();
-    recorder.usage = inventory.usage();
-  });
+  fleet_.describe(recorder, inventory.recorder(), inventory.usage());
   if (inventory.first()) {
     ++recorder.listing;
     recorder.listed = false;
@@ -116,7 +113,8 @@ void Index::drop_unlisted(Recorder& recorder) {
 }
 
 void Index::write_off(const Recorder& recorder, const SessionId& session, Loss::Worth worth) const {
-  watchers.history_lost(recorder.id, session, {sessions_.find(session)->part_on(recorder)->kept, worth});
+  watchers.history_lost(recorder.id, session,
+                        {sessions_.find(session)->part_on(recorder)->kept, worth});
 }
 
 void Index::write_off(const Recorder& recorder, Loss::Worth worth) const {
@@ -172,9 +170,9 @@ void Index::check_presence() {
       set_presence(recorder, Presence::kSilent);
     }
     const bool long_gone = silence >= kLongSilence;
-    if (!std::exchange(recorder.long_gone, long_gone) && long_gone) write_off(recorder, Loss::Worth::kSecondCopy);
-    std::erase_if(recorder.streams,
-                  [&](const auto& stream) { return now - stream.second >= kStreamIdle; });
+    if (!std::exchange(recorder.long_gone, long_gone) && long_gone)
+      write_off(recorder, Loss::Worth::kSecondCopy);
+    recorder.end_idle_streams(now);
   }
   settle();
   forget_departed();
@@ -245,16 +243,16 @@ void Index::apply_cluster_facts() {
     if (draining == recorder.draining) continue;
     fleet_.update(recorder, [&] { recorder.draining = draining; });
     recorder.closed_at = recorder.reports + 3;
-    for (const MarkId& mark : recorder.marks) watchers.mark_changed(mark);
+    for (const MarkId& mark : recorder.marks) watchers.mark_changed(*marks_.find(mark));
     if (draining) write_off(recorder, Loss::Worth::kEveryCopy);
   }
 }
 
 void Index::settle() {
-  const std::set<MarkId> changed = marks_.settle(fleet_.silent() == 0);
+  const std::vector<Mark*> changed = marks_.settle(fleet_.silent() == 0);
   if (changed.empty()) return;
-  if (changed.contains(kCluster)) apply_cluster_facts();
-  for (const MarkId& id : changed) watchers.mark_changed(id);
+  if (std::ranges::count(changed, kCluster, &Mark::id) > 0) apply_cluster_facts();
+  for (const Mark* mark : changed) watchers.mark_changed(*mark);
   changed_.notify();
 }
 

@@ -22,7 +22,7 @@ class Index {
  public:
   // Called after each change. They must not change the index.
   struct Watchers {
-    std::function<void(const MarkId&)> mark_changed = [](const MarkId&) {};
+    std::function<void(const Mark&)> mark_changed = [](const Mark&) {};
     std::function<void(const RecorderId&, const SessionId&, const Loss&)> history_lost =
         [](const RecorderId&, const SessionId&, const Loss&) {};
     std::function<void(const std::string& token_id)> token_revoked = [](const std::string&) {};

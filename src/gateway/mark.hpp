@@ -79,6 +79,7 @@ struct Mark {
   // is known of it: only withdrawn attempts, or facts.
   std::optional<MarkState> state;
   std::string words;     // What a search looks through, in lower case.
+  bool changed = false;  // Since the last settle().
   bool vouched = false;  // No release of it can date from before this gateway started.
 
   const format::Tombstone* release() const;

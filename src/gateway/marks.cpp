@@ -62,7 +62,7 @@ std::string fold_case(std::string text) {
 Mark& Marks::change(const MarkId& id, Recorder* recorder) {
   Mark*& mark = by_id_[id];
   if (mark == nullptr) mark = &(marks_[id] = {id});
-  changed_.insert(id);
+  if (!std::exchange(mark->changed, true)) changed_.push_back(mark);
   if (recorder != nullptr) recorder->marks.insert(id);
   return *mark;
 }
@@ -132,7 +132,8 @@ void Marks::end_holds(Mark& mark) {
 }
 
 void Marks::drop_unlisted(Recorder& recorder) {
-  for (const MarkId& id : std::set(recorder.marks)) {
+  const std::vector<MarkId> ids(recorder.marks.begin(), recorder.marks.end());
+  for (const MarkId& id : ids) {
     remove_copies(change(id, nullptr), recorder, [&](Replicated& stored, const Copy& copy) {
       stored.lost_a_copy = stored.lost_a_copy || copy.listing != recorder.listing;
       return copy.listing != recorder.listing;
@@ -141,17 +142,20 @@ void Marks::drop_unlisted(Recorder& recorder) {
 }
 
 void Marks::reassess(const Recorder& recorder) {
-  changed_.insert(recorder.marks.begin(), recorder.marks.end());
+  for (const MarkId& id : recorder.marks) change(id, nullptr);
 }
 
 void Marks::vouch_for(const Recorder& recorder) {
   for (const MarkId& id : recorder.marks) by_id_.at(id)->vouched = true;
 }
 
-std::set<MarkId> Marks::settle(bool all_heard) {
-  if (std::exchange(all_heard_, all_heard) != all_heard) changed_.merge(without_copies_);
-  for (const MarkId& id : changed_) {
-    Mark& mark = *by_id_.at(id);
+std::vector<Mark*> Marks::settle(bool all_heard) {
+  if (std::exchange(all_heard_, all_heard) != all_heard) {
+    for (const MarkId& id : std::exchange(without_copies_, {})) change(id, nullptr);
+  }
+  for (Mark* changed : changed_) {
+    Mark& mark = *changed;
+    mark.changed = false;
     // A window with no copy stays, so that its mark is reported as lost and never as unknown.
     std::erase_if(mark.holds, [&](const KnownHold& hold) {
       const bool over = hold.copies.empty() && (hold.ended || !hold.is_window());
@@ -162,7 +166,7 @@ std::set<MarkId> Marks::settle(bool all_heard) {
     mark.state = mark.assess(copies_);
     // Repair may have put a copy on a recorder that has not been heard since.
     if (mark.state == protocol::MarkSummary::LOST) {
-      without_copies_.insert(id);
+      without_copies_.insert(mark.id);
       if (!all_heard) mark.state = protocol::MarkSummary::UNREACHABLE;
     }
     if (mark.state) ++counts_.at(*mark.state);

@@ -30,7 +30,7 @@ class Marks {
   void reassess(const Recorder& recorder);
   void vouch_for(const Recorder& recorder);
   // Brings the changed marks' states up to date, and returns those marks.
-  std::set<MarkId> settle(bool all_heard);
+  std::vector<Mark*> settle(bool all_heard);
 
   // The tombstones for holds that the recorder still has, up to `limit`.
   std::vector<format::Tombstone> missed_by(Recorder& recorder, size_t limit) const;
@@ -48,7 +48,7 @@ class Marks {
   std::map<MarkId, Mark> marks_;
   std::unordered_map<MarkId, Mark*> by_id_;  // Much faster, where order does not matter.
   std::unordered_map<HoldId, MarkId> mark_of_hold_;
-  std::set<MarkId> changed_;
+  std::vector<Mark*> changed_;
   std::set<MarkId> without_copies_;
   bool all_heard_ = false;
   std::array<uint64_t, protocol::MarkSummary::State_ARRAYSIZE> counts_{};

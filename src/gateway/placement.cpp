@@ -1,6 +1,7 @@
 #include "gateway/placement.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "format/object.hpp"
 #include "gateway/timing.hpp"
@@ -19,6 +20,10 @@ constexpr double kListSlack = 2.5;
 constexpr double kHandicap = 0.25;
 constexpr double kHandicapStreams = 2;
 constexpr double kNearlyFull = 0.97;
+constexpr size_t kDrawnFromZone = 16;
+constexpr size_t kSmallFleet = 96;
+
+size_t map_of(const protocol::Place& request) { return std::hash<std::string>()(request.map()); }
 
 // Where a run of a map's list starts on the ring. It moves only if that very recorder comes or
 // goes.
@@ -51,15 +56,15 @@ protocol::Place::Reply Placement::place(const protocol::Place& request) {
     if (recorder->share_used() < kNearlyFull) spread.add(recorder->info);
   }
   if (spread.machines() < count || spread.zones() < std::min(count, index_.goal().zones)) {
-    chosen = choose(rank(index_.fleet().ring(), request), count);
+    chosen = choose(rank(draw_from_fleet(), request), count);
   }
 
   protocol::Place::Reply reply;
   for (const Recorder* recorder : chosen) {
     if (static_cast<size_t>(reply.recorders_size()) < streaming) {
-      recent_.push_back(
-          {host_.loop.now(), SessionId(request.session()), request.map(), recorder->id});
-      count_stream(recorder->id, request.map());
+      recent_[recorder->id].push_back(
+          {host_.loop.now(), SessionId(request.session()), map_of(request)});
+      count_stream(map_of(request));
     }
     *reply.add_recorders() = recorder->info;
   }
@@ -72,28 +77,28 @@ protocol::Place::Reply Placement::place(const protocol::Place& request) {
 void Placement::take_census() {
   const os::Time now = host_.loop.now();
   next_census_ = now + 1s;
-  streams_by_recorder_.clear();
+  zones_.clear();
   streams_by_map_.clear();
-  has_map_.clear();
   streams_ = 0;
   for (const Recorder* recorder : index_.fleet().ring()) {
-    for (const auto& [session, grew] : recorder->streams) {
-      count_stream(recorder->id, index_.sessions().find(session)->info.map());
-    }
+    Zone& zone = zones_[recorder->info.zone()];
+    (recorder->share_used() < kNearlyFull ? zone.with_room : zone.full).push_back(recorder->id);
+    for (const auto& [session, stream] : recorder->streams) count_stream(stream.map);
   }
-  while (!recent_.empty() && now - recent_.front().when >= kStreamIdle) recent_.pop_front();
-  for (const Recent& choice : recent_) {
-    const Recorder* recorder = index_.fleet().find(choice.recorder);
-    const bool counted = recorder != nullptr && recorder->streams.contains(choice.session);
-    if (!counted) count_stream(choice.recorder, choice.map);
+  for (auto& [id, choices] : recent_) {
+    const Recorder* recorder = index_.fleet().find(id);
+    std::erase_if(choices, [&](const Recent& choice) {
+      return now - choice.when >= kStreamIdle || recorder == nullptr ||
+             recorder->streams.contains(choice.session);
+    });
+    for (const Recent& choice : choices) count_stream(choice.map);
   }
+  std::erase_if(recent_, [](const auto& entry) { return entry.second.empty(); });
 }
 
-void Placement::count_stream(const RecorderId& recorder, const std::string& map) {
-  ++streams_by_recorder_[recorder];
+void Placement::count_stream(size_t map) {
   ++streams_by_map_[map];
   ++streams_;
-  has_map_.emplace(recorder, std::hash<std::string>()(map));
 }
 
 double Placement::average_load() const {
@@ -102,7 +107,8 @@ double Placement::average_load() const {
 
 std::vector<const Recorder*> Placement::draw_from_list(const protocol::Place& request) {
   const std::vector<const Recorder*>& ring = index_.fleet().ring();
-  const double filled = streams_by_map_[request.map()] / std::max(average_load(), kHandicapStreams);
+  const double filled =
+      streams_by_map_[map_of(request)] / std::max(average_load(), kHandicapStreams);
   const size_t runs = kLeastRuns + (request.count() + kListSlack * filled) / kRunLength;
   const bool everywhere = kListSlack * filled > ring.size();
   std::vector<const Recorder*> drawn;
@@ -115,19 +121,45 @@ std::vector<const Recorder*> Placement::draw_from_list(const protocol::Place& re
   return drawn;
 }
 
-std::vector<Placement::Candidate> Placement::rank(const std::vector<const Recorder*>& recorders,
-                                                  const protocol::Place& request) {
+// In a large fleet, a few of each zone that have room and a few that do not.
+std::vector<const Recorder*> Placement::draw_from_fleet() {
+  if (index_.fleet().ring().size() <= kSmallFleet) return index_.fleet().ring();
+  std::vector<const Recorder*> drawn;
+  const auto draw_from = [&](const std::vector<RecorderId>& ids) {
+    const size_t start = host_.random.below(ids.size() + 1);
+    for (size_t i = 0; i < std::min(ids.size(), kDrawnFromZone); ++i) {
+      const Recorder* recorder = index_.fleet().find(ids[(start + i) % ids.size()]);
+      if (recorder != nullptr && recorder->usable()) drawn.push_back(recorder);
+    }
+  };
+  for (const auto& [name, zone] : zones_) {
+    draw_from(zone.with_room);
+    draw_from(zone.full);
+  }
+  return drawn;
+}
+
+double Placement::cost_of(const Recorder& recorder, size_t map) const {
+  size_t streams = recorder.streams.size();
+  bool has_map = std::ranges::count(std::views::values(recorder.streams), map, &Stream::map) > 0;
+  if (const auto recent = recent_.find(recorder.id); recent != recent_.end()) {
+    streams += recent->second.size();
+    has_map = has_map || std::ranges::count(recent->second, map, &Recent::map) > 0;
+  }
   const double handicap = kHandicap * average_load() + kHandicapStreams;
-  const size_t map = std::hash<std::string>()(request.map());
+  // Squared, a share weighs little until it is well on its way to being full.
+  const double used = recorder.share_used();
+  return streams + 3 * handicap * used * used + (has_map ? 0 : handicap);
+}
+
+std::vector<Placement::Candidate> Placement::rank(const std::vector<const Recorder*>& recorders,
+                                                  const protocol::Place& request) const {
+  const size_t map = map_of(request);
   std::vector<Candidate> candidates;
   for (const Recorder* recorder : recorders) {
     if (std::ranges::count(request.avoid(), recorder->id.view()) > 0) continue;
-    const double used = recorder->share_used();
-    // Squared, a share weighs little until it is well on its way to being full.
-    const double cost = streams_by_recorder_[recorder->id] + 3 * handicap * used * used +
-                        (has_map_.contains({recorder->id, map}) ? 0 : handicap);
-    candidates.push_back(
-        {recorder, used >= kNearlyFull, recorder->info.machine() == request.machine(), cost});
+    candidates.push_back({recorder, recorder->share_used() >= kNearlyFull,
+                          recorder->info.machine() == request.machine(), cost_of(*recorder, map)});
   }
   std::ranges::sort(candidates, {}, &Candidate::order);
   return candidates;

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <map>
-#include <set>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "gateway/index.hpp"
@@ -31,25 +30,29 @@ class Placement {
   struct Recent {
     os::Time when;
     SessionId session;
-    std::string map;
-    RecorderId recorder;
+    size_t map;
+  };
+  struct Zone {
+    std::vector<RecorderId> with_room;
+    std::vector<RecorderId> full;
   };
 
   void take_census();
-  void count_stream(const RecorderId& recorder, const std::string& map);
+  void count_stream(size_t map);
   double average_load() const;
   std::vector<const Recorder*> draw_from_list(const protocol::Place& request);
+  std::vector<const Recorder*> draw_from_fleet();
+  double cost_of(const Recorder& recorder, size_t map) const;
   std::vector<Candidate> rank(const std::vector<const Recorder*>& recorders,
-                              const protocol::Place& request);
+                              const protocol::Place& request) const;
   std::vector<const Recorder*> choose(const std::vector<Candidate>& candidates, size_t count) const;
 
   os::Host& host_;
   const Index& index_;
-  std::deque<Recent> recent_;
+  std::unordered_map<RecorderId, std::vector<Recent>> recent_;
   os::Time next_census_;
-  std::map<RecorderId, unsigned> streams_by_recorder_;
-  std::map<std::string, unsigned> streams_by_map_;
-  std::set<std::pair<RecorderId, size_t>> has_map_;  // By the hash of its name.
+  std::map<std::string, Zone> zones_;
+  std::unordered_map<size_t, unsigned> streams_by_map_;
   unsigned streams_ = 0;
 };
 

@@ -49,8 +49,8 @@ class Planner {
       : index_(index), goal_(index.goal()), mark_(mark), now_(now), attempt_(attempt) {}
 
   RepairPlan plan() {
-    std::optional<RepairOrder> order = copy_holds();
-    if (!order) order = copy_records();
+    std::optional<RepairOrder> order = copy_records();
+    if (!order) order = copy_holds();
     if (!order) order = drop_spares();
     return {std::move(order), look_again_};
   }
@@ -110,9 +110,11 @@ class Planner {
       const Recorder* source = source_for(*first);
       const Recorder* target = source != nullptr ? target_for(*first) : nullptr;
       if (target == nullptr) continue;
-      RepairOrder order = new_order(Kind::kCopyHolds, source, target, first->spread().machines());
+      const Kind kind = first->is_window() ? Kind::kCopyWindows : Kind::kCopyFollowUps;
+      RepairOrder order = new_order(kind, source, target, first->spread().machines());
       for (const KnownHold* hold : wanting) {
         const Copy* copy = hold->copy_on(*source);
+        if (hold->is_window() != first->is_window()) continue;
         const bool helps = hold == first || goal_.helped_by(target->info, hold->standing());
         if (copy == nullptr || !copy->readable() || !helps) continue;
         order.holds.push_back(hold->id);
@@ -176,7 +178,7 @@ class Planner {
         const os::Duration pause = is_relief ? kReliefPause : kGrace;
         if (!spare->draining && !has_come(hold.last_copied + pause)) continue;
         if (!order) {
-          order = new_order(Kind::kDropSpares, spare, spare, index_.copies() + 1);
+          order = new_order(Kind::kDropSpares, spare, spare, index_.copies());
           order->keepers = keepers;
         }
         if (order->actor == spare && order->keepers == keepers) order->holds.push_back(hold.id);

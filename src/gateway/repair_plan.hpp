@@ -12,10 +12,11 @@ namespace tickrec::gateway {
 
 // Its pointers are valid until the next wait.
 struct RepairOrder : Burden {
-  enum class Kind : uint8_t { kCopyHolds, kCopyRecords, kDropSpares, kMoveHolds };
+  // The most urgent first. What was acknowledged is small beside the holds that followed it.
+  enum class Kind : uint8_t { kCopyRecords, kCopyWindows, kCopyFollowUps, kDropSpares, kMoveHolds };
 
   Kind kind;
-  unsigned copies_left;  // Fewest first. Then come spares, and last moves.
+  unsigned copies_left = 0;  // Within a kind, fewest first.
   std::vector<HoldId> holds;
   std::vector<const Recorder*> keepers;
   protocol::Append records;

@@ -28,21 +28,27 @@ TEST_F(RepairPlanTest, ANewHoldHasItsGrace) {
   EXPECT_EQ(order_for(hold).value().copies_left, 1);
 }
 
-TEST_F(RepairPlanTest, ASilentRecorderHasItsGraceAndThenAllHoldsMoveTogether) {
+TEST_F(RepairPlanTest, ASilentRecorderHasItsGraceAndThenTheWindowGoesFirst) {
   add_recorders(5);
   const format::Hold hold = new_mark({0, 1, 2});
-  put(follow_up(random, hold, format::Hold::AFTERMATH), {0, 1, 2});
+  for (const auto purpose : {format::Hold::AFTERMATH, format::Hold::LEAD_UP})
+    put(follow_up(random, hold, purpose), {0, 1, 2});
   pass(kGrace);
   recorders[0].silent = true;
   pass(kGrace - 1s);
   EXPECT_FALSE(order_for(hold));
   pass(1s);
   const RepairOrder order = order_for(hold).value();
-  EXPECT_EQ(order.holds.size(), 2);
+  EXPECT_THAT(order.holds, ::testing::ElementsAre(HoldId(hold.id())));
   EXPECT_THAT(order.actor->info.machine(), AnyOf("m1", "m2"));
   EXPECT_THAT(order.target->info.machine(), AnyOf("m3", "m4"));
   const RepairOrder retry = order_for(hold, 1).value();
   EXPECT_TRUE(retry.actor != order.actor && retry.target != order.target);
+
+  put(hold, {retry.target->info.machine() == "m3" ? 3U : 4U});
+  const RepairOrder rest = order_for(hold).value();
+  EXPECT_EQ(rest.holds.size(), 2);
+  EXPECT_EQ(rest.target, retry.target);
 }
 
 TEST_F(RepairPlanTest, ACopyThatIsKnownToBeLostIsNotWaitedFor) {
@@ -51,7 +57,7 @@ TEST_F(RepairPlanTest, ACopyThatIsKnownToBeLostIsNotWaitedFor) {
   const format::Hold hold = new_mark({0, 1, 2});
   recorders[0].restart();
   report();
-  EXPECT_EQ(order_for(hold).value().kind, Kind::kCopyHolds);
+  EXPECT_EQ(order_for(hold).value().kind, Kind::kCopyWindows);
 }
 
 TEST_F(RepairPlanTest, ANewGatewayThatHearsEveryoneDoesNotWaitForAnOldHold) {

@@ -7,7 +7,7 @@ namespace {
 
 using Kind = RepairOrder::Kind;
 
-constexpr size_t kReviewsInRound = 1000;  // Requests get a turn between rounds.
+constexpr size_t kPlansInRound = 250;  // Requests get a turn between rounds.
 // An order's effect shows in the next inventory. Until then the same plan would be made again.
 constexpr auto kReportTime = 250ms;
 
@@ -28,7 +28,7 @@ os::Task<> Repairer::run() {
   for (;;) {
     const bool due = !agenda_.empty() && agenda_.begin()->first <= host_.loop.now();
     const bool busy = roll_call_.caught_up() && (due || !queues_.empty());
-    co_await os::sleep(host_.loop, busy ? 5ms : 200ms);
+    co_await os::sleep(host_.loop, busy ? 2ms : 200ms);
     if (!roll_call_.caught_up()) continue;
     // Marks that were saved while a zone was out of reach can now be spread over it.
     if (std::exchange(zones_, index_.goal().zones) < index_.goal().zones) {
@@ -36,8 +36,7 @@ os::Task<> Repairer::run() {
     }
     if (queues_.empty() && running_.empty() && host_.loop.now() >= next_balancing_) balance();
     review_due();
-    for (auto& [actor, queue] : queues_) start_some(actor, queue);
-    std::erase_if(queues_, [](const auto& entry) { return entry.second.empty(); });
+    start_some();
     if (queues_.empty() && !due) history_.work();
   }
 }
@@ -57,13 +56,14 @@ void Repairer::review_at(const MarkId& mark, os::Time time) {
 }
 
 void Repairer::review_due() {
-  for (size_t i = 0; i < kReviewsInRound && !agenda_.empty(); ++i) {
+  for (size_t i = 0; i < kPlansInRound && !agenda_.empty(); ++i) {
     const auto [time, mark] = *agenda_.begin();
     if (time > host_.loop.now()) break;
     agenda_.erase(agenda_.begin());
     due_.erase(mark);
     if (const auto order = plan(mark)) {
-      queues_[order->actor->id].insert({order->copies_left, order->batch * lot_factor_, mark});
+      queues_[order->actor->id].insert(
+          {order->kind, order->copies_left, order->batch * lot_factor_, mark});
     }
   }
 }
@@ -87,22 +87,36 @@ std::optional<RepairOrder> Repairer::plan(const MarkId& mark) {
   return std::move(plan.order);
 }
 
-void Repairer::start_some(const RecorderId& actor, Queue& queue) {
-  for (size_t i = 0; i < kReviewsInRound && !queue.empty(); ++i) {
-    const MarkId mark = queue.begin()->mark;
-    if (!dispatcher_.has_room(actor, index_.marks().find(mark)->batch())) return;
-    const std::optional<RepairOrder> order = plan(mark);  // Much may have changed while it waited.
-    const bool ours = order && order->actor->id == actor;
-    if (ours && !dispatcher_.has_room(*order)) return;
-    queue.erase(queue.begin());
-    if (ours) {
-      running_.insert(mark);
-      moves_.erase(mark);
-      tasks_.spawn(follow(mark, order->kind, give(mark, *order)));
-    } else if (order) {
-      review(mark);
+// The recorders take turns, each starting as many as it can.
+void Repairer::start_some() {
+  size_t plans_left = kPlansInRound;
+  for (size_t turns = std::min(queues_.size(), kPlansInRound); turns > 0 && plans_left > 0;
+       --turns) {
+    auto turn = queues_.upper_bound(last_turn_);
+    if (turn == queues_.end()) turn = queues_.begin();
+    auto& [actor, queue] = *turn;
+    last_turn_ = actor;
+    while (plans_left > 0 && !queue.empty() && start(actor, queue.begin()->mark)) {
+      queue.erase(queue.begin());
+      --plans_left;
     }
+    if (queue.empty()) queues_.erase(turn);
   }
+}
+
+bool Repairer::start(const RecorderId& actor, const MarkId& mark) {
+  if (!dispatcher_.has_room(actor, index_.marks().find(mark)->batch())) return false;
+  const std::optional<RepairOrder> order = plan(mark);  // Much may have changed while it waited.
+  if (!order) return true;
+  if (order->actor->id != actor) {
+    review(mark);
+    return true;
+  }
+  if (!dispatcher_.has_room(*order)) return false;
+  running_.insert(mark);
+  moves_.erase(mark);
+  tasks_.spawn(follow(mark, order->kind, give(mark, *order)));
+  return true;
 }
 
 os::Task<bool> Repairer::give(const MarkId& mark, const RepairOrder& order) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <unordered_map>
 
 #include "gateway/balance.hpp"
 #include "gateway/history_repairer.hpp"
@@ -9,8 +10,8 @@
 
 namespace tickrec::gateway {
 
-// Gives the orders that repair_plan.hpp and balance.hpp call for: fewest copies first, and holds
-// before unmarked log. It looks only at what has changed.
+// Gives the orders that repair_plan.hpp and balance.hpp call for: the most urgent first, and
+// holds before unmarked log. It looks only at what has changed.
 class Repairer {
  public:
   Repairer(os::Host& host, const Index& index, const RollCall& roll_call);
@@ -24,6 +25,7 @@ class Repairer {
   // share the work without a word to each other, since each hears of what the others have done
   // before it gets there.
   struct Turn {
+    RepairOrder::Kind kind;
     unsigned copies_left;
     uint64_t lot;
     MarkId mark;
@@ -37,7 +39,9 @@ class Repairer {
   void review_at(const MarkId& mark, os::Time time);
   void review_due();
   std::optional<RepairOrder> plan(const MarkId& mark);
-  void start_some(const RecorderId& actor, Queue& queue);
+  void start_some();
+  // False if the mark must wait for a recorder, and keep its place.
+  bool start(const RecorderId& actor, const MarkId& mark);
   os::Task<bool> give(const MarkId& mark, const RepairOrder& order);
   os::Task<> follow(MarkId mark, RepairOrder::Kind kind, os::Task<bool> order);
 
@@ -48,11 +52,12 @@ class Repairer {
   HistoryRepairer history_;
 
   // A mark has at most one entry in the agenda, and a few in the queues.
-  std::map<MarkId, os::Time> due_;
+  std::unordered_map<MarkId, os::Time> due_;
   std::set<std::pair<os::Time, MarkId>> agenda_;
   std::map<RecorderId, Queue> queues_;  // By the recorder that would be given the order.
+  RecorderId last_turn_;
   std::set<MarkId> running_;
-  std::map<MarkId, Retry> retries_;
+  std::unordered_map<MarkId, Retry> retries_;
   Moves moves_;  // Each is tried once.
 
   uint64_t lot_factor_;  // Random and odd.

@@ -39,14 +39,17 @@ os::Task<> RollCall::watch() {
 bool RollCall::enough_reported() const {
   const os::Time now = loop_.now();
   size_t up = 0;
+  bool still_arriving = false;
   std::set<std::string_view> silent_machines;
   for (const auto& [id, recorder] : index_.fleet().all()) {
     const bool still_listing = !recorder.listed && now - recorder.last_heard < kSilence;
     if (still_listing && now - started_ < kGrace) return false;
     up += recorder.up() ? 1 : 0;
+    still_arriving = still_arriving || (recorder.up() && now - recorder.up_since < kWarmUp);
     if (!recorder.up()) silent_machines.insert(recorder.info.machine());
   }
   const bool enough = up >= index_.copies() && silent_machines.size() < index_.copies();
+  if (!enough && still_arriving && now - started_ < kLongestListing) return false;
   return up > 0 && now - started_ >= (enough ? os::Duration(kWarmUp) : kLongestCatchUp);
 }
 
@@ -92,15 +95,18 @@ os::Task<unsigned> RollCall::wait_for(std::function<bool()> known) {
   if (known()) co_return 0;
 
   // The next report may have been written before now, but the one after it cannot have been.
-  std::map<RecorderId, uint64_t> awaited;
-  for (const auto& [id, recorder] : index_.fleet().all()) awaited[id] = recorder.reports + 2;
+  std::vector<std::pair<RecorderId, uint64_t>> awaited;
+  for (const auto& [id, recorder] : index_.fleet().all())
+    awaited.emplace_back(id, recorder.reports + 2);
+  const auto has_reported = [&](const std::pair<RecorderId, uint64_t>& entry) {
+    const Recorder* recorder = index_.fleet().find(entry.first);
+    return recorder == nullptr || recorder->reports >= entry.second;
+  };
   while (!known() && !awaited.empty() && loop_.now() < start + kTwoReports) {
     co_await os::sleep(loop_, 25ms);
-    std::erase_if(awaited, [&](const auto& entry) {
-      const Recorder* recorder = index_.fleet().find(entry.first);
-      return recorder == nullptr || recorder->reports >= entry.second;
-    });
+    while (!awaited.empty() && has_reported(awaited.back())) awaited.pop_back();
   }
+  std::erase_if(awaited, has_reported);
   check_releases();  // Or a mark that is being withheld might be said not to exist.
   co_return std::max({static_cast<unsigned>(awaited.size()), index_.fleet().silent(), unmet()});
 }

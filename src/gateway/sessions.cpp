@@ -59,7 +59,7 @@ StepSet Sessions::put(Recorder& recorder, const protocol::SessionEntry& entry, o
   if (!entry.live()) {
     recorder.streams.erase(id);
   } else if (grew) {
-    recorder.streams[id] = now;
+    recorder.streams[id] = {now, std::hash<std::string>()(entry.info().map())};
   }
   // A recorder that the room has left keeps an old report.
   format::Report report;
@@ -93,7 +93,7 @@ std::vector<const Session*> Sessions::live(const Fleet& fleet) const {
   std::vector<SessionId> ids;
   for (const auto& [id, recorder] : fleet.all()) {
     if (!recorder.up()) continue;
-    for (const auto& [session, grew] : recorder.streams) ids.push_back(session);
+    for (const auto& [session, stream] : recorder.streams) ids.push_back(session);
   }
   std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());

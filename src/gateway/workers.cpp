@@ -40,7 +40,7 @@ void Workers::offer_marks(const protocol::Enlist& request, protocol::Enlist::Rep
 void Workers::offer_samples(protocol::Enlist::Reply& reply) {
   next_sampling_ = clock_.now() + kSamplingPeriod;
   for (const Recorder* recorder : index_.fleet().ring()) {
-    for (const auto& [id, grew] : recorder->streams) {
+    for (const auto& [id, stream] : recorder->streams) {
       const Session& session = *index_.sessions().find(id);
       if (sampled_builds_.contains(session.info.build())) continue;
       const StepSet kept = session.kept();
@@ -80,8 +80,8 @@ void Workers::review(const Mark& mark) {
   const bool readable =
       mark.state == protocol::MarkSummary::HELD || mark.state == protocol::MarkSummary::SHORT;
   if (readable && mark.fact("proof").empty()) {
-    unproved_.try_emplace(key);
-  } else {
+    if (unproved_ids_.insert(mark.id).second) unproved_.try_emplace(key);
+  } else if (unproved_ids_.erase(mark.id) > 0) {
     unproved_.erase(key);
   }
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <unordered_set>
 
 #include "gateway/index.hpp"
 #include "os/network.hpp"
@@ -35,6 +36,7 @@ class Workers {
   std::map<os::Address, Worker> workers_;
   // Newest first, each with the time before which it is not offered again.
   std::map<std::pair<int64_t, MarkId>, os::Time, std::greater<>> unproved_;
+  std::unordered_set<MarkId> unproved_ids_;  // The same, much faster to look in.
   std::set<Bytes> sampled_builds_;
   os::Time next_sampling_;
 };

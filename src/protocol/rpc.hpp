@@ -90,6 +90,11 @@ class Server : os::Service {
                                                 format::parse<Request>(body, "the request"));
                                    }});
   }
+  // The same, for a handler that takes the serialised request and gives detail::encode_reply().
+  template <typename Request>
+  void on_unparsed(Roles roles, std::function<os::Task<Bytes>(Caller, BytesView)> handler) {
+    routes_.insert_or_assign(Request().GetTypeName(), Route{roles, std::move(handler)});
+  }
   os::Address address() const { return listener_->address(); }
 
  private:

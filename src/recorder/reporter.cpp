@@ -12,6 +12,9 @@ using protocol::Inventory;
 
 constexpr os::Duration kHeartbeat = 1s;
 constexpr os::Duration kTimeout = 3s;
+// A large inventory waits in line at the gateway, and to send it again would only lengthen that.
+constexpr os::Duration kTimeoutPerByte = 250us;
+constexpr os::Duration kLongestTimeout = 20s;
 constexpr os::Duration kRetryDelay = 250ms;
 // After this long, the backlog is dropped for a new listing, which is what bounds it.
 constexpr os::Duration kPatience = 60s;
@@ -148,8 +151,10 @@ bool Reporter::has_urgent_news() const {
 
 os::Task<std::optional<Inventory::Reply>> Reporter::deliver(const Inventory& inventory) {
   const os::Time deadline = host_.loop.now() + kPatience;
+  const os::Duration timeout = std::clamp<os::Duration>(
+      kTimeoutPerByte * static_cast<int64_t>(inventory.ByteSizeLong()), kTimeout, kLongestTimeout);
   for (bool complained = false; host_.loop.now() < deadline; complained = true) {
-    auto reply = co_await os::attempt(protocol::call(host_, gateway_, inventory, kTimeout));
+    auto reply = co_await os::attempt(protocol::call(host_, gateway_, inventory, timeout));
     if (reply) co_return std::move(*reply);
     if (!complained && (whole_ || reply.error().cause() != Cause::kUnavailable)) {
       log::warning("a gateway does not answer", "gateway", gateway_, "why", reply.error().what());

@@ -1,0 +1,52 @@
+#include "gateway/inbox.hpp"
+
+#include <optional>
+
+#include "base/limits.hpp"
+#include "protocol/rpc.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+constexpr size_t kLargeBytes = 16 * limits::kKiB;
+constexpr uint64_t kMostWaitingBytes = 256 * limits::kMiB;
+
+}  // namespace
+
+// A place in the line, until it is destroyed.
+class Inbox::Place {
+ public:
+  Place(Inbox& inbox, size_t bytes)
+      : inbox_(inbox), bytes_(bytes), called_(inbox.line_.emplace(inbox.line_.end(), inbox.loop_)) {
+    inbox_.waiting_bytes_ += bytes_;
+  }
+  Place(const Place&) = delete;
+  ~Place() {
+    inbox_.waiting_bytes_ -= bytes_;
+    inbox_.line_.erase(called_);
+    if (!inbox_.line_.empty()) inbox_.line_.front().notify();
+  }
+
+  os::Task<> reach_front() {
+    co_await os::yield(inbox_.loop_);
+    while (called_ != inbox_.line_.begin()) co_await called_->wait();
+  }
+
+ private:
+  Inbox& inbox_;
+  size_t bytes_;
+  std::list<os::Signal>::iterator called_;
+};
+
+os::Task<Bytes> Inbox::take(Bytes inventory) {
+  std::optional<Place> place;
+  if (inventory.size() >= kLargeBytes) {
+    if (waiting_bytes_ >= kMostWaitingBytes)
+      fail(Cause::kUnavailable, "the gateway is busy with other recorders' listings; try again");
+    co_await place.emplace(*this, inventory.size()).reach_front();
+  }
+  if (!parsed_.ParseFromString(inventory)) fail(Cause::kInvalid, "the inventory is malformed");
+  co_return protocol::detail::encode_reply(hear_(parsed_));
+}
+
+}  // namespace tickrec::gateway
