@@ -43,7 +43,7 @@ link::SessionStart describe_session(const tickrec_room_options& options, const g
       .checkpoint_steps = options.checkpoint_steps,
       .started_unix_ms = std::chrono::floor<std::chrono::milliseconds>(since_1970).count()};
   if (start.steps_per_second == 0) start.steps_per_second = std::max(game.steps_per_second(), 1U);
-  if (start.checkpoint_steps == 0) start.checkpoint_steps = (start.steps_per_second + 1) / 2;
+  if (start.checkpoint_steps == 0) start.checkpoint_steps = (start.steps_per_second - 1) / 2 + 1;
   if (!text_of(options.world_file).empty()) start.first_step = Step(options.parent_step);
   if (!text_of(options.parent_session).empty()) {
     start.parent = SessionId::parse(options.parent_session);

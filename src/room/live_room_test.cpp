@@ -5,6 +5,7 @@
 #include "base/files.hpp"
 #include "base/limits.hpp"
 #include "game/game.hpp"
+#include "room/live_room.hpp"
 #include "synthetic/rules.hpp"
 #include "tickrec/room.hpp"
 #include "world/page_hash.hpp"
@@ -113,6 +114,14 @@ TEST(Room, RefusesInputPastALimitAndKeepsTheRest) {
   for (int count = 0; count < 15; ++count) add(limits::kActionBytes);
   EXPECT_THAT([&] { add(limits::kActionBytes); }, fails_with("the limit is 1048576"));
   EXPECT_EQ(room.step().size(), 16U);
+}
+
+TEST(Room, CheckpointsEveryHalfSecondAtAnyRate) {
+  for (const auto& [rate, steps] : {std::pair(1U, 1U), {30U, 15U}, {UINT32_MAX, 1U << 31}}) {
+    Room::Options options = zoo(TICKREC_HASH_ONLY);
+    options.steps_per_second = rate;
+    EXPECT_EQ(Room(options).get()->recording()->start().checkpoint_steps, steps);
+  }
 }
 
 TEST(Room, EndsWhenItsGameFails) {
