@@ -74,6 +74,21 @@ TEST_P(CaptureTest, IdleTimeAloneHashesAHeavyStep) {
   }
 }
 
+// Each step begins at about the time when the last one's pages are being protected again.
+TEST(Capture, NoWriteIsHiddenByProtectionThatRunsIntoTheStep) {
+  Captured room(256);
+  for (int count = 0; count < 5000; ++count) {
+    StateHash truth{};
+    const std::optional<StateHash> at_once = room.run([&] {
+      room.writer.scatter(30);
+      truth = room.truth();
+    });
+    ASSERT_EQ(at_once ? at_once : room.capture.settle(), truth) << "step " << count;
+    const Clock::time_point next = Clock::now() + room.writer.below(100) * 1us;
+    while (Clock::now() < next) continue;
+  }
+}
+
 TEST(Capture, HashesAWorldThatIsTooLargeToTrackWhole) {
   Captured room(200 * limits::kMiB / kPageBytes + 3);
   for (const size_t writes : {3, 5000, 3, 3, 3}) {
