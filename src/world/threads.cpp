@@ -16,7 +16,8 @@ namespace tickrec::world {
 namespace {
 
 // Since Linux 6.12, a thread that asks for long time slices gives way at once to any that wakes,
-// such as another room's tick thread, and still gets its full share. Failure only loses that.
+// and still gets its full share. Work that must be done by the next step keeps the usual ones, or
+// it would queue behind every uplink and re-run. Failure only loses these preferences.
 void become_background(int niceness) {
   struct {
     uint32_t size = sizeof *this;
@@ -24,10 +25,10 @@ void become_background(int niceness) {
     uint64_t flags = 0;
     int32_t niceness = 0;
     uint32_t priority = 0;
-    uint64_t slice_ns = 5'000'000;
+    uint64_t slice_ns = 0;
     uint64_t deadline_ns = 0;
     uint64_t period_ns = 0;
-  } attributes{.niceness = nice(0) + niceness};
+  } attributes{.niceness = nice(0) + niceness, .slice_ns = niceness > 0 ? 5'000'000U : 0};
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 

@@ -37,8 +37,8 @@ unsigned usable_processors();
 
 // Starts a thread that takes none of the signals meant for the studio's own.
 std::jthread start_thread(const char* name, std::function<void(std::stop_token)> work);
-// The same, and it never preempts another when it wakes. Higher `niceness` gives it less of a busy
-// processor.
+// The same, and it never preempts another when it wakes. With a `niceness` above zero it gets less
+// of a busy processor, and gives way at once to any thread that wakes.
 std::jthread start_background_thread(const char* name, int niceness,
                                      std::function<void(std::stop_token)> work);
 
