@@ -6,6 +6,7 @@
 
 #include "base/text.hpp"
 #include "os/scope.hpp"
+#include "protocol/lateness.hpp"
 
 namespace tickrec::protocol {
 namespace {
@@ -13,9 +14,6 @@ namespace {
 using namespace std::chrono_literals;
 using Answer = HoldResult::Answer;
 
-// After this many times its patience, a recorder is slow if another is done, and silent even if all
-// the others are.
-constexpr int kSlowFactor = 6;
 constexpr os::Duration kRetryPause = 1s;
 // Before saying "full", for recorders that may have room and be restarting.
 constexpr os::Duration kRestartWait = 3s;
@@ -27,6 +25,7 @@ struct Candidate {
   enum class State : uint8_t { kUntried, kAsked, kStalled, kHeld, kFull, kFailed };
   RecorderInfo info;
   State state = State::kUntried;
+  os::Time asked_at;
 
   // Until a recorder has answered, its address may be all that is known.
   bool is_unknown() const { return info.machine().empty(); }
@@ -138,6 +137,7 @@ class Attempt {
         return;
       }
       next->state = State::kAsked;
+      next->asked_at = host_.loop.now();
       result_.asked.push_back(next->info.address());
       tasks_.spawn(ask(*next));
       tasks_.spawn(watch(*next, order_.patience));
@@ -205,6 +205,7 @@ class Attempt {
 
     if (reply.answer() == Keep::Reply::HELD) {
       candidate.state = State::kHeld;
+      lateness_.note_held(host_.loop.now() - candidate.asked_at);
       result_.holders.push_back(candidate.info);
       const auto share_bytes = static_cast<double>(std::max<uint64_t>(1, reply.share_bytes()));
       result_.share_used =
@@ -221,18 +222,18 @@ class Attempt {
     }
   }
 
-  // A stalled recorder is replaced, but still counts if it answers after all. While none has been
-  // heard, the delay is more likely on this machine's own link.
+  // A stalled recorder is replaced, but still counts if it answers after all.
   os::Task<> watch(Candidate& candidate, os::Duration patience) {
-    const os::Time slow_at = host_.loop.now() + kSlowFactor * patience;
+    const auto waited = [&] { return host_.loop.now() - candidate.asked_at; };
     co_await os::sleep(host_.loop, patience);
     while (candidate.state == State::kAsked) {
-      const bool overdue = host_.loop.now() >= slow_at;
-      if (overdue && another_may_be_faster()) break;
+      const bool alone = result_.holders.size() + 1 >= order_.copies;
+      if (another_may_be_faster() && lateness_.is_slow(waited(), patience, alone)) break;
       const os::Time pinged_at = host_.loop.now();
       if (co_await ping(host_, candidate.info.address(), patience)) {
         first_heard_ = std::min(first_heard_, host_.loop.now());
-      } else if (overdue || first_heard_ <= pinged_at) {
+        if (candidate.state == State::kAsked) lateness_.note_alive(waited());
+      } else if (lateness_.is_silent(waited(), patience, first_heard_ <= pinged_at)) {
         break;
       }
       co_await os::sleep_until(host_.loop, pinged_at + patience);
@@ -297,6 +298,7 @@ class Attempt {
   HoldOrder order_;
   std::deque<Candidate> candidates_;   // Tasks keep references into it.
   os::Time first_heard_ = os::kNever;  // From any recorder.
+  Lateness lateness_;
   bool searching_ = false;
   bool decided_ = false;
   uint64_t full_held_bytes_ = 0;

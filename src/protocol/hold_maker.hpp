@@ -36,7 +36,8 @@ struct HoldOrder {
   Urgency urgency = Urgency::kAwaited;
   os::Duration timeout = std::chrono::seconds(60);
   // A recorder that has not answered in this time is pinged, and is replaced if the ping takes as
-  // long again. Its replacement may need a whole base, so one that is merely busy is waited for.
+  // long again, or up to eight times as long if the others are late too. Its replacement may need a
+  // whole base, so one that is merely busy is waited for.
   os::Duration patience = std::chrono::milliseconds(75);
   // Optional. Told at once of each recorder that fails or falls silent.
   std::function<void(const os::Address&)> on_trouble;

@@ -141,6 +141,24 @@ TEST_F(HoldMaker, WaitsForRecordersThatAreAllBusy) {
   EXPECT_EQ(make().asked.size(), 3);
 }
 
+TEST_F(HoldMaker, WaitsForTwoBusyRecordersThoughTheThirdIsQuick) {
+  add("quick");
+  for (const char* name : {"a", "b", "c"}) add(name).sync_time = 1s;
+  EXPECT_EQ(make().asked.size(), 3);
+}
+
+TEST_F(HoldMaker, BearsASilenceForLongerWhileTheOthersAreLateTooButNotForEver) {
+  for (const char* name : {"a", "b"}) add(name).sync_time = 400ms;
+  add("frozen").process.pause();
+  add("c");
+  const os::Time began = universe.now();
+  os::Duration borne{};
+  order.on_trouble = [&](const os::Address&) { borne = universe.now() - began; };
+  EXPECT_THAT(machines(make()), UnorderedElementsAre("a", "b", "c"));
+  EXPECT_GT(borne, 400ms);
+  EXPECT_LT(borne, 700ms);
+}
+
 TEST_F(HoldMaker, BringsInNobodyWhenItsOwnLinkIsCongested) {
   for (const char* name : {"a", "b", "c", "d"}) add(name);
   for (const auto& [id, content] : objects) order.attached.push_back(content);
