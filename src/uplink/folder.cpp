@@ -49,8 +49,8 @@ Folder::Folder(os::Host& machine, const os::Path& folder, const SessionId& sessi
 }
 
 UplinkOptions Folder::options() const {
-  // With one copy a waypoint costs as much as a base, and nothing here is ever evicted.
-  return {.recorders = {path_}, .copies = 1, .waypoint_interval_s = 60};
+  // With one copy a waypoint would cost as much as a base, so none comes between them.
+  return {.recorders = {path_}, .copies = 1, .base_interval_s = 60, .waypoint_interval_s = 60};
 }
 
 os::Task<Bytes> Folder::call(os::Address /*to*/, Bytes request, os::Duration /*timeout*/,
