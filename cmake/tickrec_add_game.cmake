@@ -26,7 +26,8 @@ function(tickrec_add_game name)
     target_link_options(${name} PRIVATE LINKER:-Tdata=0x2a5e80001000)
   endif()
   foreach(symbol malloc calloc realloc reallocarray free aligned_alloc memalign posix_memalign
-      malloc_usable_size strdup strndup time clock stdin stdout stderr __cxa_atexit)
+      malloc_usable_size strdup strndup time clock stdin stdout stderr __cxa_atexit
+      __libc_single_threaded)
     target_link_options(${name} PRIVATE LINKER:--wrap=${symbol})
   endforeach()
 

@@ -45,6 +45,25 @@ address. The top 128 KiB of the stack is cleared with `memset`, and the rest wit
 the wipe is complete however deep a step went. A whole step of `examples/orchard` with no actions,
 wipe included, takes 2.1 µs.
 
+## libc is a caller too
+
+That reasoning missed libc, which runs on the game's stack. `snprintf`, then `list.push_back(std::nullopt)`,
+diverged: the temporary's unset bytes held libc's addresses and the stack canary, and
+`-ftrivial-auto-var-init` leaves unnamed temporaries alone. Of 40 small games (five kinds of temporary, after
+four kinds of call, at -O0 and -O2), 13 diverged.
+
+| Option | Result |
+|---|---|
+| Wipe 16 KiB below the stack pointer after the usual calls, and after each `catch` | 2 of 40 diverge |
+| Also make `__libc_single_threaded` a constant 0. A server has threads, so `shared_ptr` took another path there than in a re-run, and the doctor saw nothing | 1 of 40: a stream that formats a float. The doctor finds it. Chosen |
+| Wrap the streams' functions too | Not built: every game would then link libstdc++'s locales |
+| Zero every frame on entry, through `-pg` | Not built: it would cover everything, but costs a call for each function |
+
+`std::stoi` is another such leak, found later: it keeps `errno`'s address in a register that its callees
+push. A stand-in for `errno` would have to be copied around every call that sets it, so it was left.
+
+The wipe is added at link time, not by the loader, so that a build recorded earlier re-runs as it did.
+
 ## One file for a build
 
 Assets are linked into the library instead of lying beside it. `--build PATCHED.so` then names

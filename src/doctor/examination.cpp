@@ -86,7 +86,8 @@ class Examination {
           twin_, "nondeterministic",
           fmt::format("Two runs from one seed, with the same actions, differ at step {}.", step_),
           "Look at what writes these for a clock, a random source, an uninitialised "
-          "value, or the address or order of something outside the world.");
+          "value, or the address or order of something outside the world. If they are bytes that a "
+          "temporary left unset, construct it in place instead, as with emplace_back.");
     } else if (restored_ && !restored_->agrees_with(live_)) {
       const bool saves = program_.definition().owns_its_memory;
       add_divergence(

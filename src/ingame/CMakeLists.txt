@@ -13,7 +13,8 @@ add_custom_command(OUTPUT ${maths} DEPENDS ${TICKREC_MUSL} VERBATIM
   COMMAND ld.bfd -r --unique -o ${maths} ${wanted} --wrap=__stack_chk_fail ${TICKREC_MUSL}
   COMMAND ${CMAKE_OBJCOPY} --strip-debug --redefine-sym __wrap___stack_chk_fail=__stack_chk_fail ${maths})
 
-add_library(tickrec-ingame STATIC calls.cpp enter.S heap.cpp services.cpp wraps.cpp ${maths})
+add_library(tickrec-ingame STATIC calls.cpp enter.S heap.cpp services.cpp traces.S wraps.cpp
+  ${maths})
 add_library(tickrec::ingame ALIAS tickrec-ingame)
 set_target_properties(tickrec-ingame PROPERTIES OUTPUT_NAME tickrec_ingame EXPORT_NAME ingame
   CXX_VISIBILITY_PRESET hidden)
@@ -24,6 +25,17 @@ target_compile_options(tickrec-ingame PRIVATE -O2 -Wall -Wextra
   # Full debug information lets a hand-over see which types a patch changed.
   INTERFACE -g2 -ftrivial-auto-var-init=zero -ffp-contract=off -fno-stack-protector
     -ffunction-sections -fdata-sections $<$<COMPILE_LANG_AND_ID:CXX,Clang>:-fstandalone-debug>)
+
+# The usual calls after which the stack holds addresses of libc. See traces.S.
+set(wiped_calls __cxa_begin_catch __cxa_end_catch qsort puts fputs fwrite fflush putchar fputc
+  sscanf __isoc99_sscanf atoi atol atoll atof strtol strtoul strtoll strtoull strtof strtod strtold)
+foreach(function printf fprintf sprintf snprintf)
+  list(APPEND wiped_calls ${function} v${function} __${function}_chk __v${function}_chk)
+endforeach()
+list(JOIN wiped_calls , joined)
+set_source_files_properties(traces.S PROPERTIES COMPILE_DEFINITIONS WIPED_CALLS=${joined})
+list(TRANSFORM wiped_calls PREPEND LINKER:--wrap=)
+target_link_options(tickrec-ingame INTERFACE ${wiped_calls})
 
 if(TICKREC_DEVELOPER)
   tickrec_program(ingame_test SOURCES heap.cpp heap_test.cpp LINKS GTest::gtest_main)

@@ -29,6 +29,8 @@ extern "C" {
 // Written by tickrec_add_game(), if the game has assets.
 [[gnu::weak]] extern const Asset tickrec_assets[];
 
+void tickrec_wipe_traces();  // In traces.S.
+
 void tickrec_send(uint32_t client, const void* data, size_t size) {
   if (exchange().call != Call::kStep && exchange().call != Call::kCreate) return;
   const MessageHeader header{client, static_cast<uint32_t>(size)};
@@ -73,7 +75,12 @@ void tickrec_save(const void* data, size_t size) {
 }
 
 void tickrec_outside_begin() { ++process.outside_depth; }
-void tickrec_outside_end() { --process.outside_depth; }
+
+void tickrec_outside_end() {
+  --process.outside_depth;
+  tickrec_wipe_traces();
+}
+
 void tickrec_fail(const char* reason) { fail_call("%s", reason); }
 
 }  // extern "C"

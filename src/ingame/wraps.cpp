@@ -22,6 +22,9 @@ extern FILE *__real_stdin, *__real_stdout, *__real_stderr;
 
 // Debian's static libraries reach these in a way that a shared library cannot link.
 FILE *__wrap_stdin, *__wrap_stdout, *__wrap_stderr;
+
+// A server has threads and a re-run may not, and shared_ptr's two paths leave different stacks.
+char __wrap___libc_single_threaded = 0;
 }
 
 namespace tickrec::ingame {

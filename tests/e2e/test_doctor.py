@@ -70,6 +70,14 @@ def test_it_can_play_a_recorded_session(doctor, tmp_path):
     assert doctor(game, "--like", session, code=OK)["steps"] == 300
 
 
+@pytest.mark.parametrize("game", ["litterer_original", "litterer_unoptimised"])
+def test_libc_leaves_nothing_for_a_temporary_to_carry_into_the_world(tmp_path, game):
+    env = clean_environment(tmp_path)
+    run(BIN / "example-server", GAMES / f"{game}.so", tmp_path / "sessions", env=env)
+    [session] = (tmp_path / "sessions").glob("*.tickrec")
+    assert "Identical" in run(BIN / "tickrec", "rerun", session, env=env).stdout
+
+
 def test_another_kind_of_file_is_refused(tmp_path):
     done = run(BIN / "tickrec", "doctor", BIN / "tickrec", env=clean_environment(tmp_path),
                code=COULD_NOT_RUN)

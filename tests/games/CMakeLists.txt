@@ -23,6 +23,11 @@ target_compile_options(hoarder_generous PRIVATE -O0)
 
 tickrec_add_variant(wanderer original)
 
+foreach(variant original unoptimised)
+  tickrec_add_variant(litterer ${variant})
+endforeach()
+target_compile_options(litterer_unoptimised PRIVATE -O0)
+
 foreach(variant healthy wall_clock unseeded_random outside_cache address_order stored_file
     second_thread cycle_counter drawing_writes kept_action regex)
   tickrec_add_variant(patient ${variant})
