@@ -33,6 +33,8 @@ struct ScriptedRecorder {
 
   os::Task<Keep::Reply> keep(Keep request) {
     if (refusals-- > 0) fail(refusal, "not now");
+    told_to_borrow = told_to_borrow || request.borrow();
+    if (!request.objects().empty()) co_await os::sleep(process.host().loop, upload_time);
     for (const Bytes& content : request.objects()) received.insert(format::object_id(content));
     Keep::Reply reply;
     *reply.mutable_recorder() = info;
@@ -53,6 +55,8 @@ struct ScriptedRecorder {
   int refusals = 0;  // Of the next calls.
   Cause refusal = Cause::kUnavailable;
   os::Duration sync_time = 1ms;
+  os::Duration upload_time{};
+  bool told_to_borrow = false;
   std::multiset<ObjectId> received;
   std::vector<format::Tombstone> tombstones;
   sim::Process process;
@@ -276,6 +280,26 @@ TEST_F(HoldMaker, HoldsMadeTogetherSendEachObjectOnce) {
   };
   EXPECT_EQ(maker.run(make_many(courier, order)), 20);
   for (const ScriptedRecorder& recorder : recorders) EXPECT_EQ(recorder.received.size(), 100);
+}
+
+TEST_F(HoldMaker, TellsARecorderToBorrowOnlyIfTheOrderAllowsItAndTheUploadIsSlow) {
+  format::Piece& piece = *order.hold.mutable_pieces(0);
+  piece.Clear();
+  for (int i = 0; i < 50; ++i) {
+    const format::Object object(universe.random().bytes(100'000));
+    objects[object.id()] = object.content();
+    piece.add_objects(object.id().bytes());
+    piece.set_bytes(piece.bytes() + object.size());
+  }
+  order.copies = 1;
+  for (const auto& [allowed, slow] : {std::pair(true, false), {false, true}, {true, true}}) {
+    order.candidates.clear();
+    order.borrow = allowed;
+    ScriptedRecorder& recorder = add(fmt::format("r{}", recorders.size()));
+    recorder.upload_time = slow ? 100ms : 0ms;
+    EXPECT_TRUE(make().held());
+    EXPECT_EQ(recorder.told_to_borrow, allowed && slow);
+  }
 }
 
 TEST_F(HoldMaker, AWithdrawalNamesItsHoldAndReturnsWhoDidNotHear) {

@@ -178,5 +178,18 @@ TEST_F(DiskFaults, ASecondRecorderIsKeptOutOfTheFolder) {
               ::testing::ThrowsMessage<Error>(::testing::HasSubstr("another recorder is using")));
 }
 
+TEST(BulkStreams, LeaveLittleUnsyncedAheadOfAMark) {
+  World world;
+  Machine& machine = world.add_machine(10'000 * kMB);
+  for (int count = 0; count < 20; ++count) {
+    Room room = world.new_room();
+    world.store(machine, room, world.play(room, 10, kMB));
+    uint64_t unsynced_bytes = 0;
+    for (const auto& [path, inode] : machine.storage.names)
+      unsynced_bytes += inode->cached.size - inode->durable.size;
+    ASSERT_LT(unsynced_bytes, 7 * kMB);
+  }
+}
+
 }  // namespace
 }  // namespace tickrec::recorder::testing
