@@ -62,7 +62,8 @@ four kinds of call, at -O0 and -O2), 13 diverged.
 `std::stoi` is another such leak, found later: it keeps `errno`'s address in a register that its callees
 push. A stand-in for `errno` would have to be copied around every call that sets it, so it was left.
 
-The wipe is added at link time, not by the loader, so that a build recorded earlier re-runs as it did.
+A wipe costs about 180 ns: six million `snprintf` calls took 1.29 s against 0.22 s.
+It is added at link time, not by the loader, so that a build recorded earlier re-runs as it did.
 
 ## One file for a build
 
