@@ -109,7 +109,18 @@ Answer get_image(Backend backend, Request request) {
   co_return co_await fetch_image(backend, std::move(holders), image);
 }
 
+// A worker takes what is empty for absent, and would report on the recorded build with no check.
+void require_nothing_empty(const Request& request) {
+  if (request.method == "POST" && request.body.empty())
+    fail(Cause::kInvalid, "the patched build is empty; use GET for the recorded one");
+  for (const char* name : {"build", "check"}) {
+    if (request.query.contains(name) && request.text(name).empty())
+      fail(Cause::kInvalid, "'{}' is empty", name);
+  }
+}
+
 Answer ask_worker(Backend backend, Request request) {
+  require_nothing_empty(request);
   DescribeMark describe;
   describe.set_mark(request.wildcards[0]);
   const Bytes mark = (co_await backend.gateway.ask(request.caller, describe)).summary().mark().id();
