@@ -26,6 +26,7 @@ void Gateway::serve_people() {
 
 Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gatekeeper)
     : host_(host),
+      gatekeeper_(gatekeeper),
       index_(host.loop, options.copies),
       roll_call_(host.loop, index_),
       peers_(host, index_, options.advertise.empty() ? options.listen : options.advertise,
@@ -84,9 +85,7 @@ os::Task<> Gateway::admit(const Caller& caller, Roles roles, std::string_view ac
     fail(Cause::kUnavailable, "this token has made too many requests; slow down");
   }
   co_await roll_call_.catch_up();
-  if (std::ranges::count(index_.revoked_tokens(), caller.token_id) > 0) {
-    fail(Cause::kDenied, "this token has been revoked; ask an operator for another");
-  }
+  gatekeeper_.require_unrevoked(caller.token_id);
 }
 
 os::Task<LocateMark::Reply> Gateway::ask(Caller caller, LocateMark request) {

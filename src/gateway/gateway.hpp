@@ -69,6 +69,7 @@ class Gateway {
   os::Task<protocol::Place::Reply> place(protocol::Place request);
 
   os::Host& host_;
+  const protocol::Gatekeeper& gatekeeper_;
   Index index_;
   RollCall roll_call_;
   Peers peers_;

@@ -193,6 +193,31 @@ TEST_F(GatewayTest, ARecorderThatFallsSilentWhileDrainingIsNotSafeUntilItsMarksA
   EXPECT_TRUE(ask(drain)->safe_to_stop());
 }
 
+TEST_F(GatewayTest, ARevocationOutlivesEveryProcessOnAnyOneRecordersDisk) {
+  sim::Process thief(universe, "thief", Role::kEngineer);
+  const auto refusal = [&](const auto& request, const std::string& server) {
+    const auto outcome = thief.run(os::attempt(call(thief.host(), server + ":1", request, 10s)));
+    return outcome ? std::nullopt : std::optional(outcome.error().cause());
+  };
+  ASSERT_EQ(refusal(Ping(), "a"), std::nullopt);
+  Append revocation;
+  format::Fact& fact = *revocation.add_facts();
+  fact.set_id("1");
+  fact.set_mark(kCluster.bytes());
+  fact.set_key(kRevokedKey + "engineer/thief");
+  sim::Process& west = running.at("west");
+  west.run(call(west.host(), "a:1", revocation, 1s));
+  universe.run_for(2s);
+  for (const char* survivor : {"a", "b", "c", "d", "e", "f"}) {
+    running.clear();
+    universe.storage(survivor).lose_power(universe.random());
+    start_recorder(survivor);
+    EXPECT_EQ(refusal(Ping(), survivor), Cause::kDenied);
+    start_gateway("east");
+    EXPECT_EQ(refusal(SearchMarks(), "east"), Cause::kDenied);
+  }
+}
+
 TEST_F(GatewayTest, ATokenThatFloodsItIsSlowedDown) {
   int answered = 0;
   while (answered < 10'000 && ask(SearchMarks())) ++answered;

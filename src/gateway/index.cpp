@@ -79,6 +79,7 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
     recorder.listed = false;
   }
 
+  for (const std::string& token_id : inventory.revoked_tokens()) revoke(token_id);
   for (const Bytes& id : inventory.dropped_holds()) marks_.drop(recorder, HoldId(id));
   for (const protocol::HoldEntry& entry : inventory.holds()) marks_.put(recorder, entry);
   for (const format::Tombstone& tombstone : inventory.tombstones())
@@ -228,14 +229,15 @@ bool Index::is_last_hope(const Recorder& recorder) const {
   });
 }
 
+void Index::revoke(const std::string& token_id) {
+  if (revoked_tokens_.insert(token_id).second) watchers.token_revoked(token_id);
+}
+
 void Index::apply_cluster_facts() {
   const Mark& cluster = *marks_.find(kCluster);
-  revoked_tokens_.clear();
   for (const KnownFact& fact : cluster.facts) {
     const std::string& key = fact.record.key();
-    if (key.starts_with(kRevokedKey)) {
-      watchers.token_revoked(revoked_tokens_.emplace_back(key.substr(kRevokedKey.size())));
-    }
+    if (key.starts_with(kRevokedKey)) revoke(key.substr(kRevokedKey.size()));
   }
   for (auto& [id, known] : fleet_.all()) {
     Recorder& recorder = known;

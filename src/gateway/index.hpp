@@ -1,8 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
-#include <vector>
 
 #include "gateway/fleet.hpp"
 #include "gateway/marks.hpp"
@@ -54,7 +54,7 @@ class Index {
   const Fleet& fleet() const { return fleet_; }
   const Marks& marks() const { return marks_; }
   const Sessions& sessions() const { return sessions_; }
-  const std::vector<std::string>& revoked_tokens() const { return revoked_tokens_; }
+  const std::set<std::string>& revoked_tokens() const { return revoked_tokens_; }
   // Notified when a mark changes.
   os::Signal& changed() { return changed_; }
 
@@ -66,6 +66,7 @@ class Index {
   void write_off(const Recorder& recorder, Loss::Worth worth) const;
   void forget_departed();
   bool is_last_hope(const Recorder& recorder) const;
+  void revoke(const std::string& token_id);
   void apply_cluster_facts();
   void settle();
 
@@ -74,7 +75,7 @@ class Index {
   Fleet fleet_;
   Marks marks_;
   Sessions sessions_;
-  std::vector<std::string> revoked_tokens_;
+  std::set<std::string> revoked_tokens_;
   bool knows_releases_ = false;
   os::Time last_check_;
   os::Signal changed_;

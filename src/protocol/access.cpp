@@ -117,6 +117,11 @@ Gatekeeper::Gatekeeper(const os::Loop& clock, const std::string& authority)
   }
 }
 
+void Gatekeeper::require_unrevoked(const std::string& token_id) const {
+  if (revoked_.contains(token_id))
+    fail(Cause::kDenied, "this token has been revoked; ask an operator for another");
+}
+
 Caller Gatekeeper::identify(const std::string& token) {
   auto known = verified_.find(token);
   if (known == verified_.end()) {

@@ -78,6 +78,8 @@ class Gatekeeper {
   // Throws kDenied for a token that is forged, expired or revoked.
   Caller identify(const std::string& token);
   void revoke(const std::string& token_id) { revoked_.insert(token_id); }
+  // For a caller who was identified some time ago. Throws kDenied.
+  void require_unrevoked(const std::string& token_id) const;
   const std::set<std::string>& revoked() const { return revoked_; }
 
  private:

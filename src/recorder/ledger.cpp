@@ -2,8 +2,12 @@
 
 #include <algorithm>
 
+#include "base/log.hpp"
+
 namespace tickrec::recorder {
 namespace {
+
+constexpr std::string_view kRevocationKey = "heard-revoked";
 
 Bytes tombstone_key(BytesView mark, BytesView hold) { return fmt::format("T{}{}", mark, hold); }
 
@@ -21,6 +25,21 @@ const Record& Ledger::add(const format::Tombstone& tombstone) {
 
 const Record& Ledger::add(const format::Fact& fact) {
   return write_once(key_of(fact), EntryKind::kFact, fact.SerializeAsString());
+}
+
+void Ledger::note_revocation(const std::string& token_id) {
+  if (!revoked_tokens_.insert(token_id).second) return;
+  format::Fact fact;
+  fact.set_mark(MarkId().bytes());
+  fact.set_key(std::string(kRevocationKey));
+  fact.set_id(token_id);
+  try {
+    const Record& record = add(fact);
+    std::erase(unpublished_, &record);
+    record.place().segment->start_sync();
+  } catch (const Error& error) {
+    log::warning("could not store a revocation", "why", error.what());
+  }
 }
 
 os::Task<> Ledger::sync(std::vector<const Record*> records) {
@@ -46,13 +65,18 @@ std::vector<MarkId> Ledger::publish() {
 }
 
 void Ledger::adopt(EntryKind kind, const Place& place, BytesView payload) {
-  const Bytes key = kind == EntryKind::kFact
-                        ? key_of(format::parse<format::Fact>(payload, "a fact"))
-                        : key_of(format::parse<format::Tombstone>(payload, "a tombstone"));
+  const bool is_fact = kind == EntryKind::kFact;
+  const auto fact = is_fact ? format::parse<format::Fact>(payload, "a fact") : format::Fact();
+  const Bytes key =
+      is_fact ? key_of(fact) : key_of(format::parse<format::Tombstone>(payload, "a tombstone"));
   const auto [record, is_new] = records_.try_emplace(key, kind, Bytes(payload));
   if (!is_new) return;
   record->second.settle(place);
-  published_.push_back(&record->second);
+  if (fact.key() == kRevocationKey) {
+    revoked_tokens_.insert(fact.id());
+  } else {
+    published_.push_back(&record->second);
+  }
 }
 
 bool Ledger::ends(const MarkId& mark, const HoldId& hold) const {

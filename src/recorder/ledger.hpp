@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "format/records.hpp"
@@ -19,6 +20,9 @@ class Ledger {
   // These must be valid. Adding one twice writes it once.
   const Record& add(const format::Tombstone& tombstone);
   const Record& add(const format::Fact& fact);
+  // Keeps it over a restart, as a fact that is never published, since every recorder has one. A
+  // failure is only logged.
+  void note_revocation(const std::string& token_id);
   os::Task<> sync(std::vector<const Record*> records);
   // Lists in published() all that has been synced. Returns the marks that it has tombstones for.
   std::vector<MarkId> publish();
@@ -29,6 +33,7 @@ class Ledger {
   bool ends(const MarkId& mark, const HoldId& hold) const;
   // Synced records. It only grows, so a reader needs only a count to keep its place.
   const std::vector<const Record*>& published() const { return published_; }
+  const std::set<std::string>& revoked_tokens() const { return revoked_tokens_; }
 
  private:
   const Record& write_once(const Bytes& key, EntryKind kind, Bytes payload);
@@ -38,6 +43,7 @@ class Ledger {
   std::map<Bytes, Record> records_;
   std::vector<const Record*> unpublished_;
   std::vector<const Record*> published_;
+  std::set<std::string> revoked_tokens_;
 };
 
 }  // namespace tickrec::recorder

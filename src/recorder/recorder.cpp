@@ -139,15 +139,16 @@ class Recorder::Service {
 
   template <typename Request>
   void route(protocol::Roles roles, Answer<Request> (Service::*handler)(Caller, Request)) {
-    server_.on<Request>(roles, [this, handler](Caller caller, Request request) {
-      return when_ready((this->*handler)(std::move(caller), std::move(request)));
+    server_.on<Request>(roles, [this, handler](const Caller& caller, Request request) {
+      return when_ready(caller.token_id, (this->*handler)(caller, std::move(request)));
     });
   }
 
   template <typename Reply>
-  os::Task<Reply> when_ready(os::Task<Reply> answering) {
+  os::Task<Reply> when_ready(std::string token_id, os::Task<Reply> answering) {
     if (!ready()) co_await opened_.wait_for(kOpenPatience);
     if (!ready()) fail(Cause::kUnavailable, "the recorder is checking its disk; try again soon");
+    gatekeeper_.require_unrevoked(token_id);  // The call may have come before the disk was read.
     Reply reply = co_await answering;
     if constexpr (requires { reply.recorder(); }) *reply.mutable_recorder() = info_;
     if constexpr (requires { reply.boot(); }) reply.set_boot(boot_ + store_->volume.lost_objects());

@@ -16,7 +16,9 @@ Reporters::Reporters(os::Host& host, Store& store, protocol::Gatekeeper& gatekee
       store_(store),
       gatekeeper_(gatekeeper),
       blank_(std::move(blank)),
-      caught_up_(store.holds.size() == 0) {}
+      caught_up_(store.holds.size() == 0) {
+  for (const std::string& token : store.ledger.revoked_tokens()) gatekeeper_.revoke(token);
+}
 
 void Reporters::add(const os::Address& gateway) {
   const bool known = reached_at_.contains(gateway) || std::ranges::count(gateways_, gateway) > 0;
@@ -38,7 +40,10 @@ bool Reporters::heard(const os::Address& gateway, const protocol::Inventory::Rep
     log::info("caught up on releases", "gateway", gateway);
   }
   store_.neighbours.offer(reply.neighbours());
-  for (const std::string& token : reply.revoked_tokens()) gatekeeper_.revoke(token);
+  for (const std::string& token : reply.revoked_tokens()) {
+    gatekeeper_.revoke(token);
+    store_.ledger.note_revocation(token);
+  }
   for (const os::Address& other : reply.gateways()) add(other);
   return true;
 }

@@ -84,20 +84,25 @@ def failed_gates(report):
 
 
 # A mark has three copies, and repair has a minute. So each run takes two away, in its own manner.
-@pytest.mark.parametrize("losses", [{"destroy"}, {"old_disk", "corrupt"}],
-                         ids=["machines", "disks"])
+@pytest.mark.parametrize("losses", [{"destroy"}, {"old_disk", "corrupt"}, {"old_disk", "destroy"}],
+                         ids=["machines", "disks", "a disk and then a machine"])
 def test_every_gate_holds_through_every_kind_of_event(driver, losses):
     workload = (SOURCE / "bench/workloads/small.toml").read_text()
     if "destroy" not in losses:
         workload = (workload[:workload.rindex("[[events]]")]
                     + event(at_s=1, kind="old_disk", for_s=3) + event(at_s=23, kind="corrupt"))
+    elif "old_disk" in losses:
+        workload = (workload[:workload.rindex("[[events]]")]
+                    + event(at_s=1, kind="old_disk", for_s=16)
+                    + event(at_s=18, kind="destroy", target="old_mark_holder", for_s=3))
     if report := driver.run(workload, "--audit-all"):
         assert set(report["faults"]) == losses | {
             "crash", "lose_log", "partition", "pause", "power_loss", "restart", "slow"}
         assert report["prefilled_marks"] == 10
         assert report["audit"]["reruns"] == report["audit"]["held"] >= 10
         assert report["patched_reruns"] > 0 and report["screenshots"]["stored"] > 0
-        assert report["evicted_bytes"] > 0 and report["repair_ms"]["count"] == 1
+        assert report["evicted_bytes"] > 0
+        assert report["repair_ms"]["count"] == len(losses - {"corrupt"})
         assert sum(group["presses"] for group in report["groups"]) == report["presses"]
         classes = ("", "_at_fault", "_in_burst", "_at_start")
         apart = report["after_room_ended"] + report.get("cut_off_by_crash", 0)
