@@ -2,6 +2,7 @@
 
 #include "gateway/search.hpp"
 #include "gateway/summaries.hpp"
+#include "gateway/timing.hpp"
 
 namespace tickrec::gateway {
 
@@ -51,8 +52,9 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
   server_.on_unparsed<Inventory>(kServers, [this](const Caller&, BytesView inventory) {
     return inbox_.take(Bytes(inventory));
   });
-  server_.on<Roster>(
-      kServers, [this](const Caller&, const Roster& request) { return peers_.answer(request); });
+  server_.on<Roster>(kServers, [this](const Caller&, const Roster& request) {
+    return peers_.answer(request, caught_up());
+  });
   server_.on<Enlist>(kServers, [this](const Caller&, const Enlist& request) {
     Enlist::Reply reply = workers_.enlist(request);
     peers_.name_gateways(reply);
@@ -80,15 +82,27 @@ os::Task<Place::Reply> Gateway::place(Place request) {
 // Catching up also brings the revocations, so the caller is checked against them afterwards.
 os::Task<> Gateway::admit(const Caller& caller, Roles roles, std::string_view action,
                           unsigned cost) {
-  caller.require(roles, action);
-  if (!rate_limit_.admit(caller.token_id, cost)) {
-    fail(Cause::kUnavailable, "this token has made too many requests; slow down");
-  }
+  screen(caller, roles, action, cost);
   co_await roll_call_.catch_up();
   gatekeeper_.require_unrevoked(caller.token_id);
 }
 
+void Gateway::screen(const Caller& caller, Roles roles, std::string_view action, unsigned cost) {
+  caller.require(roles, action);
+  gatekeeper_.require_unrevoked(caller.token_id);
+  if (!rate_limit_.admit(caller.token_id, cost)) {
+    fail(Cause::kUnavailable, "this token has made too many requests; slow down");
+  }
+}
+
 os::Task<LocateMark::Reply> Gateway::ask(Caller caller, LocateMark request) {
+  // A re-run should not wait seconds for this index to be rebuilt.
+  if (!caught_up() && !peers_.caught_up().empty()) {
+    screen(caller, kReaders, "read marks", 1);
+    Gateways peers(host_, peers_.caught_up());
+    os::Outcome<LocateMark::Reply> located = co_await os::attempt(peers.call(request, kPatience));
+    if (located) co_return std::move(*located);
+  }
   co_await admit(caller, kReaders, "read marks");
   co_return co_await locator_.locate(std::move(request));
 }

@@ -65,6 +65,8 @@ class Gateway {
  private:
   template <typename... Requests>
   void serve_people();
+  void screen(const protocol::Caller& caller, protocol::Roles roles, std::string_view action,
+              unsigned cost);
   protocol::Inventory::Reply hear(const protocol::Inventory& inventory);
   os::Task<protocol::Place::Reply> place(protocol::Place request);
 

@@ -23,6 +23,14 @@ TEST_F(GatewayTest, AMarkOpensTheMomentItIsHeldEvenIfTheGatewayHasJustStarted) {
   }
 }
 
+TEST_F(GatewayTest, AGatewayThatIsCatchingUpLocatesThroughAPeerThatHas) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) universe.wires.cut(name, "west");
+  start_gateway("west");
+  universe.run_for(100ms);
+  EXPECT_TRUE(ask(about<LocateMark>(mark)));
+}
+
 TEST_F(GatewayTest, ANewGatewayGoesOnCatchingUpWhileRecordersKeepArriving) {
   save_mark({"d", "e", "f"});
   running.clear();
@@ -136,7 +144,7 @@ TEST_F(GatewayTest, GatewaysThatRestartInTurnDuringAnOutageVouchForEachOther) {
   for (const char* name : {"b", "c", "d"}) running.erase(name);
   for (const char* gateway : {"east", "west"}) {
     start_gateway(gateway);
-    EXPECT_TRUE(ask(about<LocateMark>(mark), gateway));
+    EXPECT_TRUE(ask(about<DescribeMark>(mark), gateway));
   }
 }
 

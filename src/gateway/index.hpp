@@ -37,6 +37,7 @@ class Index {
   void expect(const protocol::RecorderInfo& recorder);
   // Records that this gateway has just had stored, so that its next answer shows them.
   void learn(const protocol::Append& records);
+  void revoke(const std::string& token_id);
   // Notices silence. Call it at least once a second.
   void check_presence();
 
@@ -66,7 +67,6 @@ class Index {
   void write_off(const Recorder& recorder, Loss::Worth worth) const;
   void forget_departed();
   bool is_last_hope(const Recorder& recorder) const;
-  void revoke(const std::string& token_id);
   void apply_cluster_facts();
   void settle();
 

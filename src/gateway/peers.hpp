@@ -10,14 +10,16 @@
 
 namespace tickrec::gateway {
 
-// The other gateways. They tell each other which gateways and recorders exist, and which recorders
-// have missed no release. So a new machine needs the address of only one, and a gateway that is cut
-// off from a recorder knows it.
+// The other gateways. They tell each other which gateways and recorders exist, which recorders have
+// missed no release, and which tokens are revoked. So a new machine needs the address of only one,
+// and a gateway that is cut off from a recorder knows it.
 class Peers {
  public:
   Peers(os::Host& host, Index& index, os::Address self, const std::vector<os::Address>& configured);
 
-  protocol::Roster::Reply answer(const protocol::Roster& request);
+  protocol::Roster::Reply answer(const protocol::Roster& request, bool caught_up);
+  // Those that had caught up when they last answered. Their revocations are in the index.
+  std::vector<os::Address> caught_up() const { return {caught_up_.begin(), caught_up_.end()}; }
 
   // Adds the gateways that are up to a reply, this one first.
   template <typename Reply>
@@ -37,6 +39,7 @@ class Peers {
   Index& index_;
   os::Address self_;
   std::set<os::Address> called_;
+  std::set<os::Address> caught_up_;
   std::map<os::Address, os::Time> heard_;  // By the address that each gives as its own.
   os::Scope tasks_;
 };

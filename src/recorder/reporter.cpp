@@ -82,7 +82,8 @@ os::Task<Inventory> Reporter::next_inventory() {
   inventory.set_first(std::exchange(first_, false));
   if (inventory.first()) {
     *inventory.mutable_neighbours() = store_.neighbours.list();
-    for (const std::string& token : store_.ledger.revoked_tokens()) inventory.add_revoked_tokens(token);
+    for (const std::string& token : store_.ledger.revoked_tokens())
+      inventory.add_revoked_tokens(token);
   }
   if (std::exchange(backlog_.sessions_due, false)) co_await add_sessions(inventory);
   // A hold that was released is never listed as dropped ahead of its tombstone.
