@@ -113,10 +113,8 @@ Answer get_image(Backend backend, Request request) {
 void require_nothing_empty(const Request& request) {
   if (request.method == "POST" && request.body.empty())
     fail(Cause::kInvalid, "the patched build is empty; use GET for the recorded one");
-  for (const char* name : {"build", "check"}) {
-    if (request.query.contains(name) && request.text(name).empty())
-      fail(Cause::kInvalid, "'{}' is empty", name);
-  }
+  if (request.query.contains("check") && request.text("check").empty())
+    fail(Cause::kInvalid, "the check is empty");
 }
 
 Answer ask_worker(Backend backend, Request request) {
