@@ -139,6 +139,14 @@ TEST_F(GatewayTest, AReleaseIsNotUndoneByNewGatewaysThatHearOnlyThoseWhoMissedIt
   EXPECT_TRUE(ask(about<LocateMark>(kept)));
 }
 
+TEST_F(GatewayTest, AClusterThatHasShrunkToTwoMachinesStillShowsItsMarks) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  for (const char* name : {"c", "d", "e", "f"}) running.erase(name);
+  universe.run_for(kForget + kGrace);
+  for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  EXPECT_TRUE(ask(about<LocateMark>(mark)));
+}
+
 TEST_F(GatewayTest, GatewaysThatRestartInTurnDuringAnOutageVouchForEachOther) {
   const std::string mark = save_mark({"a", "b", "c"});
   for (const char* name : {"b", "c", "d"}) running.erase(name);

@@ -55,7 +55,9 @@ bool RollCall::enough_reported() const {
 
 // A release is on `copies` machines, so it has been heard of once fewer than that never reported.
 void RollCall::check_releases() {
-  if (!caught_up_ || index_.knows_releases() || unmet() > 0) return;
+  if (!caught_up_ || index_.knows_releases()) return;
+  // A disk with marks has named its neighbours. If they are few, the cluster has shrunk.
+  if (unmet() > 0 && index_.marks().all().empty()) return;
   std::set<std::string_view> machines;
   std::set<std::string_view> unheard;
   for (const auto& [id, recorder] : index_.fleet().all()) {
