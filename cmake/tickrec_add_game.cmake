@@ -12,7 +12,7 @@ function(tickrec_add_game name)
   set(here ${CMAKE_CURRENT_FUNCTION_LIST_DIR})
 
   add_library(${name} MODULE ${ARG_SOURCES})
-  set_target_properties(${name} PROPERTIES PREFIX "" LINKER_LANGUAGE CXX
+  set_target_properties(${name} PROPERTIES PREFIX "" LINKER_LANGUAGE CXX TICKREC_IS_GAME ON
     C_VISIBILITY_PRESET hidden CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON
     LINK_DEPENDS "${here}/game_sections.ld;${here}/game_exports.ld")
   target_link_libraries(${name} PRIVATE ${ARG_LINKS} tickrec::ingame)

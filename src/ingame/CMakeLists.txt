@@ -35,7 +35,9 @@ endforeach()
 list(JOIN wiped_calls , joined)
 set_source_files_properties(traces.S PROPERTIES COMPILE_DEFINITIONS WIPED_CALLS=${joined})
 list(TRANSFORM wiped_calls PREPEND LINKER:--wrap=)
-target_link_options(tickrec-ingame INTERFACE ${wiped_calls})
+# Only for a game: a static library that has these compiler options may be in the server too.
+target_link_options(tickrec-ingame INTERFACE
+  "$<$<BOOL:$<TARGET_PROPERTY:TICKREC_IS_GAME>>:${wiped_calls}>")
 
 if(TICKREC_DEVELOPER)
   tickrec_program(ingame_test SOURCES heap.cpp heap_test.cpp LINKS GTest::gtest_main)
