@@ -126,7 +126,7 @@ def restart(cluster: Cluster, options: Options) -> Figures:
 
 
 def repair(cluster: Cluster, options: Options) -> Figures:
-    """Marks have four holds of 43 pieces. Meanwhile a room goes on making marks, which are timed."""
+    """Marks have four holds of 43 pieces. Meanwhile a room makes new ones, which are timed."""
     cluster.recorders += [cluster.add("recorder") for _ in range(2)]
     cluster.gateways += [cluster.add("gateway") for _ in range(2)]
     triples = list(itertools.combinations(cluster.start().recorders, 3))

@@ -55,6 +55,9 @@ struct Recorder {
 
   std::set<MarkId> marks;    // Those of which it has a hold, a tombstone or a fact.
   std::set<MarkId> unaware;  // Those of which it has a hold that a tombstone has ended.
+  // Marks that it had when a peer vouched for it, and the report that will be newer than that.
+  std::vector<MarkId> vouched_marks;
+  uint64_t vouched_at = 0;
   std::set<SessionId> sessions;
   boost::container::flat_map<SessionId, Stream> streams;  // All are read several times a second.
 

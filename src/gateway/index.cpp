@@ -96,6 +96,11 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
     recorder.listed = true;
     if (recorder.listing > 1) drop_unlisted(recorder);
   }
+  if (recorder.reports >= recorder.vouched_at) {
+    for (const MarkId& mark : std::exchange(recorder.vouched_marks, {})) {
+      if (recorder.marks.contains(mark)) marks_.vouch_for(mark);
+    }
+  }
   if (recorder.listed) {
     recorder.last_up = loop_.now();
     set_presence(recorder, Presence::kUp);
@@ -149,9 +154,13 @@ bool Index::vouches_for(const Recorder& recorder) const {
          (knows_releases_ || std::ranges::all_of(recorder.marks, is_sure));
 }
 
-void Index::take_word_for(const RecorderId& recorder) {
-  const Recorder* known = fleet_.find(recorder);
-  if (!knows_releases_ && known != nullptr && known->up()) marks_.vouch_for(*known);
+// The peer may have heard more from it than this gateway has, so its reports must catch up first.
+void Index::take_word_for(const RecorderId& id) {
+  Recorder* recorder = fleet_.find(id);
+  if (knows_releases_ || recorder == nullptr || !recorder->vouched_marks.empty()) return;
+  std::ranges::copy_if(recorder->marks, std::back_inserter(recorder->vouched_marks),
+                       [this](const MarkId& mark) { return !vouches_for(*marks_.find(mark)); });
+  recorder->vouched_at = recorder->reports + 2;
 }
 
 void Index::check_presence() {

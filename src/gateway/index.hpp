@@ -48,7 +48,7 @@ class Index {
   bool vouches_for(const Recorder& recorder) const;
   bool knows_releases() const { return knows_releases_; }
   void set_knows_releases() { knows_releases_ = true; }
-  void take_word_for(const RecorderId& recorder);
+  void take_word_for(const RecorderId& id);
 
   unsigned copies() const { return copies_; }
   Goal goal() const { return {copies_, std::min<size_t>(copies_, fleet_.zones())}; }

@@ -174,6 +174,25 @@ TEST_F(IndexTest, NeighboursTellAnEmptyIndexWhomItIsMissing) {
   EXPECT_GE(empty.fleet().silent(), 2);
 }
 
+TEST_F(IndexTest, APeersWordCountsOnlyForWhatTheRecorderHadBeforeAndStillHasAfter) {
+  const auto add_old_mark = [&] {
+    format::Hold hold = fake_hold(random, fake_session(random));
+    recorders[0].add(hold).set_second_hand(true);
+    report(0);
+    return hold;
+  };
+  const format::Hold kept = add_old_mark();
+  const format::Hold dropped = add_old_mark();
+  index.take_word_for(RecorderId(recorders[0].info.id()));
+  EXPECT_FALSE(index.vouches_for(mark_of(kept)));
+  recorders[0].next.add_dropped_holds(dropped.id());
+  const format::Hold later = add_old_mark();
+  report(0);
+  EXPECT_TRUE(index.vouches_for(mark_of(kept)));
+  EXPECT_FALSE(index.vouches_for(mark_of(dropped)));
+  EXPECT_FALSE(index.vouches_for(mark_of(later)));
+}
+
 TEST_F(IndexTest, NeighboursSpanThreeMachinesBesidesAnyTwoThatAreWiped) {
   add_recorders(15);
   for (size_t i = 0; i < recorders.size(); ++i)

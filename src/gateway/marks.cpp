@@ -145,10 +145,6 @@ void Marks::reassess(const Recorder& recorder) {
   for (const MarkId& id : recorder.marks) change(id, nullptr);
 }
 
-void Marks::vouch_for(const Recorder& recorder) {
-  for (const MarkId& id : recorder.marks) by_id_.at(id)->vouched = true;
-}
-
 std::vector<Mark*> Marks::settle(bool all_heard) {
   if (std::exchange(all_heard_, all_heard) != all_heard) {
     for (const MarkId& id : std::exchange(without_copies_, {})) change(id, nullptr);

@@ -28,7 +28,7 @@ class Marks {
   void drop_unlisted(Recorder& recorder);
   // Its copies now count for more or less than they did.
   void reassess(const Recorder& recorder);
-  void vouch_for(const Recorder& recorder);
+  void vouch_for(const MarkId& id) { by_id_.at(id)->vouched = true; }
   // Brings the changed marks' states up to date, and returns those marks.
   std::vector<Mark*> settle(bool all_heard);
 

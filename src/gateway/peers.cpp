@@ -7,6 +7,7 @@ namespace tickrec::gateway {
 namespace {
 
 constexpr auto kPeriod = 5s;
+constexpr auto kPeriodInDoubt = 1s;
 constexpr size_t kMostGateways = 64;
 
 }  // namespace
@@ -54,7 +55,8 @@ os::Task<> Peers::keep_in_touch(os::Address peer, bool configured) {
       for (const std::string& token_id : reply->revoked_tokens()) index_.revoke(token_id);
       if (reply->caught_up()) caught_up_.insert(peer);
     }
-    co_await os::sleep(host_.loop, kPeriod);
+    const os::Duration pause = index_.knows_releases() ? kPeriod : kPeriodInDoubt;
+    co_await os::sleep(host_.loop, pause);
   }
   called_.erase(peer);
   heard_.erase(peer);
