@@ -14,7 +14,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint64_t kRequestBytes = 1 << 20;
+constexpr uint64_t kRequestBytes = 512 << 10;
 constexpr size_t kRequestObjects = 256;
 constexpr unsigned kRequestsPerHolder = 2;  // One on the wire while the other is unpacked.
 constexpr unsigned kFailuresPerHolder = 3;

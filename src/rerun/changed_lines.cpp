@@ -1,17 +1,20 @@
 #include "rerun/changed_lines.hpp"
 
-#include <array>
 #include <cstring>
 
 namespace tickrec::rerun {
 namespace {
 
 bool lines_differ(const char* first, const char* second) {
-  std::array<uint64_t, kLineBytes / 8> one, other;
-  std::memcpy(&one, first, kLineBytes);
-  std::memcpy(&other, second, kLineBytes);
+  const auto differing = [&](size_t at) {
+    uint64_t one = 0, other = 0;
+    std::memcpy(&one, first + at, sizeof one);
+    std::memcpy(&other, second + at, sizeof other);
+    return one ^ other;
+  };
   uint64_t any = 0;
-  for (size_t word = 0; word < one.size(); ++word) any |= one[word] ^ other[word];
+#pragma GCC unroll 8
+  for (size_t at = 0; at < kLineBytes; at += sizeof any) any |= differing(at);
   return any != 0;
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/fd.hpp"
 #include "base/files.hpp"
+#include "base/limits.hpp"
 #include "base/log.hpp"
 
 namespace tickrec::rerun {
@@ -21,8 +22,11 @@ ObjectCache::ObjectCache(const fs::path& cache_folder, uint64_t bytes)
 
 std::optional<format::Object> ObjectCache::find(const ObjectId& id) const {
   const Fd file(open((folder_ / id.hex()).c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file) return std::nullopt;
-  format::Object object(read_to_end(file.get()));
+  struct stat status{};
+  if (!file || fstat(file.get(), &status) != 0) return std::nullopt;
+  Bytes content(std::min<uint64_t>(status.st_size, limits::kObjectBytes), '\0');
+  if (read(file.get(), content.data(), content.size()) != std::ssize(content)) return std::nullopt;
+  format::Object object(std::move(content));
   if (object.id() != id) return std::nullopt;
   futimens(file.get(), nullptr);
   return object;

@@ -11,10 +11,12 @@
 namespace tickrec::rerun {
 namespace {
 
+using namespace std::chrono_literals;
+
 // The thread that fetches can keep no more than this many busy.
 constexpr unsigned kMostHelpers = 2;
 constexpr size_t kChunksWorthHelp = 32;
-constexpr size_t kMostChunksWaiting = 16;
+constexpr size_t kMostChunksWaiting = 8;
 
 }  // namespace
 
@@ -26,7 +28,7 @@ uint64_t hash_chunk(size_t index, BytesView chunk) {
   return sum;
 }
 
-// With no threads, work is done on the spot.
+// With no threads, or none that is keeping up, work is done on the spot.
 class Restorer::Helpers {
  public:
   explicit Helpers(unsigned threads) {
@@ -34,8 +36,10 @@ class Restorer::Helpers {
   }
 
   void run(std::function<void()> work) {
-    if (!pool_) return work();
-    wait_until_left(kMostChunksWaiting - 1);
+    while (!results_.empty() && results_.front().wait_for(0s) == std::future_status::ready) {
+      wait_until_left(results_.size() - 1);
+    }
+    if (!pool_ || results_.size() == kMostChunksWaiting) return work();
     std::packaged_task<void()> task(std::move(work));
     results_.push_back(task.get_future());
     boost::asio::post(*pool_, [task = std::move(task)]() mutable { task(); });

@@ -1,17 +1,33 @@
 #include "rerun/side_by_side.hpp"
 
+#include "rerun/changed_lines.hpp"
 #include "rerun/traffic.hpp"
 
 namespace tickrec::rerun {
+namespace {
+
+void add_changes(const Replay& replay, schema::Changes& changes) {
+  const char* const start = replay.world().world().data();
+  const Answer& answer = replay.answer();
+  for (int i = 0; i < answer.pages_size(); ++i) {
+    for_each_run(start + answer.pages(i) * world::kPageBytes, answer.lines(i),
+                 [&](std::span<const char> run) {
+                   const auto begin = static_cast<uint64_t>(run.data() - start);
+                   changes.push_back({begin, begin + run.size()});
+                 });
+  }
+}
+
+}  // namespace
 
 schema::Differences SideBySide::compare_worlds() {
   if (original_.step() == Step(0)) return worlds_.compare();
-  const auto& ours = original_.answer().pages();
-  const auto& theirs = patched_.answer().pages();
-  std::vector<uint32_t> pages(ours.begin(), ours.end());
-  pages.insert(pages.end(), theirs.begin(), theirs.end());
+  schema::Changes changes;
+  add_changes(original_, changes);
+  add_changes(patched_, changes);
   const bool was_handed_over = original_.step() == original_.steps().first;
-  return was_handed_over ? worlds_.compare_copies(pages) : worlds_.compare(pages);
+  return was_handed_over ? worlds_.compare_copies(std::move(changes))
+                         : worlds_.compare(std::move(changes));
 }
 
 schema::Differences SideBySide::compare() {

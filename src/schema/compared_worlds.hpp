@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <optional>
-#include <span>
 
+#include "schema/comparison.hpp"
 #include "schema/locator.hpp"
 #include "schema/relocation.hpp"
 
@@ -12,15 +12,15 @@ namespace tickrec::schema {
 // What both halves of a Comparison work on, for the length of one call.
 class ComparedWorlds {
  public:
-  // Without `changed_pages`, which is ordered, every page counts as changed.
+  // Without `changes`, which are in order and apart, every byte counts as changed.
   ComparedWorlds(const WorldView& original, const WorldView& patched, Relocation& relocation,
-                 std::optional<std::span<const uint32_t>> changed_pages)
-      : original(original), patched(patched), relocation(relocation), changed_(changed_pages) {}
+                 std::optional<Changes> changes)
+      : original(original), patched(patched), relocation(relocation), changed_(std::move(changes)) {}
 
   const WorldView& original;
   const WorldView& patched;
   Relocation& relocation;
-  bool are_copies = false;  // They have the same bytes, but for the changed pages.
+  bool are_copies = false;  // They have the same bytes, but for the changes.
 
   // Each walks its world when it is first asked for, which equal worlds never need.
   const Locator& original_places() { return places(original_places_, original); }
@@ -32,10 +32,10 @@ class ComparedWorlds {
     if (!changed_) return visit(0, size);
     if (address < ingame::kWorldAddress) return;
     const uint64_t begin = address - ingame::kWorldAddress;
-    for (auto page = std::ranges::lower_bound(*changed_, begin / ingame::kPageBytes);
-         page != changed_->end() && *page * ingame::kPageBytes < begin + size; ++page) {
-      const uint64_t from = std::max(begin, *page * ingame::kPageBytes);
-      visit(from - begin, std::min(begin + size, (*page + 1) * ingame::kPageBytes) - from);
+    for (auto change = std::ranges::upper_bound(*changed_, begin, {}, &Change::end);
+         change != changed_->end() && change->begin < begin + size; ++change) {
+      const uint64_t from = std::max(begin, change->begin);
+      visit(from - begin, std::min(begin + size, change->end) - from);
     }
   }
 
@@ -44,7 +44,7 @@ class ComparedWorlds {
     return locator ? *locator : locator.emplace(world);
   }
 
-  std::optional<std::span<const uint32_t>> changed_;
+  std::optional<Changes> changed_;
   std::optional<Locator> original_places_;
   std::optional<Locator> patched_places_;
 };

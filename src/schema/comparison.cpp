@@ -12,11 +12,14 @@ namespace {
 using ingame::kPageBytes;
 using ingame::kWorldAddress;
 
-std::vector<uint32_t> in_order(std::span<const uint32_t> pages) {
-  std::vector<uint32_t> ordered(pages.begin(), pages.end());
-  std::ranges::sort(ordered);
-  ordered.erase(std::unique(ordered.begin(), ordered.end()), ordered.end());
-  return ordered;
+Changes in_order_and_apart(Changes changes) {
+  std::ranges::stable_sort(changes, {}, &Change::begin);
+  Changes merged;
+  for (const Change& change : changes) {
+    if (merged.empty() || merged.back().end < change.begin) merged.push_back(change);
+    merged.back().end = std::max(merged.back().end, change.end);
+  }
+  return merged;
 }
 
 std::string text_of_word(const WorldView& world, BytesView bytes) {
@@ -107,6 +110,12 @@ void add_one_sided_fields(const Match& match, const Type& type, const Type& othe
 
 }  // namespace
 
+Changes whole_pages(std::span<const uint32_t> pages) {
+  Changes changes;
+  for (const uint64_t page : pages) changes.push_back({page * kPageBytes, (page + 1) * kPageBytes});
+  return changes;
+}
+
 class Comparison::State {
  public:
   State(const WorldView& original, const WorldView& patched)
@@ -123,17 +132,16 @@ class Comparison::State {
   }
 
   // Equal bytes among the globals need not be equal globals.
-  Differences compare_copies(std::vector<uint32_t> changed_pages) {
-    const uint64_t heap = original_.header().heap_begin - kWorldAddress;
-    for (uint32_t page = 0; page < heap / kPageBytes; ++page) changed_pages.push_back(page);
+  Differences compare_copies(Changes changes) {
+    changes.push_back({0, original_.header().heap_begin - kWorldAddress});
     has_compared_ = true;
-    return compare(in_order(changed_pages), true);
+    return compare(std::move(changes), true);
   }
 
-  Differences compare(std::optional<std::span<const uint32_t>> changed_pages,
-                      bool are_copies = false) {
-    if (!std::exchange(has_compared_, true)) changed_pages.reset();
-    ComparedWorlds worlds(original_, patched_, relocation_, changed_pages);
+  Differences compare(std::optional<Changes> changes, bool are_copies = false) {
+    if (!std::exchange(has_compared_, true)) changes.reset();
+    if (changes) changes = in_order_and_apart(std::move(*changes));
+    ComparedWorlds worlds(original_, patched_, relocation_, std::move(changes));
     worlds.are_copies = are_copies;
     Differences found;
     compare_values(worlds, pairing_, equal_tables_, found);
@@ -217,12 +225,10 @@ Comparison::~Comparison() = default;
 
 Differences Comparison::compare() { return state_->compare(std::nullopt); }
 
-Differences Comparison::compare(std::span<const uint32_t> changed_pages) {
-  return state_->compare(in_order(changed_pages));
-}
+Differences Comparison::compare(Changes changes) { return state_->compare(std::move(changes)); }
 
-Differences Comparison::compare_copies(std::span<const uint32_t> changed_pages) {
-  return state_->compare_copies({changed_pages.begin(), changed_pages.end()});
+Differences Comparison::compare_copies(Changes changes) {
+  return state_->compare_copies(std::move(changes));
 }
 
 std::vector<std::string> Comparison::not_compared() const { return state_->not_compared(); }

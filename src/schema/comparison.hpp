@@ -28,6 +28,15 @@ struct Differences {
   std::vector<Difference> undescribed;
 };
 
+// Bytes that may have changed, counted from the world's start.
+struct Change {
+  uint64_t begin;
+  uint64_t end;
+};
+using Changes = std::vector<Change>;
+// Pages are 4 KiB.
+Changes whole_pages(std::span<const uint32_t> pages);
+
 // Compares two worlds by value, step after step. They may be of different builds.
 class Comparison {
  public:
@@ -36,11 +45,11 @@ class Comparison {
 
   // Neither game may run meanwhile.
   Differences compare();
-  // The same answer, from only the pages (4 KiB, numbered from the world's start) that either world
-  // has changed since the last call. They may be in any order, and repeat.
-  Differences compare(std::span<const uint32_t> changed_pages);
-  // In place of the first compare(), if the worlds have the same bytes in all other pages.
-  Differences compare_copies(std::span<const uint32_t> changed_pages);
+  // The same answer, from only what either world has changed since the last call. Changes may be in
+  // any order, and overlap.
+  Differences compare(Changes changes);
+  // In place of the first compare(), if the worlds have the same bytes everywhere else.
+  Differences compare_copies(Changes changes);
 
   // What `values` cannot cover, as phrases, such as "enemies[].armour (only in the patch)". A
   // report of "no difference" must name them.

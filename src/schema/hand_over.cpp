@@ -28,7 +28,7 @@ void clear_globals(const WorldView& original) {
 void check_values(const WorldView& original, const WorldView& patched,
                   const HandOver::ChangedPages& changed_pages) {
   const Differences found = changed_pages
-                                ? Comparison(original, patched).compare_copies(changed_pages())
+                                ? Comparison(original, patched).compare_copies(whole_pages(changed_pages()))
                                 : compare_values_once(original, patched);
   if (found.values.empty()) return;
   const Difference& first = found.values.front();
@@ -100,9 +100,11 @@ std::vector<std::string> HandOver::apply(BytesView original_world, game::Game& g
     transplant.relocate_heap();
     transplant.carry_globals(plan_->changes, notes);
     transplant.note_changed_assets(notes);
-    const std::vector<std::string> doubts =
-        find_doubts(original, plan_->changes, transplant, migration ? &*migration : nullptr);
-    notes.insert(notes.begin(), doubts.begin(), doubts.end());
+    if (!plan_->changes.is_control()) {
+      const std::vector<std::string> doubts =
+          find_doubts(original, plan_->changes, transplant, migration ? &*migration : nullptr);
+      notes.insert(notes.begin(), doubts.begin(), doubts.end());
+    }
     if (migration || transplant.relocation().moves_code()) notes.emplace_back(kUnseenPointers);
   }
   if (migration) migration->run(patched, game);

@@ -71,7 +71,7 @@ Outcome run_patched(const std::string& variant) {
     std::ranges::copy(changed_pages(original, recorded.world), std::back_inserter(pages));
     std::ranges::copy(recorded.world, original.begin());
 
-    const Differences found = comparison.compare(pages);
+    const Differences found = comparison.compare(whole_pages(pages));
     if (!found.values.empty()) outcome.values[number] = found.values;
     if (!found.undescribed.empty()) outcome.undescribed[number] = found.undescribed;
   }

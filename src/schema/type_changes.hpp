@@ -28,6 +28,7 @@ class TypeChanges {
   TypeChanges(const Program& original, const Program& patched, const Pairing& pairing);
 
   bool any() const { return any_; }
+  bool is_control() const { return is_control_; }
   // Of a described struct whose layout changed. They are copied as they are.
   const std::vector<UndescribedMember>& undescribed_members(const Match& match) const;
   bool is_const_global(uint64_t original_address) const;

@@ -83,8 +83,10 @@ class ValueComparer {
       });
     };
     add(run.original, run.match->original->size);
-    add(run.patched, run.match->patched->size);
-    std::ranges::sort(parts);
+    const auto of_original = std::ssize(parts);
+    if (run.patched != run.original || !run.match->same_bytes)
+      add(run.patched, run.match->patched->size);
+    std::ranges::inplace_merge(parts, parts.begin() + of_original);
     uint64_t covered = 0;
     for (auto& [first, end] : parts) {
       first = std::max(first, covered);

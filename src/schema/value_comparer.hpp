@@ -20,7 +20,7 @@ struct Run {
 };
 
 // Fills in `found.values`. `equal_tables` carries over from one call to the next: it holds the
-// large tables that were equal, of which only the changed pages need a second look.
+// large tables that were equal, of which only the changed parts need a second look.
 void compare_values(ComparedWorlds& worlds, const Pairing& pairing, std::set<Run>& equal_tables,
                     Differences& found);
 

@@ -100,13 +100,13 @@ TEST_F(ZooWorld, ChangedPagesAloneGiveTheSameAnswer) {
   const std::vector<uint32_t> pages{static_cast<uint32_t>(offset / ingame::kPageBytes)};
   other[offset] ^= 1;
   for (const std::span<const uint32_t> changed : {std::span(pages), std::span<const uint32_t>()}) {
-    const Differences found = comparison.compare(changed);
+    const Differences found = comparison.compare(whole_pages(changed));
     ASSERT_EQ(found.values.size(), 1);
     EXPECT_EQ(found.values[0].path, "ground[54321].wear");
     EXPECT_TRUE(found.undescribed.empty());
   }
   other[offset] ^= 1;
-  EXPECT_TRUE(comparison.compare(pages).values.empty());
+  EXPECT_TRUE(comparison.compare(whole_pages(pages)).values.empty());
 }
 
 }  // namespace
