@@ -113,8 +113,9 @@ void measure(const std::string& original_library, const std::string& patched_lib
       bytes.copy(&original.world[page * kPageBytes], kPageBytes);
       changed.push_back(page);
     }
-    timings.time("4. compare a step, changed pages",
-                 [&] { differing_steps += incremental.compare(schema::whole_pages(changed)).values.empty() ? 0 : 1; });
+    timings.time("4. compare a step, changed pages", [&] {
+      differing_steps += incremental.compare(schema::whole_pages(changed)).values.empty() ? 0 : 1;
+    });
     timings.time("5. compare a step, every page", [&] { whole.compare(); });
   }
   fmt::print("{} of {} steps differ by value.\n", differing_steps, kComparedSteps);

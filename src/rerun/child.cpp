@@ -73,6 +73,7 @@ class Child {
         answer_.set_hash(static_cast<uint64_t>(world::hash_from_scratch(world_->bytes())));
         return true;
       case Order::STEP:
+        if (!overwrites_.empty()) jump();
         note(order, game_->step(Step(order.step()), order.actions()));
         break;
       case Order::CREATE:
@@ -143,7 +144,15 @@ class Child {
     sent_.emplace(kWorldFd, size);
     hasher_.emplace(world_->bytes(), sent_->bytes(),
                     hash ? *hash : world::hash_from_scratch(sent_->bytes()));
+    for (const Order& pages : std::exchange(overwrites_, {})) overwrite(world_->bytes(), pages);
+  }
+
+  // To a later step, which the re-run has already.
+  void jump() {
     for (const Order& pages : overwrites_) overwrite(world_->bytes(), pages);
+    hasher_->update();
+    for (const Order& pages : std::exchange(overwrites_, {})) overwrite(sent_->bytes(), pages);
+    game_->resume();
   }
 
   // Returns the pages that have changed since the last answer, in order.

@@ -131,7 +131,11 @@ std::vector<std::string> Replay::take_over(Replay& original) {
 
 Snapshot Replay::snapshot(Step step) const {
   TICKREC_ASSERT(step == step_ || step + 1 == step_);
-  return {step, player_->world().save(step != step_), opening_.library, opening_.tape};
+  WatchedWorld& world = player_->world();
+  if (step != step_) world.undo_step();
+  SavedWorld saved = world.save();
+  if (step != step_) world.undo_step();
+  return {step, std::move(saved), opening_.library, opening_.tape};
 }
 
 Order Replay::order_for(Order::Kind kind, Step step) const {
@@ -172,11 +176,40 @@ void Replay::advance() {
   TICKREC_ASSERT(!at_end());
   run_ahead();
   answer_ = player_->receive_step(step_ + 1);
+  arrive();
+  if (options_.verify) verify();
+  check_the_rest_in_time();
+}
+
+void Replay::arrive() {
   was_played_ = true;
   opening_.tape.forget_before(step_);
   ++step_;
-  if (options_.verify) verify();
-  check_the_rest_in_time();
+}
+
+bool Replay::advance_like(const Replay* patched) {
+  if (!options_.wait_at_first_step) return false;
+  if (patched != nullptr && mimic(*patched)) {
+    answer_.set_messages(patched->answer_.messages());
+    answer_.set_hash(static_cast<uint64_t>(*next_record().hash));
+    arrive();
+    ordered_ = step_;
+    return true;
+  }
+  mimic_.reset();
+  for (const Order& pages : player_->world().overwrites()) player_->send(pages);
+  go_on();
+  return false;
+}
+
+bool Replay::mimic(const Replay& patched) {
+  const StepRecord& live = next_record();
+  if (!live.hash || live.messages != MessageDigest{patched.answer_.digest()}) return false;
+  if (!mimic_)
+    mimic_.emplace(player_->world(), StateHash{answer_.hash()}, world(), patched.world());
+  if (mimic_->repeat(patched.player_->world().edits()) == *live.hash) return true;
+  player_->world().undo_step();
+  return false;
 }
 
 void Replay::verify() {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "rerun/inspection.hpp"
+#include "rerun/mimic.hpp"
 #include "rerun/opening.hpp"
 #include "rerun/player.hpp"
 #include "schema/world_view.hpp"
@@ -60,6 +61,10 @@ class Replay {
   // This and advance() throw Stopped, which ends the replay.
   void catch_up();
   void advance();
+  // For an original that waits at its first step: advances without playing, if what `patched` has
+  // just done shows the live room's next world. The first time that it does not, or `patched` is
+  // null, the game takes over from there, and this returns false ever after.
+  bool advance_like(const Replay* patched);
   bool at_end() const { return step_ == steps_.last; }
 
   bool is_paged() const { return opening_.pager != nullptr; }
@@ -79,7 +84,7 @@ class Replay {
   // Reads every byte of the game's own memory. Only at the end.
   StateHash hash_from_scratch();
   const format::SessionInfo& session() const { return session_; }
-  Player& player() { return *player_; }
+  Player& player() const { return *player_; }
   const Tape& tape() const { return opening_.tape; }
   const Bytes& library() const { return opening_.library; }
 
@@ -90,6 +95,8 @@ class Replay {
   Order order_for(Order::Kind kind, Step step) const;
   void run_ahead();
   void order_steps();
+  bool mimic(const Replay& patched);
+  void arrive();
   void verify();
   void check_the_rest_in_time();
 
@@ -104,6 +111,7 @@ class Replay {
   Step step_;
   Step ordered_;  // The last step that the game was told to run.
   Answer answer_;
+  std::optional<Mimic> mimic_;
   bool was_played_ = false;
 };
 

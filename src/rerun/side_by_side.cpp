@@ -1,20 +1,15 @@
 #include "rerun/side_by_side.hpp"
 
-#include "rerun/changed_lines.hpp"
 #include "rerun/traffic.hpp"
 
 namespace tickrec::rerun {
 namespace {
 
 void add_changes(const Replay& replay, schema::Changes& changes) {
-  const char* const start = replay.world().world().data();
-  const Answer& answer = replay.answer();
-  for (int i = 0; i < answer.pages_size(); ++i) {
-    for_each_run(start + answer.pages(i) * world::kPageBytes, answer.lines(i),
-                 [&](std::span<const char> run) {
-                   const auto begin = static_cast<uint64_t>(run.data() - start);
-                   changes.push_back({begin, begin + run.size()});
-                 });
+  const WatchedWorld& world = replay.player().world();
+  for (const std::span<char> edit : world.edits()) {
+    const auto begin = static_cast<uint64_t>(edit.data() - world.view().data());
+    changes.push_back({begin, begin + edit.size()});
   }
 }
 

@@ -66,6 +66,7 @@ class TrialRun {
         .player = trial_.player,
         .watch = trial_.patched || trial_.check,
         .play_first_step = trial_.check.has_value(),
+        .wait_at_first_step = trial_.patched && !trial_.hash_from_scratch,
         .debug_info = trial_.patched ? format::DebugInfo::kWith : format::DebugInfo::kWithout,
         .restoring = restoring};
     original_.replay.emplace(recording_, trial_.steps, options,
@@ -73,7 +74,7 @@ class TrialRun {
     report_.checkpoint_step = original_.replay->checkpoint_step();
     was_paged_ = original_.replay->is_paged();
     if (!trial_.patched) return;
-    patched_.replay.emplace(*original_.replay, *trial_.patched);
+    patched_.replay.emplace(*original_.replay, *trial_.patched).go_on();
     // Read the schemas now, while the game is catching up.
     original_.replay->program();
     patched_.replay->program();
@@ -104,9 +105,10 @@ class TrialRun {
       if (trial_.stop_at_failed_check && check_failed) report_.steps.last = step;
       if (step == report_.steps.last) return;
 
-      if (original_.replay) advance_original();
-      if (original_.stop && original_.stop->kind == Stop::Kind::kDiverged) return;
       if (patched_.replay) advance(patched_);
+      const Replay* const patched = patched_.replay ? &*patched_.replay : nullptr;
+      if (original_.replay && !original_.replay->advance_like(patched)) advance_original();
+      if (original_.stop && original_.stop->kind == Stop::Kind::kDiverged) return;
       if (!original_.replay && !patched_.replay) return;
     }
   }

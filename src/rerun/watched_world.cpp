@@ -18,64 +18,69 @@ constexpr size_t kCostOfOverwriting = 12;
 
 void WatchedWorld::leave_file(uint64_t size, StateHash file_hash) {
   if (copy_) return;
+  begin_step();
   file_hash_ = file_hash;
   copy_.emplace(file_->fd(), size);
   is_written_.resize(size / kPageBytes);
 }
 
-void WatchedWorld::take(const Answer& answer, const std::function<void(std::span<char>)>& read) {
-  const std::span<char> world = copy_ ? copy_->bytes() : file_->bytes();
-  if (answer.lines_size() != answer.pages_size()) throw Channel::Closed();
+void WatchedWorld::begin_step() {
+  edits_.clear();
   replaced_.clear();
-  replaced_bytes_.clear();
+}
+
+std::span<char> WatchedWorld::edit(uint64_t offset, uint64_t size) {
+  const std::span<char> bytes = (copy_ ? copy_->bytes() : file_->bytes()).subspan(offset, size);
+  if (copy_) {
+    replaced_.append(bytes.data(), size);
+    for (uint64_t page = offset / kPageBytes; page * kPageBytes < offset + size; ++page)
+      is_written_[page] = true;
+  }
+  return edits_.emplace_back(bytes);
+}
+
+void WatchedWorld::take(const Answer& answer, const std::function<void(std::span<char>)>& read) {
+  if (answer.lines_size() != answer.pages_size()) throw Channel::Closed();
+  begin_step();
+  const BytesView world = view();
   for (int i = 0; i < answer.pages_size(); ++i) {
     const uint64_t page = answer.pages(i);
     const bool is_in_order = i == 0 || answer.pages(i - 1) < page;
     if (page >= world.size() / kPageBytes || !is_in_order) throw Channel::Closed();
-    for_each_run(&world[page * kPageBytes], answer.lines(i), [&](std::span<char> run) {
-      if (copy_) {
-        is_written_[page] = true;
-        replaced_.emplace_back(run);
-        replaced_bytes_.append(run.data(), run.size());
-      }
-      read(run);
+    for_each_run(&world[page * kPageBytes], answer.lines(i), [&](std::span<const char> run) {
+      read(edit(run.data() - world.data(), run.size()));
     });
   }
 }
 
-SavedWorld WatchedWorld::save_whole(bool before_last) const {
-  const auto file = std::make_shared<WorldFile>();
-  file->clear(view().size());
-  file->write(0, view());
-  ByteReader old_bytes(replaced_bytes_);
-  for (const std::span<const char> run : before_last ? replaced_ : decltype(replaced_)()) {
-    std::ranges::copy(old_bytes.raw(run.size()), &file->bytes()[run.data() - view().data()]);
-  }
-  return {.file = file, .file_hash = world::hash_from_scratch(file->bytes())};
+void WatchedWorld::undo_step() {
+  TICKREC_ASSERT(copy_.has_value());
+  auto other = replaced_.begin();
+  for (const std::span<char> bytes : edits_)
+    other = std::swap_ranges(bytes.begin(), bytes.end(), other);
 }
 
-SavedWorld WatchedWorld::save(bool before_last) const {
-  TICKREC_ASSERT(copy_.has_value());
-  const auto written = static_cast<size_t>(std::ranges::count(is_written_, true));
-  if (written * kCostOfOverwriting > is_written_.size()) return save_whole(before_last);
-
+std::vector<Order> WatchedWorld::overwrites() const {
   std::vector<Order> orders;
-  auto replaced = before_last ? replaced_.begin() : replaced_.end();
-  ByteReader old_bytes(replaced_bytes_);
-  for (size_t number = 0; number < is_written_.size(); ++number) {
-    if (!is_written_[number]) continue;
+  for (size_t page = 0; page < is_written_.size(); ++page) {
+    if (!is_written_[page]) continue;
     if (orders.empty() || orders.back().pages_size() == kPagesInOrder) {
       orders.emplace_back().set_kind(Order::OVERWRITE);
     }
-    const BytesView page = view().substr(number * kPageBytes, kPageBytes);
-    orders.back().add_pages(number);
-    Bytes& contents = orders.back().mutable_contents()->append(page);
-    for (; replaced != replaced_.end() && replaced->data() < page.end(); ++replaced) {
-      std::ranges::copy(old_bytes.raw(replaced->size()),
-                        contents.end() - (page.end() - replaced->data()));
-    }
+    orders.back().add_pages(page);
+    orders.back().mutable_contents()->append(view().substr(page * kPageBytes, kPageBytes));
   }
-  return {file_, std::move(orders), file_hash_};
+  return orders;
+}
+
+SavedWorld WatchedWorld::save() const {
+  TICKREC_ASSERT(copy_.has_value());
+  const auto written = static_cast<size_t>(std::ranges::count(is_written_, true));
+  if (written * kCostOfOverwriting <= is_written_.size()) return {file_, overwrites(), file_hash_};
+  const auto file = std::make_shared<WorldFile>();
+  file->clear(view().size());
+  file->write(0, view());
+  return {.file = file, .file_hash = world::hash_from_scratch(view())};
 }
 
 void overwrite(std::span<char> world, const Order& order) {

@@ -31,22 +31,26 @@ class WatchedWorld {
   // to `size`, and earlier ones no longer follow it.
   void leave_file(uint64_t size, StateHash file_hash = {});
 
-  // `read` fills each run of the answer's lines. Throws Channel::Closed if they make no sense.
+  // Each step's edits replace the list of the last one's. They must not overlap.
+  void begin_step();
+  std::span<char> edit(uint64_t offset, uint64_t size);
+  const std::vector<std::span<char>>& edits() const { return edits_; }
+  // A step, whose edits `read` fills. Throws Channel::Closed if the answer makes no sense.
   void take(const Answer& answer, const std::function<void(std::span<char>)>& read);
 
-  // After leave_file(): this world, or the one that it was before the last take().
-  SavedWorld save(bool before_last) const;
+  // These three are for after leave_file(). Undoing a step twice redoes it.
+  void undo_step();
+  // The orders that make the file's world this one.
+  std::vector<Order> overwrites() const;
+  SavedWorld save() const;
 
  private:
-  SavedWorld save_whole(bool before_last) const;
-
   std::shared_ptr<WorldFile> file_;
   std::optional<WorldCopy> copy_;
   StateHash file_hash_{};
   std::vector<bool> is_written_;
-  // The runs that the last take() replaced, in order of address, and their bytes before it did.
-  std::vector<std::span<const char>> replaced_;
-  Bytes replaced_bytes_;
+  std::vector<std::span<char>> edits_;
+  Bytes replaced_;  // By the edits, one after another.
 };
 
 // Carries out an OVERWRITE order on a copy of the file's world.

@@ -33,8 +33,11 @@ TEST(WatchedWorld, SavesThisStepOrTheOneBeforeAndLeavesItsFileAlone) {
     }
     const Bytes before(world.view());
     world.take(answer, [&](std::span<char> run) { std::ranges::generate(run, std::ref(random)); });
-    ASSERT_TRUE(bytes_of(world.save(true)) == before) << step;
-    ASSERT_TRUE(bytes_of(world.save(false)) == world.view()) << step;
+    const Bytes after(world.view());
+    world.undo_step();
+    ASSERT_TRUE(bytes_of(world.save()) == before) << step;
+    world.undo_step();
+    ASSERT_TRUE(bytes_of(world.save()) == after) << step;
   }
   EXPECT_EQ(file->view().find_first_not_of('\0'), BytesView::npos);
 }

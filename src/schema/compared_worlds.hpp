@@ -15,7 +15,10 @@ class ComparedWorlds {
   // Without `changes`, which are in order and apart, every byte counts as changed.
   ComparedWorlds(const WorldView& original, const WorldView& patched, Relocation& relocation,
                  std::optional<Changes> changes)
-      : original(original), patched(patched), relocation(relocation), changed_(std::move(changes)) {}
+      : original(original),
+        patched(patched),
+        relocation(relocation),
+        changed_(std::move(changes)) {}
 
   const WorldView& original;
   const WorldView& patched;

@@ -27,9 +27,9 @@ void clear_globals(const WorldView& original) {
 
 void check_values(const WorldView& original, const WorldView& patched,
                   const HandOver::ChangedPages& changed_pages) {
-  const Differences found = changed_pages
-                                ? Comparison(original, patched).compare_copies(whole_pages(changed_pages()))
-                                : compare_values_once(original, patched);
+  const Differences found =
+      changed_pages ? Comparison(original, patched).compare_copies(whole_pages(changed_pages()))
+                    : compare_values_once(original, patched);
   if (found.values.empty()) return;
   const Difference& first = found.values.front();
   refuse_hand_over(

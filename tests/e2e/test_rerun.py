@@ -50,6 +50,12 @@ def test_a_patch_that_changes_nothing_in_the_steps_makes_no_difference(desk, roo
                                            *flags).stdout
 
 
+@pytest.mark.parametrize("variant", ["fixed", "talkative", "crashing"])
+def test_the_original_plays_on_exactly_from_where_a_patch_leaves_it(desk, room, variant):
+    report = desk.json("rerun", room.file, "--build", build(variant), "--hashes", code=DIFFERS)
+    assert report["hashes"] == [room.hashes[step] for step in range(100, 201)]
+
+
 def test_a_patch_plays_a_lone_step_itself(desk, room):
     report = desk.json("rerun", room.file, "--build", build("fixed"), "--step", 112, code=DIFFERS)
     assert report["first_difference"]["step"] == 112

@@ -1,0 +1,62 @@
+#include "rerun/mimic.hpp"
+
+#include <gtest/gtest.h>
+
+#include "rerun/changed_lines.hpp"
+#include "schema/hand_over.hpp"
+#include "schema/zoo_fixture.hpp"
+#include "world/page_hash.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+namespace zoo = schema::zoo;
+
+constexpr uint64_t kFirstStep = 40;
+constexpr uint64_t kLastStep = 70;
+
+// The first step whose guess is not the original's world.
+std::optional<uint64_t> first_wrong_guess(const std::string& variant) {
+  std::map<uint64_t, Bytes> originals;
+  for (uint64_t step = kFirstStep; step <= kLastStep; ++step) originals[step] = zoo::world_at(step);
+  const Bytes& start = originals[kFirstStep];
+  const auto file = std::make_shared<WorldFile>();
+  file->clear(start.size());
+  file->write(0, start);
+  WatchedWorld guessed(file);
+  guessed.leave_file(start.size());
+
+  const schema::HandOver hand_over(zoo::program("original"), zoo::program(variant));
+  game::PrivateRoom room(zoo::library(variant));
+  room.map(hand_over.world_bytes(start), start);
+  hand_over.apply(start, room.game());
+  Bytes patched(room.world());
+  Mimic mimic(guessed, world::hash_from_scratch(start), {zoo::program("original"), guessed.view()},
+              {zoo::program(variant), patched});
+  for (uint64_t step = kFirstStep + 1; step <= kLastStep; ++step) {
+    zoo::step(room.game(), step);
+    std::vector<std::span<char>> edits;
+    for (size_t at = 0; at < patched.size(); at += world::kPageBytes) {
+      for_each_run(&patched[at], copy_changed_lines(&room.world()[at], &patched[at]),
+                   [&](std::span<char> run) { edits.push_back(run); });
+    }
+    const StateHash hash = mimic.repeat(edits);
+    EXPECT_EQ(hash, world::hash_from_scratch(guessed.view())) << step;
+    if (guessed.view() == originals[step]) continue;
+    guessed.undo_step();
+    EXPECT_TRUE(guessed.view() == originals[step - 1]) << step;
+    return step;
+  }
+  return std::nullopt;
+}
+
+TEST(Mimic, FollowsAPatchThatMovesCodeAndGlobals) {
+  EXPECT_EQ(first_wrong_guess("new_global"), std::nullopt);
+}
+
+TEST(Mimic, GoesWrongWhereThePatchDiffersAndCanBeUndone) {
+  EXPECT_EQ(first_wrong_guess("blip"), 60);
+}
+
+}  // namespace
+}  // namespace tickrec::rerun
