@@ -28,6 +28,41 @@ uplink remembering zones, seeds 0 to 999 passed.
 "There is no mark" also waits for two reports from every recorder, since the first may have been written
 before the question. That costs a mistyped id up to 2 s, and a right one nothing.
 
+## A release that came back
+
+A new gateway that heard only a recorder which had missed a release showed the mark again. The three with the tombstone
+could be any three, so strictly nothing can be shown while three machines are unheard.
+
+| Option | Why not |
+|---|---|
+| Show nothing whenever three machines are silent | A large fleet nearly always has three |
+| Believe a majority of a mark's holders | Repair soon makes a majority of the one stale copy. It cannot wait, since the mark may be real |
+| Keep each tombstone on fixed witnesses, and ask those | A release would fail while they were down, and old tombstones are elsewhere |
+| Keep tombstones on the gateway's disk | A gateway may be wiped or new |
+
+These were reasoned about, not built. What was built (93a916a) withholds a mark only from a gateway that has not yet heard
+enough since it started. Beyond 40 machines "enough" is nine tenths, which leaves a small risk in place of an outage.
+Three ways round it were wrong at first, and the simulation found each with a fault that hides a release on purpose:
+
+- Three neighbours were too few to know the size of the cluster once one had an empty disk. There are now five (b3e861c).
+- A peer vouched for a recorder whose listing here was older than the peer's (3f6ad6d).
+- A follow-up hold, made after the release, was taken for a new mark.
+
+## Under 2,500 recorders
+
+`gateway-bench` first shared a few plain connections among its fakes and timed requests only at rest. With a TLS connection for each
+machine, and a mark being located throughout, it showed this at a load of about 60:
+
+| Phase | Gateway's CPU at bb0f97f | At 7d4d0b3 | Locating, median and p99 at bb0f97f | At 7d4d0b3 |
+|---|---|---|---|---|
+| The index is rebuilt | 8.7 s | 4.8 s | | |
+| A third of the recorders list again | 4.7 s | 1.4 s | 1,441 and 1,788 ms | 26 and 401 ms |
+| 10,000 rooms are placed on full shares | 47 s | 11 s | 215 and 3,095 ms | 4 and 258 ms |
+
+Listings were heard in the order of their arrival, ahead of any request. A third of the time went to `malloc`, for messages whose
+pieces lay scattered through the index; each is now parsed into the last one's memory. And a room whose map's recorders were full
+had the whole fleet ranked for it, which did grow with the square.
+
 ## What is in the index
 
 A hold lists 160 or more objects of 32 bytes each. At 50,000 marks with several holds each, that would be
@@ -49,7 +84,7 @@ For 6,488 marks, each of the three gave about 2,700. No message between gateways
 The rate rose only from 210 to 260 marks a second. Letting a recorder copy 64 holds at once, not 4, gave 330
 on disk and no more in memory, with the two busiest recorders near the limit of their cores. So the limit is
 their work for each hold, and that change was not kept. These rooms had a press at every step, which gives a
-hold far more runs of log than a real one has.
+hold far more runs of log than a real one has. [repair.md](repair.md) has what came of it later.
 
 On a badly overloaded machine, the benchmark's gateway gave up on hundreds of recorders and ordered their
 copies replaced. The first guess was that it took its own stall for their silence. It would have, and no

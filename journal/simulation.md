@@ -40,7 +40,11 @@ of a released mark. Twice, one overlooked a recorder that had synced a hold and 
 Counting what is reached showed another hole: marks that were meant to race eviction never met it in 100 seeds,
 even with junk timed to arrive within milliseconds. Lead-up holds pin most history, and one recorder's
 reservation saves an object for all. `--races` therefore ends a session, freezes the command after its look-up,
-and floods every recorder. That overtook 38 marks in 12 seeds.
+and floods every recorder. That overtook 38 marks in 12 seeds. It does the same to a repair, by freezing its source
+once the target has said what it lacks.
+
+The same went for a release that only a stale recorder outlives. Switching every server off and on at random found it in none of
+400 seeds, so one fault now sets it up on purpose.
 
 ## Mutants
 

@@ -174,6 +174,14 @@ TEST_F(IndexTest, NeighboursTellAnEmptyIndexWhomItIsMissing) {
   EXPECT_GE(empty.fleet().silent(), 2);
 }
 
+TEST_F(IndexTest, ANewFollowUpIsNoSignThatItsMarkIsNew) {
+  const format::Hold window = fake_hold(random, fake_session(random));
+  put(follow_up(random, window, format::Hold::AFTERMATH), {0});
+  EXPECT_FALSE(index.vouches_for(mark_of(window)));
+  put(window, {0});
+  EXPECT_TRUE(index.vouches_for(mark_of(window)));
+}
+
 TEST_F(IndexTest, APeersWordCountsOnlyForWhatTheRecorderHadBeforeAndStillHasAfter) {
   const auto add_old_mark = [&] {
     format::Hold hold = fake_hold(random, fake_session(random));

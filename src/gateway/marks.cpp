@@ -71,7 +71,6 @@ void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
   const HoldId id(entry.hold().id());
   Mark& mark = change(MarkId(entry.hold().mark().id()), &recorder);
   if (mark.info.id().empty()) {
-    mark.vouched = recorder.listed && !entry.second_hand();  // It has only just been made.
     mark.info = entry.hold().mark();
     mark.session = entry.hold().session();
     mark.words = words_of(mark);
@@ -80,6 +79,9 @@ void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
   if (hold == mark.holds.end()) {
     hold = mark.holds.insert(hold, known_hold(entry, clock_.now()));
     hold->from_listing = !recorder.listed;
+    // The mark has only just been made. Its other holds may come even after its release.
+    if (hold->purpose == format::Hold::WINDOW && recorder.listed && !entry.second_hand())
+      mark.vouched = true;
     mark_of_hold_[id] = mark.id;
   }
   hold->put(recorder, clock_.now(), condition_of(entry));

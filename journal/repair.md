@@ -1,0 +1,65 @@
+# Repair that is fast for marks and sparing with history
+
+All figures are from one computer that others kept at a load of 35 to 60 on 32 cores.
+
+## History
+
+A fiftieth of fleet.toml wrote 26% of the naive bytes, against 3.9% without faults. The guess was that repair
+copied all the unmarked history of each recorder that was silent for 20 s. To see, we ran a shorter copy: 150 s at
+`--scale 0.01`, with budgets of 1 GB and the same three faults. It takes away six of ten recorders, so it
+exaggerates.
+
+| Policy | Written, of naive | Commit |
+|---|---|---|
+| Every step goes back to three copies after 20 s | 47.4% | 44589cb |
+| A third copy only where there is room; a last copy is doubled after 20 s | 22.4% | ee23b17 |
+| **The same, but after five minutes** | **14.8%** | bb0f97f |
+
+The guess was right, but not the whole of it. With the second policy, a count of the messages showed 1.0 GB of
+history repair, 0.03 GB for marks, and 2.0 GB from uplinks, which give a replacement recorder a whole base, map and all.
+We had expected last copies to be rare. But the history lay on neighbouring recorders, and two neighbours
+failed together. Both came back, so all that was copied was wasted.
+
+Disks are meant to be full, so a copy costs its size in other history. Two copies of something that is not promised,
+and will be evicted in time, seem enough. A drain still leaves three, and so does rot, which takes only the damaged
+objects to mend.
+
+A sweep for history that is short of copies would need no memory of losses. It was not built, because it cannot tell
+a loss from an eviction, and would copy the oldest history round the fleet for ever.
+
+## Marks
+
+`bench/recorder/run.py repair` destroys two of five recorders. Each mark has four holds of 43 pieces, and most are shared.
+
+| Marks | Design | Windows whole | All holds whole | Recorders' CPU for a hold | Commit |
+|---|---|---|---|---|---|
+| 10,000 | Four holds at a time | | 34.5 s | 1.0 ms | 93a916a |
+| 10,000 | 64 at a time if they lack little | | 27.8 s | 0.45 ms | not landed |
+| 50,000 | 32, and unshared objects go with the first message | | 64.3 s | 0.37 ms | ee23b17 |
+| 50,000 | **The same, windows first, with a leaner gateway** | **33.6 s** | **48.7 s** | 0.38 ms | 7d4d0b3 |
+
+The times include the 20 s of grace. An earlier try at 64 holds at once gained little, and we blamed the recorders' work
+for each hold. But the gateway also allowed only 16 MiB of orders at a time, and counted a session's shared base once for every
+hold. That makes one order at a time for a real world. It now counts a session once.
+
+Sharing syncs has a price. A hold made during the repair took 4 ms at p99 with the first design, and 65 ms with the last.
+That is within the 100 ms of an acknowledgement, and lasts for half a minute. Holds that lack more than 64 KiB still go four at a time.
+
+## Balancing
+
+The first version decided for each mark alone, from the last inventories. Nineteen marks of a twentieth of a share each
+all saw the same empty recorder, and all moved there. It was then the crowded one, and they moved back.
+
+A tally in the gateway is not enough, since three gateways do not see each other's orders. The target can: a copy on its
+way is a reservation, which counts in its share. So a move names the most that it may fill, and the target refuses the rest.
+Then no move makes a crowded share, and so moving must end. The tally stays, to keep refusals rare and to stop a crowded
+recorder from being emptied.
+
+## The mark that was never traced
+
+The load test once rolled a disk back, restarted the gateways, and destroyed two machines 14 s later. It lost a mark in 2 of
+about 14 runs, and only one was traced. Ten runs of that workload on the old code, with seeds 4 to 13, lost none, so the other is
+still unexplained.
+
+A test in simulated time shows a way in which it can happen. A new gateway took an old hold with two copies for a new one, and gave
+it 20 s to reach its third holder. It now gives 3 s to one that it finds in a listing, once it has heard every recorder.
