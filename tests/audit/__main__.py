@@ -11,6 +11,7 @@ import isolation
 import local
 import rooms
 import servers
+import upkeep_rooms
 from desk import Desk
 from judge import judge
 from machine import PATIENCE_S, Machine
@@ -19,18 +20,32 @@ from record import read_folders
 
 OWNER_DOES = {"power_loss": "cut the power of {}; start them again after {} s",
               "partition": "cut {} off from the others; heal after {} s",
-              "destroy": "destroy {}; start empty replacements after {} s or later"}
+              "destroy": "destroy {}; start empty replacements after {} s or later",
+              "mute": "drop all that {} send; heal after {} s",
+              "deaf": "drop all that is sent to {}; heal after {} s",
+              "slow_link": "let {} send only 20 Mbit/s; undo that after {} s",
+              "fill_disk": "fill the disk under the --data of {}; free it after {} s"}
+
+
+def released(options):
+    """Without a release, an upgrade is only a restart."""
+    return (options.released or options.programs).resolve()
 
 
 def be_a_machine(options):
     hosts = options.hosts.split(",")
     plan = Plan(options.size, len(hosts), options.seed)
     machine = Machine(plan, hosts, options.index, options.start, options.credentials.resolve(),
-                      options.programs.resolve(), options.data.resolve(), options.records)
+                      options.programs.resolve(), released(options), options.data.resolve(),
+                      options.records)
     desk = Desk(machine)
     if machine.index in plan.room_machines:
         machine.sleep_until(0)
-        for thread in [machine.thread(desk.work), *rooms.start_rooms(machine, desk)]:
+        threads = [machine.thread(desk.work), machine.thread(desk.reopen_released_marks),
+                   *rooms.start_rooms(machine, desk)]
+        if plan.is_upkeep:
+            threads += upkeep_rooms.start(machine, desk)
+        for thread in threads:
             thread.join()
         machine.thread(desk.sweep).join()
         return 0
@@ -64,19 +79,21 @@ def judge_records(folders, timing, least_reruns=1):
 def run_locally(options):
     if options.isolate:
         isolation.enter_own_namespaces()
+    elif options.size == "upkeep":
+        sys.exit("The faults of --size upkeep need --isolate")
     folder = options.folder or Path(tempfile.mkdtemp(prefix="tickrec-audit-"))
     print(f"The records go in {folder / 'records'}", flush=True)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     machine_class = isolation.IsolatedMachine if options.isolate else local.LocalMachine
     local.run(Plan(options.size, options.machines, options.seed), options.programs.resolve(),
-              folder.resolve(), machine_class)
+              released(options), folder.resolve(), machine_class)
     return judge_records([folder / "records"], not options.no_timing,
                          SIZES[options.size].least_reruns)
 
 
 def forge(_):
     faults = list(forgeries.faults_of_the_checks())
-    print("\n".join(faults) or f"All {len(forgeries.LIES)} forged records were caught")
+    print("\n".join(faults) or f"All {len(forgeries.FORGERIES)} forged records were caught")
     return 1 if faults else 0
 
 
@@ -93,6 +110,7 @@ def parse():
         "--machines": dict(type=machine_count, default=12),
         "--programs": dict(type=Path, default=Path(__file__).resolve().parents[2] / "build",
                            help="a folder with bin/ and games/"),
+        "--released": dict(type=Path, help="the same of an earlier version, for --size upkeep"),
         "--folder": dict(type=Path, help="a new folder for the run"),
         "--no-timing": dict(action="store_true", help="only report the promises about time"),
         "--isolate": dict(action="store_true", help="real partitions and power loss; needs root"),
@@ -106,11 +124,12 @@ def parse():
     }
     commands = [
         ("local", run_locally, "run everything on this computer, and judge it",
-         "--size --seed --machines --programs --folder --isolate --no-timing"),
+         "--size --seed --machines --programs --released --folder --isolate --no-timing"),
         ("schedule", print_schedule, "print the faults that the machines' owner must cause",
          "--size --seed --machines"),
         ("machine", be_a_machine, "be one of several machines",
-         "--size --seed --hosts --index --start --credentials --programs --data --records"),
+         "--size --seed --hosts --index --start --credentials --programs --released --data "
+         "--records"),
         ("judge", lambda options: judge_records(options.folders, not options.no_timing),
          "hold collected records against the promises", "folders --no-timing"),
         ("forge", forge, "show that each check can fail", ""),

@@ -1,44 +1,26 @@
-"""One check for each promise. A check yields (event, complaint) for each case that it looks at,
-with no complaint if the promise held. README.md says where each promise is made."""
+"""One check for each of the main promises, and those about presses, shares and screenshots."""
 import collections
 
+from checking import (COULD_NOT_RUN, DIFFERS, OK, REFUSED, about_time, check, covers, met_only_in,
+                      unless)
+from evidence import COPIES, FULL
 from plan import REPAIR_S
 from record import UNHASHED, unpack_hashes
 
-OK, DIFFERS, COULD_NOT_RUN, REFUSED = range(4)
-COPIES = 3
-CHECKS = {}
-ABOUT_TIME = set()
 
-
-def check(function):
-    CHECKS[function.__name__] = function
-    return function
-
-
-def about_time(function):
-    """A busy computer can break this promise, so the short run only reports it."""
-    ABOUT_TIME.add(function.__name__)
-    return check(function)
-
-
-def unless(holds, complaint):
-    return None if holds else complaint
-
-
-def covers(got, mark):
-    return got["first_step"] <= mark["first_step"] and mark["last_step"] <= got["last_step"]
-
-
-def mismatch(got, live):
+def mismatch(got, live, fatal_step):
     """Steps past the end of `live` are those that a killed room had no time to print."""
     steps, hashes = range(got["first_step"], got["last_step"] + 1), unpack_hashes(got["hashes"])
-    if len(hashes) != len(steps):
+    if got.get("stop_step") != (fatal_step if fatal_step in steps else None):
+        return f"the live room's game stopped in step {fatal_step}"
+    if len(hashes) != len(steps) - (fatal_step == got["last_step"]):
         return f"{len(hashes)} hashes for {len(steps)} steps"
     for step, value in zip(steps, hashes):
         if live.get(step, UNHASHED) not in (value, UNHASHED):
             return f"step {step} hashed to {live[step]} in the live room"
-    return unless(got["full_hash"] == hashes[-1], "the hash from scratch is another")
+    finished = "stop_step" not in got
+    return unless(not finished or got.get("full_hash", hashes[-1]) == hashes[-1],
+                  "the hash from scratch is another")
 
 
 @check
@@ -49,7 +31,8 @@ def reruns_equal_the_live_room(evidence):
             yield rerun, "the command crashed or hung"
         elif rerun["why"] != "patched" and rerun["code"] in (OK, DIFFERS):
             yield rerun, (unless(got["verdict"] == "identical", "not identical")
-                          or mismatch(got, evidence.live[got["session"]]))
+                          or mismatch(got, evidence.live[got["session"]],
+                                      evidence.fatal_steps.get(got["session"])))
 
 
 @check
@@ -80,12 +63,14 @@ def marks_outlive_faults_and_eviction(evidence):
 
 @check
 def marks_have_three_copies(evidence):
+    def is_enough(mark):
+        return len(evidence.machines(mark["holders"])) >= COPIES
     for answer in evidence["answer"]:
         if "mark" in answer:
-            yield answer, unless(len(set(answer["holders"])) >= COPIES, "too few when saved")
+            yield answer, unless(is_enough(answer), "too few when saved")
     for mark_id in evidence.saved.keys() - evidence.releasing.keys():
         listed = evidence.listed.get(mark_id)
-        enough = listed and listed["state"] == "held" and len(set(listed["holders"])) >= COPIES
+        enough = listed and listed["state"] == "held" and is_enough(listed)
         yield listed or evidence.saved[mark_id], unless(enough, "too few at the end")
 
 
@@ -97,6 +82,7 @@ def marks_open_whenever_a_copy_is_in_reach(evidence):
 
 
 @about_time
+@met_only_in("long")
 def copies_are_made_again_within_a_minute(evidence):
     for fault in evidence.faults:
         if fault.kind == "destroy":
@@ -179,6 +165,7 @@ def patches_are_reported_at_their_first_step(evidence):
 
 
 @check
+@met_only_in("long")
 def a_full_share_refuses_clearly(evidence):
     for answer in evidence["answer"]:
         if answer.get("refused") == "share_full":
@@ -187,13 +174,14 @@ def a_full_share_refuses_clearly(evidence):
 
 
 @about_time
+@met_only_in("long")
 def a_share_with_room_refuses_nothing(evidence):
     for answer in evidence["answer"]:
         if answer.get("refused") == "share_full":
             asked_s = answer["t"] - answer["ack_us"] / 1e6
             fullest = evidence.fullest_share(asked_s - 2, answer["t"] + 2)
             if fullest is not None:
-                yield answer, unless(fullest >= 0.8, f"marks filled {fullest:.0%} of the shares")
+                yield answer, unless(fullest >= FULL, f"marks filled {fullest:.0%} of the shares")
 
 
 @check
@@ -228,7 +216,7 @@ def a_killed_room_leaves_a_mark(evidence):
                if event["origin"] == "crash"}
     for ended in evidence["room_ended"]:
         if evidence.fates.get(ended["session"]) == "kill_room":
-            full = (evidence.fullest_share(ended["t"] - 2, ended["t"] + 5) or 0) >= 0.8
+            full = evidence.shares_were_full(ended["t"] - 2, ended["t"] + 5)
             excused = full or evidence.in_outage(ended["machine"], ended["t"], ended["t"])
             if ended["session"] in crashes or not excused:
                 yield ended, unless(ended["session"] in crashes, "no crash mark")
@@ -292,7 +280,7 @@ def programs_end_only_when_told(evidence):
     for death in evidence["server_died"]:
         yield death, "a server ended"
     for ended in evidence["room_ended"]:
-        if evidence.fates.get(ended["session"]) not in ("kill_room", "kill_both"):
+        if evidence.fates.get(ended["session"]) not in ("kill_room", "kill_both", "crash", "hang"):
             excused = evidence.in_outage(ended["machine"], ended["t"], ended["t"])
             yield ended, unless(ended["code"] == 0 or excused and not ended["session"],
                                 "a room failed")

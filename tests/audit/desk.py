@@ -1,9 +1,11 @@
 """An engineer's desk: re-runs, patches, marks, edits and releases, with every answer noted."""
 import collections
+import itertools
 import struct
 import time
 
 from machine import PATIENCE_S
+from plan import ZONES
 from record import pack_hashes
 
 PATCH_MARKER = b"tickrec: planted patch".ljust(24, b"\0")  # See games/synthetic/planted*.hpp.
@@ -13,6 +15,11 @@ THINK_S = 0.03
 MARK_FIELDS = ("mark", "session", "step", "first_step", "last_step")
 
 
+def is_repaired(listed):
+    zones = {holder["zone"] for holder in listed["holders"]}
+    return listed["state"] == "held" and (len(zones) == ZONES or zones == {""})
+
+
 class Desk:
     """Only the machine that made a mark edits or releases it. `held` has those it has not."""
 
@@ -20,6 +27,10 @@ class Desk:
         self.machine, self.note, self.dice = machine, machine.note, machine.dice("desk")
         self.held, self.fresh, self.rooms = {}, collections.deque(), []
         self.sessions, self.to_release_again = set(), collections.deque()
+        self.released, self.veteran = [], None
+        # With --full-hash a world is restored whole, and without it on demand.
+        self.ways_to_rerun = itertools.cycle((["--full-hash"], []))
+        self.rebuilt = itertools.cycle((True, True, not machine.plan.is_upkeep))
         for event in machine.record.earlier:
             if event["kind"] == "room":
                 self.sessions.add(event["session"])
@@ -38,12 +49,16 @@ class Desk:
         self.fresh.append(mark)
 
     def rerun(self, why, *arguments, **context):
-        report, outcome = self.machine.tickrec("rerun", *arguments, "--hashes", "--full-hash")
+        way = next(self.ways_to_rerun)
+        report, outcome = self.machine.tickrec("rerun", *arguments, "--hashes", *way)
         got = {key: report[key] for key in ("verdict", "session", "first_step", "last_step",
                                             "unverified_steps") if key in report}
         if report.get("hashes"):
             got["hashes"] = pack_hashes(report["hashes"])
+        if report.get("hashes") and way:
             got["full_hash"] = pack_hashes([report.get("full_hash")])
+        if stop := (report.get("original") or {}).get("stop"):
+            got["stop_step"] = stop["step"]
         if report.get("first_difference"):
             got["first_difference"] = report["first_difference"]["step"]
         self.note("rerun", why=why, **outcome, **context, got=got)
@@ -71,7 +86,22 @@ class Desk:
         self.note("export", mark=mark["mark"], **outcome)
         if outcome["code"] == 0:
             self.rerun("export", file, mark=mark["mark"])
+            if self.machine.plan.is_upkeep:
+                self.import_file(file, mark)
         file.unlink(missing_ok=True)
+
+    def import_file(self, file, mark):
+        """The new mark is held to the steps that the exported one was promised."""
+        answer, outcome = self.machine.tickrec("import", file)
+        if self.note("import", mark=mark["mark"], **outcome)["code"] == 0:
+            self.take(mark["game"], "import", {**mark, "mark": answer["mark"]})
+
+    def widen(self, mark):
+        answer, outcome = self.machine.tickrec("mark", mark["mark"], "--before",
+                                               f"{self.dice.choice((1, 3, 6))}s")
+        if outcome["code"] == 0:
+            self.note("widened", mark=mark["mark"], first_step=answer["first_step"],
+                      last_step=answer["last_step"], **outcome)
 
     def edit(self, mark):
         ticket = f"ticket-{self.dice.randrange(1 << 30)}"
@@ -85,6 +115,16 @@ class Desk:
         _, outcome = self.machine.tickrec("release", mark_id)
         if self.note("release", mark=mark_id, **outcome)["code"]:
             self.to_release_again.append(mark_id)
+        else:
+            self.released.append(mark_id)
+
+    def reopen_released_marks(self):
+        dice = self.machine.dice("reopen")
+        while self.machine.under_load():
+            time.sleep(0.5)
+            if self.released:
+                mark_id = dice.choice(self.released[-dice.choice((50, 200, 5000)):])
+                self.note("reopen", mark=mark_id, **self.machine.tickrec("rerun", mark_id)[1])
 
     def release_if_intact(self, mark):
         """A release would hide the loss of a mark, so one that does not re-run is kept."""
@@ -93,9 +133,14 @@ class Desk:
         else:
             mark["release_s"] = self.machine.now() + 3
 
-    def rerun_steps(self, room):
+    def rerun_recent_steps(self, _):
+        """Of the room that plays long enough for checkpoints after its first."""
+        if room := self.veteran:
+            self.rerun_steps(room, earliest=max(0, room.last_step - 1200))
+
+    def rerun_steps(self, room, earliest=0):
         """Steps that no mark need hold, across the room's gap if it has one."""
-        step = room.lost_steps[0] if room.lost_steps else self.dice.randint(0, room.last_step)
+        step = (room.lost_steps or [self.dice.randint(earliest, room.last_step)])[0]
         first = max(0, step - self.dice.randint(-5, 40))
         last = max(first, step + self.dice.randint(-5, 40))
         self.rerun("steps", room.session, "--from", first, "--to", last,
@@ -138,6 +183,9 @@ class Desk:
         on_a_mark += [self.rerun_export]
         on_a_room = [self.rerun_steps] * 8 + [self.mark_by_command,
                                               self.mark_what_is_about_to_be_evicted]
+        if self.machine.plan.is_upkeep:
+            on_a_mark += [self.widen] * 2
+            on_a_room += [self.rerun_recent_steps] * 4
         while self.machine.under_load():
             while self.fresh and self.machine.under_load():
                 self.rerun_mark(self.fresh.popleft(), "fresh")
@@ -156,10 +204,11 @@ class Desk:
             time.sleep(THINK_S)
 
     def rerun_others_marks(self):
-        """For a machine with no rooms: finds marks as an engineer would, by searching."""
+        """For a machine with no rooms: finds marks as an engineer would, by searching. A hang
+        would keep it waiting."""
         while self.machine.under_load():
             listing, _ = self.machine.tickrec("marks", "--limit", 200)
-            marks = listing.get("marks", [])
+            marks = [mark for mark in listing.get("marks", []) if mark["origin"] != "hang"]
             for mark in self.dice.sample(marks, min(10, len(marks))):
                 self.rerun_mark({"mark": mark["id"]}, "found")
                 time.sleep(THINK_S)
@@ -170,8 +219,8 @@ class Desk:
         deadline = time.monotonic() + PATIENCE_S
         while True:
             listing, _ = self.machine.tickrec("marks", "--limit", 0, "--state", "any")
-            states = {mark["id"]: mark["state"] for mark in listing.get("marks", [])}
-            if all(states.get(mark) == "held" for mark in self.held) and states:
+            repaired = {mark["id"] for mark in listing.get("marks", []) if is_repaired(mark)}
+            if listing.get("marks") and repaired >= self.held.keys():
                 break
             if time.monotonic() > deadline:
                 break
@@ -179,7 +228,7 @@ class Desk:
         for mark in listing.get("marks", []):
             if mark["session"] in self.sessions:
                 self.note("listed", mark=mark["id"], ticket=mark["facts"].get("ticket"),
-                          holders=[holder["machine"] for holder in mark["holders"]],
+                          holders=[holder["address"] for holder in mark["holders"]],
                           **{key: mark[key] for key in ("session", "step", "origin", "state",
                                                         "proof", "first_step", "last_step")})
         for mark in list(self.held.values()):

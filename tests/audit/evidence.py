@@ -4,6 +4,8 @@ import collections
 from plan import Plan
 from record import unpack_hashes
 
+COPIES = 3
+FULL = 0.8  # Of all shares together. From here on, a mark may be refused.
 EARLY_S = 3  # The owner's faults may be this early, and clocks this far apart.
 LATE_S = 10  # After an outage, for a late owner and for servers to start and find each other.
 
@@ -15,12 +17,17 @@ class Evidence:
             self.events[event["kind"]].append(event)
         self.plan = Plan(**self["boot"][0]["plan"])
         self.on_one_computer = self["boot"][0].get("loopback")
+        self.hosts = self["boot"][0]["hosts"]
         self.faults = self.plan.faults()
         self.saved = self.first_by("saved", "mark")
         self.listed = self.first_by("listed", "mark")
         self.releasing = self.first_by("releasing", "mark")
+        self.released = {release["mark"]: release for release in reversed(self["release"])
+                         if release["code"] == 0}
         self.rooms = self.first_by("room", "session")
         self.fates = {event["session"]: event["fate"] for event in self["fate"]}
+        self.fatal_steps = {event["session"]: event["step"] for event in self["fate"]
+                            if event["fate"] in ("crash", "hang")}
         self.lost_steps = {event["session"]: event["step"] for event in self["lost_log"]}
         self.live = collections.defaultdict(dict)
         for event in self["steps"]:
@@ -50,13 +57,25 @@ class Evidence:
             not releasing or event["t"] + margin_s <= releasing["t"])
 
     def in_outage(self, machine, first_s, last_s):
-        """Whether the machine could not reach any gateway, or any recorder, at some time then."""
+        """Whether the machine could reach no gateway, or too few recorders, at some time then."""
         def is_outage(fault):
-            return fault.machines in (self.plan.recorders, self.plan.gateways) or (
-                machine in fault.machines and fault.kind in ("partition", "power_loss"))
+            return len(fault.machines) >= COPIES or fault.machines == self.plan.gateways or (
+                machine in fault.machines and fault.kind in ("partition", "power_loss", "deaf"))
         return first_s < EARLY_S or any(
             fault.at_s - EARLY_S < last_s and first_s < fault.at_s + fault.for_s + LATE_S
             for fault in self.faults if is_outage(fault))
+
+    def machines(self, addresses):
+        return {self.hosts.index(address.partition(":")[0]) for address in addresses}
+
+    def zones(self, addresses):
+        return {self.plan.zone(machine) for machine in self.machines(addresses)}
+
+    def presses_between(self, first_s, last_s):
+        """Each press then with its answer, if it had one."""
+        answers = self.first_by("answer", "session", "press")
+        return [(press, answers.get((press["session"], press["press"])))
+                for press in self["press"] if first_s <= press["t"] <= last_s]
 
     def was_frozen(self, uploads):
         """Whether the room's uplink was: as its fate, or for a partition on one computer."""
@@ -70,3 +89,6 @@ class Evidence:
         """The most of the reachable recorders' shares that a gateway saw used, or None."""
         return max((status["held_bytes"] / status["share_bytes"] for status in self["status"]
                     if first_s <= status["t"] <= last_s), default=None)
+
+    def shares_were_full(self, first_s, last_s):
+        return (self.fullest_share(first_s, last_s) or 0) >= FULL

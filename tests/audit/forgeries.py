@@ -1,11 +1,12 @@
 """Shows that every check can fail: a small honest record, and a lie for each check to catch."""
 import copy
 
-from checks import CHECKS
+from checking import CHECKS
 from judge import judge
 
 HASHES = "".join(f"{step:08x}" for step in range(61))
-HOLDERS = ["one", "two", "three"]
+HOSTS = ["one", "two", "three", "four"]
+HOLDERS = ["one:1", "two:1", "three:1"]
 WINDOW = {"session": "s", "first_step": 30, "last_step": 60}
 IDENTICAL = {**WINDOW, "verdict": "identical", "hashes": HASHES[30 * 8:], "full_hash": HASHES[-8:]}
 SHOT = {"client": 1, "step": 5, "image": "picture"}
@@ -16,8 +17,8 @@ STATUS = {"kind": "status", "marks": {"short": 0, "unreachable": 0}, "held_bytes
 RERUN = {"kind": "rerun", "mark": "kept", "began": 21, "t": 22, "code": 0, "got": IDENTICAL}
 
 HONEST = {
-    "boot": {"plan": {"size_name": "long", "machines": 12, "seed": 1}},
-    "room": {"session": "s"},
+    "boot": {"plan": {"size_name": "long", "machines": 12, "seed": 1}, "hosts": HOSTS},
+    "room": {"session": "s", "todays": True},
     "fate": {"session": "s", "fate": "plain"},
     "steps": {"session": "s", "first_step": 0, "hashes": HASHES, "timed": 61, "over_2ms": []},
     "press": {"session": "s", "press": 1, "lead_steps": 30},
@@ -25,7 +26,7 @@ HONEST = {
     "answer": {**WINDOW, "press": 1, "mark": "kept", "step": 60, "shortened": None, "text": "",
                "holders": HOLDERS},
     "answers_awaited": {"session": "s"},
-    "saved": {**WINDOW, "mark": "kept", "origin": "press"},
+    "saved": {**WINDOW, "mark": "kept", "step": 60, "origin": "press"},
     "fresh": {**RERUN, "why": "fresh"},
     "sweep": {**RERUN, "why": "sweep"},
     "patched": {**RERUN, "why": "patched", "code": 1, "changed_step": 40,
@@ -35,6 +36,8 @@ HONEST = {
     "kept": {**LISTED, "mark": "kept"},
     "release": {"mark": "gone", "code": 0},
     "gone": {**LISTED, "mark": "gone", "step": 50, "state": "released"},
+    "list": {"began": 30, "t": 31, "silent": 0, "marks": "kept", "out_of_reach": []},
+    "reopen": {"mark": "gone", "began": 30, "code": 2},
     "screenshot": {"session": "s", **SHOT},
     "uploads": {"session": "s", "screenshots": [SHOT], "drops": [{"kind": "screenshots"}]},
     "left": {"session": "s", "client": 1, "screenshots_stored": 1, "screenshots_dropped": 0},
@@ -57,12 +60,13 @@ LIES = [
     ("reruns_equal_the_live_room", "steps", {"hashes": HASHES.replace("0000002a", "0000002b")}),
     ("reruns_equal_the_live_room", "fresh", {"got": {**IDENTICAL, "full_hash": "00000000"}}),
     ("reruns_equal_the_live_room", "fresh", {"code": -11}),
+    ("reruns_equal_the_live_room", "fresh", {"got": {**IDENTICAL, "stop_step": 60}}),
     ("marks_rerun_all_that_was_acknowledged", "saved", {"first_step": 29}),
     ("marks_rerun_all_that_was_acknowledged", "fresh", {"code": 3}),
     ("marks_rerun_all_that_was_acknowledged", "fresh", {"code": 2, "error": "there is no mark"}),
     ("marks_outlive_faults_and_eviction", "sweep", {"code": 2, "error": "no intact copy"}),
     ("marks_outlive_faults_and_eviction", "sweep", None),
-    ("marks_have_three_copies", "answer", {"holders": ["one", "two", "two"]}),
+    ("marks_have_three_copies", "answer", {"holders": ["one:1", "two:1", "two:2"]}),
     ("marks_have_three_copies", "kept", {"holders": HOLDERS[:2]}),
     ("marks_open_whenever_a_copy_is_in_reach", "fresh", {"code": 2, "error": "timed out"}),
     ("copies_are_made_again_within_a_minute", "repaired",
@@ -91,7 +95,45 @@ LIES = [
      {"drops": [{"kind": "checkpoints", "cause": "room_busy"}]}),
     ("recording_adds_at_most_2_ms", "steps", {"over_2ms": [2001]}),
     ("programs_end_only_when_told", "room_ended", {"code": -6}),
+    ("no_gateway_lists_a_released_mark", "list", {"marks": "kept gone"}),
+    ("a_released_mark_does_not_open", "reopen", {"code": 0}),
+    ("a_list_is_whole_or_says_who_is_silent", "list", {"marks": ""}),
 ]
+
+HONEST_UPKEEP = {
+    **HONEST,
+    "boot": {"plan": {"size_name": "upkeep", "machines": 12, "seed": 1}, "hosts": HOSTS},
+    "widened": {**WINDOW, "mark": "kept", "t": 10},
+    "drained": {"code": 0, "elsewhere": {"kept": HOLDERS}},
+    "failed_syncs": {"address": "four:1", "began": 19, "ended": 25, "count": 1},
+    "press in a crash": {**HONEST["press"], "kind": "press", "press": 2, "t": 57},
+    "failover": {**HONEST["answer"], "kind": "answer", "press": 2, "t": 58, "ack_us": 10**6},
+    "press with no gateway": {**HONEST["press"], "kind": "press", "press": 3, "t": 170},
+    "without": {**HONEST["answer"], "kind": "answer", "press": 3, "t": 171},
+    "room with no gateway": {"kind": "room", "session": "new", "t": 170},
+    "failure": {"origin": "crash", "step": 7, "failed_s": 50, "verdict": "identical",
+                "stop": {"kind": "crashed", "step": 7},
+                "mark": {"step": 7, "signal": 11, "backtrace": "game.so"}},
+    "ending": {"kind": "fate", "session": "s", "fate": "last_step", "step": 60},
+}
+UPKEEP_LIES = [
+    ("widening_only_adds", "widened", {"first_step": 31}),
+    ("widening_only_adds", "widened", {"first_step": 29}),
+    ("what_the_release_stored_opens_after_the_upgrade", "sweep", {"code": 2, "error": "damaged"}),
+    ("a_drained_recorder_is_safe_to_erase", "drained", {"elsewhere": {"kept": HOLDERS[:2]}}),
+    ("a_drained_recorder_is_safe_to_erase", "drained", {"code": -9}),
+    ("copies_span_zones", "answer", {"holders": ["one:1", "four:1", "four:2"]}),
+    ("copies_span_zones", "kept", {"holders": ["one:1", "two:1", "four:1"]}),
+    ("a_failed_sync_acknowledges_nothing", "failed_syncs", {"address": "one:1"}),
+    ("a_failing_recorder_costs_a_press_under_a_second", "failover", {"ack_us": 10**6 + 1}),
+    ("rooms_start_and_save_marks_with_every_gateway_down", "without", {"t": 182}),
+    ("rooms_start_and_save_marks_with_every_gateway_down", "room with no gateway",
+     {"session": None}),
+    ("a_crash_or_hang_is_marked_and_happens_again", "failure", {"mark": None}),
+    ("a_crash_or_hang_is_marked_and_happens_again", "failure", {"stop": None}),
+    ("a_mark_on_the_last_step_is_saved", "ending", {"step": 61}),
+]
+FORGERIES = [(HONEST, *lie) for lie in LIES] + [(HONEST_UPKEEP, *lie) for lie in UPKEEP_LIES]
 
 
 def failed_checks(events):
@@ -100,10 +142,12 @@ def failed_checks(events):
 
 
 def faults_of_the_checks():
-    yield from (f"{name} fails on an honest record" for name in failed_checks(HONEST))
-    yield from (f"{name} has no lie to catch" for name in CHECKS.keys() - {lie[0] for lie in LIES})
-    for name, target, change in LIES:
-        forged = copy.deepcopy(HONEST)
+    for name in failed_checks(HONEST) | failed_checks(HONEST_UPKEEP):
+        yield f"{name} fails on an honest record"
+    for name in CHECKS.keys() - {name for _, name, _, _ in FORGERIES}:
+        yield f"{name} has no lie to catch"
+    for honest, name, target, change in FORGERIES:
+        forged = copy.deepcopy(honest)
         if change is None:
             del forged[target]
         else:

@@ -1,4 +1,5 @@
 """Machines on one computer that have a network and a disk of their own. It needs root."""
+import contextlib
 import fcntl
 import os
 import signal
@@ -11,6 +12,7 @@ from local import LocalMachine
 FS_IOC_SHUTDOWN, WITHOUT_FLUSHING_THE_JOURNAL = 0x8004587D, 2
 DISK_BYTES = 2 << 30
 NETWORK = "10.0.0"
+ONE_WAY = {"mute": ("output", "oif"), "deaf": ("input", "iif")}
 
 
 def shell(*lines):
@@ -42,8 +44,8 @@ class IsolatedMachine(LocalMachine):
     def make_network():
         """A machine is plugged into one of two switches, or into none."""
         os.makedirs("/run/netns", exist_ok=True)
-        shell("mount -t tmpfs none /run/netns", "ip link add name main up type bridge",
-              "ip link add name apart up type bridge")
+        shell("mount -t tmpfs none /run/netns", "mount -t tmpfs none /dev/shm",
+              "ip link add name main up type bridge", "ip link add name apart up type bridge")
         return NETWORK
 
     def make_disk(self):
@@ -54,6 +56,17 @@ class IsolatedMachine(LocalMachine):
 
     def plug_into(self, switch):
         shell(f"ip link set {self.name} " + (f"master {switch}" if switch else "nomaster"))
+
+    def nft(self, script):
+        shell(["nsenter", f"--net=/run/netns/{self.name}", "nft", script])
+
+    def fill_disk(self):
+        """Takes every free block, in ever smaller pieces."""
+        with open(self.data / "ballast", "wb") as file:
+            for piece in (64 << 20, 1 << 20, 4096):
+                with contextlib.suppress(OSError):
+                    while True:
+                        os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, piece)
 
     def start(self):
         shell(["mount", "-o", "loop", self.image, self.data])
@@ -67,6 +80,15 @@ class IsolatedMachine(LocalMachine):
     def begin(self, fault):
         if fault == "partition":
             return self.plug_into("apart")
+        if fault in ONE_WAY:
+            hook, side = ONE_WAY[fault]
+            return self.nft(f"table ip cut {{ chain one {{ type filter hook {hook} priority 0; "
+                            f"{side} eth0 drop; }}; }}")
+        if fault == "slow_link":
+            return shell(f"tc -n {self.name} qdisc add dev eth0 root tbf rate 20mbit burst 64kb "
+                         "latency 50ms")
+        if fault == "fill_disk":
+            return self.fill_disk()
         self.signal(signal.SIGSTOP)
         folder = os.open(self.data, os.O_RDONLY)
         fcntl.ioctl(folder, FS_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING_THE_JOURNAL))
@@ -76,6 +98,12 @@ class IsolatedMachine(LocalMachine):
     def undo(self, fault):
         if fault == "partition":
             return self.plug_into("main")
+        if fault in ONE_WAY:
+            return self.nft("delete table ip cut")
+        if fault == "slow_link":
+            return shell(f"tc -n {self.name} qdisc delete dev eth0 root")
+        if fault == "fill_disk":
+            return (self.data / "ballast").unlink()
         super().shut_down()
         shell(["umount", self.data])
         if fault == "destroy":

@@ -3,7 +3,9 @@ import collections
 import json
 from dataclasses import dataclass
 
-from checks import ABOUT_TIME, CHECKS, DIFFERS, OK
+import checks  # noqa: F401 (These two fill CHECKS.)
+import upkeep_checks  # noqa: F401
+from checking import ABOUT_TIME, CHECKS, DIFFERS, OK, ONLY_MET_IN
 from evidence import Evidence
 
 EXAMPLES = 3
@@ -53,8 +55,9 @@ def shortfalls(evidence, cases, least_reruns):
         for machine in set(fault.machines) - destroyed if fault.kind == "power_loss" else ():
             if not any(abs(boot["t"] - fault.at_s) < 20 for boot in boots[machine][1:]):
                 yield f"machine {machine} did not lose power at {fault.at_s} s"
-    if plan.size_name == "long":  # A short run need not meet every case.
-        yield from (f"{name} met no case" for name, count in cases.items() if not count)
+    if plan.size_name != "short":  # A short run need not meet every case.
+        yield from (f"{name} met no case" for name, count in cases.items()
+                    if not count and ONLY_MET_IN.get(name) in (None, plan.size_name))
 
 
 def figures(evidence):

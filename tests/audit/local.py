@@ -67,17 +67,18 @@ class LocalMachine:
             self.start()
 
 
-def run(plan, programs, folder, machine_class):
+def run(plan, programs, released, folder, machine_class):
     """Leaves the records in folder/records."""
     network = machine_class.make_network()
     hosts = ",".join(f"{network}.{index + 1}" for index in range(plan.machines))
-    subprocess.run([programs / "bin/tickrec", "init", folder / "credentials", "--gateways",
+    installed = released if plan.is_upkeep else programs
+    subprocess.run([installed / "bin/tickrec", "init", folder / "credentials", "--gateways",
                     "unused:1"], check=True, stdout=subprocess.DEVNULL)
     start_unix_s = time.time() + WARM_UP_S
     command = [sys.executable, "-B", Path(__file__).parent, "machine", "--size", plan.size_name,
                "--seed", plan.seed, "--hosts", hosts, "--start", start_unix_s,
                "--credentials", folder / "credentials", "--programs", programs,
-               "--records", folder / "records"]
+               "--released", released, "--records", folder / "records"]
     acts = [(fault.at_s + delay_s, act, fault) for fault in plan.owners_faults()
             for delay_s, act in ((0, machine_class.begin), (fault.for_s, machine_class.undo))]
     with contextlib.ExitStack() as stack:

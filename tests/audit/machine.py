@@ -14,10 +14,11 @@ PATIENCE_S = 120  # Only ends what has hung.
 
 
 class Machine:
-    def __init__(self, plan, hosts, index, start_unix_s, credentials, programs, data, records):
+    def __init__(self, plan, hosts, index, start_unix_s, credentials, programs, released, data,
+                 records):
         self.plan, self.index, self.host = plan, index, hosts[index]
         self.start_unix_s, self.credentials = start_unix_s, credentials
-        self.programs, self.data = programs, data
+        self.todays, self.released, self.data = programs, released, data
         self.gateways = [f"{hosts[gateway]}:{GATEWAY_PORT}" for gateway in plan.gateways]
         data.mkdir(parents=True, exist_ok=True)
         records.mkdir(parents=True, exist_ok=True)
@@ -26,7 +27,21 @@ class Machine:
         self.note = self.record.note
         self.boots = sum(event["kind"] == "boot" for event in self.record.earlier)
         self.on_loopback = self.host.startswith("127.")
-        self.booted_s = self.note("boot", plan=vars(plan), loopback=self.on_loopback)["t"]
+        self.booted_s = self.note("boot", plan=vars(plan), loopback=self.on_loopback,
+                                  hosts=hosts)["t"]
+        self.uplink = data / "uplink"
+        self.install(programs if self.now() >= plan.upgraded_s(index) else released)
+
+    def install(self, programs):
+        """As a package would: a running room's next uplink is the new one."""
+        link = self.uplink.with_suffix(f".{threading.get_ident()}")
+        link.unlink(missing_ok=True)
+        link.symlink_to(programs / "bin/tickrec")
+        link.replace(self.uplink)
+        self.programs = programs
+
+    def is_upgraded(self):
+        return self.programs is self.todays
 
     def now(self):
         return time.time() - self.start_unix_s
@@ -55,12 +70,13 @@ class Machine:
         return {"PATH": f"{self.programs / 'bin'}:{os.environ['PATH']}", "HOME": str(self.data),
                 "TICKREC_CONFIG": str(self.credentials / f"{role}.toml"),
                 "TICKREC_GATEWAYS": ",".join(self.gateways),
-                "TICKREC_MACHINE": f"machine-{self.index}"}
+                "TICKREC_MACHINE": f"machine-{self.index}", "TICKREC_PROGRAM": str(self.uplink)}
 
-    def spawn(self, role, program, *arguments, **options):
-        words = [str(word) for word in (self.programs / "bin" / program, *arguments)]
+    def spawn(self, role, program, *arguments, programs=None, variables=(), **options):
+        words = [str(word) for word in ((programs or self.programs) / "bin" / program, *arguments)]
         options = {"stdin": subprocess.DEVNULL, "stdout": self.log, "stderr": self.log, **options}
-        return subprocess.Popen(words, env=self.environment(role), text=True, **options)
+        environment = {**self.environment(role), **dict(variables)}
+        return subprocess.Popen(words, env=environment, text=True, **options)
 
     def tickrec(self, *arguments):
         """Runs a command. Gives what it printed, and its `outcome` for the record."""

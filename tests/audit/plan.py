@@ -3,9 +3,12 @@ import random
 from dataclasses import dataclass
 
 RECORDERS, GATEWAYS = 6, 2
-GATEWAY_PORT, RECORDER_PORT, WORKER_PORT = 7400, 7410, 7420
+GATEWAY_PORT, RECORDER_PORT, TWIN_PORT, WORKER_PORT = 7400, 7410, 7412, 7420
+ZONES = 3
 REPAIR_S = 60
-OWNERS_FAULTS = ("power_loss", "partition", "destroy")  # No machine can do these to itself.
+DAY_S = 86400
+# No machine can, or should, do these to itself.
+OWNERS_FAULTS = ("power_loss", "partition", "destroy", "mute", "deaf", "slow_link", "fill_disk")
 
 
 @dataclass(frozen=True)
@@ -21,7 +24,8 @@ class Size:
 
 
 SIZES = {"short": Size(24, 30, 3, 4, False, 6, 0.4, 50),
-         "long": Size(240, 250, 3, 20, True, 16, 0.8, 10_000)}
+         "long": Size(240, 250, 3, 20, True, 16, 0.8, 10_000),
+         "upkeep": Size(240, 400, 2, 20, True, 16, 0.8, 5_000)}
 
 
 @dataclass(frozen=True)
@@ -54,10 +58,66 @@ class Plan:
     def room_machines(self):
         return tuple(range(RECORDERS + GATEWAYS, self.machines))
 
+    @property
+    def is_upkeep(self):
+        return self.size_name == "upkeep"
+
+    @property
+    def victims(self):
+        return random.Random(self.seed).sample(self.recorders, RECORDERS)
+
+    def zone(self, machine):
+        return f"zone-{machine % ZONES}" if self.is_upkeep else None
+
+    def has_two_recorders(self, machine):
+        return self.is_upkeep and machine == self.victims[0]
+
+    def clock_error_s(self, machine):
+        """Of the machine's recorders or gateway. The audit's own clock stays right."""
+        wrong = {self.victims[1]: -3 * DAY_S, self.victims[3]: 40 * DAY_S,
+                 self.gateways[0]: -DAY_S // 2}
+        return wrong.get(machine, 0) if self.is_upkeep else 0
+
+    def upgraded_s(self, machine):
+        """Until then, the machine has the released programs."""
+        upgrades = [fault.at_s for fault in self.own_faults(machine) if fault.kind == "upgrade"]
+        return upgrades[0] if upgrades else float("-inf")
+
     def faults(self):
+        return self.upkeep() if self.is_upkeep else self.disasters()
+
+    def upkeep(self):
+        """A rolling upgrade, a drain, and then the faults that leave a machine half alive."""
+        a, b, c, d, e, f = self.victims
+        first, *others = self.room_machines
+        upgrades = {first: 10, a: 30, b: 36, self.gateways[0]: 42, c: 48, d: 84, e: 90,
+                    self.gateways[1]: 96, f: 102,
+                    **{machine: (54, 108, 160)[at % 3] for at, machine in enumerate(others)}}
+        in_seconds = [
+            *((at, 0, "upgrade", (machine,)) for machine, at in upgrades.items()),
+            (56, 5, "crash", (d,)),
+            (64, 2, "wipe", (b,)),
+            (104, 2, "retire", (e,)),
+            (130, 7, "fail_syncs", (c,)),
+            (139, 6, "stutter", (d,)),
+            (147, 7, "fill_disk", (b,)),
+            (156, 5, "mute", (f,)),
+            (163, 4, "deaf", self.gateways[:1]),
+            (169, 12, "wipe", self.gateways),
+            (184, 12, "slow_link", (first,)),
+            (187, 6, "crash", (c,)),
+            # One recorder misses releases, and is then all that two empty gateways can hear.
+            (198, 13, "crash", (b,)),
+            (207, 13, "crash", (a, c, d, e, f)),
+            (207, 1, "wipe", self.gateways),
+            (234, 3, "wipe", (a, d)),
+        ]
+        return [Fault(*fault) for fault in sorted(in_seconds)]
+
+    def disasters(self):
         """Never more than the promises allow: until repair has had its time, only the two
         recorders that are to be destroyed lose or damage data."""
-        doomed, also_doomed, a, b, c, d = random.Random(self.seed).sample(self.recorders, RECORDERS)
+        doomed, also_doomed, a, b, c, d = self.victims
         in_parts = [
             (0.04, 0.02, "crash", (a,)),
             (0.08, 0.04, "pause", (b,)),

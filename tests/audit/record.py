@@ -7,6 +7,10 @@ DIGITS = 8  # Of each step's hash, to keep 10,000 re-runs small.
 UNHASHED = "-" * DIGITS
 
 
+def short_id(mark_id):
+    return mark_id[:10]
+
+
 def pack_hashes(hashes):
     return "".join(value[-DIGITS:] if value else UNHASHED for value in hashes)
 

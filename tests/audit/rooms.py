@@ -32,12 +32,15 @@ class Room:
         self.machine, self.desk, self.game, self.keeps_marks = machine, desk, game, keeps_marks
         self.answers, self.lost_steps, self.steps, self.last_step = {}, [], [], 0
         program = "ashfall-server" if game == "ashfall" else "synthetic-room-hooks"
-        library = machine.programs / "games" / game / f"{game}.so"
+        # A studio's game servers are rebuilt long after the package is upgraded.
+        self.is_todays = machine.is_upgraded() and next(desk.rebuilt)
+        self.programs = machine.todays if self.is_todays else machine.released
+        library = self.programs / "games" / game / f"{game}.so"
         self.process = machine.spawn("room", program, "--json", "--port", 0, "--game", library,
-                                     *flags, stdout=subprocess.PIPE)
+                                     *flags, programs=self.programs, stdout=subprocess.PIPE)
         started = json.loads(self.process.stdout.readline() or "{}")
         self.session, self.port = started.get("session"), started.get("port")
-        self.note("room", game=game, flags=" ".join(map(str, flags)))
+        self.note("room", game=game, flags=" ".join(map(str, flags)), todays=self.is_todays)
         desk.sessions.add(self.session)
         self.reader = machine.thread(self.read)
 
@@ -61,7 +64,8 @@ class Room:
         steps, self.steps = self.steps, []
         if steps:
             # These synthetic games do next to nothing, so all of a step is charged to recording.
-            timed = [step for step in steps if self.game == "synthetic" and step["step"]]
+            timed = [step for step in steps
+                     if self.is_todays and self.game == "synthetic" and step["step"]]
             slow = [step for step in timed if step["cpu_us"] + step["blocked_us"] > 2000]
             self.note("steps", first_step=steps[0]["step"], timed=len(timed), slow=slow,
                       hashes=pack_hashes(step.get("hash") for step in steps),
@@ -109,7 +113,7 @@ class Testers:
             "room", f"{room.game}-bots", "--json", "--port", room.port, "--players", 8, *own,
             "--seed", dice.randrange(1 << 30), "--latency-ms", 20, "--loss-percent", 5,
             "--clock-skew-s", 9000, "--screenshot-clients", 2, "--screenshot-kb", screenshot_kb,
-            stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            programs=room.programs, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         self.reader = room.machine.thread(self.read)
 
     def read(self):
@@ -142,8 +146,8 @@ class Testers:
         self.reader.join()
 
 
-def synthetic_shape(dice):
-    return ["--world-mb", dice.choice((0.25, 0.5, 1, 2)), "--seed", dice.randrange(1 << 30),
+def synthetic_shape(dice, sizes_mb=(0.25, 0.5, 1, 2)):
+    return ["--world-mb", dice.choice(sizes_mb), "--seed", dice.randrange(1 << 30),
             "--map", dice.randrange(3), "--maps", 3, "--round-s", dice.choice((0, 0, 7)),
             "--dirty-pattern", dice.choice(("clustered", "scattered", "sweep")),
             "--dirty-kb-per-step", dice.choice((1, 2, 8)), "--messages-per-s", 5]
@@ -155,11 +159,14 @@ def live_one_life(machine, desk, dice, game, fate):
     flags += ["--room", f"{fate}-{dice.randrange(1 << 30)}"]  # One name has few crash marks.
     if fate == "lose_log":
         flags += ["--lose-log-at", int(life_s * STEPS_PER_S * dice.uniform(0.2, 0.6))]
-    room = Room(machine, desk, game, *flags)
+    play_out(Room(machine, desk, game, *flags), dice, fate, life_s)
+
+
+def play_out(room, dice, fate, life_s):
     if not room.session:
         return room.wait()
     room.note("fate", fate=fate)
-    desk.rooms.append(room)
+    room.desk.rooms.append(room)
     testers = Testers(room, dice, 1500 if fate == "flood" else 2)
     for _ in range(3):
         testers.play(life_s / 3)
@@ -175,7 +182,7 @@ def live_one_life(machine, desk, dice, game, fate):
     testers.leave()
     room.process.terminate()
     room.wait()
-    desk.review_session(room)
+    room.desk.review_session(room)
 
 
 def resume(pid):
@@ -243,4 +250,5 @@ def start_rooms(machine, desk):
     return [machine.thread(fill_disks, machine, desk),
             *(machine.thread(keep_a_room_running, machine, desk, *slot) for slot in slots),
             *(machine.thread(hoard, machine, desk, fault)
-              for fault in plan.own_faults(machine.index) if fault.at_s > machine.booted_s)]
+              for fault in plan.own_faults(machine.index)
+              if fault.kind == "hoard" and fault.at_s > machine.booted_s)]

@@ -3,24 +3,37 @@ import contextlib
 import os
 import shutil
 import signal
+import subprocess
 import threading
 import time
+from pathlib import Path
 
-from plan import GATEWAY_PORT, RECORDER_PORT, WORKER_PORT
+from plan import GATEWAY_PORT, RECORDER_PORT, TWIN_PORT, WORKER_PORT
+from record import short_id
+
+FAKETIME = Path("/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1")
+
+
+def wrong_clock(error_s):
+    return {"LD_PRELOAD": str(FAKETIME.resolve(strict=True)), "FAKETIME": f"{error_s:+}",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
 
 
 class Server:
     def __init__(self, machine, role, port, *flags):
-        self.machine, self.role, self.data = machine, role, machine.data / role
+        self.machine, self.role, self.data = machine, role, machine.data / f"{role}-{port}"
+        self.address = f"{machine.host}:{port}"
         listen = machine.host if machine.on_loopback else "0.0.0.0"
-        self.flags = [f"--listen={listen}:{port}", f"--advertise={machine.host}:{port}",
+        self.flags = [f"--listen={listen}:{port}", f"--advertise={self.address}",
                       f"--data={self.data}", *flags]
         self.being_broken = threading.Lock()
         self.start()
         machine.thread(self.notice_death)
 
     def start(self):
-        self.process = self.machine.spawn("server", "tickrec", self.role, *self.flags)
+        error_s = self.machine.plan.clock_error_s(self.machine.index)
+        self.process = self.machine.spawn("server", "tickrec", self.role, *self.flags,
+                                          variables=wrong_clock(error_s) if error_s else {})
 
     def notice_death(self):
         while True:
@@ -47,6 +60,10 @@ class Server:
         with self.down(signal.SIGTERM, for_s):
             pass
 
+    def upgrade(self, for_s):
+        with self.down(signal.SIGTERM, for_s):
+            self.machine.install(self.machine.todays)
+
     def wipe(self, for_s):
         with self.down(signal.SIGKILL, for_s):
             shutil.rmtree(self.data)
@@ -55,6 +72,37 @@ class Server:
         self.process.send_signal(signal.SIGSTOP)
         time.sleep(for_s)
         self.process.send_signal(signal.SIGCONT)
+
+    def stutter(self, for_s):
+        """Slow, but never silent for long."""
+        until = self.machine.now() + for_s
+        while self.machine.now() < until:
+            self.pause(0.3)
+            time.sleep(0.02)
+
+    def fail_syncs(self, for_s):
+        calls = "fsync,fdatasync"
+        tracer = subprocess.Popen(["strace", "-f", "-p", str(self.process.pid), f"--trace={calls}",
+                                   f"--inject={calls}:error=EIO"], stderr=subprocess.PIPE)
+        tracer.stderr.readline()  # It says when it has attached.
+        began = self.machine.now()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            tracer.communicate(timeout=for_s)
+        ended = self.machine.now()
+        tracer.terminate()
+        self.machine.note("failed_syncs", address=self.address, began=began, ended=ended,
+                          count=tracer.communicate()[1].count(b"INJECTED"))
+
+    def retire(self, for_s):
+        """Drains the recorder, and erases it as soon as that is said to be safe."""
+        _, outcome = self.machine.tickrec("drain", self.address)
+        listing, _ = self.machine.tickrec("marks", "--limit", 0, "--holder", self.address)
+        elsewhere = {mark["id"]: [holder["address"] for holder in mark["holders"]
+                                  if holder["address"] != self.address]
+                     for mark in listing.get("marks", [])}
+        self.machine.note("drained", elsewhere=elsewhere, **outcome)
+        if outcome["code"] == 0:
+            self.wipe(for_s)
 
     def old_disk(self, for_s):
         """Goes back to a copy of the folder, which knows nothing of later marks and releases."""
@@ -77,9 +125,9 @@ class Server:
                     inverted = bytes(255 - byte for byte in os.pread(file.fileno(), 1, at))
                     os.pwrite(file.fileno(), inverted, at)
 
-    def follow_schedule(self):
+    def follow_schedule(self, only=None):
         for fault in self.machine.plan.own_faults(self.machine.index):
-            if fault.at_s > self.machine.booted_s:
+            if fault.at_s > self.machine.booted_s and only in (None, fault.kind):
                 self.machine.sleep_until(fault.at_s)
                 self.machine.note("fault", fault=fault.kind)
                 getattr(self, fault.kind)(fault.for_s)
@@ -106,8 +154,18 @@ def watch_disk(machine, folder):
         machine.note("disk", peak_bytes=peak)
 
 
-def watch_status(machine):
-    own_gateway = machine.gateways[machine.plan.gateways.index(machine.index)]
+def watch_list(machine, own_gateway):
+    while True:
+        listing, outcome = machine.tickrec("marks", "--limit", 0, "--gateways", own_gateway)
+        if outcome["code"] == 0:
+            states = {short_id(mark["id"]): mark["state"] for mark in listing["marks"]}
+            machine.note("list", began=outcome["began"], silent=listing["silent_recorders"],
+                         marks=" ".join(states), out_of_reach=[
+                             mark for mark in states if states[mark] == "unreachable"])
+        time.sleep(0.5)
+
+
+def watch_status(machine, own_gateway):
     while True:
         status, outcome = machine.tickrec("status", "--all", "--gateways", own_gateway)
         up = [recorder for recorder in status.get("recorders", []) if recorder["up"]]
@@ -120,13 +178,19 @@ def watch_status(machine):
 
 
 def start_recorder(machine):
-    server = Server(machine, "recorder", RECORDER_PORT, f"--budget={machine.plan.size.budget_mb}MB")
-    machine.thread(server.follow_schedule)
-    machine.thread(watch_disk, machine, server.data)
+    plan, zone = machine.plan, machine.plan.zone(machine.index)
+    flags = [f"--budget={plan.size.budget_mb}MB"] + ([f"--zone={zone}"] if zone else [])
+    for port in [RECORDER_PORT] + [TWIN_PORT] * plan.has_two_recorders(machine.index):
+        server = Server(machine, "recorder", port, *flags)
+        machine.thread(server.follow_schedule)
+        machine.thread(watch_disk, machine, server.data)
 
 
 def start_gateway(machine):
-    machine.thread(Server(machine, "gateway", GATEWAY_PORT).follow_schedule)
-    machine.thread(watch_status, machine)
+    gateway = Server(machine, "gateway", GATEWAY_PORT)
+    machine.thread(gateway.follow_schedule)
+    machine.thread(watch_status, machine, gateway.address)
+    machine.thread(watch_list, machine, gateway.address)
     if machine.index == machine.plan.gateways[-1]:
-        Server(machine, "worker", WORKER_PORT, "--jobs=2")
+        worker = Server(machine, "worker", WORKER_PORT, "--jobs=2")
+        machine.thread(worker.follow_schedule, "upgrade")
