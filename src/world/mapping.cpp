@@ -57,7 +57,7 @@ std::span<char> map_populated(const MemoryFile& file, uintptr_t address) {
   return bytes;
 }
 
-[[gnu::no_sanitize("thread")]] void touch(const void* byte) {
+__attribute__((no_sanitize("thread"))) void touch(const void* byte) {
   *static_cast<const volatile char*>(byte);
 }
 
