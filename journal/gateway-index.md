@@ -46,7 +46,8 @@ Three ways round it were wrong at first, and the simulation found each with a fa
 
 - Three neighbours were too few to know the size of the cluster once one had an empty disk. There are now five (b3e861c).
 - A peer vouched for a recorder whose listing here was older than the peer's (3f6ad6d).
-- A follow-up hold, made after the release, was taken for a new mark.
+- A peer that had seen only a mark's follow-up holds vouched for their recorder, and so for the mark. We first blamed the rule
+  for new marks, which such a hold could also have fooled, and the seed went on failing.
 
 ## Under 2,500 recorders
 

@@ -158,8 +158,15 @@ bool Index::vouches_for(const Recorder& recorder) const {
 void Index::take_word_for(const RecorderId& id) {
   Recorder* recorder = fleet_.find(id);
   if (knows_releases_ || recorder == nullptr || !recorder->vouched_marks.empty()) return;
-  std::ranges::copy_if(recorder->marks, std::back_inserter(recorder->vouched_marks),
-                       [this](const MarkId& mark) { return !vouches_for(*marks_.find(mark)); });
+  // The peer says nothing of a mark whose window it has not seen.
+  const auto is_window_here = [&](const KnownHold& hold) {
+    return hold.is_window() && !hold.ended && hold.copy_on(*recorder) != nullptr;
+  };
+  const auto needs_word = [&](const MarkId& of) {
+    const Mark& mark = *marks_.find(of);
+    return !vouches_for(mark) && std::ranges::any_of(mark.holds, is_window_here);
+  };
+  std::ranges::copy_if(recorder->marks, std::back_inserter(recorder->vouched_marks), needs_word);
   recorder->vouched_at = recorder->reports + 2;
 }
 

@@ -182,7 +182,7 @@ TEST_F(IndexTest, ANewFollowUpIsNoSignThatItsMarkIsNew) {
   EXPECT_TRUE(index.vouches_for(mark_of(window)));
 }
 
-TEST_F(IndexTest, APeersWordCountsOnlyForWhatTheRecorderHadBeforeAndStillHasAfter) {
+TEST_F(IndexTest, APeersWordCountsOnlyForWindowsThatTheRecorderHadBeforeAndStillHasAfter) {
   const auto add_old_mark = [&] {
     format::Hold hold = fake_hold(random, fake_session(random));
     recorders[0].add(hold).set_second_hand(true);
@@ -191,6 +191,9 @@ TEST_F(IndexTest, APeersWordCountsOnlyForWhatTheRecorderHadBeforeAndStillHasAfte
   };
   const format::Hold kept = add_old_mark();
   const format::Hold dropped = add_old_mark();
+  const format::Hold elsewhere = fake_hold(random, fake_session(random));
+  recorders[1].add(elsewhere).set_second_hand(true);
+  put(follow_up(random, elsewhere, format::Hold::AFTERMATH), {0, 1});
   index.take_word_for(RecorderId(recorders[0].info.id()));
   EXPECT_FALSE(index.vouches_for(mark_of(kept)));
   recorders[0].next.add_dropped_holds(dropped.id());
@@ -199,6 +202,7 @@ TEST_F(IndexTest, APeersWordCountsOnlyForWhatTheRecorderHadBeforeAndStillHasAfte
   EXPECT_TRUE(index.vouches_for(mark_of(kept)));
   EXPECT_FALSE(index.vouches_for(mark_of(dropped)));
   EXPECT_FALSE(index.vouches_for(mark_of(later)));
+  EXPECT_FALSE(index.vouches_for(mark_of(elsewhere)));
 }
 
 TEST_F(IndexTest, NeighboursSpanThreeMachinesBesidesAnyTwoThatAreWiped) {
