@@ -46,3 +46,13 @@ the shortcut reuses its chunks. One run each of ten 40 MB rooms with scattered w
 | The answer waits | 108 ms | 160 ms | 704 ms | 823 ms |
 | The re-run waits | 22 ms | 145 ms | 724 ms | 877 ms |
 | And fetches the base meanwhile | 23 ms | 134 ms | 704 ms | 825 ms |
+
+Then the wait went altogether (61520c0), since it was still most of an answer and bought nothing. Four reference
+rooms and 51 presses each way, side by side at a load average of 40 to 67:
+
+| | Answer, median | Answer, worst | F8 to re-run, median | F8 to re-run, worst |
+|---|--:|--:|--:|--:|
+| Waits up to 20 ms | 12.8 ms | 34 ms | 713 ms | 1,060 ms |
+| Does not wait | 4.8 ms | 15 ms | 703 ms | 1,110 ms |
+
+The interval of bases was revisited for [unmarked moments](waypoints.md), and the workload file with it.

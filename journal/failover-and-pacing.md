@@ -60,3 +60,36 @@ call.
   short. Reports are now never shed; while many wait, the next one grows.
 - A new room acknowledged a mark in one zone, because it had heard of no other. One named zone now
   implies a second until a gateway says otherwise, and a machine remembers the zones for an hour.
+
+## The replacement fetches its base
+
+That cure was built (892be65). A room cannot be allowed to name an address, because the recorder would connect
+there with a server's token. So the room only sets a flag, `borrow`, and the recorder asks a gateway who else has the
+session. The room keeps sending all the while, in a random order, and sees the list of missing objects shrink. It
+needs no new failure handling: with no gateway or no lender, it is as slow as before. The flag is set only on a link
+that has just measured slow, since on a fast one the two would send much twice.
+
+| `screenshots.toml`, one run each | Answer at a fault, median | Worst |
+|---|--:|--:|
+| The room sends the base | 168 ms | 5,580 ms |
+| The recorder borrows it too | 114 ms | 335 ms |
+
+## False alarms feed themselves
+
+`bursts.toml` has 500 presses in a second over 128 rooms on one computer. At a load average of 40 to 70, some
+runs answered all in 1.1 s, but others took 3 to 5 s, and the worst wrote 9.4 GB where 5 was due. Pings had
+run past 75 ms, each false alarm sent a base to another recorder, and that raised more: one press asked nine.
+
+Our first guess was that the marks' shortcuts, 750 MB of them, held up the answers' syncs. A recorder now writes
+four at a time (046c491). The next two runs took 1.1 and 5.2 s, so that was not the cure.
+
+The limits are now relative (31a76b8, `protocol::Lateness`). A recorder is silent or slow only if it is also four
+times later than the hold's other recorders, though silence is never borne past 600 ms. Forty rooms and 200 presses
+in a second, in alternate runs on a shared machine, from the first press to the last answer:
+
+| | Fixed limits | Relative limits |
+|---|--:|--:|
+| Six cores | 2.5, 1.1, 1.1 s | 1.1, 1.1, 1.1 s |
+| Four cores, which the burst saturates | 4.0, 5.1, 4.7 s | 4.1, 3.4, 3.6 s |
+
+`failover.toml`'s worst answer at a fault was 239 ms before and 272 ms after.
