@@ -117,6 +117,15 @@ void ClientPieces::shed(Kind kind, uint64_t limit_bytes) {
   }
 }
 
+void ClientPieces::shed_routine_screenshots() {
+  std::vector<Entry*> victims;
+  for (auto& [number, entry] : history_.resident()) {
+    if (entry.kind() == format::Piece::SCREENSHOT && !entry.essential && !entry.sent)
+      victims.push_back(&entry);
+  }
+  for (Entry* victim : victims) settle(*victim, kBufferFull);
+}
+
 os::Task<> ClientPieces::run() {
   while (true) {
     std::vector<Entry*> batch = next_batch();

@@ -22,6 +22,8 @@ class ClientPieces : public ClientSink {
                   std::string_view cause) override;
   bool recall(UploadId upload, Settled settled) override;
 
+  // Drops the screenshots that are waiting and are not an F8's own.
+  void shed_routine_screenshots();
   bool drained() const { return next_batch().empty(); }
 
  private:

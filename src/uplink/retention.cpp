@@ -124,6 +124,7 @@ void Retention::shed_log() {
 
 void Retention::shed(Entry& entry) {
   if (entry.stored || streams_.is_safe(entry)) return history_.only_remember(entry);
+  clients_.shed_routine_screenshots();
   const uint64_t count = entry.kind() == Piece::LOG ? entry.steps().count() : 1;
   reporter_.count_drop(entry.kind(), 0, entry.steps(), count, "uplink_buffer_full");
   history_.forget(entry);

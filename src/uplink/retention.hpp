@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "uplink/client_pieces.hpp"
 #include "uplink/reporter.hpp"
 #include "uplink/streams.hpp"
 
@@ -15,11 +16,13 @@ struct Wants {
 
 // Bounds the history. It keeps resident what a new recorder would need for an F8 (the newest base
 // that is a window old, and the log since) and whatever the recorders lack. Past the buffers'
-// limits it sheds shortcuts, then bases that the log can recompute, and last the oldest log.
+// limits it sheds routine screenshots, shortcuts, bases that the log can recompute, and last the
+// oldest log.
 class Retention {
  public:
-  Retention(Session& session, History& history, Reporter& reporter, const Streams& streams)
-      : session_(session), history_(history), reporter_(reporter), streams_(streams) {}
+  Retention(Session& session, History& history, Reporter& reporter, const Streams& streams,
+            ClientPieces& clients)
+      : session_(session), history_(history), reporter_(reporter), streams_(streams), clients_(clients) {}
 
   void trim(const Wants& wants);
 
@@ -39,6 +42,7 @@ class Retention {
   History& history_;
   Reporter& reporter_;
   const Streams& streams_;
+  ClientPieces& clients_;
 };
 
 }  // namespace tickrec::uplink

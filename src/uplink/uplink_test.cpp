@@ -196,6 +196,21 @@ TEST_F(Streaming, BasesAreShedBeforeTheLog) {
   expect_whole_session();
 }
 
+TEST_F(Streaming, RoutineScreenshotsAreShedBeforeBases) {
+  options.checkpoint_buffer_bytes = 0;
+  start_all();
+  universe.wires.isolate("room");
+  offer_screenshot(100);
+  offer_screenshot(200, ClientSink::Importance::kWithPress);
+  play(20min);
+  universe.wires.heal();
+  EXPECT_TRUE(end());
+  const format::Report last = reports().rbegin()->second;
+  EXPECT_GT(last.bases_dropped(), 0);
+  EXPECT_EQ(last.screenshots_dropped(), 1);
+  EXPECT_EQ(last.screenshots_stored(), 1);
+}
+
 TEST_F(Streaming, GivesUpSomeTimeAfterTheRoomEnds) {
   start_all();
   universe.wires.isolate("room");
