@@ -68,6 +68,12 @@ const Pacer::Place* Pacer::next_in_line() const {
   return next;
 }
 
+// While many upload at once, turns are slow because of busy cores and disks. Short ones then leave
+// room for others, but only delay an awaited upload, unless the link itself may be narrow.
+size_t Pacer::turn_bytes(Urgency urgency) const {
+  return urgency == Urgency::kAwaited && spreading() && has_been_wide_ ? kMostBytes : turn_bytes_;
+}
+
 void Pacer::probe() { turn_bytes_ = std::min(turn_bytes_, kNarrowBytes); }
 
 bool Pacer::is_slow_for(size_t bytes) const {
@@ -81,6 +87,7 @@ void Pacer::measure(const os::Address& to, size_t bytes, os::Duration took) {
   if (spreading()) rest_after(bytes, took);
   const os::Duration sending = std::max<os::Duration>(took - std::min(took, round_trip_), 1ms);
   const size_t fitting = fitting_bytes_ = bytes * kTurn.count() / sending.count();
+  has_been_wide_ = has_been_wide_ || fitting >= kNarrowBytes;
   turn_bytes_ = std::clamp(std::min(fitting, 2 * turn_bytes_), kFewestBytes, kMostBytes);
   if (fitting >= kNarrowBytes) slow_to_.clear();
   if (fitting < kNarrowBytes && !link_is_narrow()) slow_to_.insert(to);

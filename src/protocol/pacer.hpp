@@ -52,7 +52,7 @@ class Pacer {
   bool spreading() const { return least_bytes_per_s_ > 0; }
 
   // How much to send in one turn.
-  size_t turn_bytes() const { return turn_bytes_; }
+  size_t turn_bytes(Urgency urgency = Urgency::kHistory) const;
   // Takes note of how long a call took that carried `bytes` of objects, or none.
   void measure(const os::Address& to, size_t bytes, os::Duration took);
   // The link may have narrowed since it was measured, so the next turn is a short one.
@@ -71,6 +71,7 @@ class Pacer {
   std::list<Place> places_;  // In order of arrival.
   size_t turn_bytes_ = 256 * limits::kKiB;
   size_t fitting_bytes_ = SIZE_MAX;  // What a turn would have carried, at the last one's speed.
+  bool has_been_wide_ = false;
   os::Duration round_trip_ = os::Duration::max();
   std::set<os::Address> slow_to_;  // Since the last fast upload.
   uint64_t least_bytes_per_s_ = 0;

@@ -87,6 +87,16 @@ TEST_F(PacerTest, AnAwaitedUploadDoesNotRest) {
   EXPECT_THAT(started, ElementsAre("mark"));
 }
 
+TEST_F(PacerTest, AnAwaitedUploadTakesLongTurnsInACrowdButNotOnANarrowLink) {
+  pacer.spread(10'000'000);
+  pacer.measure("a", 0, 1ms);
+  pacer.measure("a", 250'000, 101ms);
+  EXPECT_EQ(pacer.turn_bytes(Urgency::kAwaited), pacer.turn_bytes());
+  pacer.measure("a", 250'000, 11ms);
+  pacer.measure("a", 250'000, 101ms);
+  EXPECT_GT(pacer.turn_bytes(Urgency::kAwaited), 10 * pacer.turn_bytes());
+}
+
 TEST_F(PacerTest, OnlyMuchOnASlowLinkIsWorthBorrowing) {
   pacer.measure("a", 0, 1ms);
   pacer.measure("a", 250'000, 2ms);
