@@ -155,7 +155,8 @@ os::Task<typename Request::Reply> Courier::converse(os::Address to, Request requ
     std::shuffle(reply.mutable_missing()->pointer_begin(), reply.mutable_missing()->pointer_end(),
                  host_.random);
     for (const Bytes& id : reply.missing() | std::views::filter(can_send)) {
-      if (!claim.fills(pacer_.turn_bytes(urgency))) claim.offer(ObjectId(id), sendable[ObjectId(id)]);
+      if (!claim.fills(pacer_.turn_bytes(urgency)))
+        claim.offer(ObjectId(id), sendable[ObjectId(id)]);
     }
     if (claim.ids().empty()) {
       turn.reset();

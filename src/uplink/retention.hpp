@@ -22,7 +22,11 @@ class Retention {
  public:
   Retention(Session& session, History& history, Reporter& reporter, const Streams& streams,
             ClientPieces& clients)
-      : session_(session), history_(history), reporter_(reporter), streams_(streams), clients_(clients) {}
+      : session_(session),
+        history_(history),
+        reporter_(reporter),
+        streams_(streams),
+        clients_(clients) {}
 
   void trim(const Wants& wants);
 
