@@ -10,6 +10,11 @@
 namespace tickrec::rerun {
 namespace {
 
+enum class Way : uint8_t {
+  kQuick,  // A world that is not watched is restored on demand, and a patch's original is mimicked.
+  kPlain,
+};
+
 // One build and its check. It has a replay for as long as it runs.
 struct Runner {
   explicit Runner(const Trial& trial) {
@@ -28,17 +33,17 @@ struct Runner {
 
 class TrialRun {
  public:
-  TrialRun(Recording& recording, const Trial& trial, Laps& laps)
-      : recording_(recording), trial_(trial), laps_(laps), original_(trial), patched_(trial) {
+  TrialRun(Recording& recording, const Trial& trial, Laps& laps, Way way)
+      : recording_(recording), trial_(trial), laps_(laps), way_(way), original_(trial), patched_(trial) {
     report_.session = SessionId(recording.session().id());
     if (recording.mark()) report_.mark = MarkId(recording.mark()->id());
     report_.steps = trial.steps;
   }
 
-  bool was_paged() const { return was_paged_; }
+  bool took_short_cut() const { return took_short_cut_; }
 
-  Report run(Restoring restoring) {
-    start(restoring);
+  Report run() {
+    start();
     laps_.end("restore");
     while (original_.replay && original_.replay->step() < trial_.steps.first) advance_original();
     if (original_.replay && patched_.replay) hand_over();
@@ -61,18 +66,20 @@ class TrialRun {
   }
 
  private:
-  void start(Restoring restoring) {
+  void start() {
+    const bool watch = trial_.patched || trial_.check;
+    const bool mimics = way_ == Way::kQuick && trial_.patched;
     const ReplayOptions options{
         .player = trial_.player,
-        .watch = trial_.patched || trial_.check,
+        .watch = watch,
         .play_first_step = trial_.check.has_value(),
-        .wait_at_first_step = trial_.patched && !trial_.hash_from_scratch,
+        .wait_at_first_step = mimics,
         .debug_info = trial_.patched ? format::DebugInfo::kWith : format::DebugInfo::kWithout,
-        .restoring = restoring};
+        .restoring = way_ == Way::kQuick && !watch ? Restoring::kOnDemand : Restoring::kWhole};
     original_.replay.emplace(recording_, trial_.steps, options,
                              trial_.patched ? &*trial_.patched : nullptr);
     report_.checkpoint_step = original_.replay->checkpoint_step();
-    was_paged_ = original_.replay->is_paged();
+    took_short_cut_ = mimics || original_.replay->is_paged();
     if (!trial_.patched) return;
     patched_.replay.emplace(*original_.replay, *trial_.patched).go_on();
     // Read the schemas now, while the game is catching up.
@@ -209,7 +216,8 @@ class TrialRun {
   Recording& recording_;
   const Trial& trial_;
   Laps& laps_;
-  bool was_paged_ = false;
+  const Way way_;
+  bool took_short_cut_ = false;
   Report report_;
   Runner original_;
   Runner patched_;
@@ -225,19 +233,19 @@ Trial from_the_step_before(Recording& recording, Trial trial) {
   fail(Cause::kRefused, "a patch cannot play step {}: the step before it is not kept", step);
 }
 
-// A world is restored on demand if nothing needs all of it. If that may be why the game diverged,
-// the whole world has the last word.
+// A game that keeps state outside its world, or hands the world to the system, can diverge only
+// because of a short cut. So the plain way has the last word.
 Report run_steps(Recording& recording, const Trial& trial, Laps& laps) {
-  if (!trial.patched && !trial.check && !trial.hash_from_scratch) {
+  if (!trial.hash_from_scratch) {
     try {
-      TrialRun attempt(recording, trial, laps);
-      Report report = attempt.run(Restoring::kOnDemand);
-      if (report.verdict() == Report::Verdict::kIdentical || !attempt.was_paged()) return report;
+      TrialRun quick(recording, trial, laps, Way::kQuick);
+      Report report = quick.run();
+      if (report.verdict() != Report::Verdict::kDiverged || !quick.took_short_cut()) return report;
     } catch (const Pager::Failed&) {
       laps.end("restore");
     }
   }
-  return TrialRun(recording, trial, laps).run(Restoring::kWhole);
+  return TrialRun(recording, trial, laps, Way::kPlain).run();
 }
 
 }  // namespace

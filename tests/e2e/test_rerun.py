@@ -56,6 +56,12 @@ def test_the_original_plays_on_exactly_from_where_a_patch_leaves_it(desk, room, 
     assert report["hashes"] == [room.hashes[step] for step in range(100, 201)]
 
 
+def test_a_game_with_state_outside_its_world_can_still_be_patched_from_step_0(desk):
+    report = desk.json("rerun", desk.record("leaky").file, "--build", build("fixed"), "--from", 0,
+                       code=DIFFERS)
+    assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 112)
+
+
 def test_a_patch_plays_a_lone_step_itself(desk, room):
     report = desk.json("rerun", room.file, "--build", build("fixed"), "--step", 112, code=DIFFERS)
     assert report["first_difference"]["step"] == 112

@@ -26,6 +26,8 @@ struct Hit {
 };
 TICKREC_DESCRIBE(Hit, fighter, damage);
 
+thread_local int steps_outside_the_world = 0;
+
 struct World {
   static uint64_t heap_bytes(std::string_view) { return 1 << 20; }
 
@@ -37,6 +39,7 @@ struct World {
     hits.clear();
     for (const tickrec_action& action : actions) strike(tickrec::data_of(action));
     if ((quirk == "nondeterministic" && number == 120) || quirk == "restless") luck = getpid();
+    if (quirk == "leaky") luck = ++steps_outside_the_world;
     if (quirk == "crash" && number == 170 && fighters[2].shield_steps < 0) std::abort();
     misbehave(number);
     tickrec::send_message(1, "step " + std::to_string(number));
