@@ -34,7 +34,12 @@ struct Runner {
 class TrialRun {
  public:
   TrialRun(Recording& recording, const Trial& trial, Laps& laps, Way way)
-      : recording_(recording), trial_(trial), laps_(laps), way_(way), original_(trial), patched_(trial) {
+      : recording_(recording),
+        trial_(trial),
+        laps_(laps),
+        way_(way),
+        original_(trial),
+        patched_(trial) {
     report_.session = SessionId(recording.session().id());
     if (recording.mark()) report_.mark = MarkId(recording.mark()->id());
     report_.steps = trial.steps;
