@@ -264,8 +264,12 @@ def screenshots_are_dropped_first(evidence):
 
 @about_time
 def screenshots_are_dropped_before_a_shortcut_is_skipped(evidence):
-    """An uplink that the audit froze was not overloaded, but could cut no checkpoints."""
-    return drops_before_screenshots(evidence, lambda uploads, _: not evidence.was_frozen(uploads))
+    """An uplink that the audit froze was not overloaded, but could cut no checkpoints. Nor is a
+    room that forgets checkpoints early because it changes so much."""
+    def counts(uploads, drop):
+        forgotten = drop["cause"] == "room_busy" and evidence.outruns_its_memory(uploads["session"])
+        return not evidence.was_frozen(uploads) and not forgotten
+    return drops_before_screenshots(evidence, counts)
 
 
 @about_time

@@ -85,6 +85,13 @@ class Evidence:
             and began_s < fault.at_s + fault.for_s + 1 and fault.at_s < uploads["t"]
             for fault in self.faults)
 
+    def outruns_its_memory(self, session):
+        """Whether the room's new rounds rewrite more in 40 s than capture.md says is kept."""
+        words = self.rooms[session]["flags"].split()
+        flags = dict(zip(words, words[1:]))
+        world_mb, round_s = float(flags.get("--world-mb", 0)), float(flags.get("--round-s", 0))
+        return round_s > 0 and world_mb * (40 // round_s) > 24 + world_mb / 4
+
     def fullest_share(self, first_s, last_s):
         """The most of the reachable recorders' shares that a gateway saw used, or None."""
         return max((status["held_bytes"] / status["share_bytes"] for status in self["status"]

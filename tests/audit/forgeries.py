@@ -18,7 +18,7 @@ RERUN = {"kind": "rerun", "mark": "kept", "began": 21, "t": 22, "code": 0, "got"
 
 HONEST = {
     "boot": {"plan": {"size_name": "long", "machines": 12, "seed": 1}, "hosts": HOSTS},
-    "room": {"session": "s", "todays": True},
+    "room": {"session": "s", "todays": True, "flags": "--world-mb 2 --round-s 7"},
     "fate": {"session": "s", "fate": "plain"},
     "steps": {"session": "s", "first_step": 0, "hashes": HASHES, "timed": 61, "over_2ms": []},
     "press": {"session": "s", "press": 1, "lead_steps": 30},
