@@ -28,8 +28,8 @@ class Inbox::Place {
   }
 
   os::Task<> reach_front() {
-    co_await os::yield(inbox_.loop_);
     while (called_ != inbox_.line_.begin()) co_await called_->wait();
+    co_await os::sleep_until(inbox_.loop_, inbox_.next_large_);
   }
 
  private:
@@ -45,8 +45,11 @@ os::Task<Bytes> Inbox::take(Bytes inventory) {
       fail(Cause::kUnavailable, "the gateway is busy with other recorders' listings; try again");
     co_await place.emplace(*this, inventory.size()).reach_front();
   }
+  const os::Time start = loop_.now();
   if (!parsed_.ParseFromString(inventory)) fail(Cause::kInvalid, "the inventory is malformed");
-  co_return protocol::detail::encode_reply(hear_(parsed_));
+  Bytes reply = protocol::detail::encode_reply(hear_(parsed_));
+  if (place) next_large_ = loop_.now() + (loop_.now() - start) / 2;
+  co_return reply;
 }
 
 }  // namespace tickrec::gateway

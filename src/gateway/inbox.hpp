@@ -11,7 +11,7 @@
 namespace tickrec::gateway {
 
 // Takes inventories in. Hundreds of recorders may list all that they have at one moment, which is
-// seconds of work, so large ones wait in line and everything else gets a turn between any two.
+// seconds of work, so large ones wait in line, and leave a third of the time to everything else.
 class Inbox {
  public:
   using Hear = std::function<protocol::Inventory::Reply(const protocol::Inventory&)>;
@@ -28,6 +28,7 @@ class Inbox {
   Hear hear_;
   std::list<os::Signal> line_;
   uint64_t waiting_bytes_ = 0;
+  os::Time next_large_;
   // Each is parsed into the memory of the last. Fresh memory took a third of a gateway's time.
   protocol::Inventory parsed_;
 };
