@@ -15,6 +15,7 @@ No seed lost an acknowledged mark. What it found was answers that were wrong, or
 | A spare copy was ordered dropped for ever | It was the only one in its zone, so its recorder rightly refused | 41864dd |
 | A mark of old history was shortened for "a gap" | A fetch that timed out was taken for an eviction | 7d5338c |
 | The same was refused | Three machines were silent, and the gateway did not know that they had the session | 7945812 |
+| Held steps were said to be evicted | The only copy in reach was rotten, and unheard recorders were counted only if a piece was missing from the start | |
 | Presses between two gaps were refused | A frozen uplink read both gaps at once, and cut a base only after the second | 7df6b98 |
 
 ## The first referee was too kind

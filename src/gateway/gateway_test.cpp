@@ -66,6 +66,16 @@ TEST_F(GatewayTest, StepsMayBeOnSilentRecordersIfThoseCouldHaveEveryCopy) {
   EXPECT_EQ(ask(request)->silent_holders(), 3);
 }
 
+TEST_F(GatewayTest, RecordersThatNeverReportedMayHaveOtherCopiesOfStepsThatSeemWhole) {
+  LocateSteps request;
+  request.set_session(to_hex(store_history({"a", "b", "c"}).session().id()));
+  for (const char* name : {"b", "c"}) running.erase(name);
+  start_gateway("west");
+  auto located = ask(request);
+  EXPECT_EQ(located->pieces_size(), 3);
+  EXPECT_EQ(located->silent_holders(), 2);
+}
+
 TEST_F(GatewayTest, AFrozenHolderDelaysNoLookUp) {
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(1s);

@@ -218,15 +218,13 @@ os::Task<LocateSteps::Reply> Locator::ask_recorders(SessionId id, format::Steps 
     fail(Cause::kUnavailable,
          "session {} is unreachable: none of its recorders answers; see 'tickrec status'", id);
   }
-  if (!is_whole(reply, steps)) {
-    // Nothing is known of what a recorder has until it has listed it, and the session may have
-    // moved to others since they fell silent.
-    silent += std::ranges::count_if(index_.fleet().all(), [&](const auto& entry) {
-      return !entry.second.listed && !entry.second.sessions.contains(id);
-    });
-    silent = std::max<size_t>(silent, roll_call_.could_hide_steps());
-  }
-  reply.set_silent_holders(silent);
+  // Nothing is known of what a recorder has until it has listed it, and the session may have moved
+  // to others since they fell silent. That matters even if all is here, as a piece may prove
+  // rotten.
+  silent += std::ranges::count_if(index_.fleet().all(), [&](const auto& entry) {
+    return !entry.second.listed && !entry.second.sessions.contains(id);
+  });
+  reply.set_silent_holders(std::max<size_t>(silent, roll_call_.could_hide_steps()));
   co_return reply;
 }
 

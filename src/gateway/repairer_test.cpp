@@ -9,20 +9,6 @@ using namespace protocol;
 using ::testing::UnorderedElementsAre;
 
 struct RepairerTest : testing::SmallCluster {
-  // An ended session, whose last object is its log.
-  Store store_history(std::initializer_list<const char*> holders, size_t bytes = 1000) {
-    os::Random& random = user.host().random;
-    Store store;
-    store.mutable_session()->set_id(new_session_id("desk", random).bytes());
-    store.set_ended(true);
-    for (const auto kind : {format::Piece::BUILD, format::Piece::BASE, format::Piece::LOG}) {
-      store.add_objects(random.bytes(bytes / 3));
-      *store.add_pieces() =
-          format::pack(kind, {}, {format::Object(*store.objects().rbegin())}).piece;
-    }
-    for (const char* holder : holders) EXPECT_TRUE(ask(store, holder));
-    return store;
-  }
   void fill_disks() {
     for (const char* name : {"a", "b", "c", "d", "e", "f"}) {
       for (int i = 0; i < 50; ++i) store_history({name}, kBudgetBytes / 50);

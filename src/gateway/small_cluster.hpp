@@ -66,6 +66,20 @@ class SmallCluster : public ::testing::Test {
       EXPECT_EQ(ask(keep, holder)->answer(), protocol::Keep::Reply::HELD);
     return to_hex(hold.mark().id());
   }
+  // An ended session, whose last object is its log.
+  protocol::Store store_history(std::initializer_list<const char*> holders, size_t bytes = 1000) {
+    os::Random& random = user.host().random;
+    protocol::Store store;
+    store.mutable_session()->set_id(protocol::new_session_id("desk", random).bytes());
+    store.set_ended(true);
+    for (const auto kind : {format::Piece::BUILD, format::Piece::BASE, format::Piece::LOG}) {
+      store.add_objects(random.bytes(bytes / 3));
+      *store.add_pieces() =
+          format::pack(kind, {}, {format::Object(*store.objects().rbegin())}).piece;
+    }
+    for (const char* holder : holders) EXPECT_TRUE(ask(store, holder));
+    return store;
+  }
   os::Outcome<protocol::ReleaseMarks::Reply> release(const std::string& mark) {
     protocol::ReleaseMarks request;
     request.add_marks(mark);
