@@ -29,4 +29,4 @@ Ashfall and the examples, Lua included, to other builds.
 
 The search no longer sees a pointer that is both tagged and unaligned, or one into the heap with a full
 16-bit tag. It never saw offsets or hashes. Those can be in described integers too, so the report says so whenever
-anything moves, and not only when the world has undescribed memory.
+anything moves, and not only when the world has undescribed memory. [A control](control.md) later replaced that warning.

@@ -64,7 +64,9 @@ single part, at 14 ms, and stays, since a re-run trusts no server.
 | Keep freed buffers in the heap (`mallopt`) | 8,400 page faults became 4,000; 110 ms of CPU became 92 in one run of each | Yes |
 | Unpack chunks on three more threads (fe0e81d) | 93 to 105 ms became 80 to 91, for 40 ms more CPU. A 400 MB world went from 660 to 485 ms | No |
 
-The threads save 2% of a re-run where cores are idle, and nothing on a one-core machine.
+The threads save 2% of a re-run where cores are idle, and nothing on a one-core machine. They came back in
+ee67cee, only where there are spare cores, once a whole restore was left to patches and views: a cached 400 MB
+world then took 260 ms on two cores, against 500. A plain re-run now [restores on demand](restoring-on-demand.md).
 
 ## Fetching
 

@@ -1,0 +1,42 @@
+# A control for each hand-over
+
+## The problem
+
+A hand-over corrects plain pointers. It cannot see an address that is kept as an offset or a hash, or tell that
+a pointer is a key of a Lua table. The report only said so. Six tests in `test_prove.py` showed what that meant: a
+patch that changed nothing in the window was said to differ or crash, or was judged by a check, on a spoilt world.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Search harder | An offset or a hash is any number |
+| Move nothing: relink the patch at the original's addresses | It needs relocations that stored builds lack, and a struct that grows must still move |
+| Play the patch from step 0 | It takes 27 s on average, the start may be evicted, and a patch that differs earlier settles nothing |
+| Shift the whole original library | Offsets between two functions, the usual kind, would survive |
+| Shift it, give each function's address to a jump of its own, and move the tables that the patch moves (2e79471) | Chosen |
+
+Only the last was built. If the unpatched code plays differently after that, the report is refused.
+
+Code is not disassembled. A function's address is taken by a relocation or by `lea`, and seven bytes that look like
+a `lea` and also lead exactly to a function are one. The distances are not random: with three slots, a random one
+would leave a Lua key in its slot one time in three. They are chosen to change every small remainder.
+
+## Its cost
+
+A third build beside the other two would have broken the 1 s target on two cores. So the control runs only when
+a report would put something down to the patch, and only from the last step at which the two worlds were alike in
+every word. That is usually one step.
+
+| The control of a late difference | Reference room | 1,500 pages a step |
+|---|--:|--:|
+| Its start is sent as changed pages | 56 ms | 659 ms |
+| The same, or as a new file if over a twelfth has changed | 46 to 69 ms | 56 to 63 ms |
+
+The same commit took the copy out of every hand-over, which fell from 40 ms to 11: all children map one file
+copy-on-write, and only changed pages are compared.
+
+## A wrong guess
+
+The first test of an offset passed without a control. The stale offset led into the padding after a function,
+which slid into the right one.

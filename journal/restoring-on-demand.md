@@ -1,0 +1,60 @@
+# Starting a re-run before its world is whole
+
+## The problem
+
+In the fleet a re-run has one core, of which live rooms take a third, so every millisecond outside the game counts.
+A profile of the reference room showed about 105 ms of them. The largest part was not the fetch:
+
+| Part | ms |
+|---|--:|
+| Writing 40 MB into a memory file, mapping it in the child, and freeing it | 39 |
+| SHA-256 | 16 |
+| Receiving, decrypting and copying | 21 |
+| zstd | 8 |
+| Listing written pages after each step | 7 |
+
+The game also waited for the last byte, so a slow holder's delay was added in full.
+
+Figures are from a shared 32-core AMD EPYC virtual machine at a load of 15 to 45, with three recorders over TLS.
+
+## Options
+
+| Option | Result | Kept |
+|---|---|---|
+| Huge pages for the world's file (`MADV_COLLAPSE`), tried in a probe | 10 ms against 27 if the memory was freed just before. Otherwise 66 to 107 ms, since this hypervisor takes free huge pages back after 2 s | No |
+| Restore chunks as the game touches them, and never fetch the others | Not built. It would save about 45 ms more, but `identical` would no longer show that a mark is whole | No |
+| The same, but fetch and check the others while the game plays, and keep none (ee67cee) | Below | Yes |
+
+| Median, from start to exit | Whole | On demand |
+|---|--:|--:|
+| Reference room, one core | 664 ms | 629 ms |
+| The same beside four live rooms, 3 s apart | 861 ms | 822 ms |
+| Reference room, four cores | 653 ms | 596 ms |
+| 400 MB world, four cores | 1,252 ms | 839 ms |
+| Ashfall, four cores | 279 ms | 261 ms |
+
+The game now starts after 14 ms of fetching and restoring, against 75. The gain depends on how little of its world
+a game touches in ten seconds. The reference room touches a twentieth. Ashfall soon asks for more than 16 chunks,
+is given the rest at once, and gains little.
+
+## How it works, and why
+
+- **The child hashes nothing at first.** It starts from the sum of the manifest's chunk hashes. The parent checks
+  each chunk against its own as it unpacks it, while the bytes are still in the cache.
+- **Absent chunks are `PROT_NONE`.** Containers often forbid userfaultfd, and `mprotect` works everywhere. The price
+  is that a system call given such memory fails. So a divergence is run again on a whole world before it is reported.
+- **The rest is checked late**: halfway, or 256 steps before the end. Any earlier, and a game that spreads slowly
+  would have chunks fetched twice.
+- **The fetcher remembers a holder that lags.** A re-run now fetches several times, and would otherwise wait
+  50 ms for a frozen holder in one fetch of three.
+
+## The second that was missing
+
+Twice, a press took 1.3 to 2.1 s longer than its restore and play explained. The report's times now cover the whole
+command, and in a run of 37 presses starting, asking the gateway and finishing took at most 7, 18 and 12 ms. The
+likely cause was outside the re-run: the load driver deleted a destroyed recorder's folder on its own loop.
+
+## Not explained
+
+One re-run of a heavy room took 17 s as the machine's load jumped to 60. Its parts were not kept, and 60 more
+did not repeat it. A fetch times out after 15 s, so three recorders stalled by their shared disk would fit.
