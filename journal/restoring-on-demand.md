@@ -34,8 +34,8 @@ Figures are from a shared 32-core AMD EPYC virtual machine at a load of 15 to 45
 | Ashfall, four cores | 279 ms | 261 ms |
 
 The game now starts after 14 ms of fetching and restoring, against 75. The gain depends on how little of its world
-a game touches in ten seconds. The reference room touches a twentieth. Ashfall soon asks for more than 16 chunks,
-is given the rest at once, and gains little.
+a game touches in ten seconds. The reference room touches a twentieth. Ashfall gains little: its time only moved
+from restoring to the first steps, which is what a game that asks for the rest at once looks like.
 
 ## How it works, and why
 

@@ -21,6 +21,7 @@ constexpr uint64_t kJumpBytes = 16;
 constexpr uint64_t kAlignmentsMoved = 43;
 constexpr uint64_t kLargestMultipliedAlignment = 1024;  // The globals have 64 KiB of room.
 constexpr uint64_t kLargestGapBytes = 1 << 20;
+constexpr uint64_t kRoomToGrowBytes = 64 << 20;  // Segments can claim far more than their file has.
 
 constexpr std::array<int64_t, 13> kAddressTags{
     DT_PLTGOT, DT_HASH,       DT_STRTAB,     DT_SYMTAB,   DT_RELA,   DT_INIT,   DT_FINI,
@@ -178,7 +179,10 @@ class Displacement {
   void append_groups() {
     for (Group& group : groups_) {
       group.offset = round_up(image_.size(), kPageBytes);
-      image_.resize(group.offset + group.data_end - group.address);
+      const uint64_t size = group.offset + group.data_end - group.address;
+      limits::check_bytes("the moved library", size,
+                          4 * library_.bytes().size() + kRoomToGrowBytes);
+      image_.resize(size);
       for (const Segment& segment : group.segments) {
         std::copy_n(in_image(segment.data), segment.data.size(),
                     &image_[group.offset + segment.address + distance_ - group.address]);

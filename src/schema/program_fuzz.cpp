@@ -1,4 +1,5 @@
 #include "base/error.hpp"
+#include "elf/displacement.hpp"
 #include "schema/hand_over.hpp"
 
 // Reads the input as a game's library: its ELF tables, its schema and its debug information.
@@ -8,6 +9,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const schema::Program program(Bytes(reinterpret_cast<const char*>(data), size));
     program.file().imports();
     program.file().needed_libraries();
+    const elf::File displaced(elf::displace(program.file()));
     const schema::HandOver hand_over(program, program);
   } catch (const Error&) {
     return 0;
