@@ -3,8 +3,8 @@
 ## The problem
 
 A hand-over corrects plain pointers. It cannot see an address that is kept as an offset or a hash, or tell that
-a pointer is a key of a Lua table. The report only said so. Six tests in `test_prove.py` showed what that meant: a
-patch that changed nothing in the window was said to differ or crash, or was judged by a check, on a spoilt world.
+a pointer is a key of a Lua table. The report only said so. Six tests in `test_prove.py` showed what that meant: five
+patches that changed nothing in the window were said to differ, and one that fixed nothing was proved.
 
 ## Options
 

@@ -22,7 +22,7 @@ ControlRun::ControlRun(const Replay& original, Step start, const schema::Program
                        const PlayerOptions& player)
     : session_(original.session()),
       start_(original.snapshot(start)),
-      options_{.player = player, .watch = true, .control = Control()},
+      options_{.player = player, .watch = true, .wait_at_first_step = true, .control = Control()},
       cleared_(start) {
   options_.player.show_output = false;
   for (const std::string& name : schema::Pairing(original.program(), patched).changed_structs()) {
@@ -50,6 +50,7 @@ std::optional<std::string> ControlRun::first_difference(Step last) const {
   const Bytes library = elf::displace(elf::File(start_.library));
   Replay original(session_, start_, last, options_, &library);
   Replay moved(original, library);
+  moved.go_on();
   moved.take_over(original);
   for (SideBySide both(original, moved);;) {
     if (const auto values = both.compare().values; !values.empty()) {
@@ -57,8 +58,9 @@ std::optional<std::string> ControlRun::first_difference(Step last) const {
                          values[0].original, original.step());
     }
     if (original.at_end()) return std::nullopt;
-    const std::optional<Stop> ours = advance(original);
     const std::optional<Stop> theirs = advance(moved);
+    if (original.advance_like(theirs ? nullptr : &moved)) continue;
+    const std::optional<Stop> ours = advance(original);
     if (ours && theirs) return std::nullopt;
     if (ours) return fmt::format("finishes step {}", ours->step);
     if (theirs) return theirs->how;
