@@ -17,6 +17,7 @@ using Answer = HoldResult::Answer;
 constexpr os::Duration kRetryPause = 1s;
 // Before saying "full", for recorders that may have room and be restarting.
 constexpr os::Duration kRestartWait = 3s;
+constexpr uint64_t kFullPercent = 80;
 constexpr int kLossesThatEndAZone = 2;
 constexpr size_t kMaxAsked = 32;
 constexpr uint32_t kPlacedAtOnce = 8;
@@ -65,7 +66,8 @@ class Attempt {
       ask_enough();
       os::Time give_up = deadline;
       if (!searching_ && spread({State::kAsked, State::kStalled}).machines.empty()) {
-        if (!is_full_unless_one_returns() || host_.loop.now() >= hope_until) break;
+        const bool has_hope = is_full_unless_one_returns() || is_full_until_repair_is_done();
+        if (!has_hope || host_.loop.now() >= hope_until) break;
         give_up = hope_until;
       }
       co_await changed_.wait_until(give_up);
@@ -202,6 +204,9 @@ class Attempt {
     candidate.info = reply.recorder();
     candidate.info.set_address(address);
     candidate.state = State::kFailed;
+    all_held_bytes_ += reply.held_bytes();
+    all_share_bytes_ += reply.share_bytes();
+    settling_ = settling_ || reply.settling();
 
     if (reply.answer() == Keep::Reply::HELD) {
       candidate.state = State::kHeld;
@@ -265,6 +270,13 @@ class Attempt {
     return full_share_bytes_ > 0 && enough(spread({State::kHeld, State::kFailed}));
   }
 
+  // After disks are emptied or added, a few recorders are full and the rest are being filled. Only
+  // when that is over is it known whether there is room.
+  bool is_full_until_repair_is_done() const {
+    return full_share_bytes_ > 0 && settling_ &&
+           100 * all_held_bytes_ < kFullPercent * all_share_bytes_;
+  }
+
   // One recorder's word is not enough, since its clock may be wrong.
   bool is_denied() const {
     if (denial_.empty() || first_heard_ != os::kNever) return false;
@@ -276,6 +288,11 @@ class Attempt {
     if (enough(held)) return decide(Answer::kHeld, "");
     if (decided_) return;
     if (is_denied()) return decide(Answer::kDenied, "it was not saved, because " + denial_);
+    if (is_full_until_repair_is_done()) {
+      return decide(
+          Answer::kUnreachable,
+          "some recorders are full, and marks are still being copied to others; try again soon");
+    }
     // Recorders that are down are no reason to say "full": the rest must suffice but for their
     // shares.
     if (full_share_bytes_ > 0 && enough(spread({State::kHeld, State::kFull}))) {
@@ -301,6 +318,9 @@ class Attempt {
   Lateness lateness_;
   bool searching_ = false;
   bool decided_ = false;
+  bool settling_ = false;
+  uint64_t all_held_bytes_ = 0;
+  uint64_t all_share_bytes_ = 0;
   uint64_t full_held_bytes_ = 0;
   uint64_t full_share_bytes_ = 0;
   std::string last_error_ = "no others were found";

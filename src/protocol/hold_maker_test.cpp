@@ -39,7 +39,8 @@ struct ScriptedRecorder {
     Keep::Reply reply;
     *reply.mutable_recorder() = info;
     reply.set_answer(answer);
-    reply.set_held_bytes(900);
+    reply.set_held_bytes(held_bytes);
+    reply.set_settling(settling);
     reply.set_share_bytes(1000);
     if (answer != Keep::Reply::HELD) co_return reply;
     for (const Bytes& id : request.hold().pieces(0).objects()) {
@@ -52,6 +53,8 @@ struct ScriptedRecorder {
 
   RecorderInfo info;
   Keep::Reply::Answer answer = Keep::Reply::HELD;
+  uint64_t held_bytes = 900;
+  bool settling = false;
   int refusals = 0;  // Of the next calls.
   Cause refusal = Cause::kUnavailable;
   os::Duration sync_time = 1ms;
@@ -232,6 +235,18 @@ TEST_F(HoldMaker, DoesNotSayFullWhenRecordersAreDown) {
   add("full").answer = Keep::Reply::SHARE_FULL;
   add("down").process.pause();
   EXPECT_EQ(make().answer, Answer::kUnreachable);
+}
+
+TEST_F(HoldMaker, DoesNotSayFullWhileRepairIsFillingRecordersThatHaveMuchRoom) {
+  add("a");
+  add("full").answer = Keep::Reply::SHARE_FULL;
+  ScriptedRecorder& emptied = add("emptied");
+  emptied.settling = true;
+  EXPECT_EQ(make().answer, Answer::kShareFull);
+  emptied.held_bytes = 100;
+  EXPECT_EQ(make().answer, Answer::kUnreachable);
+  emptied.settling = false;
+  EXPECT_EQ(make().answer, Answer::kShareFull);
 }
 
 TEST_F(HoldMaker, DoesNotSayFullWhileARecorderWithRoomRestarts) {

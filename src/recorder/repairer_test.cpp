@@ -46,6 +46,16 @@ TEST_F(Repairing, CopiesAHoldOnceThoughTwoGatewaysOrderIt) {
   EXPECT_TRUE(has(target, request));
 }
 
+TEST_F(Repairing, ARecorderSaysThatItIsSettlingAfterAStartAndAfterARepair) {
+  const Machine& source = *holders({""})[0];
+  const Machine& target = add_machine();
+  EXPECT_TRUE(ask(target, new_keep()).settling());
+  universe.run_for(10s);
+  EXPECT_FALSE(ask(target, new_keep()).settling());
+  ask(source, copy_order(target));
+  EXPECT_TRUE(ask(target, new_keep()).settling());
+}
+
 TEST_F(Repairing, ALateOrderDoesNotUndoARelease) {
   const Machine& source = *holders({""})[0];
   const Machine& target = add_machine();

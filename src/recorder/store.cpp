@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 using protocol::Keep;
 
 constexpr os::Duration kChorePeriod = 1s;
+// Longer than gateways leave a new recorder alone, or pause between rounds of balancing.
+constexpr os::Duration kSettlingTime = 5s;
 constexpr int kMostWaits = 8;  // To verify, make room and sync, with setbacks.
 constexpr uint64_t kBulkBytes = 64 * limits::kKiB;
 constexpr uint64_t kMostUnsyncedBytes = 4 * limits::kMiB;
@@ -45,6 +47,7 @@ os::Task<> Store::open() {
   history.expire();
   holds.expire();
   reclaimer.start();
+  settled_at_ = loop_.now() + kSettlingTime;
   tasks_.spawn(look_after());
 }
 
@@ -99,6 +102,7 @@ os::Task<Keep::Reply> Store::keep(Keep request) {
     }
     reply.set_held_bytes(holds.held_bytes());
     reply.set_share_bytes(share_bytes_);
+    reply.set_settling(loop_.now() < settled_at_);
     co_return reply;
   }
   fail(Cause::kUnavailable, "the recorder's disk is not keeping what it is given; try another");
@@ -132,6 +136,7 @@ Store::Progress Store::advance(const Attempt& attempt) {
     unsynced.push_back(copy.record.place());
     return volume.sync(std::move(unsynced));
   }
+  if (attempt.repair && copy.reserved()) settled_at_ = loop_.now() + kSettlingTime;
   copy.within_share = copy.within_share || !attempt.repair;
   holds.set_state(copy, Copy::State::kComplete);
   return Keep::Reply::HELD;

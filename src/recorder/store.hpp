@@ -59,6 +59,7 @@ class Store {
   os::Loop& loop_;
   uint64_t share_bytes_;
   uint64_t repair_share_bytes_;
+  os::Time settled_at_;
   uint64_t streamed_bytes_ = 0;
   uint64_t synced_bytes_ = 0;  // Of those, as far as is known.
   os::Scope tasks_;
