@@ -55,7 +55,9 @@ std::optional<Step> Checkpointer::base_due() {
   const std::vector<Step> steps = session_.room.checkpoints();
   if (const auto between = has_base ? std::nullopt : start_between_gaps(steps)) return between;
   const auto earliest = std::ranges::lower_bound(steps, from);
-  if (earliest != steps.end()) return *earliest;
+  // A fast room forgets its oldest checkpoint before that is read, and would do so every time.
+  const bool outrun = base_failed_ || (has_base && earliest == steps.begin());
+  if (earliest != steps.end()) return outrun ? steps.back() : *earliest;
   if (!has_base) session_.room.want_checkpoint();
   return std::nullopt;
 }
@@ -141,6 +143,7 @@ os::Task<> Checkpointer::pack(Kind kind, Step step, std::optional<format::Piece>
   }
   if (kind == format::Piece::BASE) {
     packing_base_ = false;
+    base_failed_ = !packed;
     if (packed && !has_base_for_log()) poll();
   } else {
     packing_shortcuts_.erase(step);

@@ -45,6 +45,7 @@ class Checkpointer {
   History& history_;
   uint64_t interval_steps_;
   bool packing_base_ = false;
+  bool base_failed_ = false;  // The last one.
   std::set<Step> packing_shortcuts_;
   os::Scope tasks_;
 };

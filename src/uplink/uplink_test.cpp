@@ -63,6 +63,16 @@ TEST_F(Streaming, EveryMomentIsNearACheckpointAndEachRecorderHasOneAMinute) {
   EXPECT_LE(copies, 3 * 6 + 5 * 5);
 }
 
+TEST_F(Streaming, AnOverdueBaseIsTakenFromTheNewestCheckpoint) {
+  start_all();
+  play(5s);
+  for (int count = 0; count < 3000; ++count) room.advance();
+  EXPECT_TRUE(end());
+  const Step last = room.step();
+  const format::WindowPlan plan = format::plan_window(pieces_on(options.recorders), {last, last});
+  EXPECT_GE(Step(plan.checkpoint().steps().first()), last - 20);
+}
+
 TEST_F(Streaming, MemoryDoesNotGrowWithTheSession) {
   start_all();
   play(15min);
