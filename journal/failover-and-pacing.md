@@ -74,6 +74,8 @@ that has just measured slow, since on a fast one the two would send much twice.
 | The room sends the base | 168 ms | 5,580 ms |
 | The recorder borrows it too | 114 ms | 335 ms |
 
+Two later runs, at a load average of about 90, had a worst of 768 and 397 ms.
+
 ## False alarms feed themselves
 
 `bursts.toml` has 500 presses in a second over 128 rooms on one computer. At a load average of 40 to 70, some
