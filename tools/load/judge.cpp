@@ -20,8 +20,12 @@ Judge::Judge(Run& run, Peers& peers)
 
 std::vector<Machine> Judge::suitable_machines(Machine room_machine,
                                               const std::vector<Machine>& holders) {
-  std::vector<Machine> machines = run_.layout.neighbours(room_machine);
-  std::ranges::rotate(machines, machines.begin() + turn_++ % machines.size());
+  std::vector<Machine> machines = run_.layout.idle_neighbours(room_machine);
+  std::vector<Machine> others = run_.layout.neighbours(room_machine);
+  std::ranges::rotate(others, others.begin() + turn_++ % others.size());
+  for (const Machine other : others) {
+    if (std::ranges::count(machines, other) == 0) machines.push_back(other);
+  }
   const auto unsuitability = [&](Machine machine) {
     return (machine == room_machine ? 2 : 0) + (std::ranges::count(holders, machine) > 0 ? 1 : 0);
   };
@@ -168,7 +172,7 @@ os::Task<std::vector<Machine>> Judge::holders_of_oldest() {
 
 uint64_t Judge::share_of(uint64_t count) const {
   if (!run_.layout.separate()) return count;
-  const std::vector<Machine>& judges = run_.layout.safe_machines();
+  const std::vector<Machine>& judges = run_.layout.judges();
   const size_t place =
       std::ranges::find(judges, run_.layout.local_machines().front()) - judges.begin();
   if (place == judges.size()) return 0;

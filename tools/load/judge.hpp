@@ -45,7 +45,7 @@ class Judge {
     bool lost = false;
   };
 
-  // The neighbours that are furthest from the data, all equally so.
+  // The neighbours that are furthest from the data, all equally so. Those with no rooms are first.
   std::vector<Machine> suitable_machines(Machine room_machine, const std::vector<Machine>& holders);
   // Gives the entry to the first of the machines that has no re-run under way, or else to the last:
   // two re-runs on one core each take twice as long. A null reply declines.

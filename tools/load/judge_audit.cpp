@@ -63,7 +63,7 @@ std::vector<Judge::Case*> Judge::audit_sample(const std::vector<double>& event_t
   std::vector<Case*> rest = held_oldest_first();
   if (run_.options.audit_all) return rest;
   // Each judge rounds its part up, so together they re-run no fewer than one would.
-  const uint64_t judges = run_.layout.separate() ? run_.layout.safe_machines().size() : 1;
+  const uint64_t judges = run_.layout.separate() ? run_.layout.judges().size() : 1;
   const auto part = [&](uint64_t count) { return (count + judges - 1) / judges; };
   Draws draws = run_.draws("audit", run_.layout.local_machines().front());
 

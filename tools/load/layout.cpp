@@ -12,6 +12,9 @@ namespace {
 
 // From this many machines on, those with a gateway run no rooms and no re-runs.
 constexpr uint64_t kMachinesToSpare = 20;
+// Beside four rooms, a re-run gets less than half of a core. So one separate machine in this many
+// runs none, and is kept for re-runs.
+constexpr uint64_t kMachinesForEachIdleOne = 20;
 // Enough that one is neither a room's machine nor any of a mark's three holders.
 constexpr size_t kNeighbours = 5;
 
@@ -19,6 +22,16 @@ std::vector<uint64_t> range(uint64_t first, uint64_t end) {
   std::vector<uint64_t> numbers(end - first);
   std::iota(numbers.begin(), numbers.end(), first);
   return numbers;
+}
+
+// At most kNeighbours of `machines`, far apart, starting at this place.
+std::vector<Machine> few_of(const std::vector<Machine>& machines, size_t first) {
+  const size_t stride = std::max<size_t>(1, machines.size() / (kNeighbours + 1));
+  std::vector<Machine> found;
+  for (size_t i = 0; i < std::min(kNeighbours, machines.size()); ++i) {
+    found.push_back(machines[(first + i * stride) % machines.size()]);
+  }
+  return found;
 }
 
 double back_at_s(const Event& event) {
@@ -35,14 +48,16 @@ Layout::Layout(const Workload& workload, std::vector<os::HostAndPort> hosts,
       recorders_(range(0, workload.cluster.recorders)),
       gateways_(range(machines() - std::min(gateways, machines()), machines())) {
   const bool spare = machines() >= kMachinesToSpare && gateways_.size() <= machines() / 2;
-  room_machines_ = range(0, spare ? gateways_.front() : machines());
+  safe_ = range(0, spare ? gateways_.front() : machines());
+  const uint64_t idle = spare && separate() ? 1 + machines() / kMachinesForEachIdleOne : 0;
+  room_machines_ = range(0, safe_.size() - idle);
   while (rooms_dealt_ < workload.room_count()) {
     room_homes_.push_back(room_machines_[rooms_dealt_++ % room_machines_.size()]);
   }
-  safe_ = room_machines_;
   if (separate()) draw_doomed(workload);
   if (safe_.empty())
     fail(Cause::kInvalid, "events hit every machine, so none can keep the ledger: add machines");
+  idle_.assign(std::ranges::upper_bound(safe_, room_machines_.back()), safe_.end());
 }
 
 void Layout::draw_doomed(const Workload& workload) {
@@ -115,13 +130,11 @@ Machine Layout::machine_of(Role role, uint64_t unit) const {
 bool Layout::is_safe(Machine machine) const { return std::ranges::binary_search(safe_, machine); }
 
 std::vector<Machine> Layout::neighbours(Machine machine) const {
-  const size_t next = std::ranges::upper_bound(safe_, machine) - safe_.begin();
-  const size_t stride = std::max<size_t>(1, safe_.size() / (kNeighbours + 1));
-  std::vector<Machine> found;
-  for (size_t i = 0; i < std::min(kNeighbours, safe_.size()); ++i) {
-    found.push_back(safe_[(next + i * stride) % safe_.size()]);
-  }
-  return found;
+  return few_of(safe_, std::ranges::upper_bound(safe_, machine) - safe_.begin());
+}
+
+std::vector<Machine> Layout::idle_neighbours(Machine machine) const {
+  return few_of(idle_, machine);
 }
 
 bool Layout::needs_owner(const Event& event) const {

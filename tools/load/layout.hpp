@@ -50,10 +50,13 @@ class Layout {
 
   // ---- The ledger's homes: machines that are never destroyed and never lose power ----
 
-  const std::vector<Machine>& safe_machines() const { return safe_; }
+  // Those that get most marks: the ones that run no rooms, if there are any.
+  const std::vector<Machine>& judges() const { return idle_.empty() ? safe_ : idle_; }
   bool is_safe(Machine machine) const;
-  // A few safe machines, far apart. A driver talks to no others, so traffic grows linearly.
+  // A few safe machines, far apart. A driver talks only to these, so traffic grows linearly.
   std::vector<Machine> neighbours(Machine machine) const;
+  // Likewise, of those that run no rooms. There are none on one computer, or in a small fleet.
+  std::vector<Machine> idle_neighbours(Machine machine) const;
   // Takes readings of the cluster as a whole.
   bool is_observer() const { return is_local(safe_.front()); }
 
@@ -80,6 +83,7 @@ class Layout {
   std::vector<Machine> gateways_;
   std::vector<Machine> room_machines_;
   std::vector<Machine> safe_;
+  std::vector<Machine> idle_;
   std::map<size_t, std::vector<Machine>> doomed_;
 
   std::vector<Machine> room_homes_;  // By rank.

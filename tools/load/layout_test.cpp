@@ -33,6 +33,20 @@ TEST(Layout, EveryDriverDrawsTheSameVictimsAndKeepsItsLedgerOffThem) {
   for (const auto& [machine, count] : callers) EXPECT_LT(count, 15);
 }
 
+TEST(Layout, AFleetKeepsAFewMachinesForReRunsAndSharesThemEvenly) {
+  const Layout layout = layout_of(fleet(), 0);
+  std::map<Machine, int> callers;
+  for (const Machine machine : layout.room_machines()) {
+    for (const Machine idle : layout.idle_neighbours(machine)) ++callers[idle];
+  }
+  EXPECT_EQ(callers.size(), 51);
+  for (const auto& [idle, count] : callers) {
+    EXPECT_THAT(layout.room_machines(), testing::Not(testing::Contains(idle)));
+    EXPECT_NEAR(count, 93, 5);
+  }
+  EXPECT_THAT(layout_of(fleet(), std::nullopt).idle_neighbours(0), testing::IsEmpty());
+}
+
 TEST(Layout, RefusesEventsThatLeaveNoMachineForTheLedger) {
   const Workload workload = parse_workload(
       "[cluster]\nrecorders = 6\n[[events]]\nkind = 'power_loss'\ntarget = 'all_recorders'", "");

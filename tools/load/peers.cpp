@@ -1,5 +1,7 @@
 #include "load/peers.hpp"
 
+#include <algorithm>
+
 #include "load/servers.hpp"
 
 namespace tickrec::load {
@@ -27,7 +29,9 @@ os::Task<> Peers::meet() {
   listener_ = run_.real.host().network.listen(
       listen_address(run_.layout.endpoint(own, Port::kDriver)), *this);
   const os::Time deadline = std::max(run_.at(0), run_.loop().now() + kMeetPatience);
-  for (const Machine neighbour : run_.layout.neighbours(own)) {
+  std::vector<Machine> neighbours = run_.layout.neighbours(own);
+  std::ranges::copy(run_.layout.idle_neighbours(own), std::back_inserter(neighbours));
+  for (const Machine neighbour : neighbours) {
     while (true) {
       const auto reply = co_await os::attempt(call(neighbour, "", Json(), 5s));
       if (reply) break;
