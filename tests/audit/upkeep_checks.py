@@ -142,10 +142,12 @@ def rooms_start_and_save_marks_with_every_gateway_down(evidence):
 
 
 def may_have_been_refused(evidence, made_s):
-    """A mark waits for an outage to end, and nobody is there to hear its answer."""
+    """Nobody hears a crash mark's answer, so this asks whether presses were refused when it was
+    made, or when the recorders that it waited for came back."""
     back_s = max([made_s] + [fault.at_s + fault.for_s for fault in evidence.faults
                              if len(fault.machines) >= COPIES and fault.at_s < made_s])
-    return evidence.shares_were_full(back_s - 2, back_s + 5)
+    return any(answer.get("refused") == "share_full" and -2 <= answer["t"] - back_s <= 5
+               for answer in evidence["answer"])
 
 
 @check
