@@ -6,8 +6,7 @@ only programs that a user has, and judges afterwards, so a record can be judged 
 
 ## Runs
 
-Each had 12 machines on one shared 32-core computer, for 240 s. The load average was 30 to 130, but 5 to 10 in the last.
-**None was on separate hosts**, since none were available. That mode has only been started over loopback.
+These had 12 machines on one shared 32-core computer, for 240 s. The load average was 30 to 130, but 5 to 10 at b3f8ce3.
 
 | Commit | Seed | `--isolate` | Re-runs | Marks | Mismatches | Marks lost | Steps over 2 ms | Verdict |
 |---|---|---|---|---|---|---|---|---|
@@ -17,14 +16,39 @@ Each had 12 machines on one shared 32-core computer, for 240 s. The load average
 | 0725a46 | 1 | Yes | 11,732 | 4,686 | 0 | 0 | 4 of 82,262 | Failed: finding 4 |
 | Before 028a417 | 1 | Yes | 15,564 | 4,672 | 0 | 0 | 0 of 82,357 | Passed |
 | b3f8ce3 | 1 | Yes | 21,574 | 4,890 | 0 | 0 | 0 of 83,609 | Passed |
+| ee67cee | 1 | Yes | 21,758 | 4,979 | 0 | 0 | 0 of 84,250 | Passed |
+| f0a7ae5 | 1 | Yes | 16,223 | 4,605 | 0 | 0 | 1 of 82,498 | Failed: findings 4 and 11 |
 
-Only the last two runs re-ran each mark before its release, so "0 lost" is weaker in the others (see below).
+The first four did not re-run each mark before its release, so "0 lost" is weaker in them (see below).
 At b3f8ce3, which was run once, 1,128 more re-runs did not finish: 173 were refused and 955 could not run.
 None of them broke a check.
 One more run was void, because the programs were relinked under it. It too had a slow step, of 4.7 ms.
 
 Apart from these, two rooms of 64 players played for ten minutes with every server frozen, and one's uplink was
 killed half way. All 42 presses were saved afterwards, and both sessions re-ran from step 0 with no gap.
+
+### On separate machines
+
+| Commit | Seed | Re-runs | Marks | Mismatches | Marks lost | Steps over 2 ms | Verdict |
+|---|---|---|---|---|---|---|---|
+| 78055cb | 1 | 11,470 | 4,264 | 0 | 0 | 10 of 82,325 | Failed: findings 4 and 8 |
+
+These were 12 virtual machines, whose owner cut their power, partitioned them and destroyed two. One replacement
+came up at 241 s and the other never did, so the last third of the run had four recorders.
+
+### The upkeep run
+
+More faults did not fit into the long run's four minutes, so they have a schedule of their own, which starts on
+the programs of 44589cb (0.1.0). These runs were on the shared computer, with `--isolate`.
+
+| Commit | Seed | Re-runs | Marks | Mismatches | Marks lost | Released marks seen again | Verdict |
+|---|---|---|---|---|---|---|---|
+| a206c9d | 1 | 14,811 | 4,882 | 0 | 0 | 0 | Failed: finding 7, and three of the audit's own mistakes |
+| 44589cb alone | 1 | 13,918 | 4,638 | 0 | 0 | In 25 of 1,460 lists; 1 of 1,395 re-ran | Failed: findings 6 and 7 |
+| f0a7ae5 | 1 | 12,698 | 4,559 | 0 | 0 | 0 | Failed: findings 8 and 10, and a mistake of the audit's |
+
+An earlier run ended at 156 s on a mistake in an `nft` rule. Its shares were full by then, so the budget went from
+250 to 400 MB and the rooms from three to two, beside the long one. They still fill, from about 175 s.
 
 ## Findings
 
@@ -35,11 +59,19 @@ killed half way. All 42 presses were saved afterwards, and both sessions re-ran 
 | 3 | With its recorders down, a held mark's build was said to be "no longer stored" | Fixed in 2e19180 |
 | 4 | On an oversubscribed computer, about one step in 100,000 takes 3 to 7 ms. Most of those that were timed in parts were blocked, with under 0.3 ms of CPU | **Open** |
 | 5 | Restarted gateways that heard only two new, empty recorders said "there is no mark" while its holders were down | Fixed in 7945812, which the simulation found first |
+| 6 | Empty gateways that heard only a recorder that had missed 40 releases listed those marks, and opened one. 0.1.0 documents this | Fixed in 93a916a, before the audit looked for it |
+| 7 | Behind a slow link, an uplink dropped five checkpoints from its full buffer, and no screenshot | Fixed in b124460 |
+| 8 | With four recorders left, two at 109% of their shares and two just wiped, 54 presses in 2 s were refused as "share full" while the shares together were under 80% full. No three machines had room, so rule 13 held. The upkeep run has met it too | **Open** |
+| 9 | Steps that were evicted, or that have not arrived in a room's first second, can be refused as "a gap". While every sync fails, a recorder can log that its budget is full | **Open**. The refusals are right and their words are not |
+| 10 | As six recorders came back to an empty gateway, one list left out 409 held marks and said that no recorder was silent | **Open** |
+| 11 | While one recorder was down, 10 of 129 presses took 1.0 to 1.6 s, all in one stretch in which every holder was slow. A second audit shared the disk. On separate machines none of 137 was slow | **Open**, cause not shown |
 
 For finding 4, 30 recorded rooms ran beside 30 unrecorded ones: 2 of 210,000 recorded steps were blocked for
 over 2 ms, and 0 of 210,000 unrecorded. That is too few to be sure that recording is the cause. In one audit,
 three rooms on different machines stalled within 3 s, which suggests a cause in the kernel. Page migration was
-the first guess, but a later run had 2 million pages migrated and no slow step. The last two runs' passes fix nothing.
+the first guess, but a later run had 2 million pages migrated and no slow step. The later passes fix nothing.
+On separate machines the ten slow steps took 2.2 to 5.9 ms, each with under 0.4 ms of CPU. There was no unrecorded
+control, so the machines' hosts may be the cause.
 
 ## Can it fail?
 
@@ -53,10 +85,19 @@ products of `tests/broken`.
 | Reports the wrong step | `patches_are_reported_at_their_first_step`: 6 of 9 |
 | Acknowledges before syncing | **Not at first.** A power loss takes only the last second's marks, and the audit released them before it opened them again. It now re-runs each mark before its release, and keeps any that fails. With `--isolate`, both of two runs then had marks that no longer opened |
 
+Of the checks in `upkeep_checks.py`, four have failed on real programs, with findings 6, 10 and 11. The others have been
+shown to catch only forged records.
+
 ## The audit's own mistakes
 
 - It first counted any dropped checkpoint as "dropped before screenshots". All 19 cases were in rooms whose
   uplink the audit had frozen. Those rooms are now left out, and no others.
+- It later counted the checkpoints that a 12 MB room with 7 s rounds forgets early, on an idle cluster too, because
+  its past does not fit in capture's memory. No screenshot is dropped first there, and dropping one would free nothing.
+  Only that cause is now left out, and only in rooms whose flags pass the documented cap.
+- The upkeep run first wanted a hash for the step in which a game crashed, a released mark's session from gateways
+  that had been wiped, and a crash mark while the shares were full. It then judged "full" by a status that no gateway
+  was up to give.
 - `ip netns exec` copies the mounts, which kept a shut-down file system alive through its remount, so no
   recorder came back. `nsenter` does not. That accident is what showed finding 5.
 - A room stopped printing a field, and the check of the 2 ms silently looked at nothing. It was noticed
