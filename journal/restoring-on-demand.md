@@ -48,6 +48,13 @@ from restoring to the first steps, which is what a game that asks for the rest a
 - **The fetcher remembers a holder that lags.** A re-run now fetches several times, and would otherwise wait
   50 ms for a frozen holder in one fetch of three.
 
+## Waiting for a late shortcut
+
+A re-run used to wait 1 ms for each step that its shortcut saves, and at most 1 s. On twenty one-core machines, some
+re-runs started from the base all the same, and took 4 to 7 s to catch up. It now waits 2 ms a step, which is what the
+reference room takes to play them, and at most 4 s. Playing from the base meanwhile, and switching if the shortcut
+comes, would be better still, and is not built.
+
 ## The second that was missing
 
 Twice, a press took 1.3 to 2.1 s longer than its restore and play explained. The report's times now cover the whole

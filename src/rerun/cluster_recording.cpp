@@ -29,14 +29,16 @@ void ClusterRecording::locate_mark(const std::string& mark) {
 
 void ClusterRecording::await_late_shortcut(os::Duration patience) {
   constexpr std::chrono::milliseconds kPause(5);
-  const os::Time give_up = std::chrono::steady_clock::now() + patience;
-  while (late_shortcut() && std::chrono::steady_clock::now() < give_up) {
+  const os::Time began = std::chrono::steady_clock::now();
+  const auto waited = [&] { return std::chrono::steady_clock::now() - began; };
+  while (late_shortcut() && waited() < patience) {
     try {
       locate_mark(to_hex(mark()->id()));
     } catch (const Error&) {
       return;  // The window's hold is enough.
     }
-    if (late_shortcut()) std::this_thread::sleep_for(kPause);
+    // Less and less often, since a burst of marks has hundreds of re-runs asking.
+    if (late_shortcut()) std::this_thread::sleep_for(kPause + waited() / 16);
   }
 }
 

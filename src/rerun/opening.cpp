@@ -16,8 +16,9 @@ constexpr uint64_t kSmallBuildBytes = 1 << 20;
 constexpr int kObjectsWorthPaging = 32;
 constexpr int kObjectsForEachChanged = 4;
 
-// A shortcut that is on its way is worth a wait, but not as long as the steps that it saves.
-os::Duration patience_to_save(uint64_t steps) { return std::min<os::Duration>(steps * 1ms, 1s); }
+// A shortcut that is on its way is worth waiting for as long as the steps that it saves would take
+// a usual room. If it never comes, the re-run is then at most twice as slow as it could have been.
+os::Duration patience_to_save(uint64_t steps) { return std::min<os::Duration>(steps * 2ms, 4s); }
 
 os::Duration patience_for(const Recording& recording, const format::WindowPlan& plan) {
   if (!plan.shortcut || !plan.base || !recording.is_on_its_way(*plan.shortcut)) return {};

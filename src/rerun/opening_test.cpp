@@ -178,7 +178,7 @@ TEST_F(OpeningTest, WaitsNoLongerThanALateShortcutWouldSave) {
   recording_.add_log(0, 100);
   recording_.announce_late_shortcut(false);
   EXPECT_EQ(open(60, 99).step, Step(0));
-  EXPECT_EQ(recording_.waited, std::chrono::milliseconds(50));
+  EXPECT_EQ(recording_.waited, std::chrono::milliseconds(100));
 }
 
 TEST_F(OpeningTest, AGapIsRefusedByItsSteps) {
