@@ -23,8 +23,8 @@ which stretches the worst times.
 | Base every | Waypoint every | Unmarked, median | Worst | Checkpoints, kB/s | All bytes, of naive |
 |---|---|--:|--:|--:|--:|
 | 60 s | none | 1,220 ms | 4,970 ms | 85 | 3.1% |
-| 120 s | 30 s | 927 | 3,340 | 88 | 3.2% |
-| **120 s** | **20 s** | **651** | **2,330** | **104** | **3.6%** |
+| **120 s** | **30 s** | **927** | **3,340** | **88** | **3.2%** |
+| 120 s | 20 s | 651 | 2,330 | 104 | 3.6% |
 | 120 s | 20 s, stored as a shortcut | 1,060 | 7,300 | 105 | 3.6% |
 | 180 s | 12 s | 455 | 1,990 | 131 | 4.3% |
 
@@ -32,7 +32,7 @@ The fourth row is the plain idea of single-copy shortcuts, and it is the worst. 
 after 40 s, so the restore falls back on a base that is now older. Stored as a base, a waypoint lasts as long as
 the log around it.
 
-The same comparison for other games, over 300 s with 50 restores:
+The first and third rows for other games, over 300 s with 50 restores:
 
 | Room | Schedule | Unmarked, median | Worst | Checkpoints, kB/s |
 |---|---|--:|--:|--:|
@@ -52,16 +52,16 @@ Not built:
 
 ## The choice
 
-The third row. Each recorder still has a checkpoint every minute, so with two of the three lost a restore is no
-slower than it used to be. `bench/reach/run` then gave 0.52 s on average and 1.36 s at worst, against 0.91 and 1.50 for
-keyframes. Its 20 moments flatter that: by arithmetic the mean is 0.7 s.
+At first, the third row. `bench/reach/run` gave 0.52 s on average and 1.36 s at worst, against 0.91 and 1.50 for
+keyframes, and `bench/bytes/run` 104 kB/s where it had given 86. But `fleet.toml` at a fiftieth, whose bytes include
+repair after its faults, then wrote 5.2% of naive, and the limit is 5.
 
-Twice as fast as keyframes needs the last row. It adds 1.2% of naive, which `reference.toml` does not have to spare.
+So the second row stands. It costs almost the same bytes as a base every minute, and halves the way to a moment. That is
+level with keyframes, not twice as good, which needs the last row and 1.1% of naive more.
 
 ## What it costs
 
-A fifth more checkpoint bytes, in each of the three games. `bench/bytes/run` went from 86 kB/s to 104, though it now
-also counts the recorders' own records. That is level with `zstd --patch-from` every 60 s, and half of it at the same 20 s.
+With two of a room's three recorders lost, the third has a checkpoint only every 90 s at worst, where it had one every 60.
 
 A mark's own base is now up to two minutes old, so a re-run that cannot have its shortcut would be twice as slow.
 The first hold therefore names the latest waypoint as a hint, and a window too old for the room's memory takes a

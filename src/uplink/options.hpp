@@ -18,7 +18,7 @@ struct UplinkOptions {
   os::Path cache;
 
   uint32_t base_interval_s = 120;
-  uint32_t waypoint_interval_s = 20;
+  uint32_t waypoint_interval_s = 30;
   uint32_t window_s = 30;  // Before the marked step, unless the press says otherwise.
   uint32_t aftermath_s = 10;
   uint32_t lead_up_s = 600;

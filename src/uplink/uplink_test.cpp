@@ -41,7 +41,7 @@ TEST_F(Streaming, ReachesThreeRecordersAndNoMore) {
   EXPECT_EQ(reports().rbegin()->second.steps(), 1300);
 }
 
-TEST_F(Streaming, EveryMomentIsNearACheckpointAndEachRecorderHasOneAMinute) {
+TEST_F(Streaming, WaypointsBringEveryMomentNearACheckpointAndGoToEachRecorderInTurn) {
   start_all(3);
   play(10min);
   EXPECT_TRUE(end());
@@ -54,13 +54,13 @@ TEST_F(Streaming, EveryMomentIsNearACheckpointAndEachRecorderHasOneAMinute) {
     }
     return longest;
   };
-  EXPECT_LE(longest_lead_in_s(options.recorders), 27);
+  EXPECT_LE(longest_lead_in_s(options.recorders), 39);
   size_t copies = 0;
   for (const os::Address& address : options.recorders) {
-    EXPECT_LE(longest_lead_in_s({address}), 67);
+    EXPECT_LE(longest_lead_in_s({address}), 99);
     copies += std::ranges::count(pieces_on({address}), Piece::BASE, &Piece::kind);
   }
-  EXPECT_LE(copies, 3 * 6 + 5 * 5);
+  EXPECT_LE(copies, 3 * 6 + 3 * 5 + 1);
 }
 
 TEST_F(Streaming, AnOverdueBaseIsTakenFromTheNewestCheckpoint) {
