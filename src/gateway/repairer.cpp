@@ -96,7 +96,7 @@ void Repairer::start_some() {
     if (turn == queues_.end()) turn = queues_.begin();
     auto& [actor, queue] = *turn;
     last_turn_ = actor;
-    while (plans_left > 0 && !queue.empty() && start(actor, queue.begin()->mark)) {
+    while (plans_left > 0 && !queue.empty() && start(actor, *queue.begin())) {
       queue.erase(queue.begin());
       --plans_left;
     }
@@ -104,11 +104,13 @@ void Repairer::start_some() {
   }
 }
 
-bool Repairer::start(const RecorderId& actor, const MarkId& mark) {
+bool Repairer::start(const RecorderId& actor, const Turn& turn) {
+  const MarkId& mark = turn.mark;
   if (!dispatcher_.has_room(actor, index_.marks().find(mark)->batch())) return false;
   const std::optional<RepairOrder> order = plan(mark);  // Much may have changed while it waited.
   if (!order) return true;
-  if (order->actor->id != actor) {
+  // If another gateway has done the urgent part, the rest goes to the back.
+  if (order->actor->id != actor || order->kind > turn.kind) {
     review(mark);
     return true;
   }

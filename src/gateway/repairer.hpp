@@ -41,7 +41,7 @@ class Repairer {
   std::optional<RepairOrder> plan(const MarkId& mark);
   void start_some();
   // False if the mark must wait for a recorder, and keep its place.
-  bool start(const RecorderId& actor, const MarkId& mark);
+  bool start(const RecorderId& actor, const Turn& turn);
   os::Task<bool> give(const MarkId& mark, const RepairOrder& order);
   os::Task<> follow(MarkId mark, RepairOrder::Kind kind, os::Task<bool> order);
 
