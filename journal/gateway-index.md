@@ -64,6 +64,9 @@ Listings were heard in the order of their arrival, ahead of any request. A third
 pieces lay scattered through the index; each is now parsed into the last one's memory. And a room whose map's recorders were full
 had the whole fleet ranked for it, which did grow with the square.
 
+One turn of the loop between two listings proved too little: with 1,000 recorders, and so larger listings, the median was 557 ms again.
+A turn takes only 64 events from the network. Listings now leave a third of the time free, which gave 4 ms, and 26 to 33 ms at p99.
+
 ## What is in the index
 
 A hold lists 160 or more objects of 32 bytes each. At 50,000 marks with several holds each, that would be

@@ -1,13 +1,13 @@
 # Repair that is fast for marks and sparing with history
 
-All figures are from one computer that others kept at a load of 35 to 60 on 32 cores.
+All figures are from one computer that others kept at a load of 25 to 80 on 32 cores.
 
 ## History
 
 A fiftieth of fleet.toml wrote 26% of the naive bytes, against 3.9% without faults. The guess was that repair
 copied all the unmarked history of each recorder that was silent for 20 s. To see, we ran a shorter copy: 150 s at
 `--scale 0.01`, with budgets of 1 GB and the same three faults. It takes away six of ten recorders, so it
-exaggerates.
+exaggerates. Without the faults it writes 3.9%.
 
 | Policy | Written, of naive | Commit |
 |---|---|---|
@@ -36,13 +36,17 @@ a loss from an eviction, and would copy the oldest history round the fleet for e
 | 10,000 | Four holds at a time | | 34.5 s | 1.0 ms | 93a916a |
 | 10,000 | 64 at a time if they lack little | | 27.8 s | 0.45 ms | not landed |
 | 50,000 | 32, and unshared objects go with the first message | | 64.3 s | 0.37 ms | ee23b17 |
-| 50,000 | **The same, windows first, with a leaner gateway** | **33.6 s** | **48.7 s** | 0.38 ms | 7d4d0b3 |
+| 50,000 | Windows first, with a leaner gateway; three runs | 33.6, 37.4 and 85.0 s | 48.7, 43.6 and 89.7 s | 0.38 to 0.40 ms | 7d4d0b3 and later |
+| 50,000 | **The same, and no follow-up takes a window's turn** | **28.2 s** | **38.1 s** | 0.34 ms | ca7f610 |
 
-The times include the 20 s of grace. An earlier try at 64 holds at once gained little, and we blamed the recorders' work
+The times include the 20 s of grace. The slow run met a load of 78, and showed that windows were hardly going first: when
+another gateway had copied one, its place in the queue went to the mark's other holds. The last row had a load of 25 to 40.
+
+An earlier try at 64 holds at once gained little, and we blamed the recorders' work
 for each hold. But the gateway also allowed only 16 MiB of orders at a time, and counted a session's shared base once for every
 hold. That makes one order at a time for a real world. It now counts a session once.
 
-Sharing syncs has a price. A hold made during the repair took 4 ms at p99 with the first design, and 65 ms with the last.
+Sharing syncs has a price. A hold made during the repair took 4 ms at p99 with the first design, and 11 to 65 ms with the later ones.
 That is within the 100 ms of an acknowledgement, and lasts for half a minute. Holds that lack more than 64 KiB still go four at a time.
 
 ## Balancing
@@ -54,6 +58,13 @@ A tally in the gateway is not enough, since three gateways do not see each other
 way is a reservation, which counts in its share. So a move names the most that it may fill, and the target refuses the rest.
 Then no move makes a crowded share, and so moving must end. The tally stays, to keep refusals rare and to stop a crowded
 recorder from being emptied.
+
+## "Share full" at 70%
+
+On separate machines, two of four nearly full recorders were wiped. For three seconds presses were refused while the shares
+stood at 57 to 74%: the other two were full, and the copies owed to the empty ones had not arrived. Four seconds later they stood at 91%.
+Moving marks before repairing them would have made room, at the cost of leaving others short. Now such a press stays pending
+until the copies have landed, and is then saved or refused.
 
 ## The mark that was never traced
 

@@ -15,7 +15,7 @@ No seed lost an acknowledged mark. What it found was answers that were wrong, or
 | A spare copy was ordered dropped for ever | It was the only one in its zone, so its recorder rightly refused | 41864dd |
 | A mark of old history was shortened for "a gap" | A fetch that timed out was taken for an eviction | 7d5338c |
 | The same was refused | Three machines were silent, and the gateway did not know that they had the session | 7945812 |
-| Held steps were said to be evicted | The only copy in reach was rotten, and unheard recorders were counted only if a piece was missing from the start | |
+| Held steps were said to be evicted | The only copy in reach was rotten, and unheard recorders were counted only if a piece was missing from the start | d872234 |
 | Presses between two gaps were refused | A frozen uplink read both gaps at once, and cut a base only after the second | 7df6b98 |
 
 ## The first referee was too kind
@@ -52,6 +52,10 @@ The same went for a release that only a stale recorder outlives. Switching every
 Passing says little unless the simulation can fail. At ce7cdc9, `tests/simulation/mutate` caught all 28 mutants,
 each by a violation of its own rule. Twenty-six fell within the first six seeds. A scrub that reads nothing took
 until seed 22, and a repair's copy that counts towards an acknowledgement until seed 81.
+
+Later, recorders came to refuse a room's release, and the mutant that turns a withdrawal into one survived 550 seeds: it no longer
+broke the rule. It now removes that check too. With one more mutant, for a new gateway that shows a released mark, all 29 were caught
+at 0089994.
 
 ## Cost
 
