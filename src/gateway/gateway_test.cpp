@@ -149,6 +149,20 @@ TEST_F(GatewayTest, AReleaseIsNotUndoneByNewGatewaysThatHearOnlyThoseWhoMissedIt
   EXPECT_TRUE(ask(about<LocateMark>(kept)));
 }
 
+TEST_F(GatewayTest, AListThatWithholdsMarksSaysThatRecordersAreSilent) {
+  save_mark({"a", "b", "c"});
+  running.clear();
+  start_gateway("east");
+  start_recorder("a");
+  universe.run_for(kGrace + 100ms);
+  for (const char* name : {"b", "c", "d", "e", "f"}) start_recorder(name);
+  for (int asked = 0; asked < 20; ++asked) {
+    universe.run_for(20ms);
+    auto listed = ask(SearchMarks(), "east");
+    EXPECT_TRUE(listed->total() == 1 || listed->silent_recorders() > 0);
+  }
+}
+
 TEST_F(GatewayTest, AClusterThatHasShrunkToTwoMachinesStillShowsItsMarks) {
   const std::string mark = save_mark({"a", "b", "c"});
   for (const char* name : {"c", "d", "e", "f"}) running.erase(name);

@@ -70,6 +70,7 @@ void RollCall::check_releases() {
 
 os::Task<> RollCall::catch_up() {
   if (!caught_up_) co_await became_caught_up_.wait_for(kRequestTime);
+  check_releases();  // Or a list might withhold marks, and yet say that no recorder is silent.
   if (caught_up_) co_return;
   fail(Cause::kUnavailable, "this gateway is still catching up: {} of {} recorders have reported",
        index_.fleet().all().size() - index_.fleet().silent(), index_.fleet().all().size());
