@@ -34,6 +34,7 @@ typename Request::Reply read_pages(Context& context, Request request, uint64_t l
     typename Request::Reply page = context.ask(request);
     entries(all)->MergeFrom(*entries(page));
     entries(page)->Swap(entries(all));
+    page.set_silent_recorders(std::max(page.silent_recorders(), all.silent_recorders()));
     all = std::move(page);
   } while (!all.next().empty() && (limit == 0 || std::cmp_less(entries(all)->size(), limit)));
   return all;
