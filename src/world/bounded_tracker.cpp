@@ -11,16 +11,12 @@ namespace {
 using namespace std::chrono_literals;
 
 // Costs are measured with warm caches, and a step meets cold ones.
-constexpr int kColdSwapFactor = 2;
-constexpr int kColdFaultPercent = 150;
+constexpr int kColdFactor = 2;
 constexpr Duration kLeastFaultCost = 2200ns;
 constexpr Duration kAlarmCost = 15us;
 
-// A step that causes no more faults than this is always worth tracking.
+// Tracking resumes when a step would cause no more faults than this.
 constexpr size_t kLightStepFaults = 160;
-// A scan slows the steps that other processors run meanwhile, by filling the memory bus. So a room
-// that is a little too heavy for its allowance in step after step gets this much more.
-constexpr Duration kExtraAllowance = 400us;
 // A game that rewrites pages with the bytes they had looks light to a scan, but is not.
 constexpr uint32_t kHastyResumeSteps = 4;
 constexpr uint32_t kMostStepsOpen = 256;
@@ -35,20 +31,6 @@ std::span<char> trackable_part(const Memory& memory, size_t size) {
     fail(Cause::kSystem, "Linux {} is too old; use 6.12.11 or later", system.release);
   }
   return memory.bytes().first(size);
-}
-
-// How many faults the last step that was hashed would have caused under tracking. A scan that was
-// short of idle time is taken as a sample. A light room then needs tracking most of all, since only
-// under tracking can a scan go on where it stopped.
-size_t usual_faults(const PageHashes& hashes, size_t blocks) {
-  size_t scanned = 0;
-  size_t faults = 0;
-  for (size_t block = 0; block < blocks; ++block) {
-    if (hashes.stale(block) != 0) continue;
-    ++scanned;
-    if (!stays_open(~PageSet{0}, hashes.hot(block))) faults += std::popcount(hashes.changed(block));
-  }
-  return scanned == 0 ? 0 : faults * blocks / scanned;
 }
 
 }  // namespace
@@ -71,7 +53,7 @@ void BoundedTracker::measure_costs() {
   if (!is_open_) open();
   Duration fault = 1s;
   Duration swap = 1s;
-  for (int round = 0; round < 5; ++round) {
+  for (int round = 0; round < 3; ++round) {
     track();
     tracker_.protect(0, pages());
     const Duration start = thread_cpu_time();
@@ -84,8 +66,8 @@ void BoundedTracker::measure_costs() {
     fault = std::min<Duration>(fault, (written - start) / samples);
     swap = std::min(swap, thread_cpu_time() - written);
   }
-  fault_cost_ = std::min(fault_cost_, std::max(kLeastFaultCost, fault * kColdFaultPercent / 100));
-  swap_cost_ = std::min<Duration>(swap_cost_, swap * kColdSwapFactor + 100us);
+  fault_cost_ = std::min(fault_cost_, std::max(kLeastFaultCost, fault * kColdFactor));
+  swap_cost_ = std::min<Duration>(swap_cost_, swap * kColdFactor + 100us);
   track();
   tracker_.protect(0, pages());
 }
@@ -96,8 +78,7 @@ void BoundedTracker::begin_step(Duration allowance) {
     alarm_thread_ = std::this_thread::get_id();
   }
   protector_.begin_step();
-  plain_allowance_ = allowance;
-  allowance_ = allowance + extra_allowance_;
+  allowance_ = allowance;
   spent_in_alarms_ = 0s;
   faults_before_ = FaultAlarm::faults();
   stepping_ = !is_open_;
@@ -134,16 +115,12 @@ void BoundedTracker::collect(PageHashes& hashes, Deadline deadline) {
     steps_to_stay_open_ = hasty ? std::min(2 * steps_to_stay_open_, kMostStepsOpen) : 1;
     steps_in_view_ = 0;
   }
-  const size_t faults = usual_faults(hashes, block_count(pages()));
-  const bool is_worth_tracking = faults <= most_faults_worth_tracking();
-  extra_allowance_ = is_worth_tracking && faults > kLightStepFaults ? kExtraAllowance : 0us;
   if (!is_open_) {
     for (const WriteTracker::Run& run : tracker_.written(WriteTracker::Then::kLeaveOpen)) {
       hashes.mark_stale(run.first, run.end);
     }
   } else {
-    const bool resume =
-        is_worth_tracking && steps_in_view_ >= steps_to_stay_open_ && deadline.left() > swap_cost_;
+    const bool resume = should_resume(hashes) && deadline.left() > swap_cost_;
     hashes.mark_stale(0, pages());
     if (!resume) return;
     track();
@@ -152,11 +129,19 @@ void BoundedTracker::collect(PageHashes& hashes, Deadline deadline) {
   protector_.end_step(hashes, deadline);
 }
 
-size_t BoundedTracker::most_faults_worth_tracking() const {
-  if (!has_neighbours_) return kLightStepFaults;
-  const Duration spare = plain_allowance_ + kExtraAllowance - least_allowance();
-  const int64_t fitting = spare / (fault_cost_ + kAlarmCost / FaultAlarm::kPeriod);
-  return std::max<int64_t>(kLightStepFaults, fitting - FaultAlarm::kPeriod / 4);
+// A scan that was short of idle time is taken as a sample. A light room then needs tracking most of
+// all, since only under tracking can a scan go on where it stopped.
+bool BoundedTracker::should_resume(const PageHashes& hashes) const {
+  if (steps_in_view_ < steps_to_stay_open_) return false;
+  const size_t blocks = block_count(pages());
+  size_t scanned = 0;
+  size_t faults = 0;
+  for (size_t block = 0; block < blocks; ++block) {
+    if (hashes.stale(block) != 0) continue;
+    ++scanned;
+    if (!stays_open(~PageSet{0}, hashes.hot(block))) faults += std::popcount(hashes.changed(block));
+  }
+  return faults * blocks <= kLightStepFaults * scanned;
 }
 
 void BoundedTracker::open() {

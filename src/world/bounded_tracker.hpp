@@ -37,7 +37,7 @@ class BoundedTracker {
   Duration cost_so_far() const;
   void open();
   void track();
-  size_t most_faults_worth_tracking() const;
+  bool should_resume(const PageHashes& hashes) const;
 
   WriteTracker tracker_;
   Views views_;
@@ -46,10 +46,6 @@ class BoundedTracker {
   std::thread::id alarm_thread_;
   Duration fault_cost_ = std::chrono::seconds(1);
   Duration swap_cost_ = std::chrono::seconds(1);
-
-  const bool has_neighbours_ = usable_processors() > 1;
-  Duration plain_allowance_{};
-  Duration extra_allowance_{};
 
   uint32_t steps_in_view_ = 0;  // Since the last swap.
   uint32_t steps_to_stay_open_ = 1;

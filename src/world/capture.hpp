@@ -16,8 +16,7 @@ namespace tickrec::world {
 //   end_step()     gives this step's hash if it is light, and otherwise starts a scan
 class Capture {
  public:
-  // What a step is planned to cost, but for the 0.4 ms more that the tracker gives some rooms. The
-  // rest of the promised 2 ms is margin.
+  // All that a step is planned to cost. The rest of the promised 2 ms is margin.
   static constexpr Duration kAllowance = std::chrono::microseconds(1200);
   // The part of it that settle() may spend on a scan that the idle time was too short for.
   static constexpr Duration kCatchUp = std::chrono::microseconds(500);
