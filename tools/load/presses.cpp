@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "base/log.hpp"
+
 namespace tickrec::load {
 namespace {
 
 constexpr double kStartS = 10;
 constexpr int kRestoreDraws = 8;
+constexpr double kSlowPressMs = 2000;
 
 }  // namespace
 
@@ -84,8 +87,8 @@ os::Task<> Presses::follow(PlannedPress press, std::shared_ptr<LiveRoom> room, P
   const std::string ending = class_of(press, *room);
 
   tally.add("acknowledged");
-  tally.sample("ack_ms" + ending,
-               verdict.shortened ? kInfinitelySlow : answer.at("ack_us").get<double>() / 1000);
+  const double ack_ms = answer.at("ack_us").get<double>() / 1000;
+  tally.sample("ack_ms" + ending, verdict.shortened ? kInfinitelySlow : ack_ms);
   if (verdict.shortened)
     run_.findings.fault(tally, "shortened", mark.id + ": " + answer.value("text", ""));
   if (verdict.breach)
@@ -100,8 +103,12 @@ os::Task<> Presses::follow(PlannedPress press, std::shared_ptr<LiveRoom> room, P
   const Judge::Verdict judged = co_await judge_.hand_over(mark, room->plan().machine);
   if (!judged.rerun && !verdict.shortened) co_return;
   const bool counts = judged.exact && !verdict.shortened;
-  tally.sample("f8_to_rerun_ms" + ending,
-               counts ? 1000 * (run_.now_s() - press.at_s) : kInfinitelySlow);
+  const double took_ms = 1000 * (run_.now_s() - press.at_s);
+  tally.sample("f8_to_rerun_ms" + ending, counts ? took_ms : kInfinitelySlow);
+  if (took_ms > kSlowPressMs) {
+    log::warning("slow press", "mark", mark.id, "at_s", std::lround(press.at_s), "class", ending,
+                 "took_ms", std::lround(took_ms), "ack_ms", std::lround(ack_ms));
+  }
 }
 
 std::string Presses::class_of(const PlannedPress& press, const LiveRoom& room) const {

@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "base/files.hpp"
+#include "base/log.hpp"
 #include "base/text.hpp"
 #include "os/offload.hpp"
 #include "synthetic/planted_patch.hpp"
@@ -12,6 +13,7 @@ namespace {
 
 constexpr int kCouldNotRun = 2;
 constexpr int kRefused = 3;
+constexpr double kSlowRerunMs = 1500;
 constexpr auto kRetryFor = 30s;
 constexpr auto kPlayPatience = 600s;
 
@@ -86,6 +88,8 @@ os::Task<Reruns::Result> Reruns::verify(std::string subject, Window window, bool
   // The product's own account of where the time went. It is shown, and never judged.
   const Json parts = finished.json().value("times_ms", Json::object());
   if (subject != window.session && run_.now_s() < run_.workload.duration_s) {
+    if (parts.value("total", 0.0) > kSlowRerunMs)
+      log::warning("slow re-run", "mark", subject, "ms", parts.dump());
     for (const auto& [part, ms] : parts.items()) tally.sample("rerun_parts_ms." + part, ms);
   }
   co_return Result{.exact = !breach};
