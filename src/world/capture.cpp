@@ -9,8 +9,7 @@ namespace {
 // A world this small is hashed whole in less time than it takes to track.
 constexpr size_t kTinyWorldPages = 128;
 // More stale pages than this are left to the idle time, unless that has been too short.
-constexpr size_t kLightStepPages = 128 + Protector::kMostBlocksLeftOpen * kBlockPages;
-constexpr size_t kHurriedStepPages = 2048;
+constexpr size_t kLightStepPages = 128;
 constexpr size_t kMostTrackedBytes = 160 * limits::kMiB;
 constexpr size_t kTrackedBytesStep = 32 * limits::kMiB;
 // Covers 40 MB in about 40 s.
@@ -83,7 +82,7 @@ std::optional<StateHash> Capture::end_step() {
   hashes_.mark_stale(tracker_ ? tracker_->pages() : 0, pages_);
   hashes_.next_step();
 
-  const size_t worth_trying = short_of_idle_time_ ? kHurriedStepPages : kLightStepPages;
+  const size_t worth_trying = short_of_idle_time_ ? 16 * kLightStepPages : kLightStepPages;
   if (hashes_.stale_pages() <= worth_trying) {
     if (const auto hash = refresh(deadline)) return hash;
   }

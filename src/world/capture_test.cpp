@@ -76,8 +76,8 @@ TEST_P(CaptureTest, IdleTimeAloneHashesAHeavyStep) {
 
 // Each step begins at about the time when the last one's pages are being protected again.
 TEST(Capture, NoWriteIsHiddenByProtectionThatRunsIntoTheStep) {
-  Captured room(1024);
-  for (int count = 0; count < 2000; ++count) {
+  Captured room(256);
+  for (int count = 0; count < 5000; ++count) {
     StateHash truth{};
     const std::optional<StateHash> at_once = room.run([&] {
       room.writer.scatter(30);
@@ -103,22 +103,6 @@ TEST(Capture, RewritingTheWholeWorldCausesFewFaults) {
   room.check([&] { std::ranges::fill(room.world.bytes(), 7); });
   EXPECT_LT(FaultAlarm::faults() - before, 600);
   EXPECT_EQ(room.capture.escapes(), room.capture.tracks_writes() ? 1 : 0);
-}
-
-TEST(Capture, ARoomThatWritesInOnePlaceStopsFaulting) {
-  Captured room(10'000);
-  TestWriter local(room.world.bytes().first(500 * kPageBytes), 1);
-  int64_t faults = 0;
-  for (int count = 0; count < 1000; ++count) {
-    room.run([&] {
-      const int64_t before = FaultAlarm::faults();
-      local.scatter(5);
-      faults += FaultAlarm::faults() - before;
-    });
-    room.capture.settle();
-  }
-  EXPECT_LT(faults, 1000);  // One for each page, not one for each of 5,000 writes.
-  EXPECT_EQ(room.capture.settle(), room.truth());
 }
 
 TEST(Capture, TheBoundHoldsOnAnotherThreadThatBlocksSignals) {

@@ -5,6 +5,8 @@
 namespace tickrec::world {
 namespace {
 
+// Hashing fewer pages than this once more costs less than waking a thread to protect them.
+constexpr size_t kPagesWorthProtecting = 16;
 // After this many steps that the thread could not keep up with, the tick thread does its work.
 constexpr int kMostStepsOverdue = 3;
 
@@ -38,7 +40,7 @@ void Protector::begin_step() {
 
 void Protector::end_step(PageHashes& hashes, Deadline deadline) {
   // A page that is left open is simply listed as written after the next step too.
-  const bool is_due = make_plan(hashes, own_plan_) > kMostBlocksLeftOpen;
+  const bool is_due = make_plan(hashes, own_plan_) >= kPagesWorthProtecting;
   hashes.mark_stale(doubtful_.first, doubtful_.end);
   if (!is_due) return;
 
@@ -59,7 +61,7 @@ void Protector::end_step(PageHashes& hashes, Deadline deadline) {
 
 size_t Protector::make_plan(const PageHashes& hashes, std::vector<Range>& plan) const {
   plan.clear();
-  size_t open_blocks = 0;
+  size_t open_pages = 0;
   bool may_extend = false;
   for (size_t block = 0; block < block_count(pages_); ++block) {
     const PageSet open = hashes.stale(block);
@@ -68,7 +70,7 @@ size_t Protector::make_plan(const PageHashes& hashes, std::vector<Range>& plan) 
       may_extend = false;
       continue;
     }
-    ++open_blocks;
+    open_pages += std::popcount(open);
     const Range range{block * kBlockPages, std::min(pages_, (block + 1) * kBlockPages)};
     if (may_extend && range.first < plan.back().end + kBlocksWorthSkipping * kBlockPages &&
         range.end <= plan.back().first + kBlocksPerProtect * kBlockPages) {
@@ -78,7 +80,7 @@ size_t Protector::make_plan(const PageHashes& hashes, std::vector<Range>& plan) 
     }
     may_extend = true;
   }
-  return open_blocks;
+  return open_pages;
 }
 
 void Protector::work() {

@@ -20,10 +20,6 @@ bool stays_open(PageSet open, PageSet hot);
 // one range that may be under way can hide the step's writes, so all of it is hashed again.
 class Protector {
  public:
-  // A fault waits for its page's lock, which the kernel's own threads may hold. So a game that
-  // writes in no more blocks than this has them hashed after every step, and stops faulting.
-  static constexpr size_t kMostBlocksLeftOpen = 12;
-
   // Protects the pages from `first` up to, but not including, `end`. Called on either thread.
   using Protect = std::function<void(size_t first, size_t end)>;
   Protector(size_t pages, Protect protect);
@@ -40,7 +36,7 @@ class Protector {
   };
   enum class Phase { kIdle, kAsked, kWorking };
 
-  // Returns how many blocks with open pages the plan would protect.
+  // Returns how many open pages the plan would protect.
   size_t make_plan(const PageHashes& hashes, std::vector<Range>& plan) const;
   void work();
 

@@ -14,7 +14,6 @@ class ProtectorTest : public testing::Test {
  protected:
   static constexpr size_t kPages = 100 * kBlockPages;
   static constexpr size_t kFar = 50 * kBlockPages;
-  static constexpr size_t kRun = Protector::kMostBlocksLeftOpen * kBlockPages;
   using Call = std::pair<size_t, size_t>;
 
   ProtectorTest() { hashes_.refresh({}); }
@@ -54,34 +53,34 @@ class ProtectorTest : public testing::Test {
 
 TEST_F(ProtectorTest, ProtectsTheOpenBlocksInTheBackground) {
   let_go_.release(2);
-  step(kRun);
+  step(20);
   entered_.acquire();
   entered_.acquire();
-  EXPECT_THAT(in_background_, ElementsAre(Call(0, kRun), Call(kFar, kFar + kRun)));
+  EXPECT_THAT(in_background_, ElementsAre(Call(0, kBlockPages), Call(kFar, kFar + kBlockPages)));
   EXPECT_THAT(on_tick_thread_, ElementsAre());
 }
 
 TEST_F(ProtectorTest, AStepHashesTheRangeUnderWayAndCallsOffTheRest) {
-  step(kRun);
+  step(20);
   entered_.acquire();
   for (int count = 0; count < 2; ++count) {
     step(0);
     EXPECT_EQ(hashes_.stale(0), ~PageSet{0});
-    EXPECT_EQ(hashes_.stale_pages(), kRun);
+    EXPECT_EQ(hashes_.stale_pages(), kBlockPages);
   }
   let_go_.release(2);
   protector_.reset();
-  EXPECT_THAT(in_background_, ElementsAre(Call(0, kRun)));
+  EXPECT_THAT(in_background_, ElementsAre(Call(0, kBlockPages)));
 }
 
 TEST_F(ProtectorTest, TheTickThreadTakesOverOnlyFromAThreadThatDoesNotKeepUp) {
-  step(kRun);
+  step(20);
   entered_.acquire();
-  step(kRun);
-  step(kRun);
+  step(20);
+  step(20);
   EXPECT_THAT(on_tick_thread_, ElementsAre());
-  step(kRun);
-  EXPECT_THAT(on_tick_thread_, ElementsAre(Call(0, kRun), Call(kFar, kFar + kRun)));
+  step(20);
+  EXPECT_THAT(on_tick_thread_, ElementsAre(Call(0, kBlockPages), Call(kFar, kFar + kBlockPages)));
 }
 
 }  // namespace
