@@ -64,4 +64,4 @@ Four heavy rooms with real uplinks, on one core of that busy machine, left 0.01 
 unhashed, mostly next to steps that began late. One early trial had seven steps over 2 ms, up to
 2.9 ms, while thirteen other trials ran beside it; it did not recur with instrumentation on. Twice, in
 such runs, the tick thread slept for 3 to 5 ms inside a step. The kernel had been migrating pages, but a
-trace of later runs caught no such sleep, so that cause is a guess.
+trace of later runs caught no such sleep, so that cause is a guess. [Later traces](slow-steps.md) found it and one more.

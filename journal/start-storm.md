@@ -57,3 +57,5 @@ the second wave of bases. In that profile, clearing new pages was the rooms' lar
 100 ms for 40 MB, which points at the hypervisor finding the memory. A stall there counts as processor time
 for whichever thread meets it. An unrecorded control had no slow step, but it ran second, in memory that had
 been touched, and it touches far less. Repeating the recorded run on one machine would settle it.
+
+[Slow steps](slow-steps.md) has what tracing found afterwards.
