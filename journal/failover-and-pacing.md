@@ -94,4 +94,5 @@ in a second, in alternate runs on a shared machine, from the first press to the 
 | Six cores | 2.5, 1.1, 1.1 s | 1.1, 1.1, 1.1 s |
 | Four cores, which the burst saturates | 4.0, 5.1, 4.7 s | 4.1, 3.4, 3.6 s |
 
-`failover.toml`'s worst answer at a fault was 239 ms before and 272 ms after.
+Three later runs of `bursts.toml` itself took 1.5, 1.3 and 1.1 s. `failover.toml`'s
+worst answer at a fault was 239 ms before and 272 ms after.

@@ -56,8 +56,9 @@ At first, the third row. `bench/reach/run` gave 0.52 s on average and 1.36 s at 
 keyframes, and `bench/bytes/run` 104 kB/s where it had given 86. But `fleet.toml` at a fiftieth, whose bytes include
 repair after its faults, then wrote 5.2% of naive, and the limit is 5.
 
-So the second row stands. It costs almost the same bytes as a base every minute, and halves the way to a moment. That is
-level with keyframes, not twice as good, which needs the last row and 1.1% of naive more.
+So the second row stands. It costs almost the same bytes as a base every minute, and halves the way to a moment. For its 20
+moments `bench/reach/run` gives 0.67 s against 0.94 for keyframes, but by arithmetic the two are level. Twice as good
+needs the last row, and 1.1% of naive more.
 
 ## What it costs
 
