@@ -16,8 +16,9 @@ double total_of(const ClusterStatus::Counters& counters, const std::string& name
   return found == counters.totals.end() ? 0 : found->second;
 }
 
-// A total that has fallen belongs to a recorder that has restarted.
-double growth(double before, double now) { return now >= before ? now - before : now; }
+// A total that has fallen far belongs to a recorder that has restarted. One that has fallen a
+// little is older news, from another gateway, and the next reading makes up for it.
+double growth(double before, double now) { return now < before / 2 ? now : now - before; }
 
 }  // namespace
 
