@@ -27,7 +27,9 @@ function(tickrec_add_game name)
   endif()
   foreach(symbol malloc calloc realloc reallocarray free aligned_alloc memalign posix_memalign
       malloc_usable_size strdup strndup time clock stdin stdout stderr __cxa_atexit
-      __libc_single_threaded)
+      __libc_single_threaded __errno_location __newlocale __uselocale __strxfrm_l
+      __ctype_b_loc __ctype_tolower_loc __ctype_toupper_loc
+      _setjmp longjmp _longjmp siglongjmp __longjmp_chk)
     target_link_options(${name} PRIVATE LINKER:--wrap=${symbol})
   endforeach()
 

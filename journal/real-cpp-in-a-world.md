@@ -55,15 +55,41 @@ four kinds of call, at -O0 and -O2), 13 diverged.
 | Option | Result |
 |---|---|
 | Wipe 16 KiB below the stack pointer after the usual calls, and after each `catch` | 2 of 40 diverge |
-| Also make `__libc_single_threaded` a constant 0. A server has threads, so `shared_ptr` took another path there than in a re-run, and the doctor saw nothing | 1 of 40: a stream that formats a float. The doctor finds it. Chosen |
+| Also make `__libc_single_threaded` a constant 0. A server has threads, so `shared_ptr` took another path there than in a re-run, and the doctor saw nothing | 1 of 40: a stream that formats a float. Chosen |
 | Wrap the streams' functions too | Not built: every game would then link libstdc++'s locales |
 | Zero every frame on entry, through `-pg` | Not built: it would cover everything, but costs a call for each function |
 
-`std::stoi` is another such leak, found later: it keeps `errno`'s address in a register that its callees
-push. A stand-in for `errno` would have to be copied around every call that sets it, so it was left.
-
 A wipe costs about 180 ns: six million `snprintf` calls took 1.29 s against 0.22 s.
 It is added at link time, not by the loader, so that a build recorded earlier re-runs as it did.
+
+## What a wipe cannot reach
+
+`std::stoi`, streams that format floats, and stack-protected libraries still diverged. The game's own code
+holds their values, in registers and live frames, so the values themselves had to stop differing.
+
+| Value | Now |
+|---|---|
+| `errno`'s address | The game has its own. Whichever of the two changed is copied to the other around each wiped call, and when the game asks for the address. An `OutsideWorld` scope gets libc's, as it may call anything |
+| The C locale's handle, and `<ctype.h>`'s tables | Copies at fixed addresses. libc accepts the copy as a locale |
+| The stack canary | `tickrec_enter` swaps in a constant, and puts the server's back |
+| A `jmp_buf`, which glibc scrambles with a secret | `setjmp` and `longjmp` are replaced. Fixing the secret was not tried: libc's exit handlers are scrambled with it too |
+
+Streams diverged even then, with no address left on the stack. libstdc++ fills a table of characters at a
+stream's first use, which in a restored process is a later step. It is now filled as the game loads. A scan
+of the stack under gdb also found `strxfrm_l`'s traces after `std::regex`. It and `uselocale` are called
+often and use little stack, so 512 bytes are wiped after them.
+
+Five of the eight builds of `tests/games/litterer.cpp` diverged before, and none does now. The `std::stoi` case
+fails only if it is inlined and a later callee saves the register, so the test forces both.
+
+| A step with no actions, median of 15 runs | Before | After |
+|---|---|---|
+| `examples/orchard` | 2.12 µs | 2.14 µs |
+| `examples/scripted` | 28.6 µs | 28.6 µs |
+| Ashfall Rally | 105 µs | 104 µs |
+
+A stream that reads a float now pays for one full wipe. Wrapping every function of libc would close what is
+left, but was not built: calls such as `fmod` would each pay for a wipe.
 
 ## One file for a build
 

@@ -13,8 +13,8 @@ add_custom_command(OUTPUT ${maths} DEPENDS ${TICKREC_MUSL} VERBATIM
   COMMAND ld.bfd -r --unique -o ${maths} ${wanted} --wrap=__stack_chk_fail ${TICKREC_MUSL}
   COMMAND ${CMAKE_OBJCOPY} --strip-debug --redefine-sym __wrap___stack_chk_fail=__stack_chk_fail ${maths})
 
-add_library(tickrec-ingame STATIC calls.cpp enter.S heap.cpp services.cpp traces.S wraps.cpp
-  ${maths})
+add_library(tickrec-ingame STATIC calls.cpp enter.S heap.cpp services.cpp stand_ins.cpp traces.S
+  wraps.cpp ${maths})
 add_library(tickrec::ingame ALIAS tickrec-ingame)
 set_target_properties(tickrec-ingame PROPERTIES OUTPUT_NAME tickrec_ingame EXPORT_NAME ingame
   CXX_VISIBILITY_PRESET hidden)
@@ -26,9 +26,11 @@ target_compile_options(tickrec-ingame PRIVATE -O2 -Wall -Wextra
   INTERFACE -g2 -ftrivial-auto-var-init=zero -ffp-contract=off -fno-stack-protector
     -ffunction-sections -fdata-sections $<$<COMPILE_LANG_AND_ID:CXX,Clang>:-fstandalone-debug>)
 
-# The usual calls after which the stack holds addresses of libc. See traces.S.
+# The usual calls after which the stack holds addresses of libc, or errno has changed. See traces.S.
 set(wiped_calls __cxa_begin_catch __cxa_end_catch qsort puts fputs fwrite fflush putchar fputc
-  sscanf __isoc99_sscanf atoi atol atoll atof strtol strtoul strtoll strtoull strtof strtod strtold)
+  sscanf __isoc99_sscanf atoi atol atoll atof strtol strtoul strtoll strtoull strtof strtod strtold
+  strtoimax strtoumax wcstol wcstoul wcstoll wcstoull wcstof wcstod wcstold
+  __strtof_l __strtod_l strtold_l __strftime_l strftime perror)
 foreach(function printf fprintf sprintf snprintf)
   list(APPEND wiped_calls ${function} v${function} __${function}_chk __v${function}_chk)
 endforeach()

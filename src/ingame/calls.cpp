@@ -1,5 +1,4 @@
 // Carries out the loader's calls, on the game's own stack.
-#include <cerrno>
 #include <cstdarg>
 #include <cstdio>
 #include <cstring>
@@ -16,7 +15,11 @@ extern void (*const tickrec_constructors_end[])();
 [[noreturn]] void tickrec_leave();
 // std::ios_base::Init::Init() and std::locale::classic(), if the game uses them.
 [[gnu::weak]] void _ZNSt8ios_base4InitC1Ev(void* object);
-[[gnu::weak]] void _ZNSt6locale7classicEv();
+[[gnu::weak]] const void* _ZNSt6locale7classicEv();
+// std::use_facet<std::ctype<char>>(), and that facet's _M_widen_init() and _M_narrow_init().
+[[gnu::weak]] const void* _ZSt9use_facetISt5ctypeIcEERKT_RKSt6locale(const void* locale);
+[[gnu::weak]] void _ZNKSt5ctypeIcE13_M_widen_initEv(const void* facet);
+[[gnu::weak]] void _ZNKSt5ctypeIcE14_M_narrow_initEv(const void* facet);
 // __gnu_cxx::__freeres(), which frees what the C++ runtime allocated as it was loaded.
 void _ZN9__gnu_cxx9__freeresEv();
 }
@@ -37,12 +40,21 @@ void run_constructors() {
   for (auto* next = tickrec_constructors_begin; next != tickrec_constructors_end; ++next) (*next)();
 }
 
+// A stream would fill them at its first use, which is a later step in a restored process.
+void fill_character_caches(const void* locale) {
+  if (_ZSt9use_facetISt5ctypeIcEERKT_RKSt6locale == nullptr) return;
+  const void* facet = _ZSt9use_facetISt5ctypeIcEERKT_RKSt6locale(locale);
+  if (_ZNKSt5ctypeIcE13_M_widen_initEv != nullptr) _ZNKSt5ctypeIcE13_M_widen_initEv(facet);
+  if (_ZNKSt5ctypeIcE14_M_narrow_initEv != nullptr) _ZNKSt5ctypeIcE14_M_narrow_initEv(facet);
+}
+
 // A restored world skips the constructors that would start the C++ runtime, so this does it.
 void load() {
   open_standard_streams();
+  copy_c_locale();
   char unused = 0;
   if (_ZNSt8ios_base4InitC1Ev != nullptr) _ZNSt8ios_base4InitC1Ev(&unused);
-  if (_ZNSt6locale7classicEv != nullptr) _ZNSt6locale7classicEv();
+  if (_ZNSt6locale7classicEv != nullptr) fill_character_caches(_ZNSt6locale7classicEv());
   if (owns_its_memory()) run_constructors();
 }
 
@@ -159,7 +171,6 @@ extern "C" void tickrec_carry_out_call() {
       call.call == Call::kLoad || call.call == Call::kUnload || call.call == Call::kDraw;
   process.may_use_heap = !owns_its_memory() && !leaves_world_alone;
   process.outside_depth = 0;
-  errno = 0;
   try {
     carry_out(call);
   } catch (const std::exception& exception) {

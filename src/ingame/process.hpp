@@ -23,6 +23,7 @@ void* allocate_in_world(uint64_t size, uint64_t alignment);
 void release_in_world(void* payload);
 
 void open_standard_streams();
+void copy_c_locale();
 
 // Abandons the game's stack, and makes the loader throw.
 [[noreturn, gnu::format(printf, 1, 2)]] void fail_call(const char* format, ...);

@@ -70,7 +70,10 @@ def test_it_can_play_a_recorded_session(doctor, tmp_path):
     assert doctor(game, "--like", session, code=OK)["steps"] == 300
 
 
-@pytest.mark.parametrize("game", ["litterer_original", "litterer_unoptimised"])
+@pytest.mark.parametrize("game", [
+    "litterer_original", "litterer_unoptimised", "litterer_errno", "litterer_errno_unoptimised",
+    "litterer_streams", "litterer_streams_unoptimised",
+    "litterer_library", "litterer_library_unoptimised"])
 def test_libc_leaves_nothing_for_a_temporary_to_carry_into_the_world(tmp_path, game):
     env = clean_environment(tmp_path)
     run(BIN / "example-server", GAMES / f"{game}.so", tmp_path / "sessions", env=env)

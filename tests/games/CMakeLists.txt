@@ -23,10 +23,15 @@ target_compile_options(hoarder_generous PRIVATE -O0)
 
 tickrec_add_variant(wanderer original)
 
-foreach(variant original unoptimised)
-  tickrec_add_variant(litterer ${variant})
+add_library(litterer-library STATIC litterer_library.c)
+target_compile_options(litterer-library PRIVATE -O2 -fPIC -fstack-protector-all)
+foreach(variant original unoptimised errno errno_unoptimised streams streams_unoptimised
+    library library_unoptimised)
+  tickrec_add_variant(litterer ${variant} LINKS litterer-library)
+  if(variant MATCHES unoptimised)
+    target_compile_options(litterer_${variant} PRIVATE -O0)
+  endif()
 endforeach()
-target_compile_options(litterer_unoptimised PRIVATE -O0)
 
 foreach(variant healthy wall_clock unseeded_random outside_cache address_order stored_file
     second_thread cycle_counter drawing_writes kept_action regex)
