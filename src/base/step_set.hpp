@@ -52,4 +52,15 @@ class StepSet {
   std::vector<StepRange> ranges_;
 };
 
+// The steps that at least `count` of the sets have. `count` is not 0.
+template <typename Sets>
+StepSet steps_in_at_least(size_t count, const Sets& sets) {
+  std::vector<StepSet> in_more_than(count);
+  for (const StepSet& set : sets) {
+    for (size_t i = count - 1; i > 0; --i) in_more_than[i].add(in_more_than[i - 1].within(set));
+    in_more_than[0].add(set);
+  }
+  return in_more_than.back();
+}
+
 }  // namespace tickrec

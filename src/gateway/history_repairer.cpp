@@ -23,13 +23,7 @@ StepSet steps_with_copies(const Session& session, unsigned copies) {
   for (const Session::Part& part : session.parts) {
     if (counts(part)) by_machine[part.recorder->info.machine()].add(part.kept);
   }
-  std::vector<StepSet> on_more_than(copies);
-  for (const auto& [machine, kept] : by_machine) {
-    for (size_t count = copies - 1; count > 0; --count)
-      on_more_than[count].add(on_more_than[count - 1].within(kept));
-    on_more_than[0].add(kept);
-  }
-  return on_more_than.back();
+  return steps_in_at_least(copies, by_machine | std::views::values);
 }
 
 Spread spread_of(const Session& session, StepRange steps) {

@@ -2,6 +2,8 @@
 
 #include <queue>
 
+#include "base/log.hpp"
+
 namespace tickrec::recorder {
 namespace {
 
@@ -74,11 +76,18 @@ void take(History& history, const Victim& victim) {
   Session& session = history.sessions().at(victim.session);
   if (victim.first_of_kind) {
     session.remove(*victim.first_of_kind, session.shelf(*victim.first_of_kind).begin()->first);
-  } else if (victim.before) {
+    return;
+  }
+  StepSet evicted = session.coverage().restorable();
+  if (victim.before) {
     session.remove_before(*victim.before);
+    evicted = evicted.without(session.coverage().restorable());
   } else {
     history.remove(victim.session);
   }
+  // Nothing else tells these steps from ones that were lost.
+  for (const StepRange steps : evicted.ranges())
+    log::info("evicted", "session", victim.session, "first", steps.first, "last", steps.last);
 }
 
 }  // namespace

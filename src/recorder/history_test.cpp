@@ -1,3 +1,4 @@
+#include "base/log.hpp"
 #include "recorder/testing.hpp"
 
 namespace tickrec::recorder::testing {
@@ -121,6 +122,34 @@ TEST_F(Evicting, HeldStepsStayListedAfterTheirSessionHasGone) {
   EXPECT_THAT(kept_on(machine, room), ElementsAre(seconds(30, 60)));
   EXPECT_EQ(pieces_on(machine, room.info.id(), 55 * kSecond, 56 * kSecond).size(), 5U);
   EXPECT_TRUE(has(machine, request));
+}
+
+TEST_F(Evicting, LogsTheStepsThatItTakesFromBetweenAMarkAndTheNewerHistory) {
+  Room room = new_room();
+  const Keep request = keep_of(room, play(room, 30));
+  for (int i = 0; i < 5; ++i) play(room, 30);
+  store(machine, room, room.pieces);
+  ASSERT_EQ(ask(machine, request).answer(), Keep::Reply::HELD);
+
+  const auto lines = std::make_shared<std::vector<std::string>>();
+  log::set_sink([lines, id = room.info.id()](std::string_view line) {
+    const std::string event = fmt::format("level=info event=evicted session={} ", to_hex(id));
+    if (line.starts_with(event)) lines->emplace_back(line.substr(event.size()));
+  });
+  log::set_level(log::Level::kInfo);
+  const auto line = [](uint64_t from_s, uint64_t to_s) {
+    return fmt::format("first={} last={}", from_s * kSecond, to_s * kSecond - 1);
+  };
+
+  flood(machine, 20 * kMB);
+  EXPECT_THAT(kept_on(machine, room), ElementsAre(seconds(0, 30), seconds(120, 180)));
+  EXPECT_THAT(*lines, ElementsAre(line(0, 30), line(30, 60), line(60, 90), line(90, 120)));
+
+  lines->clear();
+  store(machine, room, {}, true);
+  flood(machine, 20 * kMB);
+  EXPECT_THAT(kept_on(machine, room), ElementsAre(seconds(0, 30)));
+  EXPECT_THAT(*lines, ElementsAre(line(120, 150), line(150, 180)));
 }
 
 TEST_F(Evicting, WhenLiveSessionsFillTheDiskItRefusesStreamsAndStillTakesMarks) {

@@ -21,6 +21,7 @@ Driver::Driver(Run& run, std::string token)
     : run_(run),
       peers_(run, std::move(token)),
       servers_(run),
+      evictions_(run, peers_, servers_),
       judge_(run, peers_),
       meter_(run, servers_),
       rooms_(run),
@@ -113,7 +114,7 @@ os::Task<> Driver::audit() {
   log::info("audit");
   co_await judge_.settle();
   co_await judge_.audit(events_.times_s());
-  co_await audit_sessions(run_, rooms_, judge_.reruns());
+  co_await audit_sessions(run_, rooms_, judge_.reruns(), evictions_);
   co_await events_.finish_repairs();
 }
 

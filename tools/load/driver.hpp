@@ -1,6 +1,7 @@
 #pragma once
 
 #include "load/events.hpp"
+#include "load/evictions.hpp"
 #include "load/report.hpp"
 
 namespace tickrec::load {
@@ -32,6 +33,7 @@ class Driver {
   Run& run_;
   Peers peers_;
   Servers servers_;
+  Evictions evictions_;
   Judge judge_;
   Meter meter_;
   Rooms rooms_;

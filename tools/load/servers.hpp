@@ -17,6 +17,7 @@ class Server {
   Role role() const { return role_; }
   Machine machine() const { return machine_; }
   std::filesystem::path data() const { return disk() / "data"; }
+  std::filesystem::path log() const;
   std::optional<gid_t> group() const { return group_; }
   // Of its process, unless it is down.
   std::vector<pid_t> pids() const;
@@ -37,7 +38,6 @@ class Server {
 
  private:
   std::filesystem::path disk() const;
-  std::filesystem::path log() const;
   void launch();
 
   Run& run_;

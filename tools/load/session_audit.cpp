@@ -10,16 +10,24 @@ namespace {
 
 constexpr size_t kAtOnce = 16;
 
-os::Task<> audit_log(Run& run, const Session& session) {
+os::Task<> audit_log(Run& run, const Session& session, Evictions& evictions) {
   Tally& tally = run.findings.of(session.group);
   auto steps = co_await os::attempt(read_kept_steps(run, session.id));
   // It may have been evicted whole, or destroyed before it had sent anything.
   if (!steps) co_return tally.add("sessions_not_found");
   for (const StepRange& gap : steps->gaps) {
-    tally.add("log_gaps");
     const auto explains = [&](uint64_t lost) { return gap.contains(Step(lost)); };
-    if (std::ranges::none_of(session.lost_steps, explains))
-      run.findings.fault(tally, "unexplained_gaps", fmt::format("{} lacks {}", session.id, gap));
+    if (std::ranges::any_of(session.lost_steps, explains)) {
+      tally.add("log_gaps");
+      continue;
+    }
+    const StepSet evicted = co_await evictions.of(session.id);
+    if (evicted.covers(gap)) {
+      tally.add("evicted_stretches");
+      continue;
+    }
+    tally.add("log_gaps");
+    run.findings.fault(tally, "unexplained_gaps", fmt::format("{} lacks {}", session.id, gap));
   }
 }
 
@@ -40,12 +48,12 @@ os::Task<> audit_screenshots(Run& run, const Session& session) {
 
 }  // namespace
 
-os::Task<> audit_sessions(Run& run, const Rooms& rooms, Reruns& reruns) {
+os::Task<> audit_sessions(Run& run, const Rooms& rooms, Reruns& reruns, Evictions& evictions) {
   std::vector<os::Task<>> checks;
   for (const auto& room : rooms.all()) {
     const Session& session = room->session();
     if (session.id.empty()) continue;
-    checks.push_back(audit_log(run, session));
+    checks.push_back(audit_log(run, session, evictions));
     if (!session.screenshots.empty()) checks.push_back(audit_screenshots(run, session));
     for (const uint64_t lost : session.lost_steps) {
       checks.push_back(reruns.try_across_gap(session.id, lost, room->plan().machine));
