@@ -3,9 +3,9 @@ import collections
 
 from checking import (COULD_NOT_RUN, DIFFERS, OK, REFUSED, about_time, check, covers, met_only_in,
                       unless)
-from evidence import COPIES, FULL
+from evidence import COPIES, EARLY_S, FULL
 from plan import REPAIR_S
-from record import UNHASHED, unpack_hashes
+from record import UNHASHED, short_id, unpack_hashes
 
 
 def mismatch(got, live, fatal_step):
@@ -81,17 +81,35 @@ def marks_open_whenever_a_copy_is_in_reach(evidence):
             yield event, unless(event["code"] in (OK, DIFFERS), "it could not be opened")
 
 
+def unrepaired(evidence, listing, lost_s):
+    """A mark from before the loss must be held. A later one may still be making follow-up holds,
+    which are not promised, so its acknowledged window need only have three holders."""
+    older = {mark for earlier in evidence["list"] if earlier["t"] <= lost_s + EARLY_S
+             for mark in earlier["marks"].split()}
+    marks, listed = older & listing["not_held"].keys(), set(listing["marks"].split())
+    for mark_id, saved in evidence.saved.items():
+        mark = short_id(mark_id)
+        if evidence.was_held_throughout({**listing, "mark": mark_id}):
+            if saved["t"] <= lost_s + EARLY_S:
+                is_whole = mark in listed and mark not in listing["not_held"]
+            else:
+                is_whole = listing["not_held"].get(mark, COPIES) >= COPIES
+            if not is_whole:
+                marks.add(mark)
+    return sorted(marks)
+
+
 @about_time
 @met_only_in("long")
 def copies_are_made_again_within_a_minute(evidence):
     for fault in evidence.faults:
         if fault.kind == "destroy":
             # A gateway needs a few seconds to notice, and until then it counts nothing as short.
-            after = [status for status in evidence["status"]
-                     if fault.at_s + 10 < status["t"] <= fault.at_s + REPAIR_S]
+            after = [listing for listing in evidence["list"] if fault.at_s + 10 < listing["began"]
+                     and listing["t"] <= fault.at_s + REPAIR_S]
             if after:
-                whole = any(s["marks"]["short"] + s["marks"]["unreachable"] == 0 for s in after)
-                yield after[-1], unless(whole, "marks are still short of copies")
+                left = min((unrepaired(evidence, each, fault.at_s) for each in after), key=len)
+                yield {**after[-1], "marks": "..."}, unless(not left, f"{left} are still short")
 
 
 @check

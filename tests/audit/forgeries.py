@@ -12,8 +12,8 @@ IDENTICAL = {**WINDOW, "verdict": "identical", "hashes": HASHES[30 * 8:], "full_
 SHOT = {"client": 1, "step": 5, "image": "picture"}
 LISTED = {"kind": "listed", "session": "s", "step": 60, "origin": "press", "state": "held",
           "holders": HOLDERS, "proof": "verified", "ticket": "new"}
-STATUS = {"kind": "status", "marks": {"short": 0, "unreachable": 0}, "held_bytes": 9,
-          "share_bytes": 10, "evicted_bytes": 1}
+STATUS = {"kind": "status", "held_bytes": 9, "share_bytes": 10, "evicted_bytes": 1}
+LIST = {"kind": "list", "silent": 0, "marks": "kept", "out_of_reach": [], "not_held": {}}
 RERUN = {"kind": "rerun", "mark": "kept", "began": 21, "t": 22, "code": 0, "got": IDENTICAL}
 
 HONEST = {
@@ -36,7 +36,7 @@ HONEST = {
     "kept": {**LISTED, "mark": "kept"},
     "release": {"mark": "gone", "code": 0},
     "gone": {**LISTED, "mark": "gone", "step": 50, "state": "released"},
-    "list": {"began": 30, "t": 31, "silent": 0, "marks": "kept", "out_of_reach": []},
+    "list": {**LIST, "began": 30, "t": 31, "marks": "kept unanswered"},
     "reopen": {"mark": "gone", "began": 30, "code": 2},
     "screenshot": {"session": "s", **SHOT},
     "uploads": {"session": "s", "screenshots": [SHOT], "drops": [{"kind": "screenshots"}]},
@@ -48,7 +48,9 @@ HONEST = {
     "full": {"kind": "answer", "session": "torn", "press": 1, "refused": "share_full",
              "ack_us": 9, "text": "the share is full; release some marks"},
     "status": STATUS,
-    "repaired": {**STATUS, "t": 200},
+    "later": {**WINDOW, "kind": "saved", "mark": "later", "step": 60, "origin": "press", "t": 190},
+    "releasing": {"mark": "later", "t": 230},
+    "repaired": {**LIST, "began": 199, "t": 200, "marks": "kept later", "not_held": {"later": 3}},
     "disk": {"peak_bytes": 250_000_000},
     "killed": {"kind": "fate", "session": "killed", "fate": "kill_room"},
     "died": {"kind": "room_ended", "session": "killed", "code": -9, "t": 30},
@@ -69,8 +71,10 @@ LIES = [
     ("marks_have_three_copies", "answer", {"holders": ["one:1", "two:1", "two:2"]}),
     ("marks_have_three_copies", "kept", {"holders": HOLDERS[:2]}),
     ("marks_open_whenever_a_copy_is_in_reach", "fresh", {"code": 2, "error": "timed out"}),
-    ("copies_are_made_again_within_a_minute", "repaired",
-     {"marks": {"short": 1, "unreachable": 0}}),
+    ("copies_are_made_again_within_a_minute", "repaired", {"not_held": {"kept": 3}}),
+    ("copies_are_made_again_within_a_minute", "repaired", {"not_held": {"unanswered": 2}}),
+    ("copies_are_made_again_within_a_minute", "repaired", {"not_held": {"later": 2}}),
+    ("copies_are_made_again_within_a_minute", "repaired", {"marks": "later"}),
     ("presses_get_one_answer", "answer", None),
     ("presses_get_one_answer", "full", {"session": "s"}),
     ("a_press_is_one_mark_of_what_was_asked", "press", {"lead_steps": 31}),

@@ -159,8 +159,10 @@ def watch_list(machine, own_gateway):
         listing, outcome = machine.tickrec("marks", "--limit", 0, "--gateways", own_gateway)
         if outcome["code"] == 0:
             states = {short_id(mark["id"]): mark["state"] for mark in listing["marks"]}
+            not_held = {short_id(mark["id"]): len({holder["machine"] for holder in mark["holders"]})
+                        for mark in listing["marks"] if mark["state"] != "held"}
             machine.note("list", began=outcome["began"], silent=listing["silent_recorders"],
-                         marks=" ".join(states), out_of_reach=[
+                         marks=" ".join(states), not_held=not_held, out_of_reach=[
                              mark for mark in states if states[mark] == "unreachable"])
         time.sleep(0.5)
 
