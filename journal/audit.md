@@ -18,10 +18,14 @@ These had 12 machines on one shared 32-core computer, for 240 s. The load averag
 | b3f8ce3 | 1 | Yes | 21,574 | 4,890 | 0 | 0 | 0 of 83,609 | Passed |
 | ee67cee | 1 | Yes | 21,758 | 4,979 | 0 | 0 | 0 of 84,250 | Passed |
 | f0a7ae5 | 1 | Yes | 16,223 | 4,605 | 0 | 0 | 1 of 82,498 | Failed: findings 4 and 11 |
+| **ea57b4f** | 1 | Yes | 20,810 | 4,873 | 0 | 0 | 0 of 83,725 | Passed |
+| **ea57b4f** | 7351 | Yes | 18,760 | 4,660 | 0 | 0 | 0 of 84,491 | Passed |
 
 The first four did not re-run each mark before its release, so "0 lost" is weaker in them (see below).
 At b3f8ce3, which was run once, 1,128 more re-runs did not finish: 173 were refused and 955 could not run.
 None of them broke a check.
+The two at ea57b4f ran side by side, once, beside the simulation's seeds 0 to 9,999. Of those, 9,999 passed and seed 4684
+failed (finding 13).
 One more run was void, because the programs were relinked under it. It too had a slow step, of 4.7 ms.
 
 Apart from these, two rooms of 64 players played for ten minutes with every server frozen, and one's uplink was
@@ -32,9 +36,12 @@ killed half way. All 42 presses were saved afterwards, and both sessions re-ran 
 | Commit | Seed | Re-runs | Marks | Mismatches | Marks lost | Steps over 2 ms | Verdict |
 |---|---|---|---|---|---|---|---|
 | 78055cb | 1 | 11,470 | 4,264 | 0 | 0 | 10 of 82,325 | Failed: findings 4 and 8 |
+| 1e9282a | 1 | 8,319 | 3,315 | 0 | 0 | 4 of 79,381 | Failed: findings 4 and 12 |
+| **ea57b4f** | 1 | 8,191 | 3,470 | 0 | 0 | 4 of 78,982 | Failed: findings 4 and 12 |
 
 These were 12 virtual machines, whose owner cut their power, partitioned them and destroyed two. One replacement
-came up at 241 s and the other never did, so the last third of the run had four recorders.
+came up at about 241 s and the other never did, so the last third of each run had four recorders. The second and third
+finished fewer than 10,000 re-runs, and released marks so slowly that about 1,000 presses were refused as "share full".
 
 ### The upkeep run
 
@@ -46,6 +53,10 @@ the programs of 44589cb (0.1.0). These runs were on the shared computer, with `-
 | a206c9d | 1 | 14,811 | 4,882 | 0 | 0 | 0 | Failed: finding 7, and three of the audit's own mistakes |
 | 44589cb alone | 1 | 13,918 | 4,638 | 0 | 0 | In 25 of 1,460 lists; 1 of 1,395 re-ran | Failed: findings 6 and 7 |
 | f0a7ae5 | 1 | 12,698 | 4,559 | 0 | 0 | 0 | Failed: findings 8 and 10, and a mistake of the audit's |
+| **ea57b4f** | 1 | 12,753 | 4,799 | 0 | 0 | 0 | Failed: finding 4, 1 step of 29,929 (2.06 ms) |
+| **ea57b4f** | 7351 | 12,263 | 4,579 | 0 | 0 | 0 | Failed: finding 4, 1 step of 32,600 (2.24 ms) |
+
+A time limit stopped seed 1 at ea57b4f while it was clearing up, so its complete record was judged afterwards.
 
 An earlier run ended at 156 s on a mistake in an `nft` rule. Its shares were full by then, so the budget went from
 250 to 400 MB and the rooms from three to two, beside the long one. They still fill, from about 175 s.
@@ -63,15 +74,19 @@ An earlier run ended at 156 s on a mistake in an `nft` rule. Its shares were ful
 | 7 | Behind a slow link, an uplink dropped five checkpoints from its full buffer, and no screenshot | Fixed in b124460 |
 | 8 | With four recorders left, two at 109% of their shares and two just wiped, 54 presses in 2 s were refused as "share full" while the shares together were under 80% full. No three machines had room, so rule 13 held. The upkeep run has met it too | **Open** |
 | 9 | Steps that were evicted, or that have not arrived in a room's first second, can be refused as "a gap". While every sync fails, a recorder can log that its budget is full | **Open**. The refusals are right and their words are not |
-| 10 | As six recorders came back to an empty gateway, one list left out 409 held marks and said that no recorder was silent | **Open** |
-| 11 | While one recorder was down, 10 of 129 presses took 1.0 to 1.6 s, all in one stretch in which every holder was slow. A second audit shared the disk. On separate machines none of 137 was slow | **Open**, cause not shown |
+| 10 | As six recorders came back to an empty gateway, one list left out 409 held marks and said that no recorder was silent | Fixed in eb8f3ff and d0f8e85 |
+| 11 | While one recorder was down, 10 of 129 presses took 1.0 to 1.6 s, all in one stretch in which every holder was slow. A second audit shared the disk. On separate machines none of 137 was slow | **Open**, cause not shown. Not seen at ea57b4f |
+| 12 | On four recorders with shares 97% full or more, the count of short marks fell from about 900 to about 10 within 25 s of the loss, but not to zero within 60 s. Most that were sampled had three holders, and the ids changed | **Open**. See the audit's mistakes |
+| 13 | In the simulation, seed 4684 at ea57b4f: a new gateway showed a released mark | **Open** |
+| 14 | Minutes after they were saved on nearly full shares, 118 of 664 marks took 0.5 to 5.7 s to re-run. Many took 2 ms for each step before the window, which is the wait for a late shortcut | **Open**. No check limits this |
 
 For finding 4, 30 recorded rooms ran beside 30 unrecorded ones: 2 of 210,000 recorded steps were blocked for
 over 2 ms, and 0 of 210,000 unrecorded. That is too few to be sure that recording is the cause. In one audit,
 three rooms on different machines stalled within 3 s, which suggests a cause in the kernel. Page migration was
 the first guess, but a later run had 2 million pages migrated and no slow step. The later passes fix nothing.
 On separate machines the ten slow steps took 2.2 to 5.9 ms, each with under 0.4 ms of CPU. There was no unrecorded
-control, so the machines' hosts may be the cause.
+control, so the machines' hosts may be the cause. But four steps at f0a7ae5 and ea57b4f were not blocked at all, and took 2.06
+to 3.4 ms of CPU.
 
 ## Can it fail?
 
@@ -98,6 +113,9 @@ shown to catch only forged records.
 - The upkeep run first wanted a hash for the step in which a game crashed, a released mark's session from gateways
   that had been wiped, and a crash mark while the shares were full. It then judged "full" by a status that no gateway
   was up to give.
+- It judged repair by the count of short marks, which takes in new marks whose follow-up holds are on their way. Since d18f19d
+  it decides by id. The runs above were all judged by the count, and their records lack the ids. Some marks from before the
+  loss were seen to turn short again, so finding 12 may be more than this mistake.
 - `ip netns exec` copies the mounts, which kept a shut-down file system alive through its remount, so no
   recorder came back. `nsenter` does not. That accident is what showed finding 5.
 - A room stopped printing a field, and the check of the 2 ms silently looked at nothing. It was noticed
