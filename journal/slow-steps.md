@@ -45,7 +45,7 @@ room, and for no game with a larger working set. One run each of `capture-bench`
 The second reports a light step's hash late, against the SDK's promise. The third was built, for up to 12 blocks
 (9a266e2), and its rooms stopped faulting. But with 24 rooms of each kind side by side, at a load of 60 to 110,
 the steps' processor time less the arithmetic was 903 µs at p99.9 against 626, and 1,696 at worst against 829. It
-was taken out. It was not run on one-core machines, where it may be the better choice.
+was taken out. [On one-core machines](fleet.md#the-tick-gate) it had an eighth of the slow steps, and twice the p99.9.
 
 ## Other rooms' scans: still open
 
