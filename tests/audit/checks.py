@@ -91,10 +91,10 @@ def unrepaired(evidence, listing, lost_s):
         mark = short_id(mark_id)
         if evidence.was_held_throughout({**listing, "mark": mark_id}):
             if saved["t"] <= lost_s + EARLY_S:
-                is_whole = mark in listed and mark not in listing["not_held"]
+                is_whole = mark not in listing["not_held"]
             else:
                 is_whole = listing["not_held"].get(mark, COPIES) >= COPIES
-            if not is_whole:
+            if mark not in listed or not is_whole:
                 marks.add(mark)
     return sorted(marks)
 
