@@ -49,6 +49,10 @@ Three ways round it were wrong at first, and the simulation found each with a fa
 - A peer that had seen only a mark's follow-up holds vouched for their recorder, and so for the mark. We first blamed the rule
   for new marks, which such a hold could also have fooled, and the seed went on failing.
 
+A fourth took 10,000 seeds to find (seed 4684). A window that came after its recorder's listing counted as new. But a listing is
+sent again unchanged until it is answered, so the next report can bring marks made and released before the gateway started.
+A window is now new only from the third report. The price is that a mark made just before the second is withheld like an old one.
+
 ## Under 2,500 recorders
 
 `gateway-bench` first shared a few plain connections among its fakes and timed requests only at rest. With a TLS connection for each

@@ -182,6 +182,17 @@ TEST_F(IndexTest, ANewFollowUpIsNoSignThatItsMarkIsNew) {
   EXPECT_TRUE(index.vouches_for(mark_of(window)));
 }
 
+TEST_F(IndexTest, AWindowIsNewOnlyFromItsRecordersThirdReport) {
+  Index fresh(process.host().loop, 3);
+  FakeRecorder recorder(random, "late");
+  for (const bool is_new : {false, false, true}) {
+    const format::Hold window = fake_hold(random, fake_session(random));
+    recorder.add(window);
+    fresh.hear(recorder.take_inventory(), false);
+    EXPECT_EQ(fresh.vouches_for(*fresh.marks().find(MarkId(window.mark().id()))), is_new);
+  }
+}
+
 TEST_F(IndexTest, APeersWordCountsOnlyForWindowsThatTheRecorderHadBeforeAndStillHasAfter) {
   const auto add_old_mark = [&] {
     format::Hold hold = fake_hold(random, fake_session(random));

@@ -79,8 +79,10 @@ void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
   if (hold == mark.holds.end()) {
     hold = mark.holds.insert(hold, known_hold(entry, clock_.now()));
     hold->from_listing = !recorder.listed;
+    // A first report may have waited for this gateway to start, so the second may bring old news.
+    const bool recent = recorder.listed && recorder.reports >= 2;
     // The mark has only just been made. Its other holds may come even after its release.
-    if (hold->purpose == format::Hold::WINDOW && recorder.listed && !entry.second_hand())
+    if (hold->purpose == format::Hold::WINDOW && recent && !entry.second_hand())
       mark.vouched = true;
     mark_of_hold_[id] = mark.id;
   }

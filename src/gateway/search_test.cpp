@@ -11,7 +11,10 @@ namespace {
 using namespace testing;
 
 struct SearchTest : ::testing::Test, FakeFleet {
-  SearchTest() { add_recorders(4); }
+  SearchTest() {
+    add_recorders(4);
+    report();  // Marks count as new only after two reports.
+  }
   protocol::SearchMarks::Reply run() { return search(index, request, 10'000); }
   void add_at(int64_t unix_ms, const std::string& tester = "") {
     format::Hold hold = fake_hold(random, fake_session(random));
