@@ -6,7 +6,8 @@ only programs that a user has, and judges afterwards, so a record can be judged 
 
 ## Runs
 
-These had 12 machines on one shared 32-core computer, for 240 s. The load average was 30 to 130, but 5 to 10 at b3f8ce3.
+These had 12 machines on one shared 32-core computer, for 240 s. The load average was 30 to 130, but 5 to 10 at b3f8ce3
+and about 25 at 129a914.
 
 | Commit | Seed | `--isolate` | Re-runs | Marks | Mismatches | Marks lost | Steps over 2 ms | Verdict |
 |---|---|---|---|---|---|---|---|---|
@@ -18,14 +19,15 @@ These had 12 machines on one shared 32-core computer, for 240 s. The load averag
 | b3f8ce3 | 1 | Yes | 21,574 | 4,890 | 0 | 0 | 0 of 83,609 | Passed |
 | ee67cee | 1 | Yes | 21,758 | 4,979 | 0 | 0 | 0 of 84,250 | Passed |
 | f0a7ae5 | 1 | Yes | 16,223 | 4,605 | 0 | 0 | 1 of 82,498 | Failed: findings 4 and 11 |
-| **ea57b4f** | 1 | Yes | 20,810 | 4,873 | 0 | 0 | 0 of 83,725 | Passed |
-| **ea57b4f** | 7351 | Yes | 18,760 | 4,660 | 0 | 0 | 0 of 84,491 | Passed |
+| ea57b4f | 1 | Yes | 20,810 | 4,873 | 0 | 0 | 0 of 83,725 | Passed |
+| ea57b4f | 7351 | Yes | 18,760 | 4,660 | 0 | 0 | 0 of 84,491 | Passed |
+| **129a914** | 1 | Yes | 23,154 | 4,989 | 0 | 0 | 0 of 84,284 | Passed |
 
 The first four did not re-run each mark before its release, so "0 lost" is weaker in them (see below).
 At b3f8ce3, which was run once, 1,128 more re-runs did not finish: 173 were refused and 955 could not run.
 None of them broke a check.
 The two at ea57b4f ran side by side, once, beside the simulation's seeds 0 to 9,999. Of those, 9,999 passed and seed 4684
-failed (finding 13).
+failed (finding 13). The one at 129a914 ran once, on 14 cores, with the same seeds on the other 18. All 10,000 passed.
 One more run was void, because the programs were relinked under it. It too had a slow step, of 4.7 ms.
 
 Apart from these, two rooms of 64 players played for ten minutes with every server frozen, and one's uplink was
@@ -37,11 +39,14 @@ killed half way. All 42 presses were saved afterwards, and both sessions re-ran 
 |---|---|---|---|---|---|---|---|
 | 78055cb | 1 | 11,470 | 4,264 | 0 | 0 | 10 of 82,325 | Failed: findings 4 and 8 |
 | 1e9282a | 1 | 8,319 | 3,315 | 0 | 0 | 4 of 79,381 | Failed: findings 4 and 12 |
-| **ea57b4f** | 1 | 8,191 | 3,470 | 0 | 0 | 4 of 78,982 | Failed: findings 4 and 12 |
+| ea57b4f | 1 | 8,191 | 3,470 | 0 | 0 | 4 of 78,982 | Failed: findings 4 and 12 |
+| **ea57b4f**, with the audit of d18f19d | 1 | 9,214 | 3,459 | 0 | 0 | 4 of 80,294 | Failed: finding 4 |
 
 These were 12 virtual machines, whose owner cut their power, partitioned them and destroyed two. One replacement
-came up at about 241 s and the other never did, so the last third of each run had four recorders. The second and third
+came up at about 235 to 241 s and the other never did, so the last third of each run had four recorders. All but the first
 finished fewer than 10,000 re-runs, and released marks so slowly that about 1,000 presses were refused as "share full".
+`judge` does not enforce the 10,000, as `local` does. The fourth was judged with the checks of 129a914. Its slow steps took
+2.1 to 4.5 ms, each with under 0.6 ms of CPU. Neither this run nor the upkeep run was repeated on the programs of 129a914.
 
 ### The upkeep run
 
@@ -76,8 +81,8 @@ An earlier run ended at 156 s on a mistake in an `nft` rule. Its shares were ful
 | 9 | Steps that were evicted, or that have not arrived in a room's first second, can be refused as "a gap". While every sync fails, a recorder can log that its budget is full | **Open**. The refusals are right and their words are not |
 | 10 | As six recorders came back to an empty gateway, one list left out 409 held marks and said that no recorder was silent | Fixed in eb8f3ff and d0f8e85 |
 | 11 | While one recorder was down, 10 of 129 presses took 1.0 to 1.6 s, all in one stretch in which every holder was slow. A second audit shared the disk. On separate machines none of 137 was slow | **Open**, cause not shown. Not seen at ea57b4f |
-| 12 | On four recorders with shares 97% full or more, the count of short marks fell from about 900 to about 10 within 25 s of the loss, but not to zero within 60 s. Most that were sampled had three holders, and the ids changed | **Open**. See the audit's mistakes |
-| 13 | In the simulation, seed 4684 at ea57b4f: a new gateway showed a released mark | **Open** |
+| 12 | On four recorders with shares 97% full or more, the count of short marks fell from about 900 to about 10 within 25 s of the loss, but not to zero within 60 s. Most that were sampled had three holders, and the ids changed | **Open** in part. Not seen in the fourth run on separate machines, but a few marks turned short again (see below) |
+| 13 | In the simulation, seed 4684 at ea57b4f: a new gateway showed a released mark | Fixed in 129a914. Seeds 0 to 9,999 pass there |
 | 14 | Minutes after they were saved on nearly full shares, 118 of 664 marks took 0.5 to 5.7 s to re-run. Many took 2 ms for each step before the window, which is the wait for a late shortcut | **Open**. No check limits this |
 
 For finding 4, 30 recorded rooms ran beside 30 unrecorded ones: 2 of 210,000 recorded steps were blocked for
@@ -87,6 +92,12 @@ the first guess, but a later run had 2 million pages migrated and no slow step. 
 On separate machines the ten slow steps took 2.2 to 5.9 ms, each with under 0.4 ms of CPU. There was no unrecorded
 control, so the machines' hosts may be the cause. But four steps at f0a7ae5 and ea57b4f were not blocked at all, and took 2.06
 to 3.4 ms of CPU.
+
+For finding 12, the fourth run on separate machines is the first there whose record has the ids. About 950 marks were short
+11 s after the loss. From 24 s, every acknowledged mark had three holders, and from 31 to 36 s none that the check covers was short.
+The count also reached zero, at 35 s, so the old check would have passed too: this run does not show that the count
+caused the two failures. From 36 to 60 s, six marks turned short again, for up to 20 s each, with three holders throughout.
+All six were saved in the 3 s after the loss. That fits follow-up holds, but the record does not show the cause.
 
 ## Can it fail?
 
@@ -114,8 +125,9 @@ shown to catch only forged records.
   that had been wiped, and a crash mark while the shares were full. It then judged "full" by a status that no gateway
   was up to give.
 - It judged repair by the count of short marks, which takes in new marks whose follow-up holds are on their way. Since d18f19d
-  it decides by id. The runs above were all judged by the count, and their records lack the ids. Some marks from before the
-  loss were seen to turn short again, so finding 12 may be more than this mistake.
+  it decides by id. Only the run at 129a914 and the fourth on separate machines were judged so: the other records lack the ids.
+  In those, some marks from before the loss were seen to turn short again, so finding 12 may be more than this mistake.
+  The new check at first passed a later mark that was missing from the list. Since 121d022 it does not, though no forged record tests that.
 - `ip netns exec` copies the mounts, which kept a shut-down file system alive through its remount, so no
   recorder came back. `nsenter` does not. That accident is what showed finding 5.
 - A room stopped printing a field, and the check of the 2 ms silently looked at nothing. It was noticed
