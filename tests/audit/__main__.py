@@ -70,8 +70,8 @@ def print_schedule(options):
     return 0
 
 
-def judge_records(folders, timing, least_reruns=1):
-    verdict = judge(read_folders(folders), timing, least_reruns)
+def judge_records(folders, timing):
+    verdict = judge(read_folders(folders), timing)
     print(verdict.text())
     return 0 if verdict.passed() else 1
 
@@ -87,8 +87,7 @@ def run_locally(options):
     machine_class = isolation.IsolatedMachine if options.isolate else local.LocalMachine
     local.run(Plan(options.size, options.machines, options.seed), options.programs.resolve(),
               released(options), folder.resolve(), machine_class)
-    return judge_records([folder / "records"], not options.no_timing,
-                         SIZES[options.size].least_reruns)
+    return judge_records([folder / "records"], not options.no_timing)
 
 
 def forge(_):

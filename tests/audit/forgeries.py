@@ -75,6 +75,7 @@ LIES = [
     ("copies_are_made_again_within_a_minute", "repaired", {"not_held": {"unanswered": 2}}),
     ("copies_are_made_again_within_a_minute", "repaired", {"not_held": {"later": 2}}),
     ("copies_are_made_again_within_a_minute", "repaired", {"marks": "later"}),
+    ("copies_are_made_again_within_a_minute", "repaired", {"marks": "kept", "not_held": {}}),
     ("presses_get_one_answer", "answer", None),
     ("presses_get_one_answer", "full", {"session": "s"}),
     ("a_press_is_one_mark_of_what_was_asked", "press", {"lead_steps": 31}),
@@ -140,12 +141,26 @@ UPKEEP_LIES = [
 FORGERIES = [(HONEST, *lie) for lie in LIES] + [(HONEST_UPKEEP, *lie) for lie in UPKEEP_LIES]
 
 
-def failed_checks(events):
+def verdict_on(events):
     record = [{"kind": name, "machine": 8, "t": 20, **event} for name, event in events.items()]
-    return judge(record, timing=True).failed_checks()
+    return judge(record, timing=True)
+
+
+def failed_checks(events):
+    return verdict_on(events).failed_checks()
+
+
+def is_too_few_reruns(finished: int) -> bool:
+    """In a long run that also has one re-run that did not finish."""
+    others = {name: event for name, event in HONEST.items() if event.get("kind") != "rerun"}
+    reruns = {str(number): HONEST["fresh"] for number in range(finished)}
+    verdict = verdict_on({**others, **reruns, "across": HONEST["across"]})
+    return any("re-runs finished" in text for text in verdict.shortfalls)
 
 
 def faults_of_the_checks():
+    if not is_too_few_reruns(9_999) or is_too_few_reruns(10_000):
+        yield "a long run does not count from exactly 10,000 re-runs on"
     for name in failed_checks(HONEST) | failed_checks(HONEST_UPKEEP):
         yield f"{name} fails on an honest record"
     for name in CHECKS.keys() - {name for _, name, _, _ in FORGERIES}:

@@ -40,13 +40,13 @@ def finished_reruns(evidence):
     return [rerun for rerun in evidence["rerun"] if rerun["code"] in (OK, DIFFERS)]
 
 
-def shortfalls(evidence, cases, least_reruns):
+def shortfalls(evidence, cases):
     plan = evidence.plan
     yield from (f"the audit itself failed: {error['text']}" for error in evidence["audit_error"])
     for machine in set(plan.room_machines) - {event["machine"] for event in evidence["swept"]}:
         yield f"machine {machine} did not finish"
-    if len(finished_reruns(evidence)) < least_reruns:
-        yield f"fewer than {least_reruns} re-runs finished"
+    if len(finished_reruns(evidence)) < plan.size.least_reruns:
+        yield f"fewer than {plan.size.least_reruns} re-runs finished"
     if not any(status["evicted_bytes"] for status in evidence["status"]):
         yield "nothing was evicted"
     boots = evidence.all_by("boot", "machine")
@@ -83,11 +83,11 @@ def figures(evidence):
         f"the worst {max(over, default=0)} us"]
 
 
-def judge(events, timing, least_reruns=1):
+def judge(events, timing):
     """Without `timing`, the promises about time are only reported."""
     evidence = Evidence(events)
     results = {name: list(check(evidence)) for name, check in CHECKS.items()}
     cases = {name: len(result) for name, result in results.items()}
     broken = {name: [case for case in result if case[1]] for name, result in results.items()}
     return Verdict(cases, broken, set() if timing else ABOUT_TIME,
-                   list(shortfalls(evidence, cases, least_reruns)), figures(evidence))
+                   list(shortfalls(evidence, cases)), figures(evidence))
