@@ -109,6 +109,13 @@ def test_every_gate_holds_through_every_kind_of_event(driver, losses):
         assert sum(report["ack_ms" + c]["count"] for c in classes) == report["presses"] - apart
 
 
+def test_bursts_hit_as_many_marks_as_they_name(driver):
+    bursts = (event(at_s=1, kind="rerun_burst", count=3, for_s=1)
+              + event(at_s=5, kind="release_burst", count=2))
+    report = driver.run(tiny(duration_s=6, marks="prefill = 4", more=bursts))
+    assert report["old_mark_rerun_ms"]["count"] == 3 and report["releases"] == 2
+
+
 def test_ashfall_rooms_are_driven_too(driver):
     report = driver.run(tiny(rooms='game = "ashfall"\nplayers = 4', marks="patched_percent = 100",
                              more="[clients]\nscreenshot_clients = 1\nscreenshot_kb = 1"))

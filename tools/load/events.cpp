@@ -37,6 +37,7 @@ Events::Events(Run& run, Peers& peers, Rooms& rooms, Judge& judge, Meter& meter,
       presses_(presses),
       faults_(faults),
       repairs_(run),
+      bursts_(run, peers, judge),
       scope_(run.loop()) {
   peers.on("strike", [this](Json entry) { return take_strike(std::move(entry)); });
 }
@@ -195,7 +196,7 @@ void Events::happen(size_t index, const Victims& victims) {
   const Event& event = run_.workload.events[index];
   times_s_.push_back(run_.now_s());
   if (event.for_s > 0) times_s_.push_back(run_.now_s() + event.for_s);
-  if (!event.has_target()) return scope_.spawn(judge_.burst(event));
+  if (!event.has_target()) return scope_.spawn(bursts_.make(index));
   if (event.kind == Kind::kMarkBurst) {
     if (victims.empty()) return;
     std::vector<PlannedPress> presses = burst_presses(run_.workload, index, victims.front().unit);

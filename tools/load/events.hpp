@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "load/bursts.hpp"
 #include "load/faults.hpp"
 #include "load/repairs.hpp"
 
@@ -55,6 +56,7 @@ class Events {
   Faults& faults_;
   std::vector<double> times_s_;
   Repairs repairs_;
+  Bursts bursts_;
   os::Scope scope_;
 };
 

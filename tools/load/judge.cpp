@@ -20,12 +20,7 @@ Judge::Judge(Run& run, Peers& peers)
 
 std::vector<Machine> Judge::suitable_machines(Machine room_machine,
                                               const std::vector<Machine>& holders) {
-  std::vector<Machine> machines = run_.layout.idle_neighbours(room_machine);
-  std::vector<Machine> others = run_.layout.neighbours(room_machine);
-  std::ranges::rotate(others, others.begin() + turn_++ % others.size());
-  for (const Machine other : others) {
-    if (std::ranges::count(machines, other) == 0) machines.push_back(other);
-  }
+  std::vector<Machine> machines = run_.layout.judges_for(room_machine, turn_++);
   const auto unsuitability = [&](Machine machine) {
     return (machine == room_machine ? 2 : 0) + (std::ranges::count(holders, machine) > 0 ? 1 : 0);
   };
@@ -170,33 +165,25 @@ os::Task<std::vector<Machine>> Judge::holders_of_oldest() {
   co_return machines;
 }
 
-uint64_t Judge::share_of(uint64_t count) const {
-  if (!run_.layout.separate()) return count;
-  const std::vector<Machine>& judges = run_.layout.judges();
-  const size_t place =
-      std::ranges::find(judges, run_.layout.local_machines().front()) - judges.begin();
-  if (place == judges.size()) return 0;
-  return count * (place + 1) / judges.size() - count * place / judges.size();
+std::vector<HeldMark> Judge::held() {
+  std::vector<HeldMark> marks;
+  for (const Case* each : held_oldest_first())
+    marks.push_back({each->mark.id, each->machine, each->mark.acknowledged_s, each->mark.prefill});
+  return marks;
 }
 
-os::Task<> Judge::burst(Event event) {
-  std::vector<Case*> chosen = held_oldest_first();
-  if (event.kind == Kind::kReleaseBurst) {
-    std::erase_if(chosen, [](const Case* held) { return held->mark.prefill; });
-    std::ranges::reverse(chosen);
-  }
-  chosen.resize(std::min(chosen.size(), share_of(event.count)));
-  // Judges take turns within each gap, so that the whole burst is even.
-  const double phase = static_cast<double>(run_.layout.local_machines().front()) /
-                       static_cast<double>(run_.layout.machines());
-  for (size_t i = 0; i < chosen.size(); ++i) {
-    const double at_s = event.at_s + event.for_s * (static_cast<double>(i) + phase) /
-                                         static_cast<double>(chosen.size());
-    co_await run_.sleep_until(at_s);
-    const bool releases = event.kind == Kind::kReleaseBurst;
-    scope_.spawn(releases ? release(*chosen[i], at_s) : rerun_again(*chosen[i]));
-  }
+Judge::Case& Judge::case_of(const std::string& mark) {
+  const auto found =
+      std::ranges::find(cases_, mark, [](const Case& each) -> auto& { return each.mark.id; });
+  if (found == cases_.end()) fail(Cause::kInternal, "mark {} is not in this ledger", mark);
+  return *found;
 }
+
+void Judge::release_now(const std::string& mark) {
+  scope_.spawn(release(case_of(mark), run_.now_s()));
+}
+
+void Judge::rerun_now(const std::string& mark) { scope_.spawn(rerun_again(case_of(mark))); }
 
 os::Task<> Judge::settle() {
   const auto busy = [](const Case& held) { return held.reruns_under_way > 0; };

@@ -7,6 +7,15 @@
 
 namespace tickrec::load {
 
+struct HeldMark {
+  std::string id;
+  Machine judge = 0;
+  double acknowledged_s = 0;
+  bool prefill = false;
+
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(HeldMark, id, judge, acknowledged_s, prefill)
+};
+
 // Takes charge of a mark from its acknowledgement on: re-runs it, releases it and audits it. Each
 // mark goes to the judge on a machine that no event destroys, so the ledger outlives its room.
 class Judge {
@@ -24,8 +33,10 @@ class Judge {
   os::Task<bool> restore(Window moment, Machine room_machine);
   Reruns& reruns() { return reruns_; }
 
-  // This judge's part of a burst over all judges' marks.
-  os::Task<> burst(Event event);
+  // The marks in this judge's own ledger, and what a burst does to one.
+  std::vector<HeldMark> held();
+  void release_now(const std::string& mark);
+  void rerun_now(const std::string& mark);
   // As the product now reports them.
   os::Task<std::vector<Machine>> holders_of_oldest();
 
@@ -58,7 +69,7 @@ class Judge {
   os::Task<> rerun_patched(Case& held, std::shared_ptr<Reruns::Scratch> scratch);
   os::Task<> release(Case& held, double at_s);
   std::vector<Case*> held_oldest_first();
-  uint64_t share_of(uint64_t count) const;
+  Case& case_of(const std::string& mark);
 
   os::Task<> check_listed(std::vector<Case*> of_one_session);
   os::Task<> check_plays(Case& held);

@@ -133,8 +133,14 @@ std::vector<Machine> Layout::neighbours(Machine machine) const {
   return few_of(safe_, std::ranges::upper_bound(safe_, machine) - safe_.begin());
 }
 
-std::vector<Machine> Layout::idle_neighbours(Machine machine) const {
-  return few_of(idle_, machine);
+std::vector<Machine> Layout::judges_for(Machine machine, uint64_t turn) const {
+  std::vector<Machine> judges = few_of(idle_, machine);
+  std::vector<Machine> others = neighbours(machine);
+  std::ranges::rotate(others, others.begin() + turn % others.size());
+  for (const Machine other : others) {
+    if (std::ranges::count(judges, other) == 0) judges.push_back(other);
+  }
+  return judges;
 }
 
 bool Layout::needs_owner(const Event& event) const {

@@ -55,8 +55,11 @@ class Layout {
   bool is_safe(Machine machine) const;
   // A few safe machines, far apart. A driver talks only to these, so traffic grows linearly.
   std::vector<Machine> neighbours(Machine machine) const;
-  // Likewise, of those that run no rooms. There are none on one computer, or in a small fleet.
-  std::vector<Machine> idle_neighbours(Machine machine) const;
+  // Where the marks of `machine` may go, best first: a few that run no rooms, if the fleet has
+  // such, and then its neighbours, of which `turn` says which is first.
+  std::vector<Machine> judges_for(Machine machine, uint64_t turn = 0) const;
+  // One machine of each driver that keeps a ledger.
+  std::vector<Machine> ledgers() const { return separate() ? safe_ : std::vector{safe_.front()}; }
   // Takes readings of the cluster as a whole.
   bool is_observer() const { return is_local(safe_.front()); }
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <span>
+
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "load/schedule.hpp"
@@ -37,14 +39,17 @@ TEST(Layout, AFleetKeepsAFewMachinesForReRunsAndSharesThemEvenly) {
   const Layout layout = layout_of(fleet(), 0);
   std::map<Machine, int> callers;
   for (const Machine machine : layout.room_machines()) {
-    for (const Machine idle : layout.idle_neighbours(machine)) ++callers[idle];
+    const std::vector<Machine> judges = layout.judges_for(machine);
+    EXPECT_EQ(std::set(judges.begin(), judges.end()).size(), judges.size());
+    for (const Machine idle : std::span(judges).first(5)) ++callers[idle];
   }
   EXPECT_EQ(callers.size(), 51);
   for (const auto& [idle, count] : callers) {
     EXPECT_THAT(layout.room_machines(), testing::Not(testing::Contains(idle)));
     EXPECT_NEAR(count, 93, 5);
   }
-  EXPECT_THAT(layout_of(fleet(), std::nullopt).idle_neighbours(0), testing::IsEmpty());
+  const Layout one_computer = layout_of(fleet(), std::nullopt);
+  EXPECT_EQ(one_computer.judges_for(0), one_computer.neighbours(0));
 }
 
 TEST(Layout, RefusesEventsThatLeaveNoMachineForTheLedger) {

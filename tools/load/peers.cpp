@@ -29,9 +29,7 @@ os::Task<> Peers::meet() {
   listener_ = run_.real.host().network.listen(
       listen_address(run_.layout.endpoint(own, Port::kDriver)), *this);
   const os::Time deadline = std::max(run_.at(0), run_.loop().now() + kMeetPatience);
-  std::vector<Machine> neighbours = run_.layout.neighbours(own);
-  std::ranges::copy(run_.layout.idle_neighbours(own), std::back_inserter(neighbours));
-  for (const Machine neighbour : neighbours) {
+  for (const Machine neighbour : run_.layout.judges_for(own)) {
     while (true) {
       const auto reply = co_await os::attempt(call(neighbour, "", Json(), 5s));
       if (reply) break;
