@@ -23,6 +23,15 @@ TEST_F(GatewayTest, AMarkOpensTheMomentItIsHeldEvenIfTheGatewayHasJustStarted) {
   }
 }
 
+TEST_F(GatewayTest, EvenANewGatewayKnowsWhetherAMarksShortcutMayStillCome) {
+  const std::string old = save_mark({"a", "b", "c"});
+  universe.run_for(kGrace);
+  const std::string young = save_mark({"a", "b", "c"});
+  for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  EXPECT_TRUE(ask(about<LocateMark>(old))->settled());
+  EXPECT_FALSE(ask(about<LocateMark>(young))->settled());
+}
+
 TEST_F(GatewayTest, AGatewayThatIsCatchingUpLocatesThroughAPeerThatHas) {
   const std::string mark = save_mark({"a", "b", "c"});
   for (const char* name : {"a", "b", "c", "d", "e", "f"}) universe.wires.cut(name, "west");

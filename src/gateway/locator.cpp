@@ -127,12 +127,14 @@ os::Task<LocateMark::Reply> Locator::ask_holders(const Mark& mark) {
   }
 
   LocateMark::Reply reply;
+  reply.set_settled(true);
   google::protobuf::RepeatedPtrField<format::Hold> damaged;
   os::Time deadline = os::kNever;
   while (!has_every_hold(reply, mark)) {
     auto finished = co_await calls.next(deadline);
     if (!finished) break;
     if (!finished->outcome) continue;
+    if (!finished->outcome->settled()) reply.set_settled(false);
     add_holds(reply, mark, *finished->outcome->mutable_holds());
     damaged.MergeFrom(finished->outcome->damaged());
     if (has_window(reply, mark)) deadline = std::min(deadline, host_.loop.now() + kStragglerTime);

@@ -19,7 +19,7 @@ constexpr double kListSlack = 2.5;
 // load, and a few streams.
 constexpr double kHandicap = 0.25;
 constexpr double kHandicapStreams = 2;
-constexpr double kNearlyFull = 0.97;
+constexpr double kNearlyFull = 0.92;  // Windows stop at 0.95, to leave room for their shortcuts.
 constexpr size_t kDrawnFromZone = 16;
 constexpr size_t kSmallFleet = 96;
 

@@ -114,6 +114,18 @@ TEST_F(Holding, AFullShareRefusesUntilAMarkIsReleased) {
   EXPECT_EQ(keep(machine, refused), Keep::Reply::HELD);
 }
 
+TEST_F(Holding, TheLastOfTheShareIsKeptForShortcuts) {
+  held_on(machine, 4'700'000);
+  for (const auto purpose : {format::Hold::WINDOW, format::Hold::CLIENTS, format::Hold::SHORTCUT}) {
+    Keep request = new_keep(200'000);
+    request.mutable_hold()->mutable_session()->set_world_bytes(kMB);
+    request.mutable_hold()->set_purpose(purpose);
+    EXPECT_EQ(keep(machine, request),
+              purpose == format::Hold::SHORTCUT ? Keep::Reply::HELD : Keep::Reply::SHARE_FULL);
+  }
+  EXPECT_LE(machine.usage().held_bytes(), 5 * kMB);
+}
+
 TEST_F(Holding, APieceThatUnderstatesItsSizeCannotPassTheShare) {
   Keep request = new_keep(6 * kMB);
   for (Piece& piece : *request.mutable_hold()->mutable_pieces()) piece.set_bytes(1);

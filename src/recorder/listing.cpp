@@ -9,6 +9,8 @@ using format::Piece;
 using Pieces = std::map<std::pair<Piece::Kind, PieceKey>, Piece>;
 
 constexpr StepRange kAllSteps{Step(), Step(UINT64_MAX)};
+// An uplink gives up on compressing a shortcut after ten seconds, and then has to send it.
+constexpr os::Duration kShortcutTime = std::chrono::seconds(15);
 
 void add(Pieces& pieces, const Piece& piece) {
   pieces.try_emplace({piece.kind(), PieceKey::of(piece)}, piece);
@@ -70,12 +72,14 @@ protocol::ListPieces::Reply list_pieces(const Store& store, const SessionId& id,
   return reply;
 }
 
-protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark) {
+protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os::Time now) {
   protocol::ListHolds::Reply reply;
+  reply.set_settled(true);
   for (const HoldId& id : store.holds.of_mark(mark)) {
     const Copy& copy = *store.holds.find(id);
     if (copy.reserved()) continue;
     *(copy.pins.present() ? reply.add_holds() : reply.add_damaged()) = copy.hold();
+    if (copy.made > now - kShortcutTime) reply.set_settled(false);
   }
   return reply;
 }

@@ -10,7 +10,7 @@ namespace tickrec::recorder {
 
 protocol::ListPieces::Reply list_pieces(const Store& store, const SessionId& id, StepRange steps);
 // The copies should have been through Store::verify.
-protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark);
+protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os::Time now);
 
 protocol::HoldEntry describe(const Copy& copy);
 // Nothing, if nothing of the session is here. It leaves out the report.

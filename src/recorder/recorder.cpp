@@ -219,7 +219,7 @@ class Recorder::Service {
     require_caught_up();
     const MarkId mark(request.mark());
     co_await store_->verify(store_->holds.of_mark(mark));
-    co_return list_holds(*store_, mark);
+    co_return list_holds(*store_, mark, host_.loop.now());
   }
 
   Answer<protocol::WeighMarks> weigh(Caller, protocol::WeighMarks request) {

@@ -18,6 +18,15 @@ constexpr uint64_t kBulkBytes = 64 * limits::kKiB;
 constexpr uint64_t kMostUnsyncedBytes = 4 * limits::kMiB;
 constexpr size_t kReviewsPerTurn = 1000;
 
+// How much of the share a hold must leave free. A window often shares its base and costs little,
+// so windows would fit long after their shortcuts did not, and those marks be slow to re-run.
+uint64_t kept_for_shortcuts(const format::Hold& hold, uint64_t share_bytes) {
+  constexpr uint64_t kWorlds = 4;
+  constexpr uint64_t kMostPercent = 5;
+  if (hold.purpose() == format::Hold::SHORTCUT) return 0;
+  return kWorlds * std::min(hold.session().world_bytes(), share_bytes / 100 * kMostPercent / kWorlds);
+}
+
 }  // namespace
 
 // One Keep call.
@@ -83,9 +92,9 @@ os::Task<Keep::Reply> Store::keep(Keep request) {
   Attempt attempt;
   attempt.objects = take_objects(*request.mutable_objects());
   attempt.payload = request.hold().SerializeAsString();
+  attempt.most_held_bytes = most_held_bytes(request);
   attempt.hold = std::move(*request.mutable_hold());
   attempt.repair = request.repair();
-  attempt.most_held_bytes = most_held_bytes(request);
 
   for (int waits = 0; waits < kMostWaits; ++waits) {
     Progress progress = advance(attempt);
@@ -137,13 +146,14 @@ Store::Progress Store::advance(const Attempt& attempt) {
     return volume.sync(std::move(unsynced));
   }
   if (attempt.repair && copy.reserved()) settled_at_ = loop_.now() + kSettlingTime;
+  if (!attempt.repair) copy.made = loop_.now();
   copy.within_share = copy.within_share || !attempt.repair;
   holds.set_state(copy, Copy::State::kComplete);
   return Keep::Reply::HELD;
 }
 
 uint64_t Store::most_held_bytes(const Keep& request) const {
-  if (!request.repair()) return share_bytes_;
+  if (!request.repair()) return share_bytes_ - kept_for_shortcuts(request.hold(), share_bytes_);
   if (request.up_to_percent() == 0) return repair_share_bytes_;
   return share_bytes_ / 100 * std::min(request.up_to_percent(), 100U);
 }

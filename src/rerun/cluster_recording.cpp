@@ -21,6 +21,7 @@ void ClusterRecording::locate_mark(const std::string& mark) {
   if (reply.holds().empty()) {
     fail(Cause::kUnavailable, "no holder of mark {} is in reach; see `tickrec status`", mark);
   }
+  settled_ = reply.settled();
   if (!holds().empty() && std::ssize(holds()) >= reply.holds_size()) return;
   choose_mark({reply.holds().begin(), reply.holds().end()},
               {reply.facts().begin(), reply.facts().end()});

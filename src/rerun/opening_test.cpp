@@ -49,6 +49,15 @@ class MadeUpRecording : public Recording {
     window.set_late_shortcut(50);
     choose_mark({window}, {});
   }
+  // Makes this a mark whose shortcut has a name, and has not reached the recorders.
+  void announce_absent_shortcut() {
+    lose(Piece::SHORTCUT);
+    format::Hold window;
+    *window.mutable_session() = session_;
+    *window.add_hints() = *std::ranges::find(all_, Piece::SHORTCUT, &Piece::kind);
+    choose_mark({window}, {});
+  }
+  void settle() { settled_ = true; }
   void await_late_shortcut(os::Duration patience) override {
     waited += patience;
     shortcut_hold_.set_purpose(format::Hold::SHORTCUT);
@@ -64,7 +73,8 @@ class MadeUpRecording : public Recording {
   }
 
   std::vector<ObjectId> fetch(std::vector<protocol::Wanted> wanted,
-                              const protocol::Fetcher::Take& take, os::Duration) override {
+                              const protocol::Fetcher::Take& take, os::Duration patience) override {
+    waited += patience;
     std::shuffle(wanted.begin(), wanted.end(), random_);
     std::vector<ObjectId> missing;
     for (const protocol::Wanted& object : wanted) {
@@ -179,6 +189,19 @@ TEST_F(OpeningTest, WaitsNoLongerThanALateShortcutWouldSave) {
   recording_.announce_late_shortcut(false);
   EXPECT_EQ(open(60, 99).step, Step(0));
   EXPECT_EQ(recording_.waited, std::chrono::milliseconds(100));
+}
+
+TEST_F(OpeningTest, OnlyANewMarkWaitsForItsShortcut) {
+  for (const bool named : {false, true}) {
+    for (const bool settled : {false, true}) {
+      MadeUpRecording recording;
+      recording.add_log(0, 100);
+      named ? recording.announce_absent_shortcut() : recording.announce_late_shortcut(false);
+      if (settled) recording.settle();
+      EXPECT_EQ(open_steps(recording, {Step(60), Step(99)}, {}, world_).step, Step(0));
+      EXPECT_EQ(recording.waited == os::Duration(), settled);
+    }
+  }
 }
 
 TEST_F(OpeningTest, AGapIsRefusedByItsSteps) {

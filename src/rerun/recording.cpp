@@ -174,12 +174,13 @@ bool Recording::is_on_its_way(const format::Piece& piece) const {
       return names(other, ObjectId(piece.objects(0)));
     });
   };
-  return !has_waited_ &&
+  return !settled_ && !has_waited_ &&
          std::ranges::any_of(holds_, [&](const auto& hold) { return among(hold.hints()); }) &&
          std::ranges::none_of(holds_, [&](const auto& hold) { return among(hold.pieces()); });
 }
 
 std::optional<Step> Recording::late_shortcut() const {
+  if (settled_) return std::nullopt;
   std::optional<Step> step;
   for (const format::Hold& hold : holds_) {
     if (hold.purpose() == format::Hold::SHORTCUT) return std::nullopt;

@@ -57,9 +57,10 @@ class Recording {
   // Throws kUnavailable unless all of them arrive. `what` names them, such as "the build".
   void fetch_all(std::vector<protocol::Wanted> wanted, const protocol::Fetcher::Take& take,
                  std::string_view what);
-  // True if a hold announced the piece, none keeps it yet, and no fetch has missed it.
+  // True if a new mark's hold announced the piece, none keeps it yet, and no fetch has missed it.
   bool is_on_its_way(const format::Piece& piece) const;
-  // The step of a shortcut that was being compressed when the mark was answered, until it is held.
+  // The step of a shortcut that was being compressed when the mark was answered, until it is held
+  // or overdue.
   std::optional<Step> late_shortcut() const;
   // Takes in the mark's later holds, until that shortcut is among them or `patience` has passed.
   virtual void await_late_shortcut(os::Duration /*patience*/) {}
@@ -78,6 +79,7 @@ class Recording {
   void choose_mark(std::vector<format::Hold> holds, std::vector<format::Fact> facts);
 
   format::SessionInfo session_;
+  bool settled_ = false;  // The mark is too old for a shortcut to be still on its way.
 
  private:
   std::optional<Step> newest_logged_step() const;

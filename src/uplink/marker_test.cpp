@@ -91,6 +91,23 @@ TEST_F(Marks, AWindowOlderThanTheRoomsMemoryStartsFromAWaypoint) {
   for (const os::Address& holder : shortcut.by) fetch(shortcut.hold.pieces(0), {holder});
 }
 
+TEST_F(Marks, EveryMarkThatFitsAFillingShareKeepsItsShortcut) {
+  recorder_options.budget_bytes = 10'000'000;
+  recorder_options.mark_share = 0.1;
+  start_all(3);
+  play(20s);
+  std::vector<MarkId> saved;
+  for (int refused = 0; refused < 10; play(3s)) {
+    const MarkId mark = press(10);
+    answer_to(mark).outcome == Outcome::kRefused ? void(++refused) : saved.push_back(mark);
+  }
+  ASSERT_GT(saved.size(), 10);
+  for (const MarkId& mark : saved) {
+    if (!hold_of(mark, Hold::WINDOW).has_late_shortcut()) continue;
+    EXPECT_NO_THROW(hold_of(mark, Hold::SHORTCUT));
+  }
+}
+
 TEST_F(Marks, TheFirstAndTheLastStepCanBeMarked) {
   start_all();
   const MarkId first = press();
