@@ -38,6 +38,29 @@ TEST_F(IndexTest, AMarkIsShortThenUnreachableThenHeldAgain) {
   EXPECT_EQ(index.marks().count(MarkSummary::UNREACHABLE), 0);
 }
 
+TEST_F(IndexTest, AFollowUpThatIsBeingMadeDoesNotTurnItsMarkShort) {
+  const format::Hold window = old_mark({0, 1, 2});
+  const format::Hold aftermath = put(follow_up(random, window, format::Hold::AFTERMATH), {0, 1});
+  pass(kLongestMaking - 1s);
+  EXPECT_EQ(mark_of(window).state, MarkSummary::HELD);
+  pass(1s);
+  EXPECT_EQ(mark_of(window).state, MarkSummary::SHORT);
+  put(aftermath, {3});
+  EXPECT_EQ(mark_of(window).state, MarkSummary::HELD);
+}
+
+TEST_F(IndexTest, ANewFollowUpThatLosesACopyIsShortAtOnce) {
+  const format::Hold whole = old_mark({0, 1, 2});
+  put(follow_up(random, whole, format::Hold::AFTERMATH), {0, 1, 3});
+  const format::Hold partial = new_mark({0, 1, 2});
+  put(follow_up(random, partial, format::Hold::AFTERMATH), {0, 4});
+  recorders[3].silent = true;
+  recorders[4].restart();
+  pass(kSilence);
+  EXPECT_EQ(mark_of(whole).state, MarkSummary::SHORT);
+  EXPECT_EQ(mark_of(partial).state, MarkSummary::SHORT);
+}
+
 TEST_F(IndexTest, ItsOwnStallIsNotTheRecordersSilence) {
   recorders[0].silent = true;
   universe.run_for(3 * kGrace);

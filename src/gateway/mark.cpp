@@ -115,7 +115,7 @@ std::optional<MarkState> Mark::assess(unsigned copies) const {
   // A hold that is out of reach matters only if it promised more than what is left.
   const auto is_short = [&](const KnownHold& hold) {
     const bool wider = hold.is_window() && hold.steps.count() > best->steps.count();
-    return !hold.ended && (wider || reach_of(hold) == Summary::HELD) &&
+    return !hold.ended && !hold.being_made && (wider || reach_of(hold) == Summary::HELD) &&
            hold.spread().machines() < copies;
   };
   return std::ranges::any_of(holds, is_short) ? Summary::SHORT : Summary::HELD;

@@ -51,6 +51,8 @@ struct KnownHold : Replicated {
   std::string shortened;
   uint64_t bytes = 0;
   bool ended = false;  // It stays in the index until its recorders have dropped it.
+  // A follow-up whose maker may still be looking for recorders. Nobody has been promised it.
+  bool being_made = false;
 
   // Whether it can be re-run by itself.
   bool is_window() const {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "gateway/timing.hpp"
+
 namespace tickrec::gateway {
 namespace {
 
@@ -84,6 +86,8 @@ void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
     // The mark has only just been made. Its other holds may come even after its release.
     if (hold->purpose == format::Hold::WINDOW && recent && !entry.second_hand())
       mark.vouched = true;
+    hold->being_made = !hold->is_window() && recent && !entry.second_hand();
+    if (hold->being_made) being_made_.emplace_back(hold->first_seen + kLongestMaking, mark.id);
     mark_of_hold_[id] = mark.id;
   }
   hold->put(recorder, clock_.now(), condition_of(entry));
@@ -153,9 +157,17 @@ std::vector<Mark*> Marks::settle(bool all_heard) {
   if (std::exchange(all_heard_, all_heard) != all_heard) {
     for (const MarkId& id : std::exchange(without_copies_, {})) change(id, nullptr);
   }
+  for (; !being_made_.empty() && being_made_.front().first <= clock_.now(); being_made_.pop_front()) {
+    const Mark& mark = *by_id_.at(being_made_.front().second);
+    if (std::ranges::any_of(mark.holds, &KnownHold::being_made)) change(mark.id, nullptr);
+  }
   for (Mark* changed : changed_) {
     Mark& mark = *changed;
     mark.changed = false;
+    for (KnownHold& hold : mark.holds) {
+      hold.being_made = hold.being_made && hold.copies.size() < copies_ && !hold.lost_a_copy &&
+                        clock_.now() < hold.first_seen + kLongestMaking;
+    }
     // A window with no copy stays, so that its mark is reported as lost and never as unknown.
     std::erase_if(mark.holds, [&](const KnownHold& hold) {
       const bool over = hold.copies.empty() && (hold.ended || !hold.is_window());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <map>
 #include <set>
 #include <unordered_map>
@@ -49,6 +50,7 @@ class Marks {
   std::unordered_map<MarkId, Mark*> by_id_;  // Much faster, where order does not matter.
   std::unordered_map<HoldId, MarkId> mark_of_hold_;
   std::vector<Mark*> changed_;
+  std::deque<std::pair<os::Time, MarkId>> being_made_;  // When each new follow-up's time is up.
   std::set<MarkId> without_copies_;
   bool all_heard_ = false;
   std::array<uint64_t, protocol::MarkSummary::State_ARRAYSIZE> counts_{};

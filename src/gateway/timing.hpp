@@ -14,7 +14,9 @@ constexpr auto kWarmUp = 1300ms;
 constexpr auto kSilence = 3s;
 // Repair leaves a silent recorder this long to come back, and a new hold to reach all its holders.
 constexpr auto kGrace = 20s;
-// A recorder that is busy listing what it has gets this long instead.
+// A new follow-up hold counts as short only when its maker has had its grace, and repair as long.
+constexpr auto kLongestMaking = 2 * kGrace;
+// A recorder that is busy listing what it has gets this long, in place of the grace.
 constexpr auto kLongestListing = 40s;
 // After a partition or a pause, recorders come back one by one. The first to return is not asked to
 // repair what the others seem to lack until they have had this long to follow.
