@@ -24,10 +24,12 @@ ROOMS = {
     # Its bases outgrow the uplink's buffer.
     "heavy": ["--world-mb", 24, "--dirty-kb-per-step", 20, "--dirty-pattern", "sweep"],
 }
-# Rooms run in a group of their own, whose connections this marks.
+# Rooms run in a group of their own, whose connections this marks. Another program may get a port
+# that a room has just used, so a new connection starts unmarked.
 ROOMS_GROUP = 47110
 RULES = f"""table ip cut {{
-  chain sent {{ type filter hook output priority 0; meta skgid {ROOMS_GROUP} ct mark set 1; }};
+  chain sent {{ type filter hook output priority 0; tcp flags == syn ct mark set 0;
+                meta skgid {ROOMS_GROUP} ct mark set 1; }};
   chain received {{ type filter hook input priority 0; }};
 }}"""
 
