@@ -157,7 +157,8 @@ std::vector<Mark*> Marks::settle(bool all_heard) {
   if (std::exchange(all_heard_, all_heard) != all_heard) {
     for (const MarkId& id : std::exchange(without_copies_, {})) change(id, nullptr);
   }
-  for (; !being_made_.empty() && being_made_.front().first <= clock_.now(); being_made_.pop_front()) {
+  for (; !being_made_.empty() && being_made_.front().first <= clock_.now();
+       being_made_.pop_front()) {
     const Mark& mark = *by_id_.at(being_made_.front().second);
     if (std::ranges::any_of(mark.holds, &KnownHold::being_made)) change(mark.id, nullptr);
   }

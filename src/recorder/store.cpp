@@ -24,7 +24,8 @@ uint64_t kept_for_shortcuts(const format::Hold& hold, uint64_t share_bytes) {
   constexpr uint64_t kWorlds = 4;
   constexpr uint64_t kMostPercent = 5;
   if (hold.purpose() == format::Hold::SHORTCUT) return 0;
-  return kWorlds * std::min(hold.session().world_bytes(), share_bytes / 100 * kMostPercent / kWorlds);
+  return kWorlds *
+         std::min(hold.session().world_bytes(), share_bytes / 100 * kMostPercent / kWorlds);
 }
 
 }  // namespace
