@@ -139,6 +139,30 @@ TEST_F(DiskFaults, AFailedSyncIsNeverAnsweredAsARelease) {
   EXPECT_EQ(keep(machine, request), Keep::Reply::ENDED);
 }
 
+TEST_F(DiskFaults, SpaceThatFailedSyncsHoldUpIsNotCalledAFullBudget) {
+  machine.storage.syncs_to_fail = UINT_MAX;
+  machine.storage.folder_syncs_fail = true;
+  int out_of_room = 0;
+  const Keep request = new_keep(200'000);
+  for (int count = 0; count < 100; ++count) {
+    const auto outcome = client.run(os::attempt(courier.deliver(machine.address(), request)));
+    if (outcome.error().cause() != Cause::kDiskFull) continue;
+    ++out_of_room;
+    ASSERT_THAT(outcome.error().what(), ::testing::HasSubstr("the disk fails to sync"));
+  }
+  EXPECT_GT(out_of_room, 0);
+  EXPECT_THAT(machine.usage().trouble(), ::testing::HasSubstr("Input/output error"));
+
+  machine.storage.syncs_to_fail = 0;
+  machine.storage.folder_syncs_fail = false;
+  universe.run_for(1min);
+  held_on(machine);
+  Room room = new_room();
+  const protocol::Store too_much = store_of(room, play(room, 10, 9 * kMB));
+  EXPECT_THAT(client.run(os::attempt(courier.deliver(machine.address(), too_much))).error().what(),
+              ::testing::HasSubstr("fill the recorder's budget"));
+}
+
 TEST_F(DiskFaults, ReleasingWorksOnADiskThatSomethingElseHasFilled) {
   const Keep kept = held_on(machine, 2 * kMB);
   const Keep released = held_on(machine, 2 * kMB);

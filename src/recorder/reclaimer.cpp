@@ -37,8 +37,7 @@ Reclaimer::Reclaimer(os::Loop& loop, Volume& volume, History& history, Changes& 
       volume_(volume),
       history_(history),
       changes_(changes),
-      capacity_bytes_(volume.budget_bytes()),
-      budget_(capacity_bytes_),
+      budget_(volume.budget_bytes()),
       wanted_(loop),
       progressed_(loop),
       tasks_(loop) {}
@@ -58,7 +57,7 @@ os::Task<> Reclaimer::make_room(uint64_t bytes, Writer writer) {
     if (bytes > Budget(volume_.budget_bytes()).live_target() || rests_ >= rests + 2 ||
         loop_.now() >= deadline) {
       refused_ = loop_.now();
-      fail(Cause::kDiskFull, "no room for {}: {}", format_size(bytes), why_full());
+      fail(Cause::kDiskFull, "no room for {}: {}", format_size(bytes), volume_.why_full());
     }
     wanted_bytes_ = std::max(wanted_bytes_, bytes);
     wanted_.notify();
@@ -73,7 +72,7 @@ uint64_t Reclaimer::spare_bytes() const {
 
 std::string Reclaimer::trouble() const {
   const bool refusing = refused_ > loop_.now() - kTroubleMemory;
-  return refusing || !has_room(1, Writer::kHold) ? why_full() : "";
+  return refusing || !has_room(1, Writer::kHold) ? volume_.why_full() : "";
 }
 
 os::Task<> Reclaimer::run() {
@@ -101,8 +100,7 @@ os::Task<> Reclaimer::run() {
 }
 
 os::Task<bool> Reclaimer::reclaim_some() {
-  capacity_bytes_ = volume_.capacity_bytes();
-  budget_ = Budget(capacity_bytes_);
+  budget_ = Budget(volume_.measure_capacity());
   const bool evicted = evict_some();
 
   std::vector<std::shared_ptr<Segment>> empty = empty_segments();
@@ -191,16 +189,6 @@ os::Task<> Reclaimer::move(std::vector<Place> places) {
       resident->set_verified();
     }
   }
-}
-
-std::string Reclaimer::why_full() const {
-  if (capacity_bytes_ < volume_.budget_bytes()) {
-    return fmt::format("the disk has room for only {} of the recorder's budget of {}; free some",
-                       format_size(capacity_bytes_), format_size(volume_.budget_bytes()));
-  }
-  return fmt::format(
-      "marks and live sessions fill the recorder's budget of {}; raise it or add a recorder",
-      format_size(volume_.budget_bytes()));
 }
 
 }  // namespace tickrec::recorder

@@ -35,14 +35,12 @@ class Reclaimer {
   std::shared_ptr<Segment> segment_to_compact() const;
   os::Task<> compact(std::shared_ptr<Segment> segment);
   os::Task<> move(std::vector<Place> places);
-  std::string why_full() const;
 
   os::Loop& loop_;
   Volume& volume_;
   History& history_;
   Changes& changes_;
-  uint64_t capacity_bytes_;
-  Budget budget_;              // Of the capacity.
+  Budget budget_;              // Of the volume's capacity.
   uint64_t wanted_bytes_ = 0;  // The most that any waiting writer needs.
   uint64_t rests_ = 0;         // How often it has found nothing more to do.
   uint64_t evicted_bytes_ = 0;

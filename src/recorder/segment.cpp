@@ -207,6 +207,7 @@ void Segment::finish() {
 
 void Segment::fail_sync(const Error& error) {
   log::error("a sync failed", "file", path().string(), "why", error.what());
+  folder_.sync_failure = error.what();
   failed_ = suspect_ = closed_ = true;
   for (const Place& place : live_places()) {
     if (place.end() > synced_) note_damage(place);

@@ -34,6 +34,7 @@ struct Folder {
   uint64_t used_bytes = 0;    // Never less than the folder takes on disk.
   uint64_t live_bytes = 0;    // Of entries that have a Resident.
   uint64_t lost_objects = 0;  // To damage and failed syncs, since boot.
+  std::string sync_failure;   // Why a sync failed, until the space that it cost is free again.
 };
 
 class Resident;
@@ -130,6 +131,7 @@ class Segment : public std::enable_shared_from_this<Segment> {
   bool closed() const { return closed_; }
   // What lives here should move out.
   bool suspect() const { return suspect_; }
+  bool failed() const { return failed_; }
   uint32_t size() const { return size_; }
   uint64_t spare_bytes() const { return allocated_ - std::min<uint64_t>(allocated_, size_); }
   uint64_t disk_bytes() const { return disk_bytes_; }

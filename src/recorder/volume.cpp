@@ -67,6 +67,7 @@ std::vector<std::optional<Bytes>> read_all(const std::vector<Reading>& readings,
 Volume::Volume(os::Host& host, os::Path path, uint64_t budget_bytes)
     : folder_{host, std::move(path), kFixedBytes},
       budget_bytes_(budget_bytes),
+      capacity_bytes_(budget_bytes),
       budget_(budget_bytes) {}
 
 os::Task<> Volume::load(Segment::Visitor visit) {
@@ -170,21 +171,42 @@ os::Task<> Volume::remove(std::vector<std::shared_ptr<Segment>> empty) {
     segments_.erase(segment->id());
     removed_.push_back(segment);
   }
-  if (removed_.empty()) co_return;
-  co_await folder_.host.disk.sync_folder(folder_.path);
-  for (const auto& segment : removed_) segment->release_space();
-  removed_.clear();
+  if (!removed_.empty()) {
+    const os::Outcome<> synced = co_await os::attempt(folder_.host.disk.sync_folder(folder_.path));
+    if (!synced) {
+      folder_.sync_failure = synced.error().what();
+      throw Error(synced.error());
+    }
+  }
+  for (const auto& segment : std::exchange(removed_, {})) segment->release_space();
+  const auto has_failed = [](const auto& entry) { return entry.second->failed(); };
+  if (!folder_.sync_failure.empty() && std::ranges::none_of(segments_, has_failed))
+    folder_.sync_failure.clear();
 }
 
-uint64_t Volume::capacity_bytes() const {
+std::string Volume::why_full() const {
+  if (!folder_.sync_failure.empty()) {
+    return fmt::format("the disk fails to sync ({}), so no space can be reclaimed; check the disk",
+                       folder_.sync_failure);
+  }
+  if (capacity_bytes_ < budget_bytes_) {
+    return fmt::format("the disk has room for only {} of the recorder's budget of {}; free some",
+                       format_size(capacity_bytes_), format_size(budget_bytes_));
+  }
+  return fmt::format(
+      "marks and live sessions fill the recorder's budget of {}; raise it or add a recorder",
+      format_size(budget_bytes_));
+}
+
+uint64_t Volume::measure_capacity() {
   const uint64_t free_bytes = folder_.host.disk.free_bytes(folder_.path);
-  return std::min(budget_bytes_, used_bytes() + std::min(free_bytes, budget_bytes_));
+  capacity_bytes_ = std::min(budget_bytes_, used_bytes() + std::min(free_bytes, budget_bytes_));
+  return capacity_bytes_;
 }
 
 void Volume::require_room(uint64_t bytes, uint64_t limit_bytes) const {
   if (used_bytes() + Segment::worst_cost(bytes) <= limit_bytes) return;
-  fail(Cause::kDiskFull, "the recorder's budget of {} is full; try another recorder",
-       format_size(budget_bytes_));
+  fail(Cause::kDiskFull, "no room for {}: {}", format_size(bytes), why_full());
 }
 
 std::shared_ptr<Segment> Volume::create(Lane lane, uint64_t allocated_bytes) {

@@ -61,7 +61,9 @@ class Volume {
   const std::map<std::string_view, uint64_t>& written_bytes() const { return written_bytes_; }
   uint64_t budget_bytes() const { return budget_bytes_; }
   // The budget, or less if the disk does not have that much to give.
-  uint64_t capacity_bytes() const;
+  uint64_t measure_capacity();
+  // For when a write finds no room.
+  std::string why_full() const;
 
  private:
   void require_room(uint64_t bytes, uint64_t limit_bytes) const;
@@ -73,6 +75,7 @@ class Volume {
 
   Folder folder_;
   uint64_t budget_bytes_;
+  uint64_t capacity_bytes_;  // As last measured.
   Budget budget_;
   Segments segments_;
   std::array<std::shared_ptr<Segment>, kLanes> heads_;  // Where each lane but kLedger appends.

@@ -99,6 +99,8 @@ class Disk : public os::Disk {
   }
   os::Task<> sync_folder(os::Path folder) override {
     co_await device_.sync_delay();
+    if (device_.storage.folder_syncs_fail)
+      fail(Cause::kSystem, "could not sync: Input/output error");
     Storage::Names& durable = device_.storage.durable_names;
     std::erase_if(durable, [&](const auto& name) { return name.first.parent_path() == folder; });
     for (const std::string& name : list(folder)) durable[folder / name] = names_[folder / name];

@@ -53,6 +53,7 @@ class Storage {
   uint64_t peak_bytes = 0;  // In whole blocks, as a file system would give them.
   uint64_t capacity_bytes = UINT64_MAX / 2;
   unsigned syncs_to_fail = 0;  // Each forgets the file's unsynced writes, as Linux does.
+  bool folder_syncs_fail = false;
   os::Duration longest_sync = std::chrono::milliseconds(4);
 };
 
