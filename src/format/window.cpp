@@ -1,7 +1,8 @@
 #include "format/window.hpp"
 
 #include <algorithm>
-#include <span>
+
+#include "format/missing_log.hpp"
 
 namespace tickrec::format {
 namespace {
@@ -36,13 +37,17 @@ const Piece* last_within(const PieceList& checkpoints, StepRange steps) {
 
 class Planner {
  public:
-  Planner(const std::vector<Piece>& pieces, StepRange asked)
-      : runs_(in_order(pieces, Piece::LOG, asked.last)),
+  Planner(const std::vector<Piece>& pieces, StepRange asked, const LogAccount& account)
+      : account_(account),
+        runs_(in_order(pieces, Piece::LOG, asked.last)),
         bases_(in_order(pieces, Piece::BASE, asked.last)),
         shortcuts_(in_order(pieces, Piece::SHORTCUT, asked.last)),
         plan_{.asked = asked} {
     const auto build = std::ranges::find(pieces, Piece::BUILD, &Piece::kind);
     if (build != pieces.end()) plan_.build = *build;
+    for (const Piece& piece : pieces) {
+      if (piece.kind() == Piece::LOG) newest_ = std::max(newest_.value_or(Step()), last_of(&piece));
+    }
   }
 
   WindowPlan plan() && {
@@ -135,11 +140,11 @@ class Planner {
     }
   }
 
-  std::string shortfall() const {
-    if (!plan_.build) return "the build is no longer stored";
+  std::string shortfall() {
+    if (!plan_.build && newest_) return "the build is no longer stored";
     std::vector<std::string> reasons;
     if (!plan_.gaps.empty()) {
-      reasons.push_back("the log has a gap at " + name_some(plan_.gaps));
+      reasons.push_back(why_missing(plan_.gaps));
     } else if (!plan_.whole()) {
       reasons.push_back(why_no_start());
     }
@@ -149,27 +154,30 @@ class Planner {
   }
 
   // The window's own log is whole, but nothing leads to its first step.
-  std::string why_no_start() const {
+  std::string why_no_start() {
     const Step logged = unbroken_log().value().first;
     const bool earlier_checkpoint = !bases_.empty() && first_of(bases_.front()) < logged;
-    if (!earlier_checkpoint)
+    if (!earlier_checkpoint) {
+      plan_.evicted = logged > Step(account_.from()) &&
+                      explain_missing({{logged - 1, logged - 1}}, newest_, account_).evicted;
       return fmt::format("no checkpoint at or before step {} is stored", plan_.asked.first);
+    }
     Step missing = first_of(bases_.front());
     for (const Piece* run : runs_) {
       if (last_of(run) < logged) missing = std::max(missing, last_of(run) + 1);
     }
-    return fmt::format("the log has a gap at {}, and no checkpoint between it and step {}",
-                       StepRange{missing, logged - 1}, plan_.asked.first);
+    return fmt::format("{}, and there is no checkpoint between that and step {}",
+                       why_missing({{missing, logged - 1}}), plan_.asked.first);
   }
 
-  static std::string name_some(const std::vector<StepRange>& ranges) {
-    constexpr size_t kNamed = 4;
-    const size_t named = std::min(kNamed, ranges.size());
-    std::string text = fmt::format("{}", fmt::join(std::span(ranges).last(named), ", "));
-    if (named < ranges.size()) text += fmt::format(" and {} earlier places", ranges.size() - named);
-    return text;
+  std::string why_missing(const std::vector<StepRange>& steps) {
+    MissingLog missing = explain_missing(steps, newest_, account_);
+    plan_.evicted = missing.evicted;
+    return std::move(missing.why);
   }
 
+  const LogAccount& account_;
+  std::optional<Step> newest_;  // Of all the log, not only of `runs_`.
   PieceList runs_;
   PieceList bases_;
   PieceList shortcuts_;
@@ -187,10 +195,11 @@ std::vector<Piece> WindowPlan::pieces() const {
   return all;
 }
 
-WindowPlan plan_window(const std::vector<Piece>& pieces, StepRange asked) {
+WindowPlan plan_window(const std::vector<Piece>& pieces, StepRange asked,
+                       const LogAccount& account) {
   if (asked.last < asked.first)
     fail(Cause::kInvalid, "step {} comes after step {}", asked.first, asked.last);
-  return Planner(pieces, asked).plan();
+  return Planner(pieces, asked, account).plan();
 }
 
 Hold hold_for(const WindowPlan& plan) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "format/records.hpp"
+#include "format/report.pb.h"
 
 // The one place that decides what some pieces of a session can re-run.
 namespace tickrec::format {
@@ -19,6 +20,7 @@ struct WindowPlan {
   std::optional<StepRange> guaranteed;
   // Why `guaranteed` is less than `asked`, naming the steps. Empty if it is not.
   std::string shortfall;
+  bool evicted = false;  // It is not whole, and a gap is not why.
 
   std::optional<Piece> build;
   std::optional<Piece> base;      // The last one at or before `runnable`.
@@ -39,8 +41,10 @@ struct WindowPlan {
   std::vector<Piece> pieces() const;
 };
 
-// `pieces` are of one session, in any order, and may repeat.
-WindowPlan plan_window(const std::vector<Piece>& pieces, StepRange asked);
+// `pieces` are of one session, in any order, and may repeat. `account` bears only on `shortfall`
+// and `evicted`: without one, every hole in the log is called a gap.
+WindowPlan plan_window(const std::vector<Piece>& pieces, StepRange asked,
+                       const LogAccount& account = {});
 
 // A hold of the plan's pieces, with its steps and shortfall. The caller adds the id, purpose, mark
 // and session. Throws kRefused with the shortfall if the plan guarantees nothing.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "format/missing_log.hpp"
 #include "format/window.hpp"
 #include "gateway/prefix.hpp"
 #include "gateway/timing.hpp"
@@ -61,6 +62,13 @@ bool has_every_hold(const LocateMark::Reply& reply, const Mark& mark) {
 bool is_whole(const LocateSteps::Reply& reply, const format::Steps& steps) {
   const std::vector<format::Piece> pieces(reply.pieces().begin(), reply.pieces().end());
   return format::plan_window(pieces, format::to_range(steps)).whole();
+}
+
+// A room's first report comes after ten seconds, and its last is evicted with its log.
+format::LogAccount account_of(const Session& session) {
+  if (session.report.has_log()) return session.report.log();
+  const bool is_new = session.live() && session.report.number() == 0;
+  return format::account_from(is_new ? Step(session.info.first_step()) : Step(UINT64_MAX));
 }
 
 }  // namespace
@@ -201,6 +209,7 @@ os::Task<LocateSteps::Reply> Locator::ask_recorders(SessionId id, format::Steps 
   }
 
   LocateSteps::Reply reply;
+  *reply.mutable_log() = account_of(*session);
   size_t silent = session->parts.size();
   std::set<Bytes> listed;
   os::Time deadline = os::kNever;

@@ -56,9 +56,10 @@ Step last_in_reach(StepRange asked, Step marked, const protocol::SessionSummary&
 void note_missing_end(Hold& hold, StepRange asked, Step last) {
   if (last == asked.last) return;
   *hold.mutable_asked() = format::to_steps(asked);
-  hold.set_shortened(fmt::format(
-      "{}{}the log breaks off after step {}, at a gap or because the rest is not recorded yet",
-      hold.shortened(), hold.shortened().empty() ? "" : "; ", last));
+  hold.set_shortened(
+      fmt::format("{}{}the log breaks off after step {}, at a gap, or because the rest was evicted "
+                  "or is not recorded yet",
+                  hold.shortened(), hold.shortened().empty() ? "" : "; ", last));
 }
 
 std::vector<os::Address> addresses_of(const LocateSteps::Reply& located) {
@@ -171,7 +172,7 @@ os::Task<Marked> Marker::hold(Hold::Purpose purpose, format::MarkInfo mark, Step
 
   Holder holder(host_, gateways_, copies_, located);
   for (int tries = 1;; ++tries) {
-    format::WindowPlan plan = format::plan_window(pieces, in_reach);
+    format::WindowPlan plan = format::plan_window(pieces, in_reach, located.log());
     if (!plan.whole() && located.silent_holders() > 0) {
       plan.shortfall += fmt::format(", but {} of its recorders cannot be heard; try again later",
                                     located.silent_holders());

@@ -57,6 +57,7 @@ Recording::Found ClusterRecording::locate(const std::string& session, StepRange 
   *request.mutable_steps() = format::to_steps(steps);
   const auto reply = cluster_.real.run(cluster_.gateways.call(request));
   if (session_.id().empty()) session_ = reply.session();
+  log_account_ = reply.log();
   return {.pieces = {reply.pieces().begin(), reply.pieces().end()},
           .new_holders = add_holders(reply.holders()),
           .is_all = reply.silent_holders() == 0};

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/text.hpp"
+#include "format/missing_log.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -45,6 +46,15 @@ Bytes mark_named(const format::Archive& archive, const std::string& prefix) {
   return *matching.begin();
 }
 
+// Nothing is evicted from a file, but an export starts where its mark does.
+format::LogAccount account_of(const format::Archive& archive) {
+  Step first(UINT64_MAX);
+  for (const format::Piece& piece : archive.pieces()) {
+    if (piece.kind() == format::Piece::LOG) first = std::min(first, Step(piece.steps().first()));
+  }
+  return format::account_from(first);
+}
+
 }  // namespace
 
 FileRecording::FileRecording(const std::filesystem::path& path, const std::string& mark)
@@ -56,6 +66,7 @@ FileRecording::FileRecording(const std::filesystem::path& path, const std::strin
   std::erase_if(facts, [&](const format::Fact& fact) { return fact.mark() != id; });
   choose_mark(std::move(holds), std::move(facts));
   session_ = archive_.session();
+  log_account_ = account_of(archive_);
   // A file is cheap to ask, and may have a nearer checkpoint than the holds do.
   pieces_around({Step(0), Step(UINT64_MAX)});
 }

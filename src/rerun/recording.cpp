@@ -144,14 +144,10 @@ format::WindowPlan Recording::plan(StepRange steps) {
          "recorders are down",
          steps, lacking);
   }
+  // Whether any log follows tells a gap from the log's end.
   pieces_around({steps.last, steps.last + kNearSeconds * session_.steps_per_second()});
-  const std::optional<Step> newest = newest_logged_step();
-  if (newest && *newest < steps.last && !out_of_reach_) {
-    fail(Cause::kRefused,
-         "cannot re-run {}: the stored log goes only as far as step {}. Steps from {} on were not "
-         "played, have not reached a recorder yet, or are no longer kept",
-         steps, *newest, *newest + 1);
-  }
+  plan = format::plan_window(pieces_, steps, log_account_);
+  if (plan.whole()) return plan;
   fail(Cause::kRefused, "cannot re-run {}: {}{}", steps, plan.shortfall,
        plan.runnable ? fmt::format(". Try --from {}", plan.runnable->first) : "");
 }

@@ -79,7 +79,8 @@ class Recording {
   void choose_mark(std::vector<format::Hold> holds, std::vector<format::Fact> facts);
 
   format::SessionInfo session_;
-  bool settled_ = false;  // The mark is too old for a shortcut to be still on its way.
+  format::LogAccount log_account_;  // look_for() keeps it up to date.
+  bool settled_ = false;            // The mark is too old for a shortcut to be still on its way.
 
  private:
   std::optional<Step> newest_logged_step() const;

@@ -139,7 +139,7 @@ std::optional<Hold> MarkJob::draft_window() {
   const format::WindowPlan window = plan();
   if (!window.guaranteed) return std::nullopt;
   Hold hold = format::hold_for(window);
-  if (attempts_.anything_gone() && !hold.shortened().empty())
+  if (window.evicted || (attempts_.anything_gone() && !hold.shortened().empty()))
     hold.set_shortened("part of the window was already evicted, or is out of reach: " +
                        hold.shortened());
   if (record_.has_shortcut()) *hold.add_hints() = record_.shortcut();
@@ -156,7 +156,7 @@ std::optional<Hold> MarkJob::draft_window() {
 std::string MarkJob::reason_for(const format::WindowPlan& window) const {
   if (window.shortfall.empty()) return "";
   if (window.whole()) return "unhashed";
-  return attempts_.anything_gone() ? "evicted" : "gap";
+  return window.evicted || attempts_.anything_gone() ? "evicted" : "gap";
 }
 
 link::Answer MarkJob::answer_for(const std::optional<Result>& result) const {
@@ -237,7 +237,8 @@ std::vector<Piece> MarkJob::surviving_pieces() const {
 }
 
 format::WindowPlan MarkJob::plan() const {
-  return format::plan_window(surviving_pieces(), format::to_range(record_.asked()));
+  return format::plan_window(surviving_pieces(), format::to_range(record_.asked()),
+                             context_.reporter.log_account());
 }
 
 }  // namespace tickrec::uplink

@@ -15,6 +15,7 @@ namespace tickrec::uplink {
 struct MarkContext {
   Session& session;
   History& history;
+  const Reporter& reporter;
   LogWriter& log;
   Checkpointer& checkpointer;
   RecorderPool& pool;

@@ -150,6 +150,17 @@ TEST_F(Marks, AWindowThatIsPartlyGoneSaysSo) {
   expect_saved(mark);
 }
 
+TEST_F(Marks, StepsThatNeitherTheUplinkNorARecorderStillHasAreNoGap) {
+  options.lead_up_s = 10;
+  start_all();
+  play(300s);
+  for (const os::Address& address : options.recorders) wipe_recorder(address);
+  play(400s);
+  const link::Answer answer = answer_to(press(690), 30s);
+  EXPECT_EQ(answer.reason, "evicted");
+  EXPECT_THAT(answer.text, testing::Not(HasSubstr("gap")));
+}
+
 TEST_F(Marks, AGapShortensOrRefusesAndLaterMarksAreWhole) {
   start_all();
   play(10s);

@@ -1,6 +1,7 @@
 #include "uplink/reporter.hpp"
 
 #include "base/log.hpp"
+#include "format/missing_log.hpp"
 
 namespace tickrec::uplink {
 namespace {
@@ -34,6 +35,7 @@ Reporter::Reporter(Session& session, History& history)
   } else {
     report_.set_session(session_.id().bytes());
     report_.set_number(1);
+    *report_.mutable_log() = format::account_from(session_.first_step());
   }
 }
 
@@ -50,9 +52,19 @@ void Reporter::count_drop(Kind kind, uint32_t client, StepRange steps, uint64_t 
   if (kind == format::Piece::BASE) report_.set_bases_dropped(report_.bases_dropped() + count);
   if (kind == format::Piece::SHORTCUT)
     report_.set_shortcuts_dropped(report_.shortcuts_dropped() + count);
-  if (kind == format::Piece::LOG)
+  if (kind == format::Piece::LOG) {
     log::warning("gap in the log", "session", session_.id(), "steps", steps, "cause", cause);
+    format::add_gap(*report_.mutable_log(), steps);
+    due_ = session_.now();  // Until they hear of it, gateways may take it for an eviction.
+  }
   save();
+}
+
+format::LogAccount Reporter::log_account() const {
+  format::LogAccount account = report_.log();
+  if (const std::optional<StepRange> log = history_.unbroken_log())
+    account.set_until((log->last + 1).number());
+  return account;
 }
 
 format::Drop& Reporter::drop_for(Kind kind, uint32_t client, StepRange steps,
@@ -105,6 +117,7 @@ void Reporter::flush() {
     count_drop(format::Piece::SHORTCUT, 0, steps, count, "room_busy");
   }
   copy_stats(stats, report_);
+  *report_.mutable_log() = log_account();
   // A hold finds the reports about its window by their steps.
   for (const format::Drop& drop : report_.drops())
     steps.first = std::min(steps.first, Step(drop.steps().first()));

@@ -8,8 +8,8 @@
 
 namespace tickrec::uplink {
 
-// Counts every loss, and adds a REPORT piece to the history every ten seconds. The counts are in
-// the spool as soon as they are made.
+// Counts every loss, and adds a REPORT piece to the history every ten seconds and after a gap. The
+// counts are in the spool as soon as they are made.
 class Reporter {
  public:
   Reporter(Session& session, History& history);
@@ -17,6 +17,7 @@ class Reporter {
   void count_drop(Kind kind, uint32_t client, StepRange steps, uint64_t count,
                   std::string_view cause);
   void count_stored_screenshot();
+  format::LogAccount log_account() const;
 
   void poll();
   // Reports now, if there is anything new.

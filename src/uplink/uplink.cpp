@@ -149,7 +149,7 @@ class Uplink::Parts {
   ClientPieces clients_{session_, history_, reporter_, streams_, courier_};
   Waypoints waypoints_{session_, history_, checkpointer_, streams_, courier_};
   Retention retention_{session_, history_, reporter_, streams_, clients_};
-  MarkContext marks_{session_, history_, log_, checkpointer_, pool_, streams_, courier_};
+  MarkContext marks_{session_, history_, reporter_, log_, checkpointer_, pool_, streams_, courier_};
   Marker marker_{marks_};
   os::Scope task_{session_.loop()};
 };

@@ -59,14 +59,15 @@ REPLACE(PACK_RUN, format::Packed, pack_run, (std::span<const StepRecord> records
 // ---- skips_the_gap_check: a missing record is taken for a step without actions ----
 
 REPLACE(PLAN_WINDOW, format::WindowPlan, plan_window,
-        (const std::vector<format::Piece>& pieces, StepRange asked)) {
-  if (!has("skips_the_gap_check")) return real::plan_window(pieces, asked);
+        (const std::vector<format::Piece>& pieces, StepRange asked,
+         const format::LogAccount& account)) {
+  if (!has("skips_the_gap_check")) return real::plan_window(pieces, asked, account);
   std::vector<format::Piece> stretched = pieces;
   for (format::Piece& piece : stretched) {
     if (piece.kind() == format::Piece::LOG)
       piece.mutable_steps()->set_first((Step(piece.steps().first()) - 1).number());
   }
-  return real::plan_window(stretched, asked);
+  return real::plan_window(stretched, asked, account);
 }
 
 REPLACE(READ_RUN, std::vector<StepRecord>, read_run, (format::LogReader * reader, BytesView run)) {

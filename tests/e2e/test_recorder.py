@@ -4,7 +4,7 @@ import shutil
 import threading
 import urllib.request
 
-from harness import COULD_NOT_RUN, wait_until
+from harness import COULD_NOT_RUN, REFUSED, wait_until
 from recordings import Recorded
 
 MB = 10**6
@@ -68,6 +68,21 @@ def test_a_mark_outlives_many_budgets_of_history(make_cluster):
     wait_until(lambda: counter(cluster, server, "evicted_bytes") > 250 * MB, "eviction is counted")
     for answer in (first, last):
         rerun_from(cluster, server, answer["mark"])
+
+
+def test_evicted_steps_are_not_called_a_gap(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1, budget="30MB")
+    room = Recorded(cluster, 100, 39_000, steps=39_000)
+    cluster.tickrec("rerun", room.session, "--from", 20_000, "--to", 20_010)
+    settings = {"TICKREC_CONFIG": str(cluster.config),
+                "TICKREC_RECORDERS": ",".join(server.listen for server in cluster.recorders)}
+    assert cluster.spawn("recorder-load", "fill", 60 * MB, **settings).wait() == 0
+    for command in (["rerun", room.session, "--from", 10_000, "--to", 10_010],
+                    ["rerun", room.marks[0], "--to", 10_010],
+                    ["rerun", room.marks[1], "--from", 10_000],
+                    ["mark", room.session, "--step", 10_000]):
+        refusal = cluster.tickrec(*command, code=REFUSED).stderr
+        assert "has been evicted" in refusal and "gap" not in refusal
 
 
 def test_a_full_share_refuses_f8_until_a_mark_is_released(make_cluster):
