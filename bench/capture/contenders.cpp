@@ -57,13 +57,14 @@ class Mirrored : public Contender {
   const world::Memory& memory() const { return world_.memory(); }
   world::Bulletin& bulletin() { return link_.shared().bulletin; }
 
-  void start_mirror() { checkpointer_.emplace(link_.shared(), start_, view_.bytes(), true); }
+  void start_mirror() {
+    checkpointer_.emplace(link_.shared(), start_, [] { return false; }, true);
+  }
 
  private:
   world::ScratchWorld world_;
   link::SessionStart start_;
-  link::RoomEnd link_{start_, false};
-  world::Mapping view_{memory().file(), world::Mapping::Access::kRead};
+  link::RoomEnd link_{start_, world_.bytes(), false};
   std::optional<link::Checkpointer> checkpointer_;
 };
 

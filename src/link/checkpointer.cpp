@@ -29,13 +29,16 @@ world::Mirror::Limits mirror_limits(const SessionStart& start) {
 
 }  // namespace
 
-Checkpointer::Checkpointer(Shared& shared, const SessionStart& start, std::span<const char> world,
-                           bool copy_now)
+Checkpointer::Checkpointer(Shared& shared, const SessionStart& start,
+                           std::function<bool()> is_room_gone, bool copy_now)
     : shared_(shared),
       start_(start),
-      world_(world),
-      mirror_(world, shared.bulletin, mirror_limits(start)) {
-  if (copy_now) copy();
+      is_room_gone_(std::move(is_room_gone)),
+      mirror_(start.world_bytes, shared.bulletin, mirror_limits(start)) {
+  if (copy_now) {
+    copy({});
+    if (steps().empty()) fail(Cause::kUnavailable, "the room ended before its world was copied");
+  }
   thread_ = world::start_background_thread("tickrec-mirror", kNiceness,
                                            [this](const std::stop_token& stop) { run(stop); });
   urgent_thread_ = world::start_thread("tickrec-urgent",
@@ -93,7 +96,7 @@ void Checkpointer::run(const std::stop_token& stop) {
     const uint32_t rung = shared_.checkpoint_wanted.count();
     if (stop.stop_requested()) return;
     run_jobs(jobs_);
-    if (is_due()) copy();
+    if (is_due() && !is_room_gone_()) copy(stop);
     shared_.checkpoint_wanted.wait(rung, time_until_due());
   }
 }
@@ -122,11 +125,25 @@ world::Duration Checkpointer::time_until_due() const {
   return world::Duration(1s) * (due_ - shared_.bulletin.begun()) / start_.steps_per_second;
 }
 
-void Checkpointer::copy() {
+bool Checkpointer::has_jobs() const {
+  const std::lock_guard lock(mutex_);
+  return !jobs_.empty();
+}
+
+void Checkpointer::copy(const std::stop_token& stop) {
   const world::Duration before = world::thread_cpu_time();
   const uint64_t dropped_before = mirror_.dropped();
   std::unique_lock changing(mirror_mutex_);
-  const std::optional<Step> step = mirror_.catch_up();
+  // A room that is stopped, as by a debugger, must not hold up the saving of its marks.
+  const auto keep_waiting = [&] {
+    return !stop.stop_requested() && !has_jobs() && !is_room_gone_();
+  };
+  const std::optional<Step> step = mirror_.catch_up([&](std::span<const uint32_t> pages) {
+    changing.unlock();
+    const std::span<const char> bytes = shared_.tray.fetch(pages, keep_waiting);
+    changing.lock();
+    return bytes;
+  });
   changing.unlock();
   spent_copying_ += world::thread_cpu_time() - before;
   shared_.counters.dropped_shortcuts += mirror_.dropped() - dropped_before;
@@ -158,7 +175,7 @@ void Checkpointer::copy() {
 format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const Earlier& earlier) {
   const std::shared_lock reading(mirror_mutex_);
   const std::span<const uint64_t> hashes = mirror_.block_hashes(step);
-  format::CheckpointWriter writer(step, world_.size());
+  format::CheckpointWriter writer(step, start_.world_bytes);
   Bytes bytes;
   for (size_t index = 0; index < hashes.size(); ++index) {
     if (index < earlier.chunks.size() && earlier.chunks[index].hash == hashes[index]) {
@@ -166,7 +183,7 @@ format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const E
       continue;
     }
     ++chunks_encoded_;
-    bytes.resize(format::chunk_of(world_, index).size());
+    bytes.resize(std::min(format::kChunkBytes, start_.world_bytes - index * format::kChunkBytes));
     mirror_.read_block(step, index, bytes);
     const auto key = earlier.keys.find(index);
     writer.add(bytes, hashes[index], key == earlier.keys.end() ? nullptr : &key->second);

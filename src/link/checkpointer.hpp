@@ -16,8 +16,8 @@ namespace tickrec::link {
 // for, has a second thread to itself.
 class Checkpointer {
  public:
-  // With `copy_now`, the first checkpoint is made before this returns.
-  Checkpointer(Shared& shared, const SessionStart& start, std::span<const char> world,
+  // With `copy_now`, the first checkpoint is made before this returns, or it throws kUnavailable.
+  Checkpointer(Shared& shared, const SessionStart& start, std::function<bool()> is_room_gone,
                bool copy_now);
   ~Checkpointer();
 
@@ -43,12 +43,13 @@ class Checkpointer {
   void run_jobs(Jobs& jobs);
   bool is_due() const;
   world::Duration time_until_due() const;
-  void copy();
+  bool has_jobs() const;
+  void copy(const std::stop_token& stop);
   format::Packed encode(format::Piece::Kind kind, Step step, const Earlier& earlier);
 
   Shared& shared_;
   const SessionStart start_;
-  const std::span<const char> world_;
+  const std::function<bool()> is_room_gone_;
 
   std::shared_mutex mirror_mutex_;  // Only copy() changes the mirror.
   world::Mirror mirror_;

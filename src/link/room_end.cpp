@@ -4,7 +4,8 @@
 
 namespace tickrec::link {
 
-RoomEnd::RoomEnd(const SessionStart& start, bool unpaced) {
+RoomEnd::RoomEnd(const SessionStart& start, std::span<const char> world, bool unpaced)
+    : serving_tray_(shared().tray.serve(world)) {
   std::array<int, 2> sockets{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, sockets.data()) != 0) {
     fail_errno("make a socket for the uplink");
@@ -19,11 +20,8 @@ RoomEnd::RoomEnd(const SessionStart& start, bool unpaced) {
   shared().unpaced = unpaced;
 }
 
-std::map<int, int> RoomEnd::descriptors(const world::MemoryFile& world) const {
-  return {{kSharedFd, file_.fd()},
-          {kWorldFd, world.fd()},
-          {kSpoolFd, spool_.fd()},
-          {kDoorbellFd, uplink_socket_.get()}};
+std::map<int, int> RoomEnd::descriptors() const {
+  return {{kSharedFd, file_.fd()}, {kSpoolFd, spool_.fd()}, {kDoorbellFd, uplink_socket_.get()}};
 }
 
 void RoomEnd::press(const Press& press) {

@@ -10,11 +10,11 @@ namespace tickrec::link {
 // come and go.
 class RoomEnd {
  public:
-  RoomEnd(const SessionStart& start, bool unpaced);
+  RoomEnd(const SessionStart& start, std::span<const char> world, bool unpaced);
 
   Shared& shared() const { return *reinterpret_cast<Shared*>(mapping_.bytes().data()); }
   // For each of Inherited, the descriptor here that an uplink gets a copy of.
-  std::map<int, int> descriptors(const world::MemoryFile& world) const;
+  std::map<int, int> descriptors() const;
 
   // ---- Any thread ----
 
@@ -35,6 +35,7 @@ class RoomEnd {
   world::MemoryFile file_{"tickrec-link", sizeof(Shared)};
   world::Mapping mapping_{file_, world::Mapping::Access::kReadWrite};
   world::MemoryFile spool_{"tickrec-spool", 0};
+  world::Errand serving_tray_;
   Fd room_socket_;
   Fd uplink_socket_;
   std::atomic<Step> newest_pressed_;

@@ -7,23 +7,22 @@
 #include "link/press_table.hpp"
 #include "link/step_ring.hpp"
 #include "world/bulletin.hpp"
-#include "world/threads.hpp"
+#include "world/tray.hpp"
 
 namespace tickrec::link {
 
 // The descriptors that a room passes to its uplink, by their numbers there.
 enum Inherited : int {
   kSharedFd = 3,  // A memory file that holds a Shared.
-  kWorldFd,
   kSpoolFd,
   kDoorbellFd,  // A socket. A byte either way means "look", and its end means the room is gone.
 };
 
-// All that a room and its uplink share, apart from the world. It starts as a file of zeroes and is
-// never constructed. Whatever either side needs after a crash of the other is here.
+// All that a room and its uplink share. It starts as a file of zeroes and is never constructed.
+// Whatever either side needs after a crash of the other is here.
 struct Shared {
   // Change it with any change to this layout, or to messages.hpp.
-  static constexpr uint64_t kVersion = 0x3130'6b6e'696c'7274;  // "trlink01"
+  static constexpr uint64_t kVersion = 0x3230'6b6e'696c'7274;  // "trlink02"
 
   uint64_t version;
 
@@ -49,6 +48,7 @@ struct Shared {
   world::Bell checkpoint_wanted;
   Counters counters;
   world::Bulletin bulletin;
+  world::Tray tray;
   ClientKeys client_keys;
   PressTable presses;
   StepRing steps;

@@ -6,7 +6,6 @@
 
 #include "link/checkpointer.hpp"
 #include "os/offload.hpp"
-#include "world/page_hash.hpp"
 
 namespace tickrec::link {
 namespace {
@@ -35,12 +34,11 @@ class Feed final : public SharedFeed {
       : loop_(loop),
         link_(checked_link_file(std::move(descriptors.shared)), world::Mapping::Access::kReadWrite),
         shared_(*reinterpret_cast<Shared*>(link_.bytes().data())),
-        world_(world::MemoryFile(std::move(descriptors.world)), world::Mapping::Access::kRead),
         spool_(std::move(descriptors.spool)),
         doorbell_(std::move(descriptors.doorbell)),
         start_(decode_session_start(shared_.start.get())),
         steps_(shared_.steps),
-        checkpointer_(shared_, start_, world_.bytes(), !shared_.hello) {
+        checkpointer_(shared_, start_, [this] { return is_room_gone(); }, !shared_.hello) {
     start_.session = shared_.session;
   }
 
@@ -70,8 +68,12 @@ class Feed final : public SharedFeed {
     std::vector<StepRecord> records;
     while (std::optional<StepReader::Peeked> next = steps_.peek()) {
       StepRecord& record = next->record;
-      if (!next->settled && record.messages) record.hash = early_hash(record.step, ended);
-      if (!next->settled && !record.hash && !ended) break;
+      // A scanning thread posts its hash before the tick thread logs it.
+      if (!next->settled && record.messages) record.hash = shared_.bulletin.hash_of(record.step);
+      if (!next->settled && !record.hash) {
+        if (!ended) break;
+        record.messages.reset();  // The room ended in this step, if only while hashing it.
+      }
       records.push_back(std::move(record));
       steps_.advance();
     }
@@ -125,10 +127,14 @@ class Feed final : public SharedFeed {
   }
 
  private:
+  bool is_room_gone() const {
+    pollfd socket{.fd = doorbell_.get()};
+    return poll(&socket, 1, 0) == 1 && (socket.revents & POLLHUP) != 0;
+  }
+
   // kRunning while the room may yet write something.
   Phase ending() const {
-    pollfd socket{.fd = doorbell_.get()};
-    const bool gone = poll(&socket, 1, 0) == 1 && (socket.revents & POLLHUP) != 0;
+    const bool gone = is_room_gone();
     const Phase said = shared_.ended;
     if (!gone || said != Phase::kRunning) return said;
     const bool between_steps = shared_.stepping_since.load() == world::Clock::time_point();
@@ -148,17 +154,9 @@ class Feed final : public SharedFeed {
     return now - asked_for_backtrace_ < kBacktracePatience ? Phase::kRunning : Phase::kHung;
   }
 
-  // The hash of a finished step that the tick thread has not logged yet, or never will.
-  std::optional<StateHash> early_hash(Step step, bool ended) const {
-    const std::optional<StateHash> posted = shared_.bulletin.hash_of(step);
-    if (posted || !ended || shared_.bulletin.begun() != step) return posted;
-    return world::hash_from_scratch(world_.bytes());
-  }
-
   os::Loop& loop_;
   world::Mapping link_;
   Shared& shared_;
-  world::Mapping world_;
   Fd spool_;
   Fd doorbell_;
   SessionStart start_;
@@ -181,7 +179,7 @@ std::unique_ptr<SharedFeed> SharedFeed::inherit(os::Loop& loop) {
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kUplinkNiceness);
   // Duplicates, since these numbers may belong to something else if no room started this process.
   const auto copy = [](int fd) { return Fd(fcntl(fd, F_DUPFD_CLOEXEC, 0)); };
-  return open(loop, {copy(kSharedFd), copy(kWorldFd), copy(kSpoolFd), copy(kDoorbellFd)});
+  return open(loop, {copy(kSharedFd), copy(kSpoolFd), copy(kDoorbellFd)});
 }
 
 }  // namespace tickrec::link

@@ -17,7 +17,7 @@ class SharedFeed : public RoomFeed {
   static std::unique_ptr<SharedFeed> inherit(os::Loop& loop);
   // The same, for descriptors that came some other way.
   struct Descriptors {
-    Fd shared, world, spool, doorbell;
+    Fd shared, spool, doorbell;
   };
   static std::unique_ptr<SharedFeed> open(os::Loop& loop, Descriptors descriptors);
 

@@ -42,10 +42,9 @@ class SharedFeedTest : public testing::Test {
 
   void start_uplink() {
     feed_.reset();
-    const std::map<int, int> fds = room_->descriptors(world_.memory().file());
+    const std::map<int, int> fds = room_->descriptors();
     const auto copy = [&](int inherited) { return Fd(dup(fds.at(inherited))); };
-    feed_ = SharedFeed::open(real_.loop(),
-                             {copy(kSharedFd), copy(kWorldFd), copy(kSpoolFd), copy(kDoorbellFd)});
+    feed_ = SharedFeed::open(real_.loop(), {copy(kSharedFd), copy(kSpoolFd), copy(kDoorbellFd)});
     feed_->name_session(SessionId(random_bytes(SessionId::kSize)));
     feed_->hello();
   }
@@ -103,8 +102,9 @@ class SharedFeedTest : public testing::Test {
   Step step_;
   world::ScratchWorld world_{300 * world::kPageBytes};
   world::TestWriter writer_{world_.bytes(), 3};
-  std::optional<RoomEnd> room_{
-      std::in_place, SessionStart{.seed = 9, .world_bytes = world_.bytes().size()}, false};
+  std::optional<RoomEnd> room_{std::in_place,
+                               SessionStart{.seed = 9, .world_bytes = world_.bytes().size()},
+                               world_.bytes(), false};
   StepWriter log_{room_->shared().steps};
   std::optional<world::Capture> capture_{std::in_place, world_.memory(), step_,
                                          room_->shared().bulletin};
@@ -148,8 +148,17 @@ TEST_F(SharedFeedTest, TheStepThatCrashedIsReadWithItsActions) {
 TEST_F(SharedFeedTest, AStepThatEndedJustBeforeACrashStillGetsItsHash) {
   begin_step();
   log_.finish({});
+  capture_->end_step();
+  capture_->settle();
   kill_room();
   EXPECT_EQ(feed_->read_steps().at(1).hash, world::hash_from_scratch(world_.bytes()));
+}
+
+TEST_F(SharedFeedTest, AStepThatWasBeingHashedIsTheOneThatCrashed) {
+  begin_step();
+  log_.finish({});
+  kill_room();
+  EXPECT_EQ(feed_->read_steps().at(1), (StepRecord{Step(1), "step 1"}));
 }
 
 TEST_F(SharedFeedTest, AHeavyStepCanBeReadBeforeTheNextBegins) {

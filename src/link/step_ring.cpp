@@ -43,8 +43,10 @@ std::array<std::span<char>, 2> actions_at(StepRing& ring, uint64_t position, siz
 
 // Has the kernel find, clear and map the pages that come next. In a memory file a read does that.
 void prepare_space(const StepRing& ring) {
-  const uint64_t first = ring.written;
-  for (uint64_t at = first; at < first + kPreparedBytes; at += world::kPageBytes) {
+  const uint64_t end = ring.written + kPreparedBytes;
+  // If this thread falls behind, it must not bring back space that has been used and freed.
+  for (uint64_t at = 0; (at = std::max<uint64_t>(at, ring.written)) < end;
+       at += world::kPageBytes) {
     world::touch(&ring.bytes[at % StepRing::kBytes]);
   }
 }

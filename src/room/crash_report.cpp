@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <execinfo.h>
+#include <poll.h>
 
 #include <cstdlib>
 #include <mutex>
@@ -11,6 +12,7 @@ namespace {
 
 constexpr std::array kFatalSignals{SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGSYS, SIGTRAP};
 constexpr int kOwnFrames = 2;  // The handler, and the kernel's return from it.
+constexpr int kHashPatienceMs = 1000;
 
 std::atomic<link::Shared*> report_to;
 std::array<struct sigaction, NSIG> earlier_actions;
@@ -39,6 +41,16 @@ void write_backtrace(link::Shared& shared, std::span<void*> frames) {
   shared.backtrace.size = out - begin;
 }
 
+// The world dies with the process, and a scanning thread may still be hashing the last step.
+void await_last_hash(const link::Shared& shared) {
+  if (shared.stepping_since.load() != world::Clock::time_point()) return;
+  const Step last = shared.bulletin.begun();
+  for (int waited_ms = 0; waited_ms < kHashPatienceMs && !shared.bulletin.hash_of(last);
+       ++waited_ms) {
+    poll(nullptr, 0, 1);
+  }
+}
+
 void on_signal(int signal, siginfo_t* info, void* /*context*/) {
   const int saved = errno;
   if (link::Shared* const shared = own_link()) {
@@ -46,6 +58,7 @@ void on_signal(int signal, siginfo_t* info, void* /*context*/) {
     std::array<void*, 64> frames{};
     const int count = backtrace(frames.data(), frames.size());
     write_backtrace(*shared, std::span(frames).first(count).subspan(std::min(count, kOwnFrames)));
+    await_last_hash(*shared);
   }
   errno = saved;
   if (signal == link::kBacktraceSignal) return;
@@ -69,7 +82,10 @@ void give_back_signal(int signal) {
 }
 
 void note_exit() {
-  if (link::Shared* const shared = own_link()) shared->exiting = true;
+  link::Shared* const shared = own_link();
+  if (shared == nullptr) return;
+  shared->exiting = true;
+  await_last_hash(*shared);
 }
 
 }  // namespace

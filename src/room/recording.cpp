@@ -13,7 +13,7 @@ constexpr world::Duration kUnpacedPatience = 5s;
 
 Recording::Recording(Options options, const world::Memory& memory, MessageDigest messages)
     : options_(std::move(options)),
-      link_(options_.start, options_.unpaced),
+      link_(options_.start, memory.bytes(), options_.unpaced),
       shared_(link_.shared()),
       writer_(shared_.steps),
       capture_(memory, options_.start.first_step, shared_.bulletin, world::Tracking::kAutomatic,
@@ -32,7 +32,7 @@ Recording::Recording(Options options, const world::Memory& memory, MessageDigest
   settle(capture_.settle());
   if (options_.uplink_command.empty()) return;
   crash_report_.emplace(shared_);
-  keeper_.emplace(options_.uplink_command, link_.descriptors(memory.file()), shared_);
+  keeper_.emplace(options_.uplink_command, link_.descriptors(), shared_);
 }
 
 void Recording::before_step(Step step, BytesView actions) {

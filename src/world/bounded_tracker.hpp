@@ -3,28 +3,25 @@
 #include <optional>
 
 #include "world/fault_alarm.hpp"
+#include "world/memory.hpp"
 #include "world/page_hashes.hpp"
 #include "world/protector.hpp"
-#include "world/views.hpp"
+#include "world/tracking_costs.hpp"
 #include "world/write_tracker.hpp"
 
 namespace tickrec::world {
 
 // Tracks a step's writes for as long as its page faults fit in an allowance. Just before they would
-// not, it swaps in the open view, and the rest of that step runs at full speed, unseen. Tracking
-// resumes once the steps are light again.
+// not, it escapes: it lifts all protection, and the rest of that step runs at full speed, unseen.
+// Tracking resumes once the steps are light again.
 class BoundedTracker {
  public:
-  // Covers the first `size` bytes. Throws kSystem, with the remedy, where tracking is not allowed.
-  BoundedTracker(const Memory& memory, size_t size);
-  ~BoundedTracker();
+  // An escape takes longer the more is tracked, so this covers only as much of the start of the
+  // world as fits in `allowance`. Throws kSystem, with the remedy, where tracking is not allowed.
+  BoundedTracker(const Memory& memory, Duration allowance);
 
-  size_t pages() const { return views_.bytes().size() / kPageBytes; }
-  // With less than this, it cannot keep its bound. It grows with the size.
-  Duration least_allowance() const { return fault_cost_ * FaultAlarm::kPeriod + swap_cost_; }
+  size_t pages() const { return reach_.pages; }
   uint64_t escapes() const { return escapes_; }
-  // Times faults and swaps again, and keeps the best. Only before the first step.
-  void measure_costs();
 
   void begin_step(Duration allowance);
   // Returns what tracking cost during the step.
@@ -33,25 +30,31 @@ class BoundedTracker {
   void collect(PageHashes& hashes, Deadline deadline);
 
  private:
+  struct Reach {
+    size_t pages = 0;
+    Duration escape_cost{};
+  };
+
+  Reach reach_within(size_t world_pages, Duration allowance) const;
+  // What a step must have left to go on until the alarm's next ring, and escape then.
+  Duration reserve(Duration escape_cost) const;
+  void protect(size_t first, size_t end);
   void on_alarm();
   Duration cost_so_far() const;
-  void open();
-  void track();
   bool should_resume(const PageHashes& hashes) const;
 
   WriteTracker tracker_;
-  Views views_;
+  const TrackingCosts costs_;
+  const Reach reach_;
+  std::atomic<bool> is_open_ = false;  // Nothing is protected, and nothing seen.
   Protector protector_;
   std::optional<FaultAlarm> alarm_;
   std::thread::id alarm_thread_;
-  Duration fault_cost_ = std::chrono::seconds(1);
-  Duration swap_cost_ = std::chrono::seconds(1);
 
-  uint32_t steps_in_view_ = 0;  // Since the last swap.
+  uint32_t steps_as_it_is_ = 0;  // Since it last escaped or resumed.
   uint32_t steps_to_stay_open_ = 1;
 
   // Shared with the alarm, which runs on the same thread.
-  std::atomic<bool> is_open_ = true;
   std::atomic<bool> stepping_ = false;
   std::atomic<Duration> allowance_;
   std::atomic<Duration> spent_in_alarms_;

@@ -10,23 +10,8 @@ namespace {
 constexpr size_t kTinyWorldPages = 128;
 // More stale pages than this are left to the idle time, unless that has been too short.
 constexpr size_t kLightStepPages = 128;
-constexpr size_t kMostTrackedBytes = 160 * limits::kMiB;
-constexpr size_t kTrackedBytesStep = 32 * limits::kMiB;
 // Covers 40 MB in about 40 s.
 constexpr size_t kPagesAuditedPerStep = 8;
-constexpr int kMostRetimings = 20;
-constexpr Duration kPauseBeforeRetiming = std::chrono::milliseconds(25);
-
-// A machine is at its slowest while many rooms start together, and a room that judged it by that
-// moment would scan for the rest of its life.
-bool fits_in_a_step(BoundedTracker& tracker, int retimings) {
-  for (; tracker.least_allowance() > Capture::kAllowance * 5 / 6; --retimings) {
-    if (retimings == 0) return false;
-    std::this_thread::sleep_for(kPauseBeforeRetiming);
-    tracker.measure_costs();
-  }
-  return true;
-}
 
 }  // namespace
 
@@ -35,29 +20,17 @@ Capture::Capture(const Memory& memory, Step step, Bulletin& bulletin, Tracking t
     : pages_(memory.pages()),
       step_(step),
       bulletin_(bulletin),
-      reader_(memory, memory.bytes().size(), Slot::Pages::kAny),
-      hashes_(reader_.bytes(), bulletin, std::move(on_scanned)) {
+      hashes_(memory.bytes(), bulletin, std::move(on_scanned)) {
   try {
-    if (tracking == Tracking::kAutomatic && pages_ > kTinyWorldPages) start_tracking(memory);
+    if (tracking == Tracking::kAutomatic && pages_ > kTinyWorldPages) {
+      tracker_.emplace(memory, kAllowance);
+    }
   } catch (const Error& error) {
     stop_tracking(error.what());
   }
   bulletin_.post_begun(step_);
   refresh({});
   hashes_.next_step();
-}
-
-// The escape takes longer the more is tracked, so the end of a large world is scanned every step.
-void Capture::start_tracking(const Memory& memory) {
-  for (size_t size = kMostTrackedBytes;; size -= kTrackedBytesStep) {
-    tracker_.emplace(memory, std::min(size, memory.bytes().size()));
-    const bool is_all = tracker_->pages() == pages_;
-    if (fits_in_a_step(*tracker_, is_all || size == kTrackedBytesStep ? kMostRetimings : 0)) return;
-    if (size == kTrackedBytesStep) {
-      fail(Cause::kSystem,
-           "page faults are too slow here to fit in a step; use hardware virtualisation, or none");
-    }
-  }
 }
 
 std::optional<StateHash> Capture::settle(Deadline deadline) {
@@ -97,8 +70,7 @@ std::optional<StateHash> Capture::refresh(Deadline deadline) {
   return hash;
 }
 
-// Tracking sees every write through the world's own addresses, but none by a device or through
-// another mapping.
+// Tracking sees every write through the world's own addresses, but none by a device.
 void Capture::audit() {
   for (size_t count = 0; count < kPagesAuditedPerStep; ++count) {
     const size_t page = next_audited_++ % tracker_->pages();
@@ -119,7 +91,7 @@ void Capture::stop_tracking(std::string_view why) {
 std::optional<std::string> why_tracking_is_unavailable() {
   try {
     const ScratchWorld world(kBlockBytes);
-    const BoundedTracker tracker(world.memory(), kBlockBytes);
+    const BoundedTracker tracker(world.memory(), Capture::kAllowance);
     return std::nullopt;
   } catch (const Error& error) {
     return error.what();

@@ -33,14 +33,13 @@ class Capture {
   void begin_step(Duration spent = {});
   std::optional<StateHash> end_step();
 
-  // What page faults and swapping views added inside the game's last step.
+  // What page faults and escaping added inside the game's last step.
   Duration added_during_step() const { return added_during_step_; }
   bool tracks_writes() const { return tracker_.has_value(); }
   // How many steps wrote too much to be tracked to their end.
   uint64_t escapes() const { return tracker_ ? tracker_->escapes() : 0; }
 
  private:
-  void start_tracking(const Memory& memory);
   void audit();
   void stop_tracking(std::string_view why);
   std::optional<StateHash> refresh(Deadline deadline);
@@ -48,7 +47,6 @@ class Capture {
   const size_t pages_;
   Step step_;
   Bulletin& bulletin_;
-  Slot reader_;  // Never swapped, so reading through it cannot fault.
   PageHashes hashes_;
   std::optional<BoundedTracker> tracker_;
 

@@ -144,7 +144,8 @@ TEST(Capture, SeesWritesBySystemCallsAndOtherThreads) {
 
 TEST(Capture, TheAuditFindsAWriteThatTrackingCannotSee) {
   Captured room(1000);
-  Mapping(room.world.memory().file(), Mapping::Access::kReadWrite).bytes()[3'000'000] = 1;
+  room.world.bytes()[3'000'000] = 1;
+  if (room.capture.tracks_writes()) PageMap(room.world.bytes()).protect(0, 1000);
   for (int count = 0; count < 10'000 && room.capture.tracks_writes(); ++count) room.run([] {});
   EXPECT_FALSE(room.capture.tracks_writes());
   room.check([] {});

@@ -6,8 +6,8 @@
 #include <sys/syscall.h>
 
 #include <csignal>
-#include <cstring>
 
+#include "world/not_allowed.hpp"
 #include "world/threads.hpp"
 
 namespace tickrec::world {
@@ -43,10 +43,9 @@ FaultAlarm::FaultAlarm(std::function<void()> ring) : ring_(std::move(ring)) {
   counter_ =
       Fd(static_cast<int>(syscall(SYS_perf_event_open, &event, 0, -1, -1, PERF_FLAG_FD_CLOEXEC)));
   if (!counter_) {
-    fail(Cause::kSystem,
-         "perf_event_open is not available ({}); set kernel.perf_event_paranoid to 2 and, in a "
-         "container, use the seccomp profile that ships with tickrec",
-         std::strerror(errno));
+    not_allowed("perf_event_open",
+                "set kernel.perf_event_paranoid to 2 and, in a container, use the seccomp profile "
+                "that ships with tickrec");
   }
   take_signal();
   const f_owner_ex owner{F_OWNER_TID, gettid()};

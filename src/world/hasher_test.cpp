@@ -77,8 +77,9 @@ TEST_P(HasherTest, ListsThePagesThatChanged) {
 
 TEST_P(HasherTest, ResetSeesWritesThroughAnotherMapping) {
   const ScratchWorld world(600 * kPageBytes);
-  Hasher hasher(world.bytes(), GetParam());
-  Mapping(world.memory().file(), Mapping::Access::kReadWrite).bytes()[12345] = 1;
+  const MemoryFile file("world", world.bytes().size());
+  Hasher hasher(map_populated(file, reinterpret_cast<uintptr_t>(world.bytes().data())), GetParam());
+  Mapping(file, Mapping::Access::kReadWrite).bytes()[12345] = 1;
   EXPECT_EQ(hasher.reset(), hash_from_scratch(world.bytes()));
 }
 

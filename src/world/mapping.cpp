@@ -40,20 +40,17 @@ Mapping::Mapping(size_t size)
 
 Mapping::~Mapping() { munmap(bytes_.data(), bytes_.size()); }
 
-std::span<char> map_at(const MemoryFile& file, uintptr_t address, size_t size) {
-  return map(address, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, file.fd());
-}
-
-// A read maps sixteen pages at a time, and in a memory file it maps them writable.
-void populate(std::span<char> bytes) {
-  if (madvise(bytes.data(), bytes.size(), MADV_POPULATE_READ) != 0 && errno != EINVAL) {
-    fail_errno(fmt::format("commit {} bytes of memory to the world", bytes.size()));
-  }
+std::span<char> map_zeroes_at(uintptr_t address, size_t size) {
+  return map(address, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1);
 }
 
 std::span<char> map_populated(const MemoryFile& file, uintptr_t address) {
-  const std::span<char> bytes = map_at(file, address, file.size());
-  populate(bytes);
+  const std::span<char> bytes =
+      map(address, file.size(), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, file.fd());
+  // A read maps sixteen pages at a time, and in a memory file it maps them writable.
+  if (madvise(bytes.data(), bytes.size(), MADV_POPULATE_READ) != 0 && errno != EINVAL) {
+    fail_errno(fmt::format("commit {} bytes of memory to the world", bytes.size()));
+  }
   return bytes;
 }
 

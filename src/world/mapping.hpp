@@ -45,14 +45,12 @@ class Mapping {
   std::span<char> bytes_;
 };
 
-// Maps the first `size` bytes of `file` over whatever lies at `address`.
-std::span<char> map_at(const MemoryFile& file, uintptr_t address, size_t size);
-// Fills in the page tables of such a mapping, so that writing to it causes no page fault.
-void populate(std::span<char> bytes);
-// Both of these, for all of `file`.
+// Maps private zeroes over whatever lies at `address`.
+std::span<char> map_zeroes_at(uintptr_t address, size_t size);
+// The same for all of `file`. It fills in the page tables, so that writing causes no page fault.
 std::span<char> map_populated(const MemoryFile& file, uintptr_t address);
-// Populates the page that holds `byte`, whatever other threads do with it. Unlike populate(), it
-// does not lock the whole address space meanwhile.
+// Populates the page that holds `byte`, whatever other threads do with it. It does not lock the
+// whole address space meanwhile.
 void touch(const void* byte);
 
 }  // namespace tickrec::world

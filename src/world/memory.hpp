@@ -8,23 +8,21 @@
 
 namespace tickrec::world {
 
-// The world's memory: a shared memory file, mapped at the address that the game was linked for.
-// Other processes map the same file to copy checkpoints or to fill in a restored world. The
-// range stays mapped after this is destroyed, since the game's library has its globals there.
+// A live world's memory, at the address that the game was linked for. The range stays mapped after
+// this is destroyed, since the game's library has its globals there.
+//
+// It is private to the process. A tracked write to shared memory would take the page's lock, and so
+// wait for any kernel thread that was preempted while holding that.
 class Memory {
  public:
-  // Maps a new file of `size` zero bytes over whatever lies at `address`. Both are whole pages.
-  // It is made of huge pages where the kernel has them free, which speeds up a scan.
+  // Maps `size` zero bytes over whatever lies at `address`, which starts a huge page. It is made of
+  // huge pages where the kernel can find them.
   Memory(uintptr_t address, size_t size);
-  // Maps all of `file`, as it is, over whatever lies at `address`.
-  Memory(uintptr_t address, MemoryFile file);
 
   std::span<char> bytes() const { return bytes_; }
   size_t pages() const { return bytes_.size() / kPageBytes; }
-  const MemoryFile& file() const { return file_; }
 
  private:
-  MemoryFile file_;
   std::span<char> bytes_;
 };
 

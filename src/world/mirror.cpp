@@ -14,6 +14,11 @@ namespace {
 using Line = std::array<uint64_t, 8>;
 constexpr size_t kPageLines = kPageBytes / sizeof(Line);
 
+bool is_zeroes(const char* page) {
+  static const std::array<char, kPageBytes> zeroes{};
+  return std::memcmp(page, zeroes.data(), kPageBytes) == 0;
+}
+
 void append_undo(Bytes& undo, size_t page, const char* before, const char* after) {
   std::array<char, kPageLines * (3 + sizeof(Line))> buffer;
   char* out = buffer.data();
@@ -58,31 +63,34 @@ void apply_undo(BytesView undo, std::span<char> block) {
 
 }  // namespace
 
-Mirror::Mirror(std::span<const char> world, Bulletin& bulletin, Limits limits)
-    : world_(world),
-      bulletin_(bulletin),
+Mirror::Mirror(size_t world_bytes, Bulletin& bulletin, Limits limits)
+    : bulletin_(bulletin),
       limits_(limits),
-      copy_(world.size()),
-      page_hashes_(world.size() / kPageBytes),
+      copy_(world_bytes),
+      page_hashes_(world_bytes / kPageBytes),
       block_hashes_(block_count(page_hashes_.size())),
       suspect_(block_hashes_.size()) {
   distrust_everything();
 }
 
-std::optional<Step> Mirror::catch_up() {
+std::optional<Step> Mirror::catch_up(const Fetch& fetch) {
   const Step step = bulletin_.begun();
   const std::optional<StateHash> hash = bulletin_.hash_of(step);
   if (!hash) return std::nullopt;
   if (!checkpoints_.empty() && checkpoints_.back().step == step) return step;
 
-  for (size_t count = 0; count < suspect_.size(); ++count) {
-    PageSet& pages = suspect_[next_block_];
-    pages |= bulletin_.take_changed(next_block_);
-    if (pages != 0) copy_block(next_block_, pages);
-    // What was copied while a step ran may be of no step at all, so it stays suspect.
-    if (bulletin_.begun() != step) return std::nullopt;
-    pages = 0;
-    next_block_ = (next_block_ + 1) % suspect_.size();
+  std::vector<uint32_t> pages;
+  for (size_t left = suspect_.size(); left > 0;) {
+    const size_t blocks = gather_suspects(left, pages);
+    const std::span<const char> fetched = fetch(pages);
+    // What was fetched while a step ran may be of no step at all, so it stays suspect.
+    if (fetched.size() < pages.size() * kPageBytes || bulletin_.begun() != step)
+      return std::nullopt;
+    const char* fresh = fetched.data();
+    for (size_t count = 0; count < blocks; ++count, --left) {
+      fresh = copy_block(next_block_, fresh);
+      next_block_ = (next_block_ + 1) % suspect_.size();
+    }
   }
   if (StateHash{std::reduce(block_hashes_.begin(), block_hashes_.end())} != *hash) {
     distrust_everything();
@@ -100,30 +108,40 @@ void Mirror::distrust_everything() {
   }
 }
 
-void Mirror::copy_block(size_t block, PageSet pages) {
+// Lists the suspect pages of as many blocks from next_block_ on as fill a tray, and counts those.
+size_t Mirror::gather_suspects(size_t most_blocks, std::vector<uint32_t>& pages) {
+  pages.clear();
+  size_t blocks = 0;
+  for (; blocks < most_blocks; ++blocks) {
+    const size_t block = (next_block_ + blocks) % suspect_.size();
+    suspect_[block] |= bulletin_.take_changed(block);
+    if (pages.size() + std::popcount(suspect_[block]) > Tray::kPages) break;
+    for_each_page(block, suspect_[block], [&](size_t page) { pages.push_back(page); });
+  }
+  return blocks;
+}
+
+// Takes in the block's suspect pages, which start at `fresh`, and returns where they end.
+const char* Mirror::copy_block(size_t block, const char* fresh) {
   Bytes undo;
-  for_each_page(block, pages, [&](size_t page) {
-    // The world may change under a reader, so it is read once.
-    alignas(64) std::array<char, kPageBytes> fresh;
-    std::memcpy(fresh.data(), &world_[page * kPageBytes], kPageBytes);
-    const uint64_t hash = hash_page(fresh.data(), page);
+  for_each_page(block, std::exchange(suspect_[block], 0), [&](size_t page) {
+    const char* const bytes = std::exchange(fresh, fresh + kPageBytes);
+    const uint64_t hash = hash_page(bytes, page);
     if (hash == page_hashes_[page]) return;
     block_hashes_[block] += hash - std::exchange(page_hashes_[page], hash);
 
     char* const kept = &copy_.bytes()[page * kPageBytes];
-    if (!checkpoints_.empty()) append_undo(undo, page, kept, fresh.data());
+    if (!checkpoints_.empty()) append_undo(undo, page, kept, bytes);
     // A page that has only ever held zeroes takes no memory.
-    static const std::array<char, kPageBytes> zeroes{};
-    if (fresh != zeroes || std::memcmp(kept, zeroes.data(), kPageBytes) != 0) {
-      std::memcpy(kept, fresh.data(), kPageBytes);
-    }
+    if (!is_zeroes(bytes) || !is_zeroes(kept)) std::memcpy(kept, bytes, kPageBytes);
   });
-  if (undo.empty()) return;
+  if (undo.empty()) return fresh;
 
   undo.shrink_to_fit();
   undo_bytes_ += undo.size();
   checkpoints_.back().undo.push_back({block, std::move(undo)});
   for (; undo_bytes_ > limits_.undo_bytes; ++dropped_) drop_oldest();
+  return fresh;
 }
 
 void Mirror::drop_oldest() {

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <vector>
 
 #include "world/bulletin.hpp"
+#include "world/tray.hpp"
 
 namespace tickrec::world {
 
@@ -19,10 +21,12 @@ class Mirror {
     uint64_t undo_bytes;  // unless that would take more memory than this.
   };
 
-  Mirror(std::span<const char> world, Bulletin& bulletin, Limits limits);
+  Mirror(size_t world_bytes, Bulletin& bulletin, Limits limits);
 
-  // Copies until it has a checkpoint of the current step, or the next step begins.
-  std::optional<Step> catch_up();
+  // As Tray::fetch. The mirror may be read while it waits for this.
+  using Fetch = std::function<std::span<const char>(std::span<const uint32_t> pages)>;
+  // Copies until it has a checkpoint of the current step, the next step begins or `fetch` fails.
+  std::optional<Step> catch_up(const Fetch& fetch);
 
   // The checkpoints' steps, oldest first.
   std::vector<Step> steps() const;
@@ -47,10 +51,10 @@ class Mirror {
 
   std::deque<Checkpoint>::const_iterator find(Step step) const;
   void distrust_everything();
-  void copy_block(size_t block, PageSet pages);
+  size_t gather_suspects(size_t most_blocks, std::vector<uint32_t>& pages);
+  const char* copy_block(size_t block, const char* fresh);
   void drop_oldest();
 
-  const std::span<const char> world_;
   Bulletin& bulletin_;
   const Limits limits_;
 

@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 
 class MirrorTest : public testing::Test {
  protected:
-  static constexpr size_t kPages = 5 * kBlockPages + 7;
+  static constexpr size_t kPages = Tray::kPages + 2 * kBlockPages + 7;
 
   void step(const std::function<void()>& game) {
     capture_.begin_step();
@@ -38,18 +38,21 @@ class MirrorTest : public testing::Test {
   Step step_;
   std::unique_ptr<Bulletin> bulletin_ = std::make_unique<Bulletin>();
   ScratchWorld world_{kPages * kPageBytes};
-  Mapping view_{world_.memory().file(), Mapping::Access::kRead};
+  std::unique_ptr<Tray> tray_ = std::make_unique<Tray>();
+  Errand serving_ = tray_->serve(world_.bytes());
+  Mirror::Fetch fetch_ = [this](auto pages) { return tray_->fetch(pages, [] { return true; }); };
   Capture capture_{world_.memory(), step_, *bulletin_};
   TestWriter writer_{world_.bytes(), 5};
   std::map<Step, StateHash> hashes_{{step_, *capture_.settle()}};
 };
 
 TEST_F(MirrorTest, KeepsEachCheckpointOfTheRecentPast) {
-  Mirror mirror(view_.bytes(), *bulletin_, {.steps = 20, .undo_bytes = limits::kWorldBytes});
-  EXPECT_EQ(mirror.catch_up(), Step(0));
+  Mirror mirror(world_.bytes().size(), *bulletin_,
+                {.steps = 20, .undo_bytes = limits::kWorldBytes});
+  EXPECT_EQ(mirror.catch_up(fetch_), Step(0));
   for (int count = 1; count <= 100; ++count) {
     step([&] { writer_.step(); });
-    if (count % 5 == 0) mirror.catch_up();
+    if (count % 5 == 0) mirror.catch_up(fetch_);
   }
   EXPECT_THAT(mirror.steps(),
               testing::ElementsAre(Step(80), Step(85), Step(90), Step(95), Step(100)));
@@ -58,15 +61,16 @@ TEST_F(MirrorTest, KeepsEachCheckpointOfTheRecentPast) {
 }
 
 TEST_F(MirrorTest, MakesNoCheckpointInMidStep) {
-  Mirror mirror(view_.bytes(), *bulletin_, {.steps = 20, .undo_bytes = limits::kWorldBytes});
-  step([&] { EXPECT_EQ(mirror.catch_up(), std::nullopt); });
+  Mirror mirror(world_.bytes().size(), *bulletin_,
+                {.steps = 20, .undo_bytes = limits::kWorldBytes});
+  step([&] { EXPECT_EQ(mirror.catch_up(fetch_), std::nullopt); });
 }
 
 TEST_F(MirrorTest, DropsTheOldestWhenMemoryIsShort) {
-  Mirror mirror(view_.bytes(), *bulletin_, {.steps = 1000, .undo_bytes = 3000});
+  Mirror mirror(world_.bytes().size(), *bulletin_, {.steps = 1000, .undo_bytes = 3000});
   for (int count = 0; count < 10; ++count) {
     step([&] { writer_.scatter(100); });
-    mirror.catch_up();
+    mirror.catch_up(fetch_);
   }
   EXPECT_THAT(mirror.steps(), testing::ElementsAre(Step(8), Step(9), Step(10)));
   EXPECT_EQ(mirror.dropped(), 7U);
@@ -74,22 +78,24 @@ TEST_F(MirrorTest, DropsTheOldestWhenMemoryIsShort) {
 }
 
 TEST_F(MirrorTest, RecoversWhenItMissesAChange) {
-  Mirror mirror(view_.bytes(), *bulletin_, {.steps = 20, .undo_bytes = limits::kWorldBytes});
-  mirror.catch_up();
+  Mirror mirror(world_.bytes().size(), *bulletin_,
+                {.steps = 20, .undo_bytes = limits::kWorldBytes});
+  mirror.catch_up(fetch_);
   step([&] { world_.bytes()[0] = 1; });
   bulletin_->take_changed(0);
-  EXPECT_EQ(mirror.catch_up(), std::nullopt);
-  EXPECT_EQ(mirror.catch_up(), Step(1));
+  EXPECT_EQ(mirror.catch_up(fetch_), std::nullopt);
+  EXPECT_EQ(mirror.catch_up(fetch_), Step(1));
   expect_exact_checkpoints(mirror);
 }
 
 TEST_F(MirrorTest, EachCheckpointShowsOneStepWhileTheGameRunsOn) {
-  Mirror mirror(view_.bytes(), *bulletin_, {.steps = 1'000'000, .undo_bytes = 64 * limits::kMiB});
+  Mirror mirror(world_.bytes().size(), *bulletin_,
+                {.steps = 1'000'000, .undo_bytes = 64 * limits::kMiB});
   std::atomic<int> made = 0;
   {
     const std::jthread uplink([&](const std::stop_token& stop) {
       for (std::optional<Step> last; !stop.stop_requested(); std::this_thread::sleep_for(20us)) {
-        const std::optional<Step> step = mirror.catch_up();
+        const std::optional<Step> step = mirror.catch_up(fetch_);
         if (step && std::exchange(last, step) != step) ++made;
       }
     });

@@ -11,7 +11,7 @@ constexpr size_t kPagesWorthProtecting = 16;
 constexpr int kMostStepsOverdue = 3;
 
 // A call protects at most this many blocks, and passes over this few rather than being split.
-constexpr size_t kBlocksPerProtect = 16;
+constexpr size_t kBlocksPerProtect = 8;
 constexpr size_t kBlocksWorthSkipping = 4;
 
 }  // namespace

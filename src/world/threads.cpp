@@ -108,8 +108,9 @@ bool Bell::wait_until(const std::function<bool()>& condition, Duration patience)
   }
 }
 
-Errand::Errand(const char* name, std::function<void()> work)
-    : thread_(start_background_thread(name, 0,
+Errand::Errand(const char* name, std::function<void()> work, Bell* bell)
+    : bell_(bell != nullptr ? *bell : own_bell_),
+      thread_(start_background_thread(name, 0,
                                       [this, work = std::move(work)](const std::stop_token& stop) {
                                         for (uint32_t served = 0;; bell_.wait(served)) {
                                           const uint32_t asked = bell_.count();

@@ -23,8 +23,7 @@ class Deadline {
   explicit Deadline(Duration from_now)
       : earliest_(Clock::now() + from_now), end_(thread_cpu_time() + from_now) {}
 
-  Duration left() const { return end_ == Duration::max() ? end_ : end_ - thread_cpu_time(); }
-  bool passed() const { return Clock::now() >= earliest_ && left() <= Duration::zero(); }
+  bool passed() const { return Clock::now() >= earliest_ && thread_cpu_time() >= end_; }
 
  private:
   // Reading the wall clock takes no system call, and none of the scheduler's locks.
@@ -63,14 +62,16 @@ class Bell {
 // Work that the tick thread leaves to a background thread, because the kernel may stall it.
 class Errand {
  public:
-  Errand(const char* name, std::function<void()> work);
+  // With a `bell`, any process that rings it asks for the work.
+  Errand(const char* name, std::function<void()> work, Bell* bell = nullptr);
   ~Errand();
 
   // The work runs at least once from now on. Never waits.
   void ask() { bell_.ring(); }
 
  private:
-  Bell bell_;
+  Bell own_bell_;
+  Bell& bell_;
   std::jthread thread_;
 };
 

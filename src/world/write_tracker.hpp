@@ -1,9 +1,6 @@
 #pragma once
 
-#include <span>
-#include <vector>
-
-#include "world/mapping.hpp"
+#include "world/page_map.hpp"
 
 namespace tickrec::world {
 
@@ -11,32 +8,17 @@ namespace tickrec::world {
 //
 // Pages are write-protected by asynchronous userfaultfd (Linux 6.7). The first write to one costs a
 // page fault, which the kernel resolves by itself by lifting that page's protection.
-class WriteTracker {
+class WriteTracker : public PageMap {
  public:
   // Protects nothing yet. Throws kSystem, with the remedy, where this is not allowed.
   explicit WriteTracker(std::span<char> world);
 
-  // Needed again whenever other page tables have been moved to the world's address.
-  void attach();
-  // Protects the pages from `first` up to, but not including, `end`. Any thread may call it.
-  // It does nothing while other page tables are at the world's address.
-  void protect(size_t first, size_t end) const;
-
-  // Pages from `first` up to, but not including, `end`.
-  struct Run {
-    uint64_t first, end;
-    uint64_t categories;  // The kernel's.
-  };
-  enum class Then { kLeaveOpen, kProtect };
-  // The unprotected pages, in order, among those from `first` up to `end`. Valid until the next
-  // call.
-  std::span<const Run> written(Then then, size_t first = 0, size_t end = SIZE_MAX);
+  // Ends the protection of the pages from `first` up to, but not including, `end`, which then count
+  // as written. Any thread may call it, and it is safe in a signal handler.
+  void lift(size_t first, size_t end) const;
 
  private:
-  std::span<char> world_;
-  Fd pagemap_;
   Fd faults_;
-  std::vector<Run> runs_;
 };
 
 }  // namespace tickrec::world

@@ -1,0 +1,56 @@
+#include "world/tracking_costs.hpp"
+
+#include <algorithm>
+
+#include "world/write_tracker.hpp"
+
+namespace tickrec::world {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Faults are timed with warm caches.
+constexpr int kColdFactor = 2;
+constexpr Duration kLeastFaultCost = 2200ns;
+constexpr size_t kPagesTimed = 64;
+// A machine is at its slowest while many rooms start together, and a room that judged it by that
+// moment would scan for the rest of its life.
+constexpr int kMostTimings = 20;
+constexpr Duration kPauseBetweenTimings = 25ms;
+
+// Lifting reads the kernel's record of each page. Those of a huge page lie together, and those of
+// small ones are a cache miss each.
+constexpr size_t kHugeLiftsPerFault = 36;
+constexpr size_t kSmallLiftsPerFault = 9;
+
+Duration time_a_fault() {
+  const Mapping memory(kPagesTimed * kPageBytes);
+  std::ranges::fill(memory.bytes(), 1);
+  const WriteTracker tracker(memory.bytes());
+  Duration best = Duration::max();
+  for (int round = 0; round < 3; ++round) {
+    tracker.protect(0, kPagesTimed);
+    const Duration start = thread_cpu_time();
+    for (size_t page = 0; page < kPagesTimed; ++page) {
+      static_cast<volatile char&>(memory.bytes()[page * kPageBytes]) = 2;
+    }
+    best = std::min<Duration>(best, (thread_cpu_time() - start) / kPagesTimed);
+  }
+  return best * kColdFactor;
+}
+
+}  // namespace
+
+TrackingCosts::TrackingCosts() : fault_(time_a_fault()) {
+  for (int timings = 1; fault_ > kLeastFaultCost * 5 / 4 && timings < kMostTimings; ++timings) {
+    std::this_thread::sleep_for(kPauseBetweenTimings);
+    fault_ = std::min(fault_, time_a_fault());
+  }
+  fault_ = std::max(fault_, kLeastFaultCost);
+}
+
+Duration TrackingCosts::lift(size_t pages, bool huge) const {
+  return fault_ * pages / (huge ? kHugeLiftsPerFault : kSmallLiftsPerFault);
+}
+
+}  // namespace tickrec::world
