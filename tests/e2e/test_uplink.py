@@ -123,6 +123,19 @@ def test_a_crash_is_marked_and_its_rerun_crashes_in_the_same_step(cluster):
     assert report["original"]["stop"]["step"] == 100
 
 
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGABRT], ids=["killed", "aborted"])
+def test_a_room_that_ends_while_it_hashes_leaves_a_whole_mark(cluster, fault):
+    # Unpaced, such a room spends nearly all its time on hashes.
+    room = cluster.room("--world-mb", 20, "--dirty-pattern", "scattered", "--step-cpu-ms", 0,
+                        "--dirty-kb-per-step", 60, "--unpaced")
+    wait_for_step(room, 40)
+    room.signal(fault)
+    mark = failure_mark(cluster, "crash")
+    report = cluster.json("rerun", mark["id"])
+    assert report["last_step"] == mark["step"] >= 40
+    assert report["first_step"] == max(0, mark["step"] - 900)
+
+
 def test_a_hang_is_marked_and_its_rerun_hangs_in_the_same_step(cluster):
     play(cluster, "--unpaced", "--hang-at", 100)
     mark = failure_mark(cluster, "hang")
