@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::array kFatalSignals{SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGSYS, SIGTRAP};
 constexpr int kOwnFrames = 2;  // The handler, and the kernel's return from it.
-constexpr int kHashPatienceMs = 1000;
+constexpr int kHashPatienceMs = 200;
 
 std::atomic<link::Shared*> report_to;
 std::array<struct sigaction, NSIG> earlier_actions;
