@@ -53,6 +53,12 @@ A fourth took 10,000 seeds to find (seed 4684). A window that came after its rec
 sent again unchanged until it is answered, so the next report can bring marks made and released before the gateway started.
 A window is now new only from the third report. The price is that a mark made just before the second is withheld like an old one.
 
+A gateway that ran throughout had the same hole, and now asks its peers for their releases. One that reaches no
+peer still shows the mark, and one that restarts with all the others still withholds. Neither can be cured by more
+messages: three machines that are silent with a tombstone look exactly like three that are silent without. To show
+a released mark gives right bytes late, and to withhold a real one stops work, so a running gateway shows. A withheld
+mark's refusal names its session and steps, which need no word on releases.
+
 ## Under 2,500 recorders
 
 `gateway-bench` first shared a few plain connections among its fakes and timed requests only at rest. With a TLS connection for each

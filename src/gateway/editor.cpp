@@ -161,7 +161,8 @@ os::Task<> Editor::set_cluster_fact(std::string key, std::string value, std::str
 }
 
 os::Task<> Editor::revoke(std::string by, std::string token_id) {
-  co_await set_cluster_fact(kRevokedKey + protocol::parse_token_id(token_id), "yes", std::move(by));
+  const std::string key = protocol::kRevokedKey + protocol::parse_token_id(token_id);
+  co_await set_cluster_fact(key, "yes", std::move(by));
 }
 
 os::Task<Drain::Reply> Editor::drain(std::string by, Drain request) {

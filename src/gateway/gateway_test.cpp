@@ -158,6 +158,37 @@ TEST_F(GatewayTest, AReleaseIsNotUndoneByNewGatewaysThatHearOnlyThoseWhoMissedIt
   EXPECT_TRUE(ask(about<LocateMark>(kept)));
 }
 
+TEST_F(GatewayTest, AWithheldMarkSaysWhyAndItsStepsCanStillBeFound) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  LocateSteps steps;
+  steps.set_session(to_hex(ask(about<LocateMark>(mark))->holds(0).session().id()));
+  for (const char* name : {"b", "c", "d"}) running.erase(name);
+  for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  universe.run_for(kGrace);
+  const std::string refusal = ask(about<LocateMark>(mark)).error().what();
+  EXPECT_THAT(refusal, HasSubstr("may have been released"));
+  EXPECT_THAT(refusal, HasSubstr("tickrec rerun " + steps.session() + " --from 0 --to 900"));
+  EXPECT_EQ(ask(steps)->pieces_size(), 1);
+}
+
+TEST_F(GatewayTest, AGatewayThatIsCutOffFromAReleasesRecordersHearsOfItFromAPeer) {
+  for (const bool peer_restarts : {false, true}) {
+    const std::string mark = save_mark({"a", "b", "c"});
+    universe.run_for(1s);
+    universe.wires.cut("a", "west");
+    universe.wires.cut("west", "a");
+    for (const char* name : {"b", "c", "d", "e", "f"}) universe.wires.cut(name, "east");
+    if (peer_restarts) start_gateway("west");
+    universe.run_for(kGrace / 2);
+    ASSERT_TRUE(release(mark));
+    universe.run_for(2s);
+    EXPECT_EQ(ask(SearchMarks(), "east")->total(), 0);
+    EXPECT_EQ(ask(about<ListHolds>(from_hex(mark)), "a")->holds_size(), 0);
+    universe.wires.heal();
+    universe.run_for(kGrace);
+  }
+}
+
 TEST_F(GatewayTest, AListThatWithholdsMarksSaysThatRecordersAreSilent) {
   save_mark({"a", "b", "c"});
   running.clear();
@@ -242,20 +273,50 @@ TEST_F(GatewayTest, ARecorderThatFallsSilentWhileDrainingIsNotSafeUntilItsMarksA
   EXPECT_TRUE(ask(drain)->safe_to_stop());
 }
 
-TEST_F(GatewayTest, ARevocationOutlivesEveryProcessOnAnyOneRecordersDisk) {
-  sim::Process thief(universe, "thief", Role::kEngineer);
-  const auto refusal = [&](const auto& request, const std::string& server) {
+struct RevocationTest : GatewayTest {
+  // As a gateway does, but the ids of simulated tokens are not those that a person may give.
+  void store_revocation_on(const std::string& recorder) {
+    Append revocation;
+    format::Fact& fact = *revocation.add_facts();
+    fact.set_id("1");
+    fact.set_mark(kCluster.bytes());
+    fact.set_key(kRevokedKey + "engineer/thief");
+    sim::Process& west = running.at("west");
+    west.run(call(west.host(), recorder + ":1", revocation, 1s));
+  }
+  template <typename Request>
+  std::optional<Cause> refusal(const Request& request, const std::string& server) {
     const auto outcome = thief.run(os::attempt(call(thief.host(), server + ":1", request, 10s)));
     return outcome ? std::nullopt : std::optional(outcome.error().cause());
-  };
+  }
+
+  sim::Process thief{universe, "thief", Role::kEngineer};
+};
+
+TEST_F(RevocationTest, SpreadsAmongRecordersThatHearNoGateway) {
+  running.erase("east");
+  for (const char* name : {"b", "c", "d", "e", "f"}) universe.wires.cut(name, "west");
+  store_revocation_on("a");
+  running.erase("west");
+  EXPECT_EQ(refusal(Ping(), "a"), Cause::kDenied);
+  universe.run_for(2 * kSilence);
+  for (const char* name : {"b", "c", "d", "e", "f"})
+    EXPECT_EQ(refusal(Ping(), name), Cause::kDenied);
+}
+
+TEST_F(RevocationTest, ReachesAGatewayThroughAnyRecorderThatKnows) {
+  for (const char* name : {"a", "west"}) {
+    universe.wires.cut(name, "east");
+    universe.wires.cut("east", name);
+  }
+  store_revocation_on("a");
+  universe.run_for(kSilence);
+  EXPECT_EQ(refusal(SearchMarks(), "east"), Cause::kDenied);
+}
+
+TEST_F(RevocationTest, OutlivesEveryProcessOnAnyOneRecordersDisk) {
   ASSERT_EQ(refusal(Ping(), "a"), std::nullopt);
-  Append revocation;
-  format::Fact& fact = *revocation.add_facts();
-  fact.set_id("1");
-  fact.set_mark(kCluster.bytes());
-  fact.set_key(kRevokedKey + "engineer/thief");
-  sim::Process& west = running.at("west");
-  west.run(call(west.host(), "a:1", revocation, 1s));
+  store_revocation_on("a");
   universe.run_for(2s);
   for (const char* survivor : {"a", "b", "c", "d", "e", "f"}) {
     running.clear();

@@ -252,8 +252,7 @@ void Index::revoke(const std::string& token_id) {
 void Index::apply_cluster_facts() {
   const Mark& cluster = *marks_.find(kCluster);
   for (const KnownFact& fact : cluster.facts) {
-    const std::string& key = fact.record.key();
-    if (key.starts_with(kRevokedKey)) revoke(key.substr(kRevokedKey.size()));
+    if (const auto token_id = protocol::token_revoked_by(fact.record)) revoke(*token_id);
   }
   for (auto& [id, known] : fleet_.all()) {
     Recorder& recorder = known;

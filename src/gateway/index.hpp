@@ -8,13 +8,12 @@
 #include "gateway/marks.hpp"
 #include "gateway/sessions.hpp"
 #include "os/signal.hpp"
+#include "protocol/cluster_facts.hpp"
 
 namespace tickrec::gateway {
 
-// Facts about the cluster are stored and repaired like any others, under a mark id of all zeros.
-inline const MarkId kCluster;
-inline const std::string kRevokedKey = "revoked/";    // Then a token's id.
-inline const std::string kDrainingKey = "draining/";  // Then a recorder's id.
+using protocol::kCluster;
+using protocol::kDrainingKey;
 
 // All that a gateway has heard from the recorders. It is only a cache: their inventories rebuild
 // it, and each costs time in proportion to what it names.
@@ -35,7 +34,8 @@ class Index {
   protocol::Inventory::Reply hear(const protocol::Inventory& inventory, bool caught_up);
   // A recorder that is known to exist, and counts as silent until it reports.
   void expect(const protocol::RecorderInfo& recorder);
-  // Records that this gateway has just had stored, so that its next answer shows them.
+  // Records that this gateway has just had stored, or a peer has named, so that its next answer
+  // shows them.
   void learn(const protocol::Append& records);
   void revoke(const std::string& token_id);
   // Notices silence. Call it at least once a second.

@@ -167,7 +167,7 @@ TEST_F(IndexTest, TheHighestCounterWinsAndTiesGoById) {
 TEST_F(IndexTest, RevocationsAreSentUntilTheyHaveArrivedAndAgainAfterARestart) {
   format::Fact& fact = *recorders[0].next.add_facts();
   fact.set_mark(kCluster.bytes());
-  fact.set_key(kRevokedKey + "stolen");
+  fact.set_key(protocol::kRevokedKey + "stolen");
   report(0);
   const protocol::Inventory unanswered = recorders[1].take_inventory();
   for (int sent = 0; sent < 2; ++sent) {

@@ -36,6 +36,15 @@ void require_unreleased(const Mark& mark) {
        hex, silent);
 }
 
+[[noreturn]] void fail_withheld(const Mark& mark, unsigned silent) {
+  const StepRange steps = mark.window()->steps;
+  fail(Cause::kUnavailable,
+       "mark {} may have been released: {} of the recorders cannot be heard, and this gateway is "
+       "too new to know; see 'tickrec status'. Its steps can be re-run meanwhile: "
+       "tickrec rerun {} --from {} --to {}",
+       mark.id, silent, to_hex(mark.session.id()), steps.first, steps.last);
+}
+
 bool has_hold(const LocateMark::Reply& reply, BytesView id) {
   return std::ranges::any_of(reply.holds(), [&](const auto& hold) { return hold.id() == id; });
 }
@@ -83,8 +92,11 @@ os::Task<const Mark*> Locator::find_mark(std::string hex) {
     return mark != nullptr;
   };
   const unsigned silent = co_await roll_call_.wait_for(known);
-  if (!known()) fail_unknown("mark", hex, silent);
-  co_return mark;
+  if (known()) co_return mark;
+  mark = prefix.find_in(index_.marks().all(),
+                        [](const Mark& found) { return found.window() != nullptr; });
+  if (mark != nullptr) fail_withheld(*mark, silent);
+  fail_unknown("mark", hex, silent);
 }
 
 os::Task<const Mark*> Locator::find_unreleased_mark(std::string hex) {

@@ -110,6 +110,7 @@ void Marks::put(Recorder* recorder, const format::Tombstone& tombstone) {
   });
   if (known == mark.tombstones.end()) {
     known = mark.tombstones.insert(known, {{.first_seen = clock_.now()}, tombstone});
+    if (tombstone.hold().empty()) released_.push_back(&mark);
   } else if (tombstone.unix_ms() < known->record.unix_ms()) {
     known->record = tombstone;  // If two people released it, every gateway names the first.
   }

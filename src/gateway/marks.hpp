@@ -22,7 +22,7 @@ class Marks {
 
   void put(Recorder& recorder, const protocol::HoldEntry& entry);
   void drop(Recorder& recorder, const HoldId& hold);
-  // `recorder` is null for one that this gateway has just had stored, and will soon hear of.
+  // `recorder` is null for one that this gateway knows to be stored, but not where.
   void put(Recorder* recorder, const format::Tombstone& tombstone);
   void put(Recorder* recorder, const format::Fact& fact);
   // Drops what the recorder's newest listing has not named.
@@ -38,6 +38,8 @@ class Marks {
 
   const Mark* find(const MarkId& id) const;
   const std::map<MarkId, Mark>& all() const { return marks_; }
+  // In the order in which their releases were heard of. It only grows.
+  const std::vector<const Mark*>& released() const { return released_; }
   uint64_t count(MarkState state) const { return counts_.at(state); }
 
  private:
@@ -50,6 +52,7 @@ class Marks {
   std::unordered_map<MarkId, Mark*> by_id_;  // Much faster, where order does not matter.
   std::unordered_map<HoldId, MarkId> mark_of_hold_;
   std::vector<Mark*> changed_;
+  std::vector<const Mark*> released_;
   std::deque<std::pair<os::Time, MarkId>> being_made_;  // When each new follow-up's time is up.
   std::set<MarkId> without_copies_;
   bool all_heard_ = false;

@@ -9,12 +9,13 @@ namespace {
 constexpr auto kPeriod = 5s;
 constexpr auto kPeriodInDoubt = 1s;
 constexpr size_t kMostGateways = 64;
+constexpr int kReleasesInReply = 5000;
 
 }  // namespace
 
 Peers::Peers(os::Host& host, Index& index, os::Address self,
              const std::vector<os::Address>& configured)
-    : host_(host), index_(index), self_(std::move(self)), tasks_(host.loop) {
+    : host_(host), index_(index), self_(std::move(self)), boot_(host.random()), tasks_(host.loop) {
   for (const os::Address& peer : configured) meet(peer, true);
 }
 
@@ -30,7 +31,28 @@ protocol::Roster::Reply Peers::answer(const protocol::Roster& request, bool caug
     if (recorder.up()) *reply.add_recorders() = recorder.info;
     if (index_.vouches_for(recorder)) reply.add_vouched_for(id.bytes());
   }
+  if (request.has_releases()) name_releases(request.releases(), reply);
   return reply;
+}
+
+void Peers::name_releases(const protocol::Roster::Bookmark& from,
+                          protocol::Roster::Reply& reply) const {
+  const std::vector<const Mark*>& released = index_.marks().released();
+  uint64_t next = from.boot() == boot_ ? from.count() : 0;
+  while (next < released.size() && reply.releases_size() < kReleasesInReply)
+    *reply.add_releases() = *released[next++]->release();
+  reply.mutable_bookmark()->set_boot(boot_);
+  reply.mutable_bookmark()->set_count(next);
+}
+
+void Peers::learn(const protocol::Roster::Reply& reply) {
+  for (const os::Address& gateway : reply.gateways()) meet(gateway, false);
+  for (const protocol::RecorderInfo& recorder : reply.recorders()) index_.expect(recorder);
+  protocol::Append releases;
+  *releases.mutable_tombstones() = reply.releases();
+  index_.learn(releases);
+  for (const Bytes& id : reply.vouched_for()) index_.take_word_for(RecorderId(id));
+  for (const std::string& token_id : reply.revoked_tokens()) index_.revoke(token_id);
 }
 
 bool Peers::is_recent(os::Time heard) const { return host_.loop.now() - heard < 3 * kPeriod; }
@@ -41,21 +63,23 @@ void Peers::meet(const os::Address& peer, bool configured) {
 }
 
 os::Task<> Peers::keep_in_touch(os::Address peer, bool configured) {
-  protocol::Roster request;
-  request.set_gateway(self_);
+  protocol::Roster::Bookmark bookmark;
   for (os::Time answered = host_.loop.now(); configured || is_recent(answered);) {
+    protocol::Roster request;
+    request.set_gateway(self_);
+    // A release may be only on recorders that the peer hears, and this gateway does not.
+    if (index_.fleet().silent() > 0) *request.mutable_releases() = bookmark;
     auto reply = co_await os::attempt(protocol::call(host_, peer, request, kPeriod));
     caught_up_.erase(peer);
     if (reply && !reply->gateways().empty()) {
       answered = host_.loop.now();
       if (reply->gateways(0) != self_) heard_[reply->gateways(0)] = answered;
-      for (const os::Address& gateway : reply->gateways()) meet(gateway, false);
-      for (const protocol::RecorderInfo& recorder : reply->recorders()) index_.expect(recorder);
-      for (const Bytes& id : reply->vouched_for()) index_.take_word_for(RecorderId(id));
-      for (const std::string& token_id : reply->revoked_tokens()) index_.revoke(token_id);
+      learn(*reply);
+      if (reply->has_bookmark()) bookmark = reply->bookmark();
       if (reply->caught_up()) caught_up_.insert(peer);
     }
-    const os::Duration pause = index_.knows_releases() ? kPeriod : kPeriodInDoubt;
+    const bool in_doubt = !index_.knows_releases() || index_.fleet().silent() >= index_.copies();
+    const os::Duration pause = in_doubt ? kPeriodInDoubt : kPeriod;
     co_await os::sleep(host_.loop, pause);
   }
   called_.erase(peer);

@@ -11,8 +11,8 @@
 namespace tickrec::gateway {
 
 // The other gateways. They tell each other which gateways and recorders exist, which recorders have
-// missed no release, and which tokens are revoked. So a new machine needs the address of only one,
-// and a gateway that is cut off from a recorder knows it.
+// missed no release, and which marks and tokens are ended. So a new machine needs the address of
+// only one, and a gateway that is cut off from a recorder knows it.
 class Peers {
  public:
   Peers(os::Host& host, Index& index, os::Address self, const std::vector<os::Address>& configured);
@@ -31,6 +31,8 @@ class Peers {
   }
 
  private:
+  void name_releases(const protocol::Roster::Bookmark& from, protocol::Roster::Reply& reply) const;
+  void learn(const protocol::Roster::Reply& reply);
   bool is_recent(os::Time heard) const;
   void meet(const os::Address& peer, bool configured);
   os::Task<> keep_in_touch(os::Address peer, bool configured);
@@ -38,6 +40,7 @@ class Peers {
   os::Host& host_;
   Index& index_;
   os::Address self_;
+  uint64_t boot_;
   std::set<os::Address> called_;
   std::set<os::Address> caught_up_;
   std::map<os::Address, os::Time> heard_;  // By the address that each gives as its own.

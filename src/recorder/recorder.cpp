@@ -98,7 +98,8 @@ class Recorder::Service {
       log::error("could not read the data folder", "why", opened.error().what());
       co_await os::sleep(host_.loop, kOpenRetryDelay);
     }
-    reporters_.emplace(host_, *store_, gatekeeper_, [this] { return blank_inventory(); });
+    revocations_.emplace(host_, *store_, gatekeeper_);
+    reporters_.emplace(host_, *store_, *revocations_, [this] { return blank_inventory(); });
     scrubber_.emplace(host_.loop, *store_, identity_);
     borrower_.emplace(host_, *store_, identity_.id(), reporters_->gateways());
     repairer_.emplace(host_, *store_, info_, reporters_->gateways(), options_.copies);
@@ -128,6 +129,7 @@ class Recorder::Service {
     route(kAnyone, &Service::pieces);
     route(kReaders, &Service::holds);
     route(kReaders, &Service::weigh);
+    route(kServers, &Service::revocations);
     route(kServers, &Service::confirm);
     route(kServers, &Service::copy_holds);
     route(kServers, &Service::copy_session);
@@ -193,6 +195,7 @@ class Recorder::Service {
 
   Answer<protocol::Append> append(Caller caller, protocol::Append request) {
     check(caller, request);
+    revocations_->hear(request);
     co_await store_->append(std::move(request));
     co_return protocol::Append::Reply();
   }
@@ -227,6 +230,10 @@ class Recorder::Service {
     protocol::WeighMarks::Reply reply;
     reply.set_bytes(store_->holds.weigh({marks.begin(), marks.end()}));
     co_return reply;
+  }
+
+  Answer<protocol::ListRevocations> revocations(Caller, protocol::ListRevocations) {
+    co_return revocations_->list();
   }
 
   Answer<protocol::ConfirmHolds> confirm(Caller, protocol::ConfirmHolds request) {
@@ -280,6 +287,7 @@ class Recorder::Service {
 
   std::optional<Store> store_;
   std::optional<Scrubber> scrubber_;
+  std::optional<Revocations> revocations_;
   std::optional<Reporters> reporters_;
   std::optional<Borrower> borrower_;
   std::optional<Repairer> repairer_;

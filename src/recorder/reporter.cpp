@@ -62,6 +62,7 @@ os::Task<> Reporter::run() {
 void Reporter::start_over() {
   first_ = true;
   whole_ = false;
+  revocations_sent_ = 0;
   const std::vector<HoldId> holds = store_.holds.ids();
   backlog_.holds = {holds.begin(), holds.end()};
   backlog_.reports.clear();
@@ -80,11 +81,10 @@ os::Task<Inventory> Reporter::next_inventory() {
   Inventory inventory = owner_.blank_inventory();
   inventory.set_sequence(++sequence_);
   inventory.set_first(std::exchange(first_, false));
-  if (inventory.first()) {
-    *inventory.mutable_neighbours() = store_.neighbours.list();
-    for (const std::string& token : store_.ledger.revoked_tokens())
-      inventory.add_revoked_tokens(token);
-  }
+  if (inventory.first()) *inventory.mutable_neighbours() = store_.neighbours.list();
+  const std::set<std::string>& revoked = store_.ledger.revoked_tokens();
+  if (std::exchange(revocations_sent_, revoked.size()) < revoked.size())
+    inventory.mutable_revoked_tokens()->Add(revoked.begin(), revoked.end());
   if (std::exchange(backlog_.sessions_due, false)) co_await add_sessions(inventory);
   // A hold that was released is never listed as dropped ahead of its tombstone.
   add_ledger(inventory);

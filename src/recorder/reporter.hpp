@@ -43,6 +43,7 @@ class Reporter {
   uint64_t sequence_;  // It starts anywhere, so that two reporters are never taken for one.
   bool first_ = true;
   bool whole_ = false;
+  size_t revocations_sent_ = 0;
   os::Time heartbeat_;
   os::Scope tasks_;
 };

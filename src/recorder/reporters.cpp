@@ -11,14 +11,12 @@ constexpr size_t kMostGateways = 64;
 
 }  // namespace
 
-Reporters::Reporters(os::Host& host, Store& store, protocol::Gatekeeper& gatekeeper, Blank blank)
+Reporters::Reporters(os::Host& host, Store& store, Revocations& revocations, Blank blank)
     : host_(host),
       store_(store),
-      gatekeeper_(gatekeeper),
+      revocations_(revocations),
       blank_(std::move(blank)),
-      caught_up_(store.holds.size() == 0) {
-  for (const std::string& token : store.ledger.revoked_tokens()) gatekeeper_.revoke(token);
-}
+      caught_up_(store.holds.size() == 0) {}
 
 void Reporters::add(const os::Address& gateway) {
   const bool known = reached_at_.contains(gateway) || std::ranges::count(gateways_, gateway) > 0;
@@ -40,10 +38,7 @@ bool Reporters::heard(const os::Address& gateway, const protocol::Inventory::Rep
     log::info("caught up on releases", "gateway", gateway);
   }
   store_.neighbours.offer(reply.neighbours());
-  for (const std::string& token : reply.revoked_tokens()) {
-    gatekeeper_.revoke(token);
-    store_.ledger.note_revocation(token);
-  }
+  revocations_.hear_from_gateway(reply.revoked_tokens());
   for (const os::Address& other : reply.gateways()) add(other);
   return true;
 }

@@ -5,8 +5,8 @@
 #include <map>
 #include <set>
 
-#include "protocol/access.hpp"
 #include "recorder/reporter.hpp"
+#include "recorder/revocations.hpp"
 
 namespace tickrec::recorder {
 
@@ -15,7 +15,7 @@ class Reporters : Reporter::Owner {
  public:
   using Blank = std::function<protocol::Inventory()>;
 
-  Reporters(os::Host& host, Store& store, protocol::Gatekeeper& gatekeeper, Blank blank);
+  Reporters(os::Host& host, Store& store, Revocations& revocations, Blank blank);
 
   // The gateway names the others, and they are added too.
   void add(const os::Address& gateway);
@@ -33,7 +33,7 @@ class Reporters : Reporter::Owner {
 
   os::Host& host_;
   Store& store_;
-  protocol::Gatekeeper& gatekeeper_;
+  Revocations& revocations_;
   Blank blank_;
   std::vector<os::Address> gateways_;
   std::map<os::Address, os::Address> reached_at_;  // By the name that a gateway gives itself.

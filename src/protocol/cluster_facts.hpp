@@ -1,0 +1,21 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/ids.hpp"
+#include "format/records.hpp"
+
+// Facts about the cluster are stored and repaired like any others, under a mark id of all zeros.
+namespace tickrec::protocol {
+
+inline const MarkId kCluster;
+inline const std::string kRevokedKey = "revoked/";    // Then a token's id.
+inline const std::string kDrainingKey = "draining/";  // Then a recorder's id.
+
+inline std::optional<std::string> token_revoked_by(const format::Fact& fact) {
+  if (fact.mark() != kCluster.view() || !fact.key().starts_with(kRevokedKey)) return std::nullopt;
+  return fact.key().substr(kRevokedKey.size());
+}
+
+}  // namespace tickrec::protocol
