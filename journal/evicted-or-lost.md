@@ -34,6 +34,13 @@ session's recorders were destroyed, and the third evicted steps 1632 to 1844 ele
 had copied them. Unmarked history is not promised, so that passes. As before, the audit sees only holes: steps lost
 from either end of a session are left to the simulation's audit.
 
+## What a user is told
+
+Refusals made the same mistake, and called every hole a gap. A recorder's memory of what it evicted would not do there: it
+goes with the session, and says nothing of steps that were on other recorders. Nor would a flag on the run after a gap, since
+a look-up may not reach that run. So each report now accounts for the whole log, with its last 32 gaps. Gateways already kept
+the newest report. Where none is left, the refusal names both causes.
+
 ## A wrong guess
 
 With `release_after_s = 40` no mark seemed old enough to border on evicted log. That time is the mean of an

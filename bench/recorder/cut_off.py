@@ -20,7 +20,9 @@ from recordings import expect_exact, newest_step, wait_for_step  # type: ignore 
 STEPS_PER_S = 30
 BEFORE_S = 70
 ROOMS = {
-    "reference": ["--world-mb", 40],
+    "light": ["--world-mb", 40],
+    "reference": ["--world-mb", 40, "--unique-percent", 25, "--step-cpu-ms", 2,
+                  "--dirty-kb-per-step", 16],
     # Its bases outgrow the uplink's buffer.
     "heavy": ["--world-mb", 24, "--dirty-kb-per-step", 20, "--dirty-pattern", "sweep"],
 }

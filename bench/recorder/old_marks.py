@@ -15,19 +15,18 @@ from pathlib import Path
 from typing import Any
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "tests" / "e2e"))
-from cut_off import STEPS_PER_S, fill_disks  # noqa: E402
+from cut_off import ROOMS, STEPS_PER_S, fill_disks  # noqa: E402
 from harness import Cluster  # type: ignore  # noqa: E402
 
-REFERENCE = ["--world-mb", 40, "--unique-percent", 25, "--step-cpu-ms", 2, "--players", 64,
-             "--dirty-kb-per-step", 16, "--lead-steps", 10 * STEPS_PER_S]
-ROOMS = 8
+REFERENCE = [*ROOMS["reference"], "--players", 64, "--lead-steps", 10 * STEPS_PER_S]
+COUNT = 8
 STEPS = 100 * STEPS_PER_S
 BUDGET_MB = 600
 OLD_AFTER_S = 20
 
 
 def press_until_full(cluster: Cluster) -> list[dict[str, Any]]:
-    presses = [range(20 * STEPS_PER_S + 11 * room, STEPS, 3 * STEPS_PER_S) for room in range(ROOMS)]
+    presses = [range(20 * STEPS_PER_S + 11 * room, STEPS, 3 * STEPS_PER_S) for room in range(COUNT)]
     rooms = [cluster.room(*REFERENCE, "--steps", STEPS, "--seed", seed,
                           "--mark", ",".join(map(str, own))) for seed, own in enumerate(presses)]
     assert all(room.wait() == 0 for room in rooms)
