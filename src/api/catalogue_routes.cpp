@@ -48,7 +48,8 @@ Answer get_marks(Backend backend, Request request) {
   auto search = paged<SearchMarks>(request);
   *search.mutable_filter() = parse_filter(request.query);
   search.set_usage(request.flag("usage"));
-  co_return reply(to_json(co_await backend.gateway.ask(request.caller, search)));
+  const SearchMarks::Reply found = co_await backend.gateway.ask(request.caller, search);
+  co_return http::Response{200, "application/json", as_line(found)};
 }
 
 Answer get_mark(Backend backend, Request request) {

@@ -155,15 +155,21 @@ Json to_json(const MarkSummary& summary) {
   return json;
 }
 
-Json to_json(const SearchMarks::Reply& reply) {
-  Json json{{"total", reply.total()},
-            {"next", reply.next()},
-            {"silent_recorders", reply.silent_recorders()},
-            {"marks", array_of(reply.marks())}};
-  json["usage"] = array_of(reply.usage(), [](const SearchMarks::Usage& usage) {
+std::string as_line(const SearchMarks::Reply& reply) {
+  const auto usage_json = [](const SearchMarks::Usage& usage) {
     return Json{{"owner", usage.owner()}, {"marks", usage.marks()}, {"bytes", usage.bytes()}};
-  });
-  return json;
+  };
+  std::string line = to_line({{"total", reply.total()},
+                              {"next", reply.next()},
+                              {"silent_recorders", reply.silent_recorders()},
+                              {"usage", array_of(reply.usage(), usage_json)}});
+  line.back() = ',';
+  line += R"("marks":[)";
+  for (const MarkSummary& mark : reply.marks()) {
+    if (line.back() != '[') line += ',';
+    line += to_line(to_json(mark));
+  }
+  return std::move(line) + "]}";
 }
 
 Json to_json(const DescribeMark::Reply& reply) {

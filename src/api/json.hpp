@@ -11,7 +11,6 @@ namespace tickrec::api {
 
 Json to_json(const format::Steps& steps);
 Json to_json(const protocol::MarkSummary& mark);
-Json to_json(const protocol::SearchMarks::Reply& reply);
 Json to_json(const protocol::DescribeMark::Reply& reply);
 Json to_json(const protocol::SessionSummary& session);
 Json to_json(const protocol::SearchSessions::Reply& reply);
@@ -19,6 +18,8 @@ Json to_json(const protocol::ReleaseMarks::Reply& reply, bool dry_run);
 Json to_json(const protocol::GetStatus::Reply& status);
 Json to_json(const protocol::Drain::Reply& reply);
 Json to_json(const gateway::Marked& marked);
+// As text, since a tree of 50,000 marks takes seconds to build and to free.
+std::string as_line(const protocol::SearchMarks::Reply& reply);
 
 std::string_view name_of(protocol::MarkSummary::State state);
 std::string_view name_of(format::MarkInfo::Origin origin);

@@ -8,8 +8,8 @@
 namespace tickrec {
 
 std::string to_hex(BytesView bytes) {
-  std::string hex;
-  boost::algorithm::hex_lower(bytes, std::back_inserter(hex));
+  std::string hex(2 * bytes.size(), '0');
+  boost::algorithm::hex_lower(bytes, hex.begin());
   return hex;
 }
 

@@ -35,13 +35,14 @@ struct Marks {
   Exit run(Context& context) const {
     SearchMarks request;
     *request.mutable_filter() = choice.filter();
-    for (const std::string& word : words) *request.mutable_filter()->mutable_text() += " " + word;
-    check_text("the search", request.filter().text(), limits::kNoteBytes);
+    std::string& text = *request.mutable_filter()->mutable_text();
+    for (const std::string& word : words) text += text.empty() ? word : " " + word;
+    check_text("the search", text, limits::kNoteBytes);
     request.set_usage(usage);
     const SearchMarks::Reply found =
         usage ? context.ask(request) : search_marks(context, request.filter(), limit);
     if (context.json()) {
-      Context::print(api::to_json(found));
+      fmt::print("{}\n", api::as_line(found));
       return Exit::kOk;
     }
     if (found.total() == 0) {

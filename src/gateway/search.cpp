@@ -81,7 +81,9 @@ class MarkMatcher {
         mark_(filter.mark()),
         session_(filter.session()),
         build_(filter.build()) {
-    limits::check_bytes("the search", filter.ByteSizeLong(), limits::kNoteBytes);
+    limits::check_bytes("the search", filter.text().size(), limits::kNoteBytes);
+    limits::check_bytes("the other filters", filter.ByteSizeLong() - filter.text().size(),
+                        limits::kNoteBytes);
     std::istringstream text(fold_case(filter.text()));
     for (std::string word; text >> word;) words_.push_back(word);
   }
@@ -194,7 +196,7 @@ SearchMarks::Reply search(const Index& index, const SearchMarks& request, int64_
 }
 
 SearchSessions::Reply search(const Index& index, const SearchSessions& request) {
-  limits::check_bytes("the search", request.ByteSizeLong(), limits::kNoteBytes);
+  limits::check_bytes("the search", request.text().size(), limits::kNoteBytes);
   const Prefix<SessionId> prefix(request.session());
   const std::string text = fold_case(request.text());
   Page<Session> page(request.after(), request.limit());

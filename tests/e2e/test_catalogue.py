@@ -82,6 +82,12 @@ def test_search_and_edits(cluster):
     assert [(entry["owner"], entry["marks"]) for entry in usage] == [("second-owner", 1)]
 
 
+@pytest.mark.parametrize("command", ["marks", "sessions"])
+def test_a_search_may_be_as_long_as_a_note(cluster, command):
+    assert cluster.json(command, "a" * 4096)["total"] == 0
+    assert "limit" in cluster.tickrec(command, "a" * 4097, code=COULD_NOT_RUN).stderr
+
+
 def test_a_note_cannot_steer_the_terminal(cluster):
     room = Recorded(cluster, 50, steps=60, note="\x1b[2J<b>敵</b>\nsecond line")
     for arguments in [("marks", "敵"), ("show", room.marks[0])]:
