@@ -116,6 +116,12 @@ def test_bursts_hit_as_many_marks_as_they_name(driver):
     assert report["old_mark_rerun_ms"]["count"] == 3 and report["releases"] == 2
 
 
+def test_a_new_build_replaces_rooms_and_their_marks_re_run(driver):
+    report = driver.run(tiny(more=event(at_s=1, kind="new_build", target="top_room")))
+    assert report["faults"] == {"new_build": 1} and report["rooms"] > report["run"]["rooms"]
+    assert report["f8_to_rerun_ms_at_fault"]["count"] > 0
+
+
 def test_ashfall_rooms_are_driven_too(driver):
     report = driver.run(tiny(rooms='game = "ashfall"\nplayers = 4', marks="patched_percent = 100",
                              more="[clients]\nscreenshot_clients = 1\nscreenshot_kb = 1"))

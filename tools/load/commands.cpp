@@ -26,7 +26,7 @@ Workload without_recording(Workload workload) {
   std::erase_if(workload.events, [](const Event& event) {
     return (event.target != Target::kAnyRoom && event.target != Target::kTopRoom) ||
            (event.kind != Kind::kCrash && event.kind != Kind::kPause &&
-            event.kind != Kind::kRestart);
+            event.kind != Kind::kRestart && event.kind != Kind::kNewBuild);
   });
   return workload;
 }

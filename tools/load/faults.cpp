@@ -114,7 +114,8 @@ void Faults::strike_room(const Event& event, Role role, uint64_t rank) {
     default:
       if (role == Role::kUplink) return room->signal(role, SIGKILL);
       rooms_.hold_back(rank, until_s);
-      return event.kind == Kind::kRestart ? room->end() : room->crash();
+      if (event.kind == Kind::kNewBuild) rooms_.give_new_build(rank);
+      return event.kind == Kind::kCrash ? room->crash() : room->end();
   }
 }
 

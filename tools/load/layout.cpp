@@ -174,7 +174,8 @@ void Layout::note_hit(const Event& event, Role role, uint64_t unit) {
     ++replacements_[machine];
     move_rooms_from(machine, event.at_s);
   } else if (event.kind == Kind::kCrash || event.kind == Kind::kPause ||
-             event.kind == Kind::kPowerLoss || event.kind == Kind::kRestart) {
+             event.kind == Kind::kPowerLoss || event.kind == Kind::kRestart ||
+             event.kind == Kind::kNewBuild) {
     double& back_s = unit_back_s_[{role, unit}];
     back_s = std::max(back_s, back_at_s(event));
   }

@@ -19,6 +19,7 @@ struct RoomPlan {
   Machine machine = 0;
   uint64_t seed = 0;
   bool recorded = true;
+  bool new_build = false;
 };
 
 // How a room is started. `bots` lacks the port, which the room chooses.

@@ -114,6 +114,11 @@ os::Task<> Presses::follow(PlannedPress press, std::shared_ptr<LiveRoom> room, P
 std::string Presses::class_of(const PlannedPress& press, const LiveRoom& room) const {
   const auto fault = at_fault_until_s_.find(&room);
   if (fault != at_fault_until_s_.end() && press.at_s <= fault->second) return "_at_fault";
+  const auto restarts_rooms = [&](const Event& event) {
+    return event.kind == Kind::kNewBuild && press.at_s >= event.at_s &&
+           press.at_s < event.at_s + event.for_s + kStartS;
+  };
+  if (std::ranges::any_of(run_.workload.events, restarts_rooms)) return "_at_fault";
   if (press.burst_began_s) return "_in_burst";
   return press.at_s < kStartS ? "_at_start" : "";
 }

@@ -29,8 +29,8 @@ constexpr std::array kCounts{"presses",
                              "screenshots.stored",
                              "screenshots.dropped",
                              "screenshots.mismatched"};
-constexpr std::array kSpreads{"patched_rerun_ms", "unmarked_restore_ms", "added_cpu_us",
-                              "added_wall_us"};
+constexpr std::array kSpreads{"patched_rerun_ms", "old_mark_rerun_ms", "unmarked_restore_ms",
+                              "added_cpu_us", "added_wall_us"};
 constexpr std::array kPressSpreads{"ack_ms", "f8_to_rerun_ms"};
 constexpr std::array kPressClasses{"", "_at_fault", "_in_burst", "_at_start"};
 constexpr std::array kByteKinds{"log", "checkpoints", "builds", "clients", "screenshots"};

@@ -97,8 +97,7 @@ os::Task<Reruns::Result> Reruns::verify(std::string subject, Window window, bool
 
 const Bytes& Reruns::planted_library(const std::string& game) {
   Bytes& library = planted_libraries_[game];
-  if (library.empty())
-    library = read_file(run_.options.build / "games" / game / (game + "_planted.so"));
+  if (library.empty()) library = read_file(run_.planted_library(game));
   return library;
 }
 

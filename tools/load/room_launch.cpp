@@ -4,6 +4,7 @@ namespace tickrec::load {
 namespace {
 
 constexpr size_t kSeedRecorders = 5;
+constexpr uint64_t kNewBuildMaps = 1'000'000'000;  // The first of their numbers.
 
 Launch server_launch(const Run& run, const RoomPlan& plan) {
   const RoomGroup& shape = plan.shape;
@@ -19,7 +20,10 @@ Launch server_launch(const Run& run, const RoomPlan& plan) {
       .option("--port", 0)
       .option("--messages-per-s", shape.messages_per_s);
 
+  // A new build may lay its world out anew, so it shares no map with the old one.
+  if (plan.new_build) server.option("--game", run.planted_library(shape.game).string());
   uint64_t map = Draws(plan.seed, "map").below(shape.maps);
+  if (plan.new_build) map += kNewBuildMaps;
   if (!shape.synthetic()) {
     server.arguments.emplace_back("--twin");
     // Groups share no map.

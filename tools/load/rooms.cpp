@@ -61,7 +61,8 @@ std::shared_ptr<LiveRoom> Rooms::start_room(uint64_t rank) {
                       .group = group,
                       .machine = machine,
                       .seed = run_.draws("room", rank, machine, slot.lives++).next(),
-                      .recorded = run_.options.recorded};
+                      .recorded = run_.options.recorded,
+                      .new_build = slot.new_build};
   slot.room = std::make_shared<LiveRoom>(run_, plan, [this, plan](const Json& line) {
     controls_[plan.group].tally_step(run_, plan, line);
   });

@@ -24,6 +24,8 @@ class Rooms {
   std::shared_ptr<LiveRoom> at(uint64_t rank) const;
   // The rank gets no new room before then.
   void hold_back(uint64_t rank, double until_s);
+  // The rank's later rooms run the new build.
+  void give_new_build(uint64_t rank) { ranks_[rank].new_build = true; }
   // Every room that there has been, oldest first.
   const std::vector<std::shared_ptr<LiveRoom>>& all() const { return all_; }
 
@@ -31,6 +33,7 @@ class Rooms {
   struct Rank {
     std::shared_ptr<LiveRoom> room;
     bool kept = false;
+    bool new_build = false;
     double held_until_s = 0;
     uint64_t lives = 0;
   };

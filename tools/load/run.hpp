@@ -80,6 +80,10 @@ class Run {
   // The answer to a command, which is tried again until `patience` is over. Throws kUnavailable.
   os::Task<Json> ask(std::vector<std::string> arguments, os::Duration patience = 30s) const;
 
+  // The game's second build, which plays as the first until a patch is written into it.
+  std::filesystem::path planted_library(const std::string& game) const {
+    return options.build / "games" / game / (game + "_planted.so");
+  }
   std::filesystem::path folder_of(Machine machine) const;
   // A group that no other process has, by which its packets can be told. Nothing, if no event
   // needs that.

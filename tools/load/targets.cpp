@@ -99,7 +99,7 @@ struct SpeedTarget {
 };
 
 // clang-format off
-constexpr std::array<SpeedTarget, 12> kSpeedTargets{{
+constexpr std::array<SpeedTarget, 13> kSpeedTargets{{
     {"F8-to-rerun, p99",                  "f8_to_rerun_ms",          "p99",  2000, 1200, "ms"},
     {"F8-to-rerun at a fault",            "f8_to_rerun_ms_at_fault", "p99",     0,    0, "ms"},
     {"F8-to-rerun in a burst",            "f8_to_rerun_ms_in_burst", "p99",     0,    0, "ms"},
@@ -109,6 +109,7 @@ constexpr std::array<SpeedTarget, 12> kSpeedTargets{{
     {"Acknowledgement in a burst",        "ack_ms_in_burst",         "p99",     0,    0, "ms"},
     {"Acknowledgement in the first 10 s", "ack_ms_at_start",         "p99",     0,    0, "ms"},
     {"Patched re-run, p99",               "patched_rerun_ms",        "p99",  1000,  700, "ms"},
+    {"Re-run in a burst of re-runs",      "old_mark_rerun_ms",       "p99",     0,    0, "ms"},
     {"Unmarked moment restored, p99",     "unmarked_restore_ms",     "p99",  5000, 2000, "ms"},
     {"Added to a step, p99.9",            "added_cpu_us",            "p999",  500,  250, "us"},
     {"Added to a step, wall clock",       "added_wall_us",           "p999",    0,    0, "us"},

@@ -18,8 +18,8 @@ using Names = std::span<const std::string_view>;
 
 // Each list is in the order of its enum.
 constexpr auto kKinds = std::to_array<std::string_view>(
-    {"corrupt", "crash", "destroy", "lose_log", "mark_burst", "old_disk", "partition", "pause",
-     "power_loss", "release_burst", "rerun_burst", "restart", "slow"});
+    {"corrupt", "crash", "destroy", "lose_log", "mark_burst", "new_build", "old_disk", "partition",
+     "pause", "power_loss", "release_burst", "rerun_burst", "restart", "slow"});
 constexpr auto kTargets = std::to_array<std::string_view>(
     {"any_gateway", "any_uplink", "all_recorders", "any_recorder", "any_room", "busiest_recorder",
      "new_mark_holder", "new_mark_room", "old_mark_holder", "top_room"});
@@ -181,6 +181,7 @@ bool acts_on(Kind kind, Role role) {
       return role == Role::kRecorder;
     case Kind::kLoseLog:
     case Kind::kMarkBurst:
+    case Kind::kNewBuild:
       return role == Role::kRoom;
     default:
       return true;

@@ -35,6 +35,7 @@ enum class Kind : uint8_t {
   kDestroy,
   kLoseLog,
   kMarkBurst,
+  kNewBuild,
   kOldDisk,
   kPartition,
   kPause,
