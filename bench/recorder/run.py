@@ -14,7 +14,6 @@ import itertools
 import json
 import os
 import sys
-import tempfile
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -22,8 +21,8 @@ from typing import Any
 
 import jetstream
 
-sys.path.append(str(Path(__file__).resolve().parents[2] / "tests" / "e2e"))
-from harness import Cluster, Program, wait_until  # type: ignore  # noqa: E402
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from rig import Cluster, Program, cpu_seconds, temporary_cluster, wait_until  # noqa: E402
 
 LOG_BYTES = 12_000  # A second of the reference room's log,
 BASE_BYTES = 1_300_000  # and a minute of its checkpoints, its share of a start included.
@@ -31,12 +30,6 @@ CONNECTIONS = 20
 
 Figures = dict[str, Any]
 Options = argparse.Namespace
-
-
-def cpu_seconds(programs: list[Program]) -> float:
-    """User and system time, of all threads."""
-    stats = [Path(f"/proc/{p.process.pid}/stat").read_text().split() for p in programs]
-    return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
 
 def memory_mb(program: Program, field: str = "VmHWM:") -> int:
@@ -188,15 +181,10 @@ def main() -> None:
         parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
     options = parser.parse_args()
     for name in options.benchmarks:
-        with tempfile.TemporaryDirectory() as folder:
-            # After the repair, three recorders have what five had.
-            budget_mb = options.budget_mb * (2 if name == "repair" else 1)
-            cluster = Cluster(Path(folder), recorders=3, gateways=1, budget=f"{budget_mb}MB")
-            try:
-                print(json.dumps({"benchmark": name, **BENCHMARKS[name](cluster, options)}),
-                      flush=True)
-            finally:
-                cluster.close()
+        # After the repair, three recorders have what five had.
+        budget_mb = options.budget_mb * (2 if name == "repair" else 1)
+        with temporary_cluster(recorders=3, gateways=1, budget=f"{budget_mb}MB") as cluster:
+            print(json.dumps({"benchmark": name, **BENCHMARKS[name](cluster, options)}), flush=True)
 
 
 if __name__ == "__main__":

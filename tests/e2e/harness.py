@@ -1,5 +1,6 @@
 """Starts tickrec's programs as a user would, each cluster on a loopback address of its own."""
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -103,13 +104,13 @@ class Cluster:
     Other keyword arguments are settings for the servers.
     """
 
-    def __init__(self, folder, recorders=5, gateways=2, workers=0, **settings):
+    def __init__(self, folder, recorders=5, gateways=2, workers=0, ip=None, **settings):
         self.folder, self.programs = folder, []
         self.settings = {"budget": "1GB", **settings}
-        self.ip = "127." + ".".join(str(random.SystemRandom().randrange(2, 250)) for _ in range(3))
+        self.ip = ip or "127.{}.{}.{}".format(*random.SystemRandom().choices(range(2, 250), k=3))
         self.config = folder / "operator.toml"
         self.env = clean_environment(folder, TICKREC_CONFIG=str(self.config))
-        self.servers = {}
+        self.servers, self.spawned = {}, itertools.count(1)
         self.gateways = [self.add("gateway") for _ in range(gateways)]
         self.recorders = [self.add("recorder") for _ in range(recorders)]
         self.workers = [self.add("worker") for _ in range(workers)]
@@ -155,11 +156,12 @@ class Cluster:
 
     def spawn(self, program, *arguments, **environment):
         """Starts a program of build/bin with a room's settings, on a machine of its own."""
-        name = f"{Path(program).name}-{len(self.programs)}"
+        name = f"{Path(program).name}-{next(self.spawned)}"
         env = {**self.env, "TICKREC_CONFIG": str(self.folder / "room.toml"),
                "TICKREC_MACHINE": name, **environment}
-        self.programs.append(Program(self.folder, name, [BIN / program, *arguments], env).start())
-        return self.programs[-1]
+        started = Program(self.folder, name, [BIN / program, *arguments], env).start()
+        self.programs.append(started)
+        return started
 
     def room(self, *arguments, **environment):
         """Starts a synthetic room; see synthetic-room --help."""
