@@ -13,12 +13,13 @@ SECTIONS {
   }
 } INSERT AFTER .fini_array;
 
-/* The C++ runtime's globals point into libc, so they belong to the process and not to the world.
+/* The C++ runtime's globals, such as its streams, belong to the process and not to the world.
    They lie 64 MiB below it, with those that the game marks TICKREC_OUTSIDE. */
 SECTIONS {
   .tickrec.runtime 0x2a5e7c000000 : {
     *(.data.rel.local.DW.ref.* .data.DW.ref.* .tm_clone_table)
-    *libstdc++.a:*(.data .data.* .bss .bss.*)
+    /* But the default std::pmr resource is the game's to choose. */
+    EXCLUDE_FILE(*libstdc++.a:memory_resource.o) *libstdc++.a:*(.data .data.* .bss .bss.*)
     *libgcc*.a:*(.data .data.* .bss .bss.*)
     *libtickrec_ingame.a:*(.data .data.* .bss .bss.*)
     *crtbegin*.o(.data .data.* .bss .bss.*)

@@ -12,7 +12,7 @@ function(tickrec_add_game name)
   set(here ${CMAKE_CURRENT_FUNCTION_LIST_DIR})
 
   add_library(${name} MODULE ${ARG_SOURCES})
-  set_target_properties(${name} PROPERTIES PREFIX "" LINKER_LANGUAGE CXX TICKREC_IS_GAME ON
+  set_target_properties(${name} PROPERTIES PREFIX "" LINKER_LANGUAGE CXX
     C_VISIBILITY_PRESET hidden CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON
     LINK_DEPENDS "${here}/game_sections.ld;${here}/game_exports.ld")
   target_link_libraries(${name} PRIVATE ${ARG_LINKS} tickrec::ingame)
@@ -25,11 +25,15 @@ function(tickrec_add_game name)
   if(NOT ARG_OWN_MEMORY)
     target_link_options(${name} PRIVATE LINKER:-Tdata=0x2a5e80001000)
   endif()
+  # src/ingame has its own version of each of these. Every other import passes through a gate.
   foreach(symbol malloc calloc realloc reallocarray free aligned_alloc memalign posix_memalign
-      malloc_usable_size strdup strndup time clock stdin stdout stderr __cxa_atexit
-      __libc_single_threaded __errno_location __newlocale __uselocale __strxfrm_l
+      malloc_usable_size strdup strndup asprintf vasprintf
+      time clock stdin stdout stderr __cxa_atexit __cxa_thread_atexit
+      pthread_once qsort qsort_r __libc_single_threaded __errno_location __newlocale newlocale
+      freelocale localeconv strerror gmtime gmtime_r timegm _dl_find_object
       __ctype_b_loc __ctype_tolower_loc __ctype_toupper_loc
-      _setjmp longjmp _longjmp siglongjmp __longjmp_chk)
+      setjmp _setjmp __sigsetjmp longjmp _longjmp siglongjmp __longjmp_chk
+      getcontext setcontext swapcontext makecontext)
     target_link_options(${name} PRIVATE LINKER:--wrap=${symbol})
   endforeach()
 

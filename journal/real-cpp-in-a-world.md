@@ -88,8 +88,38 @@ fails only if it is inlined and a later callee saves the register, so the test f
 | `examples/scripted` | 28.6 µs | 28.6 µs |
 | Ashfall Rally | 105 µs | 104 µs |
 
-A stream that reads a float now pays for one full wipe. Wrapping every function of libc would close what is
-left, but was not built: calls such as `fmod` would each pay for a wipe.
+## A gate for every import
+
+A list of wiped calls is never complete. `qsort` comparators, destructors run by an exception and `strerror` still
+diverged, and `errno` went stale after any call that was not listed. Wiping after every call would cost `fmod` 180 ns.
+
+| Option | Why not |
+|---|---|
+| Link all of musl into the game | Debian's libstdc++ and Lua are built for glibc, and both libcs want the thread pointer |
+| Generate a `--wrap` for each of libc's exports | The list would be that of the libc which built the SDK |
+| Link twice, and wrap what the first link imports | It doubles each link |
+| As the library loads, point each imported address at a gate that changes stacks | Chosen, and the only one built |
+
+Nothing needs wiping if libc never runs on the game's stack. A gate also copies `errno` both ways and clears the
+scratch registers. The code is in the game and not in the loader, so an earlier build re-runs as it did. Names are
+still listed, but only to make a gate quicker and to clear result registers that are known to be unused.
+
+| Nanoseconds a call, best of 9, at a load of 33 | Wipes (9acff06) | Gates |
+|---|--:|--:|
+| `memcpy` of 24 bytes | 1.8 | 4.4 |
+| `fmod` | 4.6 | 8.2 |
+| `snprintf` of an integer | 165 | 65 |
+| A throw and its catch | 1,361 | 888 |
+
+The first gate treated `memcpy` like any other, and took 9 ns. Loading a game with Lua takes 0.2 ms longer.
+
+A gate cannot hold back an address that is the call's result, so those few functions have stand-ins. They were found
+by making the doctor compare whole stacks, and running 50 small games at -O0, -O2 and under clang. The surprises:
+`std::from_chars` asks for a locale, the exceptions in flight are a `thread_local`, and `timegm` copies padding from
+its own stack into the caller's struct.
+
+With that, libstdc++'s globals could be in the world too. They are not: a log line written to `std::cout` would then
+change the world.
 
 ## One file for a build
 

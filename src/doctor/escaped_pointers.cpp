@@ -46,7 +46,7 @@ std::vector<Region> regions_outside_game(pid_t pid) {
 
 }  // namespace
 
-std::vector<std::string> escaped_pointers(const schema::WorldView& world, pid_t pid) {
+EscapedPointers escaped_pointers(const schema::WorldView& world, pid_t pid) {
   std::vector<Region> regions = regions_outside_game(pid);
   // A game is given no address below the actions. One gets into the world only from the SDK's own
   // stack frames, as padding that nothing reads.
@@ -54,16 +54,18 @@ std::vector<std::string> escaped_pointers(const schema::WorldView& world, pid_t 
   regions.insert(regions.begin(), {actions, kExchangeAddress + sizeof(Exchange),
                                    "an action or the config, which lasts for one call"});
   const schema::Locator places(world);
-  std::vector<std::string> found;
+  EscapedPointers found;
   schema::for_each_word(
       world, kWorldAddress, world.world().size(), [&](uint64_t address, uint64_t value) {
-        if (value < regions.front().begin || value >= regions.back().end ||
-            found.size() == kMostPlaces)
-          return;
+        if (value < regions.front().begin || value >= regions.back().end) return;
         const Region& region =
             *std::prev(std::ranges::upper_bound(regions, value, {}, &Region::begin));
         if (value >= region.end) return;
-        found.push_back(
+        const bool may_be_unused = &region == &regions.front() && !places.type_at(address);
+        if (may_be_unused) found.words_to_actions.push_back(address);
+        std::vector<std::string>& list = may_be_unused ? found.to_actions : found.certain;
+        if (list.size() == kMostPlaces) return;
+        list.push_back(
             printable(fmt::format("{} points into {}", places.locate(address).name, region.name)));
       });
   return found;

@@ -7,6 +7,8 @@
 #include "doctor/escaped_pointers.hpp"
 #include "doctor/library_checks.hpp"
 #include "doctor/specimen.hpp"
+#include "doctor/stacks.hpp"
+#include "rerun/stop.hpp"
 #include "schema/comparison.hpp"
 #include "tickrec/game.h"
 
@@ -15,6 +17,7 @@ namespace {
 
 constexpr uint64_t kRestores = 4;
 constexpr uint64_t kStepsBetweenDrawings = 25;
+constexpr uint64_t kTrapDistance = 512 << 20;  // Nothing is mapped that far above the actions.
 constexpr auto kThreadPatience = std::chrono::milliseconds(100);
 
 std::vector<std::string> differences(const schema::WorldView& first,
@@ -48,6 +51,15 @@ class Examination {
       if (occasion_ == kInRoom) return findings_;
     }
     check_pointers();
+    if (findings_.empty() && !pointers_to_actions_.empty()) {
+      findings_.push_back(
+          {false, "kept_action",
+           "The world has the address of an action or the config, but did not follow it.",
+           pointers_to_actions_,
+           "In padding or other unset bytes that is harmless. If it is a pointer or a view, copy "
+           "the data instead."});
+    }
+    if (findings_.empty() && stack_warning_) findings_.push_back(*stack_warning_);
     return findings_;
   }
 
@@ -68,12 +80,13 @@ class Examination {
     if (restored_) restored_->step(step_, actions, false);
 
     check_step();
-    if (draws && findings_.empty()) check_drawing();
+    if (findings_.empty()) draws ? check_drawing() : check_stacks();
+    check_traps(actions);
   }
 
   void restore() {
     occasion_ = "After a restore";
-    check_pointers();
+    set_traps(check_pointers());
     restored_.emplace(program_, Specimen::Setting::kElsewhere, exercise_.step_timeout);
     restored_->restore(live_.world().world());
     restored_step_ = step_;
@@ -138,16 +151,59 @@ class Examination {
     return true;
   }
 
-  void check_pointers() {
-    if (std::ranges::count(findings_, "escaped_pointer", &Finding::kind) > 0) return;
-    std::vector<std::string> places = escaped_pointers(live_.world(), live_.pid());
-    if (places.empty()) return;
+  // Returns the words that only playing on can judge.
+  std::vector<uint64_t> check_pointers() {
+    if (std::ranges::count(findings_, "escaped_pointer", &Finding::kind) > 0) return {};
+    EscapedPointers found = escaped_pointers(live_.world(), live_.pid());
+    if (!found.certain.empty()) add_escaped_pointers(step_, std::move(found.certain));
+    pointers_to_actions_ = std::move(found.to_actions);
+    return std::move(found.words_to_actions);
+  }
+
+  void add_escaped_pointers(Step step, std::vector<std::string> places) {
     findings_.push_back(
         {true, "escaped_pointer",
          fmt::format("At step {}, the world points to memory that a restore does not bring back.",
-                     step_),
+                     step),
          std::move(places),
          "Copy the data into the world, or keep the pointer in a TICKREC_OUTSIDE global."});
+  }
+
+  // Moves what these words point to out of reach, so that a game which follows one crashes.
+  void set_traps(const std::vector<uint64_t>& words) {
+    trapped_.reset();
+    if (words.empty()) return;
+    Bytes world(live_.world().world());
+    for (const uint64_t address : words) {
+      const uint64_t trap = live_.world().read(address) + kTrapDistance;
+      std::memcpy(&world[address - ingame::kWorldAddress], &trap, sizeof trap);
+    }
+    trapped_.emplace(program_, Specimen::Setting::kElsewhere, exercise_.step_timeout);
+    trapped_->restore(world);
+  }
+
+  void check_traps(BytesView actions) {
+    try {
+      if (trapped_) trapped_->step(step_, actions, false);
+    } catch (const rerun::Stopped&) {
+      add_escaped_pointers(restored_step_, pointers_to_actions_);
+    }
+  }
+
+  // A game that owns its memory saves no unset bytes.
+  void check_stacks() {
+    if (stack_warning_ || program_.definition().owns_its_memory) return;
+    const Bytes stack = live_.stack();
+    std::vector<std::string> places = stack_differences(program_, stack, twin_.stack());
+    if (places.empty() && restored_)
+      places = stack_differences(program_, stack, restored_->stack());
+    if (places.empty()) return;
+    stack_warning_ = {
+        false, "unsteady_stack",
+        fmt::format("After step {}, its stack differs between two processes.", step_),
+        std::move(places),
+        "Bytes that a temporary leaves unset could carry that into the world. Build it with this "
+        "version of tickrec, and handle outside memory only in an OutsideWorld scope."};
   }
 
   const schema::Program& program_;
@@ -155,6 +211,9 @@ class Examination {
   Specimen live_;
   Specimen twin_;
   std::optional<Specimen> restored_;
+  std::optional<Specimen> trapped_;
+  std::vector<std::string> pointers_to_actions_;
+  std::optional<Finding> stack_warning_;
   Step step_;
   Step restored_step_;
   std::string_view occasion_ = "In a second process";

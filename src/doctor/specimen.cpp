@@ -78,10 +78,19 @@ bool Specimen::agrees_with(const Specimen& other) const {
 }
 
 Bytes Specimen::world_now() const {
-  Bytes copy(player_.world().view().size(), '\0');
+  return read_memory(ingame::kWorldAddress, player_.world().view().size());
+}
+
+Bytes Specimen::stack() const {
+  constexpr size_t kBytes = 128 << 10;
+  return read_memory(ingame::kStackTopAddress - kBytes, kBytes);
+}
+
+Bytes Specimen::read_memory(uint64_t address, size_t size) const {
+  Bytes copy(size, '\0');
   for (size_t done = 0; done < copy.size();) {
     const iovec here{copy.data() + done, copy.size() - done};
-    const iovec there{reinterpret_cast<void*>(ingame::kWorldAddress + done), here.iov_len};
+    const iovec there{reinterpret_cast<void*>(address + done), here.iov_len};
     const ssize_t read = process_vm_readv(pid(), &here, 1, &there, 1, 0);
     if (read <= 0) fail_errno("read the memory of the game's process");
     done += read;

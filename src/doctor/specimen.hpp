@@ -25,11 +25,14 @@ class Specimen {
   bool sent_the_same_as(const Specimen& other) const { return digest_ == other.digest_; }
   // The world as it is this instant, which is world() unless something wrote it after the step.
   Bytes world_now() const;
+  // The top of the game's stack, as its last call left it.
+  Bytes stack() const;
   pid_t pid() const { return player_.pid(); }
   uint64_t threads() const;
 
  private:
   void start(const rerun::Order& order);
+  Bytes read_memory(uint64_t address, size_t size) const;
 
   const schema::Program& program_;
   rerun::Player player_;

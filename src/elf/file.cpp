@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "base/error.hpp"
+#include "ingame/gates.h"
 
 namespace tickrec::elf {
 namespace {
@@ -95,12 +96,26 @@ void File::read_symbols() {
   for (const auto& symbol : table<Elf64_Sym>(symbols->data)) {
     const std::string_view name = string_in(names, symbol.st_name);
     if (ELF64_ST_TYPE(symbol.st_info) == STT_FILE) source = name;
+    if (name == kGatesSymbol) name_gates(symbol.st_value);
     const std::optional<Symbol::Kind> kind = kind_of(symbol);
     if (!kind) continue;
     const bool is_private = ELF64_ST_BIND(symbol.st_info) == STB_LOCAL;
     symbols_.push_back({name, is_private ? source : "", symbol.st_value, symbol.st_size, *kind});
   }
   std::ranges::stable_sort(symbols_, {}, &Symbol::address);
+}
+
+// To a game, an import's address is its gate's. With a name, it can follow a patch like any other.
+void File::name_gates(uint64_t first_gate) {
+  const Section* dynamic = section(".dynsym");
+  if (dynamic == nullptr) return;
+  const auto symbols = table<Elf64_Sym>(dynamic->data);
+  for (size_t i = 0; i < std::min<size_t>(symbols.size(), GATE_COUNT); ++i) {
+    if (symbols[i].st_shndx != SHN_UNDEF || ELF64_ST_TYPE(symbols[i].st_info) != STT_FUNC) continue;
+    symbols_.push_back({string_in(linked_data(sections_, dynamic->link), symbols[i].st_name),
+                        kGatesSymbol, first_gate + i * GATE_BYTES, GATE_BYTES,
+                        Symbol::Kind::kFunction});
+  }
 }
 
 const Section* File::section(std::string_view name) const {

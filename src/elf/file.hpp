@@ -35,6 +35,9 @@ struct Symbol {
   Kind kind = Kind::kObject;
 };
 
+// The source of the symbols that name a game's gates (src/ingame/gates.S) after their imports.
+constexpr std::string_view kGatesSymbol = "tickrec_gates";
+
 // A symbol from another library, and the word in which the dynamic loader puts its address.
 struct Import {
   std::string_view name;
@@ -70,6 +73,7 @@ class File {
 
  private:
   void read_symbols();
+  void name_gates(uint64_t first_gate);
 
   Bytes bytes_;
   std::vector<Segment> segments_;

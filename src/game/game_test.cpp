@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include <clocale>
+
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "game/private_room.hpp"
@@ -74,6 +76,16 @@ TEST(Game, FailuresNameTheirStepAndCause) {
               ThrowsMessage<Error>(HasSubstr("step 1: it threw an exception: the gate is open")));
   EXPECT_THAT([&] { room.game().step(Step(2), order("hoard")); },
               ThrowsMessage<Error>(HasSubstr("step 2: its world is full")));
+}
+
+TEST(Game, TheServersLocaleStaysOutOfTheGame) {
+  const locale_t utf8 = newlocale(LC_ALL_MASK, "C.UTF-8", nullptr);
+  const locale_t before = uselocale(utf8);
+  PrivateRoom room(TICKREC_BUILD_DIR "/tests/games/borrower_original.so");
+  room.create(1, "locale");
+  EXPECT_NO_THROW(play(room, 1, 2));
+  EXPECT_EQ(uselocale(before), utf8);
+  freelocale(utf8);
 }
 
 TEST(Game, AProcessRunsOneAtATime) {

@@ -32,6 +32,14 @@ namespace {
 
 const tickrec_game& game = tickrec_game_definition;
 
+const char* gate_failure = nullptr;
+
+// As the library is loaded: the loader then takes the globals' first values, and some are imports.
+[[gnu::constructor(101)]] void prepare_process() {
+  prepare_stand_ins();
+  gate_failure = close_gates();
+}
+
 void* state() {
   return owns_its_memory() ? process.own_state : reinterpret_cast<void*>(world_header().root);
 }
@@ -50,8 +58,7 @@ void fill_character_caches(const void* locale) {
 
 // A restored world skips the constructors that would start the C++ runtime, so this does it.
 void load() {
-  open_standard_streams();
-  copy_c_locale();
+  if (gate_failure != nullptr) fail_call("%s", gate_failure);
   char unused = 0;
   if (_ZNSt8ios_base4InitC1Ev != nullptr) _ZNSt8ios_base4InitC1Ev(&unused);
   if (_ZNSt6locale7classicEv != nullptr) fill_character_caches(_ZNSt6locale7classicEv());

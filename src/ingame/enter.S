@@ -1,12 +1,13 @@
 // void tickrec_enter(void* stack_top) runs tickrec_carry_out_call() on that stack, with cleared
 // registers and default floating-point modes: a game that reads an uninitialised value then reads
 // the same one in every process. tickrec_leave() returns from it at once.
+#include "ingame/assembly.h"
 
-// Where the x86-64 ABI keeps a thread's own address, and its stack protector's canary.
-#define THREAD %fs:0
+// Where the x86-64 ABI keeps a thread's stack protector's canary.
 #define CANARY %fs:0x28
 // The same in every process, as protected code leaves it on the stack. No string copy can write it.
 #define GAME_CANARY 0x7e5cff0a0d39c100
+#define WIPED_BYTES 16384
 
   .text
   .globl tickrec_enter
@@ -26,12 +27,11 @@ tickrec_enter:
 
   mov %rdi, %rbx
   call __real___errno_location@PLT
-  mov %rax, libc_errno(%rip)
-  movl $0, (%rax)
-  movl $0, game_errno(%rip)
-  movl $0, agreed_errno(%rip)
-  mov THREAD, %rax
-  mov %rax, game_thread(%rip)
+  mov %rax, tickrec_libc_errno(%rip)
+  movl $0, tickrec_errno(%rip)
+  lea tickrec_c_locale(%rip), %rdi  // The server may have chosen another.
+  call uselocale@PLT
+  mov %rax, host_locale(%rip)
 
   mov CANARY, %rax
   mov %rax, host_canary(%rip)
@@ -53,7 +53,8 @@ tickrec_leave:
   mov host_stack(%rip), %rsp
   mov host_canary(%rip), %rax
   mov %rax, CANARY
-  movq $0, game_thread(%rip)
+  mov host_locale(%rip), %rdi
+  call uselocale@PLT
   ldmxcsr (%rsp)
   fldcw 4(%rsp)
   add $8, %rsp
@@ -64,31 +65,23 @@ tickrec_leave:
   .cfi_endproc
   .size tickrec_enter, . - tickrec_enter
 
-// int* tickrec_sync_errno() copies whichever of the game's errno and libc's has changed to the other.
-// It returns the game's, or null on a thread that is not inside tickrec_enter(). It changes no
-// register but %rax and %r10, and leaves no address of the process in either.
-  .globl tickrec_sync_errno
-  .hidden tickrec_sync_errno
-  .type tickrec_sync_errno, @function
-tickrec_sync_errno:
-  .cfi_startproc
+// Clears what the functions that have returned left on the stack and in registers. A fibre's stack
+// is not wiped, as its size is not known.
+  function tickrec_wipe_traces
   xor %eax, %eax
-  mov THREAD, %r10
-  cmp game_thread(%rip), %r10
-  jne 1f
-  mov libc_errno(%rip), %r10
-  mov (%r10), %eax
-  cmp agreed_errno(%rip), %eax
-  cmove game_errno(%rip), %eax
-  mov %eax, (%r10)
-  mov %eax, game_errno(%rip)
-  mov %eax, agreed_errno(%rip)
-  lea game_errno(%rip), %rax
+  movabs $WORLD_ADDRESS, %rdi
+  cmp %rdi, %rsp
+  jae 1f
+  lea -WIPED_BYTES(%rsp), %rdi
+  mov $WIPED_BYTES, %ecx
+  rep stosb
 1:
-  xor %r10d, %r10d
+  xor %edx, %edx
+  pxor %xmm0, %xmm0
+  pxor %xmm1, %xmm1
+  clear_scratch_registers
   ret
-  .cfi_endproc
-  .size tickrec_sync_errno, . - tickrec_sync_errno
+  end tickrec_wipe_traces
 
   .section .rodata
   .balign 4
@@ -99,14 +92,10 @@ default_x87_control:
 
   .bss
   .balign 8
-  .irp name, host_stack, host_canary, game_thread, libc_errno
+  .irp name, host_stack, host_canary, host_locale
 \name:
   .zero 8
   .endr
-game_errno:
-  .zero 4
-agreed_errno:  // What both held after the last sync.
-  .zero 4
 
 // The linker gives the globals their fixed address only if there is at least one.
   .section .gnu.linkonce.d.tickrec, "awR", @progbits

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ingame/exchange.hpp"
+#include "ingame/gates.h"
 #include "ingame/heap.hpp"
 
 namespace tickrec::ingame {
@@ -22,8 +23,18 @@ inline Heap heap() { return Heap(world_header().free_lists); }
 void* allocate_in_world(uint64_t size, uint64_t alignment);
 void release_in_world(void* payload);
 
-void open_standard_streams();
-void copy_c_locale();
+// Puts a gate in the way of each import. Returns why it could not, or null.
+const char* close_gates();
+void prepare_stand_ins();
+
+inline uint64_t stack_address() { return reinterpret_cast<uint64_t>(__builtin_frame_address(0)); }
+inline bool is_on_game_stack() {
+  return (stack_address() - GAME_STACK_BOTTOM) >> GAME_SPAN_BITS == 0;
+}
+// Also true in a callback from an import. False on the game's other threads, and for the server.
+inline bool is_in_call() {
+  return is_on_game_stack() || IMPORT_STACK_TOP - stack_address() < IMPORT_STACK_BYTES;
+}
 
 // Abandons the game's stack, and makes the loader throw.
 [[noreturn, gnu::format(printf, 1, 2)]] void fail_call(const char* format, ...);

@@ -29,7 +29,7 @@ extern "C" {
 // Written by tickrec_add_game(), if the game has assets.
 [[gnu::weak]] extern const Asset tickrec_assets[];
 
-void tickrec_wipe_traces();  // In traces.S.
+void tickrec_wipe_traces();  // In enter.S.
 
 void tickrec_send(uint32_t client, const void* data, size_t size) {
   if (exchange().call != Call::kStep && exchange().call != Call::kCreate) return;

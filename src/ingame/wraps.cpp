@@ -1,10 +1,12 @@
 // The parts of libc that would put a game's state outside its world. The linker's --wrap option
 // sends every use in the game, and in its static libraries, here.
 #include <malloc.h>
+#include <pthread.h>
 
 #include <algorithm>
 #include <bit>
 #include <cerrno>
+#include <cstdarg>
 #include <cstdio>
 #include <cstring>
 #include <ctime>
@@ -18,10 +20,8 @@ void* __real_realloc(void* payload, size_t size);
 void* __real_memalign(size_t alignment, size_t size);
 size_t __real_malloc_usable_size(void* payload);
 void __real_free(void* payload);
-extern FILE *__real_stdin, *__real_stdout, *__real_stderr;
-
-// Debian's static libraries reach these in a way that a shared library cannot link.
-FILE *__wrap_stdin, *__wrap_stdout, *__wrap_stderr;
+int __real_pthread_once(pthread_once_t* once, void (*routine)());
+int __real___cxa_thread_atexit(void (*destroy)(void*), void* object, void* library);
 
 // A server has threads and a re-run may not, and shared_ptr's two paths leave different stacks.
 char __wrap___libc_single_threaded = 0;
@@ -65,12 +65,6 @@ void* allocate_in_world(uint64_t size, uint64_t alignment) {
 void release_in_world(void* payload) {
   check_allocated(payload);
   heap().release(payload);
-}
-
-void open_standard_streams() {
-  __wrap_stdin = __real_stdin;
-  __wrap_stdout = __real_stdout;
-  __wrap_stderr = __real_stderr;
 }
 
 extern "C" {
@@ -130,6 +124,24 @@ char* __wrap_strndup(const char* text, size_t most) {
 
 char* __wrap_strdup(const char* text) { return __wrap_strndup(text, std::strlen(text)); }
 
+int __wrap_vasprintf(char** text, const char* format, va_list arguments) {
+  va_list copy;
+  va_copy(copy, arguments);
+  const int length = std::vsnprintf(nullptr, 0, format, copy);
+  va_end(copy);
+  if (length < 0) return -1;
+  *text = static_cast<char*>(__wrap_malloc(length + size_t{1}));
+  return *text == nullptr ? -1 : std::vsnprintf(*text, length + size_t{1}, format, arguments);
+}
+
+int __wrap_asprintf(char** text, const char* format, ...) {
+  va_list arguments;
+  va_start(arguments, format);
+  const int length = __wrap_vasprintf(text, format, arguments);
+  va_end(arguments);
+  return length;
+}
+
 // Lua seeds itself from these two, so they give the room's age in game time.
 time_t __wrap_time(time_t* out) {
   const auto age_s =
@@ -145,6 +157,20 @@ clock_t __wrap_clock() {
 
 // A world outlives any one process, so its globals are never destroyed.
 int __wrap___cxa_atexit(void (*)(void*), void*, void*) { return 0; }
+
+// Its thread_local variables outlive whichever of the server's threads ran a step.
+int __wrap___cxa_thread_atexit(void (*destroy)(void*), void* object, void* library) {
+  return is_in_call() ? 0 : __real___cxa_thread_atexit(destroy, object, library);
+}
+
+// libc would run the routine on its own stack, among its own traces.
+int __wrap_pthread_once(pthread_once_t* once, void (*routine)()) {
+  constexpr pthread_once_t kDone = 2;  // As glibc has it.
+  if (!is_in_world(once) || !is_in_call()) return __real_pthread_once(once, routine);
+  if (*once != kDone) routine();
+  *once = kDone;
+  return 0;
+}
 
 }  // extern "C"
 }  // namespace tickrec::ingame

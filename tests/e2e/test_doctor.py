@@ -40,6 +40,7 @@ def test_a_healthy_game_is_safe(doctor, game):
     ("patient_second_thread", {"thread": "World::misbehave", "second_thread": "loaded_chunks"}),
     ("patient_drawing_writes", {"drawing": "frames"}),
     ("patient_kept_action", {"escaped_pointer": "last_input points into an action"}),
+    ("patient_kept_view", {"escaped_pointer": "undescribed+8 points into an action"}),
     ("saver_forgetful", {"outside_state": "sum"}),
 ])
 def test_a_planted_fault_is_named(doctor, game, expected):
@@ -70,11 +71,29 @@ def test_it_can_play_a_recorded_session(doctor, tmp_path):
     assert doctor(game, "--like", session, code=OK)["steps"] == 300
 
 
+def kinds(report):
+    return {finding["kind"] for finding in report["findings"]}
+
+
+def test_an_outside_address_on_the_stack_is_pointed_out(doctor):
+    assert "unsteady_stack" in kinds(doctor(GAMES / "patient_outside_file.so", code=OK))
+
+
+@pytest.mark.parametrize("build", ["original", "unoptimised"])
+@pytest.mark.parametrize("habit", ["sort", "unwind", "convert", "results", "errno", "addresses",
+                                   "once", "jump", "pool", "fibre"])
+def test_a_habit_leaves_the_same_world_and_stack_in_every_process(doctor, build, habit):
+    report = doctor(GAMES / f"borrower_{build}.so", "--game-config", habit, "--steps", 50, code=OK)
+    assert kinds(report) <= {"kept_action"}
+
+
 @pytest.mark.parametrize("game", [
+    "borrower_original", "borrower_unoptimised",
     "litterer_original", "litterer_unoptimised", "litterer_errno", "litterer_errno_unoptimised",
     "litterer_streams", "litterer_streams_unoptimised",
     "litterer_library", "litterer_library_unoptimised"])
-def test_libc_leaves_nothing_for_a_temporary_to_carry_into_the_world(tmp_path, game):
+def test_libc_leaves_nothing_for_a_temporary_to_carry_into_the_world(doctor, tmp_path, game):
+    assert "unsteady_stack" not in kinds(doctor(GAMES / f"{game}.so", code=OK))
     env = clean_environment(tmp_path)
     run(BIN / "example-server", GAMES / f"{game}.so", tmp_path / "sessions", env=env)
     [session] = (tmp_path / "sessions").glob("*.tickrec")

@@ -83,6 +83,12 @@ def test_a_patch_is_not_blamed_for_an_address_that_its_hand_over_cannot_see(desk
     assert "With no patch" in error and "step 150" in error
 
 
+def test_the_address_of_a_libc_function_follows_a_patch(desk):
+    file = desk.record("addresses", GAMES / "borrower_original.so").file
+    report = desk.json("rerun", file, "--build", GAMES / "borrower_new_import.so")
+    assert report["verdict"] == "identical"
+
+
 def test_a_proof_does_not_rest_on_an_unseen_address_that_is_used_late(desk):
     file = desk.record("hash", GAMES / "hoarder_original.so").file
     check = desk.write("check.lua", "function check(world) expect(world.total < 20) end")

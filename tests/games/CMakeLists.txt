@@ -33,8 +33,13 @@ foreach(variant original unoptimised errno errno_unoptimised streams streams_uno
   endif()
 endforeach()
 
+foreach(variant original unoptimised new_import)
+  tickrec_add_variant(borrower ${variant})
+endforeach()
+target_compile_options(borrower_unoptimised PRIVATE -O0)
+
 foreach(variant healthy wall_clock unseeded_random outside_cache address_order stored_file
-    second_thread cycle_counter drawing_writes kept_action regex)
+    second_thread cycle_counter drawing_writes kept_action kept_view outside_file regex)
   tickrec_add_variant(patient ${variant})
 endforeach()
 

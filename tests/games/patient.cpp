@@ -61,6 +61,13 @@ struct World {
     loot += std::regex_search(std::to_string(number), digits) ? 1 : 0;
 #elif defined(KEPT_ACTION)
     if (!actions.empty()) last_input = actions.back().data;
+#elif defined(KEPT_VIEW)
+    static std::string_view undescribed;
+    loot += undescribed.starts_with("player") ? 1 : 0;
+    if (!actions.empty()) undescribed = tickrec::data_of(actions.back());
+#elif defined(OUTSIDE_FILE)  // No fault yet, but it leaves the file's address on the stack.
+    FILE* volatile file = fmemopen(nullptr, 16, "w+");
+    static_cast<void>(std::fclose(file));
 #endif
   }
 
