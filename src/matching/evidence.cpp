@@ -81,6 +81,9 @@ Moment moment_at(rerun::Recording& recording, Step step, const rerun::PlayerOpti
   Moment moment{.step = step, .drops = drops_in(recording, {near.first, step})};
   for (const Screenshot& shot : screenshots_in(recording, {near.first, step}))
     moment.screenshots.insert_or_assign(shot.client, shot);
+  for (const auto& [client, shot] : moment.screenshots) matcher.include(client);
+  if (recording.mark() != nullptr && recording.mark()->client() != 0)
+    matcher.include(recording.mark()->client());
   try {
     const Bytes packed = messages_of(recording, step, player);
     std::vector<SentMessage> messages;
@@ -90,12 +93,6 @@ Moment moment_at(rerun::Recording& recording, Step step, const rerun::PlayerOpti
   } catch (const Error& error) {
     moment.messages_unknown = error.what();
     moment.views = matcher.views(step, std::nullopt);
-  }
-  // A client may upload screenshots and no frames.
-  for (const auto& [client, shot] : moment.screenshots) {
-    const auto place = std::ranges::lower_bound(moment.views, client, {}, &ClientView::client);
-    if (shot.step == step && (place == moment.views.end() || place->client != client))
-      moment.views.insert(place, {.client = client});
   }
   return moment;
 }

@@ -161,7 +161,8 @@ std::vector<ClientView> Matcher::views(Step step,
     match_screen(client.frames, step, view);
     const bool addressed =
         messages && std::ranges::find(*messages, id, &SentMessage::client) != messages->end();
-    if (view.frames == 0 && !view.jumped && !client.applied.contains(step) && !addressed) continue;
+    const bool took_part = view.frames > 0 || view.jumped || client.applied.contains(step);
+    if (!took_part && !addressed && !client.is_included) continue;
     match_inputs(client, step, view);
     if (messages) match_messages(client.frames, step, *messages, view);
     views.push_back(std::move(view));

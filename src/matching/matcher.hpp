@@ -64,6 +64,8 @@ class Matcher {
   // Both take things in any order, and more than once. They throw kDamaged.
   void add(const format::FrameBatch& batch);
   void add(const StepRecord& record);
+  // Gives the client a view of every step.
+  void include(uint32_t client) { clients_[client].is_included = true; }
 
   // A view for each client that took part in the step, by client id. Without `messages`, nothing is
   // said about messages.
@@ -76,6 +78,7 @@ class Matcher {
   struct Client {
     Frames frames;
     std::map<Step, std::vector<format::SentInput>> applied;
+    bool is_included = false;
   };
 
   bool logged_after(Step step) const;

@@ -7,6 +7,7 @@ from collections import Counter
 from pathlib import Path
 
 from ashfall import play_until, start_bots, start_room
+from duel import Desk
 from harness import wait_until
 
 # The dashboard's digits, as games/ashfall/bots/screen.cpp draws them.
@@ -131,3 +132,9 @@ def test_uploads_outlive_a_crashed_uplink_and_a_crashed_recorder(cluster):
     listing = check_every_screenshot_is_accounted_for(cluster, room, [bots])
     assert {drop["cause"] for drop in listing["drops"]} <= {"disconnected"}
     assert all(left["frames_stored"] == left["frames_offered"] for left in bots.events("left"))
+
+
+def test_the_tester_is_listed_at_a_step_in_which_it_did_nothing(tmp_path):
+    desk = Desk(tmp_path)
+    views = desk.json("clients", desk.record().file, "--step", 0)["clients"]
+    assert [(view["client"], view["applied"]) for view in views] == [(1, [])]
