@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <array>
 #include <csignal>
+#include <fstream>
 
 #include "base/files.hpp"
 #include "base/text.hpp"
@@ -15,6 +17,7 @@ namespace tickrec::load {
 namespace {
 
 constexpr size_t kReadBytes = 8192;
+constexpr int kBackgroundNiceness = 10;
 
 bool has_ended(int process_fd) {
   pollfd ended{.fd = process_fd, .events = POLLIN};
@@ -35,6 +38,13 @@ std::pair<Fd, Fd> make_pipe() {
   return {Fd(ends[0]), Fd(ends[1])};
 }
 
+// Each child has a session of its own. Where Linux shares a processor among sessions, only the
+// session's niceness counts.
+void send_to_background(pid_t pid) {
+  setpriority(PRIO_PROCESS, pid, kBackgroundNiceness);
+  std::ofstream(fmt::format("/proc/{}/autogroup", pid)) << kBackgroundNiceness;
+}
+
 // While it exists, this thread is in another group, and so is any process that it starts.
 class InGroup {
  public:
@@ -50,7 +60,9 @@ class InGroup {
 
 }  // namespace
 
-Child::Child(os::RealHost& real, const Launch& launch) : real_(real), process_(spawn(launch)) {}
+Child::Child(os::RealHost& real, const Launch& launch) : real_(real), process_(spawn(launch)) {
+  if (launch.in_background) send_to_background(pid());
+}
 
 Process Child::spawn(const Launch& launch) {
   Fd its_input;

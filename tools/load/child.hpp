@@ -19,6 +19,7 @@ struct Launch {
   std::map<std::string, std::string> variables;
   std::filesystem::path log;  // Standard error is appended to it. Empty: it joins the output.
   std::optional<gid_t> group;
+  bool in_background = false;  // It gets the processor time that other processes leave.
 
   template <typename Value>
   Launch& option(std::string name, const Value& value) {

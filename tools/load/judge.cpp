@@ -31,18 +31,21 @@ std::vector<Machine> Judge::suitable_machines(Machine room_machine,
 
 os::Task<std::optional<Json>> Judge::offer(std::string topic, Json entry,
                                            std::vector<Machine> machines) {
-  std::optional<Json> reply;
-  for (const Machine machine : machines) {
+  std::map<Machine, uint64_t> under_way;
+  for (size_t offers_left = machines.size();; --offers_left) {
+    const Machine machine = run_.layout.least_busy(machines, under_way);
     entry["machine"] = machine;
-    entry["may_decline"] = machine != machines.back();
-    reply = co_await peers_.tell(machine, topic, entry);
-    if (!reply || !reply->is_null()) break;
+    entry["most_under_way"] = offers_left > 0 ? under_way[machine] : UINT64_MAX;
+    const std::optional<Json> reply = co_await peers_.tell(machine, topic, entry);
+    if (!reply || !reply->contains("under_way")) co_return reply;
+    under_way[machine] = reply->at("under_way");
   }
-  co_return reply;
 }
 
-bool Judge::declines(const Json& entry) const {
-  return entry.at("may_decline") && reruns_.under_way_on(entry.at("machine"));
+std::optional<Json> Judge::decline(const Json& entry) const {
+  const uint64_t under_way = reruns_.under_way_on(entry.at("machine"));
+  if (under_way <= entry.at("most_under_way").get<uint64_t>()) return std::nullopt;
+  return Json{{"under_way", under_way}};
 }
 
 os::Task<Judge::Verdict> Judge::hand_over(Mark mark, Machine room_machine) {
@@ -58,7 +61,7 @@ os::Task<Judge::Verdict> Judge::hand_over(Mark mark, Machine room_machine) {
 }
 
 os::Task<Json> Judge::take_mark(Json entry) {
-  if (declines(entry)) co_return Json();
+  if (const std::optional<Json> busy = decline(entry)) co_return *busy;
   Case& held = cases_.emplace_back(Case{entry.at("mark"), entry.at("machine")});
   MarkId::parse(held.mark.id);
   const Workload::Marks& marks = run_.workload.marks;
@@ -135,7 +138,7 @@ os::Task<bool> Judge::restore(Window moment, Machine room_machine) {
 }
 
 os::Task<Json> Judge::take_moment(Json entry) {
-  if (declines(entry)) co_return Json();
+  if (const std::optional<Json> busy = decline(entry)) co_return *busy;
   const Window moment = entry.at("window");
   const Reruns::Scratch scratch(reruns_, entry.at("machine"));
   const std::string session = SessionId::parse(moment.session).hex();

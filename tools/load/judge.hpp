@@ -58,10 +58,10 @@ class Judge {
 
   // The neighbours that are furthest from the data, all equally so. Those with no rooms are first.
   std::vector<Machine> suitable_machines(Machine room_machine, const std::vector<Machine>& holders);
-  // Gives the entry to the first of the machines that has no re-run under way, or else to the last:
-  // two re-runs on one core each take twice as long. A null reply declines.
+  // Gives the entry to the least busy of the machines. One that is busier than was thought
+  // declines, with the number of its re-runs under way.
   os::Task<std::optional<Json>> offer(std::string topic, Json entry, std::vector<Machine> machines);
-  bool declines(const Json& entry) const;
+  std::optional<Json> decline(const Json& entry) const;
   os::Task<Json> take_mark(Json entry);
   os::Task<Json> take_moment(Json entry);
   os::Task<Reruns::Result> rerun(Case& held, const Reruns::Scratch& scratch);

@@ -10,11 +10,18 @@
 namespace tickrec::load {
 namespace {
 
-// From this many machines on, those with a gateway run no rooms and no re-runs.
+// From this many machines on, those with a gateway run no rooms.
 constexpr uint64_t kMachinesToSpare = 20;
-// Beside four rooms, a re-run gets less than half of a core. So one separate machine in this many
-// runs none, and is kept for re-runs.
+// Beside four rooms, a re-run gets half of a core. So a few separate machines, and one more in this
+// many, run none and are kept for re-runs.
+constexpr uint64_t kFewestIdle = 3;
 constexpr uint64_t kMachinesForEachIdleOne = 20;
+// Up to this many, a gateway has so little to do that its machine can be one of them.
+constexpr uint64_t kMachinesForIdleGateways = 200;
+// Enough that all are seldom busy at once.
+constexpr size_t kIdleChoices = 8;
+// A re-run is slowed by another about as much as by this many rooms.
+constexpr double kRoomsLikeARerun = 4.5;
 // Enough that one is neither a room's machine nor any of a mark's three holders.
 constexpr size_t kNeighbours = 5;
 
@@ -24,11 +31,11 @@ std::vector<uint64_t> range(uint64_t first, uint64_t end) {
   return numbers;
 }
 
-// At most kNeighbours of `machines`, far apart, starting at this place.
-std::vector<Machine> few_of(const std::vector<Machine>& machines, size_t first) {
-  const size_t stride = std::max<size_t>(1, machines.size() / (kNeighbours + 1));
+// At most `count` of `machines`, far apart, starting at this place.
+std::vector<Machine> few_of(const std::vector<Machine>& machines, size_t first, size_t count) {
+  const size_t stride = std::max<size_t>(1, machines.size() / (count + 1));
   std::vector<Machine> found;
-  for (size_t i = 0; i < std::min(kNeighbours, machines.size()); ++i) {
+  for (size_t i = 0; i < std::min(count, machines.size()); ++i) {
     found.push_back(machines[(first + i * stride) % machines.size()]);
   }
   return found;
@@ -48,8 +55,10 @@ Layout::Layout(const Workload& workload, std::vector<os::HostAndPort> hosts,
       recorders_(range(0, workload.cluster.recorders)),
       gateways_(range(machines() - std::min(gateways, machines()), machines())) {
   const bool spare = machines() >= kMachinesToSpare && gateways_.size() <= machines() / 2;
-  safe_ = range(0, spare ? gateways_.front() : machines());
-  const uint64_t idle = spare && separate() ? 1 + machines() / kMachinesForEachIdleOne : 0;
+  const uint64_t idle =
+      spare && separate() ? kFewestIdle + machines() / kMachinesForEachIdleOne : 0;
+  const bool gateways_are_idle = idle >= gateways_.size() && machines() <= kMachinesForIdleGateways;
+  safe_ = range(0, spare && !gateways_are_idle ? gateways_.front() : machines());
   room_machines_ = range(0, safe_.size() - idle);
   while (rooms_dealt_ < workload.room_count()) {
     room_homes_.push_back(room_machines_[rooms_dealt_++ % room_machines_.size()]);
@@ -130,17 +139,25 @@ Machine Layout::machine_of(Role role, uint64_t unit) const {
 bool Layout::is_safe(Machine machine) const { return std::ranges::binary_search(safe_, machine); }
 
 std::vector<Machine> Layout::neighbours(Machine machine) const {
-  return few_of(safe_, std::ranges::upper_bound(safe_, machine) - safe_.begin());
+  return few_of(safe_, std::ranges::upper_bound(safe_, machine) - safe_.begin(), kNeighbours);
 }
 
 std::vector<Machine> Layout::judges_for(Machine machine, uint64_t turn) const {
-  std::vector<Machine> judges = few_of(idle_, machine);
+  std::vector<Machine> judges = few_of(idle_, machine, kIdleChoices);
   std::vector<Machine> others = neighbours(machine);
   std::ranges::rotate(others, others.begin() + turn % others.size());
   for (const Machine other : others) {
     if (std::ranges::count(judges, other) == 0) judges.push_back(other);
   }
   return judges;
+}
+
+Machine Layout::least_busy(const std::vector<Machine>& machines,
+                           const std::map<Machine, uint64_t>& reruns) const {
+  return std::ranges::min(machines, {}, [&](Machine machine) {
+    const double rooms = separate() ? std::ranges::count(room_homes_, machine) : 0;
+    return rooms + (reruns.contains(machine) ? kRoomsLikeARerun * reruns.at(machine) : 0);
+  });
 }
 
 bool Layout::needs_owner(const Event& event) const {

@@ -58,6 +58,9 @@ class Layout {
   // Where the marks of `machine` may go, best first: a few that run no rooms, if the fleet has
   // such, and then its neighbours, of which `turn` says which is first.
   std::vector<Machine> judges_for(Machine machine, uint64_t turn = 0) const;
+  // The first of `machines` on which one more re-run would be quickest, given those under way.
+  Machine least_busy(const std::vector<Machine>& machines,
+                     const std::map<Machine, uint64_t>& reruns) const;
   // One machine of each driver that keeps a ledger.
   std::vector<Machine> ledgers() const { return separate() ? safe_ : std::vector{safe_.front()}; }
   // Takes readings of the cluster as a whole.

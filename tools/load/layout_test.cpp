@@ -41,15 +41,35 @@ TEST(Layout, AFleetKeepsAFewMachinesForReRunsAndSharesThemEvenly) {
   for (const Machine machine : layout.room_machines()) {
     const std::vector<Machine> judges = layout.judges_for(machine);
     EXPECT_EQ(std::set(judges.begin(), judges.end()).size(), judges.size());
-    for (const Machine idle : std::span(judges).first(5)) ++callers[idle];
+    for (const Machine idle : std::span(judges).first(8)) ++callers[idle];
   }
-  EXPECT_EQ(callers.size(), 51);
+  EXPECT_EQ(callers.size(), 53);
   for (const auto& [idle, count] : callers) {
     EXPECT_THAT(layout.room_machines(), testing::Not(testing::Contains(idle)));
-    EXPECT_NEAR(count, 93, 5);
+    EXPECT_NEAR(count, 142, 8);
   }
   const Layout one_computer = layout_of(fleet(), std::nullopt);
   EXPECT_EQ(one_computer.judges_for(0), one_computer.neighbours(0));
+}
+
+TEST(Layout, AReRunPrefersFourRoomsToAnotherReRunAndThatToFiveRooms) {
+  const Layout layout = layout_of(fleet(), 0);
+  const Machine five_rooms = 0;
+  const Machine four_rooms = layout.room_machines().back();
+  const Machine idle = layout.judges().front();
+  const std::vector<Machine> machines{five_rooms, four_rooms, idle};
+  EXPECT_EQ(layout.least_busy(machines, {}), idle);
+  EXPECT_EQ(layout.least_busy(machines, {{idle, 1}}), four_rooms);
+  EXPECT_EQ(layout.least_busy(machines, {{idle, 1}, {four_rooms, 1}}), idle);
+  EXPECT_EQ(layout.least_busy(machines, {{idle, 2}, {four_rooms, 1}}), five_rooms);
+}
+
+TEST(Layout, GatewaysShareTheirMachinesWithReRunsOnlyInASmallFleet) {
+  Workload small = fleet();
+  small.events.clear();
+  small.cluster.machines = small.cluster.recorders = 20;
+  EXPECT_THAT(layout_of(small, 0).judges(), testing::ElementsAre(16, 17, 18, 19));
+  EXPECT_THAT(layout_of(fleet(), 0).judges(), testing::Each(testing::Lt(997)));
 }
 
 TEST(Layout, RefusesEventsThatLeaveNoMachineForTheLedger) {

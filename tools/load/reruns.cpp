@@ -55,6 +55,7 @@ Reruns::Scratch::~Scratch() {
 Launch Reruns::launch(const std::string& subject, const Window& window,
                       const Scratch& scratch) const {
   Launch rerun = run_.command({"rerun", subject}, scratch.machine);
+  rerun.in_background = run_.layout.separate();
   rerun.variables["XDG_CACHE_HOME"] = scratch.folder;
   rerun.option("--from", window.first_step).option("--to", window.last_step);
   if (scratch.cached) rerun.option("--cache", (scratch.folder / "cache").string());

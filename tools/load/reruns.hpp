@@ -28,7 +28,7 @@ class Reruns {
    private:
     Reruns& reruns_;
   };
-  bool under_way_on(Machine machine) const { return in_use_.contains(machine); }
+  uint64_t under_way_on(Machine machine) const { return in_use_.count(machine); }
 
   struct Result {
     bool exact = false;
