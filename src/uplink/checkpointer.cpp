@@ -5,11 +5,19 @@
 #include "base/log.hpp"
 
 namespace tickrec::uplink {
+namespace {
+
+// Packing takes ten times the processor time of a mark's first hold. On a busy core the hold would
+// queue behind it at every turn, so it goes first, unless it is slow.
+constexpr os::Duration kHoldsHeadStart = std::chrono::milliseconds(150);
+
+}  // namespace
 
 Checkpointer::Checkpointer(Session& session, History& history)
     : session_(session),
       history_(history),
       interval_steps_(session.steps_in(session.options.base_interval_s)),
+      shortcut_awaited_(session.loop()),
       tasks_(session.loop()) {
   // Rooms that start together must not all send their bases together ever after.
   interval_steps_ -= session_.host.random.below(interval_steps_ / 4 + 1);
@@ -91,10 +99,13 @@ os::Task<Checkpointer::Shortcut> Checkpointer::shortcut_for(Step step, format::P
     const Step nearest = after[-1];
     const Entry* known = history_.latest(format::Piece::SHORTCUT, step);
     if ((known == nullptr || known->steps().first < nearest) &&
-        packing_shortcuts_.insert(nearest).second)
-      tasks_.spawn(pack(format::Piece::SHORTCUT, nearest, base, false));
-    while (packing_shortcuts_.contains(nearest) && session_.now() < deadline)
+        packing_shortcuts_.emplace(nearest, session_.now() + kHoldsHeadStart).second)
+      tasks_.spawn(pack_shortcut(nearest, base));
+    while (packing_shortcuts_.contains(nearest) && session_.now() < deadline) {
+      packing_shortcuts_.at(nearest) = session_.now();
+      shortcut_awaited_.notify();
       co_await history_.grew().wait_until(deadline);
+    }
     if (packing_shortcuts_.contains(nearest)) found.late = nearest;
   }
   found.piece = waypoint_for(step, base);
@@ -119,6 +130,12 @@ std::optional<format::Piece> Checkpointer::waypoint_for(Step step,
 
 Step Checkpointer::worthwhile_after(const format::Piece& base) const {
   return Step(base.steps().first()) + session_.room.start().checkpoint_steps;
+}
+
+os::Task<> Checkpointer::pack_shortcut(Step step, format::Piece base) {
+  while (session_.now() < packing_shortcuts_.at(step))
+    co_await shortcut_awaited_.wait_until(packing_shortcuts_.at(step));
+  co_await pack(format::Piece::SHORTCUT, step, std::move(base), false);
 }
 
 os::Task<> Checkpointer::pack(Kind kind, Step step, std::optional<format::Piece> earlier,

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <map>
 #include <optional>
-#include <set>
 
 #include "os/scope.hpp"
 #include "uplink/history.hpp"
@@ -29,6 +29,7 @@ class Checkpointer {
   };
   // The shortcut that starts a re-run at `step` soonest, if one is enough better than `base`. For a
   // step that the room no longer has in memory, that may be a waypoint that only a recorder has.
+  // One that nobody waits for is packed a little later.
   os::Task<Shortcut> shortcut_for(Step step, format::Piece base, os::Time deadline);
   // The same, of those that a recorder already has.
   std::optional<format::Piece> waypoint_for(Step step, const format::Piece& base) const;
@@ -39,14 +40,16 @@ class Checkpointer {
   Step worthwhile_after(const format::Piece& base) const;
   std::optional<Step> base_due();
   std::optional<Step> start_between_gaps(const std::vector<Step>& checkpoints) const;
+  os::Task<> pack_shortcut(Step step, format::Piece base);
   os::Task<> pack(Kind kind, Step step, std::optional<format::Piece> earlier, bool essential);
 
   Session& session_;
   History& history_;
   uint64_t interval_steps_;
   bool packing_base_ = false;
-  bool base_failed_ = false;  // The last one.
-  std::set<Step> packing_shortcuts_;
+  bool base_failed_ = false;                    // The last one.
+  std::map<Step, os::Time> packing_shortcuts_;  // With when each is to begin.
+  os::Signal shortcut_awaited_;
   os::Scope tasks_;
 };
 

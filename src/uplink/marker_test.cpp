@@ -77,6 +77,23 @@ TEST_F(Marks, TheAnswerGoesBeforeASlowShortcut) {
   EXPECT_EQ(hold_of(mark, Hold::SHORTCUT).pieces(0).steps().first(), 240);
 }
 
+TEST_F(Marks, AShortcutIsPackedAfterTheAnswerUnlessThatIsSlow) {
+  start_all();
+  play(45s);
+  const size_t before = room.checkpoints_packed;
+  const MarkId quick = press(10);
+  universe.run_for(1ms);
+  EXPECT_EQ(room.checkpoints_packed, before);
+  answer_to(quick, 100ms);
+  universe.run_for(1ms);
+  EXPECT_EQ(room.checkpoints_packed, before + 1);
+
+  universe.wires.isolate("room");
+  press(6);
+  universe.run_for(200ms);
+  EXPECT_EQ(room.checkpoints_packed, before + 2);
+}
+
 TEST_F(Marks, AWindowOlderThanTheRoomsMemoryStartsFromAWaypoint) {
   start_all();
   play(89s);

@@ -66,6 +66,7 @@ class FakeRoom::Feed : public link::RoomFeed {
                                 std::optional<format::Piece> earlier,
                                 ReadObject /*read*/) override {
     if (std::ranges::count(checkpoints(), step) == 0) fail(Cause::kUnavailable, "it is too old");
+    ++room_.checkpoints_packed;
     format::Packed packed = format::pack(kind, {step, step}, room_.checkpoint(step));
     std::erase_if(packed.objects, [&](const format::Object& object) {
       return earlier && std::ranges::count(earlier->objects(), object.id().bytes()) > 0;
