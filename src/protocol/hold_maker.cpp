@@ -21,6 +21,7 @@ constexpr uint64_t kFullPercent = 80;
 constexpr int kLossesThatEndAZone = 2;
 constexpr size_t kMaxAsked = 32;
 constexpr uint32_t kPlacedAtOnce = 8;
+constexpr int kPlacingPatiences = 8;
 
 struct Candidate {
   enum class State : uint8_t { kUntried, kAsked, kStalled, kHeld, kFull, kFailed };
@@ -343,18 +344,19 @@ os::Task<std::vector<os::Address>> append_everywhere(os::Host& host, Append requ
 
 }  // namespace
 
-MoreRecorders placed_by(Gateways& gateways, const format::SessionInfo& session) {
+MoreRecorders placed_by(Gateways& gateways, const format::SessionInfo& session,
+                        os::Duration patience) {
   Place request;
   request.set_session(session.id());
   request.set_map(session.map());
   request.set_machine(session.machine());
   request.set_count(kPlacedAtOnce);
-  return [&gateways, request](const std::vector<RecorderInfo>& known) {
+  return [&gateways, request, patience](const std::vector<RecorderInfo>& known) {
     Place others = request;
     for (const RecorderInfo& info : known) {
       if (!info.id().empty()) others.add_avoid(info.id());
     }
-    return gateways.call(others, 2s);
+    return gateways.call(others, kPlacingPatiences * patience, patience);
   };
 }
 

@@ -6,10 +6,7 @@
 namespace tickrec::protocol {
 namespace {
 
-using namespace std::chrono_literals;
-
 constexpr uint8_t kSuccess = 0;  // Any other first byte of a reply is a Cause.
-constexpr auto kGatewayPatience = 250ms;
 
 os::Task<Bytes> checked(os::Task<Bytes> call) {
   Bytes frame = co_await call;
@@ -46,7 +43,7 @@ BytesView detail::open_reply(BytesView frame) {
 Gateways::Gateways(os::Host& host, std::vector<os::Address> addresses)
     : host_(host), addresses_(std::move(addresses)), preferred_(host.random()) {}
 
-os::Task<Bytes> Gateways::ask(Bytes request, os::Duration timeout) {
+os::Task<Bytes> Gateways::ask(Bytes request, os::Duration timeout, os::Duration patience) {
   if (addresses_.empty()) {
     fail(Cause::kUnavailable,
          "no gateway is known; start a cluster with 'tickrec up', or name one with --config");
@@ -61,8 +58,7 @@ os::Task<Bytes> Gateways::ask(Bytes request, os::Duration timeout) {
       calls.add(index, checked(host_.network.call(addresses_[index], request,
                                                   deadline - host_.loop.now(), os::Lane::kUrgent)));
     }
-    const os::Time next =
-        asked < addresses_.size() ? host_.loop.now() + kGatewayPatience : os::kNever;
+    const os::Time next = asked < addresses_.size() ? host_.loop.now() + patience : os::kNever;
     auto finished = co_await calls.next(next);
     if (!finished) continue;
     if (finished->outcome || finished->outcome.error().cause() != Cause::kUnavailable) {

@@ -51,17 +51,21 @@ class Gateways {
  public:
   Gateways(os::Host& host, std::vector<os::Address> addresses);
 
-  // Throws kUnavailable if none can answer within `timeout`.
+  static constexpr os::Duration kPatience = std::chrono::milliseconds(250);
+
+  // Throws kUnavailable if none can answer within `timeout`. Each has `patience` before the next
+  // is asked too.
   template <typename Request>
   os::Task<typename Request::Reply> call(const Request& request,
-                                         os::Duration timeout = std::chrono::seconds(10)) {
+                                         os::Duration timeout = std::chrono::seconds(10),
+                                         os::Duration patience = kPatience) {
     return detail::decode_reply<typename Request::Reply>(
-        ask(detail::encode_request(request), timeout));
+        ask(detail::encode_request(request), timeout, patience));
   }
   const std::vector<os::Address>& addresses() const { return addresses_; }
 
  private:
-  os::Task<Bytes> ask(Bytes request, os::Duration timeout);
+  os::Task<Bytes> ask(Bytes request, os::Duration timeout, os::Duration patience);
 
   os::Host& host_;
   std::vector<os::Address> addresses_;

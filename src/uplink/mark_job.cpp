@@ -98,6 +98,7 @@ os::Task<> MarkJob::wait_for_history() {
   if (!context_.history.has_logged(step())) context_.log.flush();
   context_.checkpointer.poll();
   while (context_.checkpointer.restarting_log()) co_await context_.history.grew().wait();
+  context_.pool.hurry();
   while (!context_.pool.ready()) co_await context_.pool.changed().wait();
 }
 

@@ -15,6 +15,11 @@ constexpr std::string_view kSpoolKey = "recorders";
 constexpr size_t kMaxUsed = 12;
 constexpr size_t kMaxSpares = 24;
 constexpr os::Duration kPlacementWait = 1s;
+// When a fleet's rooms start together, the gateways take seconds. To ask the others as well would
+// treble their work, and a room that does without a placement sends its map to recorders that lack
+// it.
+constexpr os::Duration kUnhurriedPatience = 2s;
+constexpr os::Duration kUnhurriedPlacementWait = 5s;
 constexpr os::Duration kRefreshInterval = 60s;
 constexpr os::Duration kTroubleMemory = 30s;
 constexpr os::Duration kWarmInterval = 20s;
@@ -71,7 +76,8 @@ RecorderPool::RecorderPool(Session& session)
 
 os::Task<> RecorderPool::keep_fresh() {
   for (os::Duration pause = 125ms;;) {
-    const Placement placed = co_await ask_gateways(std::vector<RecorderInfo>());
+    const Placement placed = co_await ask_gateways(std::vector<RecorderInfo>(), kUnhurriedPatience);
+    hurry();
     const bool enough = std::cmp_greater_equal(placed.recorders_size(), session_.options.copies);
     if (enough && placed.zones_size() >= cached(kZoneMemory).zones_size())
       write_cached(session_, cache_name(session_.options), placed.SerializeAsString());
@@ -80,8 +86,10 @@ os::Task<> RecorderPool::keep_fresh() {
   }
 }
 
-os::Task<Placement> RecorderPool::ask_gateways(std::vector<RecorderInfo> known) {
-  const protocol::MoreRecorders place = protocol::placed_by(gateways_.value(), session_.info);
+os::Task<Placement> RecorderPool::ask_gateways(std::vector<RecorderInfo> known,
+                                               os::Duration patience) {
+  const protocol::MoreRecorders place =
+      protocol::placed_by(gateways_.value(), session_.info, patience);
   auto placed = co_await os::attempt(place(std::move(known)));
   denial_.reset();
   if (placed) {
@@ -93,8 +101,16 @@ os::Task<Placement> RecorderPool::ask_gateways(std::vector<RecorderInfo> known) 
   co_return Placement();
 }
 
+void RecorderPool::hurry() {
+  if (!std::exchange(hurried_, true)) changed_.notify();
+}
+
 os::Task<> RecorderPool::fall_back() {
-  if (gateways_) co_await os::sleep(session_.loop(), kPlacementWait);
+  if (gateways_) {
+    const os::Time deadline = session_.now() + kUnhurriedPlacementWait;
+    co_await os::sleep(session_.loop(), kPlacementWait);
+    while (!hurried_ && session_.now() < deadline) co_await changed_.wait_until(deadline);
+  }
   std::vector<RecorderInfo> listed(session_.options.recorders.size());
   for (size_t i = 0; i < listed.size(); ++i) listed[i].set_address(session_.options.recorders[i]);
   for (std::vector<RecorderInfo> recorders : {recorders_of(cached(os::Duration::max())), listed}) {
@@ -142,7 +158,7 @@ os::Task<Placement> RecorderPool::more(std::vector<RecorderInfo> known) {
     if (!lists(known, recorder.address())) *others.add_recorders() = recorder;
   }
   if (!others.recorders().empty() || !gateways_) co_return others;
-  co_return co_await ask_gateways(std::move(known));
+  co_return co_await ask_gateways(std::move(known), protocol::Gateways::kPatience);
 }
 
 os::Task<Placement> RecorderPool::more_for_hold(std::vector<RecorderInfo> known) {

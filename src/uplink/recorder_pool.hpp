@@ -37,13 +37,16 @@ class RecorderPool {
 
   // False for the moment in which a new session waits for its placement.
   bool ready() const { return ready_; }
+  // Shortens that wait, for a press or for the room's end.
+  void hurry();
   os::Signal& changed() { return changed_; }
 
  private:
   os::Task<> keep_fresh();
   os::Task<> fall_back();
   os::Task<> keep_spare_warm();
-  os::Task<protocol::Place::Reply> ask_gateways(std::vector<RecorderInfo> known);
+  os::Task<protocol::Place::Reply> ask_gateways(std::vector<RecorderInfo> known,
+                                                os::Duration patience);
   void learn(const protocol::Place::Reply& placement);
   std::vector<RecorderInfo> all() const;
   bool in_trouble(const os::Address& address) const;
@@ -58,6 +61,7 @@ class RecorderPool {
   std::set<std::string> zones_;
   std::optional<Error> denial_;  // If that was the gateways' latest answer.
   bool ready_ = false;
+  bool hurried_ = false;
   os::Signal changed_;
   os::Scope tasks_;
 };

@@ -81,6 +81,7 @@ class Uplink::Parts {
                        state.phase == link::RoomState::Phase::kCrashed;
     if (ended && !std::exchange(session_.ended, true)) {
       reporter_.flush();
+      pool_.hurry();
       history_.grew().notify();
     }
     marks_.polled.notify();

@@ -1,0 +1,63 @@
+#include "uplink/recorder_pool.hpp"
+
+#include "uplink/test_rig.hpp"
+
+namespace tickrec::uplink {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Place;
+
+// Three gateways that place every room on recorders which its settings do not name.
+class SlowGateways : public testing::Test, public TestRig {
+ protected:
+  void start_with_gateways_that_take(os::Duration time) {
+    for (const os::Address& address : placed) start_recorder(address);
+    for (const os::Address address : {"gateway:1", "gateway:2", "gateway:3"}) {
+      options.gateways.push_back(address);
+      gateways_.start<protocol::Server>(gateways_.host(), gateways_.gatekeeper(), address)
+          .on<Place>(protocol::kAnyone, [=, this](auto, auto) { return place_after(time); });
+    }
+    start_all();
+  }
+
+  const std::vector<os::Address> placed{"p0:1", "p1:1", "p2:1"};
+  int times_asked = 0;
+
+ private:
+  os::Task<Place::Reply> place_after(os::Duration time) {
+    ++times_asked;
+    co_await os::sleep(gateways_.host().loop, time);
+    Place::Reply reply;
+    for (const os::Address& address : placed) {
+      RecorderInfo& recorder = *reply.add_recorders();
+      recorder.set_address(address);
+      recorder.set_machine(machine_of(address));
+    }
+    co_return reply;
+  }
+
+  sim::Process gateways_{universe, "gateway"};
+};
+
+TEST_F(SlowGateways, ANewRoomWaitsForOneWithoutTroublingTheOthers) {
+  start_with_gateways_that_take(1800ms);
+  play(5s);
+  EXPECT_EQ(times_asked, 1);
+  EXPECT_THAT(answer_to(press()).holders, testing::UnorderedElementsAreArray(placed));
+}
+
+TEST_F(SlowGateways, APressDoesNotWaitForThem) {
+  start_with_gateways_that_take(1h);
+  play(1s);
+  EXPECT_THAT(answer_to(press(), 500ms).holders, testing::IsSubsetOf(options.recorders));
+}
+
+TEST_F(SlowGateways, ARoomIsRecordedIfTheyNeverAnswer) {
+  start_with_gateways_that_take(1h);
+  play(7s);
+  EXPECT_THAT(pieces_on(options.recorders), testing::Not(testing::IsEmpty()));
+}
+
+}  // namespace
+}  // namespace tickrec::uplink
