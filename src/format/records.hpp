@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string_view>
 #include <vector>
 
@@ -46,6 +47,15 @@ Message parse(BytesView bytes, std::string_view what) {
     fail(Cause::kDamaged, "{} cannot be read", what);
   }
   return message;
+}
+
+// Null if there is none among a mark's `holds`.
+template <typename Holds>
+const Hold* find_shortcut_hold(const Holds& holds) {
+  const auto found = std::find_if(holds.begin(), holds.end(), [](const Hold& hold) {
+    return hold.purpose() == Hold::SHORTCUT;
+  });
+  return found == holds.end() ? nullptr : &*found;
 }
 
 }  // namespace tickrec::format

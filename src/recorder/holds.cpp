@@ -71,6 +71,7 @@ void Holds::set_state(Copy& copy, Copy::State state) {
   reserved_.erase(copy.id);
   mended_ += damaged_.erase(copy.id);
   if (state == Copy::State::kDamaged) damaged_.insert(copy.id);
+  if (state == Copy::State::kComplete) completed_.notify();
   changes_.hold_changed(copy.id);
   changes_.session_changed(copy.session);
 }

@@ -51,7 +51,7 @@ struct Copy {
 class Holds {
  public:
   Holds(os::Loop& loop, Volume& volume, ObjectTable& objects, Changes& changes)
-      : loop_(loop), volume_(volume), objects_(objects), changes_(changes) {}
+      : loop_(loop), volume_(volume), objects_(objects), changes_(changes), completed_(loop) {}
 
   // Finds the copy or reserves one, renews its reservation, and cancels its leaving. `payload` is
   // the serialised `hold`, which must be valid.
@@ -82,6 +82,7 @@ class Holds {
   // How many damaged copies have become complete again, by mending or by repair.
   uint64_t mended() const { return mended_; }
   size_t size() const { return copies_.size(); }
+  os::Signal& completed() { return completed_; }
 
   // What counts against the share.
   uint64_t held_bytes() const { return objects_.held_bytes() + record_bytes_; }
@@ -107,6 +108,7 @@ class Holds {
   std::map<Erased, Record> erasures_;
   uint64_t record_bytes_ = 0;
   uint64_t mended_ = 0;
+  os::Signal completed_;
 };
 
 }  // namespace tickrec::recorder

@@ -16,6 +16,25 @@ TEST_F(Holding, AHoldOfWhatWasStreamedTakesOneCall) {
   EXPECT_TRUE(has(machine, request));
 }
 
+TEST_F(Holding, AListOfHoldsCanWaitForTheShortcut) {
+  const Keep window = held_on(machine);
+  protocol::ListHolds question;
+  question.set_mark(window.hold().mark().id());
+  question.set_shortcut_wait_ms(900);
+  EXPECT_EQ(ask(machine, question).holds_size(), 1);
+
+  os::Group<int, protocol::ListHolds::Reply> waiting(client.host().loop);
+  waiting.add(0, protocol::call(client.host(), machine.address(), question, 1min));
+  universe.run_for(300ms);
+  Keep shortcut = window;
+  shortcut.mutable_hold()->set_id(client.host().random.id<HoldId>().bytes());
+  shortcut.mutable_hold()->set_purpose(format::Hold::SHORTCUT);
+  ASSERT_EQ(keep(machine, shortcut), Keep::Reply::HELD);
+  auto listed = client.run(waiting.next(client.host().loop.now() + 100ms));
+  ASSERT_TRUE(listed);
+  EXPECT_EQ(listed->outcome->holds_size(), 2);
+}
+
 TEST_F(Holding, NamesExactlyWhatItLacks) {
   Room room = new_room();
   std::vector<Piece> pieces = play(room, 30);

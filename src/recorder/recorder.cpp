@@ -30,6 +30,7 @@ constexpr size_t kFetchesWaiting = 1024;
 // are answered.
 constexpr size_t kFollowUpsAtOnce = 4;
 constexpr size_t kFollowUpsWaiting = 256;
+constexpr std::chrono::milliseconds kLongestShortcutWait = 1s;
 constexpr size_t kBulkyBytes = 64 * limits::kKiB;
 
 bool is_bulky_follow_up(const protocol::Keep& request) {
@@ -221,8 +222,16 @@ class Recorder::Service {
   Answer<protocol::ListHolds> holds(Caller, protocol::ListHolds request) {
     require_caught_up();
     const MarkId mark(request.mark());
-    co_await store_->verify(store_->holds.of_mark(mark));
-    co_return list_holds(*store_, mark, host_.loop.now());
+    const std::chrono::milliseconds wait(request.shortcut_wait_ms());
+    const os::Time deadline = host_.loop.now() + std::min(wait, kLongestShortcutWait);
+    for (;;) {
+      co_await store_->verify(store_->holds.of_mark(mark));
+      const protocol::ListHolds::Reply reply = list_holds(*store_, mark, host_.loop.now());
+      if (reply.settled() || format::find_shortcut_hold(reply.holds()) != nullptr ||
+          host_.loop.now() >= deadline)
+        co_return reply;
+      co_await store_->holds.completed().wait_until(deadline);
+    }
   }
 
   Answer<protocol::WeighMarks> weigh(Caller, protocol::WeighMarks request) {

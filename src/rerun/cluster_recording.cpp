@@ -1,11 +1,36 @@
 #include "rerun/cluster_recording.hpp"
 
 #include <algorithm>
-#include <thread>
 
+#include "os/scope.hpp"
 #include "protocol/gateway.pb.h"
 
 namespace tickrec::rerun {
+namespace {
+
+constexpr os::Duration kGatewayEvery = std::chrono::milliseconds(400);
+
+// Nothing, once `wait` has passed. It uses the fetcher's connections, which are then open in time.
+os::Task<std::optional<format::Hold>> await_shortcut_hold(os::Host& host,
+                                                          std::vector<os::Address> holders,
+                                                          MarkId mark, os::Duration wait) {
+  const os::Time deadline = host.loop.now() + wait;
+  protocol::ListHolds question;
+  question.set_mark(mark.bytes());
+  question.set_shortcut_wait_ms(std::chrono::ceil<std::chrono::milliseconds>(wait).count());
+  os::Group<os::Address, protocol::ListHolds::Reply> calls(host.loop);
+  for (const os::Address& to : holders)
+    calls.add(to, protocol::call(host, to, question, 2 * kGatewayEvery, os::Lane::kBulk));
+  while (auto listed = co_await calls.next(deadline)) {
+    if (!listed->outcome) continue;
+    if (const format::Hold* hold = format::find_shortcut_hold(listed->outcome->holds()))
+      co_return *hold;
+  }
+  co_await os::sleep_until(host.loop, deadline);
+  co_return std::nullopt;
+}
+
+}  // namespace
 
 std::unique_ptr<ClusterRecording> ClusterRecording::of_mark(const Cluster& cluster,
                                                             const std::string& mark) {
@@ -28,18 +53,20 @@ void ClusterRecording::locate_mark(const std::string& mark) {
   add_holders(reply.holders());
 }
 
+// The gateway is asked only now and then, in case the shortcut went to other recorders.
 void ClusterRecording::await_late_shortcut(os::Duration patience) {
-  constexpr std::chrono::milliseconds kPause(5);
-  const os::Time began = std::chrono::steady_clock::now();
-  const auto waited = [&] { return std::chrono::steady_clock::now() - began; };
-  while (late_shortcut() && waited() < patience) {
+  const os::Loop& loop = cluster_.real.loop();
+  const os::Time deadline = loop.now() + patience;
+  while (late_shortcut() && loop.now() < deadline) {
+    const os::Duration wait = std::min(kGatewayEvery, deadline - loop.now());
+    auto shortcut = cluster_.real.run(
+        await_shortcut_hold(cluster_.real.host(), holders_, MarkId(mark()->id()), wait));
+    if (shortcut) return add_hold(*std::move(shortcut));
     try {
       locate_mark(to_hex(mark()->id()));
     } catch (const Error&) {
       return;  // The window's hold is enough.
     }
-    // Less and less often, since a burst of marks has hundreds of re-runs asking.
-    if (late_shortcut()) std::this_thread::sleep_for(kPause + waited() / 16);
   }
 }
 

@@ -16,13 +16,16 @@ bool names(const format::Piece& piece, const ObjectId& id) {
 }  // namespace
 
 void Recording::choose_mark(std::vector<format::Hold> holds, std::vector<format::Fact> facts) {
-  holds_ = std::move(holds);
+  holds_.clear();
   facts_ = std::move(facts);
-  for (const format::Hold& hold : holds_) {
-    session_ = hold.session();
-    pieces_.insert(pieces_.end(), hold.pieces().begin(), hold.pieces().end());
-    pieces_.insert(pieces_.end(), hold.hints().begin(), hold.hints().end());
-  }
+  for (format::Hold& hold : holds) add_hold(std::move(hold));
+}
+
+void Recording::add_hold(format::Hold hold) {
+  session_ = hold.session();
+  pieces_.insert(pieces_.end(), hold.pieces().begin(), hold.pieces().end());
+  pieces_.insert(pieces_.end(), hold.hints().begin(), hold.hints().end());
+  holds_.push_back(std::move(hold));
 }
 
 StepRange Recording::window() const {
@@ -176,10 +179,9 @@ bool Recording::is_on_its_way(const format::Piece& piece) const {
 }
 
 std::optional<Step> Recording::late_shortcut() const {
-  if (settled_) return std::nullopt;
+  if (settled_ || format::find_shortcut_hold(holds_) != nullptr) return std::nullopt;
   std::optional<Step> step;
   for (const format::Hold& hold : holds_) {
-    if (hold.purpose() == format::Hold::SHORTCUT) return std::nullopt;
     if (hold.has_late_shortcut()) step = Step(hold.late_shortcut());
   }
   return step;

@@ -77,6 +77,7 @@ class Recording {
   // Looks beyond what the mark's holds name.
   virtual Found look_for(StepRange steps) = 0;
   void choose_mark(std::vector<format::Hold> holds, std::vector<format::Fact> facts);
+  void add_hold(format::Hold hold);
 
   format::SessionInfo session_;
   format::LogAccount log_account_;  // look_for() keeps it up to date.
