@@ -7,7 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kHugePagePages = kHugePageBytes / kPageBytes;
 constexpr Duration kAlarmCost = 15us;
 
 // Tracking resumes when a step would cause no more faults than this.
@@ -23,9 +22,9 @@ BoundedTracker::BoundedTracker(const Memory& memory, Duration allowance)
       reach_(reach_within(memory.pages(), allowance)),
       protector_(pages(), std::bind_front(&BoundedTracker::protect, this)),
       alarm_(std::in_place, [this] { on_alarm(); }),
-      alarm_thread_(std::this_thread::get_id()) {
-  // Protecting part of a huge page splits its mapping, which a step's first write would have to do.
-  for (size_t page = 0; page < pages(); page += kHugePagePages) tracker_.protect(page, page + 1);
+      alarm_thread_(std::this_thread::get_id()),
+      whole_pages_(pages() / kHugePagePages) {
+  while (reserve(reach_.escape_cost, whole_pages_) > allowance) split_a_huge_page();
   tracker_.protect(0, pages());
 }
 
@@ -34,7 +33,7 @@ BoundedTracker::Reach BoundedTracker::reach_within(size_t world_pages, Duration 
   while (reach.pages < world_pages) {
     const size_t more = std::min(kHugePagePages, world_pages - reach.pages);
     const Duration cost = reach.escape_cost + costs_.lift(more, tracker_.is_huge(reach.pages));
-    if (reserve(cost) > allowance) break;
+    if (reserve(cost, 0) > allowance) break;
     reach = {reach.pages + more, cost};
   }
   if (reach.pages == 0) {
@@ -44,8 +43,15 @@ BoundedTracker::Reach BoundedTracker::reach_within(size_t world_pages, Duration 
   return reach;
 }
 
-Duration BoundedTracker::reserve(Duration escape_cost) const {
-  return costs_.fault() * FaultAlarm::kPeriod + kAlarmCost + escape_cost;
+Duration BoundedTracker::reserve(Duration escape_cost, size_t whole_pages) const {
+  return costs_.fault() * FaultAlarm::kPeriod + kAlarmCost + costs_.split() * whole_pages +
+         escape_cost;
+}
+
+// Any change to part of a huge page splits its mapping, and lifting can hide no write.
+void BoundedTracker::split_a_huge_page() {
+  const size_t first = --whole_pages_ * kHugePagePages;
+  tracker_.lift(first, first + 1);
 }
 
 // An escape does not wait for the protecting thread, so that thread undoes what it was too late
@@ -82,7 +88,7 @@ void BoundedTracker::on_alarm() {
   // Waiting for its next ring then risks half a period of faults more than was planned.
   if (FaultAlarm::faults() - faults_before_ < FaultAlarm::kPeriod / 2) return;
   const Duration cost = cost_so_far();
-  if (cost + reserve(reach_.escape_cost) <= allowance_.load()) return;
+  if (cost + reserve(reach_.escape_cost, whole_pages_) <= allowance_.load()) return;
 
   stepping_ = false;
   const Duration start = thread_cpu_time();
@@ -104,19 +110,22 @@ void BoundedTracker::collect(PageHashes& hashes, Deadline deadline) {
       hashes.mark_stale(run.first, run.end);
     }
   } else {
-    const bool resume = should_resume(hashes);
+    // The hashes are of the step before this one.
+    const bool light = steps_as_it_is_ > 0 && was_light(hashes);
+    if (light && steps_as_it_is_ == 1) wants_split_pages_ = true;
     hashes.mark_stale(0, pages());
-    if (!resume) return;
-    is_open_ = false;
-    steps_as_it_is_ = 0;
+    if (light && steps_as_it_is_ >= steps_to_stay_open_) {
+      is_open_ = false;
+      steps_as_it_is_ = 0;
+    }
   }
-  protector_.end_step(hashes, deadline);
+  if (wants_split_pages_ && whole_pages_ > 0 && !deadline.passed()) split_a_huge_page();
+  if (!is_open_) protector_.end_step(hashes, deadline);
 }
 
 // A scan that was short of idle time is taken as a sample. A light room then needs tracking most of
 // all, since only under tracking can a scan go on where it stopped.
-bool BoundedTracker::should_resume(const PageHashes& hashes) const {
-  if (steps_as_it_is_ < steps_to_stay_open_) return false;
+bool BoundedTracker::was_light(const PageHashes& hashes) const {
   const size_t blocks = block_count(pages());
   size_t scanned = 0;
   size_t faults = 0;

@@ -14,6 +14,9 @@ namespace tickrec::world {
 // Tracks a step's writes for as long as its page faults fit in an allowance. Just before they would
 // not, it escapes: it lifts all protection, and the rest of that step runs at full speed, unseen.
 // Tracking resumes once the steps are light again.
+//
+// A huge page that is mapped whole is quick to list, to lift and to scan, but a step must keep time
+// in reserve for splitting it. So huge pages stay whole until a step could have used that time.
 class BoundedTracker {
  public:
   // An escape takes longer the more is tracked, so this covers only as much of the start of the
@@ -37,11 +40,12 @@ class BoundedTracker {
 
   Reach reach_within(size_t world_pages, Duration allowance) const;
   // What a step must have left to go on until the alarm's next ring, and escape then.
-  Duration reserve(Duration escape_cost) const;
+  Duration reserve(Duration escape_cost, size_t whole_pages) const;
   void protect(size_t first, size_t end);
   void on_alarm();
   Duration cost_so_far() const;
-  bool should_resume(const PageHashes& hashes) const;
+  bool was_light(const PageHashes& hashes) const;
+  void split_a_huge_page();
 
   WriteTracker tracker_;
   const TrackingCosts costs_;
@@ -53,8 +57,10 @@ class BoundedTracker {
 
   uint32_t steps_as_it_is_ = 0;  // Since it last escaped or resumed.
   uint32_t steps_to_stay_open_ = 1;
+  bool wants_split_pages_ = false;
 
   // Shared with the alarm, which runs on the same thread.
+  std::atomic<size_t> whole_pages_;  // Only this many huge pages, the first, may still be whole.
   std::atomic<bool> stepping_ = false;
   std::atomic<Duration> allowance_;
   std::atomic<Duration> spent_in_alarms_;

@@ -9,7 +9,8 @@
 namespace tickrec::world {
 
 constexpr size_t kPageBytes = 4096;
-constexpr size_t kHugePageBytes = 512 * kPageBytes;
+constexpr size_t kHugePagePages = 512;
+constexpr size_t kHugePageBytes = kHugePagePages * kPageBytes;
 
 // A file that lives in memory and takes none until it is touched. Closed on exec.
 class MemoryFile {

@@ -10,8 +10,7 @@ constexpr size_t kPagesWorthProtecting = 16;
 // After this many steps that the thread could not keep up with, the tick thread does its work.
 constexpr int kMostStepsOverdue = 3;
 
-// A call protects at most this many blocks, and passes over this few rather than being split.
-constexpr size_t kBlocksPerProtect = 8;
+// A call passes over this few blocks rather than being split.
 constexpr size_t kBlocksWorthSkipping = 4;
 
 }  // namespace
@@ -59,6 +58,7 @@ void Protector::end_step(PageHashes& hashes, Deadline deadline) {
   }
 }
 
+// No range crosses into another huge page. That keeps calls short, and an open huge page whole.
 size_t Protector::make_plan(const PageHashes& hashes, std::vector<Range>& plan) const {
   plan.clear();
   size_t open_pages = 0;
@@ -73,7 +73,7 @@ size_t Protector::make_plan(const PageHashes& hashes, std::vector<Range>& plan) 
     open_pages += std::popcount(open);
     const Range range{block * kBlockPages, std::min(pages_, (block + 1) * kBlockPages)};
     if (may_extend && range.first < plan.back().end + kBlocksWorthSkipping * kBlockPages &&
-        range.end <= plan.back().first + kBlocksPerProtect * kBlockPages) {
+        range.first / kHugePagePages == plan.back().first / kHugePagePages) {
       plan.back().end = range.end;
     } else {
       plan.push_back(range);

@@ -18,6 +18,7 @@ constexpr size_t kPagesTimed = 64;
 constexpr int kMostTimings = 20;
 constexpr Duration kPauseBetweenTimings = 25ms;
 
+constexpr int kFaultsPerSplit = 9;
 // Lifting reads the kernel's record of each page. Those of a huge page lie together, and those of
 // small ones are a cache miss each.
 constexpr size_t kHugeLiftsPerFault = 36;
@@ -48,6 +49,8 @@ TrackingCosts::TrackingCosts() : fault_(time_a_fault()) {
   }
   fault_ = std::max(fault_, kLeastFaultCost);
 }
+
+Duration TrackingCosts::split() const { return fault_ * kFaultsPerSplit; }
 
 Duration TrackingCosts::lift(size_t pages, bool huge) const {
   return fault_ * pages / (huge ? kHugeLiftsPerFault : kSmallLiftsPerFault);

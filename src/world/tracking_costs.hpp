@@ -12,7 +12,9 @@ class TrackingCosts {
   TrackingCosts();
 
   Duration fault() const { return fault_; }
-  // Lifting the protection of this many pages, which were either allocated as huge ones or not.
+  // Splitting the mapping of a huge page, which the first tracked write to it does.
+  Duration split() const;
+  // Lifting the protection of this many pages, which were allocated as huge ones or not.
   Duration lift(size_t pages, bool huge) const;
 
  private:
