@@ -38,6 +38,7 @@ Checkpointer::Checkpointer(Shared& shared, const SessionStart& start,
   if (copy_now) {
     copy({});
     if (steps().empty()) fail(Cause::kUnavailable, "the room ended before its world was copied");
+    shared_.tray.trim();  // A light room will need little of it again.
   }
   thread_ = world::start_background_thread("tickrec-mirror", kNiceness,
                                            [this](const std::stop_token& stop) { run(stop); });

@@ -28,14 +28,16 @@ BoundedTracker::BoundedTracker(const Memory& memory, Duration allowance)
   tracker_.protect(0, pages());
 }
 
+// Part of a world is worth less risk than all of it, so it gets no more than can stay whole.
 BoundedTracker::Reach BoundedTracker::reach_within(size_t world_pages, Duration allowance) const {
+  Reach all;
   Reach reach;
-  while (reach.pages < world_pages) {
-    const size_t more = std::min(kHugePagePages, world_pages - reach.pages);
-    const Duration cost = reach.escape_cost + costs_.lift(more, tracker_.is_huge(reach.pages));
-    if (reserve(cost, 0) > allowance) break;
-    reach = {reach.pages + more, cost};
+  while (all.pages < world_pages && reserve(all.escape_cost, 0) <= allowance) {
+    const size_t more = std::min(kHugePagePages, world_pages - all.pages);
+    all = {all.pages + more, all.escape_cost + costs_.lift(more, tracker_.is_huge(all.pages))};
+    if (reserve(all.escape_cost, all.pages / kHugePagePages) <= allowance) reach = all;
   }
+  if (reserve(all.escape_cost, 0) <= allowance) return all;
   if (reach.pages == 0) {
     fail(Cause::kSystem,
          "page faults are too slow here to fit in a step; use hardware virtualisation, or none");

@@ -80,20 +80,25 @@ std::optional<Step> Mirror::catch_up(const Fetch& fetch) {
   if (!checkpoints_.empty() && checkpoints_.back().step == step) return step;
 
   std::vector<uint32_t> pages;
+  bool is_overtaken = false;
   for (size_t left = suspect_.size(); left > 0;) {
     const size_t blocks = gather_suspects(left, pages);
     const std::span<const char> fetched = fetch(pages);
-    // What was fetched while a step ran may be of no step at all, so it stays suspect.
-    if (fetched.size() < pages.size() * kPageBytes || bulletin_.begun() != step)
+    left -= blocks;
+    // The last pages may have been fetched in time even so, which the hash will show.
+    is_overtaken = bulletin_.begun() != step;
+    if (fetched.size() < pages.size() * kPageBytes || (is_overtaken && left > 0))
       return std::nullopt;
     const char* fresh = fetched.data();
-    for (size_t count = 0; count < blocks; ++count, --left) {
+    for (size_t count = 0; count < blocks; ++count) {
       fresh = copy_block(next_block_, fresh);
+      // What was fetched while a step ran may be of no step at all, so it stays suspect.
+      if (!is_overtaken) suspect_[next_block_] = 0;
       next_block_ = (next_block_ + 1) % suspect_.size();
     }
   }
   if (StateHash{std::reduce(block_hashes_.begin(), block_hashes_.end())} != *hash) {
-    distrust_everything();
+    if (!is_overtaken) distrust_everything();
     return std::nullopt;
   }
 
@@ -124,7 +129,7 @@ size_t Mirror::gather_suspects(size_t most_blocks, std::vector<uint32_t>& pages)
 // Takes in the block's suspect pages, which start at `fresh`, and returns where they end.
 const char* Mirror::copy_block(size_t block, const char* fresh) {
   Bytes undo;
-  for_each_page(block, std::exchange(suspect_[block], 0), [&](size_t page) {
+  for_each_page(block, suspect_[block], [&](size_t page) {
     const char* const bytes = std::exchange(fresh, fresh + kPageBytes);
     const uint64_t hash = hash_page(bytes, page);
     if (hash == page_hashes_[page]) return;

@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 
 class MirrorTest : public testing::Test {
  protected:
-  static constexpr size_t kPages = Tray::kPages + 2 * kBlockPages + 7;
+  static constexpr size_t kPages = Tray::kPages + kBlockPages + 7;
 
   void step(const std::function<void()>& game) {
     capture_.begin_step();
@@ -64,6 +64,27 @@ TEST_F(MirrorTest, MakesNoCheckpointInMidStep) {
   Mirror mirror(world_.bytes().size(), *bulletin_,
                 {.steps = 20, .undo_bytes = limits::kWorldBytes});
   step([&] { EXPECT_EQ(mirror.catch_up(fetch_), std::nullopt); });
+}
+
+TEST_F(MirrorTest, PagesThatWereFetchedJustBeforeAStepStillMakeACheckpoint) {
+  Mirror mirror(world_.bytes().size(), *bulletin_,
+                {.steps = 20, .undo_bytes = limits::kWorldBytes});
+  const auto play = [&] { step([&] { ++world_.bytes()[0]; }); };
+  mirror.catch_up(fetch_);
+  play();
+  EXPECT_EQ(mirror.catch_up([&](auto pages) {
+    const std::span<const char> bytes = fetch_(pages);
+    play();
+    return bytes;
+  }),
+            Step(1));
+  EXPECT_EQ(mirror.catch_up([&](auto pages) {
+    play();
+    return fetch_(pages);
+  }),
+            std::nullopt);
+  EXPECT_EQ(mirror.catch_up(fetch_), Step(3));
+  expect_exact_checkpoints(mirror);
 }
 
 TEST_F(MirrorTest, DropsTheOldestWhenMemoryIsShort) {

@@ -1,5 +1,7 @@
 #include "world/tray.hpp"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -21,6 +23,8 @@ std::span<const char> Tray::fetch(std::span<const uint32_t> pages,
   if (!wait_until_served(keep_waiting)) return {};
   return std::span(bytes_).first(pages.size() * kPageBytes);
 }
+
+void Tray::trim() { madvise(bytes_.data(), bytes_.size(), MADV_REMOVE); }
 
 bool Tray::wait_until_served(const std::function<bool()>& keep_waiting) {
   if (pages_owed_ != 0) asked_.ring();

@@ -15,13 +15,17 @@ namespace tickrec::world {
 // address space meanwhile, and might be preempted there. All zeroes is a valid start.
 class Tray {
  public:
-  static constexpr size_t kPages = 512;
+  // A heavy step's pages fit at once, since a busy core may not allow two turns between steps.
+  static constexpr size_t kPages = 2048;
 
   // Returns the bytes of up to kPages pages, one after another, which stay until the next call. A
   // page that is being written may be torn. If the room is slow to answer, `keep_waiting` is asked
   // now and then, and if it says no, nothing is returned. One caller at a time, but it may die.
   std::span<const char> fetch(std::span<const uint32_t> pages,
                               const std::function<bool()>& keep_waiting);
+
+  // Gives its memory back, until it is used again. Only after a fetch that was answered.
+  void trim();
 
   // The room's end: a thread that fills the tray. It works only as fast as it is asked to, so it
   // needs no lower priority than hashing.
