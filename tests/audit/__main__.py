@@ -6,17 +6,20 @@ import sys
 import tempfile
 from pathlib import Path
 
-import forgeries
+import heavy_rooms
 import isolation
 import local
 import rooms
 import servers
 import upkeep_rooms
 from desk import Desk
+from forge import faults_of_the_checks
+from forgeries import FORGERIES
 from judge import judge
 from machine import PATIENCE_S, Machine
 from plan import GATEWAYS, RECORDERS, SIZES, Plan
 from record import read_folders
+from reviewer import Reviewer
 
 OWNER_DOES = {"power_loss": "cut the power of {}; start them again after {} s",
               "partition": "cut {} off from the others; heal after {} s",
@@ -45,6 +48,8 @@ def be_a_machine(options):
                    *rooms.start_rooms(machine, desk)]
         if plan.is_upkeep:
             threads += upkeep_rooms.start(machine, desk)
+        if machine.index in plan.heavy_machines:
+            threads.append(machine.thread(heavy_rooms.keep_running, machine, desk))
         for thread in threads:
             thread.join()
         machine.thread(desk.sweep).join()
@@ -53,6 +58,7 @@ def be_a_machine(options):
         os.setpgrp()
     if machine.index in plan.recorders:
         servers.start_recorder(machine)
+        machine.thread(Reviewer(desk).work)
     else:
         servers.start_gateway(machine)
         machine.thread(desk.rerun_others_marks)
@@ -91,8 +97,8 @@ def run_locally(options):
 
 
 def forge(_):
-    faults = list(forgeries.faults_of_the_checks())
-    print("\n".join(faults) or f"All {len(forgeries.FORGERIES)} forged records were caught")
+    faults = list(faults_of_the_checks())
+    print("\n".join(faults) or f"All {len(FORGERIES)} forged records were caught")
     return 1 if faults else 0
 
 

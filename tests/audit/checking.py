@@ -1,6 +1,11 @@
 """What a check is: a function of the evidence that yields (event, complaint) for each case that it
 looks at, with no complaint if the promise held. README.md says where each promise is made."""
-OK, DIFFERS, COULD_NOT_RUN, REFUSED = range(4)
+from collections.abc import Iterator
+
+from record import Event
+
+Cases = Iterator[tuple[Event, str | None]]
+OK, DIFFERS, COULD_NOT_RUN, REFUSED, CHECK_FAILED = range(5)
 CHECKS = {}
 ABOUT_TIME = set()
 ONLY_MET_IN = {}

@@ -1,10 +1,11 @@
 """One check for each of the main promises, and those about presses, shares and screenshots."""
 import collections
+import statistics
 
-from checking import (COULD_NOT_RUN, DIFFERS, OK, REFUSED, about_time, check, covers, met_only_in,
-                      unless)
-from evidence import COPIES, EARLY_S, FULL
-from plan import REPAIR_S
+from checking import (COULD_NOT_RUN, DIFFERS, OK, REFUSED, Cases, about_time, check, covers,
+                      met_only_in, unless)
+from evidence import EARLY_S, FULL, Evidence
+from plan import COPIES, REPAIR_S, TICK_LIMIT_US
 from record import UNHASHED, short_id, unpack_hashes
 
 
@@ -295,6 +296,22 @@ def recording_adds_at_most_2_ms(evidence):
     for steps in evidence["steps"]:
         if steps["timed"] and steps["session"] in evidence.fates:  # Fillers are unpaced.
             yield {**steps, "hashes": "..."}, unless(not steps["over_2ms"], "over 2 ms")
+
+
+def slow_steps(costs_us: list[int], unrecorded_us: list[int]) -> int:
+    usual_us = statistics.median(unrecorded_us)
+    return sum(cost_us - usual_us > TICK_LIMIT_US for cost_us in costs_us)
+
+
+@about_time
+@met_only_in("long")
+def heavy_rooms_have_no_more_slow_steps_than_unrecorded(evidence: Evidence) -> Cases:
+    """Their game takes time itself, so a step is slow if it is 2 ms over the unrecorded median."""
+    for room in evidence["heavy"]:
+        recorded, unrecorded = (slow_steps(room[key], room["unrecorded_us"])
+                                for key in ("recorded_us", "unrecorded_us"))
+        brief = {**room, "recorded_us": sorted(room["recorded_us"])[-5:], "unrecorded_us": "..."}
+        yield brief, unless(recorded <= unrecorded, f"{recorded} slow steps, against {unrecorded}")
 
 
 @check

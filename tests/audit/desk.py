@@ -3,10 +3,11 @@ import collections
 import itertools
 import struct
 import time
+from pathlib import Path
 
 from machine import PATIENCE_S
 from plan import ZONES
-from record import pack_hashes
+from record import Event, pack_hashes
 
 PATCH_MARKER = b"tickrec: planted patch".ljust(24, b"\0")  # See games/synthetic/planted*.hpp.
 NOTHING, HIDDEN_BIT, FLEETING_BIT = range(3)
@@ -67,15 +68,20 @@ class Desk:
     def rerun_mark(self, mark, why="mark"):
         return self.rerun(why, mark["mark"], mark=mark["mark"])
 
+    def plant(self, game: str, change: int, step: int) -> Path:
+        """Gives a build that makes this change in this step."""
+        library = (self.machine.programs / "games" / game / f"{game}_planted.so").read_bytes()
+        patched = self.machine.scratch / "patched.so"
+        patched.write_bytes(library.replace(PATCH_MARKER + bytes(16),
+                                            PATCH_MARKER + struct.pack("<QQ", change, step)))
+        return patched
+
     def rerun_patched(self, mark):
         if mark["last_step"] <= mark["first_step"]:
             return
         game, change = mark["game"], self.dice.choice((NOTHING, HIDDEN_BIT, FLEETING_BIT))
         step = self.dice.randint(mark["first_step"] + 1, mark["last_step"])
-        library = (self.machine.programs / "games" / game / f"{game}_planted.so").read_bytes()
-        patched = self.machine.data / "patched.so"
-        patched.write_bytes(library.replace(PATCH_MARKER + bytes(16),
-                                            PATCH_MARKER + struct.pack("<QQ", change, step)))
+        patched = self.plant(game, change, step)
         self.rerun("patched", mark["mark"], "--build", patched, "--from", mark["first_step"],
                    "--to", mark["last_step"], mark=mark["mark"],
                    changed_step=None if change == NOTHING else step)
@@ -143,8 +149,21 @@ class Desk:
         step = (room.lost_steps or [self.dice.randint(earliest, room.last_step)])[0]
         first = max(0, step - self.dice.randint(-5, 40))
         last = max(first, step + self.dice.randint(-5, 40))
-        self.rerun("steps", room.session, "--from", first, "--to", last,
-                   session=room.session, first_step=first, last_step=last)
+        self.rerun_range("steps", room.session, first, last)
+
+    def rerun_range(self, why: str, session: str, first: int, last: int) -> None:
+        self.rerun(why, session, "--from", first, "--to", last,
+                   session=session, first_step=first, last_step=last)
+
+    def rerun_follow_up_holds(self, mark: Event) -> None:
+        shown, outcome = self.machine.tickrec("show", mark["mark"])
+        if outcome["code"] == 0:
+            holds = [(hold["purpose"], hold["steps"]["first"], hold["steps"]["last"])
+                     for hold in shown["holds"]]
+            self.note("holds", mark=mark["mark"], holds=holds)
+            for purpose, first, last in holds:
+                if purpose in ("aftermath", "lead-up"):
+                    self.rerun_range("hold", mark["session"], first, last)
 
     def mark_what_is_about_to_be_evicted(self, _):
         """Searches this machine's sessions for the oldest filler of which anything is kept."""
@@ -233,4 +252,5 @@ class Desk:
                                                         "proof", "first_step", "last_step")})
         for mark in list(self.held.values()):
             self.rerun_mark(mark, "sweep")
+            self.rerun_follow_up_holds(mark)
         self.note("swept")

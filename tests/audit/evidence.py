@@ -1,13 +1,15 @@
 """The records of all machines, indexed for the checks."""
 import collections
 
-from plan import Plan
-from record import unpack_hashes
+from plan import COPIES, Fault, Plan
+from record import Event, unpack_hashes
 
-COPIES = 3
 FULL = 0.8  # Of all shares together. From here on, a mark may be refused.
 EARLY_S = 3  # The owner's faults may be this early, and clocks this far apart.
 LATE_S = 10  # After an outage, for a late owner and for servers to start and find each other.
+NEWS_S = 4  # For news to reach a gateway, or for it to find that a recorder is silent.
+FIRST_BASE_S = 6
+CUT_OFF = ("partition", "power_loss", "deaf", "mute")
 
 
 class Evidence:
@@ -17,7 +19,9 @@ class Evidence:
             self.events[event["kind"]].append(event)
         self.plan = Plan(**self["boot"][0]["plan"])
         self.on_one_computer = self["boot"][0].get("loopback")
-        self.hosts = self["boot"][0]["hosts"]
+        # A replacement may have another name than the machine whose place it takes.
+        self.places = {host: place for boot in self["boot"]
+                       for place, host in enumerate(boot["hosts"])}
         self.faults = self.plan.faults()
         self.saved = self.first_by("saved", "mark")
         self.listed = self.first_by("listed", "mark")
@@ -60,13 +64,21 @@ class Evidence:
         """Whether the machine could reach no gateway, or too few recorders, at some time then."""
         def is_outage(fault):
             return len(fault.machines) >= COPIES or fault.machines == self.plan.gateways or (
-                machine in fault.machines and fault.kind in ("partition", "power_loss", "deaf"))
-        return first_s < EARLY_S or any(
-            fault.at_s - EARLY_S < last_s and first_s < fault.at_s + fault.for_s + LATE_S
-            for fault in self.faults if is_outage(fault))
+                machine in fault.machines and fault.kind in CUT_OFF)
+        return first_s < EARLY_S or any(map(is_outage, self.faults_between(first_s, last_s)))
+
+    def faults_between(self, first_s: float, last_s: float) -> list[Fault]:
+        return [fault for fault in self.faults
+                if fault.at_s - EARLY_S < last_s and first_s < fault.at_s + fault.for_s + LATE_S]
+
+    def own_gateway_was_away(self, event: Event) -> bool:
+        """For a request that only the gateway of its own machine could answer."""
+        machine, span = event["machine"], (event["began"], event["t"])
+        return self.in_outage(machine, *span) or any(
+            machine in fault.machines for fault in self.faults_between(*span))
 
     def machines(self, addresses):
-        return {self.hosts.index(address.partition(":")[0]) for address in addresses}
+        return {self.places[address.partition(":")[0]] for address in addresses}
 
     def zones(self, addresses):
         return {self.plan.zone(machine) for machine in self.machines(addresses)}

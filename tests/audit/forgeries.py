@@ -1,9 +1,4 @@
-"""Shows that every check can fail: a small honest record, and a lie for each check to catch."""
-import copy
-
-from checking import CHECKS
-from judge import judge
-
+"""Small honest records, and for each check at least one lie that it must catch."""
 HASHES = "".join(f"{step:08x}" for step in range(61))
 HOSTS = ["one", "two", "three", "four"]
 HOLDERS = ["one:1", "two:1", "three:1"]
@@ -24,7 +19,7 @@ HONEST = {
     "press": {"session": "s", "press": 1, "lead_steps": 30},
     "pressed": {"session": "s", "press": 1, "step": 60},
     "answer": {**WINDOW, "press": 1, "mark": "kept", "step": 60, "shortened": None, "text": "",
-               "holders": HOLDERS},
+               "holders": HOLDERS, "ack_us": 9},
     "answers_awaited": {"session": "s"},
     "saved": {**WINDOW, "mark": "kept", "step": 60, "origin": "press"},
     "fresh": {**RERUN, "why": "fresh"},
@@ -138,38 +133,88 @@ UPKEEP_LIES = [
     ("a_crash_or_hang_is_marked_and_happens_again", "failure", {"stop": None}),
     ("a_mark_on_the_last_step_is_saved", "ending", {"step": 61}),
 ]
-FORGERIES = [(HONEST, *lie) for lie in LIES] + [(HONEST_UPKEEP, *lie) for lie in UPKEEP_LIES]
 
+ASKED = {"kind": "question", "mark": "kept", "began": 21, "t": 22}
+FILLER = {"kind": "room", "flags": "--unique-percent 100"}
+EVICTED = {"kind": "evicted", "recorder": 1}
+INPUTS = {"1 7": ["arrived", 43], "1 8": ["lost", None], "2 7": ["late", 44]}
+HONEST_REVIEW = {
+    **HONEST,
+    "room": {**HONEST["room"], "t": 4},
+    "steps since": {**HONEST["steps"], "kind": "steps", "first_step": 61, "hashes": "", "t": 10},
+    "last steps": {**HONEST["steps"], "kind": "steps", "first_step": 61, "hashes": HASHES, "t": 30},
+    "unmarked": {**RERUN, **WINDOW, "why": "steps", "mark": None},
+    "status": {**STATUS, "t": 100},
+    "holds": {"mark": "kept", "holds": [["window", 30, 60], ["aftermath", 60, 121]]},
+    "hold": {**RERUN, **WINDOW, "why": "hold", "mark": None},
+    "old filler": {**FILLER, "session": "old", "t": 5},
+    "new filler": {**FILLER, "session": "new", "t": 25},
+    "first to go": {**EVICTED, "session": "old"},
+    "next to go": {**EVICTED, "session": "new"},
+    "heavy": {"recorded_us": [500, 2300, 9000], "unrecorded_us": [300, 300, 2301]},
+    "prove": {**ASKED, "command": "prove", "case": "cured", "code": 0,
+              "got": {"verdict": "proved"}},
+    "batch": {**ASKED, "command": "batch", "case": "dodged", "code": 125,
+              "got": {"verdict": "skipped"}},
+    "find": {**ASKED, "command": "find", "step": 40, "code": 4,
+             "got": {"verdict": "found", "step": 40}},
+    "inputs": {"last_step": 60, "foreign": 0, "sent": INPUTS,
+               "applied": {"1 7": [43, False], "2 7": [44, True]}},
+}
+REVIEW_LIES = [
+    ("a_follow_up_hold_that_is_shown_reruns", "hold", {"code": 3}),
+    ("a_calm_mark_gets_its_aftermath", "holds", {"holds": [["aftermath", 60, 120]]}),
+    ("a_live_rooms_last_40_s_are_kept", "unmarked", {"code": 3}),
+    ("the_oldest_history_is_evicted_first", "old filler", {"t": 36}),
+    ("heavy_rooms_have_no_more_slow_steps_than_unrecorded", "heavy",
+     {"recorded_us": [500, 2301, 9000]}),
+    ("proofs_and_batches_give_the_right_verdict", "prove", {"case": "passed only before"}),
+    ("proofs_and_batches_give_the_right_verdict", "batch", {"code": 0}),
+    ("hidden_state_is_shown_at_its_step", "find", {"step": 39}),
+    ("questions_about_a_held_mark_are_answered", "prove", {"code": 3}),
+    *(("inputs_are_called_late_or_lost_as_the_log_shows", "inputs", {"sent": {**INPUTS, **lie}})
+      for lie in ({"1 7": ["lost", None]}, {"1 7": ["arrived", 42]}, {"1 8": ["arrived", 60]},
+                  {"2 7": ["arrived", 44]})),
+    ("inputs_are_called_late_or_lost_as_the_log_shows", "inputs", {"foreign": 1}),
+]
 
-def verdict_on(events):
-    record = [{"kind": name, "machine": 8, "t": 20, **event} for name, event in events.items()]
-    return judge(record, timing=True)
+VISIT = {"kind": "visit", "act": "read", "began": 21, "t": 22}
+LIMIT = {"kind": "limit", "name": "tag", "limit": 256}
+HONEST_ACCESS = {
+    **HONEST,
+    "engineer": {**VISIT, "who": "engineer", "status": 200},
+    "stranger": {**VISIT, "who": "stranger", "code": 2},
+    "expired room": {**VISIT, "who": "expired", "act": "record", "saved": False},
+    "revoked": {"token_id": "t", "t": 10},
+    "after": {**VISIT, "who": "revoked", "token_id": "t", "status": 401},
+    "at the limit": {**LIMIT, "size": 256, "code": 0},
+    "past it": {**LIMIT, "size": 257, "code": 2, "error": "the limit is 256"},
+    "malformed": {"status": 400, "cause": "invalid"},
+    "burst": {"began": 19, "answered": 1200, "status": 429, "others_status": 200},
+    "pages": {**LIST, "kind": "pages", "began": 30, "t": 31},
+    "view": {"mark": "kept", "began": 21, "t": 22, "status": 200, "got": IDENTICAL},
+}
+ACCESS_LIES = [
+    ("only_a_fitting_token_is_let_in", "stranger", {"code": 0}),
+    ("only_a_fitting_token_is_let_in", "engineer", {"act": "drain"}),
+    ("only_a_fitting_token_is_let_in", "engineer", {"who": "room"}),
+    ("only_a_fitting_token_is_let_in", "expired room", {"saved": True}),
+    ("a_fitting_token_is_let_in", "engineer", {"status": 401}),
+    ("a_revoked_token_stays_out", "after", {"status": 200}),
+    ("a_revoked_token_stays_out", "after", {"status": 200, "began": 93, "t": 94}),
+    ("limits_are_where_the_manual_says", "at the limit", {"code": 2, "error": "the limit is 256"}),
+    ("limits_are_where_the_manual_says", "past it", {"code": 0}),
+    ("limits_are_where_the_manual_says", "past it", {"error": "too long"}),
+    ("malformed_requests_are_refused", "malformed", {"status": 200}),
+    ("a_token_is_held_to_its_own_rate", "burst", {"answered": 1202}),
+    ("a_token_is_held_to_its_own_rate", "burst", {"answered": 999}),
+    ("a_token_is_held_to_its_own_rate", "burst", {"others_status": 429}),
+    ("pages_repeat_nothing", "pages", {"marks": "kept kept"}),
+    ("a_list_is_whole_or_says_who_is_silent", "pages", {"marks": ""}),
+    ("the_api_reruns_a_held_mark", "view", {"status": 404}),
+    ("the_api_reruns_a_held_mark", "view", {"got": {**IDENTICAL, "first_step": 31}}),
+]
 
-
-def failed_checks(events):
-    return verdict_on(events).failed_checks()
-
-
-def is_too_few_reruns(finished: int) -> bool:
-    """In a long run that also has one re-run that did not finish."""
-    others = {name: event for name, event in HONEST.items() if event.get("kind") != "rerun"}
-    reruns = {str(number): HONEST["fresh"] for number in range(finished)}
-    verdict = verdict_on({**others, **reruns, "across": HONEST["across"]})
-    return any("re-runs finished" in text for text in verdict.shortfalls)
-
-
-def faults_of_the_checks():
-    if not is_too_few_reruns(9_999) or is_too_few_reruns(10_000):
-        yield "a long run does not count from exactly 10,000 re-runs on"
-    for name in failed_checks(HONEST) | failed_checks(HONEST_UPKEEP):
-        yield f"{name} fails on an honest record"
-    for name in CHECKS.keys() - {name for _, name, _, _ in FORGERIES}:
-        yield f"{name} has no lie to catch"
-    for honest, name, target, change in FORGERIES:
-        forged = copy.deepcopy(honest)
-        if change is None:
-            del forged[target]
-        else:
-            forged[target].update(change)
-        if name not in failed_checks(forged):
-            yield f"{name} misses the change {change} to {target}"
+RECORDS = [(HONEST, LIES), (HONEST_UPKEEP, UPKEEP_LIES), (HONEST_REVIEW, REVIEW_LIES),
+           (HONEST_ACCESS, ACCESS_LIES)]
+FORGERIES = [(honest, *lie) for honest, lies in RECORDS for lie in lies]

@@ -3,8 +3,7 @@ import collections
 import json
 from dataclasses import dataclass
 
-import checks  # noqa: F401 (These two fill CHECKS.)
-import upkeep_checks  # noqa: F401
+import checks, upkeep_checks, history_checks, review_checks, access_checks  # noqa: E401, F401
 from checking import ABOUT_TIME, CHECKS, DIFFERS, OK, ONLY_MET_IN
 from evidence import Evidence
 

@@ -93,3 +93,5 @@ def run(plan, programs, released, folder, machine_class):
                 act(machines[index], fault.kind)
         for index in plan.room_machines:
             machines[index].process.wait()
+        for machine in machines:
+            machine.signal(signal.SIGSTOP)  # Or one would note that another has gone.

@@ -6,9 +6,10 @@ import subprocess
 import threading
 import time
 import traceback
+from pathlib import Path
 
-from plan import GATEWAY_PORT
-from record import Record
+from plan import COPIES, GATEWAY_PORT
+from record import Event, Record, short_id
 
 PATIENCE_S = 120  # Only ends what has hung.
 
@@ -21,7 +22,8 @@ class Machine:
         self.todays, self.released, self.data = programs, released, data
         self.gateways = [f"{hosts[gateway]}:{GATEWAY_PORT}" for gateway in plan.gateways]
         data.mkdir(parents=True, exist_ok=True)
-        records.mkdir(parents=True, exist_ok=True)
+        self.scratch = records / f"scratch-{index}"  # Not on the disk that fails.
+        self.scratch.mkdir(parents=True, exist_ok=True)
         self.log = open(records / f"programs-{index}.log", "ab")
         self.record = Record(records, index, self.now)
         self.note = self.record.note
@@ -92,3 +94,17 @@ class Machine:
         if process.returncode:
             outcome["error"] = errors.strip()[-400:]
         return json.loads(output or "{}"), outcome
+
+    def mint(self, role: str, *flags: str, folder: Path | None = None) -> Event:
+        """Gives a new token and its id."""
+        return self.tickrec("token", f"some-{role}", "--role", role, *flags,
+                            "--dir", folder or self.credentials)[0]
+
+    def note_list(self, kind: str, marks: list[Event], **fields: object) -> None:
+        """A mark with too few holders is not held, whatever the gateway calls it."""
+        copies = [len({holder["machine"] for holder in mark["holders"]}) for mark in marks]
+        not_held = {short_id(mark["id"]): count for mark, count in zip(marks, copies)
+                    if mark["state"] != "held" or count < COPIES}
+        self.note(kind, marks=" ".join(short_id(mark["id"]) for mark in marks), not_held=not_held,
+                  out_of_reach=[short_id(mark["id"]) for mark in marks
+                                if mark["state"] == "unreachable"], **fields)

@@ -3,9 +3,10 @@ import random
 from dataclasses import dataclass
 
 RECORDERS, GATEWAYS = 6, 2
-GATEWAY_PORT, RECORDER_PORT, TWIN_PORT, WORKER_PORT = 7400, 7410, 7412, 7420
-ZONES = 3
+GATEWAY_PORT, WEB_PORT, RECORDER_PORT, TWIN_PORT, WORKER_PORT = 7400, 7401, 7410, 7412, 7420
+COPIES, ZONES = 3, 3
 REPAIR_S = 60
+TICK_LIMIT_US = 2000
 DAY_S = 86400
 # No machine can, or should, do these to itself.
 OWNERS_FAULTS = ("power_loss", "partition", "destroy", "mute", "deaf", "slow_link", "fill_disk")
@@ -20,12 +21,13 @@ class Size:
     ashfall: bool
     filler_mb: int  # The world of the rooms that fill the disks.
     filler_gap_s: float  # Between two of them, over all machines.
+    review_gap_s: float  # Between two re-runs on a recorder's machine.
     least_reruns: int
 
 
-SIZES = {"short": Size(24, 30, 3, 4, False, 6, 0.4, 50),
-         "long": Size(240, 250, 3, 20, True, 16, 0.8, 10_000),
-         "upkeep": Size(240, 400, 2, 20, True, 16, 0.8, 5_000)}
+SIZES = {"short": Size(24, 30, 3, 4, False, 6, 0.4, 0.5, 50),
+         "long": Size(240, 250, 3, 20, True, 16, 0.8, 0.04, 10_000),
+         "upkeep": Size(240, 400, 2, 20, True, 16, 0.8, 0.2, 5_000)}
 
 
 @dataclass(frozen=True)
@@ -57,6 +59,10 @@ class Plan:
     @property
     def room_machines(self):
         return tuple(range(RECORDERS + GATEWAYS, self.machines))
+
+    @property
+    def heavy_machines(self) -> tuple[int, ...]:
+        return self.room_machines[1:2] if self.size_name == "long" else ()
 
     @property
     def is_upkeep(self):

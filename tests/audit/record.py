@@ -2,7 +2,9 @@
 import json
 import threading
 from pathlib import Path
+from typing import Any
 
+Event = dict[str, Any]
 DIGITS = 8  # Of each step's hash, to keep 10,000 re-runs small.
 UNHASHED = "-" * DIGITS
 

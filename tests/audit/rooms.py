@@ -10,7 +10,8 @@ import time
 from pathlib import Path
 
 from machine import PATIENCE_S
-from record import pack_hashes
+from plan import TICK_LIMIT_US
+from record import Event, pack_hashes
 
 FATES = ("lose_log", "kill_uplink", "kill_room", "flood", "pause_uplink", "plain", "kill_both")
 ASHFALL_FATES = ("kill_uplink", "plain", "pause_uplink", "kill_room")
@@ -25,12 +26,35 @@ def events_of(process):
             yield event.pop("event"), event
 
 
+def cost_us(step: Event) -> int:
+    return step["cpu_us"] + step["blocked_us"]
+
+
+def signal_uplink(room: subprocess.Popen[str], number: int) -> list[int]:
+    """Gives the pids that it reached."""
+    with contextlib.suppress(OSError):
+        lists = Path(f"/proc/{room.pid}/task").glob("*/children")
+        pids = [int(pid) for path in lists for pid in path.read_text().split()]
+        for pid in pids:
+            os.kill(pid, number)
+        return pids
+    return []
+
+
+def kill_with_its_uplink(room: subprocess.Popen[str]) -> None:
+    room.send_signal(signal.SIGSTOP)  # Or it would start another.
+    signal_uplink(room, signal.SIGKILL)
+    room.kill()
+    room.wait()
+
+
 class Room:
     """A running game server. `session` is None if it did not start."""
 
     def __init__(self, machine, desk, game, *flags, keeps_marks=False):
         self.machine, self.desk, self.game, self.keeps_marks = machine, desk, game, keeps_marks
         self.answers, self.lost_steps, self.steps, self.last_step = {}, [], [], 0
+        self.costs_us = []
         program = "ashfall-server" if game == "ashfall" else "synthetic-room-hooks"
         # A studio's game servers are rebuilt long after the package is upgraded.
         self.is_todays = machine.is_upgraded() and next(desk.rebuilt)
@@ -66,10 +90,11 @@ class Room:
             # These synthetic games do next to nothing, so all of a step is charged to recording.
             timed = [step for step in steps
                      if self.is_todays and self.game == "synthetic" and step["step"]]
-            slow = [step for step in timed if step["cpu_us"] + step["blocked_us"] > 2000]
+            slow = [step for step in timed if cost_us(step) > TICK_LIMIT_US]
+            self.costs_us += map(cost_us, timed)
             self.note("steps", first_step=steps[0]["step"], timed=len(timed), slow=slow,
                       hashes=pack_hashes(step.get("hash") for step in steps),
-                      over_2ms=[step["cpu_us"] + step["blocked_us"] for step in slow])
+                      over_2ms=[cost_us(step) for step in slow])
 
     def note_answer(self, event):
         is_repeat = event["press"] in self.answers
@@ -77,16 +102,6 @@ class Room:
         if "mark" in answer and not is_repeat:
             self.desk.take(self.game, "press", answer, keep=self.keeps_marks)
         self.answers[event["press"]] = answer
-
-    def signal_uplink(self, number):
-        """Gives the pids that it reached."""
-        with contextlib.suppress(OSError):
-            lists = Path(f"/proc/{self.process.pid}/task").glob("*/children")
-            pids = [int(pid) for path in lists for pid in path.read_text().split()]
-            for pid in pids:
-                os.kill(pid, number)
-            return pids
-        return []
 
     def wait(self):
         code = end(self.process)
@@ -172,9 +187,9 @@ def play_out(room, dice, fate, life_s):
         testers.play(life_s / 3)
         if fate == "kill_uplink":  # Just after a press, so that it is pending.
             time.sleep(dice.uniform(0.01, 0.04))
-            room.signal_uplink(signal.SIGKILL)
+            signal_uplink(room.process, signal.SIGKILL)
         if fate == "pause_uplink":
-            for pid in room.signal_uplink(signal.SIGSTOP):
+            for pid in signal_uplink(room.process, signal.SIGSTOP):
                 threading.Timer(life_s / 6, resume, [pid]).start()
     if fate in ("kill_room", "kill_both"):
         return kill(room, testers, uplink_too=fate == "kill_both")
@@ -192,8 +207,7 @@ def resume(pid):
 
 def kill(room, testers, uplink_too):
     if uplink_too:
-        room.process.send_signal(signal.SIGSTOP)  # Or it would start another.
-        room.signal_uplink(signal.SIGKILL)
+        kill_with_its_uplink(room.process)
     room.process.kill()
     testers.process.kill()
     room.wait()

@@ -1,6 +1,7 @@
 """A recorder's or a gateway's machine: runs the server, breaks it on schedule, and watches."""
 import contextlib
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -9,7 +10,8 @@ import time
 from pathlib import Path
 
 from plan import GATEWAY_PORT, RECORDER_PORT, TWIN_PORT, WORKER_PORT
-from record import short_id
+from scripts import Scripts
+from visitors import Visitors
 
 FAKETIME = Path("/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1")
 
@@ -33,7 +35,15 @@ class Server:
     def start(self):
         error_s = self.machine.plan.clock_error_s(self.machine.index)
         self.process = self.machine.spawn("server", "tickrec", self.role, *self.flags,
-                                          variables=wrong_clock(error_s) if error_s else {})
+                                          variables=wrong_clock(error_s) if error_s else {},
+                                          stderr=subprocess.PIPE, errors="replace")
+        self.machine.thread(self.read_log, self.process)
+
+    def read_log(self, process: subprocess.Popen[str]) -> None:
+        for line in process.stderr:
+            os.write(self.machine.log.fileno(), line.encode())
+            if evicted := re.search(r"event=evicted session=(\w+)", line):
+                self.machine.note("evicted", recorder=process.pid, session=evicted[1])
 
     def notice_death(self):
         while True:
@@ -158,12 +168,8 @@ def watch_list(machine, own_gateway):
     while True:
         listing, outcome = machine.tickrec("marks", "--limit", 0, "--gateways", own_gateway)
         if outcome["code"] == 0:
-            states = {short_id(mark["id"]): mark["state"] for mark in listing["marks"]}
-            not_held = {short_id(mark["id"]): len({holder["machine"] for holder in mark["holders"]})
-                        for mark in listing["marks"] if mark["state"] != "held"}
-            machine.note("list", began=outcome["began"], silent=listing["silent_recorders"],
-                         marks=" ".join(states), not_held=not_held, out_of_reach=[
-                             mark for mark in states if states[mark] == "unreachable"])
+            machine.note_list("list", listing["marks"], began=outcome["began"],
+                              silent=listing["silent_recorders"])
         time.sleep(0.5)
 
 
@@ -193,6 +199,9 @@ def start_gateway(machine):
     machine.thread(gateway.follow_schedule)
     machine.thread(watch_status, machine, gateway.address)
     machine.thread(watch_list, machine, gateway.address)
+    certificate = gateway.data / "web.pem"
+    machine.thread(lambda: Visitors(machine, gateway.address, certificate).keep_visiting())
+    machine.thread(lambda: Scripts(machine, certificate).keep_running())
     if machine.index == machine.plan.gateways[-1]:
         worker = Server(machine, "worker", WORKER_PORT, "--jobs=2")
         machine.thread(worker.follow_schedule, "upgrade")

@@ -1,11 +1,9 @@
 """Checks of a mark's later life, of upgrades and drains, and of faults that stop short of death."""
 from checking import DIFFERS, OK, about_time, check, covers, met_only_in, unless
-from evidence import COPIES
-from plan import ZONES
+from evidence import FIRST_BASE_S, NEWS_S
+from plan import COPIES, ZONES
 from record import short_id
 
-NEWS_S = 4  # For news to reach a gateway, or for it to find that a recorder is silent.
-FIRST_BASE_S = 6
 STOPS = {"crash": "crashed", "hang": "hung"}
 SIGSEGV = 11
 
@@ -14,7 +12,7 @@ SIGSEGV = 11
 def no_gateway_lists_a_released_mark(evidence):
     """A gateway that hears none of a mark's holders calls it unreachable, and promises nothing."""
     released_s = {short_id(mark): release["t"] for mark, release in evidence.released.items()}
-    for listing in evidence["list"]:
+    for listing in evidence["list"] + evidence["pages"]:
         back = [mark for mark in set(listing["marks"].split()) - set(listing["out_of_reach"])
                 if released_s.get(mark, listing["began"]) + NEWS_S < listing["began"]]
         yield {**listing, "marks": "..."}, unless(not back, f"{len(back)} are back: {back[:3]}")
@@ -32,7 +30,7 @@ def a_list_is_whole_or_says_who_is_silent(evidence):
     never = {"t": float("inf")}
     lives = [(mark["t"] + NEWS_S, evidence.releasing.get(mark_id, never)["t"] - 1,
               short_id(mark_id)) for mark_id, mark in evidence.saved.items()]
-    for listing in evidence["list"]:
+    for listing in evidence["list"] + evidence["pages"]:
         if not listing["silent"]:
             held = {mark for since, until, mark in lives
                     if since < listing["began"] and listing["t"] < until}
