@@ -35,7 +35,9 @@ def patiently(attempt):
 def look_into_failure(room, origin, step):
     def find():
         listing, _ = room.machine.tickrec("marks", "--session", room.session)
-        return next((mark for mark in listing.get("marks", []) if mark["origin"] == origin), None)
+        # Until it is held, it may yet be refused and withdrawn.
+        return next((mark for mark in listing.get("marks", [])
+                     if mark["origin"] == origin and mark["state"] == "held"), None)
 
     def rerun():
         report, outcome = room.machine.tickrec("rerun", mark["id"], "--step-timeout", "1s")
