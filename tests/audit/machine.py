@@ -31,16 +31,10 @@ class Machine:
         self.on_loopback = self.host.startswith("127.")
         self.booted_s = self.note("boot", plan=vars(plan), loopback=self.on_loopback,
                                   hosts=hosts)["t"]
-        self.uplink = data / "uplink"
-        self.install(programs if self.now() >= plan.upgraded_s(index) else released)
+        self.programs = programs if self.now() >= plan.upgraded_s(index) else released
 
-    def install(self, programs):
-        """As a package would: a running room's next uplink is the new one."""
-        link = self.uplink.with_suffix(f".{threading.get_ident()}")
-        link.unlink(missing_ok=True)
-        link.symlink_to(programs / "bin/tickrec")
-        link.replace(self.uplink)
-        self.programs = programs
+    def upgrade(self) -> None:
+        self.programs = self.todays
 
     def is_upgraded(self):
         return self.programs is self.todays
@@ -68,16 +62,19 @@ class Machine:
         thread.start()
         return thread
 
-    def environment(self, role):
-        return {"PATH": f"{self.programs / 'bin'}:{os.environ['PATH']}", "HOME": str(self.data),
+    def environment(self, role, programs):
+        """A room's uplink must come from the same package as its server."""
+        return {"PATH": f"{programs / 'bin'}:{os.environ['PATH']}", "HOME": str(self.data),
                 "TICKREC_CONFIG": str(self.credentials / f"{role}.toml"),
                 "TICKREC_GATEWAYS": ",".join(self.gateways),
-                "TICKREC_MACHINE": f"machine-{self.index}", "TICKREC_PROGRAM": str(self.uplink)}
+                "TICKREC_MACHINE": f"machine-{self.index}",
+                "TICKREC_PROGRAM": str(programs / "bin/tickrec")}
 
     def spawn(self, role, program, *arguments, programs=None, variables=(), **options):
-        words = [str(word) for word in ((programs or self.programs) / "bin" / program, *arguments)]
+        programs = programs or self.programs
+        words = [str(word) for word in (programs / "bin" / program, *arguments)]
         options = {"stdin": subprocess.DEVNULL, "stdout": self.log, "stderr": self.log, **options}
-        environment = {**self.environment(role), **dict(variables)}
+        environment = {**self.environment(role, programs), **dict(variables)}
         return subprocess.Popen(words, env=environment, text=True, **options)
 
     def tickrec(self, *arguments):

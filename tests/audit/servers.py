@@ -72,7 +72,7 @@ class Server:
 
     def upgrade(self, for_s):
         with self.down(signal.SIGTERM, for_s):
-            self.machine.install(self.machine.todays)
+            self.machine.upgrade()
 
     def wipe(self, for_s):
         with self.down(signal.SIGKILL, for_s):

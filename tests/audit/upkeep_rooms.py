@@ -11,11 +11,11 @@ ENDINGS = ("crash", "last_step", "crash", "last_step", "hang")
 
 def upgrade(machine):
     machine.sleep_until(machine.plan.upgraded_s(machine.index))
-    machine.install(machine.todays)
+    machine.upgrade()
 
 
 def play_long_games(machine, desk):
-    """The first may outlive its uplink's version. Both are too large to be restored whole."""
+    """The first may outlive its machine's version. Both are too large to be restored whole."""
     dice = machine.dice("veteran")
     for fate, part in (("kill_uplink", 0.4), ("plain", 0.6)):
         desk.veteran = Room(machine, desk, "synthetic", *synthetic_shape(dice, [12]))
