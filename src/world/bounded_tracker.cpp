@@ -112,11 +112,11 @@ void BoundedTracker::collect(PageHashes& hashes, Deadline deadline) {
       hashes.mark_stale(run.first, run.end);
     }
   } else {
-    // The hashes are of the step before this one.
-    const bool light = steps_as_it_is_ > 0 && was_light(hashes);
-    if (light && steps_as_it_is_ == 1) wants_split_pages_ = true;
+    // The hashes are still those of the step before this one.
+    if (steps_as_it_is_ == 1 && was_light(hashes)) wants_split_pages_ = true;
+    const bool resume = steps_as_it_is_ >= steps_to_stay_open_ && was_light(hashes);
     hashes.mark_stale(0, pages());
-    if (light && steps_as_it_is_ >= steps_to_stay_open_) {
+    if (resume) {
       is_open_ = false;
       steps_as_it_is_ = 0;
     }

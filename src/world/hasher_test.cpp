@@ -16,8 +16,9 @@ TEST(PageHash, EveryVectorPathIsPlainXxh3) {
     std::ranges::generate(bytes, std::ref(random));
     const char* const start = &bytes[page % 64];
     for (const VectorPath& path : vector_paths()) {
-      ASSERT_EQ(path.hash_page(start, page), XXH3_64bits_withSeed(start, kPageBytes, page))
-          << path.name;
+      for (VectorPath::Kernel* const kernel : {path.hash_page, path.hash_page_of_run}) {
+        ASSERT_EQ(kernel(start, page), XXH3_64bits_withSeed(start, kPageBytes, page)) << path.name;
+      }
     }
   }
 }

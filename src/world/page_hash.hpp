@@ -10,7 +10,7 @@
 // page changes one term. A page's hash is its XXH3, seeded by its number.
 namespace tickrec::world {
 
-// `bytes` points at the page itself.
+// `bytes` points at the page itself. It is fastest when called for one page after another.
 uint64_t hash_page(const char* bytes, size_t page);
 
 // Reads every byte. The size is a whole number of pages.
@@ -18,8 +18,12 @@ StateHash hash_from_scratch(std::span<const char> world);
 
 // One way to compute hash_page. All give the same result.
 struct VectorPath {
+  using Kernel = uint64_t(const char* bytes, size_t page);
+
   const char* name;
-  uint64_t (*hash_page)(const char* bytes, size_t page);
+  Kernel* hash_page;
+  // Prefetches two pages ahead, which makes a long run up to twice as fast, and a lone page slower.
+  Kernel* hash_page_of_run;
 };
 // Those that this processor can run, the fastest first.
 std::vector<VectorPath> vector_paths();

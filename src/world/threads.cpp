@@ -108,9 +108,9 @@ bool Bell::wait_until(const std::function<bool()>& condition, Duration patience)
   }
 }
 
-Errand::Errand(const char* name, std::function<void()> work, Bell* bell)
+Errand::Errand(const char* name, std::function<void()> work, int niceness, Bell* bell)
     : bell_(bell != nullptr ? *bell : own_bell_),
-      thread_(start_background_thread(name, 0,
+      thread_(start_background_thread(name, niceness,
                                       [this, work = std::move(work)](const std::stop_token& stop) {
                                         for (uint32_t served = 0;; bell_.wait(served)) {
                                           const uint32_t asked = bell_.count();

@@ -63,7 +63,7 @@ class Bell {
 class Errand {
  public:
   // With a `bell`, any process that rings it asks for the work.
-  Errand(const char* name, std::function<void()> work, Bell* bell = nullptr);
+  Errand(const char* name, std::function<void()> work, int niceness = 0, Bell* bell = nullptr);
   ~Errand();
 
   // The work runs at least once from now on. Never waits.

@@ -27,13 +27,14 @@ class Tray {
   // Gives its memory back, until it is used again. Only after a fetch that was answered.
   void trim();
 
-  // The room's end: a thread that fills the tray. It works only as fast as it is asked to, so it
-  // needs no lower priority than hashing.
+  // The room's end: a thread that fills the tray. It gives way to hashing.
   Errand serve(std::span<const char> world) {
-    return {"tickrec-tray", [this, world] { fill(world); }, &asked_};
+    return {"tickrec-tray", [this, world] { fill(world); }, kNiceness, &asked_};
   }
 
  private:
+  static constexpr int kNiceness = 7;
+
   bool wait_until_served(const std::function<bool()>& keep_waiting);
   void fill(std::span<const char> world);
 
