@@ -1,6 +1,7 @@
 #include "protocol/fetcher.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <map>
 #include <set>
 
@@ -35,8 +36,9 @@ class Transfer {
  public:
   Transfer(os::Host& host, const std::vector<os::Address>& addresses,
            std::set<os::Address>& laggards, const std::vector<Wanted>& wanted,
-           os::Duration patience)
+           os::Duration patience, os::Duration deference)
       : host_(host),
+        deference_(deference),
         laggards_(laggards),
         last_object_(host.loop.now()),
         patient_until_(patience > 0s ? host.loop.now() + patience : os::kNever),
@@ -137,6 +139,7 @@ class Transfer {
     const uint64_t room = holder.failures == 0 ? kRequestBytes : 1;
     Request request{index, now};
     Fetch fetch;
+    fetch.set_deference_ms(deference_ / 1ms);
     uint64_t bytes = 0;
     for (auto& [place, item] : remaining_) {
       if (bytes >= room || request.places.size() == kRequestObjects) break;
@@ -188,6 +191,7 @@ class Transfer {
   }
 
   os::Host& host_;
+  os::Duration deference_;
   std::set<os::Address>& laggards_;
   os::Time last_object_;  // Arrived, or else the transfer began.
   os::Duration slowest_reply_{};
@@ -205,9 +209,14 @@ void want(std::vector<Wanted>& wanted, const format::Piece& piece) {
   }
 }
 
+// 100 ms for each doubling: 0.6 s at a minute, 2.2 s at a month, and always far below kTimeout.
+os::Duration deference_of_mark(std::chrono::milliseconds age) {
+  return 100ms * std::bit_width(static_cast<uint64_t>(std::max<int64_t>(age / 1s, 0)));
+}
+
 os::Task<std::vector<ObjectId>> Fetcher::fetch(std::vector<Wanted> wanted, Take take,
                                                os::Duration patience) {
-  Transfer transfer(host_, holders_, laggards_, wanted, patience);
+  Transfer transfer(host_, holders_, laggards_, wanted, patience, deference_);
   co_return co_await transfer.run(std::move(take));
 }
 
@@ -216,7 +225,7 @@ os::Task<std::vector<Bytes>> Fetcher::fetch_what_is_left(std::vector<ObjectId> i
   const Take keep = [&](const format::Object& object) {
     contents.at(std::ranges::find(ids, object.id()) - ids.begin()) = object.content();
   };
-  Transfer transfer(host_, holders_, laggards_, want_each(ids), {});
+  Transfer transfer(host_, holders_, laggards_, want_each(ids), {}, deference_);
   co_await transfer.run(keep);
   if (transfer.missing_are_gone()) co_return contents;
   fail(Cause::kUnavailable, "a recorder that may have an object does not give it; try again later");

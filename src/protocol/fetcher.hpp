@@ -17,6 +17,11 @@ struct Wanted {
 // Appends the piece's objects.
 void want(std::vector<Wanted>& wanted, const format::Piece& piece);
 
+// How long the fetches of a mark of this age give way to others. Someone waits for a new mark,
+// which would otherwise get one share in a hundred of its holders while a batch of old ones is
+// re-run.
+os::Duration deference_of_mark(std::chrono::milliseconds age);
+
 // The one way to read objects from recorders. All holders work at once and each is given more as it
 // answers, so a fast one does most. What a slow or dead holder was given is soon asked of another.
 // A holder that one fetch heard nothing from is asked by later ones only if the others fall silent.
@@ -25,8 +30,9 @@ class Fetcher {
  public:
   using Take = std::function<void(format::Object)>;
 
-  Fetcher(os::Host& host, std::vector<os::Address> holders)
-      : host_(host), holders_(std::move(holders)) {}
+  // A busy holder lets others' requests pass this one's for `deference`.
+  Fetcher(os::Host& host, std::vector<os::Address> holders, os::Duration deference = {})
+      : host_(host), holders_(std::move(holders)), deference_(deference) {}
 
   // Gives each distinct object to `take` as it arrives, roughly in the order wanted. Returns those
   // that no holder gave, which does not mean that they do not exist. `patience` is for objects that
@@ -45,6 +51,7 @@ class Fetcher {
  private:
   os::Host& host_;
   std::vector<os::Address> holders_;
+  os::Duration deference_;
   std::set<os::Address> laggards_;
 };
 

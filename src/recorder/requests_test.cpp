@@ -1,4 +1,5 @@
 #include "base/limits.hpp"
+#include "protocol/fetcher.hpp"
 #include "recorder/testing.hpp"
 
 namespace tickrec::recorder::testing {
@@ -32,6 +33,25 @@ TEST_F(Requests, ARoomTouchesOnlyItsOwnSessions) {
     EXPECT_EQ(refusal(machine, list, caller), expected);
     EXPECT_EQ(refusal(machine, withdrawal_with(hold), caller), expected);
   }
+}
+
+TEST_F(Requests, ANewMarkIsFetchedAheadOfManyOldOnes) {
+  ASSERT_EQ(keep(machine, hold), Keep::Reply::HELD);
+  const std::vector ids{ObjectId(hold.hold().pieces(0).objects(0))};
+  const auto fetcher_of = [&](std::chrono::milliseconds age) {
+    return protocol::Fetcher(engineer.host(), {machine.address()},
+                             protocol::deference_of_mark(age));
+  };
+  protocol::Fetcher old = fetcher_of(std::chrono::minutes(1));
+  protocol::Fetcher fresh = fetcher_of({});
+  constexpr int kOld = 200;
+  os::Group<int, std::vector<format::Object>> fetches(engineer.host().loop);
+  for (int i = 0; i < kOld; ++i) fetches.add(i, old.fetch_all(ids));
+  engineer.run(fetches.next());  // The rest are now in line.
+  fetches.add(kOld, fresh.fetch_all(ids));
+  int ahead = 0;
+  while (engineer.run(fetches.next())->key != kOld) ++ahead;
+  EXPECT_LT(ahead, kOld / 4);
 }
 
 TEST_F(Requests, ARoomCannotJoinOrWithdrawAnothersMarkEvenWhereItIsUnknown) {
