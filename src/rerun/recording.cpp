@@ -8,6 +8,8 @@ namespace tickrec::rerun {
 namespace {
 
 constexpr uint64_t kNearSeconds = 600;
+// A session has a checkpoint about every 30 s, so asking it then saves at least a third.
+constexpr uint64_t kFarSeconds = 45;
 
 bool names(const format::Piece& piece, const ObjectId& id) {
   return std::ranges::find(piece.objects(), id.view()) != piece.objects().end();
@@ -134,7 +136,14 @@ format::WindowPlan Recording::plan(StepRange steps) {
     fail(Cause::kInvalid, "the first step, {}, is after the last, {}", steps.first, steps.last);
   }
   format::WindowPlan plan = format::plan_window(pieces_, steps);
-  if (!plan.whole()) plan = format::plan_window(pieces_around(steps), steps);
+  if (!plan.whole()) {
+    plan = format::plan_window(pieces_around(steps), steps);
+  } else if (steps.first - Step(plan.checkpoint().steps().first()) >
+                 kFarSeconds * session_.steps_per_second() &&
+             !late_shortcut()) {
+    // A hold keeps one checkpoint, however long its log is.
+    plan = format::plan_window(pieces_around({steps.first, steps.first}), steps);
+  }
   if (plan.whole()) return plan;
 
   if (out_of_reach_ || !unfetchable_.empty()) {

@@ -5,6 +5,7 @@
 #include "base/json.hpp"
 #include "base/text.hpp"
 #include "game/definition.hpp"
+#include "protocol/gateway.pb.h"
 #include "rerun/proof.hpp"
 #include "worker/frames.hpp"
 
@@ -106,23 +107,34 @@ std::string Views::choose_build(const Query& query, rerun::Trial& trial) {
 
 std::string Views::answer(const Query& query, const Bench& bench) {
   const TimelineView view = query.view() == "report" ? nullptr : timeline_view(query.view());
-  // Asked each time, so that a released mark is not shown from memory.
-  const auto recording = rerun::ClusterRecording::of_mark(bench.cluster, query.mark());
-  rerun::Trial trial{
-      .steps = recording->steps({.from = number(query, "from"), .to = number(query, "to")}),
-      .progress = bench.progress};
+  const rerun::StepChoice choice{.from = number(query, "from"), .to = number(query, "to")};
+  protocol::DescribeMark describe;
+  describe.set_mark(query.mark());
+  const protocol::MarkSummary mark =
+      bench.cluster.real.run(bench.cluster.gateways.call(describe)).summary();
+  // Locating a mark lists all that it holds, which may be hours, so steps that were played before
+  // do without. A released mark is never shown from memory: locating it throws.
+  std::unique_ptr<rerun::Recording> located;
+  const auto recording = [&]() -> rerun::Recording& {
+    if (!located) located = rerun::ClusterRecording::of_mark(bench.cluster, query.mark());
+    return *located;
+  };
+  rerun::Trial trial{.steps = choice.from && choice.to && !mark.has_release()
+                                  ? StepRange{Step(*choice.from), Step(*choice.to)}
+                                  : recording().steps(choice),
+                     .progress = bench.progress};
   const std::string build = choose_build(query, trial);
 
   Json common{{"build", build.empty() ? Json() : Json(build)}};
   if (view == nullptr)
-    return with_members(report_view(query, *recording, std::move(trial)), common);
+    return with_members(report_view(query, recording(), std::move(trial)), common);
 
   Recent<Played>& recent = trial.steps.count() == 1 ? single_steps_ : timelines_;
   const auto played = recent.find_or_keep(
-      fmt::format("{} {} {}", to_hex(recording->session().id()), trial.steps, build),
+      fmt::format("{} {} {}", to_hex(mark.mark().session()), trial.steps, build),
       std::make_shared<Played>());
   const std::lock_guard lock(played->mutex);
-  if (!played->timeline) played->timeline.emplace(*recording, trial);
+  if (!played->timeline) played->timeline.emplace(recording(), trial);
   Timeline& timeline = *played->timeline;
   common["first_step"] = timeline.steps().first.number();
   common["last_step"] = timeline.steps().last.number();

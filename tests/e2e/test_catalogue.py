@@ -38,6 +38,15 @@ def test_an_old_moment_is_marked_and_widened(cluster):
     assert "5000" in cluster.tickrec("mark", room.session, "--step", 5000, code=REFUSED).stderr
 
 
+def test_a_step_deep_in_a_wide_mark_starts_from_a_checkpoint_of_its_session(cluster):
+    room = Recorded(cluster, 20_000, steps=20_000)
+    cluster.json("mark", room.marks[0], "--before", "1h")
+
+    def start_of(target):
+        return cluster.json("rerun", target, "--step", 17_000)["checkpoint_step"]
+    assert start_of(room.marks[0]) == start_of(room.session) > 10_000
+
+
 def test_widening_keeps_the_old_window_and_the_marked_step(cluster):
     mark = cluster.json("mark", Recorded(cluster).session, "--step", 1000, "--before", "5s")["id"]
     wider = cluster.json("mark", mark, "--before", "1s", "--after", "10s")
