@@ -149,7 +149,10 @@ struct Batch {
       for (unsigned slot = 0; slot < worker.slots(); ++slot)
         by_slot.emplace(slot, worker.address());
     }
-    if (by_slot.empty()) fail(Cause::kUnavailable, "no worker is up; start `tickrec worker`");
+    if (by_slot.empty()) {
+      fmt::print(stderr, "No worker is up, so the marks are run here.\n");
+      return std::vector<os::Address>(job_count(jobs));
+    }
     std::vector<os::Address> dealt;
     for (const auto& [slot, address] : by_slot) dealt.push_back(address);
     dealt.resize(std::min<size_t>(dealt.size(), jobs ? job_count(jobs) : kMostJobs));
@@ -183,6 +186,7 @@ struct Batch {
   }
 
   Exit run(Context& context) const {
+    context.exit_on_error = Exit::kSkip;  // `git bisect run` would blame the commit for any other.
     rerun::Trial trial;
     if (!build.empty()) trial.patched = read_build(build);
     if (!check.empty()) trial.check = rerun::CheckSource::read(check);

@@ -62,6 +62,9 @@ class Context {
   Context(std::map<std::string, std::string> flags, bool json)
       : flags_(std::move(flags)), json_(json) {}
 
+  // If set, the exit code of any error that leaves the command.
+  std::optional<Exit> exit_on_error;
+
   // The settings given as flags, by key.
   const std::map<std::string, std::string>& flags() const { return flags_; }
   const protocol::Settings& settings();

@@ -83,10 +83,17 @@ class Program {
   }
 
   Exit run(int argc, char** argv) {
+    std::optional<Context> context;
+    const Exit exit = run_or_report(argc, argv, context);
+    const bool erred = exit == Exit::kCouldNotRun || exit == Exit::kRefused;
+    return erred && context ? context->exit_on_error.value_or(exit) : exit;
+  }
+
+ private:
+  Exit run_or_report(int argc, char** argv, std::optional<Context>& context) {
     // For failures that come before the flag has been parsed.
     const bool asks_for_json =
         std::find(argv, argv + argc, std::string_view("--json")) != argv + argc;
-    std::optional<Context> context;
     try {
       std::vector<std::string> words = words_of(argc, argv);
       add_commands(words.empty() ? "" : words.back());
@@ -117,7 +124,6 @@ class Program {
     }
   }
 
- private:
   // Last first, as CLI11 takes them. "help COMMAND" stands for "COMMAND --help".
   static std::vector<std::string> words_of(int argc, char** argv) {
     std::vector<std::string> words(argv + std::min(argc, 1), argv + argc);

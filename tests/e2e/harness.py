@@ -15,6 +15,7 @@ BIN = BUILD / "bin"
 PATIENCE_S = 120  # Only ends a hung test: no test asserts a speed.
 
 OK, DIFFERS, COULD_NOT_RUN, REFUSED, CHECK_FAILED = range(5)
+CANNOT_BE_TESTED = 125
 
 
 def wait_until(condition, what, patience_s=PATIENCE_S):

@@ -5,9 +5,8 @@ from xml.etree import ElementTree
 import pytest
 
 from duel import DAMAGE_CHECK, SHIELD_CHECK, Desk, build
-from harness import BUILD, CHECK_FAILED, COULD_NOT_RUN, DIFFERS, OK, REFUSED
+from harness import BUILD, CANNOT_BE_TESTED, CHECK_FAILED, COULD_NOT_RUN, DIFFERS, OK, REFUSED
 
-CANNOT_BE_TESTED = 125
 GAMES = BUILD / "tests" / "games"
 
 

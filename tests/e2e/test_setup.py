@@ -8,7 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import BIN, COULD_NOT_RUN, REFUSED, Program, clean_environment, run, wait_until
+from harness import (BIN, CANNOT_BE_TESTED, COULD_NOT_RUN, REFUSED, Program, clean_environment, run,
+                     wait_until)
 
 
 @pytest.fixture
@@ -91,7 +92,6 @@ def test_help_is_a_command_and_an_unknown_command_is_named(tickrec):
     (["rerun", "3fa9c2", "patched.so"], "a patched library needs --build"),
     (["rerun", "3fa9c2", "--serve"], "name the server"),
     (["rerun", BIN], "is a folder"),
-    (["batch", "regresions"], "there is no folder or file regresions"),
     (["show", "bug.tickrec"], "for a file, use"),
     (["batch", "3fa9c2", "--build", ""], "--build: it is empty"),
     (["rerun", "3fa9c2", "--check", ""], "--check: it is empty"),
@@ -103,6 +103,11 @@ def test_help_is_a_command_and_an_unknown_command_is_named(tickrec):
 ])
 def test_a_slip_is_explained_before_any_cluster_is_asked(tickrec, arguments, advice):
     assert advice in tickrec(*arguments, code=COULD_NOT_RUN).stderr
+
+
+def test_a_missing_folder_is_explained_and_is_a_commit_for_bisect_to_skip(tickrec):
+    mistake = tickrec("batch", "regresions", code=CANNOT_BE_TESTED)
+    assert "there is no folder or file regresions" in mistake.stderr
 
 
 @pytest.mark.parametrize("text, complaint", [

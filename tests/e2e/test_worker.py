@@ -1,10 +1,11 @@
 """Workers: the automatic proof of marks, sampling, and batches."""
 import json
+import signal
 
 import pytest
 
 from duel import DAMAGE_CHECK, build, record_in
-from harness import CHECK_FAILED, wait_until
+from harness import CANNOT_BE_TESTED, CHECK_FAILED, wait_until
 from test_api import Client
 
 
@@ -40,6 +41,31 @@ def test_a_batch_runs_a_search_of_marks_on_the_workers(cluster, tmp_path):
     assert cluster.json("batch", *flags, "--build", build("crashing"),
                         code=CHECK_FAILED)["failed"] == 3
     assert [worker.stop() for worker in cluster.workers] == [0, 0]
+
+
+def test_a_batch_does_without_workers_and_never_blames_the_build_for_an_error(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    mark = record_in(cluster).mark
+    assert cluster.json("batch", mark, "--workers")["passed"] == 1
+    cluster.tickrec("batch", mark, "--build", "missing.so", code=CANNOT_BE_TESTED)
+    cluster.gateways[0].kill()
+    cluster.tickrec("batch", mark, "--workers", code=CANNOT_BE_TESTED)
+
+
+def test_steps_that_were_played_need_no_holder_until_the_mark_is_released(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1, workers=1)
+    room, api = record_in(cluster), Client(cluster)
+    proof_of(cluster, room.mark)
+    view = f"marks/{room.mark}/rerun/inspect?from=100&to=200&step=150"
+    seen = api.json("GET", view)
+    for recorder in cluster.recorders:
+        recorder.signal(signal.SIGSTOP)
+    assert api.json("GET", view) == seen
+    for recorder in cluster.recorders:
+        recorder.signal(signal.SIGCONT)
+    cluster.wait_ready()
+    cluster.tickrec("release", room.mark)
+    api.json("GET", view, status=404)
 
 
 def test_the_web_page_can_scrub_both_ways_through_both_builds(cluster):
