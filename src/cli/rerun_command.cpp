@@ -76,8 +76,8 @@ struct Rerun {
   Exit run(Context& context) const {
     if (!serve && !take_over && !server.empty()) {
       fail(Cause::kInvalid,
-           "'{}' was not expected: there is one target; a patched library needs --build, and a "
-           "server --serve",
+           "'{}' was not expected: 'tickrec batch' takes several targets; a patched library "
+           "needs --build, and a server --serve",
            printable(server[0]));
     }
     if ((serve || take_over) && server.empty()) {

@@ -27,9 +27,10 @@ bool is_traced(pid_t pid) {
 }
 
 // Reports how the steps ended, unless that is because the engineer left gdb.
-void feed_steps(Replay& replay) {
+void feed_steps(Replay& replay, pid_t game) {
   try {
     while (!replay.at_end()) replay.advance();
+    if (!is_traced(game)) return;
     fmt::print(stderr,
                "tickrec: step {} was the last, so the game now waits; Ctrl-C returns to gdb\n",
                replay.step());
@@ -52,7 +53,7 @@ ProcessEnd run_debugger(Replay& replay, const std::vector<std::string>& commands
   while (!is_traced(game) && !gdb.poll()) std::this_thread::sleep_for(std::chrono::milliseconds(5));
   if (const auto end = gdb.poll()) return *end;
   replay.go_on();
-  const std::jthread feeder(feed_steps, std::ref(replay));
+  const std::jthread feeder(feed_steps, std::ref(replay), game);
   const ProcessEnd end = gdb.wait();
   replay.player().kill();
   return end;
