@@ -62,8 +62,8 @@ MissingLog explain_missing(const std::vector<StepRange>& missing, std::optional<
   if (account.until() > 0) newest = std::max(newest.value_or(Step(0)), Step(account.until()) - 1);
   if (!rest.empty() && newest) {
     reasons.push_back(fmt::format(
-        "the log goes only as far as step {}: later steps were not played, or have not been stored",
-        *newest));
+        "the log goes only as far as step {}: steps from {} on were not played, or are not stored",
+        *newest, *newest + 1));
   } else if (!rest.empty()) {
     reasons.emplace_back("none of the session's log has been stored yet");
   }

@@ -19,7 +19,7 @@ TEST(MissingLog, EachStepIsGivenItsOwnCause) {
             "the log of steps 0 to 9 is no longer kept, or was never recorded; "
             "the log of steps 10 to 19, steps 42 to 49 was recorded, but has been evicted or lost "
             "with its recorders; the log has a gap at steps 40 to 41, steps 110 to 111; "
-            "the log goes only as far as step 150: later steps were not played, or have not been "
+            "the log goes only as far as step 150: steps from 151 on were not played, or are not "
             "stored");
   EXPECT_FALSE(missing.evicted);
   EXPECT_TRUE(explain_missing({steps(42, 49)}, Step(150), account).evicted);
