@@ -272,10 +272,13 @@ class Attempt {
   }
 
   // After disks are emptied or added, a few recorders are full and the rest are being filled. Only
-  // when that is over is it known whether there is room.
+  // when that is over is it known whether there is room. A holder's machine may have other
+  // recorders, which are not asked, and may be empty.
   bool is_full_until_repair_is_done() const {
-    return full_share_bytes_ > 0 && settling_ &&
-           100 * all_held_bytes_ < kFullPercent * all_share_bytes_;
+    if (full_share_bytes_ == 0 || !settling_) return false;
+    const uint64_t untried = std::ranges::count(candidates_, State::kUntried, &Candidate::state);
+    const uint64_t untried_share_bytes = untried * (all_share_bytes_ / result_.asked.size());
+    return 100 * all_held_bytes_ < kFullPercent * (all_share_bytes_ + untried_share_bytes);
   }
 
   // One recorder's word is not enough, since its clock may be wrong.

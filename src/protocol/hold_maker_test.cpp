@@ -249,6 +249,17 @@ TEST_F(HoldMaker, DoesNotSayFullWhileRepairIsFillingRecordersThatHaveMuchRoom) {
   EXPECT_EQ(make().answer, Answer::kShareFull);
 }
 
+TEST_F(HoldMaker, CountsTheShareOfAHoldersMachineThatItHadNoReasonToAsk) {
+  add("a");
+  add("full").answer = Keep::Reply::SHARE_FULL;
+  ScriptedRecorder& filled = add("filled", "", "shared");
+  add("empty", "", "shared").held_bytes = 0;
+  filled.settling = true;
+  EXPECT_EQ(make().answer, Answer::kUnreachable);
+  filled.settling = false;
+  EXPECT_EQ(make().answer, Answer::kShareFull);
+}
+
 TEST_F(HoldMaker, DoesNotSayFullWhileARecorderWithRoomRestarts) {
   for (const char* name : {"a", "b", "restarting"}) add(name);
   add("full").answer = Keep::Reply::SHARE_FULL;
