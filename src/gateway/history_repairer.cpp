@@ -70,6 +70,7 @@ void HistoryRepairer::replace(const RecorderId& recorder, const SessionId& sessi
   job.loss.steps.add(loss.steps);
   job.loss.worth = std::max(job.loss.worth, loss.worth);
   job.orders = 0;
+  job.delivery.reset();
   // The marks of the same recorder are about to be queued, and go first.
   job.retry.not_before = std::max(job.retry.not_before, host_.loop.now() + kSettle);
 }
@@ -88,6 +89,7 @@ bool HistoryRepairer::advance(const Key& key, Job& job) {
   if (job.retry.not_before > host_.loop.now()) return true;
   const Session* session = index_.sessions().find(key.second);
   if (session == nullptr || job.orders == kOrdersForSession) return false;
+  if (!write_off_what_was_evicted(*session, job)) return true;
   const auto order = plan_history_repair(index_, *session, job.loss, job.retry.attempt);
   if (!order || !dispatcher_.has_room(*order)) return order.has_value();
 
@@ -98,15 +100,33 @@ bool HistoryRepairer::advance(const Key& key, Job& job) {
   ++running_;
   ++job.orders;
   job.retry.not_before = os::kNever;  // So it stays where it is.
-  tasks_.spawn(follow(job, dispatcher_.give(*order, request)));
+  tasks_.spawn(follow(job, {order->target->id, order->steps}, dispatcher_.give(*order, request)));
   return true;
 }
 
-os::Task<> HistoryRepairer::follow(Job& job, os::Task<bool> order) {
+// A copy keeps its age, so a full target may evict it at once, and would do so every time.
+bool HistoryRepairer::write_off_what_was_evicted(const Session& session, Job& job) const {
+  const Recorder* target = job.delivery ? index_.fleet().find(job.delivery->target) : nullptr;
+  if (target != nullptr && target->up()) {
+    if (target->reports < job.delivery->shown_by_report) return false;
+    StepSet evicted;
+    evicted.add(job.delivery->steps);
+    if (const Session::Part* part = session.part_on(*target)) evicted = evicted.without(part->kept);
+    job.loss.steps = job.loss.steps.without(evicted);
+  }
+  job.delivery.reset();
+  return true;
+}
+
+os::Task<> HistoryRepairer::follow(Job& job, Delivery delivery, os::Task<bool> order) {
   const bool done = co_await order;
   --running_;
   job.retry.not_before = host_.loop.now() + kReportTime;
   if (!done) job.retry.after_failure(host_.loop.now());
+  if (const Recorder* target = index_.fleet().find(delivery.target); done && target != nullptr) {
+    delivery.shown_by_report = target->reports + 2;
+    job.delivery = delivery;
+  }
 }
 
 uint64_t HistoryRepairer::sessions_left(const RecorderId& recorder) const {

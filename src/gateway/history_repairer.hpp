@@ -33,15 +33,24 @@ class HistoryRepairer {
 
  private:
   using Key = std::pair<RecorderId, SessionId>;  // Who lost it.
+  // The last order that was carried out, until its target has said what it kept.
+  struct Delivery {
+    RecorderId target;
+    StepRange steps;
+    uint64_t shown_by_report = 0;
+  };
   struct Job {
     Loss loss;
     unsigned orders = 0;
     Retry retry;
+    std::optional<Delivery> delivery;
   };
 
   // False if the job is over.
   bool advance(const Key& key, Job& job);
-  os::Task<> follow(Job& job, os::Task<bool> order);
+  // False if that is not known yet.
+  bool write_off_what_was_evicted(const Session& session, Job& job) const;
+  os::Task<> follow(Job& job, Delivery delivery, os::Task<bool> order);
 
   os::Host& host_;
   const Index& index_;

@@ -126,6 +126,22 @@ TEST_F(RepairerTest, OnFullDisksOnlyALastCopyOfHistoryIsDoubledAndOnlyAfterALong
   EXPECT_EQ(copies_of(history), 2);
 }
 
+TEST_F(RepairerTest, HistoryThatIsEvictedAsSoonAsItIsCopiedIsNotCopiedAgain) {
+  store_history({"a"}, kBudgetBytes / 4);
+  universe.run_for(1min);
+  for (uint64_t sent = 0; sent < kBudgetBytes; sent += kBudgetBytes / 50)
+    store_history({"b", "c", "d", "e", "f"}, kBudgetBytes / 50);
+  Drain drain;
+  drain.set_recorder("a");
+  drain.set_change(Drain::START);
+  ASSERT_TRUE(ask(drain));
+  universe.run_for(3 * kGrace);
+  drain.set_change(Drain::NONE);
+  EXPECT_TRUE(ask(drain)->safe_to_stop());
+  EXPECT_GT(orders_given(), 0);
+  EXPECT_LE(orders_given(), 4) << "each gateway gives one for it, and one for the drain's own fact";
+}
+
 TEST_F(RepairerTest, ADrainLeavesThreeCopiesOfHistoryEvenOnFullDisks) {
   fill_disks();
   const Store history = store_history({"a", "b", "c"});

@@ -49,6 +49,10 @@ bool Reclaimer::has_room(uint64_t bytes, Writer writer) const {
          volume_.live_bytes() + bytes <= budget_.live_most();
 }
 
+bool Reclaimer::must_evict_for(uint64_t bytes) const {
+  return volume_.live_bytes() + bytes > budget_.live_target();
+}
+
 os::Task<> Reclaimer::make_room(uint64_t bytes, Writer writer) {
   const os::Time deadline = loop_.now() + kWriterPatience;
   const uint64_t rests = rests_;
@@ -117,7 +121,7 @@ os::Task<bool> Reclaimer::reclaim_some() {
 bool Reclaimer::evict_some() {
   const uint64_t live = volume_.live_bytes();
   const uint64_t goal = live - std::min(live, budget_.eviction_batch());
-  if (live + wanted_bytes_ <= budget_.live_target()) return false;
+  if (!must_evict_for(wanted_bytes_)) return false;
   if (evict_down_to(goal, {Tier::kOldExtras, Tier::kOldLog})) return true;
   if (live + wanted_bytes_ <= budget_.live_most()) return false;
   return evict_down_to(goal, {Tier::kRecentExtras, Tier::kSilentSessions});

@@ -17,6 +17,7 @@ class Reclaimer {
   void start() { tasks_.spawn(run()); }
 
   bool has_room(uint64_t bytes, Writer writer) const;
+  bool must_evict_for(uint64_t bytes) const;
   // Ends when has_room(). Throws kDiskFull if there is nothing more to reclaim.
   os::Task<> make_room(uint64_t bytes, Writer writer);
 

@@ -62,6 +62,7 @@ os::Task<> Store::open() {
 }
 
 os::Task<std::set<ObjectId>> Store::store(protocol::Store request) {
+  if (request.repair() && would_be_evicted_first(request)) co_return std::set<ObjectId>();
   const std::vector<format::Object> offered = take_objects(*request.mutable_objects());
   const uint64_t bytes =
       objects.cost(offered) + (request.pieces().empty() ? 0 : request.ByteSizeLong());
@@ -76,6 +77,17 @@ os::Task<std::set<ObjectId>> Store::store(protocol::Store request) {
   if (bytes >= kBulkBytes && streamed_bytes_ - synced_bytes_ > kMostUnsyncedBytes)
     co_await os::attempt(sync_streamed(offered));
   co_return missing;
+}
+
+// A copy keeps its age, so on a full disk it may be the very history that must make room for it.
+bool Store::would_be_evicted_first(const protocol::Store& request) const {
+  uint64_t bytes = 0;
+  for (const format::Piece& piece : request.pieces())
+    bytes += objects.has_all(piece) ? 0 : piece.bytes();
+  if (bytes == 0 || !reclaimer.must_evict_for(bytes)) return false;
+  const int64_t oldest_unix_ms = history.oldest_log_unix_ms();
+  return oldest_unix_ms != 0 &&
+         std::cmp_greater(request.age_ms(), std::max<int64_t>(loop_.unix_ms() - oldest_unix_ms, 0));
 }
 
 // A mark's sync queues behind all that the disk has yet to write, so bulk senders are held back.

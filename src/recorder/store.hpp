@@ -21,7 +21,7 @@ class Store {
   // Reads the folder. Call it once, first. If it throws, start again with a new Store.
   os::Task<> open();
 
-  // Returns the objects that are missing.
+  // Returns the objects that are missing. A repair that is not worth taking lacks none.
   os::Task<std::set<ObjectId>> store(protocol::Store request);
   os::Task<protocol::Keep::Reply> keep(protocol::Keep request);
   os::Task<> append(protocol::Append request);
@@ -49,6 +49,7 @@ class Store {
 
   // Either the answer, or what must be waited for before there can be one.
   using Progress = std::variant<protocol::Keep::Reply::Answer, os::Task<>>;
+  bool would_be_evicted_first(const protocol::Store& request) const;
   os::Task<> sync_streamed(std::span<const format::Object> latest);
   Progress advance(const Attempt& attempt);
   uint64_t most_held_bytes(const protocol::Keep& request) const;
