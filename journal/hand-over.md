@@ -4,7 +4,7 @@
 
 A patch moves code, so the original's world is full of wrong pointers, and its raw hash can never
 match. The report must still give the exact first step that differs, raise no false alarm, and never
-compare garbage. Figures are from `bench-hand-over` on a shared, busy AMD EPYC virtual machine.
+compare garbage. Figures are from `hand-over-bench` on a shared, busy AMD EPYC virtual machine.
 
 ## Read the schema as data
 

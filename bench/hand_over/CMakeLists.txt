@@ -1,1 +1,1 @@
-tickrec_program(bench-hand-over SOURCES main.cpp LINKS tickrec_doctor)
+tickrec_program(hand-over-bench SOURCES main.cpp LINKS tickrec_doctor)

@@ -1,6 +1,6 @@
 // Times each part of a patched re-run that is not the game's own work:
 //
-//   build/bin/bench-hand-over build/games/ashfall/ashfall.so
+//   build/bin/hand-over-bench build/games/ashfall/ashfall.so
 //   build/games/ashfall/ashfall_shield_fix.so
 #include <algorithm>
 #include <chrono>
@@ -127,7 +127,7 @@ void measure(const std::string& original_library, const std::string& patched_lib
 
 int main(int argc, char** argv) try {
   if (argc != 3)
-    tickrec::fail(tickrec::Cause::kInvalid, "usage: bench-hand-over ORIGINAL.so PATCHED.so");
+    tickrec::fail(tickrec::Cause::kInvalid, "usage: hand-over-bench ORIGINAL.so PATCHED.so");
   tickrec::measure(argv[1], argv[2]);
 } catch (const tickrec::Error& error) {
   fmt::print(stderr, "{}\n", error.what());

@@ -8,13 +8,12 @@ import argparse
 import json
 import os
 import sys
-import tempfile
 import time
 from pathlib import Path
 from typing import Any
 
-sys.path.append(str(Path(__file__).resolve().parents[2] / "tests" / "e2e"))
-from harness import BIN, Cluster, Program, run  # type: ignore  # noqa: E402
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from rig import BIN, Cluster, Program, run, temporary_cluster  # noqa: E402
 from recordings import expect_exact, newest_step, wait_for_step  # type: ignore  # noqa: E402
 
 STEPS_PER_S = 30
@@ -89,13 +88,9 @@ def main() -> None:
     if not options.inside:
         os.execvp("unshare", ["unshare", "--net", *sys.argv, "--inside"])
     run("ip", "link", "set", "lo", "up", env=os.environ)
-    with tempfile.TemporaryDirectory() as folder:
-        cluster = Cluster(Path(folder), recorders=3, gateways=1, budget=f"{options.budget_mb}MB")
-        try:
-            fill_disks(cluster.start(), options.budget_mb)
-            print(json.dumps(cut_off(cluster, options.seconds, options.budget_mb)))
-        finally:
-            cluster.close()
+    with temporary_cluster(recorders=3, gateways=1, budget=f"{options.budget_mb}MB") as cluster:
+        fill_disks(cluster.start(), options.budget_mb)
+        print(json.dumps(cut_off(cluster, options.seconds, options.budget_mb)))
 
 
 if __name__ == "__main__":

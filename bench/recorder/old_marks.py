@@ -8,15 +8,14 @@ import argparse
 import json
 import statistics
 import sys
-import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-sys.path.append(str(Path(__file__).resolve().parents[2] / "tests" / "e2e"))
+sys.path.append(str(Path(__file__).resolve().parents[1]))
 from cut_off import ROOMS, STEPS_PER_S, fill_disks  # noqa: E402
-from harness import Cluster  # type: ignore  # noqa: E402
+from rig import Cluster, temporary_cluster  # noqa: E402
 
 REFERENCE = [*ROOMS["reference"], "--players", 64, "--lead-steps", 10 * STEPS_PER_S]
 COUNT = 8
@@ -53,13 +52,9 @@ def measure(cluster: Cluster) -> dict[str, Any]:
 
 def main() -> None:
     argparse.ArgumentParser(description=__doc__).parse_args()
-    with tempfile.TemporaryDirectory() as folder:
-        cluster = Cluster(Path(folder), recorders=4, gateways=1, budget=f"{BUDGET_MB}MB",
-                          mark_share=0.3)
-        try:
-            print(json.dumps(measure(cluster.start())))
-        finally:
-            cluster.close()
+    with temporary_cluster(recorders=4, gateways=1, budget=f"{BUDGET_MB}MB",
+                           mark_share=0.3) as cluster:
+        print(json.dumps(measure(cluster.start())))
 
 
 if __name__ == "__main__":
