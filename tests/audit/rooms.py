@@ -194,6 +194,8 @@ def play_out(room, dice, fate, life_s):
     if fate in ("kill_room", "kill_both"):
         return kill(room, testers, uplink_too=fate == "kill_both")
     testers.await_answers()
+    sent_step = max(0, room.last_step - 7 * STEPS_PER_S)
+    room.desk.rerun_range("steps", room.session, max(0, sent_step - STEPS_PER_S), sent_step)
     testers.leave()
     room.process.terminate()
     room.wait()
