@@ -4,6 +4,7 @@ import os
 import signal
 import sys
 import tempfile
+from collections.abc import Iterable
 from pathlib import Path
 
 import heavy_rooms
@@ -30,12 +31,12 @@ OWNER_DOES = {"power_loss": "cut the power of {}; start them again after {} s",
               "fill_disk": "fill the disk under the --data of {}; free it after {} s"}
 
 
-def released(options):
+def released(options: argparse.Namespace) -> Path:
     """Without a release, an upgrade is only a restart."""
     return (options.released or options.programs).resolve()
 
 
-def be_a_machine(options):
+def be_a_machine(options: argparse.Namespace) -> int | None:
     hosts = options.hosts.split(",")
     plan = Plan(options.size, len(hosts), options.seed)
     machine = Machine(plan, hosts, options.index, options.start, options.credentials.resolve(),
@@ -66,7 +67,7 @@ def be_a_machine(options):
     os.killpg(os.getpid(), signal.SIGKILL)
 
 
-def print_schedule(options):
+def print_schedule(options: argparse.Namespace) -> int:
     plan = Plan(options.size, options.machines, options.seed)
     print(f"Recorders {plan.recorders}, gateways {plan.gateways}, rooms {plan.room_machines}")
     for fault in plan.owners_faults():
@@ -76,13 +77,13 @@ def print_schedule(options):
     return 0
 
 
-def judge_records(folders, timing):
+def judge_records(folders: Iterable[Path], timing: bool) -> int:
     verdict = judge(read_folders(folders), timing)
     print(verdict.text())
     return 0 if verdict.passed() else 1
 
 
-def run_locally(options):
+def run_locally(options: argparse.Namespace) -> int:
     if options.isolate:
         isolation.enter_own_namespaces()
     elif options.size == "upkeep":
@@ -96,19 +97,19 @@ def run_locally(options):
     return judge_records([folder / "records"], not options.no_timing)
 
 
-def forge(_):
+def forge(_: argparse.Namespace) -> int:
     faults = list(faults_of_the_checks())
     print("\n".join(faults) or f"All {len(FORGERIES)} forged records were caught")
     return 1 if faults else 0
 
 
-def machine_count(text):
+def machine_count(text: str) -> int:
     if int(text) <= RECORDERS + GATEWAYS:
         raise argparse.ArgumentTypeError(f"at least {RECORDERS + GATEWAYS + 1} are needed")
     return int(text)
 
 
-def parse():
+def parse() -> argparse.Namespace:
     flags = {
         "--size": dict(choices=SIZES, default="long"),
         "--seed": dict(type=int, default=1, help="picks the victims and the load"),

@@ -1,38 +1,40 @@
 """What a check is: a function of the evidence that yields (event, complaint) for each case that it
 looks at, with no complaint if the promise held. README.md says where each promise is made."""
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
+from evidence import Evidence
 from record import Event
 
 Cases = Iterator[tuple[Event, str | None]]
+Check = Callable[[Evidence], Cases]
 OK, DIFFERS, COULD_NOT_RUN, REFUSED, CHECK_FAILED = range(5)
 CHECKS = {}
 ABOUT_TIME = set()
 ONLY_MET_IN = {}
 
 
-def check(function):
+def check(function: Check) -> Check:
     CHECKS[function.__name__] = function
     return function
 
 
-def about_time(function):
+def about_time(function: Check) -> Check:
     """A busy computer can break this promise, so the short run only reports it."""
     ABOUT_TIME.add(function.__name__)
     return check(function)
 
 
-def met_only_in(size_name):
+def met_only_in(size_name: str) -> Callable[[Check], Check]:
     """No other size of run need have a case for this check."""
-    def note(function):
+    def note(function: Check) -> Check:
         ONLY_MET_IN[function.__name__] = size_name
         return function
     return note
 
 
-def unless(holds, complaint):
+def unless(holds: object, complaint: str) -> str | None:
     return None if holds else complaint
 
 
-def covers(got, mark):
+def covers(got: Event, mark: Event) -> bool:
     return got["first_step"] <= mark["first_step"] and mark["last_step"] <= got["last_step"]

@@ -1,15 +1,16 @@
 """One check for each of the main promises, and those about presses, shares and screenshots."""
 import collections
 import statistics
+from collections.abc import Callable
 
 from checking import (COULD_NOT_RUN, DIFFERS, OK, REFUSED, Cases, about_time, check, covers,
                       met_only_in, unless)
 from evidence import EARLY_S, FULL, Evidence
 from plan import COPIES, REPAIR_S, TICK_LIMIT_US
-from record import UNHASHED, short_id, unpack_hashes
+from record import UNHASHED, Event, short_id, unpack_hashes
 
 
-def mismatch(got, live, fatal_step):
+def mismatch(got: Event, live: dict[int, str], fatal_step: int | None) -> str | None:
     """Steps past the end of `live` are those that a killed room had no time to print."""
     steps, hashes = range(got["first_step"], got["last_step"] + 1), unpack_hashes(got["hashes"])
     if got.get("stop_step") != (fatal_step if fatal_step in steps else None):
@@ -25,7 +26,7 @@ def mismatch(got, live, fatal_step):
 
 
 @check
-def reruns_equal_the_live_room(evidence):
+def reruns_equal_the_live_room(evidence: Evidence) -> Cases:
     for rerun in evidence["rerun"]:
         got = rerun["got"]
         if rerun["code"] not in (OK, DIFFERS, COULD_NOT_RUN, REFUSED):
@@ -37,7 +38,7 @@ def reruns_equal_the_live_room(evidence):
 
 
 @check
-def marks_rerun_all_that_was_acknowledged(evidence):
+def marks_rerun_all_that_was_acknowledged(evidence: Evidence) -> Cases:
     for rerun in filter(evidence.was_held_throughout, evidence["rerun"]):
         mark, got = evidence.saved[rerun["mark"]], rerun["got"]
         if rerun["code"] == COULD_NOT_RUN:
@@ -54,7 +55,7 @@ def marks_rerun_all_that_was_acknowledged(evidence):
 
 
 @check
-def marks_outlive_faults_and_eviction(evidence):
+def marks_outlive_faults_and_eviction(evidence: Evidence) -> Cases:
     swept = {rerun["mark"]: rerun for rerun in evidence["rerun"] if rerun["why"] == "sweep"}
     for mark_id, mark in evidence.saved.items():
         if mark_id not in evidence.releasing:
@@ -63,8 +64,8 @@ def marks_outlive_faults_and_eviction(evidence):
 
 
 @check
-def marks_have_three_copies(evidence):
-    def is_enough(mark):
+def marks_have_three_copies(evidence: Evidence) -> Cases:
+    def is_enough(mark: Event) -> bool:
         return len(evidence.machines(mark["holders"])) >= COPIES
     for answer in evidence["answer"]:
         if "mark" in answer:
@@ -76,13 +77,13 @@ def marks_have_three_copies(evidence):
 
 
 @about_time
-def marks_open_whenever_a_copy_is_in_reach(evidence):
+def marks_open_whenever_a_copy_is_in_reach(evidence: Evidence) -> Cases:
     for event in filter(evidence.was_held_throughout, evidence["rerun"] + evidence["export"]):
         if not evidence.in_outage(event["machine"], event["began"], event["t"]):
             yield event, unless(event["code"] in (OK, DIFFERS), "it could not be opened")
 
 
-def unrepaired(evidence, listing, lost_s):
+def unrepaired(evidence: Evidence, listing: Event, lost_s: float) -> list[str]:
     """A mark from before the loss must be held. A later one may still be making follow-up holds,
     which are not promised, so its acknowledged window need only have three holders."""
     older = {mark for earlier in evidence["list"] if earlier["t"] <= lost_s + EARLY_S
@@ -102,7 +103,7 @@ def unrepaired(evidence, listing, lost_s):
 
 @about_time
 @met_only_in("long")
-def copies_are_made_again_within_a_minute(evidence):
+def copies_are_made_again_within_a_minute(evidence: Evidence) -> Cases:
     for fault in evidence.faults:
         if fault.kind == "destroy":
             # A gateway needs a few seconds to notice, and until then it counts nothing as short.
@@ -114,7 +115,7 @@ def copies_are_made_again_within_a_minute(evidence):
 
 
 @check
-def presses_get_one_answer(evidence):
+def presses_get_one_answer(evidence: Evidence) -> Cases:
     answers = evidence.all_by("answer", "session", "press")
     awaited = evidence.first_by("answers_awaited", "session")
     for press in evidence["press"]:
@@ -125,7 +126,7 @@ def presses_get_one_answer(evidence):
 
 
 @check
-def a_press_is_one_mark_of_what_was_asked(evidence):
+def a_press_is_one_mark_of_what_was_asked(evidence: Evidence) -> Cases:
     presses = evidence.first_by("press", "session", "press")
     pressed = evidence.first_by("pressed", "session", "press")
     for key, answer in evidence.first_by("answer", "session", "press").items():
@@ -143,7 +144,7 @@ def a_press_is_one_mark_of_what_was_asked(evidence):
 
 
 @check
-def answers_fall_short_only_for_stated_reasons(evidence):
+def answers_fall_short_only_for_stated_reasons(evidence: Evidence) -> Cases:
     """No window here is long enough to be evicted, and recorders out of reach are no reason."""
     for answer in evidence["answer"]:
         if reason := answer.get("refused") or answer["shortened"]:
@@ -152,7 +153,7 @@ def answers_fall_short_only_for_stated_reasons(evidence):
 
 
 @check
-def reruns_across_a_gap_are_refused(evidence):
+def reruns_across_a_gap_are_refused(evidence: Evidence) -> Cases:
     for rerun in evidence["rerun"]:
         steps = rerun["got"] if "session" in rerun["got"] else rerun
         lost = evidence.lost_steps.get(steps.get("session"))
@@ -161,7 +162,7 @@ def reruns_across_a_gap_are_refused(evidence):
 
 
 @check
-def faults_make_no_gap(evidence):
+def faults_make_no_gap(evidence: Evidence) -> Cases:
     """Only the rooms that were told to lose a step may have a gap, and only that one."""
     for answer in evidence["answer"]:
         is_gap = "gap" in (answer.get("shortened"), answer.get("refused"))
@@ -174,7 +175,7 @@ def faults_make_no_gap(evidence):
 
 
 @check
-def patches_are_reported_at_their_first_step(evidence):
+def patches_are_reported_at_their_first_step(evidence: Evidence) -> Cases:
     for rerun in evidence["rerun"]:
         if rerun["why"] == "patched" and rerun["code"] in (OK, DIFFERS):
             step, got = rerun["changed_step"], rerun["got"]
@@ -185,7 +186,7 @@ def patches_are_reported_at_their_first_step(evidence):
 
 @check
 @met_only_in("long")
-def a_full_share_refuses_clearly(evidence):
+def a_full_share_refuses_clearly(evidence: Evidence) -> Cases:
     for answer in evidence["answer"]:
         if answer.get("refused") == "share_full":
             clear = "full" in answer["text"] and "release" in answer["text"]
@@ -194,7 +195,7 @@ def a_full_share_refuses_clearly(evidence):
 
 @about_time
 @met_only_in("long")
-def a_share_with_room_refuses_nothing(evidence):
+def a_share_with_room_refuses_nothing(evidence: Evidence) -> Cases:
     for answer in evidence["answer"]:
         if answer.get("refused") == "share_full":
             asked_s = answer["t"] - answer["ack_us"] / 1e6
@@ -204,13 +205,13 @@ def a_share_with_room_refuses_nothing(evidence):
 
 
 @check
-def recorders_stay_in_budget(evidence):
+def recorders_stay_in_budget(evidence: Evidence) -> Cases:
     for disk in evidence["disk"]:
         yield disk, unless(disk["peak_bytes"] <= evidence.plan.size.budget_mb * 10**6, "over")
 
 
 @check
-def releases_last(evidence):
+def releases_last(evidence: Evidence) -> Cases:
     for release in evidence["release"]:
         if release["code"] == OK:
             state = evidence.listed.get(release["mark"], {"state": "released"})["state"]
@@ -218,7 +219,7 @@ def releases_last(evidence):
 
 
 @check
-def edits_last(evidence):
+def edits_last(evidence: Evidence) -> Cases:
     """An edit that failed, or whose answer was lost, may count or not."""
     done = {edit["ticket"] for edit in evidence["edit"] if edit["code"] == OK}
     for mark_id, edits in evidence.all_by("editing", "mark").items():
@@ -230,7 +231,7 @@ def edits_last(evidence):
 
 
 @check
-def a_killed_room_leaves_a_mark(evidence):
+def a_killed_room_leaves_a_mark(evidence: Evidence) -> Cases:
     crashes = {event["session"] for event in evidence["listed"] + evidence["saved"]
                if event["origin"] == "crash"}
     for ended in evidence["room_ended"]:
@@ -242,14 +243,14 @@ def a_killed_room_leaves_a_mark(evidence):
 
 
 @check
-def workers_call_no_good_mark_bad(evidence):
+def workers_call_no_good_mark_bad(evidence: Evidence) -> Cases:
     for listed in evidence["listed"]:
         if listed["mark"] in evidence.saved:
             yield listed, unless(listed["proof"] in ("saved", "verified"), "its proof failed")
 
 
 @check
-def screenshots_keep_their_step(evidence):
+def screenshots_keep_their_step(evidence: Evidence) -> Cases:
     taken = evidence.all_by("screenshot", "session", "client", "step", "image")
     for uploads in evidence["uploads"]:
         for shot in uploads.get("screenshots", []):
@@ -258,7 +259,7 @@ def screenshots_keep_their_step(evidence):
 
 
 @check
-def testers_hear_of_every_dropped_screenshot(evidence):
+def testers_hear_of_every_dropped_screenshot(evidence: Evidence) -> Cases:
     taken = collections.Counter((shot["session"], shot["client"])
                                 for shot in evidence["screenshot"])
     for left in evidence["left"]:
@@ -267,7 +268,7 @@ def testers_hear_of_every_dropped_screenshot(evidence):
         yield left, unless(told == offered, f"it took {offered}")
 
 
-def drops_before_screenshots(evidence, counts):
+def drops_before_screenshots(evidence: Evidence, counts: Callable[[Event, Event], bool]) -> Cases:
     for uploads in evidence["uploads"]:
         drops = [drop for drop in uploads.get("drops", []) if drop["kind"] != "log_steps"]
         kinds = {drop["kind"] for drop in drops
@@ -277,22 +278,22 @@ def drops_before_screenshots(evidence, counts):
 
 
 @check
-def screenshots_are_dropped_first(evidence):
+def screenshots_are_dropped_first(evidence: Evidence) -> Cases:
     return drops_before_screenshots(evidence, lambda _, drop: drop["cause"] != "room_busy")
 
 
 @about_time
-def screenshots_are_dropped_before_a_shortcut_is_skipped(evidence):
+def screenshots_are_dropped_before_a_shortcut_is_skipped(evidence: Evidence) -> Cases:
     """An uplink that the audit froze was not overloaded, but could cut no checkpoints. Nor is a
     room that forgets checkpoints early because it changes so much."""
-    def counts(uploads, drop):
+    def counts(uploads: Event, drop: Event) -> bool:
         forgotten = drop["cause"] == "room_busy" and evidence.outruns_its_memory(uploads["session"])
         return not evidence.was_frozen(uploads) and not forgotten
     return drops_before_screenshots(evidence, counts)
 
 
 @about_time
-def recording_adds_at_most_2_ms(evidence):
+def recording_adds_at_most_2_ms(evidence: Evidence) -> Cases:
     for steps in evidence["steps"]:
         if steps["timed"] and steps["session"] in evidence.fates:  # Fillers are unpaced.
             yield {**steps, "hashes": "..."}, unless(not steps["over_2ms"], "over 2 ms")
@@ -315,7 +316,7 @@ def heavy_rooms_have_no_more_slow_steps_than_unrecorded(evidence: Evidence) -> C
 
 
 @check
-def programs_end_only_when_told(evidence):
+def programs_end_only_when_told(evidence: Evidence) -> Cases:
     for death in evidence["server_died"]:
         yield death, "a server ended"
     for ended in evidence["room_ended"]:

@@ -4,10 +4,14 @@ import itertools
 import struct
 import time
 from pathlib import Path
+from typing import TYPE_CHECKING
 
-from machine import PATIENCE_S
+from machine import PATIENCE_S, Machine
 from plan import ZONES
 from record import Event, pack_hashes
+
+if TYPE_CHECKING:
+    from rooms import Room
 
 PATCH_MARKER = b"tickrec: planted patch".ljust(24, b"\0")  # See games/synthetic/planted*.hpp.
 NOTHING, HIDDEN_BIT, FLEETING_BIT = range(3)
@@ -16,7 +20,7 @@ THINK_S = 0.03
 MARK_FIELDS = ("mark", "session", "step", "first_step", "last_step")
 
 
-def is_repaired(listed):
+def is_repaired(listed: Event) -> bool:
     zones = {holder["zone"] for holder in listed["holders"]}
     return listed["state"] == "held" and (len(zones) == ZONES or zones == {""})
 
@@ -24,7 +28,7 @@ def is_repaired(listed):
 class Desk:
     """Only the machine that made a mark edits or releases it. `held` has those it has not."""
 
-    def __init__(self, machine):
+    def __init__(self, machine: Machine) -> None:
         self.machine, self.note, self.dice = machine, machine.note, machine.dice("desk")
         self.held, self.fresh, self.rooms = {}, collections.deque(), []
         self.sessions, self.to_release_again = set(), collections.deque()
@@ -40,7 +44,7 @@ class Desk:
             if event["kind"] == "releasing":
                 self.held.pop(event["mark"], None)
 
-    def take(self, game, origin, answer, keep=False):
+    def take(self, game: str, origin: str, answer: Event, keep: bool = False) -> None:
         """Looks after a mark that was just acknowledged."""
         keep = keep or game == "synthetic" and self.dice.random() < KEPT_FOR_EVER
         release_s = self.machine.now() + self.dice.expovariate(4 / self.machine.plan.size.life_s)
@@ -49,7 +53,7 @@ class Desk:
         self.held[mark["mark"]] = mark
         self.fresh.append(mark)
 
-    def rerun(self, why, *arguments, **context):
+    def rerun(self, why: str, *arguments: object, **context: object) -> int:
         way = next(self.ways_to_rerun)
         report, outcome = self.machine.tickrec("rerun", *arguments, "--hashes", *way)
         got = {key: report[key] for key in ("verdict", "session", "first_step", "last_step",
@@ -65,7 +69,7 @@ class Desk:
         self.note("rerun", why=why, **outcome, **context, got=got)
         return outcome["code"]
 
-    def rerun_mark(self, mark, why="mark"):
+    def rerun_mark(self, mark: Event, why: str = "mark") -> int:
         return self.rerun(why, mark["mark"], mark=mark["mark"])
 
     def plant(self, game: str, change: int, step: int) -> Path:
@@ -76,7 +80,7 @@ class Desk:
                                             PATCH_MARKER + struct.pack("<QQ", change, step)))
         return patched
 
-    def rerun_patched(self, mark):
+    def rerun_patched(self, mark: Event) -> None:
         if mark["last_step"] <= mark["first_step"]:
             return
         game, change = mark["game"], self.dice.choice((NOTHING, HIDDEN_BIT, FLEETING_BIT))
@@ -86,7 +90,7 @@ class Desk:
                    "--to", mark["last_step"], mark=mark["mark"],
                    changed_step=None if change == NOTHING else step)
 
-    def rerun_export(self, mark):
+    def rerun_export(self, mark: Event) -> None:
         file = self.machine.data / "export.tickrec"
         _, outcome = self.machine.tickrec("export", mark["mark"], "-o", file)
         self.note("export", mark=mark["mark"], **outcome)
@@ -96,26 +100,26 @@ class Desk:
                 self.import_file(file, mark)
         file.unlink(missing_ok=True)
 
-    def import_file(self, file, mark):
+    def import_file(self, file: Path, mark: Event) -> None:
         """The new mark is held to the steps that the exported one was promised."""
         answer, outcome = self.machine.tickrec("import", file)
         if self.note("import", mark=mark["mark"], **outcome)["code"] == 0:
             self.take(mark["game"], "import", {**mark, "mark": answer["mark"]})
 
-    def widen(self, mark):
+    def widen(self, mark: Event) -> None:
         answer, outcome = self.machine.tickrec("mark", mark["mark"], "--before",
                                                f"{self.dice.choice((1, 3, 6))}s")
         if outcome["code"] == 0:
             self.note("widened", mark=mark["mark"], first_step=answer["first_step"],
                       last_step=answer["last_step"], **outcome)
 
-    def edit(self, mark):
+    def edit(self, mark: Event) -> None:
         ticket = f"ticket-{self.dice.randrange(1 << 30)}"
         self.note("editing", mark=mark["mark"], ticket=ticket)
         _, outcome = self.machine.tickrec("edit", mark["mark"], "--ticket", ticket)
         self.note("edit", mark=mark["mark"], ticket=ticket, **outcome)
 
-    def release(self, mark_id):
+    def release(self, mark_id: str) -> None:
         self.note("releasing", mark=mark_id)
         self.held.pop(mark_id, None)
         _, outcome = self.machine.tickrec("release", mark_id)
@@ -124,7 +128,7 @@ class Desk:
         else:
             self.released.append(mark_id)
 
-    def reopen_released_marks(self):
+    def reopen_released_marks(self) -> None:
         dice = self.machine.dice("reopen")
         while self.machine.under_load():
             time.sleep(0.5)
@@ -132,19 +136,19 @@ class Desk:
                 mark_id = dice.choice(self.released[-dice.choice((50, 200, 5000)):])
                 self.note("reopen", mark=mark_id, **self.machine.tickrec("rerun", mark_id)[1])
 
-    def release_if_intact(self, mark):
+    def release_if_intact(self, mark: Event) -> None:
         """A release would hide the loss of a mark, so one that does not re-run is kept."""
         if self.rerun_mark(mark, "last") == 0:
             self.release(mark["mark"])
         else:
             mark["release_s"] = self.machine.now() + 3
 
-    def rerun_recent_steps(self, _):
+    def rerun_recent_steps(self, _: object) -> None:
         """Of the room that plays long enough for checkpoints after its first."""
         if room := self.veteran:
             self.rerun_steps(room, earliest=max(0, room.last_step - 1200))
 
-    def rerun_steps(self, room, earliest=0):
+    def rerun_steps(self, room: "Room", earliest: int = 0) -> None:
         """Steps that no mark need hold, across the room's gap if it has one."""
         step = (room.lost_steps or [self.dice.randint(earliest, room.last_step)])[0]
         first = max(0, step - self.dice.randint(-5, 40))
@@ -165,7 +169,7 @@ class Desk:
                 if purpose in ("aftermath", "lead-up"):
                     self.rerun_range("hold", mark["session"], first, last)
 
-    def mark_what_is_about_to_be_evicted(self, _):
+    def mark_what_is_about_to_be_evicted(self, _: object) -> None:
         """Searches this machine's sessions for the oldest filler of which anything is kept."""
         fillers = [room for room in self.rooms if room.keeps_marks]
         for room in fillers[:3]:
@@ -173,7 +177,7 @@ class Desk:
                 return
             self.rooms.remove(room)
 
-    def mark_by_command(self, room):
+    def mark_by_command(self, room: "Room") -> int:
         step = self.dice.randint(0, room.last_step)
         answer, outcome = self.machine.tickrec("mark", room.session, "--step", step,
                                                "--before", "2s")
@@ -184,7 +188,7 @@ class Desk:
                 self.held[answer["id"]]["release_s"] = self.machine.now() + 1  # They are large.
         return outcome["code"]
 
-    def find_crash_mark(self, room):
+    def find_crash_mark(self, room: "Room") -> None:
         deadline = time.monotonic() + self.machine.plan.size.life_s
         while time.monotonic() < deadline:
             listing, _ = self.machine.tickrec("marks", "--session", room.session, "--limit", 0)
@@ -193,11 +197,11 @@ class Desk:
                     return self.take(room.game, "crash", {**mark, "mark": mark["id"]})
             time.sleep(0.3)
 
-    def review_session(self, room):
+    def review_session(self, room: "Room") -> None:
         listing, outcome = self.machine.tickrec("clients", room.session, "--list")
         self.note("uploads", session=room.session, **{**listing, **outcome})
 
-    def work(self):
+    def work(self) -> None:
         on_a_mark = [self.rerun_mark] * 20 + [self.rerun_patched] * 8 + [self.edit] * 3
         on_a_mark += [self.rerun_export]
         on_a_room = [self.rerun_steps] * 8 + [self.mark_by_command,
@@ -222,7 +226,7 @@ class Desk:
                 self.dice.choice(on_a_room)(self.dice.choice(played[-12:]))
             time.sleep(THINK_S)
 
-    def rerun_others_marks(self):
+    def rerun_others_marks(self) -> None:
         """For a machine with no rooms: finds marks as an engineer would, by searching. A hang
         would keep it waiting."""
         while self.machine.under_load():
@@ -233,7 +237,7 @@ class Desk:
                 time.sleep(THINK_S)
             time.sleep(THINK_S)
 
-    def sweep(self):
+    def sweep(self) -> None:
         """Once all is quiet: waits for repair, lists every mark, and re-runs each held one."""
         deadline = time.monotonic() + PATIENCE_S
         while True:

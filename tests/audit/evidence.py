@@ -1,5 +1,7 @@
 """The records of all machines, indexed for the checks."""
 import collections
+from collections.abc import Iterable
+from typing import Any
 
 from plan import COPIES, Fault, Plan
 from record import Event, unpack_hashes
@@ -13,7 +15,7 @@ CUT_OFF = ("partition", "power_loss", "deaf", "mute")
 
 
 class Evidence:
-    def __init__(self, events):
+    def __init__(self, events: list[Event]) -> None:
         self.events = collections.defaultdict(list)
         for event in events:
             self.events[event["kind"]].append(event)
@@ -38,20 +40,20 @@ class Evidence:
             self.live[event["session"]].update(
                 enumerate(unpack_hashes(event["hashes"]), event["first_step"]))
 
-    def __getitem__(self, kind):
+    def __getitem__(self, kind: str) -> list[Event]:
         return self.events[kind]
 
-    def first_by(self, kind, *keys):
+    def first_by(self, kind: str, *keys: str) -> dict[Any, Event]:
         return {key: events[0] for key, events in self.all_by(kind, *keys).items()}
 
-    def all_by(self, kind, *keys):
+    def all_by(self, kind: str, *keys: str) -> dict[Any, list[Event]]:
         groups = collections.defaultdict(list)
         for event in self[kind]:
             values = tuple(event[key] for key in keys)
             groups[values if len(keys) > 1 else values[0]].append(event)
         return groups
 
-    def was_held_throughout(self, event):
+    def was_held_throughout(self, event: Event) -> bool:
         """Whether a command ran after its mark was acknowledged and before any release."""
         saved, releasing = self.saved.get(event.get("mark")), self.releasing.get(event.get("mark"))
         if not saved:
@@ -60,9 +62,9 @@ class Evidence:
         return saved["t"] + margin_s <= event["began"] and (
             not releasing or event["t"] + margin_s <= releasing["t"])
 
-    def in_outage(self, machine, first_s, last_s):
+    def in_outage(self, machine: int, first_s: float, last_s: float) -> bool:
         """Whether the machine could reach no gateway, or too few recorders, at some time then."""
-        def is_outage(fault):
+        def is_outage(fault: Fault) -> bool:
             return len(fault.machines) >= COPIES or fault.machines == self.plan.gateways or (
                 machine in fault.machines and fault.kind in CUT_OFF)
         return first_s < EARLY_S or any(map(is_outage, self.faults_between(first_s, last_s)))
@@ -77,19 +79,19 @@ class Evidence:
         return self.in_outage(machine, *span) or any(
             machine in fault.machines for fault in self.faults_between(*span))
 
-    def machines(self, addresses):
+    def machines(self, addresses: Iterable[str]) -> set[int]:
         return {self.places[address.partition(":")[0]] for address in addresses}
 
-    def zones(self, addresses):
+    def zones(self, addresses: Iterable[str]) -> set[str | None]:
         return {self.plan.zone(machine) for machine in self.machines(addresses)}
 
-    def presses_between(self, first_s, last_s):
+    def presses_between(self, first_s: float, last_s: float) -> list[tuple[Event, Event | None]]:
         """Each press then with its answer, if it had one."""
         answers = self.first_by("answer", "session", "press")
         return [(press, answers.get((press["session"], press["press"])))
                 for press in self["press"] if first_s <= press["t"] <= last_s]
 
-    def was_frozen(self, uploads):
+    def was_frozen(self, uploads: Event) -> bool:
         """Whether the room's uplink was: as its fate, or for a partition on one computer."""
         began_s = self.rooms[uploads["session"]]["t"]
         return self.fates[uploads["session"]] == "pause_uplink" or self.on_one_computer and any(
@@ -97,17 +99,17 @@ class Evidence:
             and began_s < fault.at_s + fault.for_s + 1 and fault.at_s < uploads["t"]
             for fault in self.faults)
 
-    def outruns_its_memory(self, session):
+    def outruns_its_memory(self, session: str) -> bool:
         """Whether the room's new rounds rewrite more in 40 s than capture.md says is kept."""
         words = self.rooms[session]["flags"].split()
         flags = dict(zip(words, words[1:]))
         world_mb, round_s = float(flags.get("--world-mb", 0)), float(flags.get("--round-s", 0))
         return round_s > 0 and world_mb * (40 // round_s) > 24 + world_mb / 4
 
-    def fullest_share(self, first_s, last_s):
+    def fullest_share(self, first_s: float, last_s: float) -> float | None:
         """The most of the reachable recorders' shares that a gateway saw used, or None."""
         return max((status["held_bytes"] / status["share_bytes"] for status in self["status"]
                     if first_s <= status["t"] <= last_s), default=None)
 
-    def shares_were_full(self, first_s, last_s):
+    def shares_were_full(self, first_s: float, last_s: float) -> bool:
         return (self.fullest_share(first_s, last_s) or 0) >= FULL

@@ -1,17 +1,19 @@
 """Shows that the judge passes honest records, and that each check can fail."""
 import copy
+from collections.abc import Iterator
 
 from checking import CHECKS
 from forgeries import FORGERIES, HONEST, RECORDS
-from judge import judge
+from judge import Verdict, judge
+from record import Event
 
 
-def verdict_on(events):
+def verdict_on(events: dict[str, Event]) -> Verdict:
     record = [{"kind": name, "machine": 8, "t": 20, **event} for name, event in events.items()]
     return judge(record, timing=True)
 
 
-def failed_checks(events):
+def failed_checks(events: dict[str, Event]) -> set[str]:
     return verdict_on(events).failed_checks()
 
 
@@ -23,7 +25,7 @@ def is_too_few_reruns(finished: int) -> bool:
     return any("re-runs finished" in text for text in verdict.shortfalls)
 
 
-def faults_of_the_checks():
+def faults_of_the_checks() -> Iterator[str]:
     if not is_too_few_reruns(9_999) or is_too_few_reruns(10_000):
         yield "a long run does not count from exactly 10,000 re-runs on"
     for honest, _ in RECORDS:

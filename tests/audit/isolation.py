@@ -6,6 +6,7 @@ import signal
 import struct
 import subprocess
 import sys
+from pathlib import Path
 
 from local import LocalMachine
 
@@ -15,12 +16,12 @@ NETWORK = "10.0.0"
 ONE_WAY = {"mute": ("output", "oif"), "deaf": ("input", "iif")}
 
 
-def shell(*lines):
+def shell(*lines: str | list[str | Path]) -> None:
     for line in lines:
         subprocess.run(line.split() if isinstance(line, str) else line, check=True)
 
 
-def enter_own_namespaces():
+def enter_own_namespaces() -> None:
     """Starts this program again in new network and mount namespaces, unless it is in them."""
     if os.environ.get("AUDIT_IN_NAMESPACES") != str(os.getpid()):
         os.environ["AUDIT_IN_NAMESPACES"] = str(os.getpid())
@@ -30,7 +31,7 @@ def enter_own_namespaces():
 class IsolatedMachine(LocalMachine):
     """A partition silently drops packets, and a power loss drops what was not synced."""
 
-    def __init__(self, command, index, data):
+    def __init__(self, command: list[object], index: int, data: Path) -> None:
         self.name, self.image = f"machine{index}", data.with_suffix(".ext4")
         name = self.name
         shell(f"ip netns add {name}", f"ip link add {name} up type veth peer eth0 netns {name}",
@@ -41,26 +42,26 @@ class IsolatedMachine(LocalMachine):
         super().__init__(["nsenter", f"--net=/run/netns/{name}", *command], index, data)
 
     @staticmethod
-    def make_network():
+    def make_network() -> str:
         """A machine is plugged into one of two switches, or into none."""
         os.makedirs("/run/netns", exist_ok=True)
         shell("mount -t tmpfs none /run/netns", "mount -t tmpfs none /dev/shm",
               "ip link add name main up type bridge", "ip link add name apart up type bridge")
         return NETWORK
 
-    def make_disk(self):
+    def make_disk(self) -> None:
         self.image.unlink(missing_ok=True)
         self.image.touch()
         os.truncate(self.image, DISK_BYTES)
         shell(["mkfs.ext4", "-q", "-b", "4096", self.image])
 
-    def plug_into(self, switch):
+    def plug_into(self, switch: str | None) -> None:
         shell(f"ip link set {self.name} " + (f"master {switch}" if switch else "nomaster"))
 
-    def nft(self, script):
+    def nft(self, script: str) -> None:
         shell(["nsenter", f"--net=/run/netns/{self.name}", "nft", script])
 
-    def fill_disk(self):
+    def fill_disk(self) -> None:
         """Takes every free block, in ever smaller pieces."""
         with open(self.data / "ballast", "wb") as file:
             for piece in (64 << 20, 1 << 20, 4096):
@@ -68,16 +69,16 @@ class IsolatedMachine(LocalMachine):
                     while True:
                         os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, piece)
 
-    def start(self):
+    def start(self) -> None:
         shell(["mount", "-o", "loop", self.image, self.data])
         self.plug_into("main")
         super().start()
 
-    def shut_down(self):
+    def shut_down(self) -> None:
         super().shut_down()
         subprocess.run(["umount", "--lazy", "--quiet", self.data], check=False)
 
-    def begin(self, fault):
+    def begin(self, fault: str) -> None:
         if fault == "partition":
             return self.plug_into("apart")
         if fault in ONE_WAY:
@@ -95,7 +96,7 @@ class IsolatedMachine(LocalMachine):
         os.close(folder)
         self.plug_into(None)
 
-    def undo(self, fault):
+    def undo(self, fault: str) -> None:
         if fault == "partition":
             return self.plug_into("main")
         if fault in ONE_WAY:

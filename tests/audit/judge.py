@@ -1,11 +1,13 @@
 """Runs every check on a record, and also asks whether the run was hard enough to count."""
 import collections
 import json
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 import checks, upkeep_checks, history_checks, review_checks, access_checks  # noqa: E401, F401
 from checking import ABOUT_TIME, CHECKS, DIFFERS, OK, ONLY_MET_IN
 from evidence import Evidence
+from record import Event
 
 EXAMPLES = 3
 
@@ -18,13 +20,13 @@ class Verdict:
     shortfalls: list
     figures: list
 
-    def failed_checks(self):
+    def failed_checks(self) -> set[str]:
         return {name for name, cases in self.broken.items() if cases} - self.only_reported
 
-    def passed(self):
+    def passed(self) -> bool:
         return not self.failed_checks() and not self.shortfalls
 
-    def text(self):
+    def text(self) -> str:
         lines = [f"{'check':52} {'cases':>7} {'broken':>7}"]
         for name, broken in self.broken.items():
             remark = " (only reported)" if name in self.only_reported else ""
@@ -35,11 +37,11 @@ class Verdict:
         return "\n".join(lines + ["PASSED" if self.passed() else "FAILED"])
 
 
-def finished_reruns(evidence):
+def finished_reruns(evidence: Evidence) -> list[Event]:
     return [rerun for rerun in evidence["rerun"] if rerun["code"] in (OK, DIFFERS)]
 
 
-def shortfalls(evidence, cases):
+def shortfalls(evidence: Evidence, cases: dict[str, int]) -> Iterator[str]:
     plan = evidence.plan
     yield from (f"the audit itself failed: {error['text']}" for error in evidence["audit_error"])
     for machine in set(plan.room_machines) - {event["machine"] for event in evidence["swept"]}:
@@ -59,8 +61,8 @@ def shortfalls(evidence, cases):
                     if not count and ONLY_MET_IN.get(name) in (None, plan.size_name))
 
 
-def figures(evidence):
-    def tally(words):
+def figures(evidence: Evidence) -> list[str]:
+    def tally(words: Iterable[str]) -> str:
         return ", ".join(f"{count} {word}" for word, count in collections.Counter(words).items())
     finished = finished_reruns(evidence)
     compared = sum(step in evidence.live[got["session"]]
@@ -82,7 +84,7 @@ def figures(evidence):
         f"the worst {max(over, default=0)} us"]
 
 
-def judge(events, timing):
+def judge(events: list[Event], timing: bool) -> Verdict:
     """Without `timing`, the promises about time are only reported."""
     evidence = Evidence(events)
     results = {name: list(check(evidence)) for name, check in CHECKS.items()}

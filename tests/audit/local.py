@@ -7,12 +7,15 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 from pathlib import Path
+
+from plan import Plan
 
 WARM_UP_S = 3
 
 
-def processes_in(session):
+def processes_in(session: int) -> Iterator[tuple[int, str]]:
     """The pid and name of each live process of a session."""
     for path in Path("/proc").glob("[0-9]*/stat"):
         with contextlib.suppress(OSError):
@@ -26,33 +29,33 @@ class LocalMachine:
     """Stands in for the owner's faults. A power loss here keeps what was not synced, and a
     partition freezes the machine's tickrec processes while its rooms play on."""
 
-    def __init__(self, command, index, data):
+    def __init__(self, command: list[object], index: int, data: Path) -> None:
         self.command = [str(word) for word in (*command, "--index", index, "--data", data)]
         self.data = data
         self.start()
 
     @staticmethod
-    def make_network():
+    def make_network() -> str:
         """Gives the first three numbers of the machines' addresses."""
         return "127." + ".".join(str(random.SystemRandom().randrange(2, 250)) for _ in range(2))
 
-    def start(self):
+    def start(self) -> None:
         self.process = subprocess.Popen(self.command, start_new_session=True)
 
-    def signal(self, number, only=None):
+    def signal(self, number: int, only: str | None = None) -> list[int]:
         pids = [pid for pid, name in processes_in(self.process.pid) if only in (None, name)]
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)
         return pids
 
-    def shut_down(self):
+    def shut_down(self) -> None:
         self.signal(signal.SIGSTOP)  # Or one process would act on the death of another.
         while self.signal(signal.SIGKILL):
             time.sleep(0.01)
         self.process.wait()
 
-    def begin(self, fault):
+    def begin(self, fault: str) -> None:
         if fault == "partition":
             self.signal(signal.SIGSTOP, only="tickrec")
         else:
@@ -60,14 +63,15 @@ class LocalMachine:
         if fault == "destroy":
             shutil.rmtree(self.data)
 
-    def undo(self, fault):
+    def undo(self, fault: str) -> None:
         if fault == "partition":
             self.signal(signal.SIGCONT, only="tickrec")
         else:
             self.start()
 
 
-def run(plan, programs, released, folder, machine_class):
+def run(plan: Plan, programs: Path, released: Path, folder: Path,
+        machine_class: type[LocalMachine]) -> None:
     """Leaves the records in folder/records."""
     network = machine_class.make_network()
     hosts = ",".join(f"{network}.{index + 1}" for index in range(plan.machines))

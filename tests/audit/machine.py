@@ -6,17 +6,20 @@ import subprocess
 import threading
 import time
 import traceback
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
-from plan import COPIES, GATEWAY_PORT
+from plan import COPIES, GATEWAY_PORT, Plan
 from record import Event, Record, short_id
 
 PATIENCE_S = 120  # Only ends what has hung.
 
 
 class Machine:
-    def __init__(self, plan, hosts, index, start_unix_s, credentials, programs, released, data,
-                 records):
+    def __init__(self, plan: Plan, hosts: list[str], index: int, start_unix_s: float,
+                 credentials: Path, programs: Path, released: Path, data: Path,
+                 records: Path) -> None:
         self.plan, self.index, self.host = plan, index, hosts[index]
         self.start_unix_s, self.credentials = start_unix_s, credentials
         self.todays, self.released, self.data = programs, released, data
@@ -36,24 +39,24 @@ class Machine:
     def upgrade(self) -> None:
         self.programs = self.todays
 
-    def is_upgraded(self):
+    def is_upgraded(self) -> bool:
         return self.programs is self.todays
 
-    def now(self):
+    def now(self) -> float:
         return time.time() - self.start_unix_s
 
-    def sleep_until(self, second):
+    def sleep_until(self, second: float) -> None:
         time.sleep(max(0, second - self.now()))
 
-    def under_load(self):
+    def under_load(self) -> bool:
         return self.now() < self.plan.size.seconds
 
-    def dice(self, purpose):
+    def dice(self, purpose: str) -> random.Random:
         return random.Random(f"{self.plan.seed} {self.index} {self.boots} {purpose}")
 
-    def thread(self, work, *arguments):
+    def thread(self, work: Callable[..., object], *arguments: object) -> threading.Thread:
         """A failure of the audit's own code goes in the record, and fails the run."""
-        def guarded():
+        def guarded() -> None:
             try:
                 work(*arguments)
             except Exception:
@@ -62,7 +65,7 @@ class Machine:
         thread.start()
         return thread
 
-    def environment(self, role, programs):
+    def environment(self, role: str, programs: Path) -> dict[str, str]:
         """A room's uplink must come from the same package as its server."""
         return {"PATH": f"{programs / 'bin'}:{os.environ['PATH']}", "HOME": str(self.data),
                 "TICKREC_CONFIG": str(self.credentials / f"{role}.toml"),
@@ -70,14 +73,15 @@ class Machine:
                 "TICKREC_MACHINE": f"machine-{self.index}",
                 "TICKREC_PROGRAM": str(programs / "bin/tickrec")}
 
-    def spawn(self, role, program, *arguments, programs=None, variables=(), **options):
+    def spawn(self, role: str, program: str, *arguments: object, programs: Path | None = None,
+              variables: dict[str, str] | None = None, **options: Any) -> subprocess.Popen[str]:
         programs = programs or self.programs
         words = [str(word) for word in (programs / "bin" / program, *arguments)]
         options = {"stdin": subprocess.DEVNULL, "stdout": self.log, "stderr": self.log, **options}
-        environment = {**self.environment(role, programs), **dict(variables)}
+        environment = {**self.environment(role, programs), **(variables or {})}
         return subprocess.Popen(words, env=environment, text=True, **options)
 
-    def tickrec(self, *arguments):
+    def tickrec(self, *arguments: object) -> tuple[Event, Event]:
         """Runs a command. Gives what it printed, and its `outcome` for the record."""
         began = round(self.now(), 3)
         process = self.spawn("operator", "tickrec", *arguments, "--json",

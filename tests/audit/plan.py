@@ -45,19 +45,19 @@ class Plan:
     seed: int
 
     @property
-    def size(self):
+    def size(self) -> Size:
         return SIZES[self.size_name]
 
     @property
-    def recorders(self):
+    def recorders(self) -> tuple[int, ...]:
         return tuple(range(RECORDERS))
 
     @property
-    def gateways(self):
+    def gateways(self) -> tuple[int, ...]:
         return tuple(range(RECORDERS, RECORDERS + GATEWAYS))
 
     @property
-    def room_machines(self):
+    def room_machines(self) -> tuple[int, ...]:
         return tuple(range(RECORDERS + GATEWAYS, self.machines))
 
     @property
@@ -65,34 +65,34 @@ class Plan:
         return self.room_machines[1:2] if self.size_name == "long" else ()
 
     @property
-    def is_upkeep(self):
+    def is_upkeep(self) -> bool:
         return self.size_name == "upkeep"
 
     @property
-    def victims(self):
+    def victims(self) -> list[int]:
         return random.Random(self.seed).sample(self.recorders, RECORDERS)
 
-    def zone(self, machine):
+    def zone(self, machine: int) -> str | None:
         return f"zone-{machine % ZONES}" if self.is_upkeep else None
 
-    def has_two_recorders(self, machine):
+    def has_two_recorders(self, machine: int) -> bool:
         return self.is_upkeep and machine == self.victims[0]
 
-    def clock_error_s(self, machine):
+    def clock_error_s(self, machine: int) -> int:
         """Of the machine's recorders or gateway. The audit's own clock stays right."""
         wrong = {self.victims[1]: -3 * DAY_S, self.victims[3]: 40 * DAY_S,
                  self.gateways[0]: -DAY_S // 2}
         return wrong.get(machine, 0) if self.is_upkeep else 0
 
-    def upgraded_s(self, machine):
+    def upgraded_s(self, machine: int) -> float:
         """Until then, the machine has the released programs."""
         upgrades = [fault.at_s for fault in self.own_faults(machine) if fault.kind == "upgrade"]
         return upgrades[0] if upgrades else float("-inf")
 
-    def faults(self):
+    def faults(self) -> list[Fault]:
         return self.upkeep() if self.is_upkeep else self.disasters()
 
-    def upkeep(self):
+    def upkeep(self) -> list[Fault]:
         """A rolling upgrade, a drain, and then the faults that leave a machine half alive."""
         a, b, c, d, e, f = self.victims
         first, *others = self.room_machines
@@ -120,7 +120,7 @@ class Plan:
         ]
         return [Fault(*fault) for fault in sorted(in_seconds)]
 
-    def disasters(self):
+    def disasters(self) -> list[Fault]:
         """Never more than the promises allow: until repair has had its time, only the two
         recorders that are to be destroyed lose or damage data."""
         doomed, also_doomed, a, b, c, d = self.victims
@@ -146,9 +146,9 @@ class Plan:
         return [Fault(round(at * seconds, 1), round(length * seconds, 1), kind, machines)
                 for at, length, kind, machines in in_parts]
 
-    def owners_faults(self):
+    def owners_faults(self) -> list[Fault]:
         return [fault for fault in self.faults() if fault.kind in OWNERS_FAULTS]
 
-    def own_faults(self, machine):
+    def own_faults(self, machine: int) -> list[Fault]:
         return [fault for fault in self.faults()
                 if machine in fault.machines and fault.kind not in OWNERS_FAULTS]

@@ -7,10 +7,14 @@ import signal
 import subprocess
 import threading
 import time
+from collections.abc import Iterator, Sequence
 from pathlib import Path
+from random import Random
+from threading import Thread
 
-from machine import PATIENCE_S
-from plan import TICK_LIMIT_US
+from desk import Desk
+from machine import PATIENCE_S, Machine
+from plan import TICK_LIMIT_US, Fault
 from record import Event, pack_hashes
 
 FATES = ("lose_log", "kill_uplink", "kill_room", "flood", "pause_uplink", "plain", "kill_both")
@@ -18,7 +22,7 @@ ASHFALL_FATES = ("kill_uplink", "plain", "pause_uplink", "kill_room")
 STEPS_PER_S = 30
 
 
-def events_of(process):
+def events_of(process: subprocess.Popen[str]) -> Iterator[tuple[str, Event]]:
     """A process that is killed can leave half a line."""
     for line in process.stdout:
         if line.endswith("\n"):
@@ -51,7 +55,8 @@ def kill_with_its_uplink(room: subprocess.Popen[str]) -> None:
 class Room:
     """A running game server. `session` is None if it did not start."""
 
-    def __init__(self, machine, desk, game, *flags, keeps_marks=False):
+    def __init__(self, machine: Machine, desk: Desk, game: str, *flags: object,
+                 keeps_marks: bool = False) -> None:
         self.machine, self.desk, self.game, self.keeps_marks = machine, desk, game, keeps_marks
         self.answers, self.lost_steps, self.steps, self.last_step = {}, [], [], 0
         self.costs_us = []
@@ -68,10 +73,10 @@ class Room:
         desk.sessions.add(self.session)
         self.reader = machine.thread(self.read)
 
-    def note(self, kind, **fields):
+    def note(self, kind: str, **fields: object) -> Event:
         return self.machine.note(kind, session=self.session, **fields)
 
-    def read(self):
+    def read(self) -> None:
         for kind, event in events_of(self.process):
             if kind == "step":
                 self.steps.append(event)
@@ -84,7 +89,7 @@ class Room:
                 self.note_answer(event)
         self.note_steps()
 
-    def note_steps(self):
+    def note_steps(self) -> None:
         steps, self.steps = self.steps, []
         if steps:
             # These synthetic games do next to nothing, so all of a step is charged to recording.
@@ -96,20 +101,20 @@ class Room:
                       hashes=pack_hashes(step.get("hash") for step in steps),
                       over_2ms=[cost_us(step) for step in slow])
 
-    def note_answer(self, event):
+    def note_answer(self, event: Event) -> None:
         is_repeat = event["press"] in self.answers
         answer = self.note("answer", **event)
         if "mark" in answer and not is_repeat:
             self.desk.take(self.game, "press", answer, keep=self.keeps_marks)
         self.answers[event["press"]] = answer
 
-    def wait(self):
+    def wait(self) -> None:
         code = end(self.process)
         self.reader.join()
         self.note("room_ended", code=code)
 
 
-def end(process):
+def end(process: subprocess.Popen[str]) -> int | None:
     """Waits for a process to end. Gives its exit code, or None if it had to be killed."""
     try:
         return process.wait(PATIENCE_S)
@@ -121,7 +126,7 @@ def end(process):
 class Testers:
     """The bots of one room, on a poor network, so that presses are sent again."""
 
-    def __init__(self, room, dice, screenshot_kb):
+    def __init__(self, room: Room, dice: Random, screenshot_kb: int) -> None:
         self.room, self.dice, self.presses = room, dice, 0
         own = ["--commands", "--complain", "none", "--stay-s", 0] if room.game == "ashfall" else []
         self.process = room.machine.spawn(
@@ -131,44 +136,44 @@ class Testers:
             programs=room.programs, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         self.reader = room.machine.thread(self.read)
 
-    def read(self):
+    def read(self) -> None:
         for kind, event in events_of(self.process):
             if kind in ("screenshot", "pressed", "left"):
                 self.room.note(kind, **event)
 
-    def press(self):
+    def press(self) -> None:
         self.presses += 1
         lead_s = self.dice.choice((1, 1, 2, 4))
         self.room.note("press", press=self.presses, lead_steps=lead_s * STEPS_PER_S)
         print("press", self.presses, self.dice.randrange(8), lead_s,
               file=self.process.stdin, flush=True)
 
-    def play(self, seconds):
+    def play(self, seconds: float) -> None:
         until = min(self.room.machine.now() + seconds, self.room.machine.plan.size.seconds)
         while self.room.machine.now() < until:
             time.sleep(min(1.5, self.dice.expovariate(1.5)))
             self.press()
 
-    def await_answers(self):
+    def await_answers(self) -> None:
         deadline = time.monotonic() + PATIENCE_S
         while len(self.room.answers) < self.presses and time.monotonic() < deadline:
             time.sleep(0.05)
         self.room.note("answers_awaited")
 
-    def leave(self):
+    def leave(self) -> None:
         self.process.stdin.close()
         end(self.process)
         self.reader.join()
 
 
-def synthetic_shape(dice, sizes_mb=(0.25, 0.5, 1, 2)):
+def synthetic_shape(dice: Random, sizes_mb: Sequence[float] = (0.25, 0.5, 1, 2)) -> list[object]:
     return ["--world-mb", dice.choice(sizes_mb), "--seed", dice.randrange(1 << 30),
             "--map", dice.randrange(3), "--maps", 3, "--round-s", dice.choice((0, 0, 7)),
             "--dirty-pattern", dice.choice(("clustered", "scattered", "sweep")),
             "--dirty-kb-per-step", dice.choice((1, 2, 8)), "--messages-per-s", 5]
 
 
-def live_one_life(machine, desk, dice, game, fate):
+def live_one_life(machine: Machine, desk: Desk, dice: Random, game: str, fate: str) -> None:
     life_s = machine.plan.size.life_s * dice.uniform(0.5, 1.5)
     flags = synthetic_shape(dice) if game == "synthetic" else ["--seed", dice.randrange(1 << 30)]
     flags += ["--room", f"{fate}-{dice.randrange(1 << 30)}"]  # One name has few crash marks.
@@ -177,9 +182,10 @@ def live_one_life(machine, desk, dice, game, fate):
     play_out(Room(machine, desk, game, *flags), dice, fate, life_s)
 
 
-def play_out(room, dice, fate, life_s):
+def play_out(room: Room, dice: Random, fate: str, life_s: float) -> None:
     if not room.session:
-        return room.wait()
+        room.wait()
+        return
     room.note("fate", fate=fate)
     room.desk.rooms.append(room)
     testers = Testers(room, dice, 1500 if fate == "flood" else 2)
@@ -202,12 +208,12 @@ def play_out(room, dice, fate, life_s):
     room.desk.review_session(room)
 
 
-def resume(pid):
+def resume(pid: int) -> None:
     with contextlib.suppress(ProcessLookupError):
         os.kill(pid, signal.SIGCONT)
 
 
-def kill(room, testers, uplink_too):
+def kill(room: Room, testers: Testers, uplink_too: bool) -> None:
     if uplink_too:
         kill_with_its_uplink(room.process)
     room.process.kill()
@@ -217,7 +223,7 @@ def kill(room, testers, uplink_too):
         room.desk.find_crash_mark(room)
 
 
-def keep_a_room_running(machine, desk, game, slot):
+def keep_a_room_running(machine: Machine, desk: Desk, game: str, slot: int) -> None:
     dice = machine.dice(f"{game} {slot}")
     fates = FATES if game == "synthetic" else ASHFALL_FATES
     for fate in itertools.islice(itertools.cycle(fates), 2 * slot + machine.index % 2, None):
@@ -226,7 +232,7 @@ def keep_a_room_running(machine, desk, game, slot):
         live_one_life(machine, desk, dice, game, fate)
 
 
-def run_filler(machine, desk, dice, *flags):
+def run_filler(machine: Machine, desk: Desk, dice: Random, *flags: object) -> Room:
     """A short session that shares no bytes with any other."""
     room = Room(machine, desk, "synthetic", "--world-mb", machine.plan.size.filler_mb,
                 "--unique-percent", 100, "--seed", dice.randrange(1 << 30), "--steps", 10,
@@ -235,14 +241,14 @@ def run_filler(machine, desk, dice, *flags):
     return room
 
 
-def fill_disks(machine, desk):
+def fill_disks(machine: Machine, desk: Desk) -> None:
     dice = machine.dice("filler")
     while machine.under_load():
         desk.rooms.append(run_filler(machine, desk, dice))
         time.sleep(machine.plan.size.filler_gap_s * len(machine.plan.room_machines))
 
 
-def hoard(machine, desk, fault):
+def hoard(machine: Machine, desk: Desk, fault: Fault) -> None:
     """Makes large marks until the share is full, keeps them for a while, and releases them."""
     machine.sleep_until(fault.at_s)
     machine.note("fault", fault=fault.kind)
@@ -257,7 +263,7 @@ def hoard(machine, desk, fault):
         desk.held[mark]["release_s"] = machine.now()
 
 
-def start_rooms(machine, desk):
+def start_rooms(machine: Machine, desk: Desk) -> list[Thread]:
     """Gives the threads, which end soon after the load does."""
     plan = machine.plan
     slots = [("synthetic", slot) for slot in range(plan.size.rooms)]

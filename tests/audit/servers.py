@@ -7,8 +7,10 @@ import signal
 import subprocess
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
+from machine import Machine
 from plan import GATEWAY_PORT, RECORDER_PORT, TWIN_PORT, WORKER_PORT
 from scripts import Scripts
 from visitors import Visitors
@@ -16,13 +18,13 @@ from visitors import Visitors
 FAKETIME = Path("/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1")
 
 
-def wrong_clock(error_s):
+def wrong_clock(error_s: int) -> dict[str, str]:
     return {"LD_PRELOAD": str(FAKETIME.resolve(strict=True)), "FAKETIME": f"{error_s:+}",
             "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
 
 
 class Server:
-    def __init__(self, machine, role, port, *flags):
+    def __init__(self, machine: Machine, role: str, port: int, *flags: object) -> None:
         self.machine, self.role, self.data = machine, role, machine.data / f"{role}-{port}"
         self.address = f"{machine.host}:{port}"
         listen = machine.host if machine.on_loopback else "0.0.0.0"
@@ -32,7 +34,7 @@ class Server:
         self.start()
         machine.thread(self.notice_death)
 
-    def start(self):
+    def start(self) -> None:
         error_s = self.machine.plan.clock_error_s(self.machine.index)
         self.process = self.machine.spawn("server", "tickrec", self.role, *self.flags,
                                           variables=wrong_clock(error_s) if error_s else {},
@@ -45,7 +47,7 @@ class Server:
             if evicted := re.search(r"event=evicted session=(\w+)", line):
                 self.machine.note("evicted", recorder=process.pid, session=evicted[1])
 
-    def notice_death(self):
+    def notice_death(self) -> None:
         while True:
             time.sleep(1)
             with self.being_broken:
@@ -54,7 +56,7 @@ class Server:
                     self.start()
 
     @contextlib.contextmanager
-    def down(self, number, for_s):
+    def down(self, number: int, for_s: float) -> Iterator[None]:
         with self.being_broken:
             self.process.send_signal(number)
             self.process.wait()
@@ -62,35 +64,35 @@ class Server:
             time.sleep(for_s)
             self.start()
 
-    def crash(self, for_s):
+    def crash(self, for_s: float) -> None:
         with self.down(signal.SIGKILL, for_s):
             pass
 
-    def restart(self, for_s):
+    def restart(self, for_s: float) -> None:
         with self.down(signal.SIGTERM, for_s):
             pass
 
-    def upgrade(self, for_s):
+    def upgrade(self, for_s: float) -> None:
         with self.down(signal.SIGTERM, for_s):
             self.machine.upgrade()
 
-    def wipe(self, for_s):
+    def wipe(self, for_s: float) -> None:
         with self.down(signal.SIGKILL, for_s):
             shutil.rmtree(self.data)
 
-    def pause(self, for_s):
+    def pause(self, for_s: float) -> None:
         self.process.send_signal(signal.SIGSTOP)
         time.sleep(for_s)
         self.process.send_signal(signal.SIGCONT)
 
-    def stutter(self, for_s):
+    def stutter(self, for_s: float) -> None:
         """Slow, but never silent for long."""
         until = self.machine.now() + for_s
         while self.machine.now() < until:
             self.pause(0.3)
             time.sleep(0.02)
 
-    def fail_syncs(self, for_s):
+    def fail_syncs(self, for_s: float) -> None:
         calls = "fsync,fdatasync"
         tracer = subprocess.Popen(["strace", "-f", "-p", str(self.process.pid), f"--trace={calls}",
                                    f"--inject={calls}:error=EIO"], stderr=subprocess.PIPE)
@@ -103,7 +105,7 @@ class Server:
         self.machine.note("failed_syncs", address=self.address, began=began, ended=ended,
                           count=tracer.communicate()[1].count(b"INJECTED"))
 
-    def retire(self, for_s):
+    def retire(self, for_s: float) -> None:
         """Drains the recorder, and erases it as soon as that is said to be safe."""
         _, outcome = self.machine.tickrec("drain", self.address)
         listing, _ = self.machine.tickrec("marks", "--limit", 0, "--holder", self.address)
@@ -114,7 +116,7 @@ class Server:
         if outcome["code"] == 0:
             self.wipe(for_s)
 
-    def old_disk(self, for_s):
+    def old_disk(self, for_s: float) -> None:
         """Goes back to a copy of the folder, which knows nothing of later marks and releases."""
         copy = self.data.with_name("old-disk")
         with self.down(signal.SIGKILL, 0):
@@ -124,7 +126,7 @@ class Server:
             shutil.rmtree(self.data)
             copy.rename(self.data)
 
-    def corrupt(self, _):
+    def corrupt(self, _: float) -> None:
         """Inverts a byte in every 100 kB of every file, under the running server."""
         dice = self.machine.dice("corrupt")
         for path in sorted(self.data.iterdir()):
@@ -135,7 +137,7 @@ class Server:
                     inverted = bytes(255 - byte for byte in os.pread(file.fileno(), 1, at))
                     os.pwrite(file.fileno(), inverted, at)
 
-    def follow_schedule(self, only=None):
+    def follow_schedule(self, only: str | None = None) -> None:
         for fault in self.machine.plan.own_faults(self.machine.index):
             if fault.at_s > self.machine.booted_s and only in (None, fault.kind):
                 self.machine.sleep_until(fault.at_s)
@@ -143,7 +145,7 @@ class Server:
                 getattr(self, fault.kind)(fault.for_s)
 
 
-def file_sizes(folder):
+def file_sizes(folder: Path) -> dict[tuple[int, str], int]:
     sizes = {}
     for parent, _, names in os.walk(folder):
         for name in names:
@@ -153,7 +155,7 @@ def file_sizes(folder):
     return sizes
 
 
-def watch_disk(machine, folder):
+def watch_disk(machine: Machine, folder: Path) -> None:
     """A listing takes time, so only bytes that two listings in a row both saw are counted."""
     while True:
         peak = 0
@@ -164,7 +166,7 @@ def watch_disk(machine, folder):
         machine.note("disk", peak_bytes=peak)
 
 
-def watch_list(machine, own_gateway):
+def watch_list(machine: Machine, own_gateway: str) -> None:
     while True:
         listing, outcome = machine.tickrec("marks", "--limit", 0, "--gateways", own_gateway)
         if outcome["code"] == 0:
@@ -173,7 +175,7 @@ def watch_list(machine, own_gateway):
         time.sleep(0.5)
 
 
-def watch_status(machine, own_gateway):
+def watch_status(machine: Machine, own_gateway: str) -> None:
     while True:
         status, outcome = machine.tickrec("status", "--all", "--gateways", own_gateway)
         up = [recorder for recorder in status.get("recorders", []) if recorder["up"]]
@@ -185,7 +187,7 @@ def watch_status(machine, own_gateway):
         time.sleep(0.5)
 
 
-def start_recorder(machine):
+def start_recorder(machine: Machine) -> None:
     plan, zone = machine.plan, machine.plan.zone(machine.index)
     flags = [f"--budget={plan.size.budget_mb}MB"] + ([f"--zone={zone}"] if zone else [])
     for port in [RECORDER_PORT] + [TWIN_PORT] * plan.has_two_recorders(machine.index):
@@ -194,7 +196,7 @@ def start_recorder(machine):
         machine.thread(watch_disk, machine, server.data)
 
 
-def start_gateway(machine):
+def start_gateway(machine: Machine) -> None:
     gateway = Server(machine, "gateway", GATEWAY_PORT)
     machine.thread(gateway.follow_schedule)
     machine.thread(watch_status, machine, gateway.address)

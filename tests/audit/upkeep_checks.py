@@ -1,15 +1,15 @@
 """Checks of a mark's later life, of upgrades and drains, and of faults that stop short of death."""
-from checking import DIFFERS, OK, about_time, check, covers, met_only_in, unless
-from evidence import FIRST_BASE_S, NEWS_S
+from checking import DIFFERS, OK, Cases, about_time, check, covers, met_only_in, unless
+from evidence import FIRST_BASE_S, NEWS_S, Evidence
 from plan import COPIES, ZONES
-from record import short_id
+from record import Event, short_id
 
 STOPS = {"crash": "crashed", "hang": "hung"}
 SIGSEGV = 11
 
 
 @check
-def no_gateway_lists_a_released_mark(evidence):
+def no_gateway_lists_a_released_mark(evidence: Evidence) -> Cases:
     """A gateway that hears none of a mark's holders calls it unreachable, and promises nothing."""
     released_s = {short_id(mark): release["t"] for mark, release in evidence.released.items()}
     for listing in evidence["list"] + evidence["pages"]:
@@ -19,14 +19,14 @@ def no_gateway_lists_a_released_mark(evidence):
 
 
 @check
-def a_released_mark_does_not_open(evidence):
+def a_released_mark_does_not_open(evidence: Evidence) -> Cases:
     for attempt in evidence["reopen"]:
         if evidence.released[attempt["mark"]]["t"] + NEWS_S < attempt["began"]:
             yield attempt, unless(attempt["code"] not in (OK, DIFFERS), "it re-ran")
 
 
 @about_time
-def a_list_is_whole_or_says_who_is_silent(evidence):
+def a_list_is_whole_or_says_who_is_silent(evidence: Evidence) -> Cases:
     never = {"t": float("inf")}
     lives = [(mark["t"] + NEWS_S, evidence.releasing.get(mark_id, never)["t"] - 1,
               short_id(mark_id)) for mark_id, mark in evidence.saved.items()]
@@ -41,7 +41,7 @@ def a_list_is_whole_or_says_who_is_silent(evidence):
 
 @check
 @met_only_in("upkeep")
-def widening_only_adds(evidence):
+def widening_only_adds(evidence: Evidence) -> Cases:
     reruns = evidence.all_by("rerun", "why")
     whole = [rerun for why in ("mark", "last", "sweep") for rerun in reruns[why]
              if rerun["code"] == OK
@@ -57,7 +57,7 @@ def widening_only_adds(evidence):
 
 @check
 @met_only_in("upkeep")
-def what_the_release_stored_opens_after_the_upgrade(evidence):
+def what_the_release_stored_opens_after_the_upgrade(evidence: Evidence) -> Cases:
     """Marks that only the released programs had touched, re-run when none of those is left."""
     upgrades = [fault.at_s for fault in evidence.faults if fault.kind == "upgrade"
                 and fault.machines[0] not in evidence.plan.room_machines]
@@ -71,7 +71,7 @@ def what_the_release_stored_opens_after_the_upgrade(evidence):
 
 @check
 @met_only_in("upkeep")
-def a_drained_recorder_is_safe_to_erase(evidence):
+def a_drained_recorder_is_safe_to_erase(evidence: Evidence) -> Cases:
     for drained in evidence["drained"]:
         short = [mark for mark, holders in drained["elsewhere"].items()
                  if len(evidence.machines(holders)) < COPIES]
@@ -81,7 +81,7 @@ def a_drained_recorder_is_safe_to_erase(evidence):
 
 @check
 @met_only_in("upkeep")
-def copies_span_zones(evidence):
+def copies_span_zones(evidence: Evidence) -> Cases:
     if evidence.plan.is_upkeep:
         for answer in evidence["answer"]:
             if "mark" in answer:
@@ -93,19 +93,19 @@ def copies_span_zones(evidence):
 
 @check
 @met_only_in("upkeep")
-def a_failed_sync_acknowledges_nothing(evidence):
+def a_failed_sync_acknowledges_nothing(evidence: Evidence) -> Cases:
     for failed in evidence["failed_syncs"]:
         for _, answer in evidence.presses_between(failed["began"], failed["ended"]):
             if failed["count"] and answer and "mark" in answer and answer["t"] < failed["ended"]:
                 yield answer, unless(failed["address"] not in answer["holders"], "it is a holder")
 
 
-def has_an_unharmed_uplink(evidence, press):
+def has_an_unharmed_uplink(evidence: Evidence, press: Event) -> bool:
     return evidence.rooms[press["session"]]["todays"] and (
         evidence.fates[press["session"]] not in ("kill_uplink", "pause_uplink", "kill_both"))
 
 
-def may_wait(evidence, press):
+def may_wait(evidence: Evidence, press: Event) -> bool:
     """For a first base, for the room's own link, or for a recorder with room in its share."""
     at_s = press["t"]
     return (evidence.in_outage(press["machine"], at_s, at_s)
@@ -116,7 +116,7 @@ def may_wait(evidence, press):
 
 
 @about_time
-def a_failing_recorder_costs_a_press_under_a_second(evidence):
+def a_failing_recorder_costs_a_press_under_a_second(evidence: Evidence) -> Cases:
     for fault in evidence.faults:
         if fault.machines not in [(recorder,) for recorder in evidence.plan.recorders]:
             continue
@@ -127,7 +127,7 @@ def a_failing_recorder_costs_a_press_under_a_second(evidence):
 
 
 @about_time
-def rooms_start_and_save_marks_with_every_gateway_down(evidence):
+def rooms_start_and_save_marks_with_every_gateway_down(evidence: Evidence) -> Cases:
     for fault in evidence.faults:
         if fault.machines == evidence.plan.gateways:
             back_s = fault.at_s + fault.for_s
@@ -139,7 +139,7 @@ def rooms_start_and_save_marks_with_every_gateway_down(evidence):
                     yield answer, unless(answer["t"] < back_s, "it waited for a gateway")
 
 
-def may_have_been_refused(evidence, made_s):
+def may_have_been_refused(evidence: Evidence, made_s: float) -> bool:
     """Nobody hears a crash mark's answer, so this asks whether presses were refused when it was
     made, or when the recorders that it waited for came back."""
     back_s = max([made_s] + [fault.at_s + fault.for_s for fault in evidence.faults
@@ -150,7 +150,7 @@ def may_have_been_refused(evidence, made_s):
 
 @check
 @met_only_in("upkeep")
-def a_crash_or_hang_is_marked_and_happens_again(evidence):
+def a_crash_or_hang_is_marked_and_happens_again(evidence: Evidence) -> Cases:
     for failure in evidence["failure"]:
         mark, stop = failure["mark"] or {}, failure["stop"] or {}
         if not mark and may_have_been_refused(evidence, failure["failed_s"]):
@@ -164,7 +164,7 @@ def a_crash_or_hang_is_marked_and_happens_again(evidence):
 
 @check
 @met_only_in("upkeep")
-def a_mark_on_the_last_step_is_saved(evidence):
+def a_mark_on_the_last_step_is_saved(evidence: Evidence) -> Cases:
     """A room may stop waiting for the answer, and its uplink then goes on alone."""
     saved = evidence.first_by("saved", "session", "step")
     listed = evidence.first_by("listed", "session", "step")
