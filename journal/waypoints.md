@@ -70,3 +70,10 @@ waypoint as its shortcut.
 
 A test found one more cost. With a log buffer that held only two minutes, a room that was cut off shed the log
 between its base and the next press. A base is now also cut when the log since the last would fill half the buffer.
+
+A hold keeps only its first checkpoint, and a re-run was content with any plan that its holds could make. So a late step
+of a mark that held eight hours was played from step 0: 24 s even with no game work, and 13 s for the web page to open. A re-run
+now asks the session for a nearer checkpoint when the held one is over 45 s back (764e6d8), and the page takes 0.7 s.
+Holding every base instead would cost a heavy room 20 MB of the share for each two minutes.
+
+[Twice the peers](twice-the-peers.md) has the floor for these bytes, and two more schedules.
