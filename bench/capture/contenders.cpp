@@ -58,7 +58,8 @@ class Mirrored : public Contender {
   world::Bulletin& bulletin() { return link_.shared().bulletin; }
 
   void start_mirror() {
-    checkpointer_.emplace(link_.shared(), start_, [] { return false; }, true);
+    link_.offer_first_checkpoint();
+    checkpointer_.emplace(link_.shared(), start_);
   }
 
  private:

@@ -18,7 +18,6 @@ constexpr uint64_t kSecondsKept = 40;
 // Costly checkpoints come up to this many times less often, to stay near 1% of a processor.
 constexpr uint64_t kMostStretch = 4;
 constexpr int kRestPerCopyTime = 100;
-constexpr world::Duration kRetry = 2ms;
 constexpr size_t kMostUrgentChunks = 32;
 constexpr size_t kChunksWorthTrimming = 64;
 
@@ -29,17 +28,11 @@ world::Mirror::Limits mirror_limits(const SessionStart& start) {
 
 }  // namespace
 
-Checkpointer::Checkpointer(Shared& shared, const SessionStart& start,
-                           std::function<bool()> is_room_gone, bool copy_now)
+Checkpointer::Checkpointer(Shared& shared, const SessionStart& start)
     : shared_(shared),
       start_(start),
-      is_room_gone_(std::move(is_room_gone)),
-      mirror_(start.world_bytes, shared.bulletin, mirror_limits(start)) {
-  if (copy_now) {
-    copy({});
-    if (steps().empty()) fail(Cause::kUnavailable, "the room ended before its world was copied");
-    shared_.tray.trim();  // A light room will need little of it again.
-  }
+      mirror_(shared.tray, shared.tray_space(start.world_bytes), mirror_limits(start)) {
+  copy();
   thread_ = world::start_background_thread("tickrec-mirror", kNiceness,
                                            [this](const std::stop_token& stop) { run(stop); });
   urgent_thread_ = world::start_thread("tickrec-urgent",
@@ -97,7 +90,7 @@ void Checkpointer::run(const std::stop_token& stop) {
     const uint32_t rung = shared_.checkpoint_wanted.count();
     if (stop.stop_requested()) return;
     run_jobs(jobs_);
-    if (is_due() && !is_room_gone_()) copy(stop);
+    if (is_due()) copy();
     shared_.checkpoint_wanted.wait(rung, time_until_due());
   }
 }
@@ -122,29 +115,15 @@ void Checkpointer::run_jobs(Jobs& jobs) {
 bool Checkpointer::is_due() const { return wanted_ || shared_.bulletin.begun() >= due_; }
 
 world::Duration Checkpointer::time_until_due() const {
-  if (is_due()) return kRetry;
+  if (is_due()) return 1s;  // The room rings when it has filled the tray.
   return world::Duration(1s) * (due_ - shared_.bulletin.begun()) / start_.steps_per_second;
 }
 
-bool Checkpointer::has_jobs() const {
-  const std::lock_guard lock(mutex_);
-  return !jobs_.empty();
-}
-
-void Checkpointer::copy(const std::stop_token& stop) {
+void Checkpointer::copy() {
   const world::Duration before = world::thread_cpu_time();
   const uint64_t dropped_before = mirror_.dropped();
   std::unique_lock changing(mirror_mutex_);
-  // A room that is stopped, as by a debugger, must not hold up the saving of its marks.
-  const auto keep_waiting = [&] {
-    return !stop.stop_requested() && !has_jobs() && !is_room_gone_();
-  };
-  const std::optional<Step> step = mirror_.catch_up([&](std::span<const uint32_t> pages) {
-    changing.unlock();
-    const std::span<const char> bytes = shared_.tray.fetch(pages, keep_waiting);
-    changing.lock();
-    return bytes;
-  });
+  const std::optional<Step> step = mirror_.catch_up();
   changing.unlock();
   spent_copying_ += world::thread_cpu_time() - before;
   shared_.counters.dropped_shortcuts += mirror_.dropped() - dropped_before;
@@ -158,6 +137,7 @@ void Checkpointer::copy(const std::stop_token& stop) {
     chunk_hashes_[*step].assign(hashes.begin(), hashes.end());
   }
 
+  spent_copying_ += shared_.tray.time_to_fill;
   const uint64_t interval = start_.checkpoint_steps;
   if (!wanted_.exchange(false)) {
     shared_.counters.dropped_shortcuts += (*step - due_) / (interval * kMostStretch);

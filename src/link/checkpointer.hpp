@@ -16,9 +16,8 @@ namespace tickrec::link {
 // for, has a second thread to itself.
 class Checkpointer {
  public:
-  // With `copy_now`, the first checkpoint is made before this returns, or it throws kUnavailable.
-  Checkpointer(Shared& shared, const SessionStart& start, std::function<bool()> is_room_gone,
-               bool copy_now);
+  // The checkpoint that a room offers to its first uplink is made before this returns.
+  Checkpointer(Shared& shared, const SessionStart& start);
   ~Checkpointer();
 
   std::vector<Step> steps() const;
@@ -43,13 +42,11 @@ class Checkpointer {
   void run_jobs(Jobs& jobs);
   bool is_due() const;
   world::Duration time_until_due() const;
-  bool has_jobs() const;
-  void copy(const std::stop_token& stop);
+  void copy();
   format::Packed encode(format::Piece::Kind kind, Step step, const Earlier& earlier);
 
   Shared& shared_;
   const SessionStart start_;
-  const std::function<bool()> is_room_gone_;
 
   std::shared_mutex mirror_mutex_;  // Only copy() changes the mirror.
   world::Mirror mirror_;

@@ -5,7 +5,9 @@
 namespace tickrec::link {
 
 RoomEnd::RoomEnd(const SessionStart& start, std::span<const char> world, bool unpaced)
-    : serving_tray_(shared().tray.serve(world)) {
+    : file_("tickrec-link", sizeof(Shared) + world.size()),
+      filler_(world, shared().bulletin, shared().tray, shared().tray_space(world.size()),
+              shared().checkpoint_wanted) {
   std::array<int, 2> sockets{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, sockets.data()) != 0) {
     fail_errno("make a socket for the uplink");

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "link/shared.hpp"
+#include "world/tray_filler.hpp"
 
 namespace tickrec::link {
 
@@ -15,6 +16,8 @@ class RoomEnd {
   Shared& shared() const { return *reinterpret_cast<Shared*>(mapping_.bytes().data()); }
   // For each of Inherited, the descriptor here that an uplink gets a copy of.
   std::map<int, int> descriptors() const;
+  // Call it once the first step has its hash, and before an uplink starts.
+  void offer_first_checkpoint() { filler_.fill_unasked(); }
 
   // ---- Any thread ----
 
@@ -32,10 +35,10 @@ class RoomEnd {
   std::optional<Ticket> ticket(uint32_t client) const;
 
  private:
-  world::MemoryFile file_{"tickrec-link", sizeof(Shared)};
+  world::MemoryFile file_;
   world::Mapping mapping_{file_, world::Mapping::Access::kReadWrite};
   world::MemoryFile spool_{"tickrec-spool", 0};
-  world::Errand serving_tray_;
+  world::TrayFiller filler_;
   Fd room_socket_;
   Fd uplink_socket_;
   std::atomic<Step> newest_pressed_;

@@ -45,13 +45,18 @@ struct Shared {
   Blob<200> intake_address;
 
   // ---- Written by both ----
-  world::Bell checkpoint_wanted;
+  world::Bell checkpoint_wanted;  // Also rung when the tray is full.
   Counters counters;
   world::Bulletin bulletin;
   world::Tray tray;
   ClientKeys client_keys;
   PressTable presses;
   StepRing steps;
+
+  // The tray's space follows in the same file.
+  std::span<char> tray_space(size_t world_bytes) {
+    return {reinterpret_cast<char*>(this + 1), world_bytes};
+  }
 };
 
 // The uplink sends this to a tick thread that seems hung, which answers with its backtrace. Unless

@@ -38,7 +38,7 @@ class Feed final : public SharedFeed {
         doorbell_(std::move(descriptors.doorbell)),
         start_(decode_session_start(shared_.start.get())),
         steps_(shared_.steps),
-        checkpointer_(shared_, start_, [this] { return is_room_gone(); }, !shared_.hello) {
+        checkpointer_(shared_, start_) {
     start_.session = shared_.session;
   }
 
@@ -127,14 +127,10 @@ class Feed final : public SharedFeed {
   }
 
  private:
-  bool is_room_gone() const {
-    pollfd socket{.fd = doorbell_.get()};
-    return poll(&socket, 1, 0) == 1 && (socket.revents & POLLHUP) != 0;
-  }
-
   // kRunning while the room may yet write something.
   Phase ending() const {
-    const bool gone = is_room_gone();
+    pollfd socket{.fd = doorbell_.get()};
+    const bool gone = poll(&socket, 1, 0) == 1 && (socket.revents & POLLHUP) != 0;
     const Phase said = shared_.ended;
     if (!gone || said != Phase::kRunning) return said;
     const bool between_steps = shared_.stepping_since.load() == world::Clock::time_point();

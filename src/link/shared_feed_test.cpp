@@ -37,6 +37,7 @@ class SharedFeedTest : public testing::Test {
     begin_record();
     log_.finish({});
     settle();
+    room_->offer_first_checkpoint();
     start_uplink();
   }
 
@@ -145,7 +146,7 @@ TEST_F(SharedFeedTest, TheStepThatCrashedIsReadWithItsActions) {
   EXPECT_THAT(feed_->read_steps(), ElementsAre(StepRecord{Step(1), "step 1"}));
 }
 
-TEST_F(SharedFeedTest, AStepThatEndedJustBeforeACrashStillGetsItsHash) {
+TEST_F(SharedFeedTest, AStepThatWasHashedJustBeforeACrashKeepsItsHash) {
   begin_step();
   log_.finish({});
   capture_->end_step();

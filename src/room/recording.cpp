@@ -31,6 +31,7 @@ Recording::Recording(Options options, const world::Memory& memory, MessageDigest
   writer_.finish(messages);
   settle(capture_.settle());
   if (options_.uplink_command.empty()) return;
+  link_.offer_first_checkpoint();
   crash_report_.emplace(shared_);
   keeper_.emplace(options_.uplink_command, link_.descriptors(), shared_);
 }

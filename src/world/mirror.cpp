@@ -63,74 +63,50 @@ void apply_undo(BytesView undo, std::span<char> block) {
 
 }  // namespace
 
-Mirror::Mirror(size_t world_bytes, Bulletin& bulletin, Limits limits)
-    : bulletin_(bulletin),
+Mirror::Mirror(Tray& tray, std::span<const char> space, Limits limits)
+    : tray_(tray),
+      space_(space),
       limits_(limits),
-      copy_(world_bytes),
-      page_hashes_(world_bytes / kPageBytes),
-      block_hashes_(block_count(page_hashes_.size())),
-      suspect_(block_hashes_.size()) {
-  distrust_everything();
+      copy_(space.size()),
+      page_hashes_(space.size() / kPageBytes),
+      block_hashes_(block_count(page_hashes_.size())) {
+  if (tray_.state == Tray::State::kFull && tray_.has_every_page) return;
+  // An earlier mirror may have left it full, of changes to a world that this one lacks.
+  auto full = Tray::State::kFull;
+  tray_.state.compare_exchange_strong(full, Tray::State::kEmpty);
+  tray_.wants_every_page = true;
 }
 
-std::optional<Step> Mirror::catch_up(const Fetch& fetch) {
-  const Step step = bulletin_.begun();
-  const std::optional<StateHash> hash = bulletin_.hash_of(step);
-  if (!hash) return std::nullopt;
-  if (!checkpoints_.empty() && checkpoints_.back().step == step) return step;
-
-  std::vector<uint32_t> pages;
-  bool is_overtaken = false;
-  for (size_t left = suspect_.size(); left > 0;) {
-    const size_t blocks = gather_suspects(left, pages);
-    const std::span<const char> fetched = fetch(pages);
-    left -= blocks;
-    // The last pages may have been fetched in time even so, which the hash will show.
-    is_overtaken = bulletin_.begun() != step;
-    if (fetched.size() < pages.size() * kPageBytes || (is_overtaken && left > 0))
-      return std::nullopt;
-    const char* fresh = fetched.data();
-    for (size_t count = 0; count < blocks; ++count) {
-      fresh = copy_block(next_block_, fresh);
-      // What was fetched while a step ran may be of no step at all, so it stays suspect.
-      if (!is_overtaken) suspect_[next_block_] = 0;
-      next_block_ = (next_block_ + 1) % suspect_.size();
-    }
+std::optional<Step> Mirror::catch_up() {
+  if (tray_.state == Tray::State::kFull) {
+    const bool is_exact = take_tray();
+    tray_.state = Tray::State::kEmpty;
+    if (is_exact) return checkpoints_.back().step;
+    tray_.wants_every_page = true;
   }
-  if (StateHash{std::reduce(block_hashes_.begin(), block_hashes_.end())} != *hash) {
-    if (!is_overtaken) distrust_everything();
-    return std::nullopt;
-  }
+  auto empty = Tray::State::kEmpty;
+  tray_.state.compare_exchange_strong(empty, Tray::State::kAsked);
+  tray_.asked.ring();
+  return std::nullopt;
+}
 
-  checkpoints_.push_back({step, block_hashes_, {}});
+bool Mirror::take_tray() {
+  for (size_t block = 0; block < block_hashes_.size(); ++block) take_block(block);
+  if (StateHash{std::reduce(block_hashes_.begin(), block_hashes_.end())} != tray_.hash)
+    return false;
+
+  const Step step = tray_.step;
+  if (checkpoints_.empty() || checkpoints_.back().step != step) {
+    checkpoints_.push_back({step, block_hashes_, {}});
+  }
   while (checkpoints_.size() > 1 && step - checkpoints_[1].step >= limits_.steps) drop_oldest();
-  return step;
+  return true;
 }
 
-void Mirror::distrust_everything() {
-  for (size_t block = 0; block < suspect_.size(); ++block) {
-    suspect_[block] = first_pages(page_hashes_.size() - block * kBlockPages);
-  }
-}
-
-// Lists the suspect pages of as many blocks from next_block_ on as fill a tray, and counts those.
-size_t Mirror::gather_suspects(size_t most_blocks, std::vector<uint32_t>& pages) {
-  pages.clear();
-  size_t blocks = 0;
-  for (; blocks < most_blocks; ++blocks) {
-    const size_t block = (next_block_ + blocks) % suspect_.size();
-    suspect_[block] |= bulletin_.take_changed(block);
-    if (pages.size() + std::popcount(suspect_[block]) > Tray::kPages) break;
-    for_each_page(block, suspect_[block], [&](size_t page) { pages.push_back(page); });
-  }
-  return blocks;
-}
-
-// Takes in the block's suspect pages, which start at `fresh`, and returns where they end.
-const char* Mirror::copy_block(size_t block, const char* fresh) {
+void Mirror::take_block(size_t block) {
   Bytes undo;
-  for_each_page(block, suspect_[block], [&](size_t page) {
-    const char* const bytes = std::exchange(fresh, fresh + kPageBytes);
+  for_each_page(block, tray_.pages[block], [&](size_t page) {
+    const char* const bytes = &space_[tray_.slots[page] * kPageBytes];
     const uint64_t hash = hash_page(bytes, page);
     if (hash == page_hashes_[page]) return;
     block_hashes_[block] += hash - std::exchange(page_hashes_[page], hash);
@@ -140,13 +116,12 @@ const char* Mirror::copy_block(size_t block, const char* fresh) {
     // A page that has only ever held zeroes takes no memory.
     if (!is_zeroes(bytes) || !is_zeroes(kept)) std::memcpy(kept, bytes, kPageBytes);
   });
-  if (undo.empty()) return fresh;
+  if (undo.empty()) return;
 
   undo.shrink_to_fit();
   undo_bytes_ += undo.size();
   checkpoints_.back().undo.push_back({block, std::move(undo)});
   for (; undo_bytes_ > limits_.undo_bytes; ++dropped_) drop_oldest();
-  return fresh;
 }
 
 void Mirror::drop_oldest() {

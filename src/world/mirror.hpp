@@ -1,19 +1,16 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <vector>
 
-#include "world/bulletin.hpp"
 #include "world/tray.hpp"
 
 namespace tickrec::world {
 
 // A copy of a live world, from which its recent checkpoints can be read.
 //
-// The room is never held up. The mirror copies changed pages while the room is idle, over as many
-// steps as that takes, and hashes its own copy. Only when that hash equals a step's is there a
-// checkpoint. Earlier checkpoints are kept as the words that have changed since.
+// It takes changed pages from a Tray and hashes its own copy. Only when that hash equals a step's
+// is there a checkpoint. Earlier checkpoints are kept as the words that have changed since.
 class Mirror {
  public:
   struct Limits {
@@ -21,12 +18,12 @@ class Mirror {
     uint64_t undo_bytes;  // unless that would take more memory than this.
   };
 
-  Mirror(size_t world_bytes, Bulletin& bulletin, Limits limits);
+  // `space` is the tray's.
+  Mirror(Tray& tray, std::span<const char> space, Limits limits);
 
-  // As Tray::fetch. The mirror may be read while it waits for this.
-  using Fetch = std::function<std::span<const char>(std::span<const uint32_t> pages)>;
-  // Copies until it has a checkpoint of the current step, the next step begins or `fetch` fails.
-  std::optional<Step> catch_up(const Fetch& fetch);
+  // Empties a full tray, and returns the checkpoint that this made. If there is none, it asks for
+  // the tray to be filled.
+  std::optional<Step> catch_up();
 
   // The checkpoints' steps, oldest first.
   std::vector<Step> steps() const;
@@ -50,19 +47,17 @@ class Mirror {
   };
 
   std::deque<Checkpoint>::const_iterator find(Step step) const;
-  void distrust_everything();
-  size_t gather_suspects(size_t most_blocks, std::vector<uint32_t>& pages);
-  const char* copy_block(size_t block, const char* fresh);
+  bool take_tray();
+  void take_block(size_t block);
   void drop_oldest();
 
-  Bulletin& bulletin_;
+  Tray& tray_;
+  const std::span<const char> space_;
   const Limits limits_;
 
   Mapping copy_;
   std::vector<uint64_t> page_hashes_;
   std::vector<uint64_t> block_hashes_;
-  std::vector<PageSet> suspect_;  // May differ from the world, whatever the bulletin says.
-  size_t next_block_ = 0;
 
   std::deque<Checkpoint> checkpoints_;
   uint64_t undo_bytes_ = 0;

@@ -7,6 +7,7 @@
 #include "world/capture.hpp"
 #include "world/scratch_world.hpp"
 #include "world/test_writer.hpp"
+#include "world/tray_filler.hpp"
 
 namespace tickrec::world {
 namespace {
@@ -15,13 +16,23 @@ using namespace std::chrono_literals;
 
 class MirrorTest : public testing::Test {
  protected:
-  static constexpr size_t kPages = Tray::kPages + kBlockPages + 7;
+  static constexpr size_t kPages = 5 * kBlockPages + 7;
 
   void step(const std::function<void()>& game) {
     capture_.begin_step();
     game();
     capture_.end_step();
     hashes_[++step_] = *capture_.settle();
+  }
+
+  // Has the tray filled, and takes it.
+  std::optional<Step> catch_up(Mirror& mirror) {
+    if (const std::optional<Step> step = mirror.catch_up()) return step;
+    await_tray();
+    return mirror.catch_up();
+  }
+  void await_tray() {
+    ASSERT_TRUE(filled_.wait_until([&] { return tray_->state == Tray::State::kFull; }, 10min));
   }
 
   void expect_exact_checkpoints(const Mirror& mirror) {
@@ -39,20 +50,20 @@ class MirrorTest : public testing::Test {
   std::unique_ptr<Bulletin> bulletin_ = std::make_unique<Bulletin>();
   ScratchWorld world_{kPages * kPageBytes};
   std::unique_ptr<Tray> tray_ = std::make_unique<Tray>();
-  Errand serving_ = tray_->serve(world_.bytes());
-  Mirror::Fetch fetch_ = [this](auto pages) { return tray_->fetch(pages, [] { return true; }); };
+  Mapping space_{MemoryFile("tray", kPages* kPageBytes), Mapping::Access::kReadWrite};
+  Bell filled_;
+  TrayFiller filler_{world_.bytes(), *bulletin_, *tray_, space_.bytes(), filled_};
   Capture capture_{world_.memory(), step_, *bulletin_};
   TestWriter writer_{world_.bytes(), 5};
   std::map<Step, StateHash> hashes_{{step_, *capture_.settle()}};
 };
 
 TEST_F(MirrorTest, KeepsEachCheckpointOfTheRecentPast) {
-  Mirror mirror(world_.bytes().size(), *bulletin_,
-                {.steps = 20, .undo_bytes = limits::kWorldBytes});
-  EXPECT_EQ(mirror.catch_up(fetch_), Step(0));
+  Mirror mirror(*tray_, space_.bytes(), {.steps = 20, .undo_bytes = limits::kWorldBytes});
+  EXPECT_EQ(catch_up(mirror), Step(0));
   for (int count = 1; count <= 100; ++count) {
     step([&] { writer_.step(); });
-    if (count % 5 == 0) mirror.catch_up(fetch_);
+    if (count % 5 == 0) catch_up(mirror);
   }
   EXPECT_THAT(mirror.steps(),
               testing::ElementsAre(Step(80), Step(85), Step(90), Step(95), Step(100)));
@@ -61,37 +72,42 @@ TEST_F(MirrorTest, KeepsEachCheckpointOfTheRecentPast) {
 }
 
 TEST_F(MirrorTest, MakesNoCheckpointInMidStep) {
-  Mirror mirror(world_.bytes().size(), *bulletin_,
-                {.steps = 20, .undo_bytes = limits::kWorldBytes});
-  step([&] { EXPECT_EQ(mirror.catch_up(fetch_), std::nullopt); });
+  Mirror mirror(*tray_, space_.bytes(), {.steps = 20, .undo_bytes = limits::kWorldBytes});
+  step([&] {
+    for (int count = 0; count < 20; ++count, std::this_thread::sleep_for(1ms)) {
+      EXPECT_EQ(mirror.catch_up(), std::nullopt);
+    }
+  });
 }
 
-TEST_F(MirrorTest, PagesThatWereFetchedJustBeforeAStepStillMakeACheckpoint) {
-  Mirror mirror(world_.bytes().size(), *bulletin_,
-                {.steps = 20, .undo_bytes = limits::kWorldBytes});
-  const auto play = [&] { step([&] { ++world_.bytes()[0]; }); };
-  mirror.catch_up(fetch_);
-  play();
-  EXPECT_EQ(mirror.catch_up([&](auto pages) {
-    const std::span<const char> bytes = fetch_(pages);
-    play();
-    return bytes;
-  }),
-            Step(1));
-  EXPECT_EQ(mirror.catch_up([&](auto pages) {
-    play();
-    return fetch_(pages);
-  }),
-            std::nullopt);
-  EXPECT_EQ(mirror.catch_up(fetch_), Step(3));
+TEST_F(MirrorTest, ATrayThatIsTakenLateStillShowsItsStep) {
+  Mirror mirror(*tray_, space_.bytes(), {.steps = 20, .undo_bytes = limits::kWorldBytes});
+  mirror.catch_up();
+  await_tray();
+  step([&] { writer_.scatter(1000); });
+  EXPECT_EQ(mirror.catch_up(), Step(0));
+  EXPECT_EQ(catch_up(mirror), Step(1));
+  expect_exact_checkpoints(mirror);
+}
+
+TEST_F(MirrorTest, ANewMirrorIgnoresWhatAnEarlierOneAskedFor) {
+  const Mirror::Limits limits{.steps = 20, .undo_bytes = limits::kWorldBytes};
+  step([&] { writer_.scatter(1000); });
+  Mirror earlier(*tray_, space_.bytes(), limits);
+  catch_up(earlier);
+  step([&] { writer_.scatter(3); });
+  earlier.catch_up();
+  await_tray();
+  Mirror mirror(*tray_, space_.bytes(), limits);
+  EXPECT_EQ(catch_up(mirror), Step(2));
   expect_exact_checkpoints(mirror);
 }
 
 TEST_F(MirrorTest, DropsTheOldestWhenMemoryIsShort) {
-  Mirror mirror(world_.bytes().size(), *bulletin_, {.steps = 1000, .undo_bytes = 3000});
+  Mirror mirror(*tray_, space_.bytes(), {.steps = 1000, .undo_bytes = 3000});
   for (int count = 0; count < 10; ++count) {
     step([&] { writer_.scatter(100); });
-    mirror.catch_up(fetch_);
+    catch_up(mirror);
   }
   EXPECT_THAT(mirror.steps(), testing::ElementsAre(Step(8), Step(9), Step(10)));
   EXPECT_EQ(mirror.dropped(), 7U);
@@ -99,24 +115,22 @@ TEST_F(MirrorTest, DropsTheOldestWhenMemoryIsShort) {
 }
 
 TEST_F(MirrorTest, RecoversWhenItMissesAChange) {
-  Mirror mirror(world_.bytes().size(), *bulletin_,
-                {.steps = 20, .undo_bytes = limits::kWorldBytes});
-  mirror.catch_up(fetch_);
+  Mirror mirror(*tray_, space_.bytes(), {.steps = 20, .undo_bytes = limits::kWorldBytes});
+  catch_up(mirror);
   step([&] { world_.bytes()[0] = 1; });
   bulletin_->take_changed(0);
-  EXPECT_EQ(mirror.catch_up(fetch_), std::nullopt);
-  EXPECT_EQ(mirror.catch_up(fetch_), Step(1));
+  EXPECT_EQ(catch_up(mirror), std::nullopt);
+  EXPECT_EQ(catch_up(mirror), Step(1));
   expect_exact_checkpoints(mirror);
 }
 
 TEST_F(MirrorTest, EachCheckpointShowsOneStepWhileTheGameRunsOn) {
-  Mirror mirror(world_.bytes().size(), *bulletin_,
-                {.steps = 1'000'000, .undo_bytes = 64 * limits::kMiB});
+  Mirror mirror(*tray_, space_.bytes(), {.steps = 1'000'000, .undo_bytes = 64 * limits::kMiB});
   std::atomic<int> made = 0;
   {
     const std::jthread uplink([&](const std::stop_token& stop) {
       for (std::optional<Step> last; !stop.stop_requested(); std::this_thread::sleep_for(20us)) {
-        const std::optional<Step> step = mirror.catch_up(fetch_);
+        const std::optional<Step> step = mirror.catch_up();
         if (step && std::exchange(last, step) != step) ++made;
       }
     });

@@ -1,0 +1,96 @@
+#include "world/tray_filler.hpp"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+namespace tickrec::world {
+namespace {
+
+// Against one scanner, this gets a sixth of a processor.
+constexpr int kNiceness = 7;
+constexpr Duration kRetry = std::chrono::milliseconds(2);
+constexpr size_t kSlotsAlwaysKept = 256;
+
+}  // namespace
+
+TrayFiller::TrayFiller(std::span<const char> world, Bulletin& bulletin, Tray& tray,
+                       std::span<char> space, Bell& filled)
+    : world_(world),
+      bulletin_(bulletin),
+      tray_(tray),
+      space_(space),
+      filled_(filled),
+      suspect_(block_count(world.size() / kPageBytes)),
+      errand_("tickrec-tray", [this] { work(); }, kNiceness, &tray.asked) {}
+
+void TrayFiller::fill_unasked() {
+  tray_.wants_every_page = true;
+  tray_.state = Tray::State::kAsked;
+  work();
+}
+
+void TrayFiller::work() {
+  if (tray_.state != Tray::State::kAsked) return;
+  if (!std::exchange(is_filling_, true)) {
+    std::fill_n(tray_.pages.begin(), suspect_.size(), 0);
+    tray_.time_to_fill = {};
+    slots_used_ = 0;
+  }
+  const Duration start = thread_cpu_time();
+  const bool is_full = catch_up();
+  tray_.time_to_fill += thread_cpu_time() - start;
+  if (!is_full) {
+    std::this_thread::sleep_for(kRetry);
+    return errand_.ask();
+  }
+  is_filling_ = false;
+  tray_.state = Tray::State::kFull;
+  filled_.ring();
+  free_spare_slots();
+}
+
+bool TrayFiller::catch_up() {
+  const Step step = bulletin_.begun();
+  const std::optional<StateHash> hash = bulletin_.hash_of(step);
+  if (!hash) return false;
+  if (tray_.wants_every_page.exchange(false)) {
+    for (size_t block = 0; block < suspect_.size(); ++block) {
+      suspect_[block] = first_pages(world_.size() / kPageBytes - block * kBlockPages);
+    }
+  }
+  for (size_t count = 0; count < suspect_.size(); ++count) {
+    PageSet& pages = suspect_[next_block_];
+    pages |= bulletin_.take_changed(next_block_);
+    copy(next_block_, pages);
+    // What was copied while a step ran may be of no step at all, so it stays suspect.
+    if (bulletin_.begun() != step) return false;
+    pages = 0;
+    next_block_ = (next_block_ + 1) % suspect_.size();
+  }
+  tray_.step = step;
+  tray_.hash = *hash;
+  tray_.has_every_page = slots_used_ == world_.size() / kPageBytes;
+  return true;
+}
+
+void TrayFiller::copy(size_t block, PageSet pages) {
+  for_each_page(block, pages & ~tray_.pages[block],
+                [&](size_t page) { tray_.slots[page] = slots_used_++; });
+  tray_.pages[block] |= pages;
+  for_each_page(block, pages, [&](size_t page) {
+    std::memcpy(&space_[tray_.slots[page] * kPageBytes], &world_[page * kPageBytes], kPageBytes);
+  });
+}
+
+void TrayFiller::free_spare_slots() {
+  const size_t kept = std::max(kSlotsAlwaysKept, 2 * slots_used_);
+  if (slots_touched_ > kept) {
+    madvise(&space_[kept * kPageBytes], (slots_touched_ - kept) * kPageBytes, MADV_REMOVE);
+  }
+  slots_touched_ = std::clamp(slots_touched_, slots_used_, kept);
+}
+
+}  // namespace tickrec::world

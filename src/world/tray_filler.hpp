@@ -1,0 +1,42 @@
+#pragma once
+
+#include <vector>
+
+#include "world/tray.hpp"
+
+namespace tickrec::world {
+
+// The room's end of a Tray: a thread that gives way to hashing, and never holds up a step. When
+// asked, it copies changed pages while the room is idle, over as many steps as it takes to catch
+// up.
+class TrayFiller {
+ public:
+  // `space` is the tray's. It rings `filled` whenever the tray has become full.
+  TrayFiller(std::span<const char> world, Bulletin& bulletin, Tray& tray, std::span<char> space,
+             Bell& filled);
+
+  // Puts the whole world on the tray, on this thread, before any mirror asks. It must be hashed.
+  void fill_unasked();
+
+ private:
+  void work();
+  // Returns whether it had copied everything before the next step began.
+  bool catch_up();
+  void copy(size_t block, PageSet pages);
+  void free_spare_slots();
+
+  const std::span<const char> world_;
+  Bulletin& bulletin_;
+  Tray& tray_;
+  const std::span<char> space_;
+  Bell& filled_;
+
+  std::vector<PageSet> suspect_;  // May differ from the tray, whatever the bulletin says.
+  size_t next_block_ = 0;
+  bool is_filling_ = false;
+  size_t slots_used_ = 0;
+  size_t slots_touched_ = 0;
+  Errand errand_;
+};
+
+}  // namespace tickrec::world
