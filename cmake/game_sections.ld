@@ -10,6 +10,7 @@ SECTIONS {
     KEEP(EXCLUDE_FILE(*libstdc++.a:* *libgcc*.a:* *crtbegin*.o *libtickrec_ingame.a:*)
          *(.init_array))
     HIDDEN(tickrec_constructors_end = .);
+    . += 8; /* So that a control, which moves constants, does not take that end for the next one. */
   }
 } INSERT AFTER .fini_array;
 

@@ -56,9 +56,18 @@ struct Rerun {
     return {steps.first, target.choice.to ? steps.last : recording.log_end_after(steps.first)};
   }
 
+  // A take-over plays no recorded step, so its patch is tried on those that follow, or else precede.
+  static StepRange steps_to_try(rerun::Recording& recording, StepRange window, Step start) {
+    const Step last = recording.log_end_after(start);
+    return last > start ? StepRange{start, last} : StepRange{std::min(window.first, start), start};
+  }
+
   [[noreturn]] void become_server(Context& context, rerun::Recording& recording,
                                   rerun::Trial trial) const {
-    trial.steps = steps_to_serve(recording, trial.steps);
+    const StepRange window = std::exchange(trial.steps, steps_to_serve(recording, trial.steps));
+    rerun::Trial tried = trial;
+    if (take_over) tried.steps = steps_to_try(recording, window, trial.steps.first);
+    fmt::print(stderr, "{}", rerun::vouch_for_patch(recording, std::move(tried)));
     const auto serving = take_over ? rerun::Serving::kTakeOver : rerun::Serving::kWatch;
     setenv(room::kResumeVariable, rerun::prepare_resume(recording, trial, serving).c_str(), 1);
     if (context.flags().contains("config"))

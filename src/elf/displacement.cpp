@@ -1,5 +1,6 @@
 // Code that is position-independent can be moved only as a whole, so the whole image moves, and the
-// address of each function becomes that of a new jump to it.
+// address of each function becomes that of a new jump to it. A run of constants is copied, and a run
+// of globals gets a gap before it.
 #include "elf/displacement.hpp"
 
 #include <elf.h>
@@ -19,7 +20,8 @@ constexpr uint64_t kPageBytes = 4096;
 constexpr uint64_t kJumpBytes = 16;
 // Binary 101011 changes every short run of bits, and a prime changes every small remainder.
 constexpr uint64_t kAlignmentsMoved = 43;
-constexpr uint64_t kLargestMultipliedAlignment = 1024;  // The globals have 64 KiB of room.
+constexpr uint64_t kRoomForGlobalsBytes = 64 << 10;
+constexpr uint64_t kLargestMultipliedAlignment = kRoomForGlobalsBytes / 64;
 constexpr uint64_t kLargestGapBytes = 1 << 20;
 constexpr uint64_t kRoomToGrowBytes = 64 << 20;  // Segments can claim far more than their file has.
 
@@ -30,19 +32,43 @@ constexpr std::array<int64_t, 13> kAddressTags{
 uint64_t round_up(uint64_t value, uint64_t unit) { return (value + unit - 1) / unit * unit; }
 
 // Lua takes an address modulo one less than a power of two, and other tables its lowest bits.
-bool changes_buckets(uint64_t distance) {
-  return distance % 3 != 0 && distance % 7 != 0 && distance % 31 != 0 && (distance & 16) != 0;
+bool changes_buckets(uint64_t distance, uint64_t alignment) {
+  return distance % 3 != 0 && distance % 7 != 0 && distance % 31 != 0 &&
+         (distance & alignment) != 0;
+}
+
+// Of the immediate that follows an instruction's memory operand. `before` ends with its ModRM byte.
+uint64_t immediate_bytes(BytesView before) {
+  const auto byte = [&](size_t back) { return static_cast<uint8_t>(before[before.size() - back]); };
+  const bool is_test = (byte(1) & 0x38) == 0;
+  const bool is_short = byte(3) == 0x66 || (byte(4) == 0x66 && (byte(3) & 0xf0) == 0x40);
+  switch (byte(2)) {
+    case 0x6b: case 0x80: case 0x83: case 0xc0: case 0xc1: case 0xc6:
+      return 1;
+    case 0x70: case 0xba: case 0xc2: case 0xc4:
+      return byte(3) == 0x0f ? 1 : 0;
+    case 0xf6:
+      return is_test ? 1 : 0;
+    case 0xf7:
+      if (!is_test) return 0;
+      [[fallthrough]];
+    case 0x69: case 0x81: case 0xc7:
+      return is_short ? 2 : 4;
+    default:
+      return byte(4) == 0x0f && byte(3) == 0x3a ? 1 : 0;
+  }
 }
 
 class Displacement {
  public:
-  explicit Displacement(const File& library)
+  Displacement(const File& library, const std::vector<Run>& runs)
       : library_(library),
         image_(library.bytes()),
         header_(ByteReader(image_).fixed<Elf64_Ehdr>()) {
     choose_distance();
     group_segments();
     place_jumps();
+    for (const Run& run : runs) is_global(run.front()->address) ? part_globals(run) : copy(run);
   }
 
   Bytes finish() && {
@@ -68,6 +94,12 @@ class Displacement {
     uint64_t offset = 0;
   };
 
+  // Bytes that move by a distance of their own.
+  struct Move {
+    uint64_t size;
+    uint64_t distance;
+  };
+
   BytesView section_headers() const {
     return library_.bytes().substr(header_.e_shoff, header_.e_shnum * sizeof(Elf64_Shdr));
   }
@@ -86,13 +118,12 @@ class Displacement {
   char* in_image(BytesView part) { return &image_[part.data() - library_.bytes().data()]; }
 
   void choose_distance() {
-    uint64_t alignment = 16;
     edit_each<Elf64_Shdr>(section_headers(), [&](const Elf64_Shdr& section) {
       if ((section.sh_flags & SHF_ALLOC) != 0)
-        alignment = std::max(alignment, section.sh_addralign);
+        alignment_ = std::max(alignment_, section.sh_addralign);
     });
-    limits::check_bytes("the library's alignment", alignment, kLargestGapBytes / 2);
-    distance_ = alignment * (alignment <= kLargestMultipliedAlignment ? kAlignmentsMoved : 1);
+    limits::check_bytes("the library's alignment", alignment_, kLargestGapBytes / 2);
+    distance_ = alignment_ * (alignment_ <= kLargestMultipliedAlignment ? kAlignmentsMoved : 1);
   }
 
   void group_segments() {
@@ -116,30 +147,86 @@ class Displacement {
     uint64_t next = round_up(code.end, kJumpBytes);
     for (const Symbol& symbol : std::views::reverse(library_.symbols())) {
       if (symbol.kind != Symbol::Kind::kFunction || jumps_.contains(symbol.address)) continue;
-      while (!changes_buckets(next - symbol.address)) next += kJumpBytes;
+      while (!changes_buckets(next - symbol.address, kJumpBytes)) next += kJumpBytes;
       jumps_[symbol.address] = next;
       next += kJumpBytes;
     }
     code.data_end = code.end = next;
   }
 
-  uint64_t new_address(uint64_t address) const {
-    const auto jump = jumps_.find(address);
-    return jump != jumps_.end() ? jump->second : address + distance_;
+  bool is_global(uint64_t address) const {
+    const Segment& globals = library_.segments().back();
+    return address - globals.address <= globals.memory_bytes;
   }
 
-  // Code takes a function's address with `lea reg, [rip + offset]`. Other bytes that look like one
-  // have no real chance of also leading exactly to a function.
+  uint64_t good_distance_from(uint64_t least) const {
+    uint64_t distance = round_up(least, alignment_);
+    while (!changes_buckets(distance, alignment_)) distance += alignment_;
+    return distance;
+  }
+
+  // Code that reads a constant without taking its address goes on reading the old one.
+  void copy(const Run& constants) {
+    Group& code = groups_.front();
+    if (constants.back()->address >= code.end) return;
+    const uint64_t distance = good_distance_from(code.end + alignment_ - constants.front()->address);
+    for (const Symbol* constant : constants) {
+      if (constant->size > library_.from(constant->address).size()) continue;
+      moves_[constant->address] = {constant->size, distance};
+      code.data_end = code.end = std::max(code.end, constant->address + constant->size + distance);
+    }
+  }
+
+  // All that follows the run moves with it, until the next one.
+  void part_globals(const Run& run) {
+    const Segment& globals = library_.segments().back();
+    const uint64_t begin = run.front()->address;
+    const uint64_t distance = good_distance_from(new_place(begin) - begin + alignment_);
+    if (distance > kRoomForGlobalsBytes) return;
+    if (!moves_.empty() && is_global(moves_.rbegin()->first))
+      moves_.rbegin()->second.size = begin - moves_.rbegin()->first;
+    moves_[begin] = {globals.address + globals.memory_bytes - begin, distance};
+    Group& group = groups_.back();
+    group.end = globals.address + globals.memory_bytes + distance;
+    group.data_end = new_place(globals.address + globals.data.size() - 1) + 1;
+  }
+
+  // Of the byte at `address`.
+  uint64_t new_place(uint64_t address) const {
+    const Move* const move = move_of(address);
+    return address + (move != nullptr ? move->distance : distance_);
+  }
+
+  const Move* move_of(uint64_t address) const {
+    const auto after = moves_.upper_bound(address);
+    if (after == moves_.begin()) return nullptr;
+    const auto& [begin, move] = *std::prev(after);
+    return address - begin < move.size ? &move : nullptr;
+  }
+
+  // Of a pointer, which may be to the end of a table.
+  uint64_t new_address(uint64_t address) const {
+    if (const auto jump = jumps_.find(address); jump != jumps_.end()) return jump->second;
+    const bool may_be_an_end = move_of(address) == nullptr && move_of(address - 1) != nullptr &&
+                               library_.symbol_at(address) == nullptr &&
+                               std::ranges::count(library_.sections(), address, &Section::address) == 0;
+    return may_be_an_end ? new_place(address - 1) + 1 : new_place(address);
+  }
+
+  // Code takes an address with `lea reg, [rip + offset]`, and reaches a global with any such operand.
+  // Other bytes that look like one have no real chance of also leading to a function or a global.
   void edit_code(const Segment& segment) {
-    constexpr size_t kLeaBytes = 7;
+    constexpr size_t kOpcodeBytes = 4;
     const BytesView code = segment.data;
-    for (size_t at = 0; at + kLeaBytes <= code.size(); ++at) {
-      if (code[at + 1] != '\x8d' || (code[at] & 0xfb) != 0x48 || (code[at + 2] & 0xc7) != 0x05)
-        continue;
-      const uint64_t next_instruction = segment.address + at + kLeaBytes;
-      edit_each<int32_t>(code.substr(at + 3, 4), [&](int32_t& offset) {
-        offset = static_cast<int32_t>(new_address(next_instruction + offset) -
-                                      (next_instruction + distance_));
+    for (size_t at = kOpcodeBytes; at + sizeof(int32_t) <= code.size(); ++at) {
+      if ((code[at - 1] & 0xc7) != 0x05) continue;
+      const bool is_lea = code[at - 2] == '\x8d' && (code[at - 3] & 0xfb) == 0x48;
+      const uint64_t next_instruction =
+          segment.address + at + sizeof(int32_t) + immediate_bytes(code.substr(0, at));
+      const uint64_t target = next_instruction + ByteReader(code.substr(at)).fixed<int32_t>();
+      if (!is_lea && !is_global(target)) continue;
+      edit_each<int32_t>(code.substr(at, sizeof(int32_t)), [&](int32_t& offset) {
+        offset += static_cast<int32_t>(new_address(target) - target - distance_);
       });
     }
   }
@@ -162,7 +249,8 @@ class Displacement {
                              ELF64_ST_TYPE(symbol.st_info) != STT_TLS;
     if (!has_address) return;
     if (jumps_.contains(symbol.st_value) && symbol.st_size > 0) symbol.st_size = kJumpBytes;
-    symbol.st_value = new_address(symbol.st_value);
+    const uint64_t address = symbol.st_value;
+    symbol.st_value = jumps_.contains(address) ? new_address(address) : new_place(address);
   }
 
   // The word in the file is edited too, since a schema is read from there.
@@ -173,7 +261,7 @@ class Displacement {
       edit_each<int64_t>(library_.from(entry.r_offset).substr(0, 8),
                          [&](int64_t& word) { word = entry.r_addend; });
     }
-    entry.r_offset += distance_;
+    entry.r_offset = new_place(entry.r_offset);
   }
 
   void append_groups() {
@@ -188,10 +276,26 @@ class Displacement {
                     &image_[group.offset + segment.address + distance_ - group.address]);
       }
     }
+    copy_moves();
     for (const auto& [function, jump] : jumps_) {
       Bytes code = "\xe9";
       ByteWriter(code).fixed(static_cast<int32_t>(function + distance_ - (jump + 5)));
       std::ranges::copy(code, &image_[groups_.front().offset + jump - groups_.front().address]);
+    }
+  }
+
+  void copy_moves() {
+    const Group& globals = groups_.back();
+    if (const auto first = moves_.lower_bound(globals.address); first != moves_.end()) {
+      const uint64_t old_place = globals.offset + first->first + distance_ - globals.address;
+      std::fill(image_.begin() + std::min(old_place, image_.size()), image_.end(), '\0');
+    }
+    for (const auto& [address, move] : moves_) {
+      const Group& group = is_global(address) ? groups_.back() : groups_.front();
+      const BytesView data = library_.from(address).substr(0, move.size);
+      if (data.empty()) continue;
+      std::copy_n(in_image(data), data.size(),
+                  &image_[group.offset + address + move.distance - group.address]);
     }
   }
 
@@ -221,13 +325,15 @@ class Displacement {
   const File& library_;
   Bytes image_;
   const Elf64_Ehdr header_;
+  uint64_t alignment_ = 16;
   uint64_t distance_ = 0;
+  std::map<uint64_t, Move> moves_;  // By old address.
   std::vector<Group> groups_;
   std::map<uint64_t, uint64_t> jumps_;  // By the old address of each function.
 };
 
 }  // namespace
 
-Bytes displace(const File& library) { return Displacement(library).finish(); }
+Bytes displace(const File& library, const std::vector<Run>& runs) { return Displacement(library, runs).finish(); }
 
 }  // namespace tickrec::elf

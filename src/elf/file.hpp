@@ -33,6 +33,7 @@ struct Symbol {
   uint64_t address = 0;
   uint64_t size = 0;
   Kind kind = Kind::kObject;
+  uint32_t number = 0;  // In the order of linking.
 };
 
 // The source of the symbols that name a game's gates (src/ingame/gates.S) after their imports.

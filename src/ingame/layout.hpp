@@ -17,6 +17,7 @@ constexpr uint64_t kWorldGrainBytes = 256 << 10;
 constexpr uint64_t kWorldAddress = 0x2a5e'8000'0000;
 constexpr uint64_t kGlobalsAddress = kWorldAddress + kPageBytes;
 constexpr uint64_t kLibraryAddress = kWorldAddress - (1ULL << 30);
+constexpr uint64_t kRuntimeAddress = kWorldAddress - (64 << 20);  // As in cmake/game_sections.ld.
 constexpr uint64_t kWorldLimitAddress = kWorldAddress + (4ULL << 30);
 
 // The game's stack, and the memory through which it is called. Neither is part of the world.

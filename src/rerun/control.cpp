@@ -3,6 +3,7 @@
 #include "elf/displacement.hpp"
 #include "rerun/side_by_side.hpp"
 #include "schema/hand_over.hpp"
+#include "schema/relocation.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -14,6 +15,13 @@ std::optional<Stop> advance(Replay& replay) {
   } catch (const Stopped& stopped) {
     return stopped.stop();
   }
+}
+
+bool is_like_the_patch(const std::vector<schema::Difference>& fields, const Report& report) {
+  if (!report.first_difference) return false;
+  return std::ranges::find_first_of(fields, report.first_difference->fields, {},
+                                    &schema::Difference::path,
+                                    &schema::Difference::path) != fields.end();
 }
 
 }  // namespace
@@ -28,42 +36,59 @@ ControlRun::ControlRun(const Replay& original, Step start, const schema::Program
   for (const std::string& name : schema::Pairing(original.program(), patched).changed_structs()) {
     options_.control->add_moved_types(name);
   }
+  const std::vector<elf::Run> runs = schema::Relocation(original.program(), patched).parted_data();
+  if (!runs.empty()) parted_ = elf::displace(original.program().file(), runs);
 }
 
-std::optional<std::string> ControlRun::doubt_by(Step last) {
-  if (last <= std::exchange(cleared_, std::max(cleared_, last))) return std::nullopt;
-  std::optional<std::string> difference;
+void ControlRun::vouch_for(Report& report, Step last) {
+  if (last <= std::exchange(cleared_, std::max(cleared_, last))) return;
+  const std::optional<Departure> parted = parted_ ? try_with(*parted_, last) : std::nullopt;
+  if (parted_ && !parted) return;
+  std::optional<Departure> departure = try_with(elf::displace(elf::File(start_.library)), last);
+  if (!departure && parted && is_like_the_patch(parted->fields, report)) departure = parted;
+  if (departure) {
+    report.hand_over_notes.push_back(fmt::format(
+        "With no patch, but moved to other addresses, the original code {}. The world may keep an "
+        "address as an offset, a hash or a table's key, so the patched world {}",
+        departure->what, schema::kDoubt));
+  } else if (parted) {
+    parted_.reset();
+    report.not_compared.push_back(fmt::format(
+        "offsets between constants or globals, if the world keeps any (the patch moves them apart, "
+        "and with that done the original code {})", parted->what));
+  }
+}
+
+std::optional<ControlRun::Departure> ControlRun::try_with(const Bytes& library, Step last) const {
   try {
-    difference = first_difference(last);
+    return first_departure(library, last);
+  } catch (const Stopped& stopped) {
+    return Departure{stopped.stop().how};
   } catch (const Error& error) {
     if (error.cause() != Cause::kRefused) throw;
-    difference = fmt::format("cannot take the world over ({})", error.what());
+    return Departure{fmt::format("cannot take the world over ({})", error.what())};
   }
-  if (!difference) return std::nullopt;
-  return fmt::format(
-      "With no patch, but moved to other addresses, the original code {}. The world may keep an "
-      "address as an offset, a hash or a table's key, so the patched world {}",
-      *difference, schema::kDoubt);
 }
 
-std::optional<std::string> ControlRun::first_difference(Step last) const {
-  const Bytes library = elf::displace(elf::File(start_.library));
+std::optional<ControlRun::Departure> ControlRun::first_departure(const Bytes& library,
+                                                                 Step last) const {
   Replay original(session_, start_, last, options_, &library);
   Replay moved(original, library);
   moved.go_on();
   moved.take_over(original);
   for (SideBySide both(original, moved);;) {
     if (const auto values = both.compare().values; !values.empty()) {
-      return fmt::format("has {} as {} and not {} in step {}", values[0].path, values[0].patched,
-                         values[0].original, original.step());
+      return Departure{fmt::format("has {} as {} and not {} in step {}", values[0].path,
+                                   values[0].patched, values[0].original, original.step()),
+                       values};
     }
     if (original.at_end()) return std::nullopt;
     const std::optional<Stop> theirs = advance(moved);
     if (original.advance_like(theirs ? nullptr : &moved)) continue;
     const std::optional<Stop> ours = advance(original);
     if (ours && theirs) return std::nullopt;
-    if (ours) return fmt::format("finishes step {}", ours->step);
-    if (theirs) return theirs->how;
+    if (ours) return Departure{fmt::format("finishes step {}", ours->step)};
+    if (theirs) return Departure{theirs->how};
   }
 }
 

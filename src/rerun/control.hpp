@@ -1,6 +1,7 @@
 #pragma once
 
 #include "rerun/replay.hpp"
+#include "rerun/report.hpp"
 #include "schema/pairing.hpp"
 
 namespace tickrec::rerun {
@@ -16,14 +17,24 @@ class ControlRun {
   ControlRun(const Replay& original, Step start, const schema::Program& patched,
              const PlayerOptions& player);
 
-  // Plays as far as `last`, unless it has already. Returns a note for the report if it has a doubt.
-  std::optional<std::string> doubt_by(Step last);
+  // Plays as far as `last`, unless it has already. Tells the report of a doubt, or of what it could
+  // not try.
+  void vouch_for(Report& report, Step last);
 
  private:
-  std::optional<std::string> first_difference(Step last) const;
+  struct Departure {
+    std::string what;  // Completes "the original code ...".
+    std::vector<schema::Difference> fields;
+  };
+
+  std::optional<Departure> try_with(const Bytes& library, Step last) const;
+  std::optional<Departure> first_departure(const Bytes& library, Step last) const;
 
   const format::SessionInfo& session_;
   const Snapshot start_;
+  // The original, with its data parted as the patch's is. That can break it, so what it does counts
+  // only if it is what the patch did.
+  std::optional<Bytes> parted_;
   ReplayOptions options_;
   Step cleared_;
 };

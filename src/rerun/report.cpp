@@ -114,11 +114,7 @@ std::string patch_lines(const Report& report) {
         "allocation alone can cause:\n{}",
         undescribed->step, list_fields(*undescribed, "original", "patched"));
   }
-  for (const std::string& note : report.hand_over_notes) {
-    if (!is_doubt(note)) text += "Carried over: " + note + "\n";
-  }
-  for (const std::string& part : report.not_compared) text += "Not compared: " + part + "\n";
-  return text;
+  return text + caveat_lines(report);
 }
 
 std::string check_lines(const Side& side, std::string_view whose) {
@@ -160,6 +156,15 @@ Json to_json(const StepSet& steps) {
     pairs.push_back({range.first.number(), range.last.number()});
   }
   return pairs;
+}
+
+std::string caveat_lines(const Report& report) {
+  std::string text;
+  for (const std::string& note : report.hand_over_notes) {
+    if (!is_doubt(note)) text += "Carried over: " + note + "\n";
+  }
+  for (const std::string& part : report.not_compared) text += "Not compared: " + part + "\n";
+  return text;
 }
 
 std::string unverified_lines(const StepSet& unverified) {

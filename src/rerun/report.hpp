@@ -74,6 +74,8 @@ Json to_json(const Report& report);
 std::string to_text(const Report& report);
 // Pairs of first and last step.
 Json to_json(const StepSet& steps);
+// What the hand-over did, and what was not compared.
+std::string caveat_lines(const Report& report);
 // A line for each run of steps that the live room left unhashed (rule 9).
 std::string unverified_lines(const StepSet& unverified);
 // "failed first at step 9: ...", "passed ..." or "was never exercised".

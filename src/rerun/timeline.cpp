@@ -16,6 +16,7 @@ void xor_page(char* __restrict into, const char* __restrict other) {
 }  // namespace
 
 Timeline::Timeline(Recording& recording, const Trial& trial) : first_(trial.steps.first) {
+  vouch_for_patch(recording, trial);
   const auto debug_info = trial.patched ? format::DebugInfo::kWith : format::DebugInfo::kWithout;
   std::optional<Replay> original;
   original.emplace(recording, trial.steps,

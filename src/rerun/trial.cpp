@@ -184,7 +184,7 @@ class TrialRun {
     report_.first_difference = {step, std::move(found.values), found.more_values};
     end_comparison();
     if (!trial_.finish_original) original_.replay.reset();
-    if (!trial_.check) run_control(step);  // Now, while the patched build plays on.
+    if (!relies_on_every_step()) run_control(step);  // Now, while the patched build plays on.
   }
 
   // Until its first difference the patch only repeats the original. If that goes on to fail, those
@@ -204,17 +204,20 @@ class TrialRun {
                      patched_.replay->program(), trial_.player);
   }
 
+  bool relies_on_every_step() const { return trial_.check || trial_.shown; }
+
   // Nothing if the report does not put anything down to the patch.
   std::optional<Step> last_step_relied_on() const {
     if (report_.verdict() == Report::Verdict::kCrashed) return patched_.stop->step;
     if (report_.verdict() != Report::Verdict::kDiffers) return std::nullopt;
-    return trial_.check || original_.stop ? report_.steps.last : report_.first_difference->step;
+    return relies_on_every_step() || original_.stop ? report_.steps.last
+                                                    : report_.first_difference->step;
   }
 
   void run_control(Step last) {
     if (!control_ || report_.verdict() == Report::Verdict::kRefused) return;
     laps_.end("play");
-    if (auto doubt = control_->doubt_by(last)) report_.hand_over_notes.push_back(*doubt);
+    control_->vouch_for(report_, last);
     laps_.end("control");
   }
 
@@ -266,6 +269,17 @@ Report run_trial(Recording& recording, const Trial& trial) {
   laps.end("finish");
   report.laps = laps;
   return report;
+}
+
+std::string vouch_for_patch(Recording& recording, Trial trial) {
+  if (!trial.patched || trial.steps.first == Step(0) || trial.steps.count() == 1) return {};
+  trial.shown = true;
+  trial.finish_original = false;
+  trial.player.show_output = false;
+  const Report report = run_trial(recording, trial);
+  if (const auto refusal = refusal_for(report.hand_over_notes))
+    fail(Cause::kRefused, "{}", *refusal);
+  return caveat_lines(report);
 }
 
 }  // namespace tickrec::rerun

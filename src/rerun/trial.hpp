@@ -18,6 +18,7 @@ struct Trial {
   std::optional<CheckSource> check;
   bool stop_at_failed_check = false;
   bool finish_original = true;  // If not, it ends at the first difference.
+  bool shown = false;  // Someone will look at the patched world, at any of the steps.
   bool list_hashes = false;
   bool hash_from_scratch = false;
   PlayerOptions player;
@@ -30,5 +31,9 @@ struct Trial {
 // step is played by both, from the step before it.
 // Throws if the steps cannot be re-run. What a game does is reported instead.
 Report run_trial(Recording& recording, const Trial& trial);
+
+// For whoever is about to show the patched build's world at these steps. Throws kRefused if its
+// hand-over is in doubt, and otherwise returns a report's lines on what that leaves open.
+std::string vouch_for_patch(Recording& recording, Trial trial);
 
 }  // namespace tickrec::rerun

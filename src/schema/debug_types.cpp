@@ -57,6 +57,18 @@ bool is_record(int tag) {
          tag == DW_TAG_enumeration_type;
 }
 
+// "Coin::*" for a pointer to one of Coin's fields, as the name of a template spells it.
+std::string name_of_member_pointer(Dwarf_Die& pointer) {
+  Dwarf_Attribute found;
+  Dwarf_Die owner;
+  std::optional<Dwarf_Die> member = plain_type_of(pointer);
+  if (!member || dwarf_tag(&*member) == DW_TAG_subroutine_type ||
+      dwarf_formref_die(dwarf_attr(&pointer, DW_AT_containing_type, &found), &owner) == nullptr) {
+    return "*";
+  }
+  return std::string(name_of(owner)) + "::*";
+}
+
 // The name of a member's or variable's type, enough to tell whether that type has changed.
 std::string type_name_of(Dwarf_Die& die, int& types_left) {
   std::optional<Dwarf_Die> type = plain_type_of(die);
@@ -71,6 +83,7 @@ std::string type_name_of(Dwarf_Die& die, int& types_left) {
     return fmt::format("{} bytes in encoding {}", dwarf_bytesize(&*type),
                        number_of(*type, DW_AT_encoding));
   }
+  if (tag == DW_TAG_ptr_to_member_type) return name_of_member_pointer(*type);
   if (!is_record(tag)) return "*";
   if (!name_of(*type).empty()) return std::string(name_of(*type));
   std::string members = "{";

@@ -21,9 +21,18 @@ TEST(Displacement, NothingKeepsItsAddress) {
   }
 }
 
-TEST(Displacement, TheCodePlaysOnAsBeforeWithItsTablesMoved) {
+TEST(Displacement, DataIsPartedWhereAPatchPartsIt) {
   const Program& original = zoo::program("original");
-  const Program displaced(elf::displace(original.file()));
+  EXPECT_TRUE(Relocation(original, original).parted_data().empty());
+  const auto runs = Relocation(original, zoo::program("new_global")).parted_data();
+  const Program displaced(elf::displace(original.file(), runs));
+  EXPECT_GT(runs.size(), 2);
+  EXPECT_EQ(Relocation(original, displaced).parted_data(), runs);
+}
+
+void expect_the_same_play(const std::vector<elf::Run>& runs) {
+  const Program& original = zoo::program("original");
+  const Program displaced(elf::displace(original.file(), runs));
   const Bytes before = zoo::world_at(40), after = zoo::world_at(90);
   const Fd file(memfd_create("zoo", 0), "make a memory file");
   write_all(file.get(), displaced.file().bytes());
@@ -42,6 +51,13 @@ TEST(Displacement, TheCodePlaysOnAsBeforeWithItsTablesMoved) {
   append_action(caught, {.client = 1, .data = "no number"});
   EXPECT_EQ(game::unpack_messages(room.game().step(Step(91), caught).packed).at(0).data,
             "not a number");
+}
+
+TEST(Displacement, TheCodePlaysOnAsBeforeWithItsTablesMoved) { expect_the_same_play({}); }
+
+TEST(Displacement, TheCodePlaysOnAsBeforeWithItsDataParted) {
+  expect_the_same_play(
+      Relocation(zoo::program("original"), zoo::program("new_global")).parted_data());
 }
 
 }  // namespace

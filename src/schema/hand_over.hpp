@@ -16,7 +16,8 @@ constexpr std::string_view kDoubt = "cannot be trusted";
 // The note of every hand-over that moves code or data, and so needs a control.
 constexpr std::string_view kUnseenPointers =
     "plain pointers only, and the patch moves code or data. A difference is reported only if the "
-    "original code still plays the same when it is moved too";
+    "original code still plays the same when it is moved too. That cannot show an address which is "
+    "kept as an offset, a hash or a key, and which only the patch's new code uses";
 
 // Carries a world over to a patched build: pointers to code follow their symbols, and globals and
 // described fields follow their names. A refusal's text is only the reason, for the caller to put

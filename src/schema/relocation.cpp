@@ -1,6 +1,8 @@
 #include "schema/relocation.hpp"
 
 #include <algorithm>
+#include <array>
+#include <set>
 
 #include "base/error.hpp"
 
@@ -16,6 +18,16 @@ bool offset_survives(const elf::Symbol& original, const elf::Symbol& patched, ui
   if (original.name.starts_with("_ZTV")) return offset == kFirstVtableOffset;
   // The world may also hold an asset's old size.
   return offset < patched.size && !original.name.starts_with(ingame::kAssetSymbolPrefix);
+}
+
+// Not the compiler's, the standard library's or tickrec's, and not outside the world.
+bool is_own_data(const elf::Symbol& symbol) {
+  constexpr std::array kOthers{"_ZT", "_ZG", "_ZSt", "_ZNSt", "_ZZNSt", "_ZZNKSt", "__", "_ZN7tickrec", "_ZZN7tickrec", "tickrec_", "CSWTCH."};
+  const bool is_outside =
+      symbol.address >= ingame::kRuntimeAddress && symbol.address < ingame::kGlobalsAddress;
+  return symbol.kind == elf::Symbol::Kind::kObject && !is_outside &&
+         std::ranges::none_of(kOthers,
+                              [&](const char* prefix) { return symbol.name.starts_with(prefix); });
 }
 
 std::vector<uint64_t> find_literal(const elf::File& file, std::string_view literal,
@@ -40,22 +52,64 @@ Relocation::Relocation(const Program& original, const Program& patched)
 
 const elf::Symbol* Relocation::counterpart(const elf::Symbol& original) const {
   const auto [first, last] = patched_symbols_.equal_range(original.name);
-  const elf::Symbol* best = nullptr;
+  if (first == last) return nullptr;
+  if (std::next(first) == last) return first->second;  // Even if it has moved to another file.
+  const elf::Symbol* found = nullptr;
   for (auto entry = first; entry != last; ++entry) {
-    const elf::Symbol* patched = entry->second;
-    if (patched->source != original.source) continue;
-    // Two files of one name, in different folders, can each have a static of this name.
-    const auto distance = [&](const elf::Symbol* symbol) {
-      return std::max(symbol->address, original.address) -
-             std::min(symbol->address, original.address);
-    };
-    if (best == nullptr || distance(patched) < distance(best)) best = patched;
+    if (entry->second->source != original.source) continue;
+    if (found != nullptr) return namesake_in_same_place(original);
+    found = entry->second;
   }
-  const bool moved_to_another_file = best == nullptr && std::distance(first, last) == 1;
-  return moved_to_another_file ? first->second : best;
+  return found;
+}
+
+// Two files of one name, in different folders, can each have a static of one name.
+const elf::Symbol* Relocation::namesake_in_same_place(const elf::Symbol& original) const {
+  const auto namesakes = [&](const Program& program) {
+    std::vector<const elf::Symbol*> found;
+    for (const elf::Symbol& symbol : program.file().symbols()) {
+      if (symbol.name == original.name && symbol.source == original.source)
+        found.push_back(&symbol);
+    }
+    std::ranges::sort(found, {}, &elf::Symbol::number);
+    return found;
+  };
+  const auto ours = namesakes(original_), theirs = namesakes(patched_);
+  if (ours.size() == theirs.size())
+    return theirs[std::ranges::find(ours, original.number, &elf::Symbol::number) - ours.begin()];
+  return std::ranges::min(theirs, {}, [&](const elf::Symbol* symbol) {
+    return std::abs(static_cast<int64_t>(symbol->address - original.address));
+  });
+}
+
+std::vector<elf::Run> Relocation::parted_data() const {
+  std::vector<elf::Run> runs;
+  std::optional<uint64_t> last_distance;
+  std::set<uint64_t> distances;
+  uint64_t taken_until = 0;
+  for (const elf::Symbol& symbol : original_.file().symbols()) {
+    const elf::Symbol* patched = is_own_data(symbol) ? counterpart(symbol) : nullptr;
+    if (patched == nullptr || symbol.address < taken_until) continue;
+    const uint64_t distance = patched->address - symbol.address;
+    const bool starts_globals =
+        taken_until < ingame::kGlobalsAddress && symbol.address >= ingame::kGlobalsAddress;
+    if (distance != last_distance || starts_globals) runs.emplace_back();
+    runs.back().push_back(&symbol);
+    distances.insert(distance);
+    last_distance = distance;
+    taken_until = symbol.address + symbol.size;
+  }
+  if (distances.size() < 2) runs.clear();
+  return runs;
 }
 
 bool Relocation::moves_code() const {
+  const auto literals = [](const Program& program) {
+    const elf::Section* section = program.file().section(".rodata");
+    return section != nullptr ? std::pair(section->address, section->data.size())
+                              : std::pair<uint64_t, size_t>();
+  };
+  if (literals(original_) != literals(patched_)) return true;
   return std::ranges::any_of(original_.file().symbols(), [this](const elf::Symbol& symbol) {
     const elf::Symbol* patched = counterpart(symbol);
     return patched == nullptr ? symbol.kind == elf::Symbol::Kind::kFunction

@@ -4,6 +4,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "elf/displacement.hpp"
 #include "schema/world_view.hpp"
 
 namespace tickrec::schema {
@@ -16,6 +17,9 @@ class Relocation {
 
   const elf::Symbol* counterpart(const elf::Symbol& original) const;
   bool moves_code() const;
+  // The game's own constants and globals, cut wherever the patch changes the distance from one to the
+  // next. Empty if it changes none.
+  std::vector<elf::Run> parted_data() const;
 
   // For an address that the original holds(). Nothing if the patch has no such thing.
   std::optional<uint64_t> translate(uint64_t address);
@@ -24,6 +28,7 @@ class Relocation {
   bool are_alike(uint64_t original, uint64_t patched, const WorldView& patched_world);
 
  private:
+  const elf::Symbol* namesake_in_same_place(const elf::Symbol& original) const;
   const std::vector<uint64_t>& candidates(uint64_t address);
   std::vector<uint64_t> search(uint64_t address) const;
 

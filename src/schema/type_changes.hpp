@@ -45,6 +45,7 @@ class TypeChanges {
                     const std::set<Layout>& patched);
   void pair_undescribed_members(const Match& match, const Layout& original, const Layout& patched);
   void check_undescribed_uses(const Program& original, const Match& changed) const;
+  void check_pointers_to_fields(const Program& original, const Match& changed) const;
   const Match* described(const std::string& name, const Layout& layout) const;
 
   const Pairing& pairing_;

@@ -73,13 +73,34 @@ def test_a_doubtful_hand_over_is_refused_until_the_patch_starts_at_step_0(desk):
 
 @pytest.mark.parametrize("way, variant", [
     ("offset", "generous"), ("hash", "generous"), ("constant key", "generous"),
-    ("global key", "generous"), ("coin key", "new_field")])
+    ("global key", "generous"), ("coin key", "new_field"),
+    ("constant offset", "generous"), ("global offset", "generous")])
 def test_a_patch_is_not_blamed_for_an_address_that_its_hand_over_cannot_see(desk, way, variant):
     file = desk.record(way, GAMES / "hoarder_original.so").file
     patch = ["--build", GAMES / f"hoarder_{variant}.so", "--to", 155]
     assert desk.json("rerun", file, *patch, "--from", 0)["verdict"] == "identical"
     error = desk.json("rerun", file, *patch, code=REFUSED)["error"]
     assert "With no patch" in error and "step 150" in error
+
+
+@pytest.mark.parametrize("flags", [["--serve"], ["--take-over"], ["--take-over", "--step", 140]])
+def test_a_patched_world_is_not_served_if_its_control_fails(desk, flags):
+    def serve(way, code):
+        file = desk.record(way, GAMES / "hoarder_original.so").file
+        return desk.tickrec("rerun", file, "--build", GAMES / "hoarder_generous.so", *flags,
+                            "--", "true", code=code).stderr
+    assert "With no patch" in serve("hash", REFUSED)
+    assert "only the patch's new code" in serve("lambda", OK)
+
+
+def test_offsets_into_a_struct_that_the_patch_reshapes_are_refused_or_named(desk):
+    file = desk.record("", GAMES / "hoarder_tween.so").file
+    refusal = desk.tickrec("rerun", file, "--build", GAMES / "hoarder_tween_new_field.so",
+                           code=REFUSED).stderr
+    assert "Tween::field holds a pointer to a member" in refusal
+    file = desk.record("", GAMES / "hoarder_original.so").file
+    assert "offsetof" in desk.tickrec("rerun", file, "--build",
+                                      GAMES / "hoarder_new_field.so").stdout
 
 
 def test_the_address_of_a_libc_function_follows_a_patch(desk):

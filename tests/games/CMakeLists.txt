@@ -15,9 +15,11 @@ foreach(variant original unoptimised blip temporaries new_global tuned_global tu
 endforeach()
 target_compile_options(zoo_unoptimised PRIVATE -O0)
 
-foreach(variant original unoptimised new_field new_lambda swapped_lambdas edited_lambda generous)
+foreach(variant original unoptimised new_field new_lambda swapped_lambdas edited_lambda generous
+    tween tween_new_field)
   tickrec_add_variant(hoarder ${variant})
 endforeach()
+target_compile_definitions(hoarder_tween_new_field PRIVATE TWEEN NEW_FIELD)
 target_compile_options(hoarder_unoptimised PRIVATE -O0)
 target_compile_options(hoarder_generous PRIVATE -O0)
 

@@ -30,6 +30,26 @@ TICKREC_DESCRIBE(Coin, worth);
 const volatile int kGift[50] = {7};
 int gift[50] = {1};
 #endif
+
+// The patch puts something between each pair.
+[[gnu::no_reorder]] const int kLowPrices[3] = {1, 2, 3};
+[[gnu::no_reorder]] int first_purse[3] = {4, 5, 6};
+#ifdef GENEROUS
+[[gnu::no_reorder, gnu::used, gnu::retain]] const int kMiddlePrices[9] = {9};
+[[gnu::no_reorder, gnu::used, gnu::retain]] int spare_purse[9] = {9};
+#endif
+[[gnu::no_reorder]] const int kHighPrices[3] = {10, 20, 30};
+[[gnu::no_reorder]] int second_purse[3] = {40, 50, 60};
+
+uint64_t address_of(const void* pointer) { return reinterpret_cast<uint64_t>(pointer); }
+int read_at(const void* base, uint64_t offset) {
+  volatile uint64_t address = address_of(base);
+  return *reinterpret_cast<const int*>(address + offset);
+}
+
+struct Tween {
+  int Coin::* field;
+};
 const char kConstantKey = 'k';
 int global_key = 0;
 
@@ -57,6 +77,8 @@ struct World {
     if (way == "lambda") plan();
     if (way == "freed") free_a_pointer(function | 1);
     if (way == "offset") offset = reinterpret_cast<uint64_t>(&discount) - function;
+    if (way == "constant offset") price_offset = address_of(kHighPrices) - address_of(kLowPrices);
+    if (way == "global offset") purse_offset = address_of(second_purse) - address_of(first_purse);
     if (way == "hash") hash = hash_of(reinterpret_cast<void*>(&appraise));
     if (way == "constant key") registry.add(&kConstantKey);
     if (way == "global key") registry.add(&global_key);
@@ -96,6 +118,7 @@ struct World {
   void use_hidden_addresses() {
     const auto function = reinterpret_cast<uint64_t>(&appraise);
     if (offset != 0) total += reinterpret_cast<int (*)(int)>(function + offset)(10);
+    total += read_at(kLowPrices, price_offset) + read_at(first_purse, purse_offset);
     total += hash == hash_of(reinterpret_cast<void*>(&appraise));
     total += registry.has(&kConstantKey) + registry.has(&global_key) + registry.has(&coins[2]);
   }
@@ -112,6 +135,11 @@ struct World {
   std::vector<Coin> coins;
   std::vector<uint64_t> hidden;
   uint64_t offset = 0;
+  uint64_t price_offset = 0;
+  uint64_t purse_offset = 0;
+#ifdef TWEEN
+  std::vector<Tween> tweens{{&Coin::worth}};
+#endif
   uint32_t hash = 0;
   Registry registry;
   std::unordered_map<int (*)(int), int> by_function;
