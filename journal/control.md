@@ -36,6 +36,27 @@ every word. That is usually one step.
 The same commit took the copy out of every hand-over, which fell from 40 ms to 11: all children map one file
 copy-on-write, and only changed pages are compared.
 
+## Parting the data
+
+One distance for all constants and globals keeps the offsets between them, so those were missed. Moving each by
+itself needs to know which table an address means, and the end of one is the start of the next. Relocations would
+not tell, as a static's is made relative to its section. So the data is parted only where the patch parts it, and
+that control is trusted less. If it agrees, it is the only one that runs. If not, the plain one runs too, and the
+parted one counts only if it changed a field that the patch changed.
+
+A late change to each of 46 small games, in five pairings of compiler and optimisation, never broke the parted code.
+It did under clang and at -O0 until the end of the list of constructors stopped being the address of a table. Copying only the constants that the
+patch moves was not enough either: the stale offset led to the old copy.
+
+## What no control can show
+
+The original's code cannot be given the patch's layouts. So 16 patches that a studio might write were each compared
+with `--from 0`. With gcc, eight that changed nothing were said to differ, and one that added a registration was said
+not to. Each left something out of date that no declaration shows: a pointer to a virtual member, a row of a table,
+the order of two statics, a delegate's captures, a counted id, a retyped buffer, a struct in a `std::any`. Under
+clang a coroutine's frame did too. Debug information or a symbol that the world points to betrays each of them, so
+they are refused, and the registration is named. `tests/games/tinkerer.cpp` has them.
+
 ## A wrong guess
 
 The first test of an offset passed without a control. The stale offset led into the padding after a function,

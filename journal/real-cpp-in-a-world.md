@@ -114,7 +114,7 @@ still listed, but only to make a gate quicker and to clear result registers that
 The first gate treated `memcpy` like any other, and took 9 ns. Loading a game with Lua takes 0.2 ms longer.
 
 A gate cannot hold back an address that is the call's result, so those few functions have stand-ins. They were found
-by making the doctor compare whole stacks, and running 50 small games at -O0, -O2 and under clang. The surprises:
+by making the doctor compare whole stacks, and running 52 small games at -O0, -O2 and under clang. The surprises:
 `std::from_chars` asks for a locale, the exceptions in flight are a `thread_local`, and `timegm` copies padding from
 its own stack into the caller's struct.
 

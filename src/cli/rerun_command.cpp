@@ -56,7 +56,8 @@ struct Rerun {
     return {steps.first, target.choice.to ? steps.last : recording.log_end_after(steps.first)};
   }
 
-  // A take-over plays no recorded step, so its patch is tried on those that follow, or else precede.
+  // A take-over plays no recorded step, so its patch is tried on those that follow, or else
+  // precede.
   static StepRange steps_to_try(rerun::Recording& recording, StepRange window, Step start) {
     const Step last = recording.log_end_after(start);
     return last > start ? StepRange{start, last} : StepRange{std::min(window.first, start), start};

@@ -1,6 +1,6 @@
 // Code that is position-independent can be moved only as a whole, so the whole image moves, and the
-// address of each function becomes that of a new jump to it. A run of constants is copied, and a run
-// of globals gets a gap before it.
+// address of each function becomes that of a new jump to it. A run of constants is copied, and a
+// run of globals gets a gap before it.
 #include "elf/displacement.hpp"
 
 #include <elf.h>
@@ -43,16 +43,26 @@ uint64_t immediate_bytes(BytesView before) {
   const bool is_test = (byte(1) & 0x38) == 0;
   const bool is_short = byte(3) == 0x66 || (byte(4) == 0x66 && (byte(3) & 0xf0) == 0x40);
   switch (byte(2)) {
-    case 0x6b: case 0x80: case 0x83: case 0xc0: case 0xc1: case 0xc6:
+    case 0x6b:
+    case 0x80:
+    case 0x83:
+    case 0xc0:
+    case 0xc1:
+    case 0xc6:
       return 1;
-    case 0x70: case 0xba: case 0xc2: case 0xc4:
+    case 0x70:
+    case 0xba:
+    case 0xc2:
+    case 0xc4:
       return byte(3) == 0x0f ? 1 : 0;
     case 0xf6:
       return is_test ? 1 : 0;
     case 0xf7:
       if (!is_test) return 0;
       [[fallthrough]];
-    case 0x69: case 0x81: case 0xc7:
+    case 0x69:
+    case 0x81:
+    case 0xc7:
       return is_short ? 2 : 4;
     default:
       return byte(4) == 0x0f && byte(3) == 0x3a ? 1 : 0;
@@ -169,7 +179,8 @@ class Displacement {
   void copy(const Run& constants) {
     Group& code = groups_.front();
     if (constants.back()->address >= code.end) return;
-    const uint64_t distance = good_distance_from(code.end + alignment_ - constants.front()->address);
+    const uint64_t distance =
+        good_distance_from(code.end + alignment_ - constants.front()->address);
     for (const Symbol* constant : constants) {
       if (constant->size > library_.from(constant->address).size()) continue;
       moves_[constant->address] = {constant->size, distance};
@@ -207,14 +218,16 @@ class Displacement {
   // Of a pointer, which may be to the end of a table.
   uint64_t new_address(uint64_t address) const {
     if (const auto jump = jumps_.find(address); jump != jumps_.end()) return jump->second;
-    const bool may_be_an_end = move_of(address) == nullptr && move_of(address - 1) != nullptr &&
-                               library_.symbol_at(address) == nullptr &&
-                               std::ranges::count(library_.sections(), address, &Section::address) == 0;
+    const bool may_be_an_end =
+        move_of(address) == nullptr && move_of(address - 1) != nullptr &&
+        library_.symbol_at(address) == nullptr &&
+        std::ranges::count(library_.sections(), address, &Section::address) == 0;
     return may_be_an_end ? new_place(address - 1) + 1 : new_place(address);
   }
 
-  // Code takes an address with `lea reg, [rip + offset]`, and reaches a global with any such operand.
-  // Other bytes that look like one have no real chance of also leading to a function or a global.
+  // Code takes an address with `lea reg, [rip + offset]`, and reaches a global with any such
+  // operand. Other bytes that look like one have no real chance of also leading to a function or a
+  // global.
   void edit_code(const Segment& segment) {
     constexpr size_t kOpcodeBytes = 4;
     const BytesView code = segment.data;
@@ -334,6 +347,8 @@ class Displacement {
 
 }  // namespace
 
-Bytes displace(const File& library, const std::vector<Run>& runs) { return Displacement(library, runs).finish(); }
+Bytes displace(const File& library, const std::vector<Run>& runs) {
+  return Displacement(library, runs).finish();
+}
 
 }  // namespace tickrec::elf

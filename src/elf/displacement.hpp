@@ -14,8 +14,8 @@ using Run = std::vector<const Symbol*>;
 // order too. All other data moves by one distance. The distances are chosen to change an address's
 // bucket in the usual kinds of hash table. Debug information still has the old addresses.
 //
-// With `runs` the result can be wrong: code may take an address just outside the table that it means,
-// which is then taken for the neighbour's. Throws kInvalid.
+// With `runs` the result can be wrong: code may take an address just outside the table that it
+// means, which is then taken for the neighbour's. Throws kInvalid.
 Bytes displace(const File& library, const std::vector<Run>& runs = {});
 
 }  // namespace tickrec::elf

@@ -100,7 +100,8 @@ void File::read_symbols() {
     const std::optional<Symbol::Kind> kind = kind_of(symbol);
     if (!kind) continue;
     const bool is_private = ELF64_ST_BIND(symbol.st_info) == STB_LOCAL;
-    symbols_.push_back({name, is_private ? source : "", symbol.st_value, symbol.st_size, *kind, static_cast<uint32_t>(symbols_.size())});
+    symbols_.push_back({name, is_private ? source : "", symbol.st_value, symbol.st_size, *kind,
+                        static_cast<uint32_t>(symbols_.size())});
   }
   std::ranges::stable_sort(symbols_, {}, &Symbol::address);
 }

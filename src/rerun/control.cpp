@@ -55,7 +55,8 @@ void ControlRun::vouch_for(Report& report, Step last) {
     parted_.reset();
     report.not_compared.push_back(fmt::format(
         "offsets between constants or globals, if the world keeps any (the patch moves them apart, "
-        "and with that done the original code {})", parted->what));
+        "and with that done the original code {})",
+        parted->what));
   }
 }
 

@@ -18,7 +18,7 @@ struct Trial {
   std::optional<CheckSource> check;
   bool stop_at_failed_check = false;
   bool finish_original = true;  // If not, it ends at the first difference.
-  bool shown = false;  // Someone will look at the patched world, at any of the steps.
+  bool shown = false;           // Someone will look at the patched world, at any of the steps.
   bool list_hashes = false;
   bool hash_from_scratch = false;
   PlayerOptions player;

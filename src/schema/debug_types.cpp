@@ -3,11 +3,13 @@
 #include <dwarf.h>
 #include <elfutils/libdw.h>
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 
 #include "base/error.hpp"
 #include "ingame/layout.hpp"
+#include "schema/type_names.hpp"
 
 namespace tickrec::schema {
 namespace {
@@ -57,16 +59,18 @@ bool is_record(int tag) {
          tag == DW_TAG_enumeration_type;
 }
 
-// "Coin::*" for a pointer to one of Coin's fields, as the name of a template spells it.
+// "Coin::*" or "(Coin::*)()", much as the name of a template spells it.
 std::string name_of_member_pointer(Dwarf_Die& pointer) {
   Dwarf_Attribute found;
   Dwarf_Die owner;
   std::optional<Dwarf_Die> member = plain_type_of(pointer);
-  if (!member || dwarf_tag(&*member) == DW_TAG_subroutine_type ||
+  if (!member ||
       dwarf_formref_die(dwarf_attr(&pointer, DW_AT_containing_type, &found), &owner) == nullptr) {
     return "*";
   }
-  return std::string(name_of(owner)) + "::*";
+  const bool is_method = dwarf_tag(&*member) == DW_TAG_subroutine_type;
+  return is_method ? fmt::format("({}::*)()", name_of(owner))
+                   : fmt::format("{}::*", name_of(owner));
 }
 
 // The name of a member's or variable's type, enough to tell whether that type has changed.
@@ -84,7 +88,13 @@ std::string type_name_of(Dwarf_Die& die, int& types_left) {
                        number_of(*type, DW_AT_encoding));
   }
   if (tag == DW_TAG_ptr_to_member_type) return name_of_member_pointer(*type);
-  if (!is_record(tag)) return "*";
+  if (tag == DW_TAG_reference_type) return "&";
+  if (!is_record(tag)) {
+    std::optional<Dwarf_Die> target = plain_type_of(*type);
+    const bool is_to_number =
+        target && dwarf_tag(&*target) == DW_TAG_base_type && dwarf_bytesize(&*target) > 1;
+    return is_to_number ? type_name_of(*type, types_left) + "*" : "*";
+  }
   if (!name_of(*type).empty()) return std::string(name_of(*type));
   std::string members = "{";
   for_each_child(*type, [&](Dwarf_Die& member) {
@@ -121,6 +131,12 @@ bool is_const(Dwarf_Die variable) {
   return false;
 }
 
+bool is_integer(Dwarf_Die& variable) {
+  std::optional<Dwarf_Die> type = plain_type_of(variable);
+  return type && dwarf_tag(&*type) == DW_TAG_base_type &&
+         number_of(*type, DW_AT_encoding) != DW_ATE_float;
+}
+
 void add_members(Dwarf_Die& record, uint64_t base, int& bases_left, DebugTypes::Layout& layout) {
   for_each_child(record, [&](Dwarf_Die& child) {
     const int tag = dwarf_tag(&child);
@@ -146,6 +162,47 @@ void add_members(Dwarf_Die& record, uint64_t base, int& bases_left, DebugTypes::
   });
 }
 
+void add_slots(Dwarf_Die& record, int& bases_left, std::set<DebugTypes::Member>& slots) {
+  for_each_child(record, [&](Dwarf_Die& child) {
+    Dwarf_Attribute slot;
+    Dwarf_Op* operations = nullptr;
+    size_t count = 0;
+    if (dwarf_tag(&child) == DW_TAG_inheritance) {
+      std::optional<Dwarf_Die> base = plain_type_of(child);
+      if (base && bases_left-- > 0) add_slots(*base, bases_left, slots);
+    } else if (dwarf_attr(&child, DW_AT_vtable_elem_location, &slot) != nullptr &&
+               dwarf_getlocation(&slot, &operations, &count) == 0 && count == 1) {
+      slots.insert({std::string(name_of(child)), "", operations->number});
+    }
+  });
+}
+
+DebugTypes::Layout layout_of(Dwarf_Die& record) {
+  DebugTypes::Layout layout{.size = number_of(record, DW_AT_byte_size),
+                            .is_enum = dwarf_tag(&record) == DW_TAG_enumeration_type};
+  int bases_left = kMostBaseClasses;
+  add_members(record, 0, bases_left, layout);
+  return layout;
+}
+
+// Zero if it has no fixed address.
+Dwarf_Addr address_of(Dwarf_Die& variable) {
+  Dwarf_Attribute location;
+  Dwarf_Op* operations = nullptr;
+  size_t count = 0;
+  if (dwarf_attr(&variable, DW_AT_location, &location) == nullptr ||
+      dwarf_whatform(&location) != DW_FORM_exprloc ||
+      dwarf_getlocation(&location, &operations, &count) != 0 || count != 1) {
+    return 0;
+  }
+  Dwarf_Addr address = operations->atom == DW_OP_addr ? operations->number : 0;
+  if (Dwarf_Attribute indexed; operations->atom == DW_OP_addrx &&
+                               dwarf_getlocation_attr(&location, operations, &indexed) == 0) {
+    dwarf_formaddr(&indexed, &address);
+  }
+  return address;
+}
+
 class Collector {
  public:
   explicit Collector(DebugTypes& types) : types_(types) {}
@@ -158,7 +215,7 @@ class Collector {
  private:
   void visit(Dwarf_Die& die, const std::string& prefix, int depth) {
     const int tag = dwarf_tag(&die);
-    if (tag == DW_TAG_variable) return add_global(die);
+    if (tag == DW_TAG_variable) return add_variable(die, prefix);
     if (tag == DW_TAG_lexical_block) return visit_scope(die, prefix, depth);
     if (tag != DW_TAG_namespace && tag != DW_TAG_subprogram && tag != DW_TAG_typedef &&
         !is_record(tag)) {
@@ -176,7 +233,12 @@ class Collector {
       return;
     }
     if (is_record(tag) && !name.empty()) add_layout(qualified, die);
+    if (is_record(tag) && name.empty() && !function_.empty()) add_lambda(function_, die);
+    const std::string outer = function_;
+    if (tag == DW_TAG_subprogram && function_.empty())
+      function_ = name.empty() ? "?" : short_name(name);
     visit_scope(die, name.empty() ? prefix : qualified + "::", depth);
+    function_ = outer;
   }
 
   // A lambda's captures have no type name, and outlive a step only inside a std::function.
@@ -196,33 +258,44 @@ class Collector {
 
   void add_layout(const std::string& name, Dwarf_Die& record) {
     if (dwarf_hasattr(&record, DW_AT_declaration) != 0) return;
-    DebugTypes::Layout layout{.size = number_of(record, DW_AT_byte_size),
-                              .is_enum = dwarf_tag(&record) == DW_TAG_enumeration_type};
+    types_.layouts[name].insert(layout_of(record));
+    if (dwarf_hasattr(&record, DW_AT_containing_type) == 0) return;
     int bases_left = kMostBaseClasses;
-    add_members(record, 0, bases_left, layout);
-    types_.layouts[name].insert(std::move(layout));
+    add_slots(record, bases_left, types_.vtables[name]);
   }
 
-  void add_global(Dwarf_Die& variable) {
-    Dwarf_Attribute location;
-    if (dwarf_attr(&variable, DW_AT_location, &location) == nullptr ||
-        dwarf_whatform(&location) != DW_FORM_exprloc) {
-      return;
+  void add_lambda(const std::string& function, Dwarf_Die& closure) {
+    DebugTypes::Layout layout = layout_of(closure);
+    std::set<DebugTypes::Layout>& lambdas = types_.captures[function];
+    if (!layout.members.empty() &&
+        std::ranges::count(layout.members, "&", &DebugTypes::Member::type) == 0) {
+      for (DebugTypes::Member& capture : layout.members) capture.name.clear();  // Renaming is safe.
+      lambdas.insert(std::move(layout));
     }
-    Dwarf_Op* operations = nullptr;
-    size_t count = 0;
-    if (dwarf_getlocation(&location, &operations, &count) != 0 || count != 1) return;
-    Dwarf_Addr address = operations->atom == DW_OP_addr ? operations->number : 0;
-    if (Dwarf_Attribute indexed; operations->atom == DW_OP_addrx &&
-                                 dwarf_getlocation_attr(&location, operations, &indexed) == 0) {
-      dwarf_formaddr(&indexed, &address);
-    }
-    if (address >= ingame::kGlobalsAddress) {
-      types_.globals[address] = {type_name_of(variable), is_const(variable)};
-    }
+  }
+
+  void add_variable(Dwarf_Die& variable, const std::string& prefix) {
+    const Dwarf_Addr address = address_of(variable);
+    const bool is_in_world = address >= ingame::kGlobalsAddress;
+    if (is_in_world)
+      types_.globals[address] = {type_name_of(variable), is_const(variable), is_integer(variable)};
+    const bool is_constant = (address != 0 && !is_in_world) ||
+                             dwarf_hasattr_integrate(&variable, DW_AT_const_expr) != 0 ||
+                             dwarf_hasattr_integrate(&variable, DW_AT_const_value) != 0;
+    if (!function_.empty() || is_constant || prefix.starts_with("tickrec::")) return;
+    std::optional<Dwarf_Die> type = plain_type_of(variable);
+    const bool may_be_an_id = is_const(variable) && is_integer(variable);
+    if (!may_be_an_id && !(type && is_record(dwarf_tag(&*type)))) return;
+    // The instances of a template share a plain name.
+    Dwarf_Attribute found;
+    const char* symbol =
+        dwarf_formstring(dwarf_attr_integrate(&variable, DW_AT_linkage_name, &found));
+    const bool is_instance = symbol != nullptr && elf::demangle(symbol).ends_with('>');
+    types_.constructed.insert(is_instance ? symbol : prefix + std::string(name_of(variable)));
   }
 
   DebugTypes& types_;
+  std::string function_;  // The outermost that is being visited.
 };
 
 }  // namespace

@@ -27,12 +27,19 @@ struct DebugTypes {
   struct Global {
     std::string type;
     bool is_const = false;
+    bool is_integer = false;
   };
 
   explicit DebugTypes(const elf::File& library);
 
   // By qualified name, which several types may share. Empty if there is no debug information.
   std::map<std::string, std::set<Layout>> layouts;
+  // Each class's virtual functions and their slots, those of its bases too.
+  std::map<std::string, std::set<Member>> vtables;
+  // By a function's plain name, its lambdas that could outlive it: those that capture no reference.
+  std::map<std::string, std::set<Layout>> captures;
+  // The names of the variables outside functions that may have a constructor, even an empty one.
+  std::set<std::string> constructed;
   // Those in the world, by address.
   std::map<uint64_t, Global> globals;
 };

@@ -5,6 +5,7 @@
 #include "base/limits.hpp"
 #include "base/text.hpp"
 #include "schema/doubts.hpp"
+#include "schema/hidden_uses.hpp"
 #include "schema/migration.hpp"
 #include "schema/transplant.hpp"
 #include "schema/value_comparer.hpp"
@@ -44,7 +45,9 @@ class HandOver::Plan {
       : original(original),
         patched(patched),
         pairing(original, patched),
-        changes(original, patched, pairing) {}
+        changes(original, patched, pairing) {
+    if (!original.definition().owns_its_memory) check_pointers_to_members(original, changes);
+  }
   Plan(const Program& original, const Program& displaced, TypeNames moved)
       : original(original),
         patched(displaced),
@@ -96,10 +99,10 @@ std::vector<std::string> HandOver::apply(BytesView original_world, game::Game& g
   clear_globals(original);
   game.adopt(constructor_bytes(original), migration ? migration->spare_bytes() : 0);
   if (!definition.owns_its_memory) {
-    Transplant transplant(original, patched, game);
+    Transplant transplant(original, patched, plan_->changes, game);
     transplant.relocate_heap();
-    transplant.carry_globals(plan_->changes, notes);
-    transplant.note_changed_assets(notes);
+    transplant.carry_globals(notes);
+    transplant.note_changed_constants(notes);
     if (!plan_->changes.is_control()) {
       const std::vector<std::string> doubts =
           find_doubts(original, plan_->changes, transplant, migration ? &*migration : nullptr);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <set>
+#include <tuple>
 
 #include "base/error.hpp"
 
@@ -20,9 +21,26 @@ bool offset_survives(const elf::Symbol& original, const elf::Symbol& patched, ui
   return offset < patched.size && !original.name.starts_with(ingame::kAssetSymbolPrefix);
 }
 
+// A function's static without the number that gcc gives it: C has "count.3", and C++ ends a second
+// one of the same name with "_0".
+std::string_view stem_of(const elf::Symbol& symbol) {
+  const std::string_view name = symbol.name;
+  const size_t mark = name.find_last_not_of("0123456789");
+  if (symbol.kind != elf::Symbol::Kind::kObject || mark + 1 == name.size() || mark > name.size())
+    return name;
+  const std::string_view stem = name.substr(0, mark);
+  if (name[mark] == '.') return stem;
+  const bool is_local = name.starts_with("_ZZ") || name.starts_with("_ZGVZ");
+  // The ending may also be part of its name, as in "slot_1".
+  return is_local && name[mark] == '_' && !elf::demangle(name).ends_with(name.substr(mark)) ? stem
+                                                                                            : name;
+}
+
 // Not the compiler's, the standard library's or tickrec's, and not outside the world.
 bool is_own_data(const elf::Symbol& symbol) {
-  constexpr std::array kOthers{"_ZT", "_ZG", "_ZSt", "_ZNSt", "_ZZNSt", "_ZZNKSt", "__", "_ZN7tickrec", "_ZZN7tickrec", "tickrec_", "CSWTCH."};
+  constexpr std::array kOthers{"_ZT",          "_ZG",      "_ZSt",   "_ZNSt",
+                               "_ZZNSt",       "_ZZNKSt",  "__",     "_ZN7tickrec",
+                               "_ZZN7tickrec", "tickrec_", "CSWTCH."};
   const bool is_outside =
       symbol.address >= ingame::kRuntimeAddress && symbol.address < ingame::kGlobalsAddress;
   return symbol.kind == elf::Symbol::Kind::kObject && !is_outside &&
@@ -45,41 +63,48 @@ std::vector<uint64_t> find_literal(const elf::File& file, std::string_view liter
 Relocation::Relocation(const Program& original, const Program& patched)
     : original_(original), patched_(patched) {
   patched_symbols_.reserve(patched.file().symbols().size());
-  for (const elf::Symbol& symbol : patched.file().symbols()) {
-    patched_symbols_.emplace(symbol.name, &symbol);
-  }
+  for (const elf::Symbol& symbol : patched.file().symbols())
+    patched_symbols_.emplace(stem_of(symbol), &symbol);
+  original_symbols_.reserve(original.file().symbols().size());
+  for (const elf::Symbol& symbol : original.file().symbols())
+    original_symbols_.emplace(stem_of(symbol), &symbol);
 }
 
+// Statics of one name, in one function or in files of one name, are told apart by their order.
 const elf::Symbol* Relocation::counterpart(const elf::Symbol& original) const {
-  const auto [first, last] = patched_symbols_.equal_range(original.name);
+  const std::string_view stem = stem_of(original);
+  const auto [first, last] = patched_symbols_.equal_range(stem);
   if (first == last) return nullptr;
-  if (std::next(first) == last) return first->second;  // Even if it has moved to another file.
-  const elf::Symbol* found = nullptr;
-  for (auto entry = first; entry != last; ++entry) {
-    if (entry->second->source != original.source) continue;
-    if (found != nullptr) return namesake_in_same_place(original);
-    found = entry->second;
-  }
-  return found;
-}
+  if (std::next(first) == last && original_symbols_.count(stem) == 1)
+    return first->second;  // Even if it has moved to another file.
 
-// Two files of one name, in different folders, can each have a static of one name.
-const elf::Symbol* Relocation::namesake_in_same_place(const elf::Symbol& original) const {
-  const auto namesakes = [&](const Program& program) {
-    std::vector<const elf::Symbol*> found;
-    for (const elf::Symbol& symbol : program.file().symbols()) {
-      if (symbol.name == original.name && symbol.source == original.source)
-        found.push_back(&symbol);
-    }
-    std::ranges::sort(found, {}, &elf::Symbol::number);
-    return found;
-  };
-  const auto ours = namesakes(original_), theirs = namesakes(patched_);
+  const auto ours = namesakes(original_symbols_, original);
+  const auto theirs = namesakes(patched_symbols_, original);
   if (ours.size() == theirs.size())
     return theirs[std::ranges::find(ours, original.number, &elf::Symbol::number) - ours.begin()];
-  return std::ranges::min(theirs, {}, [&](const elf::Symbol* symbol) {
-    return std::abs(static_cast<int64_t>(symbol->address - original.address));
+  if (original.address >= ingame::kGlobalsAddress) return nullptr;
+  const auto same = std::ranges::find_if(theirs, [&](const elf::Symbol* patched) {
+    return patched_.file().from(patched->address).substr(0, patched->size) ==
+           original_.file().from(original.address).substr(0, original.size);
   });
+  return same != theirs.end() ? *same : nullptr;
+}
+
+bool Relocation::has_namesakes(const elf::Symbol& original) const {
+  return !namesakes(patched_symbols_, original).empty();
+}
+
+std::vector<const elf::Symbol*> Relocation::namesakes(const ByStem& symbols,
+                                                      const elf::Symbol& original) {
+  std::vector<const elf::Symbol*> found;
+  const auto [first, last] = symbols.equal_range(stem_of(original));
+  for (auto entry = first; entry != last; ++entry) {
+    if (entry->second->source == original.source) found.push_back(entry->second);
+  }
+  std::ranges::sort(found, {}, [](const elf::Symbol* symbol) {
+    return std::tuple(symbol->name.size(), symbol->name, symbol->number);
+  });
+  return found;
 }
 
 std::vector<elf::Run> Relocation::parted_data() const {

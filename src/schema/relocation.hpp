@@ -16,9 +16,11 @@ class Relocation {
   Relocation(const Program& original, const Program& patched);
 
   const elf::Symbol* counterpart(const elf::Symbol& original) const;
+  // For one with no counterpart: whether that is because any of several could be it.
+  bool has_namesakes(const elf::Symbol& original) const;
   bool moves_code() const;
-  // The game's own constants and globals, cut wherever the patch changes the distance from one to the
-  // next. Empty if it changes none.
+  // The game's own constants and globals, cut wherever the patch changes the distance from one to
+  // the next. Empty if it changes none.
   std::vector<elf::Run> parted_data() const;
 
   // For an address that the original holds(). Nothing if the patch has no such thing.
@@ -28,13 +30,17 @@ class Relocation {
   bool are_alike(uint64_t original, uint64_t patched, const WorldView& patched_world);
 
  private:
-  const elf::Symbol* namesake_in_same_place(const elf::Symbol& original) const;
+  using ByStem = std::unordered_multimap<std::string_view, const elf::Symbol*>;
+
+  static std::vector<const elf::Symbol*> namesakes(const ByStem& symbols,
+                                                   const elf::Symbol& original);
   const std::vector<uint64_t>& candidates(uint64_t address);
   std::vector<uint64_t> search(uint64_t address) const;
 
   const Program& original_;
   const Program& patched_;
-  std::unordered_multimap<std::string_view, const elf::Symbol*> patched_symbols_;
+  ByStem original_symbols_;
+  ByStem patched_symbols_;
   std::unordered_map<uint64_t, std::vector<uint64_t>> found_;
 };
 

@@ -1,9 +1,12 @@
 #include "schema/transplant.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <set>
 
 #include "base/error.hpp"
+#include "schema/hidden_uses.hpp"
 
 namespace tickrec::schema {
 namespace {
@@ -29,9 +32,11 @@ bool is_as_linked(const WorldView& world, const elf::Symbol& global) {
 
 }  // namespace
 
-Transplant::Transplant(const WorldView& original, const WorldView& patched, game::Game& game)
+Transplant::Transplant(const WorldView& original, const WorldView& patched,
+                       const TypeChanges& changes, game::Game& game)
     : original_(original),
       patched_(patched),
+      changes_(changes),
       game_(game),
       relocation_(original.program(), patched.program()),
       lambdas_(original.program(), patched.program()),
@@ -60,11 +65,9 @@ void Transplant::relocate_word(uint64_t from, uint64_t to, uint64_t value) {
 uint64_t Transplant::relocated(uint64_t address, uint64_t pointer) {
   const elf::Symbol* symbol = original_.program().file().symbol_at(pointer);
   if (const std::optional<uint64_t> found = relocation_.translate(pointer)) {
-    if (symbol == nullptr || !lambdas_.may_be_renumbered(*symbol)) return *found;
-    refuse_hand_over(
-        fmt::format("{} points to {}, and the patch adds, removes or reorders lambdas beside that "
-                    "one, which have only their numbers for names",
-                    places_.locate(address).name, display_name(*symbol)));
+    if (symbol != nullptr && checked_targets_.insert(pointer).second)
+      check_target(address, pointer, *symbol);
+    return *found;
   }
   if (symbol != nullptr) {
     const bool is_inside_code =
@@ -85,33 +88,97 @@ uint64_t Transplant::relocated(uint64_t address, uint64_t pointer) {
   return copy->second;
 }
 
-void Transplant::carry_globals(const TypeChanges& changes, std::vector<std::string>& notes) {
+// The patch has a symbol of that name, but it may no longer mean the same.
+void Transplant::check_target(uint64_t address, uint64_t pointer, const elf::Symbol& symbol) {
+  const auto refuse = [&](std::string_view reason) {
+    refuse_hand_over(fmt::format("{} points to {}, and {}", places_.locate(address).name,
+                                 display_name(symbol), reason));
+  };
+  if (lambdas_.may_be_renumbered(symbol)) {
+    refuse(
+        "the patch adds, removes or reorders lambdas beside that one, which have only their "
+        "numbers for names");
+  }
+  const elf::Symbol* patched = relocation_.counterpart(symbol);
+  if (patched == nullptr) return;  // It has another name too.
+  if (const auto change = change_behind(symbol, *patched, changes_)) refuse(*change);
+  const bool is_table =
+      symbol.kind == elf::Symbol::Kind::kObject && !symbol.name.starts_with("_ZT");
+  if (!is_table || symbol.size == patched->size) return;
+  if (has_moved_row(symbol, *patched, pointer - symbol.address))
+    refuse("the patch adds or removes rows before the one that it means");
+  resized_tables_.insert(display_name(symbol));
+}
+
+// Whether the rest of a resized table, from `offset` on, is now at its end and not where it was.
+bool Transplant::has_moved_row(const elf::Symbol& original, const elf::Symbol& patched,
+                               uint64_t offset) {
+  const uint64_t rest = original.size - offset;
+  const auto is_at = [&](uint64_t place) {
+    return have_equal_contents({.address = original.address + offset, .size = rest},
+                               {.address = patched.address + place, .size = rest});
+  };
+  return offset > 0 && rest <= patched.size && is_at(patched.size - rest) &&
+         (original.size > patched.size || !is_at(offset));
+}
+
+void Transplant::carry_globals(std::vector<std::string>& notes) {
+  const bool may_construct_more =
+      changes_.original_types().constructed != changes_.patched_types().constructed;
+  std::vector<std::string> overwritten;  // Of those that the patch's constructors wrote.
+  std::optional<std::string> renumbered;
   for (const elf::Symbol& global : globals_of(original_.program())) {
     const std::string name = elf::demangle(global.name);
     const elf::Symbol* patched = relocation_.counterpart(global);
     if (patched == nullptr || patched->address < ingame::kGlobalsAddress) {
-      if (!is_as_linked(original_, global) && !is_guard(global)) {
-        notes.push_back(fmt::format("the global {} is gone", name));
+      if (is_as_linked(original_, global) || is_guard(global)) continue;
+      if (relocation_.has_namesakes(global)) {
+        refuse_hand_over(fmt::format(
+            "the patch adds or removes statics named {}, which have only their order to go by",
+            name));
       }
+      notes.push_back(fmt::format("the global {} is gone", name));
       continue;
     }
     // Nothing has written it, so it is a setting, which the patch may tune.
     if (is_as_linked(original_, global) && is_as_linked(patched_, *patched)) continue;
-    if (changes.is_const_global(global.address) && !is_function_static(global) &&
+    if (changes_.is_const_global(global.address) && !is_function_static(global) &&
         !have_equal_contents(global, *patched)) {
       notes.push_back(fmt::format("the constant {} has the patch's value", name));
+      if (changes_.is_integer_global(global.address)) renumbered = name;
       continue;
     }
     if (patched->size != global.size ||
-        changes.is_retyped_global(global.address, patched->address)) {
+        changes_.is_retyped_global(global.address, patched->address)) {
       refuse_hand_over(fmt::format("the global {} changed its type", name));
+    }
+    if (may_construct_more && !is_guard(global) && !is_as_linked(patched_, *patched) &&
+        !have_equal_contents(global, *patched)) {
+      overwritten.push_back(name);
     }
     std::ranges::copy(original_.bytes(global.address, global.size), at(patched->address));
     relocate(global.address, patched->address, global.size);
   }
+  if (overwritten.empty()) return;
+  if (renumbered) {
+    refuse_hand_over(fmt::format(
+        "the patch's constructors give {} another value, which may be an id that {} counts out",
+        *renumbered, overwritten.front()));
+  }
+  notes.push_back(
+      fmt::format("the world's {}. The patch changes how globals are constructed, and whatever "
+                  "that adds there, "
+                  "such as a registration, is missing",
+                  fmt::join(overwritten, ", ")));
 }
 
-void Transplant::note_changed_assets(std::vector<std::string>& notes) const {
+void Transplant::note_changed_constants(std::vector<std::string>& notes) const {
+  for (const std::string& table : resized_tables_) {
+    notes.push_back(
+        fmt::format("pointers into {}, which the patch resizes. They keep their offsets, and views "
+                    "their lengths",
+                    table));
+  }
   const elf::File& original = original_.program().file();
   for (const elf::Symbol& asset : original.symbols()) {
     if (!asset.name.starts_with(ingame::kAssetSymbolPrefix)) continue;

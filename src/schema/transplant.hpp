@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <unordered_set>
 #include <vector>
 
 #include "game/game.hpp"
@@ -18,13 +19,14 @@ namespace tickrec::schema {
 // that the patch's own constructors made.
 class Transplant {
  public:
-  Transplant(const WorldView& original, const WorldView& patched, game::Game& game);
+  Transplant(const WorldView& original, const WorldView& patched, const TypeChanges& changes,
+             game::Game& game);
 
   // Points each word of the heap that points into the library to the same thing in the patch.
   void relocate_heap();
   // Gives each global its value by name, except where the patch's own value is the better one.
-  void carry_globals(const TypeChanges& changes, std::vector<std::string>& notes);
-  void note_changed_assets(std::vector<std::string>& notes) const;
+  void carry_globals(std::vector<std::string>& notes);
+  void note_changed_constants(std::vector<std::string>& notes) const;
 
   Relocation& relocation() { return relocation_; }
   const Locator& places() const { return places_; }
@@ -33,15 +35,20 @@ class Transplant {
   void relocate(uint64_t from, uint64_t to, uint64_t size);
   void relocate_word(uint64_t from, uint64_t to, uint64_t value);
   uint64_t relocated(uint64_t address, uint64_t pointer);
+  void check_target(uint64_t address, uint64_t pointer, const elf::Symbol& symbol);
+  bool has_moved_row(const elf::Symbol& original, const elf::Symbol& patched, uint64_t offset);
   bool have_equal_contents(const elf::Symbol& original, const elf::Symbol& patched);
 
   WorldView original_;
   WorldView patched_;
+  const TypeChanges& changes_;
   game::Game& game_;
   Relocation relocation_;
   Lambdas lambdas_;
   Locator places_;
   std::unordered_map<uint64_t, uint64_t> copied_literals_;
+  std::unordered_set<uint64_t> checked_targets_;
+  std::set<std::string> resized_tables_;  // That the world points into.
   std::optional<HeapBlocks> blocks_;
 };
 

@@ -1,79 +1,16 @@
 #include "schema/type_changes.hpp"
 
 #include <algorithm>
-#include <cctype>
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "schema/type_names.hpp"
 
 namespace tickrec::schema {
 namespace {
 
 using Layout = DebugTypes::Layout;
 using Member = DebugTypes::Member;
-
-// "Cell" for "zoo::Cell" and for "zoo::Cell<std::byte>".
-std::string_view short_name(std::string_view name) {
-  name = name.substr(0, name.find('<'));
-  return name.substr(name.rfind(':') + 1);
-}
-
-bool is_in_identifier(char c) {
-  return std::isalnum(static_cast<unsigned char>(c)) != 0 || c == '_';
-}
-
-// Whether `name` is a word of `type`, with an end that `fits`.
-bool mentions(std::string_view type, std::string_view name, bool (*fits)(std::string_view rest)) {
-  for (size_t at = type.find(name); at != std::string_view::npos; at = type.find(name, at + 1)) {
-    std::string_view rest = type.substr(at + name.size());
-    if ((at > 0 && is_in_identifier(type[at - 1])) ||
-        (!rest.empty() && is_in_identifier(rest[0]))) {
-      continue;
-    }
-    if (fits(rest)) return true;
-  }
-  return false;
-}
-
-// Whether a type of this name holds `name` by value, as "vector<zoo::Cell>" does and
-// "vector<Cell*>" does not.
-bool holds_by_value(std::string_view type, std::string_view name) {
-  if (type.starts_with("function<") || type.starts_with("span<")) return false;
-  return !name.empty() && mentions(type, name, [](std::string_view rest) {
-    if (rest.starts_with(" const")) rest.remove_prefix(6);
-    if (rest.starts_with(' ')) rest.remove_prefix(1);
-    return !rest.starts_with('*') && !rest.starts_with('&') && !rest.starts_with("::");
-  });
-}
-
-// True for "vector<int Cell::*>", and not for "void (Cell::*)()".
-bool points_to_field_of(std::string_view type, std::string_view name) {
-  return mentions(type, name, [](std::string_view rest) {
-    return rest.starts_with("::*") && !rest.starts_with("::*)(");
-  });
-}
-
-bool moves_a_field(const Match& match) {
-  return match.members.size() < match.original->fields.size() ||
-         std::ranges::any_of(match.members, [](const Match::Member& member) {
-           return member.original->offset != member.patched->offset;
-         });
-}
-
-// True for "vector<map<pair<int, Cell*>, int>>", and not for "map<int, Cell*>".
-bool has_pointer_keys(std::string_view type) {
-  for (size_t at = 0; (at = type.find('<', at)) != std::string_view::npos; ++at) {
-    if (!type.substr(0, at).ends_with("map") && !type.substr(0, at).ends_with("set")) continue;
-    int depth = 0;
-    for (const char c : type.substr(at + 1)) {
-      if (c == '*') return true;
-      depth += c == '<' || c == '(' ? 1 : 0;
-      depth -= c == '>' || c == ')' ? 1 : 0;
-      if (depth < 0 || (depth == 0 && c == ',')) break;
-    }
-  }
-  return false;
-}
 
 // Appending to an enum is harmless, even though a last enumerator such as kCount then moves.
 bool still_fits(const Layout& original, const Layout& patched) {
@@ -148,14 +85,14 @@ TypeChanges::TypeChanges(const Program& original, const Program& patched, const 
     const bool is_exposed = !match.same_bytes && !match.original->name.empty() && !owns_its_memory_;
     if (!is_exposed) continue;
     check_undescribed_uses(original, match);
-    if (moves_a_field(match)) check_pointers_to_fields(original, match);
     if (match.original->kind == TICKREC_TYPE_STRUCT) reshaped.insert(match.original->name);
   }
   if (reshaped.empty()) return;
-  notes_.push_back(fmt::format(
-      "numbers as they were. One that counts bytes within or between values of {}, as from offsetof "
-      "or sizeof, is out of date, and no control can show that",
-      fmt::join(reshaped, " or ")));
+  notes_.push_back(
+      fmt::format("numbers as they were. One that counts bytes within or between values of {}, as "
+                  "from offsetof "
+                  "or sizeof, is out of date. So is any such value that only a void* leads to",
+                  fmt::join(reshaped, " or ")));
 }
 
 void TypeChanges::check_described(const Match& match) {
@@ -258,33 +195,6 @@ void TypeChanges::check_undescribed_uses(const Program& original, const Match& c
   }
 }
 
-// Such a pointer is only an offset. A constant table of them is the patch's own, so this looks only
-// at what the root, the globals and stored lambdas hold.
-void TypeChanges::check_pointers_to_fields(const Program& original, const Match& changed) const {
-  const std::string_view name = short_name(changed.original->name);
-  std::vector<std::pair<std::string, std::string>> held{{"the root", original.root().name}};
-  for (const auto& [address, global] : original_.globals) {
-    const elf::Symbol* symbol = original.file().symbol_at(address);
-    if (symbol != nullptr) held.emplace_back("the global " + display_name(*symbol), global.type);
-  }
-  std::set<std::string_view> seen;
-  while (!held.empty()) {
-    const auto [holder, type] = std::move(held.back());
-    held.pop_back();
-    if (points_to_field_of(type, name)) {
-      refuse_hand_over(fmt::format("fields of {} moved, and {} holds a pointer to a member of it",
-                                   name, holder));
-    }
-    for (const auto& [inner, layouts] : original_.layouts) {
-      const bool is_held =
-          inner.starts_with("std::function") || holds_by_value(type, short_name(inner));
-      if (!is_held || !seen.insert(inner).second) continue;
-      for (const Member& member : layouts.begin()->members)
-        held.emplace_back(inner + "::" + member.name, member.type);
-    }
-  }
-}
-
 const std::vector<TypeChanges::UndescribedMember>& TypeChanges::undescribed_members(
     const Match& match) const {
   static const std::vector<UndescribedMember> none;
@@ -309,6 +219,11 @@ std::optional<std::string> TypeChanges::address_keyed_table() const {
 bool TypeChanges::is_const_global(uint64_t original_address) const {
   const auto global = original_.globals.find(original_address);
   return global != original_.globals.end() && global->second.is_const;
+}
+
+bool TypeChanges::is_integer_global(uint64_t original_address) const {
+  const auto global = original_.globals.find(original_address);
+  return global != original_.globals.end() && global->second.is_integer;
 }
 
 bool TypeChanges::is_retyped_global(uint64_t original_address, uint64_t patched_address) const {

@@ -32,10 +32,14 @@ class TypeChanges {
   // Of a described struct whose layout changed. They are copied as they are.
   const std::vector<UndescribedMember>& undescribed_members(const Match& match) const;
   bool is_const_global(uint64_t original_address) const;
+  bool is_integer_global(uint64_t original_address) const;
   bool is_retyped_global(uint64_t original_address, uint64_t patched_address) const;
   // Names the members and globals that hold a map or set with pointers in its keys, if any do.
   std::optional<std::string> address_keyed_table() const;
   const std::vector<std::string>& notes() const { return notes_; }
+  const Pairing& pairing() const { return pairing_; }
+  const DebugTypes& original_types() const { return original_; }
+  const DebugTypes& patched_types() const { return patched_; }
 
  private:
   using Layout = DebugTypes::Layout;
@@ -45,7 +49,6 @@ class TypeChanges {
                     const std::set<Layout>& patched);
   void pair_undescribed_members(const Match& match, const Layout& original, const Layout& patched);
   void check_undescribed_uses(const Program& original, const Match& changed) const;
-  void check_pointers_to_fields(const Program& original, const Match& changed) const;
   const Match* described(const std::string& name, const Layout& layout) const;
 
   const Pairing& pairing_;

@@ -32,8 +32,8 @@ def read_output(text):
     return SimpleNamespace(mark=answer.get("mark"), session=answer.get("session"), hashes=hashes)
 
 
-def record_in(cluster, quirk=""):
-    server = cluster.spawn("duel-server", build("original"), quirk, "")
+def record_in(cluster, quirk="", game=build("original")):
+    server = cluster.spawn("duel-server", game, quirk, "")
     assert server.wait() == 0, server.log.read_text()
     return read_output(server.output.read_text())
 

@@ -103,6 +103,28 @@ def test_offsets_into_a_struct_that_the_patch_reshapes_are_refused_or_named(desk
                                       GAMES / "hoarder_new_field.so").stdout
 
 
+@pytest.fixture(scope="module")
+def workshop(tmp_path_factory):
+    return Desk(tmp_path_factory.mktemp("desk")).record("", GAMES / "tinkerer_original.so").file
+
+
+@pytest.mark.parametrize("variant, code, words", [
+    ("new_virtual", REFUSED, "World::measure holds a pointer to a member"),
+    ("new_field", REFUSED, "Nail that it looks after changed"),
+    ("first_row", REFUSED, "kSizes, and the patch adds or removes rows"),
+    ("retyped_buffer", REFUSED, "'readings'"),
+    ("new_static", REFUSED, "statics named tinkerer::next_ticket"),
+    ("new_capture", REFUSED, "what a lambda of that function captures"),
+    ("new_id", REFUSED, "kDrillId another value"),
+    ("last_row", OK, "kSizes, which the patch resizes"),
+    ("new_listing", OK, "the world's tinkerer::catalogue")])
+def test_a_patch_is_not_blamed_for_what_it_leaves_out_of_date(desk, workshop, variant, code, words):
+    patch = ["--build", GAMES / f"tinkerer_{variant}.so"]
+    assert desk.json("rerun", workshop, *patch, "--from", 0)["verdict"] == "identical"
+    done = desk.tickrec("rerun", workshop, *patch, code=code)
+    assert words in done.stdout + done.stderr
+
+
 def test_the_address_of_a_libc_function_follows_a_patch(desk):
     file = desk.record("addresses", GAMES / "borrower_original.so").file
     report = desk.json("rerun", file, "--build", GAMES / "borrower_new_import.so")

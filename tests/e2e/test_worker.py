@@ -5,7 +5,7 @@ import signal
 import pytest
 
 from duel import DAMAGE_CHECK, build, record_in
-from harness import CANNOT_BE_TESTED, CHECK_FAILED, wait_until
+from harness import BUILD, CANNOT_BE_TESTED, CHECK_FAILED, wait_until
 from test_api import Client
 
 
@@ -94,6 +94,16 @@ def test_the_web_page_can_scrub_both_ways_through_both_builds(cluster):
 
     for wrong in ["frames?step=99", "frames?step=x", "inspect?path=nothing", "nonsense"]:
         api.json("GET", f"{views}/{wrong}", status=400)
+
+
+def test_the_web_page_shows_no_patched_world_whose_control_fails(cluster):
+    games = BUILD / "tests/games"
+    room, api = record_in(cluster, "hash", games / "hoarder_original.so"), Client(cluster)
+    proof_of(cluster, room.mark)
+    api.connection.request("POST", f"/api/v1/marks/{room.mark}/rerun/inspect?path=total",
+                           (games / "hoarder_generous.so").read_bytes(),
+                           {"Authorization": f"Bearer {api.token}"})
+    assert "With no patch" in json.load(api.connection.getresponse())["error"]["message"]
 
 
 def test_a_live_session_of_a_build_that_diverges_is_marked(cluster):

@@ -23,6 +23,11 @@ target_compile_definitions(hoarder_tween_new_field PRIVATE TWEEN NEW_FIELD)
 target_compile_options(hoarder_unoptimised PRIVATE -O0)
 target_compile_options(hoarder_generous PRIVATE -O0)
 
+foreach(variant original new_virtual new_field first_row last_row retyped_buffer new_static
+    new_capture new_id new_listing)
+  tickrec_add_variant(tinkerer ${variant})
+endforeach()
+
 tickrec_add_variant(wanderer original)
 
 add_library(litterer-library STATIC litterer_library.c)

@@ -1,0 +1,110 @@
+#include "schema/hidden_uses.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "schema/type_names.hpp"
+
+namespace tickrec::schema {
+namespace {
+
+struct Holder {
+  std::string name;
+  std::string type;
+};
+
+// The root, the globals and stored functions, and all that they hold by value or in containers. A
+// constant table is not among them: it is the patch's own.
+std::vector<Holder> holders_in_world(const Program& program, const DebugTypes& types) {
+  std::vector<Holder> holders{{"the root", program.root().name}};
+  for (const auto& [address, global] : types.globals) {
+    const elf::Symbol* symbol = program.file().symbol_at(address);
+    if (symbol != nullptr) holders.push_back({"the global " + display_name(*symbol), global.type});
+  }
+  std::set<std::string_view> seen;
+  for (size_t i = 0; i < holders.size(); ++i) {
+    for (const auto& [name, layouts] : types.layouts) {
+      const bool is_function = name.starts_with("std::function");
+      if (!is_function && !holds_by_value(holders[i].type, short_name(name))) continue;
+      if (!seen.insert(name).second) continue;
+      if (is_function) holders.push_back({"a std::function", name});
+      for (const DebugTypes::Member& member : layouts.begin()->members)
+        holders.push_back({name + "::" + member.name, member.type});
+    }
+  }
+  return holders;
+}
+
+bool moves_a_field(const Match& match) {
+  return match.members.size() < match.original->fields.size() ||
+         std::ranges::any_of(
+             match.members,
+             [](const Match::Member& member) {
+               return member.original->offset != member.patched->offset;
+             });
+}
+
+std::optional<std::string> changed_struct_in(std::string_view symbol, const Pairing& pairing) {
+  for (const std::string& name : pairing.changed_structs()) {
+    if (mentions(symbol, short_name(name))) return name;
+  }
+  return std::nullopt;
+}
+
+// Debug information does not tie a lambda to its symbols, so this goes by the function that has it.
+bool has_changed_captures(std::string_view symbol, const TypeChanges& changes) {
+  const auto& patched = changes.patched_types().captures;
+  return std::ranges::any_of(changes.original_types().captures, [&](const auto& ours) {
+    const auto& [function, lambdas] = ours;
+    const auto theirs = patched.find(function);
+    return theirs != patched.end() && !std::ranges::includes(theirs->second, lambdas) &&
+           (mentions(symbol, function, "(") || mentions(symbol, function, "<"));
+  });
+}
+
+}  // namespace
+
+void check_pointers_to_members(const Program& original, const TypeChanges& changes) {
+  std::optional<std::vector<Holder>> holders;
+  const auto check = [&](std::string_view members, std::string_view type, const auto& points_into) {
+    if (!holders) holders = holders_in_world(original, changes.original_types());
+    for (const Holder& holder : *holders) {
+      if (!points_into(holder.type, short_name(type))) continue;
+      refuse_hand_over(fmt::format("{} of {} moved, and {} holds a pointer to a member of it",
+                                   members, type, holder.name));
+    }
+  };
+  for (const Match& match : changes.pairing().matches()) {
+    if (moves_a_field(match)) check("fields", match.original->name, points_to_field_of);
+  }
+  const auto& patched = changes.patched_types().vtables;
+  for (const auto& [name, slots] : changes.original_types().vtables) {
+    const auto theirs = patched.find(name);
+    if (theirs != patched.end() && !std::ranges::includes(theirs->second, slots))
+      check("virtual functions", name, points_to_method_of);
+  }
+}
+
+std::optional<std::string> change_behind(const elf::Symbol& original, const elf::Symbol& patched,
+                                         const TypeChanges& changes) {
+  if (changes.is_control()) return std::nullopt;
+  // Only gcc describes a coroutine's frame.
+  if (original.name.ends_with(".resume") && original.size != patched.size)
+    return "the patch changes that coroutine, which is suspended";
+  const std::string name = elf::demangle(original.name);
+  if (name.find("std::any::_Manager") != std::string::npos ||
+      name.find("std::_Sp_counted") != std::string::npos) {
+    if (const auto changed = changed_struct_in(name, changes.pairing()))
+      return fmt::format("the {} that it looks after changed, out of the schema's sight", *changed);
+  }
+  const bool is_a_lambdas =
+      name.find("{lambda") != std::string::npos || name.find("$_") != std::string::npos;
+  // A std::function's has been checked already, and exactly.
+  if (is_a_lambdas && name.find("std::_Function_") == std::string::npos &&
+      has_changed_captures(name, changes)) {
+    return "the patch changes what a lambda of that function captures";
+  }
+  return std::nullopt;
+}
+
+}  // namespace tickrec::schema

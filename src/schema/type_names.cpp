@@ -1,0 +1,68 @@
+#include "schema/type_names.hpp"
+
+#include <cctype>
+
+namespace tickrec::schema {
+namespace {
+
+bool is_in_identifier(char c) {
+  return std::isalnum(static_cast<unsigned char>(c)) != 0 || c == '_';
+}
+
+// Whether `name` is a whole word of `text`, and what follows it `fits`.
+bool has_word(std::string_view text, std::string_view name, const auto& fits) {
+  if (name.empty()) return false;
+  for (size_t at = text.find(name); at != std::string_view::npos; at = text.find(name, at + 1)) {
+    const std::string_view rest = text.substr(at + name.size());
+    const bool is_whole = (at == 0 || !is_in_identifier(text[at - 1])) &&
+                          (rest.empty() || !is_in_identifier(rest[0]));
+    if (is_whole && fits(rest)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::string_view short_name(std::string_view name) {
+  name = name.substr(0, name.find('<'));
+  return name.substr(name.rfind(':') + 1);
+}
+
+bool mentions(std::string_view text, std::string_view name, std::string_view next) {
+  return has_word(text, name, [&](std::string_view rest) { return rest.starts_with(next); });
+}
+
+bool holds_by_value(std::string_view type, std::string_view name) {
+  if (type.starts_with("function<") || type.starts_with("span<")) return false;
+  return has_word(type, name, [](std::string_view rest) {
+    if (rest.starts_with(" const")) rest.remove_prefix(6);
+    if (rest.starts_with(' ')) rest.remove_prefix(1);
+    return !rest.starts_with('*') && !rest.starts_with('&') && !rest.starts_with("::");
+  });
+}
+
+bool points_to_field_of(std::string_view type, std::string_view name) {
+  return has_word(type, name, [](std::string_view rest) {
+    return rest.starts_with("::*") && !rest.starts_with("::*)(") && !rest.starts_with("::*(");
+  });
+}
+
+bool points_to_method_of(std::string_view type, std::string_view name) {
+  return mentions(type, name, "::*)(") || mentions(type, name, "::*(");
+}
+
+bool has_pointer_keys(std::string_view type) {
+  for (size_t at = 0; (at = type.find('<', at)) != std::string_view::npos; ++at) {
+    if (!type.substr(0, at).ends_with("map") && !type.substr(0, at).ends_with("set")) continue;
+    int depth = 0;
+    for (const char c : type.substr(at + 1)) {
+      if (c == '*') return true;
+      depth += c == '<' || c == '(' ? 1 : 0;
+      depth -= c == '>' || c == ')' ? 1 : 0;
+      if (depth < 0 || (depth == 0 && c == ',')) break;
+    }
+  }
+  return false;
+}
+
+}  // namespace tickrec::schema

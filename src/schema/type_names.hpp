@@ -1,0 +1,21 @@
+// What the name of a type, or a demangled symbol, says about the types within it.
+#pragma once
+
+#include <string_view>
+
+namespace tickrec::schema {
+
+// "Cell" for "zoo::Cell" and for "zoo::Cell<std::byte>".
+std::string_view short_name(std::string_view name);
+
+// Whether `name` is a whole word of `text` that is followed by `next`.
+bool mentions(std::string_view text, std::string_view name, std::string_view next = "");
+// True for "vector<zoo::Cell>", and not for "vector<Cell*>".
+bool holds_by_value(std::string_view type, std::string_view name);
+// True for "vector<int Cell::*>", and not for "void (Cell::*)()".
+bool points_to_field_of(std::string_view type, std::string_view name);
+bool points_to_method_of(std::string_view type, std::string_view name);
+// True for "vector<map<pair<int, Cell*>, int>>", and not for "map<int, Cell*>".
+bool has_pointer_keys(std::string_view type);
+
+}  // namespace tickrec::schema

@@ -1,0 +1,120 @@
+// A game whose world depends on its types in ways that its schema does not show. Each macro that
+// CMakeLists.txt defines makes a patch that changes no behaviour, but leaves that world out of
+// date.
+#include <algorithm>
+#include <any>
+#include <array>
+#include <new>
+
+#include "tickrec/game.hpp"
+
+namespace tinkerer {
+
+volatile int zero = 0;
+
+struct Tool {
+  virtual ~Tool() = default;
+#ifdef NEW_VIRTUAL
+  virtual int weight() const { return 9; }
+#endif
+  virtual int length() const { return 1; }
+  virtual int width() const { return 2; }
+};
+
+struct Nail {
+#ifdef NEW_FIELD
+  int rust = 0;
+#endif
+  int length = 3;
+};
+#ifdef NEW_FIELD
+TICKREC_DESCRIBE(Nail, rust, length);
+#else
+TICKREC_DESCRIBE(Nail, length);
+#endif
+
+#if defined(FIRST_ROW)
+constexpr std::array kSizes{5, 10, 20, 30};
+#elif defined(LAST_ROW)
+constexpr std::array kSizes{10, 20, 30, 40};
+#else
+constexpr std::array kSizes{10, 20, 30};
+#endif
+
+#ifdef RETYPED_BUFFER
+using Reading = float;
+#else
+using Reading = int;
+#endif
+
+int next_ticket(uint64_t step) {
+#ifdef NEW_STATIC
+  if (static int count = 0; zero != 0) return ++count;
+#endif
+  if (static int count = 0; step % 2 == 0) return count += 3;
+  static int count = 0;
+  return count += 7;
+}
+
+class Delegate {
+ public:
+  template <typename Lambda>
+  explicit Delegate(Lambda lambda)
+      : call_([](const void* kept) { return (*static_cast<const Lambda*>(kept))(); }) {
+    new (captures_.data()) Lambda(lambda);
+  }
+  int operator()() const { return call_(captures_.data()); }
+
+ private:
+  int (*call_)(const void*);
+  std::array<uint64_t, 4> captures_{};
+};
+
+Delegate plan(int hours) {
+#ifdef NEW_CAPTURE
+  return Delegate([extra = zero, hours] { return hours - extra; });
+#else
+  return Delegate([hours] { return hours; });
+#endif
+}
+
+int ids_taken = 0;
+#ifdef NEW_ID
+const int kSawId = ids_taken++;
+#endif
+const int kDrillId = ids_taken++;
+
+std::vector<int> catalogue;
+struct Listing {
+  explicit Listing(int price) { catalogue.push_back(price); }
+};
+const Listing kHammer(4);
+#ifdef NEW_LISTING
+const Listing kFreeSample(0);
+#endif
+
+struct World {
+  static uint64_t heap_bytes(std::string_view) { return 1 << 20; }
+  World(uint64_t, std::string_view) { stock[kDrillId] = 6; }
+
+  void step(uint64_t number, tickrec::Actions) {
+    total += (*tool.*measure)() + std::any_cast<Nail>(spare).length + *size + chore();
+    total += static_cast<int>(readings[1]) + next_ticket(number) + stock[kDrillId];
+    for (const int price : catalogue) total += price;
+  }
+
+  int total = 0;
+  std::vector<Nail> nails{2};
+  std::unique_ptr<Tool> tool = std::make_unique<Tool>();
+  int (Tool::*measure)() const = &Tool::width;
+  std::any spare = Nail();
+  const int* size = std::ranges::find(kSizes, 20);
+  Reading* readings = new Reading[2]{1, 2};
+  Delegate chore = plan(8);
+  std::array<int, 2> stock{};
+};
+TICKREC_DESCRIBE(World, total, nails);
+
+}  // namespace tinkerer
+
+TICKREC_GAME(tinkerer::World, "tinkerer", 30);
