@@ -60,7 +60,8 @@ std::string trouble_of(const gateway::Gateway& gateway) {
 
 http::Site::Monitor monitor(const gateway::Gateway& gateway) {
   return {std::bind_front(trouble_of, std::cref(gateway)),
-          std::bind_front(measure, std::cref(gateway))};
+          std::bind_front(measure, std::cref(gateway)),
+          [&gateway] { return gateway.knows_revocations(); }};
 }
 
 }  // namespace tickrec::api

@@ -11,7 +11,8 @@ constexpr const char* kDefaultAddress = "127.0.0.1:7410";
 
 http::Site::Monitor monitor(const recorder::Recorder& recorder) {
   return {[&] { return recorder.ready() ? recorder.usage().trouble() : "it is checking its disk"; },
-          [&](http::Metrics& metrics) { http::measure_usage(metrics, recorder.usage()); }};
+          [&](http::Metrics& metrics) { http::measure_usage(metrics, recorder.usage()); },
+          [&] { return recorder.ready(); }};
 }
 
 struct RunRecorder {

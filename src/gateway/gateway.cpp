@@ -60,10 +60,9 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
     peers_.name_gateways(reply);
     return reply;
   });
-  server_.on<ListWorkers>(kReaders,
-                          [this](const Caller&, const ListWorkers&) { return workers_.list(); });
-  server_.on<Place>(kAnyone,
-                    [this](const Caller&, Place request) { return place(std::move(request)); });
+  server_.on<ListWorkers>(
+      kReaders, [this](const Caller& caller, const ListWorkers&) { return list_workers(caller); });
+  server_.on<Place>(kAnyone, std::bind_front(&Gateway::place, this));
   serve_people<LocateMark, LocateSteps, SearchMarks, DescribeMark, SearchSessions, DescribeSession,
                ReleaseMarks, EditMark, GetStatus, Drain, RevokeToken>();
 }
@@ -74,9 +73,16 @@ Inventory::Reply Gateway::hear(const Inventory& inventory) {
   return reply;
 }
 
-os::Task<Place::Reply> Gateway::place(Place request) {
+os::Task<Place::Reply> Gateway::place(Caller caller, Place request) {
   co_await roll_call_.wait_for_zones();
+  gatekeeper_.require_unrevoked(caller.token_id);
   co_return placement_.place(request);
+}
+
+os::Task<ListWorkers::Reply> Gateway::list_workers(Caller caller) {
+  co_await roll_call_.warm_up();
+  gatekeeper_.require_unrevoked(caller.token_id);
+  co_return workers_.list();
 }
 
 // Catching up also brings the revocations, so the caller is checked against them afterwards.

@@ -31,6 +31,7 @@ class Gateway {
 
   os::Address address() const { return server_.address(); }
   bool caught_up() const { return roll_call_.caught_up(); }
+  bool knows_revocations() const { return caught_up() || !peers_.caught_up().empty(); }
   const Index& index() const { return index_; }
   const Workers& workers() const { return workers_; }
 
@@ -68,7 +69,8 @@ class Gateway {
   void screen(const protocol::Caller& caller, protocol::Roles roles, std::string_view action,
               unsigned cost);
   protocol::Inventory::Reply hear(const protocol::Inventory& inventory);
-  os::Task<protocol::Place::Reply> place(protocol::Place request);
+  os::Task<protocol::Place::Reply> place(protocol::Caller caller, protocol::Place request);
+  os::Task<protocol::ListWorkers::Reply> list_workers(protocol::Caller caller);
 
   os::Host& host_;
   const protocol::Gatekeeper& gatekeeper_;

@@ -326,6 +326,10 @@ TEST_F(RevocationTest, OutlivesEveryProcessOnAnyOneRecordersDisk) {
     start_gateway("east");
     EXPECT_EQ(refusal(SearchMarks(), "east"), Cause::kDenied);
   }
+  start_gateway("east");
+  EXPECT_EQ(refusal(ListWorkers(), "east"), Cause::kDenied);
+  start_gateway("east");
+  EXPECT_EQ(refusal(Place(), "east"), Cause::kDenied);
 }
 
 TEST_F(GatewayTest, ATokenThatFloodsItIsSlowedDown) {

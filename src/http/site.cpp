@@ -7,6 +7,7 @@
 
 #include "base/log.hpp"
 #include "base/text.hpp"
+#include "os/signal.hpp"
 
 namespace tickrec::http {
 namespace {
@@ -42,11 +43,19 @@ void require_known(const Fields& query, const std::vector<std::string>& known) {
   }
 }
 
+Response ask_for_another_token(const Error& denial) {
+  Response response = error_response(401, "denied", denial.what());
+  response.headers["WWW-Authenticate"] = "Bearer";
+  return response;
+}
+
 }  // namespace
 
 Site::Site(os::RealHost& real, const os::Address& address, const os::Credentials& identity,
            protocol::Gatekeeper& gatekeeper, Monitor monitor)
-    : gatekeeper_(gatekeeper),
+    : loop_(real.loop()),
+      started_(loop_.now()),
+      gatekeeper_(gatekeeper),
       monitor_(std::move(monitor)),
       rate_limit_(real.loop(), kRequestsPerSecond, kRequestsInBurst),
       server_(real, address, identity, *this) {
@@ -82,8 +91,7 @@ Handler::Admission Site::admit(Request& request) {
       }
       request.caller = gatekeeper_.identify(authorization.substr(kBearer.size()));
     } catch (const Error& error) {
-      refusal = error_response(401, "denied", error.what());
-      refusal->headers["WWW-Authenticate"] = "Bearer";
+      refusal = ask_for_another_token(error);
     }
   }
   const std::string& token_id = request.caller.token_id;
@@ -102,6 +110,12 @@ Handler::Admission Site::admit(Request& request) {
 
 os::Task<Response> Site::answer(Request request) {
   const Route* route = route_for(request);
+  if (route->roles) co_await wait_for_revocations();
+  try {
+    gatekeeper_.require_unrevoked(request.caller.token_id);
+  } catch (const Error& error) {
+    co_return ask_for_another_token(error);
+  }
   Response response;
   try {
     os::Task<Response> answering = route->answer(std::move(request));
@@ -120,6 +134,13 @@ os::Task<Response> Site::answer(Request request) {
        {"Referrer-Policy", "no-referrer"},
        {"Cache-Control", "no-store"}});
   co_return response;
+}
+
+// Not for long, since a server that is cut off must still be monitored.
+os::Task<> Site::wait_for_revocations() {
+  using namespace std::chrono_literals;
+  while (loop_.now() < started_ + 3s && !monitor_.knows_revocations())
+    co_await os::sleep(loop_, 10ms);
 }
 
 os::Task<Response> Site::health(Request /*request*/) const {

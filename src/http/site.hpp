@@ -20,6 +20,8 @@ class Site : Handler {
   struct Monitor {
     std::function<std::string()> trouble;  // Why the server cannot do its work; empty if it can.
     std::function<void(Metrics&)> measure;
+    // False while a server that has just started has yet to learn which tokens are revoked.
+    std::function<bool()> knows_revocations;
   };
   struct Route {
     std::string method;
@@ -42,9 +44,12 @@ class Site : Handler {
   Admission admit(Request& request) override;
   os::Task<Response> answer(Request request) override;
   const Route* route_for(Request& request) const;
+  os::Task<> wait_for_revocations();
   os::Task<Response> health(Request request) const;
   os::Task<Response> metrics(Request request) const;
 
+  os::Loop& loop_;
+  os::Time started_;
   protocol::Gatekeeper& gatekeeper_;
   Monitor monitor_;
   std::vector<std::pair<std::vector<std::string>, Route>> routes_;

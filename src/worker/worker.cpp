@@ -31,8 +31,9 @@ Worker::Worker(os::RealHost& real, const protocol::Settings& settings, unsigned 
   const auto trouble = [this]() -> std::string {
     return host_.loop.now() > last_heard_ + 2 * kEnlistTimeout ? "no gateway answers" : "";
   };
+  const auto has_heard = [this] { return last_heard_ != os::Time(); };
   site_.emplace(real, settings.http, settings.credentials, gatekeeper_,
-                http::Site::Monitor{trouble, std::bind_front(&Worker::measure, this)});
+                http::Site::Monitor{trouble, std::bind_front(&Worker::measure, this), has_heard});
 }
 
 void Worker::measure(http::Metrics& metrics) const {

@@ -20,7 +20,8 @@ READERS = ROLES - {"room"}
 ALLOWED = {
     "recorder": {
         "Ping": ROLES, "ListHolds": READERS, "WeighMarks": READERS, "ConfirmHolds": {"server"},
-        "CopyHolds": {"server"}, "CopySession": {"server"}, "DropSpares": {"server"}},
+        "CopyHolds": {"server"}, "CopySession": {"server"}, "DropSpares": {"server"},
+        "ListRevocations": {"server"}},
     "gateway": {
         "Place": ROLES, "LocateMark": READERS, "LocateSteps": READERS, "SearchMarks": READERS,
         "DescribeMark": READERS, "SearchSessions": READERS, "DescribeSession": READERS,

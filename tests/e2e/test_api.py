@@ -111,6 +111,26 @@ def test_a_revoked_token_is_refused_everywhere(cluster):
     assert "revoked" in cluster.tickrec("marks", "--token", api.token, code=COULD_NOT_RUN).stderr
 
 
+def test_a_server_that_has_just_started_refuses_a_revoked_token(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1, workers=1)
+    api = Client(cluster)
+    cluster.tickrec("revoke", api.token_id)
+
+    def first_status(server, path):
+        api.connection = http.client.HTTPConnection(server.http)
+        try:
+            return api.send("GET", path).status
+        except ConnectionRefusedError:
+            return None
+    for server in cluster.servers.values():
+        wait_until(lambda: first_status(server, "/metrics") == 401, f"{server.name} knows")
+    for server, path in [(cluster.workers[0], "/metrics"), (cluster.recorders[0], "/metrics"),
+                         (cluster.gateways[0], "/metrics"), (cluster.gateways[0], "/api/v1/me")]:
+        server.kill()
+        server.start()
+        assert wait_until(lambda: first_status(server, path), f"{server.name} listens") == 401
+
+
 def test_bad_requests_get_clear_refusals(cluster):
     api = Client(cluster)
     for path in ["marks?limit=many", "marks?state=odd", "marks?after=x", "marks/%zz", "marks/xyz",
