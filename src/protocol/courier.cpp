@@ -130,6 +130,9 @@ os::Task<typename Request::Reply> Courier::send(os::Address to, Request& request
   // A hold's last reply waits for a sync, which says nothing of the link.
   if (std::is_same_v<Request, Store> || !reply.missing().empty())
     pacer_.measure(to, bytes, host_.loop.now() - sent_at);
+  if constexpr (std::is_same_v<Request, Store>) {
+    if (reply.quiet()) pacer_.end_rest();
+  }
   co_return reply;
 }
 

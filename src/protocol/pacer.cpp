@@ -39,6 +39,10 @@ os::Task<> Pacer::Turn::wait() {
 
 void Pacer::hurry() {
   least_bytes_per_s_ = 0;
+  end_rest();
+}
+
+void Pacer::end_rest() {
   if (std::exchange(rests_until_, os::Time::min()) > loop_.now()) changed_.notify();
 }
 

@@ -49,6 +49,8 @@ class Pacer {
   // takes it below `least_bytes_per_s`.
   void spread(uint64_t least_bytes_per_s) { least_bytes_per_s_ = least_bytes_per_s; }
   void hurry();
+  // For this turn only, since nobody else is uploading.
+  void end_rest();
   bool spreading() const { return least_bytes_per_s_ > 0; }
 
   // How much to send in one turn.

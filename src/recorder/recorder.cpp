@@ -7,6 +7,7 @@
 #include "os/turnstile.hpp"
 #include "protocol/rpc.hpp"
 #include "recorder/borrower.hpp"
+#include "recorder/crowd.hpp"
 #include "recorder/listing.hpp"
 #include "recorder/repairer.hpp"
 #include "recorder/reporters.hpp"
@@ -33,9 +34,9 @@ constexpr size_t kFollowUpsWaiting = 256;
 constexpr std::chrono::milliseconds kLongestShortcutWait = 1s;
 constexpr size_t kBulkyBytes = 64 * limits::kKiB;
 
-bool is_bulky_follow_up(const protocol::Keep& request) {
-  return request.hold().purpose() >= format::Hold::SHORTCUT && !request.objects().empty() &&
-         request.ByteSizeLong() >= kBulkyBytes;
+template <typename Request>
+bool is_bulky(const Request& request) {
+  return !request.objects().empty() && request.ByteSizeLong() >= kBulkyBytes;
 }
 
 RecorderOptions checked(RecorderOptions options) {
@@ -169,6 +170,10 @@ class Recorder::Service {
     const SessionId session(request.session().id());
     const bool borrow = request.borrow();
     protocol::Store::Reply reply;
+    if (is_bulky(request)) {
+      crowd_.join(session);
+      reply.set_quiet(crowd_.is_small());
+    }
     const std::set<ObjectId> missing = co_await store_->store(std::move(request));
     for (const ObjectId& id : missing) reply.add_missing(id.bytes());
     if (borrow) borrower_->borrow(session, {missing.begin(), missing.end()});
@@ -180,7 +185,7 @@ class Recorder::Service {
     receive(request);
     const SessionId session(request.hold().session().id());
     const bool borrow = request.borrow();
-    const bool gives_way = is_bulky_follow_up(request);
+    const bool gives_way = request.hold().purpose() >= format::Hold::SHORTCUT && is_bulky(request);
     Answer<protocol::Keep> keeping = store_->keep(std::move(request));
     if (gives_way) keeping = follow_ups_.pass(std::move(keeping));
     protocol::Keep::Reply reply = co_await keeping;
@@ -294,6 +299,7 @@ class Recorder::Service {
   os::Signal opened_;
   os::Turnstile fetches_;
   os::Turnstile follow_ups_;
+  Crowd crowd_{host_.loop};
 
   std::optional<Store> store_;
   std::optional<Scrubber> scrubber_;
