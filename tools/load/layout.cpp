@@ -155,8 +155,11 @@ std::vector<Machine> Layout::judges_for(Machine machine, uint64_t turn) const {
 Machine Layout::least_busy(const std::vector<Machine>& machines,
                            const std::map<Machine, uint64_t>& reruns) const {
   return std::ranges::min(machines, {}, [&](Machine machine) {
-    const double rooms = separate() ? std::ranges::count(room_homes_, machine) : 0;
-    return rooms + (reruns.contains(machine) ? kRoomsLikeARerun * reruns.at(machine) : 0);
+    // A gateway counts as a room.
+    const auto rooms =
+        std::ranges::count(room_homes_, machine) + std::ranges::count(gateways_, machine);
+    return (separate() ? rooms : 0) +
+           (reruns.contains(machine) ? kRoomsLikeARerun * reruns.at(machine) : 0);
   });
 }
 
