@@ -19,7 +19,8 @@ constexpr double kListSlack = 2.5;
 // load, and a few streams.
 constexpr double kHandicap = 0.25;
 constexpr double kHandicapStreams = 2;
-constexpr double kNearlyFull = 0.92;  // Windows stop at 0.95, to leave room for their shortcuts.
+constexpr double kNearlyFull = 0.92;   // Windows stop at 0.95, to leave room for their shortcuts.
+constexpr uint64_t kSpareScatter = 4;  // In streams.
 constexpr size_t kDrawnFromZone = 16;
 constexpr size_t kSmallFleet = 96;
 
@@ -48,7 +49,7 @@ protocol::Place::Reply Placement::place(const protocol::Place& request) {
   if (index_.fleet().ring().empty()) fail(Cause::kUnavailable, "no recorder can be heard");
   if (host_.loop.now() >= next_census_) take_census();
   const size_t count = std::min<size_t>(std::max(request.count(), 1U), kMostPlaced);
-  const size_t streaming = std::min<size_t>(count, index_.copies());
+  const size_t streaming = wants_spares(request) ? 0 : std::min<size_t>(count, index_.copies());
 
   std::vector<const Recorder*> chosen = choose(rank(draw_from_list(request), request), count);
   Spread spread;
@@ -72,6 +73,10 @@ protocol::Place::Reply Placement::place(const protocol::Place& request) {
     if (!zone.empty()) reply.add_zones(zone);
   }
   return reply;
+}
+
+bool Placement::wants_spares(const protocol::Place& request) const {
+  return index_.sessions().find(SessionId(request.session())) != nullptr;
 }
 
 void Placement::take_census() {
@@ -139,14 +144,18 @@ std::vector<const Recorder*> Placement::draw_from_fleet() {
   return drawn;
 }
 
-double Placement::cost_of(const Recorder& recorder, size_t map) const {
-  size_t streams = recorder.streams.size();
+double Placement::cost_of(const Recorder& recorder, size_t map, bool as_spare) const {
+  double streams = recorder.streams.size();
   bool has_map = std::ranges::count(std::views::values(recorder.streams), map, &Stream::map) > 0;
   if (const auto recent = recent_.find(recorder.id); recent != recent_.end()) {
     streams += recent->second.size();
     has_map = has_map || std::ranges::count(recent->second, map, &Recent::map) > 0;
   }
   const double handicap = kHandicap * average_load() + kHandicapStreams;
+  // Spares are named long before they are needed, and then by many rooms at once. They would all
+  // send their bases to whichever recorder was least loaded.
+  if (as_spare)
+    streams = std::max(streams, average_load() + handicap) + host_.random.below(kSpareScatter);
   // Squared, a share weighs little until it is well on its way to being full.
   const double used = recorder.share_used();
   return streams + 3 * handicap * used * used + (has_map ? 0 : handicap);
@@ -155,11 +164,13 @@ double Placement::cost_of(const Recorder& recorder, size_t map) const {
 std::vector<Placement::Candidate> Placement::rank(const std::vector<const Recorder*>& recorders,
                                                   const protocol::Place& request) const {
   const size_t map = map_of(request);
+  const bool as_spare = wants_spares(request);
   std::vector<Candidate> candidates;
   for (const Recorder* recorder : recorders) {
     if (std::ranges::count(request.avoid(), recorder->id.view()) > 0) continue;
     candidates.push_back({recorder, recorder->share_used() >= kNearlyFull,
-                          recorder->info.machine() == request.machine(), cost_of(*recorder, map)});
+                          recorder->info.machine() == request.machine(),
+                          cost_of(*recorder, map, as_spare)});
   }
   std::ranges::sort(candidates, {}, &Candidate::order);
   return candidates;

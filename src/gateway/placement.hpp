@@ -37,12 +37,14 @@ class Placement {
     std::vector<RecorderId> full;
   };
 
+  // Whether the session already has its recorders.
+  bool wants_spares(const protocol::Place& request) const;
   void take_census();
   void count_stream(size_t map);
   double average_load() const;
   std::vector<const Recorder*> draw_from_list(const protocol::Place& request);
   std::vector<const Recorder*> draw_from_fleet();
-  double cost_of(const Recorder& recorder, size_t map) const;
+  double cost_of(const Recorder& recorder, size_t map, bool as_spare) const;
   std::vector<Candidate> rank(const std::vector<const Recorder*>& recorders,
                               const protocol::Place& request) const;
   std::vector<const Recorder*> choose(const std::vector<Candidate>& candidates, size_t count) const;

@@ -68,6 +68,26 @@ TEST_F(PlacementTest, SpansZonesEvenIfOneIsSmallAndNamesTheSilentOnes) {
   EXPECT_THAT(reply.zones(), UnorderedElementsAre("z0", "z1", "small", "silent"));
 }
 
+TEST_F(PlacementTest, ARecorderThatCameBackEmptyIsNotEveryRoomsFirstSpare) {
+  add_recorders(10);
+  std::vector<format::SessionInfo> sessions(36);
+  for (format::SessionInfo& session : sessions) session = fake_session(random);
+  for (const uint64_t step : {30, 60}) {
+    for (size_t stream = 0; stream < 3 * sessions.size(); ++stream)
+      recorders[1 + stream % 9].add(sessions[stream / 3], {Step(0), Step(step)}, true);
+    pass(1s);
+  }
+  EXPECT_EQ(machines().front(), "m0");
+
+  std::map<std::string, unsigned> times_first;
+  for (const format::SessionInfo& session : sessions) {
+    request.set_session(session.id());
+    ++times_first[placement.place(request).recorders(0).machine()];
+  }
+  EXPECT_LE(times_first["m0"], sessions.size() / 4);
+  EXPECT_GE(times_first.size(), 5);
+}
+
 TEST_F(PlacementTest, KeepsMapsTogetherWithoutAHotSpot) {
   add_recorders(250);
   std::map<std::string, unsigned> streams;
