@@ -18,7 +18,7 @@ constexpr os::Duration kPlacementWait = 1s;
 // When a fleet's rooms start together, the gateways take seconds. To ask the others as well would
 // treble their work, and a room that does without a placement sends its map to recorders that lack
 // it.
-constexpr os::Duration kUnhurriedPatience = 2s;
+constexpr os::Duration kUnhurriedPatience = 3s;
 constexpr os::Duration kUnhurriedPlacementWait = 5s;
 constexpr os::Duration kRefreshInterval = 60s;
 constexpr os::Duration kTroubleMemory = 30s;
