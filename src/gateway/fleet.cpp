@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kZonesNamed = 5;
 constexpr size_t kMostInARow = 32;
+constexpr size_t kReportsEachSecond = 300;
 
 bool contains(const auto& names, std::string_view name) {
   return std::ranges::find(names, name) != names.end();
@@ -18,8 +19,9 @@ bool contains(const auto& names, std::string_view name) {
 }  // namespace
 
 void Recorder::end_idle_streams(os::Time now) {
+  const os::Time idle_since = now - kStreamIdle - slowed_by;
   for (auto stream = streams.begin(); stream != streams.end();)
-    stream = now - stream->second.grew >= kStreamIdle ? streams.erase(stream) : std::next(stream);
+    stream = stream->second.grew <= idle_since ? streams.erase(stream) : std::next(stream);
 }
 
 double Recorder::share_used() const {
@@ -84,6 +86,11 @@ std::vector<const Recorder*> Fleet::neighbours_of(const Recorder& recorder, size
     if (!named && zone != recorder.info.zone()) neighbours.push_back(find(*members.begin()));
   }
   return neighbours;
+}
+
+std::chrono::seconds Fleet::heartbeat() const {
+  const std::chrono::seconds wanted((up_ + kReportsEachSecond - 1) / kReportsEachSecond);
+  return std::clamp(wanted, kHeartbeat, protocol::kSlowestHeartbeat);
 }
 
 size_t Fleet::position(const RecorderId& id) const {

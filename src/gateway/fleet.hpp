@@ -40,6 +40,7 @@ struct Recorder {
   os::Time up_since;
   os::Time last_up;
   os::Time last_heard;
+  os::Duration slowed_by{};  // How much longer than kHeartbeat it takes between reports.
 
   // Our place in its inventories.
   uint64_t boot = 0;
@@ -100,6 +101,8 @@ class Fleet {
   std::map<RecorderId, Recorder>& all() { return recorders_; }
   const std::map<RecorderId, Recorder>& all() const { return recorders_; }
   unsigned silent() const { return recorders_.size() - up_; }
+  // How often they should report, so that a gateway is not kept busy by that alone.
+  std::chrono::seconds heartbeat() const;
   // The next by id until they span `machines`, and one from each other zone, whether up or not.
   std::vector<const Recorder*> neighbours_of(const Recorder& recorder, size_t machines) const;
   // With their recorders, up or not, leaving out those that are draining.

@@ -60,6 +60,7 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
   const bool named_all = static_cast<size_t>(reply.tombstones_size()) < kTombstonesInReply;
   reply.set_caught_up(caught_up && recorder.listed && named_all);
   reply.set_draining(recorder.draining);
+  reply.set_heartbeat_ms(fleet_.heartbeat() / 1ms);
   if (recorder.revocations_known < revoked_tokens_.size()) {
     reply.mutable_revoked_tokens()->Add(revoked_tokens_.begin(), revoked_tokens_.end());
   }
@@ -73,6 +74,7 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
 void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
   recorder.boot = inventory.boot();
   recorder.sequence = inventory.sequence();
+  recorder.slowed_by = protocol::heartbeat_of(inventory) - kHeartbeat;
   fleet_.describe(recorder, inventory.recorder(), inventory.usage());
   if (inventory.first()) {
     ++recorder.listing;
@@ -183,7 +185,7 @@ void Index::check_presence() {
     const bool listing = now - recorder.last_heard < kSilence && silence < kLongestListing;
     if (silence >= kGrace && !listing) {
       set_presence(recorder, Presence::kGone);
-    } else if (silence >= kSilence && recorder.up()) {
+    } else if (silence >= kSilence + recorder.slowed_by && recorder.up()) {
       set_presence(recorder, Presence::kSilent);
     }
     const bool long_gone = silence >= kLongSilence;

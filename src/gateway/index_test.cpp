@@ -23,6 +23,18 @@ struct IndexTest : ::testing::Test, FakeFleet {
   }
 };
 
+TEST_F(IndexTest, ALargeFleetIsAskedToReportLessOftenAndIsGivenTheTime) {
+  EXPECT_EQ(report(0).heartbeat_ms(), 1000);
+  add_recorders(700);
+  recorders[0].next.set_heartbeat_ms(report(0).heartbeat_ms());
+  EXPECT_EQ(report(0).heartbeat_ms(), 3000);
+  recorders[0].silent = recorders[1].silent = true;
+  pass(kSilence + 1s);
+  EXPECT_EQ(index.fleet().silent(), 1);  // The one that did not agree to it.
+  pass(1s);
+  EXPECT_EQ(index.fleet().silent(), 2);
+}
+
 TEST_F(IndexTest, AMarkIsShortThenUnreachableThenHeldAgain) {
   const Mark& mark = mark_of(new_mark({0, 1, 2}));
   EXPECT_EQ(mark.state, MarkSummary::HELD);

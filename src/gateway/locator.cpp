@@ -198,7 +198,8 @@ os::Task<LocateSteps::Reply> Locator::locate(LocateSteps request) {
 
   // The steps may be on their way, or on a recorder to which the room has only just moved.
   const StepRange wanted = format::to_range(request.steps());
-  const uint64_t steps_in_flight = kStreamIdle.count() * session->info.steps_per_second();
+  const uint64_t steps_in_flight = (kStreamIdle + index_.fleet().heartbeat() - kHeartbeat).count() *
+                                   session->info.steps_per_second();
   if (wanted.last - session->kept().last() > steps_in_flight) co_return reply;
   const auto news = [&] {
     return recorders() != asked || index_.sessions().find(id)->kept().covers(wanted);

@@ -9,7 +9,7 @@ namespace tickrec::gateway {
 namespace {
 
 constexpr auto kLongestCatchUp = 6s;  // For recorders that are known of, but say nothing at all.
-constexpr auto kTwoReports = 2500ms;
+constexpr auto kReportDelay = 500ms;
 // A large fleet always has a few machines down, and cannot wait for all of them.
 constexpr size_t kMachinesForEachUnheard = 10;
 
@@ -99,13 +99,17 @@ os::Task<unsigned> RollCall::wait_for(std::function<bool()> known) {
 
   // The next report may have been written before now, but the one after it cannot have been.
   std::vector<std::pair<RecorderId, uint64_t>> awaited;
-  for (const auto& [id, recorder] : index_.fleet().all())
+  os::Duration slowed_by{};
+  for (const auto& [id, recorder] : index_.fleet().all()) {
     awaited.emplace_back(id, recorder.reports + 2);
+    slowed_by = std::max(slowed_by, recorder.slowed_by);
+  }
+  const os::Time deadline = start + 2 * (kHeartbeat + slowed_by) + kReportDelay;
   const auto has_reported = [&](const std::pair<RecorderId, uint64_t>& entry) {
     const Recorder* recorder = index_.fleet().find(entry.first);
     return recorder == nullptr || recorder->reports >= entry.second;
   };
-  while (!known() && !awaited.empty() && loop_.now() < start + kTwoReports) {
+  while (!known() && !awaited.empty() && loop_.now() < deadline) {
     co_await os::sleep(loop_, 25ms);
     while (!awaited.empty() && has_reported(awaited.back())) awaited.pop_back();
   }

@@ -2,13 +2,18 @@
 
 #include <chrono>
 
+#include "protocol/heartbeat.hpp"
+
 // How long a gateway waits for things. None of it bears on safety: a wrong view of who is alive
 // costs a spare copy or a late answer, never a mark.
 namespace tickrec::gateway {
 
 using namespace std::chrono_literals;
 
-// Recorders report every second, so by now a new gateway has heard from all that can reach it.
+// The times below are for this heartbeat. Those that wait for a report grow by as much as it slows.
+using protocol::kHeartbeat;
+
+// By now a new gateway has heard from all that can reach it, or at least of them.
 constexpr auto kWarmUp = 1300ms;
 // Without a report for this long, a recorder is silent.
 constexpr auto kSilence = 3s;

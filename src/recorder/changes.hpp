@@ -17,7 +17,8 @@ struct Backlog {
   std::set<SessionId> reports;  // Sessions that have a new REPORT.
   size_t ledger_sent = 0;
   bool sessions_due = false;
-  os::Signal grew;  // By something that should not wait for the next heartbeat.
+  bool pressing = false;  // It should not wait even for a heartbeat that the gateway has slowed.
+  os::Signal grew;        // By something that should not wait for the next heartbeat.
 };
 
 // Where the store notes its changes, for each gateway.
@@ -28,8 +29,9 @@ class Changes {
     backlogs_.remove_if([&](const Backlog& backlog) { return &backlog == &done; });
   }
 
-  void hold_changed(const HoldId& id) {
+  void hold_changed(const HoldId& id, bool pressing = true) {
     for (Backlog& backlog : backlogs_) {
+      backlog.pressing = backlog.pressing || pressing;
       backlog.holds.insert(id);
       backlog.grew.notify();
     }

@@ -20,6 +20,7 @@ class FakeGateway {
     protocol::RecorderInfo recorder;
     uint64_t boot = 0;
     uint64_t sequence = 0;
+    uint32_t heartbeat_ms = 0;
     std::map<Bytes, protocol::HoldEntry> holds;
     std::map<Bytes, protocol::SessionEntry> sessions;
     std::map<Bytes, Bytes> reports;
@@ -62,6 +63,7 @@ class FakeGateway {
       return lost;
     }
     view.sequence = sent.sequence();
+    view.heartbeat_ms = sent.heartbeat_ms();
     for (const auto& neighbour : sent.neighbours()) view.neighbours.push_back(neighbour.machine());
     for (const auto& entry : sent.holds()) view.holds[entry.hold().id()] = entry;
     for (const Bytes& id : sent.dropped_holds()) view.holds.erase(id);

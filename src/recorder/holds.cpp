@@ -38,6 +38,7 @@ Copy::Copy(const format::Hold& hold, Bytes payload, ObjectTable& objects)
     : id(hold.id()),
       mark(hold.mark().id()),
       session(hold.session().id()),
+      follows_up(hold.purpose() >= format::Hold::SHORTCUT),
       record(EntryKind::kHold, std::move(payload)),
       receipt(EntryKind::kReceipt, hold.id()),
       pins(objects, Pins::Strength::kHeld),
@@ -66,13 +67,16 @@ Copy& Holds::reserve(const format::Hold& hold, const Bytes& payload) {
 }
 
 void Holds::set_state(Copy& copy, Copy::State state) {
+  const bool was_reserved = copy.reserved();
   if (std::exchange(copy.state, state) == state) return;
   if (!copy.receipt.placed()) volume_.try_write(copy.receipt, Lane::kHolds);
   reserved_.erase(copy.id);
   mended_ += damaged_.erase(copy.id);
   if (state == Copy::State::kDamaged) damaged_.insert(copy.id);
   if (state == Copy::State::kComplete) completed_.notify();
-  changes_.hold_changed(copy.id);
+  // Whoever looks for a mark learns of its follow-ups from its holders.
+  const bool is_new_follow_up = was_reserved && copy.within_share && copy.follows_up;
+  changes_.hold_changed(copy.id, !is_new_follow_up);
   changes_.session_changed(copy.session);
 }
 

@@ -29,6 +29,7 @@ struct Copy {
   HoldId id;
   MarkId mark;
   SessionId session;
+  bool follows_up;  // An acknowledgement.
   Record record;
   // The record is synced beside its objects, and a power loss may keep it without them. A receipt
   // follows, with no wait for its sync, to tell a copy that was damaged from one never made.

@@ -1,6 +1,7 @@
 #include "recorder/reporter.hpp"
 
 #include "base/log.hpp"
+#include "protocol/heartbeat.hpp"
 #include "protocol/rpc.hpp"
 #include "recorder/listing.hpp"
 
@@ -9,8 +10,8 @@ namespace {
 
 using namespace std::chrono_literals;
 using protocol::Inventory;
+using protocol::kHeartbeat;
 
-constexpr os::Duration kHeartbeat = 1s;
 constexpr os::Duration kTimeout = 3s;
 // A large inventory waits in line at the gateway, and to send it again would only lengthen that.
 constexpr os::Duration kTimeoutPerByte = 250us;
@@ -29,6 +30,7 @@ Reporter::Reporter(os::Host& host, Store& store, Owner& owner, os::Address gatew
       gateway_(std::move(gateway)),
       backlog_(store.changes.add_backlog(host.loop)),
       sequence_(host.random() / 2),
+      period_(kHeartbeat),
       tasks_(host.loop) {
   tasks_.spawn(run());
 }
@@ -54,7 +56,9 @@ os::Task<> Reporter::run() {
     }
     whole_ = whole_ || !inventory.more();
     if (!owner_.heard(gateway_, *reply, whole_)) break;
-    if (!inventory.more() && !has_urgent_news()) co_await backlog_.grew.wait_until(heartbeat_);
+    period_ = protocol::heartbeat_of(*reply);
+    while (!inventory.more() && !has_urgent_news() && host_.loop.now() < heartbeat_)
+      co_await backlog_.grew.wait_until(heartbeat_);
   }
   store_.changes.remove(backlog_);
 }
@@ -75,11 +79,12 @@ void Reporter::start_over() {
 
 os::Task<Inventory> Reporter::next_inventory() {
   if (host_.loop.now() >= heartbeat_) {
-    heartbeat_ = host_.loop.now() + kHeartbeat;
+    heartbeat_ = host_.loop.now() + period_;
     backlog_.sessions_due = true;
   }
   Inventory inventory = owner_.blank_inventory();
   inventory.set_sequence(++sequence_);
+  inventory.set_heartbeat_ms(std::max(period_, heartbeat_ - host_.loop.now()) / 1ms);
   inventory.set_first(std::exchange(first_, false));
   if (inventory.first()) *inventory.mutable_neighbours() = store_.neighbours.list();
   const std::set<std::string>& revoked = store_.ledger.revoked_tokens();
@@ -116,6 +121,7 @@ void Reporter::add_holds(Inventory& inventory) {
     }
   }
   if (!backlog_.holds.empty()) inventory.set_more(true);
+  backlog_.pressing = false;
 }
 
 os::Task<> Reporter::add_sessions(Inventory& inventory) {
@@ -149,7 +155,8 @@ os::Task<> Reporter::add_sessions(Inventory& inventory) {
 }
 
 bool Reporter::has_urgent_news() const {
-  return !backlog_.holds.empty() || backlog_.sessions_due ||
+  const bool has_news = !backlog_.holds.empty() || backlog_.sessions_due;
+  return backlog_.pressing || (has_news && period_ == kHeartbeat) ||
          backlog_.ledger_sent < store_.ledger.published().size();
 }
 

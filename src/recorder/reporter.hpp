@@ -44,6 +44,8 @@ class Reporter {
   bool first_ = true;
   bool whole_ = false;
   size_t revocations_sent_ = 0;
+  os::Duration
+      period_;  // The gateway of a large fleet asks for a longer one, and only pressing news.
   os::Time heartbeat_;
   os::Scope tasks_;
 };

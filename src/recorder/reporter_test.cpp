@@ -19,6 +19,27 @@ TEST_F(Reporting, ListsAHoldWithoutItsObjectsAndThenItsRelease) {
   EXPECT_EQ(view_of(machine).tombstones.size(), 1U);
 }
 
+TEST_F(Reporting, WithASlowHeartbeatOnlyAWindowIsReportedAtOnce) {
+  gateway.reply.set_heartbeat_ms(3000);
+  universe.run_for(3s);
+  EXPECT_EQ(view_of(machine).heartbeat_ms, 3000);
+  const uint64_t before = view_of(machine).sequence;
+  universe.run_for(30s);
+  EXPECT_EQ(view_of(machine).sequence - before, 10);
+
+  ASSERT_TRUE(universe.run_until([&] { return view_of(machine).sequence > before + 10; }, 3s));
+  Keep request = held_on(machine);
+  universe.run_for(50ms);
+  EXPECT_EQ(view_of(machine).holds.size(), 1);
+  request.mutable_hold()->set_id(client.host().random.id<HoldId>().bytes());
+  request.mutable_hold()->set_purpose(format::Hold::SHORTCUT);
+  ASSERT_EQ(keep(machine, request), Keep::Reply::HELD);
+  universe.run_for(1s);
+  EXPECT_EQ(view_of(machine).holds.size(), 1);
+  universe.run_for(2s);
+  EXPECT_EQ(view_of(machine).holds.size(), 2);
+}
+
 TEST_F(Reporting, AGatewayThatForgotEverythingHearsItAllAgain) {
   Room room = new_room();
   const std::vector<Piece> pieces = play(room, 10);

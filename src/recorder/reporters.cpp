@@ -38,7 +38,7 @@ bool Reporters::heard(const os::Address& gateway, const protocol::Inventory::Rep
     log::info("caught up on releases", "gateway", gateway);
   }
   store_.neighbours.offer(reply.neighbours());
-  revocations_.hear_from_gateway(reply.revoked_tokens());
+  revocations_.hear_from_gateway(reply);
   for (const os::Address& other : reply.gateways()) add(other);
   return true;
 }

@@ -1,6 +1,7 @@
 #include "recorder/revocations.hpp"
 
 #include "protocol/cluster_facts.hpp"
+#include "protocol/heartbeat.hpp"
 #include "protocol/rpc.hpp"
 
 namespace tickrec::recorder {
@@ -9,7 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 using protocol::ListRevocations;
 
-constexpr os::Duration kGatewaySilence = 3s;
+constexpr os::Duration kGatewayOverdue = 2s;
+constexpr os::Duration kTimeout = 3s;
 constexpr os::Duration kAskingPeriod = 1s;
 
 }  // namespace
@@ -18,15 +20,15 @@ Revocations::Revocations(os::Host& host, Store& store, protocol::Gatekeeper& gat
     : host_(host),
       store_(store),
       gatekeeper_(gatekeeper),
-      gateway_heard_(host.loop.now()),
+      gateway_due_(host.loop.now() + protocol::kHeartbeat),
       tasks_(host.loop) {
   for (const std::string& token : store.ledger.revoked_tokens()) gatekeeper_.revoke(token);
   tasks_.spawn(ask_neighbours());
 }
 
-void Revocations::hear_from_gateway(const Tokens& tokens) {
-  gateway_heard_ = host_.loop.now();
-  for (const std::string& token : tokens) revoke(token);
+void Revocations::hear_from_gateway(const protocol::Inventory::Reply& reply) {
+  gateway_due_ = host_.loop.now() + protocol::heartbeat_of(reply);
+  for (const std::string& token : reply.revoked_tokens()) revoke(token);
 }
 
 void Revocations::hear(const protocol::Append& records) {
@@ -51,10 +53,10 @@ os::Task<> Revocations::ask_neighbours() {
   const ListRevocations question;
   for (;;) {
     co_await os::sleep(host_.loop, kAskingPeriod);
-    if (host_.loop.now() < gateway_heard_ + kGatewaySilence) continue;
+    if (host_.loop.now() < gateway_due_ + kGatewayOverdue) continue;
     os::Group<os::Address, ListRevocations::Reply> calls(host_.loop);
     for (const protocol::RecorderInfo& other : store_.neighbours.list())
-      calls.add(other.address(), protocol::call(host_, other.address(), question, kGatewaySilence));
+      calls.add(other.address(), protocol::call(host_, other.address(), question, kTimeout));
     while (auto finished = co_await calls.next()) {
       if (!finished->outcome) continue;
       for (const std::string& token : finished->outcome->revoked_tokens()) revoke(token);

@@ -11,11 +11,9 @@ namespace tickrec::recorder {
 // data when none answers, so it then asks its neighbours.
 class Revocations {
  public:
-  using Tokens = google::protobuf::RepeatedPtrField<std::string>;
-
   Revocations(os::Host& host, Store& store, protocol::Gatekeeper& gatekeeper);
 
-  void hear_from_gateway(const Tokens& tokens);
+  void hear_from_gateway(const protocol::Inventory::Reply& reply);
   // Acts on the revocations among facts that are being stored here.
   void hear(const protocol::Append& records);
   protocol::ListRevocations::Reply list() const;
@@ -27,7 +25,7 @@ class Revocations {
   os::Host& host_;
   Store& store_;
   protocol::Gatekeeper& gatekeeper_;
-  os::Time gateway_heard_;
+  os::Time gateway_due_;
   os::Scope tasks_;
 };
 

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+
+namespace tickrec::protocol {
+
+// How often a recorder sends its inventory. The gateways of a large fleet ask for less.
+constexpr std::chrono::seconds kHeartbeat{1};
+constexpr std::chrono::seconds kSlowestHeartbeat{3};
+
+// That of an inventory, or of its reply.
+template <typename Message>
+std::chrono::milliseconds heartbeat_of(const Message& message) {
+  return std::clamp<std::chrono::milliseconds>(std::chrono::milliseconds(message.heartbeat_ms()),
+                                               kHeartbeat, kSlowestHeartbeat);
+}
+
+}  // namespace tickrec::protocol
