@@ -3,8 +3,7 @@ import collections
 import re
 
 from checking import OK, Cases, about_time, check, covers, unless
-from evidence import NEWS_S, Evidence
-from plan import COPIES
+from evidence import Evidence
 from record import Event
 
 MAY = {"engineer": {"read", "rerun", "edit", "release", "monitor"}, "room": {"record"}}
@@ -15,6 +14,13 @@ def was_let_in(visit: Event) -> bool:
     return visit.get("code") == OK or visit.get("status") == 200 or visit.get("saved", False)
 
 
+def was_kept_out(visit: Event) -> bool:
+    """An answer about the mark itself shows that the request got past the door."""
+    got_past = visit.get("status") in (400, 404, 409) or re.search(
+        "was released|take effect", visit.get("error", ""))
+    return not (was_let_in(visit) or got_past)
+
+
 def is_allowed(visit: Event) -> bool:
     return visit["act"] in MAY.get(visit["who"], ())
 
@@ -23,7 +29,7 @@ def is_allowed(visit: Event) -> bool:
 def only_a_fitting_token_is_let_in(evidence: Evidence) -> Cases:
     for visit in evidence["visit"]:
         if visit["who"] != "revoked" and not is_allowed(visit):
-            yield visit, unless(not was_let_in(visit), "it was let in")
+            yield visit, unless(was_kept_out(visit), "it was let in")
 
 
 @about_time
@@ -34,22 +40,12 @@ def a_fitting_token_is_let_in(evidence: Evidence) -> Cases:
             yield visit, unless(was_let_in(visit), "it was kept out")
 
 
-def could_not_have_heard(evidence: Evidence, revoked: Event, visit: Event) -> bool:
-    """operations.md: a server that is cut off accepts the token until it hears."""
-    def deafens(kind: str, machines: tuple[int, ...]) -> bool:
-        return len(machines) >= COPIES or kind == "deaf" and visit["machine"] in machines
-    return any(deafens(fault.kind, fault.machines) and fault.at_s < revoked["t"] + NEWS_S
-               and visit["began"] < fault.at_s + fault.for_s + NEWS_S for fault in evidence.faults)
-
-
 @check
 def a_revoked_token_stays_out(evidence: Evidence) -> Cases:
-    revocations = evidence.first_by("revoked", "token_id")
+    """Visitors show one only when the gateway must have heard."""
     for visit in evidence["visit"]:
-        revoked = revocations.get(visit.get("token_id"))
-        if revoked and revoked["t"] + NEWS_S < visit["began"]:
-            if not could_not_have_heard(evidence, revoked, visit):
-                yield visit, unless(not was_let_in(visit), f"it was revoked at {revoked['t']} s")
+        if visit["who"] == "revoked":
+            yield visit, unless(was_kept_out(visit), "it was let in")
 
 
 def names_its_limit(tried: Event) -> bool:

@@ -196,8 +196,9 @@ def a_full_share_refuses_clearly(evidence: Evidence) -> Cases:
 @about_time
 @met_only_in("long")
 def a_share_with_room_refuses_nothing(evidence: Evidence) -> Cases:
+    """The uplink decides this, so a room of the released version is left out."""
     for answer in evidence["answer"]:
-        if answer.get("refused") == "share_full":
+        if answer.get("refused") == "share_full" and evidence.rooms[answer["session"]]["todays"]:
             asked_s = answer["t"] - answer["ack_us"] / 1e6
             fullest = evidence.fullest_share(asked_s - 2, answer["t"] + 2)
             if fullest is not None:

@@ -9,7 +9,6 @@ from record import Event, unpack_hashes
 FULL = 0.8  # Of all shares together. From here on, a mark may be refused.
 EARLY_S = 3  # The owner's faults may be this early, and clocks this far apart.
 LATE_S = 10  # After an outage, for a late owner and for servers to start and find each other.
-NEWS_S = 4  # For news to reach a gateway, or for it to find that a recorder is silent.
 FIRST_BASE_S = 6
 CUT_OFF = ("partition", "power_loss", "deaf", "mute")
 

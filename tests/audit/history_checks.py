@@ -1,6 +1,7 @@
 """Checks of what is kept beyond a mark's window: follow-up holds, and the order of eviction."""
 from checking import OK, Cases, about_time, check, met_only_in, unless
-from evidence import EARLY_S, FIRST_BASE_S, NEWS_S, Evidence
+from evidence import EARLY_S, FIRST_BASE_S, Evidence
+from plan import NEWS_S
 from record import Event
 
 AFTERMATH_STEPS, AFTERMATH_S = 300, 10

@@ -6,6 +6,7 @@ RECORDERS, GATEWAYS = 6, 2
 GATEWAY_PORT, WEB_PORT, RECORDER_PORT, TWIN_PORT, WORKER_PORT = 7400, 7401, 7410, 7412, 7420
 COPIES, ZONES = 3, 3
 REPAIR_S = 60
+NEWS_S = 4  # For news to reach a gateway, or for it to find that a recorder is silent.
 TICK_LIMIT_US = 2000
 DAY_S = 86400
 # No machine can, or should, do these to itself.
@@ -145,6 +146,17 @@ class Plan:
             in_parts.append((0.92, 0.02, "wipe", (a, c)))
         return [Fault(round(at * seconds, 1), round(length * seconds, 1), kind, machines)
                 for at, length, kind, machines in in_parts]
+
+    def may_not_have_heard(self, gateway: int, revoked_s: float, now_s: float) -> bool:
+        """As guarantees.md allows: it has heard nothing since, or only recorders that were down."""
+        faults = self.faults()
+        for cut in faults:
+            is_cut = len(cut.machines) >= COPIES or cut.kind == "deaf" and gateway in cut.machines
+            if is_cut and cut.at_s <= now_s < cut.at_s + cut.for_s + NEWS_S:
+                if any(fault.at_s - NEWS_S < revoked_s for fault in faults
+                       if fault.at_s <= cut.at_s < fault.at_s + fault.for_s):
+                    return True
+        return False
 
     def owners_faults(self) -> list[Fault]:
         return [fault for fault in self.faults() if fault.kind in OWNERS_FAULTS]

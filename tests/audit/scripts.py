@@ -64,6 +64,8 @@ class Scripts:
         self.machine.note("view", mark=mark["id"], got=got, **outcome)
 
     def try_a_limit(self, mark: Event) -> None:
+        if not self.machine.is_upgraded():
+            return
         name = self.dice.choice(list(LIMITS))
         limit, command = LIMITS[name]
         for size in (limit, limit + 1):

@@ -1,7 +1,7 @@
 """Checks of a mark's later life, of upgrades and drains, and of faults that stop short of death."""
 from checking import DIFFERS, OK, Cases, about_time, check, covers, met_only_in, unless
-from evidence import FIRST_BASE_S, NEWS_S, Evidence
-from plan import COPIES, ZONES
+from evidence import FIRST_BASE_S, Evidence
+from plan import COPIES, NEWS_S, ZONES
 from record import Event, short_id
 
 STOPS = {"crash": "crashed", "hang": "hung"}

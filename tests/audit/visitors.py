@@ -5,6 +5,7 @@ import time
 from pathlib import Path
 
 from machine import Machine
+from plan import NEWS_S
 from record import Event
 from rooms import events_of, kill_with_its_uplink
 from web import Web
@@ -47,13 +48,17 @@ class Visitors:
         self.web.ask(token["token"], "GET me")
         _, outcome = self.machine.tickrec("revoke", token["id"])
         if outcome["code"] == 0:
-            self.revoked.append(token)
-            self.machine.note("revoked", token_id=token["id"], **outcome)
+            noted = self.machine.note("revoked", token_id=token["id"], **outcome)
+            self.revoked.append({**token, "t": noted["t"]})
 
     def visitor(self) -> tuple[str, Event]:
         """A token, and whose it is."""
-        if self.revoked and self.dice.random() < 0.5:
-            token = self.dice.choice(self.revoked)
+        # One that may rightly be let in would release other people's marks.
+        machine, now_s = self.machine, self.machine.now()
+        revoked = [token for token in self.revoked if token["t"] + NEWS_S < now_s
+                   and not machine.plan.may_not_have_heard(machine.index, token["t"], now_s)]
+        if revoked and self.dice.random() < 0.5:
+            token = self.dice.choice(revoked)
             return token["token"], {"who": "revoked", "token_id": token["id"]}
         who = self.dice.choice(list(self.tokens))
         return self.tokens[who], {"who": who}
