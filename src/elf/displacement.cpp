@@ -78,6 +78,7 @@ class Displacement {
     choose_distance();
     group_segments();
     place_jumps();
+    if (groups_.size() == 1 || groups_.back().segments.size() > 1) return;  // No game is like that.
     for (const Run& run : runs) is_global(run.front()->address) ? part_globals(run) : copy(run);
   }
 

@@ -27,6 +27,10 @@ Replay::Replay(Recording& recording, StepRange steps, const ReplayOptions& optio
       step_(opening_.step),
       ordered_(step_) {
   start();
+  if (record().hash && *record().hash != StateHash{answer_.hash()}) {
+    fail(Cause::kDamaged, "the checkpoint of step {} does not have that step's hash", step_);
+  }
+  check_the_rest_in_time();
 }
 
 Replay::Replay(const format::SessionInfo& session, Snapshot snapshot, Step last,
@@ -42,13 +46,17 @@ Replay::Replay(const format::SessionInfo& session, Snapshot snapshot, Step last,
       overwrites_(std::move(snapshot.world.overwrites)),
       step_(opening_.step),
       ordered_(step_) {
-  player_->world().leave_file(snapshot.world.file->view().size());
+  TICKREC_ASSERT(options.wait_at_first_step);
+  WatchedWorld& world = player_->world();
+  world.leave_file(snapshot.world.file->view().size());
   start();
+  // The game is given these pages only if it comes to play, by advance_like().
+  for (const Order& pages : overwrites_) world.apply(pages);
+  answer_.set_hash(static_cast<uint64_t>(snapshot.hash));
 }
 
 void Replay::start() {
   player_->load(opening_.library);
-  for (const Order& pages : overwrites_) player_->send(pages);
   Order resume = order_for(Order::RESUME, step_);
   resume.set_file_hash(static_cast<uint64_t>(opening_.hash));
   if (Pager* const pager = opening_.pager.get()) {
@@ -65,10 +73,6 @@ void Replay::start() {
     patched_player_->flush();
   }
   answer_ = player_->receive("while loading");
-  if (record().hash && *record().hash != StateHash{answer_.hash()}) {
-    fail(Cause::kDamaged, "the checkpoint of step {} does not have that step's hash", step_);
-  }
-  check_the_rest_in_time();
 }
 
 // Late, so that little is fetched again for the game, but while it still has steps to play.
@@ -135,7 +139,8 @@ Snapshot Replay::snapshot(Step step) const {
   if (step != step_) world.undo_step();
   SavedWorld saved = world.save();
   if (step != step_) world.undo_step();
-  return {step, std::move(saved), opening_.library, opening_.tape};
+  const StateHash hash = step == step_ ? StateHash{answer_.hash()} : previous_hash_;
+  return {step, hash, std::move(saved), opening_.library, opening_.tape};
 }
 
 Order Replay::order_for(Order::Kind kind, Step step) const {
@@ -175,13 +180,13 @@ void Replay::catch_up() {
 void Replay::advance() {
   TICKREC_ASSERT(!at_end());
   run_ahead();
-  answer_ = player_->receive_step(step_ + 1);
-  arrive();
+  arrive(player_->receive_step(step_ + 1));
   if (options_.verify) verify();
   check_the_rest_in_time();
 }
 
-void Replay::arrive() {
+void Replay::arrive(Answer answer) {
+  previous_hash_ = StateHash{std::exchange(answer_, std::move(answer)).hash()};
   was_played_ = true;
   opening_.tape.forget_before(step_);
   ++step_;
@@ -190,9 +195,10 @@ void Replay::arrive() {
 bool Replay::advance_like(const Replay* patched) {
   if (!options_.wait_at_first_step) return false;
   if (patched != nullptr && mimic(*patched)) {
-    answer_.set_messages(patched->answer_.messages());
-    answer_.set_hash(static_cast<uint64_t>(*next_record().hash));
-    arrive();
+    Answer answer;
+    answer.set_messages(patched->answer_.messages());
+    answer.set_hash(static_cast<uint64_t>(*next_record().hash));
+    arrive(std::move(answer));
     ordered_ = step_;
     return true;
   }

@@ -28,6 +28,7 @@ struct ReplayOptions {
 // The original build's world at one step, from which it can be played again.
 struct Snapshot {
   Step step;
+  StateHash hash{};
   SavedWorld world;
   Bytes library;
   Tape tape;
@@ -44,7 +45,7 @@ class Replay {
   // With `patched`, that build's process gets ready meanwhile, for the next constructor.
   Replay(Recording& recording, StepRange steps, const ReplayOptions& options,
          const Bytes* patched = nullptr);
-  // The same, from a snapshot's step to `last`.
+  // The same, from a snapshot's step, at which it must wait, to `last`.
   Replay(const format::SessionInfo& session, Snapshot snapshot, Step last,
          const ReplayOptions& options, const Bytes* patched);
   // The patched build that `original` was given. Call take_over() next.
@@ -96,7 +97,7 @@ class Replay {
   void run_ahead();
   void order_steps();
   bool mimic(const Replay& patched);
-  void arrive();
+  void arrive(Answer answer);
   void verify();
   void check_the_rest_in_time();
 
@@ -111,6 +112,7 @@ class Replay {
   Step step_;
   Step ordered_;  // The last step that the game was told to run.
   Answer answer_;
+  StateHash previous_hash_{};
   std::optional<Mimic> mimic_;
   bool was_played_ = false;
 };

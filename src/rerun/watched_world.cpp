@@ -53,6 +53,11 @@ void WatchedWorld::take(const Answer& answer, const std::function<void(std::span
   }
 }
 
+void WatchedWorld::apply(const Order& order) {
+  for (const uint64_t page : order.pages()) edit(page * kPageBytes, kPageBytes);
+  overwrite(copy_->bytes(), order);
+}
+
 void WatchedWorld::undo_step() {
   TICKREC_ASSERT(copy_.has_value());
   auto other = replaced_.begin();

@@ -37,6 +37,8 @@ class WatchedWorld {
   const std::vector<std::span<char>>& edits() const { return edits_; }
   // A step, whose edits `read` fills. Throws Channel::Closed if the answer makes no sense.
   void take(const Answer& answer, const std::function<void(std::span<char>)>& read);
+  // Adds an OVERWRITE order's pages to the step's edits.
+  void apply(const Order& order);
 
   // These three are for after leave_file(). Undoing a step twice redoes it.
   void undo_step();

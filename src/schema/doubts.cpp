@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "schema/address_search.hpp"
 #include "schema/hand_over.hpp"
 
 namespace tickrec::schema {
@@ -10,9 +11,6 @@ namespace {
 
 using ingame::kLibraryAddress;
 
-constexpr uint64_t kPointerBytes = 6;  // The other two are where a tag goes.
-constexpr char kHighestByte = static_cast<char>(ingame::kWorldAddress >> 40);
-static_assert(kLibraryAddress >> 40 == ingame::kWorldLimitAddress >> 40);
 constexpr uint64_t kLargestLowTag = 7;
 // In a node of the standard library's.
 constexpr uint64_t kHashKeyOffset = 8;
@@ -40,16 +38,14 @@ class Search {
   std::vector<std::string> run() {
     const BytesView bytes =
         world_.bytes(ingame::kGlobalsAddress, header_.heap_end - ingame::kGlobalsAddress);
-    for (size_t end = bytes.find(kHighestByte, kPointerBytes - 1);
-         end < bytes.size() - 2 && doubts_.size() < kMostDoubts;
-         end = bytes.find(kHighestByte, end + 1)) {
-      const size_t start = end + 1 - kPointerBytes;
+    for_each_possible_address(bytes.substr(0, bytes.size() - 2), [&](size_t start) {
       uint64_t pointer = 0;
-      std::memcpy(&pointer, bytes.data() + start, kPointerBytes);
-      if (pointer < kLibraryAddress || pointer > header_.heap_end) continue;
+      std::memcpy(&pointer, bytes.data() + start, kAddressBytes);
+      if (pointer < kLibraryAddress || pointer > header_.heap_end || doubts_.size() >= kMostDoubts)
+        return;
       const uint64_t address = ingame::kGlobalsAddress + start;
       if (moves(pointer) && is_beyond_chance(address, pointer)) judge(address, pointer);
-    }
+    });
     return std::move(doubts_);
   }
 
@@ -72,7 +68,7 @@ class Search {
   // Six random bytes often spell some address in a large world, so a tagged pointer must show more.
   // journal/doubtful-hand-overs.md works out the odds.
   bool is_beyond_chance(uint64_t address, uint64_t pointer) const {
-    const uint64_t tag = world_.read(address) >> 8 * kPointerBytes;
+    const uint64_t tag = world_.read(address) >> 8 * kAddressBytes;
     if (tag == 0) return true;
     if (address % 8 != 0) return false;
     if (pointer >= header_.heap_begin)

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "schema/address_search.hpp"
 #include "schema/hidden_uses.hpp"
 
 namespace tickrec::schema {
@@ -49,10 +50,13 @@ void Transplant::relocate_heap() {
 
 void Transplant::relocate(uint64_t from, uint64_t to, uint64_t size) {
   const uint64_t library_bytes = original_.header().heap_begin - ingame::kLibraryAddress;
-  for_each_word(original_, from, size, [=, this](uint64_t address, uint64_t value) {
-    if (value - ingame::kLibraryAddress >= library_bytes) [[likely]]
-      return;
-    relocate_word(address, to + (address - from), value);
+  const BytesView bytes = original_.bytes(from, size);
+  for_each_possible_address(bytes, [&](size_t offset) {
+    uint64_t value = 0;
+    if ((from + offset) % sizeof value != 0 || offset + sizeof value > size) return;
+    std::memcpy(&value, &bytes[offset], sizeof value);
+    if (value - ingame::kLibraryAddress < library_bytes)
+      relocate_word(from + offset, to + offset, value);
   });
 }
 
