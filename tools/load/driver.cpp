@@ -13,6 +13,9 @@ namespace {
 constexpr double kWindDownS = 20;
 constexpr double kQuietBeforeZeroS = 3;
 constexpr double kLateS = 1;
+// Each driver's audit asks the gateways a few dozen things, so those of a large fleet take turns.
+constexpr double kAuditsAtOnce = 100;
+constexpr double kAuditsEachSecond = 10;
 constexpr auto kMirrorEvery = 1s;
 
 }  // namespace
@@ -110,7 +113,10 @@ os::Task<> Driver::load() {
 }
 
 os::Task<> Driver::audit() {
-  if (run_.layout.separate()) co_await run_.sleep_until(audit_starts_s());
+  if (run_.layout.separate()) {
+    const double turn = run_.draws("audit turn", run_.layout.local_machines().front()).fraction();
+    co_await run_.sleep_until(audit_starts_s(turn));
+  }
   log::info("audit");
   co_await judge_.settle();
   co_await judge_.audit(events_.times_s());
@@ -118,10 +124,13 @@ os::Task<> Driver::audit() {
   co_await events_.finish_repairs();
 }
 
-double Driver::audit_starts_s() const { return run_.workload.duration_s + kWindDownS; }
+double Driver::audit_starts_s(double turn) const {
+  const double waiting = std::max(0.0, static_cast<double>(run_.layout.machines()) - kAuditsAtOnce);
+  return run_.workload.duration_s + kWindDownS + turn * waiting / kAuditsEachSecond;
+}
 
 double Driver::closes_s() const {
-  return audit_starts_s() + (run_.options.recorded ? run_.options.audit_s : 0);
+  return run_.options.recorded ? audit_starts_s(1) + run_.options.audit_s : audit_starts_s(0);
 }
 
 void Driver::check_owner_came() {

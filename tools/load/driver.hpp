@@ -22,7 +22,7 @@ class Driver {
 
   bool rejoins() const;
   // On separate machines: when the audit starts, and when the servers stop.
-  double audit_starts_s() const;
+  double audit_starts_s(double turn) const;  // From 0 for the first driver to 1 for the last.
   double closes_s() const;
   Part own_part(bool complete) const;
   os::Task<> mirror(bool complete);

@@ -4,6 +4,7 @@
 #include <charconv>
 #include <limits>
 #include <numeric>
+#include <span>
 
 #include "base/error.hpp"
 
@@ -137,6 +138,12 @@ Machine Layout::machine_of(Role role, uint64_t unit) const {
 }
 
 bool Layout::is_safe(Machine machine) const { return std::ranges::binary_search(safe_, machine); }
+
+// In a fleet that is much work, so it goes to the machine with the least pressed rooms.
+bool Layout::is_observer() const {
+  const auto with_rooms = std::span(safe_).first(safe_.size() - idle_.size());
+  return is_local(idle_.empty() || with_rooms.empty() ? safe_.front() : with_rooms.back());
+}
 
 std::vector<Machine> Layout::neighbours(Machine machine) const {
   return few_of(safe_, std::ranges::upper_bound(safe_, machine) - safe_.begin(), kNeighbours);

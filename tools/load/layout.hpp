@@ -64,7 +64,7 @@ class Layout {
   // One machine of each driver that keeps a ledger.
   std::vector<Machine> ledgers() const { return separate() ? safe_ : std::vector{safe_.front()}; }
   // Takes readings of the cluster as a whole.
-  bool is_observer() const { return is_local(safe_.front()); }
+  bool is_observer() const;
 
   // ---- Events ----
 

@@ -72,6 +72,13 @@ TEST(Layout, GatewaysShareTheirMachinesWithReRunsOnlyInASmallFleet) {
   EXPECT_THAT(layout_of(fleet(), 0).judges(), testing::Each(testing::Lt(997)));
 }
 
+TEST(Layout, OneDriverObservesAndInAFleetItHasTheLeastPressedRooms) {
+  const Machine last = layout_of(fleet(), 0).room_machines().back();
+  EXPECT_TRUE(layout_of(fleet(), last).is_observer());
+  EXPECT_FALSE(layout_of(fleet(), 0).is_observer());
+  EXPECT_TRUE(layout_of(fleet(), std::nullopt).is_observer());
+}
+
 TEST(Layout, RefusesEventsThatLeaveNoMachineForTheLedger) {
   const Workload workload = parse_workload(
       "[cluster]\nrecorders = 6\n[[events]]\nkind = 'power_loss'\ntarget = 'all_recorders'", "");
