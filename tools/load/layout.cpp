@@ -15,10 +15,10 @@ namespace {
 constexpr uint64_t kMachinesToSpare = 20;
 // Beside four rooms, a re-run gets half of a core. So a few separate machines, and one more in this
 // many, run none and are kept for re-runs.
-constexpr uint64_t kFewestIdle = 3;
+constexpr uint64_t kFewestIdle = 2;
 constexpr uint64_t kMachinesForEachIdleOne = 20;
 // Up to this many, a gateway has so little to do that its machine can be one of them.
-constexpr uint64_t kMachinesForIdleGateways = 200;
+constexpr uint64_t kMachinesForIdleGateways = 50;
 // Enough that all are seldom busy at once.
 constexpr size_t kIdleChoices = 8;
 // A re-run is slowed by another about as much as by this many rooms.

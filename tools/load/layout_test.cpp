@@ -43,10 +43,10 @@ TEST(Layout, AFleetKeepsAFewMachinesForReRunsAndSharesThemEvenly) {
     EXPECT_EQ(std::set(judges.begin(), judges.end()).size(), judges.size());
     for (const Machine idle : std::span(judges).first(8)) ++callers[idle];
   }
-  EXPECT_EQ(callers.size(), 53);
+  EXPECT_EQ(callers.size(), 52);
   for (const auto& [idle, count] : callers) {
     EXPECT_THAT(layout.room_machines(), testing::Not(testing::Contains(idle)));
-    EXPECT_NEAR(count, 142, 8);
+    EXPECT_NEAR(count, 145, 8);
   }
   const Layout one_computer = layout_of(fleet(), std::nullopt);
   EXPECT_EQ(one_computer.judges_for(0), one_computer.neighbours(0));
@@ -68,7 +68,7 @@ TEST(Layout, GatewaysShareTheirMachinesWithReRunsOnlyInASmallFleet) {
   Workload small = fleet();
   small.events.clear();
   small.cluster.machines = small.cluster.recorders = 20;
-  EXPECT_THAT(layout_of(small, 0).judges(), testing::ElementsAre(16, 17, 18, 19));
+  EXPECT_THAT(layout_of(small, 0).judges(), testing::ElementsAre(17, 18, 19));
   EXPECT_THAT(layout_of(fleet(), 0).judges(), testing::Each(testing::Lt(997)));
 }
 
