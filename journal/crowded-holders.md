@@ -32,6 +32,10 @@ bound by what three recorders can send, and the order does not help where the na
 
 ## A restart on a new build
 
-It was expected to be the worse of the two, and needed no change. The load driver could not test 1,200 rooms: its own
+Nothing was changed for it. The load driver could not test 1,200 rooms: its own
 timers ran 13 s late while it started them, which spoils every figure that it takes. So
 `bench/restart/run` starts them from a lock, and takes each room's own timing of its press.
+
+In three runs, the 120 presses were all answered within 7.5, 4.3 and 7.4 s of the restart. The slowest waited 1.1, 3.3 and
+1.0 s itself, and the median one 0.01, 1.5 and 0.02 s. The rooms saturate the computer, so those mostly time its cores. What
+would carry over to a fleet is that each of three gateways spent 1.0 to 1.6 s of processor time.
