@@ -123,6 +123,7 @@ void close_gate(const Elf64_Rela& relocation) {
   uint64_t& word = *at<uint64_t>(relocation.r_offset);
   if (word == 0 || relocation.r_addend != 0 || !can_pass_gate(name)) return;
   if (std::strcmp(name, "__tls_get_addr") == 0) {
+    if (owns_its_memory()) return;  // It may step on stacks that cannot be told from a thread's.
     find_thread_local = reinterpret_cast<decltype(find_thread_local)>(word);
     word = reinterpret_cast<uint64_t>(&find_fixed_thread_local);
     return;

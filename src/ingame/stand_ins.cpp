@@ -70,6 +70,20 @@ void copy_c_locale() {
   c_locale.__ctype_toupper = upper_case.copy(c_locale.__ctype_toupper);
 }
 
+constinit lconv conventions{};
+
+// The C locale has no texts but the decimal point, and leaves each number of its currency unset.
+void fill_conventions() {
+  std::memset(&conventions, CHAR_MAX, sizeof conventions);
+  for (char* lconv::* const text :
+       {&lconv::thousands_sep, &lconv::grouping, &lconv::int_curr_symbol, &lconv::currency_symbol,
+        &lconv::mon_decimal_point, &lconv::mon_thousands_sep, &lconv::mon_grouping,
+        &lconv::positive_sign, &lconv::negative_sign}) {
+    conventions.*text = const_cast<char*>("");
+  }
+  conventions.decimal_point = const_cast<char*>(".");
+}
+
 // libc fills the padding from its own stack, and the zone with its own address.
 tm* without_traces(tm* universal) {
   auto* const bytes = reinterpret_cast<char*>(universal);
@@ -82,6 +96,7 @@ tm* without_traces(tm* universal) {
 
 void prepare_stand_ins() {
   copy_c_locale();
+  fill_conventions();
   std::ranges::copy(std::array{__real_stdin, __real_stdout, __real_stderr}, tickrec_streams);
 }
 
@@ -114,35 +129,7 @@ const int32_t** __wrap___ctype_tolower_loc() { return &c_locale.__ctype_tolower;
 const int32_t** __wrap___ctype_toupper_loc() { return &c_locale.__ctype_toupper; }
 
 // Lua asks for the decimal point whenever it prints a number.
-const lconv* __wrap_localeconv() {
-  static constexpr auto kNone = const_cast<char*>("");
-  static constexpr char kUnset = CHAR_MAX;
-  static constexpr lconv kConventions{const_cast<char*>("."),
-                                      kNone,
-                                      kNone,
-                                      kNone,
-                                      kNone,
-                                      kNone,
-                                      kNone,
-                                      kNone,
-                                      kNone,
-                                      kNone,
-                                      kUnset,
-                                      kUnset,
-                                      kUnset,
-                                      kUnset,
-                                      kUnset,
-                                      kUnset,
-                                      kUnset,
-                                      kUnset,
-                                      kUnset,
-                                      kUnset,
-                                      kUnset,
-                                      kUnset,
-                                      kUnset,
-                                      kUnset};
-  return &kConventions;
-}
+const lconv* __wrap_localeconv() { return &conventions; }
 
 char* __wrap_strerror(int number) {
   if (!is_in_call()) return __real_strerror(number);
