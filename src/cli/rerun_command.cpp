@@ -59,7 +59,9 @@ struct Rerun {
   // A take-over plays no recorded step, so its patch is tried on those that follow, or else
   // precede.
   static StepRange steps_to_try(rerun::Recording& recording, StepRange window, Step start) {
-    const Step last = recording.log_end_after(start);
+    constexpr uint64_t kTriedSeconds = 30;
+    const Step last = std::min(recording.log_end_after(start),
+                               start + kTriedSeconds * recording.session().steps_per_second());
     return last > start ? StepRange{start, last} : StepRange{std::min(window.first, start), start};
   }
 
