@@ -38,8 +38,8 @@ def mark_again(mark: Event) -> list[object]:
 
 
 class Scripts:
-    def __init__(self, machine: Machine, certificate: Path) -> None:
-        self.machine, self.web = machine, Web(machine, certificate)
+    def __init__(self, machine: Machine, gateway: str, certificate: Path) -> None:
+        self.machine, self.gateway, self.web = machine, gateway, Web(machine, certificate)
         self.token, self.dice = machine.mint("engineer")["token"], machine.dice("scripts")
 
     def read_every_page(self) -> list[Event]:
@@ -70,7 +70,7 @@ class Scripts:
         limit, command = LIMITS[name]
         for size in (limit, limit + 1):
             words = command(mark, size)
-            answer, outcome = self.machine.tickrec(*words)
+            answer, outcome = self.machine.tickrec(*words, "--gateways", self.gateway)
             self.machine.note("limit", name=name, limit=limit, size=size, **outcome)
             if words[0] == "mark" and outcome["code"] == 0:
                 self.machine.tickrec("release", answer["id"])

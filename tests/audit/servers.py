@@ -203,7 +203,7 @@ def start_gateway(machine: Machine) -> None:
     machine.thread(watch_list, machine, gateway.address)
     certificate = gateway.data / "web.pem"
     machine.thread(lambda: Visitors(machine, gateway.address, certificate).keep_visiting())
-    machine.thread(lambda: Scripts(machine, certificate).keep_running())
+    machine.thread(lambda: Scripts(machine, gateway.address, certificate).keep_running())
     if machine.index == machine.plan.gateways[-1]:
         worker = Server(machine, "worker", WORKER_PORT, "--jobs=2")
         machine.thread(worker.follow_schedule, "upgrade")
