@@ -33,6 +33,20 @@ One more run was void, because the programs were relinked under it. It too had a
 Apart from these, two rooms of 64 players played for ten minutes with every server frozen, and one's uplink was
 killed half way. All 42 presses were saved afterwards, and both sessions re-ran from step 0 with no gap.
 
+### With access, limits, proofs and heavy rooms
+
+Since b289280 the audit has 17 more checks, and recorders' machines re-run marks too. These ran with `--isolate`, seed 1.
+
+| Programs | Load average | Re-runs | Marks | Mismatches | Marks lost | Steps over 2 ms: light; 40 MB | Verdict |
+|---|---|---|---|---|---|---|---|
+| 9acff06 | 25 to 200 | 27,866 | 4,842 | 0 | 0 | 0 of 83,304; 0 of 3,600 | Failed: finding 15 |
+| 0ed5362, one core to a machine | 23 to 80 | 15,132 | 3,746 | 0 | 0 | 0 of 80,613; 0 of 3,600 | Failed: finding 17 |
+| c8eb7fe | 43 to 60 | 22,058 | 4,356 | 0 | 0 | 2 of 82,162; 1 of 3,600 | Failed: findings 4 and 11 |
+
+In the second, each machine was pinned to a core, the destroyed ones' records were left out, and their replacements had new
+names. Recorders' machines made 4,151 of its re-runs. In each run, 700 to 830 tries with a revoked token and as many with an unfit one
+were turned away, and 688 to 1,605 verdicts of `prove` and `batch` were right.
+
 ### On separate machines
 
 | Commit | Seed | Re-runs | Marks | Mismatches | Marks lost | Steps over 2 ms | Verdict |
@@ -45,7 +59,7 @@ killed half way. All 42 presses were saved afterwards, and both sessions re-ran 
 These were 12 virtual machines, whose owner cut their power, partitioned them and destroyed two. One replacement
 came up at about 235 to 241 s and the other never did, so the last third of each run had four recorders. All but the first
 finished fewer than 10,000 re-runs, and released marks so slowly that about 1,000 presses were refused as "share full".
-`judge` does not enforce the 10,000, as `local` does. The fourth was judged with the checks of 129a914. Its slow steps took
+`judge` has enforced the 10,000 only since cd1fabd. The fourth was judged with the checks of 129a914. Its slow steps took
 2.1 to 4.5 ms, each with under 0.6 ms of CPU. Neither this run nor the upkeep run was repeated on the programs of 129a914.
 
 ### The upkeep run
@@ -60,6 +74,14 @@ the programs of 44589cb (0.1.0). These runs were on the shared computer, with `-
 | f0a7ae5 | 1 | 12,698 | 4,559 | 0 | 0 | 0 | Failed: findings 8 and 10, and a mistake of the audit's |
 | **ea57b4f** | 1 | 12,753 | 4,799 | 0 | 0 | 0 | Failed: finding 4, 1 step of 29,929 (2.06 ms) |
 | **ea57b4f** | 7351 | 12,263 | 4,579 | 0 | 0 | 0 | Failed: finding 4, 1 step of 32,600 (2.24 ms) |
+
+These start on the programs of 9acff06, and have the newer checks:
+
+| Commit | Load average | Re-runs | Marks | Mismatches | Marks lost | Verdict |
+|---|---|---|---|---|---|---|
+| cbc196e | 52 to 57 | 19,055 | 4,894 | 0 | 0 | Failed: findings 8, 15, 17 and 18, and a mistake of the audit's |
+| 44f0e05 | 29 to 72 | 13,285 | 3,981 | 0 | 0 | Failed: finding 19; 8, 15 and three skipped checkpoints in 9acff06's programs; too busy to make an edit |
+| **885b556** | 11 to 67 | 16,262 | 4,629 | 0 | 0 | Failed: finding 4, 1 step of 32,728 (2.17 ms of CPU); 15 in 9acff06's gateway |
 
 A time limit stopped seed 1 at ea57b4f while it was clearing up, so its complete record was judged afterwards.
 
@@ -77,13 +99,19 @@ An earlier run ended at 156 s on a mistake in an `nft` rule. Its shares were ful
 | 5 | Restarted gateways that heard only two new, empty recorders said "there is no mark" while its holders were down | Fixed in 7945812, which the simulation found first |
 | 6 | Empty gateways that heard only a recorder that had missed 40 releases listed those marks, and opened one. 0.1.0 documents this | Fixed in 93a916a, before the audit looked for it |
 | 7 | Behind a slow link, an uplink dropped five checkpoints from its full buffer, and no screenshot | Fixed in b124460 |
-| 8 | With four recorders left, two at 109% of their shares and two just wiped, 54 presses in 2 s were refused as "share full" while the shares together were under 80% full. No three machines had room, so rule 13 held. The upkeep run has met it too | **Open** |
-| 9 | Steps that were evicted, or that have not arrived in a room's first second, can be refused as "a gap". While every sync fails, a recorder can log that its budget is full | **Open**. The refusals are right and their words are not |
+| 8 | With four recorders left, two at 109% of their shares and two just wiped, 54 presses in 2 s were refused as "share full" while the shares together were under 80% full. No three machines had room, so rule 13 held. The upkeep run has met it too | **Open** in part. The cause that the upkeep run met at cbc196e, a machine with two recorders, is fixed in 550a4e1. Not seen at 885b556 |
+| 9 | Steps that were evicted, or that have not arrived in a room's first second, can be refused as "a gap". While every sync fails, a recorder can log that its budget is full | Fixed in 5e21193 and ec0ab4f. No check reads those words |
 | 10 | As six recorders came back to an empty gateway, one list left out 409 held marks and said that no recorder was silent | Fixed in eb8f3ff and d0f8e85 |
-| 11 | While one recorder was down, 10 of 129 presses took 1.0 to 1.6 s, all in one stretch in which every holder was slow. A second audit shared the disk. On separate machines none of 137 was slow | **Open**, cause not shown. Not seen at ea57b4f |
-| 12 | On four recorders with shares 97% full or more, the count of short marks fell from about 900 to about 10 within 25 s of the loss, but not to zero within 60 s. Most that were sampled had three holders, and the ids changed | **Open** in part. Not seen in the fourth run on separate machines, but a few marks turned short again (see below) |
+| 11 | While one recorder was down, 10 of 129 presses took 1.0 to 1.6 s, all in one stretch in which every holder was slow. A second audit shared the disk. On separate machines none of 137 was slow | **Open**, cause not shown. At c8eb7fe 1 of 139 took 1.01 s, again while every holder was slow |
+| 12 | On four recorders with shares 97% full or more, the count of short marks fell from about 900 to about 10 within 25 s of the loss, but not to zero within 60 s. Most that were sampled had three holders, and the ids changed | Explained, and fixed in 3db81dc: a follow-up hold that was still being made counted as short |
 | 13 | In the simulation, seed 4684 at ea57b4f: a new gateway showed a released mark | Fixed in 129a914. Seeds 0 to 9,999 pass there |
-| 14 | Minutes after they were saved on nearly full shares, 118 of 664 marks took 0.5 to 5.7 s to re-run. Many took 2 ms for each step before the window, which is the wait for a late shortcut | **Open**. No check limits this |
+| 14 | Minutes after they were saved on nearly full shares, 118 of 664 marks took 0.5 to 5.7 s to re-run. Many took 2 ms for each step before the window, which is the wait for a late shortcut | Fixed in 77f61b9. No check limits this |
+| 15 | A search of exactly 4 KiB was refused | Fixed in 8a47413 |
+| 16 | `clients` left out the tester at a step in which it had no frame or action. Seen by hand | Fixed in 6302754 |
+| 17 | Just after a gateway restarted, `batch --workers` said that no worker was up and exited 2, which `git bisect` takes for a bad commit | Fixed in e866c28 |
+| 18 | During a drain, the same old sessions were copied to a full recorder and evicted, up to ten times each | Fixed in 04d3ab1. At 885b556 the most was three times. No check limits this |
+| 19 | Wiped gateways heard only a recorder that had missed a revocation. The token then released a pending mark, by a tombstone on that one recorder | **Open**. guarantees.md allows the token in |
+| 20 | If `tickrec` is replaced in place under a room of 9acff06 whose uplink then dies, the room logs why, plays on and records nothing. Seen by hand | **Open**. The changelog says to install at a new path |
 
 For finding 4, 30 recorded rooms ran beside 30 unrecorded ones: 2 of 210,000 recorded steps were blocked for
 over 2 ms, and 0 of 210,000 unrecorded. That is too few to be sure that recording is the cause. In one audit,
@@ -92,6 +120,8 @@ the first guess, but a later run had 2 million pages migrated and no slow step. 
 On separate machines the ten slow steps took 2.2 to 5.9 ms, each with under 0.4 ms of CPU. There was no unrecorded
 control, so the machines' hosts may be the cause. But four steps at f0a7ae5 and ea57b4f were not blocked at all, and took 2.06
 to 3.4 ms of CPU.
+With the world in private memory (67b22bc), two steps at c8eb7fe were still blocked, for 2.5 and 3.4 ms. They were on two
+machines 0.13 s apart, just as the audit remounted a third's disk.
 
 For finding 12, the fourth run on separate machines is the first there whose record has the ids. About 950 marks were short
 11 s after the loss. From 24 s, every acknowledged mark had three holders, and from 31 to 36 s none that the check covers was short.
@@ -112,7 +142,7 @@ products of `tests/broken`.
 | Acknowledges before syncing | **Not at first.** A power loss takes only the last second's marks, and the audit released them before it opened them again. It now re-runs each mark before its release, and keeps any that fails. With `--isolate`, both of two runs then had marks that no longer opened |
 
 Of the checks in `upkeep_checks.py`, four have failed on real programs, with findings 6, 10 and 11. The others have been
-shown to catch only forged records.
+shown to catch only forged records. So have the 17 newer ones, but for those behind findings 4, 15, 17 and 18.
 
 ## The audit's own mistakes
 
@@ -127,8 +157,18 @@ shown to catch only forged records.
 - It judged repair by the count of short marks, which takes in new marks whose follow-up holds are on their way. Since d18f19d
   it decides by id. Only the run at 129a914 and the fourth on separate machines were judged so: the other records lack the ids.
   In those, some marks from before the loss were seen to turn short again, so finding 12 may be more than this mistake.
-  The new check at first passed a later mark that was missing from the list. Since 121d022 it does not, though no forged record tests that.
+  The new check at first passed a later mark that was missing from the list. Since 121d022 it does not, and a forged record shows it.
 - `ip netns exec` copies the mounts, which kept a shut-down file system alive through its remount, so no
   recorder came back. `nsenter` does not. That accident is what showed finding 5.
 - A room stopped printing a field, and the check of the 2 ms silently looked at nothing. It was noticed
   because a long run fails if any check meets no case.
+- An expired token was shown to a gateway whose calendar is half a day behind. It rightly took it, and the token released
+  marks and drained recorders, so that upkeep run was void.
+- It took a crash's hold that was listed, and then refused and withdrawn, for a mark that would not re-run.
+- It wanted history evicted oldest first even when repair had brought it late. Such sessions are now left out, which leaves 25 to 55
+  evictions to judge in a long run.
+
+## What it no longer checks
+
+- Until 0ed5362, the upkeep run restarted an old room's uplink as the new version. The two no longer share a link (finding 20).
+- Faults that the released programs are known to have (8, 15 and 17) are judged only on today's.
