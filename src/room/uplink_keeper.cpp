@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 
@@ -35,6 +36,7 @@ UplinkKeeper::UplinkKeeper(std::vector<std::string> command, std::map<int, int> 
   options_.fds[STDIN_FILENO] = options_.fds[STDOUT_FILENO] = nothing_.get();
   spawn();
   wait_for_hello();
+  first_program_ = Fd(open(fmt::format("/proc/{}/exe", pid()).c_str(), O_PATH | O_CLOEXEC));
   // An ordinary thread, since each new uplink inherits its scheduling.
   thread_ = world::start_thread("tickrec-keeper", [this](const std::stop_token&) { keep(); });
 }
@@ -92,12 +94,20 @@ void UplinkKeeper::keep() {
     pause = died_young ? std::min(2 * pause + 5ms, kLongestPause) : 0ms;
     if (readable_within(stop_.get(), pause)) return;
     try {
+      keep_to_the_first_program();
       spawn();
       ++shared_.counters.uplink_restarts;
     } catch (const Error& error) {
       log::error("the room has no uplink", "why", error.what());
     }
   }
+}
+
+// An upgrade may have replaced it with one that cannot serve this room.
+void UplinkKeeper::keep_to_the_first_program() {
+  struct stat status{};
+  if (fstat(first_program_.get(), &status) != 0 || status.st_nlink > 0) return;
+  options_.arguments[0] = fmt::format("/proc/{}/fd/{}", getpid(), first_program_.get());
 }
 
 std::string find_tickrec(std::string_view configured) {

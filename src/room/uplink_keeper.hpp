@@ -25,11 +25,13 @@ class UplinkKeeper {
   void spawn();
   void wait_for_hello();
   void keep();
+  void keep_to_the_first_program();
 
   Fd nothing_;
   ProcessOptions options_;
   link::Shared& shared_;
 
+  Fd first_program_;
   std::optional<Process> uplink_;
   std::atomic<pid_t> pid_ = 0;
   Fd stop_;

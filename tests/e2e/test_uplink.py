@@ -1,5 +1,6 @@
 """Rooms, uplinks, recorders and gateways fail, and recording and F8 go on."""
 import os
+import shutil
 import signal
 import subprocess
 
@@ -103,6 +104,16 @@ def test_an_uplink_that_keeps_crashing_loses_and_repeats_nothing(cluster):
     marks = {answer["mark"] for answer in answers}
     wait_until(lambda: {mark["id"] for mark in cluster.json("marks")["marks"]} == marks,
                "each press is listed as one mark")
+
+
+def test_a_room_keeps_its_uplink_when_tickrec_is_replaced(cluster, tmp_path):
+    program = shutil.copy(BIN / "tickrec", tmp_path)
+    room = play(cluster, TICKREC_PROGRAM=program)
+    wait_for_step(room, 1)
+    os.replace(shutil.copy("/bin/false", tmp_path), program)
+    kill_uplink(room)
+    room.signal(signal.SIGUSR2)
+    expect_saved(cluster, room, room.wait_for("answer")[0])
 
 
 def test_a_press_on_the_last_step_is_saved_as_the_room_exits(cluster):
