@@ -112,6 +112,7 @@ An earlier run ended at 156 s on a mistake in an `nft` rule. Its shares were ful
 | 18 | During a drain, the same old sessions were copied to a full recorder and evicted, up to ten times each | Fixed in 04d3ab1. At 885b556 the most was three times. No check limits this |
 | 19 | Wiped gateways heard only a recorder that had missed a revocation. The token then released a pending mark, by a tombstone on that one recorder | **Open**. guarantees.md allows the token in |
 | 20 | If `tickrec` is replaced in place under a room of 9acff06 whose uplink then dies, the room logs why, plays on and records nothing. Seen by hand | **Open**. The changelog says to install at a new path |
+| 21 | In the short run, a server that had just started gave `/metrics` to a revoked token | Fixed in af3e8a2 |
 
 For finding 4, 30 recorded rooms ran beside 30 unrecorded ones: 2 of 210,000 recorded steps were blocked for
 over 2 ms, and 0 of 210,000 unrecorded. That is too few to be sure that recording is the cause. In one audit,
@@ -142,7 +143,7 @@ products of `tests/broken`.
 | Acknowledges before syncing | **Not at first.** A power loss takes only the last second's marks, and the audit released them before it opened them again. It now re-runs each mark before its release, and keeps any that fails. With `--isolate`, both of two runs then had marks that no longer opened |
 
 Of the checks in `upkeep_checks.py`, four have failed on real programs, with findings 6, 10 and 11. The others have been
-shown to catch only forged records. So have the 17 newer ones, but for those behind findings 4, 15, 17 and 18.
+shown to catch only forged records. So have the 17 newer ones, but for those behind findings 4, 15, 17, 18 and 21.
 
 ## The audit's own mistakes
 
