@@ -6,6 +6,8 @@ Every step needs a hash of the whole world, and recording may add 2 ms to a step
 1.3 to 4.5 ms on our machines, depending on who else is using the memory bus. Tracking written pages
 costs 2.2 µs a page, which is cheap for a light step and 22 ms for one that rewrites the world.
 
+The escape described here swapped two views of a shared file. It now [lifts protection in place](private-world.md).
+
 ## The contenders
 
 All four are in `bench/capture` (added in ec6022b, measured at 3338b63), and stay there as peers. Each

@@ -39,7 +39,7 @@ receives, decrypts, checks and unpacks the world's 20 MB. We did not profile it 
 
 About one step in 3,000 took over 2 ms, against none of 718,393 unrecorded. Nearly all were blocked, with little
 processor time. Tracing `sched_switch` showed the tick thread asleep in `do_wp_page`, and `sched_waking` showed
-`kdamond` waking it: [a page lock](slow-steps.md#page-locks-still-open). On one core the holder then waits its turn
+`kdamond` waking it: [a page lock](slow-steps.md#page-locks). On one core the holder then waits its turn
 behind four other rooms, so a sleep of 0.1 ms becomes one of 3 to 80.
 
 Leaving a small working set unprotected was tried there. Both ran at once for 170 s, on 40 machines each, with

@@ -2,7 +2,7 @@
 
 `capture-bench` kept the 2 ms and whole runs did not. We timed each phase of each step, sampled the processors
 with `perf` at 4 kHz, and took the kernel stack of every sleep inside a step with `bpftrace`. There were four
-causes. Two are removed, and **two remain, so the Tick gate still fails in some runs**.
+causes. Two were removed at once, and [the page locks](private-world.md) later.
 
 ## Waiting for other processors: removed from light steps
 
@@ -20,7 +20,7 @@ The uplink prepared the log's pages in its own page tables, so the tick thread f
 them if the uplink was frozen (7fe2689). The first step allocated its buffers (786352c). We never caught such
 an allocation stalling, so the guess about the hypervisor is still a guess. An escape allocates about 24 page tables.
 
-## Page locks: still open
+## Page locks
 
 Every blocked step that we traced was in a page fault. None waited for `mmap_lock`, our first suspect.
 
@@ -46,6 +46,7 @@ The second reports a light step's hash late, against the SDK's promise. The thir
 (9a266e2), and its rooms stopped faulting. But with 24 rooms of each kind side by side, at a load of 60 to 110,
 the steps' processor time less the arithmetic was 903 µs at p99.9 against 626, and 1,696 at worst against 829. It
 was taken out. [On one-core machines](fleet.md#the-tick-gate) it had an eighth of the slow steps, and twice the p99.9.
+The cure was [a private world](private-world.md).
 
 ## Other rooms' scans: still open
 
