@@ -226,6 +226,15 @@ TEST_F(GatewayTest, AReleaseIsNotAcknowledgedOnTwoMachines) {
   EXPECT_EQ(release(mark).error().cause(), Cause::kUnavailable);
 }
 
+TEST_F(GatewayTest, AReleaseThatCouldNotBeAcknowledgedIsNotBegun) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  for (const char* name : {"c", "d", "e", "f"}) running.erase(name);
+  universe.run_for(2 * kSilence);
+  EXPECT_THAT(release(mark).error().what(), HasSubstr("nothing was changed"));
+  universe.run_for(kGrace);
+  EXPECT_TRUE(ask(about<LocateMark>(mark)));
+}
+
 TEST_F(GatewayTest, ARepeatedEditDoesNotUndoALaterOne) {
   auto edit = about<EditMark>(save_mark({"a", "b", "c"}));
   for (const auto& [nonce, owner] : {std::pair(1, "ana"), {2, "bo"}, {1, "ana"}}) {

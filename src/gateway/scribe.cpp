@@ -118,9 +118,23 @@ class Scribe {
   os::Group<std::vector<MarkId>, Append::Reply> calls_;
 };
 
+// One copy is enough to take effect for good, and a gateway that hears so few may not even know
+// that the caller's token is revoked.
+void require_enough_machines(const Index& index) {
+  Spread heard;
+  for (const auto& [id, recorder] : index.fleet().all()) {
+    if (recorder.up()) heard.add(recorder.info);
+    if (heard.machines() >= index.copies()) return;
+  }
+  fail(Cause::kUnavailable,
+       "nothing was changed: it takes {} machines, and this gateway hears {}; see 'tickrec status'",
+       index.copies(), heard.machines());
+}
+
 }  // namespace
 
 os::Task<> store_records(os::Host& host, Index& index, protocol::Append records) {
+  if (records.ByteSizeLong() > 0) require_enough_machines(index);
   Scribe scribe(host, index, records);
   co_await scribe.run();
   index.learn(records);
