@@ -36,8 +36,9 @@ every word. That is usually one step.
 The same commit took the copy out of every hand-over, which fell from 40 ms to 11: all children map one file
 copy-on-write, and only changed pages are compared.
 
-The control's original is usually mimicked, so its process is no longer sent the changed pages until it must play. That
-took a late difference's control from 66 ms to 52 in the reference room, at a load of 29.
+The control's original is usually mimicked, so its process is no longer sent the changed pages until it must play. Its
+hand-over searches only the pages in which the patch's found pointers, and those written since. Together they took a
+late difference's control from 74 ms to 43 in the reference room, at a load of 13.
 
 ## Parting the data
 

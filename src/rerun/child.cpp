@@ -94,7 +94,9 @@ class Child {
     patched_.emplace(read_inherited(kLibraryFd));
     if (order.has_control()) {
       const auto& moved = order.control().moved_types();
-      hand_over_.emplace(*original_, *patched_, schema::TypeNames(moved.begin(), moved.end()));
+      const auto& pages = order.control().pointing_pages();
+      hand_over_.emplace(*original_, *patched_, schema::TypeNames(moved.begin(), moved.end()),
+                         schema::HandOver::Pages(pages.begin(), pages.end()));
     } else {
       hand_over_.emplace(*original_, *patched_);
     }
@@ -135,6 +137,7 @@ class Child {
     for (const auto& text : hand_over_->apply(original_world_->view(), *game_, changed_pages)) {
       answer_.add_notes(text);
     }
+    for (const uint32_t page : hand_over_->pointing_pages()) answer_.add_pointing_pages(page);
   }
 
   // From here on the game's writes are its own.

@@ -27,7 +27,7 @@ bool is_like_the_patch(const std::vector<schema::Difference>& fields, const Repo
 }  // namespace
 
 ControlRun::ControlRun(const Replay& original, Step start, const schema::Program& patched,
-                       const PlayerOptions& player)
+                       std::span<const uint32_t> pointing_pages, const PlayerOptions& player)
     : session_(original.session()),
       start_(original.snapshot(start)),
       options_{.player = player, .watch = true, .wait_at_first_step = true, .control = Control()},
@@ -35,6 +35,11 @@ ControlRun::ControlRun(const Replay& original, Step start, const schema::Program
   options_.player.show_output = false;
   for (const std::string& name : schema::Pairing(original.program(), patched).changed_structs()) {
     options_.control->add_moved_types(name);
+  }
+  for (const uint32_t page : pointing_pages) options_.control->add_pointing_pages(page);
+  const std::vector<bool>& written = original.player().world().written_pages();
+  for (uint32_t page = 0; page < written.size(); ++page) {
+    if (written[page]) options_.control->add_pointing_pages(page);
   }
   const std::vector<elf::Run> runs = schema::Relocation(original.program(), patched).parted_data();
   if (!runs.empty()) parted_ = elf::displace(original.program().file(), runs);

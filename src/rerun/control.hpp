@@ -14,8 +14,9 @@ namespace tickrec::rerun {
 class ControlRun {
  public:
   // `start` is the last step at which the two builds had equal worlds, described or not.
+  // `pointing_pages` are those in which the patch's hand-over found the library's addresses.
   ControlRun(const Replay& original, Step start, const schema::Program& patched,
-             const PlayerOptions& player);
+             std::span<const uint32_t> pointing_pages, const PlayerOptions& player);
 
   // Plays as far as `last`, unless it has already. Tells the report of a doubt, or of what it could
   // not try.

@@ -102,6 +102,8 @@ class TrialRun {
            "world of its own, if the session is still kept from its start.",
            trial_.steps.first, error.what());
     }
+    const auto& pages = patched_.replay->answer().pointing_pages();
+    pointing_pages_.assign(pages.begin(), pages.end());
     comparison_.emplace(*original_.replay, *patched_.replay);
   }
 
@@ -201,7 +203,7 @@ class TrialRun {
     const bool moved = std::ranges::count(report_.hand_over_notes, schema::kUnseenPointers) > 0;
     if (control_ || !comparison_ || !moved) return;
     control_.emplace(*original_.replay, std::max(trial_.steps.first, step - 1),
-                     patched_.replay->program(), trial_.player);
+                     patched_.replay->program(), pointing_pages_, trial_.player);
   }
 
   bool relies_on_every_step() const { return trial_.check || trial_.shown; }
@@ -230,6 +232,7 @@ class TrialRun {
   Runner original_;
   Runner patched_;
   std::optional<SideBySide> comparison_;
+  std::vector<uint32_t> pointing_pages_;
   std::optional<ControlRun> control_;
 };
 

@@ -40,8 +40,9 @@ class WatchedWorld {
   // Adds an OVERWRITE order's pages to the step's edits.
   void apply(const Order& order);
 
-  // These three are for after leave_file(). Undoing a step twice redoes it.
+  // These are for after leave_file(). Undoing a step twice redoes it.
   void undo_step();
+  const std::vector<bool>& written_pages() const { return is_written_; }
   // The orders that make the file's world this one.
   std::vector<Order> overwrites() const;
   SavedWorld save() const;

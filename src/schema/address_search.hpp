@@ -25,9 +25,10 @@ void for_each_possible_address(BytesView bytes, const auto& visit) {
   for (size_t block = 0; block < starts; block += kBlockBytes) {
     const char* const first = bytes.data() + block;
     const size_t count = std::min(kBlockBytes, starts - block);
-    if (count == kBlockBytes) {
+    if (starts >= kBlockBytes) {
+      const char* const whole = first + count - kBlockBytes;  // The last block overlaps.
       uint8_t any = 0;
-      for (size_t i = 0; i < kBlockBytes; ++i) any |= starts_one(first + i);  // Vectorised.
+      for (size_t i = 0; i < kBlockBytes; ++i) any |= starts_one(whole + i);  // Vectorised.
       if (any == 0) continue;
     }
     for (size_t i = 0; i < count; ++i) {

@@ -63,13 +63,20 @@ class HandOver::Plan {
   const Program& patched;
   const Pairing pairing;
   const TypeChanges changes;
+  std::optional<Pages> pages_to_search;
+  Pages pointing_pages;
 };
 
 HandOver::HandOver(const Program& original, const Program& patched)
     : plan_(std::make_unique<Plan>(original, patched)) {}
-HandOver::HandOver(const Program& original, const Program& displaced, TypeNames moved)
-    : plan_(std::make_unique<Plan>(original, displaced, std::move(moved))) {}
+HandOver::HandOver(const Program& original, const Program& displaced, TypeNames moved,
+                   std::optional<Pages> pointing_pages)
+    : plan_(std::make_unique<Plan>(original, displaced, std::move(moved))) {
+  plan_->pages_to_search = std::move(pointing_pages);
+}
 HandOver::~HandOver() = default;
+
+const HandOver::Pages& HandOver::pointing_pages() const { return plan_->pointing_pages; }
 
 uint64_t HandOver::world_bytes(BytesView original_world) const {
   const WorldView original(plan_->original, original_world);
@@ -100,7 +107,7 @@ std::vector<std::string> HandOver::apply(BytesView original_world, game::Game& g
   game.adopt(constructor_bytes(original), migration ? migration->spare_bytes() : 0);
   if (!definition.owns_its_memory) {
     Transplant transplant(original, patched, plan_->changes, game);
-    transplant.relocate_heap();
+    plan_->pointing_pages = transplant.relocate_heap(plan_->pages_to_search);
     transplant.carry_globals(notes);
     transplant.note_changed_constants(notes);
     if (!plan_->changes.is_control()) {

@@ -2,6 +2,8 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,12 +26,16 @@ constexpr std::string_view kUnseenPointers =
 // in context.
 class HandOver {
  public:
+  using Pages = std::set<uint32_t>;
+
   // Compares the builds' types. It needs no world, so it can run while the original catches up.
   // Throws kRefused, naming the type or field, if a change cannot be carried over.
   HandOver(const Program& original, const Program& patched);
   // For a control: to the original's own code as elf::displace() leaves it. The values of the
   // `moved` structs go to new blocks, as they do for a patch that changes those.
-  HandOver(const Program& original, const Program& displaced, TypeNames moved);
+  // If `pointing_pages` is given, no other page of the heap points into the library.
+  HandOver(const Program& original, const Program& displaced, TypeNames moved,
+           std::optional<Pages> pointing_pages = {});
   ~HandOver();
 
   // The size of the patched world, which is larger than the original.
@@ -44,6 +50,8 @@ class HandOver {
   // notes for the engineer, such as "enemies[].armour is new and starts at its default".
   std::vector<std::string> apply(BytesView original_world, game::Game& game,
                                  const ChangedPages& changed_pages = {}) const;
+  // After apply(), the pages of the original's heap that pointed into the library.
+  const Pages& pointing_pages() const;
 
  private:
   class Plan;

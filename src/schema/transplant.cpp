@@ -43,21 +43,33 @@ Transplant::Transplant(const WorldView& original, const WorldView& patched,
       lambdas_(original.program(), patched.program()),
       places_(original) {}
 
-void Transplant::relocate_heap() {
+std::set<uint32_t> Transplant::relocate_heap(const std::optional<std::set<uint32_t>>& pages) {
   const ingame::WorldHeader world = original_.header();
-  relocate(world.heap_begin, world.heap_begin, world.heap_end - world.heap_begin);
+  std::set<uint32_t> pointing;
+  for (uint64_t address = world.heap_begin; address < world.heap_end;
+       address += ingame::kPageBytes) {
+    const auto page = static_cast<uint32_t>((address - ingame::kWorldAddress) / ingame::kPageBytes);
+    if (pages && !pages->contains(page)) continue;
+    if (relocate(address, address, std::min(ingame::kPageBytes, world.heap_end - address)))
+      pointing.insert(page);
+  }
+  return pointing;
 }
 
-void Transplant::relocate(uint64_t from, uint64_t to, uint64_t size) {
+// Returns whether any word held an address in the library.
+bool Transplant::relocate(uint64_t from, uint64_t to, uint64_t size) {
   const uint64_t library_bytes = original_.header().heap_begin - ingame::kLibraryAddress;
   const BytesView bytes = original_.bytes(from, size);
+  bool found = false;
   for_each_possible_address(bytes, [&](size_t offset) {
     uint64_t value = 0;
     if ((from + offset) % sizeof value != 0 || offset + sizeof value > size) return;
     std::memcpy(&value, &bytes[offset], sizeof value);
-    if (value - ingame::kLibraryAddress < library_bytes)
-      relocate_word(from + offset, to + offset, value);
+    if (value - ingame::kLibraryAddress >= library_bytes) return;
+    relocate_word(from + offset, to + offset, value);
+    found = true;
   });
+  return found;
 }
 
 void Transplant::relocate_word(uint64_t from, uint64_t to, uint64_t value) {

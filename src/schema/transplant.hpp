@@ -23,7 +23,8 @@ class Transplant {
              game::Game& game);
 
   // Points each word of the heap that points into the library to the same thing in the patch.
-  void relocate_heap();
+  // It searches only `pages`, if given, and returns those in which it found any.
+  std::set<uint32_t> relocate_heap(const std::optional<std::set<uint32_t>>& pages);
   // Gives each global its value by name, except where the patch's own value is the better one.
   void carry_globals(std::vector<std::string>& notes);
   void note_changed_constants(std::vector<std::string>& notes) const;
@@ -32,7 +33,7 @@ class Transplant {
   const Locator& places() const { return places_; }
 
  private:
-  void relocate(uint64_t from, uint64_t to, uint64_t size);
+  bool relocate(uint64_t from, uint64_t to, uint64_t size);
   void relocate_word(uint64_t from, uint64_t to, uint64_t value);
   uint64_t relocated(uint64_t address, uint64_t pointer);
   void check_target(uint64_t address, uint64_t pointer, const elf::Symbol& symbol);

@@ -111,6 +111,12 @@ struct World {
 #endif
   }
 
+  // The table moves to pages that have held no pointer so far.
+  void add_a_distant_chore() {
+    chores.reserve(4096);
+    chores.push_back(chores.front());
+  }
+
   static uint32_t hash_of(const void* address) {
     return reinterpret_cast<uint64_t>(address) * 0x9e3779b97f4a7c15 >> 32;
   }
@@ -124,6 +130,7 @@ struct World {
   }
 
   void step(uint64_t number, tickrec::Actions) {
+    if (number == 120 && !chores.empty()) add_a_distant_chore();
     if (number >= 150) use_hidden_addresses();
 #ifdef GENEROUS
     if (number == 160) total += kGift[0] + gift[0]++;
