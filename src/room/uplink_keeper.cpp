@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 #include <sys/stat.h>
 
+#include <boost/algorithm/string.hpp>
 #include <filesystem>
 
 #include "base/log.hpp"
@@ -25,6 +26,19 @@ bool readable_within(int fd, milliseconds timeout) {
   return poll(&wanted, 1, static_cast<int>(timeout.count())) > 0;
 }
 
+// The device and inode that a command's name leads to, through PATH and any links.
+std::optional<std::pair<dev_t, ino_t>> file_behind(const std::string& program) {
+  std::vector<std::string> folders{""};
+  if (const char* path = std::getenv("PATH"); path != nullptr && program.find('/') == program.npos)
+    boost::split(folders, path, boost::is_any_of(":"));
+  for (const std::filesystem::path folder : folders) {
+    const std::filesystem::path file = folder / program;
+    if (struct stat status{}; access(file.c_str(), X_OK) == 0 && stat(file.c_str(), &status) == 0)
+      return std::pair(status.st_dev, status.st_ino);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 UplinkKeeper::UplinkKeeper(std::vector<std::string> command, std::map<int, int> fds,
@@ -34,6 +48,7 @@ UplinkKeeper::UplinkKeeper(std::vector<std::string> command, std::map<int, int> 
       shared_(shared),
       stop_(eventfd(0, EFD_CLOEXEC), "make an eventfd") {
   options_.fds[STDIN_FILENO] = options_.fds[STDOUT_FILENO] = nothing_.get();
+  first_file_ = file_behind(options_.arguments[0]);
   spawn();
   wait_for_hello();
   first_program_ = Fd(open(fmt::format("/proc/{}/exe", pid()).c_str(), O_PATH | O_CLOEXEC));
@@ -103,10 +118,9 @@ void UplinkKeeper::keep() {
   }
 }
 
-// An upgrade may have replaced it with one that cannot serve this room.
+// An upgrade may have put one in its place that cannot serve this room.
 void UplinkKeeper::keep_to_the_first_program() {
-  struct stat status{};
-  if (fstat(first_program_.get(), &status) != 0 || status.st_nlink > 0) return;
+  if (!first_program_ || file_behind(options_.arguments[0]) == first_file_) return;
   options_.arguments[0] = fmt::format("/proc/{}/fd/{}", getpid(), first_program_.get());
 }
 

@@ -106,10 +106,15 @@ def test_an_uplink_that_keeps_crashing_loses_and_repeats_nothing(cluster):
                "each press is listed as one mark")
 
 
-def test_a_room_keeps_its_uplink_when_tickrec_is_replaced(cluster, tmp_path):
+@pytest.mark.parametrize("named", ["by_path", "on_PATH"])
+@pytest.mark.parametrize("old_one", ["deleted", "kept"])
+def test_a_room_keeps_its_uplink_when_tickrec_is_replaced(cluster, tmp_path, named, old_one):
     program = shutil.copy(BIN / "tickrec", tmp_path)
-    room = play(cluster, TICKREC_PROGRAM=program)
+    room = play(cluster, TICKREC_PROGRAM=program if named == "by_path" else "tickrec",
+                PATH=str(tmp_path))
     wait_for_step(room, 1)
+    if old_one == "kept":
+        os.rename(program, tmp_path / "tickrec.old")
     os.replace(shutil.copy("/bin/false", tmp_path), program)
     kill_uplink(room)
     room.signal(signal.SIGUSR2)
