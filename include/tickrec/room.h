@@ -5,6 +5,8 @@
 //   on F8:      tickrec_room_mark(...), and later tickrec_room_next_answer(...)
 //   tickrec_room_close(room);
 //
+// A child that the server forks cannot use the room. Closing it there does nothing.
+//
 // Call everything from one thread, the tick thread, unless it says "any thread". A call that fails
 // returns NULL or false, and tickrec_room_error says why. tickrec/room.hpp is the C++ interface.
 #ifndef TICKREC_ROOM_H

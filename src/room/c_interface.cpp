@@ -52,7 +52,9 @@ bool tickrec_room_finish(tickrec_room* room, uint32_t wait_ms) {
   return room->finish(std::chrono::milliseconds(wait_ms));
 }
 
-void tickrec_room_close(tickrec_room* room) { delete room; }
+void tickrec_room_close(tickrec_room* room) {
+  if (room != nullptr && !room->is_inherited()) delete room;
+}
 
 const char* tickrec_room_session(const tickrec_room* room) { return room->session().c_str(); }
 

@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <execinfo.h>
 #include <poll.h>
+#include <pthread.h>
 
 #include <cstdlib>
 #include <mutex>
@@ -15,6 +16,7 @@ constexpr int kOwnFrames = 2;  // The handler, and the kernel's return from it.
 constexpr int kHashPatienceMs = 200;
 
 std::atomic<link::Shared*> report_to;
+std::atomic<int> own_lifeline = -1;
 std::array<struct sigaction, NSIG> earlier_actions;
 
 // Null in a child that the room forked.
@@ -88,26 +90,35 @@ void note_exit() {
   await_last_hash(*shared);
 }
 
+void drop_lifeline() {
+  if (const int lifeline = own_lifeline.exchange(-1); lifeline >= 0) close(lifeline);
+}
+
 }  // namespace
 
-CrashReport::CrashReport(link::Shared& shared) {
+CrashReport::CrashReport(link::Shared& shared, int lifeline) {
   // The first backtrace loads the unwinder, which a signal handler must not do.
   std::array<void*, 1> frame{};
   backtrace(frame.data(), frame.size());
 
   TICKREC_ASSERT(report_to.exchange(&shared) == nullptr);
+  own_lifeline = lifeline;
   for (const int signal : kFatalSignals) take_signal(signal);
   take_signal(link::kBacktraceSignal);
   if (earlier_actions[link::kBacktraceSignal].sa_handler != SIG_DFL) {
     give_back_signal(link::kBacktraceSignal);
   }
   static std::once_flag once;
-  std::call_once(once, [] { std::atexit(note_exit); });
+  std::call_once(once, [] {
+    std::atexit(note_exit);
+    pthread_atfork(nullptr, nullptr, drop_lifeline);
+  });
 }
 
 CrashReport::~CrashReport() {
   for (const int signal : kFatalSignals) give_back_signal(signal);
   give_back_signal(link::kBacktraceSignal);
+  own_lifeline = -1;
   report_to = nullptr;
 }
 

@@ -9,7 +9,8 @@ namespace tickrec::room {
 // counts as a clean end. One to a process.
 class CrashReport {
  public:
-  explicit CrashReport(link::Shared& shared);
+  // The uplink learns of the process's death when `lifeline` closes, so no forked child keeps that.
+  CrashReport(link::Shared& shared, int lifeline);
   CrashReport(const CrashReport&) = delete;
   CrashReport& operator=(const CrashReport&) = delete;
   ~CrashReport();

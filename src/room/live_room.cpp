@@ -126,6 +126,11 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
   if (link() != nullptr) session_ = link()->shared().session.hex();
 }
 
+void LiveRoom::require_own() const {
+  if (is_inherited())
+    fail(Cause::kRefused, "a forked child cannot use its parent's room; open it after the fork");
+}
+
 void LiveRoom::prepare_buffers() {
   ingame::Exchange& exchange = ingame::exchange();
   use_the_start_of(exchange.actions);
@@ -145,6 +150,7 @@ void LiveRoom::add(const Action& action) {
 }
 
 void LiveRoom::step() {
+  require_own();
   if (ended_) fail(Cause::kRefused, "the room has ended, and cannot step; open a new one");
   if (replay() != nullptr) actions_ = replay()->next_actions();
   const Step step = step_.load() + 1;
@@ -172,14 +178,15 @@ void LiveRoom::take_messages(const game::Outgoing& outgoing) {
 
 bool LiveRoom::finish(world::Duration patience) {
   ended_ = true;
-  return !recording_ || recording_->finish(patience);
+  return recording() == nullptr || recording_->finish(patience);
 }
 
 link::RoomEnd* LiveRoom::link() const {
-  return recording_ && recording_->is_kept() ? &recording_->link() : nullptr;
+  return recording() != nullptr && recording_->is_kept() ? &recording_->link() : nullptr;
 }
 
 void LiveRoom::mark(const tickrec_press& press) {
+  require_own();
   if (link() == nullptr) fail(Cause::kRefused, "this room is not recorded, so it cannot be marked");
   const link::SessionStart& start = recording_->start();
   if (const StepRange run{start.first_step, step_}; !run.contains(Step(press.step))) {

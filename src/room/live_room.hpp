@@ -25,15 +25,20 @@ class LiveRoom {
   Step step_number() const { return step_; }
   const std::string& session() const { return session_; }
   void mark(const tickrec_press& press);
-  // Null if recording is off.
-  Recording* recording() const { return recording_.get(); }
+  // A forked child has this object, but neither the world nor the threads. What it shares with the
+  // uplink is still its parent's, so it must neither use the room nor destroy it.
+  bool is_inherited() const { return getpid() != opened_by_; }
+  // Null if recording is off, or the room is inherited.
+  Recording* recording() const { return is_inherited() ? nullptr : recording_.get(); }
   // Null unless the session is being kept.
   link::RoomEnd* link() const;
 
  private:
+  void require_own() const;
   void prepare_buffers();
   void take_messages(const game::Outgoing& outgoing);
 
+  const pid_t opened_by_ = getpid();
   std::unique_ptr<Resume> resume_;
   game::Game game_;
   std::optional<world::Memory> memory_;

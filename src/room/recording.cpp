@@ -32,7 +32,7 @@ Recording::Recording(Options options, const world::Memory& memory, MessageDigest
   settle(capture_.settle());
   if (options_.uplink_command.empty()) return;
   link_.offer_first_checkpoint();
-  crash_report_.emplace(shared_);
+  crash_report_.emplace(shared_, link_.answer_fd());
   keeper_.emplace(options_.uplink_command, link_.descriptors(), shared_);
 }
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BIN, BUILD, SOURCE, clean_environment, run, wait_until
+from harness import BIN, BUILD, SOURCE, Program, clean_environment, run, wait_until
 from recordings import expect_exact, wait_for_step
 
 PROFILE = SOURCE / "packaging/seccomp.json"
@@ -105,3 +105,23 @@ def test_show_has_the_time_that_recording_added(shared_cluster):
     def shown():
         return "added to a step" in shared_cluster.tickrec("show", session, code=None).stdout
     wait_until(shown, "the room's report is shown")
+
+
+@pytest.mark.parametrize("child", ["leaves", "meddles", "lingers"])
+def test_a_forked_child_leaves_the_recording_alone(tmp_path, child):
+    env = clean_environment(tmp_path)
+    arguments = [BIN / "forking-server", BUILD / "tests/rerun/duel_original.so", tmp_path, child]
+    server = Program(tmp_path, "server", arguments, env).start()
+
+    def rerun_of_mark():
+        [recording] = tmp_path.glob("*.tickrec")
+        done = run(BIN / "tickrec", "rerun", recording, "--json", env=env, code=None)
+        report = json.loads(done.stdout)
+        return report.get("mark") and report
+    try:
+        assert server.wait() == (-signal.SIGABRT if child == "lingers" else 0)
+        report = wait_until(rerun_of_mark, "the press or the crash is marked")
+    finally:
+        server.kill()
+    assert (report["verdict"], report["last_step"]) == ("identical", 100)
+    assert server.log.read_text().count("a forked child cannot use") == 2 * (child == "meddles")

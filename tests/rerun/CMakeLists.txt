@@ -5,4 +5,5 @@ foreach(variant original fixed wrong_fix pacifist shy talkative crashing looping
   target_compile_definitions(duel_${variant} PRIVATE ${macro})
 endforeach()
 tickrec_program(duel-server SOURCES duel_server.cpp LINKS tickrec_room)
+tickrec_program(forking-server SOURCES forking_server.cpp LINKS tickrec_room)
 add_dependencies(rerun_test duel_original zoo_original zoo_new_global zoo_blip)
