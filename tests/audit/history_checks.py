@@ -61,10 +61,12 @@ def plain_fillers(evidence: Evidence) -> dict[str, Event]:
             and not evidence.in_outage(room["machine"], room["t"], room["t"] + NEWS_S)}
 
 
-def may_be_a_late_copy(evidence: Evidence, room: Event, evicted: Event) -> bool:
-    """Repair can bring old history to a recorder that has already evicted newer."""
+def may_be_a_late_copy(evidence: Evidence, room: Event, evicted: Event, had_it: bool) -> bool:
+    """Repair can bring old history to a recorder that has already evicted newer. One that `had_it`
+    from the start needs no copy, unless the fault was its own."""
     return any(fault.kind in COPIES_HISTORY and fault.machines[0] in evidence.plan.recorders
                and room["t"] < fault.at_s + fault.for_s and fault.at_s - EARLY_S < evicted["t"]
+               and (not had_it or evicted["machine"] in fault.machines)
                for fault in evidence.faults)
 
 
@@ -72,11 +74,16 @@ def may_be_a_late_copy(evidence: Evidence, room: Event, evicted: Event) -> bool:
 def the_oldest_history_is_evicted_first(evidence: Evidence) -> Cases:
     """Between two starts of one recorder."""
     fillers = plain_fillers(evidence)
+    first_copies = {(placed["session"], machine) for placed in evidence["placed"]
+                    for machine in evidence.machines(placed["recorders"])}
     for evictions in evidence.all_by("evicted", "machine", "recorder").values():
         newest_s = float("-inf")
         for evicted in evictions:
             if room := fillers.get(evicted["session"]):
                 newest_s = max(newest_s, room["t"])
-                if not may_be_a_late_copy(evidence, room, evicted):
+                copy = (evicted["session"], evicted["machine"])
+                had_it = copy in first_copies and not evidence.plan.has_two_recorders(copy[1])
+                first_copies.discard(copy)
+                if not may_be_a_late_copy(evidence, room, evicted, had_it):
                     yield evicted, unless(newest_s < room["t"] + OLDER_S,
                                           f"of {room['t']} s, it outlived one of {newest_s} s")

@@ -22,10 +22,16 @@ def is_answered(question: Event) -> bool:
     return question["got"].get("verdict") != "error" and question["code"] != REFUSED
 
 
+def missed_its_worker(question: Event) -> bool:
+    """The batch of 9acff06 gave up when a gateway that had just started knew no worker."""
+    return not question.get("todays", True) and "no worker is up" in question.get("error", "")
+
+
 @check
 def proofs_and_batches_give_the_right_verdict(evidence: Evidence) -> Cases:
     for question in filter(is_answered, evidence["question"]):
-        if right := RIGHT.get(question["command"], {}).get(question.get("case", "")):
+        right = RIGHT.get(question["command"], {}).get(question.get("case", ""))
+        if right and not missed_its_worker(question):
             yield question, unless((question["got"].get("verdict"), question["code"]) == right,
                                    f"{right} is right")
 

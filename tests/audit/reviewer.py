@@ -60,8 +60,8 @@ class Reviewer:
             self.desk.plant("synthetic", NOTHING, step)
         both = ["--build", patch, "--check", self.check]
         self.ask("prove", mark, *both, *window, case=case)
-        on_workers = self.dice.random() < 0.5 and self.machine.is_upgraded()
-        self.ask("batch", mark, *both, *["--workers"] * on_workers, case=case)
+        self.ask("batch", mark, *both, *self.dice.choice(([], ["--workers"])), case=case,
+                 todays=self.machine.is_upgraded())
 
     def look_at_hidden_state(self, mark: Event, step: int) -> None:
         """The synthetic game counts its steps in the field `steps`."""

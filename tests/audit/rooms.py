@@ -241,10 +241,19 @@ def run_filler(machine: Machine, desk: Desk, dice: Random, *flags: object) -> Ro
     return room
 
 
+def note_recorders(room: Room) -> None:
+    time.sleep(1)  # For them to report it.
+    shown, _ = room.machine.tickrec("show", room.session)
+    room.note("placed", recorders=[recorder["address"] for recorder in shown.get("recorders", [])])
+
+
 def fill_disks(machine: Machine, desk: Desk) -> None:
     dice = machine.dice("filler")
     while machine.under_load():
-        desk.rooms.append(run_filler(machine, desk, dice))
+        room = run_filler(machine, desk, dice)
+        desk.rooms.append(room)
+        if room.session:
+            machine.thread(note_recorders, room)
         time.sleep(machine.plan.size.filler_gap_s * len(machine.plan.room_machines))
 
 
