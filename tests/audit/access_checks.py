@@ -2,7 +2,7 @@
 import collections
 import re
 
-from checking import OK, Cases, about_time, check, covers, unless
+from checking import OK, Cases, about_time, check, covers, met_only_in, unless
 from evidence import Evidence
 from record import Event
 
@@ -48,18 +48,34 @@ def a_revoked_token_stays_out(evidence: Evidence) -> Cases:
             yield visit, unless(was_kept_out(visit), "it was let in")
 
 
+@check
+@met_only_in("upkeep")
+def a_gateway_that_hears_too_few_changes_nothing(evidence: Evidence) -> Cases:
+    """The change is the revocation of a spare token, which is shown once the recorders are back."""
+    for change in evidence["change_in_outage"]:
+        if change["tries"][-1]["ended"] < change["back_s"]:
+            refused = all(tried["code"] != OK for tried in change["tries"])
+            yield change, (unless(refused, "it was acknowledged")
+                           or unless(change["later_status"] != 401, "it took effect"))
+
+
 def names_its_limit(tried: Event) -> bool:
     return bool(re.search(rf"(limit is|up to) {tried['limit']}\b", tried.get("error", "")))
+
+
+def is_the_old_search_limit(tried: Event) -> bool:
+    """9acff06 refused a search of exactly 4 KiB."""
+    return not tried["todays"] and tried["name"] == "search"
 
 
 @check
 def limits_are_where_the_manual_says(evidence: Evidence) -> Cases:
     """A command may fail for another reason first, such as a mark that was just released."""
     for tried in evidence["limit"]:
-        if tried["size"] <= tried["limit"]:
-            yield tried, unless(not names_its_limit(tried), "it was refused within the limit")
-        else:
+        if tried["size"] > tried["limit"]:
             yield tried, unless(tried["code"] != OK, "it was taken past the limit")
+        elif not is_the_old_search_limit(tried):
+            yield tried, unless(not names_its_limit(tried), "it was refused within the limit")
     for name, tries in evidence.all_by("limit", "name").items():
         past = [tried for before, tried in zip(tries, tries[1:])
                 if before["code"] == OK and tried["size"] > tried["limit"]]

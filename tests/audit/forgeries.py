@@ -190,15 +190,17 @@ REVIEW_LIES = [
 ]
 
 VISIT = {"kind": "visit", "act": "read", "began": 21, "t": 22}
-LIMIT = {"kind": "limit", "name": "tag", "limit": 256}
+LIMIT = {"kind": "limit", "name": "tag", "limit": 256, "todays": False}
 HONEST_ACCESS = {
     **HONEST,
     "engineer": {**VISIT, "who": "engineer", "status": 200},
     "stranger": {**VISIT, "who": "stranger", "code": 2},
     "expired room": {**VISIT, "who": "expired", "act": "record", "saved": False},
     "after": {**VISIT, "who": "revoked", "status": 401},
+    "change_in_outage": {"tries": [{"code": 2, "ended": 15}], "back_s": 16, "later_status": 200},
     "at the limit": {**LIMIT, "size": 256, "code": 0},
     "past it": {**LIMIT, "size": 257, "code": 2, "error": "the limit is 256"},
+    "old search": {**LIMIT, "name": "search", "size": 256, "code": 2, "error": "the limit is 256"},
     "malformed": {"status": 400, "cause": "invalid"},
     "burst": {"began": 19, "answered": 1200, "status": 429, "others_status": 200},
     "pages": {**LIST, "kind": "pages", "began": 30, "t": 31},
@@ -212,7 +214,10 @@ ACCESS_LIES = [
     ("a_fitting_token_is_let_in", "engineer", {"status": 401}),
     ("a_revoked_token_stays_out", "after", {"status": 200}),
     ("a_revoked_token_stays_out", "after", {"status": 503, "error": "it may take effect"}),
+    *(("a_gateway_that_hears_too_few_changes_nothing", "change_in_outage", lie)
+      for lie in ({"later_status": 401}, {"tries": [{"code": 0, "ended": 15}]})),
     ("limits_are_where_the_manual_says", "at the limit", {"code": 2, "error": "the limit is 256"}),
+    ("limits_are_where_the_manual_says", "old search", {"todays": True}),
     ("limits_are_where_the_manual_says", "past it", {"code": 0}),
     ("limits_are_where_the_manual_says", "past it", {"error": "too long"}),
     ("malformed_requests_are_refused", "malformed", {"status": 200}),

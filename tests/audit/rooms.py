@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import subprocess
+import tempfile
 import threading
 import time
 from collections.abc import Iterator, Sequence
@@ -52,6 +53,12 @@ def kill_with_its_uplink(room: subprocess.Popen[str]) -> None:
     room.wait()
 
 
+def upgrade_in_place(link: Path) -> None:
+    """To a version that cannot serve the rooms that are running."""
+    link.with_name("new").symlink_to("/bin/false")
+    link.with_name("new").replace(link)
+
+
 class Room:
     """A running game server. `session` is None if it did not start."""
 
@@ -65,9 +72,14 @@ class Room:
         self.is_todays = machine.is_upgraded() and next(desk.rebuilt)
         self.programs = machine.todays if self.is_todays else machine.released
         library = self.programs / "games" / game / f"{game}.so"
+        uplink = Path(tempfile.mkdtemp(dir=machine.scratch)) / "tickrec"
+        uplink.symlink_to(self.programs / "bin/tickrec")
         self.process = machine.spawn("room", program, "--json", "--port", 0, "--game", library,
-                                     *flags, programs=self.programs, stdout=subprocess.PIPE)
+                                     *flags, programs=self.programs, stdout=subprocess.PIPE,
+                                     variables={"TICKREC_PROGRAM": str(uplink)})
         started = json.loads(self.process.stdout.readline() or "{}")
+        if machine.plan.is_upkeep and self.is_todays:
+            upgrade_in_place(uplink)
         self.session, self.port = started.get("session"), started.get("port")
         self.note("room", game=game, flags=" ".join(map(str, flags)), todays=self.is_todays)
         desk.sessions.add(self.session)

@@ -64,14 +64,12 @@ class Scripts:
         self.machine.note("view", mark=mark["id"], got=got, **outcome)
 
     def try_a_limit(self, mark: Event) -> None:
-        if not self.machine.is_upgraded():
-            return
         name = self.dice.choice(list(LIMITS))
         limit, command = LIMITS[name]
         for size in (limit, limit + 1):
-            words = command(mark, size)
+            words, todays = command(mark, size), self.machine.is_upgraded()
             answer, outcome = self.machine.tickrec(*words, "--gateways", self.gateway)
-            self.machine.note("limit", name=name, limit=limit, size=size, **outcome)
+            self.machine.note("limit", name=name, limit=limit, size=size, todays=todays, **outcome)
             if words[0] == "mark" and outcome["code"] == 0:
                 self.machine.tickrec("release", answer["id"])
 

@@ -39,18 +39,17 @@ def patiently(attempt: Callable[[], Any]) -> Any:
 
 
 def look_into_failure(room: Room, origin: str, step: int) -> None:
-    def find() -> Event | None:
-        listing, _ = room.machine.tickrec("marks", "--session", room.session)
-        # Until it is held, it may yet be refused and withdrawn.
-        return next((mark for mark in listing.get("marks", [])
-                     if mark["origin"] == origin and mark["state"] == "held"), None)
+    def find(*flags: str) -> Event | None:
+        listing, _ = room.machine.tickrec("marks", "--session", room.session, *flags)
+        return next((mark for mark in listing.get("marks", []) if mark["origin"] == origin), None)
 
     def rerun() -> Any:
         report, outcome = room.machine.tickrec("rerun", mark["id"], "--step-timeout", "1s")
         return outcome["code"] != 2 and report
 
     failed_s = room.machine.now() + step / STEPS_PER_S + (HUNG_S if origin == "hang" else 0)
-    mark = patiently(find)
+    # Until it is held, it may yet be refused and withdrawn. One that stays listed must re-run.
+    mark = patiently(lambda: find("--state", "held")) or find()
     report = mark and patiently(rerun) or {}
     room.note("failure", origin=origin, step=step, failed_s=failed_s, verdict=report.get("verdict"),
               stop=report.get("original", {}).get("stop"),

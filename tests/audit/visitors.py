@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 from machine import Machine
-from plan import NEWS_S
+from plan import NEWS_S, Fault
 from record import Event
 from rooms import events_of, kill_with_its_uplink
 from web import Web
@@ -104,7 +104,21 @@ class Visitors:
         self.machine.note("visit", act="record", began=began, saved="mark" in answer,
                           refused=answer.get("refused"), **who)
 
+    def try_a_change_in(self, outage: Fault) -> None:
+        """With the newest revoked token too, of which the gateway may not have heard."""
+        machine, back_s = self.machine, outage.at_s + outage.for_s
+        machine.sleep_until(outage.at_s + NEWS_S)
+        bait, operator = machine.mint("operator"), machine.mint("operator")
+        tries = [machine.tickrec("revoke", bait["id"], "--token", token["token"],
+                                 "--gateways", self.gateway)[1] | {"ended": machine.now()}
+                 for token in (*self.revoked[-1:], operator)]
+        machine.sleep_until(back_s + 2 * NEWS_S)
+        _, later = Web(machine, self.web.certificate).ask(bait["token"], "GET me")
+        machine.note("change_in_outage", tries=tries, back_s=back_s, later_status=later["status"])
+
     def keep_visiting(self) -> None:
+        for outage in self.machine.plan.times_with_too_few_recorders():
+            self.machine.thread(self.try_a_change_in, outage)
         for visits in itertools.takewhile(lambda _: self.machine.under_load(), itertools.count()):
             if visits % VISITS_FOR_EACH_REVOCATION == 0:
                 self.revoke_another()
