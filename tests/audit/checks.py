@@ -38,6 +38,18 @@ def reruns_equal_the_live_room(evidence: Evidence) -> Cases:
 
 
 @check
+def unhashed_steps_are_labelled(evidence: Evidence) -> Cases:
+    for rerun in evidence["rerun"]:
+        if rerun["code"] == OK:
+            got, live = rerun["got"], evidence.live[rerun["got"]["session"]]
+            unhashed = {step for step in range(got["first_step"], got["last_step"] + 1)
+                        if live.get(step) == UNHASHED and step != got.get("stop_step")}
+            labelled = {step for first, last in got.get("unverified_steps", [])
+                        for step in range(first, last + 1)}
+            yield rerun, unless(unhashed <= labelled, f"the room did not hash {sorted(unhashed)}")
+
+
+@check
 def marks_rerun_all_that_was_acknowledged(evidence: Evidence) -> Cases:
     for rerun in filter(evidence.was_held_throughout, evidence["rerun"]):
         mark, got = evidence.saved[rerun["mark"]], rerun["got"]
@@ -159,6 +171,16 @@ def reruns_across_a_gap_are_refused(evidence: Evidence) -> Cases:
         lost = evidence.lost_steps.get(steps.get("session"))
         if lost is not None and steps["first_step"] < lost <= steps["last_step"]:
             yield rerun, unless(rerun["code"] in (REFUSED, COULD_NOT_RUN), f"{lost} was lost")
+
+
+@check
+def only_a_gap_is_called_one(evidence: Evidence) -> Cases:
+    """Not steps that were evicted or have yet to arrive, as 9acff06 had it."""
+    for rerun in evidence.all_by("rerun", "why")["steps"]:
+        is_todays = evidence.plan.upgraded_s(rerun["machine"]) + EARLY_S < rerun["t"]
+        if rerun["code"] == REFUSED and is_todays:
+            has_one = "--lose-log-at" in evidence.rooms[rerun["session"]]["flags"]
+            yield rerun, unless(has_one or "has a gap" not in rerun["error"], "nothing was dropped")
 
 
 @check

@@ -37,6 +37,14 @@ def proofs_and_batches_give_the_right_verdict(evidence: Evidence) -> Cases:
 
 
 @check
+def a_batch_that_could_not_run_exits_125(evidence: Evidence) -> Cases:
+    for question in evidence["question"]:
+        if question["command"] == "batch" and not missed_its_worker(question):
+            if question["got"].get("verdict", "error") == "error":
+                yield question, unless(question["code"] == SKIPPED, "git bisect would be misled")
+
+
+@check
 def hidden_state_is_shown_at_its_step(evidence: Evidence) -> Cases:
     for question in filter(is_answered, evidence["question"]):
         if step := question.get("step"):
