@@ -5,7 +5,7 @@
 find_file(TICKREC_MUSL libc.a PATHS /usr/lib/x86_64-linux-musl /usr/lib/musl/lib NO_DEFAULT_PATH REQUIRED)
 set(maths ${CMAKE_CURRENT_BINARY_DIR}/maths.o)
 set(unary acos acosh asin atanh cos cosh exp exp10 exp2 expm1 lgamma log log10 log1p log2 sin sinh
-  tan tgamma)
+  sqrt tan tgamma)
 set(binary hypot pow)
 foreach(function ${unary} ${binary} asinh atan atan2 cbrt erf erfc sincos tanh
     cabs carg ccos cexp clog cpow csin csqrt)

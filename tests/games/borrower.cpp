@@ -106,6 +106,7 @@ void read_errno(uint64_t /*number*/) {
     expect(after([] { return std::ldexp(1, hidden(5000)); }) == ERANGE, "ldexp() set no errno");
     expect(after([] { return std::exp(hidden(5000.0)); }) == ERANGE, "exp() set no errno");
     expect(after([] { return std::log(hidden(-1.0F)); }) == EDOM, "log() set no errno");
+    expect(after([] { return std::sqrt(hidden(-1.0)); }) == EDOM, "sqrt() set no errno");
     expect(after([] { return std::pow(hidden(2.0), 0.5); }) == 0, "pow() set errno");
     expect(after([] { return close(-1); }) == EBADF, "close() set no errno");
   }
