@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <utility>
 
 namespace tickrec::ingame {
 namespace {
@@ -41,7 +42,7 @@ class Sorter {
       left = first_that(first, middle, [&](const char* item) { return goes_after(item, right); });
     }
     if (left == first && right == middle) return;  // The comparator contradicts itself.
-    char* const joint = std::rotate(left, middle, right);
+    char* const joint = rotate(left, middle, right);
     merge(first, left, joint);
     merge(joint, right, last);
   }
@@ -57,6 +58,40 @@ class Sorter {
     }
     next = std::copy(left, middle, next);
     std::copy(buffer_.data(), next, first);
+  }
+
+  // As std::rotate, which would move one byte at a time.
+  char* rotate(char* first, char* middle, char* last) {
+    char* const joint = first + (last - middle);
+    while (std::min<size_t>(middle - first, last - middle) > buffer_.size()) {
+      if (middle - first <= last - middle) {
+        char* const end = swap_bytes(first, middle, middle);
+        first = std::exchange(middle, end);
+      } else {
+        swap_bytes(middle, last, first);
+        first += last - middle;
+      }
+    }
+    char* const aside = buffer_.data();
+    if (middle - first <= last - middle) {
+      char* const end = std::copy(first, middle, aside);
+      std::copy(aside, end, std::copy(middle, last, first));
+    } else {
+      char* const end = std::copy(middle, last, aside);
+      std::copy_backward(first, middle, last);
+      std::copy(aside, end, first);
+    }
+    return joint;
+  }
+
+  char* swap_bytes(char* first, const char* last, char* other) {
+    while (first != last) {
+      const size_t count = std::min<size_t>(last - first, buffer_.size());
+      std::copy_n(first, count, buffer_.data());
+      first = std::copy_n(other, count, first);
+      other = std::copy_n(buffer_.data(), count, other);
+    }
+    return other;
   }
 
   void copy_item(char* to, const char* from) const {
