@@ -137,6 +137,26 @@ bool is_integer(Dwarf_Die& variable) {
          number_of(*type, DW_AT_encoding) != DW_ATE_float;
 }
 
+// Zero unless it is an array, or a std::array. A row of a matrix is all of its later dimensions.
+uint64_t row_bytes_of(Dwarf_Die& variable) {
+  std::optional<Dwarf_Die> type = plain_type_of(variable);
+  if (type && name_of(*type).starts_with("array<")) {
+    Dwarf_Die wrapper = *type;
+    for_each_child(wrapper, [&](Dwarf_Die& member) {
+      if (dwarf_tag(&member) == DW_TAG_member) type = plain_type_of(member);
+    });
+  }
+  Dwarf_Die dimension;
+  Dwarf_Word bytes = 0;
+  if (!type || dwarf_tag(&*type) != DW_TAG_array_type || dwarf_child(&*type, &dimension) != 0 ||
+      dwarf_aggregate_size(&*type, &bytes) != 0) {
+    return 0;
+  }
+  const uint64_t rows =
+      std::max(number_of(dimension, DW_AT_count), number_of(dimension, DW_AT_upper_bound) + 1);
+  return rows > 0 ? bytes / rows : 0;
+}
+
 void add_members(Dwarf_Die& record, uint64_t base, int& bases_left, DebugTypes::Layout& layout) {
   for_each_child(record, [&](Dwarf_Die& child) {
     const int tag = dwarf_tag(&child);
@@ -276,6 +296,7 @@ class Collector {
 
   void add_variable(Dwarf_Die& variable, const std::string& prefix) {
     const Dwarf_Addr address = address_of(variable);
+    if (address != 0) types_.variables[address] = {function_, row_bytes_of(variable)};
     const bool is_in_world = address >= ingame::kGlobalsAddress;
     if (is_in_world)
       types_.globals[address] = {type_name_of(variable), is_const(variable), is_integer(variable)};

@@ -29,8 +29,18 @@ struct DebugTypes {
     bool is_const = false;
     bool is_integer = false;
   };
+  struct Variable {
+    std::string function;    // That it is a static of, if any.
+    uint64_t row_bytes = 0;  // If it is an array or a std::array.
+  };
 
   explicit DebugTypes(const elf::File& library);
+
+  // Empty where nothing is known.
+  Variable variable_at(uint64_t address) const {
+    const auto found = variables.find(address);
+    return found != variables.end() ? found->second : Variable();
+  }
 
   // By qualified name, which several types may share. Empty if there is no debug information.
   std::map<std::string, std::set<Layout>> layouts;
@@ -42,6 +52,8 @@ struct DebugTypes {
   std::set<std::string> constructed;
   // Those in the world, by address.
   std::map<uint64_t, Global> globals;
+  // Constants too, by address.
+  std::map<uint64_t, Variable> variables;
 };
 
 }  // namespace tickrec::schema

@@ -12,6 +12,9 @@
 namespace tickrec::schema {
 namespace {
 
+constexpr std::string_view kStaticsReordered =
+    "the patch reorders the statics of that name, which have only their order to go by";
+
 char* at(uint64_t address) { return reinterpret_cast<char*>(address); }
 
 bool is_data(const Type* type) {
@@ -41,7 +44,8 @@ Transplant::Transplant(const WorldView& original, const WorldView& patched,
       game_(game),
       relocation_(original.program(), patched.program()),
       lambdas_(original.program(), patched.program()),
-      places_(original) {}
+      places_(original),
+      contents_(original_, patched_, relocation_) {}
 
 std::set<uint32_t> Transplant::relocate_heap(const std::optional<std::set<uint32_t>>& pages) {
   const ingame::WorldHeader world = original_.header();
@@ -118,24 +122,30 @@ void Transplant::check_target(uint64_t address, uint64_t pointer, const elf::Sym
   const elf::Symbol* patched = relocation_.counterpart(symbol);
   if (patched == nullptr) return;  // It has another name too.
   if (const auto change = change_behind(symbol, *patched, changes_)) refuse(*change);
+  if (changes_.is_another_functions(symbol, *patched)) refuse(kStaticsReordered);
+  if (const auto change = change_of_rows(symbol, *patched, pointer)) refuse(*change);
   const bool is_table =
       symbol.kind == elf::Symbol::Kind::kObject && !symbol.name.starts_with("_ZT");
-  if (!is_table || symbol.size == patched->size) return;
-  if (has_moved_row(symbol, *patched, pointer - symbol.address))
-    refuse("the patch adds or removes rows before the one that it means");
-  resized_tables_.insert(display_name(symbol));
+  if (is_table && symbol.size != patched->size) resized_tables_.insert(display_name(symbol));
 }
 
-// Whether the rest of a resized table, from `offset` on, is now at its end and not where it was.
-bool Transplant::has_moved_row(const elf::Symbol& original, const elf::Symbol& patched,
-                               uint64_t offset) {
-  const uint64_t rest = original.size - offset;
-  const auto is_at = [&](uint64_t place) {
-    return have_equal_contents({.address = original.address + offset, .size = rest},
-                               {.address = patched.address + place, .size = rest});
-  };
-  return offset > 0 && rest <= patched.size && is_at(patched.size - rest) &&
-         (original.size > patched.size || !is_at(offset));
+// A pointer keeps its offset into a table, which may then be that of another row.
+std::optional<std::string_view> Transplant::change_of_rows(const elf::Symbol& original,
+                                                           const elf::Symbol& patched,
+                                                           uint64_t pointer) {
+  const uint64_t row_bytes = changes_.original_types().variable_at(original.address).row_bytes;
+  const uint64_t new_row_bytes = changes_.patched_types().variable_at(patched.address).row_bytes;
+  const bool is_state = original.address >= ingame::kGlobalsAddress &&
+                        !changes_.is_const_global(original.address) &&
+                        !is_as_linked(original_, original);
+  if (changes_.is_control() || is_state || row_bytes <= 1 || new_row_bytes == 0)
+    return std::nullopt;
+  const uint64_t offset = pointer - original.address;
+  if (row_bytes != new_row_bytes)
+    return offset == 0 ? std::nullopt : std::optional("the patch resizes its rows");
+  if (!contents_.has_row_moved(original, patched, row_bytes, offset / row_bytes))
+    return std::nullopt;
+  return "the patch adds or removes rows before the one that it means, or reorders them";
 }
 
 void Transplant::carry_globals(std::vector<std::string>& notes) {
@@ -158,8 +168,11 @@ void Transplant::carry_globals(std::vector<std::string>& notes) {
     }
     // Nothing has written it, so it is a setting, which the patch may tune.
     if (is_as_linked(original_, global) && is_as_linked(patched_, *patched)) continue;
+    if (changes_.is_another_functions(global, *patched))
+      refuse_hand_over(fmt::format("{} has been written, and {}", name, kStaticsReordered));
+    // If the patch left a constant as it was, the world keeps its own, and its pointers into that.
     if (changes_.is_const_global(global.address) && !is_function_static(global) &&
-        !have_equal_contents(global, *patched)) {
+        !contents_.are_equal(global, *patched)) {
       notes.push_back(fmt::format("the constant {} has the patch's value", name));
       if (changes_.is_integer_global(global.address)) renumbered = name;
       continue;
@@ -169,7 +182,7 @@ void Transplant::carry_globals(std::vector<std::string>& notes) {
       refuse_hand_over(fmt::format("the global {} changed its type", name));
     }
     if (may_construct_more && !is_guard(global) && !is_as_linked(patched_, *patched) &&
-        !have_equal_contents(global, *patched)) {
+        !contents_.are_equal(global, *patched)) {
       overwritten.push_back(name);
     }
     std::ranges::copy(original_.bytes(global.address, global.size), at(patched->address));
@@ -206,39 +219,6 @@ void Transplant::note_changed_constants(std::vector<std::string>& notes) const {
     notes.push_back(fmt::format("{} changed, but what the game has already read from it did not",
                                 display_name(asset)));
   }
-}
-
-// Follows the pointers in two constants, in step. If the patch left the constant as it was, the
-// world keeps the original, into which it may have pointers.
-bool Transplant::have_equal_contents(const elf::Symbol& original, const elf::Symbol& patched) {
-  struct Pair {
-    uint64_t original, patched, size;
-  };
-  if (original.size != patched.size) return false;
-  if (!blocks_) blocks_.emplace(patched_);  // It has the original's blocks too.
-  std::vector<Pair> pairs{{original.address, patched.address, original.size}};
-  std::set<const HeapBlocks::Block*> seen;
-  while (!pairs.empty()) {
-    const Pair pair = pairs.back();
-    pairs.pop_back();
-    const uint64_t tail = pair.size / 8 * 8;
-    if (original_.bytes(pair.original + tail, pair.size % 8) !=
-        patched_.bytes(pair.patched + tail, pair.size % 8)) {
-      return false;
-    }
-    for (uint64_t offset = 0; offset < tail; offset += 8) {
-      const uint64_t first = original_.read(pair.original + offset);
-      const uint64_t second = patched_.read(pair.patched + offset);
-      if (relocation_.are_alike(first, second, patched_)) continue;
-      const HeapBlocks::Block* one = blocks_->target_of(first);
-      const HeapBlocks::Block* other = blocks_->target_of(second);
-      if (one == nullptr || other == nullptr || first - one->payload != second - other->payload)
-        return false;
-      if (seen.insert(one).second)
-        pairs.push_back({one->payload, other->payload, std::min(one->size, other->size)});
-    }
-  }
-  return true;
 }
 
 }  // namespace tickrec::schema

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "game/game.hpp"
-#include "schema/heap_blocks.hpp"
+#include "schema/contents.hpp"
 #include "schema/lambdas.hpp"
 #include "schema/locator.hpp"
 #include "schema/relocation.hpp"
@@ -37,8 +37,8 @@ class Transplant {
   void relocate_word(uint64_t from, uint64_t to, uint64_t value);
   uint64_t relocated(uint64_t address, uint64_t pointer);
   void check_target(uint64_t address, uint64_t pointer, const elf::Symbol& symbol);
-  bool has_moved_row(const elf::Symbol& original, const elf::Symbol& patched, uint64_t offset);
-  bool have_equal_contents(const elf::Symbol& original, const elf::Symbol& patched);
+  std::optional<std::string_view> change_of_rows(const elf::Symbol& original,
+                                                 const elf::Symbol& patched, uint64_t pointer);
 
   WorldView original_;
   WorldView patched_;
@@ -47,10 +47,10 @@ class Transplant {
   Relocation relocation_;
   Lambdas lambdas_;
   Locator places_;
+  Contents contents_;
   std::unordered_map<uint64_t, uint64_t> copied_literals_;
   std::unordered_set<uint64_t> checked_targets_;
   std::set<std::string> resized_tables_;  // That the world points into.
-  std::optional<HeapBlocks> blocks_;
 };
 
 }  // namespace tickrec::schema

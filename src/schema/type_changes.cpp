@@ -226,6 +226,17 @@ bool TypeChanges::is_integer_global(uint64_t original_address) const {
   return global != original_.globals.end() && global->second.is_integer;
 }
 
+bool TypeChanges::is_another_functions(const elf::Symbol& original,
+                                       const elf::Symbol& patched) const {
+  if (is_control_ || original.name.find('.') == std::string_view::npos) return false;
+  const std::string ours = original_.variable_at(original.address).function;
+  const std::string theirs = patched_.variable_at(patched.address).function;
+  const auto is_in_ours = [&](const auto& entry) { return entry.second.function == ours; };
+  // If no static is left in a function of that name, it was only renamed.
+  return !ours.empty() && !theirs.empty() && ours != theirs &&
+         std::ranges::any_of(patched_.variables, is_in_ours);
+}
+
 bool TypeChanges::is_retyped_global(uint64_t original_address, uint64_t patched_address) const {
   const auto original = original_.globals.find(original_address);
   const auto patched = patched_.globals.find(patched_address);

@@ -34,6 +34,8 @@ class TypeChanges {
   bool is_const_global(uint64_t original_address) const;
   bool is_integer_global(uint64_t original_address) const;
   bool is_retyped_global(uint64_t original_address, uint64_t patched_address) const;
+  // gcc names C's statics "count.0" and "count.1", in the order of their functions.
+  bool is_another_functions(const elf::Symbol& original, const elf::Symbol& patched) const;
   // Names the members and globals that hold a map or set with pointers in its keys, if any do.
   std::optional<std::string> address_keyed_table() const;
   const std::vector<std::string>& notes() const { return notes_; }

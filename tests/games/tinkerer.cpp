@@ -37,9 +37,40 @@ TICKREC_DESCRIBE(Nail, length);
 constexpr std::array kSizes{5, 10, 20, 30};
 #elif defined(LAST_ROW)
 constexpr std::array kSizes{10, 20, 30, 40};
+#elif defined(SWAPPED_ROWS)
+constexpr std::array kSizes{20, 10, 30};
+#elif defined(NEW_AND_EDITED_ROWS)
+constexpr std::array kSizes{10, 15, 20, 35};
+#elif defined(EDITED_ROW)
+constexpr std::array kSizes{30, 20, 30};
 #else
 constexpr std::array kSizes{10, 20, 30};
 #endif
+
+struct Wood {
+  const char* name;
+#ifdef WIDER_ROWS
+  const char* origin;
+#endif
+  int hardness;
+};
+#if defined(WIDER_ROWS)
+TICKREC_DESCRIBE(Wood, name, origin, hardness);
+constexpr Wood kWoods[]{{"birch", "north", 2}, {"oak", "south", 5}};
+#elif defined(ROW_BEFORE_ALL)
+TICKREC_DESCRIBE(Wood, name, hardness);
+constexpr Wood kWoods[]{{"ash", 4}, {"birch", 2}, {"oak", 5}};
+#else
+TICKREC_DESCRIBE(Wood, name, hardness);
+constexpr Wood kWoods[]{{"birch", 2}, {"oak", 5}};
+#endif
+
+const Wood* wood_named(std::string_view name) {
+  return std::ranges::find(kWoods, name, &Wood::name);
+}
+
+extern "C" int count_cuts();
+extern "C" int count_holes();
 
 #ifdef RETYPED_BUFFER
 using Reading = float;
@@ -100,6 +131,7 @@ struct World {
   void step(uint64_t number, tickrec::Actions) {
     total += (*tool.*measure)() + std::any_cast<Nail>(spare).length + *size + chore();
     total += static_cast<int>(readings[1]) + next_ticket(number) + stock[kDrillId];
+    total += handle->hardness + bench->hardness + (number % 3 == 0 ? count_cuts() : count_holes());
     for (const int price : catalogue) total += price;
   }
 
@@ -109,11 +141,14 @@ struct World {
   int (Tool::*measure)() const = &Tool::width;
   std::any spare = Nail();
   const int* size = std::ranges::find(kSizes, 20);
+  const Wood* handle = wood_named("birch");
+  const Wood* bench = wood_named("oak");
+  std::vector<Wood> offcuts;
   Reading* readings = new Reading[2]{1, 2};
   Delegate chore = plan(8);
   std::array<int, 2> stock{};
 };
-TICKREC_DESCRIBE(World, total, nails);
+TICKREC_DESCRIBE(World, total, nails, offcuts);
 
 }  // namespace tinkerer
 

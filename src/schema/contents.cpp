@@ -1,0 +1,55 @@
+#include "schema/contents.hpp"
+
+#include <set>
+
+namespace tickrec::schema {
+
+bool Contents::are_equal(const elf::Symbol& original, const elf::Symbol& patched) {
+  return original.size == patched.size &&
+         are_equal({original.address, patched.address, original.size});
+}
+
+bool Contents::has_row_moved(const elf::Symbol& original, const elf::Symbol& patched,
+                             uint64_t row_bytes, uint64_t row) {
+  const uint64_t original_rows = original.size / row_bytes;
+  const uint64_t patched_rows = patched.size / row_bytes;
+  const auto went = [&](uint64_t from, uint64_t to) {
+    return from < original_rows && to < patched_rows &&
+           are_equal(
+               {original.address + from * row_bytes, patched.address + to * row_bytes, row_bytes});
+  };
+  if (went(row, row)) return false;
+  for (uint64_t other = 0; other < std::max(original_rows, patched_rows); ++other) {
+    if ((went(row, other) || went(other, row)) && !went(other, other)) return true;
+  }
+  return false;
+}
+
+bool Contents::are_equal(Pair start) {
+  std::vector<Pair> pairs{start};
+  std::set<const HeapBlocks::Block*> seen;
+  while (!pairs.empty()) {
+    const Pair pair = pairs.back();
+    pairs.pop_back();
+    const uint64_t tail = pair.size / 8 * 8;
+    if (original_.bytes(pair.original + tail, pair.size % 8) !=
+        patched_.bytes(pair.patched + tail, pair.size % 8)) {
+      return false;
+    }
+    for (uint64_t offset = 0; offset < tail; offset += 8) {
+      const uint64_t first = original_.read(pair.original + offset);
+      const uint64_t second = patched_.read(pair.patched + offset);
+      if (relocation_.are_alike(first, second, patched_)) continue;
+      if (!blocks_) blocks_.emplace(patched_);
+      const HeapBlocks::Block* one = blocks_->target_of(first);
+      const HeapBlocks::Block* other = blocks_->target_of(second);
+      if (one == nullptr || other == nullptr || first - one->payload != second - other->payload)
+        return false;
+      if (seen.insert(one).second)
+        pairs.push_back({one->payload, other->payload, std::min(one->size, other->size)});
+    }
+  }
+  return true;
+}
+
+}  // namespace tickrec::schema
