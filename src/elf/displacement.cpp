@@ -12,11 +12,15 @@
 
 #include "base/error.hpp"
 #include "base/limits.hpp"
+#include "elf/operands.hpp"
+#include "ingame/layout.hpp"
 
 namespace tickrec::elf {
 namespace {
 
-constexpr uint64_t kPageBytes = 4096;
+using ingame::kPageBytes;
+using ingame::round_up;
+
 constexpr uint64_t kJumpBytes = 16;
 // Binary 101011 changes every short run of bits, and a prime changes every small remainder.
 constexpr uint64_t kAlignmentsMoved = 43;
@@ -29,44 +33,10 @@ constexpr std::array<int64_t, 13> kAddressTags{
     DT_PLTGOT, DT_HASH,       DT_STRTAB,     DT_SYMTAB,   DT_RELA,   DT_INIT,   DT_FINI,
     DT_JMPREL, DT_INIT_ARRAY, DT_FINI_ARRAY, DT_GNU_HASH, DT_VERSYM, DT_VERNEED};
 
-uint64_t round_up(uint64_t value, uint64_t unit) { return (value + unit - 1) / unit * unit; }
-
 // Lua takes an address modulo one less than a power of two, and other tables its lowest bits.
 bool changes_buckets(uint64_t distance, uint64_t alignment) {
   return distance % 3 != 0 && distance % 7 != 0 && distance % 31 != 0 &&
          (distance & alignment) != 0;
-}
-
-// Of the immediate that follows an instruction's memory operand. `before` ends with its ModRM byte.
-uint64_t immediate_bytes(BytesView before) {
-  const auto byte = [&](size_t back) { return static_cast<uint8_t>(before[before.size() - back]); };
-  const bool is_test = (byte(1) & 0x38) == 0;
-  const bool is_short = byte(3) == 0x66 || (byte(4) == 0x66 && (byte(3) & 0xf0) == 0x40);
-  switch (byte(2)) {
-    case 0x6b:
-    case 0x80:
-    case 0x83:
-    case 0xc0:
-    case 0xc1:
-    case 0xc6:
-      return 1;
-    case 0x70:
-    case 0xba:
-    case 0xc2:
-    case 0xc4:
-      return byte(3) == 0x0f ? 1 : 0;
-    case 0xf6:
-      return is_test ? 1 : 0;
-    case 0xf7:
-      if (!is_test) return 0;
-      [[fallthrough]];
-    case 0x69:
-    case 0x81:
-    case 0xc7:
-      return is_short ? 2 : 4;
-    default:
-      return byte(4) == 0x0f && byte(3) == 0x3a ? 1 : 0;
-  }
 }
 
 class Displacement {
@@ -226,23 +196,14 @@ class Displacement {
     return may_be_an_end ? new_place(address - 1) + 1 : new_place(address);
   }
 
-  // Code takes an address with `lea reg, [rip + offset]`, and reaches a global with any such
-  // operand. Other bytes that look like one have no real chance of also leading to a function or a
-  // global.
+  // Code takes any address with `lea`, and reaches a global with any operand.
   void edit_code(const Segment& segment) {
-    constexpr size_t kOpcodeBytes = 4;
-    const BytesView code = segment.data;
-    for (size_t at = kOpcodeBytes; at + sizeof(int32_t) <= code.size(); ++at) {
-      if ((code[at - 1] & 0xc7) != 0x05) continue;
-      const bool is_lea = code[at - 2] == '\x8d' && (code[at - 3] & 0xfb) == 0x48;
-      const uint64_t next_instruction =
-          segment.address + at + sizeof(int32_t) + immediate_bytes(code.substr(0, at));
-      const uint64_t target = next_instruction + ByteReader(code.substr(at)).fixed<int32_t>();
-      if (!is_lea && !is_global(target)) continue;
-      edit_each<int32_t>(code.substr(at, sizeof(int32_t)), [&](int32_t& offset) {
-        offset += static_cast<int32_t>(new_address(target) - target - distance_);
+    for_each_possible_operand(segment, [&](const Operand& operand) {
+      if (!operand.is_lea && !is_global(operand.target)) return;
+      edit_each<int32_t>(operand.offset, [&](int32_t& offset) {
+        offset += static_cast<int32_t>(new_address(operand.target) - operand.target - distance_);
       });
-    }
+    });
   }
 
   void edit_section(const Section& section) {
