@@ -1,5 +1,6 @@
 #include "gateway/peers.hpp"
 
+#include "base/limits.hpp"
 #include "gateway/timing.hpp"
 #include "protocol/rpc.hpp"
 
@@ -8,7 +9,6 @@ namespace {
 
 constexpr auto kPeriod = 5s;
 constexpr auto kPeriodInDoubt = 1s;
-constexpr size_t kMostGateways = 64;
 constexpr int kReleasesInReply = 5000;
 
 }  // namespace
@@ -58,7 +58,7 @@ void Peers::learn(const protocol::Roster::Reply& reply) {
 bool Peers::is_recent(os::Time heard) const { return host_.loop.now() - heard < 3 * kPeriod; }
 
 void Peers::meet(const os::Address& peer, bool configured) {
-  if (peer.empty() || peer == self_ || called_.size() >= kMostGateways) return;
+  if (peer.empty() || peer == self_ || called_.size() >= limits::kGateways) return;
   if (called_.insert(peer).second) tasks_.spawn(keep_in_touch(peer, configured));
 }
 

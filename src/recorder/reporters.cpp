@@ -2,14 +2,10 @@
 
 #include <algorithm>
 
+#include "base/limits.hpp"
 #include "base/log.hpp"
 
 namespace tickrec::recorder {
-namespace {
-
-constexpr size_t kMostGateways = 64;
-
-}  // namespace
 
 Reporters::Reporters(os::Host& host, Store& store, Revocations& revocations, Blank blank)
     : host_(host),
@@ -20,7 +16,7 @@ Reporters::Reporters(os::Host& host, Store& store, Revocations& revocations, Bla
 
 void Reporters::add(const os::Address& gateway) {
   const bool known = reached_at_.contains(gateway) || std::ranges::count(gateways_, gateway) > 0;
-  if (known || gateways_.size() >= kMostGateways) return;
+  if (known || gateways_.size() >= limits::kGateways) return;
   gateways_.push_back(gateway);
   reporters_.emplace_back(host_, store_, static_cast<Reporter::Owner&>(*this), gateway);
 }

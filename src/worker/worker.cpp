@@ -1,5 +1,6 @@
 #include "worker/worker.hpp"
 
+#include "base/limits.hpp"
 #include "base/log.hpp"
 
 namespace tickrec::worker {
@@ -8,7 +9,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr const char* kDefaultAddress = "127.0.0.1:7420";
-constexpr size_t kMostGateways = 64;
 constexpr os::Duration kEnlistInterval = 1s;
 constexpr os::Duration kEnlistTimeout = 5s;
 
@@ -49,7 +49,7 @@ void Worker::measure(http::Metrics& metrics) const {
 }
 
 void Worker::enlist_with(const os::Address& gateway) {
-  if (enlisted_.size() < kMostGateways && enlisted_.insert(gateway).second) {
+  if (enlisted_.size() < limits::kGateways && enlisted_.insert(gateway).second) {
     scope_.spawn(stay_enlisted(gateway));
   }
 }

@@ -22,7 +22,7 @@ struct VectorPath {
 
   const char* name;
   Kernel* hash_page;
-  // Prefetches two pages ahead, which makes a long run up to twice as fast, and a lone page slower.
+  // Prefetches two pages ahead, which can speed a long run up, and slows a lone page down.
   Kernel* hash_page_of_run;
 };
 // Those that this processor can run, the fastest first.
