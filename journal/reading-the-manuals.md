@@ -18,3 +18,19 @@ and `fsync`, OpenSSL's `SSL_CTX_set_verify`, and `zstd.h`. tickrec uses no SQLit
 | `SSL_VERIFY_PEER` is ignored with an anonymous cipher | TLS 1.3 only, with one cipher | Agrees |
 | Verification checks the chain, not the host's name | Checks no name | Intended: only the cluster's authority is trusted, and it signs only servers |
 | A zstd frame's stated size may be unknown, an error or a lie | Bounds it, then wants exactly that many bytes | Agrees |
+
+## A second pass, after the world became private
+
+The two rows on `mremap` no longer apply, as there are no views. This pass went by what the calls are known to do, and tried
+each doubt on real programs.
+
+| What the system does | The code | Result |
+|---|---|---|
+| A forked child shares its parent's shared memory, and has none of its threads | A child that closed its copy of the room, as by returning from `main`, ended the parent's session. In the test, 50 later steps and a press were lost with no message | Fixed: the child's calls fail, or do nothing |
+| A socket hangs up only when its last descriptor closes | A child that outlived a crashed server kept the uplink from seeing the crash | Fixed: a fork handler closes the child's |
+| A program that is renamed keeps its link count | A room noticed a new `tickrec` only if the old one was deleted, and could not restart its uplink after `mv` | Fixed: it compares inodes |
+| `sqrt` sets `errno` | It came along with musl's `hypot`, and set none | Fixed |
+| glibc loads `libgcc_s` to unwind its own frames | The sandbox refuses that, so the re-run aborts and is reported as diverged | Left, and documented |
+| `UFFDIO_WRITEPROTECT` can fail with `EAGAIN` | Only with the events of a non-cooperative process, which are not asked for | Agrees, by reading |
+| `PAGEMAP_SCAN` stops at `walk_end` | It goes on from there, 40 runs at a time | Agrees, by reading |
+| Splitting or moving a huge page could lose a page's protection | An unprotected page counts as written, so that costs a hash and hides nothing | Agrees, by reading |

@@ -26,7 +26,7 @@ struct UplinkOptions {
   // How much may wait for recorders before the oldest is shed.
   uint64_t screenshot_buffer_bytes = 16 * limits::kMiB;
   uint64_t frames_buffer_bytes = 4 * limits::kMiB;
-  uint64_t checkpoint_buffer_bytes = 32 * limits::kMiB;  // Or one world, if that is more.
+  uint64_t checkpoint_buffer_bytes = 32 * limits::kMiB;  // On top of two worlds.
   uint64_t log_buffer_bytes = 256 * limits::kMiB;
   uint32_t spool_slots = 1 << 18;  // One for each piece, object and unfinished mark.
 
