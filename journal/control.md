@@ -65,6 +65,11 @@ A review then found five more that were said to differ. A moved row had been kno
 shifted whole, which missed a row added before the first, swapped rows, an added row beside an edited one, and wider rows.
 Rows are now compared one by one. The fifth swapped two C functions, each with a static named `count`.
 
+The worst needed no patch at all. A `const` global took the patch's value if its contents differed, and those of a
+`Pool* const` do as soon as the game plays. So the recorded build, given as its own patch, differed. Constness is now followed
+through pointers and containers. A changed `const` container that the world points into was at first refused, but under clang
+padding alone made an unchanged one differ. The world keeps its own instead, and the report says so.
+
 ## A wrong guess
 
 The first test of an offset passed without a control. The stale offset led into the padding after a function,

@@ -1,6 +1,10 @@
 #include "schema/contents.hpp"
 
+#include <algorithm>
+#include <map>
 #include <set>
+
+#include "schema/address_search.hpp"
 
 namespace tickrec::schema {
 
@@ -25,6 +29,38 @@ bool Contents::has_row_moved(const elf::Symbol& original, const elf::Symbol& pat
   return false;
 }
 
+std::optional<Contents::Pointer> Contents::find_pointer_into(
+    const std::vector<const elf::Symbol*>& globals) {
+  std::map<const HeapBlocks::Block*, const elf::Symbol*> owners;
+  for (const elf::Symbol* global : globals) {
+    for (std::vector parts{std::pair(global->address, global->size)}; !parts.empty();) {
+      const auto [address, size] = parts.back();
+      parts.pop_back();
+      for_each_word(original_, address, size, [&](uint64_t, uint64_t value) {
+        const HeapBlocks::Block* block = blocks().target_of(value);
+        if (block != nullptr && owners.emplace(block, global).second)
+          parts.emplace_back(block->payload, block->size);
+      });
+    }
+  }
+  if (owners.empty()) return std::nullopt;
+
+  const auto is_theirs = [&](uint64_t address) {
+    return owners.contains(blocks().target_of(address)) ||
+           std::ranges::count(globals, original_.program().file().symbol_at(address)) > 0;
+  };
+  std::optional<Pointer> found;
+  const uint64_t end = original_.header().heap_end;
+  const BytesView bytes = original_.bytes(ingame::kGlobalsAddress, end - ingame::kGlobalsAddress);
+  for_each_possible_address(bytes, [&](size_t offset) {
+    const uint64_t address = ingame::kGlobalsAddress + offset;
+    if (found || address % sizeof(uint64_t) != 0) return;
+    const auto owner = owners.find(blocks().target_of(original_.read(address)));
+    if (owner != owners.end() && !is_theirs(address)) found = {address, owner->second};
+  });
+  return found;
+}
+
 bool Contents::are_equal(Pair start) {
   std::vector<Pair> pairs{start};
   std::set<const HeapBlocks::Block*> seen;
@@ -40,9 +76,8 @@ bool Contents::are_equal(Pair start) {
       const uint64_t first = original_.read(pair.original + offset);
       const uint64_t second = patched_.read(pair.patched + offset);
       if (relocation_.are_alike(first, second, patched_)) continue;
-      if (!blocks_) blocks_.emplace(patched_);
-      const HeapBlocks::Block* one = blocks_->target_of(first);
-      const HeapBlocks::Block* other = blocks_->target_of(second);
+      const HeapBlocks::Block* one = blocks().target_of(first);
+      const HeapBlocks::Block* other = blocks().target_of(second);
       if (one == nullptr || other == nullptr || first - one->payload != second - other->payload)
         return false;
       if (seen.insert(one).second)

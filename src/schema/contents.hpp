@@ -7,8 +7,7 @@
 
 namespace tickrec::schema {
 
-// Compares a constant or a global of the original with one of the patch, following the pointers in
-// both in step.
+// What constants and globals hold, with all that their pointers lead to on the heap.
 class Contents {
  public:
   // `patched` has the original's heap too.
@@ -21,12 +20,21 @@ class Contents {
   bool has_row_moved(const elf::Symbol& original, const elf::Symbol& patched, uint64_t row_bytes,
                      uint64_t row);
 
+  struct Pointer {
+    uint64_t address;
+    const elf::Symbol* owner;
+  };
+  // A word of the original world that leads into what one of these globals has on the heap, and is
+  // no part of any of them.
+  std::optional<Pointer> find_pointer_into(const std::vector<const elf::Symbol*>& globals);
+
  private:
   struct Pair {
     uint64_t original, patched, size;
   };
 
   bool are_equal(Pair start);
+  const HeapBlocks& blocks() { return blocks_ ? *blocks_ : blocks_.emplace(patched_); }
 
   const WorldView& original_;
   const WorldView& patched_;

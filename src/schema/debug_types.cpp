@@ -153,8 +153,10 @@ class Collector {
     const Dwarf_Addr address = address_of(variable);
     if (address != 0) types_.variables[address] = {function_, row_bytes_of(variable)};
     const bool is_in_world = address >= ingame::kGlobalsAddress;
-    if (is_in_world)
-      types_.globals[address] = {type_name_of(variable), is_const(variable), is_integer(variable)};
+    if (is_in_world) {
+      types_.globals[address] = {type_name_of(variable), is_const(variable), is_integer(variable),
+                                 is_const(variable) && leads_to_state(variable)};
+    }
     const bool is_constant = (address != 0 && !is_in_world) ||
                              dwarf_hasattr_integrate(&variable, DW_AT_const_expr) != 0 ||
                              dwarf_hasattr_integrate(&variable, DW_AT_const_value) != 0;

@@ -28,6 +28,7 @@ struct DebugTypes {
     std::string type;
     bool is_const = false;
     bool is_integer = false;
+    bool leads_to_state = false;  // It is const, but what it points to is not.
   };
   struct Variable {
     std::string function;    // That it is a static of, if any.

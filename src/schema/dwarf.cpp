@@ -3,11 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstring>
+#include <utility>
+
+#include "schema/type_names.hpp"
 
 namespace tickrec::schema::dwarf {
 namespace {
 
-constexpr int kMostTypesInAName = 256;
+constexpr int kMostTypesWalked = 256;
 
 // "Coin::*" or "(Coin::*)()", much as the name of a template spells it.
 std::string name_of_member_pointer(Dwarf_Die& pointer) {
@@ -52,6 +56,43 @@ std::string spell_type_of(Dwarf_Die& die, int& types_left) {
   return members + '}';
 }
 
+bool leads_to_state(Dwarf_Die& die, int& types_left);
+
+// `pointer` is a pointer's type, or a smart pointer's parameter.
+bool points_to_state(Dwarf_Die& pointer, int& types_left) {
+  std::optional<Dwarf_Die> target = plain_type_of(pointer);
+  if (target && dwarf_tag(&*target) == DW_TAG_subroutine_type) return false;
+  return !is_const(pointer) || leads_to_state(pointer, types_left);
+}
+
+bool leads_to_state(Dwarf_Die& die, int& types_left) {
+  std::optional<Dwarf_Die> type = plain_type_of(die);
+  if (!type || types_left-- <= 0) return false;
+  const int tag = dwarf_tag(&*type);
+  if (tag == DW_TAG_pointer_type || tag == DW_TAG_reference_type)
+    return points_to_state(*type, types_left);
+  if (tag == DW_TAG_array_type) return leads_to_state(*type, types_left);
+
+  // A standard container is as constant as its elements, whatever pointers it is made of. gcc does
+  // not list a tuple's.
+  const char* const file = is_record(tag) ? dwarf_decl_file(&*type) : nullptr;
+  const std::string_view name = short_name(name_of(*type));
+  const bool is_standard = file != nullptr && std::strstr(file, "/c++/") != nullptr &&
+                           name != "tuple" && name != "_Tuple_impl";
+  bool is_pointer = name == "unique_ptr" || name == "shared_ptr" || name == "span";
+  bool found = false;
+  for_each_child(*type, [&](Dwarf_Die& part) {
+    const int kind = dwarf_tag(&part);
+    const bool is_field = (kind == DW_TAG_member || kind == DW_TAG_inheritance) &&
+                          dwarf_hasattr(&part, DW_AT_artificial) == 0 &&
+                          dwarf_hasattr(&part, DW_AT_declaration) == 0;
+    if (found || !(is_standard ? kind == DW_TAG_template_type_parameter : is_field)) return;
+    found = is_standard && std::exchange(is_pointer, false) ? points_to_state(part, types_left)
+                                                            : leads_to_state(part, types_left);
+  });
+  return found;
+}
+
 }  // namespace
 
 std::string_view name_of(Dwarf_Die& die) {
@@ -86,7 +127,7 @@ bool is_record(int tag) {
 }
 
 std::string type_name_of(Dwarf_Die& die) {
-  int types_left = kMostTypesInAName;
+  int types_left = kMostTypesWalked;
   return spell_type_of(die, types_left);
 }
 
@@ -97,6 +138,11 @@ bool is_const(Dwarf_Die variable) {
     if (tag != DW_TAG_typedef && tag != DW_TAG_array_type) return tag == DW_TAG_const_type;
   }
   return false;
+}
+
+bool leads_to_state(Dwarf_Die& variable) {
+  int types_left = kMostTypesWalked;
+  return leads_to_state(variable, types_left);
 }
 
 bool is_integer(Dwarf_Die& variable) {

@@ -25,6 +25,8 @@ std::string type_name_of(Dwarf_Die& die);
 bool is_record(int tag);
 
 bool is_const(Dwarf_Die variable);
+// Whether it holds a pointer through which the game can write, even if it is itself const.
+bool leads_to_state(Dwarf_Die& variable);
 bool is_integer(Dwarf_Die& variable);
 // Zero unless it is an array, or a std::array. A row of a matrix is all of its later dimensions.
 uint64_t row_bytes_of(Dwarf_Die& variable);

@@ -27,6 +27,10 @@ bool is_guard(const elf::Symbol& global) { return global.name.starts_with("_ZGV"
 // A function's static is set on first use, perhaps from the world, so it is state even if const.
 bool is_function_static(const elf::Symbol& global) { return global.name.starts_with("_ZZ"); }
 
+std::string kept_as_state(const elf::Symbol& constant) {
+  return fmt::format("the world's {}, since the game can write through it", display_name(constant));
+}
+
 // Whether a global still holds the value that it has in its library's file.
 bool is_as_linked(const WorldView& world, const elf::Symbol& global) {
   const BytesView now = world.bytes(global.address, global.size);
@@ -135,8 +139,7 @@ std::optional<std::string_view> Transplant::change_of_rows(const elf::Symbol& or
                                                            uint64_t pointer) {
   const uint64_t row_bytes = changes_.original_types().variable_at(original.address).row_bytes;
   const uint64_t new_row_bytes = changes_.patched_types().variable_at(patched.address).row_bytes;
-  const bool is_state = original.address >= ingame::kGlobalsAddress &&
-                        !changes_.is_const_global(original.address) &&
+  const bool is_state = original.address >= ingame::kGlobalsAddress && !is_setting(original) &&
                         !is_as_linked(original_, original);
   if (changes_.is_control() || is_state || row_bytes <= 1 || new_row_bytes == 0)
     return std::nullopt;
@@ -148,11 +151,42 @@ std::optional<std::string_view> Transplant::change_of_rows(const elf::Symbol& or
   return "the patch adds or removes rows before the one that it means, or reorders them";
 }
 
+// Whether a global is as its constructor left it, however long the game has played.
+bool Transplant::is_setting(const elf::Symbol& global) const {
+  const DebugTypes::Global declared = changes_.global_at(global.address);
+  return declared.is_const && !declared.leads_to_state && !is_function_static(global);
+}
+
+// The world keeps its own copy of one that is unchanged, or that it points into. That is no reason
+// to refuse, since padding alone can make two tables differ.
+std::vector<const elf::Symbol*> Transplant::settings_to_replace(std::vector<std::string>& notes) {
+  std::vector<const elf::Symbol*> changed;
+  for (const elf::Symbol& global : globals_of(original_.program())) {
+    const elf::Symbol* patched = is_setting(global) ? relocation_.counterpart(global) : nullptr;
+    if (patched == nullptr || patched->address < ingame::kGlobalsAddress ||
+        contents_.are_equal(global, *patched)) {
+      continue;
+    }
+    // One that needs no constructor is in the world only because it has a mutable member.
+    const bool is_mutable = is_as_linked(patched_, *patched) && !is_as_linked(original_, global) &&
+                            !changes_.global_at(global.address).is_integer;
+    is_mutable ? notes.push_back(kept_as_state(global)) : changed.push_back(&global);
+  }
+  while (const auto pointer = contents_.find_pointer_into(changed)) {
+    notes.push_back(fmt::format(
+        "the world's {}, since {} points into it. If the patch changes it, that is missing",
+        display_name(*pointer->owner), places_.locate(pointer->address).name));
+    std::erase(changed, pointer->owner);
+  }
+  return changed;
+}
+
 void Transplant::carry_globals(std::vector<std::string>& notes) {
   const bool may_construct_more =
       changes_.original_types().constructed != changes_.patched_types().constructed;
   std::vector<std::string> overwritten;  // Of those that the patch's constructors wrote.
   std::optional<std::string> renumbered;
+  const std::vector<const elf::Symbol*> replaced = settings_to_replace(notes);
   for (const elf::Symbol& global : globals_of(original_.program())) {
     const std::string name = elf::demangle(global.name);
     const elf::Symbol* patched = relocation_.counterpart(global);
@@ -170,12 +204,14 @@ void Transplant::carry_globals(std::vector<std::string>& notes) {
     if (is_as_linked(original_, global) && is_as_linked(patched_, *patched)) continue;
     if (changes_.is_another_functions(global, *patched))
       refuse_hand_over(fmt::format("{} has been written, and {}", name, kStaticsReordered));
-    // If the patch left a constant as it was, the world keeps its own, and its pointers into that.
-    if (changes_.is_const_global(global.address) && !is_function_static(global) &&
-        !contents_.are_equal(global, *patched)) {
+    if (std::ranges::count(replaced, &global) > 0) {
       notes.push_back(fmt::format("the constant {} has the patch's value", name));
-      if (changes_.is_integer_global(global.address)) renumbered = name;
+      if (changes_.global_at(global.address).is_integer) renumbered = name;
       continue;
+    }
+    if (changes_.global_at(global.address).leads_to_state && !is_function_static(global) &&
+        !contents_.are_equal(global, *patched)) {
+      notes.push_back(kept_as_state(global));
     }
     if (patched->size != global.size ||
         changes_.is_retyped_global(global.address, patched->address)) {

@@ -37,6 +37,8 @@ class Transplant {
   void relocate_word(uint64_t from, uint64_t to, uint64_t value);
   uint64_t relocated(uint64_t address, uint64_t pointer);
   void check_target(uint64_t address, uint64_t pointer, const elf::Symbol& symbol);
+  bool is_setting(const elf::Symbol& global) const;
+  std::vector<const elf::Symbol*> settings_to_replace(std::vector<std::string>& notes);
   std::optional<std::string_view> change_of_rows(const elf::Symbol& original,
                                                  const elf::Symbol& patched, uint64_t pointer);
 

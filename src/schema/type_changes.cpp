@@ -216,14 +216,9 @@ std::optional<std::string> TypeChanges::address_keyed_table() const {
   return fmt::to_string(fmt::join(tables, " or "));
 }
 
-bool TypeChanges::is_const_global(uint64_t original_address) const {
+DebugTypes::Global TypeChanges::global_at(uint64_t original_address) const {
   const auto global = original_.globals.find(original_address);
-  return global != original_.globals.end() && global->second.is_const;
-}
-
-bool TypeChanges::is_integer_global(uint64_t original_address) const {
-  const auto global = original_.globals.find(original_address);
-  return global != original_.globals.end() && global->second.is_integer;
+  return global != original_.globals.end() ? global->second : DebugTypes::Global();
 }
 
 bool TypeChanges::is_another_functions(const elf::Symbol& original,

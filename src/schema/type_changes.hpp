@@ -31,8 +31,8 @@ class TypeChanges {
   bool is_control() const { return is_control_; }
   // Of a described struct whose layout changed. They are copied as they are.
   const std::vector<UndescribedMember>& undescribed_members(const Match& match) const;
-  bool is_const_global(uint64_t original_address) const;
-  bool is_integer_global(uint64_t original_address) const;
+  // Empty where nothing is known.
+  DebugTypes::Global global_at(uint64_t original_address) const;
   bool is_retyped_global(uint64_t original_address, uint64_t patched_address) const;
   // gcc names C's statics "count.0" and "count.1", in the order of their functions.
   bool is_another_functions(const elf::Symbol& original, const elf::Symbol& patched) const;

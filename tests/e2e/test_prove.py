@@ -116,6 +116,8 @@ def workshop(tmp_path_factory):
     ("new_and_edited_rows", REFUSED, "kSizes, and the patch adds or removes rows"),
     ("row_before_all", REFUSED, "kWoods, and the patch adds or removes rows"),
     ("wider_rows", REFUSED, "kWoods, and the patch resizes its rows"),
+    ("longer_vector", OK, "the world's tinkerer::kDepths, since"),
+    ("original", OK, "No difference"),
     ("edited_row", OK, "No difference"),
     ("swapped_statics", REFUSED, "reorders the statics of that name"),
     ("retyped_buffer", REFUSED, "'readings'"),

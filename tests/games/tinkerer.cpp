@@ -69,6 +69,23 @@ const Wood* wood_named(std::string_view name) {
   return std::ranges::find(kWoods, name, &Wood::name);
 }
 
+#ifdef LONGER_VECTOR
+const std::vector<int> kDepths{1, 2, 3, 4};
+#else
+const std::vector<int> kDepths{1, 2, 3};
+#endif
+
+// Constants that lead to state.
+int* const g_dust = new int(0);
+struct Bin {
+  std::unique_ptr<int> shavings = std::make_unique<int>(0);
+};
+const std::vector<Bin> g_bins(2);
+struct Gauge {
+  mutable int uses = 0;
+};
+const Gauge g_gauge;
+
 extern "C" int count_cuts();
 extern "C" int count_holes();
 
@@ -132,6 +149,8 @@ struct World {
     total += (*tool.*measure)() + std::any_cast<Nail>(spare).length + *size + chore();
     total += static_cast<int>(readings[1]) + next_ticket(number) + stock[kDrillId];
     total += handle->hardness + bench->hardness + (number % 3 == 0 ? count_cuts() : count_holes());
+    total += static_cast<int>(depth - kDepths.data()) + ++*g_dust + ++*g_bins[1].shavings;
+    total += ++g_gauge.uses;
     for (const int price : catalogue) total += price;
   }
 
@@ -144,6 +163,7 @@ struct World {
   const Wood* handle = wood_named("birch");
   const Wood* bench = wood_named("oak");
   std::vector<Wood> offcuts;
+  const int* depth = &kDepths[1];
   Reading* readings = new Reading[2]{1, 2};
   Delegate chore = plan(8);
   std::array<int, 2> stock{};
