@@ -20,7 +20,7 @@ constexpr unsigned kSearchCost = 50;
 template <typename... Requests>
 void Gateway::serve_people() {
   const auto answer = [this](Caller caller, auto request) {
-    return ask(std::move(caller), std::move(request));
+    return this->ask(std::move(caller), std::move(request));
   };
   (server_.on<Requests>(kAnyone, answer), ...);
 }

@@ -14,6 +14,13 @@ constexpr int kNiceness = 7;
 constexpr Duration kRetry = std::chrono::milliseconds(2);
 constexpr size_t kSlotsAlwaysKept = 256;
 
+// This races with the game on purpose, as a seqlock's reader does: the caller finds out afterwards
+// whether a step has begun. tools/tsan-suppressions.txt names it.
+void copy_live_page(char* to, const char* page) {
+  std::memcpy(to, page, kPageBytes);
+  std::atomic_thread_fence(std::memory_order_acquire);
+}
+
 }  // namespace
 
 TrayFiller::TrayFiller(std::span<const char> world, Bulletin& bulletin, Tray& tray,
@@ -33,6 +40,7 @@ void TrayFiller::fill_unasked() {
 }
 
 void TrayFiller::work() {
+  const std::scoped_lock lock(mutex_);
   if (tray_.state != Tray::State::kAsked) return;
   if (!std::exchange(is_filling_, true)) {
     std::fill_n(tray_.pages.begin(), suspect_.size(), 0);
@@ -81,7 +89,7 @@ void TrayFiller::copy(size_t block, PageSet pages) {
                 [&](size_t page) { tray_.slots[page] = slots_used_++; });
   tray_.pages[block] |= pages;
   for_each_page(block, pages, [&](size_t page) {
-    std::memcpy(&space_[tray_.slots[page] * kPageBytes], &world_[page * kPageBytes], kPageBytes);
+    copy_live_page(&space_[tray_.slots[page] * kPageBytes], &world_[page * kPageBytes]);
   });
 }
 

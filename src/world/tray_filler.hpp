@@ -1,5 +1,6 @@
 #pragma once
 
+#include <mutex>
 #include <vector>
 
 #include "world/tray.hpp"
@@ -31,6 +32,7 @@ class TrayFiller {
   const std::span<char> space_;
   Bell& filled_;
 
+  std::mutex mutex_;  // fill_unasked() works on its caller's thread. No step takes this.
   std::vector<PageSet> suspect_;  // May differ from the tray, whatever the bulletin says.
   size_t next_block_ = 0;
   bool is_filling_ = false;
