@@ -1,11 +1,10 @@
 #include "protocol/hold_maker.hpp"
 
 #include <algorithm>
-#include <deque>
-#include <map>
 
 #include "base/text.hpp"
 #include "os/scope.hpp"
+#include "protocol/candidates.hpp"
 #include "protocol/lateness.hpp"
 
 namespace tickrec::protocol {
@@ -13,41 +12,16 @@ namespace {
 
 using namespace std::chrono_literals;
 using Answer = HoldResult::Answer;
+using Spread = Candidates::Spread;
+using State = Candidate::State;
 
 constexpr os::Duration kRetryPause = 1s;
 // Before saying "full", for recorders that may have room and be restarting.
 constexpr os::Duration kRestartWait = 3s;
 constexpr uint64_t kFullPercent = 80;
-constexpr int kLossesThatEndAZone = 2;
 constexpr size_t kMaxAsked = 32;
 constexpr uint32_t kPlacedAtOnce = 8;
 constexpr int kPlacingPatiences = 8;
-
-struct Candidate {
-  enum class State : uint8_t { kUntried, kAsked, kStalled, kHeld, kFull, kFailed };
-  RecorderInfo info;
-  State state = State::kUntried;
-  os::Time asked_at;
-
-  // Until a recorder has answered, its address may be all that is known.
-  bool is_unknown() const { return info.machine().empty(); }
-  const std::string& machine() const { return is_unknown() ? info.address() : info.machine(); }
-};
-using State = Candidate::State;
-
-// The failure domains that some copies cover.
-struct Spread {
-  std::set<std::string> machines;
-  std::set<std::string> zones;
-
-  void add(const Candidate& candidate) {
-    machines.insert(candidate.machine());
-    if (!candidate.info.zone().empty()) zones.insert(candidate.info.zone());
-  }
-  bool lacks_zone_of(const Candidate& candidate) const {
-    return !candidate.info.zone().empty() && !zones.contains(candidate.info.zone());
-  }
-};
 
 class Attempt {
  public:
@@ -55,18 +29,19 @@ class Attempt {
       : courier_(courier),
         host_(courier.host()),
         order_(std::move(order)),
+        candidates_(order_.copies, order_.zones),
         changed_(host_.loop),
         tasks_(host_.loop) {
-    for (const RecorderInfo& info : order_.candidates) learn(info);
+    for (const RecorderInfo& info : order_.candidates) candidates_.learn(info);
   }
 
   os::Task<HoldResult> run() {
     const os::Time deadline = host_.loop.now() + order_.timeout;
     const os::Time hope_until = std::min(deadline, host_.loop.now() + kRestartWait);
-    while (!decided_ && !enough(spread({State::kHeld})) && host_.loop.now() < deadline) {
+    while (!decided_ && !candidates_.suffice({State::kHeld}) && host_.loop.now() < deadline) {
       ask_enough();
       os::Time give_up = deadline;
-      if (!searching_ && spread({State::kAsked, State::kStalled}).machines.empty()) {
+      if (!searching_ && candidates_.spread({State::kAsked, State::kStalled}).machines.empty()) {
         const bool has_hope = is_full_unless_one_returns() || is_full_until_repair_is_done();
         if (!has_hope || host_.loop.now() >= hope_until) break;
         give_up = hope_until;
@@ -78,63 +53,18 @@ class Attempt {
   }
 
  private:
-  void learn(const RecorderInfo& info) {
-    const auto same = [&](const Candidate& known) {
-      return known.info.address() == info.address();
-    };
-    if (std::ranges::none_of(candidates_, same)) candidates_.push_back({info});
-  }
-
-  Spread spread(std::initializer_list<State> states) const {
-    Spread covered;
-    for (const Candidate& candidate : candidates_) {
-      if (std::ranges::count(states, candidate.state) > 0) covered.add(candidate);
-    }
-    return covered;
-  }
-
-  bool enough(const Spread& covered) const {
-    return covered.machines.size() >= order_.copies && covered.zones.size() >= zones_needed();
-  }
-
-  // As many as are within reach, and at least two if there are two.
-  size_t zones_needed() const {
-    Spread reachable = spread({State::kHeld, State::kAsked});
-    const std::set<std::string> taken = reachable.machines;
-    std::map<std::string, int> losses;
-    for (const Candidate& candidate : candidates_) {
-      if (candidate.state == State::kStalled || candidate.state == State::kFailed)
-        ++losses[candidate.info.zone()];
-    }
-    for (const Candidate& candidate : candidates_) {
-      if (candidate.state == State::kUntried && !taken.contains(candidate.machine()) &&
-          losses[candidate.info.zone()] < kLossesThatEndAZone)
-        reachable.add(candidate);
-    }
-    return std::min<size_t>(order_.copies, std::max(fewest_zones(), reachable.zones.size()));
-  }
-
-  size_t fewest_zones() const {
-    std::set<std::string> named;
-    for (const Candidate& candidate : candidates_) {
-      if (!candidate.info.zone().empty()) named.insert(candidate.info.zone());
-    }
-    if (named.empty()) return 0;
-    named.insert(order_.zones.begin(), order_.zones.end());
-    return named.size() == 1 && !order_.zones.empty() ? 1 : 2;
-  }
-
   void ask_enough() {
     while (result_.asked.size() < kMaxAsked) {
-      const Spread covered = spread({State::kHeld, State::kAsked});
-      if (enough(covered)) return;
+      const Spread covered = candidates_.spread({State::kHeld, State::kAsked});
+      if (candidates_.is_enough(covered)) return;
       // A recorder that has yet to say where it is may be in the zone that is lacking.
       const auto may_do = [](const Candidate& candidate) {
         return candidate.state == State::kAsked && candidate.is_unknown();
       };
-      if (covered.machines.size() >= order_.copies && std::ranges::any_of(candidates_, may_do))
+      if (covered.machines.size() >= order_.copies &&
+          std::ranges::any_of(candidates_.all(), may_do))
         return;
-      Candidate* next = best_addition(covered);
+      Candidate* next = candidates_.best_addition(covered);
       if (next == nullptr) {
         if (order_.more && !std::exchange(searching_, true)) tasks_.spawn(search());
         return;
@@ -147,30 +77,16 @@ class Attempt {
     }
   }
 
-  // The first candidate on a new machine, and in a new zone if one is still needed.
-  Candidate* best_addition(const Spread& covered) {
-    const bool needs_zone = covered.zones.size() < zones_needed();
-    Candidate* fallback = nullptr;
-    for (Candidate& candidate : candidates_) {
-      if (candidate.state != State::kUntried || covered.machines.contains(candidate.machine()))
-        continue;
-      if (!needs_zone || covered.lacks_zone_of(candidate)) return &candidate;
-      const bool may_help = covered.machines.size() < order_.copies || candidate.is_unknown();
-      if (fallback == nullptr && may_help) fallback = &candidate;
-    }
-    return fallback;
-  }
-
   os::Task<> search() {
     std::vector<RecorderInfo> known;
-    for (const Candidate& candidate : candidates_) known.push_back(candidate.info);
+    for (const Candidate& candidate : candidates_.all()) known.push_back(candidate.info);
     auto found = co_await os::attempt(order_.more(known));
     if (found) {
-      for (const RecorderInfo& info : found->recorders()) learn(info);
-      order_.zones.insert(found->zones().begin(), found->zones().end());
+      for (const RecorderInfo& info : found->recorders()) candidates_.learn(info);
+      for (const std::string& zone : found->zones()) candidates_.learn_of_zone(zone);
     }
     if (!found && found.error().cause() == Cause::kDenied) denial_ = found.error().what();
-    if (candidates_.size() == known.size()) order_.more = nullptr;
+    if (candidates_.all().size() == known.size()) order_.more = nullptr;
     searching_ = false;
     changed_.notify();
   }
@@ -268,7 +184,7 @@ class Attempt {
   }
 
   bool is_full_unless_one_returns() const {
-    return full_share_bytes_ > 0 && enough(spread({State::kHeld, State::kFailed}));
+    return full_share_bytes_ > 0 && candidates_.suffice({State::kHeld, State::kFailed});
   }
 
   // After disks are emptied or added, a few recorders are full and the rest are being filled. Only
@@ -276,7 +192,8 @@ class Attempt {
   // recorders, which are not asked, and may be empty.
   bool is_full_until_repair_is_done() const {
     if (full_share_bytes_ == 0 || !settling_) return false;
-    const uint64_t untried = std::ranges::count(candidates_, State::kUntried, &Candidate::state);
+    const uint64_t untried =
+        std::ranges::count(candidates_.all(), State::kUntried, &Candidate::state);
     const uint64_t untried_share_bytes = untried * (all_share_bytes_ / result_.asked.size());
     return 100 * all_held_bytes_ < kFullPercent * (all_share_bytes_ + untried_share_bytes);
   }
@@ -288,8 +205,8 @@ class Attempt {
   }
 
   void conclude() {
-    const Spread held = spread({State::kHeld});
-    if (enough(held)) return decide(Answer::kHeld, "");
+    const Spread held = candidates_.spread({State::kHeld});
+    if (candidates_.is_enough(held)) return decide(Answer::kHeld, "");
     if (decided_) return;
     if (is_denied()) return decide(Answer::kDenied, "it was not saved, because " + denial_);
     if (is_full_until_repair_is_done()) {
@@ -299,7 +216,7 @@ class Attempt {
     }
     // Recorders that are down are no reason to say "full": the rest must suffice but for their
     // shares.
-    if (full_share_bytes_ > 0 && enough(spread({State::kHeld, State::kFull}))) {
+    if (full_share_bytes_ > 0 && candidates_.suffice({State::kHeld, State::kFull})) {
       return decide(Answer::kShareFull,
                     fmt::format("the share of storage for marks is full: {} recorders are needed "
                                 "and {} had room; the others hold {} of their {}. List marks with "
@@ -307,17 +224,18 @@ class Attempt {
                                 order_.copies, held.machines.size(), format_size(full_held_bytes_),
                                 format_size(full_share_bytes_)));
     }
-    decide(Answer::kUnreachable,
-           fmt::format("recorders on {} machines{} are needed and {} answered ({}); see `tickrec "
-                       "status`",
-                       order_.copies, zones_needed() > 1 ? " in more than one zone" : "",
-                       held.machines.size(), last_error_));
+    decide(
+        Answer::kUnreachable,
+        fmt::format("recorders on {} machines{} are needed and {} answered ({}); see `tickrec "
+                    "status`",
+                    order_.copies, candidates_.zones_needed() > 1 ? " in more than one zone" : "",
+                    held.machines.size(), last_error_));
   }
 
   Courier& courier_;
   os::Host& host_;
   HoldOrder order_;
-  std::deque<Candidate> candidates_;   // Tasks keep references into it.
+  Candidates candidates_;
   os::Time first_heard_ = os::kNever;  // From any recorder.
   Lateness lateness_;
   bool searching_ = false;

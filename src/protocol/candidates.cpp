@@ -1,0 +1,69 @@
+#include "protocol/candidates.hpp"
+
+#include <algorithm>
+#include <map>
+
+namespace tickrec::protocol {
+namespace {
+
+constexpr int kLossesThatEndAZone = 2;
+
+}  // namespace
+
+void Candidates::learn(const RecorderInfo& info) {
+  const auto same = [&](const Candidate& known) { return known.info.address() == info.address(); };
+  if (std::ranges::none_of(candidates_, same)) candidates_.push_back({info});
+}
+
+Candidates::Spread Candidates::spread(std::initializer_list<State> states) const {
+  Spread covered;
+  for (const Candidate& candidate : candidates_) {
+    if (std::ranges::count(states, candidate.state) > 0) covered.add(candidate);
+  }
+  return covered;
+}
+
+bool Candidates::is_enough(const Spread& covered) const {
+  return covered.machines.size() >= copies_ && covered.zones.size() >= zones_needed();
+}
+
+size_t Candidates::zones_needed() const {
+  Spread reachable = spread({State::kHeld, State::kAsked});
+  const std::set<std::string> taken = reachable.machines;
+  std::map<std::string, int> losses;
+  for (const Candidate& candidate : candidates_) {
+    if (candidate.state == State::kStalled || candidate.state == State::kFailed)
+      ++losses[candidate.info.zone()];
+  }
+  for (const Candidate& candidate : candidates_) {
+    if (candidate.state == State::kUntried && !taken.contains(candidate.machine()) &&
+        losses[candidate.info.zone()] < kLossesThatEndAZone)
+      reachable.add(candidate);
+  }
+  return std::min<size_t>(copies_, std::max(fewest_zones(), reachable.zones.size()));
+}
+
+size_t Candidates::fewest_zones() const {
+  std::set<std::string> named;
+  for (const Candidate& candidate : candidates_) {
+    if (!candidate.info.zone().empty()) named.insert(candidate.info.zone());
+  }
+  if (named.empty()) return 0;
+  named.insert(zones_.begin(), zones_.end());
+  return named.size() == 1 && !zones_.empty() ? 1 : 2;
+}
+
+Candidate* Candidates::best_addition(const Spread& covered) {
+  const bool needs_zone = covered.zones.size() < zones_needed();
+  Candidate* fallback = nullptr;
+  for (Candidate& candidate : candidates_) {
+    if (candidate.state != State::kUntried || covered.machines.contains(candidate.machine()))
+      continue;
+    if (!needs_zone || covered.lacks_zone_of(candidate)) return &candidate;
+    const bool may_help = covered.machines.size() < copies_ || candidate.is_unknown();
+    if (fallback == nullptr && may_help) fallback = &candidate;
+  }
+  return fallback;
+}
+
+}  // namespace tickrec::protocol

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <set>
+#include <string>
+
+#include "os/loop.hpp"
+#include "protocol/recorder.pb.h"
+
+namespace tickrec::protocol {
+
+// A recorder that might take a hold.
+struct Candidate {
+  enum class State : uint8_t { kUntried, kAsked, kStalled, kHeld, kFull, kFailed };
+  RecorderInfo info;
+  State state = State::kUntried;
+  os::Time asked_at;
+
+  // Until a recorder has answered, its address may be all that is known.
+  bool is_unknown() const { return info.machine().empty(); }
+  const std::string& machine() const { return is_unknown() ? info.address() : info.machine(); }
+};
+
+// The recorders that one hold's maker knows of, and which of them make enough copies (rule 8).
+class Candidates {
+ public:
+  using State = Candidate::State;
+  // The failure domains that some copies cover.
+  struct Spread {
+    std::set<std::string> machines;
+    std::set<std::string> zones;
+
+    void add(const Candidate& candidate) {
+      machines.insert(candidate.machine());
+      if (!candidate.info.zone().empty()) zones.insert(candidate.info.zone());
+    }
+    bool lacks_zone_of(const Candidate& candidate) const {
+      return !candidate.info.zone().empty() && !zones.contains(candidate.info.zone());
+    }
+  };
+
+  // `zones` are all that the cluster is known to have.
+  Candidates(unsigned copies, std::set<std::string> zones)
+      : copies_(copies), zones_(std::move(zones)) {}
+
+  // Adds it last, unless its address is known. References to the others stay valid.
+  void learn(const RecorderInfo& info);
+  void learn_of_zone(const std::string& zone) { zones_.insert(zone); }
+  const std::deque<Candidate>& all() const { return candidates_; }
+
+  // Of those in any of these states.
+  Spread spread(std::initializer_list<State> states) const;
+  bool is_enough(const Spread& covered) const;
+  bool suffice(std::initializer_list<State> states) const { return is_enough(spread(states)); }
+  // As many as are within reach, and at least two if there are two.
+  size_t zones_needed() const;
+  // The first untried one on a new machine, and in a new zone if one is still needed. May be null.
+  Candidate* best_addition(const Spread& covered);
+
+ private:
+  size_t fewest_zones() const;
+
+  unsigned copies_;
+  std::set<std::string> zones_;
+  std::deque<Candidate> candidates_;
+};
+
+}  // namespace tickrec::protocol
