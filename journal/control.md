@@ -61,9 +61,10 @@ the order of two statics, a delegate's captures, a counted id, a retyped buffer,
 clang a coroutine's frame did too. Debug information or a symbol that the world points to betrays each of them, so
 they are refused, and the registration is named. `tests/games/tinkerer.cpp` has them.
 
-A review then found five more that were said to differ. A moved row had been known only by the rest of its table having
+A review then found seven more that were said to differ. A moved row had been known only by the rest of its table having
 shifted whole, which missed a row added before the first, swapped rows, an added row beside an edited one, and wider rows.
-Rows are now compared one by one. The fifth swapped two C functions, each with a static named `count`.
+Rows are now compared one by one. The fifth swapped two C functions, each with a static named `count`. The last two changed
+a global's symbol, by making it `static` or by giving its function a parameter.
 
 The worst needed no patch at all. A `const` global took the patch's value if its contents differed, and those of a
 `Pool* const` do as soon as the game plays. So the recorded build, given as its own patch, differed. Constness is now followed

@@ -36,6 +36,13 @@ std::string_view stem_of(const elf::Symbol& symbol) {
                                                                                             : name;
 }
 
+// "count" for "game::next(int)::count[abi:cxx11]".
+std::string plain_name_of(const elf::Symbol& symbol) {
+  std::string name = elf::demangle(stem_of(symbol));
+  if (name.ends_with(']')) name.erase(std::min(name.rfind('['), name.size()));
+  return name.substr(name.rfind(':') + 1);
+}
+
 // Not the compiler's, the standard library's or tickrec's, and not outside the world.
 bool is_own_data(const elf::Symbol& symbol) {
   constexpr std::array kOthers{"_ZT",          "_ZG",      "_ZSt",   "_ZNSt",
@@ -92,6 +99,13 @@ const elf::Symbol* Relocation::counterpart(const elf::Symbol& original) const {
 
 bool Relocation::has_namesakes(const elf::Symbol& original) const {
   return !namesakes(patched_symbols_, original).empty();
+}
+
+bool Relocation::is_in_another_scope(const elf::Symbol& original) const {
+  const std::string name = plain_name_of(original);
+  return std::ranges::any_of(globals_of(patched_), [&](const elf::Symbol& global) {
+    return !original_symbols_.contains(stem_of(global)) && plain_name_of(global) == name;
+  });
 }
 
 std::vector<const elf::Symbol*> Relocation::namesakes(const ByStem& symbols,

@@ -18,6 +18,9 @@ class Relocation {
   const elf::Symbol* counterpart(const elf::Symbol& original) const;
   // For one with no counterpart: whether that is because any of several could be it.
   bool has_namesakes(const elf::Symbol& original) const;
+  // For a global with no counterpart: whether the patch has a new one of that plain name, as after
+  // making it static or changing its function's parameters.
+  bool is_in_another_scope(const elf::Symbol& original) const;
   bool moves_code() const;
   // The game's own constants and globals, cut wherever the patch changes the distance from one to
   // the next. Empty if it changes none.

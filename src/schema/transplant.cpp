@@ -181,6 +181,21 @@ std::vector<const elf::Symbol*> Transplant::settings_to_replace(std::vector<std:
   return changed;
 }
 
+// For a global that has been written, and has no counterpart.
+void Transplant::leave_behind(const elf::Symbol& global, std::vector<std::string>& notes) const {
+  const std::string name = display_name(global);
+  if (relocation_.has_namesakes(global)) {
+    refuse_hand_over(fmt::format(
+        "the patch adds or removes statics named {}, which have only their order to go by", name));
+  }
+  if (!is_setting(global) && relocation_.is_in_another_scope(global)) {
+    refuse_hand_over(fmt::format(
+        "the patch changes the scope or linkage of the global {}, which would lose its value",
+        name));
+  }
+  notes.push_back(fmt::format("the global {} is gone", name));
+}
+
 void Transplant::carry_globals(std::vector<std::string>& notes) {
   const bool may_construct_more =
       changes_.original_types().constructed != changes_.patched_types().constructed;
@@ -191,13 +206,7 @@ void Transplant::carry_globals(std::vector<std::string>& notes) {
     const std::string name = elf::demangle(global.name);
     const elf::Symbol* patched = relocation_.counterpart(global);
     if (patched == nullptr || patched->address < ingame::kGlobalsAddress) {
-      if (is_as_linked(original_, global) || is_guard(global)) continue;
-      if (relocation_.has_namesakes(global)) {
-        refuse_hand_over(fmt::format(
-            "the patch adds or removes statics named {}, which have only their order to go by",
-            name));
-      }
-      notes.push_back(fmt::format("the global {} is gone", name));
+      if (!is_as_linked(original_, global) && !is_guard(global)) leave_behind(global, notes);
       continue;
     }
     // Nothing has written it, so it is a setting, which the patch may tune.

@@ -39,6 +39,7 @@ class Transplant {
   void check_target(uint64_t address, uint64_t pointer, const elf::Symbol& symbol);
   bool is_setting(const elf::Symbol& global) const;
   std::vector<const elf::Symbol*> settings_to_replace(std::vector<std::string>& notes);
+  void leave_behind(const elf::Symbol& global, std::vector<std::string>& notes) const;
   std::optional<std::string_view> change_of_rows(const elf::Symbol& original,
                                                  const elf::Symbol& patched, uint64_t pointer);
 

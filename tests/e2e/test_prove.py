@@ -117,6 +117,8 @@ def workshop(tmp_path_factory):
     ("row_before_all", REFUSED, "kWoods, and the patch adds or removes rows"),
     ("wider_rows", REFUSED, "kWoods, and the patch resizes its rows"),
     ("longer_vector", OK, "the world's tinkerer::kDepths, since"),
+    ("new_parameter", REFUSED, "linkage of the global tinkerer::next_serial()::serial"),
+    ("made_static", REFUSED, "linkage of the global tinkerer::g_shifts"),
     ("original", OK, "No difference"),
     ("edited_row", OK, "No difference"),
     ("swapped_statics", REFUSED, "reorders the statics of that name"),

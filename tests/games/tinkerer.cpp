@@ -104,6 +104,21 @@ int next_ticket(uint64_t step) {
   return count += 7;
 }
 
+#ifdef NEW_PARAMETER
+int next_serial(int stride = 1) {
+#else
+int next_serial() {
+  constexpr int stride = 1;
+#endif
+  static int serial = 0;
+  return serial += stride;
+}
+
+#ifdef MADE_STATIC
+static
+#endif
+    int g_shifts = 0;
+
 class Delegate {
  public:
   template <typename Lambda>
@@ -150,7 +165,7 @@ struct World {
     total += static_cast<int>(readings[1]) + next_ticket(number) + stock[kDrillId];
     total += handle->hardness + bench->hardness + (number % 3 == 0 ? count_cuts() : count_holes());
     total += static_cast<int>(depth - kDepths.data()) + ++*g_dust + ++*g_bins[1].shavings;
-    total += ++g_gauge.uses;
+    total += ++g_gauge.uses + next_serial() + ++g_shifts;
     for (const int price : catalogue) total += price;
   }
 
