@@ -222,7 +222,7 @@ void Server::step(Clock::time_point due) {
   line.update({{"cpu_us", std::lround(cost.cpu_us)},
                {"wall_us", std::lround(cost.wall_us)},
                {"blocked_us", std::lround(cost.blocked_us)},
-
+               {"work_us", std::lround(StepTimer::work_us())},
                {"late", Clock::now() > due + kStepTime}});
 }
 

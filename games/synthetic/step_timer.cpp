@@ -37,6 +37,8 @@ StepTimer::StepTimer() { work_cpu_us = work_wall_us = 0; }
 
 StepCost StepTimer::stop() const { return stopwatch_.read(work_cpu_us, work_wall_us); }
 
+double StepTimer::work_us() { return work_cpu_us; }
+
 uint64_t calibrate_work() {
   constexpr uint64_t kOperations = 500'000;
   constexpr int kTrials = 30;

@@ -18,6 +18,8 @@ class StepTimer {
 
   StepTimer();
   StepCost stop() const;
+  // The processor time of the arithmetic that stop() leaves out.
+  static double work_us();
 
  private:
   games::Stopwatch stopwatch_;

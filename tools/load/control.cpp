@@ -51,6 +51,14 @@ void Control::tally_step(Run& run, const RoomPlan& plan, const Json& line) const
                  "blocked_us", std::lround(added_us - added_cpu_us));
   }
   if (line.at("late")) tally.add(whose + "late_steps");
+  if (!is_beside && line.contains("work_us")) tally_stalls(tally, line);
+}
+
+void Control::tally_stalls(Tally& tally, const Json& line) const {
+  const double took_us = line.at("work_us");
+  tally.add("arithmetic.cpu_s", took_us / 1e6);
+  tally.add("arithmetic.rest_of_steps_cpu_s", line.at("cpu_us").get<double>() / 1e6);
+  tally.add("arithmetic.stalls_over_2ms", took_us - work_us > kPromiseUs ? 1 : 0);
 }
 
 os::Task<Control> measure_control(Run& run, size_t group) {
@@ -68,18 +76,21 @@ os::Task<Control> measure_control(Run& run, size_t group) {
 
   std::array<std::vector<double>, 2> cpu_us;
   std::array<std::vector<double>, 2> wall_us;
+  std::vector<double> work_us;
   const LiveRoom::OnStep note = [&](const Json& line) {
     if (line.at("step") < kWarmUpSteps || !line.contains("cpu_us")) return;
     const size_t sort = refills(plan.shape, line.at("step")) ? 1 : 0;
     cpu_us[sort].push_back(line.at("cpu_us"));
     wall_us[sort].push_back(line.at("wall_us"));
+    work_us.push_back(line.value("work_us", 0.0));
   };
   LiveRoom room(run, plan, note);
   co_await room.reach_step(kWarmUpSteps + steps);
   if (room.over())
     fail(Cause::kInternal, "a room cannot run: {}", fmt::join(run.findings.notes, "; "));
 
-  Control control{.memory_bytes = static_cast<double>(memory_bytes_of(room.pids()))};
+  Control control{.work_us = median(work_us),
+                  .memory_bytes = static_cast<double>(memory_bytes_of(room.pids()))};
   for (size_t sort = 0; sort < control.steps.size(); ++sort) {
     control.steps[sort] = {median(cpu_us[sort]), median(wall_us[sort])};
   }

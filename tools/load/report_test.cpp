@@ -71,6 +71,17 @@ TEST(Gates, TickAllowsTheStallsOfTheRoomsBesideAndNoMore) {
   EXPECT_THAT(failed_with(2), ElementsAre("Tick"));
 }
 
+TEST(Gates, TickSaysWhatStallsInTheArithmeticPredictAndStillFails) {
+  const Tally tally{.sums = {{"steps_over_2ms", 1},
+                             {"arithmetic.stalls_over_2ms", 80},
+                             {"arithmetic.cpu_s", 200},
+                             {"arithmetic.rest_of_steps_cpu_s", 5}}};
+  const Json report = report_of({part(0, tally)});
+  EXPECT_THAT(failed(report), ElementsAre("Tick"));
+  EXPECT_THAT(judge_gates(report, {}), testing::Contains(testing::Field(
+                                           &Gate::evidence, testing::HasSubstr("predict 2.0"))));
+}
+
 TEST(Report, BytesThatTheRecordersDoNotOwnUpToAreCounted) {
   const Tally tally{.sums = {{"written_log_bytes", 10}, {"kernel_bytes_written", 50}}};
   const Json written = report_of({part(0, tally)})["bytes_written"];

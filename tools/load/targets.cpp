@@ -71,6 +71,15 @@ Gate shedding_gate(const Json& report) {
       .or_else(account);
 }
 
+// How many slow steps the machines' own stalls would make. It informs, and excuses nothing.
+std::string stalls_expected(const Json& report) {
+  const double stalls = figure(report, "arithmetic/stalls_over_2ms");
+  if (stalls == 0) return "";
+  return fmt::format("; {} stalls in the game's arithmetic predict {:.1f}", stalls,
+                     stalls * figure(report, "arithmetic/rest_of_steps_cpu_s") /
+                         figure(report, "arithmetic/cpu_s"));
+}
+
 Gate tick_gate(const Json& report, const TickRule& rule) {
   const auto slow_steps = [&](const std::string& whose) {
     return fmt::format("{} steps over 2 ms, worst {}", figure(report, whose + "steps_over_2ms"),
@@ -79,9 +88,10 @@ Gate tick_gate(const Json& report, const TickRule& rule) {
   const bool beside = report.contains("control");
   const double allowed =
       beside ? figure(report, "control/steps_over_2ms") : rule.control_steps_over_2ms;
-  const std::string evidence =
+  std::string evidence =
       beside ? fmt::format("{}; unrecorded beside them: {}", slow_steps(""), slow_steps("control/"))
              : fmt::format("{} ({} unrecorded)", slow_steps(""), allowed);
+  evidence += stalls_expected(report);
   Gate gate = GateCheck(report, "Tick")
                   .needs(figure(report, "steps_over_2ms") <= allowed, evidence)
                   .or_else(evidence);
