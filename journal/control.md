@@ -66,6 +66,10 @@ shifted whole, which missed a row added before the first, swapped rows, an added
 Rows are now compared one by one. The fifth swapped two C functions, each with a static named `count`. The last two changed
 a global's symbol, by making it `static` or by giving its function a parameter.
 
+So was a new field in a struct that only an undescribed pointer owned. Refusing whenever an undescribed heap block had that
+struct's size was tried first, and refused two patches of the tests that are fine. Such pointers are now followed where their
+place is known: in globals, and in members of described structs.
+
 The worst needed no patch at all. A `const` global took the patch's value if its contents differed, and those of a
 `Pool* const` do as soon as the game plays. So the recorded build, given as its own patch, differed. Constness is now followed
 through pointers and containers. A changed `const` container that the world points into was at first refused, but under clang

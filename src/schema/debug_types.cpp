@@ -51,7 +51,8 @@ void add_members(Dwarf_Die& record, uint64_t base, int& bases_left, DebugTypes::
     std::string type_name = type_name_of(child);
     if (const int bits = dwarf_bitsize(&child); bits > 0)
       type_name += fmt::format(":{}@{}", bits, bit % 8);
-    layout.members.push_back({std::string(name_of(child)), std::move(type_name), offset});
+    layout.members.push_back({std::string(name_of(child)), std::move(type_name), offset,
+                              std::string(pointee_of(child))});
   });
 }
 
@@ -154,7 +155,8 @@ class Collector {
     if (address != 0) types_.variables[address] = {function_, row_bytes_of(variable)};
     const bool is_in_world = address >= ingame::kGlobalsAddress;
     if (is_in_world) {
-      types_.globals[address] = {type_name_of(variable), is_const(variable), is_integer(variable),
+      types_.globals[address] = {type_name_of(variable), std::string(pointee_of(variable)),
+                                 is_const(variable), is_integer(variable),
                                  is_const(variable) && leads_to_state(variable)};
     }
     const bool is_constant = (address != 0 && !is_in_world) ||

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <compare>
 #include <map>
 #include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "elf/file.hpp"
@@ -16,7 +18,12 @@ struct DebugTypes {
     std::string name;
     std::string type;
     uint64_t offset = 0;  // Or an enumerator's value.
-    auto operator<=>(const Member&) const = default;
+    std::string pointee;  // No part of the layout.
+
+    std::strong_ordering operator<=>(const Member& other) const {
+      return std::tie(name, type, offset) <=> std::tie(other.name, other.type, other.offset);
+    }
+    bool operator==(const Member& other) const { return std::is_eq(*this <=> other); }
   };
   struct Layout {
     uint64_t size = 0;
@@ -26,6 +33,7 @@ struct DebugTypes {
   };
   struct Global {
     std::string type;
+    std::string pointee;
     bool is_const = false;
     bool is_integer = false;
     bool leads_to_state = false;  // It is const, but what it points to is not.

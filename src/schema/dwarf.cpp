@@ -131,6 +131,19 @@ std::string type_name_of(Dwarf_Die& die) {
   return spell_type_of(die, types_left);
 }
 
+std::string_view pointee_of(Dwarf_Die& die) {
+  bool is_pointer = false;
+  std::optional<Dwarf_Die> type = plain_type_of(die);
+  for (int depth = 0; type && depth < kDeepestNesting; ++depth, type = plain_type_of(*type)) {
+    const int tag = dwarf_tag(&*type);
+    if (tag == DW_TAG_array_type) continue;
+    if (tag != DW_TAG_pointer_type && tag != DW_TAG_reference_type)
+      return is_pointer && is_record(tag) ? name_of(*type) : "";
+    if (std::exchange(is_pointer, true)) break;
+  }
+  return "";
+}
+
 bool is_const(Dwarf_Die variable) {
   std::optional<Dwarf_Die> type = type_of(variable);
   for (int depth = 0; type && depth < kDeepestNesting; ++depth, type = type_of(*type)) {

@@ -21,6 +21,8 @@ std::optional<Dwarf_Die> type_of(Dwarf_Die& die);
 std::optional<Dwarf_Die> plain_type_of(Dwarf_Die& die);
 // The name of a member's or variable's type, enough to tell whether that type has changed.
 std::string type_name_of(Dwarf_Die& die);
+// The struct that a pointer, or each of an array of them, points to. Empty for anything else.
+std::string_view pointee_of(Dwarf_Die& die);
 // A struct, class, union or enum.
 bool is_record(int tag);
 

@@ -7,6 +7,7 @@
 #include "schema/elements.hpp"
 #include "schema/heap_blocks.hpp"
 #include "schema/locator.hpp"
+#include "schema/loose_values.hpp"
 #include "schema/number.hpp"
 
 namespace tickrec::schema {
@@ -85,6 +86,7 @@ Migration::Migration(const WorldView& original, const Pairing& pairing, const Ty
     : original_(original),
       changes_(changes),
       extents_(original, pairing, Extents::Pointers::kList) {
+  check_for_loose_values(original, extents_, changes);
   for (const Extent* extent : extents_.distinct()) {
     if (extent->match == nullptr || extent->match->same_bytes) continue;
     if (extent->address < original.header().heap_begin) {

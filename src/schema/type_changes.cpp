@@ -90,8 +90,8 @@ TypeChanges::TypeChanges(const Program& original, const Program& patched, const 
   if (reshaped.empty()) return;
   notes_.push_back(
       fmt::format("numbers as they were. One that counts bytes within or between values of {}, as "
-                  "from offsetof "
-                  "or sizeof, is out of date. So is any such value that only a void* leads to",
+                  "from offsetof or sizeof, is out of date. So is any such value that only a "
+                  "void*, or a pointer deep in undescribed memory, leads to",
                   fmt::join(reshaped, " or ")));
 }
 
@@ -171,27 +171,37 @@ void TypeChanges::pair_undescribed_members(const Match& match, const Layout& ori
 }
 
 // Only the values that the schema leads to are rebuilt, so there must be no others.
-void TypeChanges::check_undescribed_uses(const Program& original, const Match& changed) const {
+void TypeChanges::check_undescribed_uses(const Program& original, const Match& changed) {
   const std::string_view name = short_name(changed.original->name);
   const auto refuse = [&](const std::string& holder) {
     refuse_hand_over(fmt::format("{} changed, and {} holds some that the schema does not describe",
                                  name, holder));
   };
+  const auto points = [&](const auto& declared) {
+    return short_name(declared.pointee) == name || is_vector_of_pointers_to(declared.type, name);
+  };
   for (const auto& [holder, layouts] : original_.layouts) {
     for (const Layout& layout : layouts) {
       for (const Member& member : layout.members) {
-        if (!holds_by_value(member.type, name)) continue;
+        if (!holds_by_value(member.type, name) && !points(member)) continue;
         const Match* owner = described(holder, layout);
         const Field* field = owner != nullptr ? owner->original->field(member.name) : nullptr;
-        if (field == nullptr || field->type->kind == TICKREC_TYPE_OPAQUE)
-          refuse(holder + "::" + member.name);
+        if (field != nullptr && field->type->kind != TICKREC_TYPE_OPAQUE) continue;
+        if (holds_by_value(member.type, name)) refuse(holder + "::" + member.name);
+        if (owner == nullptr) continue;
+        undescribed_pointers_.push_back({holder + "::" + member.name, changed.original,
+                                         owner->original, member.offset, room_of(layout, member),
+                                         member.pointee.empty()});
       }
     }
   }
   for (const auto& [address, global] : original_.globals) {
     const elf::Symbol* symbol = original.file().symbol_at(address);
-    if (symbol != nullptr && holds_by_value(global.type, name))
-      refuse("the global " + elf::demangle(symbol->name));
+    if (symbol == nullptr || (!holds_by_value(global.type, name) && !points(global))) continue;
+    const std::string holder = "the global " + elf::demangle(symbol->name);
+    if (holds_by_value(global.type, name)) refuse(holder);
+    undescribed_pointers_.push_back(
+        {holder, changed.original, nullptr, address, symbol->size, global.pointee.empty()});
   }
 }
 

@@ -23,6 +23,15 @@ class TypeChanges {
     uint64_t patched_offset;
     uint64_t size;
   };
+  // A global, or an undescribed member of a described struct, that points to a changed type.
+  struct UndescribedPointers {
+    std::string holder;
+    const Type* target;
+    const Type* owner;  // Null for a global, whose offset is its address.
+    uint64_t offset;
+    uint64_t size;
+    bool is_vector;  // Otherwise one pointer, or an array of them.
+  };
 
   // Refuses a change that cannot be carried over. For a control, give the original twice.
   TypeChanges(const Program& original, const Program& patched, const Pairing& pairing);
@@ -31,6 +40,9 @@ class TypeChanges {
   bool is_control() const { return is_control_; }
   // Of a described struct whose layout changed. They are copied as they are.
   const std::vector<UndescribedMember>& undescribed_members(const Match& match) const;
+  const std::vector<UndescribedPointers>& undescribed_pointers() const {
+    return undescribed_pointers_;
+  }
   // Empty where nothing is known.
   DebugTypes::Global global_at(uint64_t original_address) const;
   bool is_retyped_global(uint64_t original_address, uint64_t patched_address) const;
@@ -50,7 +62,7 @@ class TypeChanges {
   void check_layout(const std::string& name, const Layout& original,
                     const std::set<Layout>& patched);
   void pair_undescribed_members(const Match& match, const Layout& original, const Layout& patched);
-  void check_undescribed_uses(const Program& original, const Match& changed) const;
+  void check_undescribed_uses(const Program& original, const Match& changed);
   const Match* described(const std::string& name, const Layout& layout) const;
 
   const Pairing& pairing_;
@@ -60,6 +72,7 @@ class TypeChanges {
   bool is_control_;
   bool any_ = false;
   std::map<const Match*, std::vector<UndescribedMember>> undescribed_members_;
+  std::vector<UndescribedPointers> undescribed_pointers_;
   std::vector<std::string> notes_;
 };
 

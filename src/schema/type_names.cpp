@@ -1,5 +1,6 @@
 #include "schema/type_names.hpp"
 
+#include <algorithm>
 #include <cctype>
 
 namespace tickrec::schema {
@@ -39,6 +40,12 @@ bool holds_by_value(std::string_view type, std::string_view name) {
     if (rest.starts_with(' ')) rest.remove_prefix(1);
     return !rest.starts_with('*') && !rest.starts_with('&') && !rest.starts_with("::");
   });
+}
+
+bool is_vector_of_pointers_to(std::string_view type, std::string_view name) {
+  const std::string_view element = type.substr(0, type.find(','));
+  return element.starts_with("vector<") && std::ranges::count(element, '<') == 1 &&
+         (mentions(element, name, "*") || mentions(element, name, " *"));
 }
 
 bool points_to_field_of(std::string_view type, std::string_view name) {

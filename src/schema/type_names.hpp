@@ -12,6 +12,8 @@ std::string_view short_name(std::string_view name);
 bool mentions(std::string_view text, std::string_view name, std::string_view next = "");
 // True for "vector<zoo::Cell>", and not for "vector<Cell*>".
 bool holds_by_value(std::string_view type, std::string_view name);
+// True for "vector<Cell*>", and not for "vector<pair<int, Cell*>>".
+bool is_vector_of_pointers_to(std::string_view type, std::string_view name);
 // True for "vector<int Cell::*>", and not for "void (Cell::*)()".
 bool points_to_field_of(std::string_view type, std::string_view name);
 bool points_to_method_of(std::string_view type, std::string_view name);

@@ -119,6 +119,8 @@ def workshop(tmp_path_factory):
     ("longer_vector", OK, "the world's tinkerer::kDepths, since"),
     ("new_parameter", REFUSED, "linkage of the global tinkerer::next_serial()::serial"),
     ("made_static", REFUSED, "linkage of the global tinkerer::g_shifts"),
+    ("loose_in_global", REFUSED, "g_loose_screw points to one that no described"),
+    ("loose_in_member", REFUSED, "World::loose_bolts points to one that no described"),
     ("original", OK, "No difference"),
     ("edited_row", OK, "No difference"),
     ("swapped_statics", REFUSED, "reorders the statics of that name"),

@@ -25,7 +25,8 @@ target_compile_options(hoarder_generous PRIVATE -O0)
 
 foreach(variant original new_virtual new_field first_row last_row retyped_buffer new_static
     new_capture new_id new_listing swapped_rows new_and_edited_rows edited_row wider_rows
-    row_before_all swapped_statics longer_vector new_parameter made_static)
+    row_before_all swapped_statics longer_vector new_parameter made_static
+    loose_in_global loose_in_member)
   tickrec_add_variant(tinkerer ${variant})
   target_sources(tinkerer_${variant} PRIVATE tinkerer_counters.c)
 endforeach()

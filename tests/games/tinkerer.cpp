@@ -33,6 +33,30 @@ TICKREC_DESCRIBE(Nail, rust, length);
 TICKREC_DESCRIBE(Nail, length);
 #endif
 
+// Each has a loose value somewhere, and gains a field under its macro.
+#define PLAIN(Type) \
+  struct Type {     \
+    int turns = 3;  \
+  };                \
+  TICKREC_DESCRIBE(Type, turns)
+#define RUSTY(Type) \
+  struct Type {     \
+    int rust = 0;   \
+    int turns = 3;  \
+  };                \
+  TICKREC_DESCRIBE(Type, rust, turns)
+#ifdef LOOSE_IN_GLOBAL
+RUSTY(Screw);
+#else
+PLAIN(Screw);
+#endif
+#ifdef LOOSE_IN_MEMBER
+RUSTY(Bolt);
+#else
+PLAIN(Bolt);
+#endif
+Screw* g_loose_screw = new Screw();
+
 #if defined(FIRST_ROW)
 constexpr std::array kSizes{5, 10, 20, 30};
 #elif defined(LAST_ROW)
@@ -165,7 +189,8 @@ struct World {
     total += static_cast<int>(readings[1]) + next_ticket(number) + stock[kDrillId];
     total += handle->hardness + bench->hardness + (number % 3 == 0 ? count_cuts() : count_holes());
     total += static_cast<int>(depth - kDepths.data()) + ++*g_dust + ++*g_bins[1].shavings;
-    total += ++g_gauge.uses + next_serial() + ++g_shifts;
+    total += ++g_gauge.uses + next_serial() + ++g_shifts + ++g_loose_screw->turns;
+    total += ++loose_bolts[1]->turns;
     for (const int price : catalogue) total += price;
   }
 
@@ -178,12 +203,15 @@ struct World {
   const Wood* handle = wood_named("birch");
   const Wood* bench = wood_named("oak");
   std::vector<Wood> offcuts;
+  std::vector<Screw> screws{2};
+  std::vector<Bolt> bolts{2};
+  std::vector<Bolt*> loose_bolts{bolts.data(), new Bolt()};
   const int* depth = &kDepths[1];
   Reading* readings = new Reading[2]{1, 2};
   Delegate chore = plan(8);
   std::array<int, 2> stock{};
 };
-TICKREC_DESCRIBE(World, total, nails, offcuts);
+TICKREC_DESCRIBE(World, total, nails, offcuts, screws, bolts);
 
 }  // namespace tinkerer
 
