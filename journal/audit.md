@@ -88,6 +88,17 @@ A time limit stopped seed 1 at ea57b4f while it was clearing up, so its complete
 An earlier run ended at 156 s on a mistake in an `nft` rule. Its shares were full by then, so the budget went from
 250 to 400 MB and the rooms from three to two, beside the long one. They still fill, from about 175 s.
 
+### Runs whose records are lost
+
+These are as an earlier auditor reported them. None had a mismatch or a lost mark.
+
+| Run | Commit | Seed | Verdict |
+|---|---|---|---|
+| Long | 8c9c11c | 1 | Failed: finding 4, 1 step of 80,704 (3.8 ms of CPU), at a load average of 83 to 161 |
+| Long | b4e325f | 2 | Passed |
+| Upkeep | b4e325f | 1 | Passed |
+| Upkeep | b4e325f | 2 | Failed: finding 22 |
+
 ## Findings
 
 | | What was seen | State |
@@ -113,6 +124,7 @@ An earlier run ended at 156 s on a mistake in an `nft` rule. Its shares were ful
 | 19 | Wiped gateways heard only a recorder that had missed a revocation. The token then released a pending mark, by a tombstone on that one recorder | **Open**. guarantees.md allows the token in |
 | 20 | If `tickrec` is replaced in place under a room of 9acff06 whose uplink then dies, the room logs why, plays on and records nothing. Seen by hand | **Open**. The changelog says to install at a new path |
 | 21 | In the short run, a server that had just started gave `/metrics` to a revoked token | Fixed in af3e8a2 |
+| 22 | While only one recorder was up, a room of 9acff06 failed `screenshots_are_dropped_first`. Only waiting screenshots are dropped before a checkpoint, and perhaps none was waiting | **Open** |
 
 For finding 4, 30 recorded rooms ran beside 30 unrecorded ones: 2 of 210,000 recorded steps were blocked for
 over 2 ms, and 0 of 210,000 unrecorded. That is too few to be sure that recording is the cause. In one audit,
