@@ -35,6 +35,33 @@ did not log where they ran. The burst's 50 re-runs cannot fit on six machines, a
 Even on a free machine, playing took 980 ms at the median where the game needs 600. The same core meanwhile
 receives, decrypts, checks and unpacks the world's 20 MB. We did not profile it there.
 
+Three later changes are layout too. Beside five rooms a re-run took 2.4 to 4 s, beside four about 1.9, and alone 1.1. So the
+driver gives it the least busy machine, and lets rooms and recorders go before it (0939f6a). On a gateway's machine it
+played in 1.5 to 1.8 s, so those get none in a fleet of over 50 (50d7d5a).
+
+## What the product gained
+
+| Seen on one-core machines | Change |
+|---|---|
+| A hold queued behind 8 ms of compression at each of its turns, which was most of a slow acknowledgement | The shortcut is compressed after the answer (f1fd97b) |
+| A re-run asked a gateway for that shortcut every 5 ms, so a burst flooded it | Holders answer when they have it (c215f8d) |
+| A recorder that had come back empty was every room's first spare. After a partition it was sent fifteen bases at once, and holds waited 300 ms | Spares are scattered (abd7d8f) |
+| When all rooms started, each asked all three gateways, gave up after 1 s, and sent its map to recorders that lacked it | A new room waits for a busy gateway (7e126b7, cf2cbed) |
+| A hundred inventories a second took a tenth of a gateway's core, so a thousand would take it all | Over 300 recorders report every 2 or 3 s (c11ac6f) |
+
+Every run on 100 machines that had its prefill, but for one that was traced throughout:
+
+| Commit | F8-to-rerun: median, p99, s | Acknowledgement, p99, ms | Steps over 2 ms | Unrecorded | Note |
+|---|--:|--:|--:|--:|---|
+| f95b07e | 1.19, 2.37 | 168 | 1,120 | | A shared world |
+| 0ed5362 | p99 1.95 | 234 | 24 | | With tracing built in |
+| abd7d8f | 1.32, 2.04 | 129 | 33 | 9 | The same |
+| 8c9c11c | 0.76, 1.48 | 21 | 3 | 0 | `perf` ran on six machines for 55 s |
+| b7341d8 | 1.06, 1.47 | 69 | 9 | 6 | |
+
+The last two have nearly the same code, and medians of 0.76 and 1.06 s. So the hosts decide more than any one change did, and
+these runs cannot apportion the gain. At 8c9c11c the tail was one slow machine, which played in 1,050 ms where the other six took 620 to 680.
+
 ## The Tick gate
 
 About one step in 3,000 took over 2 ms, against none of 718,393 unrecorded. Nearly all were blocked, with little
@@ -50,14 +77,38 @@ Leaving a small working set unprotected was tried there. Both ran at once for 17
 | **Protected again** (1e9282a) | 245 | 78 ms | 92 and 521 µs | 1.2% |
 | Left open (9a266e2) | 29 | 56 ms | 226 and 1,020 µs | 1.6% |
 
-Eight times fewer is still a failed gate, and the p99.9 doubles, so it stays out. We did not trace the 29. A page
-that has not been written yet still faults once. A cure must take the lock out of the fault, or the fault out of the step.
+Eight times fewer is still a failed gate, and the p99.9 doubles, so it stayed out. The cure for the locks was
+[a private world](private-world.md).
+
+### The steps that are left
+
+None is blocked. We traced the scheduler and the interrupts around eight steps of over 1.7 ms. In six, the virtual processor
+stood still at some arbitrary place: in `clock_gettime`, in the game, after an interrupt, in a page fault, in the listing.
+The guest did not count that as stolen time. In the other two, the kernel charged the tick thread for time that `kdamond` or a recorder had run
+without preemption: one step was charged 2,380 µs and had the processor for about 330.
+
+If that is all there is, slow steps should come in proportion to processor time, whatever the thread is doing. The game's
+arithmetic is a test of that, since recording has no part in it (cedc919). At b7341d8:
+
+| The tick threads' time in | Processor time, s | Over 2 ms too long | One in every |
+|---|--:|--:|--:|
+| Arithmetic, unrecorded | 7,563 | 582 | 13 s |
+| Arithmetic, recorded | 7,572 | 706 | 11 s |
+| The rest of the steps, unrecorded | 181 | 6 | 30 s |
+| The rest of the steps, recorded | 417 | 9 | 46 s |
+
+So a second of recording is no likelier to hold a slow step than a second of anything else. The arithmetic's rate is higher,
+probably because 2 ms of work also doubles on a processor that merely runs slowly. The gate compares counts, though, and a
+recorded step is about 65 µs longer. On these machines it can pass only by luck.
+
+Two more things were considered and not built. A second clock, `perf`'s, would take out the two mischarged steps and not the six.
+Listing and hashing on another thread might halve the 65 µs, and would report every hash late.
 
 ## Why not 1,000 machines
 
-The full run costs hundreds of core-hours, and was to wait until 100 machines were clean. They are not: the Tick gate
-fails, for a reason that more machines would not change. What stands in for it is `many-recorders.toml`, with 1,000
-real recorders on one computer.
+The full run costs hundreds of core-hours, and was to wait until 100 machines were clean. The Tick gate has failed in every run
+there, if only by 9 to 6, and to repeat a run until it passed would prove nothing. What stands in for it is `many-recorders.toml`, with
+1,000 real recorders on one computer. Nothing has shown what 1,000 machines' connections and 4,000 rooms starting at once do to three one-core gateways.
 
 ## What the driver got wrong
 

@@ -80,6 +80,7 @@ jumps that we looked at, most had no sample inside them, so the virtual processo
 
 A recorded step is about 80 µs longer than an unrecorded one, and runs on a busier machine, so it meets more of these. Moving
 the listing and hashing off the tick thread might halve the 80 µs. It could not bring the count down to the control's.
+[Later runs](fleet.md#the-steps-that-are-left) traced them.
 
 ## A wrong guess, corrected by the way
 
