@@ -118,6 +118,9 @@ HONEST_UPKEEP = {
                 "stop": {"kind": "crashed", "step": 7},
                 "mark": {"step": 7, "signal": 11, "backtrace": "game.so"}},
     "ending": {"kind": "fate", "session": "s", "fate": "last_step", "step": 60},
+    "unheard release": {"kind": "release", "mark": "unheard", "code": 0, "t": 163.1},
+    "deaf list": {**LIST, "machine": 6, "began": 167.3, "t": 167.4, "silent": 5,
+                  "marks": "kept unheard"},
 }
 UPKEEP_LIES = [
     ("widening_only_adds", "widened", {"first_step": 31}),
@@ -135,6 +138,9 @@ UPKEEP_LIES = [
     ("a_crash_or_hang_is_marked_and_happens_again", "failure", {"mark": None}),
     ("a_crash_or_hang_is_marked_and_happens_again", "failure", {"stop": None}),
     ("a_mark_on_the_last_step_is_saved", "ending", {"step": 61}),
+    *(("no_gateway_lists_a_released_mark", "deaf list", lie)
+      for lie in ({"silent": 0}, {"machine": 7}, {"began": 171, "t": 171.1})),
+    ("no_gateway_lists_a_released_mark", "unheard release", {"t": 162.9}),
 ]
 
 ASKED = {"kind": "question", "mark": "kept", "began": 21, "t": 22}
@@ -164,8 +170,8 @@ HONEST_REVIEW = {
               "got": {"verdict": "proved"}},
     "batch": {**ASKED, "command": "batch", "case": "dodged", "code": 125,
               "got": {"verdict": "skipped"}},
-    "old batch": {**ASKED, "command": "batch", "case": "cured", "code": 2, "got": {},
-                  "todays": False, "error": "no worker is up"},
+    "old batch": {**ASKED, "command": "batch", "case": "cured", "code": 2,
+                  "got": {"verdict": "error"}, "todays": False, "error": "no worker is up"},
     "find": {**ASKED, "command": "find", "step": 40, "code": 4,
              "got": {"verdict": "found", "step": 40}},
     "inputs": {"last_step": 60, "foreign": 0, "sent": INPUTS,
@@ -181,8 +187,10 @@ REVIEW_LIES = [
      {"recorded_us": [500, 2301, 9000]}),
     ("proofs_and_batches_give_the_right_verdict", "prove", {"case": "passed only before"}),
     ("proofs_and_batches_give_the_right_verdict", "batch", {"code": 0}),
-    ("proofs_and_batches_give_the_right_verdict", "old batch", {"todays": True}),
-    ("proofs_and_batches_give_the_right_verdict", "old batch", {"error": "a bad call"}),
+    *(("proofs_and_batches_give_the_right_verdict", "old batch", {"got": {}, **lie})
+      for lie in ({"todays": True}, {"error": "a bad call"})),
+    *(("questions_about_a_held_mark_are_answered", "old batch", lie)
+      for lie in ({"todays": True}, {"error": "a bad call"})),
     ("a_batch_that_could_not_run_exits_125", "batch", {"code": 2, "got": {"verdict": "error"}}),
     ("hidden_state_is_shown_at_its_step", "find", {"step": 39}),
     ("questions_about_a_held_mark_are_answered", "prove", {"code": 3}),
