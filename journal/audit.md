@@ -4,7 +4,20 @@ The simulation and the load driver were written alongside the product, and could
 [tests/audit](../tests/audit/README.md) was written from the requirements, the docs and `--help` alone. It drives
 only programs that a user has, and judges afterwards, so a record can be judged again by a better check.
 
-## Runs
+## The runs at b7341d8
+
+Each ran once, against 58 checks. The local ones had `--isolate` and a 32-core computer, and the upkeep runs start on 9acff06.
+
+| Run | Seed | Load average | Re-runs | Marks | Mismatches | Marks lost | Steps over 2 ms: light; 40 MB | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| Long | 1 | 9 to 21 | 31,713 | 4,894 | 0 | 0 | 0 of 84,365; 0 of 3,600 | Passed |
+| Upkeep | 1 | 9 to 29 | 17,059 | 4,797 | 0 | 0 | 2 of 29,482 | Failed: findings 4, 22 and 23, and 17 in 9acff06's `batch` |
+| Upkeep | 2 | 5 to 16 | 18,901 | 4,946 | 0 | 0 | 0 of 31,068 | Passed |
+
+The two slow steps took 2.45 and 2.04 ms, all of it CPU time, on two machines and 11 s apart. Two checks were corrected
+after that run ([below](#the-audits-own-mistakes)). Judged again, its record still fails on findings 4 and 22.
+
+## Earlier runs
 
 These had 12 machines on one shared 32-core computer, for 240 s. The load average was 30 to 130, but 5 to 10 at b3f8ce3
 and about 25 at 129a914.
@@ -124,7 +137,8 @@ These are as an earlier auditor reported them. None had a mismatch or a lost mar
 | 19 | Wiped gateways heard only a recorder that had missed a revocation. The token then released a pending mark, by a tombstone on that one recorder | **Open**. guarantees.md allows the token in |
 | 20 | If `tickrec` is replaced in place under a room of 9acff06 whose uplink then dies, the room logs why, plays on and records nothing. Seen by hand | **Open**. The changelog says to install at a new path |
 | 21 | In the short run, a server that had just started gave `/metrics` to a revoked token | Fixed in af3e8a2 |
-| 22 | While only one recorder was up, a room of 9acff06 failed `screenshots_are_dropped_first`. Only waiting screenshots are dropped before a checkpoint, and perhaps none was waiting | **Open** |
+| 22 | A 12 MB room with many presses pending dropped checkpoints from its full buffer, and no screenshot: at b4e325f a room of 9acff06 while one recorder was up, and at b7341d8 one of today's, once, on full shares | **Open** in the audit, whose two checks of this ask more than uplink.md promises. See below |
+| 23 | A gateway that was deaf for 4 s listed a mark released meanwhile, once, 0.3 s after it could hear again. It said that five recorders were silent | guarantees.md allows it, and the check now does |
 
 For finding 4, 30 recorded rooms ran beside 30 unrecorded ones: 2 of 210,000 recorded steps were blocked for
 over 2 ms, and 0 of 210,000 unrecorded. That is too few to be sure that recording is the cause. In one audit,
@@ -141,6 +155,13 @@ For finding 12, the fourth run on separate machines is the first there whose rec
 The count also reached zero, at 35 s, so the old check would have passed too: this run does not show that the count
 caused the two failures. From 36 to 60 s, six marks turned short again, for up to 20 s each, with three holders throughout.
 All six were saved in the 3 s after the loss. That fits follow-up holds, but the record does not show the cause.
+
+For finding 22, uplink.md drops only the screenshots that are waiting. One recorder is enough for a screenshot, but a
+pending press keeps its shortcut until three hold it, so the checkpoints' buffer can fill while no screenshot waits. At b7341d8 the
+same room was pressed 40 times in 24 s, with three recorders. With two killed, it dropped 10 checkpoints and no screenshot, and
+the third already had all 48 that were taken meanwhile. With all three killed, it dropped 18 checkpoints and 49 screenshots.
+The failed run fits the first case, with all 300 screenshots stored, but its record cannot show that none was waiting:
+the bots do not print their receipts, and a drop has no time. Any excuse would be a guess, so the checks are unchanged, and can fail a sound product.
 
 ## Can it fail?
 
@@ -180,6 +201,9 @@ shown to catch only forged records. So have the 17 newer ones, but for those beh
 - It took a crash's hold that was listed, and then refused and withdrawn, for a mark that would not re-run.
 - It wanted history evicted oldest first even when repair had brought it late. Such sessions are now left out, which leaves 25 to 55
   evictions to judge in a long run.
+- It gave a gateway 4 s to hear of a release, even if it was deaf for all of them (finding 23). They now count from when it hears
+  again, but only for a release made while it was deaf, and a list that says that recorders are silent.
+- `questions_about_a_held_mark_are_answered` did not excuse 9acff06 its finding 17, as the other checks of `batch` do.
 
 ## What it no longer checks
 
