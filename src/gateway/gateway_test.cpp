@@ -189,6 +189,24 @@ TEST_F(GatewayTest, AGatewayThatIsCutOffFromAReleasesRecordersHearsOfItFromAPeer
   }
 }
 
+TEST_F(GatewayTest, AGatewayThatHeardNobodyDoesNotAnswerFromTheFirstToReturn) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(kGrace);
+  for (const char* name : {"a", "east"}) universe.wires.isolate(name);
+  ASSERT_TRUE(release(mark));
+  running.erase("west");
+  universe.run_for(kSilence + 1s);
+  for (const char* name : {"b", "c", "d", "e", "f"}) universe.wires.cut(name, "east");
+  for (const char* name : {"a", "east"}) universe.wires.rejoin(name);
+  start_recorder("a");
+  universe.run_for(500ms);
+  const os::Timer others = universe.scheduler.after(500ms, [this] {
+    universe.wires.heal();
+    for (const char* name : {"b", "c", "d", "e", "f"}) start_recorder(name);
+  });
+  EXPECT_EQ(ask(SearchMarks(), "east")->total(), 0);
+}
+
 TEST_F(GatewayTest, AListThatWithholdsMarksSaysThatRecordersAreSilent) {
   save_mark({"a", "b", "c"});
   running.clear();

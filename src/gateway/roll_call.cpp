@@ -24,6 +24,7 @@ os::Task<> RollCall::watch() {
   for (;;) {
     co_await os::sleep(loop_, caught_up_ ? 500ms : 50ms);
     index_.check_presence();
+    check_contact();
     if (!index_.fleet().ring().empty()) first_heard_ = std::min(first_heard_, loop_.now());
     const bool was_caught_up = std::exchange(caught_up_, caught_up_ || enough_reported());
     check_releases();
@@ -68,8 +69,23 @@ void RollCall::check_releases() {
     index_.set_knows_releases();
 }
 
+void RollCall::check_contact() {
+  const bool hears_any = index_.fleet().silent() < index_.fleet().all().size();
+  in_contact_since_ = hears_any ? std::min(in_contact_since_, loop_.now()) : os::kNever;
+}
+
+bool RollCall::is_regaining_contact() {
+  check_contact();
+  return in_contact_since_ != os::kNever && loop_.now() < in_contact_since_ + kSettle &&
+         could_hide_steps() > 0;
+}
+
 os::Task<> RollCall::catch_up() {
-  if (!caught_up_) co_await became_caught_up_.wait_for(kRequestTime);
+  if (caught_up_) {
+    while (is_regaining_contact()) co_await os::sleep(loop_, 25ms);
+  } else {
+    co_await became_caught_up_.wait_for(kRequestTime);
+  }
   check_releases();  // Or a list might withhold marks, and yet say that no recorder is silent.
   if (caught_up_) co_return;
   fail(Cause::kUnavailable, "this gateway is still catching up: {} of {} recorders have reported",

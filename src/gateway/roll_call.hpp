@@ -15,7 +15,8 @@ class RollCall {
 
   // True once the recorders have reported, or been waited for long enough. It then stays true.
   bool caught_up() const { return caught_up_; }
-  // Throws kUnavailable if that takes too long.
+  // Throws kUnavailable if that takes too long. Also waits a little if the recorders are coming back
+  // after all were silent, since the first of them may have missed a release.
   os::Task<> catch_up();
   // Waits only until every recorder that can reach this gateway has had time to.
   os::Task<> warm_up();
@@ -35,11 +36,14 @@ class RollCall {
   os::Task<> watch();
   bool enough_reported() const;
   void check_releases();
+  void check_contact();
+  bool is_regaining_contact();
 
   os::Loop& loop_;
   Index& index_;
   os::Time started_;
   os::Time first_heard_ = os::kNever;
+  os::Time in_contact_since_ = os::kNever;  // With any recorder.
   bool caught_up_ = false;
   os::Signal became_caught_up_;
   os::Scope tasks_;
