@@ -56,6 +56,7 @@ void ClientPieces::offer(format::Packed packed, std::vector<UploadId> uploads,
   const UploadId first = uploads.at(0);
   history_.add(packed, importance == Importance::kWithPress, std::move(uploads)).settled[first] =
       std::move(settled);
+  if (screenshot_buffer_lent_) shed_routine_screenshots();
   const UplinkOptions& options = session_.options;
   shed(kind, kind == format::Piece::FRAMES ? options.frames_buffer_bytes
                                            : options.screenshot_buffer_bytes);
@@ -124,6 +125,10 @@ void ClientPieces::shed_routine_screenshots() {
       victims.push_back(&entry);
   }
   for (Entry* victim : victims) settle(*victim, kBufferFull);
+}
+
+void ClientPieces::lend_screenshot_buffer(bool lent) {
+  if (!std::exchange(screenshot_buffer_lent_, lent) && lent) shed_routine_screenshots();
 }
 
 os::Task<> ClientPieces::run() {

@@ -24,6 +24,8 @@ class ClientPieces : public ClientSink {
 
   // Drops the screenshots that are waiting and are not an F8's own.
   void shed_routine_screenshots();
+  // While checkpoints overflow into it, only an F8's own screenshots are taken.
+  void lend_screenshot_buffer(bool lent);
   bool drained() const { return next_batch().empty(); }
 
  private:
@@ -39,6 +41,7 @@ class ClientPieces : public ClientSink {
   Streams& streams_;
   protocol::Courier& courier_;
   Fates fates_;
+  bool screenshot_buffer_lent_ = false;
   os::Scope task_;
 };
 

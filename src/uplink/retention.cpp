@@ -88,23 +88,39 @@ const Entry* Retention::base_of_resident_log() const {
   return nullptr;
 }
 
-void Retention::shed_checkpoints(Step anchor) {
-  const uint64_t limit = session_.options.checkpoint_buffer_bytes + 2 * session_.info.world_bytes();
-  const auto over = [&] {
-    return history_.resident_bytes(Piece::BASE) + history_.resident_bytes(Piece::SHORTCUT) > limit;
-  };
-  if (!over()) return;
+// In the order in which they are shed.
+std::vector<Entry*> Retention::spare_checkpoints(Step anchor) const {
   const Entry* const first_base = base_of_resident_log();
-  for (const auto& [kind, essential] :
-       {std::pair(Piece::SHORTCUT, false), {Piece::BASE, false}, {Piece::BASE, true}}) {
-    if (!over()) return;
-    const auto sheddable = [&, wanted = std::pair(kind, essential)](const Entry& entry) {
-      return std::pair(entry.kind(), entry.essential) == wanted && &entry != first_base &&
-             (entry.kind() == Piece::SHORTCUT || entry.steps().first < anchor);
-    };
-    for (Entry* entry : select(history_.resident(), sheddable)) {
-      if (over()) shed(*entry);
+  std::vector<Entry*> spare = select(history_.resident(), [&](const Entry& entry) {
+    if (entry.kind() == Piece::SHORTCUT) return !entry.essential;
+    return entry.kind() == Piece::BASE && &entry != first_base && entry.steps().first < anchor;
+  });
+  std::ranges::stable_sort(spare, {}, [](const Entry* entry) {
+    return std::pair(entry->kind() == Piece::BASE, entry->essential);
+  });
+  return spare;
+}
+
+bool Retention::is_on_recorders(const Entry& entry) const {
+  return entry.stored || streams_.is_safe(entry);
+}
+
+void Retention::shed_checkpoints(Step anchor) {
+  const UplinkOptions& options = session_.options;
+  const uint64_t limit = options.checkpoint_buffer_bytes + 2 * session_.info.world_bytes();
+  const auto bytes = [&] {
+    return history_.resident_bytes(Piece::BASE) + history_.resident_bytes(Piece::SHORTCUT);
+  };
+  clients_.lend_screenshot_buffer(false);
+  if (bytes() <= limit) return;
+  for (Entry* entry : spare_checkpoints(anchor)) {
+    if (bytes() <= limit) return;
+    if (!is_on_recorders(*entry)) {
+      clients_.lend_screenshot_buffer(true);
+      const uint64_t together = bytes() + history_.resident_bytes(Piece::SCREENSHOT);
+      if (together <= limit + options.screenshot_buffer_bytes) continue;
     }
+    shed(*entry);
   }
 }
 
@@ -123,7 +139,7 @@ void Retention::shed_log() {
 }
 
 void Retention::shed(Entry& entry) {
-  if (entry.stored || streams_.is_safe(entry)) return history_.only_remember(entry);
+  if (is_on_recorders(entry)) return history_.only_remember(entry);
   clients_.shed_routine_screenshots();
   const uint64_t count = entry.kind() == Piece::LOG ? entry.steps().count() : 1;
   reporter_.count_drop(entry.kind(), 0, entry.steps(), count, "uplink_buffer_full");

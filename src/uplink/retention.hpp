@@ -38,6 +38,8 @@ class Retention {
   void forget_used_shortcuts(const std::set<Step>& wanted);
   void forget_the_distant_past(Step now);
   const Entry* base_of_resident_log() const;
+  std::vector<Entry*> spare_checkpoints(Step anchor) const;
+  bool is_on_recorders(const Entry& entry) const;
   void shed_checkpoints(Step anchor);
   void shed_log();
   void shed(Entry& entry);

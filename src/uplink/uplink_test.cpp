@@ -150,7 +150,7 @@ TEST_F(Streaming, TenMinutesCutOffLoseNothing) {
 }
 
 TEST_F(Streaming, ACutOffRoomNeedsNothingThatTheRecordersHadBefore) {
-  options.checkpoint_buffer_bytes = 0;
+  options.checkpoint_buffer_bytes = options.screenshot_buffer_bytes = 0;
   start_all();
   play(200s);
   universe.wires.isolate("room");
@@ -196,7 +196,7 @@ TEST_F(Streaming, PastTheBufferThereIsANamedGapAndLaterMarksWork) {
 }
 
 TEST_F(Streaming, BasesAreShedBeforeTheLog) {
-  options.checkpoint_buffer_bytes = 0;
+  options.checkpoint_buffer_bytes = options.screenshot_buffer_bytes = 0;
   start_all();
   universe.wires.isolate("room");
   play(20min);
@@ -208,15 +208,33 @@ TEST_F(Streaming, BasesAreShedBeforeTheLog) {
 
 TEST_F(Streaming, RoutineScreenshotsAreShedBeforeBases) {
   options.checkpoint_buffer_bytes = 0;
+  options.screenshot_buffer_bytes = 8 * limits::kKiB;  // For both, until bases overflow into it.
   start_all();
   universe.wires.isolate("room");
   offer_screenshot(100);
   offer_screenshot(200, ClientSink::Importance::kWithPress);
-  play(20min);
+  play(30min);
   universe.wires.heal();
   EXPECT_TRUE(end());
   const format::Report last = reports().rbegin()->second;
   EXPECT_GT(last.bases_dropped(), 0);
+  EXPECT_EQ(last.screenshots_dropped(), 1);
+  EXPECT_EQ(last.screenshots_stored(), 1);
+}
+
+TEST_F(Streaming, CheckpointsTakeTheScreenshotsBufferBeforeAnyIsShed) {
+  options.checkpoint_buffer_bytes = 0;
+  start_all(3);
+  universe.wires.isolate("room");
+  play(20min);
+  offer_screenshot(100);
+  EXPECT_THAT(fates, testing::ElementsAre(testing::Pair(testing::_, "uplink_buffer_full")));
+  universe.wires.heal();
+  play(1min);
+  offer_screenshot(100);
+  EXPECT_TRUE(end());
+  const format::Report last = reports().rbegin()->second;
+  EXPECT_EQ(last.bases_dropped(), 0);
   EXPECT_EQ(last.screenshots_dropped(), 1);
   EXPECT_EQ(last.screenshots_stored(), 1);
 }
