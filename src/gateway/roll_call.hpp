@@ -15,8 +15,8 @@ class RollCall {
 
   // True once the recorders have reported, or been waited for long enough. It then stays true.
   bool caught_up() const { return caught_up_; }
-  // Throws kUnavailable if that takes too long. Also waits a little if the recorders are coming back
-  // after all were silent, since the first of them may have missed a release.
+  // Throws kUnavailable if that takes too long. Also waits a little if the recorders are coming
+  // back after all were silent, since the first of them may have missed a release.
   os::Task<> catch_up();
   // Waits only until every recorder that can reach this gateway has had time to.
   os::Task<> warm_up();
