@@ -13,9 +13,15 @@ Each ran once, against 58 checks. The local ones had `--isolate` and a 32-core c
 | Long | 1 | 9 to 21 | 31,713 | 4,894 | 0 | 0 | 0 of 84,365; 0 of 3,600 | Passed |
 | Upkeep | 1 | 9 to 29 | 17,059 | 4,797 | 0 | 0 | 2 of 29,482 | Failed: findings 4, 22 and 23, and 17 in 9acff06's `batch` |
 | Upkeep | 2 | 5 to 16 | 18,901 | 4,946 | 0 | 0 | 0 of 31,068 | Passed |
+| Long, on separate machines | 1 | | 20,383 | 4,427 | 0 | 0 | 0 of 83,696; 0 of 3,600 | Passed |
 
 The two slow steps took 2.45 and 2.04 ms, all of it CPU time, on two machines and 11 s apart. Two checks were corrected
 after that run ([below](#the-audits-own-mistakes)). Judged again, its record still fails on findings 4 and 22.
+
+The separate machines were 14 virtual ones with four AMD EPYC cores each and Linux 7.3, two of them spares. Their owner cut their
+power, partitioned them, destroyed two at 151 s and started the spares at 199 s, each within 0.6 s of the schedule. Late in the run the
+median machine used 31% of its cores, so this says nothing of the 2 ms on the busy one-core machines of the earlier runs.
+328 of 4,704 presses were refused as "share full", none with the shares under 80%.
 
 ## Earlier runs
 
