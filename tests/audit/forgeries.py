@@ -118,9 +118,6 @@ HONEST_UPKEEP = {
                 "stop": {"kind": "crashed", "step": 7},
                 "mark": {"step": 7, "signal": 11, "backtrace": "game.so"}},
     "ending": {"kind": "fate", "session": "s", "fate": "last_step", "step": 60},
-    "unheard release": {"kind": "release", "mark": "unheard", "code": 0, "t": 163.1},
-    "deaf list": {**LIST, "machine": 6, "began": 167.3, "t": 167.4, "silent": 5,
-                  "marks": "kept unheard"},
 }
 UPKEEP_LIES = [
     ("widening_only_adds", "widened", {"first_step": 31}),
@@ -138,9 +135,6 @@ UPKEEP_LIES = [
     ("a_crash_or_hang_is_marked_and_happens_again", "failure", {"mark": None}),
     ("a_crash_or_hang_is_marked_and_happens_again", "failure", {"stop": None}),
     ("a_mark_on_the_last_step_is_saved", "ending", {"step": 61}),
-    *(("no_gateway_lists_a_released_mark", "deaf list", lie)
-      for lie in ({"silent": 0}, {"machine": 7}, {"began": 171, "t": 171.1})),
-    ("no_gateway_lists_a_released_mark", "unheard release", {"t": 162.9}),
 ]
 
 ASKED = {"kind": "question", "mark": "kept", "began": 21, "t": 22}

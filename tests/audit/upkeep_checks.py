@@ -8,23 +8,13 @@ STOPS = {"crash": "crashed", "hang": "hung"}
 SIGSEGV = 11
 
 
-def was_cut_off_from(evidence: Evidence, listing: Event, released_s: float) -> bool:
-    """As guarantees.md allows: the gateway was deaf when the mark was released, has only just
-    begun to hear again, and says that recorders are silent."""
-    return listing["silent"] > 0 and any(
-        fault.kind == "deaf" and listing["machine"] in fault.machines
-        and fault.at_s <= released_s <= fault.at_s + fault.for_s
-        and listing["began"] < fault.at_s + fault.for_s + NEWS_S for fault in evidence.faults)
-
-
 @check
 def no_gateway_lists_a_released_mark(evidence: Evidence) -> Cases:
     """A gateway that hears none of a mark's holders calls it unreachable, and promises nothing."""
     released_s = {short_id(mark): release["t"] for mark, release in evidence.released.items()}
     for listing in evidence["list"] + evidence["pages"]:
         back = [mark for mark in set(listing["marks"].split()) - set(listing["out_of_reach"])
-                if released_s.get(mark, listing["began"]) + NEWS_S < listing["began"]
-                and not was_cut_off_from(evidence, listing, released_s[mark])]
+                if released_s.get(mark, listing["began"]) + NEWS_S < listing["began"]]
         yield {**listing, "marks": "..."}, unless(not back, f"{len(back)} are back: {back[:3]}")
 
 
