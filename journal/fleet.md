@@ -104,6 +104,12 @@ recorded step is about 65 µs longer. On these machines it can pass only by luck
 Two more things were considered and not built. A second clock, `perf`'s, would take out the two mischarged steps and not the six.
 Listing and hashing on another thread might halve the 65 µs, and would report every hash late.
 
+## A press in the first second
+
+The busiest room's first press took 8 s to be answered at b7341d8, on 100 machines and on 20. In the first case 6.6 s passed before its hold began. We did
+not trace that, but the base is compressed at a low priority, on a core that is making five worlds and receiving others' bases. Raising that priority for a
+waiting press was not built, since it would take time from the scanners.
+
 ## Why not 1,000 machines
 
 The full run costs hundreds of core-hours, and was to wait until 100 machines were clean. The Tick gate has failed in every run

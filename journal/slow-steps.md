@@ -87,3 +87,4 @@ other rooms' steps, and gave way to everything. Seven starts each of 19 rooms on
 Two whole runs of `reference.toml` at c54ccb1, whose light steps are today's, on a quiet machine: 10 of 914,854
 steps over 2 ms, and 0 of 919,307, the worst 0.78 ms. None was blocked. Nine of the ten came in the last 13 s,
 just before the run with 1,250, so we suspect the host. No control ran beside them to prove it. Three more at ea57b4f had none.
+Of three at b7341d8, one had one, of 2.02 ms. [The fleet's runs](fleet.md#the-steps-that-are-left) have a control.
