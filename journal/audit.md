@@ -4,9 +4,22 @@ The simulation and the load driver were written alongside the product, and could
 [tests/audit](../tests/audit/README.md) was written from the requirements, the docs and `--help` alone. It drives
 only programs that a user has, and judges afterwards, so a record can be judged again by a better check.
 
-## The runs at b7341d8
+## The runs at d64ca35
 
 Each ran once, against 58 checks. The local ones had `--isolate` and a 32-core computer, and the upkeep runs start on 9acff06.
+
+| Run | Seed | Load average | Re-runs | Marks | Mismatches | Marks lost | Steps over 2 ms: light; 40 MB | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| Long, on separate machines | 1 | | 18,546 | 4,266 | 0 | 0 | 0 of 82,676; 0 of 3,600 | Passed |
+
+The separate machines were 14 virtual ones with four AMD EPYC cores each and Linux 7.3, two of them spares. Their owner cut their
+power, partitioned them, destroyed two and started the spares. The power loss of all six recorders took 5.7 s, so the steps after it
+came 3.3 s behind the schedule. Late in the run the median machine used 35% of its cores, so this says nothing of the 2 ms on the busy
+one-core machines of the earlier runs. 394 of 4,610 presses were refused as "share full", none with the shares under 80%.
+
+## The runs at b7341d8
+
+These were made in the same way, before findings 22 and 23 were fixed.
 
 | Run | Seed | Load average | Re-runs | Marks | Mismatches | Marks lost | Steps over 2 ms: light; 40 MB | Verdict |
 |---|---|---|---|---|---|---|---|---|
@@ -15,12 +28,10 @@ Each ran once, against 58 checks. The local ones had `--isolate` and a 32-core c
 | Upkeep | 2 | 5 to 16 | 18,901 | 4,946 | 0 | 0 | 0 of 31,068 | Passed |
 | Long, on separate machines | 1 | | 20,383 | 4,427 | 0 | 0 | 0 of 83,696; 0 of 3,600 | Passed |
 
-The two slow steps took 2.45 and 2.04 ms, all of it CPU time, on two machines and 11 s apart. Two checks were corrected
-after that run ([below](#the-audits-own-mistakes)). Judged again, its record still fails on findings 4 and 22.
+The two slow steps took 2.45 and 2.04 ms, all of it CPU time, on two machines and 11 s apart. One check was corrected
+after that run ([below](#the-audits-own-mistakes)). Judged again, its record still fails on findings 4, 22 and 23.
 
-The separate machines were 14 virtual ones with four AMD EPYC cores each and Linux 7.3, two of them spares. Their owner cut their
-power, partitioned them, destroyed two at 151 s and started the spares at 199 s, each within 0.6 s of the schedule. Late in the run the
-median machine used 31% of its cores, so this says nothing of the 2 ms on the busy one-core machines of the earlier runs.
+On the separate machines, each fault came within 0.6 s of the schedule, and the median machine used 31% of its cores.
 328 of 4,704 presses were refused as "share full", none with the shares under 80%.
 
 ## Earlier runs
@@ -109,7 +120,7 @@ An earlier run ended at 156 s on a mistake in an `nft` rule. Its shares were ful
 
 ### Runs whose records are lost
 
-These are as an earlier auditor reported them. None had a mismatch or a lost mark.
+Only their verdicts were kept. None had a mismatch or a lost mark.
 
 | Run | Commit | Seed | Verdict |
 |---|---|---|---|
@@ -143,8 +154,8 @@ These are as an earlier auditor reported them. None had a mismatch or a lost mar
 | 19 | Wiped gateways heard only a recorder that had missed a revocation. The token then released a pending mark, by a tombstone on that one recorder | **Open**. guarantees.md allows the token in |
 | 20 | If `tickrec` is replaced in place under a room of 9acff06 whose uplink then dies, the room logs why, plays on and records nothing. Seen by hand | **Open**. The changelog says to install at a new path |
 | 21 | In the short run, a server that had just started gave `/metrics` to a revoked token | Fixed in af3e8a2 |
-| 22 | A 12 MB room with many presses pending dropped checkpoints from its full buffer, and no screenshot: at b4e325f a room of 9acff06 while one recorder was up, and at b7341d8 one of today's, once, on full shares | **Open** in the audit, whose two checks of this ask more than uplink.md promises. See below |
-| 23 | A gateway that was deaf for 4 s listed a mark released meanwhile, once, 0.3 s after it could hear again. It said that five recorders were silent | guarantees.md allows it, and the check now does |
+| 22 | A 12 MB room with many presses pending dropped checkpoints from its full buffer, and no screenshot: at b4e325f a room of 9acff06 while one recorder was up, and at b7341d8 one of today's, once, on full shares | Fixed in befccdb. See below |
+| 23 | A gateway that was deaf for 4 s listed a mark released meanwhile, once, 0.3 s after it could hear again. It said that five recorders were silent | Fixed in 1ab6ca8 |
 
 For finding 4, 30 recorded rooms ran beside 30 unrecorded ones: 2 of 210,000 recorded steps were blocked for
 over 2 ms, and 0 of 210,000 unrecorded. That is too few to be sure that recording is the cause. In one audit,
@@ -162,12 +173,11 @@ The count also reached zero, at 35 s, so the old check would have passed too: th
 caused the two failures. From 36 to 60 s, six marks turned short again, for up to 20 s each, with three holders throughout.
 All six were saved in the 3 s after the loss. That fits follow-up holds, but the record does not show the cause.
 
-For finding 22, uplink.md drops only the screenshots that are waiting. One recorder is enough for a screenshot, but a
-pending press keeps its shortcut until three hold it, so the checkpoints' buffer can fill while no screenshot waits. At b7341d8 the
-same room was pressed 40 times in 24 s, with three recorders. With two killed, it dropped 10 checkpoints and no screenshot, and
-the third already had all 48 that were taken meanwhile. With all three killed, it dropped 18 checkpoints and 49 screenshots.
-The failed run fits the first case, with all 300 screenshots stored, but its record cannot show that none was waiting:
-the bots do not print their receipts, and a drop has no time. Any excuse would be a guess, so the checks are unchanged, and can fail a sound product.
+For finding 22, one recorder is enough for a screenshot, but a pending press keeps its shortcut until three hold it, so the
+checkpoints' buffer could fill while no screenshot waited to be dropped. The failed run fits that, with all 300 screenshots stored.
+To show it, the same room was pressed 40 times in 24 s, with two of three recorders killed. By the last press it had reported
+10 checkpoints and no screenshot dropped at b7341d8, and 2 checkpoints and 10 screenshots at d64ca35. The totals were 26 and 1,
+and 14 and 22. A drop has no time, so neither this nor the audit shows which came first.
 
 ## Can it fail?
 
@@ -207,8 +217,8 @@ shown to catch only forged records. So have the 17 newer ones, but for those beh
 - It took a crash's hold that was listed, and then refused and withdrawn, for a mark that would not re-run.
 - It wanted history evicted oldest first even when repair had brought it late. Such sessions are now left out, which leaves 25 to 55
   evictions to judge in a long run.
-- It gave a gateway 4 s to hear of a release, even if it was deaf for all of them (finding 23). They now count from when it hears
-  again, but only for a release made while it was deaf, and a list that says that recorders are silent.
+- After finding 23, df1345c excused a gateway that had been deaf to a release. That made the check less strict, so c4d6a99 took it
+  out again. No verdict here rests on it.
 - `questions_about_a_held_mark_are_answered` did not excuse 9acff06 its finding 17, as the other checks of `batch` do.
 
 ## What it no longer checks
