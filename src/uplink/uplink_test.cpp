@@ -222,6 +222,21 @@ TEST_F(Streaming, RoutineScreenshotsAreShedBeforeBases) {
   EXPECT_EQ(last.screenshots_stored(), 1);
 }
 
+TEST_F(Streaming, RoutineScreenshotsAreShedBeforeTheLog) {
+  options.log_buffer_bytes = 500'000;
+  start_all();
+  universe.wires.isolate("room");
+  offer_screenshot(100);
+  offer_screenshot(200, ClientSink::Importance::kWithPress);
+  play(300s);
+  universe.wires.heal();
+  EXPECT_TRUE(end());
+  EXPECT_FALSE(format::plan_window(pieces_on(options.recorders), {Step(0), room.step()}).whole());
+  const format::Report last = reports().rbegin()->second;
+  EXPECT_EQ(last.screenshots_dropped(), 1);
+  EXPECT_EQ(last.screenshots_stored(), 1);
+}
+
 TEST_F(Streaming, CheckpointsTakeTheScreenshotsBufferBeforeAnyIsShed) {
   options.checkpoint_buffer_bytes = 0;
   start_all(3);
