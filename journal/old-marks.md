@@ -33,3 +33,5 @@ The last 5% of a share, or four worlds if that is less, takes only shortcuts. `b
 | With both changes | 50 | 155 | 0.68 s | 0.83 s | 0 |
 
 The price is in the third column: on these shares of 180 MB, the marks that no longer fit were the cheap ones without a shortcut.
+In `faults.toml`, three alternate runs each, presses refused after two of eight recorders were destroyed went from 0, 1 and 0 at 9acff06
+to 12, 4 and 7 at b7341d8. This is the likely cause, but was not isolated.
