@@ -11,6 +11,7 @@ Each ran once, against 58 checks. The local ones had `--isolate` and a 32-core c
 | Run | Seed | Load average | Re-runs | Marks | Mismatches | Marks lost | Steps over 2 ms: light; 40 MB | Verdict |
 |---|---|---|---|---|---|---|---|---|
 | Long | 1 | 1 to 15 | 33,370 | 4,931 | 0 | 0 | 0 of 85,026; 0 of 3,600 | Passed |
+| Upkeep | 1 | 7 to 17 | 18,485 | 4,904 | 0 | 0 | 0 of 26,757 | Passed |
 | Long, on separate machines | 1 | | 18,546 | 4,266 | 0 | 0 | 0 of 82,676; 0 of 3,600 | Passed |
 
 The separate machines were 14 virtual ones with four AMD EPYC cores each and Linux 7.3, two of them spares. Their owner cut their
