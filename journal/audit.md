@@ -12,7 +12,14 @@ Each ran once, against 58 checks. The local ones had `--isolate` and a 32-core c
 |---|---|---|---|---|---|---|---|---|
 | Long | 1 | 1 to 15 | 33,370 | 4,931 | 0 | 0 | 0 of 85,026; 0 of 3,600 | Passed |
 | Upkeep | 1 | 7 to 17 | 18,485 | 4,904 | 0 | 0 | 0 of 26,757 | Passed |
+| Upkeep | 2 | 5 to 18 | 17,363 | 4,632 | 0 | 0 | 0 of 29,925 | Failed: finding 22, in a room of 9acff06 |
 | Long, on separate machines | 1 | | 18,546 | 4,266 | 0 | 0 | 0 of 82,676; 0 of 3,600 | Passed |
+
+In the failed run, a 12 MB room that began 9 s before its machine's upgrade, and so kept the uplink of 9acff06, dropped one checkpoint
+from its full buffer and none of its 290 screenshots. That breaks both checks of the order of dropping, which do not excuse 9acff06 this.
+No room of d64ca35 dropped a checkpoint from a full buffer in any of the four runs, so they say little about that fix.
+
+The rooms that fill the disks are unpaced, and their steps are not judged. One took 4.2 ms of CPU in the local long run, at step 1 of a 16 MB world.
 
 The separate machines were 14 virtual ones with four AMD EPYC cores each and Linux 7.3, two of them spares. Their owner cut their
 power, partitioned them, destroyed two and started the spares. The power loss of all six recorders took 5.7 s, so the steps after it
@@ -156,8 +163,8 @@ Only their verdicts were kept. None had a mismatch or a lost mark.
 | 19 | Wiped gateways heard only a recorder that had missed a revocation. The token then released a pending mark, by a tombstone on that one recorder | **Open**. guarantees.md allows the token in |
 | 20 | If `tickrec` is replaced in place under a room of 9acff06 whose uplink then dies, the room logs why, plays on and records nothing. Seen by hand | **Open**. The changelog says to install at a new path |
 | 21 | In the short run, a server that had just started gave `/metrics` to a revoked token | Fixed in af3e8a2 |
-| 22 | A 12 MB room with many presses pending dropped checkpoints from its full buffer, and no screenshot: at b4e325f a room of 9acff06 while one recorder was up, and at b7341d8 one of today's, once, on full shares | Fixed in befccdb. See below |
-| 23 | A gateway that was deaf for 4 s listed a mark released meanwhile, once, 0.3 s after it could hear again. It said that five recorders were silent | Fixed in 1ab6ca8 |
+| 22 | A 12 MB room with many presses pending dropped checkpoints from its full buffer, and no screenshot: at b4e325f a room of 9acff06 while one recorder was up, and at b7341d8 one of that commit, once, on full shares | Fixed in befccdb. Rooms of 9acff06 still have it, and one failed an upkeep run at d64ca35. See below |
+| 23 | A gateway that was deaf for 4 s listed a mark released meanwhile, once, 0.3 s after it could hear again. It said that five recorders were silent | Fixed in 1ab6ca8. Not seen in the two upkeep runs at d64ca35 |
 
 For finding 4, 30 recorded rooms ran beside 30 unrecorded ones: 2 of 210,000 recorded steps were blocked for
 over 2 ms, and 0 of 210,000 unrecorded. That is too few to be sure that recording is the cause. In one audit,
@@ -180,6 +187,9 @@ checkpoints' buffer could fill while no screenshot waited to be dropped. The fai
 To show it, the same room was pressed 40 times in 24 s, with two of three recorders killed. By the last press it had reported
 10 checkpoints and no screenshot dropped at b7341d8, and 2 checkpoints and 10 screenshots at d64ca35. The totals were 26 and 1,
 and 14 and 22. A drop has no time, so neither this nor the audit shows which came first.
+
+That fix changed three tests of the uplink. Each still fails if the rule in its name is taken out of `retention.cpp`. But no test of the uplink
+then noticed screenshots being kept while log was dropped, so 4016c02 added one.
 
 ## Can it fail?
 
