@@ -31,8 +31,8 @@ class UplinkKeeper {
   ProcessOptions options_;
   link::Shared& shared_;
 
-  std::optional<std::pair<dev_t, ino_t>>
-      first_file_;  // That the command named. It may be a script.
+  // That the command named. It may be a script.
+  std::optional<std::pair<dev_t, ino_t>> first_file_;
   Fd first_program_;
   std::optional<Process> uplink_;
   std::atomic<pid_t> pid_ = 0;

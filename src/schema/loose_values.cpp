@@ -57,9 +57,12 @@ void check_for_loose_values(const WorldView& original, const Extents& described,
       if (block != nullptr && end - begin <= block->size)
         for_each_word(original, begin, end - begin, check_word);
     };
-    if (pointers.owner == nullptr) check(0);
+    if (pointers.owner == nullptr) {
+      check(0);
+      continue;
+    }
     for (const Extent* extent : described.distinct()) {
-      if (pointers.owner == nullptr || extent->match == nullptr) continue;
+      if (extent->match == nullptr) continue;
       for_each_embedded(*pointers.owner, *extent->match->original, extent->address, extent->count,
                         check);
     }

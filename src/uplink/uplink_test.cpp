@@ -28,6 +28,15 @@ class Streaming : public testing::Test, public TestRig {
                             });
   }
 
+  void cut_off_with_both_kinds_of_screenshot(os::Duration time) {
+    start_all();
+    universe.wires.isolate("room");
+    offer_screenshot(100);
+    offer_screenshot(200, ClientSink::Importance::kWithPress);
+    play(time);
+    universe.wires.heal();
+  }
+
   std::map<ObjectId, std::string> fates;  // Of screenshots: the cause of the drop, or nothing.
   uint64_t uploads = 0;
 };
@@ -209,12 +218,7 @@ TEST_F(Streaming, BasesAreShedBeforeTheLog) {
 TEST_F(Streaming, RoutineScreenshotsAreShedBeforeBases) {
   options.checkpoint_buffer_bytes = 0;
   options.screenshot_buffer_bytes = 8 * limits::kKiB;  // For both, until bases overflow into it.
-  start_all();
-  universe.wires.isolate("room");
-  offer_screenshot(100);
-  offer_screenshot(200, ClientSink::Importance::kWithPress);
-  play(30min);
-  universe.wires.heal();
+  cut_off_with_both_kinds_of_screenshot(30min);
   EXPECT_TRUE(end());
   const format::Report last = reports().rbegin()->second;
   EXPECT_GT(last.bases_dropped(), 0);
@@ -224,12 +228,7 @@ TEST_F(Streaming, RoutineScreenshotsAreShedBeforeBases) {
 
 TEST_F(Streaming, RoutineScreenshotsAreShedBeforeTheLog) {
   options.log_buffer_bytes = 500'000;
-  start_all();
-  universe.wires.isolate("room");
-  offer_screenshot(100);
-  offer_screenshot(200, ClientSink::Importance::kWithPress);
-  play(300s);
-  universe.wires.heal();
+  cut_off_with_both_kinds_of_screenshot(300s);
   EXPECT_TRUE(end());
   EXPECT_FALSE(format::plan_window(pieces_on(options.recorders), {Step(0), room.step()}).whole());
   const format::Report last = reports().rbegin()->second;
