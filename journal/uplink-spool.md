@@ -34,3 +34,17 @@ for each try would leave a trail of half-made holds to withdraw.
 
 Recording to a folder could have been a second path through the uplink. It is instead a network with
 one recorder on it (`uplink::Folder`), so crash recovery, marks and shedding are the same code.
+
+## Whose buffer gives way
+
+Screenshots and checkpoints had a buffer each, and only waiting screenshots were dropped before a checkpoint. With one recorder up
+none wait, so [the audit](audit.md#findings) saw shortcuts dropped while every screenshot was stored. We first took its check for too
+strict, since those screenshots cost the shortcuts nothing. But no check as strict could be written, and screenshots are meant to go first.
+
+| Option | Verdict |
+|---|---|
+| Drop screenshots as the checkpoints' buffer nears its limit | Not built: it frees nothing for them |
+| Count screenshots within that limit | Not built: checkpoints would be dropped sooner |
+| **Let checkpoints overflow into the screenshots' 16 MiB** (befccdb) | The same memory in all. With two of three recorders killed, one run each, 26 checkpoints and 1 screenshot dropped became 14 and 22 |
+
+The price is routine screenshots that the one recorder could have taken.
