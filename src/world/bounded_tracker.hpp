@@ -6,51 +6,46 @@
 #include "world/memory.hpp"
 #include "world/page_hashes.hpp"
 #include "world/protector.hpp"
-#include "world/tracking_costs.hpp"
+#include "world/tracking_budget.hpp"
 #include "world/write_tracker.hpp"
 
 namespace tickrec::world {
 
 // Tracks a step's writes for as long as its page faults fit in an allowance. Just before they would
 // not, it escapes: it lifts all protection, and the rest of that step runs at full speed, unseen.
-// Tracking resumes once the steps are light again.
+// Tracking then resumes over as much of the world as the steps can afford.
 //
 // A huge page that is mapped whole is quick to list, to lift and to scan, but a step must keep time
 // in reserve for splitting it. So huge pages stay whole until a step could have used that time.
 class BoundedTracker {
  public:
-  // An escape takes longer the more is tracked, so this covers only as much of the start of the
-  // world as fits in `allowance`. Throws kSystem, with the remedy, where tracking is not allowed.
-  BoundedTracker(const Memory& memory, Duration allowance);
+  // Throws kSystem, with the remedy, where tracking is not allowed.
+  BoundedTracker(const Memory& memory, Duration allowance,
+                 const TrackingCosts& costs = TrackingCosts::measure());
 
-  size_t pages() const { return reach_.pages; }
+  // It covers only this much of the start of the world.
+  size_t reach() const { return budget_.reach(); }
+  // How much of that the next step will have tracked.
+  size_t tracked_pages() const { return tracked_pages_; }
   uint64_t escapes() const { return escapes_; }
 
   void begin_step(Duration allowance);
   // Returns what tracking cost during the step.
   Duration end_step();
-  // Marks stale each page that the step may have written, and prepares for the next.
+  // Marks stale each page in reach that the step may have written, and prepares for the next.
   void collect(PageHashes& hashes, Deadline deadline);
 
  private:
-  struct Reach {
-    size_t pages = 0;
-    Duration escape_cost{};
-  };
-
-  Reach reach_within(size_t world_pages, Duration allowance) const;
-  // What a step must have left to go on until the alarm's next ring, and escape then.
-  Duration reserve(Duration escape_cost, size_t whole_pages) const;
   void protect(size_t first, size_t end);
   void on_alarm();
-  Duration cost_so_far() const;
-  bool was_light(const PageHashes& hashes) const;
+  size_t faults_so_far() const { return FaultAlarm::faults() - faults_before_; }
+  void note_an_escape();
+  size_t choose_pages(const PageHashes& hashes);
   void split_a_huge_page();
 
   WriteTracker tracker_;
-  const TrackingCosts costs_;
-  const Reach reach_;
-  std::atomic<bool> is_open_ = false;  // Nothing is protected, and nothing seen.
+  const TrackingBudget budget_;
+  std::atomic<size_t> tracked_pages_;  // Nothing past these is protected, and nothing seen.
   Protector protector_;
   std::optional<FaultAlarm> alarm_;
   std::thread::id alarm_thread_;
@@ -63,7 +58,7 @@ class BoundedTracker {
   std::atomic<size_t> whole_pages_;  // Only this many huge pages, the first, may still be whole.
   std::atomic<bool> stepping_ = false;
   std::atomic<Duration> allowance_;
-  std::atomic<Duration> spent_in_alarms_;
+  std::atomic<Duration> cost_with_escape_;  // Zero in a step that has not escaped.
   std::atomic<int64_t> faults_before_ = 0;
   std::atomic<uint64_t> escapes_ = 0;
   uint64_t escapes_collected_ = 0;

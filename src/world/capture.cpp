@@ -52,7 +52,7 @@ std::optional<StateHash> Capture::end_step() {
 
   if (tracker_) tracker_->collect(hashes_, deadline);
   if (tracker_ && !deadline.passed()) audit();
-  hashes_.mark_stale(tracker_ ? tracker_->pages() : 0, pages_);
+  hashes_.mark_stale(tracker_ ? tracker_->reach() : 0, pages_);
   hashes_.next_step();
 
   const size_t worth_trying = short_of_idle_time_ ? 16 * kLightStepPages : kLightStepPages;
@@ -73,7 +73,7 @@ std::optional<StateHash> Capture::refresh(Deadline deadline) {
 // Tracking sees every write through the world's own addresses, but none by a device.
 void Capture::audit() {
   for (size_t count = 0; count < kPagesAuditedPerStep; ++count) {
-    const size_t page = next_audited_++ % tracker_->pages();
+    const size_t page = next_audited_++ % tracker_->reach();
     if (hashes_.audit(page)) continue;
     stop_tracking(fmt::format(
         "by step {}, page {} of the world had changed unseen, so recent hashes may not re-run; "

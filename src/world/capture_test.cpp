@@ -105,20 +105,6 @@ TEST(Capture, RewritingTheWholeWorldCausesFewFaults) {
   EXPECT_EQ(room.capture.escapes(), room.capture.tracks_writes() ? 1 : 0);
 }
 
-TEST(Capture, ARoomOfMiddlingStepsSoonStopsEscaping) {
-  Captured room(10'000);
-  const auto play = [&](int steps) {
-    for (int count = 0; count < steps; ++count) {
-      if (!room.run([&] { room.writer.scatter(100); })) room.wait_for_idle_scan();
-      ASSERT_EQ(room.capture.settle(), room.truth());
-    }
-  };
-  play(100);
-  const uint64_t escapes = room.capture.escapes();
-  play(100);
-  EXPECT_EQ(room.capture.escapes(), escapes);
-}
-
 TEST(Capture, TheBoundHoldsOnAnotherThreadThatBlocksSignals) {
   Captured room(10'000);
   start_thread("tick", [&](const std::stop_token&) {

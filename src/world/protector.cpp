@@ -20,11 +20,10 @@ bool stays_open(PageSet open, PageSet hot) {
   return hot != 0 && 3 * std::popcount(hot) >= std::popcount(open);
 }
 
-Protector::Protector(size_t pages, Protect protect)
-    : pages_(pages),
-      protect_(std::move(protect)),
+Protector::Protector(size_t most_pages, Protect protect)
+    : protect_(std::move(protect)),
       // At their full size, so that no step is the first to touch their memory.
-      own_plan_(block_count(pages)),
+      own_plan_(block_count(most_pages)),
       asked_plan_(own_plan_),
       errand_("tickrec-protect", [this] { work(); }) {}
 
@@ -37,9 +36,9 @@ void Protector::begin_step() {
   doubtful_ = phase == Phase::kWorking ? asked_plan_[under_way_] : Range{};
 }
 
-void Protector::end_step(PageHashes& hashes, Deadline deadline) {
+void Protector::end_step(PageHashes& hashes, size_t pages, Deadline deadline) {
   // A page that is left open is simply listed as written after the next step too.
-  const bool is_due = make_plan(hashes, own_plan_) >= kPagesWorthProtecting;
+  const bool is_due = make_plan(hashes, pages) >= kPagesWorthProtecting;
   hashes.mark_stale(doubtful_.first, doubtful_.end);
   if (!is_due) return;
 
@@ -59,11 +58,12 @@ void Protector::end_step(PageHashes& hashes, Deadline deadline) {
 }
 
 // No range crosses into another huge page. That keeps calls short, and an open huge page whole.
-size_t Protector::make_plan(const PageHashes& hashes, std::vector<Range>& plan) const {
+size_t Protector::make_plan(const PageHashes& hashes, size_t pages) {
+  std::vector<Range>& plan = own_plan_;
   plan.clear();
   size_t open_pages = 0;
   bool may_extend = false;
-  for (size_t block = 0; block < block_count(pages_); ++block) {
+  for (size_t block = 0; block < block_count(pages); ++block) {
     const PageSet open = hashes.stale(block);
     if (open == 0) continue;
     if (stays_open(open, hashes.hot(block))) {
@@ -71,7 +71,7 @@ size_t Protector::make_plan(const PageHashes& hashes, std::vector<Range>& plan) 
       continue;
     }
     open_pages += std::popcount(open);
-    const Range range{block * kBlockPages, std::min(pages_, (block + 1) * kBlockPages)};
+    const Range range{block * kBlockPages, std::min(pages, (block + 1) * kBlockPages)};
     if (may_extend && range.first < plan.back().end + kBlocksWorthSkipping * kBlockPages &&
         range.first / kHugePagePages == plan.back().first / kHugePagePages) {
       plan.back().end = range.end;

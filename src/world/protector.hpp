@@ -22,12 +22,12 @@ class Protector {
  public:
   // Protects the pages from `first` up to, but not including, `end`. Called on either thread.
   using Protect = std::function<void(size_t first, size_t end)>;
-  Protector(size_t pages, Protect protect);
+  Protector(size_t most_pages, Protect protect);
 
   void begin_step();
-  // Call it once the open pages have been marked stale. Only in a room that leaves no idle time
-  // does the calling thread protect them itself, until `deadline`.
-  void end_step(PageHashes& hashes, Deadline deadline);
+  // Call it once the open pages have been marked stale. It protects those among the first `pages`.
+  // Only in a room that leaves no idle time does the calling thread do so itself, until `deadline`.
+  void end_step(PageHashes& hashes, size_t pages, Deadline deadline);
 
  private:
   struct Range {
@@ -36,11 +36,10 @@ class Protector {
   };
   enum class Phase { kIdle, kAsked, kWorking };
 
-  // Returns how many open pages the plan would protect.
-  size_t make_plan(const PageHashes& hashes, std::vector<Range>& plan) const;
+  // Fills own_plan_, and returns how many open pages that would protect.
+  size_t make_plan(const PageHashes& hashes, size_t pages);
   void work();
 
-  const size_t pages_;
   const Protect protect_;
 
   std::vector<Range> own_plan_;

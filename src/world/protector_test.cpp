@@ -25,7 +25,7 @@ class ProtectorTest : public testing::Test {
     protector_->begin_step();
     hashes_.mark_stale(0, count);
     hashes_.mark_stale(kFar, kFar + count);
-    protector_->end_step(hashes_, {});
+    protector_->end_step(hashes_, kPages, {});
   }
 
   void protect(size_t first, size_t end) {

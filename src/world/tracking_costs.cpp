@@ -21,8 +21,8 @@ constexpr Duration kPauseBetweenTimings = 25ms;
 constexpr int kFaultsPerSplit = 9;
 // Lifting reads the kernel's record of each page. Those of a huge page lie together, and those of
 // small ones are a cache miss each.
-constexpr size_t kHugeLiftsPerFault = 36;
-constexpr size_t kSmallLiftsPerFault = 9;
+constexpr int kHugeLiftsPerFault = 36;
+constexpr int kSmallLiftsPerFault = 9;
 
 Duration time_a_fault() {
   const Mapping memory(kPagesTimed * kPageBytes);
@@ -42,18 +42,17 @@ Duration time_a_fault() {
 
 }  // namespace
 
-TrackingCosts::TrackingCosts() : fault_(time_a_fault()) {
-  for (int timings = 1; fault_ > kLeastFaultCost * 5 / 4 && timings < kMostTimings; ++timings) {
+TrackingCosts TrackingCosts::measure() {
+  Duration fault = time_a_fault();
+  for (int timings = 1; fault > kLeastFaultCost * 5 / 4 && timings < kMostTimings; ++timings) {
     std::this_thread::sleep_for(kPauseBetweenTimings);
-    fault_ = std::min(fault_, time_a_fault());
+    fault = std::min(fault, time_a_fault());
   }
-  fault_ = std::max(fault_, kLeastFaultCost);
-}
-
-Duration TrackingCosts::split() const { return fault_ * kFaultsPerSplit; }
-
-Duration TrackingCosts::lift(size_t pages, bool huge) const {
-  return fault_ * pages / (huge ? kHugeLiftsPerFault : kSmallLiftsPerFault);
+  fault = std::max(fault, kLeastFaultCost);
+  return {.fault = fault,
+          .split = fault * kFaultsPerSplit,
+          .huge_lift = fault / kHugeLiftsPerFault,
+          .small_lift = fault / kSmallLiftsPerFault};
 }
 
 }  // namespace tickrec::world

@@ -1,24 +1,21 @@
 #pragma once
 
-#include "world/page_map.hpp"
 #include "world/threads.hpp"
 
 namespace tickrec::world {
 
-// What tracking costs a step on this machine, with the cold caches that a step meets.
-class TrackingCosts {
- public:
-  // Times some page faults, and reckons all else in proportion. Throws as WriteTracker does.
-  TrackingCosts();
+// What tracking costs a step, with the cold caches that a step meets.
+struct TrackingCosts {
+  // Times some page faults on this machine, and reckons all else in proportion. Throws as
+  // WriteTracker does.
+  static TrackingCosts measure();
 
-  Duration fault() const { return fault_; }
+  Duration fault;
   // Splitting the mapping of a huge page, which the first tracked write to it does.
-  Duration split() const;
-  // Lifting the protection of this many pages, which were allocated as huge ones or not.
-  Duration lift(size_t pages, bool huge) const;
-
- private:
-  Duration fault_;
+  Duration split;
+  // Lifting the protection of a page that was allocated as part of a huge one, and of any other.
+  Duration huge_lift;
+  Duration small_lift;
 };
 
 }  // namespace tickrec::world

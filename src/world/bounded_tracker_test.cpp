@@ -1,0 +1,94 @@
+#include "world/bounded_tracker.hpp"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "world/capture.hpp"
+#include "world/page_hash.hpp"
+#include "world/scratch_world.hpp"
+#include "world/test_writer.hpp"
+
+namespace tickrec::world {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The costs are given, and the same for small pages as for huge, so no outcome is the machine's.
+class BoundedTrackerTest : public testing::Test {
+ protected:
+  static constexpr size_t kPages = 10'000;
+
+  void SetUp() override {
+    if (const auto why = why_tracking_is_unavailable()) GTEST_SKIP() << *why;
+  }
+
+  void start(Duration fault = 2200ns, Duration lift = 60ns) {
+    tracker_.emplace(
+        world_.memory(), Capture::kAllowance,
+        TrackingCosts{.fault = fault, .split = 20us, .huge_lift = lift, .small_lift = lift});
+    ASSERT_EQ(tracker_->reach(), kPages);
+    hashes_.refresh({});
+  }
+
+  // Returns how many of these steps escaped.
+  uint64_t play(int steps, size_t writes) {
+    const uint64_t before = tracker_->escapes();
+    for (int count = 0; count < steps && !HasFailure(); ++count) {
+      tracker_->begin_step(Capture::kAllowance);
+      writer_.scatter(writes);
+      tracker_->end_step();
+      tracker_->collect(hashes_, {});
+      hashes_.next_step();
+      hashes_.refresh({});
+      EXPECT_EQ(hashes_.hash(), hash_from_scratch(world_.bytes()));
+    }
+    return tracker_->escapes() - before;
+  }
+
+  ScratchWorld world_{kPages * kPageBytes};
+  TestWriter writer_{world_.bytes(), 1};
+  std::unique_ptr<Bulletin> bulletin_ = std::make_unique<Bulletin>();
+  PageHashes hashes_{world_.bytes(), *bulletin_, [](Step) {}};
+  std::optional<BoundedTracker> tracker_;
+};
+
+TEST_F(BoundedTrackerTest, ARoomOfMiddlingStepsSoonStopsEscaping) {
+  start();
+  EXPECT_GT(play(100, 100), 0);
+  EXPECT_EQ(play(100, 100), 0);
+  EXPECT_EQ(tracker_->tracked_pages(), kPages);
+}
+
+TEST_F(BoundedTrackerTest, ItDoesSoTooWhereAnEscapeLeavesLittleTimeForFaults) {
+  start(2700ns, 95ns);
+  EXPECT_GT(play(100, 100), 0);
+  EXPECT_EQ(play(100, 100), 0);
+  EXPECT_GT(tracker_->tracked_pages(), kPages / 2);
+}
+
+TEST_F(BoundedTrackerTest, TracksMostOfAWorldWhoseStepsAreTooHeavyForAllOfIt) {
+  start();
+  play(100, 300);
+  EXPECT_EQ(play(100, 300), 0);
+  EXPECT_THAT(tracker_->tracked_pages(),
+              testing::AllOf(testing::Gt(kPages / 2), testing::Lt(kPages)));
+
+  play(3, 5);
+  EXPECT_EQ(tracker_->tracked_pages(), kPages);
+}
+
+TEST_F(BoundedTrackerTest, NoWriteIsMissedAsTheTrackedPartNarrowsAndWidens) {
+  start();
+  std::set<size_t> parts;
+  for (int round = 0; round < 12; ++round) {
+    for (const size_t writes : {220, 5, 300, 3000, 420}) {
+      play(static_cast<int>(1 + writer_.below(8)), writes);
+      parts.insert(tracker_->tracked_pages());
+    }
+  }
+  EXPECT_GE(parts.size(), 3);
+}
+
+}  // namespace
+}  // namespace tickrec::world
