@@ -7,7 +7,9 @@ CHECKS = SOURCE / "games/ashfall/checks"
 
 def start_room(cluster, *flags, under=(), **environment):
     """It also has .port and .session. `under` is a command that is to start the server."""
-    room = cluster.spawn(*under, "ashfall-server", "--port", 0, "--json", *flags, **environment)
+    # Whether a step is hashed in the idle time after it is a matter of speed.
+    room = cluster.spawn(*under, "ashfall-server", "--port", 0, "--json", "--await-hashes", *flags,
+                         **environment)
     vars(room).update(room.wait_for("started")[0])
     return room
 

@@ -44,6 +44,8 @@ struct Flags {
     app.add_option("--as-client", server.first_identity,
                    "In a re-run, the first visitor becomes this recorded client");
     app.add_flag("--fast", server.room.unpaced, "Step as soon as every player has sent an input");
+    app.add_flag("--await-hashes", server.await_hashes,
+                 "On a busy machine, step late rather than leave a step unhashed");
     app.add_flag("--unrecorded", unrecorded, "Run with recording off");
     app.add_flag("--twin", server.twin, "Also play each step unrecorded, and print what that cost");
     app.add_flag("--json", server.console.json, "Print every event, steps too, as a JSON line");

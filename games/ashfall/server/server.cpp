@@ -13,6 +13,7 @@ namespace {
 
 constexpr auto kStepTime = Clock::duration(std::chrono::seconds(1)) / kStepsPerSecond;
 constexpr auto kLastAnswersTime = std::chrono::seconds(10);
+constexpr auto kHashPatience = std::chrono::seconds(10);
 constexpr uint64_t kSilenceSteps = 10 * kStepsPerSecond;
 constexpr int kMaxActionsPerPlayerStep = 32;
 constexpr int kMaxPacketsPerWake = 1024;
@@ -47,6 +48,7 @@ bool Server::tick() {
   // A re-run plays one step at once, to learn who is in it, and then waits for its first visitor.
   if (!is_rerun_ || steps_played_ > 0) serve_until_due();
   if (is_rerun_ && steps_played_ == 1 && lobby_.players().empty()) return true;
+  if (options_.await_hashes) room_.await_hash(kHashPatience);
   dismiss_the_silent();
   hear_from_backend();
   step();

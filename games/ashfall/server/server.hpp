@@ -16,6 +16,7 @@ struct ServerOptions {
   uint64_t steps = 0;  // How many to play; 0 for no end.
   double backend_messages_per_s = 0;
   uint32_t first_identity = 0;  // In a re-run: the recorded client that the first newcomer becomes.
+  bool await_hashes = false;
   bool twin = false;
   Console console;
 };
