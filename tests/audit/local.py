@@ -17,12 +17,13 @@ WARM_UP_S = 3
 
 def processes_in(session: int) -> Iterator[tuple[int, str]]:
     """The pid and name of each live process of a session."""
-    for path in Path("/proc").glob("[0-9]*/stat"):
+    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
         with contextlib.suppress(OSError):
-            start, _, rest = path.read_text().rpartition(") ")
-            state, _, _, its_session = rest.split()[:4]
-            if int(its_session) == session and state != "Z":
-                yield int(path.parent.name), start.partition("(")[2]
+            # On a busy computer, reading every process's file would make a fault seconds late.
+            if os.getsid(pid) == session:
+                start, _, rest = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")
+                if not rest.startswith("Z"):
+                    yield pid, start.partition("(")[2]
 
 
 class LocalMachine:
