@@ -13,6 +13,10 @@ FLAGS = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--d
          "--disable-background-networking", "--disable-component-update",
          "--disable-dev-shm-usage", "--window-size=1440,1000"]
 
+ATTRIBUTES = """
+const [selector, name] = arguments;
+return [...document.querySelectorAll(selector)].map((element) => element.getAttribute(name));
+"""
 PIXELS = """
 const [image] = arguments;
 const canvas = document.createElement("canvas");
@@ -54,6 +58,11 @@ class Browser:
         return self.driver.execute_script(
             "return [...document.querySelectorAll(arguments[0])].map((e) => e.textContent)",
             selector)
+
+    def attributes(self, selector, name):
+        """Read in one call, since a redraw between two would leave the elements stale."""
+        return wait_until(lambda: self.driver.execute_script(ATTRIBUTES, selector, name),
+                          f"the page has {selector}")
 
     def expect(self, selector, text):
         wait_until(lambda: any(text in found for found in self.texts(selector)),

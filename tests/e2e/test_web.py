@@ -56,7 +56,7 @@ def shows_step(browser, step):
 
 
 def step_on_screen(browser):
-    return int(browser.find("canvas[data-step]").get_attribute("data-step"))
+    return int(browser.attributes("canvas[data-step]", "data-step")[0])
 
 
 def drive_and_press_f8(browser, note):
@@ -86,13 +86,13 @@ def test_a_player_presses_f8_and_finds_that_step_with_its_screenshot(demo, brows
     assert (browser.texts("h1"), browser.texts(".tester")) == ([MARKUP], ["<b>maya</b>"])
     assert "token" not in browser.driver.current_url
     browser.press(Keys.HOME)
-    shows_step(browser, int(browser.find(".track").get_attribute("aria-valuemin")))
+    shows_step(browser, int(browser.attributes(".track", "aria-valuemin")[0]))
     assert not browser.all(f".screenshot img[alt$=' {step}']")
 
     to_pin = browser.middle_x(".lane .pin:not(.other)") - browser.middle_x(".ruler")
     drag = browser.actions().click_and_hold(browser.find(".ruler"))
     drag.move_by_offset(round(to_pin), 0).release().perform()
-    near = int(browser.find(".track").get_attribute("aria-valuenow"))
+    near = int(browser.attributes(".track", "aria-valuenow")[0])
     assert abs(near - step) <= 5
     browser.press(*[Keys.LEFT] * (near - step + 1), *[Keys.RIGHT] * (step - 1 - near))
     shows_step(browser, step - 1)
@@ -162,6 +162,7 @@ def test_a_patched_build_opens_at_its_first_difference(cluster, browser):
 
 
 def test_marks_are_triaged_by_keyboard_and_their_text_stays_text(cluster, browser):
+    Recorded(cluster, 100, steps=200)  # Its going from the list shows that the search is done.
     room = Recorded(cluster, 100, 200, 300, steps=400, note=HOSTILE)
     page = sign_in(browser, cluster)
     browser.driver.get(page)
@@ -170,7 +171,7 @@ def test_marks_are_triaged_by_keyboard_and_their_text_stays_text(cluster, browse
     wait_until(lambda: browser.texts(".note") == [DEFUSED] * 3, "the search is done")
     assert browser.texts(".group .room") == [room.name]
 
-    mark = browser.all(".note")[1].get_attribute("href").split("/")[-1]
+    mark = browser.attributes(".note", "href")[1].split("/")[-1]
     browser.press("j", "a", "2", "t", "javascript:alert(1)", Keys.ENTER)
     edited = {"owner": "ana", "status": "fixing", "ticket": "javascript:alert(1)"}
     wait_until(lambda: edited.items() <= cluster.json("show", mark)["facts"].items(), "it is saved")
@@ -200,7 +201,7 @@ def test_a_gap_and_a_crash_are_shown(cluster, browser):
                   "--checkpoint-steps", 30, "--lose-log-at", 340, "--mark", 400)
     browser.driver.get(f"{page}/marks/{mark_in(cluster, 'torn')}")
     browser.expect(".banner", "less than was asked for")
-    assert "340" in browser.find(".lane .gap").get_attribute("title")
+    assert "340" in browser.attributes(".lane .gap", "title")[0]
     shows_step(browser, 400)
 
     cluster.room("--room", "doomed", "--steps", 200, "--unpaced", "--crash-at", 100, "--players", 1)
