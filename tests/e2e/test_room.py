@@ -114,7 +114,7 @@ def test_a_forked_child_leaves_the_recording_alone(tmp_path, child):
     server = Program(tmp_path, "server", arguments, env).start()
 
     def rerun_of_mark():
-        [recording] = tmp_path.glob("*.tickrec")
+        [recording] = wait_until(lambda: list(tmp_path.glob("*.tickrec")), "the file is there")
         done = run(BIN / "tickrec", "rerun", recording, "--json", env=env, code=None)
         report = json.loads(done.stdout)
         return report.get("mark") and report
