@@ -108,11 +108,14 @@ void BoundedTracker::note_an_escape() {
 // Only an escape narrows what is tracked. A part widens only to the whole reach, or it would creep
 // up to what the lightest steps can afford.
 size_t BoundedTracker::choose_pages(const PageHashes& hashes) {
-  const size_t pages = budget_.worth_tracking(last_writes(hashes, block_count(reach())));
+  const Writes writes = last_writes(hashes, block_count(reach()));
+  const size_t pages = budget_.worth_tracking(writes);
   if (tracked_pages_ > 0) return pages == reach() ? pages : tracked_pages_.load();
 
-  if (pages > 0 && steps_as_it_is_ == 1) wants_split_pages_ = true;
-  if (pages == 0 || steps_as_it_is_ < steps_to_stay_open_) return 0;
+  // While huge pages are in the way, resuming would only bring the next escape.
+  const bool must_split = budget_.worth_tracking(writes, whole_pages_) < pages;
+  if (must_split) wants_split_pages_ = true;
+  if (pages == 0 || must_split || steps_as_it_is_ < steps_to_stay_open_) return 0;
   steps_as_it_is_ = 0;
   return pages;
 }

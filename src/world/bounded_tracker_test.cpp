@@ -53,24 +53,21 @@ class BoundedTrackerTest : public testing::Test {
   std::optional<BoundedTracker> tracker_;
 };
 
-TEST_F(BoundedTrackerTest, ARoomOfMiddlingStepsSoonStopsEscaping) {
+TEST_F(BoundedTrackerTest, ARoomOfMiddlingStepsEscapesOnlyOnce) {
   start();
-  EXPECT_GT(play(100, 100), 0);
-  EXPECT_EQ(play(100, 100), 0);
+  EXPECT_EQ(play(200, 100), 1);
   EXPECT_EQ(tracker_->tracked_pages(), kPages);
 }
 
 TEST_F(BoundedTrackerTest, ItDoesSoTooWhereAnEscapeLeavesLittleTimeForFaults) {
   start(2700ns, 95ns);
-  EXPECT_GT(play(100, 100), 0);
-  EXPECT_EQ(play(100, 100), 0);
+  EXPECT_EQ(play(200, 100), 1);
   EXPECT_GT(tracker_->tracked_pages(), kPages / 2);
 }
 
 TEST_F(BoundedTrackerTest, TracksMostOfAWorldWhoseStepsAreTooHeavyForAllOfIt) {
   start();
-  play(100, 300);
-  EXPECT_EQ(play(100, 300), 0);
+  EXPECT_EQ(play(200, 300), 1);
   EXPECT_THAT(tracker_->tracked_pages(),
               testing::AllOf(testing::Gt(kPages / 2), testing::Lt(kPages)));
 

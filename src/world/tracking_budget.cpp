@@ -56,12 +56,12 @@ size_t TrackingBudget::find_reach() const {
 }
 
 // Less than the reach is tracked only where that saves half of the scan.
-size_t TrackingBudget::worth_tracking(Writes writes) const {
+size_t TrackingBudget::worth_tracking(Writes writes, size_t whole_pages) const {
   if (writes.faults > std::max(kLightStepFaults, reach_ / kPagesWorthAFault)) return 0;
   const size_t least = std::min(reach_, world_pages_ / 2 + 1);
   for (size_t pages = reach_; pages >= least; pages = (huge_pages_in(pages) - 1) * kHugePagePages) {
     const size_t faults = writes.are_scattered ? writes.faults * pages / reach_ : writes.faults;
-    if (allows(with_margin(faults), pages, 0, allowance_)) return pages;
+    if (allows(with_margin(faults), pages, whole_pages, allowance_)) return pages;
   }
   return 0;
 }

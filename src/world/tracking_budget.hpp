@@ -14,7 +14,8 @@ struct Writes {
 };
 
 // Reckons how much of a world a step can afford to track. It is always the first part, since that
-// is where a game's globals and its oldest allocations are.
+// is where a game's globals and its oldest allocations are. `whole_pages` is how many huge pages,
+// the first, may still be unsplit.
 class TrackingBudget {
  public:
   // `is_huge` says whether a page was allocated as part of a huge one. Throws kSystem, with the
@@ -25,11 +26,10 @@ class TrackingBudget {
   // The most pages that are ever tracked: an escape takes longer the more there are.
   size_t reach() const { return reach_; }
   // The pages to track in a room whose steps are like this one, or none if it had better scan.
-  size_t worth_tracking(Writes writes) const;
+  size_t worth_tracking(Writes writes, size_t whole_pages = 0) const;
 
   Duration cost_of(size_t faults) const;
-  // What a step must have left to go on until the alarm's next ring, and escape then. Of the
-  // `pages` that are tracked, only the first `whole_pages` huge ones may still be unsplit.
+  // What a step must have left to go on until the alarm's next ring, and escape then.
   Duration reserve(size_t pages, size_t whole_pages) const;
   // Whether a step that has had this many faults may go on. Safe in a signal handler.
   bool allows(size_t faults, size_t pages, size_t whole_pages, Duration allowance) const;
