@@ -39,11 +39,13 @@ Checkpointer::Checkpointer(Shared& shared, const SessionStart& start)
                                        [this](const std::stop_token& stop) { run_urgent(stop); });
 }
 
+// The first thread may be waiting for the second.
 Checkpointer::~Checkpointer() {
-  urgent_thread_.request_stop();
-  urgent_bell_.ring();
   thread_.request_stop();
   shared_.checkpoint_wanted.ring();
+  thread_.join();
+  urgent_thread_.request_stop();
+  urgent_bell_.ring();
 }
 
 std::vector<Step> Checkpointer::steps() const {
@@ -74,13 +76,19 @@ std::future<format::Packed> Checkpointer::pack(format::Piece::Kind kind, Step st
       }
     }
   }
+  lock.unlock();
   const bool urgent =
       kind == format::Piece::SHORTCUT && earlier && basis.keys.size() <= kMostUrgentChunks;
-  Jobs& jobs = urgent ? urgent_jobs_ : jobs_;
-  jobs.emplace_back(
-      [this, kind, step, basis = std::move(basis)] { return encode(kind, step, basis); });
-  std::future<format::Packed> packed = jobs.back().get_future();
-  lock.unlock();
+  Job job([this, kind, step, basis = std::move(basis)] { return encode(kind, step, basis); });
+  return submit(std::move(job), urgent);
+}
+
+std::future<format::Packed> Checkpointer::submit(Job job, bool urgent) {
+  std::future<format::Packed> packed = job.get_future();
+  {
+    const std::lock_guard lock(mutex_);
+    (urgent ? urgent_jobs_ : jobs_).push_back(std::move(job));
+  }
   (urgent ? urgent_bell_ : shared_.checkpoint_wanted).ring();
   return packed;
 }
@@ -105,7 +113,7 @@ void Checkpointer::run_urgent(const std::stop_token& stop) {
 
 void Checkpointer::run_jobs(Jobs& jobs) {
   for (std::unique_lock lock(mutex_); !jobs.empty(); lock.lock()) {
-    std::packaged_task<format::Packed()> job = std::move(jobs.front());
+    Job job = std::move(jobs.front());
     jobs.pop_front();
     lock.unlock();
     job();
@@ -158,18 +166,27 @@ format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const E
   const std::span<const uint64_t> hashes = mirror_.block_hashes(step);
   format::CheckpointWriter writer(step, start_.world_bytes);
   Bytes bytes;
-  for (size_t index = 0; index < hashes.size(); ++index) {
+  const auto add_chunk = [&](size_t index) {
     if (index < earlier.chunks.size() && earlier.chunks[index].hash == hashes[index]) {
-      writer.reuse(earlier.chunks[index]);
-      continue;
+      return writer.reuse(earlier.chunks[index]);
     }
     ++chunks_encoded_;
     bytes.resize(std::min(format::kChunkBytes, start_.world_bytes - index * format::kChunkBytes));
     mirror_.read_block(step, index, bytes);
     const auto key = earlier.keys.find(index);
     writer.add(bytes, hashes[index], key == earlier.keys.end() ? nullptr : &key->second);
+  };
+  size_t next = 0;
+  const auto finish = [&] {
+    while (next < hashes.size()) add_chunk(next++);
+    return std::move(writer).finish(kind);
+  };
+  // A thread cannot raise its own priority, so it hands the rest over, and keeps the mirror still.
+  while (kind == format::Piece::BASE && next < hashes.size()) {
+    if (base_hurried_.exchange(false)) return submit(Job(finish), true).get();
+    add_chunk(next++);
   }
-  return std::move(writer).finish(kind);
+  return finish();
 }
 
 }  // namespace tickrec::link

@@ -12,8 +12,8 @@
 namespace tickrec::link {
 
 // Keeps a Mirror of the room's world up to date, and compresses its checkpoints on request. Both
-// happen on a thread that gives way to hashing. A small shortcut, which the answer to a mark waits
-// for, has a second thread to itself.
+// happen on a thread that gives way to hashing. What a press waits for has a second thread: a small
+// shortcut, or the rest of a base.
 class Checkpointer {
  public:
   // The checkpoint that a room offers to its first uplink is made before this returns.
@@ -22,6 +22,7 @@ class Checkpointer {
 
   std::vector<Step> steps() const;
   void want_checkpoint();
+  void hurry_base() { base_hurried_ = true; }
 
   // As RoomFeed::pack. `read` is called before this returns.
   std::future<format::Packed> pack(format::Piece::Kind kind, Step step,
@@ -35,8 +36,10 @@ class Checkpointer {
     std::map<size_t, format::CheckpointWriter::Key> keys;  // Of the chunks that have changed.
   };
 
-  using Jobs = std::deque<std::packaged_task<format::Packed()>>;  // Bounded by waiting callers.
+  using Job = std::packaged_task<format::Packed()>;
+  using Jobs = std::deque<Job>;  // Bounded by waiting callers.
 
+  std::future<format::Packed> submit(Job job, bool urgent);
   void run(const std::stop_token& stop);
   void run_urgent(const std::stop_token& stop);
   void run_jobs(Jobs& jobs);
@@ -54,6 +57,7 @@ class Checkpointer {
   world::Duration spent_copying_{};
   std::atomic<size_t> chunks_encoded_ = 0;  // Since the last checkpoint.
   std::atomic<bool> wanted_ = true;
+  std::atomic<bool> base_hurried_ = false;
 
   mutable std::mutex mutex_;  // Held only to read or change the three below.
   std::map<Step, std::vector<uint64_t>> chunk_hashes_;

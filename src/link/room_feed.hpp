@@ -54,6 +54,8 @@ class RoomFeed {
   // called only before the first suspension. Throws kUnavailable if the checkpoint has left memory.
   virtual os::Task<format::Packed> pack(format::Piece::Kind kind, Step step,
                                         std::optional<format::Piece> earlier, ReadObject read) = 0;
+  // A press waits for the base that is being packed, so the rest of that is no background work.
+  virtual void hurry_base() = 0;
 
   // ---- Clients ----
 

@@ -252,6 +252,20 @@ TEST_F(SharedFeedTest, EveryCheckpointRestoresToItsStepsHash) {
   EXPECT_THROW(pack(format::Piece::SHORTCUT, Step(1000), base), Error);
 }
 
+TEST_F(SharedFeedTest, ABaseIsTheSameAtWhicheverChunkItIsHurried) {
+  for (int count = 0; count < 30; ++count) step();
+  wait_for_checkpoint();
+  const format::Piece calm = pack(format::Piece::BASE, step_, std::nullopt);
+  ASSERT_EQ(hash_restored(calm), hashes_.at(step_));
+  for (int round = 0; round < 100; ++round) {
+    const std::jthread press([&] {
+      std::this_thread::sleep_for(round * 20us);
+      feed_->hurry_base();
+    });
+    ASSERT_EQ(pack(format::Piece::BASE, step_, std::nullopt).objects(0), calm.objects(0));
+  }
+}
+
 TEST_F(SharedFeedTest, ATicketCarriesTheKeyThatTheUplinkSees) {
   EXPECT_FALSE(room_->ticket(4));
   feed_->set_intake_address("10.0.0.1:9");

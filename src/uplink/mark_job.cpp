@@ -97,6 +97,7 @@ os::Task<> MarkJob::wait_for_history() {
     co_await context_.polled.wait();
   if (!context_.history.has_logged(step())) context_.log.flush();
   context_.checkpointer.poll();
+  if (context_.checkpointer.restarting_log()) session_.room.hurry_base();
   while (context_.checkpointer.restarting_log()) co_await context_.history.grew().wait();
   context_.pool.hurry();
   while (!context_.pool.ready()) co_await context_.pool.changed().wait();

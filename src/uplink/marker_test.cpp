@@ -39,6 +39,20 @@ TEST_F(Marks, APressKeepsItsWindowAndThenTheRest) {
   expect_rerun(pieces, {marked - 6000, marked + 100}, {answer_to(mark).holders[0]});
 }
 
+TEST_F(Marks, OnlyAPressThatWaitsForABaseHurriesIt) {
+  room.packing_time = 3s;
+  start_all();
+  play(1s);
+  EXPECT_EQ(room.bases_hurried, 0);
+  const MarkId first = press();
+  play(3s);
+  expect_saved(first);
+  EXPECT_EQ(room.bases_hurried, 1);
+
+  EXPECT_EQ(answer_to(press()).outcome, Outcome::kSaved);
+  EXPECT_EQ(room.bases_hurried, 1);
+}
+
 TEST_F(Marks, TheHintIsTheShortcutJustBeforeTheWindowIfThatIsReady) {
   start_all();
   play(35s);

@@ -75,6 +75,7 @@ class FakeRoom::Feed : public link::RoomFeed {
     co_await os::sleep(loop_, time);
     co_return packed;
   }
+  void hurry_base() override { ++room_.bases_hurried; }
 
   std::string intake_address() const override { return ""; }
   void set_intake_address(std::string_view /*address*/) override {}

@@ -52,7 +52,8 @@ class FakeRoom {
   std::vector<format::Object> checkpoint(Step step) const;
 
   const std::map<MarkId, link::Press>& unanswered() const { return unanswered_; }
-  size_t checkpoints_packed = 0;             // Or being packed.
+  size_t checkpoints_packed = 0;  // Or being packed.
+  size_t bases_hurried = 0;
   std::optional<os::Duration> packing_time;  // Of a checkpoint. Random and short if not set.
   std::function<void(const link::Press&, const link::Answer&)> on_answer;
 
