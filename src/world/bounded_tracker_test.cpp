@@ -31,12 +31,18 @@ class BoundedTrackerTest : public testing::Test {
     hashes_.refresh({});
   }
 
+  // Hidden from sanitizers, since page faults in their shadow memory would count as the step's.
+  __attribute__((no_sanitize("address", "thread"))) void scatter(size_t writes) {
+    char* const bytes = world_.bytes().data();
+    for (size_t count = 0; count < writes; ++count) ++bytes[writer_.below(kPages * kPageBytes)];
+  }
+
   // Returns how many of these steps escaped.
   uint64_t play(int steps, size_t writes) {
     const uint64_t before = tracker_->escapes();
     for (int count = 0; count < steps && !HasFailure(); ++count) {
       tracker_->begin_step(Capture::kAllowance);
-      writer_.scatter(writes);
+      scatter(writes);
       tracker_->end_step();
       tracker_->collect(hashes_, {});
       hashes_.next_step();

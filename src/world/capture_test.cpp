@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A world under capture. Where the kernel forbids tracking, every test here still holds.
+// A world under capture. Where the kernel forbids tracking, it is scanned.
 struct Captured {
   explicit Captured(size_t pages, Tracking tracking = Tracking::kAutomatic)
       : world(pages * kPageBytes),
@@ -40,6 +40,17 @@ struct Captured {
   Capture capture;
   TestWriter writer{world.bytes(), world.bytes().size()};
 };
+
+// Slow page faults or a lack of huge pages leave part of a world out of tracking's reach, and no
+// step is light there. So this halves the world until all of it is protected. It returns nothing
+// where writes are not tracked.
+std::unique_ptr<Captured> room_tracked_whole(size_t most_pages) {
+  for (size_t pages = most_pages;; pages /= 2) {
+    auto room = std::make_unique<Captured>(pages);
+    if (!room->capture.tracks_writes()) return nullptr;
+    if (PageMap(room->world.bytes()).written(PageMap::Then::kLeaveOpen).empty()) return room;
+  }
+}
 
 class CaptureTest : public testing::TestWithParam<Tracking> {};
 INSTANTIATE_TEST_SUITE_P(Trackers, CaptureTest,
@@ -114,26 +125,37 @@ TEST(Capture, TheBoundHoldsOnAnotherThreadThatBlocksSignals) {
 }
 
 TEST(Capture, TrackingResumesAfterAHeavyStep) {
-  Captured room(4096);
-  room.check([&] { room.writer.scatter(5000); });
+  const auto room = room_tracked_whole(4096);
+  if (!room) GTEST_SKIP() << "writes are not tracked";
+  room->check([&] { room->writer.scatter(5000); });
   bool hashed_at_once = false;
   for (int count = 0; count < 1000 && !hashed_at_once; ++count) {
-    hashed_at_once = room.run([&] { room.writer.scatter(2); }).has_value();
-    room.wait_for_idle_scan();
-    room.capture.settle();
+    hashed_at_once = room->run([&] { room->writer.scatter(2); }).has_value();
+    room->wait_for_idle_scan();
+    room->capture.settle();
   }
-  EXPECT_EQ(hashed_at_once, room.capture.tracks_writes());
+  EXPECT_TRUE(hashed_at_once);
 }
 
 TEST(Capture, ALightRoomWithNoIdleTimeRecoversFromAHeavyStep) {
-  Captured room(10'000);
-  room.run([&] { room.writer.scatter(5000); });
+  const auto room = room_tracked_whole(10'000);
+  if (!room) GTEST_SKIP() << "writes are not tracked";
+  room->run([&] { room->writer.scatter(5000); });
   bool hashed_at_once = false;
   for (int count = 0; count < 1000 && !hashed_at_once; ++count) {
-    room.capture.settle(Deadline(Capture::kCatchUp));
-    hashed_at_once = room.run([&] { room.writer.scatter(2); }).has_value();
+    room->capture.settle(Deadline(Capture::kCatchUp));
+    hashed_at_once = room->run([&] { room->writer.scatter(2); }).has_value();
   }
-  EXPECT_EQ(hashed_at_once, room.capture.tracks_writes());
+  EXPECT_TRUE(hashed_at_once);
+}
+
+TEST(Capture, WithoutTrackingEvenALightStepIsLeftToTheIdleTime) {
+  Captured room(4096, Tracking::kScan);
+  for (int count = 0; count < 1000; ++count) {
+    ASSERT_EQ(room.run([&] { room.writer.scatter(2); }), std::nullopt);
+    if (count % 100 == 0) room.wait_for_idle_scan();
+    room.capture.settle(Deadline(Capture::kCatchUp));
+  }
 }
 
 TEST(Capture, SeesWritesBySystemCallsAndOtherThreads) {
@@ -143,12 +165,14 @@ TEST(Capture, SeesWritesBySystemCallsAndOtherThreads) {
 }
 
 TEST(Capture, TheAuditFindsAWriteThatTrackingCannotSee) {
-  Captured room(1000);
-  room.world.bytes()[3'000'000] = 1;
-  if (room.capture.tracks_writes()) PageMap(room.world.bytes()).protect(0, 1000);
-  for (int count = 0; count < 10'000 && room.capture.tracks_writes(); ++count) room.run([] {});
-  EXPECT_FALSE(room.capture.tracks_writes());
-  room.check([] {});
+  const auto room = room_tracked_whole(1000);
+  if (!room) GTEST_SKIP() << "writes are not tracked";
+  const std::span<char> world = room->world.bytes();
+  world[world.size() * 3 / 4] = 1;
+  PageMap(world).protect(0, world.size() / kPageBytes);
+  for (int count = 0; count < 10'000 && room->capture.tracks_writes(); ++count) room->run([] {});
+  EXPECT_FALSE(room->capture.tracks_writes());
+  room->check([] {});
 }
 
 void capture_without(int system_call) {

@@ -53,7 +53,9 @@ class MirrorTest : public testing::Test {
   Mapping space_{MemoryFile("tray", kPages* kPageBytes), Mapping::Access::kReadWrite};
   Bell filled_;
   TrayFiller filler_{world_.bytes(), *bulletin_, *tray_, space_.bytes(), filled_};
-  Capture capture_{world_.memory(), step_, *bulletin_};
+  Bell scanned_;
+  Capture capture_{world_.memory(), step_, *bulletin_, Tracking::kAutomatic,
+                   [this](Step) { scanned_.ring(); }};
   TestWriter writer_{world_.bytes(), 5};
   std::map<Step, StateHash> hashes_{{step_, *capture_.settle()}};
 };
@@ -117,7 +119,13 @@ TEST_F(MirrorTest, DropsTheOldestWhenMemoryIsShort) {
 TEST_F(MirrorTest, RecoversWhenItMissesAChange) {
   Mirror mirror(*tray_, space_.bytes(), {.steps = 20, .undo_bytes = limits::kWorldBytes});
   catch_up(mirror);
-  step([&] { world_.bytes()[0] = 1; });
+  capture_.begin_step();
+  world_.bytes()[0] = 1;
+  capture_.end_step();
+  ++step_;
+  // A scan that was cut off could post the change again, after it has been taken away.
+  ASSERT_TRUE(scanned_.wait_until([&] { return bulletin_->hash_of(step_).has_value(); }, 10min));
+  hashes_[step_] = *capture_.settle();
   bulletin_->take_changed(0);
   EXPECT_EQ(catch_up(mirror), std::nullopt);
   EXPECT_EQ(catch_up(mirror), Step(1));
