@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 
 // A game that rewrites pages with the bytes they had looks light to a scan, but is not.
 constexpr uint32_t kHastyResumeSteps = 4;
-constexpr uint32_t kMostStepsOpen = 256;
+constexpr uint32_t kMostStepsToWait = 256;
 
 // What the last step that was hashed wrote in these blocks. A scan that was short of idle time is
 // taken as a sample. A light room then needs tracking most of all, since only under tracking can a
@@ -18,15 +18,18 @@ Writes last_writes(const PageHashes& hashes, size_t blocks) {
   size_t scanned = 0;
   size_t written = 0;
   size_t faults = 0;
+  size_t faults_in_first_half = 0;
   for (size_t block = 0; block < blocks; ++block) {
     if (hashes.stale(block) != 0) continue;
     ++scanned;
     if (hashes.changed(block) == 0 || stays_open(~PageSet{0}, hashes.hot(block))) continue;
     ++written;
     faults += std::popcount(hashes.changed(block));
+    if (block < blocks / 2) faults_in_first_half = faults;
   }
   if (scanned == 0) return {};
-  return {.faults = faults * blocks / scanned, .are_scattered = 2 * written > scanned};
+  return {.faults = faults * blocks / scanned,
+          .are_scattered = 2 * written > scanned && 5 * faults_in_first_half < 3 * faults};
 }
 
 }  // namespace
@@ -101,7 +104,7 @@ void BoundedTracker::collect(PageHashes& hashes, Deadline deadline) {
 
 void BoundedTracker::note_an_escape() {
   const bool was_hasty = steps_as_it_is_ <= kHastyResumeSteps;
-  steps_to_stay_open_ = was_hasty ? std::min(2 * steps_to_stay_open_, kMostStepsOpen) : 1;
+  steps_to_wait_ = was_hasty ? std::min(2 * steps_to_wait_, kMostStepsToWait) : 1;
   steps_as_it_is_ = 0;
 }
 
@@ -110,12 +113,12 @@ void BoundedTracker::note_an_escape() {
 size_t BoundedTracker::choose_pages(const PageHashes& hashes) {
   const Writes writes = last_writes(hashes, block_count(reach()));
   const size_t pages = budget_.worth_tracking(writes);
-  if (tracked_pages_ > 0) return pages == reach() ? pages : tracked_pages_.load();
+  if (tracked_pages_ > 0 && pages < reach()) return tracked_pages_;
 
-  // While huge pages are in the way, resuming would only bring the next escape.
+  // While huge pages are in the way, tracking more would only bring the next escape.
   const bool must_split = budget_.worth_tracking(writes, whole_pages_) < pages;
   if (must_split) wants_split_pages_ = true;
-  if (pages == 0 || must_split || steps_as_it_is_ < steps_to_stay_open_) return 0;
+  if (pages == 0 || must_split || steps_as_it_is_ < steps_to_wait_) return tracked_pages_;
   steps_as_it_is_ = 0;
   return pages;
 }

@@ -50,8 +50,8 @@ class BoundedTracker {
   std::optional<FaultAlarm> alarm_;
   std::thread::id alarm_thread_;
 
-  uint32_t steps_as_it_is_ = 0;  // Since it last escaped or resumed.
-  uint32_t steps_to_stay_open_ = 1;
+  uint32_t steps_as_it_is_ = 0;  // Since what is tracked last changed.
+  uint32_t steps_to_wait_ = 1;   // Before it tracks more.
   bool wants_split_pages_ = false;
 
   // Shared with the alarm, which runs on the same thread.

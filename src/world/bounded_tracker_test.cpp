@@ -32,17 +32,17 @@ class BoundedTrackerTest : public testing::Test {
   }
 
   // Hidden from sanitizers, since page faults in their shadow memory would count as the step's.
-  __attribute__((no_sanitize("address", "thread"))) void scatter(size_t writes) {
+  __attribute__((no_sanitize("address", "thread"))) void scatter(size_t writes, size_t pages) {
     char* const bytes = world_.bytes().data();
-    for (size_t count = 0; count < writes; ++count) ++bytes[writer_.below(kPages * kPageBytes)];
+    for (size_t count = 0; count < writes; ++count) ++bytes[writer_.below(pages * kPageBytes)];
   }
 
-  // Returns how many of these steps escaped.
-  uint64_t play(int steps, size_t writes) {
+  // Returns how many of these steps escaped. They write among the first `pages`.
+  uint64_t play(int steps, size_t writes, size_t pages = kPages) {
     const uint64_t before = tracker_->escapes();
     for (int count = 0; count < steps && !HasFailure(); ++count) {
       tracker_->begin_step(Capture::kAllowance);
-      scatter(writes);
+      scatter(writes, pages);
       tracker_->end_step();
       tracker_->collect(hashes_, {});
       hashes_.next_step();
@@ -79,6 +79,21 @@ TEST_F(BoundedTrackerTest, TracksMostOfAWorldWhoseStepsAreTooHeavyForAllOfIt) {
 
   play(3, 5);
   EXPECT_EQ(tracker_->tracked_pages(), kPages);
+}
+
+TEST_F(BoundedTrackerTest, ALightStepNowAndThenDoesNotBringAnEscapeEachTime) {
+  start();
+  uint64_t escapes = 0;
+  for (int round = 0; round < 50; ++round) {
+    escapes += play(6, 300);
+    escapes += play(1, 5);
+  }
+  EXPECT_LT(escapes, 25);
+}
+
+TEST_F(BoundedTrackerTest, WritesThatCrowdTheFirstPartAreNotTakenForScattered) {
+  start();
+  EXPECT_EQ(play(200, 260, 6000), 1);
 }
 
 TEST_F(BoundedTrackerTest, NoWriteIsMissedAsTheTrackedPartNarrowsAndWidens) {
