@@ -51,6 +51,8 @@ def be_a_machine(options: argparse.Namespace) -> int | None:
             threads += upkeep_rooms.start(machine, desk)
         if machine.index in plan.heavy_machines:
             threads.append(machine.thread(heavy_rooms.keep_running, machine, desk))
+        if machine.index in plan.marked_heavy_machines:
+            threads.append(machine.thread(heavy_rooms.keep_marking, machine, desk))
         for thread in threads:
             thread.join()
         machine.thread(desk.sweep).join()

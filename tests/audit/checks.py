@@ -338,6 +338,17 @@ def heavy_rooms_have_no_more_slow_steps_than_unrecorded(evidence: Evidence) -> C
         yield brief, unless(recorded <= unrecorded, f"{recorded} slow steps, against {unrecorded}")
 
 
+@about_time
+@met_only_in("long")
+def heavy_rooms_hash_nine_steps_in_ten(evidence: Evidence) -> Cases:
+    """A room that hashed nothing would have no slow step, and a stated reason to refuse a press."""
+    for room in evidence["heavy"]:
+        hashes = list(evidence.live[room["session"]].values())
+        unhashed = hashes.count(UNHASHED)
+        yield {"session": room["session"]}, unless(10 * unhashed <= len(hashes),
+                                                   f"{unhashed} of {len(hashes)} are unhashed")
+
+
 @check
 def programs_end_only_when_told(evidence: Evidence) -> Cases:
     for death in evidence["server_died"]:

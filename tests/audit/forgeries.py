@@ -159,7 +159,7 @@ HONEST_REVIEW = {
     "newest filler": {**FILLER, "session": "newest", "t": 60},
     "before the copy came": {**EVICTED, "session": "newest", "machine": 2, "t": 79},
     "late copy": {**EVICTED, "session": "copied", "machine": 2, "t": 80},
-    "heavy": {"recorded_us": [500, 2300, 9000], "unrecorded_us": [300, 300, 2301]},
+    "heavy": {"session": "s", "recorded_us": [500, 2300, 9000], "unrecorded_us": [300, 300, 2301]},
     "prove": {**ASKED, "command": "prove", "case": "cured", "code": 0,
               "got": {"verdict": "proved"}},
     "batch": {**ASKED, "command": "batch", "case": "dodged", "code": 125,
@@ -179,6 +179,7 @@ REVIEW_LIES = [
     ("the_oldest_history_is_evicted_first", "placed", {"recorders": ["three:1"]}),
     ("heavy_rooms_have_no_more_slow_steps_than_unrecorded", "heavy",
      {"recorded_us": [500, 2301, 9000]}),
+    ("heavy_rooms_hash_nine_steps_in_ten", "last steps", {"hashes": "-" * 13 * 8 + HASHES[104:]}),
     ("proofs_and_batches_give_the_right_verdict", "prove", {"case": "passed only before"}),
     ("proofs_and_batches_give_the_right_verdict", "batch", {"code": 0}),
     *(("proofs_and_batches_give_the_right_verdict", "old batch", {"got": {}, **lie})

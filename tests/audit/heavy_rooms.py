@@ -1,13 +1,16 @@
 """Rooms of 40 MB that write much, each followed by the same room unrecorded."""
 import itertools
 import subprocess
+import time
 
 from desk import Desk
-from machine import Machine
-from rooms import Room, cost_us, events_of
+from machine import PATIENCE_S, Machine
+from rooms import STEPS_PER_S, Room, cost_us, events_of
 
 STEPS = 240
 WRITES = (("clustered", 16), ("scattered", 96), ("sweep", 1000))  # 96 kB are 1,500 records.
+PARTLY_TRACKED_KB = 19.2  # 300 records, so that only the first part of the world is tracked.
+LEAD_STEPS = 60
 
 
 def unrecorded_costs_us(machine: Machine, flags: list[object]) -> list[int]:
@@ -31,3 +34,41 @@ def keep_running(machine: Machine, desk: Desk) -> None:
             desk.rerun_steps(room)
             room.note("heavy", pattern=pattern, recorded_us=room.costs_us,
                       unrecorded_us=unrecorded_costs_us(machine, flags))
+
+
+def note_presses(room: Room, steps: list[int]) -> None:
+    """Of a room that presses F8 itself after these steps. It ends once they are answered."""
+    deadline = time.monotonic() + PATIENCE_S
+
+    def is_running() -> bool:
+        return room.process.poll() is None and time.monotonic() < deadline
+    for press, step in enumerate(steps, 1):
+        while room.last_step < step and is_running():
+            time.sleep(0.01)
+        room.note("press", press=press, lead_steps=LEAD_STEPS)
+        room.note("pressed", press=press, step=step)
+    while (len(room.answers) < len(steps) or room.last_step < STEPS) and is_running():
+        time.sleep(0.05)
+    room.note("answers_awaited")
+    room.process.terminate()
+
+
+def keep_marking(machine: Machine, desk: Desk) -> None:
+    """Each room's first press comes while its first base is still being made."""
+    dice = machine.dice("marked heavy")
+    while machine.under_load():
+        flags = ["--world-mb", 40, "--players", 64, "--dirty-pattern", "scattered",
+                 "--dirty-kb-per-step", PARTLY_TRACKED_KB, "--unique-percent", 2,
+                 "--seed", dice.randrange(1 << 30)]
+        steps = [dice.choice((1, 2, 3, dice.randrange(4, STEPS_PER_S))),
+                 *sorted(dice.sample(range(STEPS_PER_S, STEPS), 3)), STEPS]
+        room = Room(machine, desk, "synthetic", *flags, "--lead-steps", LEAD_STEPS,
+                    "--mark", *steps)
+        if room.session:
+            room.note("fate", fate="marked_heavy")
+            note_presses(room, steps)
+        room.wait()
+        if room.session:
+            desk.rerun_steps(room)
+            room.note("heavy", pattern="scattered", recorded_us=room.costs_us,
+                      unrecorded_us=unrecorded_costs_us(machine, [*flags, "--steps", STEPS]))

@@ -8,6 +8,7 @@ import checks, upkeep_checks, history_checks, review_checks, access_checks  # no
 from checking import ABOUT_TIME, CHECKS, DIFFERS, OK, ONLY_MET_IN
 from evidence import Evidence
 from record import Event
+from rooms import STEPS_PER_S
 
 EXAMPLES = 3
 
@@ -41,6 +42,12 @@ def finished_reruns(evidence: Evidence) -> list[Event]:
     return [rerun for rerun in evidence["rerun"] if rerun["code"] in (OK, DIFFERS)]
 
 
+def rerun_heavy_marks(evidence: Evidence) -> list[Event]:
+    marks = {rerun.get("mark") for rerun in finished_reruns(evidence)} & evidence.saved.keys()
+    return [mark for mark in map(evidence.saved.get, marks)
+            if evidence.fates.get(mark["session"]) == "marked_heavy"]
+
+
 def shortfalls(evidence: Evidence, cases: dict[str, int]) -> Iterator[str]:
     plan = evidence.plan
     yield from (f"the audit itself failed: {error['text']}" for error in evidence["audit_error"])
@@ -50,6 +57,9 @@ def shortfalls(evidence: Evidence, cases: dict[str, int]) -> Iterator[str]:
         yield f"fewer than {plan.size.least_reruns} re-runs finished"
     if not any(status["evicted_bytes"] for status in evidence["status"]):
         yield "nothing was evicted"
+    are_early = {mark["step"] < STEPS_PER_S for mark in rerun_heavy_marks(evidence)}
+    if plan.marked_heavy_machines and are_early != {True, False}:
+        yield "40 MB rooms' marks were not re-run both from their first second and from later"
     boots = evidence.all_by("boot", "machine")
     destroyed = {index for f in evidence.faults if f.kind == "destroy" for index in f.machines}
     for fault in plan.owners_faults():
