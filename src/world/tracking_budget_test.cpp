@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/error.hpp"
-#include "world/mapping.hpp"
+#include "world/capture.hpp"
 
 namespace tickrec::world {
 namespace {
@@ -28,6 +28,14 @@ TEST(TrackingBudget, ReachesAsFarAsAnEscapeCanLift) {
   EXPECT_EQ(budget_for(100'000).reach(), 20 * kHugePagePages);
   EXPECT_EQ(budget_for(kPages, false).reach(), 7 * kHugePagePages);
   EXPECT_THROW(budget_for(kPages, true, 20us), Error);
+}
+
+TEST(TrackingBudget, TheReferenceRoomIsTrackedWholeOnAUsualMachine) {
+  for (const Duration timed : {500ns, 1100ns, 1600ns}) {
+    const TrackingBudget budget(TrackingCosts::from_warm_fault(timed), Capture::kAllowance, kPages,
+                                [](size_t) { return true; });
+    EXPECT_EQ(budget.worth_tracking({5, false}), kPages);
+  }
 }
 
 TEST(TrackingBudget, TracksLessOfAWorldTheMoreItsStepsWrite) {

@@ -9,7 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Faults are timed with warm caches.
 constexpr int kColdFactor = 2;
 constexpr Duration kLeastFaultCost = 2200ns;
 constexpr size_t kPagesTimed = 64;
@@ -37,18 +36,23 @@ Duration time_a_fault() {
     }
     best = std::min<Duration>(best, (thread_cpu_time() - start) / kPagesTimed);
   }
-  return best * kColdFactor;
+  return best;
 }
 
 }  // namespace
 
 TrackingCosts TrackingCosts::measure() {
-  Duration fault = time_a_fault();
-  for (int timings = 1; fault > kLeastFaultCost * 5 / 4 && timings < kMostTimings; ++timings) {
+  Duration timed = time_a_fault();
+  for (int timings = 1; timings < kMostTimings; ++timings) {
+    if (timed * kColdFactor <= kLeastFaultCost * 5 / 4) break;
     std::this_thread::sleep_for(kPauseBetweenTimings);
-    fault = std::min(fault, time_a_fault());
+    timed = std::min(timed, time_a_fault());
   }
-  fault = std::max(fault, kLeastFaultCost);
+  return from_warm_fault(timed);
+}
+
+TrackingCosts TrackingCosts::from_warm_fault(Duration timed) {
+  const Duration fault = std::max(timed * kColdFactor, kLeastFaultCost);
   return {.fault = fault,
           .split = fault * kFaultsPerSplit,
           .huge_lift = fault / kHugeLiftsPerFault,

@@ -6,9 +6,10 @@ namespace tickrec::world {
 
 // What tracking costs a step, with the cold caches that a step meets.
 struct TrackingCosts {
-  // Times some page faults on this machine, and reckons all else in proportion. Throws as
-  // WriteTracker does.
+  // Times some page faults on this machine. Throws as WriteTracker does.
   static TrackingCosts measure();
+  // Reckons everything in proportion to a fault that was timed with warm caches.
+  static TrackingCosts from_warm_fault(Duration timed);
 
   Duration fault;
   // Splitting the mapping of a huge page, which the first tracked write to it does.
