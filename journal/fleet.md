@@ -108,7 +108,20 @@ Listing and hashing on another thread might halve the 65 µs, and would report e
 
 The busiest room's first press took 8 s to be answered at b7341d8, on 100 machines and on 20. In the first case 6.6 s passed before its hold began. We did
 not trace that, but the base is compressed at a low priority, on a core that is making five worlds and receiving others' bases. Raising that priority for a
-waiting press was not built, since it would take time from the scanners.
+waiting press was at first not built, since it would take time from the scanners.
+
+Sampling each thread then showed the core full for 10 s, with about 0.7 s of compression to do for five or six rooms. So a press now
+hands the rest of its base to a thread of the uplink's own priority (966a1c6). These are the first 16 s on 20 machines, with 11 presses in the
+first 10 s, alternately:
+
+| | Before (e6642db) | After (04f4314) |
+|---|--:|--:|
+| Median acknowledgement, s | 3.4, 2.7, 3.1 | 4.0, 2.3, 2.7 |
+| The worst | Over 10 in all three | Over 10, 6.6, 7.1 |
+| Unhashed steps | 0 | 0 |
+
+That is less than we hoped, and the medians do not differ. In one more run the first presses still waited 1.9 to 3.5 s for their base, and then 3.8 to 6 s for
+their hold. The uplink gives way to the rooms, and has little of such a core whichever thread it uses.
 
 ## Why not 1,000 machines
 

@@ -48,7 +48,7 @@ the steps' processor time less the arithmetic was 903 µs at p99.9 against 626, 
 was taken out. [On one-core machines](fleet.md#the-tick-gate) it had an eighth of the slow steps, and twice the p99.9.
 The cure was [a private world](private-world.md).
 
-## Other rooms' scans: still open
+## Other rooms' scans
 
 In `faults.toml` the slow steps are Ashfall's, and the time is in the game's own code, which waits mostly for
 memory. Recording's own part is about 0.13 ms. The other 24 rooms each read 40 MB after every step. These are
@@ -70,6 +70,22 @@ Unrecorded copies beside the scanning rooms (`--with-control`) had 0, 1 and 2 sl
 Tracking looked best, and was built (c54ccb1). Two whole runs had 1,250 and 10 slow steps. In the
 first the machine was slow throughout, and 618 were the tracked rooms' own: 0.8 ms leaves too little margin.
 On a busy machine their 313 faults a step also met page locks, 9 times in 42,500 steps. It was taken out (c16cbab).
+Once page locks were gone, [tracking a part](tracking-a-part.md) cured most of it.
+
+## Ashfall on a crowded core: still open
+
+On 20 one-core machines with five or six rooms each, Ashfall had 63 slow steps of 86,000, and 8 with recording off (e6642db). It takes
+a page fault in fewer than half of its steps, so we suspected its split huge pages. Then we kept each step's times, in a run of 100 s:
+
+| The recorded step was | Steps | Added: median and p99.9, µs | Over 2 ms |
+|---|--:|--:|--:|
+| Not preempted, nor was its twin | 5,544 | 162, 881 | 0 |
+| Not preempted, but its twin was | 11,053 | 132, 1,167 | 2 |
+| Preempted, and its twin was not | 889 | 338, 1,761 | 0 |
+| Preempted, and so was its twin | 10,201 | 328, 2,288 | 14 |
+
+So most are steps that lost the processor, and presumably their caches with it. Recording makes that likelier only by making the core
+busier. We did not trace who preempts. Stopping recorders and uplinks from doing so would delay every acknowledgement, and was not built.
 
 ## Unhashed steps
 
