@@ -4,6 +4,55 @@ The simulation and the load driver were written alongside the product, and could
 [tests/audit](../tests/audit/README.md) was written from the requirements, the docs and `--help` alone. It drives
 only programs that a user has, and judges afterwards, so a record can be judged again by a better check.
 
+## The runs at d7a19f3
+
+Each ran once, with seed 1, against 59 checks, and `forge` caught all 100 forged records. The local ones had `--isolate` and a 32-core
+computer, and the upkeep run starts on 9acff06. **Both long runs failed on the 2 ms, and on nothing else.**
+
+| Run | Load average | Re-runs | Marks | Mismatches | Marks lost | Steps over 2 ms: light and marked 40 MB; other 40 MB | Verdict |
+|---|---|---|---|---|---|---|---|
+| Long | 3 to 15 | 28,908 | 4,626 | 0 | 0 | 1 of 86,020; 0 of 3,600 | Failed: finding 4 |
+| Upkeep | 5 to 17 | 17,378 | 4,706 | 0 | 0 | 0 of 24,924 | Passed |
+| Long, on separate machines | | 18,796 | 4,297 | 0 | 0 | 3 of 85,572; 2 of 3,600 | Failed: findings 4 and 24 |
+
+None of the six slow steps was blocked, and the record does not show what took their time. The unrecorded twins of the 40 MB rooms
+had no step over 1 ms, in 7,200 in each run.
+
+| Run | Machine | Room | Step | CPU time, ms |
+|---|---|---|---|---|
+| Local | 10 | 2 MB, 125 scattered writes | 17 | 5.5 |
+| Separate | 9 | 1 MB, with a flood of screenshots | 29 and 400 | 2.1 and 11.1 |
+| Separate | 9 | Two of 40 MB that sweep | 119; 206 | 3.1; 2.5 |
+| Separate | 10 | 40 MB, 300 scattered writes | 20 | 3.3 |
+
+The separate machines were as at d64ca35, but that one recorder's had Linux 6.18. Each fault came within 0.7 s of the schedule, and late in
+the run the median machine used 28% of its cores. 394 of 4,650 presses were refused as "share full", none with the shares under 80%.
+
+Since e8ec7a9 the long run also has 40 MB rooms with 300 scattered writes a step, so that only their first part is tracked.
+Each is pressed five times, first within a second of its start. Before, no 40 MB room was marked.
+
+| These rooms, 15 in each run | Local | Separate machines |
+|---|---|---|
+| Marks, all re-run; those from the first second | 66; 15 | 65; 13 |
+| Presses refused as "share full" | 9 | 10 |
+| A press in the first second was saved after, ms: median and worst | 106, 836 | 132, 678 |
+| A step, µs: median and p99 | 655, 908 | 653, 978 |
+| The same unrecorded | 124, 202 | 115, 205 |
+
+No 40 MB room had an unhashed step. None started on a crowded core, so these runs show that a hurried base is exact, but not what hurrying saves.
+
+### Changes to other tests
+
+The audit's author, who wrote none of these, read each and tried two against broken products.
+
+| Commit | As strict? |
+|---|---|
+| aecf67e | Yes, as far as was tried. With a scanner that never scans, `test_clients` and `test_api` pass both before and after it. `Room.HeavyStepsBackToBackAreAllHashedIfTheServerAwaitsEach` and `Capture.TrackingResumesAfterAHeavyStep` then wait for a hash that never comes. The audit would have excused it, so it now has `heavy_rooms_hash_nine_steps_in_ten` |
+| cbdec54 | Yes: it finds the same processes |
+| 26eb193 | Yes: the same assertions, and one more mark that the search must leave out |
+| f4c5fd3 | Yes: it still wants exactly one recording |
+| a15b124 | **Not quite.** Its tests shrink their world to what the code under test can track, so they no longer noticed costs that were reckoned three or four times too high. d7a19f3 added a test that does. A fault that is *timed* three times too high still passes all of `world_test` |
+
 ## The runs at d64ca35
 
 Each ran once, against 58 checks. The local ones had `--isolate` and a 32-core computer, and the upkeep runs start on 9acff06.
@@ -165,6 +214,7 @@ Only their verdicts were kept. None had a mismatch or a lost mark.
 | 21 | In the short run, a server that had just started gave `/metrics` to a revoked token | Fixed in af3e8a2 |
 | 22 | A 12 MB room with many presses pending dropped checkpoints from its full buffer, and no screenshot: at b4e325f a room of 9acff06 while one recorder was up, and at b7341d8 one of that commit, once, on full shares | Fixed in befccdb. Rooms of 9acff06 still have it, and one failed an upkeep run at d64ca35. See below |
 | 23 | A gateway that was deaf for 4 s listed a mark released meanwhile, once, 0.3 s after it could hear again. It said that five recorders were silent | Fixed in 1ab6ca8. Not seen in the two upkeep runs at d64ca35 |
+| 24 | A 40 MB room that sweeps through 244 pages a step is tracked in part, which capture.md says only of scattered writes. While the sweep is in that part a step takes about 1.1 ms, and 0.3 ms elsewhere. From d64ca35 to d7a19f3 its p99 went from 0.33 to 1.20 ms locally, and from 0.75 to 1.32 ms on separate machines, where two steps passed 2 ms | **Open** |
 
 For finding 4, 30 recorded rooms ran beside 30 unrecorded ones: 2 of 210,000 recorded steps were blocked for
 over 2 ms, and 0 of 210,000 unrecorded. That is too few to be sure that recording is the cause. In one audit,
