@@ -55,9 +55,11 @@ size_t TrackingBudget::find_reach() const {
   return whole * kHugePagePages;
 }
 
-// Less than the reach is tracked only where that saves half of the scan.
+// Less than the reach is tracked only where that saves half of the scan, and only scattered writes
+// have fewer faults for it.
 size_t TrackingBudget::worth_tracking(Writes writes, size_t whole_pages) const {
-  if (writes.faults > std::max(kLightStepFaults, reach_ / kPagesWorthAFault)) return 0;
+  const bool is_sparse = writes.are_scattered && writes.faults <= reach_ / kPagesWorthAFault;
+  if (writes.faults > kLightStepFaults && !is_sparse) return 0;
   const size_t least = std::min(reach_, world_pages_ / 2 + 1);
   for (size_t pages = reach_; pages >= least; pages = (huge_pages_in(pages) - 1) * kHugePagePages) {
     const size_t faults = writes.are_scattered ? writes.faults * pages / reach_ : writes.faults;

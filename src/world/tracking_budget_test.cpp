@@ -46,8 +46,10 @@ TEST(TrackingBudget, TracksLessOfAWorldTheMoreItsStepsWrite) {
   EXPECT_EQ(budget.worth_tracking({1500, true}), 0);
 }
 
-TEST(TrackingBudget, ExpectsAllOfAClusterInAnyPart) {
-  EXPECT_EQ(budget_for(kPages).worth_tracking({300, false}), 0);
+TEST(TrackingBudget, ScansARoomThatSweepsThroughItsWorld) {
+  for (const size_t faults : {170, 244, 300}) {
+    EXPECT_EQ(budget_for(kPages).worth_tracking({faults, false}), 0) << faults;
+  }
 }
 
 TEST(TrackingBudget, ScansASmallWorldRatherThanFaultOnMuchOfIt) {
