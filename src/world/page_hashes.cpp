@@ -11,9 +11,6 @@ constexpr auto kRelaxed = std::memory_order_relaxed;
 
 // One thread reads this much in under a third of a 33 ms step.
 constexpr size_t kBytesPerScanner = 96 * limits::kMiB;
-// A scan begins this much late at most, and the vigil lasts until the next step's.
-constexpr Duration kNap = std::chrono::milliseconds(1);
-constexpr Duration kVigil = std::chrono::milliseconds(60);
 
 }  // namespace
 
@@ -24,18 +21,20 @@ PageHashes::PageHashes(std::span<const char> world, Bulletin& bulletin,
       on_scanned_(std::move(on_scanned)),
       blocks_(block_count(world.size() / kPageBytes)),
       hashes_(world.size() / kPageBytes),
-      offered_(hashes_.size()),
-      bell_(kNap, kVigil) {
+      offered_(hashes_.size()) {
   mark_stale(0, hashes_.size());
   const size_t count = std::min<size_t>(world.size() / kBytesPerScanner + 1, usable_processors());
   for (size_t first = 0; first < count; ++first) {
     // As nice as the tick thread and no nicer: hashing outranks compression, uploads and re-runs.
     scanners_.push_back(start_background_thread(
-        "tickrec-scan", 0, [this, first, count](const std::stop_token& stop) {
-          uint32_t served = 0;
-          bell_.serve(stop, [&] { scan_blocks(first, count, served); });
-        }));
+        "tickrec-scan", 0,
+        [this, first, count](const std::stop_token& stop) { serve_scans(first, count, stop); }));
   }
+}
+
+PageHashes::~PageHashes() {
+  for (std::jthread& scanner : scanners_) scanner.request_stop();
+  bell_.ring();
 }
 
 std::optional<StateHash> PageHashes::hash() const {
@@ -108,14 +107,22 @@ void PageHashes::mark_fresh(size_t block) {
 }
 
 // A scanning thread takes no lock and changes no mapping, so its being starved delays nobody.
-void PageHashes::scan_blocks(size_t first_block, size_t stride, uint32_t& served) {
-  const uint32_t scan = scan_;
-  if (scan % 2 == 0 || std::exchange(served, scan) == scan) return;
-  if (courtesy_.is_owed(Whereabouts::now())) std::this_thread::sleep_for(Courtesy::kLength);
-  for (size_t block = first_block; block < blocks_.size() && scan_ == scan; block += stride) {
-    offer(block, scan);
+void PageHashes::serve_scans(size_t first_block, size_t stride, const std::stop_token& stop) {
+  for (uint32_t served = 0;;) {
+    const uint32_t rung = bell_.count();
+    if (stop.stop_requested()) return;
+    const uint32_t scan = scan_;
+    if (scan % 2 == 0 || scan == served) {
+      bell_.wait(rung);
+      continue;
+    }
+    served = scan;
+    if (courtesy_.is_owed(Whereabouts::now())) std::this_thread::sleep_for(Courtesy::kLength);
+    for (size_t block = first_block; block < blocks_.size() && scan_ == scan; block += stride) {
+      offer(block, scan);
+    }
+    post_if_complete(scan);
   }
-  post_if_complete(scan);
 }
 
 void PageHashes::offer(size_t block, uint32_t scan) {

@@ -5,7 +5,7 @@
 
 #include "world/bulletin.hpp"
 #include "world/courtesy.hpp"
-#include "world/quiet_bell.hpp"
+#include "world/threads.hpp"
 
 namespace tickrec::world {
 
@@ -20,6 +20,7 @@ class PageHashes {
   // Every page starts stale. `on_scanned` is called, on a scanning thread, when the threads have
   // finished a step's hash and posted it.
   PageHashes(std::span<const char> world, Bulletin& bulletin, std::function<void(Step)> on_scanned);
+  ~PageHashes();
 
   size_t blocks() const { return blocks_.size(); }
   size_t stale_pages() const { return stale_pages_; }
@@ -58,7 +59,7 @@ class PageHashes {
 
   void accept(size_t block, size_t page, uint64_t hash);
   void mark_fresh(size_t block);
-  void scan_blocks(size_t first_block, size_t stride, uint32_t& served);
+  void serve_scans(size_t first_block, size_t stride, const std::stop_token& stop);
   void offer(size_t block, uint32_t scan);
   void post_if_complete(uint32_t scan);
 
@@ -75,7 +76,7 @@ class PageHashes {
   std::atomic<uint32_t> scan_ = 0;  // Odd while a scan is open.
   std::atomic<Step> scanned_step_;
   Courtesy courtesy_;
-  QuietBell bell_;
+  Bell bell_;
   std::vector<std::jthread> scanners_;
 };
 

@@ -10,11 +10,6 @@ constexpr size_t kPagesWorthProtecting = 16;
 // After this many steps that the thread could not keep up with, the tick thread does its work.
 constexpr int kMostStepsOverdue = 3;
 
-// Several looks fall between two steps, and the vigil outlasts the steps that a light room takes to
-// gather enough pages.
-constexpr Duration kNap = std::chrono::milliseconds(7);
-constexpr Duration kVigil = std::chrono::milliseconds(250);
-
 // A call passes over this few blocks rather than being split.
 constexpr size_t kBlocksWorthSkipping = 4;
 
@@ -30,10 +25,7 @@ Protector::Protector(size_t most_pages, Protect protect)
       // At their full size, so that no step is the first to touch their memory.
       own_plan_(block_count(most_pages)),
       asked_plan_(own_plan_),
-      bell_(kNap, kVigil),
-      thread_(start_background_thread("tickrec-protect", 0, [this](const std::stop_token& stop) {
-        bell_.serve(stop, [this] { work(); });
-      })) {}
+      errand_("tickrec-protect", [this] { work(); }) {}
 
 // The thread names a range and then reads the flag, and this does the reverse. So it either sees
 // the flag, or works on the range that is read here and on no later one.
@@ -61,7 +53,7 @@ void Protector::end_step(PageHashes& hashes, size_t pages, Deadline deadline) {
     under_way_ = 0;
     called_off_ = false;
     phase_ = Phase::kAsked;
-    bell_.ring();
+    errand_.ask();
   }
 }
 

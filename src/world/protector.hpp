@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "world/page_hashes.hpp"
-#include "world/quiet_bell.hpp"
 
 namespace tickrec::world {
 
@@ -51,8 +50,7 @@ class Protector {
   std::atomic<size_t> under_way_ = 0;  // An index into asked_plan_.
   std::atomic<bool> called_off_ = false;
   std::atomic<int> steps_overdue_ = 0;  // Since a plan was last carried out to its end.
-  QuietBell bell_;
-  std::jthread thread_;
+  Errand errand_;
 };
 
 }  // namespace tickrec::world
