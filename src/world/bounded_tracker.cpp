@@ -11,6 +11,10 @@ using namespace std::chrono_literals;
 constexpr uint32_t kHastyResumeSteps = 4;
 constexpr uint32_t kMostStepsToWait = 256;
 
+// A step that splits a huge page waits for other processors. So few save an escape too little time
+// to be worth that, and are split before the first step.
+constexpr size_t kFewHugePages = 4;
+
 // What the last step that was hashed wrote in these blocks. A scan that was short of idle time is
 // taken as a sample. A light room then needs tracking most of all, since only under tracking can a
 // scan go on where it stopped.
@@ -42,6 +46,8 @@ BoundedTracker::BoundedTracker(const Memory& memory, Duration allowance, const T
       alarm_(std::in_place, [this] { on_alarm(); }),
       alarm_thread_(std::this_thread::get_id()),
       whole_pages_(reach() / kHugePagePages) {
+  const bool is_small = whole_pages_ <= kFewHugePages;
+  while (is_small && whole_pages_ > 0) split_a_huge_page();
   while (budget_.reserve(reach(), whole_pages_) > allowance) split_a_huge_page();
   tracker_.protect(0, reach());
 }

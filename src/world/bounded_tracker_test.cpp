@@ -96,6 +96,15 @@ TEST_F(BoundedTrackerTest, WritesThatCrowdTheFirstPartAreNotTakenForScattered) {
   EXPECT_EQ(play(200, 260, 6000), 1);
 }
 
+TEST_F(BoundedTrackerTest, ASmallWorldLeavesNoHugePageForAStepToSplit) {
+  const ScratchWorld small(4 * kHugePageBytes);
+  const BoundedTracker tracker(small.memory(), Capture::kAllowance,
+                               TrackingCosts::from_warm_fault(1us));
+  for (size_t page = 0; page < tracker.reach(); page += kHugePagePages) {
+    EXPECT_FALSE(PageMap(small.bytes()).is_huge(page)) << page;
+  }
+}
+
 TEST_F(BoundedTrackerTest, NoWriteIsMissedAsTheTrackedPartNarrowsAndWidens) {
   start();
   std::set<size_t> parts;
