@@ -38,15 +38,18 @@ class Game {
 
   // Chooses a step's pages, outside the timed part. Returns whether they are all of them.
   bool plan() {
-    const bool rewrite = scenario_.pattern == Pattern::kRewrite && ++steps_ % 10 == 1;
+    const bool is_scattered =
+        scenario_.pattern == Pattern::kScattered || scenario_.pattern == Pattern::kScatteredRewrite;
+    ++steps_;
+    const bool rewrite = (scenario_.pattern == Pattern::kRewrite && steps_ % 10 == 1) ||
+                         (scenario_.pattern == Pattern::kScatteredRewrite && steps_ % 40 == 0);
     written_.resize(rewrite ? pages_ : scenario_.pages);
     if (scenario_.pattern == Pattern::kSweep) first_ += written_.size();
     if (scenario_.pattern == Pattern::kClustered || scenario_.pattern == Pattern::kRewrite) {
       first_ = random_() % (pages_ / 20 + 1);
     }
     for (size_t index = 0; index < written_.size(); ++index) {
-      written_[index] =
-          (scenario_.pattern == Pattern::kScattered ? random_() : first_ + index) % pages_;
+      written_[index] = (is_scattered ? random_() : first_ + index) % pages_;
     }
     word_ = random_() % (kPageBytes / 8);
     return rewrite;

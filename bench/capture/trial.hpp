@@ -9,7 +9,8 @@ enum class Pattern {
   kHot,        // The same pages each step.
   kScattered,
   kSweep,
-  kRewrite,  // Clustered, but every tenth step writes every page.
+  kRewrite,           // Clustered, but every tenth step writes every page.
+  kScatteredRewrite,  // Scattered, but every fortieth step writes every page.
 };
 
 struct Scenario {
