@@ -12,15 +12,14 @@ using enum Pattern;
 
 constexpr double kLimitUs = 2000;
 
-constexpr std::array<Scenario, 17> kScenarios{{
+constexpr std::array<Scenario, 16> kScenarios{{
     {"reference", 40, kClustered, 5},
     {"hot-300", 40, kHot, 300},
     {"scattered-250", 40, kScattered, 250},
     {"scattered-1500", 40, kScattered, 1500},
     {"sweep-330", 40, kSweep, 330},
     {"rewrite", 40, kRewrite, 5},
-    {"100-then-rewrite", 40, kScatteredRewrite, 100},
-    {"250-then-rewrite", 40, kScatteredRewrite, 250},
+    {"split-rewrite", 40, kSplitRewrite, 5},
     {"tiny", 0.3, kScattered, 20},
     {"odd-size", 13.37, kRewrite, 5},
     {"large", 400, kClustered, 5, 1, false, 4},

@@ -38,18 +38,15 @@ class Game {
 
   // Chooses a step's pages, outside the timed part. Returns whether they are all of them.
   bool plan() {
-    const bool is_scattered =
-        scenario_.pattern == Pattern::kScattered || scenario_.pattern == Pattern::kScatteredRewrite;
-    ++steps_;
-    const bool rewrite = (scenario_.pattern == Pattern::kRewrite && steps_ % 10 == 1) ||
-                         (scenario_.pattern == Pattern::kScatteredRewrite && steps_ % 40 == 0);
-    written_.resize(rewrite ? pages_ : scenario_.pages);
-    if (scenario_.pattern == Pattern::kSweep) first_ += written_.size();
-    if (scenario_.pattern == Pattern::kClustered || scenario_.pattern == Pattern::kRewrite) {
+    const auto [pattern, pages] = shape_of(++steps_);
+    const bool rewrite = pattern == Pattern::kRewrite && steps_ % 10 == 1;
+    written_.resize(rewrite ? pages_ : pages);
+    if (pattern == Pattern::kSweep) first_ += written_.size();
+    if (pattern == Pattern::kClustered || pattern == Pattern::kRewrite) {
       first_ = random_() % (pages_ / 20 + 1);
     }
     for (size_t index = 0; index < written_.size(); ++index) {
-      written_[index] = (is_scattered ? random_() : first_ + index) % pages_;
+      written_[index] = (pattern == Pattern::kScattered ? random_() : first_ + index) % pages_;
     }
     word_ = random_() % (kPageBytes / 8);
     return rewrite;
@@ -65,6 +62,12 @@ class Game {
   std::span<const uint32_t> written() const { return written_; }
 
  private:
+  std::pair<Pattern, size_t> shape_of(uint64_t step) const {
+    if (scenario_.pattern != Pattern::kSplitRewrite) return {scenario_.pattern, scenario_.pages};
+    if (step % 200 < 40) return {Pattern::kScattered, 100};
+    return {Pattern::kRewrite, scenario_.pages};
+  }
+
   const Scenario& scenario_;
   const std::span<char> world_;
   const size_t pages_;

@@ -9,8 +9,8 @@ enum class Pattern {
   kHot,        // The same pages each step.
   kScattered,
   kSweep,
-  kRewrite,           // Clustered, but every tenth step writes every page.
-  kScatteredRewrite,  // Scattered, but every fortieth step writes every page.
+  kRewrite,       // Clustered, but every tenth step writes every page.
+  kSplitRewrite,  // The same, but 40 steps in 200 scatter 100 pages, which splits every huge page.
 };
 
 struct Scenario {
