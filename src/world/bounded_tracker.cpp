@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 // A game that rewrites pages with the bytes they had looks light to a scan, but is not.
 constexpr uint32_t kHastyResumeSteps = 4;
 constexpr uint32_t kMostStepsToWait = 256;
+// More than a busy room has without faults while the protecting thread is late.
+constexpr uint64_t kStepsToGoCold = 6;
 
 // A step that splits a huge page waits for other processors. So few save an escape too little time
 // to be worth that, and are split before the first step.
@@ -71,14 +73,17 @@ void BoundedTracker::begin_step(Duration allowance) {
     alarm_thread_ = std::this_thread::get_id();
   }
   protector_.begin_step();
-  allowance_ = allowance;
+  allowance_ = allowance - (quiet_steps_ >= kStepsToGoCold ? budget_.cold_walks(whole_pages_) : 0s);
   cost_with_escape_ = 0s;
   faults_before_ = FaultAlarm::faults();
   stepping_ = tracked_pages_ > 0;
 }
 
 Duration BoundedTracker::end_step() {
-  return stepping_.exchange(false) ? budget_.cost_of(faults_so_far()) : cost_with_escape_.load();
+  if (!stepping_.exchange(false)) return cost_with_escape_;
+  const size_t faults = faults_so_far();
+  quiet_steps_ = faults < kQuietStepFaults ? quiet_steps_ + 1 : 0;
+  return budget_.cost_of(faults);
 }
 
 void BoundedTracker::on_alarm() {
@@ -126,6 +131,7 @@ size_t BoundedTracker::choose_pages(const PageHashes& hashes) {
   if (must_split) wants_split_pages_ = true;
   if (pages == 0 || must_split || steps_as_it_is_ < steps_to_wait_) return tracked_pages_;
   steps_as_it_is_ = 0;
+  if (writes.faults >= kQuietStepFaults) quiet_steps_ = 0;
   return pages;
 }
 

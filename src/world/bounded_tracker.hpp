@@ -52,6 +52,7 @@ class BoundedTracker {
 
   uint32_t steps_as_it_is_ = 0;  // Since what is tracked last changed.
   uint32_t steps_to_wait_ = 1;   // Before it tracks more.
+  uint64_t quiet_steps_ = 0;     // In a row.
   bool wants_split_pages_ = false;
 
   // Shared with the alarm, which runs on the same thread.

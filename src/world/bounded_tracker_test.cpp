@@ -24,9 +24,12 @@ class BoundedTrackerTest : public testing::Test {
   }
 
   void start(Duration fault = 2200ns, Duration lift = 60ns) {
-    tracker_.emplace(
-        world_.memory(), Capture::kAllowance,
-        TrackingCosts{.fault = fault, .split = 20us, .huge_lift = lift, .small_lift = lift});
+    tracker_.emplace(world_.memory(), Capture::kAllowance,
+                     TrackingCosts{.fault = fault,
+                                   .split = 20us,
+                                   .cold_walk = 50us,
+                                   .huge_lift = lift,
+                                   .small_lift = lift});
     ASSERT_EQ(tracker_->reach(), kPages);
     hashes_.refresh({});
   }
@@ -94,6 +97,16 @@ TEST_F(BoundedTrackerTest, ALightStepNowAndThenDoesNotBringAnEscapeEachTime) {
 TEST_F(BoundedTrackerTest, WritesThatCrowdTheFirstPartAreNotTakenForScattered) {
   start();
   EXPECT_EQ(play(200, 260, 6000), 1);
+}
+
+TEST_F(BoundedTrackerTest, ASplitWorldThatHasGoneQuietEscapesSoonerFromARewrite) {
+  start();
+  play(50, 100);
+  play(20, 5);
+  tracker_->begin_step(Capture::kAllowance);
+  const int64_t before = FaultAlarm::faults();
+  scatter(3000, kPages);
+  EXPECT_LT(FaultAlarm::faults() - before, 2 * FaultAlarm::kPeriod);
 }
 
 TEST_F(BoundedTrackerTest, ASmallWorldLeavesNoHugePageForAStepToSplit) {

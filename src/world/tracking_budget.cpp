@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.hpp"
-#include "world/fault_alarm.hpp"
 #include "world/mapping.hpp"
 
 namespace tickrec::world {
@@ -77,12 +76,13 @@ Duration TrackingBudget::reserve(size_t pages, size_t whole_pages) const {
          costs_.split * std::min(whole_pages, pages / kHugePagePages);
 }
 
+Duration TrackingBudget::cold_walks(size_t whole_pages) const {
+  return costs_.cold_walk * (reach_ / kHugePagePages - whole_pages);
+}
+
 bool TrackingBudget::allows(size_t faults, size_t pages, size_t whole_pages,
                             Duration allowance) const {
-  // The alarm counts on from step to step, so it also rings in steps that have barely written.
-  // Waiting for its next ring then risks half a period of faults more than was planned.
-  return faults < FaultAlarm::kPeriod / 2 ||
-         cost_of(faults) + reserve(pages, whole_pages) <= allowance;
+  return faults < kQuietStepFaults || cost_of(faults) + reserve(pages, whole_pages) <= allowance;
 }
 
 }  // namespace tickrec::world

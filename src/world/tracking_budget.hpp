@@ -3,6 +3,7 @@
 #include <functional>
 #include <vector>
 
+#include "world/fault_alarm.hpp"
 #include "world/tracking_costs.hpp"
 
 namespace tickrec::world {
@@ -12,6 +13,10 @@ struct Writes {
   size_t faults = 0;
   bool are_scattered = false;  // So that any part of the world has its share of them.
 };
+
+// A step with fewer faults than this is quiet, and never escapes. The alarm counts on from step to
+// step, so it rings in these too, and waiting for its next ring risks that many more than planned.
+constexpr size_t kQuietStepFaults = FaultAlarm::kPeriod / 2;
 
 // Reckons how much of a world a step can afford to track. It is always the first part, since that
 // is where a game's globals and its oldest allocations are. `whole_pages` is how many huge pages,
@@ -31,6 +36,8 @@ class TrackingBudget {
   Duration cost_of(size_t faults) const;
   // What a step must have left to go on until the alarm's next ring, and escape then.
   Duration reserve(size_t pages, size_t whole_pages) const;
+  // What a rewrite pays, tracked or not, for the split huge pages of a room that had been quiet.
+  Duration cold_walks(size_t whole_pages) const;
   // Whether a step that has had this many faults may go on. Safe in a signal handler.
   bool allows(size_t faults, size_t pages, size_t whole_pages, Duration allowance) const;
 

@@ -18,6 +18,7 @@ constexpr int kMostTimings = 20;
 constexpr Duration kPauseBetweenTimings = 25ms;
 
 constexpr int kFaultsPerSplit = 9;
+constexpr int kFaultsPerColdWalk = 23;
 // Lifting reads the kernel's record of each page. Those of a huge page lie together, and those of
 // small ones are a cache miss each.
 constexpr int kHugeLiftsPerFault = 36;
@@ -55,6 +56,7 @@ TrackingCosts TrackingCosts::from_warm_fault(Duration timed) {
   const Duration fault = std::max(timed * kColdFactor, kLeastFaultCost);
   return {.fault = fault,
           .split = fault * kFaultsPerSplit,
+          .cold_walk = fault * kFaultsPerColdWalk,
           .huge_lift = fault / kHugeLiftsPerFault,
           .small_lift = fault / kSmallLiftsPerFault};
 }

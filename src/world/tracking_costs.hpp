@@ -14,6 +14,8 @@ struct TrackingCosts {
   Duration fault;
   // Splitting the mapping of a huge page, which the first tracked write to it does.
   Duration split;
+  // Writing all over a huge page that has been split, once its page table has left the caches.
+  Duration cold_walk;
   // Lifting the protection of a page that was allocated as part of a huge one, and of any other.
   Duration huge_lift;
   Duration small_lift;
