@@ -41,6 +41,7 @@ where their controls had 26, 0 and 0. That is fewer, and not none.
 | A room resumed while its huge pages were still being split, and so escaped about five times as it started | The p99.9 above | e6642db |
 | After one light step it widened to the whole world, and escaped in the next, without ever backing off: 142 escapes in 1,000 steps, for 10 before | Review | 04f4314 |
 | Writes that crowd the start of a world passed for scattered: 52 escapes in 1,000, for 1 | Review | 04f4314 |
+| A room that sweeps 244 pages a step was tracked in part, and its p99 went from 0.3 to 1.2 ms. The benchmark's sweeps 330 | The audit | 2618b84 |
 | Four tests held only with fast faults and huge pages | CI, and then runs with neither | 8cb5d20, a15b124 |
 
 The review also ran 310,000 random steps, with 10,800 escapes and the protecting thread delayed by up to 30 ms, and met no wrong hash.
