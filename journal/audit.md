@@ -4,6 +4,46 @@ The simulation and the load driver were written alongside the product, and could
 [tests/audit](../tests/audit/README.md) was written from the requirements, the docs and `--help` alone. It drives
 only programs that a user has, and judges afterwards, so a record can be judged again by a better check.
 
+## The runs at 1025296
+
+The product is that of 26c8295. Each ran once, with the seed, the checks and the settings of [d7a19f3's](#the-runs-at-d7a19f3), and `forge`
+caught all 100 forged records. **The long run on separate machines failed on the 2 ms, and on nothing else.**
+dd2f7a3, which changes when a step stops being tracked, is later than these runs.
+
+| Run | Load average | Re-runs | Marks | Mismatches | Marks lost | Steps over 2 ms: light and marked 40 MB; other 40 MB | Verdict |
+|---|---|---|---|---|---|---|---|
+| Long | 1 to 18 | 29,967 | 4,683 | 0 | 0 | 0 of 86,763; 0 of 3,600 | Passed |
+| Upkeep | 5 to 18 | 18,297 | 4,775 | 0 | 0 | 0 of 28,131 | Passed |
+| Long, on separate machines | | 17,291 | 4,040 | 0 | 0 | 3 of 85,916; 2 of 3,600 | Failed: finding 4 |
+
+None of the five slow steps was blocked, and the record does not show what took their time. The light rooms' came hundreds of steps
+after their start, and their worlds are smaller than a huge page. The slowest of the 7,200 unrecorded steps took 1.1 ms.
+
+| Machine | Noted at, s | Room | Step | CPU time, ms |
+|---|---|---|---|---|
+| 9 | 18 | 40 MB, 1,500 scattered writes | 2 and 21 | 2.7 and 3.4 |
+| 9 | 80 | 1 MB, with a flood of screenshots | 924 | 3.1 |
+| 8 | 138 | 1 MB, 125 scattered writes | 501 | 2.4 |
+| 9 | 241 | 0.5 MB that sweeps | 233 | 2.3 |
+
+Three more steps took over 2 ms of CPU and broke no check. Locally, step 1 of a 40 MB room with 1,500 scattered writes took 2.07 ms, of which
+about 0.35 is the game's own. Two were in the unpaced rooms that fill the disks: 2.01 ms locally, and 2.8 ms on machine 9.
+
+On the separate machines, each fault came within 0.7 s of the schedule, and late in the run the median machine used 33% of its cores.
+One recorder's had Linux 6.18. 660 of 4,678 presses were refused as "share full", none with the shares under 80%.
+
+Finding 24 is gone. These are the 1,200 steps of the 40 MB rooms that sweep:
+
+| Commit | Local: median and p99, µs | Unrecorded | Over 0.8 ms | Separate machines: median and p99, µs | Unrecorded | Over 0.8 ms |
+|---|---|---|---|---|---|---|
+| d64ca35 | 204, 331 | 157, 248 | 0 | 292, 777 | 219, 745 | 9 |
+| d7a19f3 | 302, 1,205 | 195, 358 | 265 | 475, 1,335 | 185, 409 | 480 |
+| 1025296 | 227, 456 | 171, 289 | 1 | 267, 960 | 208, 885 | 36 |
+
+Its fix, 2618b84, replaced a test with one as strict. It keeps the old assertion, for 300 faults, and adds 170 and 244, which fail on the code before.
+But all three now return before the rule that the old test was named for: that a part of the world is expected to take all of a cluster's faults.
+That rule still applies to 160 faults or fewer, and with it taken out all of `world_test` passes.
+
 ## The runs at d7a19f3
 
 Each ran once, with seed 1, against 59 checks, and `forge` caught all 100 forged records. The local ones had `--isolate` and a 32-core
@@ -194,7 +234,7 @@ Only their verdicts were kept. None had a mismatch or a lost mark.
 | 1 | Two of six recorders were destroyed and replaced by empty ones. Repair had taken the other four to 110% of their shares, and nothing moved marks off them, so F8 was refused 490 times as "share full" at 74 to 78%. Adding two recorders to four full ones did the same at 67%, for as long as it was watched | Fixed in 2ee29a5 |
 | 2 | Steps past the end of a session's log were called a gap | Fixed in 2ee9619 |
 | 3 | With its recorders down, a held mark's build was said to be "no longer stored" | Fixed in 2e19180 |
-| 4 | On an oversubscribed computer, about one step in 100,000 takes 3 to 7 ms. Most of those that were timed in parts were blocked, with under 0.3 ms of CPU | **Open** |
+| 4 | On an oversubscribed computer, about one step in 100,000 takes 3 to 7 ms. Most of those that were timed in parts were blocked, with under 0.3 ms of CPU | **Open**. At d7a19f3 and 1025296 all 11 were CPU time, and ten were on separate machines that were about a third busy |
 | 5 | Restarted gateways that heard only two new, empty recorders said "there is no mark" while its holders were down | Fixed in 7945812, which the simulation found first |
 | 6 | Empty gateways that heard only a recorder that had missed 40 releases listed those marks, and opened one. 0.1.0 documents this | Fixed in 93a916a, before the audit looked for it |
 | 7 | Behind a slow link, an uplink dropped five checkpoints from its full buffer, and no screenshot | Fixed in b124460 |
@@ -214,7 +254,7 @@ Only their verdicts were kept. None had a mismatch or a lost mark.
 | 21 | In the short run, a server that had just started gave `/metrics` to a revoked token | Fixed in af3e8a2 |
 | 22 | A 12 MB room with many presses pending dropped checkpoints from its full buffer, and no screenshot: at b4e325f a room of 9acff06 while one recorder was up, and at b7341d8 one of that commit, once, on full shares | Fixed in befccdb. Rooms of 9acff06 still have it, and one failed an upkeep run at d64ca35. See below |
 | 23 | A gateway that was deaf for 4 s listed a mark released meanwhile, once, 0.3 s after it could hear again. It said that five recorders were silent | Fixed in 1ab6ca8. Not seen in the two upkeep runs at d64ca35 |
-| 24 | A 40 MB room that sweeps through 244 pages a step is tracked in part, which capture.md says only of scattered writes. While the sweep is in that part a step takes about 1.1 ms, and 0.3 ms elsewhere. From d64ca35 to d7a19f3 its p99 went from 0.33 to 1.20 ms locally, and from 0.75 to 1.32 ms on separate machines, where two steps passed 2 ms | **Open** |
+| 24 | A 40 MB room that sweeps through 244 pages a step is tracked in part, which capture.md says only of scattered writes. While the sweep is in that part a step takes about 1.1 ms, and 0.3 ms elsewhere. From d64ca35 to d7a19f3 its p99 went from 0.33 to 1.20 ms locally, and from 0.75 to 1.32 ms on separate machines, where two steps passed 2 ms | Fixed in 2618b84. Not seen at 1025296 |
 
 For finding 4, 30 recorded rooms ran beside 30 unrecorded ones: 2 of 210,000 recorded steps were blocked for
 over 2 ms, and 0 of 210,000 unrecorded. That is too few to be sure that recording is the cause. In one audit,
