@@ -52,6 +52,11 @@ TEST(TrackingBudget, ScansARoomThatSweepsThroughItsWorld) {
   }
 }
 
+TEST(TrackingBudget, ExpectsAllOfAClusterInAnyPart) {
+  const TrackingBudget budget = budget_for(17'000);
+  EXPECT_LT(budget.worth_tracking({150, false}), budget.worth_tracking({150, true}));
+}
+
 TEST(TrackingBudget, ScansASmallWorldRatherThanFaultOnMuchOfIt) {
   EXPECT_EQ(budget_for(1000).worth_tracking({150, true}), 1000);
   EXPECT_EQ(budget_for(1000).worth_tracking({250, true}), 0);
