@@ -123,6 +123,17 @@ first 10 s, alternately:
 That is less than we hoped, and the medians do not differ. In one more run the first presses still waited 1.9 to 3.5 s for their base, and then 3.8 to 6 s for
 their hold. The uplink gives way to the rooms, and has little of such a core whichever thread it uses.
 
+## With Ashfall, twice
+
+On 20 machines with Ashfall in an eighth of the rooms, b7341d8 had an F8-to-rerun p99 of 2.5 s, an acknowledgement p99 of 202 ms and 18 slow steps. The same run at e6642db,
+on other hosts, had 7.1 s, 3,470 ms and 65. Each p99 is the worst of under 60 presses. Only capture had changed between them, and not for light steps, so we suspect the hosts: the
+game's arithmetic stalled 162 times against 122, and 4.6% of steps were late against 2.8. The two were not run side by side.
+
+## The baseline, twice
+
+Against b7341d8 the baseline's F8-to-rerun p99 on `reference.toml` was 5.53, 2.68 and 5.45 s. Against bc936d0, on another machine of the same kind, it was 1.10, 2.33 and 1.20. Its median
+was 0.87 to 0.90 in all six, and the newer commits' p99 0.85 to 1.10. So the gain at the median is about a sixth, and at p99 anything from none to sixfold.
+
 ## Why not 1,000 machines
 
 The full run costs hundreds of core-hours, and was to wait until 100 machines were clean. The Tick gate has failed in every run
