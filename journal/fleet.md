@@ -126,8 +126,8 @@ their hold. The uplink gives way to the rooms, and has little of such a core whi
 ## With Ashfall, twice
 
 On 20 machines with Ashfall in an eighth of the rooms, b7341d8 had an F8-to-rerun p99 of 2.5 s, an acknowledgement p99 of 202 ms and 18 slow steps. The same run at e6642db,
-on other hosts, had 7.1 s, 3,470 ms and 65. Each p99 is the worst of under 60 presses. Only capture had changed between them, and not for light steps, so we suspect the hosts: the
-game's arithmetic stalled 162 times against 122, and 4.6% of steps were late against 2.8. The two were not run side by side.
+on other hosts, had 7.1 s, 3,470 ms and 65. Each p99 is the worst of under 60 presses. Between them came two small fixes and a change to capture that leaves light steps alone, so we suspect the hosts: the
+game's arithmetic stalled 162 times against 122, and 4.6% of steps were late against 2.8. The two were not run side by side, and the second had its threads' times sampled six times as it started.
 
 ## The baseline, twice
 
