@@ -4,6 +4,50 @@ The simulation and the load driver were written alongside the product, and could
 [tests/audit](../tests/audit/README.md) was written from the requirements, the docs and `--help` alone. It drives
 only programs that a user has, and judges afterwards, so a record can be judged again by a better check.
 
+## The runs at 8a8296c
+
+The product is that of dd2f7a3. Each ran once, with the seed, the checks and the settings of [d7a19f3's](#the-runs-at-d7a19f3), and `forge`
+caught all 100 forged records. **Both long runs failed on the 2 ms, and on nothing else.**
+
+| Run | Load average | Re-runs | Marks | Mismatches | Marks lost | Steps over 2 ms: light and marked 40 MB; other 40 MB | Verdict |
+|---|---|---|---|---|---|---|---|
+| Long | 2 to 15 | 29,913 | 4,489 | 0 | 0 | 2 of 86,772; 0 of 3,600 | Failed: finding 4 |
+| Upkeep | 4 to 19 | 17,954 | 4,689 | 0 | 0 | 0 of 25,124 | Passed |
+| Long, on separate machines | | 17,910 | 3,831 | 0 | 0 | 9 of 85,188; 0 of 3,600 | Failed: finding 4 |
+
+Both broke `recording_adds_at_most_2_ms` and `heavy_rooms_have_no_more_slow_steps_than_unrecorded`. None of the 11 slow steps was blocked,
+and the record does not show what took their time. Nine were in the marked 40 MB rooms, which have 300 scattered writes a step.
+The slowest unrecorded step took 0.8 ms locally, and 1.3 ms on the separate machines.
+
+| Run | Machine | Noted at, s | Room | Step | CPU time, ms |
+|---|---|---|---|---|---|
+| Local | 9 | 182.0 | 0.5 MB, scattered writes | 302 | 2.5 |
+| Local | 10 | 182.2 | Marked 40 MB | 21 | 11.4 |
+| Separate | 10 | 1 | 1 MB that sweeps | 26 | 3.1 |
+| Separate | 10 | 1 to 7 | Marked 40 MB | 1, 39 and 155 | 3.4, 3.1 and 2.3 |
+| Separate | 10 | 155 to 156 | Marked 40 MB | 1 and 25 | 2.2 and 2.2 |
+| Separate | 10 | 180 | Marked 40 MB | 233 | 2.5 |
+| Separate | 10 | 208 | Marked 40 MB | 72 and 73 | 7.3 and 5.3 |
+
+Three more steps took over 2 ms of CPU and broke no check. On the separate machine 9, step 1 of a 40 MB room with 1,500 scattered writes took 2.18 ms, of
+which about 0.45 is the game's own. Locally, two were in the unpaced rooms that fill the disks: 2.5 ms at step 1, and 3.6 ms at step 8.
+
+The marked 40 MB rooms had no slow step at 1025296. On the separate machines their tail is longer too, and locally it is not:
+
+| Commit | Local: median and p99, µs | Unrecorded | Over 2 ms | Separate machines: median and p99, µs | Unrecorded | Over 2 ms |
+|---|---|---|---|---|---|---|
+| d7a19f3 | 655, 912 | 124, 203 | 0 of 3,719 | 653, 991 | 115, 205 | 1 of 3,662 |
+| 1025296 | 581, 849 | 116, 182 | 0 of 3,728 | 638, 940 | 114, 197 | 0 of 3,670 |
+| 8a8296c | 594, 839 | 119, 193 | 1 of 3,509 | 664, 1,226 | 118, 230 | 8 of 3,618 |
+
+One run of each cannot tell whether dd2f7a3 or the machine is the cause. Each run had fresh virtual machines, one machine plays all these rooms, and
+a light room on it was slow too. The two local steps were in different machines' rooms, at about the same time.
+
+On the separate machines, each fault came within 0.5 s of the schedule, and late in the run the median machine used 30% of its cores.
+One recorder's and one spare had Linux 6.18. 781 of 4,574 presses were refused as "share full". The record has the shares' fill for 780, and it was never under 80%.
+
+8a8296c itself adds the test that [was missing at 1025296](#the-runs-at-1025296). It fails if a part of the world is expected to take only its share of a cluster's faults.
+
 ## The runs at 1025296
 
 The product is that of 26c8295. Each ran once, with the seed, the checks and the settings of [d7a19f3's](#the-runs-at-d7a19f3), and `forge`
@@ -234,7 +278,7 @@ Only their verdicts were kept. None had a mismatch or a lost mark.
 | 1 | Two of six recorders were destroyed and replaced by empty ones. Repair had taken the other four to 110% of their shares, and nothing moved marks off them, so F8 was refused 490 times as "share full" at 74 to 78%. Adding two recorders to four full ones did the same at 67%, for as long as it was watched | Fixed in 2ee29a5 |
 | 2 | Steps past the end of a session's log were called a gap | Fixed in 2ee9619 |
 | 3 | With its recorders down, a held mark's build was said to be "no longer stored" | Fixed in 2e19180 |
-| 4 | On an oversubscribed computer, about one step in 100,000 takes 3 to 7 ms. Most of those that were timed in parts were blocked, with under 0.3 ms of CPU | **Open**. At d7a19f3 and 1025296 all 11 were CPU time, and ten were on separate machines that were about a third busy |
+| 4 | On an oversubscribed computer, about one step in 100,000 takes 3 to 7 ms. Most of those that were timed in parts were blocked, with under 0.3 ms of CPU | **Open**. At d7a19f3, 1025296 and 8a8296c all 22 were CPU time, of up to 11.4 ms, and 19 were on separate machines that were about a third busy |
 | 5 | Restarted gateways that heard only two new, empty recorders said "there is no mark" while its holders were down | Fixed in 7945812, which the simulation found first |
 | 6 | Empty gateways that heard only a recorder that had missed 40 releases listed those marks, and opened one. 0.1.0 documents this | Fixed in 93a916a, before the audit looked for it |
 | 7 | Behind a slow link, an uplink dropped five checkpoints from its full buffer, and no screenshot | Fixed in b124460 |
@@ -254,7 +298,7 @@ Only their verdicts were kept. None had a mismatch or a lost mark.
 | 21 | In the short run, a server that had just started gave `/metrics` to a revoked token | Fixed in af3e8a2 |
 | 22 | A 12 MB room with many presses pending dropped checkpoints from its full buffer, and no screenshot: at b4e325f a room of 9acff06 while one recorder was up, and at b7341d8 one of that commit, once, on full shares | Fixed in befccdb. Rooms of 9acff06 still have it, and one failed an upkeep run at d64ca35. See below |
 | 23 | A gateway that was deaf for 4 s listed a mark released meanwhile, once, 0.3 s after it could hear again. It said that five recorders were silent | Fixed in 1ab6ca8. Not seen in the two upkeep runs at d64ca35 |
-| 24 | A 40 MB room that sweeps through 244 pages a step is tracked in part, which capture.md says only of scattered writes. While the sweep is in that part a step takes about 1.1 ms, and 0.3 ms elsewhere. From d64ca35 to d7a19f3 its p99 went from 0.33 to 1.20 ms locally, and from 0.75 to 1.32 ms on separate machines, where two steps passed 2 ms | Fixed in 2618b84. Not seen at 1025296 |
+| 24 | A 40 MB room that sweeps through 244 pages a step is tracked in part, which capture.md says only of scattered writes. While the sweep is in that part a step takes about 1.1 ms, and 0.3 ms elsewhere. From d64ca35 to d7a19f3 its p99 went from 0.33 to 1.20 ms locally, and from 0.75 to 1.32 ms on separate machines, where two steps passed 2 ms | Fixed in 2618b84. Not seen at 1025296 or 8a8296c |
 
 For finding 4, 30 recorded rooms ran beside 30 unrecorded ones: 2 of 210,000 recorded steps were blocked for
 over 2 ms, and 0 of 210,000 unrecorded. That is too few to be sure that recording is the cause. In one audit,
