@@ -99,7 +99,7 @@ TEST_F(BoundedTrackerTest, WritesThatCrowdTheFirstPartAreNotTakenForScattered) {
   EXPECT_EQ(play(200, 260, 6000), 1);
 }
 
-TEST_F(BoundedTrackerTest, ASplitWorldThatHasGoneQuietEscapesSoonerFromARewrite) {
+TEST_F(BoundedTrackerTest, RewritingASplitWorldThatHasGoneQuietCausesFewFaults) {
   start();
   play(50, 100);
   play(20, 5);
