@@ -40,6 +40,8 @@ A split room that has been quiet now escapes at the alarm's first ring (dd2f7a3)
 | Before | 2.2, 2.4, 1.7 | 11, 13, 1 |
 | After | 1.8, 1.9, 1.7 | 3, 1, 1 |
 
+On a quiet machine neither passed 1.2 ms, and the p99 went from 0.81, 1.00 and 1.02 to 0.76, 0.75 and 0.74. So the hole depends on the machine.
+
 That is no cure, and a quiet split room now escapes from a burst of 32 to 170 pages that it used to track. Two things might cure it, and neither was built:
 
 | Idea | Doubt |
