@@ -37,6 +37,12 @@ class Streaming : public testing::Test, public TestRig {
     universe.wires.heal();
   }
 
+  void expect_one_screenshot_dropped_and_one_stored() {
+    const format::Report last = reports().rbegin()->second;
+    EXPECT_EQ(last.screenshots_dropped(), 1);
+    EXPECT_EQ(last.screenshots_stored(), 1);
+  }
+
   std::map<ObjectId, std::string> fates;  // Of screenshots: the cause of the drop, or nothing.
   uint64_t uploads = 0;
 };
@@ -220,10 +226,8 @@ TEST_F(Streaming, RoutineScreenshotsAreShedBeforeBases) {
   options.screenshot_buffer_bytes = 8 * limits::kKiB;  // For both, until bases overflow into it.
   cut_off_with_both_kinds_of_screenshot(30min);
   EXPECT_TRUE(end());
-  const format::Report last = reports().rbegin()->second;
-  EXPECT_GT(last.bases_dropped(), 0);
-  EXPECT_EQ(last.screenshots_dropped(), 1);
-  EXPECT_EQ(last.screenshots_stored(), 1);
+  EXPECT_GT(reports().rbegin()->second.bases_dropped(), 0);
+  expect_one_screenshot_dropped_and_one_stored();
 }
 
 TEST_F(Streaming, RoutineScreenshotsAreShedBeforeTheLog) {
@@ -231,9 +235,7 @@ TEST_F(Streaming, RoutineScreenshotsAreShedBeforeTheLog) {
   cut_off_with_both_kinds_of_screenshot(300s);
   EXPECT_TRUE(end());
   EXPECT_FALSE(format::plan_window(pieces_on(options.recorders), {Step(0), room.step()}).whole());
-  const format::Report last = reports().rbegin()->second;
-  EXPECT_EQ(last.screenshots_dropped(), 1);
-  EXPECT_EQ(last.screenshots_stored(), 1);
+  expect_one_screenshot_dropped_and_one_stored();
 }
 
 TEST_F(Streaming, CheckpointsTakeTheScreenshotsBufferBeforeAnyIsShed) {
@@ -247,10 +249,8 @@ TEST_F(Streaming, CheckpointsTakeTheScreenshotsBufferBeforeAnyIsShed) {
   play(1min);
   offer_screenshot(100);
   EXPECT_TRUE(end());
-  const format::Report last = reports().rbegin()->second;
-  EXPECT_EQ(last.bases_dropped(), 0);
-  EXPECT_EQ(last.screenshots_dropped(), 1);
-  EXPECT_EQ(last.screenshots_stored(), 1);
+  EXPECT_EQ(reports().rbegin()->second.bases_dropped(), 0);
+  expect_one_screenshot_dropped_and_one_stored();
 }
 
 TEST_F(Streaming, GivesUpSomeTimeAfterTheRoomEnds) {

@@ -48,8 +48,9 @@ BoundedTracker::BoundedTracker(const Memory& memory, Duration allowance, const T
       alarm_(std::in_place, [this] { on_alarm(); }),
       alarm_thread_(std::this_thread::get_id()),
       whole_pages_(reach() / kHugePagePages) {
-  const bool is_small = whole_pages_ <= kFewHugePages;
-  while (is_small && whole_pages_ > 0) split_a_huge_page();
+  if (whole_pages_ <= kFewHugePages) {
+    while (whole_pages_ > 0) split_a_huge_page();
+  }
   while (budget_.reserve(reach(), whole_pages_) > allowance) split_a_huge_page();
   tracker_.protect(0, reach());
 }

@@ -59,8 +59,7 @@ void Protector::end_step(PageHashes& hashes, size_t pages, Deadline deadline) {
 
 // No range crosses into another huge page. That keeps calls short, and an open huge page whole.
 size_t Protector::make_plan(const PageHashes& hashes, size_t pages) {
-  std::vector<Range>& plan = own_plan_;
-  plan.clear();
+  own_plan_.clear();
   size_t open_pages = 0;
   bool may_extend = false;
   for (size_t block = 0; block < block_count(pages); ++block) {
@@ -72,11 +71,11 @@ size_t Protector::make_plan(const PageHashes& hashes, size_t pages) {
     }
     open_pages += std::popcount(open);
     const Range range{block * kBlockPages, std::min(pages, (block + 1) * kBlockPages)};
-    if (may_extend && range.first < plan.back().end + kBlocksWorthSkipping * kBlockPages &&
-        range.first / kHugePagePages == plan.back().first / kHugePagePages) {
-      plan.back().end = range.end;
+    if (may_extend && range.first < own_plan_.back().end + kBlocksWorthSkipping * kBlockPages &&
+        range.first / kHugePagePages == own_plan_.back().first / kHugePagePages) {
+      own_plan_.back().end = range.end;
     } else {
-      plan.push_back(range);
+      own_plan_.push_back(range);
     }
     may_extend = true;
   }
