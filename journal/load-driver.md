@@ -103,3 +103,13 @@ The same workload lost a mark in two runs of about a dozen. In the one that was 
 new hold alone for 20 s, so all three copies went inside the minute that repair is given. tickrec promises
 two. The test now runs twice: once with the two machines destroyed, and once with the old disk and the
 damaged one.
+
+## A repair that nobody could make
+
+`small.toml` once failed in CI with one mark that stayed short of copies. Running it 14 at a time on 32 cores failed 13 runs of about 60 in the same
+way. We suspected the repairer. But every such mark was a press that had never been acknowledged: the power loss had left presses waiting for a third
+recorder, and the `destroy` then took their room and the holders that they had reached. Gateways rightly go on listing a mark that they have seen, and the
+driver waited for every listed mark to have three copies.
+
+It now leaves out a mark only if no judge's ledger has it and no listing in the 70 s names a surviving holder. One test makes such presses, and another shows that an
+acknowledged mark with no copy still fails. The workload and its seed are unchanged.

@@ -109,6 +109,15 @@ def test_every_gate_holds_through_every_kind_of_event(driver, losses):
         assert sum(report["ack_ms" + c]["count"] for c in classes) == report["presses"] - apart
 
 
+def test_repair_is_not_asked_of_presses_that_die_with_their_rooms_and_holders(driver):
+    faults = (event(at_s=2, kind="pause", target="any_recorder", for_s=7)
+              + event(at_s=8, kind="destroy", target="any_recorder", count=2, for_s=1))
+    report = driver.run(tiny(duration_s=10, cluster="machines = 6\nrecorders = 3",
+                             rooms="count = 3\nplayers = 2", marks="prefill = 3", more=faults))
+    assert 0 < report["unsaved_marks_destroyed"] <= report["cut_off_by_crash"]
+    assert report["repair_ms"]["count"] == 1
+
+
 def test_bursts_hit_as_many_marks_as_they_name(driver):
     bursts = (event(at_s=1, kind="rerun_burst", count=3, for_s=1)
               + event(at_s=5, kind="release_burst", count=2))
@@ -163,6 +172,13 @@ def test_a_broken_product_fails(driver, bug, workload, count, gate):
     driver.run(workload, *broken)
     if report := driver.run(workload, *broken, code=FAILED, BUG=bug):
         assert report[count] > 0 and gate in failed_gates(report)
+
+
+def test_an_acknowledged_mark_with_no_copy_left_fails_its_repair(driver):
+    lose_all = event(at_s=2, kind="destroy", target="all_recorders", for_s=1)
+    report = driver.run(tiny(duration_s=8, cluster="machines = 6\nrecorders = 3",
+                             marks="prefill = 3\nrerun_percent = 0", more=lose_all), code=FAILED)
+    assert report["repairs_unfinished"] == 1 and report["lost_marks"] >= 3
 
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])

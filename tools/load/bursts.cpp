@@ -23,7 +23,9 @@ Bursts::Bursts(Run& run, Peers& peers, Judge& judge) : run_(run), peers_(peers),
 os::Task<> Bursts::make(size_t event_index) {
   if (!run_.layout.is_observer()) co_return;
   const Event& event = run_.workload.events[event_index];
-  const std::vector<HeldMark> marks = marks_hit_by(event, co_await gather(event_index));
+  const Json question{{"event", event_index}};
+  const Json candidates = co_await peers_.gather("candidates", question);
+  const std::vector<HeldMark> marks = marks_hit_by(event, candidates);
   os::Group<size_t, std::optional<Json>> told(run_.loop());
   for (size_t i = 0; i < marks.size(); ++i) {
     const double part = static_cast<double>(i) / static_cast<double>(marks.size());
@@ -33,18 +35,6 @@ os::Task<> Bursts::make(size_t event_index) {
     told.add(i, peers_.tell(marks[i].judge, "hit", entry));
   }
   while (co_await told.next()) continue;
-}
-
-os::Task<std::vector<HeldMark>> Bursts::gather(size_t event_index) {
-  os::Group<Machine, std::optional<Json>> asked(run_.loop());
-  const Json entry{{"event", event_index}};
-  for (const Machine judge : run_.layout.ledgers())
-    asked.add(judge, peers_.tell(judge, "candidates", entry));
-  std::vector<HeldMark> candidates;
-  while (auto finished = co_await asked.next()) {
-    for (const Json& mark : finished->outcome->value_or(Json::array())) candidates.push_back(mark);
-  }
-  co_return candidates;
 }
 
 os::Task<Json> Bursts::name_candidates(Json entry) {

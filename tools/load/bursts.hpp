@@ -18,7 +18,6 @@ class Bursts {
   os::Task<> make(size_t event_index);
 
  private:
-  os::Task<std::vector<HeldMark>> gather(size_t event_index);
   os::Task<Json> name_candidates(Json entry);
   os::Task<Json> hit(Json entry);
 

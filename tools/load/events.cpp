@@ -36,7 +36,7 @@ Events::Events(Run& run, Peers& peers, Rooms& rooms, Judge& judge, Meter& meter,
       meter_(meter),
       presses_(presses),
       faults_(faults),
-      repairs_(run),
+      repairs_(run, peers, judge),
       bursts_(run, peers, judge),
       scope_(run.loop()) {
   peers.on("strike", [this](Json entry) { return take_strike(std::move(entry)); });

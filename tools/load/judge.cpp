@@ -175,6 +175,10 @@ std::vector<HeldMark> Judge::held() {
   return marks;
 }
 
+bool Judge::knows(const std::string& mark) const {
+  return std::ranges::any_of(cases_, [&](const Case& each) { return each.mark.id == mark; });
+}
+
 Judge::Case& Judge::case_of(const std::string& mark) {
   const auto found =
       std::ranges::find(cases_, mark, [](const Case& each) -> auto& { return each.mark.id; });

@@ -37,6 +37,8 @@ class Judge {
   std::vector<HeldMark> held();
   void release_now(const std::string& mark);
   void rerun_now(const std::string& mark);
+  // Whether the mark is in this judge's ledger, held or not.
+  bool knows(const std::string& mark) const;
   // As the product now reports them.
   os::Task<std::vector<Machine>> holders_of_oldest();
 

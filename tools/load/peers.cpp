@@ -87,4 +87,14 @@ os::Task<Bytes> Peers::answer(std::string /*token*/, Bytes request) {
   co_return encode(reply);
 }
 
+os::Task<Json> Peers::gather(std::string topic, Json entry) {
+  os::Group<Machine, std::optional<Json>> asked(run_.loop());
+  for (const Machine judge : run_.layout.ledgers()) asked.add(judge, tell(judge, topic, entry));
+  Json all = Json::array();
+  while (auto finished = co_await asked.next()) {
+    for (const Json& item : finished->outcome->value_or(Json::array())) all.push_back(item);
+  }
+  co_return all;
+}
+
 }  // namespace tickrec::load

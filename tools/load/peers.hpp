@@ -23,6 +23,8 @@ class Peers : private os::Service {
   os::Task<> meet();
   // The reply of the handler on `machine`. Nothing, and a failure of the run, if none comes.
   os::Task<std::optional<Json>> tell(Machine machine, std::string topic, Json entry);
+  // Tells every driver that keeps a ledger, and joins the lists with which they reply.
+  os::Task<Json> gather(std::string topic, Json entry);
 
  private:
   void admit(const std::string& token) override;

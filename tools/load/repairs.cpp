@@ -10,14 +10,9 @@ constexpr double kFirstLookS = 3;
 
 }  // namespace
 
-std::set<std::string> Repairs::short_of_copies(const Holders& marks) const {
-  std::set<std::string> found;
-  for (const auto& [id, holders] : marks) {
-    std::set<std::string> left(holders.begin(), holders.end());
-    std::erase_if(left, [&](const std::string& machine) { return destroyed_.contains(machine); });
-    if (left.size() < kCopies) found.insert(id);
-  }
-  return found;
+Repairs::Repairs(Run& run, Peers& peers, Judge& judge)
+    : run_(run), peers_(peers), judge_(judge), scope_(run.loop()) {
+  peers.on("acknowledged", [this](Json marks) { return name_acknowledged(std::move(marks)); });
 }
 
 os::Task<> Repairs::time(double lost_s) {
@@ -28,26 +23,51 @@ os::Task<> Repairs::time(double lost_s) {
     co_await run_.sleep(1s);
     lost_s = run_.now_s();
   }
-  std::optional<std::set<std::string>> waiting;
-  while (run_.now_s() < lost_s + kRepairPatienceS) {
+  const RepairWatch watched = co_await watch(lost_s + kRepairPatienceS);
+  // A press can be destroyed with its room and the holders that it had reached. Its mark stays
+  // listed, but nobody was promised it, and there is nothing to copy.
+  const std::set<std::string> unsaved = co_await unacknowledged(watched.without_source());
+  std::vector<std::string> overdue;
+  std::ranges::set_difference(watched.waiting(), unsaved, std::back_inserter(overdue));
+
+  Tally& tally = run_.findings.cluster;
+  if (!unsaved.empty()) tally.add("unsaved_marks_destroyed", static_cast<double>(unsaved.size()));
+  if (watched.progress_s() && overdue.empty())
+    co_return tally.sample("repair_ms", 1000 * (*watched.progress_s() - lost_s));
+  tally.sample("repair_ms", kInfinitelySlow);
+  run_.findings.fault(tally, "repairs_unfinished",
+                      overdue.empty() ? "no gateway would list the marks"
+                                      : fmt::format("{} marks are short, such as {}",
+                                                    overdue.size(), overdue.front()));
+}
+
+os::Task<RepairWatch> Repairs::watch(double until_s) {
+  RepairWatch watched;
+  while (run_.now_s() < until_s) {
     const os::Time asked = run_.loop().now();
     auto marks = co_await os::attempt(list_marks(run_, ""));
-    if (marks) {
-      const std::set<std::string> now_short = short_of_copies(*marks);
-      if (!waiting) waiting = now_short;
-      std::erase_if(*waiting, [&](const std::string& id) { return !now_short.contains(id); });
-      if (waiting->empty())
-        co_return run_.findings.cluster.sample("repair_ms", 1000 * (run_.now_s() - lost_s));
-    }
+    if (marks) watched.see(*marks, destroyed_, run_.now_s());
+    if (marks && watched.waiting().empty()) break;
     // A long list is work for a gateway, so it is asked for less often.
     co_await run_.sleep(std::clamp<os::Duration>(4 * (run_.loop().now() - asked), 500ms, 5s));
   }
-  run_.findings.cluster.sample("repair_ms", kInfinitelySlow);
-  const bool known = waiting.has_value();
-  run_.findings.fault(
-      run_.findings.cluster, "repairs_unfinished",
-      known ? fmt::format("{} marks are short, such as {}", waiting->size(), *waiting->begin())
-            : "no gateway would list the marks");
+  co_return watched;
+}
+
+os::Task<std::set<std::string>> Repairs::unacknowledged(std::set<std::string> marks) {
+  if (marks.empty()) co_return marks;
+  const Json entry = marks;
+  const std::vector<std::string> acknowledged = co_await peers_.gather("acknowledged", entry);
+  for (const std::string& id : acknowledged) marks.erase(id);
+  co_return marks;
+}
+
+os::Task<Json> Repairs::name_acknowledged(Json marks) {
+  Json known = Json::array();
+  for (const Json& id : marks) {
+    if (judge_.knows(id)) known.push_back(id);
+  }
+  co_return known;
 }
 
 }  // namespace tickrec::load

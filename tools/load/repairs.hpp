@@ -3,7 +3,8 @@
 #include <set>
 #include <string>
 
-#include "load/queries.hpp"
+#include "load/judge.hpp"
+#include "load/repair_watch.hpp"
 
 namespace tickrec::load {
 
@@ -16,7 +17,7 @@ constexpr double kRepairPatienceS = kRepairPromiseS + 10;
 // loss does not make the repair look done.
 class Repairs {
  public:
-  explicit Repairs(Run& run) : run_(run), scope_(run.loop()) {}
+  Repairs(Run& run, Peers& peers, Judge& judge);
 
   void note_destroyed(const std::string& machine) { destroyed_.insert(machine); }
   void time_from(double lost_s) { scope_.spawn(time(lost_s)); }
@@ -24,9 +25,14 @@ class Repairs {
 
  private:
   os::Task<> time(double lost_s);
-  std::set<std::string> short_of_copies(const Holders& marks) const;
+  os::Task<RepairWatch> watch(double until_s);
+  // Those of `marks` that are in no judge's ledger.
+  os::Task<std::set<std::string>> unacknowledged(std::set<std::string> marks);
+  os::Task<Json> name_acknowledged(Json marks);
 
   Run& run_;
+  Peers& peers_;
+  Judge& judge_;
   std::set<std::string> destroyed_;
   os::Scope scope_;
 };
