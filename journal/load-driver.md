@@ -106,7 +106,7 @@ damaged one.
 
 ## A repair that nobody could make
 
-`small.toml` once failed in CI with one mark that stayed short of copies. Running it 14 at a time on 32 cores failed 13 runs of about 60 in the same
+`small.toml` once failed in CI with one mark that stayed short of copies. Running it 14 at a time on 32 cores failed 22 runs of 74 in the same
 way. We suspected the repairer. But every such mark was a press that had never been acknowledged: the power loss had left presses waiting for a third
 recorder, and the `destroy` then took their room and the holders that they had reached. Gateways rightly go on listing a mark that they have seen, and the
 driver waited for every listed mark to have three copies.
