@@ -6,7 +6,9 @@
 
 namespace tickrec::schema {
 
-// The blocks of a world's heap, up to the first damaged one.
+// The blocks of a world's heap, up to the first damaged one, as they were when this was made.
+// A WorldView cannot keep one for all its readers: its bytes change with each step, and a hand-over
+// allocates and frees in the patched world between one reader and the next.
 class HeapBlocks {
  public:
   struct Block {
