@@ -59,7 +59,7 @@ class Mirrored : public Contender {
 
   void start_mirror() {
     link_.offer_first_checkpoint();
-    checkpointer_.emplace(link_.shared(), start_);
+    checkpointer_.emplace(link_.shared(), start_).confirm_base();
   }
 
  private:

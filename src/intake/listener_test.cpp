@@ -35,6 +35,7 @@ struct FakeRoom : link::RoomFeed {
   MOCK_METHOD(std::vector<link::Press>, read_presses, (), (override));
   MOCK_METHOD(void, answer, (const MarkId&, const link::Answer&), (override));
   MOCK_METHOD(std::vector<Step>, checkpoints, (), (const, override));
+  MOCK_METHOD(void, confirm_base, (), (override));
   MOCK_METHOD(void, want_checkpoint, (), (override));
   MOCK_METHOD(void, hurry_base, (), (override));
   MOCK_METHOD(os::Task<format::Packed>, pack, (Piece::Kind, Step, std::optional<Piece>, ReadObject),

@@ -56,6 +56,10 @@ std::vector<Step> Checkpointer::steps() const {
   return steps;
 }
 
+void Checkpointer::confirm_base() {
+  if (!base_confirmed_.exchange(true)) shared_.checkpoint_wanted.ring();
+}
+
 void Checkpointer::want_checkpoint() {
   if (!wanted_.exchange(true)) shared_.checkpoint_wanted.ring();
 }
@@ -120,10 +124,14 @@ void Checkpointer::run_jobs(Jobs& jobs) {
   }
 }
 
-bool Checkpointer::is_due() const { return wanted_ || shared_.bulletin.begun() >= due_; }
+// The second checkpoint overwrites the first in the tray, where an uplink's crash cannot lose it.
+bool Checkpointer::is_due() const {
+  return wanted_ || (base_confirmed_ && shared_.bulletin.begun() >= due_);
+}
 
 world::Duration Checkpointer::time_until_due() const {
-  if (is_due()) return 1s;  // The room rings when it has filled the tray.
+  // The bell rings when the room has filled the tray, and when a base is confirmed.
+  if (is_due() || !base_confirmed_) return 1s;
   return world::Duration(1s) * (due_ - shared_.bulletin.begun()) / start_.steps_per_second;
 }
 

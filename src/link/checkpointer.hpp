@@ -21,6 +21,7 @@ class Checkpointer {
   ~Checkpointer();
 
   std::vector<Step> steps() const;
+  void confirm_base();
   void want_checkpoint();
   void hurry_base() { base_hurried_ = true; }
 
@@ -57,6 +58,7 @@ class Checkpointer {
   world::Duration spent_copying_{};
   std::atomic<size_t> chunks_encoded_ = 0;  // Since the last checkpoint.
   std::atomic<bool> wanted_ = true;
+  std::atomic<bool> base_confirmed_ = false;
   std::atomic<bool> base_hurried_ = false;
 
   mutable std::mutex mutex_;  // Held only to read or change the three below.

@@ -106,6 +106,7 @@ class Feed final : public SharedFeed {
   }
 
   std::vector<Step> checkpoints() const override { return checkpointer_.steps(); }
+  void confirm_base() override { checkpointer_.confirm_base(); }
   void want_checkpoint() override { checkpointer_.want_checkpoint(); }
 
   os::Task<format::Packed> pack(format::Piece::Kind kind, Step step,

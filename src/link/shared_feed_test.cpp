@@ -135,6 +135,17 @@ TEST_F(SharedFeedTest, ANewUplinkGetsTheSameSessionAndWhatWasLeftUndone) {
   EXPECT_THAT(feed_->read_presses(), ElementsAre(Field(&Press::number, 2)));
 }
 
+TEST_F(SharedFeedTest, EveryUplinkGetsTheFirstWorldUntilABaseIsConfirmed) {
+  for (int crashes = 0; crashes < 3; ++crashes) {
+    for (int count = 0; count < 40; ++count) step();
+    EXPECT_EQ(hash_restored(pack(format::Piece::BASE, Step(0), std::nullopt)), hashes_.at(Step(0)));
+    start_uplink();
+    ASSERT_THAT(feed_->checkpoints(), ElementsAre(Step(0)));
+  }
+  feed_->confirm_base();
+  while (feed_->checkpoints().back() != step_) std::this_thread::sleep_for(200us);
+}
+
 TEST_F(SharedFeedTest, TheStepThatCrashedIsReadWithItsActions) {
   begin_step();
   EXPECT_THAT(feed_->read_steps(), ElementsAre(at_step(0)));

@@ -25,6 +25,7 @@ Checkpointer::Checkpointer(Session& session, History& history)
 
 void Checkpointer::poll() {
   if (packing_base_) return;
+  if (history_.latest(format::Piece::BASE) != nullptr) session_.room.confirm_base();
   const std::optional<Step> step = base_due();
   if (!step) return;
   packing_base_ = true;
@@ -161,7 +162,7 @@ os::Task<> Checkpointer::pack(Kind kind, Step step, std::optional<format::Piece>
   if (kind == format::Piece::BASE) {
     packing_base_ = false;
     base_failed_ = !packed;
-    if (packed && !has_base_for_log()) poll();
+    if (packed) poll();
   } else {
     packing_shortcuts_.erase(step);
   }

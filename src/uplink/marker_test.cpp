@@ -53,6 +53,22 @@ TEST_F(Marks, OnlyAPressThatWaitsForABaseHurriesIt) {
   EXPECT_EQ(room.bases_hurried, 1);
 }
 
+TEST_F(Marks, TheRoomKeepsItsFirstWorldUntilABaseIsInTheSpool) {
+  room.packing_time = 3s;
+  start_all();
+  play(2s);
+  EXPECT_FALSE(room.base_confirmed);
+  start_uplink();
+  const MarkId mark = press();
+  play(4s);
+  expect_saved(mark);
+  EXPECT_TRUE(room.base_confirmed);
+
+  start_uplink();
+  play(1s);
+  EXPECT_TRUE(room.base_confirmed);
+}
+
 TEST_F(Marks, TheHintIsTheShortcutJustBeforeTheWindowIfThatIsReady) {
   start_all();
   play(35s);

@@ -79,10 +79,12 @@ Mirror::Mirror(Tray& tray, std::span<const char> space, Limits limits)
 
 std::optional<Step> Mirror::catch_up() {
   if (tray_.state == Tray::State::kFull) {
-    const bool is_exact = take_tray();
+    if (!std::exchange(has_taken_tray_, true)) {
+      if (take_tray()) return checkpoints_.back().step;
+      tray_.wants_every_page = true;
+    }
+    has_taken_tray_ = false;
     tray_.state = Tray::State::kEmpty;
-    if (is_exact) return checkpoints_.back().step;
-    tray_.wants_every_page = true;
   }
   auto empty = Tray::State::kEmpty;
   tray_.state.compare_exchange_strong(empty, Tray::State::kAsked);

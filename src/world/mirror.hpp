@@ -21,8 +21,8 @@ class Mirror {
   // `space` is the tray's.
   Mirror(Tray& tray, std::span<const char> space, Limits limits);
 
-  // Empties a full tray, and returns the checkpoint that this made. If there is none, it asks for
-  // the tray to be filled.
+  // Takes a newly filled tray, and returns the checkpoint that this made. If there is none, it asks
+  // for the tray to be filled. Until then, one that has every page can be taken by another mirror.
   std::optional<Step> catch_up();
 
   // The checkpoints' steps, oldest first.
@@ -55,6 +55,7 @@ class Mirror {
   const std::span<const char> space_;
   const Limits limits_;
 
+  bool has_taken_tray_ = false;
   Mapping copy_;
   std::vector<uint64_t> page_hashes_;
   std::vector<uint64_t> block_hashes_;

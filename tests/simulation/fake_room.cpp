@@ -54,12 +54,14 @@ class FakeRoom::Feed : public link::RoomFeed {
   std::vector<Step> checkpoints() const override {
     std::vector<Step> steps;
     for (Step step = room_.step() - room_.remembered_steps(); step <= room_.step(); ++step) {
-      const bool due = step.number() % room_.start_.checkpoint_steps == 0;
+      const bool due = step.number() % room_.start_.checkpoint_steps == 0 &&
+                       (room_.base_confirmed || step == Step());
       if ((due || room_.extra_checkpoints_.contains(step)) && room_.flawless({step, step}))
         steps.push_back(step);
     }
     return steps;
   }
+  void confirm_base() override { room_.base_confirmed = true; }
   void want_checkpoint() override { room_.extra_checkpoints_.insert(room_.step() + 1); }
 
   os::Task<format::Packed> pack(format::Piece::Kind kind, Step step,
@@ -109,6 +111,7 @@ format::PackedBuild FakeRoom::build() {
 }
 
 std::shared_ptr<link::RoomFeed> FakeRoom::open_feed(os::Loop& loop) {
+  base_confirmed = false;
   return std::make_shared<Feed>(*this, loop);
 }
 

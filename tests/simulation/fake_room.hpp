@@ -54,6 +54,7 @@ class FakeRoom {
   const std::map<MarkId, link::Press>& unanswered() const { return unanswered_; }
   size_t checkpoints_packed = 0;  // Or being packed.
   size_t bases_hurried = 0;
+  bool base_confirmed = false;               // By the newest uplink.
   std::optional<os::Duration> packing_time;  // Of a checkpoint. Random and short if not set.
   std::function<void(const link::Press&, const link::Answer&)> on_answer;
 
