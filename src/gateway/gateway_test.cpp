@@ -244,6 +244,13 @@ TEST_F(GatewayTest, AReleaseIsNotAcknowledgedOnTwoMachines) {
   EXPECT_EQ(release(mark).error().cause(), Cause::kUnavailable);
 }
 
+TEST_F(GatewayTest, AReleaseWaitsForAThirdMachineThatIsRestarting) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  for (const char* name : {"c", "d", "e", "f"}) running.erase(name);
+  const os::Timer restart = user.host().loop.after(2s, [this] { start_recorder("c"); });
+  EXPECT_TRUE(release(mark));
+}
+
 TEST_F(GatewayTest, AReleaseThatCouldNotBeAcknowledgedIsNotBegun) {
   const std::string mark = save_mark({"a", "b", "c"});
   for (const char* name : {"c", "d", "e", "f"}) running.erase(name);

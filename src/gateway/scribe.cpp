@@ -30,8 +30,13 @@ class Scribe {
     const os::Time deadline = host_.loop.now() + kRequestTime - 2s;
     for (bool first = true; !entries_.empty(); first = false) {
       ask_more(first, deadline);
-      if (calls_.pending() == 0 || host_.loop.now() >= deadline) break;
+      if (host_.loop.now() >= deadline) break;
       const os::Time round_end = host_.loop.now() + kPatience;
+      if (calls_.pending() == 0) {
+        // All have been tried, but one that failed may only be restarting.
+        for (auto& [id, entry] : entries_) entry.asked = entry.synced;
+        co_await os::sleep_until(host_.loop, round_end);
+      }
       while (!entries_.empty()) {
         auto finished = co_await calls_.next(round_end);
         if (!finished) break;
