@@ -56,7 +56,7 @@ MissingLog explain_missing(const std::vector<StepRange>& missing, std::optional<
   const auto add = [&](const StepSet& steps, fmt::format_string<std::string> reason) {
     if (!steps.empty()) reasons.push_back(fmt::format(reason, name_some(steps.ranges())));
   };
-  add(unexplained, "the log of {} is no longer kept, or was never recorded");
+  add(unexplained, "the log of {} has yet to arrive, is no longer kept, or was never recorded");
   add(evicted, "the log of {} was recorded, but has been evicted or lost with its recorders");
   add(gaps, "the log has a gap at {}");
   if (account.until() > 0) newest = std::max(newest.value_or(Step(0)), Step(account.until()) - 1);

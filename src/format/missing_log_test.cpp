@@ -16,7 +16,7 @@ TEST(MissingLog, EachStepIsGivenItsOwnCause) {
   const MissingLog missing = explain_missing(
       {steps(0, 19), steps(40, 49), steps(110, 111), steps(151, UINT64_MAX)}, Step(150), account);
   EXPECT_EQ(missing.why,
-            "the log of steps 0 to 9 is no longer kept, or was never recorded; "
+            "the log of steps 0 to 9 has yet to arrive, is no longer kept, or was never recorded; "
             "the log of steps 10 to 19, steps 42 to 49 was recorded, but has been evicted or lost "
             "with its recorders; the log has a gap at steps 40 to 41, steps 110 to 111; "
             "the log goes only as far as step 150: steps from 151 on were not played, or are not "

@@ -9,7 +9,7 @@ from selenium.webdriver import Keys
 from ashfall import BUILDS, play_until, start_bots, start_room
 from browser import Browser, sign_in
 from harness import BUILD, SOURCE, Cluster, Program, clean_environment, run, wait_until
-from recordings import Recorded
+from recordings import Recorded, wait_until_kept
 
 MARKUP = "<img src=x onerror=document.title='ran'> \"a\" 'b' &amp; </script>"
 HOSTILE = f"{MARKUP} \x1b[31m\x1b]0;x\x07 \u202eright مرحبا 敵が無敵"
@@ -138,6 +138,7 @@ def test_a_patched_build_opens_at_its_first_difference(cluster, browser):
     start_bots(cluster, room, "--players", 8, "--complain", "none")
     play_until(room, 300)
     room.stop()
+    wait_until_kept(cluster, room.session, 300)
     mark = cluster.json("mark", room.session, "--step", 300)["id"]
     fix = BUILDS / "ashfall_shield_fix.so"
     difference = cluster.json("rerun", mark, "--build", fix, code=1)["first_difference"]
