@@ -174,11 +174,13 @@ def test_a_broken_product_fails(driver, bug, workload, count, gate):
         assert report[count] > 0 and gate in failed_gates(report)
 
 
-def test_an_acknowledged_mark_with_no_copy_left_fails_its_repair(driver):
-    lose_all = event(at_s=2, kind="destroy", target="all_recorders", for_s=1)
-    report = driver.run(tiny(duration_s=8, cluster="machines = 6\nrecorders = 3",
-                             marks="prefill = 3\nrerun_percent = 0", more=lose_all), code=FAILED)
+def test_no_saved_mark_is_excused_its_repair_for_having_no_copy_left(driver):
+    faults = (event(at_s=2, kind="crash", target="top_room", for_s=1)
+              + event(at_s=6, kind="destroy", target="all_recorders", for_s=1))
+    report = driver.run(tiny(duration_s=10, cluster="machines = 6\nrecorders = 3",
+                             marks="prefill = 3\nrerun_percent = 0", more=faults), code=FAILED)
     assert report["repairs_unfinished"] == 1 and report["lost_marks"] >= 3
+    assert report.get("unsaved_marks_destroyed", 0) <= report.get("cut_off_by_crash", 0)
 
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])

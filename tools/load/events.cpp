@@ -6,6 +6,7 @@ namespace tickrec::load {
 namespace {
 
 constexpr double kMarkPatienceS = 2;
+constexpr auto kLookEvery = 200ms;
 
 bool follows_new_mark(const Event& event) {
   return event.target == Target::kNewMarkHolder || event.target == Target::kNewMarkRoom;
@@ -78,6 +79,9 @@ bool Events::is_found_at_run_time(const Event& event) const {
           event.target == Target::kBusiestRecorder);
 }
 
+// The rooms play on until every event has happened.
+os::Time Events::last_chance() const { return run_.at(run_.workload.duration_s) + kPressPatience; }
+
 bool Events::is_finder(const Event& event) const {
   if (!follows_new_mark(event)) return run_.layout.is_observer();
   // The driver that makes the next press in time, or else the one that made the latest.
@@ -122,7 +126,12 @@ os::Task<Events::Victims> Events::find_victims(size_t index,
   if (event.target == Target::kBusiestRecorder) {
     units = meter_.busiest();
   } else if (event.target == Target::kOldMarkHolder) {
-    units = co_await judge_.holders_of_oldest();
+    // After a power loss, say, none is listed until one is back.
+    while (true) {
+      units = co_await judge_.holders_of_oldest();
+      if (!units.empty() || run_.loop().now() >= last_chance()) break;
+      co_await run_.sleep(kLookEvery);
+    }
   } else if (newest) {
     units = event.target == Target::kNewMarkRoom ? std::vector{newest->rank} : newest->holders;
   }
@@ -142,8 +151,10 @@ os::Task<Events::Victims> Events::find_victims(size_t index,
 os::Task<std::optional<Presses::Newest>> Events::wait_for_mark(std::vector<size_t> batch) {
   for (const size_t index : batch) {
     const Event& event = run_.workload.events[index];
-    if (is_found_at_run_time(event) && follows_new_mark(event))
-      co_return co_await presses_.next_acknowledged(run_.at(event.at_s + kMarkPatienceS));
+    if (!is_found_at_run_time(event) || !follows_new_mark(event)) continue;
+    auto newest = co_await presses_.next_acknowledged(run_.at(event.at_s + kMarkPatienceS));
+    if (!newest) newest = co_await presses_.next_acknowledged(last_chance());
+    co_return newest;
   }
   co_return std::nullopt;
 }
@@ -211,7 +222,7 @@ void Events::happen(size_t index, const Victims& victims) {
   for (const Victim& victim : victims) faults_.warn_of(event, victim.role, victim.unit);
   bool loses_data = false;
   for (const Victim& victim : victims) {
-    if (event.kind == Kind::kDestroy) repairs_.note_destroyed(run_.layout.name(victim.machine));
+    if (event.kind == Kind::kDestroy) repairs_.note_destroyed(victim.machine);
     loses_data |= victim.machine < run_.layout.recorders().size();
     const bool by_owner_alone = run_.layout.separate() && event.kind == Kind::kPowerLoss;
     if (by_owner_alone && run_.layout.is_observer()) run_.findings.cluster.add("faults.power_loss");

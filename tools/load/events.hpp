@@ -37,6 +37,8 @@ class Events {
 
   std::vector<std::vector<size_t>> batches() const;
   bool is_found_at_run_time(const Event& event) const;
+  // Until when an event waits for a target that does not exist yet.
+  os::Time last_chance() const;
   bool is_finder(const Event& event) const;
   Victims draw_victims(size_t index) const;
   os::Task<Victims> find_victims(size_t index, std::optional<Presses::Newest> newest);

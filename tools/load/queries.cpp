@@ -37,6 +37,12 @@ os::Task<Holders> list_marks(const Run& run, std::string session) {
   co_return marks;
 }
 
+os::Task<ShownMark> show_mark(const Run& run, std::string mark) {
+  const std::vector<std::string> command{"show", mark};
+  const Json answer = co_await run.ask(command);
+  co_return answer.get<ShownMark>();
+}
+
 os::Task<KeptSteps> read_kept_steps(const Run& run, std::string session) {
   const std::vector<std::string> command{"show", session};
   const Json answer = co_await run.ask(command, 0s);

@@ -29,6 +29,15 @@ os::Task<ClusterStatus> read_status(const Run& run);
 using Holders = std::map<std::string, std::vector<std::string>>;
 os::Task<Holders> list_marks(const Run& run, std::string session);
 
+struct ShownMark {
+  std::string origin;
+  std::string state;
+  std::string room;
+
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(ShownMark, origin, state, room)
+};
+os::Task<ShownMark> show_mark(const Run& run, std::string mark);
+
 struct KeptSteps {
   std::vector<StepRange> kept;
   std::vector<StepRange> gaps;

@@ -15,6 +15,14 @@ Repairs::Repairs(Run& run, Peers& peers, Judge& judge)
   peers.on("acknowledged", [this](Json marks) { return name_acknowledged(std::move(marks)); });
 }
 
+void Repairs::note_destroyed(Machine machine) {
+  destroyed_.insert(run_.layout.name(machine));
+  for (uint64_t rank = 0; rank < run_.workload.room_count(); ++rank) {
+    if (run_.layout.machine_of(Role::kRoom, rank) == machine)
+      destroyed_rooms_.insert(room_name(rank));
+  }
+}
+
 os::Task<> Repairs::time(double lost_s) {
   co_await run_.sleep_until(lost_s + kFirstLookS);
   // There is nothing to time while too few recorders are left to repair onto.
@@ -26,7 +34,7 @@ os::Task<> Repairs::time(double lost_s) {
   const RepairWatch watched = co_await watch(lost_s + kRepairPatienceS);
   // A press can be destroyed with its room and the holders that it had reached. Its mark stays
   // listed, but nobody was promised it, and there is nothing to copy.
-  const std::set<std::string> unsaved = co_await unacknowledged(watched.without_source());
+  const std::set<std::string> unsaved = co_await never_saved(watched.without_source());
   std::vector<std::string> overdue;
   std::ranges::set_difference(watched.waiting(), unsaved, std::back_inserter(overdue));
 
@@ -54,12 +62,19 @@ os::Task<RepairWatch> Repairs::watch(double until_s) {
   co_return watched;
 }
 
-os::Task<std::set<std::string>> Repairs::unacknowledged(std::set<std::string> marks) {
+os::Task<std::set<std::string>> Repairs::never_saved(std::set<std::string> marks) {
   if (marks.empty()) co_return marks;
   const Json entry = marks;
   const std::vector<std::string> acknowledged = co_await peers_.gather("acknowledged", entry);
   for (const std::string& id : acknowledged) marks.erase(id);
-  co_return marks;
+  std::set<std::string> unsaved;
+  for (const std::string& id : marks) {
+    auto shown = co_await os::attempt(show_mark(run_, id));
+    if (shown && shown->origin == "press" && shown->state == "unreachable" &&
+        destroyed_rooms_.contains(shown->room))
+      unsaved.insert(id);
+  }
+  co_return unsaved;
 }
 
 os::Task<Json> Repairs::name_acknowledged(Json marks) {

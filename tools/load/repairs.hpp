@@ -19,21 +19,23 @@ class Repairs {
  public:
   Repairs(Run& run, Peers& peers, Judge& judge);
 
-  void note_destroyed(const std::string& machine) { destroyed_.insert(machine); }
+  // Before the layout has moved its rooms.
+  void note_destroyed(Machine machine);
   void time_from(double lost_s) { scope_.spawn(time(lost_s)); }
   os::Task<> finish() { return scope_.join(); }
 
  private:
   os::Task<> time(double lost_s);
   os::Task<RepairWatch> watch(double until_s);
-  // Those of `marks` that are in no judge's ledger.
-  os::Task<std::set<std::string>> unacknowledged(std::set<std::string> marks);
+  // Those of `marks` whose presses were destroyed with their rooms, and are in no judge's ledger.
+  os::Task<std::set<std::string>> never_saved(std::set<std::string> marks);
   os::Task<Json> name_acknowledged(Json marks);
 
   Run& run_;
   Peers& peers_;
   Judge& judge_;
   std::set<std::string> destroyed_;
+  std::set<std::string> destroyed_rooms_;
   os::Scope scope_;
 };
 

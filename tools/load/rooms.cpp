@@ -55,7 +55,7 @@ std::shared_ptr<LiveRoom> Rooms::start_room(uint64_t rank) {
   Rank& slot = ranks_[rank];
   const size_t group = run_.workload.group_of(rank);
   const Machine machine = run_.layout.machine_of(Role::kRoom, rank);
-  const RoomPlan plan{.name = fmt::format("rank-{}", rank + 1),
+  const RoomPlan plan{.name = room_name(rank),
                       .shape = run_.workload.rooms[group],
                       .clients = run_.workload.clients,
                       .group = group,

@@ -121,4 +121,6 @@ struct Workload {
 Workload parse_workload(std::string_view toml, const std::string& name);
 Workload scaled(Workload workload, double factor);
 
+inline std::string room_name(uint64_t rank) { return "rank-" + std::to_string(rank + 1); }
+
 }  // namespace tickrec::load
