@@ -66,12 +66,12 @@ struct Original {
 Original play_original(const std::string& library) {
   game::PrivateRoom room(library);
   room.create(1, "");
-  const auto actions = doctor::made_up_actions(1, Step(2 * kHandOverStep));
+  const auto made_up = doctor::made_up_steps(1, Step(2 * kHandOverStep));
   Step step;
-  while (++step <= Step(kHandOverStep)) room.game().step(step, actions(step));
+  while (++step <= Step(kHandOverStep)) room.game().step(step, made_up(step).actions);
   Original original{Bytes(room.world())};
   for (Bytes copy = original.world; original.later_steps.size() < kComparedSteps; ++step) {
-    const Bytes applied = actions(step);
+    const Bytes applied = made_up(step).actions;
     room.game().step(step, applied);
     original.later_steps.emplace_back(applied, catch_up(copy, room.world()));
   }

@@ -4,6 +4,7 @@
 #include "cli/target.hpp"
 #include "doctor/examination.hpp"
 #include "doctor/library_checks.hpp"
+#include "format/build.hpp"
 #include "rerun/tape.hpp"
 #include "world/capture.hpp"
 
@@ -55,22 +56,24 @@ struct Doctor {
     arguments.optional("--step-timeout", like.step_timeout, "The longest step (default: 10s)");
   }
 
-  doctor::Exercise exercise_of(rerun::Recording* recording) const {
+  doctor::Exercise exercise_of(rerun::Recording* recording, BytesView library) const {
     doctor::Exercise exercise{.step_timeout = like.player().step_timeout};
     if (recording == nullptr) {
       exercise.seed = seed;
       exercise.config = game_config.value_or("");
       exercise.last_step = Step(steps.value_or(300));
-      exercise.actions = doctor::made_up_actions(seed, exercise.last_step);
+      exercise.record = doctor::made_up_steps(seed, exercise.last_step);
     } else {
       const StepRange played = recording->steps({.from = 0, .to = steps});
       exercise.seed = recording->session().seed();
       exercise.config = recording->session().config();
       exercise.last_step = played.last;
-      exercise.actions = [tape =
-                              rerun::Tape(*recording, recording->plan(played))](Step step) mutable {
+      exercise.is_recorded_build =
+          format::pack_build(library).id == BuildId(recording->session().build());
+      exercise.record = [tape =
+                             rerun::Tape(*recording, recording->plan(played))](Step step) mutable {
         tape.forget_before(step);
-        return tape.at(step).actions;
+        return tape.at(step);
       };
     }
     if (exercise.last_step < Step(2))
@@ -84,7 +87,7 @@ struct Doctor {
   Exit run(Context& context) const {
     const schema::Program program(read_build(game));
     const auto recording = like.name.empty() ? nullptr : like.open(context);
-    const doctor::Exercise exercise = exercise_of(recording.get());
+    const doctor::Exercise exercise = exercise_of(recording.get(), program.file().bytes());
     std::vector<Finding> findings = doctor::check_library(program, allowed);
     std::ranges::move(doctor::examine(program, exercise), std::back_inserter(findings));
     Context::progress("");

@@ -3,7 +3,6 @@
 #include <random>
 #include <thread>
 
-#include "base/step_record.hpp"
 #include "doctor/escaped_pointers.hpp"
 #include "doctor/library_checks.hpp"
 #include "doctor/specimen.hpp"
@@ -38,10 +37,11 @@ class Examination {
         twin_(program, Specimen::Setting::kElsewhere, exercise.step_timeout) {}
 
   std::vector<Finding> run() {
+    const StepRecord first = exercise_.record(step_);
     live_.create(exercise_.seed, exercise_.config);
     try {
       twin_.create(exercise_.seed, exercise_.config);
-      check_step();
+      check_step(first);
       while (findings_.empty() && step_ < exercise_.last_step) advance();
     } catch (const Error& error) {
       findings_.push_back(
@@ -60,6 +60,7 @@ class Examination {
            "the data instead."});
     }
     if (findings_.empty() && stack_warning_) findings_.push_back(*stack_warning_);
+    if (build_warning_) findings_.push_back(*build_warning_);
     return findings_;
   }
 
@@ -70,7 +71,8 @@ class Examination {
     const uint64_t interval = std::max<uint64_t>(exercise_.last_step.number() / (kRestores + 1), 1);
     if (step_.number() > 0 && step_.number() % interval == 0) restore();
     exercise_.progress(++step_);
-    const Bytes actions = exercise_.actions(step_);
+    const StepRecord record = exercise_.record(step_);
+    const Bytes& actions = record.actions;
     const bool draws = step_.number() % kStepsBetweenDrawings == 0;
     occasion_ = kInRoom;
     live_.step(step_, actions, false);
@@ -79,7 +81,7 @@ class Examination {
     occasion_ = "After a restore";
     if (restored_) restored_->step(step_, actions, false);
 
-    check_step();
+    check_step(record);
     if (findings_.empty()) draws ? check_drawing() : check_stacks();
     check_traps(actions);
   }
@@ -92,15 +94,16 @@ class Examination {
     restored_step_ = step_;
   }
 
-  void check_step() {
+  void check_step(const StepRecord& record) {
     if (check_threads()) return;
     if (!twin_.agrees_with(live_)) {
       add_divergence(
           twin_, "nondeterministic",
           fmt::format("Two runs from one seed, with the same actions, differ at step {}.", step_),
-          "Look at what writes these for a clock, a random source, an uninitialised "
-          "value, or the address or order of something outside the world. If they are bytes that a "
-          "temporary left unset, construct it in place instead, as with emplace_back.");
+          "Look at what writes these for a clock, a random source, a file, an environment "
+          "variable, an uninitialised value, or the address or order of something outside the "
+          "world. If they are bytes that a temporary left unset, construct it in place instead, as "
+          "with emplace_back.");
     } else if (restored_ && !restored_->agrees_with(live_)) {
       const bool saves = program_.definition().owns_its_memory;
       add_divergence(
@@ -114,6 +117,32 @@ class Examination {
       for (const std::string& global : globals_outside_world(program_)) {
         places.push_back("suspect: " + global + " is not restored");
       }
+    } else if (!build_warning_) {
+      check_against(record);
+    }
+  }
+
+  // Runs that agree with each other may all lack something that the recorded room had.
+  void check_against(const StepRecord& record) {
+    std::vector<std::string> places;
+    if (record.hash && *record.hash != live_.hash()) places.emplace_back("its world");
+    if (record.messages && *record.messages != live_.digest())
+      places.emplace_back("its outgoing messages");
+    if (places.empty()) return;
+    if (exercise_.is_recorded_build) {
+      findings_.push_back(
+          {true, "not_reproduced",
+           fmt::format("Its runs here agree, but differ from the recorded room at step {}.", step_),
+           std::move(places),
+           "Look for what only that room had: an environment variable, a file, its machine, or a "
+           "server that writes the world. Pass it in the room's config, or as an action."});
+    } else {
+      build_warning_ = {
+          false, "other_build",
+          fmt::format("The recording is of another build, and this one differs from it at step {}.",
+                      step_),
+          std::move(places),
+          "That is no fault. To learn why the recording diverges, if it does, examine its build."};
     }
   }
 
@@ -214,6 +243,7 @@ class Examination {
   std::optional<Specimen> trapped_;
   std::vector<std::string> pointers_to_actions_;
   std::optional<Finding> stack_warning_;
+  std::optional<Finding> build_warning_;
   Step step_;
   Step restored_step_;
   std::string_view occasion_ = "In a second process";
@@ -223,14 +253,15 @@ class Examination {
 
 }  // namespace
 
-std::function<Bytes(Step)> made_up_actions(uint64_t seed, Step last_step) {
+std::function<StepRecord(Step)> made_up_steps(uint64_t seed, Step last_step) {
   constexpr uint32_t kClients = 4;
   return [last_step, random = std::mt19937_64(seed)](Step step) mutable {
     const uint64_t leaving_step = last_step.number() * 3 / 4;
-    Bytes packed;
+    StepRecord record{.step = step};
+    if (step == Step(0)) return record;
     for (uint32_t client = 1; client <= kClients; ++client) {
       const auto add = [&](uint16_t kind, BytesView data) {
-        append_action(packed, {kind, client, static_cast<uint32_t>(step.number()), data});
+        append_action(record.actions, {kind, client, static_cast<uint32_t>(step.number()), data});
       };
       Bytes input(1 + random() % 16, '\0');
       for (char& byte : input) byte = static_cast<char>(random());
@@ -244,7 +275,7 @@ std::function<Bytes(Step)> made_up_actions(uint64_t seed, Step last_step) {
         add(TICKREC_ACTION_INPUT, input);
       }
     }
-    return packed;
+    return record;
   };
 }
 

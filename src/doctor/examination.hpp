@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "base/step.hpp"
+#include "base/step_record.hpp"
 #include "doctor/finding.hpp"
 #include "os/loop.hpp"
 #include "schema/program.hpp"
@@ -14,14 +14,16 @@ struct Exercise {
   uint64_t seed = 0;
   Bytes config;
   Step last_step;
-  std::function<Bytes(Step)> actions;  // Packed. Asked once for each step, in order.
+  // Asked once for each step from 0, in order. A made-up step has only actions.
+  std::function<StepRecord(Step)> record;
+  bool is_recorded_build = false;  // So the game must reach the records' hashes.
   os::Duration step_timeout = std::chrono::seconds(10);
   std::function<void(Step)> progress;
 };
 
 // Four clients join, send an input of random bytes in most steps, chat now and then, and one
 // leaves.
-std::function<Bytes(Step)> made_up_actions(uint64_t seed, Step last_step);
+std::function<StepRecord(Step)> made_up_steps(uint64_t seed, Step last_step);
 
 // Plays the exercise in one process as a room would, and in others as re-runs would, side by side.
 // It stops at the first step that shows a fault. Throws if the game cannot create its world.

@@ -39,7 +39,8 @@ constexpr std::array kHazards{
            " open open64 openat openat64 fopen fopen64 opendir stat stat64 access read pread recv"
            " recvfrom recvmsg socket dlopen "},
     Hazard{false, "machine", "can read the state of its process or machine",
-           "Pass what it needs in the room's config.",
+           "Pass what it needs in the room's config. Only this machine and this environment were "
+           "tried, so run the doctor where the server runs.",
            " getenv secure_getenv getpid gettid getuid gethostname sched_getcpu sysconf"
            " pthread_self setlocale localtime localtime_r mktime syscall "},
     Hazard{false, "memory", "can get memory that is outside the world",

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/step_record.hpp"
 #include "rerun/player.hpp"
 #include "schema/world_view.hpp"
 
@@ -22,6 +23,8 @@ class Specimen {
 
   schema::WorldView world() const { return {program_, player_.world().view()}; }
   bool agrees_with(const Specimen& other) const;
+  StateHash hash() const { return StateHash{hash_}; }
+  MessageDigest digest() const { return MessageDigest{digest_}; }
   bool sent_the_same_as(const Specimen& other) const { return digest_ == other.digest_; }
   // The world as it is this instant, which is world() unless something wrote it after the step.
   Bytes world_now() const;

@@ -56,7 +56,7 @@ Player::Player(const PlayerOptions& options, uint64_t world_bytes,
   const Fd shared_file = file ? read_only(file->fd()) : Fd();
   ProcessOptions child{.arguments = {"/proc/self/exe", "player"},
                        .environment = options.environment,
-                       .inherit_environment = false,
+                       .inherit_environment = !options.sandboxed,
                        .fds = {{STDIN_FILENO, nothing.get()},
                                {STDOUT_FILENO, output},
                                {STDERR_FILENO, output},

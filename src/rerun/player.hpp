@@ -13,8 +13,10 @@ struct PlayerOptions {
   bool show_output = false;    // What the game prints goes to standard error, or else nowhere.
   bool in_background = false;  // Gives way to work that someone is waiting for.
   bool debuggable = false;     // A debugger may attach, and nothing times out.
-  bool sandboxed = true;       // Only a build that the user has just named may run without.
-  std::map<std::string, std::string> environment;  // All that the child has.
+  // Only a build that the user has just named may run without. It then has this process's
+  // environment too, as it would have a server's.
+  bool sandboxed = true;
+  std::map<std::string, std::string> environment;  // All that a sandboxed child has.
 };
 
 // A sandboxed child process that runs one build. Nothing that the game does can harm this process.

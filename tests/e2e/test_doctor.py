@@ -10,9 +10,9 @@ GAMES = BUILD / "tests/games"
 
 @pytest.fixture
 def doctor(tmp_path):
-    def examine(game, *options, code):
+    def examine(game, *options, code, **variables):
         done = run(BIN / "tickrec", "doctor", game, "--json", *options,
-                   env=clean_environment(tmp_path), code=code)
+                   env=clean_environment(tmp_path, **variables), code=code)
         return json.loads(done.stdout)
     return examine
 
@@ -64,15 +64,45 @@ def test_allowing_an_import_does_not_hide_its_effect(doctor):
     assert list(faults(report)) == ["nondeterministic"]
 
 
-def test_it_can_play_a_recorded_session(doctor, tmp_path):
-    game = GAMES / "examples/orchard.so"
-    run(BIN / "example-server", game, tmp_path / "sessions", env=clean_environment(tmp_path))
-    [session] = (tmp_path / "sessions").glob("*.tickrec")
-    assert doctor(game, "--like", session, code=OK)["steps"] == 300
-
-
 def kinds(report):
     return {finding["kind"] for finding in report["findings"]}
+
+
+def record(game, folder, **variables):
+    run(BIN / "example-server", game, folder / "sessions", errors="replace",
+        env=clean_environment(folder, **variables))
+    [session] = (folder / "sessions").glob("*.tickrec")
+    return session
+
+
+@pytest.mark.parametrize("name", ["orchard", "scripted", "engine"])
+def test_it_can_play_a_recorded_session(doctor, tmp_path, name):
+    game = GAMES / f"examples/{name}.so"
+    report = doctor(game, "--like", record(game, tmp_path), code=OK)
+    assert report["steps"] == 300 and "other_build" not in kinds(report)
+
+
+def test_only_the_live_run_has_the_environment(doctor):
+    game = GAMES / "patient_environment.so"
+    assert "machine" in kinds(doctor(game, code=OK))
+    assert "loot: 1 against 0" in faults(
+        doctor(game, code=CHECK_FAILED, PATIENT_LOOT="yes"))["nondeterministic"]
+
+
+@pytest.mark.parametrize("variable, place", [("PATIENT_LOOT", "its world"),
+                                             ("PATIENT_GREETING", "its outgoing messages")])
+def test_a_recording_that_is_not_reproduced_is_a_fault(doctor, tmp_path, variable, place):
+    game = GAMES / "patient_environment.so"
+    report = doctor(game, "--like", record(game, tmp_path, **{variable: "yes"}), code=CHECK_FAILED)
+    assert faults(report) == {"not_reproduced": place}
+    assert "at step 20" in report["findings"][0]["what"]
+
+
+def test_another_build_may_play_a_recording_differently(doctor, tmp_path):
+    session = record(GAMES / "patient_healthy.so", tmp_path)
+    assert kinds(doctor(GAMES / "patient_regex.so", "--like", session, code=OK)) == {"other_build"}
+    report = doctor(GAMES / "patient_outside_cache.so", "--like", session, code=CHECK_FAILED)
+    assert list(faults(report)) == ["outside_state"]
 
 
 def test_an_outside_address_on_the_stack_is_pointed_out(doctor):
@@ -94,10 +124,9 @@ def test_a_habit_leaves_the_same_world_and_stack_in_every_process(doctor, build,
     "litterer_library", "litterer_library_unoptimised"])
 def test_libc_leaves_nothing_for_a_temporary_to_carry_into_the_world(doctor, tmp_path, game):
     assert "unsteady_stack" not in kinds(doctor(GAMES / f"{game}.so", code=OK))
-    env = clean_environment(tmp_path)
-    run(BIN / "example-server", GAMES / f"{game}.so", tmp_path / "sessions", env=env)
-    [session] = (tmp_path / "sessions").glob("*.tickrec")
-    assert "Identical" in run(BIN / "tickrec", "rerun", session, env=env).stdout
+    session = record(GAMES / f"{game}.so", tmp_path)
+    rerun = run(BIN / "tickrec", "rerun", session, env=clean_environment(tmp_path))
+    assert "Identical" in rerun.stdout
 
 
 def test_another_kind_of_file_is_refused(tmp_path):

@@ -49,7 +49,8 @@ endforeach()
 target_compile_options(borrower_unoptimised PRIVATE -O0)
 
 foreach(variant healthy wall_clock unseeded_random outside_cache address_order stored_file
-    second_thread cycle_counter drawing_writes kept_action kept_view outside_file regex)
+    second_thread cycle_counter drawing_writes kept_action kept_view outside_file regex
+    environment)
   tickrec_add_variant(patient ${variant})
 endforeach()
 

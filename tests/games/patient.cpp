@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cmath>
 #include <cstdio>
+#include <cstdlib>
 #include <random>
 #include <regex>
 #include <thread>
@@ -65,6 +66,10 @@ struct World {
     static std::string_view undescribed;
     loot += undescribed.starts_with("player") ? 1 : 0;
     if (!actions.empty()) undescribed = tickrec::data_of(actions.back());
+#elif defined(ENVIRONMENT)
+    if (number < 20) return;
+    if (std::getenv("PATIENT_LOOT") != nullptr) ++loot;
+    if (std::getenv("PATIENT_GREETING") != nullptr) tickrec::send_message(1, "hello");
 #elif defined(OUTSIDE_FILE)  // No fault yet, but it leaves the file's address on the stack.
     FILE* volatile file = fmemopen(nullptr, 16, "w+");
     static_cast<void>(std::fclose(file));
