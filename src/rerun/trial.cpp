@@ -177,7 +177,7 @@ class TrialRun {
 
   void compare(Step step) {
     schema::Differences found = comparison_->compare();
-    if (found.values.empty() && found.undescribed.empty()) return;
+    if (found.values.empty() && found.undescribed.empty() && !found.heaps_are_apart) return;
     note_parting(step);
     if (!found.undescribed.empty())
       report_.first_undescribed_difference = {step, found.undescribed};

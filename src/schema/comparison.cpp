@@ -100,6 +100,15 @@ bool is_undescribed_in_both(ComparedWorlds& worlds, uint64_t original, uint64_t 
          is_undescribed(worlds.patched, worlds.patched_places(), patched);
 }
 
+bool points_into_heap(const WorldView& world, uint64_t address) {
+  const uint64_t target = world.read(address / 8 * 8);
+  return target >= world.header().heap_begin && target <= world.header().heap_end;
+}
+
+bool is_no_heap_pointer(ComparedWorlds& worlds, uint64_t original, uint64_t patched) {
+  return !points_into_heap(worlds.original, original) || !points_into_heap(worlds.patched, patched);
+}
+
 void add_one_sided_fields(const Match& match, const Type& type, const Type& other,
                           std::string_view side, std::vector<std::string>& phrases) {
   for (const Field& field : type.fields) {
@@ -122,7 +131,8 @@ class Comparison::State {
       : original_(original),
         patched_(patched),
         pairing_(original.program(), patched.program()),
-        relocation_(original.program(), patched.program()) {
+        relocation_(original.program(), patched.program()),
+        is_reshaped_(!std::ranges::all_of(pairing_.matches(), &Match::same_bytes)) {
     for (const elf::Symbol& global : globals_of(original.program())) {
       const elf::Symbol* other = relocation_.counterpart(global);
       if (other != nullptr && other->size == global.size && other->address >= kWorldAddress) {
@@ -143,7 +153,9 @@ class Comparison::State {
     if (changes) changes = in_order_and_apart(std::move(*changes));
     ComparedWorlds worlds(original_, patched_, relocation_, std::move(changes));
     worlds.are_copies = are_copies;
-    Differences found;
+    heaps_are_apart_ =
+        is_reshaped_ || original_.header().heap_begin != patched_.header().heap_begin;
+    Differences found{.heaps_are_apart = heaps_are_apart_};
     compare_values(worlds, pairing_, equal_tables_, found);
     if (!undescribed_has_differed_) compare_undescribed(worlds, found.undescribed);
     undescribed_has_differed_ = undescribed_has_differed_ || !found.undescribed.empty();
@@ -171,7 +183,10 @@ class Comparison::State {
       add_one_sided_fields(match, *match.patched, *match.original, "patch", phrases);
     }
     add_one_sided_globals(phrases);
-    if (heaps_are_apart_) phrases.emplace_back("undescribed memory in the heap (the heap moved)");
+    if (heaps_are_apart_) {
+      phrases.push_back(fmt::format("undescribed members and blocks, and pointers to them ({})",
+                                    is_reshaped_ ? "the patch changes a type" : "the heap moved"));
+    }
     if (undescribed_has_differed_) {
       phrases.emplace_back("undescribed memory (after its first difference)");
     }
@@ -196,14 +211,14 @@ class Comparison::State {
   }
 
   void compare_undescribed(ComparedWorlds& worlds, std::vector<Difference>& found) {
-    WordComparer words(worlds, is_undescribed_in_both, found);
+    WordComparer words(worlds, heaps_are_apart_ ? is_no_heap_pointer : is_undescribed_in_both,
+                       found);
     for (const auto& [original, patched] : common_globals_) {
       words.compare_changed(original->address, patched->address, original->size);
     }
+    if (heaps_are_apart_) return;
     const ingame::WorldHeader first = original_.header();
     const ingame::WorldHeader second = patched_.header();
-    heaps_are_apart_ = first.heap_begin != second.heap_begin;
-    if (heaps_are_apart_) return;
     words.compare_changed(first.heap_begin, first.heap_begin,
                           std::min(first.heap_end, second.heap_end) - first.heap_begin);
   }
@@ -212,6 +227,7 @@ class Comparison::State {
   WorldView patched_;
   Pairing pairing_;
   Relocation relocation_;
+  const bool is_reshaped_;  // Values of a changed type are in new blocks, and so is what follows.
   std::vector<std::pair<const elf::Symbol*, const elf::Symbol*>> common_globals_;
   std::set<Run> equal_tables_;
   bool has_compared_ = false;

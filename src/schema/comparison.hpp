@@ -26,6 +26,8 @@ struct Differences {
   // these, so report them apart. They are listed by the first call that finds any, and no later
   // one.
   std::vector<Difference> undescribed;
+  // The heaps have their blocks in other places, so only their described values were compared.
+  bool heaps_are_apart = false;
 };
 
 // Bytes that may have changed, counted from the world's start.

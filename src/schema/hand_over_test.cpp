@@ -156,6 +156,14 @@ TEST(HandOver, FieldsAreAddedRemovedAndReorderedByName) {
 
 TEST(HandOver, AMapsElementsGainAField) { expect_same_behaviour(run_patched("field_in_map")); }
 
+TEST(HandOver, BlocksThatItMovedAreNotReportedAsADifference) {
+  for (const char* variant : {"new_fields", "field_in_map", "widened"}) {
+    const Outcome outcome = run_patched(variant);
+    for (const auto& [step, found] : outcome.undescribed) ADD_FAILURE() << variant << found[0].path;
+    EXPECT_THAT(outcome.not_compared, Contains(HasSubstr("(the patch changes a type)")));
+  }
+}
+
 TEST(HandOver, NumbersWidenAndEnumsKeepTheirNames) {
   expect_same_behaviour(run_patched("widened"));
 }
