@@ -1,42 +1,16 @@
 #include "world/bounded_tracker.hpp"
 
-#include <algorithm>
-
 namespace tickrec::world {
 namespace {
 
 using namespace std::chrono_literals;
 
-// A game that rewrites pages with the bytes they had looks light to a scan, but is not.
-constexpr uint32_t kHastyResumeSteps = 4;
-constexpr uint32_t kMostStepsToWait = 256;
 // More than a busy room has without faults while the protecting thread is late.
 constexpr uint64_t kStepsToGoCold = 6;
 
 // A step that splits a huge page waits for other processors. So few save an escape too little time
 // to be worth that, and are split before the first step.
 constexpr size_t kFewHugePages = 4;
-
-// What the last step that was hashed wrote in these blocks. A scan that was short of idle time is
-// taken as a sample. A light room then needs tracking most of all, since only under tracking can a
-// scan go on where it stopped.
-Writes last_writes(const PageHashes& hashes, size_t blocks) {
-  size_t scanned = 0;
-  size_t written = 0;
-  size_t faults = 0;
-  size_t faults_in_first_half = 0;
-  for (size_t block = 0; block < blocks; ++block) {
-    if (hashes.stale(block) != 0) continue;
-    ++scanned;
-    if (hashes.changed(block) == 0 || stays_open(~PageSet{0}, hashes.hot(block))) continue;
-    ++written;
-    faults += std::popcount(hashes.changed(block));
-    if (block < blocks / 2) faults_in_first_half = faults;
-  }
-  if (scanned == 0) return {};
-  return {.faults = faults * blocks / scanned,
-          .are_scattered = 2 * written > scanned && 5 * faults_in_first_half < 3 * faults};
-}
 
 }  // namespace
 
@@ -100,40 +74,22 @@ void BoundedTracker::on_alarm() {
 }
 
 void BoundedTracker::collect(PageHashes& hashes, Deadline deadline) {
-  ++steps_as_it_is_;
-  if (std::exchange(escapes_collected_, escapes_) != escapes_) note_an_escape();
+  resumption_.note_step(std::exchange(escapes_collected_, escapes_) != escapes_);
   const size_t were_tracked = tracked_pages_;
   // The hashes are still those of the step before this one.
-  if (were_tracked < reach()) tracked_pages_ = choose_pages(hashes);
+  if (were_tracked < reach()) {
+    const Writes writes = last_writes(hashes, block_count(reach()));
+    tracked_pages_ = resumption_.choose_pages(writes, were_tracked, whole_pages_);
+    if (tracked_pages_ > were_tracked && writes.faults >= kQuietStepFaults) quiet_steps_ = 0;
+  }
 
   for (const PageMap::Run& run : tracker_.written(PageMap::Then::kLeaveOpen, 0, were_tracked)) {
     hashes.mark_stale(run.first, run.end);
   }
   hashes.mark_stale(were_tracked, reach());
-  if (wants_split_pages_ && whole_pages_ > 0 && !deadline.passed()) split_a_huge_page();
+  if (resumption_.wants_split_pages() && whole_pages_ > 0 && !deadline.passed())
+    split_a_huge_page();
   if (tracked_pages_ > 0) protector_.end_step(hashes, tracked_pages_, deadline);
-}
-
-void BoundedTracker::note_an_escape() {
-  const bool was_hasty = steps_as_it_is_ <= kHastyResumeSteps;
-  steps_to_wait_ = was_hasty ? std::min(2 * steps_to_wait_, kMostStepsToWait) : 1;
-  steps_as_it_is_ = 0;
-}
-
-// Only an escape narrows what is tracked. A part widens only to the whole reach, or it would creep
-// up to what the lightest steps can afford.
-size_t BoundedTracker::choose_pages(const PageHashes& hashes) {
-  const Writes writes = last_writes(hashes, block_count(reach()));
-  const size_t pages = budget_.worth_tracking(writes);
-  if (tracked_pages_ > 0 && pages < reach()) return tracked_pages_;
-
-  // While huge pages are in the way, tracking more would only bring the next escape.
-  const bool must_split = budget_.worth_tracking(writes, whole_pages_) < pages;
-  if (must_split) wants_split_pages_ = true;
-  if (pages == 0 || must_split || steps_as_it_is_ < steps_to_wait_) return tracked_pages_;
-  steps_as_it_is_ = 0;
-  if (writes.faults >= kQuietStepFaults) quiet_steps_ = 0;
-  return pages;
 }
 
 }  // namespace tickrec::world

@@ -6,7 +6,7 @@
 #include "world/memory.hpp"
 #include "world/page_hashes.hpp"
 #include "world/protector.hpp"
-#include "world/tracking_budget.hpp"
+#include "world/resumption.hpp"
 #include "world/write_tracker.hpp"
 
 namespace tickrec::world {
@@ -39,8 +39,6 @@ class BoundedTracker {
   void protect(size_t first, size_t end);
   void on_alarm();
   size_t faults_so_far() const { return FaultAlarm::faults() - faults_before_; }
-  void note_an_escape();
-  size_t choose_pages(const PageHashes& hashes);
   void split_a_huge_page();
 
   WriteTracker tracker_;
@@ -50,10 +48,8 @@ class BoundedTracker {
   std::optional<FaultAlarm> alarm_;
   std::thread::id alarm_thread_;
 
-  uint32_t steps_as_it_is_ = 0;  // Since what is tracked last changed.
-  uint32_t steps_to_wait_ = 1;   // Before it tracks more.
-  uint64_t quiet_steps_ = 0;     // In a row.
-  bool wants_split_pages_ = false;
+  Resumption resumption_{budget_};
+  uint64_t quiet_steps_ = 0;  // In a row.
 
   // Shared with the alarm, which runs on the same thread.
   std::atomic<size_t> whole_pages_;  // Only this many huge pages, the first, may still be whole.
