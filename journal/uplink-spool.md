@@ -48,3 +48,18 @@ strict, since those screenshots cost the shortcuts nothing. But no check as stri
 | **Let checkpoints overflow into the screenshots' 16 MiB** (befccdb) | The same memory in all. With two of three recorders killed, one run each, 26 checkpoints and 1 screenshot dropped became 14 and 22 |
 
 The price is routine screenshots that the one recorder could have taken.
+
+## The first world was in no spool
+
+Four copies of the test suite at once made a press just after an uplink's crash fail in 4 of 8 runs, with "no checkpoint at or before step 0".
+The room offers its first world in the tray, and the uplink emptied the tray as it started. Until that world was compressed, it was then only in the uplink's own
+memory. With a 40 MB world and a kill just after the start, 19 of 24 tries failed. The simulation had missed it because its fake room kept every checkpoint
+through a crash, and the audit because it kills uplinks after a press has been made.
+
+| Option | |
+|---|---|
+| Spool the raw world at once | A copy of the world for each room, when a machine is busiest |
+| A shared area of its own for the first world | A new layout for the link, for the same memory as the tray |
+| **Leave the tray full until the base is spooled** | No later checkpoint until then. But one thread does both, so none was made while a base was packed anyway |
+
+Afterwards none of 24 failed. A base that follows a gap can still be lost in the same way, which lengthens that gap by the time that the uplink is down.
