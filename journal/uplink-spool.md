@@ -51,7 +51,7 @@ The price is routine screenshots that the one recorder could have taken.
 
 ## The first world was in no spool
 
-Four copies of the test suite at once made a press just after an uplink's crash fail in 4 of 8 runs, with "no checkpoint at or before step 0".
+Four copies of the test suite at once made a press just after an uplink's crash fail in 4 of 7 runs, with "no checkpoint at or before step 0".
 The room offers its first world in the tray, and the uplink emptied the tray as it started. Until that world was compressed, it was then only in the uplink's own
 memory. With a 40 MB world and a kill just after the start, 19 of 24 tries failed. The simulation had missed it because its fake room kept every checkpoint
 through a crash, and the audit because it kills uplinks after a press has been made.
