@@ -62,9 +62,11 @@ const std::array<FilterKey, 14> kKeys{{
     {"holder", "A recorder that has it: its id, address, host or machine",
      [](Filter& f, Text t) { f.set_holder(t); }},
     {"older_than", "An age, such as 30d",
-     [](Filter& f, Text t) { f.set_older_than_ms(parse_duration(t).count()); }},
+     [](Filter& f, Text t) { f.set_older_than_ms(parse_long_duration(t).count()); }},
     {"newer_than", "An age, such as 2h",
-     [](Filter& f, Text t) { f.set_newer_than_ms(std::max<int64_t>(parse_duration(t).count(), 1)); }},
+     [](Filter& f, Text t) {
+       f.set_newer_than_ms(std::max<int64_t>(parse_long_duration(t).count(), 1));
+     }},
 }};
 // clang-format on
 

@@ -116,6 +116,14 @@ std::chrono::milliseconds parse_duration(std::string_view text) {
        printable(text));
 }
 
+std::chrono::milliseconds parse_long_duration(std::string_view text) {
+  if (parse_quantity(text, std::array{Unit{"m", 1}})) {
+    fail(Cause::kInvalid, "'{}' could mean minutes or months; write it like 3min or 90d",
+         printable(text));
+  }
+  return parse_duration(text);
+}
+
 std::string format_duration(std::chrono::milliseconds duration) {
   return format_quantity(static_cast<double>(duration.count()), kDurations);
 }

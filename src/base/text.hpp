@@ -25,6 +25,8 @@ std::string format_size(uint64_t bytes);
 
 // "250ms", "90s", "10 min", "2h", "7d" or "2w". Throws kInvalid.
 std::chrono::milliseconds parse_duration(std::string_view text);
+// For an age or a lifetime. It refuses "3m", by which a user may mean months.
+std::chrono::milliseconds parse_long_duration(std::string_view text);
 // "45 s", "12 min", "3.5 h".
 std::string format_duration(std::chrono::milliseconds duration);
 

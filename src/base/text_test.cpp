@@ -43,5 +43,13 @@ TEST(Durations, NeedAUnit) {
   EXPECT_EQ(format_duration(45s), "45 s");
 }
 
+TEST(Durations, ABareMIsMinutesOnlyWhereItCannotBeMonths) {
+  EXPECT_EQ(parse_duration("3m"), 3min);
+  for (const char* text : {"3m", "3M", " 1.5 m "}) EXPECT_THROW(parse_long_duration(text), Error);
+  EXPECT_EQ(parse_long_duration("3min"), 3min);
+  EXPECT_EQ(parse_long_duration("3ms"), 3ms);
+  EXPECT_EQ(parse_long_duration("2w"), 14 * 24h);
+}
+
 }  // namespace
 }  // namespace tickrec

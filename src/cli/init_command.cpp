@@ -25,7 +25,7 @@ struct Init {
       fail(Cause::kInvalid, "say where the gateways will be, as in --gateways gw1:7400,gw2:7400");
     }
     const protocol::Settings& settings = context.settings();
-    const auto token_life = parse_duration(life);
+    const auto token_life = parse_long_duration(life);
     const auto authority = protocol::Authority::create(folder);
     Json files;
     for (const Role role : {Role::kServer, Role::kRoom, Role::kOperator}) {

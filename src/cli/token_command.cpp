@@ -22,13 +22,15 @@ struct Token {
   }
 
   Exit run(Context& context) const {
+    const auto token_life = parse_long_duration(life);
     const auto authority = protocol::Authority::open(folder);
     auto flags = context.flags();
     flags.emplace("config", std::filesystem::path(folder) / "server.toml");
     const protocol::Settings cluster = protocol::load_settings(flags);
     const protocol::Membership member{
         cluster.gateways, cluster.recorders,
-        authority.issue(context.host(), name, protocol::parse_role(role), parse_duration(life)),
+        authority.issue(context.host(), name, protocol::parse_role(role),
+                        parse_long_duration(life)),
         cluster.copies};
     const protocol::Caller caller = protocol::read_token(member.credentials.token);
     const std::string text = protocol::settings_text(member);

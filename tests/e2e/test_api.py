@@ -151,6 +151,7 @@ def test_bad_requests_get_clear_refusals(cluster):
 def test_a_slip_in_a_request_is_refused_and_never_ignored(cluster):
     api, [mark] = Client(cluster), Recorded(cluster, 100, steps=200).marks
     for path in ["marks?older-than=30d", "marks?tag=a&tag=b", "marks?proof=verfied",
+                 "marks?older_than=3m",
                  "marks?usage=yes", "marks?text=caf%E9", "sessions?live=1", "sessions?room=a",
                  f"marks/{mark}/rerun/report?chek=x", f"marks/{mark}/rerun/report?check="]:
         api.json("GET", path, status=400)
