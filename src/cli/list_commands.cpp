@@ -29,7 +29,7 @@ struct Marks {
     arguments.optional("WORDS", words, "The same as --text");
     choice.declare(arguments);
     arguments.optional("--limit", limit, "How many to list, newest first; 0 for all (default: 50)");
-    arguments.flag("--usage", usage, "Add them up by owner instead of listing them");
+    arguments.flag("--usage", usage, "Add them up by owner or tester instead of listing them");
   }
 
   Exit run(Context& context) const {
@@ -74,12 +74,14 @@ struct Marks {
 
   static void print_usage(const SearchMarks::Reply& found) {
     Table table;
-    table.add({"OWNER", "MARKS", "SIZE"});
+    table.add({"OWNER OR TESTER", "MARKS", "SIZE"});
     for (const SearchMarks::Usage& owner : found.usage()) {
       table.add({owner.owner(), std::to_string(owner.marks()), format_size(owner.bytes())});
     }
     table.print();
     fmt::print(
+        "A mark with no owner counts under its tester; choose those with --owner none --tester "
+        "NAME.\n"
         "Marks share bytes, so see what a release would free with 'tickrec release --dry-run'.\n");
   }
 };

@@ -113,11 +113,11 @@ class MarkMatcher {
     return age_ms >= filter_.older_than_ms() &&
            (filter_.newer_than_ms() == 0 || age_ms <= filter_.newer_than_ms());
   }
-  // "diverged" finds "diverged: at step 7".
+  // "diverged" finds "diverged: at step 7". A user's "none" arrives empty, and finds itself too.
   bool has_facts(const Mark& mark) const {
     return std::ranges::all_of(filter_.facts(), [&](const auto& wanted) {
       const std::string_view value = mark.fact(wanted.first);
-      return value == wanted.second ||
+      return value == wanted.second || (wanted.second.empty() && value == "none") ||
              (wanted.first == "proof" && value.substr(0, value.find(':')) == wanted.second);
     });
   }

@@ -89,6 +89,17 @@ def test_search_and_edits(cluster):
                        == {fire.marks[0]}, "the edit is seen")
     usage = cluster.json("marks", "--usage", "--owner", "second-owner")["usage"]
     assert [(entry["owner"], entry["marks"]) for entry in usage] == [("second-owner", 1)]
+    assert cluster.tickrec("marks", "--usage").stdout.startswith("OWNER OR TESTER")
+
+
+@pytest.mark.parametrize("flag", ["--owner", "--status"])
+def test_none_finds_a_fact_that_is_unset_or_was_set_to_none(cluster, flag):
+    room = Recorded(cluster, 100, 150, 200)
+    unset, set_to_none, other = room.marks
+    cluster.tickrec("edit", set_to_none, flag, "none")
+    cluster.tickrec("edit", other, flag, "ana")
+    wait_until(lambda: found(cluster, "--session", room.session, flag, "none")
+               == {unset, set_to_none}, "the edits are seen")
 
 
 @pytest.mark.parametrize("command", ["marks", "sessions"])
