@@ -29,8 +29,7 @@ struct Token {
     const protocol::Settings cluster = protocol::load_settings(flags);
     const protocol::Membership member{
         cluster.gateways, cluster.recorders,
-        authority.issue(context.host(), name, protocol::parse_role(role),
-                        parse_long_duration(life)),
+        authority.issue(context.host(), name, protocol::parse_role(role), token_life),
         cluster.copies};
     const protocol::Caller caller = protocol::read_token(member.credentials.token);
     const std::string text = protocol::settings_text(member);
