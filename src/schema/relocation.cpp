@@ -55,14 +55,37 @@ bool is_own_data(const elf::Symbol& symbol) {
                               [&](const char* prefix) { return symbol.name.starts_with(prefix); });
 }
 
-std::vector<uint64_t> find_literal(const elf::File& file, std::string_view literal,
-                                   uint64_t likely) {
-  const std::string text = std::string(literal) + '\0';
-  if (file.from(likely).starts_with(text)) return {likely};
+// A text by itself is preferred to the same letters at the end of a longer one.
+std::optional<uint64_t> find_text(const elf::File& file, std::string_view literal,
+                                  uint64_t likely) {
   const elf::Section* constants = file.section(".rodata");
-  const size_t offset = constants != nullptr ? constants->data.find(text) : BytesView::npos;
-  if (offset == BytesView::npos) return {};
-  return {constants->address + offset};
+  if (constants == nullptr) return std::nullopt;
+  const std::string text = std::string(literal) + '\0';
+  std::optional<uint64_t> ending;
+  const auto stands_alone = [&](uint64_t address) {
+    if (!ending) ending = address;
+    return file.from(address - 1).starts_with('\0');
+  };
+  if (file.from(likely).starts_with(text) && stands_alone(likely)) return likely;
+  const BytesView all = constants->data;
+  for (size_t at = all.find(text); at != BytesView::npos; at = all.find(text, at + 1)) {
+    if (stands_alone(constants->address + at)) return constants->address + at;
+  }
+  return ending;
+}
+
+// A pointer into a text, or to its end, keeps its place in the whole of it. If that is gone, the
+// rest may be a literal of its own, which the linker had merged into the longer one.
+std::vector<uint64_t> find_literal(const Program& original, const elf::File& patched,
+                                   uint64_t address) {
+  const elf::Section& constants = *original.file().section(".rodata");
+  const BytesView before = constants.data.substr(0, address - constants.address);
+  for (const uint64_t start : {constants.address + (before.rfind('\0') + 1), address}) {
+    const std::optional<std::string_view> text = original.literal_at(start);
+    if (const auto found = text ? find_text(patched, *text, start) : std::nullopt)
+      return {*found + (address - start)};
+  }
+  return {};
 }
 
 }  // namespace
@@ -186,7 +209,7 @@ std::vector<uint64_t> Relocation::search(uint64_t address) const {
   const bool may_be_past_a_table = symbol == nullptr && (!literal || literal->empty());
   if (may_be_past_a_table) symbol = file.symbol_at(address - 1);
   if (symbol == nullptr)
-    return literal ? find_literal(patched_.file(), *literal, address) : std::vector<uint64_t>();
+    return literal ? find_literal(original_, patched_.file(), address) : std::vector<uint64_t>();
 
   // An optimiser may give several functions one address.
   std::vector<uint64_t> found;
