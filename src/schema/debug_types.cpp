@@ -79,13 +79,47 @@ DebugTypes::Layout layout_of(Dwarf_Die& record) {
   return layout;
 }
 
+// The size of a table's rows, by its own size and its plain name.
+using UnplacedTables = std::map<uint64_t, std::map<std::string, uint64_t>>;
+
+// For a constant in a namespace or a class, gcc gives the value and leaves out the address.
+void place_tables(const UnplacedTables& tables, const elf::File& library, DebugTypes& types) {
+  for (const elf::Symbol& symbol : library.symbols()) {
+    const auto sized = tables.find(symbol.size);
+    if (sized == tables.end() || symbol.kind != elf::Symbol::Kind::kObject) continue;
+    const std::string name = elf::demangle(symbol.name);
+    const auto named = sized->second.find(name.substr(name.rfind(':') + 1));
+    if (named != sized->second.end())
+      types.variables.try_emplace(symbol.address, DebugTypes::Variable{.row_bytes = named->second});
+  }
+}
+
 class Collector {
  public:
-  explicit Collector(DebugTypes& types) : types_(types) {}
+  Collector(DebugTypes& types, UnplacedTables& unplaced) : types_(types), unplaced_(unplaced) {}
 
   void visit_scope(Dwarf_Die& scope, const std::string& prefix, int depth) {
     if (depth == kDeepestNesting) return;
     for_each_child(scope, [&](Dwarf_Die& child) { visit(child, prefix, depth + 1); });
+  }
+
+  // Each enumerator stands for itself, since nothing else ties the enum to one in another build.
+  // An enum that does not count up by one is a list of constants, which a patch may tune.
+  void add_unnamed_enums() {
+    for (const auto& [place, found] : unnamed_enums_) {
+      const auto& [prefix, layout] = found;
+      const auto skips = [](const auto& one, const auto& next) {
+        return next.offset != one.offset + 1;
+      };
+      if (named_by_typedef_.contains(place) || layout.members.size() < 2 ||
+          std::ranges::adjacent_find(layout.members, skips) != layout.members.end()) {
+        continue;
+      }
+      for (const DebugTypes::Member& enumerator : layout.members) {
+        types_.layouts[fmt::format("the enum of {}{}", prefix, enumerator.name)].insert(
+            {.is_enum = true, .members = {enumerator}});
+      }
+    }
   }
 
  private:
@@ -104,8 +138,14 @@ class Collector {
     const std::string qualified = prefix + std::string(name);
     if (tag == DW_TAG_typedef) {
       std::optional<Dwarf_Die> type = type_of(die);
-      if (type && is_record(dwarf_tag(&*type)) && name_of(*type).empty())
+      if (type && is_record(dwarf_tag(&*type)) && name_of(*type).empty()) {
         add_layout(qualified, *type);
+        named_by_typedef_.insert(dwarf_dieoffset(&*type));
+      }
+      return;
+    }
+    if (tag == DW_TAG_enumeration_type && name.empty()) {
+      unnamed_enums_[dwarf_dieoffset(&die)] = {prefix, layout_of(die)};
       return;
     }
     if (is_record(tag) && !name.empty()) add_layout(qualified, die);
@@ -143,16 +183,21 @@ class Collector {
   void add_lambda(const std::string& function, Dwarf_Die& closure) {
     DebugTypes::Layout layout = layout_of(closure);
     std::set<DebugTypes::Layout>& lambdas = types_.captures[function];
-    if (!layout.members.empty() &&
-        std::ranges::count(layout.members, "&", &DebugTypes::Member::type) == 0) {
-      for (DebugTypes::Member& capture : layout.members) capture.name.clear();  // Renaming is safe.
-      lambdas.insert(std::move(layout));
-    }
+    if (!layout.members.empty()) lambdas.insert(std::move(layout));
+  }
+
+  void add_unplaced_table(Dwarf_Die& variable) {
+    const uint64_t row_bytes = row_bytes_of(variable);
+    std::optional<Dwarf_Die> type = plain_type_of(variable);
+    Dwarf_Word bytes = 0;
+    if (row_bytes > 0 && type && dwarf_aggregate_size(&*type, &bytes) == 0)
+      unplaced_[bytes][std::string(name_of(variable))] = row_bytes;
   }
 
   void add_variable(Dwarf_Die& variable, const std::string& prefix) {
     const Dwarf_Addr address = address_of(variable);
     if (address != 0) types_.variables[address] = {function_, row_bytes_of(variable)};
+    if (dwarf_hasattr(&variable, DW_AT_const_value) != 0) add_unplaced_table(variable);
     const bool is_in_world = address >= ingame::kGlobalsAddress;
     if (is_in_world) {
       types_.globals[address] = {type_name_of(variable), std::string(pointee_of(variable)),
@@ -175,7 +220,10 @@ class Collector {
   }
 
   DebugTypes& types_;
+  UnplacedTables& unplaced_;
   std::string function_;  // The outermost that is being visited.
+  std::map<Dwarf_Off, std::pair<std::string, DebugTypes::Layout>> unnamed_enums_;  // With scopes.
+  std::set<Dwarf_Off> named_by_typedef_;
 };
 
 }  // namespace
@@ -190,11 +238,16 @@ DebugTypes::DebugTypes(const elf::File& library) {
       file ? dwarf_begin_elf(file.get(), DWARF_C_READ, nullptr) : nullptr, dwarf_end);
   if (!debug_info) return;
 
+  UnplacedTables unplaced;
   Dwarf_Die root;
   for (Dwarf_CU* unit = nullptr;
        dwarf_get_units(debug_info.get(), unit, &unit, nullptr, nullptr, &root, nullptr) == 0;) {
-    if (root.addr != nullptr) Collector(*this).visit_scope(root, "", 0);
+    if (root.addr == nullptr) continue;
+    Collector collector(*this, unplaced);
+    collector.visit_scope(root, "", 0);
+    collector.add_unnamed_enums();
   }
+  place_tables(unplaced, library, *this);
 }
 
 }  // namespace tickrec::schema

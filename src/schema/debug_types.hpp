@@ -55,7 +55,7 @@ struct DebugTypes {
   std::map<std::string, std::set<Layout>> layouts;
   // Each class's virtual functions and their slots, those of its bases too.
   std::map<std::string, std::set<Member>> vtables;
-  // By a function's plain name, its lambdas that could outlive it: those that capture no reference.
+  // By a function's plain name, what each of its lambdas captures.
   std::map<std::string, std::set<Layout>> captures;
   // The names of the variables outside functions that may have a constructor, even an empty one.
   std::set<std::string> constructed;

@@ -34,7 +34,8 @@ std::string spell_type_of(Dwarf_Die& die, int& types_left) {
   if (tag == DW_TAG_array_type) {
     Dwarf_Word bytes = 0;
     dwarf_aggregate_size(&*type, &bytes);
-    return fmt::format("{}[{} bytes]", spell_type_of(*type, types_left), bytes);
+    return fmt::format("{}[{} bytes in rows of {}]", spell_type_of(*type, types_left), bytes,
+                       row_bytes_of(die));
   }
   if (tag == DW_TAG_base_type) {
     return fmt::format("{} bytes in encoding {}", dwarf_bytesize(&*type),

@@ -1,6 +1,7 @@
 #include "schema/hidden_uses.hpp"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/error.hpp"
 #include "schema/type_names.hpp"
@@ -51,13 +52,27 @@ std::optional<std::string> changed_struct_in(std::string_view symbol, const Pair
   return std::nullopt;
 }
 
+// Renaming a capture is safe, but a lambda with [=] keeps them in the order of their first use.
+bool captures_alike(const DebugTypes::Layout& original, const DebugTypes::Layout& patched) {
+  const auto is_alike = [&](const DebugTypes::Member& ours, const DebugTypes::Member& theirs) {
+    return ours.type == theirs.type && ours.offset == theirs.offset &&
+           (ours.name == theirs.name ||
+            std::ranges::count(patched.members, ours.name, &DebugTypes::Member::name) == 0);
+  };
+  return original.size == patched.size &&
+         std::ranges::equal(original.members, patched.members, is_alike);
+}
+
 // Debug information does not tie a lambda to its symbols, so this goes by the function that has it.
 bool has_changed_captures(std::string_view symbol, const TypeChanges& changes) {
   const auto& patched = changes.patched_types().captures;
   return std::ranges::any_of(changes.original_types().captures, [&](const auto& ours) {
     const auto& [function, lambdas] = ours;
     const auto theirs = patched.find(function);
-    return theirs != patched.end() && !std::ranges::includes(theirs->second, lambdas) &&
+    const auto is_kept = [&](const DebugTypes::Layout& lambda) {
+      return std::ranges::any_of(theirs->second, std::bind_front(captures_alike, lambda));
+    };
+    return theirs != patched.end() && !std::ranges::all_of(lambdas, is_kept) &&
            (mentions(symbol, function, "(") || mentions(symbol, function, "<"));
   });
 }

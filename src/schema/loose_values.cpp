@@ -4,6 +4,8 @@
 
 #include "base/error.hpp"
 #include "schema/heap_blocks.hpp"
+#include "schema/locator.hpp"
+#include "schema/type_names.hpp"
 
 namespace tickrec::schema {
 namespace {
@@ -31,11 +33,45 @@ void for_each_embedded(const Type& wanted, const Type& type, uint64_t first, uin
   }
 }
 
+// An object that is owned as its base class is not rebuilt, but its vtable gives it away.
+void check_derived_objects(const WorldView& original, const Extents& described,
+                           const Pairing& pairing) {
+  constexpr std::string_view kVtable = "vtable for ";
+  std::map<const elf::Symbol*, const Type*> changed;
+  for (const elf::Symbol& symbol : original.program().file().symbols()) {
+    if (!symbol.name.starts_with("_ZTV")) continue;
+    const std::string name = elf::demangle(symbol.name).erase(0, kVtable.size());
+    for (const Match& match : pairing.matches()) {
+      if (!match.same_bytes && short_name(match.original->name) == short_name(name))
+        changed[&symbol] = match.original;
+    }
+  }
+  if (changed.empty()) return;
+  const HeapBlocks blocks(original);
+  for (const HeapBlocks::Block& block : blocks.all()) {
+    if (!block.in_use) continue;
+    const auto type =
+        changed.find(original.program().file().symbol_at(original.read(block.payload)));
+    if (type == changed.end()) continue;
+    const Extent* extent = described.find(block.payload);
+    if (extent != nullptr &&
+        (extent->match == nullptr || embeds(*extent->match->original, *type->second))) {
+      continue;
+    }
+    const Locator places(original);
+    refuse_hand_over(fmt::format(
+        "{} changed, and {} is one that the schema does not know as such", type->second->name,
+        places.path_of_target(block.payload, nullptr).value_or(places.locate(block.payload).name)));
+  }
+}
+
 }  // namespace
 
 void check_for_loose_values(const WorldView& original, const Extents& described,
                             const TypeChanges& changes) {
-  if (changes.undescribed_pointers().empty() || changes.is_control()) return;
+  if (changes.is_control()) return;
+  check_derived_objects(original, described, changes.pairing());
+  if (changes.undescribed_pointers().empty()) return;
   const HeapBlocks blocks(original);
   for (const TypeChanges::UndescribedPointers& pointers : changes.undescribed_pointers()) {
     const auto check_word = [&](uint64_t, uint64_t target) {

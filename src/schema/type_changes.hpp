@@ -61,6 +61,8 @@ class TypeChanges {
   void check_described(const Match& match);
   void check_layout(const std::string& name, const Layout& original,
                     const std::set<Layout>& patched);
+  void check_enum(const std::string& name, const Layout& original,
+                  const std::set<Layout>& patched) const;
   void pair_undescribed_members(const Match& match, const Layout& original, const Layout& patched);
   void check_undescribed_uses(const Program& original, const Match& changed);
   const Match* described(const std::string& name, const Layout& layout) const;

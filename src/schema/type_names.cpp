@@ -1,7 +1,9 @@
 #include "schema/type_names.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cctype>
+#include <string>
 
 namespace tickrec::schema {
 namespace {
@@ -31,6 +33,18 @@ std::string_view short_name(std::string_view name) {
 
 bool mentions(std::string_view text, std::string_view name, std::string_view next) {
   return has_word(text, name, [&](std::string_view rest) { return rest.starts_with(next); });
+}
+
+bool names_a_count(std::string_view enumerator) {
+  std::string words;
+  char last = 0;
+  for (const char c : enumerator) {
+    if (c >= 'A' && c <= 'Z' && last >= 'a' && last <= 'z') words += ' ';
+    words += c == '_' ? ' ' : static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
+    last = c;
+  }
+  return std::ranges::any_of(std::array{"count", "last", "max", "num", "size", "total"},
+                             [&](const char* word) { return mentions(words, word); });
 }
 
 bool holds_by_value(std::string_view type, std::string_view name) {
