@@ -1,7 +1,6 @@
 #include "schema/contents.hpp"
 
 #include <algorithm>
-#include <map>
 #include <set>
 
 #include "schema/address_search.hpp"
@@ -29,20 +28,36 @@ bool Contents::has_row_moved(const elf::Symbol& original, const elf::Symbol& pat
   return false;
 }
 
-std::optional<Contents::Pointer> Contents::find_pointer_into(
-    const std::vector<const elf::Symbol*>& globals) {
-  std::map<const HeapBlocks::Block*, const elf::Symbol*> owners;
+// Only the first row that differs is asked, since each question reads the whole table.
+bool Contents::has_moved_rows(const elf::Symbol& original, const elf::Symbol& patched,
+                              uint64_t row_bytes) {
+  for (uint64_t at = 0; at + row_bytes <= std::min(original.size, patched.size); at += row_bytes) {
+    if (!are_equal({original.address + at, patched.address + at, row_bytes}))
+      return has_row_moved(original, patched, row_bytes, at / row_bytes);
+  }
+  return false;
+}
+
+Contents::Owners Contents::blocks_of(const WorldView& world,
+                                     const std::vector<const elf::Symbol*>& globals) {
+  Owners owners;
   for (const elf::Symbol* global : globals) {
     for (std::vector parts{std::pair(global->address, global->size)}; !parts.empty();) {
       const auto [address, size] = parts.back();
       parts.pop_back();
-      for_each_word(original_, address, size, [&](uint64_t, uint64_t value) {
+      for_each_word(world, address, size, [&](uint64_t, uint64_t value) {
         const HeapBlocks::Block* block = blocks().target_of(value);
         if (block != nullptr && owners.emplace(block, global).second)
           parts.emplace_back(block->payload, block->size);
       });
     }
   }
+  return owners;
+}
+
+std::optional<Contents::Pointer> Contents::find_pointer_into(
+    const std::vector<const elf::Symbol*>& globals) {
+  const Owners owners = blocks_of(original_, globals);
   if (owners.empty()) return std::nullopt;
 
   const auto is_theirs = [&](uint64_t address) {

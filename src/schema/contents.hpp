@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "schema/heap_blocks.hpp"
@@ -19,6 +20,11 @@ class Contents {
   // place. A row that is only edited has not moved.
   bool has_row_moved(const elf::Symbol& original, const elf::Symbol& patched, uint64_t row_bytes,
                      uint64_t row);
+  bool has_moved_rows(const elf::Symbol& original, const elf::Symbol& patched, uint64_t row_bytes);
+
+  using Owners = std::map<const HeapBlocks::Block*, const elf::Symbol*>;
+  // The blocks that these globals of `world` lead to, each with the first global that does.
+  Owners blocks_of(const WorldView& world, const std::vector<const elf::Symbol*>& globals);
 
   struct Pointer {
     uint64_t address;

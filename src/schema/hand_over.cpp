@@ -105,8 +105,8 @@ std::vector<std::string> HandOver::apply(BytesView original_world, game::Game& g
   std::optional<Migration> migration = plan_->migration(original);
   clear_globals(original);
   game.adopt(constructor_bytes(original), migration ? migration->spare_bytes() : 0);
+  Transplant transplant(original, patched, plan_->changes, game);
   if (!definition.owns_its_memory) {
-    Transplant transplant(original, patched, plan_->changes, game);
     plan_->pointing_pages = transplant.relocate_heap(plan_->pages_to_search);
     transplant.carry_globals(notes);
     transplant.note_changed_constants(notes);
@@ -116,7 +116,12 @@ std::vector<std::string> HandOver::apply(BytesView original_world, game::Game& g
       notes.insert(notes.begin(), doubts.begin(), doubts.end());
     }
     if (migration || transplant.relocation().moves_code()) notes.emplace_back(kUnseenPointers);
+  } else if (original.header().saved_bytes > plan_->original.root().size) {
+    notes.emplace_back(
+        "the saved bytes that the schema does not describe, as they were. If the patch changes "
+        "what save writes there, its load misreads them");
   }
+  transplant.note_moved_rows(notes);
   if (migration) migration->run(patched, game);
   check_values(original, patched, changed_pages);
   game.resume();

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "base/text.hpp"
 #include "schema/address_search.hpp"
 #include "schema/hidden_uses.hpp"
 
@@ -29,6 +30,19 @@ bool is_function_static(const elf::Symbol& global) { return global.name.starts_w
 
 std::string kept_as_state(const elf::Symbol& constant) {
   return fmt::format("the world's {}, since the game can write through it", display_name(constant));
+}
+
+std::string taken_for_a_setting(const elf::Symbol& global) {
+  return fmt::format(
+      "the global {} has the patch's first value, since it had the original's. That is wrong if "
+      "the game had set it back to that",
+      display_name(global));
+}
+
+// False for a zeroed global outside the world, which is not in the file either.
+bool has_bytes(const WorldView& world, const elf::Symbol& symbol) {
+  return symbol.address >= ingame::kGlobalsAddress ||
+         world.program().file().from(symbol.address).size() >= symbol.size;
 }
 
 // Whether a global still holds the value that it has in its library's file.
@@ -139,9 +153,7 @@ std::optional<std::string_view> Transplant::change_of_rows(const elf::Symbol& or
                                                            uint64_t pointer) {
   const uint64_t row_bytes = changes_.original_types().variable_at(original.address).row_bytes;
   const uint64_t new_row_bytes = changes_.patched_types().variable_at(patched.address).row_bytes;
-  const bool is_state = original.address >= ingame::kGlobalsAddress && !is_setting(original) &&
-                        !is_as_linked(original_, original);
-  if (changes_.is_control() || is_state || row_bytes <= 1 || new_row_bytes == 0)
+  if (changes_.is_control() || is_state(original) || row_bytes <= 1 || new_row_bytes == 0)
     return std::nullopt;
   const uint64_t offset = pointer - original.address;
   if (row_bytes != new_row_bytes)
@@ -155,6 +167,16 @@ std::optional<std::string_view> Transplant::change_of_rows(const elf::Symbol& or
 bool Transplant::is_setting(const elf::Symbol& global) const {
   const DebugTypes::Global declared = changes_.global_at(global.address);
   return declared.is_const && !declared.leads_to_state && !is_function_static(global);
+}
+
+bool Transplant::has_same_bytes(const elf::Symbol& original, const elf::Symbol& patched) const {
+  return original_.bytes(original.address, original.size) ==
+         patched_.bytes(patched.address, patched.size);
+}
+
+bool Transplant::is_state(const elf::Symbol& symbol) const {
+  return symbol.address >= ingame::kGlobalsAddress && !is_setting(symbol) &&
+         !is_as_linked(original_, symbol);
 }
 
 // The world keeps its own copy of one that is unchanged, or that it points into. That is no reason
@@ -196,12 +218,40 @@ void Transplant::leave_behind(const elf::Symbol& global, std::vector<std::string
   notes.push_back(fmt::format("the global {} is gone", name));
 }
 
+// A new or changed global was constructed beside the patch's own copies of the others. If it points
+// into one of those, it goes on using a copy that the game no longer does.
+void Transplant::check_constructed_pointers(const std::vector<const elf::Symbol*>& replaced,
+                                            std::vector<std::string>& notes) {
+  std::map<const elf::Symbol*, const elf::Symbol*> originals;  // By the patch's counterparts.
+  for (const elf::Symbol& global : globals_of(original_.program())) {
+    if (std::ranges::count(replaced, &global) == 0)
+      originals[relocation_.counterpart(global)] = &global;
+  }
+  std::vector<const elf::Symbol*> fresh;
+  std::vector<const elf::Symbol*> carried;
+  for (const elf::Symbol& global : globals_of(patched_.program()))
+    (originals.contains(&global) ? carried : fresh).push_back(&global);
+  const Contents::Owners users = contents_.blocks_of(patched_, fresh);
+  if (users.empty()) return;
+  std::set<std::string> copies;
+  for (const auto& [block, owner] : contents_.blocks_of(patched_, carried)) {
+    const auto user = users.find(block);
+    if (user == users.end()) continue;
+    const std::string what = fmt::format("{}, but the patch's {} points into another copy of it",
+                                         display_name(*owner), display_name(*user->second));
+    if (!is_setting(*originals.at(owner))) refuse_hand_over("the world keeps its " + what);
+    copies.insert(fmt::format("the world's {}, at other addresses", what));
+  }
+  notes.insert(notes.end(), copies.begin(), copies.end());
+}
+
 void Transplant::carry_globals(std::vector<std::string>& notes) {
   const bool may_construct_more =
       changes_.original_types().constructed != changes_.patched_types().constructed;
   std::vector<std::string> overwritten;  // Of those that the patch's constructors wrote.
   std::optional<std::string> renumbered;
   const std::vector<const elf::Symbol*> replaced = settings_to_replace(notes);
+  check_constructed_pointers(replaced, notes);
   for (const elf::Symbol& global : globals_of(original_.program())) {
     const std::string name = elf::demangle(global.name);
     const elf::Symbol* patched = relocation_.counterpart(global);
@@ -209,8 +259,13 @@ void Transplant::carry_globals(std::vector<std::string>& notes) {
       if (!is_as_linked(original_, global) && !is_guard(global)) leave_behind(global, notes);
       continue;
     }
-    // Nothing has written it, so it is a setting, which the patch may tune.
-    if (is_as_linked(original_, global) && is_as_linked(patched_, *patched)) continue;
+    // Nothing seems to have written it, so it is a setting, which the patch may tune.
+    if (is_as_linked(original_, global) && is_as_linked(patched_, *patched)) {
+      if (!is_setting(global) && !has_same_bytes(global, *patched) &&
+          !contents_.are_equal(global, *patched))
+        notes.push_back(taken_for_a_setting(global));
+      continue;
+    }
     if (changes_.is_another_functions(global, *patched))
       refuse_hand_over(fmt::format("{} has been written, and {}", name, kStaticsReordered));
     if (std::ranges::count(replaced, &global) > 0) {
@@ -246,7 +301,53 @@ void Transplant::carry_globals(std::vector<std::string>& notes) {
                   fmt::join(overwritten, ", ")));
 }
 
-void Transplant::note_changed_constants(std::vector<std::string>& notes) const {
+void Transplant::note_moved_rows(std::vector<std::string>& notes) {
+  if (changes_.is_control()) return;
+  for (const auto& [address, variable] : changes_.original_types().variables) {
+    const elf::Symbol* table = original_.program().file().symbol_at(address);
+    if (variable.row_bytes <= 1 || table == nullptr || !has_bytes(original_, *table)) continue;
+    const elf::Symbol* patched = relocation_.counterpart(*table);
+    if (patched == nullptr || !has_bytes(patched_, *patched) || has_same_bytes(*table, *patched) ||
+        is_state(*table) ||
+        changes_.patched_types().variable_at(patched->address).row_bytes != variable.row_bytes ||
+        !contents_.has_moved_rows(*table, *patched, variable.row_bytes)) {
+      continue;
+    }
+    notes.push_back(fmt::format(
+        "numbers as they were. The patch moves rows of {}, so an index into it is out of date",
+        display_name(*table)));
+  }
+}
+
+// The end of one table is the start of the next, and nothing tells which a pointer means.
+void Transplant::note_parted_tables(std::vector<std::string>& notes) {
+  const elf::File& file = original_.program().file();
+  for (const uint64_t pointer : checked_targets_) {
+    const elf::Symbol* table = file.symbol_at(pointer - 1);
+    const elf::Symbol* next = file.symbol_at(pointer);
+    if (table == nullptr || table == next ||
+        *checked_targets_.lower_bound(table->address) == pointer ||
+        changes_.original_types().variable_at(table->address).row_bytes == 0) {
+      continue;
+    }
+    const elf::Symbol* patched = relocation_.counterpart(*table);
+    if (patched == nullptr || patched->address + patched->size == relocation_.translate(pointer))
+      continue;
+    notes.push_back(fmt::format(
+        "pointers to {}, which the patch parts from {}. One that meant the end of that is out of "
+        "date",
+        display_name(*next), display_name(*table)));
+  }
+}
+
+void Transplant::note_changed_constants(std::vector<std::string>& notes) {
+  note_parted_tables(notes);
+  if (!copied_literals_.empty()) {
+    notes.push_back(fmt::format(
+        "texts that the world points to and the patch edits or removes, as they were, such as "
+        "\"{:.40}\"",
+        printable(original_.program().literal_at(copied_literals_.begin()->first).value())));
+  }
   for (const std::string& table : resized_tables_) {
     notes.push_back(
         fmt::format("pointers into {}, which the patch resizes. They keep their offsets, and views "
@@ -257,10 +358,7 @@ void Transplant::note_changed_constants(std::vector<std::string>& notes) const {
   for (const elf::Symbol& asset : original.symbols()) {
     if (!asset.name.starts_with(ingame::kAssetSymbolPrefix)) continue;
     const elf::Symbol* patched = relocation_.counterpart(asset);
-    if (patched != nullptr && patched_.bytes(patched->address, patched->size) ==
-                                  original_.bytes(asset.address, asset.size)) {
-      continue;
-    }
+    if (patched != nullptr && has_same_bytes(asset, *patched)) continue;
     notes.push_back(fmt::format("{} changed, but what the game has already read from it did not",
                                 display_name(asset)));
   }

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
-#include <unordered_set>
 #include <vector>
 
 #include "game/game.hpp"
@@ -27,7 +28,9 @@ class Transplant {
   std::set<uint32_t> relocate_heap(const std::optional<std::set<uint32_t>>& pages);
   // Gives each global its value by name, except where the patch's own value is the better one.
   void carry_globals(std::vector<std::string>& notes);
-  void note_changed_constants(std::vector<std::string>& notes) const;
+  // The only part that applies to an engine that owns its memory, too.
+  void note_moved_rows(std::vector<std::string>& notes);
+  void note_changed_constants(std::vector<std::string>& notes);
 
   Relocation& relocation() { return relocation_; }
   const Locator& places() const { return places_; }
@@ -39,6 +42,11 @@ class Transplant {
   void check_target(uint64_t address, uint64_t pointer, const elf::Symbol& symbol);
   bool is_setting(const elf::Symbol& global) const;
   std::vector<const elf::Symbol*> settings_to_replace(std::vector<std::string>& notes);
+  bool has_same_bytes(const elf::Symbol& original, const elf::Symbol& patched) const;
+  bool is_state(const elf::Symbol& symbol) const;
+  void check_constructed_pointers(const std::vector<const elf::Symbol*>& replaced,
+                                  std::vector<std::string>& notes);
+  void note_parted_tables(std::vector<std::string>& notes);
   void leave_behind(const elf::Symbol& global, std::vector<std::string>& notes) const;
   std::optional<std::string_view> change_of_rows(const elf::Symbol& original,
                                                  const elf::Symbol& patched, uint64_t pointer);
@@ -51,8 +59,8 @@ class Transplant {
   Lambdas lambdas_;
   Locator places_;
   Contents contents_;
-  std::unordered_map<uint64_t, uint64_t> copied_literals_;
-  std::unordered_set<uint64_t> checked_targets_;
+  std::map<uint64_t, uint64_t> copied_literals_;
+  std::set<uint64_t> checked_targets_;
   std::set<std::string> resized_tables_;  // That the world points into.
 };
 
