@@ -31,6 +31,17 @@ Proof judge_failure_on_patch(const Report& report, Step earliest) {
   return {kStillFails, text};
 }
 
+Proof prove_by_getting_through(const Report& report) {
+  std::string text = "the original stops as the live room did, and the patch goes on.";
+  if (report.first_difference && report.first_difference->step < report.original.stop->step) {
+    text += fmt::format(
+        " It plays differently from step {}, so it may only have missed or put off the cause. A "
+        "--check that describes the cause would tell.",
+        report.first_difference->step);
+  }
+  return {kProved, text};
+}
+
 }  // namespace
 
 Proof judge_fix(const Report& report, Step earliest) {
@@ -48,7 +59,7 @@ Proof judge_fix(const Report& report, Step earliest) {
                                    : "the original does not crash. Describe the bug with --check."};
   }
   if (report.patched->stop) return {kCrashed, "the patched build does not finish the steps."};
-  if (!after) return {kProved, "the original stops as the live room did, and the patch goes on."};
+  if (!after) return prove_by_getting_through(report);
   if (after->outcome() == Outcome::kFailed) return judge_failure_on_patch(report, earliest);
   if (after->outcome() == Outcome::kNeverExercised) {
     return {kNeverExercised, "the check is never exercised on the patch, which is not a pass."};

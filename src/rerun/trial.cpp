@@ -108,8 +108,14 @@ class TrialRun {
   }
 
   void end_comparison() {
-    if (comparison_) report_.not_compared = comparison_->not_compared();
+    if (!comparison_) return;
+    report_.not_compared = comparison_->not_compared();
     comparison_.reset();
+    if (trial_.steps.first == Step(0)) return;
+    report_.not_compared.push_back(fmt::format(
+        "what the original had set up by step {}, through constructors, heap_bytes or the "
+        "initialisers of members, globals and statics. To try a change to those, use --from 0",
+        trial_.steps.first));
   }
 
   void play() {
