@@ -75,6 +75,21 @@ The worst needed no patch at all. A `const` global took the patch's value if its
 through pointers and containers. A changed `const` container that the world points into was at first refused, but under clang
 padding alone made an unchanged one differ. The world keeps its own instead, and the report says so.
 
+## Everyday patches
+
+About 90 more patches, each to a game of a few lines, were compared with `--from 0` under gcc and clang. Most of the wrong
+reports were of four kinds, and `tests/games/sentry.cpp` has them.
+
+| Kind | What was done |
+|---|---|
+| A type changed where neither the schema nor its check looked: an enum's last enumerator, which was taken for a count; unnamed enums; a listed `variant` | Refused |
+| A pointer into a literal was followed by the rest of its text alone, so an end pointer went to any zero byte | It follows the whole text |
+| A number's meaning changed: an index, a mask, an unsigned -1 | Named. Nothing shows whether the world keeps one, and refusing would catch most new rows and enumerators |
+| The patch changed what had already run, such as a function's `static const` table, and "No difference" stood alone | Every report says so. Running the initialiser again would be wrong for a static that is set from the world |
+
+The check for moved rows had also been blind, under gcc, to `constexpr` tables in a namespace or a class. Their debug
+information has a value and no address, so they are now found by name and size.
+
 ## A wrong guess
 
 The first test of an offset passed without a control. The stale offset led into the padding after a function,

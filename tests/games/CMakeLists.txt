@@ -31,6 +31,14 @@ foreach(variant original new_virtual new_field first_row last_row retyped_buffer
   target_sources(tinkerer_${variant} PRIVATE tinkerer_counters.c)
 endforeach()
 
+foreach(variant original before_last_state last_state before_count in_unnamed_enum
+    tuned_unnamed_enum in_namesake_enum before_unlisted in_key_enum in_index_enum new_alternative
+    new_comparator transposed derived_field first_field reordered_captures reference_captures
+    new_reference new_alias new_text edited_text new_row new_table wider_id tuned_static
+    new_first_value swapped_rows)
+  tickrec_add_variant(sentry ${variant})
+endforeach()
+
 tickrec_add_variant(wanderer original)
 
 add_library(litterer-library STATIC litterer_library.c)
@@ -54,7 +62,7 @@ foreach(variant healthy wall_clock unseeded_random outside_cache address_order s
   tickrec_add_variant(patient ${variant})
 endforeach()
 
-foreach(variant original new_field forgetful)
+foreach(variant original new_field forgetful reordered_tail new_row)
   tickrec_add_variant(saver ${variant} OWN_MEMORY)
 endforeach()
 

@@ -1,0 +1,86 @@
+"""Everyday patches. A re-run from step 0 needs no hand-over, so it tells what each really does."""
+import pytest
+
+from duel import Desk, build
+from harness import BUILD, DIFFERS, OK, REFUSED
+
+GAMES = BUILD / "tests" / "games"
+
+
+@pytest.fixture(scope="module")
+def desk(tmp_path_factory):
+    return Desk(tmp_path_factory.mktemp("desk"))
+
+
+@pytest.fixture(scope="module")
+def rerun(desk):
+    file = desk.record("", GAMES / "sentry_original.so").file
+
+    def run(variant, *flags, code):
+        done = desk.tickrec("rerun", file, "--build", GAMES / f"sentry_{variant}.so", *flags,
+                            code=code)
+        return done.stdout + done.stderr
+    return run
+
+
+@pytest.mark.parametrize("variant", ["original", "last_state", "before_count", "new_text"])
+def test_a_harmless_patch_makes_no_difference(rerun, variant):
+    rerun(variant, "--from", 0, code=OK)
+    rerun(variant, code=OK)
+
+
+def test_a_constant_in_an_unnamed_enum_can_be_tuned(rerun):
+    assert "first changes step 150" in rerun("tuned_unnamed_enum", code=DIFFERS)
+
+
+@pytest.mark.parametrize("variant, words", [
+    ("before_last_state", "Life changed ('kDowned' is new)"),
+    ("in_unnamed_enum", "the enum of sentry::kAlarmed changed"),
+    ("in_namesake_enum", "Door::State::kOpen has another number"),
+    ("before_unlisted", "Guard::State::kAsleep has another number"),
+    ("in_key_enum", "renumbers an enum in the keys of keys"),
+    ("new_alternative", "World::orders changed its type"),
+    ("new_comparator", "World::ranks changed its type"),
+    ("transposed", "'yard' moved, changed"),
+    ("swapped_rows", "kInnerBeat, and the patch adds or removes rows"),
+    ("derived_field", "Dog changed, and animals[0] is one"),
+    ("reordered_captures", "what a lambda of that function captures"),
+    ("reference_captures", "what a lambda of that function captures"),
+    ("new_reference", "g_first_laps points into another copy")])
+def test_a_patch_that_would_misread_the_world_is_refused(rerun, variant, words):
+    assert words in rerun(variant, code=REFUSED)
+
+
+@pytest.mark.parametrize("variant, words", [
+    ("in_index_enum", "values of Ammo by name. The patch renumbers it"),
+    ("first_field", "pointers to the start of Squad"),
+    ("new_alias", "kGate points into another copy"),
+    ("new_row", "moves rows of sentry::kRanges"),
+    ("new_table", "One that meant the end of that"),
+    ("wider_id", "widens, such as target"),
+    ("new_first_value", "g_stunned_steps has the patch's first value")])
+def test_a_difference_that_may_be_the_hand_overs_has_its_cause_named(rerun, variant, words):
+    assert words in rerun(variant, code=None)
+
+
+@pytest.mark.parametrize("variant, words", [
+    ("tuned_static", "Not compared: what the original had set up by step 100"),
+    ("edited_text", 'as they were, such as "who goes there"')])
+def test_a_change_that_comes_too_late_to_take_effect_is_pointed_out(rerun, variant, words):
+    truth = rerun(variant, "--from", 0, code=DIFFERS)
+    assert "first changes step 150" in truth and words not in truth
+    assert words in rerun(variant, code=OK)
+
+
+def test_saved_state_that_is_not_described_is_not_taken_on_trust(desk):
+    file = desk.record("", GAMES / "saver_original.so").file
+    patch = ["--build", GAMES / "saver_reordered_tail.so"]
+    desk.tickrec("rerun", file, *patch, "--from", 0)
+    assert "Odds changed" in desk.tickrec("rerun", file, *patch, code=REFUSED).stderr
+    report = desk.tickrec("rerun", file, "--build", GAMES / "saver_new_row.so", code=None).stdout
+    assert "what save writes" in report and "moves rows of saver::kWeights" in report
+
+
+def test_a_proof_without_a_check_says_if_the_patch_may_only_have_missed_the_crash(desk):
+    proof = desk.json("prove", desk.record("crash").file, "--build", build("fixed"))
+    assert "plays differently from step 112" in proof["explanation"]
