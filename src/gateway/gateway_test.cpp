@@ -246,7 +246,8 @@ TEST_F(GatewayTest, AReleaseIsNotAcknowledgedOnTwoMachines) {
 
 TEST_F(GatewayTest, AReleaseWaitsForAThirdMachineThatIsRestarting) {
   const std::string mark = save_mark({"a", "b", "c"});
-  for (const char* name : {"c", "d", "e", "f"}) running.erase(name);
+  for (const char* name : {"c", "d", "e"}) running.erase(name);
+  running.at("f").pause();
   const os::Timer restart = user.host().loop.after(2s, [this] { start_recorder("c"); });
   EXPECT_TRUE(release(mark));
 }

@@ -17,7 +17,10 @@ using protocol::RecorderInfo;
 class Scribe {
  public:
   Scribe(os::Host& host, const Index& index, const Append& records)
-      : host_(host), index_(index), calls_(host.loop) {
+      : host_(host),
+        index_(index),
+        deadline_(host.loop.now() + kRequestTime - 2s),
+        calls_(host.loop) {
     for (const format::Tombstone& tombstone : records.tombstones()) {
       *entries_[MarkId(tombstone.mark())].records.add_tombstones() = tombstone;
     }
@@ -27,21 +30,14 @@ class Scribe {
   }
 
   os::Task<> run() {
-    const os::Time deadline = host_.loop.now() + kRequestTime - 2s;
-    for (bool first = true; !entries_.empty(); first = false) {
-      ask_more(first, deadline);
-      if (host_.loop.now() >= deadline) break;
+    for (bool first = true; !entries_.empty() && host_.loop.now() < deadline_; first = false) {
+      ask_more(first);
       const os::Time round_end = host_.loop.now() + kPatience;
-      if (calls_.pending() == 0) {
-        // All have been tried, but one that failed may only be restarting.
-        for (auto& [id, entry] : entries_) entry.asked = entry.synced;
-        co_await os::sleep_until(host_.loop, round_end);
-      }
-      while (!entries_.empty()) {
-        auto finished = co_await calls_.next(round_end);
-        if (!finished) break;
-        if (finished->outcome) confirm(finished->key, finished->outcome->recorder());
-      }
+      if (calls_.pending() == 0) co_await os::sleep_until(host_.loop, round_end);
+      co_await take_answers(round_end);
+      // Others stand in for a recorder that failed, but it may only be restarting.
+      if (host_.loop.now() < round_end) continue;
+      for (const Batch& batch : std::exchange(failed_, {})) send(batch);
     }
     if (entries_.empty()) co_return;
     fail(Cause::kUnavailable,
@@ -55,6 +51,12 @@ class Scribe {
     Append records;
     std::vector<RecorderInfo> asked;
     std::vector<RecorderInfo> synced;
+  };
+
+  struct Batch {
+    os::Address to;
+    std::vector<MarkId> marks;
+    Append records;
   };
 
   // Whoever has been asked and has not answered by now is counted out.
@@ -89,19 +91,35 @@ class Scribe {
     return nullptr;
   }
 
-  void ask_more(bool first, os::Time deadline) {
-    std::map<os::Address, std::pair<std::vector<MarkId>, Append>> batches;
+  void ask_more(bool first) {
+    std::map<os::Address, Batch> batches;
     for (auto& [id, entry] : entries_) {
       for (const Recorder* recorder : next_for(id, entry, first)) {
-        auto& [marks, records] = batches[recorder->info.address()];
-        marks.push_back(id);
-        records.MergeFrom(entry.records);
+        Batch& batch = batches[recorder->info.address()];
+        batch.to = recorder->info.address();
+        batch.marks.push_back(id);
+        batch.records.MergeFrom(entry.records);
         entry.asked.push_back(recorder->info);
       }
     }
-    for (auto& [address, batch] : batches) {
-      calls_.add(std::move(batch.first),
-                 protocol::call(host_, address, batch.second, deadline - host_.loop.now()));
+    for (const auto& [address, batch] : batches) send(batch);
+  }
+
+  void send(const Batch& batch) {
+    const os::Duration time_left = deadline_ - host_.loop.now();
+    if (time_left > 0s)
+      calls_.add(batch, protocol::call(host_, batch.to, batch.records, time_left));
+  }
+
+  os::Task<> take_answers(os::Time until) {
+    while (!entries_.empty()) {
+      auto finished = co_await calls_.next(until);
+      if (!finished) break;
+      if (finished->outcome) {
+        confirm(finished->key.marks, finished->outcome->recorder());
+      } else {
+        failed_.push_back(std::move(finished->key));
+      }
     }
   }
 
@@ -119,8 +137,10 @@ class Scribe {
 
   os::Host& host_;
   const Index& index_;
+  const os::Time deadline_;
   std::map<MarkId, Entry> entries_;  // Those that are not yet on enough machines.
-  os::Group<std::vector<MarkId>, Append::Reply> calls_;
+  std::vector<Batch> failed_;
+  os::Group<Batch, Append::Reply> calls_;
 };
 
 // One copy is enough to take effect for good, and a gateway that hears so few may not even know

@@ -6,6 +6,8 @@ namespace tickrec::load {
 namespace {
 
 constexpr double kMarkPatienceS = 2;
+// A fault that would meet less load than this counts as missed.
+constexpr double kLoadLeftS = 0.5;
 constexpr auto kLookEvery = 200ms;
 
 bool follows_new_mark(const Event& event) {
@@ -79,8 +81,7 @@ bool Events::is_found_at_run_time(const Event& event) const {
           event.target == Target::kBusiestRecorder);
 }
 
-// The rooms play on until every event has happened.
-os::Time Events::last_chance() const { return run_.at(run_.workload.duration_s) + kPressPatience; }
+os::Time Events::last_chance() const { return run_.at(run_.workload.duration_s - kLoadLeftS); }
 
 bool Events::is_finder(const Event& event) const {
   if (!follows_new_mark(event)) return run_.layout.is_observer();
@@ -206,6 +207,7 @@ os::Task<Json> Events::take_strike(Json entry) {
 void Events::happen(size_t index, const Victims& victims) {
   const Event& event = run_.workload.events[index];
   times_s_.push_back(run_.now_s());
+  run_.findings.cluster.sample("event_delay_ms", 1000 * std::max(0.0, run_.now_s() - event.at_s));
   if (event.for_s > 0) times_s_.push_back(run_.now_s() + event.for_s);
   if (!event.has_target()) return scope_.spawn(bursts_.make(index));
   if (event.kind == Kind::kMarkBurst) {
