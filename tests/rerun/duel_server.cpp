@@ -9,7 +9,7 @@
 namespace {
 
 constexpr uint64_t kSteps = 200;
-constexpr uint64_t kStepsToNextBase = 2000;
+constexpr uint64_t kStepsToNextBase = 3700;  // A waypoint comes sooner, but is not promised.
 constexpr uint32_t kLeadSteps = 100;
 
 void print_hash(uint64_t step, std::optional<uint64_t> hash) {
