@@ -15,6 +15,10 @@ class Contents {
   Contents(const WorldView& original, const WorldView& patched, Relocation& relocation)
       : original_(original), patched_(patched), relocation_(relocation) {}
 
+  bool have_same_bytes(const elf::Symbol& original, const elf::Symbol& patched) const {
+    return original_.bytes(original.address, original.size) ==
+           patched_.bytes(patched.address, patched.size);
+  }
   bool are_equal(const elf::Symbol& original, const elf::Symbol& patched);
   // Whether this row of a table has gone to another place in it, or another row has come to its
   // place. A row that is only edited has not moved.

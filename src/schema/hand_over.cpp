@@ -4,6 +4,7 @@
 
 #include "base/limits.hpp"
 #include "base/text.hpp"
+#include "schema/carried_globals.hpp"
 #include "schema/doubts.hpp"
 #include "schema/hidden_uses.hpp"
 #include "schema/migration.hpp"
@@ -108,7 +109,7 @@ std::vector<std::string> HandOver::apply(BytesView original_world, game::Game& g
   Transplant transplant(original, patched, plan_->changes, game);
   if (!definition.owns_its_memory) {
     plan_->pointing_pages = transplant.relocate_heap(plan_->pages_to_search);
-    transplant.carry_globals(notes);
+    carry_globals(original, patched, plan_->changes, transplant, notes);
     transplant.note_changed_constants(notes);
     if (!plan_->changes.is_control()) {
       const std::vector<std::string> doubts =
@@ -121,7 +122,7 @@ std::vector<std::string> HandOver::apply(BytesView original_world, game::Game& g
         "the saved bytes that the schema does not describe, as they were. If the patch changes "
         "what save writes there, its load misreads them");
   }
-  transplant.note_moved_rows(notes);
+  transplant.tables().note_moved_rows(notes);
   if (migration) migration->run(patched, game);
   check_values(original, patched, changed_pages);
   game.resume();

@@ -33,6 +33,8 @@ struct Type {
   uint64_t construct = 0;  // The address of tickrec_type::construct.
 
   const Field* field(std::string_view field_name) const;
+  bool is_table() const { return kind == TICKREC_TYPE_TREE || kind == TICKREC_TYPE_HASH_TABLE; }
+  bool is_pair() const { return kind == TICKREC_TYPE_STRUCT && name.empty(); }
   bool is_number() const { return kind >= TICKREC_TYPE_BOOL && kind <= TICKREC_TYPE_ENUM; }
   // Whether its elements lie within its own bytes, or in other memory that it owns.
   bool embeds_elements() const {

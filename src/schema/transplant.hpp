@@ -11,11 +11,12 @@
 #include "schema/lambdas.hpp"
 #include "schema/locator.hpp"
 #include "schema/relocation.hpp"
+#include "schema/table_changes.hpp"
 #include "schema/type_changes.hpp"
 
 namespace tickrec::schema {
 
-// Moves a world's contents under a patched build's code: the first half of a hand-over, which
+// Moves a world's pointers under a patched build's code: the first half of a hand-over, which
 // changes no layout. `patched` is in place, with a copy of the original's heap and with the globals
 // that the patch's own constructors made.
 class Transplant {
@@ -26,30 +27,19 @@ class Transplant {
   // Points each word of the heap that points into the library to the same thing in the patch.
   // It searches only `pages`, if given, and returns those in which it found any.
   std::set<uint32_t> relocate_heap(const std::optional<std::set<uint32_t>>& pages);
-  // Gives each global its value by name, except where the patch's own value is the better one.
-  void carry_globals(std::vector<std::string>& notes);
-  // The only part that applies to an engine that owns its memory, too.
-  void note_moved_rows(std::vector<std::string>& notes);
+  // The same for bytes that have been copied to `to`. Returns whether any word pointed there.
+  bool relocate(uint64_t from, uint64_t to, uint64_t size);
   void note_changed_constants(std::vector<std::string>& notes);
 
   Relocation& relocation() { return relocation_; }
+  Contents& contents() { return contents_; }
+  TableChanges& tables() { return tables_; }
   const Locator& places() const { return places_; }
 
  private:
-  bool relocate(uint64_t from, uint64_t to, uint64_t size);
   void relocate_word(uint64_t from, uint64_t to, uint64_t value);
   uint64_t relocated(uint64_t address, uint64_t pointer);
   void check_target(uint64_t address, uint64_t pointer, const elf::Symbol& symbol);
-  bool is_setting(const elf::Symbol& global) const;
-  std::vector<const elf::Symbol*> settings_to_replace(std::vector<std::string>& notes);
-  bool has_same_bytes(const elf::Symbol& original, const elf::Symbol& patched) const;
-  bool is_state(const elf::Symbol& symbol) const;
-  void check_constructed_pointers(const std::vector<const elf::Symbol*>& replaced,
-                                  std::vector<std::string>& notes);
-  void note_parted_tables(std::vector<std::string>& notes);
-  void leave_behind(const elf::Symbol& global, std::vector<std::string>& notes) const;
-  std::optional<std::string_view> change_of_rows(const elf::Symbol& original,
-                                                 const elf::Symbol& patched, uint64_t pointer);
 
   WorldView original_;
   WorldView patched_;
@@ -59,6 +49,7 @@ class Transplant {
   Lambdas lambdas_;
   Locator places_;
   Contents contents_;
+  TableChanges tables_;
   std::map<uint64_t, uint64_t> copied_literals_;
   std::set<uint64_t> checked_targets_;
   std::set<std::string> resized_tables_;  // That the world points into.

@@ -1,104 +1,18 @@
 #include "schema/type_changes.hpp"
 
 #include <algorithm>
-#include <ranges>
+#include <span>
 
 #include "base/error.hpp"
-#include "base/text.hpp"
-#include "schema/number.hpp"
+#include "schema/enum_changes.hpp"
+#include "schema/field_types.hpp"
+#include "schema/layouts.hpp"
 #include "schema/type_names.hpp"
 
 namespace tickrec::schema {
 namespace {
 
-using Layout = DebugTypes::Layout;
 using Member = DebugTypes::Member;
-
-// Whether the schema turns one number of an enum into the other.
-bool converts(const Match& match, uint64_t from, uint64_t to) {
-  const auto bytes = [](const uint64_t& number, const Type* type) {
-    return BytesView(reinterpret_cast<const char*>(&number), type->size);
-  };
-  return match.original->kind == TICKREC_TYPE_ENUM && match.patched->kind == TICKREC_TYPE_ENUM &&
-         convert_number(*match.original, bytes(from, match.original), *match.patched) ==
-             bytes(to, match.patched);
-}
-
-// The first enumerator whose number would mean another. `match` is the enum's description, if any.
-// Appending to an enum is harmless, even though a last enumerator such as kCount then moves.
-const Member* first_renumbered(const Layout& original, const Layout& patched, const Match* match) {
-  for (const Member& enumerator : original.members) {
-    const auto found = std::ranges::find(patched.members, enumerator.name, &Member::name);
-    if (found == patched.members.end() || found->offset == enumerator.offset) continue;
-    if (&enumerator == &original.members.back() && names_a_count(enumerator.name)) continue;
-    if (match == nullptr || !converts(*match, enumerator.offset, found->offset)) return &enumerator;
-  }
-  return nullptr;
-}
-
-bool still_fits(const Layout& original, const Layout& patched) {
-  if (!original.is_enum) return original == patched;
-  return original.size == patched.size && first_renumbered(original, patched, nullptr) == nullptr;
-}
-
-// The new numbers of a described enum, by the old.
-std::map<int64_t, int64_t> new_numbers(const Match& match) {
-  std::map<int64_t, int64_t> numbers;
-  if (match.same_bytes) return numbers;
-  for (const auto& [from, name] : match.original->enumerators) {
-    for (const auto& [to, other] : match.patched->enumerators) {
-      if (other == name && !names_a_count(name)) numbers[from] = to;
-    }
-  }
-  return numbers;
-}
-
-bool is_renumbered(const Match& match) {
-  return std::ranges::any_of(new_numbers(match),
-                             [](const auto& change) { return change.first != change.second; });
-}
-
-// Whether keys of this type have other hashes, or another order, once they are converted.
-bool upsets_keys(const Match& key, tickrec_type_kind table) {
-  for (const Match::Member& member : key.members) {
-    if (upsets_keys(*member.match, table)) return true;
-  }
-  if (table == TICKREC_TYPE_HASH_TABLE) return is_renumbered(key);
-  const std::map<int64_t, int64_t> numbers = new_numbers(key);
-  return !std::ranges::is_sorted(std::views::values(numbers));
-}
-
-bool is_table(const Type& type) {
-  return type.kind == TICKREC_TYPE_TREE || type.kind == TICKREC_TYPE_HASH_TABLE;
-}
-
-bool is_pair(const Type& type) { return type.kind == TICKREC_TYPE_STRUCT && type.name.empty(); }
-
-// Whether a field's type could change in a way that the schema does not show, as with a variant's
-// alternatives or a map's comparator. A described struct's fields answer for themselves.
-bool hides_changes(const Match& match) {
-  const Type& type = *match.original;
-  if (type.kind == TICKREC_TYPE_OPAQUE) return true;
-  if (type.kind == TICKREC_TYPE_ENUM)
-    return type.enumerators.empty() && match.patched->kind == TICKREC_TYPE_ENUM;
-  if (is_pair(type)) {
-    return std::ranges::any_of(
-        match.members, [](const Match::Member& member) { return hides_changes(*member.match); });
-  }
-  if (match.element == nullptr || type.kind == TICKREC_TYPE_POINTER) return false;
-  return (is_table(type) && match.element->same_bytes) || hides_changes(*match.element);
-}
-
-void check_field_types(const Match& match, const Layout& original, const Layout& patched) {
-  for (const Match::Member& field : match.members) {
-    const auto before = std::ranges::find(original.members, field.original->name, &Member::name);
-    const auto after = std::ranges::find(patched.members, field.original->name, &Member::name);
-    if (before == original.members.end() || after == patched.members.end()) continue;
-    if (before->type == after->type || !hides_changes(*field.match)) continue;
-    refuse_hand_over(fmt::format("{}::{} changed its type in a way that the schema does not show",
-                                 match.original->name, before->name));
-  }
-}
 
 bool moves_first_field(const Match& match, std::span<const TypeChanges::UndescribedMember> others) {
   const auto is_field = [](const Match::Member& member) {
@@ -110,43 +24,7 @@ bool moves_first_field(const Match& match, std::span<const TypeChanges::Undescri
   return std::ranges::any_of(match.members, is_field) || std::ranges::any_of(others, is_other);
 }
 
-bool may_describe(const Type& type, const std::string& name, const Layout& layout) {
-  return !type.name.empty() && type.size == layout.size &&
-         short_name(type.name) == short_name(name);
-}
-
-std::string first_change(const Layout& original, const Layout& patched) {
-  for (const Member& member : patched.members) {
-    if (std::ranges::find(original.members, member.name, &Member::name) == original.members.end()) {
-      return fmt::format("'{}' is new", member.name);
-    }
-  }
-  const auto [differing, _] = std::ranges::mismatch(original.members, patched.members);
-  if (differing != original.members.end())
-    return fmt::format("'{}' moved, changed or is gone", differing->name);
-  return fmt::format("from {} bytes to {}", original.size, patched.size);
-}
-
-// The bytes from a member's start to the next one's.
-uint64_t room_of(const Layout& layout, const Member& member) {
-  uint64_t end = layout.size;
-  for (const Member& other : layout.members) {
-    if (other.offset > member.offset) end = std::min(end, other.offset);
-  }
-  return end - std::min(end, member.offset);
-}
-
-Layout undescribed_part(const Layout& layout, const Type& type) {
-  Layout part;
-  for (const Member& member : layout.members) {
-    if (type.field(member.name) == nullptr) part.members.push_back({member.name, member.type});
-  }
-  return part;
-}
-
 }  // namespace
-
-void refuse_hand_over(const std::string& reason) { fail(Cause::kRefused, "{}", printable(reason)); }
 
 TypeChanges::TypeChanges(const Program& original, const Program& patched, const Pairing& pairing)
     : pairing_(pairing),
@@ -204,12 +82,8 @@ void TypeChanges::check_described(const Match& match) {
   if (original.kind == TICKREC_TYPE_DEQUE && !match.element->same_bytes) {
     refuse_hand_over(fmt::format("the elements of {} changed, and it is a deque", match.path));
   }
-  if (is_table(original)) {
-    const Match& element = *match.element;
-    const bool is_map = is_pair(*element.original) && !element.members.empty();
-    if (upsets_keys(is_map ? *element.members.front().match : element, original.kind))
-      refuse_hand_over(fmt::format("the patch renumbers an enum in the keys of {}", match.path));
-  }
+  if (has_upset_keys(match))
+    refuse_hand_over(fmt::format("the patch renumbers an enum in the keys of {}", match.path));
   if (is_renumbered(match)) {
     notes_.push_back(fmt::format(
         "values of {} by name. The patch renumbers it, so an array that it indexes, and an integer "
@@ -258,26 +132,11 @@ void TypeChanges::check_layout(const std::string& name, const Layout& original,
     refuse_hand_over(fmt::format("{} changed ({}), and the schema does not describe it", name,
                                  first_change(original, *patched.begin())));
   }
-  if (original.is_enum) return check_enum(name, original, patched);
+  if (original.is_enum) return check_described_enum(pairing_, name, original, patched);
   const auto sized = std::ranges::find(patched, match->patched->size, &Layout::size);
   const Layout& other = sized != patched.end() ? *sized : *patched.begin();
   check_field_types(*match, original, other);
   pair_undescribed_members(*match, original, other);
-}
-
-// A description may leave enumerators out, or be that of another class's enum of the same name.
-void TypeChanges::check_enum(const std::string& name, const Layout& original,
-                             const std::set<Layout>& patched) const {
-  const Member* left_out = nullptr;
-  for (const Match& match : pairing_.matches()) {
-    if (!may_describe(*match.original, name, original)) continue;
-    for (const Layout& other : patched) {
-      left_out = first_renumbered(original, other, &match);
-      if (left_out == nullptr) return;
-    }
-  }
-  refuse_hand_over(fmt::format("{}::{} has another number, and the schema does not describe it",
-                               name, left_out->name));
 }
 
 void TypeChanges::pair_undescribed_members(const Match& match, const Layout& original,

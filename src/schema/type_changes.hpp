@@ -8,11 +8,9 @@
 
 #include "schema/debug_types.hpp"
 #include "schema/pairing.hpp"
+#include "schema/refusal.hpp"
 
 namespace tickrec::schema {
-
-// Throws kRefused. `reason` is a clause, such as "Foo changed".
-[[noreturn]] void refuse_hand_over(const std::string& reason);
 
 // Every way in which a patch changes the types that a world may hold. The schema shows the changes
 // that can be carried over, and the debug information all the others.
@@ -61,8 +59,6 @@ class TypeChanges {
   void check_described(const Match& match);
   void check_layout(const std::string& name, const Layout& original,
                     const std::set<Layout>& patched);
-  void check_enum(const std::string& name, const Layout& original,
-                  const std::set<Layout>& patched) const;
   void pair_undescribed_members(const Match& match, const Layout& original, const Layout& patched);
   void check_undescribed_uses(const Program& original, const Match& changed);
   const Match* described(const std::string& name, const Layout& layout) const;

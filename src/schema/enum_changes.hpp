@@ -1,0 +1,24 @@
+// What a patch does to the numbers of an enum.
+#pragma once
+
+#include "schema/debug_types.hpp"
+#include "schema/pairing.hpp"
+
+namespace tickrec::schema {
+
+// The first enumerator whose number would mean another. `match` is the enum's description, if any.
+// Appending to an enum is harmless, even though a last enumerator such as kCount then moves.
+const DebugTypes::Member* first_renumbered(const DebugTypes::Layout& original,
+                                           const DebugTypes::Layout& patched, const Match* match);
+
+// Refuses unless some description of this enum converts every enumerator that moves.
+void check_described_enum(const Pairing& pairing, const std::string& name,
+                          const DebugTypes::Layout& original,
+                          const std::set<DebugTypes::Layout>& patched);
+
+// Whether this is a described enum whose values a hand-over converts.
+bool is_renumbered(const Match& match);
+// Whether this is a map or a set in which converted keys would be out of place.
+bool has_upset_keys(const Match& match);
+
+}  // namespace tickrec::schema

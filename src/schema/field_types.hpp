@@ -1,0 +1,13 @@
+#pragma once
+
+#include "schema/debug_types.hpp"
+#include "schema/pairing.hpp"
+
+namespace tickrec::schema {
+
+// Refuses if a field of this described struct changes its type in a way that the schema does not
+// show. The layouts are the struct's.
+void check_field_types(const Match& match, const DebugTypes::Layout& original,
+                       const DebugTypes::Layout& patched);
+
+}  // namespace tickrec::schema
