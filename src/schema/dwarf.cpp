@@ -27,6 +27,14 @@ std::string name_of_member_pointer(Dwarf_Die& pointer) {
                    : fmt::format("{}::*", name_of(owner));
 }
 
+// clang names a lambda by its file and line, which nearly any patch moves.
+std::string without_places(std::string name) {
+  constexpr std::string_view kLambda = "(lambda at ";
+  for (size_t at = 0; (at = name.find(kLambda, at)) != std::string::npos; ++at)
+    name.replace(at, name.find(')', at) - at, "(lambda");
+  return name;
+}
+
 std::string spell_type_of(Dwarf_Die& die, int& types_left) {
   std::optional<Dwarf_Die> type = plain_type_of(die);
   if (!type || types_left-- <= 0) return "";
@@ -49,7 +57,7 @@ std::string spell_type_of(Dwarf_Die& die, int& types_left) {
         target && dwarf_tag(&*target) == DW_TAG_base_type && dwarf_bytesize(&*target) > 1;
     return is_to_number ? spell_type_of(*type, types_left) + "*" : "*";
   }
-  if (!name_of(*type).empty()) return std::string(name_of(*type));
+  if (!name_of(*type).empty()) return without_places(std::string(name_of(*type)));
   std::string members = "{";
   for_each_child(*type, [&](Dwarf_Die& member) {
     members += fmt::format("{} {};", spell_type_of(member, types_left), name_of(member));

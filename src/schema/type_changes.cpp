@@ -135,7 +135,7 @@ void TypeChanges::check_layout(const std::string& name, const Layout& original,
   if (original.is_enum) return check_described_enum(pairing_, name, original, patched);
   const auto sized = std::ranges::find(patched, match->patched->size, &Layout::size);
   const Layout& other = sized != patched.end() ? *sized : *patched.begin();
-  check_field_types(*match, original, other);
+  check_field_types(*match, original, other, *this);
   pair_undescribed_members(*match, original, other);
 }
 

@@ -31,6 +31,23 @@ std::string_view short_name(std::string_view name) {
   return name.substr(name.rfind(':') + 1);
 }
 
+std::vector<std::string_view> template_arguments(std::string_view name) {
+  std::vector<std::string_view> arguments;
+  size_t begin = std::min(name.find('<'), name.size()) + 1;
+  int depth = 0;
+  for (size_t at = begin; at < name.size() && depth >= 0; ++at) {
+    depth += name[at] == '<' || name[at] == '(' ? 1 : 0;
+    depth -= name[at] == '>' || name[at] == ')' ? 1 : 0;
+    if (depth > 0 || (depth == 0 && name[at] != ',')) continue;
+    std::string_view argument = name.substr(begin, at - begin);
+    if (argument.starts_with(' ')) argument.remove_prefix(1);
+    if (argument.ends_with(' ')) argument.remove_suffix(1);
+    arguments.push_back(argument);
+    begin = at + 1;
+  }
+  return arguments;
+}
+
 bool mentions(std::string_view text, std::string_view name, std::string_view next) {
   return has_word(text, name, [&](std::string_view rest) { return rest.starts_with(next); });
 }

@@ -2,11 +2,14 @@
 #pragma once
 
 #include <string_view>
+#include <vector>
 
 namespace tickrec::schema {
 
 // "Cell" for "zoo::Cell" and for "zoo::Cell<std::byte>".
 std::string_view short_name(std::string_view name);
+// "int" and "less<int>" for "set<int, less<int> >".
+std::vector<std::string_view> template_arguments(std::string_view name);
 
 // Whether `name` is a whole word of `text` that is followed by `next`.
 bool mentions(std::string_view text, std::string_view name, std::string_view next = "");
