@@ -100,7 +100,10 @@ class Collector {
 
   void visit_scope(Dwarf_Die& scope, const std::string& prefix, int depth) {
     if (depth == kDeepestNesting) return;
-    for_each_child(scope, [&](Dwarf_Die& child) { visit(child, prefix, depth + 1); });
+    for_each_child(scope, [&](Dwarf_Die& child) {
+      add_type_argument(scope, child);
+      visit(child, prefix, depth + 1);
+    });
   }
 
   // Each enumerator stands for itself, since nothing else ties the enum to one in another build.
@@ -119,6 +122,15 @@ class Collector {
         types_.layouts[fmt::format("the enum of {}{}", prefix, enumerator.name)].insert(
             {.is_enum = true, .members = {enumerator}});
       }
+    }
+  }
+
+  void add_lambda_arguments() {
+    for (const auto& [taker, place] : type_arguments_) {
+      const auto closure = closures_.find(place);
+      if (closure == closures_.end()) continue;
+      const auto& [function, layout] = closure->second;
+      types_.lambda_arguments[function][std::string(taker)].insert(layout);
     }
   }
 
@@ -182,8 +194,21 @@ class Collector {
 
   void add_lambda(const std::string& function, Dwarf_Die& closure) {
     DebugTypes::Layout layout = layout_of(closure);
+    closures_[dwarf_dieoffset(&closure)] = {function, layout};
     std::set<DebugTypes::Layout>& lambdas = types_.captures[function];
     if (!layout.members.empty()) lambdas.insert(std::move(layout));
+  }
+
+  void add_type_argument(Dwarf_Die& instance, Dwarf_Die& parameter) {
+    const auto add = [&](Dwarf_Die& one) {
+      if (dwarf_tag(&one) != DW_TAG_template_type_parameter) return;
+      std::optional<Dwarf_Die> type = plain_type_of(one);
+      if (type && dwarf_tag(&*type) == DW_TAG_reference_type) type = plain_type_of(*type);
+      if (type && name_of(*type).empty())
+        type_arguments_.emplace_back(short_name(name_of(instance)), dwarf_dieoffset(&*type));
+    };
+    add(parameter);
+    if (dwarf_tag(&parameter) == DW_TAG_GNU_template_parameter_pack) for_each_child(parameter, add);
   }
 
   void add_unplaced_table(Dwarf_Die& variable) {
@@ -224,6 +249,8 @@ class Collector {
   std::string function_;  // The outermost that is being visited.
   std::map<Dwarf_Off, std::pair<std::string, DebugTypes::Layout>> unnamed_enums_;  // With scopes.
   std::set<Dwarf_Off> named_by_typedef_;
+  std::map<Dwarf_Off, std::pair<std::string, DebugTypes::Layout>> closures_;  // With functions.
+  std::vector<std::pair<std::string_view, Dwarf_Off>> type_arguments_;  // Templates' unnamed ones.
 };
 
 }  // namespace
@@ -246,6 +273,7 @@ DebugTypes::DebugTypes(const elf::File& library) {
     Collector collector(*this, unplaced);
     collector.visit_scope(root, "", 0);
     collector.add_unnamed_enums();
+    collector.add_lambda_arguments();
   }
   place_tables(unplaced, library, *this);
 }

@@ -57,6 +57,9 @@ struct DebugTypes {
   std::map<std::string, std::set<Member>> vtables;
   // By a function's plain name, what each of its lambdas captures.
   std::map<std::string, std::set<Layout>> captures;
+  // By the plain names of a function and of a template, those of its lambdas that the template is
+  // given. The standard library's templates are left out.
+  std::map<std::string, std::map<std::string, std::set<Layout>>> lambda_arguments;
   // The names of the variables outside functions that may have a constructor, even an empty one.
   std::set<std::string> constructed;
   // Those in the world, by address.

@@ -63,18 +63,45 @@ bool captures_alike(const DebugTypes::Layout& original, const DebugTypes::Layout
          std::ranges::equal(original.members, patched.members, is_alike);
 }
 
+bool names_function(std::string_view symbol, std::string_view function) {
+  return mentions(symbol, function, "(") || mentions(symbol, function, "<");
+}
+
+// Most lambdas that capture a reference are gone when their function returns. One is taken to be
+// kept beside this symbol unless the symbol shows that it serves another.
+bool may_be_behind(std::string_view symbol, const std::string& function,
+                   const DebugTypes::Layout& lambda, const DebugTypes& types) {
+  if (std::ranges::count(lambda.members, "&", &DebugTypes::Member::type) == 0) return true;
+  // A lambda that is held as a plain function needs an untyped pointer to reach another's captures.
+  if (!names_function(symbol.substr(std::min(symbol.find('<'), symbol.size())), function)) {
+    const std::string_view parameters = symbol.substr(std::min(symbol.rfind("::"), symbol.size()));
+    return mentions(parameters, "void");
+  }
+  const auto takers = types.lambda_arguments.find(function);
+  if (takers == types.lambda_arguments.end()) return true;
+  bool serves_another = false;
+  for (const auto& [taker, lambdas] : takers->second) {
+    if (!mentions(symbol, taker, "<")) continue;
+    if (lambdas.contains(lambda)) return true;
+    serves_another = true;
+  }
+  return !serves_another;
+}
+
 // Debug information does not tie a lambda to its symbols, so this goes by the function that has it.
 bool has_changed_captures(std::string_view symbol, const TypeChanges& changes) {
   const auto& patched = changes.patched_types().captures;
-  return std::ranges::any_of(changes.original_types().captures, [&](const auto& ours) {
-    const auto& [function, lambdas] = ours;
+  for (const auto& [function, lambdas] : changes.original_types().captures) {
     const auto theirs = patched.find(function);
-    const auto is_kept = [&](const DebugTypes::Layout& lambda) {
-      return std::ranges::any_of(theirs->second, std::bind_front(captures_alike, lambda));
-    };
-    return theirs != patched.end() && !std::ranges::all_of(lambdas, is_kept) &&
-           (mentions(symbol, function, "(") || mentions(symbol, function, "<"));
-  });
+    if (theirs == patched.end() || !names_function(symbol, function)) continue;
+    for (const DebugTypes::Layout& lambda : lambdas) {
+      if (std::ranges::none_of(theirs->second, std::bind_front(captures_alike, lambda)) &&
+          may_be_behind(symbol, function, lambda, changes.original_types())) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 }  // namespace
