@@ -60,7 +60,9 @@ bool names_a_count(std::string_view enumerator) {
     words += c == '_' ? ' ' : static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
     last = c;
   }
-  return std::ranges::any_of(std::array{"count", "last", "max", "num", "size", "total"},
+  return words.starts_with("n ") ||
+         std::ranges::any_of(std::array{"cnt", "count", "last", "max", "num", "number of",
+                                        "sentinel", "size", "total"},
                              [&](const char* word) { return mentions(words, word); });
 }
 

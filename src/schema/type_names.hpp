@@ -13,7 +13,7 @@ std::vector<std::string_view> template_arguments(std::string_view name);
 
 // Whether `name` is a whole word of `text` that is followed by `next`.
 bool mentions(std::string_view text, std::string_view name, std::string_view next = "");
-// True for "kCount" and "NUM_WEAPONS", and not for "kCounter".
+// True for "kCount", "N_TOOLS" and "NUM_WEAPONS", and not for "kCounter".
 bool names_a_count(std::string_view enumerator);
 // True for "vector<zoo::Cell>", and not for "vector<Cell*>".
 bool holds_by_value(std::string_view type, std::string_view name);
