@@ -103,6 +103,8 @@ std::vector<std::string> HandOver::apply(BytesView original_world, game::Game& g
   }
 
   std::vector<std::string> notes = plan_->changes.notes();
+  if (definition.owns_its_memory)
+    check_saved_structs(plan_->original, original.header().saved_bytes, plan_->changes, notes);
   std::optional<Migration> migration = plan_->migration(original);
   clear_globals(original);
   game.adopt(constructor_bytes(original), migration ? migration->spare_bytes() : 0);
@@ -117,10 +119,6 @@ std::vector<std::string> HandOver::apply(BytesView original_world, game::Game& g
       notes.insert(notes.begin(), doubts.begin(), doubts.end());
     }
     if (migration || transplant.relocation().moves_code()) notes.emplace_back(kUnseenPointers);
-  } else if (original.header().saved_bytes > plan_->original.root().size) {
-    notes.emplace_back(
-        "the saved bytes that the schema does not describe, as they were. If the patch changes "
-        "what save writes there, its load misreads them");
   }
   transplant.tables().note_moved_rows(notes);
   if (migration) migration->run(patched, game);

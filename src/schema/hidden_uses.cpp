@@ -127,6 +127,25 @@ void check_pointers_to_members(const Program& original, const TypeChanges& chang
   }
 }
 
+void check_saved_structs(const Program& original, uint64_t saved_bytes, const TypeChanges& changes,
+                         std::vector<std::string>& notes) {
+  const bool saves_more = saved_bytes > original.root().size;
+  for (const auto& [name, reason] : changes.changed_engine_structs()) {
+    const auto holds = [type = short_name(name)](const Holder& holder) {
+      return holds_by_value(holder.type, type);
+    };
+    if (saves_more || original.root().kind != TICKREC_TYPE_STRUCT ||
+        std::ranges::any_of(holders_in_world(original, changes.original_types()), holds)) {
+      refuse_hand_over(reason);
+    }
+    notes.push_back(unless_saved(name));  // It may be copied into an array of bytes.
+  }
+  if (!saves_more) return;
+  notes.emplace_back(
+      "the saved bytes that the schema does not describe, as they were. If the patch changes "
+      "what save writes there, its load misreads them");
+}
+
 std::optional<std::string> change_behind(const elf::Symbol& original, const elf::Symbol& patched,
                                          const TypeChanges& changes) {
   if (changes.is_control()) return std::nullopt;

@@ -10,6 +10,11 @@ namespace tickrec::schema {
 // world can hold one that the patch puts out of date.
 void check_pointers_to_members(const Program& original, const TypeChanges& changes);
 
+// For an engine that owns its memory, and whose save wrote `saved_bytes`. Throws kRefused if they
+// may hold an undescribed struct that the patch changes.
+void check_saved_structs(const Program& original, uint64_t saved_bytes, const TypeChanges& changes,
+                         std::vector<std::string>& notes);
+
 // A std::any, a shared_ptr<void>, a delegate or a coroutine keeps a value of a type that only the
 // function or vtable beside it knows. Given that symbol in both builds, returns what the patch
 // changes about such a value, as a clause.

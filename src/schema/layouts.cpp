@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "schema/enum_changes.hpp"
 #include "schema/type_names.hpp"
@@ -40,6 +41,15 @@ uint64_t room_of(const Layout& layout, const Member& member) {
     if (other.offset > member.offset) end = std::min(end, other.offset);
   }
   return end - std::min(end, member.offset);
+}
+
+bool has_container(const Layout& layout) {
+  constexpr std::array kContainers{"basic_string", "deque",         "list",          "map",
+                                   "set",          "unordered_map", "unordered_set", "vector"};
+  return std::ranges::any_of(layout.members, [&](const Member& member) {
+    return std::ranges::count(kContainers, short_name(member.type)) > 0 &&
+           mentions(member.type, "std::allocator");
+  });
 }
 
 Layout undescribed_part(const Layout& layout, const Type& type) {

@@ -26,6 +26,11 @@ bool moves_first_field(const Match& match, std::span<const TypeChanges::Undescri
 
 }  // namespace
 
+std::string unless_saved(const std::string& type) {
+  return fmt::format("saved state, although {} changed. If save writes one, it is out of date",
+                     type);
+}
+
 TypeChanges::TypeChanges(const Program& original, const Program& patched, const Pairing& pairing)
     : pairing_(pairing),
       original_(original.file()),
@@ -122,21 +127,43 @@ void TypeChanges::check_layout(const std::string& name, const Layout& original,
   if (is_unchanged && !any_) return;
   const Match* match = described(name, original);
   if (is_unchanged && (match == nullptr || original.is_enum || match->same_bytes)) return;
-  if (match == nullptr) {
-    // An engine's own classes change with the described state that they hold, saved or not.
-    if (owns_its_memory_ && any_) {
-      notes_.push_back(fmt::format(
-          "saved state, although {} changed. If save writes one, it is out of date", name));
-      return;
-    }
-    refuse_hand_over(fmt::format("{} changed ({}), and the schema does not describe it", name,
-                                 first_change(original, *patched.begin())));
-  }
+  if (match == nullptr) return check_undescribed(name, original, *patched.begin());
   if (original.is_enum) return check_described_enum(pairing_, name, original, patched);
   const auto sized = std::ranges::find(patched, match->patched->size, &Layout::size);
   const Layout& other = sized != patched.end() ? *sized : *patched.begin();
   check_field_types(*match, original, other, *this);
   pair_undescribed_members(*match, original, other);
+}
+
+void TypeChanges::check_undescribed(const std::string& name, const Layout& original,
+                                    const Layout& patched) {
+  if (owns_its_memory_ && (name.starts_with("std::function") || has_container(original))) return;
+  // An engine's own classes change with the described state that they hold, saved or not.
+  if (owns_its_memory_ && any_) return notes_.push_back(unless_saved(name));
+  // A type's own description is in the schema only if a described field leads to it.
+  const bool can_be_described =
+      !name.starts_with("the enum of ") && !name.starts_with("std::function");
+  const std::string reason = fmt::format(
+      "{} changed ({}), and {}", name, first_change(original, patched),
+      can_be_described && !is_in_described_field(name) ? "no described field leads to it"
+                                                       : "the schema does not describe it");
+  if (!owns_its_memory_ || original.is_enum) refuse_hand_over(reason);
+  changed_engine_structs_.emplace(name, reason);
+}
+
+bool TypeChanges::is_in_described_field(const std::string& name) const {
+  for (const auto& [holder, layouts] : original_.layouts) {
+    const Match* owner = described(holder, *layouts.begin());
+    if (owner == nullptr) continue;
+    for (const Member& member : layouts.begin()->members) {
+      if (owner->original->field(member.name) != nullptr &&
+          (mentions(member.type, short_name(name)) ||
+           short_name(member.pointee) == short_name(name))) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 void TypeChanges::pair_undescribed_members(const Match& match, const Layout& original,

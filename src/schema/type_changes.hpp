@@ -12,6 +12,9 @@
 
 namespace tickrec::schema {
 
+// The note for a changed type of an engine that owns its memory.
+std::string unless_saved(const std::string& type);
+
 // Every way in which a patch changes the types that a world may hold. The schema shows the changes
 // that can be carried over, and the debug information all the others.
 class TypeChanges {
@@ -48,6 +51,11 @@ class TypeChanges {
   bool is_another_functions(const elf::Symbol& original, const elf::Symbol& patched) const;
   // Names the members and globals that hold a map or set with pointers in its keys, if any do.
   std::optional<std::string> address_keyed_table() const;
+  // Of an engine that owns its memory: the undescribed structs that change and that save could
+  // write whole, each with the reason to refuse if it does.
+  const std::map<std::string, std::string>& changed_engine_structs() const {
+    return changed_engine_structs_;
+  }
   const std::vector<std::string>& notes() const { return notes_; }
   const Pairing& pairing() const { return pairing_; }
   const DebugTypes& original_types() const { return original_; }
@@ -59,6 +67,8 @@ class TypeChanges {
   void check_described(const Match& match);
   void check_layout(const std::string& name, const Layout& original,
                     const std::set<Layout>& patched);
+  void check_undescribed(const std::string& name, const Layout& original, const Layout& patched);
+  bool is_in_described_field(const std::string& name) const;
   void pair_undescribed_members(const Match& match, const Layout& original, const Layout& patched);
   void check_undescribed_uses(const Program& original, const Match& changed);
   const Match* described(const std::string& name, const Layout& layout) const;
@@ -71,6 +81,7 @@ class TypeChanges {
   bool any_ = false;
   std::map<const Match*, std::vector<UndescribedMember>> undescribed_members_;
   std::vector<UndescribedPointers> undescribed_pointers_;
+  std::map<std::string, std::string> changed_engine_structs_;
   std::vector<std::string> notes_;
 };
 
