@@ -27,14 +27,6 @@ std::string name_of_member_pointer(Dwarf_Die& pointer) {
                    : fmt::format("{}::*", name_of(owner));
 }
 
-// clang names a lambda by its file and line, which nearly any patch moves.
-std::string without_places(std::string name) {
-  constexpr std::string_view kLambda = "(lambda at ";
-  for (size_t at = 0; (at = name.find(kLambda, at)) != std::string::npos; ++at)
-    name.replace(at, name.find(')', at) - at, "(lambda");
-  return name;
-}
-
 std::string spell_type_of(Dwarf_Die& die, int& types_left) {
   std::optional<Dwarf_Die> type = plain_type_of(die);
   if (!type || types_left-- <= 0) return "";

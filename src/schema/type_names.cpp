@@ -48,6 +48,13 @@ std::vector<std::string_view> template_arguments(std::string_view name) {
   return arguments;
 }
 
+std::string without_places(std::string name) {
+  constexpr std::string_view kLambda = "(lambda at ";
+  for (size_t at = 0; (at = name.find(kLambda, at)) != std::string::npos; ++at)
+    name.replace(at, name.find(')', at) - at, "(lambda");
+  return name;
+}
+
 bool mentions(std::string_view text, std::string_view name, std::string_view next) {
   return has_word(text, name, [&](std::string_view rest) { return rest.starts_with(next); });
 }

@@ -1,6 +1,7 @@
 // What the name of a type, or a demangled symbol, says about the types within it.
 #pragma once
 
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -10,6 +11,8 @@ namespace tickrec::schema {
 std::string_view short_name(std::string_view name);
 // "int" and "less<int>" for "set<int, less<int> >".
 std::vector<std::string_view> template_arguments(std::string_view name);
+// clang names a lambda by its file and line, which nearly any patch moves.
+std::string without_places(std::string name);
 
 // Whether `name` is a whole word of `text` that is followed by `next`.
 bool mentions(std::string_view text, std::string_view name, std::string_view next = "");
