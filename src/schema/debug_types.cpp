@@ -161,6 +161,8 @@ class Collector {
       return;
     }
     if (is_record(tag) && !name.empty()) add_layout(qualified, die);
+    if (!function_.empty() && dwarf_hasattr(&die, DW_AT_enum_class) != 0)
+      types_.local_enum_classes.insert(qualified);
     if (is_record(tag) && name.empty() && !function_.empty()) add_lambda(function_, die);
     const std::string outer = function_;
     if (tag == DW_TAG_subprogram && function_.empty())

@@ -53,6 +53,8 @@ struct DebugTypes {
 
   // By qualified name, which several types may share. Empty if there is no debug information.
   std::map<std::string, std::set<Layout>> layouts;
+  // The names, among those, of the scoped enums that are declared within functions.
+  std::set<std::string> local_enum_classes;
   // Each class's virtual functions and their slots, those of its bases too.
   std::map<std::string, std::set<Member>> vtables;
   // By a function's plain name, what each of its lambdas captures.

@@ -73,6 +73,21 @@ void check_described_enum(const Pairing& pairing, const std::string& name, const
                                name, left_out->name));
 }
 
+bool stays_in_its_function(const DebugTypes& types, const std::string& name) {
+  const auto holds = [&](const auto& declared) {
+    return mentions(declared.type, short_name(name));
+  };
+  const auto has_holder = [&](const auto& named) {
+    return std::ranges::any_of(named.second, [&](const Layout& layout) {
+      return std::ranges::any_of(layout.members, holds);
+    });
+  };
+  return types.local_enum_classes.contains(name) &&
+         std::ranges::none_of(types.layouts, has_holder) &&
+         std::ranges::none_of(types.captures, has_holder) &&
+         std::ranges::none_of(std::views::values(types.globals), holds);
+}
+
 bool is_renumbered(const Match& match) {
   return std::ranges::any_of(new_numbers(match),
                              [](const auto& change) { return change.first != change.second; });

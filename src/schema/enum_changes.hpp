@@ -16,6 +16,10 @@ void check_described_enum(const Pairing& pairing, const std::string& name,
                           const DebugTypes::Layout& original,
                           const std::set<DebugTypes::Layout>& patched);
 
+// Whether only a cast can put this enum's numbers into a world: it is scoped, declared within a
+// function, and in no member, capture or global.
+bool stays_in_its_function(const DebugTypes& types, const std::string& name);
+
 // Whether this is a described enum whose values a hand-over converts.
 bool is_renumbered(const Match& match);
 // Whether this is a map or a set in which converted keys would be out of place.

@@ -138,6 +138,11 @@ void TypeChanges::check_layout(const std::string& name, const Layout& original,
 void TypeChanges::check_undescribed(const std::string& name, const Layout& original,
                                     const Layout& patched) {
   if (owns_its_memory_ && (name.starts_with("std::function") || has_container(original))) return;
+  if (stays_in_its_function(original_, name)) {
+    return notes_.push_back(fmt::format(
+        "numbers as they were. The patch renumbers {}, so one that was cast from it is out of date",
+        name));
+  }
   // An engine's own classes change with the described state that they hold, saved or not.
   if (owns_its_memory_ && any_) return notes_.push_back(unless_saved(name));
   // A type's own description is in the schema only if a described field leads to it.
