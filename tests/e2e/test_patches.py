@@ -72,6 +72,43 @@ def test_a_change_that_comes_too_late_to_take_effect_is_pointed_out(rerun, varia
     assert words in rerun(variant, code=OK)
 
 
+@pytest.fixture(scope="module")
+def patch_of(desk):
+    files = {}
+
+    def run(game, variant, *flags, code):
+        if game not in files:
+            files[game] = desk.record("", GAMES / f"{game}_original.so").file
+        patch = ["rerun", files[game], "--build", GAMES / f"{game}_{variant}.so"]
+        done = desk.tickrec(*patch, *flags, code=code)
+        return done.stdout + done.stderr
+    return run
+
+
+@pytest.mark.parametrize("game, variant", [
+    ("tailor", "appended"), ("tailor", "renamed"), ("tailor", "longer_arrays"),
+    ("tailor", "wider_in_map"), ("tailor", "passing_captures"), ("saver", "new_member"),
+    ("miser", "new_scratch")])
+def test_a_changed_type_that_reads_the_world_alike_is_not_refused(patch_of, game, variant):
+    patch_of(game, variant, "--from", 0, code=OK)
+    patch_of(game, variant, code=OK)
+
+
+def test_a_functions_own_enum_class_may_be_renumbered_and_is_named(patch_of):
+    assert "renumbers stitch::Side" in patch_of("tailor", "local_enum", code=OK)
+
+
+@pytest.mark.parametrize("game, variant, words", [
+    ("tailor", "renamed_and_reordered", "World::shelves changed its type"),
+    ("tailor", "kept_captures", "what a lambda of that function captures"),
+    ("tailor", "undescribed_field", "('rolls' is new), and the schema does not describe it"),
+    ("tailor", "globals_field", "Receipt changed ('tip' is new), and no described field leads"),
+    ("tailor", "kept_local_enum", "stitch::Turn changed"),
+    ("miser", "reordered_part", "Coins changed")])
+def test_a_changed_type_that_would_misread_the_world_is_refused(patch_of, game, variant, words):
+    assert words in patch_of(game, variant, code=REFUSED)
+
+
 def test_saved_state_that_is_not_described_is_not_taken_on_trust(desk):
     file = desk.record("", GAMES / "saver_original.so").file
     patch = ["--build", GAMES / "saver_reordered_tail.so"]

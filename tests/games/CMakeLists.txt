@@ -39,6 +39,11 @@ foreach(variant original before_last_state last_state before_count in_unnamed_en
   tickrec_add_variant(sentry ${variant})
 endforeach()
 
+foreach(variant original appended renamed renamed_and_reordered longer_arrays wider_in_map
+    passing_captures kept_captures undescribed_field globals_field local_enum kept_local_enum)
+  tickrec_add_variant(tailor ${variant})
+endforeach()
+
 tickrec_add_variant(wanderer original)
 
 add_library(litterer-library STATIC litterer_library.c)
@@ -62,8 +67,12 @@ foreach(variant healthy wall_clock unseeded_random outside_cache address_order s
   tickrec_add_variant(patient ${variant})
 endforeach()
 
-foreach(variant original new_field forgetful reordered_tail new_row)
+foreach(variant original new_field forgetful reordered_tail new_row new_member)
   tickrec_add_variant(saver ${variant} OWN_MEMORY)
+endforeach()
+
+foreach(variant original new_scratch reordered_part)
+  tickrec_add_variant(miser ${variant} OWN_MEMORY)
 endforeach()
 
 add_subdirectory(${tickrec_SOURCE_DIR}/examples examples)

@@ -66,6 +66,9 @@ struct Engine {
   Totals totals;
   Odds odds;
   std::string recent;
+#ifdef NEW_MEMBER
+  int cached = 0;
+#endif
 };
 
 }  // namespace saver
