@@ -53,6 +53,8 @@ def be_a_machine(options: argparse.Namespace) -> int | None:
             threads.append(machine.thread(heavy_rooms.keep_running, machine, desk))
         if machine.index in plan.marked_heavy_machines:
             threads.append(machine.thread(heavy_rooms.keep_marking, machine, desk))
+        if machine.index in plan.early_kill_machines:
+            threads.append(machine.thread(heavy_rooms.keep_killing_new_uplinks, machine, desk))
         for thread in threads:
             thread.join()
         machine.thread(desk.sweep).join()

@@ -1,16 +1,18 @@
-"""Rooms of 40 MB that write much, each followed by the same room unrecorded."""
+"""Rooms of 40 MB. Each that writes much is followed by the same room unrecorded."""
 import itertools
+import signal
 import subprocess
 import time
 
 from desk import Desk
 from machine import PATIENCE_S, Machine
-from rooms import STEPS_PER_S, Room, cost_us, events_of
+from rooms import STEPS_PER_S, Room, cost_us, events_of, signal_uplink
 
 STEPS = 240
 WRITES = (("clustered", 16), ("scattered", 96), ("sweep", 1000))  # 96 kB are 1,500 records.
 PARTLY_TRACKED_KB = 19.2  # 300 records, so that only the first part of the world is tracked.
 LEAD_STEPS = 60
+EARLY_KILL_S = 0.2
 
 
 def unrecorded_costs_us(machine: Machine, flags: list[object]) -> list[int]:
@@ -47,7 +49,7 @@ def note_presses(room: Room, steps: list[int]) -> None:
             time.sleep(0.01)
         room.note("press", press=press, lead_steps=LEAD_STEPS)
         room.note("pressed", press=press, step=step)
-    while (len(room.answers) < len(steps) or room.last_step < STEPS) and is_running():
+    while (len(room.answers) < len(steps) or room.last_step < steps[-1]) and is_running():
         time.sleep(0.05)
     room.note("answers_awaited")
     room.process.terminate()
@@ -72,3 +74,22 @@ def keep_marking(machine: Machine, desk: Desk) -> None:
             desk.rerun_steps(room)
             room.note("heavy", pattern="scattered", recorded_us=room.costs_us,
                       unrecorded_us=unrecorded_costs_us(machine, [*flags, "--steps", STEPS]))
+
+
+def keep_killing_new_uplinks(machine: Machine, desk: Desk) -> None:
+    """About when they pack their first base. Every press asks for the room's first step."""
+    dice = machine.dice("early kills")
+    while machine.under_load():
+        steps = [dice.randrange(1, STEPS_PER_S), dice.randrange(STEPS_PER_S, LEAD_STEPS)]
+        room = Room(machine, desk, "synthetic", "--world-mb", 40, "--unique-percent", 2,
+                    "--players", 8, "--seed", dice.randrange(1 << 30),
+                    "--lead-steps", LEAD_STEPS, "--mark", *steps)
+        if room.session:
+            room.note("fate", fate="kill_new_uplink")
+            presses = machine.thread(note_presses, room, steps)
+            time.sleep(EARLY_KILL_S * dice.random() ** 2)
+            if signal_uplink(room.process, signal.SIGKILL):
+                room.note("new_uplink_killed", step=room.last_step)
+            presses.join()
+        room.wait()
+        time.sleep(3)

@@ -42,10 +42,10 @@ def finished_reruns(evidence: Evidence) -> list[Event]:
     return [rerun for rerun in evidence["rerun"] if rerun["code"] in (OK, DIFFERS)]
 
 
-def rerun_heavy_marks(evidence: Evidence) -> list[Event]:
+def rerun_marks(evidence: Evidence, fate: str) -> list[Event]:
     marks = {rerun.get("mark") for rerun in finished_reruns(evidence)} & evidence.saved.keys()
     return [mark for mark in map(evidence.saved.get, marks)
-            if evidence.fates.get(mark["session"]) == "marked_heavy"]
+            if evidence.fates.get(mark["session"]) == fate]
 
 
 def shortfalls(evidence: Evidence, cases: dict[str, int]) -> Iterator[str]:
@@ -57,9 +57,13 @@ def shortfalls(evidence: Evidence, cases: dict[str, int]) -> Iterator[str]:
         yield f"fewer than {plan.size.least_reruns} re-runs finished"
     if not any(status["evicted_bytes"] for status in evidence["status"]):
         yield "nothing was evicted"
-    are_early = {mark["step"] < STEPS_PER_S for mark in rerun_heavy_marks(evidence)}
+    are_early = {mark["step"] < STEPS_PER_S for mark in rerun_marks(evidence, "marked_heavy")}
     if plan.marked_heavy_machines and are_early != {True, False}:
         yield "40 MB rooms' marks were not re-run both from their first second and from later"
+    killed = evidence.first_by("new_uplink_killed", "session")
+    if plan.early_kill_machines and not any(
+            mark["session"] in killed for mark in rerun_marks(evidence, "kill_new_uplink")):
+        yield "no mark was re-run of a room whose uplink was killed as it started"
     boots = evidence.all_by("boot", "machine")
     destroyed = {index for f in evidence.faults if f.kind == "destroy" for index in f.machines}
     for fault in plan.owners_faults():

@@ -70,6 +70,10 @@ class Plan:
         return self.room_machines[-2:-1] if self.size_name == "long" else ()
 
     @property
+    def early_kill_machines(self) -> tuple[int, ...]:
+        return self.room_machines[:1] if self.size_name == "long" else ()
+
+    @property
     def is_upkeep(self) -> bool:
         return self.size_name == "upkeep"
 
