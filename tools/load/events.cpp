@@ -133,6 +133,7 @@ os::Task<Events::Victims> Events::find_victims(size_t index,
       if (!units.empty() || run_.loop().now() >= last_chance()) break;
       co_await run_.sleep(kLookEvery);
     }
+    if (run_.now_s() > run_.workload.duration_s) units.clear();  // The look outlasted the load.
   } else if (newest) {
     units = event.target == Target::kNewMarkRoom ? std::vector{newest->rank} : newest->holders;
   }
