@@ -129,10 +129,20 @@ On 20 machines with Ashfall in an eighth of the rooms, b7341d8 had an F8-to-reru
 on other hosts, had 7.1 s, 3,470 ms and 65. Each p99 is the worst of under 60 presses. Between them came two small fixes and a change to capture that leaves light steps alone, so we suspect the hosts: the
 game's arithmetic stalled 162 times against 122, and 4.6% of steps were late against 2.8. The two were not run side by side, and the second had its threads' times sampled six times as it started.
 
-## The baseline, twice
+## The baseline, three times
 
-Against b7341d8 the baseline's F8-to-rerun p99 on `reference.toml` was 5.53, 2.68 and 5.45 s. Against bc936d0, on another machine of the same kind, it was 1.10, 2.33 and 1.20. Its median
-was 0.87 to 0.90 in all six, and the newer commits' p99 0.85 to 1.10. So the gain at the median is about a sixth, and at p99 anything from none to sixfold.
+The baseline, 389ed7a, has taken turns with three newer commits on `reference.toml`, each time on another machine of the same kind. The last had Linux 6.18, and the others 7.3.
+
+| Against | F8-to-rerun p99, s: baseline | Newer | Steps over 2 ms: baseline | Newer |
+|---|--:|--:|--:|--:|
+| b7341d8 | 5.53, 2.68, 5.45 | 1.09, 0.87, 0.85 | 160, 1, 0 | 1, 0, 0 |
+| bc936d0 | 1.10, 2.33, 1.20 | 1.10, 0.88, 0.85 | 154, 0, 180 | 13, 0, 0 |
+| 694b4c2 | 1.03, 0.94, 0.96 | 0.85, 0.85, 0.96 | 112, 1, 1 | 0, 0, 51 |
+
+The baseline's median was 0.86 to 0.90 in all nine, and the newer commits' p99 0.85 to 1.10. So the gain at the median is about a sixth, and at p99 anything from none to sixfold.
+
+Against bc936d0, the three runs with slow steps were those whose processors waited about 40 s for their host, where the others waited 3 to 16 s. The run of 694b4c2 with 51 waited 188 s,
+and had 295 stalls in the game's arithmetic, against 22 and 30 in its other two. Those predict only 13 of the 51. The baseline's run with 112 waited under 3 s.
 
 ## Why not 1,000 machines
 
