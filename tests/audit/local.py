@@ -22,7 +22,8 @@ def processes_in(session: int) -> Iterator[tuple[int, str]]:
             # On a busy computer, reading every process's file would make a fault seconds late.
             if os.getsid(pid) == session:
                 start, _, rest = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")
-                if not rest.startswith("Z"):
+                # Its first thread can be dead while others still hold its files.
+                if not rest.startswith("Z") or len(os.listdir(f"/proc/{pid}/task")) > 1:
                     yield pid, start.partition("(")[2]
 
 
