@@ -4,6 +4,46 @@ The simulation and the load driver were written alongside the product, and could
 [tests/audit](../tests/audit/README.md) was written from the requirements, the docs and `--help` alone. It drives
 only programs that a user has, and judges afterwards, so a record can be judged again by a better check.
 
+## The runs at c5cab4f
+
+The product is that of 694b4c2, the seed and the settings are [d7a19f3's](#the-runs-at-d7a19f3), and `forge` caught all 100 forged records.
+**Both long runs that finished failed on the 2 ms, and on nothing else.** The first local one was stopped by [a mistake of the audit's](#the-audits-own-mistakes),
+so it was made again with 2471bb9. The others ran once.
+
+| Run | Load average | Re-runs | Marks | Mismatches | Marks lost | Steps over 2 ms: light and marked 40 MB; other 40 MB | Verdict |
+|---|---|---|---|---|---|---|---|
+| Long, stopped at 94 s | 1 to 16 | 11,033 | 1,907 | 0 | Not known | 1 of 34,229; 0 of 1,200 | None, but finding 4 would have failed it |
+| Long | 1 to 20 | 27,036 | 4,956 | 0 | 0 | 3 of 90,355; 1 of 3,600 | Failed: finding 4 |
+| Upkeep | 6 to 15 | 17,602 | 4,657 | 0 | 0 | 0 of 23,288 | Passed |
+| Long, on separate machines | | 17,318 | 3,829 | 0 | 0 | 2 of 88,381; 0 of 3,600 | Failed: finding 4 |
+
+None of the seven slow steps was blocked, and the record does not show what took their time. The slowest unrecorded step took 1.6 ms locally, and 0.85 ms on the separate machines.
+
+| Run | Machine | Noted at, s | Room | Step | CPU time, ms |
+|---|---|---|---|---|---|
+| Stopped | 10 | 40.6 | Marked 40 MB | 181 | 3.0 |
+| Local | 10 | 17.3 and 69.0 | Marked 40 MB | 1 and 16 | 2.4 and 6.3 |
+| Local | 9 | 67.8 | 40 MB, 1,500 scattered writes | 1 | 2.5 |
+| Local | 8 | 68.7 | 1 MB, with a flood of screenshots | 225 | 6.7 |
+| Separate | 9 | 44.0 | 1 MB, scattered writes | 712 | 4.4 |
+| Separate | 10 | 112.0 | Marked 40 MB | 143 | 4.1 |
+
+Two more local steps took over 2 ms of CPU and broke no check. Each was step 1: 2.01 ms in a 40 MB room with 1,500 scattered writes, and 4.2 ms in an unpaced room that fills the disks.
+The marked 40 MB rooms' p99 was 1,000 µs locally and 752 on the separate machines, so the longer tail that those had at 8a8296c did not come back.
+
+The separate machines were as before, and one recorder's had Linux 6.18. The power loss of all six recorders took 5.5 s, so the steps after it came 3.1 s behind
+the schedule. Late in the run the median machine used 28% of its cores. 880 of 4,659 presses were refused as "share full".
+
+**The long run now kills uplinks in their rooms' first 0.2 s,** since it had missed [the loss of a first world](uplink-spool.md#the-first-world-was-in-no-spool).
+In a 24 s trial on the programs of 77d8922, all 20 presses in such rooms broke `faults_make_no_gap`. Each finished long run had 47 such rooms and 94 presses. All were
+saved in full, but for 1 and 26 that met a full share.
+
+Two changes to other tests were checked:
+
+- 81ef454 is as strict. It changes no assertion, and plays past the 3,600 steps by which a base is due.
+- b336015 fails a load whose fault finds no target until the load has ended. But a look at frozen gateways could still return late, as at 77d8922: a crash due at 6 s
+  of 8 struck at 9 s, and the run passed. Since fa4e631 that fails too. Unlike at 77d8922, a fault that waits for its target and finds it in time passes, and `event_delay_ms` only reports the wait.
+
 ## The runs at 8a8296c
 
 The product is that of dd2f7a3. Each ran once, with the seed, the checks and the settings of [d7a19f3's](#the-runs-at-d7a19f3), and `forge`
@@ -278,7 +318,7 @@ Only their verdicts were kept. None had a mismatch or a lost mark.
 | 1 | Two of six recorders were destroyed and replaced by empty ones. Repair had taken the other four to 110% of their shares, and nothing moved marks off them, so F8 was refused 490 times as "share full" at 74 to 78%. Adding two recorders to four full ones did the same at 67%, for as long as it was watched | Fixed in 2ee29a5 |
 | 2 | Steps past the end of a session's log were called a gap | Fixed in 2ee9619 |
 | 3 | With its recorders down, a held mark's build was said to be "no longer stored" | Fixed in 2e19180 |
-| 4 | On an oversubscribed computer, about one step in 100,000 takes 3 to 7 ms. Most of those that were timed in parts were blocked, with under 0.3 ms of CPU | **Open**. At d7a19f3, 1025296 and 8a8296c all 22 were CPU time, of up to 11.4 ms, and 19 were on separate machines that were about a third busy |
+| 4 | On an oversubscribed computer, about one step in 100,000 takes 3 to 7 ms. Most of those that were timed in parts were blocked, with under 0.3 ms of CPU | **Open**. From d7a19f3 to c5cab4f all 29 were CPU time, of up to 11.4 ms, and 21 were on separate machines that were about a third busy |
 | 5 | Restarted gateways that heard only two new, empty recorders said "there is no mark" while its holders were down | Fixed in 7945812, which the simulation found first |
 | 6 | Empty gateways that heard only a recorder that had missed 40 releases listed those marks, and opened one. 0.1.0 documents this | Fixed in 93a916a, before the audit looked for it |
 | 7 | Behind a slow link, an uplink dropped five checkpoints from its full buffer, and no screenshot | Fixed in b124460 |
@@ -366,6 +406,8 @@ shown to catch only forged records. So have the 17 newer ones, but for those beh
 - After finding 23, df1345c excused a gateway that had been deaf to a release. That made the check less strict, so c4d6a99 took it
   out again. No verdict here rests on it.
 - `questions_about_a_held_mark_are_answered` did not excuse 9acff06 its finding 17, as the other checks of `batch` do.
+- It took a killed process for gone once its first thread was, and a long run stopped when a recorder's disk was still busy at a power loss. The record does not show who held
+  the disk. But a process with threads outlived that wait in 10 of 10 tries, and in none since 2471bb9.
 
 ## What it no longer checks
 
