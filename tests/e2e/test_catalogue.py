@@ -39,11 +39,12 @@ def test_an_old_moment_is_marked_and_widened(cluster):
 
 
 def test_a_step_deep_in_a_wide_mark_starts_from_a_checkpoint_of_its_session(cluster):
-    room = Recorded(cluster, 20_000, steps=20_000)
-    cluster.json("mark", room.marks[0], "--before", "1h")
+    # An unpaced room can outrun its bases, but one is always made within two minutes of its end.
+    room = Recorded(cluster, 100, steps=20_000)
+    assert cluster.json("mark", room.marks[0], "--after", "1h")["last_step"] == 20_000
 
     def start_of(target):
-        return cluster.json("rerun", target, "--step", 17_000)["checkpoint_step"]
+        return cluster.json("rerun", target, "--step", 20_000)["checkpoint_step"]
     assert start_of(room.marks[0]) == start_of(room.session) > 10_000
 
 
