@@ -7,6 +7,8 @@
 #include <list>
 #include <variant>
 
+#include "delegate.hpp"
+
 #include "tickrec/game.hpp"
 
 namespace sentry {
@@ -125,20 +127,6 @@ TICKREC_DESCRIBE(Squad, morale, members);
 #else
 TICKREC_DESCRIBE(Squad, members);
 #endif
-
-class Delegate {
- public:
-  template <typename Lambda>
-  explicit Delegate(Lambda lambda)
-      : call_([](const void* kept) { return (*static_cast<const Lambda*>(kept))(); }) {
-    new (captures_.data()) Lambda(lambda);
-  }
-  int operator()() const { return call_(captures_.data()); }
-
- private:
-  int (*call_)(const void*);
-  std::array<uint64_t, 2> captures_{};
-};
 
 Delegate share(int bread, int mouths) {
   return Delegate([=] {

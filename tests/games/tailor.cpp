@@ -2,6 +2,8 @@
 #include <algorithm>
 #include <bitset>
 
+#include "delegate.hpp"
+
 #include "tickrec/game.hpp"
 
 namespace tailor {
@@ -71,20 +73,6 @@ using Length = int64_t;
 #else
 using Length = int;
 #endif
-
-class Delegate {
- public:
-  template <typename Lambda>
-  explicit Delegate(Lambda lambda)
-      : call_([](const void* kept) { return (*static_cast<const Lambda*>(kept))(); }) {
-    new (captures_.data()) Lambda(lambda);
-  }
-  int operator()() const { return call_(captures_.data()); }
-
- private:
-  int (*call_)(const void*);
-  std::array<uint64_t, 3> captures_{};
-};
 
 template <typename Visit>
 void twice(const Visit& visit) {

@@ -6,6 +6,8 @@
 #include <array>
 #include <new>
 
+#include "delegate.hpp"
+
 #include "tickrec/game.hpp"
 
 namespace tinkerer {
@@ -142,20 +144,6 @@ int next_serial() {
 static
 #endif
     int g_shifts = 0;
-
-class Delegate {
- public:
-  template <typename Lambda>
-  explicit Delegate(Lambda lambda)
-      : call_([](const void* kept) { return (*static_cast<const Lambda*>(kept))(); }) {
-    new (captures_.data()) Lambda(lambda);
-  }
-  int operator()() const { return call_(captures_.data()); }
-
- private:
-  int (*call_)(const void*);
-  std::array<uint64_t, 4> captures_{};
-};
 
 Delegate plan(int hours) {
 #ifdef NEW_CAPTURE
