@@ -9,8 +9,6 @@
 namespace tickrec::schema {
 namespace {
 
-bool is_guard(const elf::Symbol& global) { return global.name.starts_with("_ZGV"); }
-
 std::string kept_as_state(const elf::Symbol& constant) {
   return fmt::format("the world's {}, since the game can write through it", display_name(constant));
 }

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "schema/global_kinds.hpp"
 #include "schema/value_comparer.hpp"
 
 namespace tickrec::schema {
@@ -201,8 +202,7 @@ class Comparison::State {
     std::set<std::string> names;
     for (const WorldView* world : {&original_, &patched_}) {
       for (const elf::Symbol& global : globals_of(world->program())) {
-        const bool is_the_compilers =
-            global.name.starts_with("_ZGV") || global.name.starts_with("_ZSt");
+        const bool is_the_compilers = is_guard(global) || global.name.starts_with("_ZSt");
         if (!common.contains(&global) && !is_the_compilers) names.insert(display_name(global));
       }
     }

@@ -18,4 +18,14 @@ bool is_state(const WorldView& original, const TypeChanges& changes, const elf::
          !is_as_linked(original, symbol);
 }
 
+bool is_guard(const elf::Symbol& global) { return global.name.starts_with("_ZGV"); }
+
+std::optional<std::string> class_of_vtable(const elf::Symbol& symbol) {
+  constexpr std::string_view kVtable = "vtable for ";
+  if (!symbol.name.starts_with("_ZTV")) return std::nullopt;
+  const std::string name = elf::demangle(symbol.name);
+  if (!name.starts_with(kVtable)) return std::nullopt;
+  return name.substr(kVtable.size());
+}
+
 }  // namespace tickrec::schema

@@ -19,4 +19,9 @@ bool is_setting(const TypeChanges& changes, const elf::Symbol& global);
 // Whether the original has written it, and may again.
 bool is_state(const WorldView& original, const TypeChanges& changes, const elf::Symbol& symbol);
 
+// The compiler's note that a static has been constructed.
+bool is_guard(const elf::Symbol& global);
+// Nothing if the symbol is no vtable.
+std::optional<std::string> class_of_vtable(const elf::Symbol& symbol);
+
 }  // namespace tickrec::schema

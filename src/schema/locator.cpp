@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "schema/extents.hpp"
+#include "schema/global_kinds.hpp"
 #include "schema/heap_blocks.hpp"
 
 namespace tickrec::schema {
@@ -141,11 +142,9 @@ class Locator::Index {
   }
 
   std::string class_of(const HeapBlocks::Block& block) const {
-    constexpr std::string_view kVtable = "vtable for ";
     const elf::Symbol* symbol = world_.program().file().symbol_at(world_.read(block.payload));
-    const std::string name = symbol != nullptr ? elf::demangle(symbol->name) : "";
-    return name.starts_with(kVtable) ? name.substr(kVtable.size())
-                                     : fmt::format("{} bytes", block.size);
+    const auto name = symbol != nullptr ? class_of_vtable(*symbol) : std::nullopt;
+    return name.value_or(fmt::format("{} bytes", block.size));
   }
 
   // Any word that looks like a pointer is taken for one.

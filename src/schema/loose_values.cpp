@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "schema/global_kinds.hpp"
 #include "schema/heap_blocks.hpp"
 #include "schema/locator.hpp"
 #include "schema/type_names.hpp"
@@ -36,13 +37,12 @@ void for_each_embedded(const Type& wanted, const Type& type, uint64_t first, uin
 // An object that is owned as its base class is not rebuilt, but its vtable gives it away.
 void check_derived_objects(const WorldView& original, const Extents& described,
                            const Pairing& pairing) {
-  constexpr std::string_view kVtable = "vtable for ";
   std::map<const elf::Symbol*, const Type*> changed;
   for (const elf::Symbol& symbol : original.program().file().symbols()) {
-    if (!symbol.name.starts_with("_ZTV")) continue;
-    const std::string name = elf::demangle(symbol.name).erase(0, kVtable.size());
+    const std::optional<std::string> name = class_of_vtable(symbol);
+    if (!name) continue;
     for (const Match& match : pairing.matches()) {
-      if (!match.same_bytes && short_name(match.original->name) == short_name(name))
+      if (!match.same_bytes && short_name(match.original->name) == short_name(*name))
         changed[&symbol] = match.original;
     }
   }
