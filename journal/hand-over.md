@@ -69,3 +69,16 @@ Three cases first stood in the manual as limits, and each could give a wrong rep
   the report names it and says that it cannot be trusted.
 - Keys that move are found by their place in a node, if the debug information shows any table with
   pointers for keys. The first rule also took a vector after a zero for a node.
+
+## Undescribed memory, once a type has changed
+
+Adding a field moves that type's values to new blocks, and undescribed memory is compared by address. So such a patch was reported to differ from its first step,
+in the allocator's bookkeeping and in the wiped old block: an undescribed 42 read as "patched 0". That ended the comparison, and hid any real difference, in a global too.
+
+| Option | |
+|---|---|
+| Pass over only the moved blocks and the bookkeeping | On paper: it walks both heaps in every step, and a game that allocates soon differs anyway, as the free lists do |
+| Pair undescribed members by the debug information | On paper: it covers those members and no other block, and the comparison has no debug information |
+| **Compare only the globals, and say so** (ddc520e) | A real change to an undescribed member is then named as not compared, and not found |
+
+The false difference had also been what started the control at the hand-over. The comparison now says that the heaps are apart, which does the same.

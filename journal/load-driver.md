@@ -111,5 +111,9 @@ way. We suspected the repairer. But every such mark was a press that had never b
 recorder, and the `destroy` then took their room and the holders that they had reached. Gateways rightly go on listing a mark that they have seen, and the
 driver waited for every listed mark to have three copies.
 
-It now leaves out a mark only if no judge's ledger has it and no listing in the 70 s names a surviving holder. One test makes such presses, and another shows that an
-acknowledged mark with no copy still fails. The workload and its seed are unchanged.
+The first cure (fa0a1aa) left out a mark if no judge's ledger had it and no listing in the 70 s named a surviving holder. That was too weak: a crash's mark is in no
+ledger, so recorders that forgot those at a restart failed the old check and passed the new. The mark must now also be a press, `unreachable`, and of a room whose
+machine was destroyed (366a58b). One test makes such presses, and another shows that a saved mark with no copy still fails. The workload and its seed are unchanged.
+
+The same overload made faults miss their targets: no holder was back from the power loss, or no press had been answered yet. A fault now waits for its target while the load lasts. That is
+looser than failing the run, and `event_delay_ms` shows by how much.

@@ -39,7 +39,7 @@ def test_an_old_moment_is_marked_and_widened(cluster):
 
 
 def test_a_step_deep_in_a_wide_mark_starts_from_a_checkpoint_of_its_session(cluster):
-    # An unpaced room can outrun its bases, but one is always made within two minutes of its end.
+    # An unpaced room can outrun its bases, but one is due within two minutes of its end.
     room = Recorded(cluster, 100, steps=20_000)
     assert cluster.json("mark", room.marks[0], "--after", "1h")["last_step"] == 20_000
 
