@@ -8,8 +8,8 @@ foreach(sdk room client)
 endforeach()
 
 # Each archive needs only those after it.
-set(room_archives tickrec_room tickrec_game tickrec_elf tickrec_link_room tickrec_world tickrec_base)
-set(client_archives tickrec_client tickrec_format tickrec_os tickrec_link_room tickrec_world
+set(room_archives tickrec_room tickrec_game tickrec_elf tickrec_room_end tickrec_capture tickrec_base)
+set(client_archives tickrec_client tickrec_format tickrec_os tickrec_room_end tickrec_capture
   tickrec_base)
 set(archives ${room_archives} ${client_archives})
 list(REMOVE_DUPLICATES archives)

@@ -17,7 +17,7 @@ function(tickrec_add_game name)
     LINK_DEPENDS "${here}/game_sections.ld;${here}/game_exports.ld")
   target_link_libraries(${name} PRIVATE ${ARG_LINKS} tickrec::ingame)
 
-  # The addresses are kLibraryAddress and kGlobalsAddress in src/ingame/layout.hpp.
+  # The addresses are kLibraryAddress and kGlobalsAddress in src/game/runtime/layout.hpp.
   target_link_options(${name} PRIVATE -fuse-ld=bfd -static-libstdc++ -static-libgcc
     LINKER:-Ttext-segment=0x2a5e40000000 LINKER:-T,${here}/game_sections.ld
     LINKER:--version-script=${here}/game_exports.ld LINKER:--undefined=tickrec_enter
@@ -25,7 +25,7 @@ function(tickrec_add_game name)
   if(NOT ARG_OWN_MEMORY)
     target_link_options(${name} PRIVATE LINKER:-Tdata=0x2a5e80001000)
   endif()
-  # src/ingame has its own version of each of these. Every other import passes through a gate.
+  # src/game/runtime has its own version of each of these. Every other import passes through a gate.
   foreach(symbol malloc calloc realloc reallocarray free aligned_alloc memalign posix_memalign
       malloc_usable_size strdup strndup asprintf vasprintf
       time clock stdin stdout stderr __cxa_atexit __cxa_thread_atexit

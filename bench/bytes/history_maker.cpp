@@ -6,7 +6,7 @@
 #include <random>
 
 #include "base/step_record.hpp"
-#include "ingame/layout.hpp"
+#include "game/runtime/layout.hpp"
 #include "synthetic/rules.hpp"
 #include "tickrec/game.h"
 #include "tickrec/room.hpp"

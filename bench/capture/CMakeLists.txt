@@ -1,2 +1,2 @@
 tickrec_program(capture-bench SOURCES contenders.cpp main.cpp trial.cpp
-  LINKS tickrec_link)
+  LINKS tickrec_shared_memory)

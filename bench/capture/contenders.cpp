@@ -3,10 +3,10 @@
 #include <sys/mman.h>
 #include <sys/wait.h>
 
-#include "link/checkpointer.hpp"
-#include "link/room_end.hpp"
-#include "world/capture.hpp"
-#include "world/scratch_world.hpp"
+#include "sdk/capture/capture.hpp"
+#include "sdk/capture/scratch_world.hpp"
+#include "sdk/shared_memory/checkpointer.hpp"
+#include "sdk/shared_memory/room_end.hpp"
 
 namespace tickrec::bench {
 namespace {
@@ -22,7 +22,7 @@ class Forking final : public Contender {
   void start() override {}
 
   void after_step(std::span<const uint32_t> /*written_pages*/) override {
-    hash_ = world::hash_from_scratch(world());
+    hash_ = capture::hash_from_scratch(world());
     if (steps_++ % kStepsPerFork != 0) return;
     if (fork() != 0) return;
     std::this_thread::sleep_for(kTimeToSave);
@@ -39,7 +39,7 @@ class Forking final : public Contender {
   static constexpr uint64_t kStepsPerFork = 300;
   static constexpr auto kTimeToSave = 100ms;
 
-  world::Mapping memory_;
+  capture::Mapping memory_;
   uint64_t steps_ = 0;
   StateHash hash_{};
 };
@@ -54,8 +54,8 @@ class Mirrored : public Contender {
   uint64_t checkpoints() override { return link_.shared().checkpoint_made.count(); }
 
  protected:
-  const world::Memory& memory() const { return world_.memory(); }
-  world::Bulletin& bulletin() { return link_.shared().bulletin; }
+  const capture::Memory& memory() const { return world_.memory(); }
+  capture::Bulletin& bulletin() { return link_.shared().bulletin; }
 
   void start_mirror() {
     link_.offer_first_checkpoint();
@@ -63,13 +63,13 @@ class Mirrored : public Contender {
   }
 
  private:
-  world::ScratchWorld world_;
-  link::SessionStart start_;
-  link::RoomEnd link_{start_, world_.bytes(), false};
-  std::optional<link::Checkpointer> checkpointer_;
+  capture::ScratchWorld world_;
+  shared_memory::SessionStart start_;
+  shared_memory::RoomEnd link_{start_, world_.bytes(), false};
+  std::optional<shared_memory::Checkpointer> checkpointer_;
 };
 
-template <world::Tracking tracking>
+template <capture::Tracking tracking>
 class Bounded final : public Mirrored {
  public:
   using Mirrored::Mirrored;
@@ -80,9 +80,9 @@ class Bounded final : public Mirrored {
   }
 
   bool before_step() override {
-    const world::Duration began = world::thread_cpu_time();
-    if (!hash_) hash_ = capture_->settle(world::Deadline(world::Capture::kCatchUp));
-    capture_->begin_step(world::thread_cpu_time() - began);
+    const capture::Duration began = capture::thread_cpu_time();
+    if (!hash_) hash_ = capture_->settle(capture::Deadline(capture::Capture::kCatchUp));
+    capture_->begin_step(capture::thread_cpu_time() - began);
     return hash_.has_value();
   }
 
@@ -91,7 +91,7 @@ class Bounded final : public Mirrored {
   }
 
  private:
-  std::optional<world::Capture> capture_;
+  std::optional<capture::Capture> capture_;
   std::optional<StateHash> hash_;
 };
 
@@ -114,12 +114,12 @@ class Declared final : public Mirrored {
   void after_step(std::span<const uint32_t> written_pages) override {
     for (const uint32_t page : written_pages) hashes_->mark_stale(page, page + 1);
     hashes_->refresh({});
-    bulletin().post_hash(world::Bulletin::kTickThread, step_, *hashes_->hash());
+    bulletin().post_hash(capture::Bulletin::kTickThread, step_, *hashes_->hash());
   }
 
  private:
   Step step_;
-  std::optional<world::PageHashes> hashes_;
+  std::optional<capture::PageHashes> hashes_;
 };
 
 template <typename Kind>
@@ -129,8 +129,8 @@ std::unique_ptr<Contender> make(size_t world_bytes) {
 
 constexpr std::array<Entrant, 4> kEntrants{{
     {"tickrec", "tracked pages, with a bounded escape to a scan in idle time",
-     make<Bounded<world::Tracking::kAutomatic>>},
-    {"scan", "a full scan in idle time: the fallback", make<Bounded<world::Tracking::kScan>>},
+     make<Bounded<capture::Tracking::kAutomatic>>},
+    {"scan", "a full scan in idle time: the fallback", make<Bounded<capture::Tracking::kScan>>},
     {"declared", "the game declares its writes", make<Declared>},
     {"fork", "a whole-world hash each step, and a fork every 10 s", make<Forking>},
 }};

@@ -8,19 +8,19 @@
 #include <algorithm>
 #include <random>
 
-#include "world/mapping.hpp"
-#include "world/threads.hpp"
+#include "sdk/capture/mapping.hpp"
+#include "sdk/capture/threads.hpp"
 
 namespace tickrec::bench {
 namespace {
 
 using namespace std::chrono_literals;
-using world::Clock;
-using world::kPageBytes;
+using capture::Clock;
+using capture::kPageBytes;
 using Microseconds = std::chrono::duration<double, std::micro>;
 
-constexpr world::Duration kStepTime = 33'333'333ns;
-constexpr world::Duration kArithmetic = 2ms;
+constexpr capture::Duration kStepTime = 33'333'333ns;
+constexpr capture::Duration kArithmetic = 2ms;
 
 struct Sample {
   double cpu_us;
@@ -78,11 +78,11 @@ class Game {
   uint64_t steps_ = 0;
 };
 
-world::Duration do_arithmetic() {
-  const world::Duration start = world::thread_cpu_time();
+capture::Duration do_arithmetic() {
+  const capture::Duration start = capture::thread_cpu_time();
   for (volatile uint64_t value = 1;;) {
     for (int round = 0; round < 10'000; ++round) value = value * 3 + 1;
-    if (const world::Duration spent = world::thread_cpu_time() - start; spent >= kArithmetic) {
+    if (const capture::Duration spent = capture::thread_cpu_time() - start; spent >= kArithmetic) {
       return spent;
     }
   }
@@ -108,14 +108,14 @@ Microseconds run_steps(Game& game, Contender* recorder, Clock::time_point tick,
     sample.rewrite = game.plan();
     std::this_thread::sleep_until(tick += kStepTime);
     const Clock::time_point wall_start = Clock::now();
-    const world::Duration cpu_start = world::thread_cpu_time();
+    const capture::Duration cpu_start = capture::thread_cpu_time();
     sample.last_was_hashed = recorder == nullptr || recorder->before_step();
     game.write();
     const Clock::time_point arithmetic_start = Clock::now();
-    const world::Duration arithmetic = do_arithmetic();
-    const world::Duration arithmetic_wall = Clock::now() - arithmetic_start;
+    const capture::Duration arithmetic = do_arithmetic();
+    const capture::Duration arithmetic_wall = Clock::now() - arithmetic_start;
     if (recorder != nullptr) recorder->after_step(game.written());
-    sample.cpu_us = Microseconds(world::thread_cpu_time() - cpu_start - arithmetic).count();
+    sample.cpu_us = Microseconds(capture::thread_cpu_time() - cpu_start - arithmetic).count();
     sample.wall_us = Microseconds(Clock::now() - wall_start - arithmetic_wall).count();
     cpu -= arithmetic;
   }
@@ -158,15 +158,15 @@ class Reports {
 
   size_t control_steps_;
   size_t room_steps_;
-  world::MemoryFile file_;
-  world::Mapping memory_{file_, world::Mapping::Access::kReadWrite};
+  capture::MemoryFile file_;
+  capture::Mapping memory_{file_, capture::Mapping::Access::kReadWrite};
 };
 
 void run_room(const Scenario& scenario, const Entrant& entrant, Reports& reports, int room) {
   const auto pages = static_cast<size_t>(std::ceil(scenario.world_mb * 1e6 / kPageBytes));
   const std::unique_ptr<Contender> contender = entrant.make(pages * kPageBytes);
   Game game(scenario, contender->world());
-  const world::Duration phase = scenario.in_phase ? 0s : kStepTime * room / scenario.rooms;
+  const capture::Duration phase = scenario.in_phase ? 0s : kStepTime * room / scenario.rooms;
 
   const Microseconds control =
       run_steps(game, nullptr, reports.start_together() + phase, reports.control(room));

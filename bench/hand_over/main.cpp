@@ -8,10 +8,10 @@
 
 #include "base/error.hpp"
 #include "base/files.hpp"
-#include "doctor/examination.hpp"
-#include "game/private_room.hpp"
-#include "schema/comparison.hpp"
-#include "schema/hand_over.hpp"
+#include "game/loader/private_room.hpp"
+#include "game/types/comparison.hpp"
+#include "game/types/hand_over.hpp"
+#include "rerun/doctor/examination.hpp"
 
 namespace tickrec {
 namespace {
@@ -88,8 +88,8 @@ uint64_t differing_words(BytesView first, BytesView second) {
 void measure(const std::string& original_library, const std::string& patched_library) {
   Original original = play_original(original_library);
   Timings timings;
-  std::optional<schema::Program> before, after;
-  std::optional<schema::HandOver> hand_over;
+  std::optional<types::Program> before, after;
+  std::optional<types::HandOver> hand_over;
   timings.time("1. read a build", [&] { before.emplace(read_file(original_library)); });
   timings.time("1. read a build", [&] { after.emplace(read_file(patched_library)); });
   timings.time("2. compare the builds' types", [&] { hand_over.emplace(*before, *after); });
@@ -99,8 +99,8 @@ void measure(const std::string& original_library, const std::string& patched_lib
   fmt::print("World of {} bytes; {} raw words differ straight after the hand-over.\n",
              original.world.size(), differing_words(original.world, room.world()));
 
-  schema::Comparison whole({*before, original.world}, {*after, room.world()});
-  schema::Comparison incremental({*before, original.world}, {*after, room.world()});
+  types::Comparison whole({*before, original.world}, {*after, room.world()});
+  types::Comparison incremental({*before, original.world}, {*after, room.world()});
   incremental.compare();
   Bytes copy(room.world());
   Step step(kHandOverStep);
@@ -114,7 +114,7 @@ void measure(const std::string& original_library, const std::string& patched_lib
       changed.push_back(page);
     }
     timings.time("4. compare a step, changed pages", [&] {
-      differing_steps += incremental.compare(schema::whole_pages(changed)).values.empty() ? 0 : 1;
+      differing_steps += incremental.compare(types::whole_pages(changed)).values.empty() ? 0 : 1;
     });
     timings.time("5. compare a step, every page", [&] { whole.compare(); });
   }

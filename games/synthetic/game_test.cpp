@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "game/private_room.hpp"
+#include "game/loader/private_room.hpp"
 #include "synthetic/rules.hpp"
 
 namespace tickrec::synthetic {

@@ -1,1 +1,1 @@
-tickrec_library(base LINKS dep::fmt dep::xxhash Threads::Threads)
+tickrec_library(base LINKS dep::xxhash Threads::Threads)

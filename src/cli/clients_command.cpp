@@ -5,15 +5,15 @@
 #include "cli/mark_choice.hpp"
 #include "cli/target.hpp"
 #include "format/image.hpp"
-#include "matching/wording.hpp"
+#include "rerun/client_views/wording.hpp"
 
 namespace tickrec::cli {
 namespace {
 
-using matching::Screenshot;
+using client_views::Screenshot;
 
 void print_drops(const std::vector<format::Drop>& drops) {
-  for (const format::Drop& drop : drops) fmt::print("Dropped: {}\n", matching::to_text(drop));
+  for (const format::Drop& drop : drops) fmt::print("Dropped: {}\n", client_views::to_text(drop));
 }
 
 struct Clients {
@@ -33,7 +33,7 @@ struct Clients {
     if (list && !target.choice.to && !target.choice.step && !names_a_file(target.name) &&
         names_session(context, target.name))
       target.choice = {.from = target.choice.from.value_or(0),
-                       .to = matching::kLastPossibleStep.number()};
+                       .to = client_views::kLastPossibleStep.number()};
     const auto recording = target.open(context);
     list ? print_list(context, *recording) : print_moment(context, *recording);
     return Exit::kOk;
@@ -43,17 +43,17 @@ struct Clients {
 
   void print_list(const Context& context, rerun::Recording& recording) const {
     const StepRange steps = recording.steps(target.choice);
-    std::vector<Screenshot> screenshots = matching::screenshots_in(recording, steps);
-    std::vector<format::Drop> drops = matching::drops_in(recording, steps);
+    std::vector<Screenshot> screenshots = client_views::screenshots_in(recording, steps);
+    std::vector<format::Drop> drops = client_views::drops_in(recording, steps);
     std::erase_if(screenshots, [&](const Screenshot& shot) { return unwanted(shot.client); });
     std::erase_if(drops, [&](const format::Drop& drop) { return unwanted(drop.client()); });
     uint64_t dropped = 0;
     for (const format::Drop& drop : drops)
       dropped += drop.kind() == format::Piece::SCREENSHOT ? drop.count() : 0;
     if (context.json()) {
-      return Context::print({{"screenshots", matching::to_json(screenshots)},
+      return Context::print({{"screenshots", client_views::to_json(screenshots)},
                              {"screenshots_dropped", dropped},
-                             {"drops", matching::to_json(drops)}});
+                             {"drops", client_views::to_json(drops)}});
     }
     for (const Screenshot& shot : screenshots)
       fmt::print("step {}: client {}\n", shot.step, shot.client);
@@ -63,23 +63,23 @@ struct Clients {
 
   void print_moment(const Context& context, rerun::Recording& recording) const {
     const Step step = recording.one_step_of(recording.finished_steps(target.choice), target.choice);
-    matching::Moment moment = matching::moment_at(recording, step, target.player());
+    client_views::Moment moment = client_views::moment_at(recording, step, target.player());
     std::erase_if(moment.views, [&](const auto& view) { return unwanted(view.client); });
     const uint32_t tester = recording.mark() != nullptr ? recording.mark()->client() : 0;
     std::ranges::stable_partition(moment.views,
                                   [&](const auto& view) { return view.client == tester; });
     Json views = Json::array();
     std::string text;
-    for (const matching::ClientView& view : moment.views) {
-      Json& json = views.emplace_back(matching::to_json(view));
+    for (const client_views::ClientView& view : moment.views) {
+      Json& json = views.emplace_back(client_views::to_json(view));
       text +=
           fmt::format("Client {}{}\n{}", view.client, view.client == tester ? " (pressed F8)" : "",
-                      matching::to_text(view, moment.step));
+                      client_views::to_text(view, moment.step));
       json["screenshot"] = nullptr;
       const auto shot = moment.screenshots.find(view.client);
       if (shot == moment.screenshots.end()) continue;
       const std::optional<std::string> file = save(recording, shot->second);
-      json["screenshot"] = matching::to_json(shot->second);
+      json["screenshot"] = client_views::to_json(shot->second);
       json["screenshot"]["file"] = file ? Json(*file) : Json();
       text += fmt::format("  screenshot  of step {}: {}\n", shot->second.step,
                           file ? printable(*file) : "out of reach");
@@ -87,7 +87,7 @@ struct Clients {
     if (context.json()) {
       return Context::print({{"step", moment.step.number()},
                              {"clients", views},
-                             {"drops", matching::to_json(moment.drops)},
+                             {"drops", client_views::to_json(moment.drops)},
                              {"messages_unknown", moment.messages_unknown}});
     }
     fmt::print("Step {}\n{}", moment.step,

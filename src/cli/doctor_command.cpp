@@ -2,11 +2,11 @@
 
 #include "base/text.hpp"
 #include "cli/target.hpp"
-#include "doctor/examination.hpp"
-#include "doctor/library_checks.hpp"
 #include "format/build.hpp"
+#include "rerun/doctor/examination.hpp"
+#include "rerun/doctor/library_checks.hpp"
 #include "rerun/tape.hpp"
-#include "world/capture.hpp"
+#include "sdk/capture/capture.hpp"
 
 namespace tickrec::cli {
 namespace {
@@ -85,7 +85,7 @@ struct Doctor {
   }
 
   Exit run(Context& context) const {
-    const schema::Program program(read_build(game));
+    const types::Program program(read_build(game));
     const auto recording = like.name.empty() ? nullptr : like.open(context);
     const doctor::Exercise exercise = exercise_of(recording.get(), program.file().bytes());
     std::vector<Finding> findings = doctor::check_library(program, allowed);
@@ -94,7 +94,7 @@ struct Doctor {
     std::ranges::stable_partition(findings, &Finding::is_fault);
 
     const bool is_safe = std::ranges::none_of(findings, &Finding::is_fault);
-    const std::optional<std::string> no_tracking = world::why_tracking_is_unavailable();
+    const std::optional<std::string> no_tracking = capture::why_tracking_is_unavailable();
     if (context.json()) {
       Context::print({{"game", program.definition().name},
                       {"safe", is_safe},

@@ -1,8 +1,8 @@
-#include "api/routes.hpp"
 #include "base/files.hpp"
 #include "base/log.hpp"
 #include "base/process.hpp"
 #include "cli/command.hpp"
+#include "gateway/api/routes.hpp"
 #include "os/address.hpp"
 #include "os/signing.hpp"
 

@@ -7,7 +7,7 @@
 namespace tickrec::cli {
 namespace {
 
-using schema::Value;
+using types::Value;
 
 // One line for each part of a struct or a list.
 void print_value(const std::string& path, const Value& value, uint64_t limit) {
@@ -15,7 +15,7 @@ void print_value(const std::string& path, const Value& value, uint64_t limit) {
   if (value.form() == Value::Form::kScalar) {
     fmt::print("{} = {}\n", path, value.text());
   } else if (value.form() == Value::Form::kStruct) {
-    for (const schema::Field& field : value.type().fields) {
+    for (const types::Field& field : value.type().fields) {
       fmt::print("{}{}{} = {}\n", path, path.empty() ? "" : ".", printable(field.name),
                  value.field(field.name)->text(kValuesInALine));
     }

@@ -7,7 +7,7 @@
 
 #include "base/text.hpp"
 #include "cli/command.hpp"
-#include "local/cluster.hpp"
+#include "cli/local_cluster/cluster.hpp"
 
 namespace tickrec::cli {
 namespace {
@@ -64,7 +64,7 @@ Exit report(Cause cause, std::string_view text, bool json) {
 std::string advice_on(const Error& error, const std::optional<Context>& context) {
   const std::filesystem::path local = protocol::default_cluster_folder() / "tickrec.toml";
   if (error.cause() != Cause::kUnavailable || !context || context->settings_file() != local ||
-      local::is_running(local.parent_path())) {
+      local_cluster::is_running(local.parent_path())) {
     return "";
   }
   return fmt::format(

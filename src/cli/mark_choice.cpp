@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "api/mark_filter.hpp"
+#include "gateway/api/mark_filter.hpp"
 
 namespace tickrec::cli {
 

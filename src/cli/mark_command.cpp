@@ -1,10 +1,10 @@
 #include <nlohmann/json.hpp>
 
-#include "api/json.hpp"
 #include "base/limits.hpp"
 #include "base/text.hpp"
 #include "cli/mark_choice.hpp"
 #include "cli/table.hpp"
+#include "gateway/api/json.hpp"
 #include "gateway/marker.hpp"
 
 namespace tickrec::cli {

@@ -1,8 +1,8 @@
 #include <nlohmann/json.hpp>
 
-#include "api/json.hpp"
 #include "base/text.hpp"
 #include "cli/command.hpp"
+#include "gateway/api/json.hpp"
 #include "os/signal.hpp"
 
 namespace tickrec::cli {

@@ -3,10 +3,10 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "api/json.hpp"
 #include "base/text.hpp"
 #include "cli/mark_choice.hpp"
 #include "cli/table.hpp"
+#include "gateway/api/json.hpp"
 
 namespace tickrec::cli {
 namespace {

@@ -5,7 +5,7 @@
 #include "base/text.hpp"
 #include "cli/target.hpp"
 #include "rerun/serving.hpp"
-#include "room/resume.hpp"
+#include "sdk/room/resume.hpp"
 
 namespace tickrec::cli {
 namespace {

@@ -3,12 +3,12 @@
 #include <span>
 #include <sstream>
 
-#include "api/json.hpp"
 #include "base/text.hpp"
 #include "cli/mark_choice.hpp"
 #include "cli/table.hpp"
 #include "cli/target.hpp"
-#include "matching/wording.hpp"
+#include "gateway/api/json.hpp"
+#include "rerun/client_views/wording.hpp"
 
 namespace tickrec::cli {
 namespace {
@@ -118,11 +118,11 @@ void print_session(const SessionSummary& summary, int64_t now_unix_ms) {
 // rest is still worth showing.
 std::optional<std::vector<format::Drop>> fetch_drops(Context& context, const std::string& id,
                                                      bool is_session) try {
-  const StepRange all{Step(0), matching::kLastPossibleStep};
+  const StepRange all{Step(0), client_views::kLastPossibleStep};
   const rerun::Cluster cluster = cluster_of(context);
   const auto recording = is_session ? rerun::ClusterRecording::of_session(cluster, id, all)
                                     : rerun::ClusterRecording::of_mark(cluster, id);
-  return matching::drops_in(*recording, is_session ? all : recording->window());
+  return client_views::drops_in(*recording, is_session ? all : recording->window());
 } catch (const Error&) {
   return std::nullopt;
 }
@@ -130,7 +130,7 @@ std::optional<std::vector<format::Drop>> fetch_drops(Context& context, const std
 void print_drops(std::span<const format::Drop> drops) {
   const auto shown = drops.first(std::min<size_t>(drops.size(), 20));
   if (!drops.empty()) fmt::print("\nDropped:\n");
-  for (const format::Drop& drop : shown) fmt::print("  {}\n", matching::to_text(drop));
+  for (const format::Drop& drop : shown) fmt::print("  {}\n", client_views::to_text(drop));
   if (shown.size() < drops.size())
     fmt::print("  and {} more, which --json lists\n", drops.size() - shown.size());
 }
@@ -163,7 +163,7 @@ struct Show {
       if (!context.json()) print_mark(mark, now_unix_ms);
     }
     const auto drops = fetch_drops(context, id, is_session);
-    json["drops"] = drops ? matching::to_json(*drops) : Json();
+    json["drops"] = drops ? client_views::to_json(*drops) : Json();
     if (context.json()) Context::print(json);
     if (!context.json() && drops) print_drops(*drops);
     return Exit::kOk;

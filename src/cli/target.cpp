@@ -8,7 +8,7 @@
 #include "base/limits.hpp"
 #include "base/text.hpp"
 #include "cli/mark_choice.hpp"
-#include "game/definition.hpp"
+#include "game/loader/definition.hpp"
 #include "rerun/file_recording.hpp"
 
 namespace tickrec::cli {

@@ -3,7 +3,7 @@
 
 #include "base/text.hpp"
 #include "cli/command.hpp"
-#include "local/cluster.hpp"
+#include "cli/local_cluster/cluster.hpp"
 #include "os/scope.hpp"
 
 namespace tickrec::cli {
@@ -24,16 +24,16 @@ struct Up {
   }
 
   Exit run(Context& context) const {
-    const local::Layout layout(std::filesystem::absolute(folder), port, recorders);
-    local::Cluster cluster(os::RealHost().host(), layout, context.flags());
+    const local_cluster::Layout layout(std::filesystem::absolute(folder), port, recorders);
+    local_cluster::Cluster cluster(os::RealHost().host(), layout, context.flags());
 
     os::RealHost real(protocol::load_settings({{"config", layout.user_settings()}}).credentials);
     real.run(serve(real, context, layout, cluster));
     return Exit::kOk;
   }
 
-  os::Task<> serve(os::RealHost& real, Context& context, const local::Layout& layout,
-                   local::Cluster& cluster) const {
+  os::Task<> serve(os::RealHost& real, Context& context, const local_cluster::Layout& layout,
+                   local_cluster::Cluster& cluster) const {
     enum class Event : uint8_t { kReady, kStop };
     os::Group<Event> events(real.loop());
     events.add(Event::kStop, real.stop_requested());
@@ -45,11 +45,11 @@ struct Up {
       if (detach) co_return cluster.detach();
       co_await events.next();
     }
-    local::stop_cluster(layout.folder());
+    local_cluster::stop_cluster(layout.folder());
   }
 
-  void announce(Context& context, const local::Layout& layout,
-                const local::Cluster& cluster) const {
+  void announce(Context& context, const local_cluster::Layout& layout,
+                const local_cluster::Cluster& cluster) const {
     const auto user = protocol::load_settings({{"config", layout.user_settings()}});
     const std::string web = layout.web_page() + "#token=" + user.credentials.token;
     if (context.json()) {
@@ -85,7 +85,7 @@ struct Down {
   }
 
   Exit run(Context& context) const {
-    const size_t stopped = local::stop_cluster(folder);
+    const size_t stopped = local_cluster::stop_cluster(folder);
     if (context.json()) {
       Context::print({{"stopped", stopped}});
     } else if (stopped == 0) {

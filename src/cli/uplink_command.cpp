@@ -3,9 +3,9 @@
 #include "base/files.hpp"
 #include "base/log.hpp"
 #include "cli/command.hpp"
-#include "intake/listener.hpp"
-#include "link/shared_feed.hpp"
 #include "os/scope.hpp"
+#include "sdk/shared_memory/shared_feed.hpp"
+#include "uplink/client_uploads/listener.hpp"
 #include "uplink/folder.hpp"
 #include "uplink/uplink.hpp"
 
@@ -29,8 +29,9 @@ uplink::UplinkOptions cluster_options(const protocol::Settings& settings) {
           .cache = settings.cache.empty() ? os::Path() : settings.cache / "uplinks"};
 }
 
-os::Task<> answer_doorbell(os::RealHost& real, link::SharedFeed& room, uplink::Uplink& uplink) {
-  using Phase = link::RoomState::Phase;
+os::Task<> answer_doorbell(os::RealHost& real, shared_memory::SharedFeed& room,
+                           uplink::Uplink& uplink) {
+  using Phase = shared_memory::RoomState::Phase;
   for (Phase phase = Phase::kRunning; phase != Phase::kExited && phase != Phase::kCrashed;) {
     co_await real.readable(room.doorbell_fd());
     room.clear_doorbell();
@@ -39,7 +40,7 @@ os::Task<> answer_doorbell(os::RealHost& real, link::SharedFeed& room, uplink::U
   }
 }
 
-os::Task<bool> record(uplink::Uplink& uplink, intake::Listener& listener) {
+os::Task<bool> record(uplink::Uplink& uplink, client_uploads::Listener& listener) {
   co_await uplink.room_ended();
   co_await listener.drain(kLastUploadsWait);
   co_return co_await uplink.finished();
@@ -53,8 +54,8 @@ os::Task<bool> stop_on_signal(os::RealHost& real) {
 }
 
 // Whether everything was saved.
-os::Task<bool> serve(os::RealHost& real, link::SharedFeed& room, uplink::Uplink& uplink,
-                     intake::Listener& listener) {
+os::Task<bool> serve(os::RealHost& real, shared_memory::SharedFeed& room, uplink::Uplink& uplink,
+                     client_uploads::Listener& listener) {
   // The first base is claimed before the room may step, or a fast one could outrun it.
   uplink.poll();
   co_await os::yield(real.loop());
@@ -78,11 +79,12 @@ struct Uplink {
 
   Exit run(Context& context) const {
     os::Host& host = context.host();
-    const std::unique_ptr<link::SharedFeed> room = link::SharedFeed::inherit(host.loop);
+    const std::unique_ptr<shared_memory::SharedFeed> room =
+        shared_memory::SharedFeed::inherit(host.loop);
     const std::string& token = context.settings().credentials.token;
     if (folder.empty() && !token.empty())
       room->name_session(protocol::new_session_id(protocol::read_token(token).name, host.random));
-    const link::SessionStart& start = room->start();
+    const shared_memory::SessionStart& start = room->start();
     std::optional<uplink::Folder> local;
     if (!folder.empty()) local.emplace(host, std::filesystem::absolute(folder), start.session);
     uplink::UplinkOptions options = local ? local->options() : cluster_options(context.settings());
@@ -92,7 +94,7 @@ struct Uplink {
     uplink::Uplink uplink(local ? local->host() : host, std::move(options), *room,
                           host.disk.open(spool, os::Disk::IfMissing::kFail),
                           [&] { return format::pack_build(read_file(start.game_path)); });
-    intake::Listener listener(context.real(), *room, uplink.clients(), context.settings());
+    client_uploads::Listener listener(context.real(), *room, uplink.clients(), context.settings());
 
     const bool saved = context.run(serve(context.real(), *room, uplink, listener));
     if (!saved) log::error("stopped before everything was saved", "session", start.session);

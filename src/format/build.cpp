@@ -4,10 +4,10 @@
 #include <set>
 
 #include "base/limits.hpp"
-#include "elf/file.hpp"
 #include "format/compression.hpp"
 #include "format/object.hpp"
-#include "ingame/layout.hpp"
+#include "game/elf/file.hpp"
+#include "game/runtime/layout.hpp"
 
 namespace tickrec::format {
 namespace {

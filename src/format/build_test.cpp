@@ -5,8 +5,8 @@
 #include <map>
 
 #include "base/files.hpp"
-#include "elf/file.hpp"
 #include "format/object.hpp"
+#include "game/elf/file.hpp"
 
 namespace tickrec::format {
 namespace {

@@ -4,12 +4,12 @@
 
 #include "base/error.hpp"
 #include "format/checkpoint.hpp"
-#include "world/threads.hpp"
+#include "sdk/capture/threads.hpp"
 
 namespace tickrec::rerun {
 namespace {
 
-constexpr size_t kPagesInChunk = format::kChunkBytes / world::kPageBytes;
+constexpr size_t kPagesInChunk = format::kChunkBytes / capture::kPageBytes;
 
 AbsentChunks* the_only_one = nullptr;  // For the signal handler.
 
@@ -26,19 +26,19 @@ AbsentChunks::AbsentChunks(std::span<char> world, std::span<const uint32_t> abse
     allow(format::chunk_of(world, chunk), PROT_NONE);
   }
   the_only_one = this;
-  world::ensure_signal_stack();
+  capture::ensure_signal_stack();
   struct sigaction action{};
   action.sa_sigaction = on_fault;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;
   sigaction(SIGSEGV, &action, nullptr);
 }
 
-std::vector<world::WriteTracker::Run> AbsentChunks::present_pages() const {
-  std::vector<world::WriteTracker::Run> runs;
+std::vector<capture::WriteTracker::Run> AbsentChunks::present_pages() const {
+  std::vector<capture::WriteTracker::Run> runs;
   for (size_t chunk = 0; chunk < is_absent_.size(); ++chunk) {
     if (is_absent_[chunk]) continue;
     if (chunk == 0 || is_absent_[chunk - 1]) runs.push_back({chunk * kPagesInChunk});
-    runs.back().end = std::min((chunk + 1) * kPagesInChunk, world_.size() / world::kPageBytes);
+    runs.back().end = std::min((chunk + 1) * kPagesInChunk, world_.size() / capture::kPageBytes);
   }
   return runs;
 }

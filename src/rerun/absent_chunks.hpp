@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "world/write_tracker.hpp"
+#include "sdk/capture/write_tracker.hpp"
 
 namespace tickrec::rerun {
 
@@ -21,7 +21,7 @@ class AbsentChunks {
   AbsentChunks(const AbsentChunks&) = delete;
 
   // The pages of all the other chunks, in order.
-  std::vector<world::WriteTracker::Run> present_pages() const;
+  std::vector<capture::WriteTracker::Run> present_pages() const;
 
  private:
   static void on_fault(int signal, siginfo_t* info, void* context);

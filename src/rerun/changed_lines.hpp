@@ -2,14 +2,14 @@
 
 #include <bit>
 
-#include "world/mapping.hpp"
+#include "sdk/capture/mapping.hpp"
 
 namespace tickrec::rerun {
 
 // A game often changes a few bytes in each of many pages, so pages travel to a re-run as the lines
 // that changed. A LineSet has a bit for each line of one page.
 using LineSet = uint64_t;
-constexpr size_t kLineBytes = world::kPageBytes / 64;
+constexpr size_t kLineBytes = capture::kPageBytes / 64;
 
 // Calls `visit` with each run of adjacent `lines` of the page at `page`.
 template <typename Char>

@@ -9,7 +9,7 @@ namespace tickrec::rerun {
 namespace {
 
 TEST(ChangedLines, OnlyTheLinesThatChangedAreListed) {
-  std::vector<char> page(world::kPageBytes), sent(page);
+  std::vector<char> page(capture::kPageBytes), sent(page);
   page[kLineBytes] = page.back() = 1;
   EXPECT_EQ(copy_changed_lines(page.data(), sent.data()), LineSet{1} << 1 | LineSet{1} << 63);
   EXPECT_EQ(copy_changed_lines(page.data(), sent.data()), 0);
@@ -17,7 +17,7 @@ TEST(ChangedLines, OnlyTheLinesThatChangedAreListed) {
 
 TEST(ChangedLines, TheRunsKeepAViewEqualToItsWorld) {
   std::mt19937 random(1);
-  std::vector<char> world(world::kPageBytes);
+  std::vector<char> world(capture::kPageBytes);
   std::vector<char> view(world.size(), 'x'), sent(view);
   for (int step = 0; step < 500; ++step) {
     for (int write = 0; write < step; ++write) ++world[random() % world.size()];

@@ -5,15 +5,15 @@
 #include <csignal>
 
 #include "base/files.hpp"
-#include "game/game.hpp"
+#include "game/loader/game.hpp"
+#include "game/types/hand_over.hpp"
 #include "rerun/absent_chunks.hpp"
 #include "rerun/changed_lines.hpp"
 #include "rerun/channel.hpp"
 #include "rerun/player.pb.h"
 #include "rerun/sandbox.hpp"
 #include "rerun/watched_world.hpp"
-#include "schema/hand_over.hpp"
-#include "world/hasher.hpp"
+#include "sdk/capture/hasher.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -23,10 +23,12 @@ constexpr size_t kFlushBytes = 256 << 10;
 // Not /proc/self, which a debugger would take for its own.
 std::string library_path() { return fmt::format("/proc/{}/fd/{}", getpid(), int{kLibraryFd}); }
 
-world::MemoryFile inherited(int fd) { return world::MemoryFile(Fd(dup(fd), "use a memory file")); }
+capture::MemoryFile inherited(int fd) {
+  return capture::MemoryFile(Fd(dup(fd), "use a memory file"));
+}
 
 Bytes read_inherited(int fd) {
-  const world::Mapping mapping(inherited(fd), world::Mapping::Access::kRead);
+  const capture::Mapping mapping(inherited(fd), capture::Mapping::Access::kRead);
   return {mapping.bytes().data(), mapping.bytes().size()};
 }
 
@@ -70,7 +72,7 @@ class Child {
         answer_.set_world_bytes(hand_over_->world_bytes(original_world_->view()));
         return true;
       case Order::HASH_FROM_SCRATCH:
-        answer_.set_hash(static_cast<uint64_t>(world::hash_from_scratch(world_->bytes())));
+        answer_.set_hash(static_cast<uint64_t>(capture::hash_from_scratch(world_->bytes())));
         return true;
       case Order::STEP:
         if (!overwrites_.empty()) jump();
@@ -95,15 +97,15 @@ class Child {
     if (order.has_control()) {
       const auto& moved = order.control().moved_types();
       const auto& pages = order.control().pointing_pages();
-      hand_over_.emplace(*original_, *patched_, schema::TypeNames(moved.begin(), moved.end()),
-                         schema::HandOver::Pages(pages.begin(), pages.end()));
+      hand_over_.emplace(*original_, *patched_, types::TypeNames(moved.begin(), moved.end()),
+                         types::HandOver::Pages(pages.begin(), pages.end()));
     } else {
       hand_over_.emplace(*original_, *patched_);
     }
   }
 
   void create(const Order& order) {
-    const size_t size = world::map_populated(inherited(kWorldFd), game::kWorldAddress).size();
+    const size_t size = capture::map_populated(inherited(kWorldFd), game::kWorldAddress).size();
     note(order, game_->create(size, order.seed(), order.config()));
     start_from_file(size, std::nullopt);
   }
@@ -146,7 +148,7 @@ class Child {
     world_.emplace(kWorldFd, size, game::kWorldAddress);
     sent_.emplace(kWorldFd, size);
     hasher_.emplace(world_->bytes(), sent_->bytes(),
-                    hash ? *hash : world::hash_from_scratch(sent_->bytes()));
+                    hash ? *hash : capture::hash_from_scratch(sent_->bytes()));
     for (const Order& pages : std::exchange(overwrites_, {})) overwrite(world_->bytes(), pages);
   }
 
@@ -178,7 +180,7 @@ class Child {
     }
     for (const uint64_t page : std::exchange(changed_, {})) {
       if (!order.with_world()) break;
-      const uint64_t offset = page * world::kPageBytes;
+      const uint64_t offset = page * capture::kPageBytes;
       answer_.add_pages(page);
       answer_.add_lines(copy_changed_lines(&world_->bytes()[offset], &sent_->bytes()[offset]));
     }
@@ -193,7 +195,7 @@ class Child {
   void send_answer() {
     channel_.queue(answer_);
     for (int i = 0; i < answer_.pages_size(); ++i) {
-      for_each_run(&world_->bytes()[answer_.pages(i) * world::kPageBytes], answer_.lines(i),
+      for_each_run(&world_->bytes()[answer_.pages(i) * capture::kPageBytes], answer_.lines(i),
                    [&](std::span<char> run) { channel_.queue(BytesView(run.data(), run.size())); });
       if (channel_.queued_bytes() >= kFlushBytes) channel_.flush();
     }
@@ -206,12 +208,12 @@ class Child {
   std::vector<Order> overwrites_;
   std::optional<WorldCopy> world_;
   std::optional<WorldCopy> sent_;  // The world as the re-run has it.
-  std::optional<world::Hasher> hasher_;
+  std::optional<capture::Hasher> hasher_;
   std::optional<AbsentChunks> absent_;
   std::vector<uint32_t> changed_;
 
-  std::optional<schema::Program> original_, patched_;
-  std::optional<schema::HandOver> hand_over_;
+  std::optional<types::Program> original_, patched_;
+  std::optional<types::HandOver> hand_over_;
   std::optional<WorldCopy> original_world_;
 };
 

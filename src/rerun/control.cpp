@@ -1,9 +1,9 @@
 #include "rerun/control.hpp"
 
-#include "elf/displacement.hpp"
+#include "game/elf/displacement.hpp"
+#include "game/types/hand_over.hpp"
+#include "game/types/relocation.hpp"
 #include "rerun/side_by_side.hpp"
-#include "schema/hand_over.hpp"
-#include "schema/relocation.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -17,23 +17,23 @@ std::optional<Stop> advance(Replay& replay) {
   }
 }
 
-bool is_like_the_patch(const std::vector<schema::Difference>& fields, const Report& report) {
+bool is_like_the_patch(const std::vector<types::Difference>& fields, const Report& report) {
   if (!report.first_difference) return false;
   return std::ranges::find_first_of(fields, report.first_difference->fields, {},
-                                    &schema::Difference::path,
-                                    &schema::Difference::path) != fields.end();
+                                    &types::Difference::path,
+                                    &types::Difference::path) != fields.end();
 }
 
 }  // namespace
 
-ControlRun::ControlRun(const Replay& original, Step start, const schema::Program& patched,
+ControlRun::ControlRun(const Replay& original, Step start, const types::Program& patched,
                        std::span<const uint32_t> pointing_pages, const PlayerOptions& player)
     : session_(original.session()),
       start_(original.snapshot(start)),
       options_{.player = player, .watch = true, .wait_at_first_step = true, .control = Control()},
       cleared_(start) {
   options_.player.show_output = false;
-  for (const std::string& name : schema::Pairing(original.program(), patched).changed_structs()) {
+  for (const std::string& name : types::Pairing(original.program(), patched).changed_structs()) {
     options_.control->add_moved_types(name);
   }
   for (const uint32_t page : pointing_pages) options_.control->add_pointing_pages(page);
@@ -41,7 +41,7 @@ ControlRun::ControlRun(const Replay& original, Step start, const schema::Program
   for (uint32_t page = 0; page < written.size(); ++page) {
     if (written[page]) options_.control->add_pointing_pages(page);
   }
-  const std::vector<elf::Run> runs = schema::Relocation(original.program(), patched).parted_data();
+  const std::vector<elf::Run> runs = types::Relocation(original.program(), patched).parted_data();
   if (!runs.empty()) parted_ = elf::displace(original.program().file(), runs);
 }
 
@@ -55,7 +55,7 @@ void ControlRun::vouch_for(Report& report, Step last) {
     report.hand_over_notes.push_back(fmt::format(
         "With no patch, but moved to other addresses, the original code {}. The world may keep an "
         "address as an offset, a hash or a table's key, so the patched world {}",
-        departure->what, schema::kDoubt));
+        departure->what, types::kDoubt));
   } else if (parted) {
     parted_.reset();
     report.not_compared.push_back(fmt::format(

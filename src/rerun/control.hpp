@@ -1,8 +1,8 @@
 #pragma once
 
+#include "game/types/pairing.hpp"
 #include "rerun/replay.hpp"
 #include "rerun/report.hpp"
-#include "schema/pairing.hpp"
 
 namespace tickrec::rerun {
 
@@ -15,7 +15,7 @@ class ControlRun {
  public:
   // `start` is the last step at which the two builds had equal worlds, described or not.
   // `pointing_pages` are those in which the patch's hand-over found the library's addresses.
-  ControlRun(const Replay& original, Step start, const schema::Program& patched,
+  ControlRun(const Replay& original, Step start, const types::Program& patched,
              std::span<const uint32_t> pointing_pages, const PlayerOptions& player);
 
   // Plays as far as `last`, unless it has already. Tells the report of a doubt, or of what it could
@@ -25,7 +25,7 @@ class ControlRun {
  private:
   struct Departure {
     std::string what;  // Completes "the original code ...".
-    std::vector<schema::Difference> fields;
+    std::vector<types::Difference> fields;
   };
 
   std::optional<Departure> try_with(const Bytes& library, Step last) const;

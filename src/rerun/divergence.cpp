@@ -37,9 +37,9 @@ void compare_with_live(Recording& recording, const PlayerOptions& player, Report
   Replay again(recording, {report.original.stop->step - 1, *step}, options);
   while (!again.at_end()) again.advance();
   const Replay live(recording, {*step, *step}, options);
-  auto fields = schema::locate_differences(live.world(), again.world());
+  auto fields = types::locate_differences(live.world(), again.world());
   if (live.step() != *step || fields.empty()) return;
-  const bool more = fields.size() == schema::Differences::kMostListed;
+  const bool more = fields.size() == types::Differences::kMostListed;
   report.from_live = {*step, std::move(fields), more};
 }
 

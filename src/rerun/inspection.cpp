@@ -9,13 +9,13 @@
 namespace tickrec::rerun {
 namespace {
 
-bool is_flat(const schema::Type& type) {
+bool is_flat(const types::Type& type) {
   if (type.owns_elements() || (type.embeds_elements() && !is_flat(*type.element))) return false;
   return std::ranges::all_of(type.fields, [](const auto& field) { return is_flat(*field.type); });
 }
 
 // Equal for equal values. Bytes are quicker than text, where a value has no others elsewhere.
-Bytes fingerprint_of(const schema::WorldView& world, const std::optional<schema::Value>& value) {
+Bytes fingerprint_of(const types::WorldView& world, const std::optional<types::Value>& value) {
   if (!value) return {};
   if (is_flat(value->type())) return Bytes(world.bytes(value->address(), value->type().size));
   return value->text(UINT64_MAX);
@@ -23,8 +23,8 @@ Bytes fingerprint_of(const schema::WorldView& world, const std::optional<schema:
 
 }  // namespace
 
-schema::Value Sight::value(std::string_view path) const {
-  const std::optional<schema::Value> value = schema::Value::root(world).find(path);
+types::Value Sight::value(std::string_view path) const {
+  const std::optional<types::Value> value = types::Value::root(world).find(path);
   if (!value) fail(Cause::kNotFound, "at step {} there is no {}", record.step, printable(path));
   return *value;
 }
@@ -42,9 +42,9 @@ Json Sight::json(std::string_view path, uint64_t most_values) const {
                                            : Json()}};
 }
 
-bool Follower::has_changed(const schema::WorldView& world, const StepRecord& record) {
+bool Follower::has_changed(const types::WorldView& world, const StepRecord& record) {
   if (!record.hash) unverified_.add({record.step, record.step});
-  value_ = schema::Value::root(world).find(path_);
+  value_ = types::Value::root(world).find(path_);
   const std::optional<Bytes> before = std::exchange(fingerprint_, fingerprint_of(world, value_));
   return before != fingerprint_;
 }

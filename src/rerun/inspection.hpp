@@ -3,20 +3,20 @@
 #include "base/json.hpp"
 #include "base/step_record.hpp"
 #include "base/step_set.hpp"
-#include "schema/value.hpp"
+#include "game/types/value.hpp"
 
 // Reading a re-run's hidden state by name.
 namespace tickrec::rerun {
 
 // One step of a Replay or a Timeline.
 struct Sight {
-  schema::WorldView world;
+  types::WorldView world;
   const StepRecord& record;
   std::optional<BytesView> messages;       // Not known of a step that was restored and not played.
   const StepRecord* unfinished = nullptr;  // The next step, if the room died in it.
 
   // Throws kInvalid for a path that no step could have, and kNotFound if this step lacks it.
-  schema::Value value(std::string_view path) const;
+  types::Value value(std::string_view path) const;
   // The value, and the step's actions and messages.
   Json json(std::string_view path, uint64_t most_values) const;
 };
@@ -27,16 +27,16 @@ class Follower {
   explicit Follower(std::string path) : path_(std::move(path)) {}
 
   // True for the first world too.
-  bool has_changed(const schema::WorldView& world, const StepRecord& record);
+  bool has_changed(const types::WorldView& world, const StepRecord& record);
   // Absent while the world has no such element.
-  const std::optional<schema::Value>& value() const { return value_; }
+  const std::optional<types::Value>& value() const { return value_; }
   Json json(const StepRecord& record) const;
   // The steps so far that the live room left unhashed, in which a change may be wrong or missing.
   const StepSet& unverified() const { return unverified_; }
 
  private:
   std::string path_;
-  std::optional<schema::Value> value_;
+  std::optional<types::Value> value_;
   std::optional<Bytes> fingerprint_;
   StepSet unverified_;
 };

@@ -1,12 +1,12 @@
 #include "rerun/lua_values.hpp"
 
 #include "base/error.hpp"
-#include "game/game.hpp"
+#include "game/loader/game.hpp"
 
 namespace tickrec::rerun {
 namespace {
 
-using schema::Value;
+using types::Value;
 
 constexpr const char* kPartType = "tickrec.part";
 constexpr const char* kCurrentStep = "tickrec.step";

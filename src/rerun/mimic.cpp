@@ -1,6 +1,6 @@
 #include "rerun/mimic.hpp"
 
-#include "world/page_hash.hpp"
+#include "sdk/capture/page_hash.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -14,8 +14,8 @@ constexpr uint64_t kHeapEndAddress = kWorldAddress + offsetof(ingame::WorldHeade
 
 }  // namespace
 
-Mimic::Mimic(WatchedWorld& world, StateHash hash, const schema::WorldView& original,
-             const schema::WorldView& patched)
+Mimic::Mimic(WatchedWorld& world, StateHash hash, const types::WorldView& original,
+             const types::WorldView& patched)
     : world_(world),
       original_(original),
       patched_(patched),
@@ -25,7 +25,7 @@ Mimic::Mimic(WatchedWorld& world, StateHash hash, const schema::WorldView& origi
       page_hashes_(original.world().size() / kPageBytes),
       sum_(static_cast<uint64_t>(hash)) {
   uint64_t taken_until = 0;  // Edits must not overlap, and a global may have several names.
-  for (const elf::Symbol& ours : schema::globals_of(original.program())) {
+  for (const elf::Symbol& ours : types::globals_of(original.program())) {
     const elf::Symbol* theirs = forwards_.counterpart(ours);
     if (theirs == nullptr || theirs->size != ours.size || ours.address < taken_until) continue;
     if (ours.address > header_.heap_begin || ours.size > header_.heap_begin - ours.address) break;
@@ -94,7 +94,7 @@ uint64_t Mimic::guess(uint64_t ours, uint64_t theirs) {
 }
 
 uint64_t Mimic::hash_of(uint64_t page) const {
-  return world::hash_page(&original_.world()[page * kPageBytes], page);
+  return capture::hash_page(&original_.world()[page * kPageBytes], page);
 }
 
 }  // namespace tickrec::rerun

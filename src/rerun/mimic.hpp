@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "game/types/relocation.hpp"
 #include "rerun/watched_world.hpp"
-#include "schema/relocation.hpp"
 
 namespace tickrec::rerun {
 
@@ -13,8 +13,8 @@ namespace tickrec::rerun {
 class Mimic {
  public:
   // `original` is a view of `world`, whose hash is `hash`.
-  Mimic(WatchedWorld& world, StateHash hash, const schema::WorldView& original,
-        const schema::WorldView& patched);
+  Mimic(WatchedWorld& world, StateHash hash, const types::WorldView& original,
+        const types::WorldView& patched);
 
   // Makes one step of the world from the patched world's edits, and returns its hash.
   StateHash repeat(const std::vector<std::span<char>>& patched_edits);
@@ -31,11 +31,11 @@ class Mimic {
   uint64_t hash_of(uint64_t page) const;
 
   WatchedWorld& world_;
-  const schema::WorldView original_;
-  const schema::WorldView patched_;
+  const types::WorldView original_;
+  const types::WorldView patched_;
   const ingame::WorldHeader header_;
-  schema::Relocation forwards_;
-  schema::Relocation backwards_;
+  types::Relocation forwards_;
+  types::Relocation backwards_;
   std::map<uint64_t, Global> globals_;  // That both have, by where the patch's ends.
   std::vector<std::optional<uint64_t>> page_hashes_;
   uint64_t sum_;

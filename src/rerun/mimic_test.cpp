@@ -2,15 +2,15 @@
 
 #include <gtest/gtest.h>
 
+#include "game/types/hand_over.hpp"
+#include "game/types/zoo_fixture.hpp"
 #include "rerun/changed_lines.hpp"
-#include "schema/hand_over.hpp"
-#include "schema/zoo_fixture.hpp"
-#include "world/page_hash.hpp"
+#include "sdk/capture/page_hash.hpp"
 
 namespace tickrec::rerun {
 namespace {
 
-namespace zoo = schema::zoo;
+namespace zoo = types::zoo;
 
 constexpr uint64_t kFirstStep = 40;
 constexpr uint64_t kLastStep = 70;
@@ -26,22 +26,22 @@ std::optional<uint64_t> first_wrong_guess(const std::string& variant) {
   WatchedWorld guessed(file);
   guessed.leave_file(start.size());
 
-  const schema::HandOver hand_over(zoo::program("original"), zoo::program(variant));
+  const types::HandOver hand_over(zoo::program("original"), zoo::program(variant));
   game::PrivateRoom room(zoo::library(variant));
   room.map(hand_over.world_bytes(start), start);
   hand_over.apply(start, room.game());
   Bytes patched(room.world());
-  Mimic mimic(guessed, world::hash_from_scratch(start), {zoo::program("original"), guessed.view()},
-              {zoo::program(variant), patched});
+  Mimic mimic(guessed, capture::hash_from_scratch(start),
+              {zoo::program("original"), guessed.view()}, {zoo::program(variant), patched});
   for (uint64_t step = kFirstStep + 1; step <= kLastStep; ++step) {
     zoo::step(room.game(), step);
     std::vector<std::span<char>> edits;
-    for (size_t at = 0; at < patched.size(); at += world::kPageBytes) {
+    for (size_t at = 0; at < patched.size(); at += capture::kPageBytes) {
       for_each_run(&patched[at], copy_changed_lines(&room.world()[at], &patched[at]),
                    [&](std::span<char> run) { edits.push_back(run); });
     }
     const StateHash hash = mimic.repeat(edits);
-    EXPECT_EQ(hash, world::hash_from_scratch(guessed.view())) << step;
+    EXPECT_EQ(hash, capture::hash_from_scratch(guessed.view())) << step;
     if (guessed.view() == originals[step]) continue;
     guessed.undo_step();
     EXPECT_TRUE(guessed.view() == originals[step - 1]) << step;

@@ -69,7 +69,7 @@ class MadeUpRecording : public Recording {
     Bytes world;
     for (char fill = 1; fill <= 40; ++fill) world.append(format::kChunkBytes, fill);
     return world + Bytes(2 * format::kChunkBytes, 'w') + Bytes(format::kChunkBytes, '\0') +
-           Bytes(world::kPageBytes, static_cast<char>(step.number() + 'A'));
+           Bytes(capture::kPageBytes, static_cast<char>(step.number() + 'A'));
   }
 
   std::vector<ObjectId> fetch(std::vector<protocol::Wanted> wanted,

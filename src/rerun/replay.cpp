@@ -232,7 +232,7 @@ void Replay::verify() {
   }
 }
 
-schema::WorldView Replay::world() const {
+types::WorldView Replay::world() const {
   TICKREC_ASSERT(options_.watch);
   return {program(), player_->world().view()};
 }
@@ -242,7 +242,7 @@ Sight Replay::sight() {
           was_played_ ? std::optional<BytesView>(answer_.messages()) : std::nullopt};
 }
 
-const schema::Program& Replay::program() const {
+const types::Program& Replay::program() const {
   if (!program_) program_.emplace(opening_.library);
   return *program_;
 }

@@ -2,11 +2,11 @@
 
 #include <optional>
 
+#include "game/types/world_view.hpp"
 #include "rerun/inspection.hpp"
 #include "rerun/mimic.hpp"
 #include "rerun/opening.hpp"
 #include "rerun/player.hpp"
-#include "schema/world_view.hpp"
 
 namespace tickrec::rerun {
 
@@ -78,8 +78,8 @@ class Replay {
   const Answer& answer() const { return answer_; }
   // False for a step that was restored, whose messages are therefore not known.
   bool was_played() const { return was_played_; }
-  schema::WorldView world() const;
-  const schema::Program& program() const;
+  types::WorldView world() const;
+  const types::Program& program() const;
   Sight sight();
 
   // Reads every byte of the game's own memory. Only at the end.
@@ -108,7 +108,7 @@ class Replay {
   std::unique_ptr<Player> patched_player_;  // Until the patched build's replay takes it.
   Opening opening_;
   std::vector<Order> overwrites_;
-  mutable std::optional<schema::Program> program_;
+  mutable std::optional<types::Program> program_;
   Step step_;
   Step ordered_;  // The last step that the game was told to run.
   Answer answer_;

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "schema/hand_over.hpp"
+#include "game/types/hand_over.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -15,7 +15,7 @@ Json to_json(const std::optional<StepDifference>& difference, const char* first 
              const char* second = "patched") {
   if (!difference) return nullptr;
   Json fields = Json::array();
-  for (const schema::Difference& field : difference->fields) {
+  for (const types::Difference& field : difference->fields) {
     fields.push_back({{"path", field.path}, {first, field.original}, {second, field.patched}});
   }
   return {{"step", difference->step.number()},
@@ -46,14 +46,14 @@ Json to_json(const Side& side) {
 std::string list_fields(const StepDifference& difference, std::string_view first,
                         std::string_view second) {
   std::string text;
-  for (const schema::Difference& field : difference.fields) {
+  for (const types::Difference& field : difference.fields) {
     text += fmt::format("  {}: {} {}, {} {}\n", field.path, first, field.original, second,
                         field.patched);
   }
   return difference.more_fields ? text + "  and more\n" : text;
 }
 
-bool is_doubt(const std::string& note) { return note.find(schema::kDoubt) != std::string::npos; }
+bool is_doubt(const std::string& note) { return note.find(types::kDoubt) != std::string::npos; }
 
 // The patched build's end and first difference, which a refusal reports without vouching for them.
 std::string seen_line(const Report& report) {

@@ -7,16 +7,16 @@
 #include "base/ids.hpp"
 #include "base/json.hpp"
 #include "base/step_set.hpp"
+#include "game/types/comparison.hpp"
 #include "rerun/check.hpp"
 #include "rerun/laps.hpp"
 #include "rerun/stop.hpp"
-#include "schema/comparison.hpp"
 
 namespace tickrec::rerun {
 
 struct StepDifference {
   Step step;
-  std::vector<schema::Difference> fields;
+  std::vector<types::Difference> fields;
   bool more_fields = false;
 };
 

@@ -2,9 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "game/types/hand_over.hpp"
 #include "rerun/batch.hpp"
 #include "rerun/proof.hpp"
-#include "schema/hand_over.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -21,7 +21,7 @@ TEST(Report, ADoubtAboutTheHandOverIsARefusalWhateverWasSeen) {
   EXPECT_THAT(to_text(agrees), StartsWith("No difference"));
   EXPECT_EQ(judge_fix(agrees, Step(0)).verdict, Proof::Verdict::kProved);
 
-  agrees.hand_over_notes.push_back(fmt::format("a pointer moves, so this {}", schema::kDoubt));
+  agrees.hand_over_notes.push_back(fmt::format("a pointer moves, so this {}", types::kDoubt));
   Report differs = agrees;
   differs.first_difference = {Step(1), {}};
   Report crashes = agrees;

@@ -5,8 +5,8 @@
 #include <deque>
 #include <future>
 
-#include "world/page_hash.hpp"
-#include "world/threads.hpp"
+#include "sdk/capture/page_hash.hpp"
+#include "sdk/capture/threads.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -22,8 +22,8 @@ constexpr size_t kMostChunksWaiting = 8;
 
 uint64_t hash_chunk(size_t index, BytesView chunk) {
   uint64_t sum = 0;
-  for (size_t at = 0; at < chunk.size(); at += world::kPageBytes) {
-    sum += world::hash_page(&chunk[at], (index * format::kChunkBytes + at) / world::kPageBytes);
+  for (size_t at = 0; at < chunk.size(); at += capture::kPageBytes) {
+    sum += capture::hash_page(&chunk[at], (index * format::kChunkBytes + at) / capture::kPageBytes);
   }
   return sum;
 }
@@ -60,10 +60,10 @@ Restorer::Restorer(const format::Manifest& manifest, const std::vector<size_t>& 
     : manifest_(manifest),
       chunks_(chunks),
       world_(world),
-      helpers_(
-          std::make_unique<Helpers>(chunks.size() < kChunksWorthHelp
-                                        ? 0
-                                        : std::min(kMostHelpers, world::usable_processors() - 1))) {
+      helpers_(std::make_unique<Helpers>(
+          chunks.size() < kChunksWorthHelp
+              ? 0
+              : std::min(kMostHelpers, capture::usable_processors() - 1))) {
   for (const size_t index : chunks) {
     const format::Chunk& chunk = manifest.chunks[index];
     if (chunk.key) needed_by_[chunk.key->id].insert(index);

@@ -3,7 +3,7 @@
 #include <sys/mman.h>
 
 #include "base/files.hpp"
-#include "room/resume.hpp"
+#include "sdk/room/resume.hpp"
 
 namespace tickrec::rerun {
 namespace {

@@ -5,7 +5,7 @@
 namespace tickrec::rerun {
 namespace {
 
-void add_changes(const Replay& replay, schema::Changes& changes) {
+void add_changes(const Replay& replay, types::Changes& changes) {
   const WatchedWorld& world = replay.player().world();
   for (const std::span<char> edit : world.edits()) {
     const auto begin = static_cast<uint64_t>(edit.data() - world.view().data());
@@ -15,9 +15,9 @@ void add_changes(const Replay& replay, schema::Changes& changes) {
 
 }  // namespace
 
-schema::Differences SideBySide::compare_worlds() {
+types::Differences SideBySide::compare_worlds() {
   if (original_.step() == Step(0)) return worlds_.compare();
-  schema::Changes changes;
+  types::Changes changes;
   add_changes(original_, changes);
   add_changes(patched_, changes);
   const bool was_handed_over = original_.step() == original_.steps().first;
@@ -25,8 +25,8 @@ schema::Differences SideBySide::compare_worlds() {
                          : worlds_.compare(std::move(changes));
 }
 
-schema::Differences SideBySide::compare() {
-  schema::Differences found = compare_worlds();
+types::Differences SideBySide::compare() {
+  types::Differences found = compare_worlds();
   const Answer& theirs = patched_.answer();
   if (original_.was_played()) {
     const auto message = compare_messages(original_.answer().messages(), theirs.messages());

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "game/types/comparison.hpp"
 #include "rerun/replay.hpp"
-#include "schema/comparison.hpp"
 
 namespace tickrec::rerun {
 
@@ -13,15 +13,15 @@ class SideBySide {
       : original_(original), patched_(patched), worlds_(original.world(), patched.world()) {}
 
   // Both are at one step. A difference in their messages is among the values.
-  schema::Differences compare();
+  types::Differences compare();
   std::vector<std::string> not_compared() const { return worlds_.not_compared(); }
 
  private:
-  schema::Differences compare_worlds();
+  types::Differences compare_worlds();
 
   Replay& original_;
   const Replay& patched_;
-  schema::Comparison worlds_;
+  types::Comparison worlds_;
 };
 
 }  // namespace tickrec::rerun

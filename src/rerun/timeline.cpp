@@ -7,7 +7,7 @@
 namespace tickrec::rerun {
 namespace {
 
-using world::kPageBytes;
+using capture::kPageBytes;
 
 void xor_page(char* __restrict into, const char* __restrict other) {
   for (size_t at = 0; at < kPageBytes; ++at) into[at] ^= other[at];
@@ -97,7 +97,7 @@ void Timeline::toggle(const Moment& moment) {
   }
 }
 
-schema::WorldView Timeline::world(Step step) {
+types::WorldView Timeline::world(Step step) {
   moment(step);
   while (shown_ < step) toggle(moment(++shown_));
   for (; shown_ > step; shown_ = shown_ - 1) toggle(moment(shown_));

@@ -27,7 +27,7 @@ class Timeline {
   Answer answer(Step step) const;
   bool was_played(Step step) const { return step > first_ || first_was_played_; }
   // Valid until the next call.
-  schema::WorldView world(Step step);
+  types::WorldView world(Step step);
 
  private:
   struct Moment {
@@ -47,7 +47,7 @@ class Timeline {
   uint64_t bytes_ = 0;
   std::optional<Stop> stop_;
   std::optional<StepRecord> unfinished_;
-  std::optional<schema::Program> program_;
+  std::optional<types::Program> program_;
   Bytes world_;
   Step shown_;
 };

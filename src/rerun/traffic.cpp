@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.hpp"
-#include "game/game.hpp"
+#include "game/loader/game.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -80,7 +80,7 @@ Json messages_as_json(BytesView packed) {
   return list;
 }
 
-std::optional<schema::Difference> compare_messages(BytesView original, BytesView patched) {
+std::optional<types::Difference> compare_messages(BytesView original, BytesView patched) {
   const auto ours = game::unpack_messages(original), theirs = game::unpack_messages(patched);
   const auto [our, their] = std::ranges::mismatch(ours, theirs, [](const auto& a, const auto& b) {
     return a.client == b.client && a.data == b.data;
@@ -90,9 +90,9 @@ std::optional<schema::Difference> compare_messages(BytesView original, BytesView
   if (our != ours.end() && their != theirs.end()) {
     from = std::ranges::mismatch(our->data, their->data).in1 - our->data.begin();
   }
-  return schema::Difference{fmt::format("outgoing message {}", our - ours.begin()),
-                            our == ours.end() ? "(none)" : show(*our, from),
-                            their == theirs.end() ? "(none)" : show(*their, from)};
+  return types::Difference{fmt::format("outgoing message {}", our - ours.begin()),
+                           our == ours.end() ? "(none)" : show(*our, from),
+                           their == theirs.end() ? "(none)" : show(*their, from)};
 }
 
 }  // namespace tickrec::rerun

@@ -5,7 +5,7 @@
 
 #include "base/json.hpp"
 #include "base/step_record.hpp"
-#include "schema/comparison.hpp"
+#include "game/types/comparison.hpp"
 
 // Shows a step's actions and outgoing messages, whose bytes only the game understands.
 namespace tickrec::rerun {
@@ -18,6 +18,6 @@ Json actions_as_json(BytesView packed);
 Json messages_as_json(BytesView packed);
 
 // The first message that is not the same in both.
-std::optional<schema::Difference> compare_messages(BytesView original, BytesView patched);
+std::optional<types::Difference> compare_messages(BytesView original, BytesView patched);
 
 }  // namespace tickrec::rerun

@@ -2,10 +2,10 @@
 
 #include <future>
 
+#include "game/types/hand_over.hpp"
 #include "rerun/control.hpp"
 #include "rerun/divergence.hpp"
 #include "rerun/side_by_side.hpp"
-#include "schema/hand_over.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -182,7 +182,7 @@ class TrialRun {
   }
 
   void compare(Step step) {
-    schema::Differences found = comparison_->compare();
+    types::Differences found = comparison_->compare();
     if (found.values.empty() && found.undescribed.empty() && !found.heaps_are_apart) return;
     note_parting(step);
     if (!found.undescribed.empty())
@@ -206,7 +206,7 @@ class TrialRun {
 
   // The builds are no longer alike in every way, as of `step`.
   void note_parting(Step step) {
-    const bool moved = std::ranges::count(report_.hand_over_notes, schema::kUnseenPointers) > 0;
+    const bool moved = std::ranges::count(report_.hand_over_notes, types::kUnseenPointers) > 0;
     if (control_ || !comparison_ || !moved) return;
     control_.emplace(*original_.replay, std::max(trial_.steps.first, step - 1),
                      patched_.replay->program(), pointing_pages_, trial_.player);

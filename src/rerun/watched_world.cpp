@@ -3,12 +3,12 @@
 #include "base/error.hpp"
 #include "rerun/changed_lines.hpp"
 #include "rerun/channel.hpp"
-#include "world/page_hash.hpp"
+#include "sdk/capture/page_hash.hpp"
 
 namespace tickrec::rerun {
 namespace {
 
-using world::kPageBytes;
+using capture::kPageBytes;
 
 constexpr int kPagesInOrder = 256;
 // Of a page, for all who then copy it, against writing that page to a new file.
@@ -85,7 +85,7 @@ SavedWorld WatchedWorld::save() const {
   const auto file = std::make_shared<WorldFile>();
   file->clear(view().size());
   file->write(0, view());
-  return {.file = file, .file_hash = world::hash_from_scratch(view())};
+  return {.file = file, .file_hash = capture::hash_from_scratch(view())};
 }
 
 void overwrite(std::span<char> world, const Order& order) {

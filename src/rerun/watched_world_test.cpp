@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "world/page_hash.hpp"
+#include "sdk/capture/page_hash.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -12,7 +12,7 @@ namespace {
 constexpr size_t kPages = 600;
 
 Bytes bytes_of(const SavedWorld& saved) {
-  EXPECT_EQ(saved.file_hash, world::hash_from_scratch(saved.file->bytes()));
+  EXPECT_EQ(saved.file_hash, capture::hash_from_scratch(saved.file->bytes()));
   Bytes world(saved.file->view());
   for (const Order& order : saved.overwrites) overwrite(world, order);
   return world;
@@ -21,9 +21,9 @@ Bytes bytes_of(const SavedWorld& saved) {
 // The steps write few pages at first, and in the end most.
 TEST(WatchedWorld, SavesThisStepOrTheOneBeforeAndLeavesItsFileAlone) {
   const auto file = std::make_shared<WorldFile>();
-  file->clear(kPages * world::kPageBytes);
+  file->clear(kPages * capture::kPageBytes);
   WatchedWorld world(file);
-  world.leave_file(file->view().size(), world::hash_from_scratch(file->bytes()));
+  world.leave_file(file->view().size(), capture::hash_from_scratch(file->bytes()));
   std::mt19937_64 random(1);
   for (int step = 0; step < 60; ++step) {
     Answer answer;

@@ -9,7 +9,7 @@ namespace {
 
 void check_size(uint64_t size) {
   limits::check_bytes("the world", size, limits::kWorldBytes);
-  if (size == 0 || size % world::kPageBytes != 0) {
+  if (size == 0 || size % capture::kPageBytes != 0) {
     fail(Cause::kDamaged, "a world cannot be {} bytes", size);
   }
 }
@@ -32,8 +32,8 @@ void WorldFile::clear(uint64_t size) {
   if (ftruncate(fd(), 0) != 0 || ftruncate(fd(), static_cast<off_t>(size)) != 0) {
     fail_errno("make room for the world");
   }
-  mapping_.emplace(world::MemoryFile(Fd(dup(fd()), "map the world")),
-                   world::Mapping::Access::kReadWrite);
+  mapping_.emplace(capture::MemoryFile(Fd(dup(fd()), "map the world")),
+                   capture::Mapping::Access::kReadWrite);
 }
 
 void WorldFile::write(uint64_t offset, BytesView bytes) const {
@@ -44,7 +44,7 @@ void WorldFile::write(uint64_t offset, BytesView bytes) const {
 
 WorldCopy::WorldCopy(int file, uint64_t size, uintptr_t address) {
   check_size(size);
-  const uint64_t file_bytes = world::MemoryFile(Fd(dup(file), "map the world")).size();
+  const uint64_t file_bytes = capture::MemoryFile(Fd(dup(file), "map the world")).size();
   bytes_ = {map_privately(reinterpret_cast<void*>(address), size, -1), size};
   madvise(bytes_.data(), size, MADV_NOHUGEPAGE);  // One would count as 512 written pages.
   map_privately(bytes_.data(), std::min(size, file_bytes), file);

@@ -4,7 +4,7 @@
 
 #include "base/bytes.hpp"
 #include "base/fd.hpp"
-#include "world/mapping.hpp"
+#include "sdk/capture/mapping.hpp"
 
 namespace tickrec::rerun {
 
@@ -25,7 +25,7 @@ class WorldFile {
 
  private:
   Fd file_;
-  std::optional<world::Mapping> mapping_;
+  std::optional<capture::Mapping> mapping_;
 };
 
 // A world that starts as a file's, and then zeros. Only the pages that are written take memory, and

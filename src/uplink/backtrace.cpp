@@ -4,8 +4,8 @@
 #include <sstream>
 
 #include "base/log.hpp"
-#include "elf/file.hpp"
 #include "format/build.hpp"
+#include "game/elf/file.hpp"
 
 namespace tickrec::uplink {
 namespace {

@@ -149,7 +149,7 @@ os::Task<> Checkpointer::pack(Kind kind, Step step, std::optional<format::Piece>
   } else {
     earlier.reset();
   }
-  const link::RoomFeed::ReadObject read = [this](const ObjectId& id) {
+  const shared_memory::RoomFeed::ReadObject read = [this](const ObjectId& id) {
     return history_.read(id).value();
   };
   auto packed = co_await os::attempt(session_.room.pack(kind, step, earlier, read));

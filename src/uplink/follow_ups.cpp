@@ -63,7 +63,7 @@ Hold lead_up(const Session& session, const SpooledMark& mark, const std::vector<
 template <typename Predicate>
 Hold addition(const SpooledMark& mark, const std::vector<Piece>& pieces, Predicate wanted) {
   Hold hold;
-  *hold.mutable_steps() = format::to_steps(link::decode_answer(mark.answer()).steps);
+  *hold.mutable_steps() = format::to_steps(shared_memory::decode_answer(mark.answer()).steps);
   *hold.mutable_asked() = hold.steps();
   for (const Piece& piece : pieces) {
     if (wanted(piece)) *hold.add_pieces() = piece;

@@ -52,7 +52,8 @@ os::Task<> MarkJob::run() {
 }
 
 void MarkJob::send_answer() const {
-  if (!record_.answer().empty()) session_.room.answer(id(), link::decode_answer(record_.answer()));
+  if (!record_.answer().empty())
+    session_.room.answer(id(), shared_memory::decode_answer(record_.answer()));
 }
 
 void MarkJob::add_wants(Wants& wants) const {
@@ -73,8 +74,8 @@ os::Task<> MarkJob::acknowledge() {
   const os::Time prepared = session_.now();
   const Attempts::Draft draft = [this] { return draft_window(); };
   const std::optional<Result> result = co_await attempts_.settle(Hold::WINDOW, draft);
-  const link::Answer answer = answer_for(result);
-  record_.set_answer(link::encode(answer));
+  const shared_memory::Answer answer = answer_for(result);
+  record_.set_answer(shared_memory::encode(answer));
   for (const os::Address& holder : answer.holders) record_.add_holders(holder);
   if (result) record_.set_share_used(result->share_used);
   record_.clear_attempt();
@@ -161,7 +162,7 @@ std::string MarkJob::reason_for(const format::WindowPlan& window) const {
   return window.evicted || attempts_.anything_gone() ? "evicted" : "gap";
 }
 
-link::Answer MarkJob::answer_for(const std::optional<Result>& result) const {
+shared_memory::Answer MarkJob::answer_for(const std::optional<Result>& result) const {
   if (!result) {
     const format::WindowPlan window = plan();
     return {.reason = reason_for(window),
@@ -170,11 +171,12 @@ link::Answer MarkJob::answer_for(const std::optional<Result>& result) const {
   }
   if (!result->held()) return {.reason = word_for(result->answer), .text = result->problem};
   const Hold& hold = record_.attempt();
-  link::Answer answer{.outcome = hold.shortened().empty() ? link::Answer::Outcome::kSaved
-                                                          : link::Answer::Outcome::kShortened,
-                      .steps = format::to_range(hold.steps()),
-                      .reason = record_.shortened_by(),
-                      .text = hold.shortened()};
+  shared_memory::Answer answer{.outcome = hold.shortened().empty()
+                                              ? shared_memory::Answer::Outcome::kSaved
+                                              : shared_memory::Answer::Outcome::kShortened,
+                               .steps = format::to_range(hold.steps()),
+                               .reason = record_.shortened_by(),
+                               .text = hold.shortened()};
   for (const RecorderInfo& holder : result->holders) answer.holders.push_back(holder.address());
   return answer;
 }

@@ -46,7 +46,7 @@ class MarkJob {
   os::Task<> find_shortcut(os::Duration wait);
   std::optional<format::Hold> draft_window();
   std::string reason_for(const format::WindowPlan& window) const;
-  link::Answer answer_for(const std::optional<protocol::HoldResult>& result) const;
+  shared_memory::Answer answer_for(const std::optional<protocol::HoldResult>& result) const;
 
   os::Task<> follow_up(format::Hold::Purpose purpose);
   os::Task<> hold_clients();

@@ -12,7 +12,7 @@
 namespace tickrec::uplink {
 namespace {
 
-using Phase = link::RoomState::Phase;
+using Phase = shared_memory::RoomState::Phase;
 
 constexpr std::string_view kLastFailureKey = "last failure";
 // A room that crashes in a loop must not fill the share with marks of one bug.
@@ -37,7 +37,7 @@ bool may_mark_failure(const Session& session) {
   return true;
 }
 
-std::string describe(const link::RoomState& state) {
+std::string describe(const shared_memory::RoomState& state) {
   if (state.phase == Phase::kHung) return fmt::format("The room hung in step {}", state.step);
   if (state.signal == 0) return fmt::format("The room was killed at step {}", state.step);
   const char* name = sigabbrev_np(state.signal);
@@ -53,8 +53,8 @@ Marker::Marker(MarkContext& context)
     start(format::parse<SpooledMark>(session_.spool.get(key).value(), "a spooled mark"));
 }
 
-void Marker::poll(const link::RoomState& state) {
-  for (const link::Press& waiting : session_.room.read_presses()) press(waiting);
+void Marker::poll(const shared_memory::RoomState& state) {
+  for (const shared_memory::Press& waiting : session_.room.read_presses()) press(waiting);
   if (state.phase == Phase::kCrashed || state.phase == Phase::kHung) mark_failure(state);
 }
 
@@ -64,7 +64,7 @@ Wants Marker::wants() const {
   return wants;
 }
 
-void Marker::press(const link::Press& press) {
+void Marker::press(const shared_memory::Press& press) {
   if (const auto known = jobs_.find(press.mark); known != jobs_.end())
     return known->second.send_answer();
   SpooledMark record = record_for(press.salt, press.step, press.lead_steps);
@@ -76,7 +76,7 @@ void Marker::press(const link::Press& press) {
   start(std::move(record));
 }
 
-void Marker::mark_failure(const link::RoomState& state) {
+void Marker::mark_failure(const shared_memory::RoomState& state) {
   const std::string note = describe(state);
   if (session_.spool.get(kLastFailureKey) == note) return;
   const MarkId id = derive_mark_id(session_.id(), note);

@@ -13,14 +13,14 @@ class Marker {
   explicit Marker(MarkContext& context);
 
   // Call it after the log has been read.
-  void poll(const link::RoomState& state);
+  void poll(const shared_memory::RoomState& state);
 
   bool idle() const { return jobs_.empty(); }
   Wants wants() const;
 
  private:
-  void press(const link::Press& press);
-  void mark_failure(const link::RoomState& state);
+  void press(const shared_memory::Press& press);
+  void mark_failure(const shared_memory::RoomState& state);
   SpooledMark record_for(const Bytes& salt, Step step, uint64_t lead_steps) const;
   void start(SpooledMark record);
   os::Task<> run(MarkId id);

@@ -9,8 +9,8 @@ using namespace std::chrono_literals;
 using format::Hold;
 using format::Piece;
 using testing::HasSubstr;
-using Outcome = link::Answer::Outcome;
-using Phase = link::RoomState::Phase;
+using Outcome = shared_memory::Answer::Outcome;
+using Phase = shared_memory::RoomState::Phase;
 
 class Marks : public testing::Test, public TestRig {
  protected:
@@ -189,7 +189,7 @@ TEST_F(Marks, AWindowThatIsPartlyGoneSaysSo) {
   play(200s);
   for (const os::Address& address : options.recorders) wipe_recorder(address);
   const MarkId mark = press(190);
-  const link::Answer answer = answer_to(mark, 30s);
+  const shared_memory::Answer answer = answer_to(mark, 30s);
   EXPECT_EQ(answer.outcome, Outcome::kShortened);
   EXPECT_EQ(answer.reason, "evicted");
   EXPECT_GE(answer.steps.count(), 300);
@@ -203,7 +203,7 @@ TEST_F(Marks, StepsThatNeitherTheUplinkNorARecorderStillHasAreNoGap) {
   play(300s);
   for (const os::Address& address : options.recorders) wipe_recorder(address);
   play(400s);
-  const link::Answer answer = answer_to(press(690), 30s);
+  const shared_memory::Answer answer = answer_to(press(690), 30s);
   EXPECT_EQ(answer.reason, "evicted");
   EXPECT_THAT(answer.text, testing::Not(HasSubstr("gap")));
 }
@@ -248,7 +248,7 @@ TEST_F(Marks, AnUnhashedStepIsNeverPromised) {
   room.leave_next_step_unhashed();
   room.advance();
   play(5s);
-  const link::Answer answer = answer_to(press());
+  const shared_memory::Answer answer = answer_to(press());
   EXPECT_EQ(answer.reason, "unhashed");
   EXPECT_EQ(answer.steps, (StepRange{Step(52), Step(101)}));
 }
@@ -258,7 +258,7 @@ TEST_F(Marks, SpillToOtherRecordersUntilNoThreeHaveRoom) {
   recorder_options.mark_share = 0.01;
   start_all();
   std::set<os::Address> holders;
-  link::Answer answer;
+  shared_memory::Answer answer;
   for (int i = 0; i < 100 && answer.reason.empty(); ++i) {
     play(40s);
     answer = answer_to(press(), 5s);

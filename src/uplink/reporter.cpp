@@ -13,7 +13,7 @@ constexpr int kMaxDrops = 512;
 // A report is never shed, or its drops would go uncounted. While many wait, the next grows instead.
 constexpr uint64_t kMaxWaitingBytes = limits::kMiB;
 
-void copy_stats(const link::RoomStats& stats, format::Report& report) {
+void copy_stats(const shared_memory::RoomStats& stats, format::Report& report) {
   report.set_steps(stats.steps);
   report.set_unhashed_steps(stats.unhashed_steps);
   report.set_unlogged_steps(stats.unlogged_steps);
@@ -106,7 +106,7 @@ void Reporter::poll() {
 
 void Reporter::flush() {
   due_ = session_.now() + kInterval;
-  const link::RoomStats stats = session_.room.stats();
+  const shared_memory::RoomStats stats = session_.room.stats();
   if (!has_news_ && stats.steps == report_.steps()) return;
 
   StepRange steps{session_.first_step() + report_.steps(), session_.first_step() + stats.steps};

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "format/records.hpp"
-#include "link/room_feed.hpp"
 #include "os/host.hpp"
+#include "sdk/shared_memory/room_feed.hpp"
 #include "uplink/options.hpp"
 #include "uplink/spool.hpp"
 
@@ -12,7 +12,7 @@ namespace tickrec::uplink {
 struct Session {
   os::Host& host;
   UplinkOptions options;
-  link::RoomFeed& room;
+  shared_memory::RoomFeed& room;
   Spool spool;
   format::SessionInfo info;
   bool ended = false;    // The room is over, and all its steps and presses have been read.

@@ -26,9 +26,8 @@ class TestRig {
     log::set_level(log::Level::kOff);
     universe.wires.on_reply = std::bind_front(&TestRig::overhear, this);
     options.machine = "room";
-    room.on_answer = [this](const link::Press& press, const link::Answer& answer) {
-      answers[press.mark] = answer;
-    };
+    room.on_answer = [this](const shared_memory::Press& press,
+                            const shared_memory::Answer& answer) { answers[press.mark] = answer; };
   }
 
   // ---- Processes ----
@@ -63,7 +62,8 @@ class TestRig {
     process_.emplace(universe, "room", protocol::Role::kRoom);
     os::Host& host = process_->host();
     const auto spool = host.disk.open("spool", os::Disk::IfMissing::kCreate);
-    const auto& feed = process_->start<std::shared_ptr<link::RoomFeed>>(room.open_feed(host.loop));
+    const auto& feed =
+        process_->start<std::shared_ptr<shared_memory::RoomFeed>>(room.open_feed(host.loop));
     uplink = &process_->start<Uplink>(host, options, *feed, spool, simulation::FakeRoom::build);
   }
 
@@ -90,12 +90,14 @@ class TestRig {
   }
 
   // Simulated time passes, but the room does not step. Throws if no answer comes.
-  link::Answer answer_to(const MarkId& mark, os::Duration limit = std::chrono::seconds(1)) {
+  shared_memory::Answer answer_to(const MarkId& mark,
+                                  os::Duration limit = std::chrono::seconds(1)) {
     universe.run_until([&] { return answers.contains(mark); }, limit);
     return answers.at(mark);
   }
 
-  bool end(link::RoomState::Phase phase = link::RoomState::Phase::kExited, int signal = 0) {
+  bool end(shared_memory::RoomState::Phase phase = shared_memory::RoomState::Phase::kExited,
+           int signal = 0) {
     room.end(phase, signal);
     uplink->poll();
     return process_->run(uplink->finished());
@@ -152,8 +154,8 @@ class TestRig {
 
   // Rule 8: each of three holders has, for one hold, all that the answer promised.
   void expect_saved(const MarkId& mark) {
-    const link::Answer& answer = answers.at(mark);
-    ASSERT_NE(answer.outcome, link::Answer::Outcome::kRefused) << answer.text;
+    const shared_memory::Answer& answer = answers.at(mark);
+    ASSERT_NE(answer.outcome, shared_memory::Answer::Outcome::kRefused) << answer.text;
     ASSERT_GE(std::set(answer.holders.begin(), answer.holders.end()).size(), 3);
     std::vector<Held> windows = holds(format::Hold::WINDOW);
     std::erase_if(windows, [&](const Held& held) { return held.hold.mark().id() != mark.view(); });
@@ -203,7 +205,7 @@ class TestRig {
   recorder::RecorderOptions recorder_options{.data = "data", .budget_bytes = 200'000'000};
   std::map<os::Address, sim::Process> recorders;
   Uplink* uplink = nullptr;
-  std::map<MarkId, link::Answer> answers;
+  std::map<MarkId, shared_memory::Answer> answers;
   std::set<Bytes> withdrawn;  // Hold ids.
 
  private:

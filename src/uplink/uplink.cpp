@@ -17,8 +17,8 @@ constexpr os::Duration kTrimInterval = 1s;
 constexpr os::Duration kEndingPollInterval = 5ms;
 constexpr std::string_view kSessionKey = "session";
 
-format::SessionInfo describe(const link::SessionStart& start, const format::PackedBuild& build,
-                             const std::string& machine) {
+format::SessionInfo describe(const shared_memory::SessionStart& start,
+                             const format::PackedBuild& build, const std::string& machine) {
   format::SessionInfo info;
   info.set_id(start.session.bytes());
   info.set_room(valid_utf8(start.room_name));
@@ -61,7 +61,7 @@ Session& open(Session& session, History& history,
 // Each part uses only those above it.
 class Uplink::Parts {
  public:
-  Parts(os::Host& host, UplinkOptions options, link::RoomFeed& room,
+  Parts(os::Host& host, UplinkOptions options, shared_memory::RoomFeed& room,
         std::shared_ptr<os::File> spool, const std::function<format::PackedBuild()>& load_build)
       : session_{host, options, room, Spool(std::move(spool), options.spool_slots)},
         history_(host.loop, session_.spool),
@@ -71,14 +71,14 @@ class Uplink::Parts {
 
   void poll() {
     // Read first: once it says that the room is over, nothing can come after what is read below.
-    const link::RoomState state = session_.room.state();
+    const shared_memory::RoomState state = session_.room.state();
     log_.poll();
-    if (state.phase != link::RoomState::Phase::kRunning) log_.flush();
+    if (state.phase != shared_memory::RoomState::Phase::kRunning) log_.flush();
     checkpointer_.poll();
     marker_.poll(state);
     reporter_.poll();
-    const bool ended = state.phase == link::RoomState::Phase::kExited ||
-                       state.phase == link::RoomState::Phase::kCrashed;
+    const bool ended = state.phase == shared_memory::RoomState::Phase::kExited ||
+                       state.phase == shared_memory::RoomState::Phase::kCrashed;
     if (ended && !std::exchange(session_.ended, true)) {
       reporter_.flush();
       pool_.hurry();
@@ -155,7 +155,7 @@ class Uplink::Parts {
   os::Scope task_{session_.loop()};
 };
 
-Uplink::Uplink(os::Host& host, UplinkOptions options, link::RoomFeed& room,
+Uplink::Uplink(os::Host& host, UplinkOptions options, shared_memory::RoomFeed& room,
                std::shared_ptr<os::File> spool,
                const std::function<format::PackedBuild()>& load_build)
     : parts_(

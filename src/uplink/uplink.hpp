@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "format/build.hpp"
-#include "link/room_feed.hpp"
 #include "os/host.hpp"
+#include "sdk/shared_memory/room_feed.hpp"
 #include "uplink/client_sink.hpp"
 #include "uplink/options.hpp"
 
@@ -17,7 +17,7 @@ class Uplink {
  public:
   // `spool` is empty for a session's first uplink, and need never be synced. `load_build` is called
   // only if the spool has no build yet.
-  Uplink(os::Host& host, UplinkOptions options, link::RoomFeed& room,
+  Uplink(os::Host& host, UplinkOptions options, shared_memory::RoomFeed& room,
          std::shared_ptr<os::File> spool, const std::function<format::PackedBuild()>& load_build);
   ~Uplink();
 

@@ -6,7 +6,7 @@ namespace {
 using namespace std::chrono_literals;
 using format::Piece;
 using testing::HasSubstr;
-using Outcome = link::Answer::Outcome;
+using Outcome = shared_memory::Answer::Outcome;
 
 class Streaming : public testing::Test, public TestRig {
  protected:

@@ -10,7 +10,7 @@
 
 #include "base/json.hpp"
 #include "base/text.hpp"
-#include "game/game.hpp"
+#include "game/loader/game.hpp"
 
 namespace tickrec::worker {
 namespace {

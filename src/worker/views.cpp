@@ -4,7 +4,7 @@
 
 #include "base/json.hpp"
 #include "base/text.hpp"
-#include "game/definition.hpp"
+#include "game/loader/definition.hpp"
 #include "protocol/gateway.pb.h"
 #include "rerun/proof.hpp"
 #include "worker/frames.hpp"

@@ -6,7 +6,7 @@ endif()
 set(replaced
   FDATASYNC=fdatasync
   FSYNC=fsync
-  HASH_PAGE=_ZN7tickrec5world9hash_pageEPKcm
+  HASH_PAGE=_ZN7tickrec7capture9hash_pageEPKcm
   NEXT_CHAIN=_ZN7tickrec10next_chainENS_5ChainENS_4StepESt17basic_string_viewIcSt11char_traitsIcEE
   PACK_RUN=_ZN7tickrec6format8pack_runESt4spanIKNS_10StepRecordELm18446744073709551615EE
   PLAN_WINDOW=_ZN7tickrec6format11plan_windowERKSt6vectorINS0_5PieceESaIS2_EENS_9StepRangeERKNS0_10LogAccountE
@@ -15,7 +15,7 @@ set(replaced
 
 add_library(bugs OBJECT bugs.cpp)
 tickrec_configure(bugs)
-target_link_libraries(bugs PUBLIC tickrec_format tickrec_world)
+target_link_libraries(bugs PUBLIC tickrec_format tickrec_capture)
 foreach(entry IN LISTS replaced)
   string(REGEX MATCH "(.*)=(.*)" entry ${entry})
   target_compile_definitions(bugs PRIVATE ${CMAKE_MATCH_1}="${CMAKE_MATCH_2}")

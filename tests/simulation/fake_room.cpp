@@ -17,18 +17,19 @@ Bytes bytes_named(const std::string& name, size_t size) {
 
 }  // namespace
 
-class FakeRoom::Feed : public link::RoomFeed {
+class FakeRoom::Feed : public shared_memory::RoomFeed {
  public:
   Feed(FakeRoom& room, os::Loop& loop) : room_(room), loop_(loop), unread_(room.unconfirmed_) {}
 
-  const link::SessionStart& start() const override { return room_.start_; }
-  link::RoomState state() override { return {room_.phase_, room_.step(), room_.signal_}; }
-  link::RoomStats stats() const override { return {.steps = room_.step().number()}; }
+  const shared_memory::SessionStart& start() const override { return room_.start_; }
+  shared_memory::RoomState state() override { return {room_.phase_, room_.step(), room_.signal_}; }
+  shared_memory::RoomStats stats() const override { return {.steps = room_.step().number()}; }
 
   std::vector<StepRecord> read_steps() override {
     std::vector<StepRecord> records;
     for (; unread_ <= room_.step(); ++unread_) {
-      if (!room_.record(unread_).messages && room_.phase_ != link::RoomState::Phase::kCrashed)
+      if (!room_.record(unread_).messages &&
+          room_.phase_ != shared_memory::RoomState::Phase::kCrashed)
         break;
       if (!room_.is_lost(unread_)) records.push_back(room_.record(unread_));
     }
@@ -40,14 +41,14 @@ class FakeRoom::Feed : public link::RoomFeed {
   }
   void confirm(Step step) override { room_.unconfirmed_ = std::max(room_.unconfirmed_, step + 1); }
 
-  std::vector<link::Press> read_presses() override {
-    std::vector<link::Press> fresh;
+  std::vector<shared_memory::Press> read_presses() override {
+    std::vector<shared_memory::Press> fresh;
     for (const auto& [mark, press] : room_.unanswered_) {
       if (offered_.insert(mark).second) fresh.push_back(press);
     }
     return fresh;
   }
-  void answer(const MarkId& mark, const link::Answer& answer) override {
+  void answer(const MarkId& mark, const shared_memory::Answer& answer) override {
     if (const auto press = room_.unanswered_.extract(mark)) room_.on_answer(press.mapped(), answer);
   }
 
@@ -81,7 +82,9 @@ class FakeRoom::Feed : public link::RoomFeed {
 
   std::string intake_address() const override { return ""; }
   void set_intake_address(std::string_view /*address*/) override {}
-  std::optional<link::ClientKey> client_key(uint32_t /*client*/) const override { return {}; }
+  std::optional<shared_memory::ClientKey> client_key(uint32_t /*client*/) const override {
+    return {};
+  }
 
  private:
   FakeRoom& room_;
@@ -110,7 +113,7 @@ format::PackedBuild FakeRoom::build() {
   return {format::object_id(manifest), "", {manifest, bytes_named("library", 5'000)}};
 }
 
-std::shared_ptr<link::RoomFeed> FakeRoom::open_feed(os::Loop& loop) {
+std::shared_ptr<shared_memory::RoomFeed> FakeRoom::open_feed(os::Loop& loop) {
   base_confirmed = false;
   return std::make_shared<Feed>(*this, loop);
 }
@@ -153,7 +156,7 @@ void FakeRoom::get_stuck() {
   log_.back().messages.reset();
 }
 
-void FakeRoom::end(link::RoomState::Phase phase, int signal) {
+void FakeRoom::end(shared_memory::RoomState::Phase phase, int signal) {
   phase_ = phase;
   signal_ = signal;
   next_step_ = {};

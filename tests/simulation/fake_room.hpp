@@ -4,7 +4,7 @@
 #include <set>
 
 #include "format/build.hpp"
-#include "link/room_feed.hpp"
+#include "sdk/shared_memory/room_feed.hpp"
 #include "sim/scheduler.hpp"
 
 namespace tickrec::simulation {
@@ -29,7 +29,7 @@ class FakeRoom {
   static format::PackedBuild build();
 
   // A new uplink's view. It must not outlive the room.
-  std::shared_ptr<link::RoomFeed> open_feed(os::Loop& loop);
+  std::shared_ptr<shared_memory::RoomFeed> open_feed(os::Loop& loop);
 
   void advance();
   // On one of the last few steps.
@@ -39,10 +39,10 @@ class FakeRoom {
   void leave_next_step_unhashed() { unhashed_.insert(step() + 1); }
   // Begins a step that never finishes, for a crash or a hang.
   void get_stuck();
-  void end(link::RoomState::Phase phase, int signal = 0);
+  void end(shared_memory::RoomState::Phase phase, int signal = 0);
 
-  const link::SessionStart& start() const { return start_; }
-  bool running() const { return phase_ == link::RoomState::Phase::kRunning; }
+  const shared_memory::SessionStart& start() const { return start_; }
+  bool running() const { return phase_ == shared_memory::RoomState::Phase::kRunning; }
   Step step() const { return log_.back().step; }
   const StepRecord& record(Step step) const { return log_.at(step.number()); }
   bool is_lost(Step step) const { return lost_.contains(step); }
@@ -51,12 +51,12 @@ class FakeRoom {
   // The objects of the checkpoint at `step`: its own, one that changes slowly, and its map's.
   std::vector<format::Object> checkpoint(Step step) const;
 
-  const std::map<MarkId, link::Press>& unanswered() const { return unanswered_; }
+  const std::map<MarkId, shared_memory::Press>& unanswered() const { return unanswered_; }
   size_t checkpoints_packed = 0;  // Or being packed.
   size_t bases_hurried = 0;
   bool base_confirmed = false;               // By the newest uplink.
   std::optional<os::Duration> packing_time;  // Of a checkpoint. Random and short if not set.
-  std::function<void(const link::Press&, const link::Answer&)> on_answer;
+  std::function<void(const shared_memory::Press&, const shared_memory::Answer&)> on_answer;
 
  private:
   class Feed;
@@ -64,15 +64,15 @@ class FakeRoom {
 
   sim::Scheduler& scheduler_;
   Traits traits_;
-  link::SessionStart start_;
-  link::RoomState::Phase phase_ = link::RoomState::Phase::kRunning;
+  shared_memory::SessionStart start_;
+  shared_memory::RoomState::Phase phase_ = shared_memory::RoomState::Phase::kRunning;
   int signal_ = 0;
   std::vector<StepRecord> log_;
   std::set<Step> lost_;
   std::set<Step> unhashed_;
   std::set<Step> extra_checkpoints_;
   Step unconfirmed_;
-  std::map<MarkId, link::Press> unanswered_;
+  std::map<MarkId, shared_memory::Press> unanswered_;
   os::Timer next_step_;
 };
 

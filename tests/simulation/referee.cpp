@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using format::Piece;
-using Outcome = link::Answer::Outcome;
+using Outcome = shared_memory::Answer::Outcome;
 
 constexpr uint64_t kWindowSteps = Studio::kWindowSeconds * FakeRoom::kStepsPerSecond;
 // Longer than any request is in flight, so a reply cannot rest on what was harmed earlier.
@@ -41,8 +41,8 @@ void Referee::violate(const std::string& text) {
   verdict.violations.push_back(fmt::format("at {:.3f} s: {}", time.count(), text));
 }
 
-void Referee::on_answer(const FakeRoom& room, const link::Press& press,
-                        const link::Answer& answer) {
+void Referee::on_answer(const FakeRoom& room, const shared_memory::Press& press,
+                        const shared_memory::Answer& answer) {
   if (answer.outcome == Outcome::kRefused) return on_refusal(room, press, answer);
   const bool saved = answer.outcome == Outcome::kSaved;
   reach(saved ? "saved" : "shortened: " + answer.reason);
@@ -66,8 +66,8 @@ void Referee::on_answer(const FakeRoom& room, const link::Press& press,
   }
 }
 
-void Referee::on_refusal(const FakeRoom& room, const link::Press& press,
-                         const link::Answer& answer) {
+void Referee::on_refusal(const FakeRoom& room, const shared_memory::Press& press,
+                         const shared_memory::Answer& answer) {
   reach("refused: " + answer.reason);
   if (answer.reason != "share_full") {
     return require(!room.flawless({press.step - kWindowSteps, press.step}),

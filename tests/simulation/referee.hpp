@@ -35,7 +35,8 @@ class Referee {
  public:
   explicit Referee(Studio& studio) : studio_(studio) {}
 
-  void on_answer(const FakeRoom& room, const link::Press& press, const link::Answer& answer);
+  void on_answer(const FakeRoom& room, const shared_memory::Press& press,
+                 const shared_memory::Answer& answer);
   // `claim` has the mark, purpose, steps and shortfall of what someone was told is saved. Returns
   // the hold that bears it out, if any does.
   const SeenHold* on_acknowledged(const FakeRoom& room, const format::Hold& claim);
@@ -69,7 +70,8 @@ class Referee {
 
  private:
   void violate(const std::string& text);
-  void on_refusal(const FakeRoom& room, const link::Press& press, const link::Answer& answer);
+  void on_refusal(const FakeRoom& room, const shared_memory::Press& press,
+                  const shared_memory::Answer& answer);
 
   Studio& studio_;
   std::map<std::string, os::Time> harmed_;

@@ -10,7 +10,7 @@ namespace tickrec::simulation {
 namespace {
 
 using namespace std::chrono_literals;
-using Phase = link::RoomState::Phase;
+using Phase = shared_memory::RoomState::Phase;
 
 constexpr auto kRepairTime = 60s;
 

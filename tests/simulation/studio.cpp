@@ -83,7 +83,7 @@ Room& Studio::open_room(const OnAnswer& on_answer) {
   room.node = {machine,
                [this, &room](sim::Process& process) {
                  os::Host& host = process.host();
-                 using Feed = std::shared_ptr<link::RoomFeed>;
+                 using Feed = std::shared_ptr<shared_memory::RoomFeed>;
                  const Feed& feed = process.start<Feed>(room.game->open_feed(host.loop));
                  const auto spool = host.disk.open("/spool/" + room.game->start().session.hex(),
                                                    os::Disk::IfMissing::kCreate);

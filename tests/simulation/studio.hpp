@@ -38,7 +38,8 @@ struct Room {
 class Studio {
  public:
   static constexpr uint32_t kWindowSeconds = 8;
-  using OnAnswer = std::function<void(const FakeRoom&, const link::Press&, const link::Answer&)>;
+  using OnAnswer = std::function<void(const FakeRoom&, const shared_memory::Press&,
+                                      const shared_memory::Answer&)>;
 
   Studio(sim::Universe& universe, const Shape& shape);
 

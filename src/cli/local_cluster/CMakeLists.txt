@@ -1,0 +1,1 @@
+tickrec_library(local_cluster LINKS tickrec_protocol)

@@ -1,0 +1,133 @@
+#include "cli/local_cluster/cluster.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <csignal>
+#include <thread>
+
+#include "base/files.hpp"
+#include "base/text.hpp"
+#include "os/signal.hpp"
+#include "protocol/gateway.pb.h"
+#include "protocol/rpc.hpp"
+#include "protocol/settings.hpp"
+
+namespace tickrec::local_cluster {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr auto kStartTimeout = 60s;
+constexpr auto kStopTimeout = 15s;
+constexpr auto kPollInterval = 20ms;
+constexpr int kInheritedLockFd = 3;
+
+// Each member inherits a lock on a file that names its pid. While the lock is held the pid is still
+// that member's, so a stale file never gets another program signalled.
+fs::path pid_folder(const fs::path& folder) { return folder / "pids"; }
+
+Fd open_file(const fs::path& path, int flags) {
+  fs::create_directories(path.parent_path());
+  return {::open(path.c_str(), flags | O_CREAT | O_CLOEXEC, 0600),
+          "open " + printable(path.native())};
+}
+
+std::vector<pid_t> live_members(const fs::path& folder) {
+  std::vector<pid_t> pids;
+  std::error_code never_started;
+  for (const auto& entry : fs::directory_iterator(pid_folder(folder), never_started)) {
+    const Fd file = open_file(entry.path(), O_RDONLY);
+    if (::flock(file.get(), LOCK_SH | LOCK_NB) == 0) continue;
+    if (const Bytes pid = read_to_end(file.get()); !pid.empty()) pids.push_back(std::stoi(pid));
+  }
+  return pids;
+}
+
+Process start(const Layout& layout, const Member& member, const Flags& flags) {
+  const Fd log = open_file(layout.log_of(member), O_WRONLY | O_APPEND);
+  const Fd lock = open_file(pid_folder(layout.folder()) / member.name, O_WRONLY | O_TRUNC);
+  const Fd nothing(::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null");
+  if (::flock(lock.get(), LOCK_EX) != 0) fail_errno("lock a pid file");
+  ProcessOptions options{
+      .arguments = {own_program(), member.role, "--config", layout.server_settings(), "--machine",
+                    member.name, "--listen", member.listen, "--http", member.http, "--data",
+                    layout.folder() / member.name},
+      .fds = {{0, nothing.get()}, {1, log.get()}, {2, log.get()}, {kInheritedLockFd, lock.get()}},
+      .own_session = true};
+  for (const auto& [key, value] : flags) {
+    options.arguments.insert(options.arguments.end(), {protocol::setting_flag(key), value});
+  }
+  Process process(options);
+  write_all(lock.get(), std::to_string(process.pid()));
+  return process;
+}
+
+std::string last_line(const fs::path& file) {
+  Bytes text = read_file(file);
+  if (text.ends_with('\n')) text.pop_back();
+  return text.substr(text.rfind('\n') + 1);
+}
+
+}  // namespace
+
+Cluster::Cluster(os::Host& host, Layout layout, const Flags& flags) : layout_(std::move(layout)) {
+  if (is_running(layout_.folder())) {
+    fail(Cause::kRefused,
+         "a cluster is already running in {0}; stop it with 'tickrec down --dir {0}'",
+         printable(layout_.folder().native()));
+  }
+  layout_.write_settings(host, flags);
+  for (const Member& member : layout_.members()) {
+    running_.push_back({member, start(layout_, member, flags)});
+  }
+}
+
+void Cluster::check_alive() {
+  for (auto& [member, process] : running_) {
+    if (const auto end = process.poll()) {
+      fail(Cause::kSystem, "{} {}: {}", member.name, end->describe(),
+           last_line(layout_.log_of(member)));
+    }
+  }
+}
+
+os::Task<> Cluster::ready(os::Host& caller) {
+  const os::Time deadline = caller.loop.now() + kStartTimeout;
+  protocol::Place everyone;
+  everyone.set_session(SessionId().bytes());
+  everyone.set_count(layout_.addresses("recorder").size());
+  for (const os::Address& gateway : layout_.addresses("gateway")) {
+    while (true) {
+      auto placed = co_await os::attempt(protocol::call(caller, gateway, everyone, 1s));
+      check_alive();
+      if (placed && placed->recorders().size() == static_cast<int>(everyone.count())) break;
+      if (caller.loop.now() > deadline) {
+        fail(Cause::kUnavailable, "the cluster did not start; see its logs in {}",
+             printable(layout_.folder().native()));
+      }
+      co_await os::sleep(caller.loop, kPollInterval);
+    }
+  }
+}
+
+void Cluster::detach() {
+  for (Running& running : running_) running.process.detach();
+}
+
+bool is_running(const fs::path& folder) { return !live_members(folder).empty(); }
+
+size_t stop_cluster(const fs::path& folder) {
+  const size_t count = live_members(folder).size();
+  for (const int signal : {SIGTERM, SIGKILL}) {
+    for (const pid_t pid : live_members(folder)) ::kill(pid, signal);
+    const auto deadline = std::chrono::steady_clock::now() + kStopTimeout;
+    while (is_running(folder) && std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
+  return count;
+}
+
+}  // namespace tickrec::local_cluster

@@ -1,0 +1,117 @@
+#include "cli/local_cluster/layout.hpp"
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include "base/fd.hpp"
+#include "base/files.hpp"
+#include "base/text.hpp"
+#include "protocol/authority.hpp"
+#include "protocol/settings_file.hpp"
+
+namespace tickrec::local_cluster {
+namespace {
+
+constexpr unsigned kGateways = 3;
+constexpr unsigned kWorkers = 1;
+constexpr unsigned kUsualRecorders = 5;
+constexpr unsigned kMostRecorders = 64;
+constexpr unsigned kLowestPort = 7400;
+constexpr unsigned kHighestPort = 16000;
+constexpr std::chrono::days kTokenLife(730);
+
+bool is_free(unsigned port) {
+  const Fd socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a socket");
+  const int on = 1;
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+  return ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+}
+
+unsigned choose_first_port(std::optional<uint64_t> asked, unsigned needed) {
+  if (asked) {
+    const unsigned highest = UINT16_MAX + 1 - needed;
+    if (*asked < 1 || *asked > highest)
+      fail(Cause::kInvalid, "--port must be from 1 to {}", highest);
+    return *asked;
+  }
+  for (unsigned first = kLowestPort, port = first; port < kHighestPort; ++port) {
+    if (!is_free(port)) first = port + 1;
+    if (port + 1 - first == needed) return first;
+  }
+  fail(Cause::kSystem, "found no {} free ports in a row; choose some with --port", needed);
+}
+
+std::string name_of(std::string_view role, unsigned number) {
+  return fmt::format("{}-{}", role, number);
+}
+
+unsigned choose_size(const std::filesystem::path& folder, std::optional<uint64_t> asked) {
+  unsigned had = kMostRecorders;
+  while (had > 0 && !exists(folder / name_of("recorder", had))) --had;
+  if (!asked) return had > 0 ? had : kUsualRecorders;
+  if (*asked < 1 || *asked > kMostRecorders) {
+    fail(Cause::kInvalid, "--size must be from 1 to {}", kMostRecorders);
+  }
+  if (*asked < had) {
+    fail(
+        Cause::kRefused,
+        "this cluster has {0} recorders, and marks may be on any. To do without one, start it, run "
+        "'tickrec drain {1}', stop it and delete {2}",
+        had, name_of("recorder", had), printable((folder / name_of("recorder", had)).native()));
+  }
+  return *asked;
+}
+
+}  // namespace
+
+Layout::Layout(std::filesystem::path folder, std::optional<uint64_t> first_port,
+               std::optional<uint64_t> size)
+    : folder_(std::move(folder)) {
+  const unsigned recorders = choose_size(folder_, size);
+  unsigned port = choose_first_port(first_port, 2 * (kGateways + recorders + kWorkers));
+  const auto next_address = [&] { return fmt::format("127.0.0.1:{}", port++); };
+  const auto add = [&](const char* role, unsigned count) {
+    for (unsigned number = 1; number <= count; ++number) {
+      members_.push_back({role, name_of(role, number), next_address(), next_address()});
+    }
+  };
+  add("gateway", kGateways);
+  add("recorder", recorders);
+  add("worker", kWorkers);
+}
+
+std::vector<os::Address> Layout::addresses(std::string_view role) const {
+  std::vector<os::Address> found;
+  for (const Member& member : members_) {
+    if (member.role == role) found.push_back(member.listen);
+  }
+  return found;
+}
+
+void Layout::write_settings(os::Host& host, Flags flags) const {
+  flags["config"] = exists(server_settings()) ? server_settings() : "";
+  const protocol::Settings settings = protocol::load_settings(flags);
+  if (const size_t size = addresses("recorder").size(); size < settings.copies) {
+    fail(Cause::kInvalid, "a mark needs {} recorders; raise --size, or give --copies {}",
+         settings.copies, size);
+  }
+  const Flags more{{"cache", "cache"},
+                   {"budget", std::to_string(settings.budget_bytes)},
+                   {"mark_share", fmt::to_string(settings.mark_share)}};
+
+  using protocol::Authority;
+  const Authority authority =
+      Authority::exists_in(folder_) ? Authority::open(folder_) : Authority::create(folder_);
+  const auto write = [&](const auto& file, const std::string& name, protocol::Role role) {
+    const protocol::Membership member{addresses("gateway"), addresses("recorder"),
+                                      authority.issue(host, name, role, kTokenLife),
+                                      settings.copies, more};
+    write_file(file, protocol::settings_text(member), 0600);
+  };
+  const char* const user = std::getenv("USER");
+  write(server_settings(), "server", protocol::Role::kServer);
+  write(user_settings(), user != nullptr ? user : "operator", protocol::Role::kOperator);
+}
+
+}  // namespace tickrec::local_cluster

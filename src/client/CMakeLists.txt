@@ -1,1 +1,0 @@
-tickrec_library(client LINKS tickrec_format tickrec_link_room tickrec_os)

@@ -1,1 +1,0 @@
-tickrec_library(doctor LINKS tickrec_rerun tickrec_schema tickrec_world)

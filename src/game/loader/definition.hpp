@@ -1,0 +1,22 @@
+#pragma once
+
+#include "game/elf/file.hpp"
+#include "tickrec/game.h"
+
+namespace tickrec::game {
+
+// What a game's library says about itself, read from its file before any of its code runs.
+struct Definition {
+  // Throws kInvalid, saying what is wrong, unless tickrec_add_game() built `file`.
+  explicit Definition(const elf::File& file);
+
+  std::string name;
+  uint32_t steps_per_second = 0;
+  uint64_t schema = 0;  // The address of the root's tickrec_type, or 0.
+  bool draws = false;
+  bool owns_its_memory = false;
+  uint64_t globals_bytes = 0;  // In the world, from ingame::kGlobalsAddress.
+  uint64_t initialised_globals_bytes = 0;
+};
+
+}  // namespace tickrec::game

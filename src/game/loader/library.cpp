@@ -1,0 +1,122 @@
+#include "game/loader/library.hpp"
+
+#include <dlfcn.h>
+#include <link.h>
+#include <sys/mman.h>
+
+#include <cstring>
+
+#include "base/error.hpp"
+#include "base/files.hpp"
+#include "base/limits.hpp"
+#include "base/text.hpp"
+
+namespace tickrec::game {
+namespace {
+
+using namespace ingame;
+
+constexpr uint64_t kStackAddress = kStackTopAddress - kStackBytes;
+constexpr uint64_t kUsualStackBytes = 128 << 10;
+
+void* at(uint64_t address) { return reinterpret_cast<void*>(address); }
+
+Definition read_definition(const std::filesystem::path& path) {
+  std::error_code missing;
+  const uint64_t size = std::filesystem::file_size(path, missing);
+  if (!missing) limits::check_bytes("the game's library", size, limits::kBuildBytes);
+  try {
+    return Definition(elf::File(read_file(path)));
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kInvalid) throw;
+    fail(Cause::kInvalid, "{}: {}", printable(path.string()), error.what());
+  }
+}
+
+void* open_library(const std::filesystem::path& path) {
+  void* handle = dlopen(std::filesystem::absolute(path).c_str(), RTLD_NOW | RTLD_LOCAL);
+  if (handle == nullptr) fail(Cause::kInvalid, "could not load the game: {}", dlerror());
+  return handle;
+}
+
+void unmap_world() { munmap(at(kWorldAddress), kWorldLimitAddress - kWorldAddress); }
+
+void close_library(void* handle) {
+  dlclose(handle);
+  unmap_world();
+}
+
+// What earlier calls left on the stack differs between a live room and a restored one.
+void wipe_stack() {
+  std::memset(at(kStackTopAddress - kUsualStackBytes), 0, kUsualStackBytes);
+  madvise(at(kStackAddress), kStackBytes - kUsualStackBytes, MADV_DONTNEED);
+}
+
+std::string occasion_of(Call call) {
+  if (call == Call::kStep) return fmt::format("in step {}", exchange().step);
+  if (call == Call::kDraw) return "while drawing";
+  if (call == Call::kHeapBytes || call == Call::kCreate) return "while creating its world";
+  return "while loading";
+}
+
+}  // namespace
+
+FixedMapping::FixedMapping(uint64_t address, uint64_t size) : address_(at(address)), size_(size) {
+  if (mmap(address_, size, PROT_READ | PROT_WRITE,
+           MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE, -1, 0) != address_) {
+    fail_errno(fmt::format("map the game's memory at {:#x} (a process can run one room at a time)",
+                           address));
+  }
+  madvise(address_, size, MADV_NOHUGEPAGE);
+}
+
+FixedMapping::~FixedMapping() { munmap(address_, size_); }
+
+Library::Library(const std::filesystem::path& path)
+    : definition_(read_definition(path)),
+      stack_and_exchange_(kStackAddress, kStackBytes + sizeof(Exchange)),
+      handle_(open_library(path), close_library) {
+  // The dynamic loader moves a library, silently, if its address is taken.
+  link_map* loaded = nullptr;
+  if (dlinfo(handle_.get(), RTLD_DI_LINKMAP, &loaded) != 0 || loaded->l_addr != 0) {
+    fail(Cause::kSystem, "could not load the game at {:#x}: something else is mapped near there",
+         kLibraryAddress);
+  }
+  enter_ = reinterpret_cast<decltype(enter_)>(dlsym(handle_.get(), "tickrec_enter"));
+  if (enter_ == nullptr) fail(Cause::kInvalid, "could not load the game: {}", dlerror());
+
+  initial_globals_.assign(static_cast<char*>(at(kGlobalsAddress)),
+                          definition_.initialised_globals_bytes);
+  exchange().step = 0;
+  call(Call::kLoad);
+  unmap_world();
+}
+
+Library::~Library() {
+  // After a failure, the game's state may be too broken to destroy.
+  if (definition_.owns_its_memory && exchange().failure[0] != '\0') return;
+  exchange().call = Call::kUnload;
+  enter_(kStackTopAddress);
+}
+
+void Library::reset_globals() const {
+  std::ranges::copy(initial_globals_, static_cast<char*>(at(kGlobalsAddress)));
+}
+
+uint64_t Library::call(Call call, uint64_t first, uint64_t second, uint64_t third) {
+  Exchange& shared = exchange();
+  shared.call = call;
+  shared.arguments[0] = first;
+  shared.arguments[1] = second;
+  shared.arguments[2] = third;
+  shared.output_bytes = 0;
+  shared.failure[0] = '\0';
+  wipe_stack();
+  enter_(kStackTopAddress);
+  if (shared.failure[0] != '\0') {
+    fail(Cause::kRefused, "the game failed {}: {}", occasion_of(call), printable(shared.failure));
+  }
+  return shared.result;
+}
+
+}  // namespace tickrec::game

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "game/loader/definition.hpp"
+#include "game/runtime/exchange.hpp"
+
+namespace tickrec::game {
+
+// Private zeros at an address that nothing else uses. They take no memory until they are written.
+class FixedMapping {
+ public:
+  FixedMapping(uint64_t address, uint64_t size);
+  FixedMapping(const FixedMapping&) = delete;
+  FixedMapping& operator=(const FixedMapping&) = delete;
+  ~FixedMapping();
+
+ private:
+  void* address_;
+  uint64_t size_;
+};
+
+// A game's code in this process, with the stack on which it runs.
+class Library {
+ public:
+  explicit Library(const std::filesystem::path& path);
+  ~Library();
+
+  const Definition& definition() const { return definition_; }
+  // Gives the globals in the world the values that they had before any constructor ran.
+  void reset_globals() const;
+  // The call's step and input are in ingame::exchange() already. Throws kRefused if the game fails.
+  uint64_t call(ingame::Call call, uint64_t first = 0, uint64_t second = 0, uint64_t third = 0);
+
+ private:
+  Definition definition_;
+  FixedMapping stack_and_exchange_;
+  std::unique_ptr<void, void (*)(void*)> handle_;
+  void (*enter_)(uint64_t stack_top) = nullptr;
+  Bytes initial_globals_;
+};
+
+}  // namespace tickrec::game

@@ -1,0 +1,39 @@
+// Macros for the assembly files.
+// clang-format off
+#include "game/runtime/gates.h"
+
+  .macro function name, alignment=16
+  .section .text.\name, "ax", @progbits
+  .balign \alignment
+  .globl \name
+  .hidden \name
+  .type \name, @function
+\name:
+  .cfi_startproc
+  .endm
+
+  .macro end name
+  .cfi_endproc
+  .size \name, . - \name
+  .endm
+
+  .macro load register, from
+  mov \from, \register
+  .endm
+
+  .macro jump_unless_on_game_stack label, scratch
+  movabs $-GAME_STACK_BOTTOM, \scratch
+  add %rsp, \scratch
+  shr $GAME_SPAN_BITS, \scratch
+  jnz \label
+  .endm
+
+// Those that a caller neither keeps nor finds a result in.
+  .macro clear_scratch_registers
+  .irp cleared, ecx, esi, edi, r8d, r9d, r10d, r11d
+  xor %\cleared, %\cleared
+  .endr
+  .irp number, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
+  pxor %xmm\number, %xmm\number
+  .endr
+  .endm

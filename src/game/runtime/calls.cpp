@@ -1,0 +1,191 @@
+// Carries out the loader's calls, on the game's own stack.
+#include <cstdarg>
+#include <cstdio>
+#include <cstring>
+#include <exception>
+#include <utility>
+
+#include "game/runtime/process.hpp"
+
+extern "C" {
+// From cmake/game_sections.ld.
+extern void (*const tickrec_constructors_begin[])();
+extern void (*const tickrec_constructors_end[])();
+// From enter.S.
+[[noreturn]] void tickrec_leave();
+// std::ios_base::Init::Init() and std::locale::classic(), if the game uses them.
+[[gnu::weak]] void _ZNSt8ios_base4InitC1Ev(void* object);
+[[gnu::weak]] const void* _ZNSt6locale7classicEv();
+// std::use_facet<std::ctype<char>>(), and that facet's _M_widen_init() and _M_narrow_init().
+[[gnu::weak]] const void* _ZSt9use_facetISt5ctypeIcEERKT_RKSt6locale(const void* locale);
+[[gnu::weak]] void _ZNKSt5ctypeIcE13_M_widen_initEv(const void* facet);
+[[gnu::weak]] void _ZNKSt5ctypeIcE14_M_narrow_initEv(const void* facet);
+// __gnu_cxx::__freeres(), which frees what the C++ runtime allocated as it was loaded.
+void _ZN9__gnu_cxx9__freeresEv();
+}
+
+namespace tickrec::ingame {
+
+Process process;
+
+namespace {
+
+const tickrec_game& game = tickrec_game_definition;
+
+const char* gate_failure = nullptr;
+
+// As the library is loaded: the loader then takes the globals' first values, and some are imports.
+[[gnu::constructor(101)]] void prepare_process() {
+  prepare_stand_ins();
+  gate_failure = close_gates();
+}
+
+void* state() {
+  return owns_its_memory() ? process.own_state : reinterpret_cast<void*>(world_header().root);
+}
+
+void run_constructors() {
+  for (auto* next = tickrec_constructors_begin; next != tickrec_constructors_end; ++next) (*next)();
+}
+
+// A stream would fill them at its first use, which is a later step in a restored process.
+void fill_character_caches(const void* locale) {
+  if (_ZSt9use_facetISt5ctypeIcEERKT_RKSt6locale == nullptr) return;
+  const void* facet = _ZSt9use_facetISt5ctypeIcEERKT_RKSt6locale(locale);
+  if (_ZNKSt5ctypeIcE13_M_widen_initEv != nullptr) _ZNKSt5ctypeIcE13_M_widen_initEv(facet);
+  if (_ZNKSt5ctypeIcE14_M_narrow_initEv != nullptr) _ZNKSt5ctypeIcE14_M_narrow_initEv(facet);
+}
+
+// A restored world skips the constructors that would start the C++ runtime, so this does it.
+void load() {
+  if (gate_failure != nullptr) fail_call("%s", gate_failure);
+  char unused = 0;
+  if (_ZNSt8ios_base4InitC1Ev != nullptr) _ZNSt8ios_base4InitC1Ev(&unused);
+  if (_ZNSt6locale7classicEv != nullptr) fill_character_caches(_ZNSt6locale7classicEv());
+  if (owns_its_memory()) run_constructors();
+}
+
+void replace_own_state(void* state) {
+  void* old = std::exchange(process.own_state, state);
+  if (old != nullptr && game.destroy != nullptr) game.destroy(old);
+}
+
+void start_world() {
+  if (owns_its_memory()) return;
+  WorldHeader& world = world_header();
+  heap().add_region(world.heap_begin, world.heap_end);
+  const uint64_t free_before = heap().free_bytes();
+  run_constructors();
+  world.constructor_bytes = free_before - heap().free_bytes();
+}
+
+void save() {
+  if (!owns_its_memory()) return;
+  WorldHeader& world = world_header();
+  process.saved_bytes = 0;
+  game.save(state());
+  if (process.saved_bytes < world.saved_bytes) {
+    std::memset(reinterpret_cast<char*>(world.heap_begin + process.saved_bytes), 0,
+                world.saved_bytes - process.saved_bytes);
+  }
+  world.saved_bytes = process.saved_bytes;
+}
+
+void create(const Exchange& call) {
+  start_world();
+  WorldHeader& world = world_header();
+  void* created = game.create(call.arguments[0], call.input, call.input_bytes);
+  if (owns_its_memory()) {
+    replace_own_state(created);
+    world.root = world.heap_begin;
+  } else {
+    world.root = reinterpret_cast<uint64_t>(created);
+  }
+  save();
+}
+
+void resume() {
+  if (!owns_its_memory()) return;
+  const WorldHeader& world = world_header();
+  replace_own_state(game.load(reinterpret_cast<const void*>(world.root), world.saved_bytes));
+}
+
+// The constructors get a region of their own, so that the inherited heap goes on to give the same
+// addresses as it does in the original build.
+void adopt(uint64_t constructor_bytes, uint64_t spare_bytes) {
+  WorldHeader& world = world_header();
+  const auto extend = [&world](uint64_t bytes) {
+    if (!owns_its_memory()) heap().add_region(world.heap_end, world.heap_end + bytes);
+    world.heap_end += bytes;
+  };
+  const FreeLists inherited = world.free_lists;
+  world.free_lists = {};
+  extend(constructor_bytes);
+  if (!owns_its_memory()) run_constructors();
+  heap().seal();
+  world.free_lists = inherited;
+  if (spare_bytes > 0) extend(spare_bytes);
+}
+
+void carry_out(Exchange& call) {
+  const auto [first, second, third] = call.arguments;
+  switch (call.call) {
+    case Call::kLoad:
+      return load();
+    case Call::kUnload:
+      replace_own_state(nullptr);
+      return _ZN9__gnu_cxx9__freeresEv();
+    case Call::kHeapBytes:
+      start_world();
+      call.result = game.heap_bytes(call.input, call.input_bytes);
+      return;
+    case Call::kCreate:
+      return create(call);
+    case Call::kResume:
+      return resume();
+    case Call::kStep:
+      game.step(state(), call.step, call.actions, call.action_count);
+      return save();
+    case Call::kDraw:
+      return game.draw(state());
+    case Call::kAdopt:
+      return adopt(first, second);
+    case Call::kAllocate:
+      call.result = reinterpret_cast<uint64_t>(allocate_in_world(first, second));
+      return;
+    case Call::kRelease:
+      return release_in_world(reinterpret_cast<void*>(first));
+    case Call::kConstruct:
+      return reinterpret_cast<void (*)(uint64_t, uint64_t)>(first)(second, third);
+  }
+}
+
+}  // namespace
+
+void fail_call(const char* format, ...) {
+  va_list arguments;
+  va_start(arguments, format);
+  std::vsnprintf(exchange().failure, sizeof exchange().failure, format, arguments);
+  va_end(arguments);
+  if (exchange().failure[0] == '\0') std::strcpy(exchange().failure, "it gave no reason");
+  process.may_use_heap = false;
+  tickrec_leave();
+}
+
+extern "C" void tickrec_carry_out_call() {
+  Exchange& call = exchange();
+  const bool leaves_world_alone =
+      call.call == Call::kLoad || call.call == Call::kUnload || call.call == Call::kDraw;
+  process.may_use_heap = !owns_its_memory() && !leaves_world_alone;
+  process.outside_depth = 0;
+  try {
+    carry_out(call);
+  } catch (const std::exception& exception) {
+    std::snprintf(call.failure, sizeof call.failure, "it threw an exception: %s", exception.what());
+  } catch (...) {
+    std::strcpy(call.failure, "it threw something that is not a std::exception");
+  }
+  process.may_use_heap = false;
+}
+
+}  // namespace tickrec::ingame

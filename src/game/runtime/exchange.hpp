@@ -1,0 +1,63 @@
+// How the loader calls into a game. Everything passes through memory at a fixed address, so that no
+// address of the loading process, which differs from run to run, is ever within the game's reach.
+#pragma once
+
+#include "game/runtime/layout.hpp"
+#include "tickrec/game.h"
+
+namespace tickrec::ingame {
+
+// Recorded builds are run by later versions of tickrec, so add only at the end. Any other
+// change to this file needs a new TICKREC_GAME_INTERFACE.
+enum class Call : uint32_t {
+  kLoad,       // Once in each process.
+  kHeapBytes,  // On a scratch world. The input is the config.
+  kCreate,     // Arguments: the seed. The input is the config.
+  kResume,
+  kStep,
+  kDraw,
+  kAdopt,      // Arguments: the bytes for constructors, and the spare bytes.
+  kAllocate,   // Arguments: size and alignment.
+  kRelease,    // Arguments: the address.
+  kConstruct,  // Arguments: the function, the first value and the count.
+  kUnload,
+};
+
+// Precedes each outgoing message in the output.
+struct MessageHeader {
+  uint32_t client;
+  uint32_t size;
+};
+
+// Precedes each shape's text in the output.
+struct ShapeHeader {
+  uint32_t kind;
+  uint32_t rgba;
+  float x, y, a, b;
+  uint32_t text_size;
+};
+
+struct Exchange {
+  static constexpr size_t kMostActions = 1 << 18;
+  static constexpr size_t kInputBytes = 4 << 20;
+  static constexpr size_t kOutputBytes = 32 << 20;
+
+  Call call;
+  uint64_t arguments[3];
+  uint64_t step;
+  uint64_t action_count;
+  uint64_t input_bytes;
+
+  uint64_t result;
+  uint64_t output_bytes;
+  char failure[512];  // Empty if the call succeeded.
+
+  tickrec_action actions[kMostActions];
+  alignas(16) char input[kInputBytes];
+  char output[kOutputBytes];
+};
+
+inline Exchange& exchange() { return *reinterpret_cast<Exchange*>(kExchangeAddress); }
+inline WorldHeader& world_header() { return *reinterpret_cast<WorldHeader*>(kWorldAddress); }
+
+}  // namespace tickrec::ingame

@@ -1,0 +1,148 @@
+// Every call from a game to another library passes through a gate, which gates.cpp puts in its way.
+//
+// Code from outside the world leaves its process's addresses in its frames and registers. The next
+// unnamed temporary, which no compiler option zeroes, would carry them into the world in the bytes
+// that it leaves unset. So an import runs on another stack, and only its result comes back.
+#include "game/runtime/assembly.h"
+
+// A variadic function's arguments cannot be counted, so this many bytes of them are passed on.
+#define ARGUMENT_BYTES 1024
+
+// Above the arguments on the import's stack.
+#define FRAME_BYTES (ARGUMENT_BYTES + 16)
+#define GAME_STACK ARGUMENT_BYTES(%rsp)
+#define TRAITS ARGUMENT_BYTES + 8(%rsp)
+
+  function tickrec_gates, GATE_BYTES
+  .set index, 0
+  .rept GATE_COUNT
+  .balign GATE_BYTES
+  lea tickrec_imports + 16 * index(%rip), %r11
+  jmp tickrec_pass_gate
+  .set index, index + 1
+  .endr
+  .cfi_endproc  // It has no size, so that each gate goes by the name of its import.
+
+// Calls the Import at %r11 with its own caller's arguments.
+  function tickrec_pass_gate
+  testb $QUICK, 8(%r11)
+  jz tickrec_pass_full_gate
+  jump_unless_on_game_stack .Lstay, %r10
+  mov %rsp, %r10
+  .cfi_def_cfa_register %r10
+  movabs $IMPORT_STACK_TOP - 16, %rsp
+  mov %r10, (%rsp)
+  .cfi_escape 0x0f, 5, 0x77, 0, 0x06, 0x23, 8  // The caller's frame is at [%rsp] + 8.
+  mov %r11, 8(%rsp)
+  call *(%r11)
+  mov 8(%rsp), %r11
+  mov (%rsp), %rsp
+  .cfi_def_cfa %rsp, 8
+  xor %edx, %edx
+  testb $SIGN_ONLY, 8(%r11)
+  jz 1f
+  test %eax, %eax
+  setg %dl
+  sar $31, %eax
+  or %edx, %eax
+  xor %edx, %edx
+1:
+  pxor %xmm0, %xmm0
+  pxor %xmm1, %xmm1
+  clear_scratch_registers
+  ret
+  end tickrec_pass_gate
+
+  function tickrec_pass_full_gate
+  testb $FEW_ARGUMENTS, 8(%r11)
+  jz .Lfind_streams
+.Lchoose_stack:
+  jump_unless_on_game_stack .Lstay, %r10
+  mov %rsp, %r10
+  .cfi_remember_state
+  .cfi_def_cfa_register %r10
+  movabs $IMPORT_STACK_TOP - FRAME_BYTES, %rsp
+  mov %r10, GAME_STACK
+  // The caller's frame is at [%rsp + 1024] + 8.
+  .cfi_escape 0x0f, 6, 0x77, 0x80, 0x08, 0x06, 0x23, 8
+  movq %rax, %xmm8
+  mov 8(%r11), %rax
+  mov %rax, TRAITS
+  test $FEW_ARGUMENTS, %al
+  jz .Lcopy_arguments
+.Lcall:
+  mov tickrec_libc_errno(%rip), %r10
+  mov tickrec_errno(%rip), %eax
+  mov %eax, (%r10)
+  movq %xmm8, %rax
+  call *(%r11)
+  mov tickrec_libc_errno(%rip), %r10
+  mov (%r10), %ecx
+  mov %ecx, tickrec_errno(%rip)
+
+  mov TRAITS, %ecx
+  xor %esi, %esi
+  test $NO_RAX, %cl
+  cmovnz %rsi, %rax
+  test $NO_RDX, %cl
+  cmovnz %rsi, %rdx
+  test $NO_XMM0, %cl
+  jz 1f
+  pxor %xmm0, %xmm0
+1:
+  test $NO_XMM1, %cl
+  jz 1f
+  pxor %xmm1, %xmm1
+1:
+  mov GAME_STACK, %rsp
+  .cfi_remember_state
+  .cfi_def_cfa %rsp, 8
+  clear_scratch_registers
+  ret
+  .cfi_restore_state
+
+// A fibre's stack may end where the world does.
+.Lcopy_arguments:
+  movq %rcx, %xmm9
+  mov $ARGUMENT_BYTES, %ecx
+  add $8, %r10
+  movabs $WORLD_ADDRESS, %rax
+  cmp %rax, %r10
+  jb 1f
+  mov HEAP_END_OFFSET(%rax), %rax
+  sub %r10, %rax
+  and $-16, %rax
+  cmp %rcx, %rax
+  cmovb %rax, %rcx
+1:
+  movups -16(%r10, %rcx), %xmm10
+  movaps %xmm10, -16(%rsp, %rcx)
+  sub $16, %rcx
+  jg 1b
+  movq %xmm9, %rcx
+  jmp .Lcall
+  .cfi_restore_state
+
+// Another thread, the server, or a callback from an import.
+.Lstay:
+  jmp *(%r11)
+
+// The game knows the standard streams only by stand-ins.
+.Lfind_streams:
+  movq %rax, %xmm8
+  .irp argument, rdi, rsi, rdx, rcx, r8, r9
+  lea tickrec_stream_stand_ins(%rip), %r10
+  neg %r10
+  add %\argument, %r10
+  ror $STREAM_BITS, %r10
+  cmp $3, %r10
+  jae 1f
+  lea tickrec_streams(%rip), %rax
+  mov (%rax, %r10, 8), %\argument
+1:
+  .endr
+  movq %xmm8, %rax
+  jmp .Lchoose_stack
+  end tickrec_pass_full_gate
+
+  .section .note.GNU-stack, "", @progbits

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "game/runtime/layout.hpp"
+
+namespace tickrec::ingame {
+
+// The allocator behind a game's malloc. All its state is in the world, so that what it returns
+// depends on nothing else. Large blocks come from the top of free space and small ones from the
+// bottom: rooms on one map then keep their big tables at equal addresses, and share them on disk.
+class Heap {
+ public:
+  static constexpr uint64_t kAlignment = 16;
+
+  explicit Heap(FreeLists& lists) : lists_(lists) {}
+
+  // The range must hold zeros.
+  void add_region(uint64_t begin, uint64_t end);
+  // Marks all free space as in use, for ever.
+  void seal();
+
+  // Returns zeros, or null if there is no room. `alignment` is a power of two.
+  void* allocate(uint64_t size, uint64_t alignment = kAlignment);
+  void release(void* payload);
+  // Returns false if the block cannot reach `size` where it is.
+  bool resize(void* payload, uint64_t size);
+
+  static bool is_allocated(const void* payload);
+  static uint64_t usable_bytes(const void* payload);
+  uint64_t free_bytes() const;
+
+ private:
+  FreeBlock* find(uint64_t bytes) const;
+  void link(Block* block);
+  void unlink(Block* block);
+  void trim(Block* block, uint64_t bytes);
+
+  FreeLists& lists_;
+};
+
+}  // namespace tickrec::ingame

@@ -1,0 +1,42 @@
+// What the code linked into a game keeps for itself. The linker puts it outside the world.
+#pragma once
+
+#include "game/runtime/exchange.hpp"
+#include "game/runtime/gates.h"
+#include "game/runtime/heap.hpp"
+
+namespace tickrec::ingame {
+
+struct Process {
+  // False while the dynamic loader runs the C++ runtime's constructors, and between calls.
+  bool may_use_heap = false;
+  int outside_depth = 0;
+  void* own_state = nullptr;  // Of a game that owns its memory.
+  uint64_t saved_bytes = 0;   // By the save that is running.
+};
+extern Process process;
+
+inline bool owns_its_memory() { return tickrec_game_definition.save != nullptr; }
+inline Heap heap() { return Heap(world_header().free_lists); }
+
+// These two end the call if the world is full, or the pointer was not allocated.
+void* allocate_in_world(uint64_t size, uint64_t alignment);
+void release_in_world(void* payload);
+
+// Puts a gate in the way of each import. Returns why it could not, or null.
+const char* close_gates();
+void prepare_stand_ins();
+
+inline uint64_t stack_address() { return reinterpret_cast<uint64_t>(__builtin_frame_address(0)); }
+inline bool is_on_game_stack() {
+  return (stack_address() - GAME_STACK_BOTTOM) >> GAME_SPAN_BITS == 0;
+}
+// Also true in a callback from an import. False on the game's other threads, and for the server.
+inline bool is_in_call() {
+  return is_on_game_stack() || IMPORT_STACK_TOP - stack_address() < IMPORT_STACK_BYTES;
+}
+
+// Abandons the game's stack, and makes the loader throw.
+[[noreturn, gnu::format(printf, 1, 2)]] void fail_call(const char* format, ...);
+
+}  // namespace tickrec::ingame

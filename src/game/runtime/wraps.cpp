@@ -1,0 +1,176 @@
+// The parts of libc that would put a game's state outside its world. The linker's --wrap option
+// sends every use in the game, and in its static libraries, here.
+#include <malloc.h>
+#include <pthread.h>
+
+#include <algorithm>
+#include <bit>
+#include <cerrno>
+#include <cstdarg>
+#include <cstdio>
+#include <cstring>
+#include <ctime>
+
+#include "game/runtime/process.hpp"
+
+extern "C" {
+void* __real_malloc(size_t size);
+void* __real_calloc(size_t count, size_t size);
+void* __real_realloc(void* payload, size_t size);
+void* __real_memalign(size_t alignment, size_t size);
+size_t __real_malloc_usable_size(void* payload);
+void __real_free(void* payload);
+int __real_pthread_once(pthread_once_t* once, void (*routine)());
+int __real___cxa_thread_atexit(void (*destroy)(void*), void* object, void* library);
+
+// A server has threads and a re-run may not, and shared_ptr's two paths leave different stacks.
+char __wrap___libc_single_threaded = 0;
+}
+
+namespace tickrec::ingame {
+namespace {
+
+bool allocates_in_world() { return process.may_use_heap && process.outside_depth == 0; }
+
+bool is_in_world(const void* pointer) {
+  const auto address = reinterpret_cast<uint64_t>(pointer);
+  return address >= kWorldAddress && address < kWorldLimitAddress;
+}
+
+void check_allocated(const void* payload) {
+  if (!Heap::is_allocated(payload)) {
+    fail_call("it freed %p, which is not allocated or whose neighbour was overrun", payload);
+  }
+}
+
+size_t product(size_t count, size_t size) {
+  size_t total = 0;
+  return __builtin_mul_overflow(count, size, &total) ? SIZE_MAX : total;
+}
+
+}  // namespace
+
+void* allocate_in_world(uint64_t size, uint64_t alignment) {
+  void* payload = heap().allocate(size, alignment);
+  if (payload == nullptr) {
+    const WorldHeader& world = world_header();
+    fail_call(
+        "its world is full: it asked for %lu bytes, with %lu of its heap's %lu free. "
+        "Return more from heap_bytes()",
+        size, heap().free_bytes(), world.heap_end - world.heap_begin);
+  }
+  return payload;
+}
+
+void release_in_world(void* payload) {
+  check_allocated(payload);
+  heap().release(payload);
+}
+
+extern "C" {
+
+void* __wrap_malloc(size_t size) {
+  return allocates_in_world() ? allocate_in_world(size, Heap::kAlignment) : __real_malloc(size);
+}
+
+void* __wrap_calloc(size_t count, size_t size) {
+  return allocates_in_world() ? __wrap_malloc(product(count, size)) : __real_calloc(count, size);
+}
+
+void __wrap_free(void* payload) {
+  is_in_world(payload) ? release_in_world(payload) : __real_free(payload);
+}
+
+void* __wrap_realloc(void* payload, size_t size) {
+  if (payload == nullptr) return __wrap_malloc(size);
+  if (!is_in_world(payload)) return __real_realloc(payload, size);
+  check_allocated(payload);
+  if (heap().resize(payload, size)) return payload;
+  void* moved = allocate_in_world(size, Heap::kAlignment);
+  std::memcpy(moved, payload, std::min(size, Heap::usable_bytes(payload)));
+  heap().release(payload);
+  return moved;
+}
+
+void* __wrap_reallocarray(void* payload, size_t count, size_t size) {
+  return __wrap_realloc(payload, product(count, size));
+}
+
+void* __wrap_memalign(size_t alignment, size_t size) {
+  if (!std::has_single_bit(alignment)) return nullptr;
+  return allocates_in_world() ? allocate_in_world(size, alignment)
+                              : __real_memalign(alignment, size);
+}
+
+void* __wrap_aligned_alloc(size_t alignment, size_t size) {
+  return __wrap_memalign(alignment, size);
+}
+
+int __wrap_posix_memalign(void** payload, size_t alignment, size_t size) {
+  if (!std::has_single_bit(alignment)) return EINVAL;
+  *payload = __wrap_memalign(alignment, size);
+  return *payload == nullptr ? ENOMEM : 0;
+}
+
+size_t __wrap_malloc_usable_size(void* payload) {
+  return is_in_world(payload) ? Heap::usable_bytes(payload) : __real_malloc_usable_size(payload);
+}
+
+char* __wrap_strndup(const char* text, size_t most) {
+  const size_t length = strnlen(text, most);
+  void* copy = __wrap_calloc(length + 1, 1);
+  return static_cast<char*>(copy == nullptr ? nullptr : std::memcpy(copy, text, length));
+}
+
+char* __wrap_strdup(const char* text) { return __wrap_strndup(text, std::strlen(text)); }
+
+int __wrap_vasprintf(char** text, const char* format, va_list arguments) {
+  va_list copy;
+  va_copy(copy, arguments);
+  const int length = std::vsnprintf(nullptr, 0, format, copy);
+  va_end(copy);
+  if (length < 0) return -1;
+  *text = static_cast<char*>(__wrap_malloc(length + size_t{1}));
+  return *text == nullptr ? -1 : std::vsnprintf(*text, length + size_t{1}, format, arguments);
+}
+
+int __wrap_asprintf(char** text, const char* format, ...) {
+  va_list arguments;
+  va_start(arguments, format);
+  const int length = __wrap_vasprintf(text, format, arguments);
+  va_end(arguments);
+  return length;
+}
+
+// Lua seeds itself from these two, so they give the room's age in game time.
+time_t __wrap_time(time_t* out) {
+  const auto age_s =
+      static_cast<time_t>(exchange().step / tickrec_game_definition.steps_per_second);
+  if (out != nullptr) *out = age_s;
+  return age_s;
+}
+
+clock_t __wrap_clock() {
+  return static_cast<clock_t>(exchange().step * CLOCKS_PER_SEC /
+                              tickrec_game_definition.steps_per_second);
+}
+
+// A world outlives any one process, so its globals are never destroyed.
+int __wrap___cxa_atexit(void (*)(void*), void*, void*) { return 0; }
+
+// Its thread_local variables outlive whichever of the server's threads ran a step.
+int __wrap___cxa_thread_atexit(void (*destroy)(void*), void* object, void* library) {
+  return is_in_call() ? 0 : __real___cxa_thread_atexit(destroy, object, library);
+}
+
+// libc would run the routine on its own stack, among its own traces.
+int __wrap_pthread_once(pthread_once_t* once, void (*routine)()) {
+  constexpr pthread_once_t kDone = 2;  // As glibc has it.
+  if (!is_in_world(once) || !is_in_call()) return __real_pthread_once(once, routine);
+  if (*once != kDone) routine();
+  *once = kDone;
+  return 0;
+}
+
+}  // extern "C"
+}  // namespace tickrec::ingame

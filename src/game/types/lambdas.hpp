@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "game/types/program.hpp"
+
+namespace tickrec::types {
+
+// A lambda's symbols have only its number to go by, so after a patch that adds, removes or reorders
+// lambdas, a name may mean another one.
+class Lambdas {
+ public:
+  Lambdas(const Program& original, const Program& patched)
+      : original_(original), patched_(patched) {}
+
+  // Whether this symbol of the original is a lambda's, and its namesake may not be the same one's.
+  bool may_be_renumbered(const elf::Symbol& symbol);
+
+ private:
+  // Symbols whose names differ only in lambdas' numbers, by name.
+  using Family = std::map<std::string_view, const elf::Symbol*>;
+  using Families = std::map<std::string, Family>;
+
+  static Families families_of(const Program& program);
+  int likeness(const elf::Symbol& original, const elf::Symbol& patched) const;
+
+  const Program& original_;
+  const Program& patched_;
+  std::optional<Families> original_families_;
+  std::optional<Families> patched_families_;
+  std::set<const elf::Symbol*> cleared_;
+};
+
+}  // namespace tickrec::types

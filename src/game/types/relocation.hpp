@@ -1,0 +1,53 @@
+#pragma once
+
+#include <span>
+#include <unordered_map>
+#include <vector>
+
+#include "game/elf/displacement.hpp"
+#include "game/types/world_view.hpp"
+
+namespace tickrec::types {
+
+// Finds, in a patched build, the function, table, global or string literal that an address in the
+// original build means.
+class Relocation {
+ public:
+  Relocation(const Program& original, const Program& patched);
+
+  const elf::Symbol* counterpart(const elf::Symbol& original) const;
+  // For one with no counterpart: whether that is because any of several could be it.
+  bool has_namesakes(const elf::Symbol& original) const;
+  // For a global with no counterpart: whether the patch has a new one of that plain name, as after
+  // making it static or changing its function's parameters.
+  bool is_in_another_scope(const elf::Symbol& original) const;
+  bool moves_code() const;
+  // The game's own constants and globals, cut wherever the patch changes the distance from one to
+  // the next. Empty if it changes none.
+  std::vector<elf::Run> parted_data() const;
+
+  // For an address that the original holds(). Nothing if the patch has no such thing.
+  std::optional<uint64_t> translate(uint64_t address);
+  // Whether a word of the original world and one of `patched_world` are equal, or point to the same
+  // thing in their libraries.
+  bool are_alike(uint64_t original, uint64_t patched, const WorldView& patched_world);
+
+ private:
+  using ByStem = std::unordered_multimap<std::string_view, const elf::Symbol*>;
+
+  static std::vector<const elf::Symbol*> namesakes(const ByStem& symbols,
+                                                   const elf::Symbol& original);
+  const std::vector<uint64_t>& candidates(uint64_t address);
+  std::vector<uint64_t> search(uint64_t address) const;
+
+  const Program& original_;
+  const Program& patched_;
+  ByStem original_symbols_;
+  ByStem patched_symbols_;
+  std::unordered_map<uint64_t, std::vector<uint64_t>> found_;
+};
+
+// The globals that lie in the world.
+std::span<const elf::Symbol> globals_of(const Program& program);
+
+}  // namespace tickrec::types

@@ -1,0 +1,28 @@
+#include "game/types/world_view.hpp"
+
+#include "base/error.hpp"
+
+namespace tickrec::types {
+
+ingame::WorldHeader WorldView::header() const {
+  const auto header = read<ingame::WorldHeader>(ingame::kWorldAddress);
+  if (header.magic != ingame::WorldHeader::kMagic || header.heap_begin < ingame::kGlobalsAddress ||
+      header.heap_begin > header.heap_end ||
+      header.heap_end > ingame::kWorldAddress + world_.size()) {
+    fail(Cause::kDamaged, "the world's header is damaged");
+  }
+  return header;
+}
+
+BytesView WorldView::bytes(uint64_t address, uint64_t size) const {
+  const uint64_t offset = address - ingame::kWorldAddress;
+  const BytesView rest =
+      offset < world_.size() ? world_.substr(offset) : program_->file().from(address);
+  if (size > rest.size()) {
+    fail(Cause::kDamaged, "the world points to {} bytes at {:#x}, which is outside it", size,
+         address);
+  }
+  return rest.substr(0, size);
+}
+
+}  // namespace tickrec::types

@@ -1,0 +1,171 @@
+#include "gateway/api/body.hpp"
+#include "gateway/api/mark_filter.hpp"
+#include "gateway/api/routes.hpp"
+
+namespace tickrec::api {
+namespace {
+
+using namespace protocol;
+using http::Request;
+using Answer = os::Task<http::Response>;
+
+constexpr uint64_t kUsualPage = 100;
+
+template <typename Search>
+Search paged(const Request& request) {
+  Search search;
+  search.set_limit(std::min<uint64_t>(request.number("limit").value_or(kUsualPage), UINT32_MAX));
+  search.set_after(request.text("after"));
+  return search;
+}
+
+gateway::Window take_window(Body& body) {
+  gateway::Window window;
+  if (const auto before = body.take<std::string>("before")) window.before = parse_duration(*before);
+  if (const auto after = body.take<std::string>("after")) window.after = parse_duration(*after);
+  return window;
+}
+
+// It acts with the gateway's own token, so the caller's is checked first.
+os::Task<gateway::Marker> marker_for(Backend backend, Caller caller) {
+  co_await backend.gateway.admit(caller, protocol::kPeople, "make marks");
+  co_return gateway::Marker(backend.host, backend.itself, backend.gateway.index().copies());
+}
+
+Answer get_caller(Backend /*backend*/, Request request) {
+  const Json caller{{"name", request.caller.name},
+                    {"role", role_name(request.caller.role)},
+                    {"expires_unix_ms", request.caller.expires_unix_ms}};
+  co_return reply(caller);
+}
+
+Answer get_status(Backend backend, Request request) {
+  const GetStatus question;
+  co_return reply(to_json(co_await backend.gateway.ask(request.caller, question)));
+}
+
+Answer get_marks(Backend backend, Request request) {
+  auto search = paged<SearchMarks>(request);
+  *search.mutable_filter() = parse_filter(request.query);
+  search.set_usage(request.flag("usage"));
+  const SearchMarks::Reply found = co_await backend.gateway.ask(request.caller, search);
+  co_return http::Response{200, "application/json", as_line(found)};
+}
+
+Answer get_mark(Backend backend, Request request) {
+  DescribeMark describe;
+  describe.set_mark(request.wildcards[0]);
+  co_return reply(to_json(co_await backend.gateway.ask(request.caller, describe)));
+}
+
+Answer edit_mark(Backend backend, Request request) {
+  Body body(request);
+  EditMark edit;
+  edit.set_mark(request.wildcards[0]);
+  for (const char* key : {"owner", "status", "ticket"}) {
+    if (const auto value = body.take<std::string>(key)) (*edit.mutable_facts())[key] = *value;
+  }
+  body.require_all_taken();
+  co_return reply(to_json((co_await backend.gateway.ask(request.caller, edit)).summary()));
+}
+
+Answer release_mark(Backend backend, Request request) {
+  Body(request).require_all_taken();
+  ReleaseMarks release;
+  release.add_marks(request.wildcards[0]);
+  co_return reply(to_json(co_await backend.gateway.ask(request.caller, release), false));
+}
+
+Answer release_marks(Backend backend, Request request) {
+  Body body(request);
+  ReleaseMarks release;
+  const auto marks =
+      body.take<std::vector<std::string>>("marks").value_or(std::vector<std::string>());
+  release.mutable_marks()->Add(marks.begin(), marks.end());
+  release.set_dry_run(body.take<bool>("dry_run").value_or(false));
+  body.require_all_taken();
+  co_return reply(
+      to_json(co_await backend.gateway.ask(request.caller, release), release.dry_run()));
+}
+
+Answer widen_mark(Backend backend, Request request) {
+  Body body(request);
+  const gateway::Window window = take_window(body);
+  body.require_all_taken();
+  gateway::Marker marker = co_await marker_for(backend, request.caller);
+  co_return reply(to_json(co_await marker.widen(request.wildcards[0], window)));
+}
+
+Answer make_mark(Backend backend, Request request) {
+  Body body(request);
+  format::MarkInfo mark;
+  mark.set_tester(request.caller.name);
+  mark.set_note(body.take<std::string>("note").value_or(""));
+  if (const auto tags = body.take<std::vector<std::string>>("tags")) {
+    mark.mutable_tags()->Add(tags->begin(), tags->end());
+  }
+  std::optional<Step> step;
+  if (const auto number = body.take<uint64_t>("step")) step = Step(*number);
+  const gateway::Window window = take_window(body);
+  body.require_all_taken();
+  gateway::Marker marker = co_await marker_for(backend, request.caller);
+  co_return reply(to_json(co_await marker.mark(request.wildcards[0], step, mark, window)), 201);
+}
+
+Answer get_sessions(Backend backend, Request request) {
+  auto search = paged<SearchSessions>(request);
+  search.set_text(request.text("text"));
+  search.set_live(request.flag("live"));
+  co_return reply(to_json(co_await backend.gateway.ask(request.caller, search)));
+}
+
+Answer get_session(Backend backend, Request request) {
+  DescribeSession describe;
+  describe.set_session(request.wildcards[0]);
+  co_return reply(to_json((co_await backend.gateway.ask(request.caller, describe)).summary()));
+}
+
+template <Drain::Change change>
+Answer drain(Backend backend, Request request) {
+  Drain order;
+  order.set_recorder(request.wildcards[0]);
+  order.set_change(change);
+  co_return reply(to_json(co_await backend.gateway.ask(request.caller, order)));
+}
+
+Answer revoke(Backend backend, Request request) {
+  RevokeToken order;
+  order.set_token_id(request.wildcards[0]);
+  co_await backend.gateway.ask(request.caller, order);
+  const Json revoked{{"revoked", order.token_id()}};
+  co_return reply(revoked);
+}
+
+}  // namespace
+
+void add_catalogue_routes(http::Site& site, const Backend& backend) {
+  const auto add = [&](const char* method, const std::string& path, Roles roles, auto answer,
+                       const std::vector<std::string>& parameters = {}) {
+    site.add({method, "/api/v1/" + path, roles, std::bind_front(answer, backend), parameters});
+  };
+  std::vector<std::string> mark_search{"limit", "after", "usage"};
+  for (const FilterKey& key : filter_keys()) mark_search.emplace_back(key.name);
+
+  add("GET", "me", kAnyone, get_caller);
+  add("GET", "status", kReaders, get_status);
+  add("GET", "marks", kReaders, get_marks, mark_search);
+  add("GET", "marks/*", kReaders, get_mark);
+  add("PATCH", "marks/*", kReaders, edit_mark);
+  add("DELETE", "marks/*", protocol::kPeople, release_mark);
+  add("POST", "marks/*/widen", protocol::kPeople, widen_mark);
+  add("POST", "releases", protocol::kPeople, release_marks);
+  add("GET", "sessions", kReaders, get_sessions, {"limit", "after", "text", "live"});
+  add("GET", "sessions/*", kReaders, get_session);
+  add("POST", "sessions/*/marks", protocol::kPeople, make_mark);
+  add("GET", "recorders/*/drain", kOperators, drain<Drain::NONE>);
+  add("PUT", "recorders/*/drain", kOperators, drain<Drain::START>);
+  add("DELETE", "recorders/*/drain", kOperators, drain<Drain::STOP>);
+  add("DELETE", "tokens/*", kOperators, revoke);
+}
+
+}  // namespace tickrec::api

@@ -1,0 +1,169 @@
+#include <algorithm>
+
+#include "format/image.hpp"
+#include "gateway/api/body.hpp"
+#include "gateway/api/routes.hpp"
+#include "gateway/api/timeline.hpp"
+#include "protocol/fetcher.hpp"
+#include "protocol/worker.pb.h"
+
+namespace tickrec::api {
+namespace {
+
+using namespace protocol;
+using namespace std::chrono_literals;
+using format::Piece;
+using http::Request;
+using Answer = os::Task<http::Response>;
+
+constexpr auto kRerunTime = 2min;
+constexpr uint64_t kLongestTimelineSteps = 108'000;  // An hour, at 30 steps a second.
+
+// Some steps of a session, and where their objects are.
+struct Recording {
+  format::MarkInfo mark;
+  StepRange steps;
+  std::vector<Piece> pieces;
+  std::vector<os::Address> holders;
+};
+
+os::Task<Recording> locate_mark(Backend backend, const Request& request) {
+  LocateMark locate;
+  locate.set_mark(request.wildcards[0]);
+  const LocateMark::Reply located = co_await backend.gateway.ask(request.caller, locate);
+  Recording recording{located.holds(0).mark(), format::to_range(located.holds(0).steps())};
+  for (const format::Hold& hold : located.holds()) {
+    const StepRange steps = format::to_range(hold.steps());
+    if (hold.has_steps()) {
+      recording.steps = recording.steps.spanning(steps);
+    }
+    recording.pieces.insert(recording.pieces.end(), hold.pieces().begin(), hold.pieces().end());
+  }
+  for (const RecorderInfo& holder : located.holders())
+    recording.holders.push_back(holder.address());
+  co_return recording;
+}
+
+os::Task<Recording> locate_steps(Backend backend, const Request& request) {
+  const std::optional<uint64_t> first = request.number("first");
+  const std::optional<uint64_t> last = request.number("last");
+  if (!first || !last || *first > *last || *last - *first > kLongestTimelineSteps) {
+    fail(Cause::kInvalid, "give the steps 'first' and 'last', up to {} apart",
+         kLongestTimelineSteps);
+  }
+  Recording recording{.steps = {Step(*first), Step(*last)}};
+  LocateSteps locate;
+  locate.set_session(request.wildcards[0]);
+  *locate.mutable_steps() = format::to_steps(recording.steps);
+  const LocateSteps::Reply located = co_await backend.gateway.ask(request.caller, locate);
+  recording.pieces.assign(located.pieces().begin(), located.pieces().end());
+  for (const RecorderInfo& holder : located.holders())
+    recording.holders.push_back(holder.address());
+  co_return recording;
+}
+
+using Locate = os::Task<Recording> (*)(Backend, const Request&);
+
+template <Locate locate>
+Answer get_timeline(Backend backend, Request request) {
+  const Recording recording = co_await locate(backend, request);
+  std::vector<Wanted> wanted;
+  for (const Piece& piece : recording.pieces) {
+    if (piece.kind() == Piece::REPORT) want(wanted, piece);
+  }
+  std::vector<format::Report> reports;
+  const Fetcher::Take take = [&](const format::Object& object) {
+    reports.push_back(format::parse<format::Report>(object.content(), "a report"));
+  };
+  Fetcher fetcher(backend.host, recording.holders);
+  co_await fetcher.fetch(std::move(wanted), take);
+  co_return reply(timeline(recording.steps, recording.pieces, reports));
+}
+
+Answer fetch_image(Backend backend, std::vector<os::Address> holders, ObjectId id) {
+  Fetcher fetcher(backend.host, std::move(holders));
+  const std::vector<ObjectId> ids(1, id);
+  const format::Object image = (co_await fetcher.fetch_all(ids)).front();
+  http::Response response{200, format::image_type(image.content()).media_type, image.content()};
+  response.headers["Cache-Control"] = "private, max-age=600";
+  co_return response;
+}
+
+Answer get_thumbnail(Backend backend, Request request) {
+  const Recording recording = co_await locate_mark(backend, request);
+  const Piece* best = thumbnail_of(recording.mark, recording.pieces);
+  if (best == nullptr) fail(Cause::kNotFound, "this mark has no screenshot");
+  const ObjectId image(best->objects(1));
+  co_return co_await fetch_image(backend, recording.holders, image);
+}
+
+// A session's recorders include the holders of its marks.
+Answer get_image(Backend backend, Request request) {
+  const ObjectId image = ObjectId::parse(request.wildcards[1]);
+  DescribeSession describe;
+  describe.set_session(request.wildcards[0]);
+  const DescribeSession::Reply described = co_await backend.gateway.ask(request.caller, describe);
+  std::vector<os::Address> holders;
+  for (const RecorderInfo& holder : described.summary().recorders())
+    holders.push_back(holder.address());
+  co_return co_await fetch_image(backend, std::move(holders), image);
+}
+
+// A worker takes what is empty for absent, and would report on the recorded build with no check.
+void require_nothing_empty(const Request& request) {
+  if (request.method == "POST" && request.body.empty())
+    fail(Cause::kInvalid, "the patched build is empty; use GET for the recorded one");
+  if (request.query.contains("check") && request.text("check").empty())
+    fail(Cause::kInvalid, "the check is empty");
+}
+
+Answer ask_worker(Backend backend, Request request) {
+  require_nothing_empty(request);
+  DescribeMark describe;
+  describe.set_mark(request.wildcards[0]);
+  const Bytes mark = (co_await backend.gateway.ask(request.caller, describe)).summary().mark().id();
+  Query query;
+  query.set_mark(to_hex(mark));
+  query.set_view(request.wildcards[1]);
+  query.mutable_params()->insert(request.query.begin(), request.query.end());
+  query.set_body(std::move(request.body));
+
+  const std::vector<os::Address> workers = backend.gateway.workers().ranked_for(mark);
+  if (workers.empty())
+    fail(Cause::kUnavailable, "no worker is up; start one with 'tickrec worker'");
+  auto answer =
+      co_await os::attempt(call(backend.host, workers[0], query, kRerunTime, os::Lane::kBulk));
+  // A build that was sent earlier is with whichever worker came first then.
+  const auto another_may_answer = [&](size_t asked) {
+    const Cause cause = answer.error().cause();
+    return (cause == Cause::kUnavailable && asked == 1) ||
+           (cause == Cause::kNotFound && query.params().contains("build"));
+  };
+  for (size_t asked = 1; !answer && asked < workers.size() && another_may_answer(asked); ++asked) {
+    answer = co_await os::attempt(
+        call(backend.host, workers[asked], query, kRerunTime, os::Lane::kBulk));
+  }
+  http::Response response{200, answer->content_type(), std::move(*answer->mutable_body())};
+  co_return response;
+}
+
+}  // namespace
+
+void add_recording_routes(http::Site& site, const Backend& backend) {
+  const auto add = [&](const std::string& path, auto answer,
+                       const std::vector<std::string>& parameters = {}) {
+    site.add({"GET", "/api/v1/" + path, kReaders, std::bind_front(answer, backend), parameters});
+  };
+  const std::vector<std::string> of_views{"from", "to",    "build", "check", "step",
+                                          "path", "limit", "count", "every"};
+  add("marks/*/timeline", get_timeline<locate_mark>);
+  add("marks/*/thumbnail", get_thumbnail);
+  add("marks/*/rerun/*", ask_worker, of_views);
+  add("sessions/*/timeline", get_timeline<locate_steps>, {"first", "last"});
+  add("sessions/*/images/*", get_image);
+  // The body is a patched build, which must fit in one message to the worker.
+  site.add({"POST", "/api/v1/marks/*/rerun/*", protocol::kPeople,
+            std::bind_front(ask_worker, backend), of_views, limits::kMessageBytes - limits::kMiB});
+}
+
+}  // namespace tickrec::api

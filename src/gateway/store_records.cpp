@@ -1,0 +1,168 @@
+#include "gateway/store_records.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "gateway/repair_plan.hpp"
+#include "gateway/timing.hpp"
+#include "os/scope.hpp"
+#include "protocol/rpc.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+using protocol::Append;
+using protocol::RecorderInfo;
+
+class RecordWriter {
+ public:
+  RecordWriter(os::Host& host, const Index& index, const Append& records)
+      : host_(host),
+        index_(index),
+        deadline_(host.loop.now() + kRequestTime - 2s),
+        calls_(host.loop) {
+    for (const format::Tombstone& tombstone : records.tombstones()) {
+      *entries_[MarkId(tombstone.mark())].records.add_tombstones() = tombstone;
+    }
+    for (const format::Fact& fact : records.facts()) {
+      *entries_[MarkId(fact.mark())].records.add_facts() = fact;
+    }
+  }
+
+  os::Task<> run() {
+    for (bool first = true; !entries_.empty() && host_.loop.now() < deadline_; first = false) {
+      ask_more(first);
+      const os::Time round_end = host_.loop.now() + kPatience;
+      if (calls_.pending() == 0) co_await os::sleep_until(host_.loop, round_end);
+      co_await take_answers(round_end);
+      // Others stand in for a recorder that failed, but it may only be restarting.
+      if (host_.loop.now() < round_end) continue;
+      for (const Batch& batch : std::exchange(failed_, {})) send(batch);
+    }
+    if (entries_.empty()) co_return;
+    fail(Cause::kUnavailable,
+         "fewer than {} machines could store the change, so it may or may not take effect; "
+         "see 'tickrec status', then try again",
+         index_.copies());
+  }
+
+ private:
+  struct Entry {
+    Append records;
+    std::vector<RecorderInfo> asked;
+    std::vector<RecorderInfo> synced;
+  };
+
+  struct Batch {
+    os::Address to;
+    std::vector<MarkId> marks;
+    Append records;
+  };
+
+  // Whoever has been asked and has not answered by now is counted out.
+  std::vector<const Recorder*> next_for(const MarkId& id, const Entry& entry, bool first) const {
+    const Mark* mark = index_.marks().find(id);
+    std::vector<const Recorder*> chosen;
+    if (first && mark != nullptr) chosen = mark->holders();
+    Spread expected;
+    Spread taken;
+    for (const RecorderInfo& recorder : entry.synced) expected.add(recorder);
+    for (const RecorderInfo& recorder : entry.asked) taken.add(recorder);
+    for (const Recorder* holder : chosen) {
+      expected.add(holder->info);
+      taken.add(holder->info);
+    }
+    while (expected.machines() < index_.copies()) {
+      const Recorder* target = choose_target(index_, taken, {.seed = std::hash<MarkId>()(id)});
+      if (target == nullptr) target = any_other(taken);
+      if (target == nullptr) break;
+      chosen.push_back(target);
+      expected.add(target->info);
+      taken.add(target->info);
+    }
+    return chosen;
+  }
+
+  // Even a recorder with a full disk takes records.
+  const Recorder* any_other(const Spread& taken) const {
+    for (const auto& [id, recorder] : index_.fleet().all()) {
+      if (recorder.up() && !taken.has_machine(recorder.info)) return &recorder;
+    }
+    return nullptr;
+  }
+
+  void ask_more(bool first) {
+    std::map<os::Address, Batch> batches;
+    for (auto& [id, entry] : entries_) {
+      for (const Recorder* recorder : next_for(id, entry, first)) {
+        Batch& batch = batches[recorder->info.address()];
+        batch.to = recorder->info.address();
+        batch.marks.push_back(id);
+        batch.records.MergeFrom(entry.records);
+        entry.asked.push_back(recorder->info);
+      }
+    }
+    for (const auto& [address, batch] : batches) send(batch);
+  }
+
+  void send(const Batch& batch) {
+    const os::Duration time_left = deadline_ - host_.loop.now();
+    if (time_left > 0s)
+      calls_.add(batch, protocol::call(host_, batch.to, batch.records, time_left));
+  }
+
+  os::Task<> take_answers(os::Time until) {
+    while (!entries_.empty()) {
+      auto finished = co_await calls_.next(until);
+      if (!finished) break;
+      if (finished->outcome) {
+        confirm(finished->key.marks, finished->outcome->recorder());
+      } else {
+        failed_.push_back(std::move(finished->key));
+      }
+    }
+  }
+
+  // `recorder` is who answered, which may not be who was thought to be at that address.
+  void confirm(const std::vector<MarkId>& marks, const RecorderInfo& recorder) {
+    for (const MarkId& id : marks) {
+      const auto entry = entries_.find(id);
+      if (entry == entries_.end()) continue;
+      entry->second.synced.push_back(recorder);
+      Spread spread;
+      for (const RecorderInfo& synced : entry->second.synced) spread.add(synced);
+      if (spread.machines() >= index_.copies()) entries_.erase(entry);
+    }
+  }
+
+  os::Host& host_;
+  const Index& index_;
+  const os::Time deadline_;
+  std::map<MarkId, Entry> entries_;  // Those that are not yet on enough machines.
+  std::vector<Batch> failed_;
+  os::Group<Batch, Append::Reply> calls_;
+};
+
+// One copy is enough to take effect for good, and a gateway that hears so few may not even know
+// that the caller's token is revoked.
+void require_enough_machines(const Index& index) {
+  Spread heard;
+  for (const auto& [id, recorder] : index.fleet().all()) {
+    if (recorder.up()) heard.add(recorder.info);
+    if (heard.machines() >= index.copies()) return;
+  }
+  fail(Cause::kUnavailable,
+       "nothing was changed: it takes {} machines, and this gateway hears {}; see 'tickrec status'",
+       index.copies(), heard.machines());
+}
+
+}  // namespace
+
+os::Task<> store_records(os::Host& host, Index& index, protocol::Append records) {
+  if (records.ByteSizeLong() > 0) require_enough_machines(index);
+  RecordWriter writer(host, index, records);
+  co_await writer.run();
+  index.learn(records);
+}
+
+}  // namespace tickrec::gateway

@@ -1,1 +1,0 @@
-tickrec_library(intake LINKS tickrec_client tickrec_link tickrec_protocol)

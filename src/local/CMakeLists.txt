@@ -1,1 +1,0 @@
-tickrec_library(local LINKS tickrec_protocol)

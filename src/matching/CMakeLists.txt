@@ -1,1 +1,0 @@
-tickrec_library(matching LINKS tickrec_rerun)

@@ -1,0 +1,1 @@
+tickrec_library(client_views LINKS tickrec_rerun)

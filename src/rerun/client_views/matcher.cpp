@@ -1,0 +1,194 @@
+#include "rerun/client_views/matcher.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tickrec::client_views {
+namespace {
+
+using format::Frame;
+using Frames = std::map<uint64_t, Frame>;
+
+// An input as the client or the log has it. Those of one side are numbered in order.
+struct Sighting {
+  Step step;
+  size_t order = 0;
+};
+using InputKey = std::pair<uint32_t, format::Digest>;
+using Sightings = std::multimap<InputKey, Sighting>;
+
+void note(Sightings& sightings, Step step, std::span<const format::SentInput> inputs) {
+  for (const format::SentInput& input : inputs)
+    sightings.emplace(InputKey(input.sequence, input.digest), Sighting{step, sightings.size()});
+}
+
+// A client that restarts may use a sequence number again, so the nearest is the one meant.
+const Sighting* nearest(const Sightings& sightings, InputKey key, Step step) {
+  const auto [first, end] = sightings.equal_range(key);
+  const auto best = std::ranges::min_element(first, end, {}, [&](const auto& entry) {
+    return std::max(entry.second.step - step, step - entry.second.step);
+  });
+  return best == end ? nullptr : &best->second;
+}
+
+// The same input on the other side. Each must be the other's nearest.
+const Sighting* partner(InputKey key, const Sighting& own, const Sightings& own_side,
+                        const Sightings& other_side) {
+  const Sighting* other = nearest(other_side, key, own.step);
+  return other != nullptr && nearest(own_side, key, other->step) == &own ? other : nullptr;
+}
+
+// Follows one client's inputs from its frames to the log.
+class Journeys {
+ public:
+  Journeys(const Frames& frames, const std::map<Step, std::vector<format::SentInput>>& applied) {
+    for (const auto& [number, frame] : frames) note(sent_, frame.shown, frame.sent);
+    for (const auto& [step, inputs] : applied) note(applied_, step, inputs);
+    std::vector<uint64_t> delays;
+    for (const auto& [key, sent] : sent_) {
+      const Sighting* arrival = partner(key, sent, sent_, applied_);
+      if (arrival == nullptr) continue;
+      completed_.emplace_back(sent, *arrival);
+      delays.push_back(arrival->step - sent.step);
+    }
+    std::ranges::sort(delays);
+    usual_delay_ = delays.empty() ? 0 : delays[delays.size() / 2];
+  }
+
+  Input sent_seeing(Step step, format::SentInput input) const {
+    const InputKey key(input.sequence, input.digest);
+    const Sighting* sent = nearest(sent_, key, step);
+    return journey(input, sent, partner(key, *sent, sent_, applied_));
+  }
+
+  Input applied_at(Step step, format::SentInput input) const {
+    const InputKey key(input.sequence, input.digest);
+    return journey(input, nearest(sent_, key, step), nearest(applied_, key, step));
+  }
+
+ private:
+  Input journey(format::SentInput input, const Sighting* sent, const Sighting* applied) const {
+    Input journey{.sequence = input.sequence};
+    if (sent != nullptr) journey.sent_seeing = sent->step;
+    if (applied == nullptr) return journey;
+    journey.applied_at = applied->step;
+    journey.fate = sent != nullptr && late(*sent, *applied) ? Fate::kLate : Fate::kArrived;
+    return journey;
+  }
+
+  bool late(const Sighting& sent, const Sighting& applied) const {
+    return applied.step - sent.step > usual_delay_ + kLateAfterSteps ||
+           std::ranges::any_of(completed_, [&](const auto& other) {
+             return other.first.step >= sent.step && other.first.order > sent.order &&
+                    other.second.order < applied.order;
+           });
+  }
+
+  Sightings sent_;
+  Sightings applied_;
+  std::vector<std::pair<Sighting, Sighting>> completed_;
+  uint64_t usual_delay_ = 0;
+};
+
+// Whether some unbroken run of frames starts before `step` and reaches `until`.
+bool recorded_through(const Frames& frames, Step step, Step until) {
+  bool started_before = false;
+  for (const auto& [number, frame] : frames) {
+    if (!frames.contains(number - 1)) started_before = false;
+    started_before |= frame.shown < step;
+    if (started_before && frame.shown >= until) return true;
+  }
+  return false;
+}
+
+void match_screen(const Frames& frames, Step step, ClientView& view) {
+  for (const auto& [number, frame] : frames) {
+    view.frames += frame.shown == step ? 1 : 0;
+    const auto next = frames.find(number + 1);
+    if (next != frames.end() && frame.shown < step && step < next->second.shown)
+      view.jumped = {frame.shown, next->second.shown};
+  }
+  if (view.frames > 0) view.jumped.reset();
+}
+
+void match_messages(const Frames& frames, Step step, std::span<const SentMessage> messages,
+                    ClientView& view) {
+  std::multimap<format::Digest, Step> received;
+  for (const auto& [number, frame] : frames) {
+    for (const format::ReceivedMessage& message : frame.received)
+      if (message.step == step) received.emplace(message.digest, frame.shown);
+  }
+  const bool would_know = recorded_through(frames, step, step + kLostAfterSteps);
+  std::set<format::Digest> genuine;
+  for (const SentMessage& sent : messages) {
+    if (sent.client != 0 && sent.client != view.client) continue;
+    Message& message = view.messages.emplace_back(Message{.bytes = sent.data.size()});
+    const format::Digest digest = *genuine.insert(format::digest_of(sent.data)).first;
+    const auto arrival = received.lower_bound(digest);
+    if (arrival == received.end() || arrival->first != digest) {
+      message.fate = would_know ? Fate::kLost : Fate::kUnknown;
+      continue;
+    }
+    message.received_seeing = arrival->second;
+    message.fate = arrival->second > step ? Fate::kLate : Fate::kArrived;
+    received.erase(arrival);
+  }
+  view.foreign_messages = std::ranges::count_if(
+      received, [&](const auto& entry) { return !genuine.contains(entry.first); });
+}
+
+}  // namespace
+
+void Matcher::add(const format::FrameBatch& batch) {
+  for (Frame& frame : format::decode_frames(batch.frames))
+    clients_[batch.client].frames.try_emplace(frame.number, std::move(frame));
+}
+
+void Matcher::add(const StepRecord& record) {
+  if (!logged_.insert(record.step).second) return;
+  for (const Action& action : unpack_actions(record.actions)) {
+    if (action.client == 0) continue;
+    clients_[action.client].applied[record.step].push_back(
+        {action.sequence, format::digest_of(action.data)});
+  }
+}
+
+std::vector<ClientView> Matcher::views(Step step,
+                                       std::optional<std::span<const SentMessage>> messages) const {
+  std::vector<ClientView> views;
+  for (const auto& [id, client] : clients_) {
+    ClientView view{.client = id};
+    match_screen(client.frames, step, view);
+    const bool addressed =
+        messages && std::ranges::find(*messages, id, &SentMessage::client) != messages->end();
+    const bool took_part = view.frames > 0 || view.jumped || client.applied.contains(step);
+    if (!took_part && !addressed && !client.is_included) continue;
+    match_inputs(client, step, view);
+    if (messages) match_messages(client.frames, step, *messages, view);
+    views.push_back(std::move(view));
+  }
+  return views;
+}
+
+bool Matcher::logged_after(Step step) const {
+  const auto logged =
+      std::distance(logged_.upper_bound(step), logged_.upper_bound(step + kLostAfterSteps));
+  return std::cmp_equal(logged, kLostAfterSteps);
+}
+
+void Matcher::match_inputs(const Client& client, Step step, ClientView& view) const {
+  const Journeys journeys(client.frames, client.applied);
+  for (const auto& [number, frame] : client.frames) {
+    if (frame.shown != step) continue;
+    for (const format::SentInput& sent : frame.sent) {
+      Input& input = view.sent.emplace_back(journeys.sent_seeing(step, sent));
+      if (!input.applied_at && logged_after(step)) input.fate = Fate::kLost;
+    }
+  }
+  const auto applied = client.applied.find(step);
+  if (applied == client.applied.end()) return;
+  for (const format::SentInput& input : applied->second)
+    view.applied.push_back(journeys.applied_at(step, input));
+}
+
+}  // namespace tickrec::client_views

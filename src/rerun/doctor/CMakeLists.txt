@@ -1,0 +1,1 @@
+tickrec_library(doctor LINKS tickrec_rerun tickrec_types tickrec_capture)

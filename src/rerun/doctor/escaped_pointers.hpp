@@ -1,0 +1,24 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+#include <vector>
+
+#include "game/types/world_view.hpp"
+
+namespace tickrec::doctor {
+
+struct EscapedPointers {
+  // Clauses such as "log points into libc.so.6". Each list has at most kMostPlaces.
+  std::vector<std::string> certain;
+  // In undescribed memory, and to an action or the config. Those have the same address in every
+  // process, and unset bytes pick it up from the stack, so it matters only if the game follows it.
+  std::vector<std::string> to_actions;
+  std::vector<uint64_t> words_to_actions;  // The addresses of all of them.
+};
+
+// Each word of `world` that points to memory of process `pid` which a restore does not bring back.
+EscapedPointers escaped_pointers(const types::WorldView& world, pid_t pid);
+
+}  // namespace tickrec::doctor

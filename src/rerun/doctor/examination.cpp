@@ -1,0 +1,286 @@
+#include "rerun/doctor/examination.hpp"
+
+#include <random>
+#include <thread>
+
+#include "game/types/comparison.hpp"
+#include "rerun/doctor/escaped_pointers.hpp"
+#include "rerun/doctor/library_checks.hpp"
+#include "rerun/doctor/specimen.hpp"
+#include "rerun/doctor/stacks.hpp"
+#include "rerun/stop.hpp"
+#include "tickrec/game.h"
+
+namespace tickrec::doctor {
+namespace {
+
+constexpr uint64_t kRestores = 4;
+constexpr uint64_t kStepsBetweenDrawings = 25;
+constexpr uint64_t kTrapDistance = 512 << 20;  // Nothing is mapped that far above the actions.
+constexpr auto kThreadPatience = std::chrono::milliseconds(100);
+
+std::vector<std::string> differences(const types::WorldView& first,
+                                     const types::WorldView& second) {
+  std::vector<std::string> places;
+  for (const types::Difference& found : types::locate_differences(first, second)) {
+    places.push_back(fmt::format("{}: {} against {}", found.path, found.original, found.patched));
+  }
+  return places;
+}
+
+class Examination {
+ public:
+  Examination(const types::Program& program, const Exercise& exercise)
+      : program_(program),
+        exercise_(exercise),
+        live_(program, Specimen::Setting::kLive, exercise.step_timeout),
+        twin_(program, Specimen::Setting::kElsewhere, exercise.step_timeout) {}
+
+  std::vector<Finding> run() {
+    const StepRecord first = exercise_.record(step_);
+    live_.create(exercise_.seed, exercise_.config);
+    try {
+      twin_.create(exercise_.seed, exercise_.config);
+      check_step(first);
+      while (findings_.empty() && step_ < exercise_.last_step) advance();
+    } catch (const Error& error) {
+      findings_.push_back(
+          {.kind = "crash",
+           .what = fmt::format("{}, {}.", occasion_, error.what()),
+           .remedy = "If it cannot take made-up actions, give it real ones with --like."});
+      if (occasion_ == kInRoom) return findings_;
+    }
+    check_pointers();
+    if (findings_.empty() && !pointers_to_actions_.empty()) {
+      findings_.push_back(
+          {false, "kept_action",
+           "The world has the address of an action or the config, but did not follow it.",
+           pointers_to_actions_,
+           "In padding or other unset bytes that is harmless. If it is a pointer or a view, copy "
+           "the data instead."});
+    }
+    if (findings_.empty() && stack_warning_) findings_.push_back(*stack_warning_);
+    if (build_warning_) findings_.push_back(*build_warning_);
+    return findings_;
+  }
+
+ private:
+  static constexpr std::string_view kInRoom = "In a room";
+
+  void advance() {
+    const uint64_t interval = std::max<uint64_t>(exercise_.last_step.number() / (kRestores + 1), 1);
+    if (step_.number() > 0 && step_.number() % interval == 0) restore();
+    exercise_.progress(++step_);
+    const StepRecord record = exercise_.record(step_);
+    const Bytes& actions = record.actions;
+    const bool draws = step_.number() % kStepsBetweenDrawings == 0;
+    occasion_ = kInRoom;
+    live_.step(step_, actions, false);
+    occasion_ = "In a second process";
+    twin_.step(step_, actions, draws);
+    occasion_ = "After a restore";
+    if (restored_) restored_->step(step_, actions, false);
+
+    check_step(record);
+    if (findings_.empty()) draws ? check_drawing() : check_stacks();
+    check_traps(actions);
+  }
+
+  void restore() {
+    occasion_ = "After a restore";
+    set_traps(check_pointers());
+    restored_.emplace(program_, Specimen::Setting::kElsewhere, exercise_.step_timeout);
+    restored_->restore(live_.world().world());
+    restored_step_ = step_;
+  }
+
+  void check_step(const StepRecord& record) {
+    if (check_threads()) return;
+    if (!twin_.agrees_with(live_)) {
+      add_divergence(
+          twin_, "nondeterministic",
+          fmt::format("Two runs from one seed, with the same actions, differ at step {}.", step_),
+          "Look at what writes these for a clock, a random source, a file, an environment "
+          "variable, an uninitialised value, or the address or order of something outside the "
+          "world. If they are bytes that a temporary left unset, construct it in place instead, as "
+          "with emplace_back.");
+    } else if (restored_ && !restored_->agrees_with(live_)) {
+      const bool saves = program_.definition().owns_its_memory;
+      add_divergence(
+          *restored_, "outside_state",
+          fmt::format("Restored at step {} in a new process, it differs at step {}.",
+                      restored_step_, step_),
+          saves ? "Its save callback leaves something out, or load does not bring it back."
+                : "It depends on state that is outside the world. Move that into the world.");
+      std::vector<std::string>& places = findings_.back().places;
+      places.resize(std::min(places.size(), kMostPlaces / 2));
+      for (const std::string& global : globals_outside_world(program_)) {
+        places.push_back("suspect: " + global + " is not restored");
+      }
+    } else if (!build_warning_) {
+      check_against(record);
+    }
+  }
+
+  // Runs that agree with each other may all lack something that the recorded room had.
+  void check_against(const StepRecord& record) {
+    std::vector<std::string> places;
+    if (record.hash && *record.hash != live_.hash()) places.emplace_back("its world");
+    if (record.messages && *record.messages != live_.digest())
+      places.emplace_back("its outgoing messages");
+    if (places.empty()) return;
+    if (exercise_.is_recorded_build) {
+      findings_.push_back(
+          {true, "not_reproduced",
+           fmt::format("Its runs here agree, but differ from the recorded room at step {}.", step_),
+           std::move(places),
+           "Look for what only that room had: an environment variable, a file, its machine, or a "
+           "server that writes the world. Pass it in the room's config, or as an action."});
+    } else {
+      build_warning_ = {
+          false, "other_build",
+          fmt::format("The recording is of another build, and this one differs from it at step {}.",
+                      step_),
+          std::move(places),
+          "That is no fault. To learn why the recording diverges, if it does, examine its build."};
+    }
+  }
+
+  void add_divergence(const Specimen& other, std::string kind, std::string what,
+                      std::string remedy) {
+    std::vector<std::string> places = differences(live_.world(), other.world());
+    if (!other.sent_the_same_as(live_)) places.emplace_back("its outgoing messages");
+    findings_.push_back(
+        {true, std::move(kind), std::move(what), std::move(places), std::move(remedy)});
+  }
+
+  // Returns whether it found a fault. Each new thread is watched once.
+  bool check_threads() {
+    const uint64_t threads = live_.threads();
+    if (std::exchange(watched_threads_, threads) >= threads) return false;
+    std::this_thread::sleep_for(kThreadPatience);
+    return check_untouched(
+        live_, {.kind = "second_thread",
+                .what = fmt::format("Another thread wrote the world after step {}.", step_),
+                .remedy = "Only the step may write the world. Pass results in as actions."});
+  }
+
+  void check_drawing() {
+    check_untouched(twin_, {.kind = "drawing",
+                            .what = fmt::format("Drawing step {} changed the world.", step_),
+                            .remedy = "draw() must only read: a live room never calls it."});
+  }
+
+  // The specimen's world was the live one when its step ended.
+  bool check_untouched(const Specimen& specimen, Finding finding) {
+    const Bytes now = specimen.world_now();
+    if (now == live_.world().world()) return false;
+    finding.places = differences(live_.world(), {program_, now});
+    findings_.push_back(std::move(finding));
+    return true;
+  }
+
+  // Returns the words that only playing on can judge.
+  std::vector<uint64_t> check_pointers() {
+    if (std::ranges::count(findings_, "escaped_pointer", &Finding::kind) > 0) return {};
+    EscapedPointers found = escaped_pointers(live_.world(), live_.pid());
+    if (!found.certain.empty()) add_escaped_pointers(step_, std::move(found.certain));
+    pointers_to_actions_ = std::move(found.to_actions);
+    return std::move(found.words_to_actions);
+  }
+
+  void add_escaped_pointers(Step step, std::vector<std::string> places) {
+    findings_.push_back(
+        {true, "escaped_pointer",
+         fmt::format("At step {}, the world points to memory that a restore does not bring back.",
+                     step),
+         std::move(places),
+         "Copy the data into the world, or keep the pointer in a TICKREC_OUTSIDE global."});
+  }
+
+  // Moves what these words point to out of reach, so that a game which follows one crashes.
+  void set_traps(const std::vector<uint64_t>& words) {
+    trapped_.reset();
+    if (words.empty()) return;
+    Bytes world(live_.world().world());
+    for (const uint64_t address : words) {
+      const uint64_t trap = live_.world().read(address) + kTrapDistance;
+      std::memcpy(&world[address - ingame::kWorldAddress], &trap, sizeof trap);
+    }
+    trapped_.emplace(program_, Specimen::Setting::kElsewhere, exercise_.step_timeout);
+    trapped_->restore(world);
+  }
+
+  void check_traps(BytesView actions) {
+    try {
+      if (trapped_) trapped_->step(step_, actions, false);
+    } catch (const rerun::Stopped&) {
+      add_escaped_pointers(restored_step_, pointers_to_actions_);
+    }
+  }
+
+  // A game that owns its memory saves no unset bytes.
+  void check_stacks() {
+    if (stack_warning_ || program_.definition().owns_its_memory) return;
+    const Bytes stack = live_.stack();
+    std::vector<std::string> places = stack_differences(program_, stack, twin_.stack());
+    if (places.empty() && restored_)
+      places = stack_differences(program_, stack, restored_->stack());
+    if (places.empty()) return;
+    stack_warning_ = {
+        false, "unsteady_stack",
+        fmt::format("After step {}, its stack differs between two processes.", step_),
+        std::move(places),
+        "Bytes that a temporary leaves unset could carry that into the world. Build it with this "
+        "version of tickrec, and handle outside memory only in an OutsideWorld scope."};
+  }
+
+  const types::Program& program_;
+  const Exercise& exercise_;
+  Specimen live_;
+  Specimen twin_;
+  std::optional<Specimen> restored_;
+  std::optional<Specimen> trapped_;
+  std::vector<std::string> pointers_to_actions_;
+  std::optional<Finding> stack_warning_;
+  std::optional<Finding> build_warning_;
+  Step step_;
+  Step restored_step_;
+  std::string_view occasion_ = "In a second process";
+  uint64_t watched_threads_ = 1;
+  std::vector<Finding> findings_;
+};
+
+}  // namespace
+
+std::function<StepRecord(Step)> made_up_steps(uint64_t seed, Step last_step) {
+  constexpr uint32_t kClients = 4;
+  return [last_step, random = std::mt19937_64(seed)](Step step) mutable {
+    const uint64_t leaving_step = last_step.number() * 3 / 4;
+    StepRecord record{.step = step};
+    if (step == Step(0)) return record;
+    for (uint32_t client = 1; client <= kClients; ++client) {
+      const auto add = [&](uint16_t kind, BytesView data) {
+        append_action(record.actions, {kind, client, static_cast<uint32_t>(step.number()), data});
+      };
+      Bytes input(1 + random() % 16, '\0');
+      for (char& byte : input) byte = static_cast<char>(random());
+      if (step.number() == 1) {
+        add(TICKREC_ACTION_JOIN, fmt::format("player {}", client));
+      } else if (client == kClients && step.number() >= leaving_step) {
+        if (step.number() == leaving_step) add(TICKREC_ACTION_LEAVE, "");
+      } else if (random() % 50 == 0) {
+        add(TICKREC_ACTION_CHAT, "hello");
+      } else {
+        add(TICKREC_ACTION_INPUT, input);
+      }
+    }
+    return record;
+  };
+}
+
+std::vector<Finding> examine(const types::Program& program, const Exercise& exercise) {
+  return Examination(program, exercise).run();
+}
+
+}  // namespace tickrec::doctor

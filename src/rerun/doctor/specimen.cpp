@@ -1,0 +1,106 @@
+#include "rerun/doctor/specimen.hpp"
+
+#include <sys/uio.h>
+
+#include <filesystem>
+
+#include "base/limits.hpp"
+
+namespace tickrec::doctor {
+namespace {
+
+using rerun::Order;
+
+// With no padding and a low threshold, malloc maps each block by itself, at falling addresses.
+constexpr const char* kOtherMachine =
+    "glibc.cpu.hwcaps=-AVX512F,-AVX2,-FMA,-FMA4,-AVX:"
+    "glibc.malloc.mmap_threshold=0:glibc.malloc.top_pad=0:glibc.malloc.perturb=165";
+
+rerun::PlayerOptions options_for(Specimen::Setting setting, os::Duration step_timeout) {
+  rerun::PlayerOptions options{.step_timeout = step_timeout};
+  if (setting == Specimen::Setting::kLive) {
+    options.sandboxed = false;
+  } else {
+    options.environment = {{"GLIBC_TUNABLES", kOtherMachine}};
+  }
+  return options;
+}
+
+}  // namespace
+
+Specimen::Specimen(const types::Program& program, Setting setting, os::Duration step_timeout)
+    : program_(program), player_(options_for(setting, step_timeout), limits::kWorldBytes) {
+  player_.load(program.file().bytes());
+}
+
+void Specimen::create(uint64_t seed, BytesView config) {
+  Order order;
+  order.set_kind(Order::MEASURE);
+  order.set_seed(seed);
+  order.set_config(Bytes(config));
+  player_.send(order);
+  player_.file().clear(player_.receive("while sizing its world").world_bytes());
+  order.set_kind(Order::CREATE);
+  start(order);
+}
+
+void Specimen::restore(BytesView world) {
+  player_.file().clear(world.size());
+  player_.file().write(0, world);
+  Order order;
+  order.set_kind(Order::RESUME);
+  start(order);
+}
+
+void Specimen::start(const Order& order) {
+  player_.send(order);
+  const rerun::Answer answer = player_.receive("while starting");
+  hash_ = answer.hash();
+  digest_ = answer.digest();
+}
+
+void Specimen::step(Step step, BytesView actions, bool then_draw) {
+  Order order;
+  order.set_kind(Order::STEP);
+  order.set_step(step.number());
+  order.set_actions(Bytes(actions));
+  order.set_with_hash(true);
+  order.set_with_world(true);
+  order.set_with_shapes(then_draw);
+  player_.send(order);
+  const rerun::Answer answer = player_.receive_step(step);
+  hash_ = answer.hash();
+  digest_ = answer.digest();
+}
+
+bool Specimen::agrees_with(const Specimen& other) const {
+  return hash_ == other.hash_ && sent_the_same_as(other);
+}
+
+Bytes Specimen::world_now() const {
+  return read_memory(ingame::kWorldAddress, player_.world().view().size());
+}
+
+Bytes Specimen::stack() const {
+  constexpr size_t kBytes = 128 << 10;
+  return read_memory(ingame::kStackTopAddress - kBytes, kBytes);
+}
+
+Bytes Specimen::read_memory(uint64_t address, size_t size) const {
+  Bytes copy(size, '\0');
+  for (size_t done = 0; done < copy.size();) {
+    const iovec here{copy.data() + done, copy.size() - done};
+    const iovec there{reinterpret_cast<void*>(address + done), here.iov_len};
+    const ssize_t read = process_vm_readv(pid(), &here, 1, &there, 1, 0);
+    if (read <= 0) fail_errno("read the memory of the game's process");
+    done += read;
+  }
+  return copy;
+}
+
+uint64_t Specimen::threads() const {
+  using Entries = std::filesystem::directory_iterator;
+  return std::distance(Entries(fmt::format("/proc/{}/task", pid())), Entries());
+}
+
+}  // namespace tickrec::doctor

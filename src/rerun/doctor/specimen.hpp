@@ -1,0 +1,46 @@
+#pragma once
+
+#include "base/step_record.hpp"
+#include "game/types/world_view.hpp"
+#include "rerun/player.hpp"
+
+namespace tickrec::doctor {
+
+// The game in a process of its own, stepped by hand.
+class Specimen {
+ public:
+  enum class Setting : uint8_t {
+    kLive,       // As in a room.
+    kElsewhere,  // As in a re-run, on an older processor, with the outside heap in another order.
+  };
+
+  Specimen(const types::Program& program, Setting setting, os::Duration step_timeout);
+
+  void create(uint64_t seed, BytesView config);
+  void restore(BytesView world);
+  // Throws rerun::Stopped. Drawing follows the step's hash, so what it changes shows only later.
+  void step(Step step, BytesView actions, bool then_draw);
+
+  types::WorldView world() const { return {program_, player_.world().view()}; }
+  bool agrees_with(const Specimen& other) const;
+  StateHash hash() const { return StateHash{hash_}; }
+  MessageDigest digest() const { return MessageDigest{digest_}; }
+  bool sent_the_same_as(const Specimen& other) const { return digest_ == other.digest_; }
+  // The world as it is this instant, which is world() unless something wrote it after the step.
+  Bytes world_now() const;
+  // The top of the game's stack, as its last call left it.
+  Bytes stack() const;
+  pid_t pid() const { return player_.pid(); }
+  uint64_t threads() const;
+
+ private:
+  void start(const rerun::Order& order);
+  Bytes read_memory(uint64_t address, size_t size) const;
+
+  const types::Program& program_;
+  rerun::Player player_;
+  uint64_t hash_ = 0;
+  uint64_t digest_ = 0;
+};
+
+}  // namespace tickrec::doctor

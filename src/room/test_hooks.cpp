@@ -1,9 +1,0 @@
-#include "room/live_room.hpp"
-
-void tickrec_room_lose_log(tickrec_room* room) {
-  if (tickrec::room::Recording* recording = room->recording()) {
-    recording->should_log = [lost = room->step_number() + 1](tickrec::Step step) {
-      return step != lost;
-    };
-  }
-}

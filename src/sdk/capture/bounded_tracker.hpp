@@ -1,0 +1,64 @@
+#pragma once
+
+#include <optional>
+
+#include "sdk/capture/fault_alarm.hpp"
+#include "sdk/capture/memory.hpp"
+#include "sdk/capture/page_hashes.hpp"
+#include "sdk/capture/protector.hpp"
+#include "sdk/capture/resumption.hpp"
+#include "sdk/capture/write_tracker.hpp"
+
+namespace tickrec::capture {
+
+// Tracks a step's writes for as long as its page faults fit in an allowance. Just before they would
+// not, it escapes: it lifts all protection, and the rest of that step runs at full speed, unseen.
+// Tracking then resumes over as much of the world as the steps can afford.
+//
+// A huge page that is mapped whole is quick to list, to lift and to scan, but a step must keep time
+// in reserve for splitting it. So huge pages stay whole until a step could have used that time.
+class BoundedTracker {
+ public:
+  // Throws kSystem, with the remedy, where tracking is not allowed.
+  BoundedTracker(const Memory& memory, Duration allowance,
+                 const TrackingCosts& costs = TrackingCosts::measure());
+
+  // It covers only this much of the start of the world.
+  size_t reach() const { return budget_.reach(); }
+  // How much of that the next step will have tracked.
+  size_t tracked_pages() const { return tracked_pages_; }
+  uint64_t escapes() const { return escapes_; }
+
+  void begin_step(Duration allowance);
+  // Returns what tracking cost during the step.
+  Duration end_step();
+  // Marks stale each page in reach that the step may have written, and prepares for the next.
+  void collect(PageHashes& hashes, Deadline deadline);
+
+ private:
+  void protect(size_t first, size_t end);
+  void on_alarm();
+  size_t faults_so_far() const { return FaultAlarm::faults() - faults_before_; }
+  void split_a_huge_page();
+
+  WriteTracker tracker_;
+  const TrackingBudget budget_;
+  std::atomic<size_t> tracked_pages_;  // Nothing past these is protected, and nothing seen.
+  Protector protector_;
+  std::optional<FaultAlarm> alarm_;
+  std::thread::id alarm_thread_;
+
+  Resumption resumption_{budget_};
+  uint64_t quiet_steps_ = 0;  // In a row.
+
+  // Shared with the alarm, which runs on the same thread.
+  std::atomic<size_t> whole_pages_;  // Only this many huge pages, the first, may still be whole.
+  std::atomic<bool> stepping_ = false;
+  std::atomic<Duration> allowance_;
+  std::atomic<Duration> cost_with_escape_;  // Zero in a step that has not escaped.
+  std::atomic<int64_t> faults_before_ = 0;
+  std::atomic<uint64_t> escapes_ = 0;
+  uint64_t escapes_collected_ = 0;
+};
+
+}  // namespace tickrec::capture

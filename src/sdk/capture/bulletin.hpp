@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <bit>
+#include <optional>
+
+#include "base/limits.hpp"
+#include "base/step_record.hpp"
+#include "sdk/capture/mapping.hpp"
+
+namespace tickrec::capture {
+
+// Pages are handled 64 at a time, so that a set of them is one word.
+constexpr size_t kBlockPages = 64;
+constexpr size_t kBlockBytes = kBlockPages * kPageBytes;
+using PageSet = uint64_t;
+
+constexpr size_t block_count(size_t pages) { return (pages + kBlockPages - 1) / kBlockPages; }
+// The first `count` pages of a block, or all of them.
+constexpr PageSet first_pages(size_t count) {
+  return count >= kBlockPages ? ~PageSet{0} : (PageSet{1} << count) - 1;
+}
+// Calls `visit` with the number in the world of each of `pages`.
+void for_each_page(size_t block, PageSet pages, auto&& visit) {
+  for (; pages != 0; pages &= pages - 1) visit(block * kBlockPages + std::countr_zero(pages));
+}
+
+// What a Capture tells a Mirror, which may be in another process. Neither ever waits for the other.
+// All zeroes is a valid start.
+class Bulletin {
+ public:
+  // Comes before the step's first write to the world.
+  void post_begun(Step step) { begun_ = step.number(); }
+  Step begun() const { return Step(begun_); }
+
+  // Each has a place of its own, so that a scanner that runs late cannot hide a newer hash.
+  enum Poster { kTickThread, kScanner };
+  void post_hash(Poster poster, Step step, StateHash hash) {
+    posts_[poster].hash = static_cast<uint64_t>(hash);
+    posts_[poster].sealed_step = (step.number() + 1) ^ static_cast<uint64_t>(hash);
+  }
+  // Known only until a later step's hash is posted.
+  std::optional<StateHash> hash_of(Step step) const {
+    for (const Post& post : posts_) {
+      const uint64_t hash = post.hash;
+      if ((post.sealed_step ^ hash) == step.number() + 1) return StateHash{hash};
+    }
+    return std::nullopt;
+  }
+
+  // A step's changed pages are all posted before its hash.
+  void post_changed(size_t block, PageSet pages) { changed_[block] |= pages; }
+  PageSet take_changed(size_t block) {
+    return changed_[block] == 0 ? 0 : changed_[block].exchange(0);
+  }
+
+ private:
+  // The step is stored XORed with its hash, so that halves of two posts name no real step.
+  struct Post {
+    std::atomic<uint64_t> hash;
+    std::atomic<uint64_t> sealed_step;
+  };
+
+  std::atomic<uint64_t> begun_;
+  std::array<Post, 2> posts_;
+  std::array<std::atomic<PageSet>, limits::kWorldBytes / kBlockBytes> changed_;
+};
+
+}  // namespace tickrec::capture

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <string>
+
+#include "sdk/capture/bounded_tracker.hpp"
+#include "sdk/capture/hasher.hpp"
+
+namespace tickrec::capture {
+
+// Hashes a live world after every step, while adding a bounded time to the tick thread whatever the
+// game writes. docs/capture.md explains how. Each tick goes:
+//
+//   settle()       takes the last step's hash, if that was still being worked out
+//   begin_step()
+//   the game's step
+//   end_step()     gives this step's hash if it is light, and otherwise starts a scan
+class Capture {
+ public:
+  // All that a step is planned to cost. The rest of the promised 2 ms is margin.
+  static constexpr Duration kAllowance = std::chrono::microseconds(1200);
+  // The part of it that settle() may spend on a scan that the idle time was too short for.
+  static constexpr Duration kCatchUp = std::chrono::microseconds(500);
+
+  // Hashes the world as it is now, at `step`. `on_scanned` is called, on another thread, when a
+  // step's hash has reached the bulletin during idle time.
+  Capture(
+      const Memory& memory, Step step, Bulletin& bulletin, Tracking tracking = Tracking::kAutomatic,
+      std::function<void(Step)> on_scanned = [](Step) {});
+
+  // The hash of the last step, or nothing if it could not be finished by `deadline`.
+  std::optional<StateHash> settle(Deadline deadline = {});
+  // `spent` is what recording has already added to this tick.
+  void begin_step(Duration spent = {});
+  std::optional<StateHash> end_step();
+
+  // What page faults and escaping added inside the game's last step.
+  Duration added_during_step() const { return added_during_step_; }
+  bool tracks_writes() const { return tracker_.has_value(); }
+  // How many steps wrote too much to be tracked to their end.
+  uint64_t escapes() const { return tracker_ ? tracker_->escapes() : 0; }
+
+ private:
+  void audit();
+  void stop_tracking(std::string_view why);
+  std::optional<StateHash> refresh(Deadline deadline);
+
+  const size_t pages_;
+  Step step_;
+  Bulletin& bulletin_;
+  PageHashes hashes_;
+  std::optional<BoundedTracker> tracker_;
+
+  Duration allowance_{};
+  Duration added_during_step_{};
+  bool short_of_idle_time_ = false;
+  size_t next_audited_ = 0;
+};
+
+// Why this process could not track writes, with the remedy; nothing if it could.
+std::optional<std::string> why_tracking_is_unavailable();
+
+}  // namespace tickrec::capture

@@ -1,0 +1,196 @@
+#include "sdk/capture/capture.hpp"
+
+#include <gmock/gmock.h>
+#include <seccomp.h>
+
+#include "sdk/capture/scratch_world.hpp"
+#include "sdk/capture/test_writer.hpp"
+
+namespace tickrec::capture {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A world under capture. Where the kernel forbids tracking, it is scanned.
+struct Captured {
+  explicit Captured(size_t pages, Tracking tracking = Tracking::kAutomatic)
+      : world(pages * kPageBytes),
+        capture(world.memory(), step, *bulletin, tracking, [this](Step) { scanned.ring(); }) {}
+
+  std::optional<StateHash> run(const std::function<void()>& game) {
+    capture.begin_step();
+    game();
+    ++step;
+    return capture.end_step();
+  }
+  // Runs a step, and expects its hash to be right.
+  void check(const std::function<void()>& game) {
+    const std::optional<StateHash> at_once = run(game);
+    ASSERT_EQ(at_once ? at_once : capture.settle(), truth()) << "step " << step.number();
+  }
+  void wait_for_idle_scan() {
+    ASSERT_TRUE(scanned.wait_until([&] { return bulletin->hash_of(step).has_value(); }, 10min));
+  }
+  StateHash truth() const { return hash_from_scratch(world.bytes()); }
+
+  Step step;
+  Bell scanned;
+  std::unique_ptr<Bulletin> bulletin = std::make_unique<Bulletin>();
+  ScratchWorld world;
+  Capture capture;
+  TestWriter writer{world.bytes(), world.bytes().size()};
+};
+
+// Slow page faults or a lack of huge pages leave part of a world out of tracking's reach, and no
+// step is light there. So this halves the world until all of it is protected. It returns nothing
+// where writes are not tracked.
+std::unique_ptr<Captured> room_tracked_whole(size_t most_pages) {
+  for (size_t pages = most_pages;; pages /= 2) {
+    auto room = std::make_unique<Captured>(pages);
+    if (!room->capture.tracks_writes()) return nullptr;
+    if (PageMap(room->world.bytes()).written(PageMap::Then::kLeaveOpen).empty()) return room;
+  }
+}
+
+class CaptureTest : public testing::TestWithParam<Tracking> {};
+INSTANTIATE_TEST_SUITE_P(Trackers, CaptureTest,
+                         testing::Values(Tracking::kAutomatic, Tracking::kScan));
+
+// Idle time of every length, from none on, so that scans are cut off at random places.
+TEST_P(CaptureTest, AnyHashThatItGivesEqualsOneFromScratch) {
+  for (const size_t pages : {1, 74, 129, 1000, 2561}) {
+    Captured room(pages, GetParam());
+    for (int count = 0; count < 300; ++count) {
+      std::optional<StateHash> hash = room.run([&] { room.writer.step(); });
+      const size_t idle = room.writer.below(4);
+      if (idle == 1) std::this_thread::sleep_for(room.writer.below(600) * 1us);
+      if (idle == 2) room.wait_for_idle_scan();
+      const std::optional<StateHash> posted = room.bulletin->hash_of(room.step);
+      if (!hash) hash = room.capture.settle(Deadline(room.writer.below(2) * 100us));
+
+      const StateHash truth = room.truth();
+      ASSERT_EQ(hash.value_or(truth), truth) << pages << " pages, step " << count;
+      ASSERT_TRUE(!posted || posted == hash) << pages << " pages, step " << count;
+    }
+    EXPECT_EQ(room.capture.settle(), room.truth());
+  }
+}
+
+TEST_P(CaptureTest, IdleTimeAloneHashesAHeavyStep) {
+  Captured room(4096, GetParam());
+  for (int count = 0; count < 10; ++count) {
+    room.run([&] { room.writer.scatter(3000); });
+    room.wait_for_idle_scan();
+    EXPECT_EQ(room.capture.settle(Deadline(0us)), room.truth());
+  }
+}
+
+// Each step begins at about the time when the last one's pages are being protected again.
+TEST(Capture, NoWriteIsHiddenByProtectionThatRunsIntoTheStep) {
+  Captured room(256);
+  for (int count = 0; count < 5000; ++count) {
+    StateHash truth{};
+    const std::optional<StateHash> at_once = room.run([&] {
+      room.writer.scatter(30);
+      truth = room.truth();
+    });
+    ASSERT_EQ(at_once ? at_once : room.capture.settle(), truth) << "step " << count;
+    const Clock::time_point next = Clock::now() + room.writer.below(100) * 1us;
+    while (Clock::now() < next) continue;
+  }
+}
+
+TEST(Capture, HashesAWorldThatIsTooLargeToTrackWhole) {
+  Captured room(200 * limits::kMiB / kPageBytes + 3);
+  for (const size_t writes : {3, 5000, 3, 3, 3}) {
+    room.check([&] { room.writer.scatter(writes); });
+  }
+}
+
+// The bound on time is a bound on page faults, which can be counted on any machine.
+TEST(Capture, RewritingTheWholeWorldCausesFewFaults) {
+  Captured room(10'000);
+  const int64_t before = FaultAlarm::faults();
+  room.check([&] { std::ranges::fill(room.world.bytes(), 7); });
+  EXPECT_LT(FaultAlarm::faults() - before, 600);
+  EXPECT_EQ(room.capture.escapes(), room.capture.tracks_writes() ? 1 : 0);
+}
+
+TEST(Capture, TheBoundHoldsOnAnotherThreadThatBlocksSignals) {
+  Captured room(10'000);
+  start_thread("tick", [&](const std::stop_token&) {
+    room.check([&] { std::ranges::fill(room.world.bytes(), 7); });
+  }).join();
+  EXPECT_EQ(room.capture.escapes(), room.capture.tracks_writes() ? 1 : 0);
+}
+
+TEST(Capture, TrackingResumesAfterAHeavyStep) {
+  const auto room = room_tracked_whole(4096);
+  if (!room) GTEST_SKIP() << "writes are not tracked";
+  room->check([&] { room->writer.scatter(5000); });
+  bool hashed_at_once = false;
+  for (int count = 0; count < 1000 && !hashed_at_once; ++count) {
+    hashed_at_once = room->run([&] { room->writer.scatter(2); }).has_value();
+    room->wait_for_idle_scan();
+    room->capture.settle();
+  }
+  EXPECT_TRUE(hashed_at_once);
+}
+
+TEST(Capture, ALightRoomWithNoIdleTimeRecoversFromAHeavyStep) {
+  const auto room = room_tracked_whole(10'000);
+  if (!room) GTEST_SKIP() << "writes are not tracked";
+  room->run([&] { room->writer.scatter(5000); });
+  bool hashed_at_once = false;
+  for (int count = 0; count < 1000 && !hashed_at_once; ++count) {
+    room->capture.settle(Deadline(Capture::kCatchUp));
+    hashed_at_once = room->run([&] { room->writer.scatter(2); }).has_value();
+  }
+  EXPECT_TRUE(hashed_at_once);
+}
+
+TEST(Capture, WithoutTrackingEvenALightStepIsLeftToTheIdleTime) {
+  Captured room(4096, Tracking::kScan);
+  for (int count = 0; count < 1000; ++count) {
+    ASSERT_EQ(room.run([&] { room.writer.scatter(2); }), std::nullopt);
+    if (count % 100 == 0) room.wait_for_idle_scan();
+    room.capture.settle(Deadline(Capture::kCatchUp));
+  }
+}
+
+TEST(Capture, SeesWritesBySystemCallsAndOtherThreads) {
+  Captured room(1000);
+  room.check([&] { ASSERT_EQ(getentropy(&room.world.bytes()[500'000], 16), 0); });
+  room.check([&] { std::thread([&] { room.writer.scatter(20); }).join(); });
+}
+
+TEST(Capture, TheAuditFindsAWriteThatTrackingCannotSee) {
+  const auto room = room_tracked_whole(1000);
+  if (!room) GTEST_SKIP() << "writes are not tracked";
+  const std::span<char> world = room->world.bytes();
+  world[world.size() * 3 / 4] = 1;
+  PageMap(world).protect(0, world.size() / kPageBytes);
+  for (int count = 0; count < 10'000 && room->capture.tracks_writes(); ++count) room->run([] {});
+  EXPECT_FALSE(room->capture.tracks_writes());
+  room->check([] {});
+}
+
+void capture_without(int system_call) {
+  scmp_filter_ctx filter = seccomp_init(SCMP_ACT_ALLOW);
+  TICKREC_ASSERT(seccomp_rule_add(filter, SCMP_ACT_ERRNO(EPERM), system_call, 0) == 0);
+  TICKREC_ASSERT(seccomp_load(filter) == 0);
+  Captured room(1000);
+  for (int count = 0; count < 20; ++count) room.check([&] { room.writer.step(); });
+  _exit(room.capture.tracks_writes() || testing::Test::HasFailure() ? 1 : 0);
+}
+
+TEST(CaptureDeathTest, FallsBackToScanningAndSaysSoOnce) {
+  const auto one_line_with_a_remedy = testing::MatchesRegex("[^\n]*not tracked[^\n]*use [^\n]*\n");
+  EXPECT_EXIT(capture_without(SCMP_SYS(userfaultfd)), testing::ExitedWithCode(0),
+              one_line_with_a_remedy);
+  EXPECT_EXIT(capture_without(SCMP_SYS(perf_event_open)), testing::ExitedWithCode(0),
+              one_line_with_a_remedy);
+}
+
+}  // namespace
+}  // namespace tickrec::capture

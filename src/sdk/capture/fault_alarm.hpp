@@ -1,0 +1,29 @@
+#pragma once
+
+#include <functional>
+
+#include "base/fd.hpp"
+
+namespace tickrec::capture {
+
+// Interrupts the thread that made it after every kPeriod of its page faults. The signal follows a
+// fault in user code, so it never interrupts a system call. One to a process.
+class FaultAlarm {
+ public:
+  static constexpr int kPeriod = 64;
+
+  // `ring` runs in a signal handler. Throws kSystem, with the remedy, where this is not allowed.
+  explicit FaultAlarm(std::function<void()> ring);
+  FaultAlarm(const FaultAlarm&) = delete;
+  FaultAlarm& operator=(const FaultAlarm&) = delete;
+  ~FaultAlarm();
+
+  // This thread's page faults so far. Safe in a signal handler.
+  static int64_t faults();
+
+ private:
+  std::function<void()> ring_;
+  Fd counter_;
+};
+
+}  // namespace tickrec::capture

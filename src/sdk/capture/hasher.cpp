@@ -1,0 +1,58 @@
+#include "sdk/capture/hasher.hpp"
+
+#include "base/error.hpp"
+
+namespace tickrec::capture {
+
+Hasher::Hasher(std::span<char> world, Tracking tracking) : Hasher(world, {}, {}, tracking) {
+  reset();
+}
+
+Hasher::Hasher(std::span<char> world, std::span<const char> before, StateHash hash,
+               Tracking tracking)
+    : world_(world),
+      before_(before),
+      page_hashes_(world.size() / kPageBytes),
+      is_known_(page_hashes_.size(), before.empty()),
+      sum_(static_cast<uint64_t>(hash)) {
+  try {
+    if (tracking == Tracking::kAutomatic) tracker_.emplace(world).protect(0, page_hashes_.size());
+  } catch (const Error&) {
+    tracker_.reset();  // Scanning gives the same hashes.
+  }
+}
+
+StateHash Hasher::update(std::span<const WriteTracker::Run> parts) {
+  // After a heavy step, reading every page again costs less than a fault for each written one.
+  const bool heavy = changed_.size() > page_hashes_.size() / 10;
+  const auto then = heavy ? WriteTracker::Then::kLeaveOpen : WriteTracker::Then::kProtect;
+  changed_.clear();
+  for (const WriteTracker::Run& part : parts) {
+    const auto runs =
+        tracker_ ? tracker_->written(then, part.first, part.end) : std::span(&part, 1);
+    for (const WriteTracker::Run& run : runs) {
+      for (size_t page = run.first; page < run.end; ++page) rehash(page);
+    }
+  }
+  return hash();
+}
+
+StateHash Hasher::reset() {
+  changed_.clear();
+  if (tracker_) tracker_->protect(0, page_hashes_.size());
+  for (size_t page = 0; page < page_hashes_.size(); ++page) rehash(page);
+  return hash();
+}
+
+void Hasher::rehash(size_t page) {
+  const uint64_t hash = hash_page(&world_[page * kPageBytes], page);
+  if (!is_known_[page]) page_hashes_[page] = hash_page(&before_[page * kPageBytes], page);
+  is_known_[page] = true;
+  const uint64_t difference = hash - page_hashes_[page];
+  if (difference == 0) return;
+  page_hashes_[page] += difference;
+  sum_ += difference;
+  changed_.push_back(page);
+}
+
+}  // namespace tickrec::capture

@@ -1,0 +1,156 @@
+#include "sdk/capture/mirror.hpp"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "sdk/capture/capture.hpp"
+#include "sdk/capture/page_sender.hpp"
+#include "sdk/capture/scratch_world.hpp"
+#include "sdk/capture/test_writer.hpp"
+
+namespace tickrec::capture {
+namespace {
+
+using namespace std::chrono_literals;
+
+class MirrorTest : public testing::Test {
+ protected:
+  static constexpr size_t kPages = 5 * kBlockPages + 7;
+
+  void step(const std::function<void()>& game) {
+    capture_.begin_step();
+    game();
+    capture_.end_step();
+    hashes_[++step_] = *capture_.settle();
+  }
+
+  // Has the transfer filled, and takes it.
+  std::optional<Step> catch_up(Mirror& mirror) {
+    if (const std::optional<Step> step = mirror.catch_up()) return step;
+    await_transfer();
+    return mirror.catch_up();
+  }
+  void await_transfer() {
+    ASSERT_TRUE(
+        filled_.wait_until([&] { return transfer_->state == PageTransfer::State::kFull; }, 10min));
+  }
+
+  void expect_exact_checkpoints(const Mirror& mirror) {
+    for (const Step step : mirror.steps()) {
+      std::vector<char> bytes(kPages * kPageBytes);
+      for (size_t block = 0; block < block_count(kPages); ++block) {
+        const std::span<char> rest = std::span(bytes).subspan(block * kBlockBytes);
+        mirror.read_block(step, block, rest.first(std::min(rest.size(), kBlockBytes)));
+      }
+      ASSERT_EQ(hash_from_scratch(bytes), hashes_.at(step)) << "step " << step.number();
+    }
+  }
+
+  Step step_;
+  std::unique_ptr<Bulletin> bulletin_ = std::make_unique<Bulletin>();
+  ScratchWorld world_{kPages * kPageBytes};
+  std::unique_ptr<PageTransfer> transfer_ = std::make_unique<PageTransfer>();
+  Mapping space_{MemoryFile("transfer", kPages* kPageBytes), Mapping::Access::kReadWrite};
+  Bell filled_;
+  PageSender filler_{world_.bytes(), *bulletin_, *transfer_, space_.bytes(), filled_};
+  Bell scanned_;
+  Capture capture_{world_.memory(), step_, *bulletin_, Tracking::kAutomatic,
+                   [this](Step) { scanned_.ring(); }};
+  TestWriter writer_{world_.bytes(), 5};
+  std::map<Step, StateHash> hashes_{{step_, *capture_.settle()}};
+};
+
+TEST_F(MirrorTest, KeepsEachCheckpointOfTheRecentPast) {
+  Mirror mirror(*transfer_, space_.bytes(), {.steps = 20, .undo_bytes = limits::kWorldBytes});
+  EXPECT_EQ(catch_up(mirror), Step(0));
+  for (int count = 1; count <= 100; ++count) {
+    step([&] { writer_.step(); });
+    if (count % 5 == 0) catch_up(mirror);
+  }
+  EXPECT_THAT(mirror.steps(),
+              testing::ElementsAre(Step(80), Step(85), Step(90), Step(95), Step(100)));
+  expect_exact_checkpoints(mirror);
+  EXPECT_THROW(mirror.block_hashes(Step(75)), Error);
+}
+
+TEST_F(MirrorTest, MakesNoCheckpointInMidStep) {
+  Mirror mirror(*transfer_, space_.bytes(), {.steps = 20, .undo_bytes = limits::kWorldBytes});
+  step([&] {
+    for (int count = 0; count < 20; ++count, std::this_thread::sleep_for(1ms)) {
+      EXPECT_EQ(mirror.catch_up(), std::nullopt);
+    }
+  });
+}
+
+TEST_F(MirrorTest, ATransferThatIsTakenLateStillShowsItsStep) {
+  Mirror mirror(*transfer_, space_.bytes(), {.steps = 20, .undo_bytes = limits::kWorldBytes});
+  mirror.catch_up();
+  await_transfer();
+  step([&] { writer_.scatter(1000); });
+  EXPECT_EQ(mirror.catch_up(), Step(0));
+  EXPECT_EQ(catch_up(mirror), Step(1));
+  expect_exact_checkpoints(mirror);
+}
+
+TEST_F(MirrorTest, ANewMirrorIgnoresWhatAnEarlierOneAskedFor) {
+  const Mirror::Limits limits{.steps = 20, .undo_bytes = limits::kWorldBytes};
+  step([&] { writer_.scatter(1000); });
+  Mirror earlier(*transfer_, space_.bytes(), limits);
+  catch_up(earlier);
+  step([&] { writer_.scatter(3); });
+  earlier.catch_up();
+  await_transfer();
+  Mirror mirror(*transfer_, space_.bytes(), limits);
+  EXPECT_EQ(catch_up(mirror), Step(2));
+  expect_exact_checkpoints(mirror);
+}
+
+TEST_F(MirrorTest, DropsTheOldestWhenMemoryIsShort) {
+  Mirror mirror(*transfer_, space_.bytes(), {.steps = 1000, .undo_bytes = 3000});
+  for (int count = 0; count < 10; ++count) {
+    step([&] { writer_.scatter(100); });
+    catch_up(mirror);
+  }
+  EXPECT_THAT(mirror.steps(), testing::ElementsAre(Step(8), Step(9), Step(10)));
+  EXPECT_EQ(mirror.dropped(), 7U);
+  expect_exact_checkpoints(mirror);
+}
+
+TEST_F(MirrorTest, RecoversWhenItMissesAChange) {
+  Mirror mirror(*transfer_, space_.bytes(), {.steps = 20, .undo_bytes = limits::kWorldBytes});
+  catch_up(mirror);
+  capture_.begin_step();
+  world_.bytes()[0] = 1;
+  capture_.end_step();
+  ++step_;
+  // A scan that was cut off could post the change again, after it has been taken away.
+  ASSERT_TRUE(scanned_.wait_until([&] { return bulletin_->hash_of(step_).has_value(); }, 10min));
+  hashes_[step_] = *capture_.settle();
+  bulletin_->take_changed(0);
+  EXPECT_EQ(catch_up(mirror), std::nullopt);
+  EXPECT_EQ(catch_up(mirror), Step(1));
+  expect_exact_checkpoints(mirror);
+}
+
+TEST_F(MirrorTest, EachCheckpointShowsOneStepWhileTheGameRunsOn) {
+  Mirror mirror(*transfer_, space_.bytes(), {.steps = 1'000'000, .undo_bytes = 64 * limits::kMiB});
+  std::atomic<int> made = 0;
+  {
+    const std::jthread uplink([&](const std::stop_token& stop) {
+      for (std::optional<Step> last; !stop.stop_requested(); std::this_thread::sleep_for(20us)) {
+        const std::optional<Step> step = mirror.catch_up();
+        if (step && std::exchange(last, step) != step) ++made;
+      }
+    });
+    while (made < 100) {
+      step([&] { writer_.step(); });
+      std::this_thread::sleep_for(writer_.below(200) * 1us);
+    }
+  }
+  EXPECT_THAT(mirror.steps(), testing::Not(testing::IsEmpty()));
+  expect_exact_checkpoints(mirror);
+}
+
+}  // namespace
+}  // namespace tickrec::capture

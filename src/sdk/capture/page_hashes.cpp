@@ -1,0 +1,160 @@
+#include "sdk/capture/page_hashes.hpp"
+
+#include <algorithm>
+
+#include "sdk/capture/page_hash.hpp"
+
+namespace tickrec::capture {
+namespace {
+
+constexpr auto kRelaxed = std::memory_order_relaxed;
+
+// One thread reads this much in under a third of a 33 ms step.
+constexpr size_t kBytesPerScanner = 96 * limits::kMiB;
+
+}  // namespace
+
+PageHashes::PageHashes(std::span<const char> world, Bulletin& bulletin,
+                       std::function<void(Step)> on_scanned)
+    : world_(world),
+      bulletin_(bulletin),
+      on_scanned_(std::move(on_scanned)),
+      blocks_(block_count(world.size() / kPageBytes)),
+      hashes_(world.size() / kPageBytes),
+      offered_(hashes_.size()) {
+  mark_stale(0, hashes_.size());
+  const size_t count = std::min<size_t>(world.size() / kBytesPerScanner + 1, usable_processors());
+  for (size_t first = 0; first < count; ++first) {
+    // As nice as the tick thread and no nicer: hashing outranks compression, uploads and re-runs.
+    scanners_.push_back(start_background_thread(
+        "tickrec-scan", 0,
+        [this, first, count](const std::stop_token& stop) { serve_scans(first, count, stop); }));
+  }
+}
+
+PageHashes::~PageHashes() {
+  for (std::jthread& scanner : scanners_) scanner.request_stop();
+  bell_.ring();
+}
+
+std::optional<StateHash> PageHashes::hash() const {
+  if (stale_pages_ > 0) return std::nullopt;
+  return StateHash{sum_.load()};
+}
+
+void PageHashes::mark_stale(size_t first, size_t end) {
+  for (size_t index = first / kBlockPages; index < block_count(end); ++index) {
+    const size_t start = index * kBlockPages;
+    const PageSet pages = first_pages(end - start) & ~first_pages(std::max(first, start) - start);
+    const PageSet before = blocks_[index].stale;
+    blocks_[index].stale.store(before | pages, kRelaxed);
+    stale_pages_ += std::popcount(pages & ~before);
+  }
+}
+
+void PageHashes::refresh(Deadline deadline) {
+  for (size_t block = 0; block < blocks_.size() && stale_pages_ > 0; ++block) {
+    if (stale(block) == 0) continue;
+    if (deadline.passed()) return;
+    PageSet changed = 0;
+    for_each_page(block, stale(block), [&](size_t page) {
+      const uint64_t hash = hash_page(&world_[page * kPageBytes], page);
+      if (hash == hashes_[page]) return;
+      changed |= PageSet{1} << page % kBlockPages;
+      accept(block, page, hash);
+    });
+    if (changed != 0) bulletin_.post_changed(block, changed);
+    mark_fresh(block);
+  }
+}
+
+bool PageHashes::audit(size_t page) const {
+  const bool is_stale = (stale(page / kBlockPages) >> page % kBlockPages & 1) != 0;
+  return is_stale || hashes_[page] == hash_page(&world_[page * kPageBytes], page);
+}
+
+void PageHashes::start_scan(Step step) {
+  scanned_step_ = step;
+  yield_request_.ask(Whereabouts::now());
+  ++scan_;
+  bell_.ring();
+}
+
+void PageHashes::end_scan() {
+  if (scan_ % 2 == 0) return;
+  const uint32_t scan = scan_++;
+  for (size_t block = 0; block < blocks_.size(); ++block) {
+    if (blocks_[block].offered_in != scan || stale(block) == 0) continue;
+    for_each_page(block, blocks_[block].offered_pages,
+                  [&](size_t page) { accept(block, page, offered_[page]); });
+    mark_fresh(block);
+  }
+}
+
+void PageHashes::next_step() {
+  for (Block& block : blocks_) block.changed_before = std::exchange(block.changed, 0);
+}
+
+void PageHashes::accept(size_t block, size_t page, uint64_t hash) {
+  sum_.store(sum_.load(kRelaxed) + hash - hashes_[page].load(kRelaxed), kRelaxed);
+  hashes_[page].store(hash, kRelaxed);
+  blocks_[block].changed |= PageSet{1} << page % kBlockPages;
+}
+
+void PageHashes::mark_fresh(size_t block) {
+  stale_pages_ -= std::popcount(stale(block));
+  blocks_[block].stale.store(0, kRelaxed);
+}
+
+// A scanning thread takes no lock and changes no mapping, so its being starved delays nobody.
+void PageHashes::serve_scans(size_t first_block, size_t stride, const std::stop_token& stop) {
+  for (uint32_t served = 0;;) {
+    const uint32_t rung = bell_.count();
+    if (stop.stop_requested()) return;
+    const uint32_t scan = scan_;
+    if (scan % 2 == 0 || scan == served) {
+      bell_.wait(rung);
+      continue;
+    }
+    served = scan;
+    if (yield_request_.is_owed(Whereabouts::now()))
+      std::this_thread::sleep_for(YieldRequest::kLength);
+    for (size_t block = first_block; block < blocks_.size() && scan_ == scan; block += stride) {
+      offer(block, scan);
+    }
+    post_if_complete(scan);
+  }
+}
+
+void PageHashes::offer(size_t block, uint32_t scan) {
+  PageSet changed = 0;
+  uint64_t difference = 0;
+  for_each_page(block, stale(block), [&](size_t page) {
+    const uint64_t hash = hash_page(&world_[page * kPageBytes], page);
+    const uint64_t before = hashes_[page].load(kRelaxed);
+    if (hash == before) return;
+    offered_[page] = hash;
+    changed |= PageSet{1} << page % kBlockPages;
+    difference += hash - before;
+  });
+  if (changed != 0) bulletin_.post_changed(block, changed);
+  blocks_[block].offered_pages.store(changed, kRelaxed);
+  blocks_[block].offered_difference.store(difference, kRelaxed);
+  blocks_[block].offered_in = scan;
+}
+
+// The hash is posted at once, rather than when the next step begins, since a mark may be waiting
+// for it and a checkpoint can only be copied in what is left of the idle time.
+void PageHashes::post_if_complete(uint32_t scan) {
+  const Step step = scanned_step_;
+  uint64_t sum = sum_;
+  for (const Block& block : blocks_) {
+    if (block.offered_in != scan) return;
+    sum += block.offered_difference;
+  }
+  if (scan_ != scan) return;
+  bulletin_.post_hash(Bulletin::kScanner, step, StateHash{sum});
+  on_scanned_(step);
+}
+
+}  // namespace tickrec::capture

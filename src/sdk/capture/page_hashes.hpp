@@ -1,0 +1,83 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "sdk/capture/bulletin.hpp"
+#include "sdk/capture/threads.hpp"
+#include "sdk/capture/yield_request.hpp"
+
+namespace tickrec::capture {
+
+// The hash of every page, and which of them are stale. The tick thread marks pages stale after a
+// step, and then either hashes them itself or leaves them to scanning threads for the idle time.
+//
+// It never waits for those threads. They only offer results, block by block, each labelled with the
+// scan that it belongs to. The tick thread ends the scan before the next step, takes what has been
+// offered by then, and ignores what comes later, which may have seen the world in mid-step.
+class PageHashes {
+ public:
+  // Every page starts stale. `on_scanned` is called, on a scanning thread, when the threads have
+  // finished a step's hash and posted it.
+  PageHashes(std::span<const char> world, Bulletin& bulletin, std::function<void(Step)> on_scanned);
+  ~PageHashes();
+
+  size_t blocks() const { return blocks_.size(); }
+  size_t stale_pages() const { return stale_pages_; }
+  // Nothing while any page is stale.
+  std::optional<StateHash> hash() const;
+
+  // Pages from `first` up to, but not including, `end`.
+  void mark_stale(size_t first, size_t end);
+  // Hashes stale pages on this thread.
+  void refresh(Deadline deadline);
+  // Whether a page still has its hash, if it is not stale.
+  bool audit(size_t page) const;
+
+  // Between these two, the world must not be written and nothing else here may be called.
+  void start_scan(Step step);
+  void end_scan();
+
+  // Starts a new entry in each block's history. Call it once a step, before marking pages stale.
+  void next_step();
+  // The pages of a block that the last step changed, and those that the last two both changed.
+  PageSet changed(size_t block) const { return blocks_[block].changed; }
+  PageSet hot(size_t block) const { return changed(block) & blocks_[block].changed_before; }
+  PageSet stale(size_t block) const { return blocks_[block].stale; }
+
+ private:
+  struct Block {
+    std::atomic<PageSet> stale;
+    PageSet changed = 0;
+    PageSet changed_before = 0;
+
+    // A scanning thread's offer. The changed pages' hashes are in offered_.
+    std::atomic<uint32_t> offered_in;
+    std::atomic<PageSet> offered_pages;
+    std::atomic<uint64_t> offered_difference;
+  };
+
+  void accept(size_t block, size_t page, uint64_t hash);
+  void mark_fresh(size_t block);
+  void serve_scans(size_t first_block, size_t stride, const std::stop_token& stop);
+  void offer(size_t block, uint32_t scan);
+  void post_if_complete(uint32_t scan);
+
+  const std::span<const char> world_;
+  Bulletin& bulletin_;
+  const std::function<void(Step)> on_scanned_;
+
+  std::vector<Block> blocks_;
+  std::vector<std::atomic<uint64_t>> hashes_;
+  std::vector<uint64_t> offered_;
+  std::atomic<uint64_t> sum_ = 0;
+  size_t stale_pages_ = 0;
+
+  std::atomic<uint32_t> scan_ = 0;  // Odd while a scan is open.
+  std::atomic<Step> scanned_step_;
+  YieldRequest yield_request_;
+  Bell bell_;
+  std::vector<std::jthread> scanners_;
+};
+
+}  // namespace tickrec::capture

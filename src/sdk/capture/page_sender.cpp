@@ -1,0 +1,104 @@
+#include "sdk/capture/page_sender.hpp"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+namespace tickrec::capture {
+namespace {
+
+// Against one scanner, this gets a sixth of a processor.
+constexpr int kNiceness = 7;
+constexpr Duration kRetry = std::chrono::milliseconds(2);
+constexpr size_t kSlotsAlwaysKept = 256;
+
+// This races with the game on purpose, as a seqlock's reader does: the caller finds out afterwards
+// whether a step has begun. tools/tsan-suppressions.txt names it.
+void copy_live_page(char* to, const char* page) {
+  std::memcpy(to, page, kPageBytes);
+  std::atomic_thread_fence(std::memory_order_acquire);
+}
+
+}  // namespace
+
+PageSender::PageSender(std::span<const char> world, Bulletin& bulletin, PageTransfer& transfer,
+                       std::span<char> space, Bell& filled)
+    : world_(world),
+      bulletin_(bulletin),
+      transfer_(transfer),
+      space_(space),
+      filled_(filled),
+      suspect_(block_count(world.size() / kPageBytes)),
+      errand_("tickrec-transfer", [this] { work(); }, kNiceness, &transfer.asked) {}
+
+void PageSender::fill_unasked() {
+  transfer_.wants_every_page = true;
+  transfer_.state = PageTransfer::State::kAsked;
+  work();
+}
+
+void PageSender::work() {
+  const std::scoped_lock lock(mutex_);
+  if (transfer_.state != PageTransfer::State::kAsked) return;
+  if (!std::exchange(is_filling_, true)) {
+    std::fill_n(transfer_.pages.begin(), suspect_.size(), 0);
+    transfer_.time_to_fill = {};
+    slots_used_ = 0;
+  }
+  const Duration start = thread_cpu_time();
+  const bool is_full = catch_up();
+  transfer_.time_to_fill += thread_cpu_time() - start;
+  if (!is_full) {
+    std::this_thread::sleep_for(kRetry);
+    return errand_.ask();
+  }
+  is_filling_ = false;
+  transfer_.state = PageTransfer::State::kFull;
+  filled_.ring();
+  free_spare_slots();
+}
+
+bool PageSender::catch_up() {
+  const Step step = bulletin_.begun();
+  const std::optional<StateHash> hash = bulletin_.hash_of(step);
+  if (!hash) return false;
+  if (transfer_.wants_every_page.exchange(false)) {
+    for (size_t block = 0; block < suspect_.size(); ++block) {
+      suspect_[block] = first_pages(world_.size() / kPageBytes - block * kBlockPages);
+    }
+  }
+  for (size_t count = 0; count < suspect_.size(); ++count) {
+    PageSet& pages = suspect_[next_block_];
+    pages |= bulletin_.take_changed(next_block_);
+    copy(next_block_, pages);
+    // What was copied while a step ran may be of no step at all, so it stays suspect.
+    if (bulletin_.begun() != step) return false;
+    pages = 0;
+    next_block_ = (next_block_ + 1) % suspect_.size();
+  }
+  transfer_.step = step;
+  transfer_.hash = *hash;
+  transfer_.has_every_page = slots_used_ == world_.size() / kPageBytes;
+  return true;
+}
+
+void PageSender::copy(size_t block, PageSet pages) {
+  for_each_page(block, pages & ~transfer_.pages[block],
+                [&](size_t page) { transfer_.slots[page] = slots_used_++; });
+  transfer_.pages[block] |= pages;
+  for_each_page(block, pages, [&](size_t page) {
+    copy_live_page(&space_[transfer_.slots[page] * kPageBytes], &world_[page * kPageBytes]);
+  });
+}
+
+void PageSender::free_spare_slots() {
+  const size_t kept = std::max(kSlotsAlwaysKept, 2 * slots_used_);
+  if (slots_touched_ > kept) {
+    madvise(&space_[kept * kPageBytes], (slots_touched_ - kept) * kPageBytes, MADV_REMOVE);
+  }
+  slots_touched_ = std::clamp(slots_touched_, slots_used_, kept);
+}
+
+}  // namespace tickrec::capture

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "sdk/capture/page_transfer.hpp"
+
+namespace tickrec::capture {
+
+// The room's end of a PageTransfer: a thread that gives way to hashing, and never holds up a step.
+// When asked, it copies changed pages while the room is idle, over as many steps as it takes to
+// catch up.
+class PageSender {
+ public:
+  // `space` is the transfer's. It rings `filled` whenever the transfer has become full.
+  PageSender(std::span<const char> world, Bulletin& bulletin, PageTransfer& transfer,
+             std::span<char> space, Bell& filled);
+
+  // Puts the whole world on the transfer, on this thread, before any mirror asks. It must be
+  // hashed.
+  void fill_unasked();
+
+ private:
+  void work();
+  // Returns whether it had copied everything before the next step began.
+  bool catch_up();
+  void copy(size_t block, PageSet pages);
+  void free_spare_slots();
+
+  const std::span<const char> world_;
+  Bulletin& bulletin_;
+  PageTransfer& transfer_;
+  const std::span<char> space_;
+  Bell& filled_;
+
+  std::mutex mutex_;  // fill_unasked() works on its caller's thread. No step takes this.
+  std::vector<PageSet> suspect_;  // May differ from the transfer, whatever the bulletin says.
+  size_t next_block_ = 0;
+  bool is_filling_ = false;
+  size_t slots_used_ = 0;
+  size_t slots_touched_ = 0;
+  Errand errand_;
+};
+
+}  // namespace tickrec::capture

@@ -1,0 +1,127 @@
+#include "sdk/capture/threads.hpp"
+
+#include <linux/futex.h>
+#include <pthread.h>
+#include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <climits>
+#include <csignal>
+#include <utility>
+
+#include "sdk/capture/mapping.hpp"
+
+namespace tickrec::capture {
+namespace {
+
+// Since Linux 6.12, a thread that asks for long time slices gives way at once to any that wakes,
+// and still gets its full share. Work that must be done by the next step keeps the usual ones, or
+// it would queue behind every uplink and re-run. Failure only loses these preferences.
+void become_background(int niceness) {
+  struct {
+    uint32_t size = sizeof *this;
+    uint32_t policy = SCHED_BATCH;
+    uint64_t flags = 0;
+    int32_t niceness = 0;
+    uint32_t priority = 0;
+    uint64_t slice_ns = 0;
+    uint64_t deadline_ns = 0;
+    uint64_t period_ns = 0;
+  } attributes{.niceness = nice(0) + niceness, .slice_ns = niceness > 0 ? 5'000'000U : 0};
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+class SignalStack {
+ public:
+  SignalStack() {
+    const stack_t stack{.ss_sp = memory_.bytes().data(), .ss_size = memory_.bytes().size()};
+    if (sigaltstack(&stack, nullptr) != 0) fail_errno("set up a stack for signals");
+  }
+  ~SignalStack() {
+    const stack_t none{.ss_flags = SS_DISABLE};
+    sigaltstack(&none, nullptr);
+  }
+
+ private:
+  Mapping memory_{64 * kPageBytes};
+};
+
+}  // namespace
+
+Duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+unsigned usable_processors() {
+  cpu_set_t allowed;
+  return sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
+}
+
+std::jthread start_thread(const char* name, std::function<void(std::stop_token)> work) {
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  std::jthread thread([name, work = std::move(work)](std::stop_token stop) {
+    pthread_setname_np(pthread_self(), name);
+    work(std::move(stop));
+  });
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return thread;
+}
+
+std::jthread start_background_thread(const char* name, int niceness,
+                                     std::function<void(std::stop_token)> work) {
+  return start_thread(name, [niceness, work = std::move(work)](std::stop_token stop) {
+    become_background(niceness);
+    work(std::move(stop));
+  });
+}
+
+void ensure_signal_stack() {
+  stack_t current{};
+  if (sigaltstack(nullptr, &current) == 0 && (current.ss_flags & SS_DISABLE) == 0) return;
+  thread_local const SignalStack stack;
+}
+
+void Bell::ring() {
+  ++count_;
+  syscall(SYS_futex, &count_, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
+}
+
+void Bell::wait(uint32_t seen, Duration timeout) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(timeout);
+  const timespec limit{seconds.count(), std::chrono::nanoseconds(timeout - seconds).count()};
+  syscall(SYS_futex, &count_, FUTEX_WAIT, seen, &limit, nullptr, 0);
+}
+
+bool Bell::wait_until(const std::function<bool()>& condition, Duration patience) {
+  for (const Clock::time_point end = Clock::now() + patience;;) {
+    const uint32_t seen = count();
+    if (condition()) return true;
+    const Clock::time_point now = Clock::now();
+    if (now >= end) return false;
+    wait(seen, end - now);
+  }
+}
+
+Errand::Errand(const char* name, std::function<void()> work, int niceness, Bell* bell)
+    : bell_(bell != nullptr ? *bell : own_bell_),
+      thread_(start_background_thread(name, niceness,
+                                      [this, work = std::move(work)](const std::stop_token& stop) {
+                                        for (uint32_t served = 0;; bell_.wait(served)) {
+                                          const uint32_t asked = bell_.count();
+                                          if (stop.stop_requested()) return;
+                                          if (std::exchange(served, asked) != asked) work();
+                                        }
+                                      })) {}
+
+Errand::~Errand() {
+  thread_.request_stop();
+  bell_.ring();
+}
+
+}  // namespace tickrec::capture

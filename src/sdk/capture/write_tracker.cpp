@@ -1,0 +1,40 @@
+#include "sdk/capture/write_tracker.hpp"
+
+#include <fcntl.h>
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "sdk/capture/not_allowed.hpp"
+
+namespace tickrec::capture {
+namespace {
+
+// Linux 6.7 interfaces that Debian 12's headers lack.
+constexpr uint64_t kProtectShared = 1 << 12;
+constexpr uint64_t kProtectUnpopulated = 1 << 13;
+constexpr uint64_t kProtectAsync = 1 << 15;
+
+}  // namespace
+
+WriteTracker::WriteTracker(std::span<char> world) : PageMap(world) {
+  faults_ = Fd(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY)));
+  if (!faults_) {
+    not_allowed("userfaultfd", "in a container, use the seccomp profile that ships with tickrec");
+  }
+  uffdio_api api{.api = UFFD_API, .features = kProtectShared | kProtectUnpopulated | kProtectAsync};
+  if (ioctl(faults_.get(), UFFDIO_API, &api) != 0) {
+    not_allowed("asynchronous write protection", "use Linux 6.7 or later");
+  }
+  uffdio_register range{.range = {address_of(0), world.size()}, .mode = UFFDIO_REGISTER_MODE_WP};
+  if (ioctl(faults_.get(), UFFDIO_REGISTER, &range) != 0) fail_errno("track writes to the world");
+}
+
+void WriteTracker::lift(size_t first, size_t end) const {
+  uffdio_writeprotect request{.range = {address_of(first), (end - first) * kPageBytes},
+                              .mode = UFFDIO_WRITEPROTECT_MODE_DONTWAKE};
+  TICKREC_ASSERT(ioctl(faults_.get(), UFFDIO_WRITEPROTECT, &request) == 0);
+}
+
+}  // namespace tickrec::capture

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "sdk/capture/page_map.hpp"
+
+namespace tickrec::capture {
+
+// Lists the pages that were written, with no help from the writer.
+//
+// Pages are write-protected by asynchronous userfaultfd (Linux 6.7). The first write to one costs a
+// page fault, which the kernel resolves by itself by lifting that page's protection.
+class WriteTracker : public PageMap {
+ public:
+  // Protects nothing yet. Throws kSystem, with the remedy, where this is not allowed.
+  explicit WriteTracker(std::span<char> world);
+
+  // Ends the protection of the pages from `first` up to, but not including, `end`, which then count
+  // as written. Any thread may call it, and it is safe in a signal handler.
+  void lift(size_t first, size_t end) const;
+
+ private:
+  Fd faults_;
+};
+
+}  // namespace tickrec::capture

@@ -1,0 +1,1 @@
+tickrec_library(client LINKS tickrec_format tickrec_room_end tickrec_os)

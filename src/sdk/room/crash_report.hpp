@@ -1,0 +1,19 @@
+#pragma once
+
+#include "sdk/shared_memory/shared.hpp"
+
+namespace tickrec::room {
+
+// While this lives, a fatal signal leaves its number and a backtrace in shared memory, for the
+// uplink to put in a mark. The signal then goes on to whatever would have had it. A call to exit()
+// counts as a clean end. One to a process.
+class CrashReport {
+ public:
+  // The uplink learns of the process's death when `lifeline` closes, so no forked child keeps that.
+  CrashReport(shared_memory::Shared& shared, int lifeline);
+  CrashReport(const CrashReport&) = delete;
+  CrashReport& operator=(const CrashReport&) = delete;
+  ~CrashReport();
+};
+
+}  // namespace tickrec::room

@@ -1,0 +1,217 @@
+#include "sdk/room/live_room.hpp"
+
+#include <fcntl.h>
+
+#include "base/mark_id.hpp"
+#include "base/text.hpp"
+#include "game/runtime/exchange.hpp"
+
+namespace tickrec::room {
+namespace {
+
+// As much as a usual step needs for its actions, or for its messages.
+constexpr size_t kUsualBufferBytes = 128 * limits::kKiB;
+
+std::string text_of(const char* text) { return text != nullptr ? text : ""; }
+
+// Throws kInvalid if it is past `limit`. `what` is a subject, such as "the note".
+std::string limited(std::string_view what, const char* text, uint64_t limit = limits::kNameBytes) {
+  limits::check_bytes(what, text != nullptr ? std::strlen(text) : 0, limit);
+  return text_of(text);
+}
+
+// The uplink may be started again after the server has changed its folder.
+std::string absolute(const std::string& path) { return std::filesystem::absolute(path).string(); }
+
+std::string game_path(const tickrec_room_options& options) {
+  const std::string path = limited("the game's path", options.game, PATH_MAX);
+  if (path.empty()) fail(Cause::kInvalid, "a room needs a game; set options.game to its library");
+  return absolute(path);
+}
+
+shared_memory::SessionStart describe_session(const tickrec_room_options& options,
+                                             const game::Game& game) {
+  limits::check_bytes("the config", options.config_size, limits::kConfigBytes);
+  const auto since_1970 = std::chrono::system_clock::now().time_since_epoch();
+  shared_memory::SessionStart start{
+      .session = SessionId(shared_memory::random_bytes(SessionId::kSize)),
+      .game_path = game_path(options),
+      .seed = options.seed,
+      .config = Bytes(BytesView(static_cast<const char*>(options.config), options.config_size)),
+      .room_name = limited("the room's name", options.room_name),
+      .map_name = limited("the map's name", options.map_name),
+      .steps_per_second = options.steps_per_second,
+      .checkpoint_steps = options.checkpoint_steps,
+      .started_unix_ms = std::chrono::floor<std::chrono::milliseconds>(since_1970).count()};
+  if (start.steps_per_second == 0) start.steps_per_second = std::max(game.steps_per_second(), 1U);
+  if (start.checkpoint_steps == 0) start.checkpoint_steps = (start.steps_per_second - 1) / 2 + 1;
+  if (!text_of(options.world_file).empty()) start.first_step = Step(options.parent_step);
+  if (!text_of(options.parent_session).empty()) {
+    start.parent = SessionId::parse(options.parent_session);
+  }
+  return start;
+}
+
+std::vector<std::string> uplink_command(const tickrec_room_options& options) {
+  if (options.recording != TICKREC_RECORD) return {};
+  std::vector<std::string> command{find_tickrec(text_of(options.program)), "uplink"};
+  if (command[0].find('/') != std::string::npos) command[0] = absolute(command[0]);
+  const auto pass_on = [&](const char* flag, const std::string& path) {
+    if (!path.empty()) command.insert(command.end(), {flag, absolute(path)});
+  };
+  pass_on("--config", text_of(options.settings));
+  pass_on("--folder", text_of(options.folder));
+  return command;
+}
+
+capture::Memory restored_world(const std::string& path) {
+  const capture::MemoryFile file(
+      Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open the world in " + printable(path)));
+  if (file.size() == 0 || file.size() % ingame::kWorldGrainBytes != 0) {
+    fail(Cause::kInvalid, "{} is not a whole world; write it again", printable(path));
+  }
+  const capture::Mapping restored(file, capture::Mapping::Access::kRead);
+  capture::Memory memory(game::kWorldAddress, file.size());
+  std::ranges::copy(restored.bytes(), memory.bytes().begin());
+  return memory;
+}
+
+// A virtual machine's first use of a page can take 10 ms, so that is not left to the first step.
+void use_the_start_of(void* buffer) {
+  for (size_t at = 0; at < kUsualBufferBytes; at += capture::kPageBytes) {
+    volatile char& byte = static_cast<char*>(buffer)[at];
+    byte = +byte;
+  }
+}
+
+Bytes salt_of(const tickrec_press& press) {
+  Bytes salt;
+  for (const uint64_t part : {uint64_t{press.client}, press.number, press.step}) {
+    ByteWriter(salt).fixed(part);
+  }
+  return salt;
+}
+
+}  // namespace
+
+LiveRoom::LiveRoom(const tickrec_room_options& asked)
+    : resume_(Resume::from_environment(asked)),
+      game_(game_path(resume_ ? resume_->options() : asked)) {
+  const tickrec_room_options& options = resume_ ? resume_->options() : asked;
+  Recording::Options recording{.start = describe_session(options, game_),
+                               .unpaced = options.unpaced,
+                               .uplink_command = uplink_command(options)};
+  shared_memory::SessionStart& start = recording.start;
+  step_ = start.first_step;
+
+  game::Outgoing outgoing;
+  if (const std::string world_file = text_of(options.world_file); !world_file.empty()) {
+    memory_.emplace(restored_world(world_file));
+    game_.resume();
+  } else {
+    memory_.emplace(game::kWorldAddress, game_.world_bytes(start.config));
+    outgoing = game_.create(memory_->bytes().size(), start.seed, start.config);
+  }
+  take_messages(outgoing);
+  prepare_buffers();
+  start.world_bytes = memory_->bytes().size();
+  if (options.recording == TICKREC_OFF) return;
+
+  if (options.on_hash != nullptr) {
+    recording.on_hash = [options](Step step, std::optional<StateHash> hash) {
+      const auto value = static_cast<uint64_t>(hash.value_or(StateHash{}));
+      options.on_hash(options.context, step.number(), hash ? &value : nullptr);
+    };
+  }
+  recording_ = std::make_unique<Recording>(std::move(recording), *memory_, outgoing.digest);
+  if (link() != nullptr) session_ = link()->shared().session.hex();
+}
+
+void LiveRoom::require_own() const {
+  if (is_inherited())
+    fail(Cause::kRefused, "a forked child cannot use its parent's room; open it after the fork");
+}
+
+void LiveRoom::prepare_buffers() {
+  ingame::Exchange& exchange = ingame::exchange();
+  use_the_start_of(exchange.actions);
+  use_the_start_of(exchange.input);
+  use_the_start_of(exchange.output);
+  actions_.resize(kUsualBufferBytes);
+  actions_.clear();
+}
+
+void LiveRoom::add(const Action& action) {
+  limits::check_bytes("the action", action.data.size(), limits::kActionBytes);
+  const size_t before = actions_.size();
+  append_action(actions_, action);
+  const size_t after = actions_.size();
+  if (after > limits::kStepBytes) actions_.resize(before);
+  limits::check_bytes("the step's input", after, limits::kStepBytes);
+}
+
+void LiveRoom::step() {
+  require_own();
+  if (ended_) fail(Cause::kRefused, "the room has ended, and cannot step; open a new one");
+  if (replay() != nullptr) actions_ = replay()->next_actions();
+  const Step step = step_.load() + 1;
+  if (recording_) recording_->before_step(step, actions_);
+  step_ = step;
+  game::Outgoing outgoing;
+  try {
+    outgoing = game_.step(step, actions_);
+  } catch (const Error& error) {
+    ended_ = true;
+    if (recording_) recording_->on_game_failed(error.what());
+    throw;
+  }
+  if (recording_) recording_->after_step(outgoing.digest);
+  actions_.clear();
+  take_messages(outgoing);
+}
+
+void LiveRoom::take_messages(const game::Outgoing& outgoing) {
+  messages_.clear();
+  for (const game::Message& message : game::unpack_messages(outgoing.packed)) {
+    messages_.push_back({message.client, message.data.data(), message.data.size()});
+  }
+}
+
+bool LiveRoom::finish(capture::Duration patience) {
+  ended_ = true;
+  return recording() == nullptr || recording_->finish(patience);
+}
+
+shared_memory::RoomEnd* LiveRoom::link() const {
+  return recording() != nullptr && recording_->is_kept() ? &recording_->link() : nullptr;
+}
+
+void LiveRoom::mark(const tickrec_press& press) {
+  require_own();
+  if (link() == nullptr) fail(Cause::kRefused, "this room is not recorded, so it cannot be marked");
+  const shared_memory::SessionStart& start = recording_->start();
+  if (const StepRange run{start.first_step, step_}; !run.contains(Step(press.step))) {
+    fail(Cause::kInvalid, "step {} cannot be marked: this room has run {}", press.step, run);
+  }
+  if (press.tag_count > limits::kTags) {
+    fail(Cause::kInvalid, "the mark has {} tags; the limit is {}", press.tag_count, limits::kTags);
+  }
+  shared_memory::Press checked{.mark = derive_mark_id(link()->shared().session, salt_of(press)),
+                               .salt = salt_of(press),
+                               .client = press.client,
+                               .number = press.number,
+                               .step = Step(press.step),
+                               .lead_steps = press.lead_steps,
+                               .note = limited("the note", press.note, limits::kNoteBytes),
+                               .tester = limited("the tester's name", press.tester)};
+  for (const char* tag : std::span(press.tags, press.tag_count)) {
+    checked.tags.push_back(limited("a tag", tag));
+  }
+  if (ended_) {
+    fail(Cause::kRefused, "the room has ended; use: tickrec mark {} --step {}", session_,
+         press.step);
+  }
+  link()->press(checked);
+}
+
+}  // namespace tickrec::room

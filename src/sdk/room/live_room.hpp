@@ -1,0 +1,58 @@
+#pragma once
+
+#include "game/loader/game.hpp"
+#include "sdk/room/recording.hpp"
+#include "sdk/room/resume.hpp"
+#include "tickrec/room.h"
+
+namespace tickrec::room {
+
+// A game, its world and its recording: what stands behind tickrec/room.h, whose contracts hold here
+// too. Failures are thrown.
+class LiveRoom {
+ public:
+  explicit LiveRoom(const tickrec_room_options& asked);
+  ~LiveRoom() { finish({}); }
+
+  void add(const Action& action);
+  void step();
+  std::span<const tickrec_room_message> messages() const { return messages_; }
+  // Null unless the room is replaying a recording for clients to watch.
+  Resume* replay() const { return resume_ && resume_->is_replay() ? resume_.get() : nullptr; }
+  bool finish(capture::Duration patience);
+
+  // ---- Any thread ----
+  Step step_number() const { return step_; }
+  const std::string& session() const { return session_; }
+  void mark(const tickrec_press& press);
+  // A forked child has this object, but neither the world nor the threads. What it shares with the
+  // uplink is still its parent's, so it must neither use the room nor destroy it.
+  bool is_inherited() const { return getpid() != opened_by_; }
+  // Null if recording is off, or the room is inherited.
+  Recording* recording() const { return is_inherited() ? nullptr : recording_.get(); }
+  // Null unless the session is being kept.
+  shared_memory::RoomEnd* link() const;
+
+ private:
+  void require_own() const;
+  void prepare_buffers();
+  void take_messages(const game::Outgoing& outgoing);
+
+  const pid_t opened_by_ = getpid();
+  std::unique_ptr<Resume> resume_;
+  game::Game game_;
+  std::optional<capture::Memory> memory_;
+  std::unique_ptr<Recording> recording_;
+  std::string session_;
+
+  std::atomic<Step> step_;
+  std::atomic<bool> ended_ = false;
+  Bytes actions_;
+  std::vector<tickrec_room_message> messages_;
+};
+
+}  // namespace tickrec::room
+
+struct tickrec_room : tickrec::room::LiveRoom {
+  using LiveRoom::LiveRoom;
+};

@@ -1,0 +1,113 @@
+#include "sdk/room/recording.hpp"
+
+namespace tickrec::room {
+namespace {
+
+using namespace std::chrono_literals;
+using Phase = shared_memory::RoomState::Phase;
+
+// An unpaced room waits this long for an uplink that does not respond, and then sheds after all.
+constexpr capture::Duration kUnpacedPatience = 5s;
+
+}  // namespace
+
+Recording::Recording(Options options, const capture::Memory& memory, MessageDigest messages)
+    : options_(std::move(options)),
+      link_(options_.start, memory.bytes(), options_.unpaced),
+      shared_(link_.shared()),
+      writer_(shared_.steps),
+      capture_(memory, options_.start.first_step, shared_.bulletin, capture::Tracking::kAutomatic,
+               [this](Step step) {
+                 link_.on_settled(step);
+                 scanned_.ring();
+               }),
+      step_(options_.start.first_step),
+      chain_(first_chain(options_.start.seed, options_.start.config)) {
+  shared_.counters.tracks_writes = capture_.tracks_writes();
+  // The counters span two pages at most, and the first step must find both there.
+  capture::touch(&shared_.counters.steps_by_added.back());
+  follow_tick_thread();
+  log({});
+  writer_.finish(messages);
+  settle(capture_.settle());
+  if (options_.uplink_command.empty()) return;
+  link_.offer_first_checkpoint();
+  crash_report_.emplace(shared_, link_.answer_fd());
+  keeper_.emplace(options_.uplink_command, link_.descriptors(), shared_);
+}
+
+void Recording::before_step(Step step, BytesView actions) {
+  const capture::Duration began = capture::thread_cpu_time();
+  follow_tick_thread();
+  if (!settled_) settle(capture_.settle(capture::Deadline(capture::Capture::kCatchUp)));
+  step_ = step;
+  log(actions);
+  shared_.stepping_since = capture::Clock::now();
+  added_ = capture::thread_cpu_time() - began;
+  capture_.begin_step(added_);
+}
+
+void Recording::after_step(MessageDigest messages) {
+  const capture::Duration began = capture::thread_cpu_time();
+  writer_.finish(messages);
+  shared_.stepping_since = capture::Clock::time_point();
+  std::optional<StateHash> hash = capture_.end_step();
+  if (!hash && options_.unpaced) hash = capture_.settle();
+  shared_.counters.tracks_writes = capture_.tracks_writes();
+  shared_.counters.count_step(added_ + capture_.added_during_step() +
+                              (capture::thread_cpu_time() - began));
+  if (hash) settle(hash);
+  if (options_.unpaced && keeper_) wait_for_checkpoint();
+}
+
+bool Recording::await_hash(capture::Duration patience) {
+  return settled_ ||
+         scanned_.wait_until([&] { return shared_.bulletin.hash_of(step_).has_value(); }, patience);
+}
+
+void Recording::on_game_failed(std::string_view reason) {
+  settled_ = true;
+  shared_.backtrace.set(reason.substr(0, shared_.backtrace.bytes.size()));
+  link_.end(Phase::kCrashed);
+}
+
+bool Recording::finish(capture::Duration patience) {
+  if (!settled_) settle(capture_.settle());
+  link_.end(Phase::kExited);
+  return !keeper_ || keeper_->wait_until_done(patience);
+}
+
+void Recording::log(BytesView actions) {
+  settled_ = false;
+  if (options_.uplink_command.empty()) return;
+  const Chain before = std::exchange(chain_, next_chain(chain_, step_, actions));
+  bool logged = false;
+  if (!should_log || should_log(step_)) logged = writer_.begin(step_, actions, before, chain_);
+  if (!logged) ++shared_.counters.unlogged_steps;
+}
+
+void Recording::settle(std::optional<StateHash> hash) {
+  settled_ = true;
+  writer_.settle(hash);
+  if (!hash) ++shared_.counters.unhashed_steps;
+  if (keeper_) link_.on_settled(step_);
+  if (options_.on_hash) options_.on_hash(step_, hash);
+}
+
+// A server may open its room on one thread and step it on another.
+void Recording::follow_tick_thread() {
+  if (std::exchange(tick_thread_, std::this_thread::get_id()) == std::this_thread::get_id()) return;
+  capture::ensure_signal_stack();
+  shared_.tick_thread = gettid();
+}
+
+void Recording::wait_for_checkpoint() {
+  if (step_.number() % options_.start.checkpoint_steps != 0) return;
+  // An uplink that missed the last one is frozen, and is not waited for until it makes one again.
+  if (step_ - shared_.newest_checkpoint.load() > 2 * options_.start.checkpoint_steps) return;
+  shared_.checkpoint_wanted.ring();
+  shared_.checkpoint_made.wait_until([&] { return shared_.newest_checkpoint.load() >= step_; },
+                                     kUnpacedPatience);
+}
+
+}  // namespace tickrec::room

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "sdk/capture/capture.hpp"
+#include "sdk/room/crash_report.hpp"
+#include "sdk/room/uplink_keeper.hpp"
+#include "sdk/shared_memory/room_end.hpp"
+
+namespace tickrec::room {
+
+// All that recording adds around a game's step: the log, the hash, and the time they take.
+class Recording {
+ public:
+  struct Options {
+    shared_memory::SessionStart start;
+    bool unpaced = false;
+    std::vector<std::string> uplink_command;  // If empty, steps are hashed but nothing is kept.
+    std::function<void(Step, std::optional<StateHash>)> on_hash;
+  };
+
+  // Records the world as it is now as the session's first step, which sent `messages`.
+  Recording(Options options, const capture::Memory& memory, MessageDigest messages);
+
+  void before_step(Step step, BytesView actions);
+  void after_step(MessageDigest messages);
+  // Returns whether the last step has its hash within `patience`.
+  bool await_hash(capture::Duration patience);
+  // The game gave up in mid-step, which ends the session as a crash does.
+  void on_game_failed(std::string_view reason);
+  // Returns whether the uplink saved everything within `patience`.
+  bool finish(capture::Duration patience);
+
+  // ---- Any thread ----
+  bool is_kept() const { return keeper_.has_value(); }
+  const shared_memory::SessionStart& start() const { return options_.start; }
+  shared_memory::RoomEnd& link() { return link_; }
+  pid_t uplink_pid() const { return keeper_ ? keeper_->pid() : 0; }
+
+  // Empty, unless test_hooks.cpp is linked.
+  std::function<bool(Step)> should_log;
+
+ private:
+  void log(BytesView actions);
+  void settle(std::optional<StateHash> hash);
+  void follow_tick_thread();
+  void wait_for_checkpoint();
+
+  const Options options_;
+  shared_memory::RoomEnd link_;
+  shared_memory::Shared& shared_;
+  shared_memory::StepWriter writer_;
+  capture::Bell scanned_;
+  capture::Capture capture_;
+  std::optional<CrashReport> crash_report_;
+  std::optional<UplinkKeeper> keeper_;
+
+  Step step_;
+  Chain chain_;
+  bool settled_ = false;  // Whether step_ has had its hash logged, or been given up on.
+  capture::Duration added_{};
+  std::thread::id tick_thread_;
+};
+
+}  // namespace tickrec::room

@@ -1,0 +1,9 @@
+#include "sdk/room/live_room.hpp"
+
+void tickrec_room_lose_log(tickrec_room* room) {
+  if (tickrec::room::Recording* recording = room->recording()) {
+    recording->should_log = [lost = room->step_number() + 1](tickrec::Step step) {
+      return step != lost;
+    };
+  }
+}

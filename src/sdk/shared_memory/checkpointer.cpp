@@ -1,0 +1,201 @@
+#include "sdk/shared_memory/checkpointer.hpp"
+
+#include <malloc.h>
+
+#include <algorithm>
+
+namespace tickrec::shared_memory {
+namespace {
+
+using namespace std::chrono_literals;
+
+static_assert(format::kChunkBytes == capture::kBlockBytes);
+
+// On top of the uplink's own. Against one scanner, this gets a tenth of a processor.
+constexpr int kNiceness = 7;
+// A mark's default window, and a margin for a press that is slow to arrive.
+constexpr uint64_t kSecondsKept = 40;
+// Costly checkpoints come up to this many times less often, to stay near 1% of a processor.
+constexpr uint64_t kMostStretch = 4;
+constexpr int kRestPerCopyTime = 100;
+constexpr size_t kMostUrgentChunks = 32;
+constexpr size_t kChunksWorthTrimming = 64;
+
+capture::Mirror::Limits mirror_limits(const SessionStart& start) {
+  return {.steps = kSecondsKept * start.steps_per_second,
+          .undo_bytes = start.world_bytes / 4 + 24 * limits::kMiB};
+}
+
+}  // namespace
+
+Checkpointer::Checkpointer(Shared& shared, const SessionStart& start)
+    : shared_(shared),
+      start_(start),
+      mirror_(shared.transfer, shared.transfer_space(start.world_bytes), mirror_limits(start)) {
+  copy();
+  thread_ = capture::start_background_thread("tickrec-mirror", kNiceness,
+                                             [this](const std::stop_token& stop) { run(stop); });
+  urgent_thread_ = capture::start_thread("tickrec-urgent",
+                                         [this](const std::stop_token& stop) { run_urgent(stop); });
+}
+
+// The first thread may be waiting for the second.
+Checkpointer::~Checkpointer() {
+  thread_.request_stop();
+  shared_.checkpoint_wanted.ring();
+  thread_.join();
+  urgent_thread_.request_stop();
+  urgent_bell_.ring();
+}
+
+std::vector<Step> Checkpointer::steps() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Step> steps;
+  steps.reserve(chunk_hashes_.size());
+  for (const auto& [step, hashes] : chunk_hashes_) steps.push_back(step);
+  return steps;
+}
+
+void Checkpointer::confirm_base() {
+  if (!base_confirmed_.exchange(true)) shared_.checkpoint_wanted.ring();
+}
+
+void Checkpointer::want_checkpoint() {
+  if (!wanted_.exchange(true)) shared_.checkpoint_wanted.ring();
+}
+
+std::future<format::Packed> Checkpointer::pack(format::Piece::Kind kind, Step step,
+                                               const std::optional<format::Piece>& earlier,
+                                               const std::function<Bytes(const ObjectId&)>& read) {
+  Earlier basis;
+  if (earlier) basis.chunks = format::decode_manifest(read(ObjectId(earlier->objects(0)))).chunks;
+
+  std::unique_lock lock(mutex_);
+  // If it has left memory, the job will say so.
+  if (const auto found = chunk_hashes_.find(step); found != chunk_hashes_.end()) {
+    for (size_t index = 0; index < basis.chunks.size(); ++index) {
+      const format::Chunk& chunk = basis.chunks[index];
+      if (chunk.key && chunk.hash != found->second.at(index)) {
+        basis.keys[index] = {*chunk.key, read(chunk.key->id)};
+      }
+    }
+  }
+  lock.unlock();
+  const bool urgent =
+      kind == format::Piece::SHORTCUT && earlier && basis.keys.size() <= kMostUrgentChunks;
+  Job job([this, kind, step, basis = std::move(basis)] { return encode(kind, step, basis); });
+  return submit(std::move(job), urgent);
+}
+
+std::future<format::Packed> Checkpointer::submit(Job job, bool urgent) {
+  std::future<format::Packed> packed = job.get_future();
+  {
+    const std::lock_guard lock(mutex_);
+    (urgent ? urgent_jobs_ : jobs_).push_back(std::move(job));
+  }
+  (urgent ? urgent_bell_ : shared_.checkpoint_wanted).ring();
+  return packed;
+}
+
+void Checkpointer::run(const std::stop_token& stop) {
+  for (;;) {
+    const uint32_t rung = shared_.checkpoint_wanted.count();
+    if (stop.stop_requested()) return;
+    run_jobs(jobs_);
+    if (is_due()) copy();
+    shared_.checkpoint_wanted.wait(rung, time_until_due());
+  }
+}
+
+void Checkpointer::run_urgent(const std::stop_token& stop) {
+  for (uint32_t rung = 0;; urgent_bell_.wait(rung)) {
+    rung = urgent_bell_.count();
+    if (stop.stop_requested()) return;
+    run_jobs(urgent_jobs_);
+  }
+}
+
+void Checkpointer::run_jobs(Jobs& jobs) {
+  for (std::unique_lock lock(mutex_); !jobs.empty(); lock.lock()) {
+    Job job = std::move(jobs.front());
+    jobs.pop_front();
+    lock.unlock();
+    job();
+  }
+}
+
+// The second checkpoint overwrites the first in the transfer, where an uplink's crash cannot lose
+// it.
+bool Checkpointer::is_due() const {
+  return wanted_ || (base_confirmed_ && shared_.bulletin.begun() >= due_);
+}
+
+capture::Duration Checkpointer::time_until_due() const {
+  // The bell rings when the room has filled the transfer, and when a base is confirmed.
+  if (is_due() || !base_confirmed_) return 1s;
+  return capture::Duration(1s) * (due_ - shared_.bulletin.begun()) / start_.steps_per_second;
+}
+
+void Checkpointer::copy() {
+  const capture::Duration before = capture::thread_cpu_time();
+  const uint64_t dropped_before = mirror_.dropped();
+  std::unique_lock changing(mirror_mutex_);
+  const std::optional<Step> step = mirror_.catch_up();
+  changing.unlock();
+  spent_copying_ += capture::thread_cpu_time() - before;
+  shared_.counters.dropped_shortcuts += mirror_.dropped() - dropped_before;
+  {
+    const std::vector<Step> kept = mirror_.steps();
+    const std::lock_guard lock(mutex_);
+    std::erase_if(chunk_hashes_,
+                  [&](const auto& entry) { return kept.empty() || entry.first < kept.front(); });
+    if (!step) return;
+    const std::span<const uint64_t> hashes = mirror_.block_hashes(*step);
+    chunk_hashes_[*step].assign(hashes.begin(), hashes.end());
+  }
+
+  spent_copying_ += shared_.transfer.time_to_fill;
+  const uint64_t interval = start_.checkpoint_steps;
+  if (!wanted_.exchange(false)) {
+    shared_.counters.dropped_shortcuts += (*step - due_) / (interval * kMostStretch);
+  }
+  const uint64_t rest_steps =
+      std::exchange(spent_copying_, {}) * kRestPerCopyTime * start_.steps_per_second / 1s;
+  const uint64_t stretch =
+      shared_.unpaced ? 1 : std::clamp<uint64_t>(rest_steps / interval, 1, kMostStretch);
+  due_ = Step((step->number() / interval + stretch) * interval);
+  shared_.newest_checkpoint = *step;
+  shared_.checkpoint_made.ring();
+  // What was encoded has been stored by now, and malloc would keep its space for good.
+  if (chunks_encoded_.exchange(0) >= kChunksWorthTrimming) malloc_trim(0);
+}
+
+format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const Earlier& earlier) {
+  const std::shared_lock reading(mirror_mutex_);
+  const std::span<const uint64_t> hashes = mirror_.block_hashes(step);
+  format::CheckpointWriter writer(step, start_.world_bytes);
+  Bytes bytes;
+  const auto add_chunk = [&](size_t index) {
+    if (index < earlier.chunks.size() && earlier.chunks[index].hash == hashes[index]) {
+      return writer.reuse(earlier.chunks[index]);
+    }
+    ++chunks_encoded_;
+    bytes.resize(std::min(format::kChunkBytes, start_.world_bytes - index * format::kChunkBytes));
+    mirror_.read_block(step, index, bytes);
+    const auto key = earlier.keys.find(index);
+    writer.add(bytes, hashes[index], key == earlier.keys.end() ? nullptr : &key->second);
+  };
+  size_t next = 0;
+  const auto finish = [&] {
+    while (next < hashes.size()) add_chunk(next++);
+    return std::move(writer).finish(kind);
+  };
+  // A thread cannot raise its own priority, so it hands the rest over, and keeps the mirror still.
+  while (kind == format::Piece::BASE && next < hashes.size()) {
+    if (base_hurried_.exchange(false)) return submit(Job(finish), true).get();
+    add_chunk(next++);
+  }
+  return finish();
+}
+
+}  // namespace tickrec::shared_memory

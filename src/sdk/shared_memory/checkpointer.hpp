@@ -1,0 +1,74 @@
+#pragma once
+
+#include <future>
+#include <map>
+#include <mutex>
+#include <shared_mutex>
+
+#include "format/checkpoint.hpp"
+#include "sdk/capture/mirror.hpp"
+#include "sdk/shared_memory/shared.hpp"
+
+namespace tickrec::shared_memory {
+
+// Keeps a Mirror of the room's world up to date, and compresses its checkpoints on request. Both
+// happen on a thread that gives way to hashing. What a press waits for has a second thread: a small
+// shortcut, or the rest of a base.
+class Checkpointer {
+ public:
+  // The checkpoint that a room offers to its first uplink is made before this returns.
+  Checkpointer(Shared& shared, const SessionStart& start);
+  ~Checkpointer();
+
+  std::vector<Step> steps() const;
+  void confirm_base();
+  void want_checkpoint();
+  void hurry_base() { base_hurried_ = true; }
+
+  // As RoomFeed::pack. `read` is called before this returns.
+  std::future<format::Packed> pack(format::Piece::Kind kind, Step step,
+                                   const std::optional<format::Piece>& earlier,
+                                   const std::function<Bytes(const ObjectId&)>& read);
+
+ private:
+  // What a new checkpoint may build on.
+  struct Earlier {
+    std::vector<format::Chunk> chunks;
+    std::map<size_t, format::CheckpointWriter::Key> keys;  // Of the chunks that have changed.
+  };
+
+  using Job = std::packaged_task<format::Packed()>;
+  using Jobs = std::deque<Job>;  // Bounded by waiting callers.
+
+  std::future<format::Packed> submit(Job job, bool urgent);
+  void run(const std::stop_token& stop);
+  void run_urgent(const std::stop_token& stop);
+  void run_jobs(Jobs& jobs);
+  bool is_due() const;
+  capture::Duration time_until_due() const;
+  void copy();
+  format::Packed encode(format::Piece::Kind kind, Step step, const Earlier& earlier);
+
+  Shared& shared_;
+  const SessionStart start_;
+
+  std::shared_mutex mirror_mutex_;  // Only copy() changes the mirror.
+  capture::Mirror mirror_;
+  Step due_;
+  capture::Duration spent_copying_{};
+  std::atomic<size_t> chunks_encoded_ = 0;  // Since the last checkpoint.
+  std::atomic<bool> wanted_ = true;
+  std::atomic<bool> base_confirmed_ = false;
+  std::atomic<bool> base_hurried_ = false;
+
+  mutable std::mutex mutex_;  // Held only to read or change the three below.
+  std::map<Step, std::vector<uint64_t>> chunk_hashes_;
+  Jobs jobs_;
+  Jobs urgent_jobs_;
+
+  capture::Bell urgent_bell_;
+  std::jthread thread_;
+  std::jthread urgent_thread_;
+};
+
+}  // namespace tickrec::shared_memory

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <unordered_set>
+
+#include "sdk/shared_memory/blob.hpp"
+#include "sdk/shared_memory/messages.hpp"
+
+namespace tickrec::shared_memory {
+
+// F8 presses and their answers, in shared memory, so that they outlive any one uplink. Nothing here
+// takes a lock. All zeroes is empty.
+//
+// A slot keeps its answer until it is needed again, so a press that is sent again after it was
+// answered gets the same answer.
+class PressTable {
+ public:
+  static constexpr size_t kSlots = 1024;
+
+  // ---- The room, on any thread ----
+
+  enum class Added { kNew, kPending, kAnswered, kFull };
+  Added add(const Press& press);
+  std::optional<std::pair<Press, Answer>> take_answer();
+
+  // ---- The uplink ----
+
+  // The presses that wait for an answer, but for those whose key() is in `known`.
+  std::vector<Press> pending(const std::unordered_set<uint64_t>& known) const;
+  void answer(const MarkId& mark, const Answer& answer);
+  static uint64_t key(const MarkId& mark);
+
+ private:
+  struct Slot {
+    Blob<1536> answer;
+    Blob<14 * 1024> press;
+  };
+
+  // Each is a key() plus a state, so that one exchange checks both.
+  std::array<std::atomic<uint64_t>, kSlots> labels_;
+  std::atomic<uint32_t> next_;
+  std::array<Slot, kSlots> slots_;
+};
+
+}  // namespace tickrec::shared_memory

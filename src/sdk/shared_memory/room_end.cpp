@@ -1,0 +1,71 @@
+#include "sdk/shared_memory/room_end.hpp"
+
+#include <sys/socket.h>
+
+namespace tickrec::shared_memory {
+
+RoomEnd::RoomEnd(const SessionStart& start, std::span<const char> world, bool unpaced)
+    : file_("tickrec-link", sizeof(Shared) + world.size()),
+      filler_(world, shared().bulletin, shared().transfer, shared().transfer_space(world.size()),
+              shared().checkpoint_wanted) {
+  std::array<int, 2> sockets{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, sockets.data()) != 0) {
+    fail_errno("make a socket for the uplink");
+  }
+  room_socket_ = Fd(sockets[0]);
+  uplink_socket_ = Fd(sockets[1]);
+
+  shared().version = Shared::kVersion;
+  shared().start.set(encode(start));
+  shared().session = start.session;
+  shared().room_pid = getpid();
+  shared().unpaced = unpaced;
+}
+
+std::map<int, int> RoomEnd::descriptors() const {
+  return {{kSharedFd, file_.fd()}, {kSpoolFd, spool_.fd()}, {kDoorbellFd, uplink_socket_.get()}};
+}
+
+void RoomEnd::press(const Press& press) {
+  Step newest = newest_pressed_;
+  while (newest < press.step && !newest_pressed_.compare_exchange_weak(newest, press.step)) {
+  }
+  switch (shared().presses.add(press)) {
+    case PressTable::Added::kNew:
+      return ring_doorbell(room_socket_.get());
+    case PressTable::Added::kAnswered:
+      return ring_doorbell(uplink_socket_.get());
+    case PressTable::Added::kPending:
+      return;
+    case PressTable::Added::kFull:
+      fail(Cause::kRefused,
+           "{} presses are already pending, or have answers that the server has not read; press "
+           "again once some are saved",
+           PressTable::kSlots);
+  }
+}
+
+std::optional<std::pair<Press, Answer>> RoomEnd::take_answer() {
+  if (auto answered = shared().presses.take_answer()) return answered;
+  // An answer that came just before the doorbell was cleared will not ring again.
+  clear_doorbell(room_socket_.get());
+  return shared().presses.take_answer();
+}
+
+void RoomEnd::on_settled(Step step) const {
+  if (step <= newest_pressed_.load()) ring_doorbell(room_socket_.get());
+}
+
+void RoomEnd::end(RoomState::Phase phase) const {
+  auto running = RoomState::Phase::kRunning;
+  shared().ended.compare_exchange_strong(running, phase);
+  ring_doorbell(room_socket_.get());
+}
+
+std::optional<Ticket> RoomEnd::ticket(uint32_t client) const {
+  const std::string address(shared().intake_address.get());
+  if (address.empty()) return std::nullopt;
+  return Ticket{shared().session, client, shared().client_keys.issue(client), address};
+}
+
+}  // namespace tickrec::shared_memory

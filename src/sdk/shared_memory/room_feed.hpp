@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "format/records.hpp"
+#include "os/task.hpp"
+#include "sdk/shared_memory/messages.hpp"
+
+namespace tickrec::shared_memory {
+
+// A room, as its uplink sees it. SharedFeed is the real one; a simulation fakes it.
+// No call waits for the room. What is not confirmed or answered is offered to the next uplink too.
+class RoomFeed {
+ public:
+  virtual ~RoomFeed() = default;
+
+  virtual const SessionStart& start() const = 0;
+  // Once this says exited or crashed, read_steps() and read_presses() have all there will be.
+  virtual RoomState state() = 0;
+  virtual RoomStats stats() const = 0;
+
+  // ---- The log ----
+
+  // The records not read before, in order, each once it is final. A missing number is a gap. After
+  // a crash, the last may be a step that never finished.
+  virtual std::vector<StepRecord> read_steps() = 0;
+  // The step that is running now, for the mark of a hang. It will be read again if it ends.
+  virtual std::optional<StepRecord> unfinished_step() = 0;
+  // The records up to `step` are safe elsewhere, and their space can be used again.
+  virtual void confirm(Step step) = 0;
+
+  // ---- Marks ----
+
+  // The unanswered presses not read before.
+  virtual std::vector<Press> read_presses() = 0;
+  // Ends a press. Until then, the tester sees it as pending. Unknown marks are ignored.
+  virtual void answer(const MarkId& mark, const Answer& answer) = 0;
+
+  // ---- Checkpoints ----
+
+  // The steps of the checkpoints in memory, oldest first: one every 0.5 to 2 s of the last 40.
+  // Each shows exactly that step, whose hash was logged. The session's first step is among them
+  // whenever an uplink starts, until one calls confirm_base() or want_checkpoint().
+  virtual std::vector<Step> checkpoints() const = 0;
+  // A base is safe in the spool. Until then, checkpoints are made only on request.
+  virtual void confirm_base() = 0;
+  // Asks for a checkpoint as soon as the room has idle time, such as after a gap.
+  virtual void want_checkpoint() = 0;
+
+  // Gives the content of one of `earlier`'s objects.
+  using ReadObject = std::function<Bytes(const ObjectId&)>;
+  // Turns one of checkpoints() into a piece of `kind`, compressing in the background. The piece may
+  // name objects of `earlier`, usually the base before it; only the others come with it. `read` is
+  // called only before the first suspension. Throws kUnavailable if the checkpoint has left memory.
+  virtual os::Task<format::Packed> pack(format::Piece::Kind kind, Step step,
+                                        std::optional<format::Piece> earlier, ReadObject read) = 0;
+  // A press waits for the base that is being packed, so the rest of that is no background work.
+  virtual void hurry_base() = 0;
+
+  // ---- Clients ----
+
+  // Where clients upload to; empty until set. It outlives the uplink, so that a new one can listen
+  // where the tickets already point.
+  virtual std::string intake_address() const = 0;
+  virtual void set_intake_address(std::string_view address) = 0;
+  // The key in the ticket that the room gave to `client`, if it gave one.
+  virtual std::optional<ClientKey> client_key(uint32_t client) const = 0;
+};
+
+}  // namespace tickrec::shared_memory

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <csignal>
+
+#include "sdk/capture/bulletin.hpp"
+#include "sdk/capture/page_transfer.hpp"
+#include "sdk/shared_memory/client_keys.hpp"
+#include "sdk/shared_memory/counters.hpp"
+#include "sdk/shared_memory/press_table.hpp"
+#include "sdk/shared_memory/step_ring.hpp"
+
+namespace tickrec::shared_memory {
+
+// The descriptors that a room passes to its uplink, by their numbers there.
+enum Inherited : int {
+  kSharedFd = 3,  // A memory file that holds a Shared.
+  kSpoolFd,
+  kDoorbellFd,  // A socket. A byte either way means "look", and its end means the room is gone.
+};
+
+// All that a room and its uplink share. It starts as a file of zeroes and is never constructed.
+// Whatever either side needs after a crash of the other is here.
+struct Shared {
+  // Change it with any change to this layout, or to messages.hpp.
+  static constexpr uint64_t kVersion = 0x3230'6b6e'696c'7274;  // "trlink02"
+
+  uint64_t version;
+
+  // ---- Written by the room ----
+  Blob<96 * 1024> start;
+  pid_t room_pid;
+  std::atomic<pid_t> tick_thread;
+  bool unpaced;
+  std::atomic<capture::Clock::time_point> stepping_since;  // Zero between steps.
+  std::atomic<RoomState::Phase> ended;  // kRunning until the room says otherwise.
+  std::atomic<bool> exiting;            // The process called exit(), so its death is no crash.
+  std::atomic<int> signal;
+  Blob<16 * 1024> backtrace;
+
+  // ---- Written by the uplink ----
+  SessionId session;  // The room draws one, which its first uplink may replace before its hello.
+  std::atomic<bool> hello;
+  std::atomic<Step> newest_checkpoint;
+  capture::Bell checkpoint_made;
+  Blob<200> intake_address;
+
+  // ---- Written by both ----
+  capture::Bell checkpoint_wanted;  // Also rung when the transfer is full.
+  Counters counters;
+  capture::Bulletin bulletin;
+  capture::PageTransfer transfer;
+  ClientKeys client_keys;
+  PressTable presses;
+  StepRing steps;
+
+  // The transfer's space follows in the same file.
+  std::span<char> transfer_space(size_t world_bytes) {
+    return {reinterpret_cast<char*>(this + 1), world_bytes};
+  }
+};
+
+// The uplink sends this to a tick thread that seems hung, which answers with its backtrace. Unless
+// it has a handler, a process ignores it.
+constexpr int kBacktraceSignal = SIGURG;
+
+// Neither ever blocks.
+void ring_doorbell(int socket);
+// Returns false once the other end has closed.
+bool clear_doorbell(int socket);
+
+}  // namespace tickrec::shared_memory

@@ -1,0 +1,184 @@
+#include "sdk/shared_memory/shared_feed.hpp"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/resource.h>
+
+#include "os/offload.hpp"
+#include "sdk/shared_memory/checkpointer.hpp"
+
+namespace tickrec::shared_memory {
+namespace {
+
+using namespace std::chrono_literals;
+using Phase = RoomState::Phase;
+
+// Hashing outranks uploads. Against one scanner, this gets a third of a processor.
+constexpr int kUplinkNiceness = 3;
+constexpr capture::Duration kHangAfter = 10s;
+constexpr capture::Duration kBacktracePatience = 200ms;
+
+capture::MemoryFile checked_link_file(Fd fd) {
+  uint64_t version = 0;
+  if (pread(fd.get(), &version, sizeof version, 0) != sizeof version ||
+      version != Shared::kVersion) {
+    fail(Cause::kInvalid,
+         "an uplink is started by its room, through an SDK of the same version as this tickrec");
+  }
+  return capture::MemoryFile(std::move(fd));
+}
+
+class Feed final : public SharedFeed {
+ public:
+  Feed(os::Loop& loop, Descriptors descriptors)
+      : loop_(loop),
+        link_(checked_link_file(std::move(descriptors.shared)),
+              capture::Mapping::Access::kReadWrite),
+        shared_(*reinterpret_cast<Shared*>(link_.bytes().data())),
+        spool_(std::move(descriptors.spool)),
+        doorbell_(std::move(descriptors.doorbell)),
+        start_(decode_session_start(shared_.start.get())),
+        steps_(shared_.steps),
+        checkpointer_(shared_, start_) {
+    start_.session = shared_.session;
+  }
+
+  void name_session(const SessionId& session) override {
+    if (!shared_.hello) start_.session = shared_.session = session;
+  }
+
+  void hello() override { shared_.hello = true; }
+  int spool_fd() const override { return spool_.get(); }
+  int doorbell_fd() const override { return doorbell_.get(); }
+  void clear_doorbell() override { shared_memory::clear_doorbell(doorbell_.get()); }
+
+  const SessionStart& start() const override { return start_; }
+  RoomStats stats() const override { return shared_.counters.read(); }
+
+  RoomState state() override {
+    RoomState state{.phase = phase(), .step = shared_.bulletin.begun()};
+    if (state.phase == Phase::kCrashed) state.signal = shared_.signal;
+    if (state.phase == Phase::kCrashed || state.phase == Phase::kHung) {
+      state.backtrace = shared_.backtrace.get();
+    }
+    return state;
+  }
+
+  std::vector<StepRecord> read_steps() override {
+    const bool ended = ending() != Phase::kRunning;
+    std::vector<StepRecord> records;
+    while (std::optional<StepReader::Peeked> next = steps_.peek()) {
+      StepRecord& record = next->record;
+      // A scanning thread posts its hash before the tick thread logs it.
+      if (!next->settled && record.messages) record.hash = shared_.bulletin.hash_of(record.step);
+      if (!next->settled && !record.hash) {
+        if (!ended) break;
+        record.messages.reset();  // The room ended in this step, if only while hashing it.
+      }
+      records.push_back(std::move(record));
+      steps_.advance();
+    }
+    return records;
+  }
+
+  std::optional<StepRecord> unfinished_step() override {
+    StepReader ahead = steps_;
+    for (; std::optional<StepReader::Peeked> next = ahead.peek(); ahead.advance()) {
+      if (!next->record.messages) return std::move(next->record);
+    }
+    return std::nullopt;
+  }
+
+  void confirm(Step step) override { steps_.confirm(step); }
+
+  std::vector<Press> read_presses() override {
+    std::vector<Press> presses = shared_.presses.pending(known_presses_);
+    // Two threads that add one press at the same instant take a slot each.
+    std::erase_if(presses, [&](const Press& press) {
+      return !known_presses_.insert(PressTable::key(press.mark)).second;
+    });
+    return presses;
+  }
+
+  void answer(const MarkId& mark, const Answer& answer) override {
+    shared_.presses.answer(mark, answer);
+    known_presses_.erase(PressTable::key(mark));
+    ring_doorbell(doorbell_.get());
+  }
+
+  std::vector<Step> checkpoints() const override { return checkpointer_.steps(); }
+  void confirm_base() override { checkpointer_.confirm_base(); }
+  void want_checkpoint() override { checkpointer_.want_checkpoint(); }
+
+  os::Task<format::Packed> pack(format::Piece::Kind kind, Step step,
+                                std::optional<format::Piece> earlier, ReadObject read) override {
+    auto wait = [packed = checkpointer_.pack(kind, step, earlier, read).share()] {
+      return packed.get();
+    };
+    co_return co_await os::offload(loop_, std::move(wait));
+  }
+  void hurry_base() override { checkpointer_.hurry_base(); }
+
+  std::string intake_address() const override { return Bytes(shared_.intake_address.get()); }
+  void set_intake_address(std::string_view address) override {
+    limits::check_bytes("the intake's address", address.size(),
+                        shared_.intake_address.bytes.size());
+    shared_.intake_address.set(address);
+  }
+  std::optional<ClientKey> client_key(uint32_t client) const override {
+    return shared_.client_keys.find(client);
+  }
+
+ private:
+  // kRunning while the room may yet write something.
+  Phase ending() const {
+    pollfd socket{.fd = doorbell_.get()};
+    const bool gone = poll(&socket, 1, 0) == 1 && (socket.revents & POLLHUP) != 0;
+    const Phase said = shared_.ended;
+    if (!gone || said != Phase::kRunning) return said;
+    const bool between_steps = shared_.stepping_since.load() == capture::Clock::time_point();
+    return shared_.exiting && shared_.signal == 0 && between_steps ? Phase::kExited
+                                                                   : Phase::kCrashed;
+  }
+
+  Phase phase() {
+    if (const Phase ended = ending(); ended != Phase::kRunning) return ended;
+    const capture::Clock::time_point since = shared_.stepping_since;
+    const capture::Clock::time_point now = capture::Clock::now();
+    if (since == capture::Clock::time_point() || now - since < kHangAfter) return Phase::kRunning;
+    if (asked_for_backtrace_ < since) {
+      asked_for_backtrace_ = now;
+      tgkill(shared_.room_pid, shared_.tick_thread, kBacktraceSignal);
+    }
+    return now - asked_for_backtrace_ < kBacktracePatience ? Phase::kRunning : Phase::kHung;
+  }
+
+  os::Loop& loop_;
+  capture::Mapping link_;
+  Shared& shared_;
+  Fd spool_;
+  Fd doorbell_;
+  SessionStart start_;
+  StepReader steps_;
+  std::unordered_set<uint64_t> known_presses_;
+  capture::Clock::time_point asked_for_backtrace_;
+  Checkpointer checkpointer_;
+};
+
+}  // namespace
+
+std::unique_ptr<SharedFeed> SharedFeed::open(os::Loop& loop, Descriptors descriptors) {
+  return std::make_unique<Feed>(loop, std::move(descriptors));
+}
+
+std::unique_ptr<SharedFeed> SharedFeed::inherit(os::Loop& loop) {
+  // A Ctrl-C that ends the room must leave its uplink to save the rest. A session of its own would
+  // do that too, but could give its compression an equal share with the room's hashing.
+  setpgid(0, 0);
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kUplinkNiceness);
+  // Duplicates, since these numbers may belong to something else if no room started this process.
+  const auto copy = [](int fd) { return Fd(fcntl(fd, F_DUPFD_CLOEXEC, 0)); };
+  return open(loop, {copy(kSharedFd), copy(kSpoolFd), copy(kDoorbellFd)});
+}
+
+}  // namespace tickrec::shared_memory

@@ -1,0 +1,305 @@
+#include "sdk/shared_memory/shared_feed.hpp"
+
+#include <gmock/gmock.h>
+#include <poll.h>
+
+#include "format/checkpoint.hpp"
+#include "os/real_host.hpp"
+#include "sdk/capture/capture.hpp"
+#include "sdk/capture/scratch_world.hpp"
+#include "sdk/capture/test_writer.hpp"
+#include "sdk/shared_memory/room_end.hpp"
+
+namespace tickrec::shared_memory {
+namespace {
+
+using namespace std::chrono_literals;
+using Phase = RoomState::Phase;
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+
+bool readable(int fd) {
+  pollfd wanted{.fd = fd, .events = POLLIN};
+  return poll(&wanted, 1, 0) == 1;
+}
+
+Press press_of(uint64_t number) {
+  Bytes id;
+  ByteWriter(id).fixed((number + 1) * 0x9e3779b97f4a7c15);
+  return {.mark = MarkId(id + "id"), .number = number, .note = "no damage", .tags = {"a", "b"}};
+}
+
+// Both ends of a link in one process. The test plays the room's tick thread.
+class SharedFeedTest : public testing::Test {
+ protected:
+  SharedFeedTest() {
+    begin_record();
+    log_.finish({});
+    settle();
+    room_->offer_first_checkpoint();
+    start_uplink();
+  }
+
+  void start_uplink() {
+    feed_.reset();
+    const std::map<int, int> fds = room_->descriptors();
+    const auto copy = [&](int inherited) { return Fd(dup(fds.at(inherited))); };
+    feed_ = SharedFeed::open(real_.loop(), {copy(kSharedFd), copy(kSpoolFd), copy(kDoorbellFd)});
+    feed_->name_session(SessionId(random_bytes(SessionId::kSize)));
+    feed_->hello();
+  }
+
+  void begin_record() { log_.begin(step_, fmt::format("step {}", step_), {}, {}); }
+  void begin_step() {
+    ++step_;
+    begin_record();
+    capture_->begin_step();
+    writer_.step();
+  }
+  void settle() {
+    hashes_[step_] = *capture_->settle();
+    log_.settle(hashes_[step_]);
+  }
+  void step() {
+    begin_step();
+    log_.finish({});
+    capture_->end_step();
+    settle();
+  }
+  void kill_room() {
+    capture_.reset();
+    room_.reset();
+  }
+
+  void wait_for_checkpoint() {
+    while (feed_->checkpoints().empty() || feed_->checkpoints().back() != step_) {
+      feed_->want_checkpoint();
+      std::this_thread::sleep_for(200us);
+    }
+  }
+
+  format::Piece pack(format::Piece::Kind kind, Step step,
+                     const std::optional<format::Piece>& earlier) {
+    const auto read = [&](const ObjectId& id) { return objects_.at(id); };
+    const format::Packed packed = real_.run(feed_->pack(kind, step, earlier, read));
+    for (const format::Object& object : packed.objects) objects_[object.id()] = object.content();
+    return packed.piece;
+  }
+
+  StateHash hash_restored(const format::Piece& piece) {
+    const format::Manifest manifest =
+        format::decode_manifest(objects_.at(ObjectId(piece.objects(0))));
+    const auto content = [&](const auto& ref) { return ref ? objects_.at(ref->id) : Bytes(); };
+    Bytes world(manifest.world_bytes, '\0');
+    for (size_t index = 0; const format::Chunk& chunk : manifest.chunks) {
+      format::restore_chunk(content(chunk.key), content(chunk.delta),
+                            format::chunk_of(std::span(world), index++));
+    }
+    EXPECT_EQ(manifest.hash(), capture::hash_from_scratch(world));
+    return manifest.hash();
+  }
+
+  Step step_;
+  capture::ScratchWorld world_{300 * capture::kPageBytes};
+  capture::TestWriter writer_{world_.bytes(), 3};
+  std::optional<RoomEnd> room_{std::in_place,
+                               SessionStart{.seed = 9, .world_bytes = world_.bytes().size()},
+                               world_.bytes(), false};
+  StepWriter log_{room_->shared().steps};
+  std::optional<capture::Capture> capture_{std::in_place, world_.memory(), step_,
+                                           room_->shared().bulletin};
+  std::map<Step, StateHash> hashes_;
+  std::map<ObjectId, Bytes> objects_;
+  os::RealHost real_;
+  std::unique_ptr<SharedFeed> feed_;
+};
+
+auto at_step(uint64_t number) { return Field(&StepRecord::step, Step(number)); }
+
+TEST_F(SharedFeedTest, ANewUplinkGetsTheSameSessionAndWhatWasLeftUndone) {
+  const SessionId session = feed_->start().session;
+  step();
+  step();
+  room_->press(press_of(1));
+  room_->press(press_of(2));
+  EXPECT_THAT(feed_->read_steps(), ElementsAre(at_step(0), at_step(1), at_step(2)));
+  EXPECT_EQ(feed_->read_presses().size(), 2U);
+  feed_->confirm(Step(1));
+  feed_->answer(press_of(1).mark, {});
+
+  start_uplink();
+  EXPECT_EQ(feed_->start().session, session);
+  EXPECT_EQ(feed_->start().seed, 9U);
+  EXPECT_THAT(feed_->read_steps(), ElementsAre(at_step(2)));
+  EXPECT_THAT(feed_->read_presses(), ElementsAre(Field(&Press::number, 2)));
+}
+
+TEST_F(SharedFeedTest, EveryUplinkGetsTheFirstWorldUntilABaseIsConfirmed) {
+  for (int crashes = 0; crashes < 3; ++crashes) {
+    for (int count = 0; count < 40; ++count) step();
+    EXPECT_EQ(hash_restored(pack(format::Piece::BASE, Step(0), std::nullopt)), hashes_.at(Step(0)));
+    start_uplink();
+    ASSERT_THAT(feed_->checkpoints(), ElementsAre(Step(0)));
+  }
+  feed_->confirm_base();
+  while (feed_->checkpoints().back() != step_) std::this_thread::sleep_for(200us);
+}
+
+TEST_F(SharedFeedTest, TheStepThatCrashedIsReadWithItsActions) {
+  begin_step();
+  EXPECT_THAT(feed_->read_steps(), ElementsAre(at_step(0)));
+  EXPECT_EQ(feed_->unfinished_step()->actions, "step 1");
+  EXPECT_EQ(feed_->state().phase, Phase::kRunning);
+
+  kill_room();
+  EXPECT_EQ(feed_->state().phase, Phase::kCrashed);
+  EXPECT_THAT(feed_->read_steps(), ElementsAre(StepRecord{Step(1), "step 1"}));
+}
+
+TEST_F(SharedFeedTest, AStepThatWasHashedJustBeforeACrashKeepsItsHash) {
+  begin_step();
+  log_.finish({});
+  capture_->end_step();
+  capture_->settle();
+  kill_room();
+  EXPECT_EQ(feed_->read_steps().at(1).hash, capture::hash_from_scratch(world_.bytes()));
+}
+
+TEST_F(SharedFeedTest, AStepThatWasBeingHashedIsTheOneThatCrashed) {
+  begin_step();
+  log_.finish({});
+  kill_room();
+  EXPECT_EQ(feed_->read_steps().at(1), (StepRecord{Step(1), "step 1"}));
+}
+
+TEST_F(SharedFeedTest, AHeavyStepCanBeReadBeforeTheNextBegins) {
+  feed_->read_steps();
+  begin_step();
+  writer_.scatter(5000);
+  log_.finish({});
+  capture_->end_step();
+  std::vector<StepRecord> records;
+  while ((records = feed_->read_steps()).empty()) std::this_thread::sleep_for(200us);
+  EXPECT_EQ(records.at(0).hash, capture::hash_from_scratch(world_.bytes()));
+}
+
+TEST_F(SharedFeedTest, ACleanEndIsNoCrash) {
+  room_->end(Phase::kExited);
+  EXPECT_TRUE(readable(feed_->doorbell_fd()));
+  kill_room();
+  EXPECT_EQ(feed_->state().phase, Phase::kExited);
+}
+
+TEST_F(SharedFeedTest, APressSentAgainIsOneMarkAndIsAnsweredAgain) {
+  room_->press(press_of(1));
+  room_->press(press_of(1));
+  EXPECT_TRUE(readable(feed_->doorbell_fd()));
+  EXPECT_THAT(feed_->read_presses(), ElementsAre(Field(&Press::tags, ElementsAre("a", "b"))));
+  EXPECT_THAT(feed_->read_presses(), IsEmpty());
+  EXPECT_FALSE(room_->take_answer());
+
+  feed_->answer(press_of(1).mark, {.outcome = Answer::Outcome::kSaved, .holders = {"r1", "r2"}});
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_TRUE(readable(room_->answer_fd()));
+    EXPECT_THAT(room_->take_answer().value().second.holders, ElementsAre("r1", "r2"));
+    EXPECT_FALSE(room_->take_answer());
+    EXPECT_FALSE(readable(room_->answer_fd()));
+    room_->press(press_of(1));
+    EXPECT_THAT(feed_->read_presses(), IsEmpty());
+  }
+}
+
+TEST_F(SharedFeedTest, TooManyPendingPressesAreRefusedUntilOneIsAnswered) {
+  for (uint64_t number = 0; number < PressTable::kSlots; ++number) room_->press(press_of(number));
+  EXPECT_THROW(room_->press(press_of(5000)), Error);
+  feed_->answer(press_of(77).mark, {.text = std::string(10'000, 'x')});
+  EXPECT_EQ(room_->take_answer().value().first.number, 77U);
+  room_->press(press_of(5000));
+  EXPECT_EQ(feed_->read_presses().size(), PressTable::kSlots);
+}
+
+TEST_F(SharedFeedTest, PressesFromManyThreadsAreEachAnsweredOnce) {
+  constexpr uint64_t kThreads = 4;
+  constexpr uint64_t kEach = 1000;
+  std::vector<std::atomic<int>> answers(kThreads * kEach);
+  std::atomic<uint64_t> answered = 0;
+  std::vector<std::jthread> threads;
+  threads.reserve(kThreads);
+  for (uint64_t first = 0; first < answers.size(); first += kEach) {
+    threads.emplace_back([&, first] {
+      for (uint64_t sent = 0; answered < answers.size(); std::this_thread::yield()) {
+        if (sent < kEach && sent < answered / kThreads + 100)
+          room_->press(press_of(first + sent++));
+        if (const auto taken = room_->take_answer()) {
+          EXPECT_EQ(taken->second.text, std::to_string(taken->first.number));
+          ++answers.at(taken->first.number);
+          ++answered;
+        }
+      }
+    });
+  }
+  for (; answered < answers.size(); std::this_thread::yield()) {
+    for (const Press& press : feed_->read_presses()) {
+      feed_->answer(press.mark, {.text = std::to_string(press.number)});
+    }
+  }
+  EXPECT_TRUE(std::ranges::all_of(answers, [](int count) { return count == 1; }));
+}
+
+TEST_F(SharedFeedTest, EveryCheckpointRestoresToItsStepsHash) {
+  EXPECT_THAT(feed_->checkpoints(), ElementsAre(Step(0)));
+  format::Piece base = pack(format::Piece::BASE, Step(0), std::nullopt);
+  for (int round = 0; round < 20; ++round) {
+    for (int count = 0; count < 3; ++count) step();
+    wait_for_checkpoint();
+    if (round % 6 == 0) base = pack(format::Piece::BASE, step_, base);
+  }
+  ASSERT_GT(feed_->checkpoints().size(), 5U);
+  for (const Step step : feed_->checkpoints()) {
+    EXPECT_EQ(hash_restored(pack(format::Piece::SHORTCUT, step, base)), hashes_.at(step))
+        << step.number();
+  }
+  EXPECT_THROW(pack(format::Piece::SHORTCUT, Step(1000), base), Error);
+}
+
+TEST_F(SharedFeedTest, ABaseIsTheSameAtWhicheverChunkItIsHurried) {
+  for (int count = 0; count < 30; ++count) step();
+  wait_for_checkpoint();
+  const format::Piece calm = pack(format::Piece::BASE, step_, std::nullopt);
+  ASSERT_EQ(hash_restored(calm), hashes_.at(step_));
+  for (int round = 0; round < 100; ++round) {
+    const std::jthread press([&] {
+      std::this_thread::sleep_for(round * 20us);
+      feed_->hurry_base();
+    });
+    ASSERT_EQ(pack(format::Piece::BASE, step_, std::nullopt).objects(0), calm.objects(0));
+  }
+}
+
+TEST_F(SharedFeedTest, ATicketCarriesTheKeyThatTheUplinkSees) {
+  EXPECT_FALSE(room_->ticket(4));
+  feed_->set_intake_address("10.0.0.1:9");
+  const Ticket ticket = decode_ticket(encode(room_->ticket(4).value()));
+  EXPECT_EQ(ticket.session, feed_->start().session);
+  EXPECT_EQ(ticket.address, "10.0.0.1:9");
+  EXPECT_EQ(feed_->client_key(4), ticket.key);
+  EXPECT_EQ(room_->ticket(4)->key, ticket.key);
+  EXPECT_EQ(feed_->client_key(5), std::nullopt);
+  EXPECT_NE(room_->ticket(5)->key, ticket.key);
+}
+
+TEST_F(SharedFeedTest, ReportsTheTimeAddedToSteps) {
+  Counters& counters = room_->shared().counters;
+  for (int count = 0; count < 997; ++count) counters.count_step(95us);
+  for (const auto added : {2000us, 2001us, 9000us}) counters.count_step(added);
+  const RoomStats stats = feed_->stats();
+  EXPECT_EQ(stats.steps, 1000U);
+  EXPECT_EQ(stats.added_p99_us, 100U);
+  EXPECT_EQ(stats.added_p999_us, 2010U);
+  EXPECT_EQ(stats.added_max_us, 9000U);
+  EXPECT_EQ(stats.steps_over_2ms, 2U);
+}
+
+}  // namespace
+}  // namespace tickrec::shared_memory

@@ -1,0 +1,126 @@
+#include "sdk/shared_memory/step_ring.hpp"
+
+#include <sys/mman.h>
+
+#include <utility>
+
+#include "sdk/capture/mapping.hpp"
+
+namespace tickrec::shared_memory {
+namespace {
+
+// Confirmed space goes back to the kernel this much at a time.
+constexpr uint64_t kSegmentBytes = 256 * limits::kKiB;
+constexpr uint64_t kPreparedBytes = limits::kStepBytes + 2 * kSegmentBytes;
+
+enum class Progress : uint32_t { kBegun, kFinished, kHashed, kUnhashed };
+
+// The step's actions follow it, and may wrap around the end of the ring.
+struct alignas(64) Entry {
+  Step step;
+  Chain chain_before;
+  Chain chain;
+  MessageDigest messages;
+  StateHash hash;
+  uint32_t action_bytes;
+  std::atomic<Progress> progress;
+};
+
+uint64_t entry_bytes(uint64_t action_bytes) {
+  return (action_bytes + 2 * sizeof(Entry) - 1) / sizeof(Entry) * sizeof(Entry);
+}
+
+Entry& entry_at(StepRing& ring, uint64_t position) {
+  return *reinterpret_cast<Entry*>(&ring.bytes[position % StepRing::kBytes]);
+}
+
+std::array<std::span<char>, 2> actions_at(StepRing& ring, uint64_t position, size_t size) {
+  const std::span<char> rest =
+      std::span(ring.bytes).subspan((position + sizeof(Entry)) % StepRing::kBytes);
+  const size_t before_wrap = std::min(size, rest.size());
+  return {rest.first(before_wrap), std::span(ring.bytes).first(size - before_wrap)};
+}
+
+// Has the kernel find, clear and map the pages that come next. In a memory file a read does that.
+void prepare_space(const StepRing& ring) {
+  const uint64_t end = ring.written + kPreparedBytes;
+  // If this thread falls behind, it must not bring back space that has been used and freed.
+  for (uint64_t at = 0; (at = std::max<uint64_t>(at, ring.written)) < end;
+       at += capture::kPageBytes) {
+    capture::touch(&ring.bytes[at % StepRing::kBytes]);
+  }
+}
+
+}  // namespace
+
+StepWriter::StepWriter(StepRing& ring)
+    : ring_(ring), preparing_("tickrec-ring", [&ring] { prepare_space(ring); }) {
+  prepare_space(ring_);
+}
+
+bool StepWriter::begin(Step step, BytesView actions, Chain before, Chain after) {
+  const uint64_t at = ring_.written;
+  const uint64_t end = at + entry_bytes(actions.size());
+  if (end > ring_.freed + StepRing::kBytes) return false;
+
+  new (&entry_at(ring_, at)) Entry{.step = step,
+                                   .chain_before = before,
+                                   .chain = after,
+                                   .action_bytes = static_cast<uint32_t>(actions.size())};
+  for (const std::span<char> part : actions_at(ring_, at, actions.size())) {
+    actions.remove_prefix(actions.copy(part.data(), part.size()));
+  }
+  ring_.written = end;
+  open_at_ = at;
+  if (end / kSegmentBytes != at / kSegmentBytes) preparing_.ask();
+  return true;
+}
+
+void StepWriter::finish(MessageDigest messages) {
+  if (!open_at_) return;
+  Entry& entry = entry_at(ring_, *open_at_);
+  entry.messages = messages;
+  entry.progress = Progress::kFinished;
+}
+
+void StepWriter::settle(std::optional<StateHash> hash) {
+  if (!open_at_) return;
+  Entry& entry = entry_at(ring_, *std::exchange(open_at_, std::nullopt));
+  entry.hash = hash.value_or(StateHash{});
+  entry.progress = hash ? Progress::kHashed : Progress::kUnhashed;
+}
+
+StepReader::StepReader(StepRing& ring) : ring_(ring), next_at_(ring.confirmed) {}
+
+std::optional<StepReader::Peeked> StepReader::peek() const {
+  if (next_at_ == ring_.written) return std::nullopt;
+  const Entry& entry = entry_at(ring_, next_at_);
+  const Progress progress = entry.progress;
+  limits::check_bytes("a record in the room's shared memory", entry.action_bytes,
+                      limits::kStepBytes);
+
+  StepRecord record{.step = entry.step, .chain_before = entry.chain_before, .chain = entry.chain};
+  for (const std::span<char> part : actions_at(ring_, next_at_, entry.action_bytes)) {
+    record.actions.append(part.data(), part.size());
+  }
+  if (progress != Progress::kBegun) record.messages = entry.messages;
+  if (progress == Progress::kHashed) record.hash = entry.hash;
+  return Peeked{std::move(record), progress >= Progress::kHashed};
+}
+
+void StepReader::advance() { next_at_ += entry_bytes(entry_at(ring_, next_at_).action_bytes); }
+
+void StepReader::confirm(Step step) {
+  uint64_t to = ring_.confirmed;
+  while (to != next_at_ && entry_at(ring_, to).step <= step) {
+    to += entry_bytes(entry_at(ring_, to).action_bytes);
+  }
+  // In this order, a crash in between can neither lose a record nor wipe a new one.
+  ring_.confirmed = to;
+  for (uint64_t at = ring_.freed; at + kSegmentBytes <= to; at += kSegmentBytes) {
+    madvise(&ring_.bytes[at % StepRing::kBytes], kSegmentBytes, MADV_REMOVE);
+    ring_.freed = at + kSegmentBytes;
+  }
+}
+
+}  // namespace tickrec::shared_memory

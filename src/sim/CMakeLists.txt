@@ -1,1 +1,0 @@
-tickrec_library(sim LINKS tickrec_protocol)

@@ -1,0 +1,1 @@
+tickrec_library(client_uploads LINKS tickrec_client tickrec_shared_memory tickrec_protocol)
