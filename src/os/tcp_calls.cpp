@@ -5,6 +5,7 @@
 #include "base/limits.hpp"
 #include "base/text.hpp"
 #include "os/address.hpp"
+#include "os/resolver.hpp"
 #include "os/signal.hpp"
 #include "os/tcp_network.hpp"
 
@@ -22,10 +23,7 @@ constexpr auto kIdleLife = 2min;
 class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
  public:
   Peer(TcpNetwork& network, Address address)
-      : network_(network),
-        loop_(network.loop_),
-        address_(std::move(address)),
-        resolver_(network.io_) {
+      : network_(network), loop_(network.loop_), address_(std::move(address)) {
     connection_ = std::make_shared<Connection>(
         Socket(network.io_), network.bytes_sent_,
         Connection::Callbacks{[this](uint32_t id, Bytes reply) { on_reply(id, std::move(reply)); },
@@ -41,10 +39,14 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
     boost::system::error_code not_numeric;
     const auto ip = boost::asio::ip::make_address(host, not_numeric);
     if (!not_numeric) return connect_to({tcp::endpoint(ip, port)});
-    resolver_.async_resolve(host, std::to_string(port), tcp::resolver::numeric_service,
-                            unless_failed([](Peer& peer, const auto& found) {
-                              peer.connect_to({found.begin(), found.end()});
-                            }));
+    network_.resolver_->resolve(host, [weak = weak_from_this(), port = port](const auto& found) {
+      const auto peer = weak.lock();
+      if (!peer) return;
+      if (found.addresses.empty()) return peer->give_up(Error(Cause::kUnavailable, found.failure));
+      std::vector<tcp::endpoint> endpoints;
+      for (const auto& address : found.addresses) endpoints.emplace_back(address, port);
+      peer->connect_to(endpoints);
+    });
   }
 
   Task<Bytes> call(Bytes request, Duration timeout) {
@@ -126,7 +128,6 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
   TcpNetwork& network_;
   Loop& loop_;
   const Address address_;
-  tcp::resolver resolver_;
   std::shared_ptr<Connection> connection_;
   std::map<uint32_t, Pending*> pending_;
   uint32_t last_id_ = kGreetingId;
@@ -137,7 +138,10 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
 };
 
 TcpNetwork::TcpNetwork(boost::asio::io_context& io, Loop& loop, Credentials credentials)
-    : io_(io), loop_(loop), credentials_(std::move(credentials)) {
+    : io_(io),
+      loop_(loop),
+      credentials_(std::move(credentials)),
+      resolver_(std::make_unique<Resolver>(io, loop)) {
   forget_idle_peers();
 }
 

@@ -8,6 +8,8 @@
 
 namespace tickrec::os {
 
+class Resolver;
+
 // Calls over TCP, with TLS off loopback. Connections are made on first use and shared by calls.
 class TcpNetwork : public Network {
  public:
@@ -30,6 +32,7 @@ class TcpNetwork : public Network {
   boost::asio::io_context& io_;
   Loop& loop_;
   const Credentials credentials_;
+  const std::unique_ptr<Resolver> resolver_;
   std::optional<TlsContext> client_tls_;
   uint64_t bytes_sent_ = 0;
   std::map<std::pair<Address, Lane>, std::shared_ptr<Peer>> peers_;

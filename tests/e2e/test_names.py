@@ -1,0 +1,115 @@
+"""Servers that are known by name, when name servers fail. The name servers are mocks in a Lan."""
+import json
+import socket
+import struct
+import threading
+
+import pytest
+
+from harness import COULD_NOT_RUN, wait_until
+
+RECORDERS = ["recorder-1", "recorder-2", "recorder-3"]
+
+
+class NameServer:
+    """Answers from .names, or while .alive is false takes each question and says nothing."""
+
+    def __init__(self, machine, ip, names):
+        self.ip, self.names, self.alive, self.closed = ip, names, True, False
+        self.socket = machine.socket(kind=socket.SOCK_DGRAM)
+        self.socket.bind((ip, 53))
+        self.socket.settimeout(0.1)
+        self.thread = threading.Thread(target=self.serve)
+        self.thread.start()
+
+    def serve(self):
+        while not self.closed:
+            try:
+                query, asker = self.socket.recvfrom(512)
+            except TimeoutError:
+                continue
+            if self.alive:
+                self.socket.sendto(self.answer(query), asker)
+
+    def answer(self, query):
+        question = query[12:query.index(0, 12) + 5]
+        ip = self.names.get(question[1:1 + question[0]].decode())
+        wants_ipv4 = question[-4:-2] == b"\0\1"
+        record = b""
+        if ip and wants_ipv4:
+            record = struct.pack("!HHHIH", 0xC00C, 1, 1, 60, 4) + socket.inet_aton(ip)
+        flags = 0x8180 if ip else 0x8183
+        return query[:2] + struct.pack("!5H", flags, 1, bool(record), 0, 0) + question + record
+
+    def close(self):
+        self.closed = True
+        self.thread.join()
+        self.socket.close()
+
+
+class Site:
+    """A gateway and three recorders, and a room's machine that must ask two name servers."""
+
+    def __init__(self, lan):
+        self.servers, self.room = lan.add("servers"), lan.add("room")
+        names = dict.fromkeys(["gateway", *RECORDERS], self.servers.ip)
+        self.name_servers = [NameServer(self.room, f"127.0.0.{n}", names) for n in (53, 54)]
+        # libc then waits longer for a dead name server than any call waits for its answer.
+        (self.room.folder / "resolv.conf").write_text(
+            "".join(f"nameserver {s.ip}\n" for s in self.name_servers) + "options timeout:30\n")
+        self.room.shell("mount --bind resolv.conf /etc/resolv.conf")
+        (self.servers.folder / "hosts").write_text(f"{self.servers.ip} {' '.join(names)}\n")
+        self.servers.shell("mount --bind hosts /etc/hosts; tickrec init . --gateways gateway:7400")
+        self.servers.start("tickrec gateway --config server.toml --listen 0.0.0.0:7400 --data g")
+        self.recorders = [
+            self.servers.start(f"tickrec recorder --config server.toml --machine {name} --budget 1GB"
+                               f" --data {name} --listen 0.0.0.0:{port} --advertise {name}:{port}"
+                               f" --http 127.0.0.1:{port + 100}")
+            for port, name in enumerate(RECORDERS, 7410)]
+        wait_until(self.all_up, "every recorder is up")
+
+    def all_up(self):
+        done = self.servers.shell("tickrec status --json --config operator.toml", code=None)
+        return sum(bool(r["up"]) for r in json.loads(done.stdout).get("recorders", [])) == 3
+
+    def on_room(self, command, config):
+        return f"TICKREC_CONFIG={self.servers.folder}/{config}.toml {command}"
+
+    def status(self, **options):
+        return self.room.shell(self.on_room("tickrec status", "operator"), **options)
+
+
+@pytest.fixture
+def site(lan):
+    made = Site(lan)
+    yield made
+    for name_server in made.name_servers:
+        name_server.close()
+
+
+def test_a_press_is_saved_and_rerun_with_the_first_name_server_dead(site):
+    site.name_servers[0].alive = False
+    room = site.room.start(site.on_room("synthetic-room --steps 9000 --mark 30", "room"))
+    [answer] = room.wait_for("answer")
+    assert len(answer["holders"]) == 3
+    rerun = site.room.shell(site.on_room(f"tickrec rerun {answer['mark']}", "operator"))
+    assert "Identical" in rerun.stdout
+
+
+def test_a_room_remembers_addresses_while_every_name_server_is_dead(site):
+    presses = " ".join(map(str, range(30, 9000, 90)))
+    room = site.room.start(site.on_room(f"synthetic-room --steps 9000 --mark {presses}", "room"))
+    room.wait_for("answer")
+    for name_server in site.name_servers:
+        name_server.alive = False
+    for recorder in site.recorders:
+        recorder.kill()
+    answered = len(room.events("answer")) + 1  # One answer may be on its way.
+    for recorder in site.recorders:
+        recorder.start()
+    assert len(room.wait_for("answer", answered + 1)[-1]["holders"]) == 3
+
+
+def test_a_name_that_does_not_exist_is_reported_as_that(site):
+    del site.name_servers[0].names["gateway"]
+    assert "gateway:7400: could not look up its name" in site.status(code=COULD_NOT_RUN).stderr
