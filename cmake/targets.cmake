@@ -70,9 +70,13 @@ endfunction()
 # tickrec_library(NAME [LINKS target...] [TEST_LINKS target...] [EXCLUDE file...]) builds the current
 # folder as tickrec_NAME.
 function(tickrec_library name)
-  cmake_parse_arguments(ARG "" "" "LINKS;TEST_LINKS;EXCLUDE" ${ARGN})
-  file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp *.hpp *.S)
-  file(GLOB tests CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_test.cpp)
+  cmake_parse_arguments(ARG "" "" "LINKS;TEST_LINKS;EXCLUDE;FOLDERS" ${ARGN})
+  # FOLDERS are subfolders that belong to this library too.
+  list(TRANSFORM ARG_FOLDERS APPEND /*pp OUTPUT_VARIABLE more_sources)
+  list(TRANSFORM ARG_FOLDERS APPEND /*_test.cpp OUTPUT_VARIABLE more_tests)
+  file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}
+    *.cpp *.hpp *.S ${more_sources})
+  file(GLOB tests CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_test.cpp ${more_tests})
   file(GLOB fuzzers CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_fuzz.cpp)
   list(REMOVE_ITEM sources ${tests} ${fuzzers} ${ARG_EXCLUDE} "")
 

@@ -9,7 +9,7 @@
 #include "cli/table.hpp"
 #include "cli/target.hpp"
 #include "protocol/worker.pb.h"
-#include "rerun/batch.hpp"
+#include "rerun/checks/batch.hpp"
 #include "rerun/file_recording.hpp"
 
 namespace tickrec::cli {

@@ -35,6 +35,7 @@ enum class Exit : uint8_t {
   kCouldNotRun = 2,
   kRefused = 3,
   kCheckFailed = 4,
+  kInconclusive = 5,
   kSkip = 125,  // What `git bisect run` takes for "cannot be tested".
 };
 

@@ -44,7 +44,7 @@ struct Find {
     if (!target.choice.from) trial.steps = recording->with_lead_up(trial.steps);
     trial.stop_at_failed_check = true;
     const rerun::Report report = rerun::run_trial(*recording, trial);
-    if (report.verdict() == rerun::Report::Verdict::kDiverged) {
+    if (report.verdict() == rerun::Verdict::kDiverged) {
       print(context, report);
       return Exit::kDiffers;
     }

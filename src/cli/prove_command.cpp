@@ -1,12 +1,13 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/target.hpp"
-#include "rerun/proof.hpp"
+#include "rerun/patch/proof.hpp"
 
 namespace tickrec::cli {
 namespace {
 
 using rerun::Proof;
+using rerun::Verdict;
 
 struct Prove {
   Target target;
@@ -24,7 +25,7 @@ struct Prove {
     const rerun::Report report =
         rerun::run_trial(*recording, target.trial(*recording, build, check));
     const Proof proof = rerun::judge_fix(report, recording->with_lead_up(report.steps).first);
-    const bool proved = proof.verdict == Proof::Verdict::kProved;
+    const bool proved = proof.verdict == Verdict::kProved;
 
     if (context.json()) {
       Json json = to_json(report);
@@ -37,8 +38,8 @@ struct Prove {
       print(context, report);
       fmt::print("{}: {}\n", proved ? "Proved" : "Not proved", proof.explanation);
     }
-    if (proof.verdict == Proof::Verdict::kDiverged) return Exit::kDiffers;
-    if (proof.verdict == Proof::Verdict::kRefused) return Exit::kRefused;
+    if (proof.verdict == Verdict::kDiverged) return Exit::kDiffers;
+    if (proof.verdict == Verdict::kInconclusive) return Exit::kInconclusive;
     return proved ? Exit::kOk : Exit::kCheckFailed;
   }
 };

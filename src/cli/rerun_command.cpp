@@ -11,17 +11,17 @@ namespace tickrec::cli {
 namespace {
 
 using rerun::Report;
+using rerun::Verdict;
 
 Exit exit_for(const Report& report) {
-  const Report::Verdict verdict = report.verdict();
-  if (verdict == Report::Verdict::kRefused) return Exit::kRefused;
-  const bool finished =
-      verdict == Report::Verdict::kIdentical || verdict == Report::Verdict::kDiffers;
+  const Verdict verdict = report.verdict();
+  if (verdict == Verdict::kInconclusive) return Exit::kInconclusive;
+  const bool finished = verdict == Verdict::kIdentical || verdict == Verdict::kDiffers;
   const auto& check = report.subject().check;
   if (finished && check && check->outcome() != rerun::CheckResult::Outcome::kPassed) {
     return Exit::kCheckFailed;
   }
-  return verdict == Report::Verdict::kIdentical ? Exit::kOk : Exit::kDiffers;
+  return verdict == Verdict::kIdentical ? Exit::kOk : Exit::kDiffers;
 }
 
 struct Rerun {

@@ -4,8 +4,8 @@
 
 #include "game/types/world_view.hpp"
 #include "rerun/inspection.hpp"
-#include "rerun/mimic.hpp"
 #include "rerun/opening.hpp"
+#include "rerun/patch/mimic.hpp"
 #include "rerun/player.hpp"
 
 namespace tickrec::rerun {

@@ -7,8 +7,6 @@
 namespace tickrec::rerun {
 namespace {
 
-using Verdict = Report::Verdict;
-
 std::string hex(StateHash hash) { return fmt::format("{:016x}", static_cast<uint64_t>(hash)); }
 
 Json to_json(const std::optional<StepDifference>& difference, const char* first = "original",
@@ -55,20 +53,10 @@ std::string list_fields(const StepDifference& difference, std::string_view first
 
 bool is_doubt(const std::string& note) { return note.find(types::kDoubt) != std::string::npos; }
 
-// The patched build's end and first difference, which a refusal reports without vouching for them.
-std::string seen_line(const Report& report) {
-  std::string seen = fmt::format("the builds agreed in {}", report.steps);
-  if (const auto& first = report.first_difference)
-    seen = fmt::format("the builds parted at step {}", first->step);
-  if (report.patched->stop) seen = "the patched build " + report.patched->stop->how;
-  return fmt::format("On that doubtful world, {}.\n", seen);
-}
-
 std::string verdict_line(const Report& report) {
   switch (report.verdict()) {
-    case Verdict::kRefused:
-      return fmt::format("Refused: {}\n{}", refusal_for(report.hand_over_notes).value(),
-                         seen_line(report));
+    case Verdict::kInconclusive:
+      return fmt::format("Inconclusive: {}\n{}\n", report.doubt->reason, report.doubt->advice);
     case Verdict::kDiverged:
       return fmt::format("Diverged: this build is not deterministic. It {}.\n",
                          report.original.stop->how);
@@ -77,7 +65,7 @@ std::string verdict_line(const Report& report) {
     case Verdict::kDiffers:
       return fmt::format("Differs: the patch first changes step {}, of {}.\n",
                          report.first_difference->step, report.steps);
-    case Verdict::kIdentical:
+    default:
       break;
   }
   if (report.patched) {
@@ -128,14 +116,9 @@ std::string check_lines(const Side& side, std::string_view whose) {
 
 Verdict Report::verdict() const {
   if (original.stop && original.stop->kind == Stop::Kind::kDiverged) return Verdict::kDiverged;
-  if (std::ranges::any_of(hand_over_notes, is_doubt)) return Verdict::kRefused;
+  if (doubt) return Verdict::kInconclusive;
   if (patched && patched->stop) return Verdict::kCrashed;
   return first_difference ? Verdict::kDiffers : Verdict::kIdentical;
-}
-
-std::string_view name_of(Verdict verdict) {
-  constexpr std::string_view kNames[] = {"identical", "differs", "diverged", "crashed", "refused"};
-  return kNames[static_cast<int>(verdict)];
 }
 
 std::string_view name_of(CheckResult::Outcome outcome) {
@@ -192,7 +175,8 @@ Json to_json(const Report& report) {
             {"carried_over", report.hand_over_notes},
             {"not_compared", report.not_compared},
             {"times_ms", report.laps.json()}};
-  if (const auto refusal = refusal_for(report.hand_over_notes)) json["error"] = *refusal;
+  json["reason"] = report.doubt ? Json(report.doubt->reason) : Json();
+  json["advice"] = report.doubt ? Json(report.doubt->advice) : Json();
   for (const StateHash hash : report.hashes) json["hashes"].push_back(hex(hash));
   if (report.full_hash) json["full_hash"] = hex(*report.full_hash);
   return json;

@@ -8,9 +8,10 @@
 #include "base/json.hpp"
 #include "base/step_set.hpp"
 #include "game/types/comparison.hpp"
-#include "rerun/check.hpp"
+#include "rerun/checks/check.hpp"
 #include "rerun/laps.hpp"
 #include "rerun/stop.hpp"
+#include "rerun/verdict.hpp"
 
 namespace tickrec::rerun {
 
@@ -28,14 +29,6 @@ struct Side {
 
 // The result of a re-run.
 struct Report {
-  enum class Verdict : uint8_t {
-    kIdentical,  // To the live room, in all that was compared.
-    kDiffers,    // The patch changed something.
-    kDiverged,   // The original build did not repeat itself, so nothing can be said of a patch.
-    kCrashed,    // The patched build crashed or hung.
-    kRefused,    // The hand-over is in doubt, so what the patched build did says nothing.
-  };
-
   SessionId session;
   std::optional<MarkId> mark;
   StepRange steps;
@@ -51,6 +44,7 @@ struct Report {
 
   std::optional<Side> patched;
   std::vector<std::string> hand_over_notes;
+  std::optional<Doubt> doubt;  // It makes the verdict inconclusive, whatever the builds did.
   std::optional<StepDifference> first_difference;
   std::optional<StepDifference> first_undescribed_difference;
   std::vector<std::string> not_compared;
@@ -65,7 +59,6 @@ struct Report {
 // Why a hand-over with these notes is refused, and the way out. Nothing if none is a doubt.
 std::optional<std::string> refusal_for(const std::vector<std::string>& hand_over_notes);
 
-std::string_view name_of(Report::Verdict verdict);
 std::string_view name_of(CheckResult::Outcome outcome);
 
 // docs/reruns.md lists the keys.

@@ -2,9 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "game/types/hand_over.hpp"
-#include "rerun/batch.hpp"
-#include "rerun/proof.hpp"
+#include "rerun/checks/batch.hpp"
+#include "rerun/patch/proof.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -13,15 +12,15 @@ using testing::AllOf;
 using testing::HasSubstr;
 using testing::StartsWith;
 
-TEST(Report, ADoubtAboutTheHandOverIsARefusalWhateverWasSeen) {
+TEST(Report, ADoubtAboutTheHandOverIsInconclusiveWhateverWasSeen) {
   Report agrees;
   agrees.original.check = CheckResult{.exercised = 1, .failures = 1, .first_failure = Step(1)};
   agrees.patched = Side{.check = CheckResult{.exercised = 1}};
   agrees.hand_over_notes = {"armour is new"};
   EXPECT_THAT(to_text(agrees), StartsWith("No difference"));
-  EXPECT_EQ(judge_fix(agrees, Step(0)).verdict, Proof::Verdict::kProved);
+  EXPECT_EQ(judge_fix(agrees, Step(0)).verdict, Verdict::kProved);
 
-  agrees.hand_over_notes.push_back(fmt::format("a pointer moves, so this {}", types::kDoubt));
+  agrees.doubt = {"a pointer moves.", "Use --from 0."};
   Report differs = agrees;
   differs.first_difference = {Step(1), {}};
   Report crashes = agrees;
@@ -29,10 +28,10 @@ TEST(Report, ADoubtAboutTheHandOverIsARefusalWhateverWasSeen) {
   for (const Report& report : {agrees, differs, crashes}) {
     Json json = to_json(report);
     json["text"] = to_text(report);
-    EXPECT_EQ(json["verdict"], "refused");
-    EXPECT_THAT(to_text(report), AllOf(StartsWith("Refused"), HasSubstr("a pointer moves"),
+    EXPECT_EQ(json["verdict"], "inconclusive");
+    EXPECT_THAT(to_text(report), AllOf(StartsWith("Inconclusive"), HasSubstr("a pointer moves"),
                                        HasSubstr("--from 0"), HasSubstr("the check passed")));
-    EXPECT_EQ(judge_fix(report, Step(0)).verdict, Proof::Verdict::kRefused);
+    EXPECT_EQ(judge_fix(report, Step(0)).verdict, Verdict::kInconclusive);
     Case one;
     one.judge(json);
     EXPECT_EQ(one.outcome, Case::Outcome::kError);

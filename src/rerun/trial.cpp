@@ -3,9 +3,9 @@
 #include <future>
 
 #include "game/types/hand_over.hpp"
-#include "rerun/control.hpp"
 #include "rerun/divergence.hpp"
-#include "rerun/side_by_side.hpp"
+#include "rerun/patch/control.hpp"
+#include "rerun/patch/side_by_side.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -104,6 +104,7 @@ class TrialRun {
     }
     const auto& pages = patched_.replay->answer().pointing_pages();
     pointing_pages_.assign(pages.begin(), pages.end());
+    note_doubts();
     comparison_.emplace(*original_.replay, *patched_.replay);
   }
 
@@ -216,17 +217,23 @@ class TrialRun {
 
   // Nothing if the report does not put anything down to the patch.
   std::optional<Step> last_step_relied_on() const {
-    if (report_.verdict() == Report::Verdict::kCrashed) return patched_.stop->step;
-    if (report_.verdict() != Report::Verdict::kDiffers) return std::nullopt;
+    if (report_.verdict() == Verdict::kCrashed) return patched_.stop->step;
+    if (report_.verdict() != Verdict::kDiffers) return std::nullopt;
     return relies_on_every_step() || original_.stop ? report_.steps.last
                                                     : report_.first_difference->step;
   }
 
   void run_control(Step last) {
-    if (!control_ || report_.verdict() == Report::Verdict::kRefused) return;
+    if (!control_ || report_.verdict() == Verdict::kInconclusive) return;
     laps_.end("play");
     control_->vouch_for(report_, last);
+    note_doubts();
     laps_.end("control");
+  }
+
+  void note_doubts() {
+    if (const auto doubts = refusal_for(report_.hand_over_notes))
+      report_.doubt = {*doubts, "Use --from 0."};
   }
 
   Recording& recording_;
@@ -257,7 +264,7 @@ Report run_steps(Recording& recording, const Trial& trial, Laps& laps) {
     try {
       TrialRun quick(recording, trial, laps, Way::kQuick);
       Report report = quick.run();
-      if (report.verdict() != Report::Verdict::kDiverged || !quick.took_short_cut()) return report;
+      if (report.verdict() != Verdict::kDiverged || !quick.took_short_cut()) return report;
     } catch (const Pager::Failed&) {
       laps.end("restore");
     }
@@ -273,8 +280,7 @@ Report run_trial(Recording& recording, const Trial& trial) {
   Laps laps = trial.laps.value_or(Laps());
   laps.end("locate");
   Report report = run_steps(recording, trial, laps);
-  if (report.verdict() == Report::Verdict::kDiverged)
-    explain_divergence(recording, trial.player, report);
+  if (report.verdict() == Verdict::kDiverged) explain_divergence(recording, trial.player, report);
   laps.end("finish");
   report.laps = laps;
   return report;

@@ -10,6 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 using rerun::ClusterRecording;
 using rerun::Report;
+using rerun::Verdict;
 
 constexpr size_t kMostWaiting = 256;
 constexpr size_t kMostRemembered = 1024;
@@ -107,7 +108,7 @@ os::Task<bool> Prover::prove(MarkId mark, bool has_diverged) {
 
   if (has_diverged && !report.from_live) co_return false;
 
-  const bool verified = ran && report.verdict() == Report::Verdict::kIdentical;
+  const bool verified = ran && report.verdict() == Verdict::kIdentical;
   const char* const proof = verified ? "verified" : ran ? "diverged" : "failed";
   protocol::EditMark edit;
   edit.set_mark(mark.hex());
@@ -148,7 +149,7 @@ os::Task<> Prover::sample(protocol::Enlist::Sample sample) {
   ++counts_.sampled;
   log::info("build sampled", "build", to_hex(sample.session().build()), "session", session,
             "verdict", name_of(report.verdict()));
-  if (report.verdict() == Report::Verdict::kIdentical) co_return;
+  if (report.verdict() == Verdict::kIdentical) co_return;
 
   format::MarkInfo info;
   info.set_note(as_detail(to_text(report)));

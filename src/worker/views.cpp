@@ -6,7 +6,7 @@
 #include "base/text.hpp"
 #include "game/loader/definition.hpp"
 #include "protocol/gateway.pb.h"
-#include "rerun/proof.hpp"
+#include "rerun/patch/proof.hpp"
 #include "worker/frames.hpp"
 
 namespace tickrec::worker {

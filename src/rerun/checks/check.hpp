@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "rerun/checks/lua_memory.hpp"
 #include "rerun/inspection.hpp"
-#include "rerun/lua_memory.hpp"
 
 struct lua_State;
 

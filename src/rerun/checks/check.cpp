@@ -1,9 +1,9 @@
-#include "rerun/check.hpp"
+#include "rerun/checks/check.hpp"
 
 #include "base/files.hpp"
 #include "base/limits.hpp"
 #include "base/text.hpp"
-#include "rerun/lua_values.hpp"
+#include "rerun/checks/lua_values.hpp"
 
 namespace tickrec::rerun {
 namespace {

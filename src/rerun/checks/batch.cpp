@@ -1,4 +1,4 @@
-#include "rerun/batch.hpp"
+#include "rerun/checks/batch.hpp"
 
 #include <fmt/format.h>
 
@@ -44,7 +44,7 @@ void Case::judge(Json new_report) {
 
   // A recorded crash is the bug, so a build that gets past it differs and is right to.
   const bool recorded_a_crash = !report.at("original").at("stop").is_null();
-  if (verdict == "diverged" || verdict == "refused") {
+  if (verdict == "diverged" || verdict == "inconclusive") {
     outcome = kError;
   } else if (!subject.at("stop").is_null()) {
     outcome = kFailed;

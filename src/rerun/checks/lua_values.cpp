@@ -1,4 +1,4 @@
-#include "rerun/lua_values.hpp"
+#include "rerun/checks/lua_values.hpp"
 
 #include "base/error.hpp"
 #include "game/loader/game.hpp"

@@ -11,23 +11,11 @@ namespace tickrec::rerun {
 // patch is put to the same test and passes. To fail is to fail the check, or to crash as the live
 // room did.
 struct Proof {
-  enum class Verdict : uint8_t {
-    kProved,
-    kNotReproduced,  // The original does not fail.
-    kAlreadyBroken,  // It fails in the world that the patch is handed.
-    kStillFails,
-    kNeverExercised,  // On the patch, the check never applies.
-    kCrashed,
-    kDiverged,
-    kRefused,  // The hand-over is in doubt.
-  };
   Verdict verdict;
   std::string explanation;  // Whole sentences.
 };
 
 // `report` is of a patched re-run. `earliest` is the first step from which one could start.
 Proof judge_fix(const Report& report, Step earliest);
-
-std::string_view name_of(Proof::Verdict verdict);
 
 }  // namespace tickrec::rerun

@@ -1,4 +1,4 @@
-#include "rerun/side_by_side.hpp"
+#include "rerun/patch/side_by_side.hpp"
 
 #include "rerun/traffic.hpp"
 

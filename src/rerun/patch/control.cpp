@@ -1,9 +1,9 @@
-#include "rerun/control.hpp"
+#include "rerun/patch/control.hpp"
 
 #include "game/elf/displacement.hpp"
 #include "game/types/hand_over.hpp"
 #include "game/types/relocation.hpp"
-#include "rerun/side_by_side.hpp"
+#include "rerun/patch/side_by_side.hpp"
 
 namespace tickrec::rerun {
 namespace {

@@ -1,10 +1,10 @@
-#include "rerun/proof.hpp"
+#include "rerun/patch/proof.hpp"
 
 namespace tickrec::rerun {
 namespace {
 
 using Outcome = CheckResult::Outcome;
-using enum Proof::Verdict;
+using enum Verdict;
 
 std::string how_to_start_earlier(const Report& report, Step earliest) {
   if (earliest >= report.steps.first) return "No earlier step is kept.";
@@ -45,12 +45,10 @@ Proof prove_by_getting_through(const Report& report) {
 }  // namespace
 
 Proof judge_fix(const Report& report, Step earliest) {
-  if (report.verdict() == Report::Verdict::kDiverged) {
+  if (report.verdict() == Verdict::kDiverged) {
     return {kDiverged, "this build is not deterministic, so the bug cannot be repeated."};
   }
-  if (report.verdict() == Report::Verdict::kRefused) {
-    return {kRefused, "the hand-over is in doubt. Prove it with --from 0."};
-  }
+  if (report.doubt) return {kInconclusive, report.doubt->reason};
   const std::optional<CheckResult>& before = report.original.check;
   const std::optional<CheckResult>& after = report.patched->check;
   if (!report.original.stop && (!before || before->outcome() != Outcome::kFailed)) {
@@ -65,13 +63,6 @@ Proof judge_fix(const Report& report, Step earliest) {
     return {kNeverExercised, "the check is never exercised on the patch, which is not a pass."};
   }
   return {kProved, "the original fails, and the check is exercised and passes on the patch."};
-}
-
-std::string_view name_of(Proof::Verdict verdict) {
-  constexpr std::string_view kNames[] = {"proved",      "not_reproduced",  "already_broken",
-                                         "still_fails", "never_exercised", "crashed",
-                                         "diverged",    "refused"};
-  return kNames[static_cast<int>(verdict)];
 }
 
 }  // namespace tickrec::rerun

@@ -1,4 +1,4 @@
-#include "rerun/lua_memory.hpp"
+#include "rerun/checks/lua_memory.hpp"
 
 #include <algorithm>
 #include <cstdlib>

@@ -1,4 +1,4 @@
-#include "rerun/mimic.hpp"
+#include "rerun/patch/mimic.hpp"
 
 #include "sdk/capture/page_hash.hpp"
 
