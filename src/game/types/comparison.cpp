@@ -160,6 +160,7 @@ class Comparison::State {
     compare_values(worlds, pairing_, equal_tables_, found);
     if (!undescribed_has_differed_) compare_undescribed(worlds, found.undescribed);
     undescribed_has_differed_ = undescribed_has_differed_ || !found.undescribed.empty();
+    found.are_alike = found.values.empty() && !undescribed_has_differed_ && !heaps_are_apart_;
     return found;
   }
 
@@ -235,7 +236,8 @@ class Comparison::State {
   bool heaps_are_apart_ = false;
 };
 
-Comparison::Comparison(const WorldView& original, const WorldView& patched)
+Comparison::Comparison(const WorldView& original, const WorldView& patched,
+                       const std::vector<std::string>& /*ignored_paths*/)
     : state_(std::make_unique<State>(original, patched)) {}
 Comparison::~Comparison() = default;
 
@@ -248,6 +250,8 @@ Differences Comparison::compare_copies(Changes changes) {
 }
 
 std::vector<std::string> Comparison::not_compared() const { return state_->not_compared(); }
+
+std::optional<std::string> Comparison::doubt_about_departures() const { return std::nullopt; }
 
 std::vector<Difference> locate_differences(const WorldView& first, const WorldView& second) {
   Relocation relocation(first.program(), second.program());

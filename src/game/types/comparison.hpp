@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -28,6 +29,16 @@ struct Differences {
   std::vector<Difference> undescribed;
   // The heaps have their blocks in other places, so only their described values were compared.
   bool heaps_are_apart = false;
+
+  // If there are no `values`: why the state may differ all the same, as a clause.
+  std::optional<std::string> unsettled;
+  // Code and constants in the worlds that differ, such as a script's. Only the first call lists
+  // them.
+  std::vector<std::string> redefined;
+  // The `values` differed at the first call already, and have only now turned out to be state.
+  bool since_first_step = false;
+  // Word for word, with pointers into the libraries read as symbols.
+  bool are_alike = false;
 };
 
 // Bytes that may have changed, counted from the world's start.
@@ -42,7 +53,8 @@ Changes whole_pages(std::span<const uint32_t> pages);
 // Compares two worlds by value, step after step. They may be of different builds.
 class Comparison {
  public:
-  Comparison(const WorldView& original, const WorldView& patched);
+  Comparison(const WorldView& original, const WorldView& patched,
+             const std::vector<std::string>& ignored_paths = {});
   ~Comparison();
 
   // Neither game may run meanwhile.
@@ -56,6 +68,8 @@ class Comparison {
   // What `values` cannot cover, as phrases, such as "enemies[].armour (only in the patch)". A
   // report of "no difference" must name them.
   std::vector<std::string> not_compared() const;
+  // Why a crash of the patched build, or another message, need not be the patch's doing.
+  std::optional<std::string> doubt_about_departures() const;
 
  private:
   class State;

@@ -128,4 +128,17 @@ std::vector<std::string> HandOver::apply(BytesView original_world, game::Game& g
   return notes;
 }
 
+HandOver::Outcome HandOver::carry_out(BytesView original_world, game::Game& game,
+                                      const ChangedPages& changed_pages) const {
+  Outcome outcome;
+  for (const std::string& note : apply(original_world, game, changed_pages)) {
+    if (note == kUnseenPointers) {
+      outcome.needs_control = true;
+    } else {
+      (note.find(kDoubt) != std::string::npos ? outcome.doubts : outcome.notes).push_back(note);
+    }
+  }
+  return outcome;
+}
+
 }  // namespace tickrec::types

@@ -50,6 +50,15 @@ class HandOver {
   // notes for the engineer, such as "enemies[].armour is new and starts at its default".
   std::vector<std::string> apply(BytesView original_world, game::Game& game,
                                  const ChangedPages& changed_pages = {}) const;
+
+  struct Outcome {
+    std::vector<std::string> notes;   // Such as "enemies[].armour is new".
+    std::vector<std::string> doubts;  // Why the patched world may be wrong, as clauses.
+    bool needs_control = false;       // Code or data moved, so a hidden address may be out of date.
+  };
+  // As apply().
+  Outcome carry_out(BytesView original_world, game::Game& game,
+                    const ChangedPages& changed_pages = {}) const;
   // After apply(), the pages of the original's heap that pointed into the library.
   const Pages& pointing_pages() const;
 

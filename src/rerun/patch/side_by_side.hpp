@@ -9,12 +9,18 @@ namespace tickrec::rerun {
 // must outlive it.
 class SideBySide {
  public:
-  SideBySide(Replay& original, const Replay& patched)
-      : original_(original), patched_(patched), worlds_(original.world(), patched.world()) {}
+  SideBySide(Replay& original, const Replay& patched,
+             const std::vector<std::string>& ignored_paths = {})
+      : original_(original),
+        patched_(patched),
+        worlds_(original.world(), patched.world(), ignored_paths) {}
 
   // Both are at one step. A difference in their messages is among the values.
   types::Differences compare();
   std::vector<std::string> not_compared() const { return worlds_.not_compared(); }
+  std::optional<std::string> doubt_about_departures() const {
+    return worlds_.doubt_about_departures();
+  }
 
  private:
   types::Differences compare_worlds();
