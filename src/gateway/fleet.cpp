@@ -107,7 +107,7 @@ void Fleet::count(const Recorder& recorder, bool in) {
     }
   };
   if (recorder.up()) up_ += in ? 1 : -1;
-  if (recorder.usable()) count_in(usable_by_zone_);
+  if (recorder.usable() && !recorder.info.zone().empty()) count_in(usable_by_zone_);
   if (!recorder.draining) count_in(known_by_zone_);
 }
 
@@ -122,7 +122,7 @@ bool Spread::has_machine(const protocol::RecorderInfo& recorder) const {
 }
 
 bool Spread::has_zone(const protocol::RecorderInfo& recorder) const {
-  return contains(zones_, recorder.zone());
+  return recorder.zone().empty() || contains(zones_, recorder.zone());
 }
 
 }  // namespace tickrec::gateway

@@ -132,6 +132,7 @@ class Spread {
  public:
   void add(const protocol::RecorderInfo& recorder);
   bool has_machine(const protocol::RecorderInfo& recorder) const;
+  // True of a recorder that names no zone: it may be in any, so a copy there adds none.
   bool has_zone(const protocol::RecorderInfo& recorder) const;
   size_t machines() const { return machines_.size(); }
   size_t zones() const { return zones_.size(); }

@@ -28,6 +28,13 @@ TEST_F(RepairPlanTest, ANewHoldHasItsGrace) {
   EXPECT_EQ(order_for(hold).value().copies_left, 1);
 }
 
+TEST_F(RepairPlanTest, ARecorderThatNamesNoZoneAddsNone) {
+  add_recorders(4, 2);
+  add_recorders(1);
+  EXPECT_FALSE(order_for(old_mark({0, 1, 2})));
+  EXPECT_EQ(order_for(old_mark({0, 2, 4})).value().target->info.zone(), "z1");
+}
+
 TEST_F(RepairPlanTest, ASilentRecorderHasItsGraceAndThenTheWindowGoesFirst) {
   add_recorders(5);
   const format::Hold hold = new_mark({0, 1, 2});
