@@ -9,48 +9,113 @@ namespace {
 
 constexpr auto kProofTime = 2min;
 constexpr auto kSamplingPeriod = 5s;
-constexpr size_t kMarksLookedAt = 2000;
 constexpr uint64_t kSampleSteps = 600;  // A session is worth sampling once it has this many.
+constexpr auto kBuildMemory = 24h;      // A build that no room has run for this long is new again.
+
+// The worker with the lowest gets the mark, so one that comes or goes moves only its own share.
+uint64_t weight(uint64_t mark_hash, uint64_t worker_hash) {
+  const uint64_t mixed = (mark_hash ^ worker_hash) * 0x9e3779b97f4a7c15;  // 2^64 / golden ratio.
+  return (mixed ^ (mixed >> 32)) * 0x9e3779b97f4a7c15;
+}
+
+uint64_t hash_of(BytesView bytes) { return std::hash<BytesView>()(bytes); }
 
 }  // namespace
 
 protocol::Enlist::Reply Workers::enlist(const protocol::Enlist& request) {
-  std::erase_if(workers_, [&](const auto& entry) { return !is_up(entry.second); });
-  workers_[request.address()] = {request.slots(), clock_.now()};
+  if (!workers_.contains(request.address())) add_worker(request.address());
+  Worker& worker = workers_.at(request.address());
+  worker.slots = request.slots();
+  worker.heard = clock_.now();
+  if (clock_.now() >= next_roll_call_) remove_silent_workers();
+  take_back_offers();
+
   protocol::Enlist::Reply reply;
   reply.mutable_revoked_tokens()->Add(index_.revoked_tokens().begin(),
                                       index_.revoked_tokens().end());
-  offer_marks(request, reply);
+  offer_marks(worker, request.wanted(), reply);
   if (request.wanted() > 0 && clock_.now() >= next_sampling_) offer_samples(reply);
   return reply;
 }
 
-void Workers::offer_marks(const protocol::Enlist& request, protocol::Enlist::Reply& reply) {
-  size_t looked_at = 0;
-  for (auto& [key, not_before] : unproved_) {
-    if (static_cast<unsigned>(reply.unproved_size()) == request.wanted()) break;
-    if (not_before > clock_.now()) continue;
-    if (++looked_at > kMarksLookedAt) break;
-    if (ranked_for(key.second.view()).front() != request.address()) continue;
-    reply.add_unproved(key.second.bytes());
-    not_before = clock_.now() + kProofTime;
+void Workers::add_worker(const os::Address& address) {
+  Worker& added = workers_[address] = {.hash = hash_of(address)};
+  for (auto& [id, mark] : unproved_) {
+    if (mark.on_offer) continue;
+    const uint64_t hash = hash_of(id.view());
+    if (mark.owner == nullptr || weight(hash, added.hash) < weight(hash, mark.owner->hash))
+      hand_to(&added, id, mark);
+  }
+}
+
+void Workers::remove_silent_workers() {
+  next_roll_call_ = clock_.now() + kHeartbeat;
+  std::vector<MarkId> orphans;
+  std::erase_if(workers_, [&](const auto& entry) {
+    if (is_up(entry.second)) return false;
+    for (const auto& [made, id] : entry.second.unproved) orphans.push_back(id);
+    return true;
+  });
+  for (const MarkId& id : orphans) {
+    Unproved& mark = unproved_.at(id);
+    mark.owner = nullptr;
+    deal(id, mark);
+  }
+}
+
+void Workers::deal(const MarkId& id, Unproved& mark) {
+  const uint64_t hash = hash_of(id.view());
+  const auto best = std::ranges::min_element(
+      workers_, {}, [&](const auto& entry) { return weight(hash, entry.second.hash); });
+  hand_to(best == workers_.end() ? nullptr : &best->second, id, mark);
+}
+
+void Workers::hand_to(Worker* worker, const MarkId& id, Unproved& mark) {
+  if (mark.owner != nullptr) mark.owner->unproved.erase({mark.made_unix_ms, id});
+  mark.owner = worker;
+  if (worker != nullptr) worker->unproved.emplace(mark.made_unix_ms, id);
+}
+
+void Workers::take_back_offers() {
+  for (; !offers_.empty() && offers_.front().first <= clock_.now(); offers_.pop_front()) {
+    const auto found = unproved_.find(offers_.front().second);
+    if (found != unproved_.end() && std::exchange(found->second.on_offer, false))
+      deal(found->first, found->second);
+  }
+}
+
+void Workers::offer_marks(Worker& worker, unsigned wanted, protocol::Enlist::Reply& reply) {
+  for (; wanted > 0 && !worker.unproved.empty(); --wanted) {
+    const MarkId id = worker.unproved.begin()->second;
+    Unproved& mark = unproved_.at(id);
+    hand_to(nullptr, id, mark);
+    mark.on_offer = true;
+    offers_.emplace_back(clock_.now() + kProofTime, id);
+    reply.add_unproved(id.bytes());
   }
 }
 
 void Workers::offer_samples(protocol::Enlist::Reply& reply) {
-  next_sampling_ = clock_.now() + kSamplingPeriod;
+  const os::Time now = clock_.now();
+  next_sampling_ = now + kSamplingPeriod;
   for (const Recorder* recorder : index_.fleet().ring()) {
     for (const auto& [id, stream] : recorder->streams) {
       const Session& session = *index_.sessions().find(id);
-      if (sampled_builds_.contains(session.info.build())) continue;
+      if (const auto sampled = sampled_builds_.find(session.info.build());
+          sampled != sampled_builds_.end()) {
+        sampled->second = now;
+        continue;
+      }
       const StepSet kept = session.kept();
       if (kept.empty() || kept.ranges().back().count() < kSampleSteps) continue;
-      sampled_builds_.insert(session.info.build());
+      sampled_builds_[session.info.build()] = now;
       protocol::Enlist::Sample& sample = *reply.add_samples();
       *sample.mutable_session() = session.info;
       *sample.mutable_steps() = format::to_steps(kept.ranges().back());
     }
   }
+  std::erase_if(sampled_builds_,
+                [&](const auto& build) { return now - build.second > kBuildMemory; });
 }
 
 protocol::ListWorkers::Reply Workers::list() const {
@@ -67,7 +132,7 @@ protocol::ListWorkers::Reply Workers::list() const {
 std::vector<os::Address> Workers::ranked_for(BytesView key) const {
   std::map<size_t, os::Address> by_weight;
   for (const auto& [address, worker] : workers_) {
-    if (is_up(worker)) by_weight[std::hash<Bytes>()(Bytes(key) + address)] = address;
+    if (is_up(worker)) by_weight[weight(hash_of(key), worker.hash)] = address;
   }
   std::vector<os::Address> ranked;
   ranked.reserve(by_weight.size());
@@ -76,13 +141,14 @@ std::vector<os::Address> Workers::ranked_for(BytesView key) const {
 }
 
 void Workers::review(const Mark& mark) {
-  const std::pair key(mark.info.made_unix_ms(), mark.id);
   const bool readable =
       mark.state == protocol::MarkSummary::HELD || mark.state == protocol::MarkSummary::SHORT;
   if (readable && mark.fact("proof").empty()) {
-    if (unproved_ids_.insert(mark.id).second) unproved_.try_emplace(key);
-  } else if (unproved_ids_.erase(mark.id) > 0) {
-    unproved_.erase(key);
+    const auto [entry, added] = unproved_.try_emplace(mark.id, Unproved{mark.info.made_unix_ms()});
+    if (added) deal(mark.id, entry->second);
+  } else if (const auto found = unproved_.find(mark.id); found != unproved_.end()) {
+    hand_to(nullptr, mark.id, found->second);
+    unproved_.erase(found);
   }
 }
 

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
-#include <unordered_set>
+#include <unordered_map>
 
 #include "gateway/index.hpp"
 #include "os/network.hpp"
@@ -10,7 +11,8 @@
 namespace tickrec::gateway {
 
 // The workers that are up, and which of them proves and shows which mark. Every gateway gives a
-// mark to the same worker, whose cache is then warm.
+// mark to the same worker, whose cache is then warm. A mark is dealt out once, and again only if
+// workers come or go, so an offer costs no more than the marks that it names.
 class Workers {
  public:
   Workers(const os::Loop& clock, const Index& index) : clock_(clock), index_(index) {}
@@ -22,23 +24,38 @@ class Workers {
   void review(const Mark& mark);
 
  private:
+  // Newest first.
+  using Queue = std::set<std::pair<int64_t, MarkId>, std::greater<>>;
+
   struct Worker {
+    uint64_t hash = 0;  // Of its address.
     unsigned slots = 0;
     os::Time heard;
+    Queue unproved;  // Those that are its to prove, and are not on offer.
+  };
+  struct Unproved {
+    int64_t made_unix_ms = 0;
+    Worker* owner = nullptr;  // Null while it is on offer, or there are no workers.
+    bool on_offer = false;
   };
 
   bool is_up(const Worker& worker) const;
-  void offer_marks(const protocol::Enlist& request, protocol::Enlist::Reply& reply);
+  void add_worker(const os::Address& address);
+  void remove_silent_workers();
+  void deal(const MarkId& id, Unproved& mark);
+  void hand_to(Worker* worker, const MarkId& id, Unproved& mark);
+  void take_back_offers();
+  void offer_marks(Worker& worker, unsigned wanted, protocol::Enlist::Reply& reply);
   void offer_samples(protocol::Enlist::Reply& reply);
 
   const os::Loop& clock_;
   const Index& index_;
   std::map<os::Address, Worker> workers_;
-  // Newest first, each with the time before which it is not offered again.
-  std::map<std::pair<int64_t, MarkId>, os::Time, std::greater<>> unproved_;
-  std::unordered_set<MarkId> unproved_ids_;  // The same, much faster to look in.
-  std::set<Bytes> sampled_builds_;
+  std::unordered_map<MarkId, Unproved> unproved_;
+  std::deque<std::pair<os::Time, MarkId>> offers_;  // With the time at which each runs out.
+  std::map<Bytes, os::Time> sampled_builds_;        // When a room was last seen on each.
   os::Time next_sampling_;
+  os::Time next_roll_call_;
 };
 
 }  // namespace tickrec::gateway
