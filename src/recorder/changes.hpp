@@ -1,7 +1,8 @@
 #pragma once
 
-#include <list>
+#include <functional>
 #include <set>
+#include <vector>
 
 #include "base/ids.hpp"
 #include "os/signal.hpp"
@@ -24,9 +25,10 @@ struct Backlog {
 // Where the store notes its changes, for each gateway.
 class Changes {
  public:
-  Backlog& add_backlog(os::Loop& loop) { return backlogs_.emplace_back(loop); }
+  // It must be removed before it is destroyed.
+  void add(Backlog& backlog) { backlogs_.emplace_back(backlog); }
   void remove(const Backlog& done) {
-    backlogs_.remove_if([&](const Backlog& backlog) { return &backlog == &done; });
+    std::erase_if(backlogs_, [&](const Backlog& backlog) { return &backlog == &done; });
   }
 
   void hold_changed(const HoldId& id, bool pressing = true) {
@@ -54,7 +56,7 @@ class Changes {
   }
 
  private:
-  std::list<Backlog> backlogs_;
+  std::vector<std::reference_wrapper<Backlog>> backlogs_;
 };
 
 }  // namespace tickrec::recorder

@@ -28,12 +28,15 @@ Reporter::Reporter(os::Host& host, Store& store, Owner& owner, os::Address gatew
       store_(store),
       owner_(owner),
       gateway_(std::move(gateway)),
-      backlog_(store.changes.add_backlog(host.loop)),
+      backlog_(host.loop),
       sequence_(host.random() / 2),
       period_(kHeartbeat),
       tasks_(host.loop) {
+  store_.changes.add(backlog_);
   tasks_.spawn(run());
 }
+
+Reporter::~Reporter() { store_.changes.remove(backlog_); }
 
 os::Task<> Reporter::run() {
   start_over();

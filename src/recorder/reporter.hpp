@@ -24,6 +24,8 @@ class Reporter {
   };
 
   Reporter(os::Host& host, Store& store, Owner& owner, os::Address gateway);
+  Reporter(const Reporter&) = delete;
+  ~Reporter();
 
  private:
   os::Task<> run();
@@ -39,7 +41,7 @@ class Reporter {
   Store& store_;
   Owner& owner_;
   os::Address gateway_;
-  Backlog& backlog_;
+  Backlog backlog_;
   uint64_t sequence_;  // It starts anywhere, so that two reporters are never taken for one.
   bool first_ = true;
   bool whole_ = false;

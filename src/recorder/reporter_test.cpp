@@ -1,3 +1,4 @@
+#include "protocol/known_gateways.hpp"
 #include "recorder/testing.hpp"
 
 namespace tickrec::recorder::testing {
@@ -100,6 +101,18 @@ TEST_F(Reporting, LearnsOfOtherGatewaysFromTheFirst) {
   gateway.reply.add_gateways("another-name-of-the-first:7400");
   gateway.reply.add_gateways("second:7400");
   EXPECT_TRUE(eventually([&] { return second.views["m0"].holds.contains(request.hold().id()); }));
+}
+
+TEST_F(Reporting, ForgetsGatewaysThatAreGoneAndSoHasRoomForNewOnes) {
+  for (size_t i = 0; i < limits::kGateways; ++i)
+    gateway.reply.add_gateways(fmt::format("g{}:1", i));
+  universe.run_for(2s);
+  FakeGateway late(universe, "late");
+  gateway.reply.mutable_gateways()->DeleteSubrange(1, limits::kGateways - 1);
+  gateway.reply.add_gateways("late:7400");
+  universe.run_for(protocol::KnownGateways::kMemory - 10s);
+  EXPECT_TRUE(late.views.empty());
+  EXPECT_TRUE(eventually([&] { return !late.views.empty(); }));
 }
 
 TEST_F(Reporting, RemembersTheNeighboursThatItWasLastGiven) {

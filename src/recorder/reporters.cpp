@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/limits.hpp"
 #include "base/log.hpp"
 
 namespace tickrec::recorder {
@@ -15,10 +14,21 @@ Reporters::Reporters(os::Host& host, Store& store, Revocations& revocations, Bla
       caught_up_(store.holds.size() == 0) {}
 
 void Reporters::add(const os::Address& gateway) {
-  const bool known = reached_at_.contains(gateway) || std::ranges::count(gateways_, gateway) > 0;
-  if (known || gateways_.size() >= limits::kGateways) return;
+  if (known_.configure(gateway)) start(gateway);
+}
+
+void Reporters::start(const os::Address& gateway) {
+  if (reached_at_.contains(gateway)) return;
   gateways_.push_back(gateway);
-  reporters_.emplace_back(host_, store_, static_cast<Reporter::Owner&>(*this), gateway);
+  reporters_.try_emplace(gateway, host_, store_, static_cast<Reporter::Owner&>(*this), gateway);
+}
+
+void Reporters::forget(const os::Address& gateway) {
+  reporters_.erase(gateway);
+  draining_.erase(gateway);
+  std::erase(gateways_, gateway);
+  std::erase_if(reached_at_, [&](const auto& entry) { return entry.second == gateway; });
+  log::info("gateway forgotten", "gateway", gateway);
 }
 
 bool Reporters::heard(const os::Address& gateway, const protocol::Inventory::Reply& reply,
@@ -35,7 +45,9 @@ bool Reporters::heard(const os::Address& gateway, const protocol::Inventory::Rep
   }
   store_.neighbours.offer(reply.neighbours());
   revocations_.hear_from_gateway(reply);
-  for (const os::Address& other : reply.gateways()) add(other);
+  const auto change = known_.hear(gateway, reply.gateways(), host_.loop.now());
+  for (const os::Address& other : change.gone) forget(other);
+  for (const os::Address& other : change.added) start(other);
   return true;
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <functional>
-#include <list>
 #include <map>
 #include <set>
 
+#include "protocol/known_gateways.hpp"
 #include "recorder/reporter.hpp"
 #include "recorder/revocations.hpp"
 
@@ -17,7 +17,7 @@ class Reporters : Reporter::Owner {
 
   Reporters(os::Host& host, Store& store, Revocations& revocations, Blank blank);
 
-  // The gateway names the others, and they are added too.
+  // The gateway names the others, and they are added too, until they are gone.
   void add(const os::Address& gateway);
   const std::vector<os::Address>& gateways() const { return gateways_; }
 
@@ -26,6 +26,8 @@ class Reporters : Reporter::Owner {
   bool draining() const { return !draining_.empty(); }
 
  private:
+  void start(const os::Address& gateway);
+  void forget(const os::Address& gateway);
   protocol::Inventory blank_inventory() override { return blank_(); }
   bool heard(const os::Address& gateway, const protocol::Inventory::Reply& reply,
              bool whole) override;
@@ -35,11 +37,12 @@ class Reporters : Reporter::Owner {
   Store& store_;
   Revocations& revocations_;
   Blank blank_;
+  protocol::KnownGateways known_;
   std::vector<os::Address> gateways_;
   std::map<os::Address, os::Address> reached_at_;  // By the name that a gateway gives itself.
   std::set<os::Address> draining_;                 // The gateways that say so.
   bool caught_up_;
-  std::list<Reporter> reporters_;
+  std::map<os::Address, Reporter> reporters_;
 };
 
 }  // namespace tickrec::recorder

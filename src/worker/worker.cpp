@@ -21,12 +21,13 @@ Worker::Worker(os::RealHost& real, const protocol::Settings& settings, unsigned 
       jobs_(real, settings, slots),
       prover_(host_, gateways_, jobs_, settings.copies),
       server_(host_, gatekeeper_, settings.listen.empty() ? kDefaultAddress : settings.listen),
-      address_(settings.advertised(server_.address())),
-      scope_(host_.loop) {
+      address_(settings.advertised(server_.address())) {
   server_.on<protocol::Query>(protocol::kReaders, [this](protocol::Caller, protocol::Query query) {
     return answer(std::move(query));
   });
-  for (const os::Address& gateway : settings.gateways) enlist_with(gateway);
+  for (const os::Address& gateway : settings.gateways) {
+    if (known_gateways_.configure(gateway)) enlist_with(gateway);
+  }
   if (settings.http.empty()) return;
   const auto trouble = [this]() -> std::string {
     return host_.loop.now() > last_heard_ + 2 * kEnlistTimeout ? "no gateway answers" : "";
@@ -49,9 +50,7 @@ void Worker::measure(http::Metrics& metrics) const {
 }
 
 void Worker::enlist_with(const os::Address& gateway) {
-  if (enlisted_.size() < limits::kGateways && enlisted_.insert(gateway).second) {
-    scope_.spawn(stay_enlisted(gateway));
-  }
+  enlisted_.try_emplace(gateway, host_.loop).first->second.spawn(stay_enlisted(gateway));
 }
 
 os::Task<protocol::Query::Reply> Worker::answer(protocol::Query query) {
@@ -73,7 +72,9 @@ os::Task<> Worker::stay_enlisted(os::Address gateway) {
       last_heard_ = host_.loop.now();
       for (const std::string& token : reply->revoked_tokens()) gatekeeper_.revoke(token);
       prover_.take(*reply);
-      for (const os::Address& other : reply->gateways()) enlist_with(other);
+      const auto change = known_gateways_.hear(gateway, reply->gateways(), last_heard_);
+      for (const os::Address& other : change.gone) enlisted_.erase(other);
+      for (const os::Address& other : change.added) enlist_with(other);
     } else {
       log::debug("gateway not reached", "gateway", gateway, "error", reply.error().what());
     }

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "http/site.hpp"
+#include "protocol/known_gateways.hpp"
 #include "worker/prover.hpp"
 #include "worker/views.hpp"
 
@@ -31,10 +32,10 @@ class Worker {
   Prover prover_;
   protocol::Server server_;
   os::Address address_;
-  std::set<os::Address> enlisted_;
+  protocol::KnownGateways known_gateways_;
   os::Time last_heard_;  // From any gateway.
   std::optional<http::Site> site_;
-  os::Scope scope_;
+  std::map<os::Address, os::Scope> enlisted_;
 };
 
 }  // namespace tickrec::worker
