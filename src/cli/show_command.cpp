@@ -114,25 +114,41 @@ void print_session(const SessionSummary& summary, int64_t now_unix_ms) {
   fmt::print("\nIts marks: tickrec marks --session {}\n", short_id(session.id()));
 }
 
+// The latest drops of a session or a mark's window, or all of them.
+struct Drops {
+  std::vector<format::Drop> listed;
+  uint64_t earlier = 0;  // How many are left out.
+};
+
 // Each drop is in the room's reports, which are on recorders. Nothing, if they cannot be had: the
 // rest is still worth showing.
-std::optional<std::vector<format::Drop>> fetch_drops(Context& context, const std::string& id,
-                                                     bool is_session) try {
+std::optional<Drops> fetch_drops(Context& context, const std::string& id, bool is_session) try {
   const StepRange all{Step(0), client_views::kLastPossibleStep};
   const rerun::Cluster cluster = cluster_of(context);
   const auto recording = is_session ? rerun::ClusterRecording::of_session(cluster, id, all)
                                     : rerun::ClusterRecording::of_mark(cluster, id);
-  return client_views::drops_in(*recording, is_session ? all : recording->window());
+  return Drops{client_views::drops_in(*recording, is_session ? all : recording->window())};
 } catch (const Error&) {
   return std::nullopt;
 }
 
-void print_drops(std::span<const format::Drop> drops) {
-  const auto shown = drops.first(std::min<size_t>(drops.size(), 20));
-  if (!drops.empty()) fmt::print("\nDropped:\n");
+// It costs the same however long the session is. Nothing, for a room with an older uplink.
+std::optional<Drops> drops_in(const format::Report& newest) {
+  if (!newest.has_earlier()) return std::nullopt;
+  const auto& latest = newest.earlier().latest();
+  Drops drops{{latest.begin(), latest.end()}, newest.earlier().count() - latest.size()};
+  drops.listed.insert(drops.listed.end(), newest.drops().begin(), newest.drops().end());
+  client_views::sort_drops(drops.listed);
+  return drops;
+}
+
+void print_drops(const Drops& drops) {
+  constexpr size_t kMostShown = 20;
+  const auto shown = std::span(drops.listed).last(std::min(drops.listed.size(), kMostShown));
+  if (!shown.empty()) fmt::print("\nDropped:\n");
   for (const format::Drop& drop : shown) fmt::print("  {}\n", client_views::to_text(drop));
-  if (shown.size() < drops.size())
-    fmt::print("  and {} more, which --json lists\n", drops.size() - shown.size());
+  if (const uint64_t more = drops.earlier + drops.listed.size() - shown.size())
+    fmt::print("  and {} before these, which --json lists\n", more);
 }
 
 struct Show {
@@ -149,11 +165,13 @@ struct Show {
     const int64_t now_unix_ms = context.host().loop.unix_ms();
     const bool is_session = names_session(context, id);
     Json json;
+    std::optional<Drops> drops;
     if (is_session) {
       protocol::DescribeSession request;
       request.set_session(id);
       const SessionSummary session = context.ask(request).summary();
       json = api::to_json(session);
+      drops = drops_in(session.report());
       if (!context.json()) print_session(session, now_unix_ms);
     } else {
       DescribeMark request;
@@ -162,8 +180,9 @@ struct Show {
       json = api::to_json(mark);
       if (!context.json()) print_mark(mark, now_unix_ms);
     }
-    const auto drops = fetch_drops(context, id, is_session);
-    json["drops"] = drops ? client_views::to_json(*drops) : Json();
+    if (!drops || (context.json() && drops->earlier > 0))
+      drops = fetch_drops(context, id, is_session);
+    json["drops"] = drops ? client_views::to_json(drops->listed) : Json();
     if (context.json()) Context::print(json);
     if (!context.json() && drops) print_drops(*drops);
     return Exit::kOk;

@@ -12,6 +12,8 @@ constexpr os::Duration kInterval = std::chrono::seconds(10);
 constexpr int kMaxDrops = 512;
 // A report is never shed, or its drops would go uncounted. While many wait, the next grows instead.
 constexpr uint64_t kMaxWaitingBytes = limits::kMiB;
+// As many as `show` prints. Every report carries them, to three recorders and each gateway.
+constexpr int kEarlierDrops = 20;
 
 void copy_stats(const shared_memory::RoomStats& stats, format::Report& report) {
   report.set_steps(stats.steps);
@@ -26,6 +28,13 @@ void copy_stats(const shared_memory::RoomStats& stats, format::Report& report) {
   report.set_uplink_restarts(stats.uplink_restarts);
 }
 
+void add_earlier_drops(const google::protobuf::RepeatedPtrField<format::Drop>& drops,
+                       format::EarlierDrops& earlier) {
+  earlier.set_count(earlier.count() + drops.size());
+  earlier.mutable_latest()->MergeFrom(drops);
+  earlier.mutable_latest()->DeleteSubrange(0, std::max(earlier.latest_size() - kEarlierDrops, 0));
+}
+
 }  // namespace
 
 Reporter::Reporter(Session& session, History& history)
@@ -35,6 +44,7 @@ Reporter::Reporter(Session& session, History& history)
   } else {
     report_.set_session(session_.id().bytes());
     report_.set_number(1);
+    report_.mutable_earlier();
     *report_.mutable_log() = format::account_from(session_.first_step());
   }
 }
@@ -124,6 +134,7 @@ void Reporter::flush() {
   history_.add(
       format::pack(format::Piece::REPORT, steps, {format::Object(report_.SerializeAsString())}));
 
+  if (report_.has_earlier()) add_earlier_drops(report_.drops(), *report_.mutable_earlier());
   report_.clear_drops();
   report_.set_number(report_.number() + 1);
   save();

@@ -62,10 +62,14 @@ std::vector<format::Drop> drops_in(rerun::Recording& recording, StepRange steps)
     for (const format::Drop& drop : report.drops())
       if (format::to_range(drop.steps()).overlaps(steps)) drops.push_back(drop);
   });
-  std::ranges::sort(drops, {}, [](const format::Drop& drop) {
+  sort_drops(drops);
+  return drops;
+}
+
+void sort_drops(std::vector<format::Drop>& drops) {
+  std::ranges::stable_sort(drops, {}, [](const format::Drop& drop) {
     return std::pair(drop.steps().first(), drop.client());
   });
-  return drops;
 }
 
 Moment moment_at(rerun::Recording& recording, Step step, const rerun::PlayerOptions& player) {

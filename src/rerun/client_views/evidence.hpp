@@ -25,6 +25,8 @@ struct Screenshot {
 std::vector<Screenshot> screenshots_in(rerun::Recording& recording, StepRange steps);
 // What the room's reports say was dropped from `steps`, of any kind.
 std::vector<format::Drop> drops_in(rerun::Recording& recording, StepRange steps);
+// By step, and then by client.
+void sort_drops(std::vector<format::Drop>& drops);
 
 // Every client's side of one step.
 struct Moment {
