@@ -58,8 +58,9 @@ os::Task<bool> Dispatcher::see_through(std::set<RecorderId> recorders, size_t ba
   co_return static_cast<bool>(outcome);
 }
 
-void Retry::after_failure(os::Time now) {
-  not_before = now + 250ms * (1U << std::min(attempt++, 5U));
+void Retry::after_failure(os::Host& host) {
+  ++attempt;
+  not_before = host.loop.now() + backoff.next(host.random);
 }
 
 }  // namespace tickrec::gateway

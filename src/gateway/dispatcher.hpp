@@ -63,8 +63,9 @@ class Dispatcher {
 struct Retry {
   unsigned attempt = 0;  // How many have failed.
   os::Time not_before;
+  protocol::Backoff backoff{std::chrono::milliseconds(250), std::chrono::seconds(8)};
 
-  void after_failure(os::Time now);
+  void after_failure(os::Host& host);
 };
 
 }  // namespace tickrec::gateway

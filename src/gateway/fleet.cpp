@@ -10,7 +10,9 @@ namespace {
 
 constexpr size_t kZonesNamed = 5;
 constexpr size_t kMostInARow = 32;
-constexpr size_t kReportsEachSecond = 300;
+// A report costs a gateway's machine about 0.1 ms, so these are 2% and 5% of a core.
+constexpr size_t kHeartbeatsEachSecond = 200;
+constexpr size_t kNewsEachSecond = 500;
 
 bool contains(const auto& names, std::string_view name) {
   return std::ranges::find(names, name) != names.end();
@@ -89,8 +91,13 @@ std::vector<const Recorder*> Fleet::neighbours_of(const Recorder& recorder, size
 }
 
 std::chrono::seconds Fleet::heartbeat() const {
-  const std::chrono::seconds wanted((up_ + kReportsEachSecond - 1) / kReportsEachSecond);
+  const std::chrono::seconds wanted((all().size() + kHeartbeatsEachSecond - 1) /
+                                    kHeartbeatsEachSecond);
   return std::clamp(wanted, kHeartbeat, protocol::kSlowestHeartbeat);
+}
+
+std::chrono::milliseconds Fleet::news_gap() const {
+  return std::chrono::milliseconds(1000 * all().size() / kNewsEachSecond);
 }
 
 size_t Fleet::position(const RecorderId& id) const {

@@ -101,8 +101,10 @@ class Fleet {
   std::map<RecorderId, Recorder>& all() { return recorders_; }
   const std::map<RecorderId, Recorder>& all() const { return recorders_; }
   unsigned silent() const { return recorders_.size() - up_; }
-  // How often they should report, so that a gateway is not kept busy by that alone.
+  // How often they should report with no news, and at most with some. Both grow with the fleet, so
+  // that the reports which a gateway gets each second do not.
   std::chrono::seconds heartbeat() const;
+  std::chrono::milliseconds news_gap() const;
   // The next by id until they span `machines`, and one from each other zone, whether up or not.
   std::vector<const Recorder*> neighbours_of(const Recorder& recorder, size_t machines) const;
   // With their recorders, up or not, leaving out those that are draining.

@@ -14,6 +14,8 @@ namespace {
 constexpr double kRequestsPerSecond = 5000;
 constexpr double kRequestsInBurst = 20'000;
 constexpr unsigned kSearchCost = 50;
+// A gateway that is behind has news wait this many times longer, which is about a heartbeat.
+constexpr unsigned kGapWhenBehind = 3;
 
 }  // namespace
 
@@ -29,7 +31,7 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
     : host_(host),
       gatekeeper_(gatekeeper),
       index_(host.loop, options.copies),
-      roll_call_(host.loop, index_),
+      roll_call_(host.loop, index_, [this] { return server_.is_behind(); }),
       peers_(host, index_, options.advertise.empty() ? options.listen : options.advertise,
              options.peers),
       placement_(host, index_),
@@ -37,7 +39,6 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
       repairer_(host, index_, roll_call_),
       editor_(host, index_, locator_, repairer_.history()),
       workers_(host.loop, index_),
-      inbox_(host.loop, std::bind_front(&Gateway::hear, this)),
       rate_limit_(host.loop, kRequestsPerSecond, kRequestsInBurst),
       server_(host, gatekeeper, options.listen) {
   index_.watchers = {
@@ -49,9 +50,7 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
       .history_lost = std::bind_front(&HistoryRepairer::replace, &repairer_.history()),
       .token_revoked = [&gatekeeper](const std::string& token_id) { gatekeeper.revoke(token_id); }};
 
-  server_.on_unparsed<Inventory>(kServers, [this](const Caller&, BytesView inventory) {
-    return inbox_.take(Bytes(inventory));
-  });
+  server_.on_upkeep<Inventory>(kServers, std::bind_front(&Gateway::hear, this));
   server_.on<Roster>(kServers, [this](const Caller&, const Roster& request) {
     return peers_.answer(request, caught_up());
   });
@@ -69,6 +68,7 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
 
 Inventory::Reply Gateway::hear(const Inventory& inventory) {
   Inventory::Reply reply = index_.hear(inventory, caught_up());
+  if (server_.is_behind()) reply.set_news_gap_ms(kGapWhenBehind * reply.news_gap_ms());
   peers_.name_gateways(reply);
   return reply;
 }
@@ -175,6 +175,8 @@ GetStatus::Reply Gateway::status() const {
   GetStatus::Reply status = summarize(index_, host_.loop.now());
   *status.mutable_repair() = repairer_.progress();
   peers_.name_gateways(status);
+  if (server_.is_behind())
+    status.add_warnings("this gateway is overloaded: its news is late, and it orders no repairs");
   const ListWorkers::Reply workers = workers_.list();
   for (const ListWorkers::Worker& worker : workers.workers()) status.add_workers(worker.address());
   return status;

@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "gateway/editor.hpp"
-#include "gateway/inbox.hpp"
 #include "gateway/index.hpp"
 #include "gateway/locator.hpp"
 #include "gateway/peers.hpp"
@@ -82,7 +81,6 @@ class Gateway {
   Repairer repairer_;
   Editor editor_;
   Workers workers_;
-  Inbox inbox_;
   protocol::RateLimit rate_limit_;
   protocol::Server server_;
 };

@@ -122,7 +122,7 @@ os::Task<> HistoryRepairer::follow(Job& job, Delivery delivery, os::Task<bool> o
   const bool done = co_await order;
   --running_;
   job.retry.not_before = host_.loop.now() + kReportTime;
-  if (!done) job.retry.after_failure(host_.loop.now());
+  if (!done) job.retry.after_failure(host_);
   if (const Recorder* target = index_.fleet().find(delivery.target); done && target != nullptr) {
     delivery.shown_by_report = target->reports + 2;
     job.delivery = delivery;

@@ -61,6 +61,7 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
   reply.set_caught_up(caught_up && recorder.listed && named_all);
   reply.set_draining(recorder.draining);
   reply.set_heartbeat_ms(fleet_.heartbeat() / 1ms);
+  reply.set_news_gap_ms(fleet_.news_gap() / 1ms);
   if (recorder.revocations_known < revoked_tokens_.size()) {
     reply.mutable_revoked_tokens()->Add(revoked_tokens_.begin(), revoked_tokens_.end());
   }
@@ -172,12 +173,12 @@ void Index::take_word_for(const RecorderId& id) {
   recorder->vouched_at = recorder->reports + 2;
 }
 
-void Index::check_presence() {
+void Index::check_presence(bool behind) {
   const os::Time now = loop_.now();
   // While this gateway was paused or starved, it could not have heard anyone. To blame the
   // recorders would start a storm of repairs, and starve it further.
-  const os::Duration own_stall =
-      std::max<os::Duration>(now - std::exchange(last_check_, now) - 1s, 0s);
+  const os::Duration passed = now - std::exchange(last_check_, now);
+  const os::Duration own_stall = behind ? passed : std::max<os::Duration>(passed - 1s, 0s);
   for (auto& [id, recorder] : fleet_.all()) {
     recorder.last_up = std::min(recorder.last_up + own_stall, now);
     recorder.last_heard = std::min(recorder.last_heard + own_stall, now);

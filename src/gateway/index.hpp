@@ -38,8 +38,9 @@ class Index {
   // shows them.
   void learn(const protocol::Append& records);
   void revoke(const std::string& token_id);
-  // Notices silence. Call it at least once a second.
-  void check_presence();
+  // Notices silence. Call it at least once a second. Time in which this gateway was `behind` counts
+  // as nobody's silence.
+  void check_presence(bool behind = false);
 
   // A new gateway may hear a recorder that missed a release, and none that has the tombstone. So it
   // shows a mark only if it knows all earlier releases, saw the mark being made, or is told by a

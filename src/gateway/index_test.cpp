@@ -27,9 +27,9 @@ TEST_F(IndexTest, ALargeFleetIsAskedToReportLessOftenAndIsGivenTheTime) {
   EXPECT_EQ(report(0).heartbeat_ms(), 1000);
   add_recorders(700);
   recorders[0].next.set_heartbeat_ms(report(0).heartbeat_ms());
-  EXPECT_EQ(report(0).heartbeat_ms(), 3000);
+  EXPECT_EQ(report(0).heartbeat_ms(), 4000);
   recorders[0].silent = recorders[1].silent = true;
-  pass(kSilence + 1s);
+  pass(kSilence + 2s);
   EXPECT_EQ(index.fleet().silent(), 1);  // The one that did not agree to it.
   pass(1s);
   EXPECT_EQ(index.fleet().silent(), 2);

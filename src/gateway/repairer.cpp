@@ -27,9 +27,9 @@ Repairer::Repairer(os::Host& host, const Index& index, const RollCall& roll_call
 os::Task<> Repairer::run() {
   for (;;) {
     const bool due = !agenda_.empty() && agenda_.begin()->first <= host_.loop.now();
-    const bool busy = roll_call_.caught_up() && (due || !queues_.empty());
+    const bool busy = roll_call_.trusts_view() && (due || !queues_.empty());
     co_await os::sleep(host_.loop, busy ? 2ms : 200ms);
-    if (!roll_call_.caught_up()) continue;
+    if (!roll_call_.trusts_view()) continue;
     // Marks that were saved while a zone was out of reach can now be spread over it.
     if (std::exchange(zones_, index_.goal().zones) < index_.goal().zones) {
       for (const auto& [id, mark] : index_.marks().all()) review(id);
@@ -144,8 +144,8 @@ os::Task<> Repairer::follow(MarkId mark, Kind kind, os::Task<bool> order) {
   const bool done = co_await order;
   running_.erase(mark);
   Retry& retry = retries_[mark];
-  retry.not_before = host_.loop.now() + kReportTime;
-  if (!done) retry.after_failure(host_.loop.now());
+  retry.not_before = host_.loop.now() + kReportTime + index_.fleet().news_gap();
+  if (!done) retry.after_failure(host_);
   review_at(mark, retry.not_before);
   if (done && kind == Kind::kDropSpares) ++spares_dropped_;
 }

@@ -15,15 +15,22 @@ constexpr size_t kMachinesForEachUnheard = 10;
 
 }  // namespace
 
-RollCall::RollCall(os::Loop& loop, Index& index)
-    : loop_(loop), index_(index), started_(loop.now()), became_caught_up_(loop), tasks_(loop) {
+RollCall::RollCall(os::Loop& loop, Index& index, std::function<bool()> is_behind)
+    : loop_(loop),
+      index_(index),
+      is_behind_(std::move(is_behind)),
+      doubt_(loop),
+      started_(loop.now()),
+      became_caught_up_(loop),
+      tasks_(loop) {
   tasks_.spawn(watch());
 }
 
 os::Task<> RollCall::watch() {
   for (;;) {
     co_await os::sleep(loop_, caught_up_ ? 500ms : 50ms);
-    index_.check_presence();
+    index_.check_presence(is_behind_());
+    doubt_.review(index_.fleet(), is_behind_());
     check_contact();
     if (!index_.fleet().ring().empty()) first_heard_ = std::min(first_heard_, loop_.now());
     const bool was_caught_up = std::exchange(caught_up_, caught_up_ || enough_reported());

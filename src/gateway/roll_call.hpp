@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "gateway/index.hpp"
+#include "gateway/self_doubt.hpp"
 #include "os/scope.hpp"
 
 namespace tickrec::gateway {
@@ -11,10 +12,12 @@ namespace tickrec::gateway {
 // means that there is no such thing (rule 15).
 class RollCall {
  public:
-  RollCall(os::Loop& loop, Index& index);
+  RollCall(os::Loop& loop, Index& index, std::function<bool()> is_behind);
 
   // True once the recorders have reported, or been waited for long enough. It then stays true.
   bool caught_up() const { return caught_up_; }
+  // Whether a copy that the index lacks is really missing, so that repair may act (rule 18).
+  bool trusts_view() const { return caught_up_ && doubt_.is_over(); }
   // Throws kUnavailable if that takes too long. Also waits a little if the recorders are coming
   // back after all were silent, since the first of them may have missed a release.
   os::Task<> catch_up();
@@ -41,6 +44,8 @@ class RollCall {
 
   os::Loop& loop_;
   Index& index_;
+  std::function<bool()> is_behind_;
+  SelfDoubt doubt_;
   os::Time started_;
   os::Time first_heard_ = os::kNever;
   os::Time in_contact_since_ = os::kNever;  // With any recorder.

@@ -13,9 +13,8 @@ namespace asio = boost::asio;
 
 constexpr size_t kBatchBytes = 256 * limits::kKiB;
 
-// Keep-alives find a peer that vanished and keep the path to an idle one warm. The user timeout
-// ends a connection that a partition has pushed into long retransmission waits.
-void tune(int socket) {
+// Keep-alives find a peer that vanished and keep the path to an idle one warm.
+void tune(int socket, Duration dead_path) {
   const auto set = [socket](int level, int option, int value) {
     ::setsockopt(socket, level, option, &value, sizeof value);
   };
@@ -23,7 +22,14 @@ void tune(int socket) {
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
   set(IPPROTO_TCP, TCP_KEEPIDLE, 12);
   set(IPPROTO_TCP, TCP_KEEPINTVL, 3);
-  set(IPPROTO_TCP, TCP_USER_TIMEOUT, 20'000);
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, dead_path / std::chrono::milliseconds(1));
+}
+
+tcp_info info_of(Socket& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
 }
 
 // Moves bytes from `source` to `target` until that has `size`, and says whether it has.
@@ -43,9 +49,9 @@ bool is_loopback(const asio::ip::address& address) {
   return address.is_loopback();
 }
 
-void Connection::start(std::unique_ptr<TlsSession> tls) {
+void Connection::start(std::unique_ptr<TlsSession> tls, Duration dead_path) {
   tls_ = std::move(tls);
-  tune(socket_.native_handle());
+  tune(socket_.native_handle(), dead_path);
   socket_.non_blocking(true);
   started_ = true;
   resume_reading();
@@ -58,6 +64,9 @@ void Connection::close() {
   std::ignore = socket_.close(ignored);
   queue_.clear();
 }
+
+// One retransmission is an ordinary loss. The second comes after 0.6 s.
+bool Connection::is_retransmitting() { return info_of(socket_).tcpi_retransmits >= 2; }
 
 void Connection::break_off(const Error& error) {
   if (closed_) return;
@@ -86,18 +95,24 @@ void Connection::resume_reading() {
 void Connection::read_available() {
   thread_local Bytes raw(kBatchBytes, '\0');
   thread_local Bytes decrypted;
+  const tcp_info info = info_of(socket_);
+  if (tls_ && !tls_->ready() && info.tcpi_state == TCP_CLOSE_WAIT) {
+    fail(Cause::kUnavailable, "it closed the connection during the handshake");
+  }
   boost::system::error_code error;
   const size_t count = socket_.read_some(asio::buffer(raw), error);
   if (error == asio::error::would_block) return;
   if (error == asio::error::eof) fail(Cause::kUnavailable, "it closed the connection");
   if (error) fail(Cause::kUnavailable, "{}", error.message());
-  if (!tls_) return take_frames({raw.data(), count});
+  const std::chrono::milliseconds waited(info.tcpi_last_data_recv);
+  if (!tls_) return take_frames({raw.data(), count}, waited);
   decrypted.clear();
   tls_->receive({raw.data(), count}, decrypted);
-  take_frames(decrypted);
+  take_frames(decrypted, waited);
 }
 
-void Connection::take_frames(BytesView plain) {
+void Connection::take_frames(BytesView plain, Duration waited) {
+  waited_ += waited;
   while (!closed_ && fill(header_, sizeof(Header), plain)) {
     const auto header = ByteReader(header_).fixed<Header>();
     if (header.size > frame_limit_) {
@@ -107,6 +122,7 @@ void Connection::take_frames(BytesView plain) {
     if (!fill(payload_, header.size, plain)) return;
     header_.clear();
     callbacks_.on_frame(header.id, std::exchange(payload_, {}));
+    waited_ = plain.empty() ? Duration() : waited;
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/bytes.hpp"
 #include "base/error.hpp"
+#include "os/network.hpp"
 #include "os/tls.hpp"
 
 namespace tickrec::os {
@@ -17,6 +18,8 @@ using Socket = boost::asio::ip::tcp::socket;
 constexpr uint32_t kGreetingId = 0;
 constexpr BytesView kProtocolName = "tickrec";
 constexpr uint8_t kWireVersion = 1;
+// Longer than this, a partition has pushed TCP into waits that a new connection would not have.
+constexpr Duration kLongestRetransmission = std::chrono::seconds(20);
 
 // Loopback traffic never leaves the machine, so it alone goes unencrypted.
 bool is_loopback(const boost::asio::ip::address& address);
@@ -38,9 +41,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Socket& socket() { return socket_; }
   // Call once the socket is connected. `tls` is null on loopback.
-  void start(std::unique_ptr<TlsSession> tls);
+  // It breaks off once what it sends has gone unacknowledged for `dead_path`.
+  void start(std::unique_ptr<TlsSession> tls, Duration dead_path = kLongestRetransmission);
   void close();
   bool closed() const { return closed_; }
+  bool started() const { return started_; }
+  // Whether TCP is sending the same bytes again and again, at ever longer intervals.
+  bool is_retransmitting();
+  // During on_frame: at least how long the frame's bytes waited to be read.
+  Duration waited() const { return waited_; }
 
   void send(uint32_t id, Bytes payload);
   // Takes a frame back, unless it has begun to leave.
@@ -63,7 +72,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   };
 
   void read_available();
-  void take_frames(BytesView plain);
+  void take_frames(BytesView plain, Duration waited);
   void write_more();
   Bytes next_batch();
   void break_off(const Error& error);
@@ -76,6 +85,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool closed_ = false;
 
   bool reading_ = false;
+  Duration waited_{};
   uint64_t frame_limit_ = 0;
   Bytes header_;
   Bytes payload_;

@@ -13,16 +13,24 @@ namespace tickrec::os {
 using Address = std::string;
 
 // Each lane to a peer is a connection of its own, so a mark never queues behind a checkpoint.
-enum class Lane : uint8_t { kUrgent, kBulk };
+enum class Lane : uint8_t {
+  kUrgent,
+  kBulk,
+  // For calls that nobody is waiting on. They may wait long for a slow server, so they fail after
+  // kDeadPath if its machine does not even take their bytes.
+  kUpkeep,
+};
+constexpr Duration kDeadPath = std::chrono::seconds(3);
 
-// What answers calls at an address.
+// What answers calls at an address. `waited` is at least how long the peer's bytes lay on this
+// machine before the process came to them.
 class Service {
  public:
   virtual ~Service() = default;
   // Throws kDenied if a peer with this token may not connect at all.
-  virtual void admit(const std::string& token) = 0;
+  virtual void admit(const std::string& token, Duration waited) = 0;
   // Must not throw. It runs to its end even if the caller goes away.
-  virtual Task<Bytes> answer(std::string token, Bytes request) = 0;
+  virtual Task<Bytes> answer(std::string token, Bytes request, Duration waited) = 0;
 };
 
 // Destroying it closes the address and cancels the answers in progress.
@@ -39,6 +47,8 @@ class Network {
  public:
   virtual ~Network() = default;
   // Throws kUnavailable if no reply comes in time, and kDenied if the peer turns this token away.
+  // A timeout keeps the connection unless the path is dead, since a handshake costs a slow server
+  // more than ten calls.
   virtual Task<Bytes> call(Address to, Bytes request, Duration timeout, Lane lane) = 0;
   // `service` must outlive the listener.
   virtual std::unique_ptr<Listener> listen(const Address& address, Service& service) = 0;

@@ -16,14 +16,20 @@ using boost::asio::ip::tcp;
 using namespace std::chrono_literals;
 
 constexpr auto kIdleLife = 2min;
+// After this, TCP itself would send the first packet again, and then wait ever longer.
+constexpr auto kSlowConnect = 1s;
 
 }  // namespace
 
 // One connection to a server, and the calls that wait on it.
 class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
  public:
-  Peer(TcpNetwork& network, Address address)
-      : network_(network), loop_(network.loop_), address_(std::move(address)) {
+  Peer(TcpNetwork& network, Address address, Lane lane)
+      : network_(network),
+        loop_(network.loop_),
+        address_(std::move(address)),
+        lane_(lane),
+        made_(loop_.now()) {
     connection_ = std::make_shared<Connection>(
         Socket(network.io_), network.bytes_sent_,
         Connection::Callbacks{[this](uint32_t id, Bytes reply) { on_reply(id, std::move(reply)); },
@@ -35,6 +41,11 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
   ~Peer() { connection_->close(); }
 
   void connect() {
+    if (lane_ == Lane::kUpkeep) {
+      connect_deadline_ = loop_.after(kDeadPath, [this] {
+        if (!connection_->started()) give_up(Error(Cause::kUnavailable, "it cannot be reached"));
+      });
+    }
     const auto [host, port] = split_address(address_);
     boost::system::error_code not_numeric;
     const auto ip = boost::asio::ip::make_address(host, not_numeric);
@@ -50,25 +61,30 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
   }
 
   Task<Bytes> call(Bytes request, Duration timeout) {
-    const Time start = last_used_ = loop_.now();
+    last_used_ = loop_.now();
     Pending pending(*this);
     connection_->send(pending.id, std::move(request));
     if (!failure_) co_await pending.settled.wait_for(timeout);
     if (pending.reply) co_return std::move(*pending.reply);
     if (failure_) throw Error(*failure_);
-    // TCP may wait many seconds before it tries again, and a new connection tries at once.
-    if (last_heard_ < start) silent_ = true;
+    overdue_ = true;
     fail(Cause::kUnavailable, "{} did not answer in {}", address_,
          format_duration(std::chrono::round<std::chrono::milliseconds>(timeout)));
   }
 
-  bool usable() const { return !failure_ && !silent_; }
+  // A server that is only slow keeps its connection. On a dead path TCP may wait many seconds
+  // before it tries again, and a new connection tries at once.
+  bool usable() const {
+    if (failure_ || last_id_ == UINT32_MAX) return false;
+    if (!overdue_) return true;
+    return connection_->started() ? !connection_->is_retransmitting()
+                                  : loop_.now() < made_ + kSlowConnect;
+  }
   bool idle() const { return pending_.empty() && loop_.now() - last_used_ > kIdleLife; }
 
  private:
   struct Pending {
     explicit Pending(Peer& owner) : peer(owner), id(++owner.last_id_), settled(owner.loop_) {
-      if (id == UINT32_MAX) peer.silent_ = true;
       peer.pending_[id] = this;
     }
     ~Pending() {
@@ -106,13 +122,14 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
     boost::asio::async_connect(
         connection_->socket(), endpoints,
         unless_failed([socket_owner = connection_](Peer& peer, const tcp::endpoint& reached) {
-          socket_owner->start(is_loopback(reached.address()) ? nullptr
-                                                             : peer.network_.client_tls().open());
+          auto tls = is_loopback(reached.address()) ? nullptr : peer.network_.client_tls().open();
+          socket_owner->start(std::move(tls),
+                              peer.lane_ == Lane::kUpkeep ? kDeadPath : kLongestRetransmission);
         }));
   }
 
   void on_reply(uint32_t id, Bytes reply) {
-    last_heard_ = loop_.now();
+    overdue_ = false;
     if (id == kGreetingId) throw Error(Cause::kDenied, printable(reply));
     const auto call = pending_.find(id);
     if (call == pending_.end()) return;
@@ -128,12 +145,14 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
   TcpNetwork& network_;
   Loop& loop_;
   const Address address_;
+  const Lane lane_;
+  const Time made_;
   std::shared_ptr<Connection> connection_;
   std::map<uint32_t, Pending*> pending_;
   uint32_t last_id_ = kGreetingId;
   std::optional<Error> failure_;
-  bool silent_ = false;
-  Time last_heard_;
+  bool overdue_ = false;  // A call has timed out since the last reply.
+  Timer connect_deadline_;
   Time last_used_;
 };
 
@@ -156,7 +175,7 @@ Task<Bytes> TcpNetwork::call(Address to, Bytes request, Duration timeout, Lane l
 std::shared_ptr<TcpNetwork::Peer> TcpNetwork::peer_for(const Address& address, Lane lane) {
   const auto known = peers_.find({address, lane});
   if (known != peers_.end() && known->second->usable()) return known->second;
-  const auto peer = std::make_shared<Peer>(*this, address);
+  const auto peer = std::make_shared<Peer>(*this, address, lane);
   peer->connect();
   return peers_[{address, lane}] = peer;
 }

@@ -123,7 +123,7 @@ class TcpNetwork::TcpListener : public Listener {
   void on_frame(const std::shared_ptr<Client>& client, uint32_t id, Bytes frame) {
     if (client->token) {
       ++client->in_progress;
-      answers_.spawn(answer(client, id, std::move(frame)));
+      answers_.spawn(answer(client, id, std::move(frame), client->connection->waited()));
     } else if (!client->refused) {
       greet(*client, id, frame);
     }
@@ -134,7 +134,7 @@ class TcpNetwork::TcpListener : public Listener {
     client.connection->limit_frames(limits::kMessageBytes);
     try {
       std::string token = read_greeting(id, greeting);
-      service_.admit(token);
+      service_.admit(token, client.connection->waited());
       client.token = std::move(token);
       client.greeting_deadline = {};
     } catch (const Error& error) {
@@ -143,8 +143,8 @@ class TcpNetwork::TcpListener : public Listener {
     }
   }
 
-  Task<> answer(std::shared_ptr<Client> client, uint32_t id, Bytes request) {
-    Bytes reply = co_await service_.answer(*client->token, std::move(request));
+  Task<> answer(std::shared_ptr<Client> client, uint32_t id, Bytes request, Duration waited) {
+    Bytes reply = co_await service_.answer(*client->token, std::move(request), waited);
     --client->in_progress;
     client->connection->send(id, std::move(reply));
     client->connection->resume_reading();

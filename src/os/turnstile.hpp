@@ -21,13 +21,17 @@ class Turnstile {
   size_t running() const { return running_; }
 
   // If the task must wait, it stands in line as if it had come `deference` later. So others may
-  // pass it for that long, and no longer. Throws kUnavailable if too many are waiting.
+  // pass it for that long, and no longer. Throws kUnavailable if too many are waiting, or if
+  // `deadline` comes first.
   template <typename T>
-  Task<T> pass(Task<T> task, Duration deference = {}) {
+  Task<T> pass(Task<T> task, Duration deference = {}, Time deadline = kNever) {
     if (line_.size() >= most_waiting_) throw Error(Cause::kUnavailable, too_busy_);
     if (is_full() || !line_.empty()) {
       Waiting waiting(*this, loop_.now() + deference);
-      while (is_full() || line_.begin() != waiting.place) co_await waiting.called.wait();
+      while (is_full() || line_.begin() != waiting.place) {
+        co_await waiting.called.wait_until(deadline);
+        if (loop_.now() >= deadline) throw Error(Cause::kUnavailable, too_busy_);
+      }
     }
     const Running running(*this);
     co_return co_await task;

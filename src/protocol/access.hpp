@@ -47,6 +47,7 @@ struct Caller {
   std::string name;
   Role role = Role::kRoom;
   int64_t expires_unix_ms = 0;
+  os::Time gives_up = os::kNever;  // On the call that is being answered.
 
   // Throws kDenied unless this caller has one of `roles`. `action` completes "may not ...".
   void require(Roles roles, std::string_view action) const;

@@ -5,9 +5,10 @@
 
 namespace tickrec::protocol {
 
-// How often a recorder sends its inventory. The gateways of a large fleet ask for less.
+// How often a recorder sends its inventory. The gateways of a large fleet ask for less, but never
+// for so little that one late report would use up a silent recorder's 20 s of grace.
 constexpr std::chrono::seconds kHeartbeat{1};
-constexpr std::chrono::seconds kSlowestHeartbeat{3};
+constexpr std::chrono::seconds kSlowestHeartbeat{10};
 
 // That of an inventory, or of its reply.
 template <typename Message>

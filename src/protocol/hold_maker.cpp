@@ -15,7 +15,9 @@ using Answer = HoldResult::Answer;
 using Spread = Candidates::Spread;
 using State = Candidate::State;
 
-constexpr os::Duration kRetryPause = 1s;
+// A recorder restarts in about a second.
+constexpr os::Duration kFirstRetry = 1s;
+constexpr os::Duration kLongestRetry = 2s;
 // Before saying "full", for recorders that may have room and be restarting.
 constexpr os::Duration kRestartWait = 3s;
 constexpr uint64_t kFullPercent = 80;
@@ -94,7 +96,7 @@ class Attempt {
   // A recorder that fails is replaced, but asked again too: it may be back, with the objects,
   // before its replacement has them.
   os::Task<> ask(Candidate& candidate) {
-    while (true) {
+    for (Backoff backoff(kFirstRetry, kLongestRetry);;) {
       Keep request;
       *request.mutable_hold() = order_.hold;
       request.set_borrow(order_.borrow);
@@ -110,7 +112,7 @@ class Attempt {
         denied_by_.insert(candidate.machine());
       }
       give_up_on(candidate, State::kFailed);
-      co_await os::sleep(host_.loop, kRetryPause);
+      co_await backoff.wait(host_);
     }
   }
 

@@ -7,6 +7,13 @@ namespace tickrec::protocol {
 namespace {
 
 constexpr uint8_t kSuccess = 0;  // Any other first byte of a reply is a Cause.
+// The tag of protobuf's highest field number, as a fixed32. It carries the caller's timeout, in a
+// way that an older server passes over.
+constexpr BytesView kTimeoutTag = "\xfd\xff\xff\xff\x0f";
+// No server that keeps up leaves a request unread for this long.
+constexpr os::Duration kLongWait = std::chrono::seconds(1);
+// Each recorder has one report in flight, so this is far more than any fleet needs.
+constexpr size_t kMostUpkeepWaiting = 20'000;
 
 os::Task<Bytes> checked(os::Task<Bytes> call) {
   Bytes frame = co_await call;
@@ -20,11 +27,24 @@ Bytes encode_error(Cause cause, std::string_view text) {
 
 }  // namespace
 
-Bytes detail::encode_request(const Message& request) {
+Bytes detail::encode_request(const Message& request, os::Duration timeout) {
   Bytes frame;
   ByteWriter(frame).sized(request.GetTypeName());
+  frame.append(kTimeoutTag);
+  const int64_t timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
+  ByteWriter(frame).fixed(static_cast<uint32_t>(std::clamp<int64_t>(timeout_ms, 0, UINT32_MAX)));
   request.AppendToString(&frame);
   return frame;
+}
+
+detail::OpenedRequest detail::open_request(BytesView frame) {
+  ByteReader in(frame);
+  const BytesView name = in.sized();
+  const BytesView rest = in.rest();
+  if (!rest.starts_with(kTimeoutTag)) return {name, rest};
+  ByteReader tagged(rest.substr(kTimeoutTag.size()));
+  const std::chrono::milliseconds timeout(tagged.fixed<uint32_t>());
+  return {name, tagged.rest(), timeout};
 }
 
 Bytes detail::encode_reply(const Message& reply) {
@@ -50,47 +70,67 @@ os::Task<Bytes> Gateways::ask(Bytes request, os::Duration timeout, os::Duration 
   }
   const os::Time deadline = host_.loop.now() + timeout;
   const size_t first = preferred_ % addresses_.size();
-  std::string trouble;
-  os::Group<size_t, Bytes> calls(host_.loop);
-  for (size_t asked = 0; asked < addresses_.size() || calls.pending() > 0;) {
-    if (asked < addresses_.size()) {
-      const size_t index = (first + asked++) % addresses_.size();
-      calls.add(index, checked(host_.network.call(addresses_[index], request,
-                                                  deadline - host_.loop.now(), os::Lane::kUrgent)));
-    }
-    const os::Time next = asked < addresses_.size() ? host_.loop.now() + patience : os::kNever;
-    auto finished = co_await calls.next(next);
-    if (!finished) continue;
-    if (finished->outcome || finished->outcome.error().cause() != Cause::kUnavailable) {
-      preferred_ = finished->key;
-      co_return std::move(*finished->outcome);
-    }
-    trouble = finished->outcome.error().what();
-  }
-  fail(Cause::kUnavailable, "no gateway could answer: {}", trouble);
+  const std::function<os::Task<Bytes>(size_t)> ask_one = [&](size_t turn) {
+    return checked(host_.network.call(addresses_[(first + turn) % addresses_.size()], request,
+                                      deadline - host_.loop.now(), os::Lane::kUrgent));
+  };
+  auto [turn, outcome] =
+      co_await ask_any(host_.loop, addresses_.size(), ask_one, patience, budget_);
+  if (!outcome && outcome.error().cause() == Cause::kUnavailable)
+    fail(Cause::kUnavailable, "no gateway could answer: {}", outcome.error().what());
+  preferred_ = first + turn;
+  co_return std::move(*outcome);
 }
 
 Server::Server(os::Host& host, Gatekeeper& gatekeeper, const os::Address& address)
-    : gatekeeper_(gatekeeper),
+    : loop_(host.loop),
+      gatekeeper_(gatekeeper),
       rate_limit_(host.loop, kCallsPerSecond, kCallsInBurst),
+      upkeep_line_(host.loop, "this server is behind with its upkeep", 1, kMostUpkeepWaiting),
       listener_(host.network.listen(address, *this)) {}
 
-os::Task<Bytes> Server::answer(std::string token, Bytes request) {
+void Server::add_upkeep(const std::string& name, Roles roles, Upkeep handle) {
+  auto queue = [this, handle = std::move(handle)](const Caller& caller, BytesView body) mutable {
+    return upkeep_line_.pass(do_upkeep(handle, Bytes(body), loop_.now()), {}, caller.gives_up);
+  };
+  routes_.insert_or_assign(name, Route{roles, std::move(queue)});
+}
+
+os::Task<Bytes> Server::do_upkeep(Upkeep& handle, Bytes body, os::Time came) {
+  co_await os::yield(loop_);
+  note_wait(loop_.now() - came);
+  co_return handle(body);
+}
+
+void Server::note_wait(os::Duration waited) {
+  if (waited > kLongWait) behind_until_ = loop_.now() + kLongWait;
+}
+
+void Server::admit(const std::string& token, os::Duration waited) {
+  gatekeeper_.identify(token);
+  note_wait(waited);
+}
+
+os::Task<Bytes> Server::answer(std::string token, Bytes request, os::Duration waited) {
+  note_wait(waited);
   try {
+    const auto [name, message, timeout] = detail::open_request(request);
+    // Only a server that is behind checks, since the kernel tells the wait to a few milliseconds.
+    if (timeout && waited > std::max(*timeout, kLongWait))
+      co_return encode_error(Cause::kUnavailable, "the server came to this request too late");
     Caller caller = gatekeeper_.identify(token);
+    if (timeout) caller.gives_up = loop_.now() + *timeout - waited;
     if (!rate_limit_.admit(caller.token_id, kPeople.has(caller.role) ? kCostForPeople : 1)) {
       fail(Cause::kUnavailable, "the token of '{}' has made too many calls; slow down",
            printable(caller.name));
     }
-    ByteReader in(request);
-    const BytesView name = in.sized();
     const auto route = routes_.find(name);
     if (route == routes_.end()) {
       fail(Cause::kInvalid, "this server does not know the call '{}'; check its role and version",
            printable(name));
     }
     caller.require(route->second.roles, "call " + route->first);
-    os::Task<Bytes> handling = route->second.handle(std::move(caller), in.rest());
+    os::Task<Bytes> handling = route->second.handle(std::move(caller), message);
     Bytes().swap(request);
     co_return co_await handling;
   } catch (const Error& error) {

@@ -7,8 +7,10 @@
 
 #include "format/records.hpp"
 #include "os/host.hpp"
+#include "os/turnstile.hpp"
 #include "protocol/access.hpp"
 #include "protocol/rate_limit.hpp"
+#include "protocol/retry.hpp"
 
 // Typed calls. A request is a protobuf message X with a nested X::Reply. An Error thrown by a
 // handler is thrown again at the caller, with its cause and text.
@@ -17,7 +19,15 @@ namespace tickrec::protocol {
 using Message = google::protobuf::MessageLite;
 
 namespace detail {
-Bytes encode_request(const Message& request);
+Bytes encode_request(const Message& request, os::Duration timeout = std::chrono::hours(1));
+
+struct OpenedRequest {
+  BytesView name;
+  BytesView message;
+  std::optional<os::Duration> timeout;  // An older caller does not say.
+};
+OpenedRequest open_request(BytesView frame);
+
 Bytes encode_reply(const Message& reply);
 // The serialised reply inside `frame`, or throws the error that is there instead.
 BytesView open_reply(BytesView frame);
@@ -34,15 +44,15 @@ template <typename Request>
 os::Task<typename Request::Reply> call(os::Host& host, os::Address to, const Request& request,
                                        os::Duration timeout, os::Lane lane = os::Lane::kUrgent) {
   return detail::decode_reply<typename Request::Reply>(
-      host.network.call(std::move(to), detail::encode_request(request), timeout, lane));
+      host.network.call(std::move(to), detail::encode_request(request, timeout), timeout, lane));
 }
 
 // The request in `frame`, if it is of this type. For tools that watch calls go by.
 template <typename Request>
 std::optional<Request> request_in(BytesView frame) {
-  ByteReader in(frame);
-  if (in.sized() != Request().GetTypeName()) return std::nullopt;
-  return format::parse<Request>(in.rest(), "the request");
+  const detail::OpenedRequest opened = detail::open_request(frame);
+  if (opened.name != Request().GetTypeName()) return std::nullopt;
+  return format::parse<Request>(opened.message, "the request");
 }
 
 // Asks whichever gateway answers. It starts with the one that answered last, and brings in the next
@@ -60,7 +70,7 @@ class Gateways {
                                          os::Duration timeout = std::chrono::seconds(10),
                                          os::Duration patience = kPatience) {
     return detail::decode_reply<typename Request::Reply>(
-        ask(detail::encode_request(request), timeout, patience));
+        ask(detail::encode_request(request, timeout), timeout, patience));
   }
   const std::vector<os::Address>& addresses() const { return addresses_; }
 
@@ -70,10 +80,11 @@ class Gateways {
   os::Host& host_;
   std::vector<os::Address> addresses_;
   size_t preferred_;
+  RetryBudget budget_;
 };
 
 // Routes requests to handlers. Destroying it cancels the ones in progress, so declare it after
-// everything that they use.
+// everything that they use. A request whose caller has given up is dropped unread (rule 18).
 //
 //   server.on<Fetch>(kReaders, [this](Caller, Fetch ids) { return fetch(std::move(ids)); });
 class Server : os::Service {
@@ -94,11 +105,21 @@ class Server : os::Service {
                                                 format::parse<Request>(body, "the request"));
                                    }});
   }
-  // The same, for a handler that takes the serialised request and gives detail::encode_reply().
+  // The same for requests that no person waits for. They stand in one line, and all other work has
+  // a turn between any two.
   template <typename Request>
-  void on_unparsed(Roles roles, std::function<os::Task<Bytes>(Caller, BytesView)> handler) {
-    routes_.insert_or_assign(Request().GetTypeName(), Route{roles, std::move(handler)});
+  void on_upkeep(Roles roles, std::function<typename Request::Reply(const Request&)> handler) {
+    // Each is parsed into the memory of the last. Fresh memory took a third of a gateway's time.
+    auto handle = [handler, request = Request()](BytesView body) mutable {
+      if (!request.ParseFromArray(body.data(), static_cast<int>(body.size())))
+        fail(Cause::kInvalid, "the request is malformed");
+      return detail::encode_reply(handler(request));
+    };
+    add_upkeep(Request().GetTypeName(), roles, std::move(handle));
   }
+
+  // Whether a caller has just waited long for this server. It may then have missed any news.
+  bool is_behind() const { return loop_.now() < behind_until_; }
   os::Address address() const { return listener_->address(); }
 
  private:
@@ -119,11 +140,19 @@ class Server : os::Service {
     }
   }
 
-  void admit(const std::string& token) override { gatekeeper_.identify(token); }
-  os::Task<Bytes> answer(std::string token, Bytes request) override;
+  using Upkeep = std::function<Bytes(BytesView)>;
+  void add_upkeep(const std::string& name, Roles roles, Upkeep handle);
+  os::Task<Bytes> do_upkeep(Upkeep& handle, Bytes body, os::Time came);
 
+  void admit(const std::string& token, os::Duration waited) override;
+  os::Task<Bytes> answer(std::string token, Bytes request, os::Duration waited) override;
+  void note_wait(os::Duration waited);
+
+  os::Loop& loop_;
   Gatekeeper& gatekeeper_;
   RateLimit rate_limit_;
+  os::Turnstile upkeep_line_;
+  os::Time behind_until_;
   std::map<std::string, Route, std::less<>> routes_;
   std::unique_ptr<os::Listener> listener_;
 };

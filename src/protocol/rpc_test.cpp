@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "os/real_host.hpp"
 #include "os/scope.hpp"
 #include "os/signal.hpp"
@@ -28,6 +30,7 @@ struct Echo {
   }
 
   os::Task<Fetch::Reply> echo(Fetch request) {
+    ++handled;
     if (request.ids(0) == "absent") fail(Cause::kNotFound, "no such thing");
     if (request.ids(0) == "stall") co_await os::sleep_until(real.loop(), os::kNever);
     Fetch::Reply reply;
@@ -41,6 +44,7 @@ struct Echo {
     return real.run(call(real.host(), server.address(), request, timeout)).objects(0);
   }
 
+  int handled = 0;
   os::RealHost real;
   Gatekeeper gatekeeper{real.loop(), kAuthority.certificate};
   Server server{real.host(), gatekeeper, "127.0.0.1:0"};
@@ -60,6 +64,73 @@ TEST(Rpc, GoesOnAfterATimeout) {
   Echo echo(Role::kEngineer);
   EXPECT_THAT([&] { echo.ask("stall", 20ms); }, fails_with("did not answer"));
   EXPECT_EQ(echo.ask("x"), "x");
+}
+
+TEST(Rpc, AServerThatIsOnlySlowGetsNoNewConnection) {
+  struct Slow : os::Service {
+    void admit(const std::string&, os::Duration) override { ++connections; }
+    os::Task<Bytes> answer(std::string, Bytes request, os::Duration) override {
+      if (request == "stall") co_await os::sleep_until(real.loop(), os::kNever);
+      co_return request;
+    }
+    os::RealHost real;
+    int connections = 0;
+  } slow;
+  os::Network& network = slow.real.host().network;
+  const auto listener = network.listen("127.0.0.1:0", slow);
+  const auto ask = [&](const char* text, os::Duration timeout) {
+    return slow.real.run(network.call(listener->address(), text, timeout, os::Lane::kUrgent));
+  };
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_EQ(ask("x", 60s), "x");
+    EXPECT_THAT([&] { ask("stall", 5ms); }, fails_with("did not answer"));
+  }
+  EXPECT_EQ(slow.connections, 1);
+}
+
+os::Task<> until_behind(Echo& echo) {
+  while (!echo.server.is_behind()) co_await os::yield(echo.real.loop());
+}
+
+TEST(Rpc, ARequestThatWaitedPastItsTimeoutIsDroppedAndTheServerKnowsThatItIsBehind) {
+  Echo echo(Role::kEngineer);
+  echo.ask("x");
+  Fetch request;
+  request.add_ids("late");
+  auto late = os::attempt(call(echo.real.host(), echo.server.address(), request, 100ms));
+  late.start();
+  std::this_thread::sleep_for(1200ms);
+  echo.real.run(until_behind(echo));
+  EXPECT_EQ(echo.ask("x"), "x");
+  EXPECT_EQ(echo.handled, 2);
+}
+
+TEST(Rpc, PeopleOvertakeUpkeepWhichKeepsItsOrder) {
+  sim::Universe universe;
+  universe.wires.usual_delay = {};
+  sim::Process process(universe, "server");
+  std::vector<std::string> served;
+  auto& server = process.start<Server>(process.host(), process.gatekeeper(), "server:1");
+  server.on_upkeep<Fetch>(kAnyone, [&](const Fetch& request) {
+    served.push_back(request.ids(0));
+    return Fetch::Reply();
+  });
+  server.on<Ping>(kAnyone, [&](const Caller&, const Ping&) {
+    served.emplace_back("person");
+    return Ping::Reply();
+  });
+  const auto send = [&](const Message& request) {
+    universe.wires.send({"desk", "server:1", "server/desk", detail::encode_request(request)},
+                        [](const os::Outcome<Bytes>&) {});
+  };
+  for (const char* name : {"a", "b", "c"}) {
+    Fetch upkeep;
+    upkeep.add_ids(name);
+    send(upkeep);
+  }
+  send(Ping());
+  universe.run_for(1s);
+  EXPECT_THAT(served, testing::ElementsAre("person", "a", "b", "c"));
 }
 
 TEST(Rpc, TurnsAwayWrongRolesAndBadTokens) {

@@ -207,10 +207,10 @@ class Recorder::Service {
   }
 
   // Rooms may fetch too: an id cannot be guessed, and they can list only their own.
-  Answer<protocol::Fetch> fetch(Caller, protocol::Fetch request) {
+  Answer<protocol::Fetch> fetch(Caller caller, protocol::Fetch request) {
     const std::chrono::milliseconds deference(request.deference_ms());
-    std::vector<Bytes> contents =
-        co_await fetches_.pass(store_->objects.read(to_ids<ObjectId>(request.ids())), deference);
+    std::vector<Bytes> contents = co_await fetches_.pass(
+        store_->objects.read(to_ids<ObjectId>(request.ids())), deference, caller.gives_up);
     protocol::Fetch::Reply reply;
     for (Bytes& content : contents) {
       served_bytes_ += content.size();

@@ -12,14 +12,16 @@ using namespace std::chrono_literals;
 using protocol::Inventory;
 using protocol::kHeartbeat;
 
-constexpr os::Duration kTimeout = 3s;
-// A large inventory waits in line at the gateway, and to send it again would only lengthen that.
-constexpr os::Duration kTimeoutPerByte = 250us;
-constexpr os::Duration kLongestTimeout = 20s;
-constexpr os::Duration kRetryDelay = 250ms;
-// After this long, the backlog is dropped for a new listing, which is what bounds it.
-constexpr os::Duration kPatience = 60s;
-constexpr int kEntriesOfAKind = 1000;
+// A gateway that is only slow is waited for: to send again would make it slower.
+constexpr os::Duration kTimeout = 2min;
+constexpr os::Duration kFirstRetry = 250ms;
+// An inventory then fits in a socket's buffer, and holds a gateway up for about a millisecond.
+constexpr int kEntriesOfAKind = 200;
+// Live sessions change all the time, so this is well above how many can be streaming here.
+constexpr int kSessionEntries = 20'000;
+// While a gateway is away, what came and went meanwhile piles up in its backlog. Past this many, a
+// new listing is shorter.
+constexpr size_t kMostStaleEntries = 10'000;
 
 }  // namespace
 
@@ -42,9 +44,10 @@ os::Task<> Reporter::run() {
   start_over();
   for (;;) {
     const Inventory inventory = co_await next_inventory();
+    const os::Time sent = host_.loop.now();
     const std::optional<Inventory::Reply> reply = co_await deliver(inventory);
     if (!reply || reply->start_over()) {
-      if (inventory.first()) co_await os::sleep(host_.loop, kRetryDelay);
+      if (inventory.first()) co_await os::sleep(host_.loop, kFirstRetry);
       start_over();
       continue;
     }
@@ -60,7 +63,10 @@ os::Task<> Reporter::run() {
     whole_ = whole_ || !inventory.more();
     if (!owner_.heard(gateway_, *reply, whole_)) break;
     period_ = protocol::heartbeat_of(*reply);
-    while (!inventory.more() && !has_urgent_news() && host_.loop.now() < heartbeat_)
+    if (inventory.more()) continue;
+    const os::Time gap_ends = sent + std::chrono::milliseconds(reply->news_gap_ms());
+    co_await os::sleep_until(host_.loop, std::min(gap_ends, heartbeat_));
+    while (!has_urgent_news() && host_.loop.now() < heartbeat_)
       co_await backlog_.grew.wait_until(heartbeat_);
   }
   store_.changes.remove(backlog_);
@@ -130,8 +136,7 @@ void Reporter::add_holds(Inventory& inventory) {
 os::Task<> Reporter::add_sessions(Inventory& inventory) {
   std::vector<protocol::SessionEntry*> with_report;
   std::vector<ObjectId> reports;
-  // Live sessions change all the time, so the limit is well above how many can be streaming here.
-  for (int added = 0; added < 20 * kEntriesOfAKind && !backlog_.sessions.empty(); ++added) {
+  for (int added = 0; added < kSessionEntries && !backlog_.sessions.empty(); ++added) {
     const SessionId id = backlog_.sessions.extract(backlog_.sessions.begin()).value();
     const bool report_changed = backlog_.reports.erase(id) > 0;
     std::optional<protocol::SessionEntry> entry = describe(store_, id);
@@ -163,18 +168,23 @@ bool Reporter::has_urgent_news() const {
          backlog_.ledger_sent < store_.ledger.published().size();
 }
 
+bool Reporter::is_backlog_stale() const {
+  return backlog_.holds.size() + backlog_.sessions.size() >
+         2 * store_.holds.size() + store_.history.sessions().size() + kMostStaleEntries;
+}
+
+// Attempts slow down to the heartbeat, so a gateway that is down gets no more than one that is up.
 os::Task<std::optional<Inventory::Reply>> Reporter::deliver(const Inventory& inventory) {
-  const os::Time deadline = host_.loop.now() + kPatience;
-  const os::Duration timeout = std::clamp<os::Duration>(
-      kTimeoutPerByte * static_cast<int64_t>(inventory.ByteSizeLong()), kTimeout, kLongestTimeout);
-  for (bool complained = false; host_.loop.now() < deadline; complained = true) {
-    auto reply = co_await os::attempt(protocol::call(host_, gateway_, inventory, timeout));
+  protocol::Backoff backoff(kFirstRetry, period_);
+  for (bool complained = false; !is_backlog_stale(); complained = true) {
+    auto reply = co_await os::attempt(
+        protocol::call(host_, gateway_, inventory, kTimeout, os::Lane::kUpkeep));
     if (reply) co_return std::move(*reply);
     if (!complained && (whole_ || reply.error().cause() != Cause::kUnavailable)) {
       log::warning("a gateway does not answer", "gateway", gateway_, "why", reply.error().what());
     }
     owner_.not_heard(gateway_);
-    co_await os::sleep(host_.loop, kRetryDelay);
+    co_await backoff.wait(host_);
   }
   co_return std::nullopt;
 }

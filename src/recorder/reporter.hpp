@@ -35,6 +35,7 @@ class Reporter {
   void add_holds(protocol::Inventory& inventory);
   os::Task<> add_sessions(protocol::Inventory& inventory);
   bool has_urgent_news() const;
+  bool is_backlog_stale() const;
   os::Task<std::optional<protocol::Inventory::Reply>> deliver(const protocol::Inventory& inventory);
 
   os::Host& host_;
@@ -46,8 +47,8 @@ class Reporter {
   bool first_ = true;
   bool whole_ = false;
   size_t revocations_sent_ = 0;
-  os::Duration
-      period_;  // The gateway of a large fleet asks for a longer one, and only pressing news.
+  // The gateway of a large fleet asks for a longer one, and only pressing news.
+  os::Duration period_;
   os::Time heartbeat_;
   os::Scope tasks_;
 };

@@ -56,7 +56,7 @@ UplinkOptions Folder::options() const {
 os::Task<Bytes> Folder::call(os::Address /*to*/, Bytes request, os::Duration /*timeout*/,
                              os::Lane /*lane*/) {
   co_await os::yield(host_.loop);
-  co_return co_await service_->answer(std::string(), std::move(request));
+  co_return co_await service_->answer(std::string(), std::move(request), os::Duration());
 }
 
 std::unique_ptr<os::Listener> Folder::listen(const os::Address& address, os::Service& service) {

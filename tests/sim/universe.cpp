@@ -40,7 +40,8 @@ Process::Process(Universe& universe, const std::string& machine, protocol::Role 
       clock_offset_(universe.random().up_to(1000h)),
       random_(universe.random()()),
       network_(make_network(universe.wires, *this, machine,
-                            fmt::format("{}/{}", role_name(role), name.empty() ? machine : name))),
+                            fmt::format("{}/{}", role_name(role), name.empty() ? machine : name),
+                            std::bind_front(&Process::spend, this))),
       disk_(make_disk(universe.storage(machine), *this, random_)),
       host_{*this, random_, *network_, *disk_},
       gatekeeper_(*this, trust) {}
@@ -61,7 +62,8 @@ void Process::run_elsewhere(std::function<void()> work, std::function<void()> do
 
 void Process::on_earliest(os::Time time) {
   if (time == os::kNever) return;
-  next_turn_ = universe_.scheduler.at(time - clock_offset_, [this] { take_turn(); });
+  next_turn_ =
+      universe_.scheduler.at(std::max(time - clock_offset_, busy_until_), [this] { take_turn(); });
 }
 
 void Process::take_turn() {
@@ -75,6 +77,10 @@ void Process::take_turn() {
     failure_ = error;
     end();
   }
+}
+
+void Process::spend(os::Duration time) {
+  busy_until_ = std::max(busy_until_, universe_.now()) + time;
 }
 
 void Process::end() {

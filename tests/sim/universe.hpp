@@ -80,12 +80,14 @@ class Process : os::Loop {
   void run_elsewhere(std::function<void()> work, std::function<void()> done) override;
   void on_earliest(os::Time time) override;
   void take_turn();
+  void spend(os::Duration time);
   void end();
 
   Universe& universe_;
   const std::string machine_;
   const os::Duration clock_offset_;
   bool paused_ = false;
+  os::Time busy_until_;  // On the universe's clock.
   std::optional<Error> failure_;
   os::Timer next_turn_;
   std::map<uint64_t, os::Timer> elsewhere_;

@@ -2,16 +2,40 @@
 
 #include "os/address.hpp"
 #include "os/scope.hpp"
+#include "os/turnstile.hpp"
 
 namespace tickrec::sim {
 namespace {
 
+using Spend = std::function<void(os::Duration)>;
+
+// A request that its server's machine has taken, until it is answered or the server is gone.
+struct Arrival {
+  Arrival(Wires::Request request, Wires::Respond respond, os::Time time)
+      : request(std::move(request)), respond(std::move(respond)), time(time) {
+    ++this->request.connection->at_server;
+  }
+  Arrival(const Arrival&) = delete;
+  ~Arrival() { --request.connection->at_server; }
+
+  Wires::Request request;
+  Wires::Respond respond;
+  os::Time time;
+};
+
 class Listener : public os::Listener {
  public:
-  Listener(Wires& wires, os::Loop& loop, os::Address address, os::Service& service)
-      : wires_(wires), address_(std::move(address)), service_(service), answers_(loop) {
+  Listener(Wires& wires, os::Loop& loop, os::Address address, os::Service& service, Spend spend)
+      : wires_(wires),
+        loop_(loop),
+        address_(std::move(address)),
+        machine_(os::split_address(address_).host),
+        service_(service),
+        spend_(std::move(spend)),
+        reading_(loop, "", 1, SIZE_MAX),
+        answers_(loop) {
     const auto receive = [this](const Wires::Request& request, Wires::Respond respond) {
-      answers_.spawn(answer(request.token, request.payload, std::move(respond)));
+      answers_.spawn(answer(std::make_unique<Arrival>(request, std::move(respond), wires_.now())));
     };
     if (!wires.receivers.emplace(address_, receive).second) {
       fail(Cause::kSystem, "could not listen at {}: it is in use", address_);
@@ -21,55 +45,96 @@ class Listener : public os::Listener {
   os::Address address() const override { return address_; }
 
  private:
-  os::Task<Bytes> admit_and_answer(std::string token, Bytes request) {
-    service_.admit(token);
-    co_return co_await service_.answer(token, std::move(request));
+  // Requests are read oldest first, as from sockets. False if its caller has hung up.
+  os::Task<bool> read(Wires::Connection& connection, Wires::Costs costs) {
+    const bool too_late = connection.closed && !connection.greeted;
+    const bool greets = !too_late && !std::exchange(connection.greeted, true);
+    spend_(costs.request + (greets ? costs.handshake : os::Duration()));
+    co_await os::yield(loop_);
+    co_return !too_late;
   }
-  os::Task<> answer(std::string token, Bytes request, Wires::Respond respond) {
-    respond(co_await os::attempt(admit_and_answer(std::move(token), std::move(request))));
+  os::Task<Bytes> admit_and_answer(const Arrival& arrival) {
+    const os::Duration waited = wires_.now() - arrival.time;
+    service_.admit(arrival.request.token, waited);
+    co_return co_await service_.answer(arrival.request.token, arrival.request.payload, waited);
+  }
+  os::Task<> answer(std::unique_ptr<Arrival> arrival) {
+    const auto costs = wires_.costs.find(machine_);
+    const bool costly = costs != wires_.costs.end();
+    if (costly) {
+      const bool wanted = co_await reading_.pass(read(*arrival->request.connection, costs->second));
+      if (!wanted) co_return;
+    }
+    os::Outcome<Bytes> reply = co_await os::attempt(admit_and_answer(*arrival));
+    if (costly && reply && reply->starts_with('\0'))
+      spend_(costs->second.answer + costs->second.byte * std::ssize(arrival->request.payload));
+    arrival->respond(std::move(reply));
   }
 
   Wires& wires_;
+  os::Loop& loop_;
   const os::Address address_;
+  const std::string machine_;
   os::Service& service_;
+  const Spend spend_;
+  os::Turnstile reading_;
   os::Scope answers_;
 };
 
 class Network : public os::Network {
  public:
-  Network(Wires& wires, os::Loop& loop, std::string machine, std::string token)
-      : wires_(wires), loop_(loop), machine_(std::move(machine)), token_(std::move(token)) {}
+  Network(Wires& wires, os::Loop& loop, std::string machine, std::string token, Spend spend)
+      : wires_(wires),
+        loop_(loop),
+        machine_(std::move(machine)),
+        token_(std::move(token)),
+        spend_(std::move(spend)) {}
 
   os::Task<Bytes> call(os::Address to, Bytes request, os::Duration timeout,
-                       os::Lane /*lane*/) override {
+                       os::Lane lane) override {
     struct Call {
       explicit Call(os::Loop& loop) : answered(loop) {}
       os::Signal answered;
       std::optional<os::Outcome<Bytes>> outcome;
     };
     const auto call = std::make_shared<Call>(loop_);
-    wires_.send({machine_, to, token_, std::move(request)},
+    const std::shared_ptr<Wires::Connection> connection = connect(to, lane);
+    wires_.send({machine_, to, token_, std::move(request), connection},
                 [weak = std::weak_ptr(call)](os::Outcome<Bytes> outcome) {
                   const auto waiting = weak.lock();
                   if (!waiting || waiting->outcome) return;
                   waiting->outcome = std::move(outcome);
                   waiting->answered.notify();
                 });
-    co_await call->answered.wait_for(timeout);
+    const os::Time deadline = loop_.now() + timeout;
+    do {
+      const os::Time look = lane == os::Lane::kUpkeep ? loop_.now() + os::kDeadPath : os::kNever;
+      co_await call->answered.wait_until(std::min(look, deadline));
+    } while (!call->outcome && loop_.now() < deadline && connection->at_server > 0);
+    const bool broken = call->outcome ? !*call->outcome : connection->at_server == 0;
+    connection->closed = connection->closed || broken;
     if (!call->outcome) fail(Cause::kUnavailable, "{} did not answer in time", to);
     co_return std::move(**call->outcome);
   }
 
   std::unique_ptr<os::Listener> listen(const os::Address& address, os::Service& service) override {
     const os::Address bound = os::join_address({machine_, os::split_address(address).port});
-    return std::make_unique<Listener>(wires_, loop_, bound, service);
+    return std::make_unique<Listener>(wires_, loop_, bound, service, spend_);
   }
 
  private:
+  std::shared_ptr<Wires::Connection> connect(const os::Address& to, os::Lane lane) {
+    std::shared_ptr<Wires::Connection>& connection = connections_[{to, lane}];
+    if (!connection || connection->closed) connection = std::make_shared<Wires::Connection>();
+    return connection;
+  }
+
   Wires& wires_;
   os::Loop& loop_;
   const std::string machine_;
   const std::string token_;
+  const Spend spend_;
+  std::map<std::pair<os::Address, os::Lane>, std::shared_ptr<Wires::Connection>> connections_;
 };
 
 }  // namespace
@@ -110,8 +175,9 @@ void Wires::carry(const std::string& from, const std::string& to, std::function<
 }
 
 std::unique_ptr<os::Network> make_network(Wires& wires, os::Loop& loop, std::string machine,
-                                          std::string token) {
-  return std::make_unique<Network>(wires, loop, std::move(machine), std::move(token));
+                                          std::string token, Spend spend) {
+  return std::make_unique<Network>(wires, loop, std::move(machine), std::move(token),
+                                   std::move(spend));
 }
 
 }  // namespace tickrec::sim

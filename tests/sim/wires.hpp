@@ -11,12 +11,26 @@ namespace tickrec::sim {
 // The network between machines. An address is "MACHINE:PORT".
 class Wires {
  public:
+  struct Connection {
+    bool greeted = false;  // The server has paid for its handshake.
+    bool closed = false;
+    unsigned at_server = 0;  // Requests that have reached its machine, and are not yet answered.
+  };
+  // What calls cost the processor of a server's machine.
+  struct Costs {
+    os::Duration handshake;
+    os::Duration request;  // Even one that is dropped unread.
+    os::Duration answer;
+    os::Duration byte;  // Of a request that is answered.
+  };
+
   // A call, as its sender and its receiver see it.
   struct Request {
     std::string from;  // A machine.
     os::Address to;
     std::string token;
     Bytes payload;
+    std::shared_ptr<Connection> connection = std::make_shared<Connection>();
   };
   using Respond = std::function<void(os::Outcome<Bytes>)>;
   using Receiver = std::function<void(const Request&, Respond)>;
@@ -36,9 +50,12 @@ class Wires {
     isolated_.clear();
   }
 
-  double loss = 0;      // The chance that a message never arrives,
-  double repeats = 0;   // that a request arrives twice,
-  double lateness = 0;  // or that a message takes up to `longest_delay`.
+  os::Time now() const { return scheduler_.now(); }
+
+  std::map<std::string, Costs> costs;  // By machine. Calls cost the others nothing.
+  double loss = 0;                     // The chance that a message never arrives,
+  double repeats = 0;                  // that a request arrives twice,
+  double lateness = 0;                 // or that a message takes up to `longest_delay`.
   os::Duration usual_delay = std::chrono::milliseconds(1);
   os::Duration longest_delay = std::chrono::seconds(5);
 
@@ -60,7 +77,9 @@ class Wires {
 };
 
 // A process's way to the wires. All that it hears arrives through `loop`, so it pauses with that.
+// `spend` keeps the process busy for a time.
 std::unique_ptr<os::Network> make_network(Wires& wires, os::Loop& loop, std::string machine,
-                                          std::string token);
+                                          std::string token,
+                                          std::function<void(os::Duration)> spend);
 
 }  // namespace tickrec::sim

@@ -70,11 +70,11 @@ os::Task<Json> Peers::call(Machine machine, std::string topic, Json entry, os::D
   co_return reply.at("reply");
 }
 
-void Peers::admit(const std::string& token) {
+void Peers::admit(const std::string& token, os::Duration /*waited*/) {
   if (token != token_) fail(Cause::kDenied, "this driver belongs to another run");
 }
 
-os::Task<Bytes> Peers::answer(std::string /*token*/, Bytes request) {
+os::Task<Bytes> Peers::answer(std::string /*token*/, Bytes request, os::Duration /*waited*/) {
   Json reply;
   try {
     const Json asked = Json::from_cbor(request);

@@ -27,8 +27,8 @@ class Peers : private os::Service {
   os::Task<Json> gather(std::string topic, Json entry);
 
  private:
-  void admit(const std::string& token) override;
-  os::Task<Bytes> answer(std::string token, Bytes request) override;
+  void admit(const std::string& token, os::Duration waited) override;
+  os::Task<Bytes> answer(std::string token, Bytes request, os::Duration waited) override;
   os::Task<Json> call(Machine machine, std::string topic, Json entry, os::Duration timeout);
   os::Task<> keep_warm(Machine neighbour);
 
