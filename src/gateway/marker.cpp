@@ -83,13 +83,13 @@ class Holder {
 
   // A hold that is not held is withdrawn.
   os::Task<HoldResult> make(Hold& hold) {
-    hold.set_id(host_.random.id<HoldId>().bytes());
+    const Bytes secret = protocol::give_fresh_id(hold, host_.random);
     order_.hold = hold;
     HoldResult result = co_await protocol::make_hold(courier_, order_);
     if (result.held()) {
       order_.candidates = result.holders;
     } else {
-      co_await protocol::withdraw_hold(host_, hold, result.asked);
+      co_await protocol::withdraw_hold(host_, hold, secret, result.asked);
     }
     co_return result;
   }

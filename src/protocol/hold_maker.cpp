@@ -296,12 +296,14 @@ os::Task<HoldResult> make_hold(Courier& courier, HoldOrder order) {
 }
 
 os::Task<std::vector<os::Address>> withdraw_hold(os::Host& host, const format::Hold& hold,
+                                                 const Bytes& secret,
                                                  std::vector<os::Address> asked) {
   // A tombstone without a hold id would release the whole mark.
   TICKREC_ASSERT(hold.id().size() == HoldId::kSize);
   Append request;
   request.set_session(hold.mark().session());
   request.set_salt(hold.mark().salt());
+  request.set_hold_secret(secret);
   format::Tombstone& tombstone = *request.add_tombstones();
   tombstone.set_mark(hold.mark().id());
   tombstone.set_hold(hold.id());

@@ -8,12 +8,14 @@
 #include "format/records.hpp"
 #include "protocol/courier.hpp"
 #include "protocol/gateway.pb.h"
+#include "protocol/hold_secret.hpp"
 #include "protocol/rpc.hpp"
 
 // The one way to put a hold on enough recorders to acknowledge it (rules 8 and 11).
 //
+//   const Bytes secret = give_fresh_id(order.hold, host.random);
 //   HoldResult result = co_await make_hold(courier, order);
-//   if (!result.held()) co_await withdraw_hold(host, order.hold, result.asked);
+//   if (!result.held()) co_await withdraw_hold(host, order.hold, secret, result.asked);
 namespace tickrec::protocol {
 
 // Names more recorders to try, best first, given those that are already known. None ends the
@@ -25,7 +27,7 @@ MoreRecorders placed_by(Gateways& gateways, const format::SessionInfo& session,
                         os::Duration patience = Gateways::kPatience);
 
 struct HoldOrder {
-  format::Hold hold;  // With a fresh random id.
+  format::Hold hold;  // With an id from give_fresh_id().
   unsigned copies = 3;
   // Best first: those that already have the objects. An address alone will do.
   std::vector<RecorderInfo> candidates;
@@ -74,6 +76,7 @@ os::Task<HoldResult> make_hold(Courier& courier, HoldOrder order);
 // Ends a hold that was never acknowledged and never will be. Returns the recorders that did not
 // confirm. If any did, the gateways pass the tombstone on to the rest.
 os::Task<std::vector<os::Address>> withdraw_hold(os::Host& host, const format::Hold& hold,
+                                                 const Bytes& secret,
                                                  std::vector<os::Address> asked);
 
 }  // namespace tickrec::protocol

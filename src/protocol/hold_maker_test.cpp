@@ -331,7 +331,7 @@ TEST_F(HoldMaker, TellsARecorderToBorrowOnlyIfTheOrderAllowsItAndTheUploadIsSlow
 TEST_F(HoldMaker, AWithdrawalNamesItsHoldAndReturnsWhoDidNotHear) {
   const ScriptedRecorder& told = add("a");
   add("down").process.pause();
-  EXPECT_THAT(maker.run(withdraw_hold(maker.host(), order.hold, {"a:1", "down:1"})),
+  EXPECT_THAT(maker.run(withdraw_hold(maker.host(), order.hold, "secret", {"a:1", "down:1"})),
               UnorderedElementsAre("down:1"));
   ASSERT_EQ(told.tombstones.size(), 1);
   EXPECT_EQ(told.tombstones[0].hold(), order.hold.id());

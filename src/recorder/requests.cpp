@@ -3,6 +3,7 @@
 #include "base/limits.hpp"
 #include "base/mark_id.hpp"
 #include "format/records.hpp"
+#include "protocol/hold_secret.hpp"
 
 namespace tickrec::recorder {
 namespace {
@@ -80,8 +81,8 @@ void check(const Caller& caller, const protocol::Append& request) {
     check_mark(caller, MarkId(tombstone.mark()), request.session(), request.salt());
     if (tombstone.hold().empty()) {
       caller.require(protocol::kServers, "release a mark on a recorder");
-    } else {
-      check_id<HoldId>(tombstone.hold());
+    } else if (HoldId(tombstone.hold()) != protocol::hold_id_from(request.hold_secret())) {
+      caller.require(protocol::kServers, "withdraw a hold that another made");
     }
     limits::check_bytes("a tombstone", tombstone.ByteSizeLong(), kLedgerRecordBytes);
   }

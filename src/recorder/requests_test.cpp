@@ -1,5 +1,6 @@
 #include "base/limits.hpp"
 #include "protocol/fetcher.hpp"
+#include "protocol/hold_secret.hpp"
 #include "recorder/testing.hpp"
 
 namespace tickrec::recorder::testing {
@@ -11,6 +12,7 @@ struct Requests : OneRecorder {
   sim::Process engineer{universe, "e", protocol::Role::kEngineer};
   Room room = new_room("alice");
   Keep hold = keep_of(room, play(room, 10));
+  Bytes secret = protocol::give_fresh_id(*hold.mutable_hold(), alice.host().random);
 
   // Ends `hold`, with the session and salt of `proof`.
   protocol::Append withdrawal_with(const Keep& proof) const {
@@ -18,6 +20,7 @@ struct Requests : OneRecorder {
     withdrawal.mutable_tombstones(0)->set_hold(hold.hold().id());
     withdrawal.set_session(proof.hold().session().id());
     withdrawal.set_salt(proof.hold().mark().salt());
+    withdrawal.set_hold_secret(secret);
     return withdrawal;
   }
 };
@@ -33,6 +36,20 @@ TEST_F(Requests, ARoomTouchesOnlyItsOwnSessions) {
     EXPECT_EQ(refusal(machine, list, caller), expected);
     EXPECT_EQ(refusal(machine, withdrawal_with(hold), caller), expected);
   }
+}
+
+TEST_F(Requests, OnlyItsMakerWithdrawsAHoldEvenAmongRoomsThatShareAToken) {
+  sim::Process sibling{universe, "s", protocol::Role::kRoom, "alice"};
+  ASSERT_EQ(keep(machine, hold), Keep::Reply::HELD);
+  protocol::Append withdrawal = withdrawal_with(hold);
+  for (const Bytes& guess : {Bytes(), hold.hold().id()}) {
+    withdrawal.set_hold_secret(guess);
+    for (sim::Process* caller : {&sibling, &engineer})
+      EXPECT_EQ(refusal(machine, withdrawal, caller), Cause::kDenied);
+  }
+  EXPECT_TRUE(has(machine, hold));
+  EXPECT_EQ(refusal(machine, withdrawal_with(hold), &alice), std::nullopt);
+  EXPECT_FALSE(has(machine, hold));
 }
 
 TEST_F(Requests, ANewMarkIsFetchedAheadOfManyOldOnes) {

@@ -101,7 +101,7 @@ Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copie
   Imported imported{host.random.id<MarkId>()};
   std::vector<protocol::RecorderInfo> holders;
   for (Hold& hold : holds_to_move(file, Extent::kEverything)) {
-    hold.set_id(host.random.id<HoldId>().bytes());
+    const Bytes secret = protocol::give_fresh_id(hold, host.random);
     hold.mutable_mark()->set_id(imported.mark.bytes());
     hold.mutable_mark()->clear_salt();
     hold.mutable_mark()->set_origin(format::MarkInfo::IMPORT);
@@ -117,7 +117,7 @@ Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copie
       holders = result.holders;
       continue;
     }
-    cluster.real.run(protocol::withdraw_hold(host, hold, result.asked));
+    cluster.real.run(protocol::withdraw_hold(host, hold, secret, result.asked));
     if (holders.empty()) result.require_held();
     imported.problems.push_back(fmt::format("what the file has of {} is not held: {}",
                                             format::to_range(hold.steps()), result.problem));

@@ -50,7 +50,7 @@ os::Task<std::optional<HoldResult>> Attempts::settle(Hold::Purpose purpose, Draf
 
 bool Attempts::start(Hold::Purpose purpose, std::optional<Hold> hold) {
   if (!hold) return false;
-  hold->set_id(session_.host.random.id<HoldId>().bytes());
+  record_.set_attempt_secret(protocol::give_fresh_id(*hold, session_.host.random));
   hold->set_purpose(purpose);
   *hold->mutable_mark() = record_.mark();
   *hold->mutable_session() = session_.info;
@@ -97,6 +97,7 @@ os::Task<> Attempts::wait_for_recorders() {
 void Attempts::withdraw(const std::set<os::Address>& asked) {
   SpooledMark::Withdrawal& withdrawal = *record_.add_withdrawals();
   withdrawal.set_hold(record_.attempt().id());
+  withdrawal.set_secret(record_.attempt_secret());
   for (const os::Address& address : asked) withdrawal.add_recorders(address);
   record_.clear_attempt();
   save();
@@ -111,7 +112,7 @@ os::Task<> Attempts::send_withdrawals() {
     std::vector<os::Address> left(withdrawal.recorders().begin(), withdrawal.recorders().end());
     for (int round = 0; round < kWithdrawalRounds && !left.empty(); ++round) {
       co_await os::sleep(session_.loop(), round * kRetryPause);
-      left = co_await protocol::withdraw_hold(session_.host, hold, left);
+      left = co_await protocol::withdraw_hold(session_.host, hold, withdrawal.secret(), left);
     }
   }
   record_.clear_withdrawals();
