@@ -34,6 +34,17 @@ def test_the_unit_is_sound_and_the_shell_completes(studio, lan):
     verified = machine.shell("systemd-analyze verify --man=no tickrec@recorder.service")
     assert "tickrec" not in verified.stdout + verified.stderr
 
+    # systemd prints what it makes of the unit, given the disk that the manual tells of.
+    disk = r"var-lib-private-tickrec\x2drecorder.mount"
+    (machine.folder / disk).write_text(
+        "[Mount]\nWhat=/dev/sdz\nWhere=/var/lib/private/tickrec-recorder\n")
+    understood = machine.shell("SYSTEMD_LOG_LEVEL=debug systemd-analyze verify --man=no "
+                               f"'./{disk}' tickrec@recorder.service").stdout
+    understood = understood.split("Unit tickrec@recorder.service:")[1]
+    assert f"Requires: {disk}" in understood and f"After: {disk}" in understood
+    unit = (studio.folder / "installed/lib/systemd/system/tickrec@.service").read_text()
+    assert "\nStartLimitIntervalSec=0\n" in unit.split("[Service]")[0]  # It does not print this.
+
     def completions(*words):
         script = ('source installed/share/bash-completion/completions/tickrec; COMP_WORDS=("$@"); '
                   'COMP_CWORD=$(($# - 1)); _tickrec tickrec; echo "${COMPREPLY[@]}"')
