@@ -30,7 +30,9 @@ function(tickrec_add_game name)
       malloc_usable_size strdup strndup asprintf vasprintf
       time clock stdin stdout stderr __cxa_atexit __cxa_thread_atexit
       pthread_once qsort qsort_r __libc_single_threaded __errno_location __newlocale newlocale
-      freelocale localeconv strerror gmtime gmtime_r timegm _dl_find_object
+      freelocale uselocale localeconv strerror strtok _dl_find_object fma fmaf
+      gmtime gmtime_r timegm strftime wcsftime __strftime_l __wcsftime_l
+      fopen fopen64 freopen freopen64
       __ctype_b_loc __ctype_tolower_loc __ctype_toupper_loc
       setjmp _setjmp __sigsetjmp longjmp _longjmp siglongjmp __longjmp_chk
       getcontext setcontext swapcontext makecontext)

@@ -6,6 +6,7 @@ import pytest
 from harness import BIN, BUILD, CHECK_FAILED, COULD_NOT_RUN, OK, clean_environment, run
 
 GAMES = BUILD / "tests/games"
+CLOSE_FOR_ERRNO = ["--allow", "close"]  # Some games close(-1), to have errno set.
 
 
 @pytest.fixture
@@ -41,6 +42,8 @@ def test_a_healthy_game_is_safe(doctor, game):
     ("patient_drawing_writes", {"drawing": "frames"}),
     ("patient_kept_action", {"escaped_pointer": "last_input points into an action"}),
     ("patient_kept_view", {"escaped_pointer": "undescribed+8 points into an action"}),
+    ("patient_hidden_imports", {"memory": "table points to mmap", "machine": "calls getauxval",
+                                "maths": "calls cbrtl", "import": "calls strsignal"}),
     ("saver_forgetful", {"outside_state": "sum"}),
 ])
 def test_a_planted_fault_is_named(doctor, game, expected):
@@ -84,7 +87,8 @@ def test_it_can_play_a_recorded_session(doctor, tmp_path, name):
 
 def test_only_the_live_run_has_the_environment(doctor):
     game = GAMES / "patient_environment.so"
-    assert "machine" in kinds(doctor(game, code=OK))
+    assert list(faults(doctor(game, code=CHECK_FAILED))) == ["machine"]
+    assert "machine" in kinds(doctor(game, "--allow", "getenv", code=OK))
     assert "loot: 1 against 0" in faults(
         doctor(game, code=CHECK_FAILED, PATIENT_LOOT="yes"))["nondeterministic"]
 
@@ -93,7 +97,8 @@ def test_only_the_live_run_has_the_environment(doctor):
                                              ("PATIENT_GREETING", "its outgoing messages")])
 def test_a_recording_that_is_not_reproduced_is_a_fault(doctor, tmp_path, variable, place):
     game = GAMES / "patient_environment.so"
-    report = doctor(game, "--like", record(game, tmp_path, **{variable: "yes"}), code=CHECK_FAILED)
+    report = doctor(game, "--like", record(game, tmp_path, **{variable: "yes"}),
+                    "--allow", "getenv", code=CHECK_FAILED)
     assert faults(report) == {"not_reproduced": place}
     assert "at step 20" in report["findings"][0]["what"]
 
@@ -106,15 +111,17 @@ def test_another_build_may_play_a_recording_differently(doctor, tmp_path):
 
 
 def test_an_outside_address_on_the_stack_is_pointed_out(doctor):
-    assert "unsteady_stack" in kinds(doctor(GAMES / "patient_outside_file.so", code=OK))
+    assert "unsteady_stack" in kinds(
+        doctor(GAMES / "patient_outside_file.so", "--allow", "fmemopen", code=OK))
 
 
 @pytest.mark.parametrize("build", ["original", "unoptimised"])
 @pytest.mark.parametrize("habit", ["sort", "unwind", "convert", "results", "errno", "addresses",
                                    "once", "jump", "pool", "fibre"])
 def test_a_habit_leaves_the_same_world_and_stack_in_every_process(doctor, build, habit):
-    report = doctor(GAMES / f"borrower_{build}.so", "--game-config", habit, "--steps", 50, code=OK)
-    assert kinds(report) <= {"kept_action"}
+    report = doctor(GAMES / f"borrower_{build}.so", "--game-config", habit, "--steps", 50,
+                    *CLOSE_FOR_ERRNO, code=OK)
+    assert kinds(report) <= {"kept_action", "input"}
 
 
 @pytest.mark.parametrize("game", [
@@ -123,10 +130,33 @@ def test_a_habit_leaves_the_same_world_and_stack_in_every_process(doctor, build,
     "litterer_streams", "litterer_streams_unoptimised",
     "litterer_library", "litterer_library_unoptimised"])
 def test_libc_leaves_nothing_for_a_temporary_to_carry_into_the_world(doctor, tmp_path, game):
-    assert "unsteady_stack" not in kinds(doctor(GAMES / f"{game}.so", code=OK))
+    assert "unsteady_stack" not in kinds(doctor(GAMES / f"{game}.so", *CLOSE_FOR_ERRNO, code=OK))
     session = record(GAMES / f"{game}.so", tmp_path)
     rerun = run(BIN / "tickrec", "rerun", session, env=clean_environment(tmp_path))
     assert "Identical" in rerun.stdout
+
+
+@pytest.mark.parametrize("kind", ["real", "complex", "inverses", "times", "input", "locales",
+                                  "tokens"])
+def test_what_it_lets_a_game_import_is_the_same_on_another_machine(doctor, kind):
+    report = doctor(GAMES / "traveller_original.so", "--game-config", kind, code=OK,
+                    TZ="XYZ-7", LC_ALL="C.UTF-8")
+    assert kinds(report) <= {"kept_action"}
+
+
+def test_a_room_on_the_oldest_processor_reruns_on_this_one(tmp_path):
+    session = record(GAMES / "traveller_original.so", tmp_path, TZ="XYZ-7", GLIBC_TUNABLES=(
+        "glibc.cpu.hwcaps=-AVX512F,-AVX512VL,-AVX2,-AVX,-FMA,-FMA4,-SSE4_2,-SSE4_1,-SSSE3"))
+    rerun = run(BIN / "tickrec", "rerun", session, env=clean_environment(tmp_path))
+    assert "Identical" in rerun.stdout
+
+
+def test_a_build_from_before_the_runtime_had_a_function_is_at_fault(doctor, tmp_path):
+    old = tmp_path / "old.so"
+    run("objcopy", "--strip-symbol=tickrec_prepare_streams", GAMES / "traveller_original.so", old,
+        env=None)
+    assert "read_input(unsigned long) calls fopen" in faults(
+        doctor(old, "--steps", 20, code=CHECK_FAILED))["input"]
 
 
 def test_another_kind_of_file_is_refused(tmp_path):

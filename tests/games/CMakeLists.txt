@@ -61,9 +61,12 @@ foreach(variant original unoptimised new_import)
 endforeach()
 target_compile_options(borrower_unoptimised PRIVATE -O0)
 
+# Libraries commonly ask for libm, which then comes before the runtime in the link.
+tickrec_add_variant(traveller original LINKS m)
+
 foreach(variant healthy wall_clock unseeded_random outside_cache address_order stored_file
     second_thread cycle_counter drawing_writes kept_action kept_view outside_file regex
-    environment)
+    environment hidden_imports)
   tickrec_add_variant(patient ${variant})
 endforeach()
 

@@ -1,10 +1,13 @@
 // A game for `tickrec doctor` to examine. Each macro that CMakeLists.txt defines plants one fault.
+#include <sys/auxv.h>
+#include <sys/mman.h>
 #include <x86intrin.h>
 
 #include <chrono>
 #include <cmath>
 #include <cstdio>
 #include <cstdlib>
+#include <cstring>
 #include <random>
 #include <regex>
 #include <thread>
@@ -50,6 +53,7 @@ struct World {
     for (uint64_t id = 0; id < 16; ++id) by_address.emplace(new char[1000 + 300 * id], id);
     for (const auto& [address, id] : by_address) turn_order = 31 * turn_order + id;
 #elif defined(STORED_FILE)
+    const tickrec::OutsideWorld outside;
     if (number == 20) log_file = std::fopen("/dev/null", "w");
 #elif defined(SECOND_THREAD)
     if (number != 20) return;
@@ -70,7 +74,13 @@ struct World {
     if (number < 20) return;
     if (std::getenv("PATIENT_LOOT") != nullptr) ++loot;
     if (std::getenv("PATIENT_GREETING") != nullptr) tickrec::send_message(1, "hello");
-#elif defined(OUTSIDE_FILE)  // No fault yet, but it leaves the file's address on the stack.
+#elif defined(HIDDEN_IMPORTS)  // It calls none of them in the steps that the doctor plays.
+    static void (*volatile const table[])() = {reinterpret_cast<void (*)()>(&mmap)};
+    if (number < 1'000'000) return;
+    table[0]();
+    loot += getauxval(AT_HWCAP) + std::strlen(strsignal(1));
+    angle = static_cast<double>(std::cbrt(static_cast<long double>(angle)));
+#elif defined(OUTSIDE_FILE)    // No fault yet, but it leaves the file's address on the stack.
     FILE* volatile file = fmemopen(nullptr, 16, "w+");
     static_cast<void>(std::fclose(file));
 #endif

@@ -7,10 +7,11 @@ set(maths ${CMAKE_CURRENT_BINARY_DIR}/maths.o)
 set(unary acos acosh asin atanh cos cosh exp exp10 exp2 expm1 lgamma log log10 log1p log2 sin sinh
   sqrt tan tgamma)
 set(binary hypot pow)
-foreach(function ${unary} ${binary} asinh atan atan2 cbrt erf erfc sincos tanh
-    cabs carg ccos cexp clog cpow csin csqrt)
+foreach(function ${unary} ${binary} asinh atan atan2 cbrt erf erfc sincos tanh j0 j1 jn y0 y1 yn
+    cabs carg ccos ccosh cexp clog cpow csin csinh csqrt ctan ctanh)
   list(APPEND wanted -u ${function} -u ${function}f)
 endforeach()
+list(APPEND wanted -u lgamma_r -u lgammaf_r)
 # These call back into the game, which should not happen among libc's traces.
 foreach(function bsearch lfind lsearch tdelete tdestroy tfind tsearch twalk)
   list(APPEND wanted -u ${function})
@@ -31,20 +32,22 @@ foreach(function __stack_chk_fail memcpy)
   list(APPEND wanted --wrap=${function})
   list(APPEND renamed --redefine-sym __wrap_${function}=${function})
 endforeach()
+# Every game links these, so each gives way to a game's own function or global of that name.
+list(APPEND renamed --wildcard --weaken-symbol=[a-z]* --weaken-symbol=!memcpy)
 add_custom_command(OUTPUT ${maths} DEPENDS ${TICKREC_MUSL} VERBATIM
   COMMAND ld.bfd -r --unique -o ${maths} ${wanted} --wrap=malloc --wrap=free ${TICKREC_MUSL}
   COMMAND ${CMAKE_OBJCOPY} --strip-debug ${renamed} ${maths})
 
-add_library(tickrec-ingame STATIC calls.cpp enter.S fibres.S gates.cpp gates.S heap.cpp
-  import_traits.cpp jumps.S maths_errors.cpp services.cpp sort.cpp stand_ins.cpp wraps.cpp
-  ${maths})
+add_library(tickrec-ingame STATIC calls.cpp complex_inverses.cpp enter.S fibres.S gates.cpp gates.S
+  heap.cpp import_traits.cpp jumps.S maths_errors.cpp services.cpp sort.cpp stand_ins.cpp
+  streams.cpp time_formats.cpp wraps.cpp ${maths})
 add_library(tickrec::ingame ALIAS tickrec-ingame)
 set_target_properties(tickrec-ingame PROPERTIES OUTPUT_NAME tickrec_ingame EXPORT_NAME ingame
   CXX_VISIBILITY_PRESET hidden)
 target_include_directories(tickrec-ingame PRIVATE ${tickrec_SOURCE_DIR}/src
   PUBLIC $<BUILD_INTERFACE:${tickrec_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>)
 target_compile_features(tickrec-ingame PUBLIC cxx_std_20)
-target_compile_options(tickrec-ingame PRIVATE -O2 -Wall -Wextra
+target_compile_options(tickrec-ingame PRIVATE -O2 -Wall -Wextra -ffp-contract=off -ffunction-sections
   # Full debug information lets a hand-over see which types a patch changed.
   INTERFACE -g2 -ftrivial-auto-var-init=zero -ffp-contract=off -fno-stack-protector
     -ffunction-sections -fdata-sections $<$<COMPILE_LANG_AND_ID:CXX,Clang>:-fstandalone-debug>)

@@ -37,6 +37,7 @@ const char* gate_failure = nullptr;
 // As the library is loaded: the loader then takes the globals' first values, and some are imports.
 [[gnu::constructor(101)]] void prepare_process() {
   prepare_stand_ins();
+  tickrec_prepare_streams();
   gate_failure = close_gates();
 }
 
@@ -168,7 +169,7 @@ void fail_call(const char* format, ...) {
   std::vsnprintf(exchange().failure, sizeof exchange().failure, format, arguments);
   va_end(arguments);
   if (exchange().failure[0] == '\0') std::strcpy(exchange().failure, "it gave no reason");
-  process.may_use_heap = false;
+  process.may_use_heap = process.is_playing = false;
   tickrec_leave();
 }
 
@@ -177,7 +178,9 @@ extern "C" void tickrec_carry_out_call() {
   const bool leaves_world_alone =
       call.call == Call::kLoad || call.call == Call::kUnload || call.call == Call::kDraw;
   process.may_use_heap = !owns_its_memory() && !leaves_world_alone;
+  process.is_playing = call.call != Call::kLoad && call.call != Call::kUnload;
   process.outside_depth = 0;
+  process.rest_of_tokens = nullptr;
   try {
     carry_out(call);
   } catch (const std::exception& exception) {
@@ -185,7 +188,7 @@ extern "C" void tickrec_carry_out_call() {
   } catch (...) {
     std::strcpy(call.failure, "it threw something that is not a std::exception");
   }
-  process.may_use_heap = false;
+  process.may_use_heap = process.is_playing = false;
 }
 
 }  // namespace tickrec::ingame

@@ -9,6 +9,10 @@
 #define GAME_CANARY 0x7e5cff0a0d39c100
 #define WIPED_BYTES 16384
 
+// Naming a symbol of each brings these files into every link, which then drops what is unused. Else
+// libstdc++ would ask for them too late, and a game that links libm first would get glibc's maths.
+  .globl __wrap_fma, __wrap_strftime, tickrec_complex_inverses
+
   .text
   .globl tickrec_enter
   .type tickrec_enter, @function
@@ -30,7 +34,7 @@ tickrec_enter:
   mov %rax, tickrec_libc_errno(%rip)
   movl $0, tickrec_errno(%rip)
   lea tickrec_c_locale(%rip), %rdi  // The server may have chosen another.
-  call uselocale@PLT
+  call __real_uselocale@PLT
   mov %rax, host_locale(%rip)
 
   mov CANARY, %rax
@@ -54,7 +58,7 @@ tickrec_leave:
   mov host_canary(%rip), %rax
   mov %rax, CANARY
   mov host_locale(%rip), %rdi
-  call uselocale@PLT
+  call __real_uselocale@PLT
   ldmxcsr (%rsp)
   fldcw 4(%rsp)
   add $8, %rsp

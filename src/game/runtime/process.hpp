@@ -10,9 +10,11 @@ namespace tickrec::ingame {
 struct Process {
   // False while the dynamic loader runs the C++ runtime's constructors, and between calls.
   bool may_use_heap = false;
+  bool is_playing = false;  // In any call that makes, steps or draws a world.
   int outside_depth = 0;
-  void* own_state = nullptr;  // Of a game that owns its memory.
-  uint64_t saved_bytes = 0;   // By the save that is running.
+  char* rest_of_tokens = nullptr;  // Where strtok() goes on. Each call starts with none.
+  void* own_state = nullptr;       // Of a game that owns its memory.
+  uint64_t saved_bytes = 0;        // By the save that is running.
 };
 extern Process process;
 
@@ -26,6 +28,8 @@ void release_in_world(void* payload);
 // Puts a gate in the way of each import. Returns why it could not, or null.
 const char* close_gates();
 void prepare_stand_ins();
+// The doctor knows by this name that a build has this runtime's wraps.
+extern "C" void tickrec_prepare_streams();
 
 inline uint64_t stack_address() { return reinterpret_cast<uint64_t>(__builtin_frame_address(0)); }
 inline bool is_on_game_stack() {
@@ -34,6 +38,10 @@ inline bool is_on_game_stack() {
 // Also true in a callback from an import. False on the game's other threads, and for the server.
 inline bool is_in_call() {
   return is_on_game_stack() || IMPORT_STACK_TOP - stack_address() < IMPORT_STACK_BYTES;
+}
+// Whether what libc answers now can reach the world.
+inline bool must_be_reproducible() {
+  return process.is_playing && process.outside_depth == 0 && (owns_its_memory() || is_in_call());
 }
 
 // Abandons the game's stack, and makes the loader throw.

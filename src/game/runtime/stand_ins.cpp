@@ -18,27 +18,17 @@ extern "C" {
 int* __real___errno_location();
 locale_t __real___newlocale(int categories, const char* name, locale_t base);
 void __real_freelocale(locale_t locale);
+locale_t __real_uselocale(locale_t locale);
 time_t __real_timegm(tm* parts);
 char* __real_strerror(int number);
 tm* __real_gmtime_r(const time_t* time, tm* parts);
 int __real__dl_find_object(void* address, dl_find_object* found);
-extern FILE *__real_stdin, *__real_stdout, *__real_stderr;
 
 // A gate copies the game's errno to libc's before each call, and back after it.
 int tickrec_errno;
 int* tickrec_libc_errno;
 
 __locale_struct tickrec_c_locale;
-
-// A gate swaps each of these for the real stream. To libc's inline functions, their buffers are
-// full.
-struct alignas(1 << STREAM_BITS) {
-  FILE file;
-} tickrec_stream_stand_ins[3];
-FILE* tickrec_streams[3];
-FILE* __wrap_stdin = &tickrec_stream_stand_ins[0].file;
-FILE* __wrap_stdout = &tickrec_stream_stand_ins[1].file;
-FILE* __wrap_stderr = &tickrec_stream_stand_ins[2].file;
 }
 
 namespace tickrec::ingame {
@@ -97,7 +87,6 @@ tm* without_traces(tm* universal) {
 void prepare_stand_ins() {
   copy_c_locale();
   fill_conventions();
-  std::ranges::copy(std::array{__real_stdin, __real_stdout, __real_stderr}, tickrec_streams);
 }
 
 extern "C" {
@@ -109,7 +98,13 @@ int* __wrap___errno_location() {
 // libstdc++ calls this from its constructors on.
 locale_t __wrap___newlocale(int categories, const char* name, locale_t base) {
   if (base == &c_locale) base = nullptr;
-  if (base != nullptr || std::strcmp(name, "C") != 0) {
+  if (must_be_reproducible()) {
+    // Which locales exist, and which the empty name means, is up to the machine.
+    if (*name != '\0' && std::strcmp(name, "C") != 0 && std::strcmp(name, "POSIX") != 0) {
+      errno = ENOENT;
+      return nullptr;
+    }
+  } else if (base != nullptr || std::strcmp(name, "C") != 0) {
     return __real___newlocale(categories, name, base);
   }
   copy_c_locale();
@@ -122,6 +117,11 @@ locale_t __wrap_newlocale(int categories, const char* name, locale_t base) {
 
 void __wrap_freelocale(locale_t locale) {
   if (locale != &c_locale) __real_freelocale(locale);
+}
+
+locale_t __wrap_uselocale(locale_t locale) {
+  const bool is_servers = locale == LC_GLOBAL_LOCALE && must_be_reproducible();
+  return __real_uselocale(is_servers ? &c_locale : locale);
 }
 
 const uint16_t** __wrap___ctype_b_loc() { return &c_locale.__ctype_b; }

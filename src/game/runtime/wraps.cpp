@@ -142,6 +142,12 @@ int __wrap_asprintf(char** text, const char* format, ...) {
   return length;
 }
 
+// libc's own keeps its place from step to step, which a restored process would not.
+char* __wrap_strtok(char* text, const char* separators) {
+  if (text == nullptr && process.rest_of_tokens == nullptr) return nullptr;
+  return strtok_r(text, separators, &process.rest_of_tokens);
+}
+
 // Lua seeds itself from these two, so they give the room's age in game time.
 time_t __wrap_time(time_t* out) {
   const auto age_s =

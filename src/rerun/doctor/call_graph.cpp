@@ -16,6 +16,15 @@ bool takes_relative_address(uint8_t byte_before) {
   return byte_before == 0xe8 || byte_before == 0xe9 || (byte_before & 0xc7) == 0x05;
 }
 
+// The parts of libstdc++ that call libc only to wait for another thread, for a locale that is not
+// the C one, or for a file that they opened. A step has none of those.
+bool is_idle_in_a_step(const elf::Symbol& function) {
+  constexpr std::array kPrefixes{"__cxa_guard_", "_ZSt24__narrow_multibyte_chars",
+                                 "_ZNSt12__basic_fileIcE"};
+  return std::ranges::any_of(kPrefixes,
+                             [&](const char* prefix) { return function.name.starts_with(prefix); });
+}
+
 std::string source_name(const elf::Symbol& function) {
   return printable(elf::demangle(function.name.substr(0, function.name.find('.'))));
 }
@@ -25,7 +34,8 @@ std::string source_name(const elf::Symbol& function) {
 bool is_runtime(const elf::Symbol& symbol) {
   constexpr std::array kPrefixes{
       "_ZSt",        "_ZNSt",           "_ZNKSt", "_ZZNSt",   "_ZN9__gnu_",
-      "_ZNK9__gnu_", "_ZN10__cxxabiv1", "__",     "_Unwind_", "_ZN7tickrec6ingame"};
+      "_ZNK9__gnu_", "_ZN10__cxxabiv1", "__",     "_Unwind_", "_ZN7tickrec6ingame",
+      "tickrec_"};
   return symbol.source.starts_with("eh_") ||
          std::ranges::any_of(kPrefixes,
                              [&](const char* prefix) { return symbol.name.starts_with(prefix); });
@@ -76,8 +86,7 @@ std::vector<std::string> CallGraph::users_of(uint64_t address) const {
     const auto [first, last] = mentions_.equal_range(target);
     for (auto mention = first; mention != last; ++mention) {
       const elf::Symbol* user = library_.symbol_at(mention->second);
-      // It makes a system call only to wait for another thread that is setting up the same static.
-      if (user != nullptr && user->name.starts_with("__cxa_guard_")) continue;
+      if (user != nullptr && is_idle_in_a_step(*user)) continue;
       if (user != nullptr && is_runtime(*user)) {
         follow(user->address);
       } else if (user != nullptr) {

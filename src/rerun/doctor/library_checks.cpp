@@ -2,51 +2,15 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "rerun/doctor/call_graph.hpp"
+#include "rerun/doctor/import_rules.hpp"
 
 namespace tickrec::doctor {
 namespace {
-
-struct Hazard {
-  bool is_fault;
-  const char* kind;
-  const char* what;  // Completes "it ...".
-  const char* remedy;
-  std::string_view imports;  // Each between spaces.
-};
-
-constexpr std::array kHazards{
-    Hazard{true, "clock", "reads a clock",
-           "Count steps instead, or have the server pass the time in as an action.",
-           " clock_gettime gettimeofday timespec_get ftime times getrusage sysinfo "},
-    Hazard{
-        true, "random", "uses a random source that is not in the world",
-        "Keep a generator, such as std::mt19937, in the world, and seed it from the room's seed.",
-        " getrandom getentropy arc4random arc4random_buf arc4random_uniform rand srand random"
-        " srandom drand48 lrand48 mrand48 srand48 strfry "},
-    Hazard{true, "thread", "starts a thread or a process",
-           "Do the work in the server, and pass its result in as an action.",
-           " pthread_create thrd_create clone fork vfork posix_spawn system popen timer_create "},
-    Hazard{true, "maths", "uses maths whose result depends on the processor",
-           "Use float or double, whose functions are linked into the game.",
-           " sinl cosl tanl asinl acosl atanl atan2l sincosl sinhl coshl tanhl expl exp2l expm1l"
-           " log2l log10l log1pl logl powl j0 j1 jn y0 y1 yn "},
-    Hazard{false, "input", "can read files or sockets",
-           "List fixed files under ASSETS, and pass all other input in as actions.",
-           " open open64 openat openat64 fopen fopen64 opendir stat stat64 access read pread recv"
-           " recvfrom recvmsg socket dlopen "},
-    Hazard{false, "machine", "can read the state of its process or machine",
-           "Pass what it needs in the room's config. Only this machine and this environment were "
-           "tried, so run the doctor where the server runs.",
-           " getenv secure_getenv getpid gettid getuid gethostname sched_getcpu sysconf"
-           " pthread_self setlocale localtime localtime_r mktime syscall "},
-    Hazard{false, "memory", "can get memory that is outside the world",
-           "Use malloc or new for anything that a later step reads.",
-           " mmap mmap64 sbrk asprintf vasprintf __asprintf_chk getline getdelim open_memstream "},
-};
 
 bool is_part_of_libc(std::string_view library) {
   constexpr std::array kPrefixes{"libc.so", "libm.so", "ld-linux", "libpthread.so", "libdl.so"};
@@ -54,18 +18,40 @@ bool is_part_of_libc(std::string_view library) {
                              [&](const char* prefix) { return library.starts_with(prefix); });
 }
 
+// Says who uses an import. Empty if only the runtime does, for itself.
+std::vector<std::string> uses_of(const elf::Import& import, const elf::File& file,
+                                 const CallGraph& graph) {
+  const std::string name = printable(elf::demangle(import.name));
+  std::vector<std::string> uses;
+  for (const std::string& user : graph.users_of(import.slot)) {
+    uses.push_back(fmt::format("{} calls {}", user, name));
+  }
+  if (const elf::Symbol* table = file.symbol_at(import.slot)) {
+    uses.push_back(fmt::format("{} points to {}", printable(elf::demangle(table->name)), name));
+  }
+  // The graph misses some calls, such as virtual ones.
+  if (uses.empty() && !is_runtimes_own(import.name)) uses.push_back("it imports " + name);
+  return uses;
+}
+
 void check_imports(const elf::File& file, const CallGraph& graph,
                    const std::vector<std::string>& allowed, std::vector<Finding>& findings) {
-  for (const Hazard& hazard : kHazards) {
-    Finding finding{.is_fault = false,
-                    .kind = hazard.kind,
-                    .what = fmt::format("It {}.", hazard.what),
-                    .remedy = hazard.remedy};
-    for (const elf::Import& import : file.imports()) {
-      if (hazard.imports.find(fmt::format(" {} ", import.name)) == std::string_view::npos) continue;
-      for (const std::string& user : graph.users_of(import.slot)) {
-        finding.places.push_back(fmt::format("{} calls {}", user, import.name));
-        if (std::ranges::count(allowed, import.name) == 0) finding.is_fault = hazard.is_fault;
+  std::multimap<const Hazard*, elf::Import> hazardous;
+  for (const elf::Import& import : file.imports()) {
+    if (const Hazard* hazard = hazard_of(import.name, file)) hazardous.emplace(hazard, import);
+  }
+  for (const Hazard& hazard : hazards()) {
+    Finding finding{
+        .is_fault = false,
+        .kind = hazard.kind,
+        .what = fmt::format("It {}.", hazard.what),
+        .remedy = fmt::format("{} If its result never reaches the world, name it with --allow.",
+                              hazard.remedy)};
+    const auto [first, last] = hazardous.equal_range(&hazard);
+    for (const auto& [same, import] : std::ranges::subrange(first, last)) {
+      for (std::string& use : uses_of(import, file, graph)) {
+        finding.places.push_back(std::move(use));
+        if (std::ranges::count(allowed, import.name) == 0) finding.is_fault = true;
       }
     }
     if (!finding.places.empty()) findings.push_back(std::move(finding));
