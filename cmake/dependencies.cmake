@@ -27,6 +27,7 @@ tickrec_dependency(openssl ARCHIVES ssl crypto LINKS ${CMAKE_DL_LIBS})
 tickrec_dependency(png ARCHIVES png z)
 tickrec_dependency(protobuf ARCHIVES protobuf-lite)
 tickrec_dependency(seccomp ARCHIVES seccomp)
+tickrec_dependency(utf8proc ARCHIVES utf8proc)
 tickrec_dependency(xxhash DEFINES XXH_INLINE_ALL)
 tickrec_dependency(zstd ARCHIVES zstd)
 

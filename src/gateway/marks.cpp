@@ -1,5 +1,7 @@
 #include "gateway/marks.hpp"
 
+#include <utf8proc.h>
+
 #include <algorithm>
 
 #include "gateway/timing.hpp"
@@ -58,6 +60,13 @@ std::string fold_case(std::string text) {
   for (char& letter : text) {
     if (letter >= 'A' && letter <= 'Z') letter += 'a' - 'A';
   }
+  if (std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; })) return text;
+  utf8proc_uint8_t* folded = nullptr;
+  const auto size =
+      utf8proc_map(reinterpret_cast<const utf8proc_uint8_t*>(text.data()), std::ssize(text),
+                   &folded, static_cast<utf8proc_option_t>(UTF8PROC_CASEFOLD | UTF8PROC_COMPOSE));
+  if (size >= 0) text.assign(folded, folded + size);  // Or else it is not UTF-8.
+  std::free(folded);
   return text;
 }
 

@@ -11,7 +11,7 @@
 
 namespace tickrec::gateway {
 
-// Lower case for ASCII letters. Other scripts are searched as they are written.
+// The same for texts that differ only in case, or in how their accents are encoded.
 std::string fold_case(std::string text);
 
 // Which recorders have which holds, tombstones and facts. A mark is never forgotten, so pointers to

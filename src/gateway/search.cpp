@@ -73,6 +73,13 @@ class Page {
   std::vector<Candidate> candidates_;
 };
 
+bool is_start_of(BytesView id, const std::string& word) {
+  // With fewer, "decade" or a ticket's number would find marks by chance, and could release them.
+  constexpr size_t kFewestDigits = 8;
+  return word.size() >= kFewestDigits && word.find_first_not_of("0123456789abcdef") == word.npos &&
+         to_hex(id).starts_with(word);
+}
+
 class MarkMatcher {
  public:
   MarkMatcher(const protocol::MarkFilter& filter, int64_t now_unix_ms)
@@ -123,7 +130,8 @@ class MarkMatcher {
   }
   bool has_words(const Mark& mark) const {
     return std::ranges::all_of(words_, [&](const std::string& word) {
-      return mark.words.find(word) != std::string::npos;
+      return mark.words.find(word) != std::string::npos || is_start_of(mark.id.view(), word) ||
+             is_start_of(mark.session.id(), word);
     });
   }
   bool has_holder(const Mark& mark) const {

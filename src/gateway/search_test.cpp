@@ -57,6 +57,24 @@ TEST_F(SearchTest, EveryConditionMustHold) {
   EXPECT_EQ(run().total(), 0);
 }
 
+TEST_F(SearchTest, WordsMatchInAnyScriptsCaseAndIdsByTheirStart) {
+  new_mark({0, 1, 2}, "Überhitzt: ВРАГИ on the Straße");
+  new_mark({0, 1, 2}, "another");
+  for (const char* text : {"überhitzt", "U\u0308berhitzt", "враги", "STRASSE"}) {
+    filter.set_text(text);
+    EXPECT_EQ(run().total(), 1) << text;
+  }
+  request.set_limit(1);
+  const format::MarkInfo mark = run().marks(0).mark();
+  for (const std::string& id : {to_hex(mark.id()), to_hex(mark.session())}) {
+    filter.set_text(id.substr(0, 10));
+    ASSERT_EQ(run().total(), 1);
+    EXPECT_EQ(run().marks(0).mark().id(), mark.id());
+    filter.set_text(id.substr(0, 4));
+    EXPECT_EQ(run().total(), 0);
+  }
+}
+
 TEST_F(SearchTest, AgesAndUsage) {
   add_at(1000, "ana");
   add_at(2000, "ana");

@@ -47,7 +47,7 @@ void set_proof(Filter& filter, Text text) {
 
 // clang-format off
 const std::array<FilterKey, 14> kKeys{{
-    {"text", "Words that all occur in the note, tester, tags, room, map or facts",
+    {"text", "Words that all occur in the note, tester, tags, room, map or facts, or an id",
      [](Filter& f, Text t) { f.set_text(t); }},
     {"tester", "Who made it", [](Filter& f, Text t) { f.set_tester(t); }},
     {"tag", "One of its tags", [](Filter& f, Text t) { f.set_tag(t); }},
