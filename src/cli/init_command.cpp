@@ -13,7 +13,7 @@ using protocol::Role;
 
 struct Init {
   std::string folder;
-  std::string life = "730d";
+  std::string life = fmt::format("{}d", protocol::kMachineTokenLife.count());
 
   void declare(Arguments& arguments) {
     arguments.required("DIR", folder, "A new folder for the key and the settings files");

@@ -4,6 +4,7 @@
 #include "cli/command.hpp"
 #include "gateway/api/json.hpp"
 #include "os/signal.hpp"
+#include "protocol/settings_file.hpp"
 
 namespace tickrec::cli {
 namespace {
@@ -11,19 +12,25 @@ namespace {
 using namespace std::chrono_literals;
 using Request = protocol::Drain;
 
+// A recorder or a gateway that is only restarting is heard within this time.
+constexpr auto kUnheardPatience = 10s;
+
 struct Drain {
   std::string recorder;
   bool undo = false;
+  bool lost = false;
   bool no_wait = false;
 
   void declare(Arguments& arguments) {
     arguments.required("RECORDER", recorder,
                        "Its id, address, host or machine, from 'tickrec status'");
     arguments.flag("--undo", undo, "Put it back to work");
+    arguments.flag("--lost", lost, "It is gone for good: give up whatever only it holds");
     arguments.flag("--no-wait", no_wait, "Say how far the drain has come, and leave it going");
   }
 
   Exit run(Context& context) const {
+    if (undo && lost) fail(Cause::kInvalid, "give --undo or --lost, not both");
     const Request::Reply reply = context.run(drain(context));
     const std::string name = printable(recorder);
     if (context.json()) {
@@ -32,26 +39,40 @@ struct Drain {
       fmt::print("Recorder {} takes new data again.\n", name);
     } else if (reply.safe_to_stop()) {
       fmt::print("Recorder {} is safe to stop: all its marks have their copies elsewhere.\n", name);
+    } else if (reply.lost()) {
+      fmt::print("Recorder {} is given up for lost.\n", name);
+    } else if (reply.unheard()) {
+      fmt::print(
+          "Recorder {} cannot be heard, and may hold the last copy of some marks. Keep its disk, "
+          "and start it. If it is gone for good, add --lost.\n",
+          name);
     } else {
       fmt::print("Recorder {} is not yet safe to stop. {}.\n", name, left(reply));
     }
-    return Exit::kOk;
+    return is_under_way(reply) && !no_wait ? Exit::kRefused : Exit::kOk;
   }
 
   os::Task<Request::Reply> drain(Context& context) const {
     Request request;
     request.set_recorder(recorder);
-    request.set_change(undo ? Request::STOP : Request::START);
+    request.set_change(undo ? Request::STOP : lost ? Request::LOST : Request::START);
     Request::Reply reply = co_await context.gateways().call(request);
     request.set_recorder(to_hex(reply.recorder().id()));
     request.set_change(Request::NONE);
-    while (!no_wait && reply.draining() && !reply.safe_to_stop()) {
+    const os::Loop& clock = context.host().loop;
+    for (os::Time heard = clock.now(); !no_wait && is_under_way(reply);) {
+      if (!reply.unheard()) heard = clock.now();
+      if (clock.now() > heard + kUnheardPatience) break;
       Context::progress(left(reply));
       co_await os::sleep(context.host().loop, 500ms);
       reply = co_await context.gateways().call(request);
     }
     Context::progress("");
     co_return reply;
+  }
+
+  static bool is_under_way(const Request::Reply& reply) {
+    return reply.draining() && !reply.safe_to_stop() && !reply.lost();
   }
 
   static std::string left(const Request::Reply& reply) {
@@ -64,22 +85,48 @@ struct Revoke {
   std::string token;
 
   void declare(Arguments& arguments) {
-    arguments.required("TOKEN_ID", token, "The id that 'tickrec token' printed");
+    arguments.required("TOKEN_ID", token, "The id that 'tickrec token' printed, or the file");
   }
 
   Exit run(Context& context) const {
+    const std::string id = token_id();
+    const bool checked = protocol::has_check_digits(id);
     protocol::RevokeToken request;
-    request.set_token_id(protocol::parse_token_id(token));
-    context.ask(request);
+    request.set_token_id(id);
+    const protocol::RevokeToken::Reply reply = context.ask(request);
     if (context.json()) {
-      Context::print({{"revoked", token}});
+      Context::print(api::to_json(reply, id));
     } else {
-      fmt::print(
-          "The token with id {} is revoked. Every server that a gateway can reach knows within "
-          "seconds.\n",
-          token);
+      fmt::print("{} token with id {} is revoked{}\n", checked ? "The" : "Any", id, reach(reply));
     }
-    return Exit::kOk;
+    if (!checked) {
+      fmt::print(stderr,
+                 "That id has no check digits, so a wrong one cannot be noticed. To be sure, give "
+                 "'tickrec revoke' the token's file.\n");
+    }
+    return reply.may_still_release() ? Exit::kCouldNotRun : Exit::kOk;
+  }
+
+  std::string token_id() const {
+    std::error_code too_long;
+    if (!std::filesystem::is_regular_file(token, too_long)) return token;
+    std::map<std::string, std::string> file;
+    for (const auto& [key, text, line] : protocol::read_settings_file(token)) file[key] = text;
+    return protocol::printed_token_id(protocol::read_token(file["token"]).token_id,
+                                      file["authority"]);
+  }
+
+  static std::string reach(const protocol::RevokeToken::Reply& reply) {
+    if (reply.unconfirmed().empty()) return " on every recorder.";
+    std::vector<std::string> addresses;
+    for (const auto& recorder : reply.unconfirmed()) addresses.push_back(recorder.address());
+    return fmt::format(
+        " only in part. These recorders did not answer, and accept it until they hear, as do "
+        "gateways that reach no others: {}.\n{}",
+        printable(fmt::to_string(fmt::join(addresses, ", "))),
+        reply.may_still_release() ? "It can still release marks through them. Run this again when "
+                                    "they can be reached."
+                                  : "It can no longer release marks.");
   }
 };
 
@@ -87,7 +134,7 @@ const Registered<Drain> kDrain(Topic::kCluster, "drain",
                                "Move everything off a recorder, and say when it can stop",
                                "tickrec drain rack2-07");
 const Registered<Revoke> kRevoke(Topic::kCluster, "revoke", "End a token before it expires",
-                                 "tickrec revoke 9c41d07a5be2f318");
+                                 "tickrec revoke 9c41d07a5be2f31864ad");
 
 }  // namespace
 }  // namespace tickrec::cli

@@ -89,6 +89,7 @@ struct Release {
 
   std::vector<std::string> chosen(Context& context) const {
     const protocol::SearchMarks::Reply found = search_marks(context, choice.filter());
+    warn_of_silence(found.silent_recorders());
     std::vector<std::string> marks;
     for (const protocol::MarkSummary& summary : found.marks()) {
       if (!summary.has_release()) marks.push_back(to_hex(summary.mark().id()));

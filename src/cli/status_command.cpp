@@ -25,6 +25,7 @@ std::string state_of(const RecorderStatus& recorder) {
     return "silent for " + format_duration(std::chrono::seconds(recorder.silent_ms() / 1000));
   }
   if (recorder.draining()) return "draining";
+  if (recorder.usage().used_bytes() > recorder.usage().budget_bytes()) return "over budget";
   return recorder.usage().trouble().empty() ? "up" : "in trouble";
 }
 

@@ -8,36 +8,42 @@
 namespace tickrec::cli {
 namespace {
 
+constexpr std::chrono::days kPersonsTokenLife(90);
+
 struct Token {
   std::string name;
   std::string role = "engineer";
-  std::string life = "90d";
+  std::string life;
   std::string folder = protocol::default_cluster_folder();
 
   void declare(Arguments& arguments) {
     arguments.required("NAME", name, "Whose it is; shown beside their edits and releases");
     arguments.optional("--role", role, "room, engineer, operator or server (default: engineer)");
-    arguments.optional("--expires", life, "How long it lasts (default: 90d)");
+    arguments.optional("--expires", life,
+                       "How long it lasts (default: 90d; 730d for a server or a room)");
     arguments.optional("--dir", folder, "The folder of 'tickrec init' or 'tickrec up'");
   }
 
   Exit run(Context& context) const {
-    const auto token_life = parse_long_duration(life);
+    const protocol::Role its_role = protocol::parse_role(role);
+    const std::chrono::days usual_life =
+        protocol::kPeople.has(its_role) ? kPersonsTokenLife : protocol::kMachineTokenLife;
+    const auto token_life = life.empty() ? usual_life : parse_long_duration(life);
     const auto authority = protocol::Authority::open(folder);
     auto flags = context.flags();
     flags.emplace("config", std::filesystem::path(folder) / "server.toml");
     const protocol::Settings cluster = protocol::load_settings(flags);
-    const protocol::Membership member{
-        cluster.gateways, cluster.recorders,
-        authority.issue(context.host(), name, protocol::parse_role(role), token_life),
-        cluster.copies};
+    const protocol::Membership member{cluster.gateways, cluster.recorders,
+                                      authority.issue(context.host(), name, its_role, token_life),
+                                      cluster.copies};
     const protocol::Caller caller = protocol::read_token(member.credentials.token);
     const std::string text = protocol::settings_text(member);
     if (context.json()) {
-      Context::print({{"id", caller.token_id},
-                      {"token", member.credentials.token},
-                      {"expires_unix_ms", caller.expires_unix_ms},
-                      {"settings", text}});
+      Context::print(
+          {{"id", protocol::printed_token_id(caller.token_id, member.credentials.authority)},
+           {"token", member.credentials.token},
+           {"expires_unix_ms", caller.expires_unix_ms},
+           {"settings", text}});
     } else {
       fmt::print("{}", text);
     }

@@ -24,7 +24,7 @@ bool needs_balancing(const Index& index) {
   }
   const size_t enough =
       std::max<size_t>(2 * index.copies(), ring.size() / kRecordersForEachWithRoom);
-  return with_room.size() < enough && std::ranges::any_of(ring, &Recorder::roomy);
+  return with_room.size() < enough;
 }
 
 bool is_on(const KnownHold& hold, const Recorder& recorder) {
@@ -125,9 +125,15 @@ class Balancer {
 }  // namespace
 
 Moves plan_moves(const Index& index, os::Time now, size_t round) {
+  // One that is past its share, by repair or a lowered budget, is relieved however many have room.
+  // It may be too full to take data, and so not be on the ring.
+  const bool few_have_room = needs_balancing(index);
   std::vector<const Recorder*> crowded;
-  std::ranges::copy_if(index.fleet().ring(), std::back_inserter(crowded), &Recorder::crowded);
-  if (crowded.empty() || !needs_balancing(index)) return {};
+  for (const auto& [id, recorder] : index.fleet().all()) {
+    const bool wanted = few_have_room ? recorder.crowded() : recorder.share_used() > 1;
+    if (wanted && recorder.up() && !recorder.draining) crowded.push_back(&recorder);
+  }
+  if (crowded.empty() || std::ranges::none_of(index.fleet().ring(), &Recorder::roomy)) return {};
   const size_t first = crowded.size() > kRecordersInRound ? round * kRecordersInRound : 0;
   Balancer balancer(index, now);
   for (size_t i = 0; i < std::min(crowded.size(), kRecordersInRound); ++i)

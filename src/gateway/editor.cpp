@@ -6,6 +6,7 @@
 #include "base/log.hpp"
 #include "base/text.hpp"
 #include "gateway/repair_plan.hpp"
+#include "gateway/revocation_quorum.hpp"
 #include "gateway/search.hpp"
 #include "gateway/store_records.hpp"
 #include "gateway/summaries.hpp"
@@ -36,15 +37,38 @@ void check_fact(const std::string& key, const std::string& value) {
                       is_name ? limits::kNameBytes : limits::kNoteBytes);
 }
 
-const Recorder& find_recorder(const Fleet& fleet, const std::string& name) {
-  std::vector<const Recorder*> found;
-  for (const auto& [id, recorder] : fleet.all()) {
-    if (is_called(recorder.info, name)) found.push_back(&recorder);
+RecorderId find_recorder(const Index& index, const std::string& name) {
+  // Once a drained recorder has stopped, only the cluster's facts know it.
+  const Mark* cluster = index.marks().find(kCluster);
+  if (cluster != nullptr && !cluster->fact(kDrainingKey + name).empty())
+    return RecorderId::parse(name);
+  std::vector<RecorderId> found;
+  for (const auto& [id, recorder] : index.fleet().all()) {
+    if (is_called(recorder.info, name)) found.push_back(id);
   }
-  if (found.size() == 1) return *found.front();
+  if (found.size() == 1) return found.front();
   fail(found.empty() ? Cause::kNotFound : Cause::kInvalid,
-       "'{}' names {} recorders; give an id or an address from 'tickrec status'", printable(name),
-       found.size());
+       "'{}' names {} recorders that this gateway has heard of; give an id or an address from "
+       "'tickrec status'",
+       printable(name), found.size());
+}
+
+void require_enough_without(const Index& index, const RecorderId& id) {
+  std::set<std::string_view> others;
+  for (const Recorder* other : index.fleet().ring()) {
+    if (other->id != id) others.insert(other->info.machine());
+  }
+  if (others.size() >= index.copies()) return;
+  fail(Cause::kRefused, "marks need {} machines, and only {} would be left; add a recorder first",
+       index.copies(), others.size());
+}
+
+// A short prefix may fit one mark here, and be meant for another that only silent recorders have.
+void require_unmistakable(const Index& index, const std::string& hex) {
+  constexpr size_t kFewestDigits = 8;
+  if (hex.size() >= kFewestDigits || index.fleet().silent() < index.copies()) return;
+  fail(Cause::kInvalid, "nothing was released: while recorders cannot be heard, give {} digits",
+       kFewestDigits);
 }
 
 }  // namespace
@@ -57,6 +81,7 @@ os::Task<ReleaseMarks::Reply> Editor::release(std::string by, ReleaseMarks reque
   std::set<const Mark*> named;
   ReleaseMarks::Reply reply;
   for (const std::string& hex : request.marks()) {
+    require_unmistakable(index_, hex);
     const Mark* const mark = co_await locator_.find_mark(hex);
     if (!named.insert(mark).second) continue;
     marks.push_back(mark);
@@ -160,57 +185,58 @@ os::Task<> Editor::set_cluster_fact(std::string key, std::string value, std::str
   log::info("cluster changed", "key", key, "value", value, "by", by);
 }
 
-os::Task<> Editor::revoke(std::string by, std::string token_id) {
-  const std::string key = protocol::kRevokedKey + protocol::parse_token_id(token_id);
-  co_await set_cluster_fact(key, "yes", std::move(by));
+os::Task<protocol::RevokeToken::Reply> Editor::revoke(std::string by, std::string token_id) {
+  co_await set_cluster_fact(protocol::kRevokedKey + token_id, "yes", std::move(by));
+  co_return co_await spread_revocation(host_, index_, std::move(token_id));
 }
 
 os::Task<Drain::Reply> Editor::drain(std::string by, Drain request) {
-  // Once a drained recorder has stopped, it is forgotten.
-  const Mark* cluster = index_.marks().find(kCluster);
-  const bool drained =
-      cluster != nullptr && !cluster->fact(kDrainingKey + request.recorder()).empty();
-  const RecorderId id = drained ? RecorderId::parse(request.recorder())
-                                : find_recorder(index_.fleet(), request.recorder()).id;
-  if (request.change() == Drain::START) {
-    std::set<std::string_view> others;
-    for (const Recorder* other : index_.fleet().ring()) {
-      if (other->id != id) others.insert(other->info.machine());
-    }
-    if (others.size() < index_.copies()) {
-      fail(Cause::kRefused,
-           "marks need {} machines, and only {} would be left; add a recorder first",
-           index_.copies(), others.size());
-    }
+  const RecorderId id = find_recorder(index_, request.recorder());
+  const std::string key = kDrainingKey + id.hex();
+  if (const std::optional<std::string> state = drain_state_after(id, request.change()))
+    co_await set_cluster_fact(key, *state, by);
+  const Drain::Reply progress = drain_progress(id);
+  // Gateways that never hear the recorder will need this one's word for it.
+  if (progress.safe_to_stop() && index_.drain_state(id) != protocol::kDrained)
+    co_await set_cluster_fact(key, protocol::kDrained, by);
+  co_return progress;
+}
+
+std::optional<std::string> Editor::drain_state_after(const RecorderId& id,
+                                                     Drain::Change change) const {
+  const Recorder* recorder = index_.fleet().find(id);
+  const bool up = recorder != nullptr && recorder->up();
+  const std::string_view state = index_.drain_state(id);
+  const bool over = !up && (state == protocol::kDrained || state == protocol::kLost);
+  if (change == Drain::STOP) return "";
+  if (change == Drain::NONE || over) return std::nullopt;
+  if (change == Drain::LOST) {
+    if (up) fail(Cause::kRefused, "that recorder is up, so it is not lost; drain it instead");
+    return protocol::kLost;
   }
-  if (request.change() != Drain::NONE) {
-    const std::string value = request.change() == Drain::START ? "yes" : "";
-    co_await set_cluster_fact(kDrainingKey + id.hex(), value, std::move(by));
-  }
-  co_return drain_progress(id);
+  require_enough_without(index_, id);
+  return protocol::kDraining;
 }
 
 Drain::Reply Editor::drain_progress(const RecorderId& id) const {
+  const Recorder* recorder = index_.fleet().find(id);
+  const std::string_view state = index_.drain_state(id);
   Drain::Reply reply;
-  if (index_.fleet().find(id) == nullptr) {
-    reply.mutable_recorder()->set_id(id.bytes());
-    reply.set_draining(true);
-    // It may have fallen silent half way, and which marks it had is forgotten with it.
-    reply.set_marks_left(index_.marks().count(protocol::MarkSummary::SHORT) +
-                         index_.marks().count(protocol::MarkSummary::UNREACHABLE));
-    reply.set_safe_to_stop(reply.marks_left() == 0);
-    return reply;
+  reply.mutable_recorder()->set_id(id.bytes());
+  reply.set_draining(!state.empty());
+  if (recorder != nullptr) {
+    *reply.mutable_recorder() = recorder->info;
+    reply.set_marks_left(std::ranges::count_if(recorder->marks, [&](const MarkId& mark) {
+      return !is_safe_from_drain(index_, *index_.marks().find(mark), *recorder);
+    }));
+    reply.set_sessions_left(history_.sessions_left(id) + recorder->streams.size());
   }
-  const Recorder& recorder = *index_.fleet().find(id);
-  *reply.mutable_recorder() = recorder.info;
-  reply.set_draining(recorder.draining);
-  reply.set_marks_left(std::ranges::count_if(recorder.marks, [&](const MarkId& mark) {
-    return !is_safe_from_drain(index_, *index_.marks().find(mark), recorder);
-  }));
-  reply.set_sessions_left(history_.sessions_left(id) + recorder.streams.size());
-  // By now it has been told, takes nothing new, and has reported the last that it took.
-  const bool closed =
-      recorder.draining && (!recorder.up() || recorder.reports >= recorder.closed_at);
+  const bool up = recorder != nullptr && recorder->up();
+  const bool known =
+      state == protocol::kDrained || (recorder != nullptr && index_.knows_marks_of(*recorder));
+  reply.set_lost(!up && state == protocol::kLost);
+  reply.set_unheard(!known);
+  const bool closed = up ? recorder->closed() : reply.draining() && known && !reply.lost();
   reply.set_safe_to_stop(closed && reply.marks_left() == 0 && reply.sessions_left() == 0);
   return reply;
 }

@@ -18,12 +18,15 @@ class Editor {
   os::Task<protocol::ReleaseMarks::Reply> release(std::string by, protocol::ReleaseMarks request);
   os::Task<protocol::EditMark::Reply> edit(std::string by, protocol::EditMark request);
   os::Task<protocol::Drain::Reply> drain(std::string by, protocol::Drain request);
-  os::Task<> revoke(std::string by, std::string token_id);
+  os::Task<protocol::RevokeToken::Reply> revoke(std::string by, std::string token_id);
 
  private:
   os::Task<> weigh(const std::vector<const Mark*>& marks, protocol::ReleaseMarks::Reply& reply);
   format::Fact new_fact(const MarkId& mark, const std::string& key, const std::string& value,
                         const std::string& by, uint64_t nonce) const;
+  // Nothing, if it stays as it is. Throws kRefused.
+  std::optional<std::string> drain_state_after(const RecorderId& id,
+                                               protocol::Drain::Change change) const;
   protocol::Drain::Reply drain_progress(const RecorderId& id) const;
   os::Task<> set_cluster_fact(std::string key, std::string value, std::string by);
 

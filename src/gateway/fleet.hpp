@@ -37,6 +37,7 @@ struct Recorder {
   Presence presence = Presence::kSilent;
   bool long_gone = false;  // For kLongSilence.
   bool draining = false;
+  bool retired = false;  // Its drain was finished, or an operator has given it up for lost.
   os::Time up_since;
   os::Time last_up;
   os::Time last_heard;
@@ -49,6 +50,7 @@ struct Recorder {
   bool listed = false;     // The newest listing is complete.
   uint64_t reports = 0;    // Counts the inventories after which it had nothing more to say.
   uint64_t closed_at = 0;  // While it drains: the report that will show the last that it took.
+  uint64_t losses_at_report = 0;  // How many recorders had been lost by its newest report.
 
   // How many revocations were in the newest reply, and in the one before, which it must have had.
   size_t revocations_sent = 0;
@@ -65,6 +67,8 @@ struct Recorder {
   void end_idle_streams(os::Time now);
 
   bool up() const { return presence == Presence::kUp; }
+  // It has been told to drain, takes nothing new, and has reported the last that it took.
+  bool closed() const { return draining && reports >= closed_at; }
   bool usable() const { return up() && !draining && usage.trouble().empty(); }
   // From 0, and past 1 if repair has exceeded the share.
   double share_used() const;

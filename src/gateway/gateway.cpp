@@ -1,8 +1,10 @@
 #include "gateway/gateway.hpp"
 
+#include "gateway/revocation_quorum.hpp"
 #include "gateway/search.hpp"
 #include "gateway/summaries.hpp"
 #include "gateway/timing.hpp"
+#include "gateway/warnings.hpp"
 
 namespace tickrec::gateway {
 
@@ -67,7 +69,9 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
 }
 
 Inventory::Reply Gateway::hear(const Inventory& inventory) {
+  const os::Address namesake = namesakes_.hear(inventory);
   Inventory::Reply reply = index_.hear(inventory, caught_up());
+  reply.set_namesake(namesake);
   if (server_.is_behind()) reply.set_news_gap_ms(kGapWhenBehind * reply.news_gap_ms());
   peers_.name_gateways(reply);
   return reply;
@@ -120,7 +124,7 @@ os::Task<LocateSteps::Reply> Gateway::ask(Caller caller, LocateSteps request) {
 
 os::Task<SearchMarks::Reply> Gateway::ask(Caller caller, SearchMarks request) {
   co_await admit(caller, kReaders, "read marks", kSearchCost);
-  co_return search(index_, request, host_.loop.unix_ms());
+  co_return search(index_, request, agreed_now(index_.fleet(), host_.loop));
 }
 
 os::Task<DescribeMark::Reply> Gateway::ask(Caller caller, DescribeMark request) {
@@ -144,6 +148,8 @@ os::Task<DescribeSession::Reply> Gateway::ask(Caller caller, DescribeSession req
 
 os::Task<ReleaseMarks::Reply> Gateway::ask(Caller caller, ReleaseMarks request) {
   co_await admit(caller, kPeople, "release marks");
+  if (!request.dry_run()) co_await learn_revocations(host_, index_);
+  gatekeeper_.require_unrevoked(caller.token_id);
   co_return co_await editor_.release(caller.name, std::move(request));
 }
 
@@ -167,14 +173,17 @@ os::Task<Drain::Reply> Gateway::ask(Caller caller, Drain request) {
 
 os::Task<RevokeToken::Reply> Gateway::ask(Caller caller, RevokeToken request) {
   co_await admit(caller, kOperators, "revoke a token");
-  co_await editor_.revoke(caller.name, request.token_id());
-  co_return RevokeToken::Reply();
+  co_return co_await editor_.revoke(caller.name,
+                                    parse_token_id(request.token_id(), gatekeeper_.authority()));
 }
 
 GetStatus::Reply Gateway::status() const {
   GetStatus::Reply status = summarize(index_, host_.loop.now());
   *status.mutable_repair() = repairer_.progress();
   peers_.name_gateways(status);
+  warn_of_tokens(status, gatekeeper_, host_.loop.unix_ms());
+  warn_of_calendars(status, index_, host_.loop);
+  namesakes_.warn(status);
   if (server_.is_behind())
     status.add_warnings("this gateway is overloaded: its news is late, and it orders no repairs");
   const ListWorkers::Reply workers = workers_.list();

@@ -5,6 +5,7 @@
 #include "gateway/editor.hpp"
 #include "gateway/index.hpp"
 #include "gateway/locator.hpp"
+#include "gateway/namesakes.hpp"
 #include "gateway/peers.hpp"
 #include "gateway/placement.hpp"
 #include "gateway/repairer.hpp"
@@ -74,6 +75,7 @@ class Gateway {
   os::Host& host_;
   const protocol::Gatekeeper& gatekeeper_;
   Index index_;
+  Namesakes namesakes_{host_.loop, index_.fleet()};
   RollCall roll_call_;
   Peers peers_;
   Placement placement_;

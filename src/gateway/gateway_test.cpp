@@ -305,6 +305,9 @@ TEST_F(GatewayTest, ARecorderThatFallsSilentWhileDrainingIsNotSafeUntilItsMarksA
   start_recorder("d");
   universe.run_for(3 * kGrace);
   EXPECT_EQ(holders_of(mark).size(), 3);
+  EXPECT_FALSE(ask(drain)->safe_to_stop());  // With e and f, it may have taken a mark since.
+  start_recorder("e");
+  universe.run_for(kGrace);
   EXPECT_TRUE(ask(drain)->safe_to_stop());
 }
 

@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t kTombstonesInReply = 5000;
 constexpr uint64_t kLatestRepeat = 1024;  // An inventory from further back is of another stream.
+// One may be on its way, the next has the reply that says "drain", and the third shows the effect.
+constexpr uint64_t kReportsToClose = 3;
 
 // Throws kInvalid before anything is changed, so that no inventory is ever applied in part.
 void check_ids(const protocol::Inventory& inventory) {
@@ -94,10 +96,14 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
     if (!loss.steps.empty()) watchers.history_lost(recorder.id, SessionId(entry.id()), loss);
   }
 
-  if (!inventory.more()) ++recorder.reports;
+  if (!inventory.more()) {
+    ++recorder.reports;
+    recorder.losses_at_report = losses_;
+  }
   if (!inventory.more() && !recorder.listed) {
     recorder.listed = true;
     if (recorder.listing > 1) drop_unlisted(recorder);
+    if (recorder.draining) write_off(recorder, Loss::Worth::kEveryCopy);
   }
   if (recorder.reports >= recorder.vouched_at) {
     for (const MarkId& mark : std::exchange(recorder.vouched_marks, {})) {
@@ -132,10 +138,26 @@ void Index::write_off(const Recorder& recorder, Loss::Worth worth) const {
 
 void Index::expect(const protocol::RecorderInfo& recorder) {
   if (fleet_.find(RecorderId(recorder.id())) != nullptr) return;
-  Recorder& added = fleet_.expect(recorder);
+  apply_drain_state(fleet_.expect(recorder));
+}
+
+// A mark that it took after its last report is on other machines too, and one of those would have
+// named it, unless all of them are silent or lost.
+bool Index::knows_marks_of(const Recorder& recorder) const {
+  if (recorder.up() || recorder.closed()) return true;
+  if (recorder.reports == 0) return false;
+  const uint64_t lost_since = losses_ - recorder.losses_at_report;
+  Spread silent;
+  for (const auto& [id, other] : fleet_.all()) {
+    if (!other.up() && !other.closed()) silent.add(other.info);
+    if (silent.machines() + lost_since >= copies_) return false;
+  }
+  return true;
+}
+
+std::string_view Index::drain_state(const RecorderId& id) const {
   const Mark* cluster = marks_.find(kCluster);
-  const bool draining = cluster != nullptr && !cluster->fact(kDrainingKey + added.id.hex()).empty();
-  fleet_.update(added, [&] { added.draining = draining; });
+  return cluster != nullptr ? cluster->fact(kDrainingKey + id.hex()) : std::string_view();
 }
 
 void Index::learn(const protocol::Append& records) {
@@ -214,25 +236,33 @@ void Index::set_presence(Recorder& recorder, Presence presence) {
   }
 }
 
-// A silent recorder is not coming back if it was drained, if another now has its address (its disk
+// A silent recorder is not coming back if it was retired, if another now has its address (its disk
 // was replaced), or after a long time. If it comes back all the same, it lists everything again.
+// Time alone never ends the doubt about marks that only it may have (rule 15), unless so few
+// machines are left that nothing is denied anyway, and that no operator's word can be stored.
 void Index::forget_departed() {
   if (fleet_.silent() == 0) return;
   std::set<std::string_view> answering;
+  Spread left;
   for (const auto& [id, recorder] : fleet_.all()) {
-    if (recorder.up()) answering.insert(recorder.info.address());
+    if (!recorder.up()) continue;
+    answering.insert(recorder.info.address());
+    if (left.machines() < copies_) left.add(recorder.info);
   }
   std::vector<RecorderId> departed;
   for (const auto& [id, recorder] : fleet_.all()) {
     const os::Duration silence = loop_.now() - recorder.last_heard;
     if (recorder.up() || silence < kSilence) continue;
-    const bool expected_back = !recorder.draining && silence < kForget;
+    const bool timed_out =
+        silence >= kForget && (left.machines() < copies_ || knows_marks_of(recorder));
     const bool replaced = answering.contains(recorder.info.address());
-    if ((replaced || !expected_back) && !is_last_hope(recorder)) departed.push_back(id);
+    if ((replaced || recorder.retired || timed_out) && !is_last_hope(recorder))
+      departed.push_back(id);
   }
   for (const RecorderId& id : departed) {
     Recorder& recorder = *fleet_.find(id);
     set_presence(recorder, Presence::kGone);
+    if (!recorder.closed()) ++losses_;
     ++recorder.listing;
     drop_unlisted(recorder);
     fleet_.erase(id);
@@ -257,15 +287,18 @@ void Index::apply_cluster_facts() {
   for (const KnownFact& fact : cluster.facts) {
     if (const auto token_id = protocol::token_revoked_by(fact.record)) revoke(*token_id);
   }
-  for (auto& [id, known] : fleet_.all()) {
-    Recorder& recorder = known;
-    const bool draining = !cluster.fact(kDrainingKey + id.hex()).empty();
-    if (draining == recorder.draining) continue;
-    fleet_.update(recorder, [&] { recorder.draining = draining; });
-    recorder.closed_at = recorder.reports + 3;
-    for (const MarkId& mark : recorder.marks) watchers.mark_changed(*marks_.find(mark));
-    if (draining) write_off(recorder, Loss::Worth::kEveryCopy);
-  }
+  for (auto& [id, recorder] : fleet_.all()) apply_drain_state(recorder);
+}
+
+void Index::apply_drain_state(Recorder& recorder) {
+  const std::string_view state = drain_state(recorder.id);
+  const bool draining = !state.empty();
+  recorder.retired = draining && state != protocol::kDraining;
+  if (draining == recorder.draining) return;
+  fleet_.update(recorder, [&] { recorder.draining = draining; });
+  recorder.closed_at = recorder.reports + kReportsToClose;
+  for (const MarkId& mark : recorder.marks) watchers.mark_changed(*marks_.find(mark));
+  if (draining) write_off(recorder, Loss::Worth::kEveryCopy);
 }
 
 void Index::settle() {

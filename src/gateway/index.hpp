@@ -51,6 +51,11 @@ class Index {
   void set_knows_releases() { knows_releases_ = true; }
   void take_word_for(const RecorderId& id);
 
+  // False if it is silent, and may hold an acknowledged mark that this gateway has never heard of.
+  bool knows_marks_of(const Recorder& recorder) const;
+  // The value of its kDrainingKey.
+  std::string_view drain_state(const RecorderId& id) const;
+
   unsigned copies() const { return copies_; }
   Goal goal() const { return {copies_, std::min<size_t>(copies_, fleet_.zones())}; }
   const Fleet& fleet() const { return fleet_; }
@@ -67,6 +72,7 @@ class Index {
   void write_off(const Recorder& recorder, const SessionId& session, Loss::Worth worth) const;
   void write_off(const Recorder& recorder, Loss::Worth worth) const;
   void forget_departed();
+  void apply_drain_state(Recorder& recorder);
   bool is_last_hope(const Recorder& recorder) const;
   void apply_cluster_facts();
   void settle();
@@ -78,6 +84,7 @@ class Index {
   Sessions sessions_;
   std::set<std::string> revoked_tokens_;
   bool knows_releases_ = false;
+  uint64_t losses_ = 0;  // Recorders that were forgotten without having been drained.
   os::Time last_check_;
   os::Signal changed_;
 };

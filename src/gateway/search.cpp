@@ -82,9 +82,9 @@ bool is_start_of(BytesView id, const std::string& word) {
 
 class MarkMatcher {
  public:
-  MarkMatcher(const protocol::MarkFilter& filter, int64_t now_unix_ms)
+  MarkMatcher(const protocol::MarkFilter& filter, AgreedTime now)
       : filter_(filter),
-        now_unix_ms_(now_unix_ms),
+        now_(now),
         mark_(filter.mark()),
         session_(filter.session()),
         build_(filter.build()) {
@@ -115,10 +115,14 @@ class MarkMatcher {
            (filter_.room().empty() || filter_.room() == mark.session.room()) &&
            (filter_.tag().empty() || std::ranges::count(mark.info.tags(), filter_.tag()) > 0);
   }
+  // What matches may be released next, so it must match by either reading.
   bool has_age(const Mark& mark) const {
-    const uint64_t age_ms = std::max<int64_t>(now_unix_ms_ - mark.info.made_unix_ms(), 0);
-    return age_ms >= filter_.older_than_ms() &&
-           (filter_.newer_than_ms() == 0 || age_ms <= filter_.newer_than_ms());
+    if (filter_.older_than_ms() == 0 && filter_.newer_than_ms() == 0) return true;
+    const AgreedTime made = agreed_making(mark);
+    const uint64_t least_ms = std::max<int64_t>(now_.earliest_unix_ms - made.latest_unix_ms, 0);
+    const uint64_t most_ms = std::max<int64_t>(now_.latest_unix_ms - made.earliest_unix_ms, 0);
+    return least_ms >= filter_.older_than_ms() &&
+           (filter_.newer_than_ms() == 0 || most_ms <= filter_.newer_than_ms());
   }
   // "diverged" finds "diverged: at step 7". A user's "none" arrives empty, and finds itself too.
   bool has_facts(const Mark& mark) const {
@@ -142,7 +146,7 @@ class MarkMatcher {
   }
 
   const protocol::MarkFilter& filter_;
-  int64_t now_unix_ms_;
+  AgreedTime now_;
   Prefix<MarkId> mark_;
   Prefix<SessionId> session_;
   Prefix<BuildId> build_;
@@ -186,8 +190,8 @@ bool is_called(const protocol::RecorderInfo& recorder, const std::string& name) 
          (name.size() >= kFewestDigits && to_hex(recorder.id()).starts_with(fold_case(name)));
 }
 
-SearchMarks::Reply search(const Index& index, const SearchMarks& request, int64_t now_unix_ms) {
-  const MarkMatcher matcher(request.filter(), now_unix_ms);
+SearchMarks::Reply search(const Index& index, const SearchMarks& request, AgreedTime now) {
+  const MarkMatcher matcher(request.filter(), now);
   Page<Mark> page(request.after(), request.limit());
   UsageByOwner usage;
   for (const auto& [id, mark] : matcher.candidates(index.marks())) {

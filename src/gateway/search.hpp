@@ -1,12 +1,13 @@
 #pragma once
 
+#include "gateway/calendars.hpp"
 #include "gateway/index.hpp"
 
 // Searches read the index, in memory, and build only the page that was asked for.
 namespace tickrec::gateway {
 
 protocol::SearchMarks::Reply search(const Index& index, const protocol::SearchMarks& request,
-                                    int64_t now_unix_ms);
+                                    AgreedTime now);
 protocol::SearchSessions::Reply search(const Index& index, const protocol::SearchSessions& request);
 
 // Whether `name` is its machine, its address, its host or the start of its id.

@@ -15,7 +15,7 @@ struct SearchTest : ::testing::Test, FakeFleet {
     add_recorders(4);
     report();  // Marks count as new only after two reports.
   }
-  protocol::SearchMarks::Reply run() { return search(index, request, 10'000); }
+  protocol::SearchMarks::Reply run() { return search(index, request, {10'000, 10'000}); }
   void add_at(int64_t unix_ms, const std::string& tester = "") {
     format::Hold hold = fake_hold(random, fake_session(random));
     hold.mutable_mark()->set_made_unix_ms(unix_ms);

@@ -29,14 +29,15 @@ class SmallCluster : public ::testing::Test {
     const GatewayOptions options{.listen = name + ":1", .peers = {"east:1"}};
     process.start<Gateway>(process.host(), options, process.gatekeeper());
   }
-  void start_recorder(const std::string& name, const std::string& zone = "") {
+  void start_recorder(const std::string& name, const std::string& zone = "",
+                      uint64_t budget_bytes = kBudgetBytes) {
     sim::Process& process = restart(name);
     const recorder::RecorderOptions options{.listen = name + ":1",
                                             .machine = name,
                                             .zone = zone,
                                             .gateways = {"east:1"},
                                             .data = "/data",
-                                            .budget_bytes = kBudgetBytes};
+                                            .budget_bytes = budget_bytes};
     process.start<recorder::Recorder>(process.host(), options, process.gatekeeper());
   }
   sim::Process& restart(const std::string& name) {
@@ -59,6 +60,7 @@ class SmallCluster : public ::testing::Test {
     os::Random& random = user.host().random;
     protocol::Keep keep;
     format::Hold& hold = *keep.mutable_hold() = fake_hold(random, fake_session(random));
+    hold.mutable_mark()->set_made_unix_ms(user.host().loop.unix_ms());
     keep.add_objects(random.bytes(bytes));
     *hold.add_pieces() =
         format::pack(format::Piece::LOG, {}, {format::Object(keep.objects(0))}).piece;

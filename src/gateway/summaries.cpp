@@ -2,8 +2,9 @@
 
 #include <algorithm>
 
-#include "base/text.hpp"
 #include "gateway/timing.hpp"
+#include "gateway/warnings.hpp"
+#include "protocol/calendar_note.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -11,7 +12,7 @@ namespace {
 using protocol::GetStatus;
 using protocol::MarkSummary;
 
-constexpr double kWarningShare = 0.8;
+bool is_edit(const KnownFact& fact) { return fact.record.key() != protocol::kCalendarNoteKey; }
 
 template <typename Message>
 void add_holders(Message& message, const KnownHold& hold) {
@@ -30,61 +31,6 @@ void add_report(GetStatus::Ticks& ticks, const format::Report& report) {
   ticks.set_screenshots_dropped(ticks.screenshots_dropped() + report.screenshots_dropped());
   ticks.set_added_p999_us(std::max(ticks.added_p999_us(), report.added_p999_us()));
   ticks.set_added_max_us(std::max(ticks.added_max_us(), report.added_max_us()));
-}
-
-void warn_of_recorders(GetStatus::Reply& status, const Index& index) {
-  uint64_t held = 0;
-  uint64_t share = 0;
-  std::set<std::string_view> machines;
-  for (const Recorder* recorder : index.fleet().ring()) {
-    held += recorder->usage.held_bytes();
-    share += recorder->usage.share_bytes();
-    machines.insert(recorder->info.machine());
-  }
-  if (machines.size() < index.copies()) {
-    status.add_warnings(
-        fmt::format("new marks cannot be saved: they need {} machines, and {} can take them",
-                    index.copies(), machines.size()));
-  }
-  if (share > 0 && held >= kWarningShare * share) {
-    status.add_warnings(
-        fmt::format("marks fill {}% of their share ({} of {}); see 'tickrec marks --usage' and "
-                    "'tickrec release'",
-                    100 * held / share, format_size(held), format_size(share)));
-  }
-  if (const unsigned silent = index.fleet().silent()) {
-    status.add_warnings(
-        fmt::format("{} of {} recorders cannot be heard", silent, index.fleet().all().size()));
-  }
-  for (const auto& [id, recorder] : index.fleet().all()) {
-    if (!recorder.up() || recorder.usage.trouble().empty()) continue;
-    status.add_warnings(fmt::format("the recorder at {} takes no new data: {}",
-                                    recorder.info.address(), recorder.usage.trouble()));
-  }
-}
-
-void warn_of_withheld_marks(GetStatus::Reply& status, const Index& index) {
-  if (index.knows_releases()) return;
-  const auto withheld = std::ranges::count_if(index.marks().all(), [&](const auto& entry) {
-    return entry.second.state && !index.vouches_for(entry.second);
-  });
-  if (withheld == 0) return;
-  status.add_warnings(
-      fmt::format("marks not shown, as they may have been released: {}; start the recorders that "
-                  "cannot be heard, or 'tickrec drain' those that are gone for good",
-                  withheld));
-}
-
-void warn_of_marks(GetStatus::Reply& status, const Marks& marks) {
-  const std::tuple<MarkState, const char*, const char*> troubles[] = {
-      {MarkSummary::SHORT, "short of copies", "short"},
-      {MarkSummary::UNREACHABLE, "out of reach", "unreachable"},
-      {MarkSummary::LOST, "lost", "lost"}};
-  for (const auto& [state, text, name] : troubles) {
-    if (marks.count(state) == 0) continue;
-    status.add_warnings(fmt::format("marks {}: {}; see 'tickrec marks --state {}'", text,
-                                    marks.count(state), name));
-  }
 }
 
 }  // namespace
@@ -111,7 +57,7 @@ MarkSummary summarize(const Mark& mark) {
     add_holders(summary, *window);
   }
   for (const KnownFact& fact : mark.facts) {
-    (*summary.mutable_facts())[fact.record.key()] = fact.record.value();
+    if (is_edit(fact)) (*summary.mutable_facts())[fact.record.key()] = fact.record.value();
   }
   if (mark.release() != nullptr) *summary.mutable_release() = *mark.release();
   return summary;
@@ -131,7 +77,9 @@ protocol::DescribeMark::Reply describe(const Mark& mark) {
   }
   std::stable_sort(reply.mutable_holds()->begin(), reply.mutable_holds()->end(),
                    [](const auto& a, const auto& b) { return a.purpose() < b.purpose(); });
-  for (const KnownFact& fact : mark.facts) *reply.add_edits() = fact.record;
+  for (const KnownFact& fact : mark.facts) {
+    if (is_edit(fact)) *reply.add_edits() = fact.record;
+  }
   return reply;
 }
 
@@ -175,9 +123,7 @@ GetStatus::Reply summarize(const Index& index, os::Time now) {
   const std::vector<const Session*> live = index.sessions().live(index.fleet());
   status.set_live_sessions(live.size());
   for (const Session* session : live) add_report(*status.mutable_ticks(), session->report);
-  warn_of_marks(status, index.marks());
-  warn_of_withheld_marks(status, index);
-  warn_of_recorders(status, index);
+  warn_of_index(status, index, now);
   return status;
 }
 

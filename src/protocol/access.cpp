@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string/predicate.hpp>
+#include <boost/crc.hpp>
 
 #include "base/limits.hpp"
 #include "base/text.hpp"
@@ -16,6 +17,10 @@ constexpr std::array<std::string_view, 4> kRoleNames{"room", "engineer", "operat
 constexpr std::string_view kTokenPrefix = "tickrec1-";
 constexpr size_t kSessionNonceBytes = 10;
 constexpr size_t kVerifiedTokens = 100'000;
+constexpr size_t kTokenIdDigits = 2 * kTokenIdBytes;
+constexpr size_t kCheckDigits = 4;
+// A token that is in use is shown at least once a minute.
+constexpr auto kInUse = std::chrono::seconds(90);
 
 struct SignedClaims {
   Bytes claims;
@@ -91,14 +96,30 @@ std::string make_token(const Caller& caller, const std::string& authority_key) {
   return std::string(kTokenPrefix) + to_hex(token + os::sign(to_sign(claims), authority_key));
 }
 
-std::string parse_token_id(std::string_view text) {
-  const auto is_digit = [](unsigned char letter) { return std::isxdigit(letter) != 0; };
-  if (text.size() != 2 * kTokenIdBytes || !std::ranges::all_of(text, is_digit)) {
-    fail(Cause::kInvalid,
-         "that is not a token's id, which is the {} hex digits on the last line of its file",
-         2 * kTokenIdBytes);
+std::string printed_token_id(const std::string& token_id, std::string_view authority) {
+  boost::crc_16_type check;
+  for (const unsigned char letter : std::string(authority) + token_id) {
+    if (std::isspace(letter) == 0) check.process_byte(letter);  // An editor may change line ends.
   }
-  return to_hex(from_hex(text));
+  return fmt::format("{}{:0{}x}", token_id, check.checksum(), kCheckDigits);
+}
+
+bool has_check_digits(std::string_view text) {
+  const auto is_digit = [](unsigned char letter) { return std::isxdigit(letter) != 0; };
+  const bool checked = text.size() == kTokenIdDigits + kCheckDigits;
+  if ((checked || text.size() == kTokenIdDigits) && std::ranges::all_of(text, is_digit))
+    return checked;
+  fail(Cause::kInvalid, "that is not a token's id, which is the hex on the last line of its file");
+}
+
+std::string parse_token_id(std::string_view text, std::string_view authority) {
+  const bool checked = has_check_digits(text);
+  const std::string token_id = to_hex(from_hex(text.substr(0, kTokenIdDigits)));
+  if (checked && !boost::iequals(text, printed_token_id(token_id, authority))) {
+    fail(Cause::kInvalid,
+         "nothing was revoked: {} is mistyped, or is the id of another cluster's token", text);
+  }
+  return token_id;
 }
 
 Caller read_token(std::string_view token) { return split_token(token).caller; }
@@ -115,6 +136,7 @@ Gatekeeper::Gatekeeper(const os::Loop& clock, const std::string& authority)
     fail(Cause::kInvalid,
          "a server needs the setting 'authority'; give it the server.toml from 'tickrec init'");
   }
+  authority_ = authority;
 }
 
 void Gatekeeper::require_unrevoked(const std::string& token_id) const {
@@ -126,15 +148,27 @@ Caller Gatekeeper::identify(const std::string& token) {
   auto known = verified_.find(token);
   if (known == verified_.end()) {
     if (verified_.size() >= kVerifiedTokens) verified_.clear();
-    known = verified_.emplace(token, verify_(token)).first;
+    known = verified_.emplace(token, Verified{verify_(token)}).first;
   }
-  const Caller& caller = known->second;
+  known->second.last_shown = clock_.now();
+  const Caller& caller = known->second.caller;
   const bool revoked = revoked_.contains(caller.token_id);
   if (revoked || clock_.unix_ms() >= caller.expires_unix_ms) {
-    fail(Cause::kDenied, "the token of '{}' {}; ask an operator for a new one",
+    fail(Cause::kDenied, "the token of '{}' {}; ask an operator for a new one from 'tickrec token'",
          printable(caller.name), revoked ? "was revoked" : "has expired");
   }
   return caller;
+}
+
+std::vector<Caller> Gatekeeper::expiring_within(std::chrono::milliseconds time) const {
+  std::vector<Caller> callers;
+  for (const auto& [token, known] : verified_) {
+    if (known.caller.expires_unix_ms < clock_.unix_ms() + time.count() &&
+        known.last_shown > clock_.now() - kInUse && !revoked_.contains(known.caller.token_id))
+      callers.push_back(known.caller);
+  }
+  std::ranges::sort(callers, {}, &Caller::expires_unix_ms);
+  return callers;
 }
 
 }  // namespace tickrec::protocol

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/ids.hpp"
 #include "os/host.hpp"
@@ -59,8 +60,17 @@ struct Caller {
 SessionId new_session_id(std::string_view writer_name, os::Random& random);
 
 constexpr size_t kTokenIdBytes = 8;
-// As a person typed it. Throws kInvalid, without repeating the text, which may be a whole token.
-std::string parse_token_id(std::string_view text);
+// No server has a list of tokens, so people are given the id with four check digits. They cover the
+// cluster's certificate (PEM) too.
+std::string printed_token_id(const std::string& token_id, std::string_view authority);
+// Whether a typed id has them: an older tickrec printed none. Throws kInvalid if it is no id at
+// all, without repeating the text, which may be a whole token.
+bool has_check_digits(std::string_view text);
+// Throws kInvalid as above, or if the check digits are wrong.
+std::string parse_token_id(std::string_view text, std::string_view authority);
+
+// Of the tokens of servers and rooms, whose expiry stops a studio.
+constexpr std::chrono::days kMachineTokenLife(730);
 
 // Signs with the cluster's private key (PEM).
 std::string make_token(const Caller& caller, const std::string& authority_key);
@@ -82,11 +92,21 @@ class Gatekeeper {
   // For a caller who was identified some time ago. Throws kDenied.
   void require_unrevoked(const std::string& token_id) const;
   const std::set<std::string>& revoked() const { return revoked_; }
+  const std::string& authority() const { return authority_; }
+  // The unrevoked tokens that were shown lately and end within `time`, or have ended. Soonest
+  // first.
+  std::vector<Caller> expiring_within(std::chrono::milliseconds time) const;
 
  private:
+  struct Verified {
+    Caller caller;
+    os::Time last_shown;
+  };
+
   const os::Loop& clock_;
   Verify verify_;
-  std::map<std::string, Caller> verified_;
+  std::string authority_;
+  std::map<std::string, Verified> verified_;
   std::set<std::string> revoked_;
 };
 

@@ -12,6 +12,10 @@ namespace tickrec::protocol {
 inline const MarkId kCluster;
 inline const std::string kRevokedKey = "revoked/";    // Then a token's id.
 inline const std::string kDrainingKey = "draining/";  // Then a recorder's id.
+// The values of that key. With the last two, nobody waits for the recorder once it is silent.
+inline const std::string kDraining = "yes";
+inline const std::string kDrained = "done";
+inline const std::string kLost = "lost";
 
 inline std::optional<std::string> token_revoked_by(const format::Fact& fact) {
   if (fact.mark() != kCluster.view() || !fact.key().starts_with(kRevokedKey)) return std::nullopt;

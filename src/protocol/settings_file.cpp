@@ -57,7 +57,8 @@ std::string settings_text(const Membership& membership) {
   add("certificate", membership.credentials.certificate);
   add("private_key", membership.credentials.private_key);
   if (const std::string& token = membership.credentials.token; !token.empty()) {
-    out << "# To end it early: tickrec revoke " << read_token(token).token_id << "\n";
+    out << "# To end it early: tickrec revoke "
+        << printed_token_id(read_token(token).token_id, membership.credentials.authority) << "\n";
   }
   return out.str();
 }

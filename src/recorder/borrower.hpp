@@ -17,7 +17,8 @@ namespace tickrec::recorder {
 class Borrower {
  public:
   // `gateways` must outlive it.
-  Borrower(os::Host& host, Store& store, RecorderId self, const std::vector<os::Address>& gateways)
+  Borrower(os::Host& host, Store& store, const RecorderId& self,
+           const std::vector<os::Address>& gateways)
       : host_(host), store_(store), self_(self), gateways_(gateways), tasks_(host.loop) {}
 
   // Returns at once. It does nothing if it is already at work on this session, or on many others.
@@ -30,7 +31,7 @@ class Borrower {
 
   os::Host& host_;
   Store& store_;
-  RecorderId self_;
+  const RecorderId& self_;
   const std::vector<os::Address>& gateways_;
   std::set<SessionId> busy_with_;
   os::Scope tasks_;

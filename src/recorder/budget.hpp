@@ -33,11 +33,12 @@ class Budget {
   uint64_t live_target() const { return less(live_most(), percent(6)); }
   uint64_t eviction_batch() const { return std::min(percent(1), 64 * kMiB); }
 
-  // Limits on held bytes. Repair leaves half of what is above the share to live sessions.
+  // Limits on held bytes. A mark's copy outranks all unmarked history, so repair leaves only what
+  // is between live_target() and live_most(), which live sessions need for their next F8.
   uint64_t share(double fraction) const {
     return std::min(static_cast<uint64_t>(static_cast<double>(bytes_) * fraction), live_target());
   }
-  uint64_t repair_share(double fraction) const { return (share(fraction) + live_target()) / 2; }
+  uint64_t repair_share() const { return live_target(); }
 
  private:
   static constexpr uint64_t kKiB = limits::kKiB;

@@ -164,7 +164,7 @@ TEST_F(Holding, RepairMayExceedTheShareButThatCopyAcknowledgesNothing) {
   EXPECT_EQ(keep(machine, request), Keep::Reply::SHARE_FULL);
   EXPECT_TRUE(has(machine, request));
 
-  Keep too_much = new_keep(2 * kMB);
+  Keep too_much = new_keep(3 * kMB);  // It would leave too little for live sessions.
   too_much.set_repair(true);
   EXPECT_EQ(keep(machine, too_much), Keep::Reply::SHARE_FULL);
   ask(machine, release_of(first));

@@ -18,6 +18,8 @@ class Identity {
 
   // Writes the file if it is new or damaged, and syncs it.
   os::Task<> save();
+  // From now on the folder is another recorder's. Call save() next.
+  void renew(os::Random& random) { id_ = random.id<RecorderId>(); }
   const RecorderId& id() const { return id_; }
 
  private:

@@ -5,13 +5,16 @@
 #include "base/log.hpp"
 #include "base/text.hpp"
 #include "os/turnstile.hpp"
+#include "protocol/calendar_note.hpp"
 #include "protocol/rpc.hpp"
 #include "recorder/borrower.hpp"
 #include "recorder/crowd.hpp"
 #include "recorder/listing.hpp"
+#include "recorder/namesake_check.hpp"
 #include "recorder/repairer.hpp"
 #include "recorder/reporters.hpp"
 #include "recorder/requests.hpp"
+#include "recorder/revocations.hpp"
 #include "recorder/scrubber.hpp"
 
 namespace tickrec::recorder {
@@ -80,6 +83,7 @@ class Recorder::Service {
   protocol::Usage usage() const {
     if (!ready()) return {};
     protocol::Usage usage = describe_usage(*store_);
+    usage.set_unix_ms(host_.loop.unix_ms());
     auto& counters = *usage.mutable_counters();
     counters["received_bytes"] = received_bytes_;
     counters["served_bytes"] = served_bytes_;
@@ -101,7 +105,12 @@ class Recorder::Service {
       co_await os::sleep(host_.loop, kOpenRetryDelay);
     }
     revocations_.emplace(host_, *store_, gatekeeper_);
-    reporters_.emplace(host_, *store_, *revocations_, [this] { return blank_inventory(); });
+    reporters_.emplace(
+        host_, *store_, [this] { return blank_inventory(); },
+        [this](const protocol::Inventory::Reply& reply) {
+          revocations_->hear_from_gateway(reply);
+          namesake_check_.start(reply.namesake());
+        });
     scrubber_.emplace(host_.loop, *store_, identity_);
     borrower_.emplace(host_, *store_, identity_.id(), reporters_->gateways());
     repairer_.emplace(host_, *store_, info_, reporters_->gateways(), options_.copies);
@@ -159,7 +168,11 @@ class Recorder::Service {
     co_return reply;
   }
 
-  Answer<protocol::Ping> ping(Caller, protocol::Ping) { co_return protocol::Ping::Reply(); }
+  Answer<protocol::Ping> ping(Caller, protocol::Ping) {
+    protocol::Ping::Reply reply;
+    reply.set_uptime_ms(namesake_check_.uptime() / 1ms);
+    co_return reply;
+  }
 
   Answer<protocol::Store> store(Caller caller, protocol::Store request) {
     check(caller, request);
@@ -183,6 +196,7 @@ class Recorder::Service {
   Answer<protocol::Keep> keep(Caller caller, protocol::Keep request) {
     check(caller, request);
     receive(request);
+    if (!request.repair()) co_await check_calendar(request.hold());
     const SessionId session(request.hold().session().id());
     const bool borrow = request.borrow();
     const bool gives_way = request.hold().purpose() >= format::Hold::SHORTCUT && is_bulky(request);
@@ -191,6 +205,23 @@ class Recorder::Service {
     protocol::Keep::Reply reply = co_await keeping;
     if (borrow) borrower_->borrow(session, to_ids<ObjectId>(reply.missing()));
     co_return reply;
+  }
+
+  // The note is synced before the hold, so no gateway hears of the mark without it.
+  os::Task<> check_calendar(const format::Hold& hold) {
+    const int64_t made_unix_ms = hold.mark().made_unix_ms();
+    const int64_t now_unix_ms = host_.loop.unix_ms();
+    const bool agrees = made_unix_ms >= now_unix_ms - protocol::kCalendarToleranceMs &&
+                        made_unix_ms <= now_unix_ms + protocol::kCalendarToleranceMs;
+    if (agrees || made_unix_ms == 0 || hold.purpose() != format::Hold::WINDOW) co_return;
+    protocol::Append records;
+    format::Fact& note = *records.add_facts();
+    note.set_id(info_.id());
+    note.set_mark(hold.mark().id());
+    note.set_key(protocol::kCalendarNoteKey);
+    note.set_by(info_.machine());
+    note.set_unix_ms(now_unix_ms);
+    co_await store_->append(std::move(records));
   }
 
   void receive(const protocol::Message& request) {
@@ -247,8 +278,8 @@ class Recorder::Service {
     co_return reply;
   }
 
-  Answer<protocol::ListRevocations> revocations(Caller, protocol::ListRevocations) {
-    co_return revocations_->list();
+  Answer<protocol::ListRevocations> revocations(Caller, protocol::ListRevocations request) {
+    co_return co_await revocations_->answer(std::move(request));
   }
 
   Answer<protocol::ConfirmHolds> confirm(Caller, protocol::ConfirmHolds request) {
@@ -300,6 +331,7 @@ class Recorder::Service {
   os::Turnstile fetches_;
   os::Turnstile follow_ups_;
   Crowd crowd_{host_.loop};
+  NamesakeCheck namesake_check_{host_, identity_, info_};
 
   std::optional<Store> store_;
   std::optional<Scrubber> scrubber_;

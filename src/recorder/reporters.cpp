@@ -6,11 +6,11 @@
 
 namespace tickrec::recorder {
 
-Reporters::Reporters(os::Host& host, Store& store, Revocations& revocations, Blank blank)
+Reporters::Reporters(os::Host& host, Store& store, Blank blank, OnReply on_reply)
     : host_(host),
       store_(store),
-      revocations_(revocations),
       blank_(std::move(blank)),
+      on_reply_(std::move(on_reply)),
       caught_up_(store.holds.size() == 0) {}
 
 void Reporters::add(const os::Address& gateway) {
@@ -44,7 +44,7 @@ bool Reporters::heard(const os::Address& gateway, const protocol::Inventory::Rep
     log::info("caught up on releases", "gateway", gateway);
   }
   store_.neighbours.offer(reply.neighbours());
-  revocations_.hear_from_gateway(reply);
+  on_reply_(reply);
   const auto change = known_.hear(gateway, reply.gateways(), host_.loop.now());
   for (const os::Address& other : change.gone) forget(other);
   for (const os::Address& other : change.added) start(other);

@@ -6,7 +6,6 @@
 
 #include "protocol/known_gateways.hpp"
 #include "recorder/reporter.hpp"
-#include "recorder/revocations.hpp"
 
 namespace tickrec::recorder {
 
@@ -14,8 +13,9 @@ namespace tickrec::recorder {
 class Reporters : Reporter::Owner {
  public:
   using Blank = std::function<protocol::Inventory()>;
+  using OnReply = std::function<void(const protocol::Inventory::Reply&)>;
 
-  Reporters(os::Host& host, Store& store, Revocations& revocations, Blank blank);
+  Reporters(os::Host& host, Store& store, Blank blank, OnReply on_reply);
 
   // The gateway names the others, and they are added too, until they are gone.
   void add(const os::Address& gateway);
@@ -35,8 +35,8 @@ class Reporters : Reporter::Owner {
 
   os::Host& host_;
   Store& store_;
-  Revocations& revocations_;
   Blank blank_;
+  OnReply on_reply_;
   protocol::KnownGateways known_;
   std::vector<os::Address> gateways_;
   std::map<os::Address, os::Address> reached_at_;  // By the name that a gateway gives itself.

@@ -37,10 +37,12 @@ void Revocations::hear(const protocol::Append& records) {
   }
 }
 
-ListRevocations::Reply Revocations::list() const {
+os::Task<ListRevocations::Reply> Revocations::answer(ListRevocations request) {
+  for (const std::string& token : request.revoked_tokens()) revoke(token);
+  if (!request.revoked_tokens().empty()) co_await store_.volume.sync_all();
   ListRevocations::Reply reply;
   for (const std::string& token : store_.ledger.revoked_tokens()) reply.add_revoked_tokens(token);
-  return reply;
+  co_return reply;
 }
 
 void Revocations::revoke(const std::string& token_id) {

@@ -16,7 +16,7 @@ class Revocations {
   void hear_from_gateway(const protocol::Inventory::Reply& reply);
   // Acts on the revocations among facts that are being stored here.
   void hear(const protocol::Append& records);
-  protocol::ListRevocations::Reply list() const;
+  os::Task<protocol::ListRevocations::Reply> answer(protocol::ListRevocations request);
 
  private:
   void revoke(const std::string& token_id);

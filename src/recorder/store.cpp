@@ -49,7 +49,7 @@ Store::Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, doub
       reclaimer(host.loop, volume, history, changes),
       loop_(host.loop),
       share_bytes_(Budget(budget_bytes).share(mark_share)),
-      repair_share_bytes_(Budget(budget_bytes).repair_share(mark_share)),
+      repair_share_bytes_(Budget(budget_bytes).repair_share()),
       tasks_(host.loop) {}
 
 os::Task<> Store::open() {

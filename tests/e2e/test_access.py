@@ -8,6 +8,7 @@ import socket
 import ssl
 import struct
 import threading
+import time
 
 import pytest
 
@@ -214,3 +215,45 @@ def test_everything_off_loopback_is_encrypted(lan):
 
     impostor = desk.shell("tickrec marks --config other/operator.toml", code=COULD_NOT_RUN)
     assert "certificate is not from this cluster" in impostor.stderr
+
+
+def test_a_mistyped_or_foreign_id_is_refused_and_a_file_is_taken(cluster, tmp_path):
+    issued = issue(cluster, "engineer")
+    cluster.tickrec("init", tmp_path / "other", "--gateways", cluster.gateways[0].listen)
+    wrong = [cluster.json("token", "x", "--dir", tmp_path / "other")["id"]]
+    for place in [0, 15, 19]:
+        digit = "1" if issued["id"][place] == "0" else "0"
+        wrong.append(issued["id"][:place] + digit + issued["id"][place + 1:])
+    for token_id in wrong:
+        assert "mistyped" in cluster.tickrec("revoke", token_id, code=COULD_NOT_RUN).stderr
+    cluster.tickrec("marks", "--token", issued["token"])
+
+    (tmp_path / "leaver.toml").write_bytes(issued["settings"].replace("\n", "\r\n").encode())
+    assert "on every recorder" in cluster.tickrec("revoke", tmp_path / "leaver.toml").stdout
+    for recorder in cluster.recorders:
+        assert connect(recorder, issued["token"]).call("Ping")[0] == DENIED
+
+
+def test_revoke_fails_while_half_the_machines_have_not_heard(make_cluster):
+    cluster = make_cluster(recorders=6)
+    token_id = issue(cluster, "engineer")["id"]
+    for recorder in cluster.recorders[3:]:
+        recorder.kill()
+    said = cluster.tickrec("revoke", token_id, code=COULD_NOT_RUN).stdout
+    assert "can still release" in said and cluster.recorders[5].listen in said
+
+
+def test_status_warns_before_a_servers_token_expires_and_names_it_afterwards(cluster):
+    def warnings_once_shown(life):
+        token = issue(cluster, "server", "--expires", life, name="fleet")["token"]
+        for gateway in cluster.gateways:
+            connect(gateway, token).call("GetStatus")
+        return " ".join(cluster.json("status")["warnings"])
+    assert "fleet" not in warnings_once_shown("40d")
+    assert "'fleet' expires in 20 days" in warnings_once_shown("20d")
+    wait_until(lambda: "'fleet' has expired" in warnings_once_shown("1s"), "it is named")
+
+
+def test_a_renewed_token_lasts_as_long_as_the_first(cluster):
+    for role, days in [("server", 730), ("room", 730), ("engineer", 90)]:
+        assert round((issue(cluster, role)["expires_unix_ms"] / 1000 - time.time()) / 86400) == days

@@ -18,7 +18,6 @@ constexpr unsigned kUsualRecorders = 5;
 constexpr unsigned kMostRecorders = 64;
 constexpr unsigned kLowestPort = 7400;
 constexpr unsigned kHighestPort = 16000;
-constexpr std::chrono::days kTokenLife(730);
 
 bool is_free(unsigned port) {
   const Fd socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a socket");
@@ -104,9 +103,9 @@ void Layout::write_settings(os::Host& host, Flags flags) const {
   const Authority authority =
       Authority::exists_in(folder_) ? Authority::open(folder_) : Authority::create(folder_);
   const auto write = [&](const auto& file, const std::string& name, protocol::Role role) {
-    const protocol::Membership member{addresses("gateway"), addresses("recorder"),
-                                      authority.issue(host, name, role, kTokenLife),
-                                      settings.copies, more};
+    const protocol::Membership member{
+        addresses("gateway"), addresses("recorder"),
+        authority.issue(host, name, role, protocol::kMachineTokenLife), settings.copies, more};
     write_file(file, protocol::settings_text(member), 0600);
   };
   const char* const user = std::getenv("USER");

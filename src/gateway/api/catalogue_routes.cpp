@@ -136,9 +136,8 @@ Answer drain(Backend backend, Request request) {
 Answer revoke(Backend backend, Request request) {
   RevokeToken order;
   order.set_token_id(request.wildcards[0]);
-  co_await backend.gateway.ask(request.caller, order);
-  const Json revoked{{"revoked", order.token_id()}};
-  co_return reply(revoked);
+  const RevokeToken::Reply revoked = co_await backend.gateway.ask(request.caller, order);
+  co_return reply(to_json(revoked, order.token_id()), revoked.may_still_release() ? 202 : 200);
 }
 
 }  // namespace
@@ -165,6 +164,7 @@ void add_catalogue_routes(http::Site& site, const Backend& backend) {
   add("GET", "recorders/*/drain", kOperators, drain<Drain::NONE>);
   add("PUT", "recorders/*/drain", kOperators, drain<Drain::START>);
   add("DELETE", "recorders/*/drain", kOperators, drain<Drain::STOP>);
+  add("PUT", "recorders/*/lost", kOperators, drain<Drain::LOST>);
   add("DELETE", "tokens/*", kOperators, revoke);
 }
 

@@ -264,8 +264,16 @@ Json to_json(const Drain::Reply& reply) {
   json.update({{"draining", reply.draining()},
                {"marks_left", reply.marks_left()},
                {"sessions_left", reply.sessions_left()},
-               {"safe_to_stop", reply.safe_to_stop()}});
+               {"safe_to_stop", reply.safe_to_stop()},
+               {"unheard", reply.unheard()},
+               {"lost", reply.lost()}});
   return json;
+}
+
+Json to_json(const protocol::RevokeToken::Reply& reply, const std::string& token_id) {
+  return {{"revoked", token_id},
+          {"unconfirmed", array_of(reply.unconfirmed(), recorder_json)},
+          {"may_still_release", reply.may_still_release()}};
 }
 
 Json to_json(const gateway::Marked& marked) {

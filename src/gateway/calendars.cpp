@@ -1,0 +1,49 @@
+#include "gateway/calendars.hpp"
+
+#include <algorithm>
+
+#include "protocol/calendar_note.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+using ByMachine = std::map<std::string_view, int64_t>;
+
+AgreedTime median_of(int64_t first_unix_ms, const ByMachine& others) {
+  boost::container::small_vector<int64_t, 4> readings{first_unix_ms};
+  for (const auto& [machine, unix_ms] : others) readings.push_back(unix_ms);
+  std::ranges::sort(readings);
+  return {readings[(readings.size() - 1) / 2], readings[readings.size() / 2]};
+}
+
+}  // namespace
+
+std::optional<int64_t> calendar_of(const Recorder& recorder, os::Time now) {
+  if (!recorder.up() || recorder.usage.unix_ms() == 0) return std::nullopt;
+  return recorder.usage.unix_ms() + (now - recorder.last_up) / std::chrono::milliseconds(1);
+}
+
+AgreedTime agreed_now(const Fleet& fleet, const os::Loop& clock) {
+  const int64_t own_unix_ms = clock.unix_ms();
+  const os::Time now = clock.now();
+  ByMachine readings;
+  for (const auto& [id, recorder] : fleet.all()) {
+    const std::optional<int64_t> unix_ms = calendar_of(recorder, now);
+    if (!unix_ms) continue;
+    // A report is late by the time that it took to arrive.
+    const bool agrees = std::abs(*unix_ms - own_unix_ms) <= protocol::kCalendarToleranceMs;
+    readings[recorder.info.machine()] = agrees ? own_unix_ms : *unix_ms;
+  }
+  return median_of(own_unix_ms, readings);
+}
+
+AgreedTime agreed_making(const Mark& mark) {
+  ByMachine readings;
+  for (const KnownFact& fact : mark.facts) {
+    if (fact.record.key() == protocol::kCalendarNoteKey)
+      readings[fact.record.by()] = fact.record.unix_ms();
+  }
+  return median_of(mark.info.made_unix_ms(), readings);
+}
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "gateway/mark.hpp"
+
+// Marks are released by their age, so no one machine's calendar may decide it. Each time is the
+// median of several machines' readings.
+namespace tickrec::gateway {
+
+// The two middle readings, which are the same one if there is an odd number.
+struct AgreedTime {
+  int64_t earliest_unix_ms;
+  int64_t latest_unix_ms;
+};
+
+// What its calendar says by now. Nothing if it is silent, or too old to say.
+std::optional<int64_t> calendar_of(const Recorder& recorder, os::Time now);
+// By this gateway, and each machine that it hears.
+AgreedTime agreed_now(const Fleet& fleet, const os::Loop& clock);
+// By the mark's maker, and each recorder that disagreed with it.
+AgreedTime agreed_making(const Mark& mark);
+
+}  // namespace tickrec::gateway

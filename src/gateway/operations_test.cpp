@@ -1,0 +1,278 @@
+#include <gmock/gmock.h>
+
+#include "gateway/small_cluster.hpp"
+
+// What an operator does and is told, on a cluster with faults.
+namespace tickrec::gateway {
+namespace {
+
+using namespace protocol;
+using ::testing::Contains;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+constexpr std::chrono::days kMonth(30);
+constexpr std::chrono::days kError(40);
+
+struct Operations : testing::SmallCluster {
+  Drain::Reply drain(const std::string& recorder, Drain::Change change = Drain::START) {
+    Drain request;
+    request.set_recorder(recorder);
+    request.set_change(change);
+    return *ask(request);
+  }
+  void wipe(const std::string& recorder) {
+    running.erase(recorder);
+    universe.storage(recorder) = sim::Storage();
+    start_recorder(recorder);
+  }
+  void cut(std::initializer_list<const char*> these, std::initializer_list<const char*> those) {
+    for (const char* one : these) {
+      for (const char* other : those) {
+        universe.wires.cut(one, other);
+        universe.wires.cut(other, one);
+      }
+    }
+  }
+  Cause looking_up(const std::string& mark) { return ask(about<LocateMark>(mark)).error().cause(); }
+  GetStatus::Reply status() { return *ask(GetStatus()); }
+  Usage usage_of(const std::string& machine) {
+    const GetStatus::Reply all = status();
+    return std::ranges::find(all.recorders(), machine,
+                             [](const auto& entry) { return entry.recorder().machine(); })
+        ->usage();
+  }
+  uint64_t older_than(std::chrono::milliseconds age) {
+    SearchMarks search;
+    search.mutable_filter()->set_older_than_ms(age.count());
+    return ask(search)->total();
+  }
+  uint64_t newer_than(std::chrono::milliseconds age) {
+    SearchMarks search;
+    search.mutable_filter()->set_newer_than_ms(age.count());
+    return ask(search)->total();
+  }
+  void move_every_calendar(std::chrono::milliseconds time) {
+    for (auto& [name, process] : running) process.calendar_error += time;
+    universe.run_for(kSettle);
+  }
+};
+
+TEST_F(Operations, ARecorderThatAGatewayNeverHeardIsNotSafeToStopAndItsMarksAreNotDenied) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  running.erase("a");
+  for (const char* name : {"b", "c"}) wipe(name);
+  start_gateway("west");
+  universe.run_for(kGrace);
+  for (const os::Duration wait : {os::Duration(kGrace), os::Duration(kForget)}) {
+    EXPECT_FALSE(drain("a").safe_to_stop());
+    universe.run_for(wait);
+    EXPECT_EQ(looking_up(mark), Cause::kUnavailable);
+  }
+  EXPECT_THAT(status().warnings(), Contains(HasSubstr("--lost")));
+
+  start_recorder("a");
+  universe.run_for(2 * kGrace);
+  EXPECT_TRUE(drain("a").safe_to_stop());
+  running.erase("a");
+  EXPECT_EQ(holders_of(mark).size(), 3);
+}
+
+TEST_F(Operations, NorIsOneThatTookAMarkWhileItsGatewayWasCutOffFromAllTheHolders) {
+  cut({"a", "b", "c"}, {"east", "west"});
+  const std::string mark = save_mark({"a", "b", "c"});
+  running.erase("a");
+  for (const char* name : {"b", "c"}) wipe(name);
+  universe.wires.heal();
+  universe.run_for(kGrace);
+  drain("a");
+  universe.run_for(kGrace);
+  EXPECT_TRUE(drain("a").unheard());
+  EXPECT_EQ(looking_up(mark), Cause::kUnavailable);
+}
+
+TEST_F(Operations, AnHourOfSilenceDoesNotShowThatThreeMachinesHaveNoMark) {
+  cut({"a", "b", "c"}, {"east", "west"});
+  const std::string mark = save_mark({"a", "b", "c"});
+  for (const char* name : {"a", "b", "c"}) running.erase(name);
+  universe.run_for(kForget + kGrace);
+  EXPECT_EQ(looking_up(mark), Cause::kUnavailable);
+
+  for (const char* name : {"a", "b", "c"}) {
+    const Drain::Reply given_up = drain(name, Drain::LOST);
+    EXPECT_TRUE(given_up.lost() && !given_up.safe_to_stop());
+  }
+  universe.run_for(kGrace);
+  EXPECT_EQ(looking_up(mark), Cause::kNotFound);
+}
+
+TEST_F(Operations, OneDeadRecorderIsDrainedAndStaysSoForANewGateway) {
+  save_mark({"a", "b", "c"});
+  universe.run_for(kSettle);
+  running.erase("a");
+  const std::string id = to_hex(drain("a").recorder().id());
+  universe.run_for(2 * kGrace);
+  EXPECT_TRUE(drain("a").safe_to_stop());
+  for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  universe.run_for(kGrace);
+  EXPECT_TRUE(drain(id).safe_to_stop());
+  EXPECT_THAT(status().warnings(), IsEmpty());
+}
+
+TEST_F(Operations, ADrainMovesHistoryThatItsGatewayHearsOfOnlyAfterwards) {
+  const Store history = store_history({"a"});
+  universe.run_for(kSettle);
+  drain("a");
+  running.erase("a");
+  for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  universe.run_for(kGrace);
+  start_recorder("a");
+  universe.run_for(2 * kGrace);
+  ASSERT_TRUE(drain("a").safe_to_stop());
+  running.erase("a");
+  universe.run_for(kGrace);
+  LocateSteps steps;
+  steps.set_session(to_hex(history.session().id()));
+  EXPECT_TRUE(ask(steps));
+}
+
+TEST_F(Operations, AShortPrefixReleasesNothingWhileOtherMarksMayBeOutOfSight) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  for (const char* name : {"d", "e", "f"}) running.erase(name);
+  universe.run_for(2 * kSilence);
+  EXPECT_FALSE(release(mark.substr(0, 2)));
+  EXPECT_TRUE(release(mark.substr(0, 12)));
+}
+
+TEST_F(Operations, ARoomsWrongCalendarDoesNotAgeItsMarks) {
+  for (const auto error : {-kError, kError}) {
+    user.calendar_error = error;
+    const std::string mark = save_mark({"a", "b", "c"});
+    EXPECT_THAT(ask(about<DescribeMark>(mark))->edits(), IsEmpty());
+  }
+  EXPECT_EQ(older_than(kMonth), 0);
+  move_every_calendar(kMonth + 1h);
+  EXPECT_EQ(older_than(kMonth), 2);
+  move_every_calendar(-kMonth - 1h);
+
+  // One recorder's word against the room's leaves the age in doubt, and the later time counts.
+  for (const char* name : {"a", "b"}) wipe(name);
+  for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  universe.run_for(2 * kGrace);
+  EXPECT_EQ(older_than(kMonth), 0);
+  move_every_calendar(kMonth + 1h);
+  EXPECT_EQ(older_than(kMonth), 1);
+  move_every_calendar(kError);
+  EXPECT_EQ(older_than(kMonth), 2);
+}
+
+TEST_F(Operations, OneServersWrongCalendarNeitherAgesAMarkNorMakesItNew) {
+  for (const char* server : {"west", "a"}) {
+    for (const auto error : {-kError, kError}) {
+      running.at(server).calendar_error = error;
+      save_mark({"a", "b", "c"});
+      universe.run_for(kSettle);
+      EXPECT_EQ(older_than(kMonth), 0);
+      EXPECT_EQ(newer_than(1s), 0);
+      EXPECT_THAT(status().warnings(), ::testing::ElementsAre(HasSubstr("by 40 days")));
+    }
+    running.at(server).calendar_error = {};
+  }
+}
+
+TEST_F(Operations, AGatewayThatHearsUnderHalfTheMachinesReleasesNothing) {
+  for (const char* name : {"g", "h"}) start_recorder(name);
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(kGrace);
+  cut({"west", "a", "b", "c"}, {"east", "d", "e", "f", "g", "h"});
+  RevokeToken revoke;
+  revoke.set_token_id("0123456789abcdef");
+  const RevokeToken::Reply revoked = *ask(revoke, "east");
+  EXPECT_EQ(revoked.unconfirmed_size(), 3);
+  EXPECT_FALSE(revoked.may_still_release());
+  EXPECT_THAT(release(mark).error().what(), HasSubstr("nothing was changed"));
+  EXPECT_TRUE(ask(about<LocateMark>(mark)));
+}
+
+TEST_F(Operations, ARevocationThatHalfTheMachinesMissSaysSo) {
+  RevokeToken revoke;
+  revoke.set_token_id("0123456789abcdef");
+  EXPECT_EQ(ask(revoke)->unconfirmed_size(), 0);
+  cut({"west", "a", "b", "c"}, {"east", "d", "e", "f"});
+  EXPECT_TRUE(ask(revoke)->may_still_release());
+}
+
+TEST_F(Operations, AReleaseLearnsOfARevocationThatNoReportHasBroughtYet) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(kSettle);
+  ListRevocations news;
+  news.add_revoked_tokens("operator/desk");
+  sim::Process server(universe, "elsewhere");
+  os::Group<int, ListRevocations::Reply> calls(server.host().loop);
+  for (const char* to : {"a:1", "b:1", "c:1", "d:1"})
+    calls.add(0, call(server.host(), to, news, 1s));
+  while (calls.pending() > 0) server.run(calls.next());
+  EXPECT_EQ(release(mark).error().cause(), Cause::kDenied);
+}
+
+TEST_F(Operations, FullSharesSurviveTheLossOfTwoMachinesInSix) {
+  constexpr size_t kMarkBytes = 100'000;
+  const char* names[] = {"a", "b", "c", "d", "e", "f"};
+  for (int i = 0; i < 30; ++i) store_history({names[i % 6], names[(i + 3) % 6]}, 600'000);
+  for (int i = 0; i < 192; ++i)
+    save_mark({names[i % 6], names[(i + 1) % 6], names[(i + 2 + i / 6 % 2) % 6]}, kMarkBytes);
+  universe.run_for(kGrace);
+  ASSERT_GT(usage_of("a").held_bytes(), 0.95 * usage_of("a").share_bytes());
+  for (const char* name : {"a", "b"}) running.erase(name);
+  universe.run_for(60s);
+  EXPECT_EQ(status().marks().at(MarkSummary::HELD), 192);
+  store_history({"c", "d", "e", "f"}, 100'000);  // Rooms can still stream.
+}
+
+TEST_F(Operations, ARecorderWhoseBudgetIsLoweredSaysSoAndHandsMarksOnUntilItFits) {
+  constexpr uint64_t kLowerBytes = 3'000'000;
+  for (const char* name : {"g", "h"}) start_recorder(name);
+  for (int i = 0; i < 60; ++i) save_mark({"a", "b", "c"}, 100'000);
+  universe.run_for(kGrace);
+  start_recorder("a", "", kLowerBytes);
+  universe.run_for(1s);
+  EXPECT_THAT(status().warnings(), Contains(HasSubstr("a:1 is over its budget")));
+  universe.run_for(60s);
+  EXPECT_LE(usage_of("a").used_bytes(), kLowerBytes);
+  EXPECT_LE(usage_of("a").held_bytes(), usage_of("a").share_bytes());
+  EXPECT_EQ(status().marks().at(MarkSummary::HELD), 60);
+  EXPECT_THAT(status().warnings(), IsEmpty());
+}
+
+TEST_F(Operations, ARecorderOnACopyOfALiveOnesFolderIsWarnedOfUntilItCanTakeItsOwnId) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  const Bytes id = ask(Ping(), "a")->recorder().id();
+  universe.storage("copy") = universe.storage("a").copy();
+  cut({"a"}, {"copy"});
+  start_recorder("copy");
+  universe.run_for(kGrace);
+  EXPECT_THAT(status().warnings(), Contains(HasSubstr("two recorders have the id")));
+
+  universe.wires.heal();
+  universe.run_for(2 * kGrace);
+  start_recorder("copy");
+  EXPECT_NE(ask(Ping(), "copy")->recorder().id(), id);
+  EXPECT_EQ(ask(Ping(), "a")->recorder().id(), id);
+  universe.run_for(kGrace);
+  EXPECT_EQ(status().recorders_size(), 7);
+  EXPECT_THAT(status().warnings(), IsEmpty());
+  EXPECT_EQ(holders_of(mark).size(), 3);
+}
+
+TEST_F(Operations, ARecorderThatMovesToAnotherMachineKeepsItsId) {
+  const Bytes id = ask(Ping(), "a")->recorder().id();
+  running.erase("a");
+  universe.storage("moved") = universe.storage("a").copy();
+  start_recorder("moved");
+  universe.run_for(kGrace);
+  EXPECT_EQ(ask(Ping(), "moved")->recorder().id(), id);
+  EXPECT_THAT(status().warnings(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace tickrec::gateway

@@ -1,0 +1,95 @@
+#include "gateway/revocation_quorum.hpp"
+
+#include <algorithm>
+
+#include "gateway/timing.hpp"
+#include "os/scope.hpp"
+#include "protocol/retry.hpp"
+#include "protocol/rpc.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+using protocol::ListRevocations;
+using protocol::RecorderInfo;
+using Answers = os::Group<RecorderInfo, ListRevocations::Reply>;
+
+// Enough that a few dead machines stop no release, and few enough to ask before each.
+constexpr size_t kMostWitnesses = 15;
+// Long enough for a recorder to restart, and leaves a request time to store its records.
+constexpr auto kAnswerTime = 3s;
+
+// One recorder for each machine. Ids are random, and in the same order on every gateway.
+std::map<std::string, RecorderInfo> witnesses_in(const Fleet& fleet) {
+  std::map<std::string, RecorderInfo> witnesses;
+  for (const auto& [id, recorder] : fleet.all()) {
+    const std::string& machine = recorder.info.machine();
+    if (witnesses.contains(machine) ? recorder.up() : witnesses.size() < kMostWitnesses)
+      witnesses[machine] = recorder.info;
+  }
+  return witnesses;
+}
+
+size_t half_of(size_t witnesses) { return (witnesses + 1) / 2; }
+
+// Ends only with an answer that has the tokens in `question`. An older recorder does not take them
+// from it, but soon hears of them from a gateway.
+os::Task<ListRevocations::Reply> keep_asking(os::Host& host, os::Address recorder,
+                                             ListRevocations question) {
+  protocol::Backoff backoff(kPatience / 2, kPatience);
+  for (;;) {
+    auto reply = co_await os::attempt(protocol::call(host, recorder, question, kAnswerTime));
+    const auto is_known = [&](const std::string& token_id) {
+      return std::ranges::count(reply->revoked_tokens(), token_id) > 0;
+    };
+    if (reply && std::ranges::all_of(question.revoked_tokens(), is_known))
+      co_return std::move(*reply);
+    co_await backoff.wait(host);
+  }
+}
+
+}  // namespace
+
+os::Task<> learn_revocations(os::Host& host, Index& index) {
+  const os::Time deadline = host.loop.now() + kAnswerTime;
+  const std::map<std::string, RecorderInfo> witnesses = witnesses_in(index.fleet());
+  Answers answers(host.loop);
+  for (const auto& [machine, witness] : witnesses)
+    answers.add(witness, keep_asking(host, witness.address(), {}));
+  for (size_t answered = 0; answered < half_of(witnesses.size()); ++answered) {
+    auto answer = co_await answers.next(deadline);
+    if (!answer) {
+      fail(Cause::kUnavailable,
+           "nothing was changed: {} of {} machines must confirm that the token has not been "
+           "revoked, and {} answered; see 'tickrec status'",
+           half_of(witnesses.size()), witnesses.size(), answered);
+    }
+    for (const std::string& token_id : answer->outcome->revoked_tokens()) index.revoke(token_id);
+  }
+}
+
+os::Task<protocol::RevokeToken::Reply> spread_revocation(os::Host& host, const Index& index,
+                                                         std::string token_id) {
+  const os::Time deadline = host.loop.now() + kAnswerTime;
+  const std::map<std::string, RecorderInfo> witnesses = witnesses_in(index.fleet());
+  ListRevocations news;
+  news.add_revoked_tokens(token_id);
+  std::map<Bytes, RecorderInfo> unconfirmed;
+  Answers answers(host.loop);
+  for (const auto& [id, recorder] : index.fleet().all()) {
+    unconfirmed[id.bytes()] = recorder.info;
+    answers.add(recorder.info, keep_asking(host, recorder.info.address(), news));
+  }
+  while (auto answer = co_await answers.next(deadline)) unconfirmed.erase(answer->key.id());
+
+  protocol::RevokeToken::Reply reply;
+  std::set<std::string> unaware_witnesses;
+  for (const auto& [id, recorder] : unconfirmed) {
+    *reply.add_unconfirmed() = recorder;
+    if (witnesses.contains(recorder.machine())) unaware_witnesses.insert(recorder.machine());
+  }
+  reply.set_may_still_release(unaware_witnesses.size() >= half_of(witnesses.size()));
+  co_return reply;
+}
+
+}  // namespace tickrec::gateway

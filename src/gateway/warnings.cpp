@@ -1,0 +1,139 @@
+#include "gateway/warnings.hpp"
+
+#include <algorithm>
+
+#include "base/text.hpp"
+#include "gateway/calendars.hpp"
+#include "gateway/timing.hpp"
+#include "protocol/calendar_note.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+using protocol::GetStatus;
+using protocol::MarkSummary;
+
+constexpr double kWarningShare = 0.8;
+// Time to take a new file to every machine, even over a holiday.
+constexpr std::chrono::days kExpiryNotice(30);
+
+std::string roughly(int64_t ms) {
+  constexpr int64_t kMinuteMs = 60'000;
+  constexpr int64_t kDayMs = 24 * 60 * kMinuteMs;
+  if (ms >= 2 * kDayMs) return fmt::format("{} days", (ms + kDayMs / 2) / kDayMs);
+  return format_duration(std::chrono::minutes(std::max<int64_t>(ms / kMinuteMs, 1)));
+}
+
+void warn_of_recorder(GetStatus::Reply& status, const Recorder& recorder, os::Time now) {
+  const std::string& address = recorder.info.address();
+  const protocol::Usage& usage = recorder.usage;
+  if (!recorder.up()) {
+    if (recorder.retired || now - recorder.last_heard < kForget) return;
+    status.add_warnings(
+        fmt::format("the recorder at {} has long been silent, and may hold the last copy of some "
+                    "marks; start it, or give it up with 'tickrec drain {} --lost'",
+                    address, recorder.id));
+  } else if (usage.used_bytes() > usage.budget_bytes()) {
+    status.add_warnings(fmt::format(
+        "the recorder at {} is over its budget, with {} of {}, until its marks have moved to "
+        "recorders with room; if none has any, add one or release marks",
+        address, format_size(usage.used_bytes()), format_size(usage.budget_bytes())));
+  } else if (!usage.trouble().empty()) {
+    status.add_warnings(
+        fmt::format("the recorder at {} takes no new data: {}", address, usage.trouble()));
+  }
+}
+
+void warn_of_recorders(GetStatus::Reply& status, const Index& index) {
+  uint64_t held = 0;
+  uint64_t share = 0;
+  std::set<std::string_view> machines;
+  for (const Recorder* recorder : index.fleet().ring()) {
+    held += recorder->usage.held_bytes();
+    share += recorder->usage.share_bytes();
+    machines.insert(recorder->info.machine());
+  }
+  if (machines.size() < index.copies()) {
+    status.add_warnings(
+        fmt::format("new marks cannot be saved: they need {} machines, and {} can take them",
+                    index.copies(), machines.size()));
+  }
+  if (share > 0 && held >= kWarningShare * share) {
+    status.add_warnings(
+        fmt::format("marks fill {}% of their share ({} of {}); see 'tickrec marks --usage' and "
+                    "'tickrec release'",
+                    100 * held / share, format_size(held), format_size(share)));
+  }
+  if (const unsigned silent = index.fleet().silent()) {
+    status.add_warnings(
+        fmt::format("{} of {} recorders cannot be heard", silent, index.fleet().all().size()));
+  }
+}
+
+void warn_of_withheld_marks(GetStatus::Reply& status, const Index& index) {
+  if (index.knows_releases()) return;
+  const auto withheld = std::ranges::count_if(index.marks().all(), [&](const auto& entry) {
+    return entry.second.state && !index.vouches_for(entry.second);
+  });
+  if (withheld == 0) return;
+  status.add_warnings(
+      fmt::format("marks not shown, as they may have been released: {}; start the recorders that "
+                  "cannot be heard, or 'tickrec drain --lost' those that are gone for good",
+                  withheld));
+}
+
+void warn_of_marks(GetStatus::Reply& status, const Marks& marks) {
+  const std::tuple<MarkState, const char*, const char*> troubles[] = {
+      {MarkSummary::SHORT, "short of copies", "short"},
+      {MarkSummary::UNREACHABLE, "out of reach", "unreachable"},
+      {MarkSummary::LOST, "lost", "lost"}};
+  for (const auto& [state, text, name] : troubles) {
+    if (marks.count(state) == 0) continue;
+    status.add_warnings(fmt::format("marks {}: {}; see 'tickrec marks --state {}'", text,
+                                    marks.count(state), name));
+  }
+}
+
+}  // namespace
+
+void warn_of_index(GetStatus::Reply& status, const Index& index, os::Time now) {
+  warn_of_marks(status, index.marks());
+  warn_of_withheld_marks(status, index);
+  warn_of_recorders(status, index);
+  for (const auto& [id, recorder] : index.fleet().all()) warn_of_recorder(status, recorder, now);
+}
+
+// One warning for each role, since a whole fleet's tokens may end together.
+void warn_of_tokens(GetStatus::Reply& status, const protocol::Gatekeeper& gatekeeper,
+                    int64_t now_unix_ms) {
+  const std::vector<protocol::Caller> callers = gatekeeper.expiring_within(kExpiryNotice);
+  for (const protocol::Role role : {protocol::Role::kServer, protocol::Role::kRoom}) {
+    const auto first = std::ranges::find(callers, role, &protocol::Caller::role);
+    if (first == callers.end()) continue;
+    const int64_t left_ms = first->expires_unix_ms - now_unix_ms;
+    status.add_warnings(fmt::format(
+        "the token '{0}' {1} the {2}s that use it are refused; make a new file with 'tickrec token "
+        "{0} --role {2}', and restart them with it",
+        printable(first->name),
+        left_ms > 0 ? fmt::format("expires in {}, and then", roughly(left_ms)) : "has expired, so",
+        protocol::role_name(role)));
+  }
+}
+
+void warn_of_calendars(GetStatus::Reply& status, const Index& index, const os::Loop& clock) {
+  const AgreedTime agreed = agreed_now(index.fleet(), clock);
+  const auto check = [&](std::string_view server, int64_t unix_ms) {
+    const int64_t error_ms =
+        std::max(unix_ms - agreed.earliest_unix_ms, agreed.latest_unix_ms - unix_ms);
+    if (error_ms <= protocol::kCalendarToleranceMs) return;
+    status.add_warnings(fmt::format("the clock of {} differs from other servers' by {}; set it",
+                                    server, roughly(error_ms)));
+  };
+  check("this gateway", clock.unix_ms());
+  for (const auto& [id, recorder] : index.fleet().all()) {
+    if (const auto unix_ms = calendar_of(recorder, clock.now()))
+      check(recorder.info.address(), *unix_ms);
+  }
+}
+
+}  // namespace tickrec::gateway

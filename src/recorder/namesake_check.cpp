@@ -1,0 +1,38 @@
+#include "recorder/namesake_check.hpp"
+
+#include "base/log.hpp"
+#include "protocol/rpc.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr os::Duration kTimeout = 1s;
+
+}  // namespace
+
+void NamesakeCheck::start(const os::Address& address) {
+  if (!address.empty() && tasks_.size() == 0) tasks_.spawn(check(address));
+}
+
+os::Task<> NamesakeCheck::check(os::Address address) {
+  auto other = co_await os::attempt(protocol::call(host_, address, protocol::Ping(), kTimeout));
+  if (!other || other->recorder().id() != self_.id()) co_return;
+  // An address that this recorder once had may still lead to it.
+  if (other->recorder().address() == self_.address()) co_return;
+  // Uptimes are measured apart by up to the timeout, so the addresses settle a close call.
+  const os::Duration older_by = std::chrono::milliseconds(other->uptime_ms()) - uptime();
+  const bool is_close = std::chrono::abs(older_by) < 2 * kTimeout;
+  const bool yields = is_close ? self_.address() > other->recorder().address() : older_by > 0s;
+  if (!yields && other->uptime_ms() != 0) co_return;
+
+  identity_.renew(host_.random);
+  self_.set_id(identity_.id().bytes());
+  log::warning("this folder is a copy of a live recorder's, and takes a new id", "other", address,
+               "id", identity_.id());
+  // If it fails, the scrub writes the file again.
+  co_await os::attempt(identity_.save());
+}
+
+}  // namespace tickrec::recorder
