@@ -10,7 +10,8 @@ namespace {
 
 constexpr size_t kZonesNamed = 5;
 constexpr size_t kMostInARow = 32;
-// A report costs a gateway's machine about 0.1 ms, so these are 2% and 5% of a core.
+// A report costs a gateway's machine 0.1 ms in a batch and 0.25 ms alone, so each of these is
+// about 5% of a core.
 constexpr size_t kHeartbeatsEachSecond = 200;
 constexpr size_t kNewsEachSecond = 500;
 

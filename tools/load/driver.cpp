@@ -15,8 +15,9 @@ constexpr double kQuietBeforeZeroS = 3;
 constexpr double kLateS = 1;
 // Each driver's audit asks the gateways a few dozen things, so those of a large fleet take turns.
 constexpr double kAuditsAtOnce = 100;
-constexpr double kAuditsEachSecond = 10;
+constexpr double kAuditsEachSecond = 25;
 constexpr auto kMirrorEvery = 1s;
+constexpr auto kLastWord = 3s;  // For the observer's replies to leave.
 
 }  // namespace
 
@@ -31,7 +32,9 @@ Driver::Driver(Run& run, std::string token)
       presses_(run, rooms_, judge_, meter_),
       faults_(run, servers_, rooms_, presses_),
       events_(run, peers_, rooms_, judge_, meter_, presses_, faults_),
+      all_audited_(run.loop()),
       scope_(run.loop()) {
+  peers_.on("audited", [this](Json machine) { return take_audited(std::move(machine)); });
   peers_.on("part", [this](Json entry) { return take_part(std::move(entry)); });
 }
 
@@ -47,7 +50,7 @@ os::Task<std::vector<Part>> Driver::run() {
     }
     scope_.cancel();
     co_await mirror(true);
-    co_await run_.sleep_until(closes_s());
+    co_await wait_for_other_audits();
   }
   std::vector<Part> parts = kept_parts_;
   parts.push_back(own_part(true));
@@ -131,6 +134,32 @@ double Driver::audit_starts_s(double turn) const {
 
 double Driver::closes_s() const {
   return run_.options.recorded ? audit_starts_s(1) + run_.options.audit_s : audit_starts_s(0);
+}
+
+// This machine's servers must stay for as long as any audit may ask them something.
+os::Task<> Driver::wait_for_other_audits() {
+  const Json own = run_.layout.local_machines().front();
+  while (run_.now_s() < closes_s()) {
+    const os::Duration left = run_.at(closes_s()) - run_.loop().now();
+    auto all = co_await os::attempt(peers_.call(run_.layout.observer(), "audited", own, left));
+    if (all && *all == true) break;
+    co_await run_.sleep(1s);
+  }
+  if (run_.layout.is_observer()) co_await run_.sleep(kLastWord);
+}
+
+os::Task<Json> Driver::take_audited(Json machine) {
+  audited_.insert(machine.get<Machine>());
+  const auto all_done = [&] {
+    return std::ranges::all_of(run_.layout.machines_up(run_.workload.duration_s),
+                               [&](Machine m) { return audited_.contains(m); });
+  };
+  if (all_done()) {
+    all_audited_.notify();
+  } else {
+    co_await all_audited_.wait_until(run_.at(closes_s()));
+  }
+  co_return all_done();
 }
 
 void Driver::check_owner_came() {

@@ -21,13 +21,15 @@ class Driver {
   os::Task<> audit();
 
   bool rejoins() const;
-  // On separate machines: when the audit starts, and when the servers stop.
+  // On separate machines: when the audit starts, and when the servers stop at the latest.
   double audit_starts_s(double turn) const;  // From 0 for the first driver to 1 for the last.
   double closes_s() const;
   Part own_part(bool complete) const;
   os::Task<> mirror(bool complete);
   os::Task<> keep_mirroring();
   os::Task<Json> take_part(Json entry);
+  os::Task<> wait_for_other_audits();
+  os::Task<Json> take_audited(Json machine);
   void check_owner_came();
 
   Run& run_;
@@ -41,6 +43,8 @@ class Driver {
   Faults faults_;
   Events events_;
   std::vector<Part> kept_parts_;
+  std::set<Machine> audited_;  // The observer hears of each.
+  os::Signal all_audited_;
   os::Scope scope_;
 };
 

@@ -34,6 +34,7 @@ os::Task<> Judge::check_listed(std::vector<Case*> of_one_session) {
   const std::string session = of_one_session.front()->mark.window.session;
   const os::Time deadline = run_.loop().now() + kListPatience;
   Holders listed;
+  bool answered = false;
   const auto wrong = [&](const Case* each) {
     const auto found = listed.find(each->mark.id);
     if (each->state == State::kReleased) return found != listed.end();
@@ -42,13 +43,19 @@ os::Task<> Judge::check_listed(std::vector<Case*> of_one_session) {
   while (true) {
     auto answer = co_await os::attempt(list_marks(run_, session));
     if (answer) listed = *answer;
+    answered = answered || answer;
     if (!answer)
       run_.findings.fault(run_.findings.cluster, "failed_listings", answer.error().what());
-    if (std::ranges::none_of(of_one_session, wrong) || run_.loop().now() > deadline) break;
+    if ((answered && std::ranges::none_of(of_one_session, wrong)) || run_.loop().now() > deadline)
+      break;
     co_await run_.sleep(1s);
   }
   for (Case* each : of_one_session) {
     Tally& tally = run_.findings.of(each->mark.window.group);
+    if (!answered) {
+      run_.findings.fault(tally, "unchecked_marks", each->mark.id + ": no gateway would list it");
+      continue;
+    }
     if (each->state == State::kHeld) tally.add("audit.held");
     if (!wrong(each)) continue;
     if (each->state == State::kHeld) {

@@ -140,9 +140,9 @@ Machine Layout::machine_of(Role role, uint64_t unit) const {
 bool Layout::is_safe(Machine machine) const { return std::ranges::binary_search(safe_, machine); }
 
 // In a fleet that is much work, so it goes to the machine with the least pressed rooms.
-bool Layout::is_observer() const {
+Machine Layout::observer() const {
   const auto with_rooms = std::span(safe_).first(safe_.size() - idle_.size());
-  return is_local(idle_.empty() || with_rooms.empty() ? safe_.front() : with_rooms.back());
+  return idle_.empty() || with_rooms.empty() ? safe_.front() : with_rooms.back();
 }
 
 std::vector<Machine> Layout::neighbours(Machine machine) const {
@@ -190,6 +190,14 @@ std::vector<uint64_t> Layout::up(Role role, double at_s) const {
            (back != unit_back_s_.end() && back->second > at_s);
   });
   return units;
+}
+
+std::vector<Machine> Layout::machines_up(double at_s) const {
+  std::vector<Machine> there;
+  for (Machine machine = 0; machine < machines(); ++machine) {
+    if (is_up(machine, at_s)) there.push_back(machine);
+  }
+  return there;
 }
 
 void Layout::note_hit(const Event& event, Role role, uint64_t unit) {

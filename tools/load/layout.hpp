@@ -64,7 +64,8 @@ class Layout {
   // One machine of each driver that keeps a ledger.
   std::vector<Machine> ledgers() const { return separate() ? safe_ : std::vector{safe_.front()}; }
   // Takes readings of the cluster as a whole.
-  bool is_observer() const;
+  Machine observer() const;
+  bool is_observer() const { return is_local(observer()); }
 
   // ---- Events ----
 
@@ -74,6 +75,7 @@ class Layout {
   const std::vector<Machine>& doomed(size_t event) const { return doomed_.at(event); }
   // The units in `role` that no event has down at `at_s`.
   std::vector<uint64_t> up(Role role, double at_s) const;
+  std::vector<Machine> machines_up(double at_s) const;
   // Takes note that `event` hits `unit`. A destroyed machine's rooms move to others.
   void note_hit(const Event& event, Role role, uint64_t unit);
 

@@ -52,7 +52,7 @@ void declare(CLI::App& command, RunChoice& choice) {
     needed->needs(index);
   }
   command.add_option("--audit-s", options.audit_s,
-                     "How long servers stay for the audit (default: 60)");
+                     "The longest that servers stay for the audit (default: 600)");
 }
 
 int dispatch(int argc, char** argv) {

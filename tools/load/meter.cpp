@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "load/observe.hpp"
+#include "load/recovery.hpp"
 
 namespace tickrec::load {
 namespace {
@@ -39,8 +39,11 @@ os::Task<> Meter::run() {
   lag.spawn(time_own_lag());
   os::Scope reader(run_.loop());
   if (run_.options.recorded && run_.layout.is_observer()) reader.spawn(count_recorders_totals());
+  if (run_.options.recorded && run_.layout.is_observer() && !run_.workload.events.empty())
+    lag.spawn(time_searches());
   while (true) {
     count_kernel_totals();
+    watch_machine();
     if (run_.now_s() >= run_.workload.duration_s) break;
     co_await run_.sleep_until(std::min(std::floor(run_.now_s()) + 1, run_.workload.duration_s));
   }
@@ -57,6 +60,29 @@ void Meter::count_kernel_totals() {
     run_.findings.cluster.add(run_.by_phase(name), totals[name] - before);
   }
   last_totals_ = totals;
+}
+
+// On one computer, its idle time says nothing of any one machine.
+void Meter::watch_machine() {
+  if (!run_.layout.separate()) return;
+  const ProcessorTime now = processor_time();
+  const ProcessorTime before = std::exchange(last_processor_time_, now);
+  if (before.all == 0 || now.all == before.all) return;
+  const bool has_gateway = !servers_.all(Role::kGateway).empty();
+  run_.findings.cluster.sample(
+      has_gateway ? "gateway_machine_busy_percent" : "machine_busy_percent",
+      100 - 100 * (now.idle - before.idle) / (now.all - before.all));
+}
+
+os::Task<> Meter::time_searches() {
+  const std::vector<std::string> command{"marks", "--limit", "20"};
+  while (true) {
+    const double began_s = run_.now_s();
+    const auto answer = co_await os::attempt(run_.ask(command, 0s));
+    sample_in_phase(run_.findings.cluster, run_.workload, began_s, "search_ms",
+                    answer ? 1000 * (run_.now_s() - began_s) : kInfinitelySlow);
+    co_await run_.sleep_until(began_s + 1);
+  }
 }
 
 os::Task<> Meter::time_own_lag() {

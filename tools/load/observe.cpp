@@ -8,6 +8,7 @@
 #include <array>
 #include <ctime>
 #include <fstream>
+#include <numeric>
 #include <sstream>
 
 #include "base/error.hpp"
@@ -116,6 +117,16 @@ uint64_t memory_bytes_of(const std::vector<pid_t>& pids) {
   uint64_t file_bytes = 0;
   for (const auto& [inode, bytes] : files) file_bytes += bytes;
   return private_bytes + std::max(mapped_shared_bytes, file_bytes);
+}
+
+ProcessorTime processor_time() {
+  std::ifstream stat("/proc/stat");
+  std::string label;
+  stat >> label;
+  // User, nice, system, idle, waiting for a disk, two kinds of interrupt, and stolen.
+  std::array<double, 8> ticks{};
+  for (double& kind : ticks) stat >> kind;
+  return {ticks[3] + ticks[4], std::accumulate(ticks.begin(), ticks.end(), 0.0)};
 }
 
 uint64_t disk_bytes(const fs::path& folder) {

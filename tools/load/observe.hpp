@@ -20,6 +20,13 @@ uint64_t peak_memory_bytes(pid_t pid);
 // Of these processes together, with the memory files that they hold, mapped or not.
 uint64_t memory_bytes_of(const std::vector<pid_t>& pids);
 
+// Of the whole computer since it started, in the kernel's ticks.
+struct ProcessorTime {
+  double idle = 0;
+  double all = 0;
+};
+ProcessorTime processor_time();
+
 uint64_t disk_bytes(const std::filesystem::path& folder);
 
 // "10.0.0.1" for a name or an address. Throws kInvalid.

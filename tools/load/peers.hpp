@@ -23,13 +23,14 @@ class Peers : private os::Service {
   os::Task<> meet();
   // The reply of the handler on `machine`. Nothing, and a failure of the run, if none comes.
   os::Task<std::optional<Json>> tell(Machine machine, std::string topic, Json entry);
+  // The same for a handler that may wait. Throws kUnavailable, which is no failure of the run.
+  os::Task<Json> call(Machine machine, std::string topic, Json entry, os::Duration timeout);
   // Tells every driver that keeps a ledger, and joins the lists with which they reply.
   os::Task<Json> gather(std::string topic, Json entry);
 
  private:
   void admit(const std::string& token, os::Duration waited) override;
   os::Task<Bytes> answer(std::string token, Bytes request, os::Duration waited) override;
-  os::Task<Json> call(Machine machine, std::string topic, Json entry, os::Duration timeout);
   os::Task<> keep_warm(Machine neighbour);
 
   Run& run_;

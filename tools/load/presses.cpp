@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "base/log.hpp"
+#include "load/recovery.hpp"
 
 namespace tickrec::load {
 namespace {
 
-constexpr double kStartS = 10;
 constexpr int kRestoreDraws = 8;
 constexpr double kSlowPressMs = 2000;
 
@@ -64,8 +64,8 @@ os::Task<> Presses::make(PlannedPress press) {
     if (room->fate() == LiveRoom::Fate::kKilled) co_return tally.add("cut_off_by_crash");
   }
   const std::string ending = class_of(press, *room);
-  tally.sample("ack_ms" + ending, kInfinitelySlow);
-  tally.sample("f8_to_rerun_ms" + ending, kInfinitelySlow);
+  sample(press, ending, "ack_ms", kInfinitelySlow);
+  sample(press, ending, "f8_to_rerun_ms", kInfinitelySlow);
   const std::string where = fmt::format("{} at {:.1f} s", room->plan().name, press.at_s);
   if (press.burst_began_s && !record.answer) tally.peak("burst_answered_ms", kInfinitelySlow);
   if (!record.answer) co_return run_.findings.fault(tally, "unanswered", where);
@@ -88,7 +88,7 @@ os::Task<> Presses::follow(PlannedPress press, std::shared_ptr<LiveRoom> room, P
 
   tally.add("acknowledged");
   const double ack_ms = answer.at("ack_us").get<double>() / 1000;
-  tally.sample("ack_ms" + ending, verdict.shortened ? kInfinitelySlow : ack_ms);
+  sample(press, ending, "ack_ms", verdict.shortened ? kInfinitelySlow : ack_ms);
   if (verdict.shortened)
     run_.findings.fault(tally, "shortened", mark.id + ": " + answer.value("text", ""));
   if (verdict.breach)
@@ -104,11 +104,19 @@ os::Task<> Presses::follow(PlannedPress press, std::shared_ptr<LiveRoom> room, P
   if (!judged.rerun && !verdict.shortened) co_return;
   const bool counts = judged.exact && !verdict.shortened;
   const double took_ms = 1000 * (run_.now_s() - press.at_s);
-  tally.sample("f8_to_rerun_ms" + ending, counts ? took_ms : kInfinitelySlow);
+  sample(press, ending, "f8_to_rerun_ms", counts ? took_ms : kInfinitelySlow);
   if (took_ms > kSlowPressMs) {
     log::warning("slow press", "mark", mark.id, "at_s", std::lround(press.at_s), "class", ending,
                  "took_ms", std::lround(took_ms), "ack_ms", std::lround(ack_ms));
   }
+}
+
+void Presses::sample(const PlannedPress& press, const std::string& ending, const std::string& name,
+                     double ms) {
+  Tally& tally = run_.findings.of(run_.workload.group_of(press.rank));
+  tally.sample(name + ending, ms);
+  tally.sample(name + "_all", ms);
+  sample_in_phase(tally, run_.workload, press.at_s, name, ms);
 }
 
 std::string Presses::class_of(const PlannedPress& press, const LiveRoom& room) const {

@@ -40,6 +40,8 @@ class Presses {
   os::Task<> make_all(std::vector<PlannedPress> presses);
   os::Task<> make(PlannedPress press);
   os::Task<> follow(PlannedPress press, std::shared_ptr<LiveRoom> room, PressRecord record);
+  void sample(const PlannedPress& press, const std::string& ending, const std::string& name,
+              double ms);
   // The ending of the spreads that the press belongs to.
   std::string class_of(const PlannedPress& press, const LiveRoom& room) const;
 

@@ -17,6 +17,7 @@ constexpr std::array kCounts{"presses",
                              "reruns",
                              "patched_reruns",
                              "lost_marks",
+                             "unchecked_marks",
                              "hash_mismatches",
                              "wrong_patch_reports",
                              "steps",
@@ -32,7 +33,7 @@ constexpr std::array kCounts{"presses",
 constexpr std::array kSpreads{"patched_rerun_ms", "old_mark_rerun_ms", "unmarked_restore_ms",
                               "added_cpu_us", "added_wall_us"};
 constexpr std::array kPressSpreads{"ack_ms", "f8_to_rerun_ms"};
-constexpr std::array kPressClasses{"", "_at_fault", "_in_burst", "_at_start"};
+constexpr std::array kPressClasses{"", "_all", "_at_fault", "_in_burst", "_at_start"};
 constexpr std::array kByteKinds{"log", "checkpoints", "builds", "clients", "screenshots"};
 
 // "a.b" is the member b of the object a.

@@ -37,7 +37,7 @@ struct RunOptions {
 
   // On separate machines, whose drivers have only the clock to keep them in step.
   double start_unix_s = 0;
-  double audit_s = 60;
+  double audit_s = 600;
 };
 
 // What all parts of one driver share.

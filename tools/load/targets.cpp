@@ -99,30 +99,58 @@ Gate tick_gate(const Json& report, const TickRule& rule) {
   return gate;
 }
 
+// Like Tick it depends on speeds, so it is not `enforced` on a busy machine.
+Gate recovery_gate(const Json& report, bool enforced) {
+  constexpr double kMostSlowing = 1.25;
+  GateCheck check(report, "Recovers");
+  std::string all;
+  const auto compare = [&](const std::string& phase, const std::string& name) {
+    const double before = figure(report, "before/" + name + "/p99");
+    const double after = figure(report, phase + "/" + name + "/p99");
+    if (before == 0 || after == 0) return;
+    const std::string evidence =
+        fmt::format("{} {} before, {} {}", name, shown(before, "ms"), shown(after, "ms"), phase);
+    check.needs(after <= kMostSlowing * before, evidence);
+    all += (all.empty() ? "" : "; ") + evidence;
+  };
+  for (const char* name : {"f8_to_rerun_ms", "ack_ms", "search_ms"}) compare("recovered", name);
+  compare("gateways_paused", "f8_to_rerun_ms");
+  Gate gate = check.or_else(all.empty() ? "no event had 30 quiet seconds after it" : all);
+  gate.enforced = enforced;
+  return gate;
+}
+
+struct Goal {
+  double must = 0;  // 0 means that there is no target.
+  double aim = 0;
+};
+
 struct SpeedTarget {
   const char* name;
   const char* spread;
   const char* quantile;
-  double must;
-  double aim;
+  Goal on_one_computer;
+  Goal on_a_fleet;
   const char* unit;
 };
 
 // clang-format off
-constexpr std::array<SpeedTarget, 13> kSpeedTargets{{
-    {"F8-to-rerun, p99",                  "f8_to_rerun_ms",          "p99",  2000, 1200, "ms"},
-    {"F8-to-rerun at a fault",            "f8_to_rerun_ms_at_fault", "p99",     0,    0, "ms"},
-    {"F8-to-rerun in a burst",            "f8_to_rerun_ms_in_burst", "p99",     0,    0, "ms"},
-    {"F8-to-rerun in the first 10 s",     "f8_to_rerun_ms_at_start", "p99",     0,    0, "ms"},
-    {"Acknowledgement, p99",              "ack_ms",                  "p99",   100,   30, "ms"},
-    {"Acknowledgement at a fault",        "ack_ms_at_fault",         "p99",  1000,  300, "ms"},
-    {"Acknowledgement in a burst",        "ack_ms_in_burst",         "p99",     0,    0, "ms"},
-    {"Acknowledgement in the first 10 s", "ack_ms_at_start",         "p99",     0,    0, "ms"},
-    {"Patched re-run, p99",               "patched_rerun_ms",        "p99",  1000,  700, "ms"},
-    {"Re-run in a burst of re-runs",      "old_mark_rerun_ms",       "p99",     0,    0, "ms"},
-    {"Unmarked moment restored, p99",     "unmarked_restore_ms",     "p99",  5000, 2000, "ms"},
-    {"Added to a step, p99.9",            "added_cpu_us",            "p999",  500,  250, "us"},
-    {"Added to a step, wall clock",       "added_wall_us",           "p999",    0,    0, "us"},
+constexpr std::array<SpeedTarget, 15> kSpeedTargets{{
+    {"F8-to-rerun, p99 of all presses",   "f8_to_rerun_ms_all",      "p99",  {},           {3000, 1500}, "ms"},
+    {"F8-to-rerun, ordinary presses",     "f8_to_rerun_ms",          "p99",  {900, 400},   {1500, 1000}, "ms"},
+    {"F8-to-rerun at a fault",            "f8_to_rerun_ms_at_fault", "p99",  {},           {4000, 2000}, "ms"},
+    {"F8-to-rerun in a burst",            "f8_to_rerun_ms_in_burst", "p99",  {},           {4000, 2000}, "ms"},
+    {"F8-to-rerun in the first 10 s",     "f8_to_rerun_ms_at_start", "p99",  {2000, 1000}, {4000, 2000}, "ms"},
+    {"Acknowledgement, p99",              "ack_ms",                  "p99",  {100, 30},    {100, 30},    "ms"},
+    {"Acknowledgement at a fault",        "ack_ms_at_fault",         "p99",  {1000, 300},  {1000, 300},  "ms"},
+    {"Acknowledgement in a burst",        "ack_ms_in_burst",         "p99",  {},           {},           "ms"},
+    {"Acknowledgement in the first 10 s", "ack_ms_at_start",         "p99",  {},           {2000, 1000}, "ms"},
+    {"Patched re-run, p99",               "patched_rerun_ms",        "p99",  {1000, 700},  {},           "ms"},
+    {"Re-run in a burst of re-runs",      "old_mark_rerun_ms",       "p99",  {},           {},           "ms"},
+    {"Unmarked moment restored, p99",     "unmarked_restore_ms",     "p99",  {2500, 1000}, {},           "ms"},
+    {"Added to a step, p99.9",            "added_cpu_us",            "p999", {500, 250},   {500, 250},   "us"},
+    {"Added to a step, wall clock",       "added_wall_us",           "p999", {},           {},           "us"},
+    {"Gateways' cores busy, median",      "gateway_machine_busy_percent", "p50", {},       {33, 0},      "%"},
 }};
 // clang-format on
 
@@ -140,9 +168,11 @@ std::string row(std::string_view name, double value, std::string_view unit, doub
 std::string speed_rows(const Json& report) {
   std::string rows;
   for (const SpeedTarget& target : kSpeedTargets) {
-    const Json& spread = report.at(target.spread);
+    const Json spread = report.value(target.spread, Json{{"count", 0}});
     if (spread["count"] == 0) continue;
-    rows += row(target.name, spread[target.quantile], target.unit, target.must, target.aim,
+    const Goal& goal =
+        figure(report, "run/drivers") > 1 ? target.on_a_fleet : target.on_one_computer;
+    rows += row(target.name, spread[target.quantile], target.unit, goal.must, goal.aim,
                 fmt::format("median {}, worst {}, of {}", shown(spread["p50"], target.unit),
                             shown(spread["max"], target.unit), spread["count"].dump()));
   }
@@ -152,8 +182,8 @@ std::string speed_rows(const Json& report) {
   const double judged = presses_with_room(report);
   if (judged > 0) {
     const double in_full = figure(report, "acknowledged") - figure(report, "shortened");
-    rows += row("Presses not saved in full", 100 * (1 - in_full / judged), "%",
-                report.contains("faults") ? 1 : 0.1, 0, "while the share had room");
+    rows += row("Presses not saved in full", 100 * (1 - in_full / judged), "%", 0.1, 0,
+                "while the share had room");
   }
   return rows;
 }
@@ -169,10 +199,10 @@ std::string cost_rows(const Json& report) {
     if (kind != "screenshots") written += bytes.get<double>();
   }
   const double naive = std::max(1.0, figure(phase, "naive_bytes"));
-  return row("Recording CPU of a room", phase["recording_cpu_percent"], "%", 4 * target, 2, when) +
+  return row("Recording CPU of a room", phase["recording_cpu_percent"], "%", 2 * target, 0.7,
+             when) +
          row("Bytes written, against naive", 100 * written / naive, "%", 5 * target, 2.5, when) +
-         row("Recording memory of a room", report["recording_memory_mb"], "MB", 0, 0,
-             "the target is 3 worlds + 32 MB");
+         row("Recording memory of a room", report["recording_memory_mb"], "MB", 60, 40, "");
 }
 
 std::string presses_line(const Json& report) {
@@ -198,7 +228,7 @@ std::vector<Gate> judge_gates(const Json& report, const TickRule& tick) {
           .none_of({"hash_mismatches", "wrong_patch_reports", "wrong_windows"})
           .or_else(fmt::format("{} re-runs, {} patched", count("reruns"), count("patched_reruns"))),
       GateCheck(report, "Durable")
-          .none_of({"lost_marks", "too_few_copies", "releases_undone"})
+          .none_of({"lost_marks", "unchecked_marks", "too_few_copies", "releases_undone"})
           .needs(count("repair_ms/max") <= 1000 * kRepairPromiseS, repair)
           .or_else(fmt::format("{} marks listed, {} re-run{}", count("audit/held"),
                                count("audit/reruns"),
@@ -213,6 +243,7 @@ std::vector<Gate> judge_gates(const Json& report, const TickRule& tick) {
           .or_else(disk),
       tick_gate(report, tick),
       shedding_gate(report),
+      recovery_gate(report, tick.enforced),
       // Without this one, a product could pass the others by doing nothing.
       GateCheck(report, "Ran as written")
           .none_of({"rooms_died", "servers_died", "prefill_incomplete", "faults_missed",

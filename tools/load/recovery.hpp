@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+
+#include "load/tally.hpp"
+#include "load/workload.hpp"
+
+// The Recovers gate compares commands before the first event with the same ones well after one.
+namespace tickrec::load {
+
+constexpr double kStartS = 10;  // While all rooms start together.
+constexpr double kRecoveryS = 30;
+
+// "before", "recovered", "gateways_paused", or "" for a time that is none of these.
+std::string phase_at(const Workload& workload, double at_s);
+
+// Adds to the spread "PHASE.NAME", if `at_s` is in a phase.
+void sample_in_phase(Tally& tally, const Workload& workload, double at_s, const std::string& name,
+                     double value);
+
+}  // namespace tickrec::load
