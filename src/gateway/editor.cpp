@@ -77,12 +77,12 @@ os::Task<ReleaseMarks::Reply> Editor::release(std::string by, ReleaseMarks reque
   if (request.marks_size() > kMarksInRelease) {
     fail(Cause::kInvalid, "a release has up to {} marks", kMarksInRelease);
   }
-  std::vector<const Mark*> marks;
-  std::set<const Mark*> named;
+  std::vector<MarkRef> marks;
+  std::set<MarkRef> named;
   ReleaseMarks::Reply reply;
   for (const std::string& hex : request.marks()) {
     require_unmistakable(index_, hex);
-    const Mark* const mark = co_await locator_.find_mark(hex);
+    const MarkRef mark = co_await locator_.find_mark(hex);
     if (!named.insert(mark).second) continue;
     marks.push_back(mark);
     reply.add_marks(mark->id.bytes());
@@ -94,7 +94,7 @@ os::Task<ReleaseMarks::Reply> Editor::release(std::string by, ReleaseMarks reque
   }
 
   protocol::Append records;
-  for (const Mark* mark : marks) {
+  for (const MarkRef& mark : marks) {
     format::Tombstone& tombstone = *records.add_tombstones();
     tombstone.set_mark(mark->id.bytes());
     tombstone.set_by(by);
@@ -103,15 +103,15 @@ os::Task<ReleaseMarks::Reply> Editor::release(std::string by, ReleaseMarks reque
     if (mark->release() != nullptr) tombstone = *mark->release();
   }
   co_await store_records(host_, index_, std::move(records));
-  for (const Mark* mark : marks) log::info("mark released", "mark", mark->id, "by", by);
+  for (const MarkRef& mark : marks) log::info("mark released", "mark", mark->id, "by", by);
   co_return reply;
 }
 
 // Only a recorder knows which objects its holds share.
-os::Task<> Editor::weigh(const std::vector<const Mark*>& marks, ReleaseMarks::Reply& reply) {
+os::Task<> Editor::weigh(const std::vector<MarkRef>& marks, ReleaseMarks::Reply& reply) {
   std::map<os::Address, protocol::WeighMarks> questions;
   std::set<RecorderId> silent;
-  for (const Mark* mark : marks) {
+  for (const MarkRef& mark : marks) {
     for (const Recorder* holder : mark->holders()) {
       questions[holder->info.address()].add_marks(mark->id.bytes());
     }
@@ -163,7 +163,7 @@ format::Fact Editor::new_fact(const MarkId& mark, const std::string& key, const 
 os::Task<EditMark::Reply> Editor::edit(std::string by, EditMark request) {
   const std::map<std::string, std::string> facts(request.facts().begin(), request.facts().end());
   for (const auto& [key, value] : facts) check_fact(key, value);
-  const Mark* mark = co_await locator_.find_unreleased_mark(request.mark());
+  const MarkRef mark = co_await locator_.find_unreleased_mark(request.mark());
   if (mark->facts.size() + facts.size() > kFactsOnMark) {
     fail(Cause::kInvalid, "a mark takes up to {} edits", kFactsOnMark);
   }
@@ -237,7 +237,8 @@ Drain::Reply Editor::drain_progress(const RecorderId& id) const {
   reply.set_lost(!up && state == protocol::kLost);
   reply.set_unheard(!known);
   const bool closed = up ? recorder->closed() : reply.draining() && known && !reply.lost();
-  reply.set_safe_to_stop(closed && reply.marks_left() == 0 && reply.sessions_left() == 0);
+  reply.set_safe_to_stop(closed && reply.marks_left() == 0 && reply.sessions_left() == 0 &&
+                         !tombstones_.needs(id));
   return reply;
 }
 

@@ -4,6 +4,7 @@
 
 #include "gateway/history_repairer.hpp"
 #include "gateway/locator.hpp"
+#include "gateway/tombstone_sweeper.hpp"
 #include "protocol/access.hpp"
 
 namespace tickrec::gateway {
@@ -12,8 +13,9 @@ namespace tickrec::gateway {
 // recorders, and is safe to repeat. `by` is the name on the caller's token.
 class Editor {
  public:
-  Editor(os::Host& host, Index& index, Locator& locator, const HistoryRepairer& history)
-      : host_(host), index_(index), locator_(locator), history_(history) {}
+  Editor(os::Host& host, Index& index, Locator& locator, const HistoryRepairer& history,
+         const TombstoneSweeper& tombstones)
+      : host_(host), index_(index), locator_(locator), history_(history), tombstones_(tombstones) {}
 
   os::Task<protocol::ReleaseMarks::Reply> release(std::string by, protocol::ReleaseMarks request);
   os::Task<protocol::EditMark::Reply> edit(std::string by, protocol::EditMark request);
@@ -21,7 +23,7 @@ class Editor {
   os::Task<protocol::RevokeToken::Reply> revoke(std::string by, std::string token_id);
 
  private:
-  os::Task<> weigh(const std::vector<const Mark*>& marks, protocol::ReleaseMarks::Reply& reply);
+  os::Task<> weigh(const std::vector<MarkRef>& marks, protocol::ReleaseMarks::Reply& reply);
   format::Fact new_fact(const MarkId& mark, const std::string& key, const std::string& value,
                         const std::string& by, uint64_t nonce) const;
   // Nothing, if it stays as it is. Throws kRefused.
@@ -34,6 +36,7 @@ class Editor {
   Index& index_;
   Locator& locator_;
   const HistoryRepairer& history_;
+  const TombstoneSweeper& tombstones_;
 };
 
 }  // namespace tickrec::gateway

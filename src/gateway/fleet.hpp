@@ -37,7 +37,8 @@ struct Recorder {
   Presence presence = Presence::kSilent;
   bool long_gone = false;  // For kLongSilence.
   bool draining = false;
-  bool retired = false;  // Its drain was finished, or an operator has given it up for lost.
+  bool retired = false;   // Its drain was finished, or an operator has given it up for lost.
+  bool in_touch = false;  // As in its inventories, while they keep coming.
   os::Time up_since;
   os::Time last_up;
   os::Time last_heard;

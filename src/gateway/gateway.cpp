@@ -32,14 +32,16 @@ void Gateway::serve_people() {
 Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gatekeeper)
     : host_(host),
       gatekeeper_(gatekeeper),
-      index_(host.loop, options.copies),
+      index_(host.loop, options.copies, options.tombstone_recency),
       roll_call_(host.loop, index_, [this] { return server_.is_behind(); }),
       peers_(host, index_, options.advertise.empty() ? options.listen : options.advertise,
              options.peers),
       placement_(host, index_),
-      locator_(host, index_, roll_call_),
+      old_releases_(host, index_, roll_call_),
+      tombstone_sweeper_(host, index_, roll_call_),
+      locator_(host, index_, roll_call_, old_releases_),
       repairer_(host, index_, roll_call_),
-      editor_(host, index_, locator_, repairer_.history()),
+      editor_(host, index_, locator_, repairer_.history(), tombstone_sweeper_),
       workers_(host.loop, index_),
       rate_limit_(host.loop, kRequestsPerSecond, kRequestsInBurst),
       server_(host, gatekeeper, options.listen) {
@@ -73,6 +75,7 @@ Inventory::Reply Gateway::hear(const Inventory& inventory) {
   Inventory::Reply reply = index_.hear(inventory, caught_up());
   reply.set_namesake(namesake);
   if (server_.is_behind()) reply.set_news_gap_ms(kGapWhenBehind * reply.news_gap_ms());
+  old_releases_.qualify(reply);
   peers_.name_gateways(reply);
   return reply;
 }
@@ -124,12 +127,13 @@ os::Task<LocateSteps::Reply> Gateway::ask(Caller caller, LocateSteps request) {
 
 os::Task<SearchMarks::Reply> Gateway::ask(Caller caller, SearchMarks request) {
   co_await admit(caller, kReaders, "read marks", kSearchCost);
-  co_return search(index_, request, agreed_now(index_.fleet(), host_.loop));
+  co_return co_await old_releases_.search(std::move(request),
+                                          agreed_now(index_.fleet(), host_.loop));
 }
 
 os::Task<DescribeMark::Reply> Gateway::ask(Caller caller, DescribeMark request) {
   co_await admit(caller, kReaders, "read marks");
-  const Mark* mark = co_await locator_.find_mark(request.mark());
+  const MarkRef mark = co_await locator_.find_mark(request.mark());
   co_return describe(*mark);
 }
 

@@ -10,6 +10,7 @@
 #include "gateway/placement.hpp"
 #include "gateway/repairer.hpp"
 #include "gateway/roll_call.hpp"
+#include "gateway/tombstone_sweeper.hpp"
 #include "gateway/workers.hpp"
 #include "protocol/rate_limit.hpp"
 #include "protocol/rpc.hpp"
@@ -21,6 +22,7 @@ struct GatewayOptions {
   os::Address advertise;           // How others reach it. Empty: `listen`.
   std::vector<os::Address> peers;  // Some of the other gateways. This one may be among them.
   unsigned copies = 3;
+  os::Duration tombstone_recency = protocol::kTombstoneRecency;  // As the recorders'. For tests.
 };
 
 // Hears every recorder, answers questions about the cluster, and orders repairs. It serves from
@@ -79,6 +81,8 @@ class Gateway {
   RollCall roll_call_;
   Peers peers_;
   Placement placement_;
+  OldReleases old_releases_;
+  TombstoneSweeper tombstone_sweeper_;
   Locator locator_;
   Repairer repairer_;
   Editor editor_;

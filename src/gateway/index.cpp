@@ -27,11 +27,12 @@ void check_ids(const protocol::Inventory& inventory) {
 
 }  // namespace
 
-Index::Index(os::Loop& loop, unsigned copies)
+Index::Index(os::Loop& loop, unsigned copies, os::Duration tombstone_recency)
     : loop_(loop),
       copies_(copies),
+      tombstone_recency_(tombstone_recency),
       fleet_(loop),
-      marks_(loop, copies),
+      marks_(loop, copies, tombstone_recency),
       last_check_(loop.now()),
       changed_(loop) {}
 
@@ -79,6 +80,8 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
   recorder.sequence = inventory.sequence();
   recorder.slowed_by = protocol::heartbeat_of(inventory) - kHeartbeat;
   fleet_.describe(recorder, inventory.recorder(), inventory.usage());
+  marks_.set_in_touch(recorder, inventory.in_touch());
+  if (inventory.usage().archive().bytes() > 0) has_heard_of_archive_ = true;
   if (inventory.first()) {
     ++recorder.listing;
     recorder.listed = false;
@@ -166,8 +169,20 @@ void Index::learn(const protocol::Append& records) {
   settle();
 }
 
+void Index::learn_archived(const std::vector<format::Tombstone>& tombstones) {
+  for (const format::Tombstone& tombstone : tombstones) marks_.put_archived(tombstone);
+  settle();
+}
+
+void Index::settle_doubts(uint64_t until) {
+  marks_.settle_doubts(until);
+  settle();
+  changed_.notify();
+}
+
 bool Index::vouches_for(const Mark& mark) const {
-  return knows_releases_ || mark.vouched || mark.release() != nullptr;
+  const bool withheld = mark.withheld && has_old_tombstones();
+  return (knows_releases_ && !withheld) || mark.vouched || mark.release() != nullptr;
 }
 
 bool Index::vouches_for(const Recorder& recorder) const {
@@ -176,7 +191,8 @@ bool Index::vouches_for(const Recorder& recorder) const {
     return !mark.state || vouches_for(mark);
   };
   return recorder.up() && recorder.unaware.empty() &&
-         (knows_releases_ || std::ranges::all_of(recorder.marks, is_sure));
+         ((knows_releases_ && marks_.doubts().ids.empty()) ||
+          std::ranges::all_of(recorder.marks, is_sure));
 }
 
 // The peer may have heard more from it than this gateway has, so its reports must catch up first.
@@ -214,9 +230,12 @@ void Index::check_presence(bool behind) {
     const bool long_gone = silence >= kLongSilence;
     if (!std::exchange(recorder.long_gone, long_gone) && long_gone)
       write_off(recorder, Loss::Worth::kSecondCopy);
+    if (silence >= protocol::longest_out_of_touch(tombstone_recency_))
+      marks_.set_in_touch(recorder, false);
     recorder.end_idle_streams(now);
   }
   settle();
+  marks_.forget_old();
   forget_departed();
 }
 
@@ -302,7 +321,7 @@ void Index::apply_drain_state(Recorder& recorder) {
 }
 
 void Index::settle() {
-  const std::vector<Mark*> changed = marks_.settle(fleet_.silent() == 0);
+  const std::vector<Mark*> changed = marks_.settle(fleet_.silent() == 0, has_old_tombstones());
   if (changed.empty()) return;
   if (std::ranges::count(changed, kCluster, &Mark::id) > 0) apply_cluster_facts();
   for (const Mark* mark : changed) watchers.mark_changed(*mark);

@@ -9,6 +9,7 @@
 #include "gateway/sessions.hpp"
 #include "os/signal.hpp"
 #include "protocol/cluster_facts.hpp"
+#include "protocol/recent_tombstones.hpp"
 
 namespace tickrec::gateway {
 
@@ -27,7 +28,8 @@ class Index {
     std::function<void(const std::string& token_id)> token_revoked = [](const std::string&) {};
   };
 
-  Index(os::Loop& loop, unsigned copies);
+  Index(os::Loop& loop, unsigned copies,
+        os::Duration tombstone_recency = protocol::kTombstoneRecency);
   Watchers watchers;
 
   // `caught_up` says whether this gateway has heard enough to vouch for the releases it names.
@@ -55,6 +57,14 @@ class Index {
   bool knows_marks_of(const Recorder& recorder) const;
   // The value of its kDrainingKey.
   std::string_view drain_state(const RecorderId& id) const;
+  // Whether a recorder may have a tombstone that the index does not. OldReleases and
+  // TombstoneSweeper then read the recorders' disks, and say what they find.
+  bool has_old_tombstones() const { return has_heard_of_archive_ || marks_.has_forgotten(); }
+  void learn_archived(const std::vector<format::Tombstone>& tombstones);
+  void settle_doubts(uint64_t until);
+  void set_heard_enough() { marks_.set_heard_enough(); }
+  void set_forgotten_releases(uint64_t count) { marks_.set_forgotten_releases(count); }
+  os::Duration tombstone_recency() const { return tombstone_recency_; }
 
   unsigned copies() const { return copies_; }
   Goal goal() const { return {copies_, std::min<size_t>(copies_, fleet_.zones())}; }
@@ -79,12 +89,14 @@ class Index {
 
   os::Loop& loop_;
   unsigned copies_;
+  os::Duration tombstone_recency_;
   Fleet fleet_;
   Marks marks_;
   Sessions sessions_;
   std::set<std::string> revoked_tokens_;
   bool knows_releases_ = false;
   uint64_t losses_ = 0;  // Recorders that were forgotten without having been drained.
+  bool has_heard_of_archive_ = false;
   os::Time last_check_;
   os::Signal changed_;
 };

@@ -82,7 +82,7 @@ format::LogAccount account_of(const Session& session) {
 
 }  // namespace
 
-os::Task<const Mark*> Locator::find_mark(std::string hex) {
+os::Task<MarkRef> Locator::find_mark(std::string hex) {
   const Prefix<MarkId> prefix(hex);
   const Mark* mark = nullptr;
   const auto known = [&] {
@@ -91,16 +91,20 @@ os::Task<const Mark*> Locator::find_mark(std::string hex) {
     });
     return mark != nullptr;
   };
-  const unsigned silent = co_await roll_call_.wait_for(known);
-  if (known()) co_return mark;
+  unsigned silent = co_await roll_call_.wait_for(known);
+  if (!known()) {
+    const unsigned unheard = co_await old_releases_.recall(prefix.lowest(), prefix.highest());
+    silent = std::max(silent, unheard);
+  }
+  if (known()) co_return keep(*mark);
   mark = prefix.find_in(index_.marks().all(),
                         [](const Mark& found) { return found.window() != nullptr; });
   if (mark != nullptr) fail_withheld(*mark, silent);
   fail_unknown("mark", hex, silent);
 }
 
-os::Task<const Mark*> Locator::find_unreleased_mark(std::string hex) {
-  const Mark* mark = co_await find_mark(std::move(hex));
+os::Task<MarkRef> Locator::find_unreleased_mark(std::string hex) {
+  const MarkRef mark = co_await find_mark(std::move(hex));
   require_unreleased(*mark);
   co_await wait_for_young_copies(*mark);
   co_return mark;
@@ -118,7 +122,7 @@ os::Task<> Locator::wait_for_young_copies(const Mark& mark) {
 
 os::Task<LocateMark::Reply> Locator::locate(LocateMark request) {
   const os::Time deadline = host_.loop.now() + kRequestTime - kAnswerTime;
-  const Mark* mark = co_await find_unreleased_mark(request.mark());
+  const MarkRef mark = co_await find_unreleased_mark(request.mark());
   for (;;) {
     LocateMark::Reply reply = co_await ask_holders(*mark);
     require_unreleased(*mark);

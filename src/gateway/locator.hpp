@@ -3,6 +3,7 @@
 #include <string>
 
 #include "gateway/index.hpp"
+#include "gateway/old_releases.hpp"
 #include "gateway/roll_call.hpp"
 #include "os/host.hpp"
 
@@ -12,13 +13,13 @@ namespace tickrec::gateway {
 // kNotFound only when every recorder has just said so, and otherwise kUnavailable.
 class Locator {
  public:
-  Locator(os::Host& host, Index& index, RollCall& roll_call)
-      : host_(host), index_(index), roll_call_(roll_call) {}
+  Locator(os::Host& host, Index& index, RollCall& roll_call, OldReleases& old_releases)
+      : host_(host), index_(index), roll_call_(roll_call), old_releases_(old_releases) {}
 
   // The mark may be in any state. One that was acknowledged a moment ago is waited for.
-  os::Task<const Mark*> find_mark(std::string hex);
+  os::Task<MarkRef> find_mark(std::string hex);
   // The same, but throws kNotFound if it was released.
-  os::Task<const Mark*> find_unreleased_mark(std::string hex);
+  os::Task<MarkRef> find_unreleased_mark(std::string hex);
   // It is in the index until the next wait.
   os::Task<SessionId> find_session(std::string hex);
 
@@ -33,6 +34,7 @@ class Locator {
   os::Host& host_;
   Index& index_;
   RollCall& roll_call_;
+  OldReleases& old_releases_;
 };
 
 }  // namespace tickrec::gateway

@@ -121,4 +121,10 @@ std::optional<MarkState> Mark::assess(unsigned copies) const {
   return std::ranges::any_of(holds, is_short) ? Summary::SHORT : Summary::HELD;
 }
 
+MarkRef keep(const Mark& mark) {
+  std::shared_ptr<void> readers = mark.readers.lock();
+  if (!readers) mark.readers = readers = std::make_shared<char>();
+  return {readers, &mark};
+}
+
 }  // namespace tickrec::gateway

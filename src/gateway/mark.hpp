@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -62,6 +63,7 @@ struct KnownHold : Replicated {
 
 struct KnownTombstone : Replicated {
   format::Tombstone record;
+  bool archived = false;  // It was read from a disk, so `copies` does not say where it is.
 };
 
 struct KnownFact : Replicated {
@@ -83,6 +85,12 @@ struct Mark {
   std::string words;     // What a search looks through, in lower case.
   bool changed = false;  // Since the last settle().
   bool vouched = false;  // No release of it can date from before this gateway started.
+  // An old tombstone is on disks alone. So a mark that no recorder in touch has may have been ended
+  // long ago, and is in doubt until the disks have been asked.
+  bool suspect = false;  // That may have become so since the last settle().
+  bool doubted = false;
+  bool withheld = false;  // It is doubted, and was never known to be in force.
+  mutable std::weak_ptr<void> readers;
 
   const format::Tombstone* release() const;
   // The tombstone that ends this hold, or null.
@@ -108,5 +116,9 @@ struct Mark {
     for (Replicated& fact : facts) visit(fact);
   }
 };
+
+// Keeps a mark in the index, for a task that waits.
+using MarkRef = std::shared_ptr<const Mark>;
+MarkRef keep(const Mark& mark);
 
 }  // namespace tickrec::gateway

@@ -54,6 +54,27 @@ void remove_copies(Mark& mark, Recorder& recorder, Predicate unwanted) {
   if (!any_left) recorder.marks.erase(mark.id);
 }
 
+bool is_empty(const Mark& mark) {
+  return mark.holds.empty() && mark.tombstones.empty() && mark.facts.empty();
+}
+
+// A recorder keeps a mark's facts until it has the release.
+void add_missed(const Mark& mark, const Recorder& recorder,
+                std::vector<format::Tombstone>& missed) {
+  const auto is_here = [&](const Replicated& stored) {
+    return stored.copy_on(recorder) != nullptr;
+  };
+  for (const KnownTombstone& tombstone : mark.tombstones) {
+    const auto ends_copy = [&](const KnownHold& hold) {
+      return is_here(hold) && mark.ending(hold.id) == &tombstone.record;
+    };
+    const bool ends_facts = tombstone.record.hold().empty() && !is_here(tombstone) &&
+                            std::ranges::any_of(mark.facts, is_here);
+    if (ends_facts || std::ranges::any_of(mark.holds, ends_copy))
+      missed.push_back(tombstone.record);
+  }
+}
+
 }  // namespace
 
 std::string fold_case(std::string text) {
@@ -95,6 +116,7 @@ void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
     // The mark has only just been made. Its other holds may come even after its release.
     if (hold->purpose == format::Hold::WINDOW && recent && !entry.second_hand())
       mark.vouched = true;
+    mark.suspect = mark.suspect || !recent || entry.second_hand();
     hold->being_made = !hold->is_window() && recent && !entry.second_hand();
     if (hold->being_made) being_made_.emplace_back(hold->first_seen + kLongestMaking, mark.id);
     mark_of_hold_[id] = mark.id;
@@ -107,23 +129,41 @@ void Marks::drop(Recorder& recorder, const HoldId& hold) {
   const auto owner = mark_of_hold_.find(hold);
   if (owner == mark_of_hold_.end()) return;
   Mark& mark = change(owner->second, nullptr);
+  mark.suspect = true;
   const Replicated* dropped = &*std::ranges::find(mark.holds, hold, &KnownHold::id);
   remove_copies(mark, recorder,
                 [&](const Replicated& stored, const Copy&) { return &stored == dropped; });
 }
 
-void Marks::put(Recorder* recorder, const format::Tombstone& tombstone) {
-  Mark& mark = change(MarkId(tombstone.mark()), recorder);
+KnownTombstone& Marks::find_or_add(Mark& mark, const format::Tombstone& tombstone) {
   auto known = std::ranges::find_if(mark.tombstones, [&](const KnownTombstone& other) {
     return other.record.hold() == tombstone.hold();
   });
   if (known == mark.tombstones.end()) {
-    known = mark.tombstones.insert(known, {{.first_seen = clock_.now()}, tombstone});
-    if (tombstone.hold().empty()) released_.push_back(&mark);
-  } else if (tombstone.unix_ms() < known->record.unix_ms()) {
-    known->record = tombstone;  // If two people released it, every gateway names the first.
+    if (mark.tombstones.empty())
+      to_forget_.emplace_back(clock_.now() + tombstone_recency_, mark.id);
+    if (tombstone.hold().empty()) released_.ids.push_back(mark.id);
+    return mark.tombstones.emplace_back(KnownTombstone{{.first_seen = clock_.now()}, tombstone});
   }
-  if (recorder != nullptr) known->put(*recorder, clock_.now());
+  // If two people released it, every gateway names the first.
+  if (tombstone.unix_ms() < known->record.unix_ms()) known->record = tombstone;
+  return *known;
+}
+
+void Marks::put(Recorder* recorder, const format::Tombstone& tombstone) {
+  Mark& mark = change(MarkId(tombstone.mark()), recorder);
+  KnownTombstone& known = find_or_add(mark, tombstone);
+  if (recorder != nullptr) known.put(*recorder, clock_.now());
+  end_holds(mark);
+}
+
+void Marks::put_archived(const format::Tombstone& tombstone) {
+  Mark& mark = change(MarkId(tombstone.mark()), nullptr);
+  const size_t before = mark.tombstones.size();
+  KnownTombstone& known = find_or_add(mark, tombstone);
+  if (mark.tombstones.size() == before) return;
+  known.archived = true;
+  if (tombstone.hold().empty() && forgotten_releases_ > 0) --forgotten_releases_;
   end_holds(mark);
 }
 
@@ -139,9 +179,14 @@ void Marks::put(Recorder* recorder, const format::Fact& fact) {
     mark.words = words_of(mark);
   }
   if (recorder != nullptr) known->put(*recorder, clock_.now());
+  if (recorder != nullptr && mark.release() != nullptr) recorder->unaware.insert(mark.id);
 }
 
 void Marks::end_holds(Mark& mark) {
+  for (const KnownFact& fact : mark.facts) {
+    if (mark.release() == nullptr) break;
+    for (const Copy& copy : fact.copies) copy.recorder->unaware.insert(mark.id);
+  }
   for (KnownHold& hold : mark.holds) {
     hold.ended = mark.ending(hold.id) != nullptr;
     if (!hold.ended) continue;
@@ -152,7 +197,9 @@ void Marks::end_holds(Mark& mark) {
 void Marks::drop_unlisted(Recorder& recorder) {
   const std::vector<MarkId> ids(recorder.marks.begin(), recorder.marks.end());
   for (const MarkId& id : ids) {
-    remove_copies(change(id, nullptr), recorder, [&](Replicated& stored, const Copy& copy) {
+    Mark& mark = change(id, nullptr);
+    remove_copies(mark, recorder, [&](Replicated& stored, const Copy& copy) {
+      mark.suspect = mark.suspect || copy.listing != recorder.listing;
       stored.lost_a_copy = stored.lost_a_copy || copy.listing != recorder.listing;
       return copy.listing != recorder.listing;
     });
@@ -163,14 +210,96 @@ void Marks::reassess(const Recorder& recorder) {
   for (const MarkId& id : recorder.marks) change(id, nullptr);
 }
 
-std::vector<Mark*> Marks::settle(bool all_heard) {
+void Marks::set_in_touch(Recorder& recorder, bool in_touch) {
+  if (!std::exchange(recorder.in_touch, in_touch) || in_touch) return;
+  for (const MarkId& id : recorder.marks) change(id, nullptr).suspect = true;
+}
+
+// A recorder that is in touch would have been told of any tombstone while that was recent.
+void Marks::doubt_unless_witnessed(Mark& mark) {
+  bool in_force = false;
+  for (const KnownHold& hold : mark.holds) {
+    if (hold.ended) continue;
+    in_force = true;
+    for (const Copy& copy : hold.copies) {
+      if (copy.recorder->in_touch) return;
+    }
+  }
+  if (!in_force || std::exchange(mark.doubted, true)) return;
+  mark.withheld = !mark.state || !heard_enough_;
+  doubts_.ids.push_back(mark.id);
+}
+
+void Marks::settle_doubts(uint64_t until) {
+  for (; doubts_.first < until; doubts_.pop()) {
+    const auto found = by_id_.find(doubts_.ids.front());
+    if (found == by_id_.end()) continue;
+    Mark& mark = *found->second;
+    mark.doubted = mark.withheld = false;
+    if (mark.state == protocol::MarkSummary::UNREACHABLE) change(mark.id, nullptr);
+  }
+}
+
+void Marks::forget_old() {
+  TICKREC_ASSERT(changed_.empty());
+  while (!to_forget_.empty() && to_forget_.front().first <= clock_.now()) {
+    const auto found = by_id_.find(to_forget_.front().second);
+    to_forget_.pop_front();
+    if (found != by_id_.end()) forget_spent(*found->second);
+  }
+  for (; !released_.ids.empty(); released_.pop()) {
+    const Mark* mark = find(released_.ids.front());
+    if (mark != nullptr && mark->release() != nullptr) break;
+  }
+}
+
+// A recorder with no archive cannot be asked later.
+bool Marks::is_spent(const Mark& mark, const KnownTombstone& tombstone) const {
+  const auto is_ended_by_it = [&](const KnownHold& hold) {
+    return tombstone.record.hold().empty() || tombstone.record.hold() == hold.id.view();
+  };
+  const auto has_archive = [](const Copy& copy) { return copy.recorder->usage.has_archive(); };
+  return tombstone.first_seen + tombstone_recency_ <= clock_.now() && mark.readers.expired() &&
+         std::ranges::none_of(mark.holds, is_ended_by_it) &&
+         std::ranges::all_of(tombstone.copies, has_archive);
+}
+
+void Marks::forget_spent(Mark& mark) {
+  const MarkId id = mark.id;
+  std::set<Recorder*> recorders;
+  mark.for_each_replicated([&](const Replicated& stored) {
+    for (const Copy& copy : stored.copies) recorders.insert(copy.recorder);
+  });
+  const bool was_released = mark.release() != nullptr;
+  const auto spent = [&](const KnownTombstone& tombstone) { return is_spent(mark, tombstone); };
+  if (std::erase_if(mark.tombstones, spent) > 0) has_forgotten_ = true;
+  if (was_released && mark.release() == nullptr) {
+    ++forgotten_releases_;
+    mark.tombstones.clear();
+    mark.facts.clear();
+  }
+  for (Recorder* recorder : recorders)
+    remove_copies(mark, *recorder, [](const Replicated&, const Copy&) { return false; });
+
+  if (is_empty(mark) && mark.readers.expired()) {
+    if (mark.state) --counts_.at(*mark.state);
+    without_copies_.erase(id);
+    by_id_.erase(id);
+    marks_.erase(id);
+  } else if (is_empty(mark) || !mark.tombstones.empty()) {
+    to_forget_.emplace_back(clock_.now() + tombstone_recency_, id);
+  }
+}
+
+std::vector<Mark*> Marks::settle(bool all_heard, bool has_old_tombstones) {
   if (std::exchange(all_heard_, all_heard) != all_heard) {
     for (const MarkId& id : std::exchange(without_copies_, {})) change(id, nullptr);
   }
   for (; !being_made_.empty() && being_made_.front().first <= clock_.now();
        being_made_.pop_front()) {
-    const Mark& mark = *by_id_.at(being_made_.front().second);
-    if (std::ranges::any_of(mark.holds, &KnownHold::being_made)) change(mark.id, nullptr);
+    const Mark* mark = find(being_made_.front().second);
+    if (mark != nullptr && std::ranges::any_of(mark->holds, &KnownHold::being_made))
+      change(mark->id, nullptr);
   }
   for (Mark* changed : changed_) {
     Mark& mark = *changed;
@@ -185,12 +314,15 @@ std::vector<Mark*> Marks::settle(bool all_heard) {
       if (over) mark_of_hold_.erase(hold.id);
       return over;
     });
+    if (std::exchange(mark.suspect, false)) doubt_unless_witnessed(mark);
+    if (is_empty(mark)) to_forget_.emplace_back(clock_.now() + tombstone_recency_, mark.id);
     if (mark.state) --counts_.at(*mark.state);
     mark.state = mark.assess(copies_);
     // Repair may have put a copy on a recorder that has not been heard since.
     if (mark.state == protocol::MarkSummary::LOST) {
       without_copies_.insert(mark.id);
-      if (!all_heard) mark.state = protocol::MarkSummary::UNREACHABLE;
+      if (!all_heard || (mark.doubted && has_old_tombstones))
+        mark.state = protocol::MarkSummary::UNREACHABLE;
     }
     if (mark.state) ++counts_.at(*mark.state);
   }
@@ -200,14 +332,10 @@ std::vector<Mark*> Marks::settle(bool all_heard) {
 std::vector<format::Tombstone> Marks::missed_by(Recorder& recorder, size_t limit) const {
   std::vector<format::Tombstone> missed;
   for (auto id = recorder.unaware.begin(); id != recorder.unaware.end() && missed.size() < limit;) {
-    const Mark& mark = *by_id_.at(*id);
-    std::set<const format::Tombstone*> named;
-    for (const KnownHold& hold : mark.holds) {
-      if (!hold.ended || hold.copy_on(recorder) == nullptr) continue;
-      const format::Tombstone* tombstone = mark.ending(hold.id);
-      if (named.insert(tombstone).second) missed.push_back(*tombstone);
-    }
-    id = named.empty() ? recorder.unaware.erase(id) : std::next(id);
+    const Mark* mark = find(*id);
+    const size_t before = missed.size();
+    if (mark != nullptr) add_missed(*mark, recorder, missed);
+    id = missed.size() == before ? recorder.unaware.erase(id) : std::next(id);
   }
   return missed;
 }

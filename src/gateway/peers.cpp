@@ -37,10 +37,12 @@ protocol::Roster::Reply Peers::answer(const protocol::Roster& request, bool caug
 
 void Peers::name_releases(const protocol::Roster::Bookmark& from,
                           protocol::Roster::Reply& reply) const {
-  const std::vector<const Mark*>& released = index_.marks().released();
-  uint64_t next = from.boot() == boot_ ? from.count() : 0;
-  while (next < released.size() && reply.releases_size() < kReleasesInReply)
-    *reply.add_releases() = *released[next++]->release();
+  const Marks::Log& released = index_.marks().released();
+  uint64_t next = std::max(released.first, from.boot() == boot_ ? from.count() : 0);
+  for (; next < released.end() && reply.releases_size() < kReleasesInReply; ++next) {
+    const Mark* mark = index_.marks().find(released.at(next));
+    if (mark != nullptr && mark->release() != nullptr) *reply.add_releases() = *mark->release();
+  }
   reply.mutable_bookmark()->set_boot(boot_);
   reply.mutable_bookmark()->set_count(next);
 }

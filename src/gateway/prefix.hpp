@@ -27,6 +27,8 @@ class Prefix {
   }
 
   const std::string& hex() const { return hex_; }
+  const IdType& lowest() const { return lowest_; }
+  const IdType& highest() const { return highest_; }
   bool matches(BytesView id) const {
     return hex_.empty() || (lowest_.view() <= id && id <= highest_.view());
   }

@@ -30,7 +30,7 @@ template <typename Visit>
 void for_each_needed_record(const Mark& mark, Visit visit) {
   const bool released = mark.release() != nullptr;
   for (const KnownTombstone& tombstone : mark.tombstones) {
-    if (!released || tombstone.record.hold().empty()) visit(tombstone);
+    if (!tombstone.archived && (!released || tombstone.record.hold().empty())) visit(tombstone);
   }
   if (released && mark.id != kCluster) return;
   for (const KnownFact& fact : mark.facts) visit(fact);

@@ -76,6 +76,10 @@ std::optional<RepairOrder> Repairer::plan(const MarkId& mark) {
     review_at(mark, retry.not_before);
     return std::nullopt;
   }
+  if (index_.marks().find(mark) == nullptr) {
+    retries_.erase(mark);
+    return std::nullopt;
+  }
   const Mark& known = *index_.marks().find(mark);
   RepairPlan plan = plan_repair(index_, known, host_.loop.now(), retry.attempt);
   if (const auto move = moves_.find(mark); !plan.order && move != moves_.end())
@@ -106,7 +110,8 @@ void Repairer::start_some() {
 
 bool Repairer::start(const RecorderId& actor, const Turn& turn) {
   const MarkId& mark = turn.mark;
-  if (!dispatcher_.has_room(actor, index_.marks().find(mark)->batch())) return false;
+  const Mark* known = index_.marks().find(mark);
+  if (known != nullptr && !dispatcher_.has_room(actor, known->batch())) return false;
   const std::optional<RepairOrder> order = plan(mark);  // Much may have changed while it waited.
   if (!order) return true;
   // If another gateway has done the urgent part, the rest goes to the back.

@@ -15,7 +15,6 @@ using protocol::MarkSummary;
 using protocol::SearchMarks;
 using protocol::SearchSessions;
 
-constexpr size_t kLongestPage = 5000;
 constexpr size_t kPageBytes = 16 * limits::kMiB;
 
 // Collects the newest entries after a cursor. A cursor names an entry's time and id, so a list that

@@ -6,6 +6,8 @@
 // Searches read the index, in memory, and build only the page that was asked for.
 namespace tickrec::gateway {
 
+constexpr size_t kLongestPage = 5000;
+
 protocol::SearchMarks::Reply search(const Index& index, const protocol::SearchMarks& request,
                                     AgreedTime now);
 protocol::SearchSessions::Reply search(const Index& index, const protocol::SearchSessions& request);

@@ -119,6 +119,7 @@ GetStatus::Reply summarize(const Index& index, os::Time now) {
   for (int state = MarkSummary::State_MIN; state <= MarkSummary::State_MAX; ++state) {
     (*status.mutable_marks())[state] = index.marks().count(static_cast<MarkState>(state));
   }
+  (*status.mutable_marks())[MarkSummary::RELEASED] += index.marks().forgotten_releases();
   status.set_sessions(index.sessions().all().size());
   const std::vector<const Session*> live = index.sessions().live(index.fleet());
   status.set_live_sessions(live.size());

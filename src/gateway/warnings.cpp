@@ -71,7 +71,7 @@ void warn_of_recorders(GetStatus::Reply& status, const Index& index) {
 }
 
 void warn_of_withheld_marks(GetStatus::Reply& status, const Index& index) {
-  if (index.knows_releases()) return;
+  if (index.knows_releases() && index.marks().doubts().ids.empty()) return;
   const auto withheld = std::ranges::count_if(index.marks().all(), [&](const auto& entry) {
     return entry.second.state && !index.vouches_for(entry.second);
   });

@@ -16,7 +16,7 @@ struct Backlog {
   std::set<HoldId> holds;
   std::set<SessionId> sessions;
   std::set<SessionId> reports;  // Sessions that have a new REPORT.
-  size_t ledger_sent = 0;
+  uint64_t ledger_sent = 0;     // A position in Ledger::published().
   bool sessions_due = false;
   bool pressing = false;  // It should not wait even for a heartbeat that the gateway has slowed.
   os::Signal grew;        // By something that should not wait for the next heartbeat.

@@ -24,6 +24,7 @@ enum class EntryKind : uint8_t {
   kFact = 8,
   kReceipt = 9,
   kNeighbours = 10,
+  kTombstonePage = 11,
 };
 
 constexpr uint32_t kEntryHeaderBytes = 24;

@@ -30,6 +30,12 @@ double live_fraction(const Segment& segment) {
   return static_cast<double>(segment.live_bytes()) / static_cast<double>(segment.disk_bytes());
 }
 
+// A restart reads every record, dead or not, so these do not wait until the disk is full.
+bool has_mostly_dead_records(const Segment& segment) {
+  return !segment.has_objects() && segment.closed() &&
+         4 * segment.live_bytes() + kLeastGainBytes <= segment.size();
+}
+
 }  // namespace
 
 Reclaimer::Reclaimer(os::Loop& loop, Volume& volume, History& history, Changes& changes)
@@ -151,7 +157,7 @@ std::shared_ptr<Segment> Reclaimer::segment_to_compact() const {
   const uint64_t segment_bytes = Budget(volume_.budget_bytes()).segment_bytes();
   std::shared_ptr<Segment> best;
   for (const auto& [id, segment] : volume_.segments()) {
-    if (segment->suspect()) return segment;
+    if (segment->suspect() || has_mostly_dead_records(*segment)) return segment;
     if (!short_of_room || !gains_from_compaction(*segment, segment_bytes)) continue;
     if (!best || live_fraction(*segment) < live_fraction(*best)) best = segment;
   }

@@ -124,7 +124,8 @@ class Recorder::Service {
 
   os::Task<> open() {
     co_await identity_.save();
-    store_.emplace(host_, options_.data, options_.budget_bytes, options_.mark_share);
+    store_.emplace(host_, options_.data, options_.budget_bytes, options_.mark_share,
+                   options_.tombstone_recency);
     co_await store_->open();
   }
 
@@ -140,6 +141,7 @@ class Recorder::Service {
     route(kAnyone, &Service::pieces);
     route(kReaders, &Service::holds);
     route(kReaders, &Service::weigh);
+    route(kReaders, &Service::tombstones);
     route(kServers, &Service::revocations);
     route(kServers, &Service::confirm);
     route(kServers, &Service::copy_holds);
@@ -271,6 +273,15 @@ class Recorder::Service {
     }
   }
 
+  Answer<protocol::ListTombstones> tombstones(Caller, protocol::ListTombstones request) {
+    if (std::max<size_t>(request.marks_size(), request.limit()) > protocol::kMostMarksAsked)
+      fail(Cause::kInvalid, "ask about up to {} marks at a time", protocol::kMostMarksAsked);
+    const Ledger& ledger = store_->ledger;
+    if (!request.marks().empty()) co_return co_await ledger.find(to_ids<MarkId>(request.marks()));
+    co_return co_await ledger.list(MarkId(request.first()), MarkId(request.last()),
+                                   request.limit());
+  }
+
   Answer<protocol::WeighMarks> weigh(Caller, protocol::WeighMarks request) {
     const std::vector<MarkId> marks = to_ids<MarkId>(request.marks());
     protocol::WeighMarks::Reply reply;
@@ -315,6 +326,9 @@ class Recorder::Service {
     protocol::Inventory inventory;
     *inventory.mutable_recorder() = info_;
     inventory.set_boot(boot_);
+    inventory.set_in_touch(reporters_->in_touch_at() >
+                           host_.loop.now() -
+                               protocol::longest_out_of_touch(options_.tombstone_recency));
     *inventory.mutable_usage() = usage();
     return inventory;
   }

@@ -7,6 +7,7 @@
 #include "os/host.hpp"
 #include "protocol/access.hpp"
 #include "protocol/inventory.pb.h"
+#include "protocol/recent_tombstones.hpp"
 
 namespace tickrec::recorder {
 
@@ -21,6 +22,7 @@ struct RecorderOptions {
   uint64_t budget_bytes = 0;
   double mark_share = 0.5;
   unsigned copies = 3;
+  os::Duration tombstone_recency = protocol::kTombstoneRecency;  // As the gateways'. For tests.
 };
 
 // The service that keeps all durable state. It starts in its constructor and stops when destroyed,

@@ -52,6 +52,20 @@ void adopt_marks(Ledger& ledger, Holds& holds, Records& records) {
   });
 }
 
+// The records of an ended hold, and a released mark's facts, lie on disk until they are compacted.
+os::Task<> apply_archive(Ledger& ledger, Holds& holds) {
+  std::vector<MarkId> marks = ledger.marks_with_facts();
+  for (const HoldId& id : holds.ids()) marks.push_back(holds.find(id)->mark);
+  const Archive::Found found = co_await ledger.archive.find(std::move(marks));
+  for (const format::Tombstone& tombstone : found.tombstones()) {
+    const MarkId mark(tombstone.mark());
+    if (tombstone.hold().empty()) ledger.forget_facts(mark);
+    for (const HoldId& id : holds.of_mark(mark)) {
+      if (tombstone.hold().empty() || tombstone.hold() == id.view()) holds.end(*holds.find(id));
+    }
+  }
+}
+
 // An object may be here twice because one of the two rotted and was replaced.
 os::Task<> prefer_sound_copies(Store& store, std::vector<Duplicate> duplicates) {
   for (const Duplicate& duplicate : duplicates) {
@@ -76,11 +90,13 @@ os::Task<> recover(Store& store) {
     }
   };
   co_await store.volume.load(visit);
+  store.ledger.archive.open();
 
   adopt_history(store.history, records);
   adopt_marks(store.ledger, store.holds, records);
   take_each(records, EntryKind::kNeighbours,
             [&](FoundRecord& record) { store.neighbours.adopt(record.place, record.payload); });
+  co_await apply_archive(store.ledger, store.holds);
   store.objects.forget_unpinned();
   co_await prefer_sound_copies(store, std::move(duplicates));
 }

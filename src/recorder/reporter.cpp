@@ -102,21 +102,23 @@ os::Task<Inventory> Reporter::next_inventory() {
   if (std::exchange(backlog_.sessions_due, false)) co_await add_sessions(inventory);
   // A hold that was released is never listed as dropped ahead of its tombstone.
   add_ledger(inventory);
-  if (backlog_.ledger_sent == store_.ledger.published().size()) add_holds(inventory);
+  if (!store_.ledger.has_published_after(backlog_.ledger_sent)) add_holds(inventory);
   co_return inventory;
 }
 
 void Reporter::add_ledger(Inventory& inventory) {
-  const std::vector<const Record*>& records = store_.ledger.published();
-  for (int added = 0; added < kEntriesOfAKind && backlog_.ledger_sent < records.size(); ++added) {
-    const Record& record = *records[backlog_.ledger_sent++];
+  const Ledger::Published& records = store_.ledger.published();
+  auto next = records.upper_bound(backlog_.ledger_sent);
+  for (int added = 0; added < kEntriesOfAKind && next != records.end(); ++added, ++next) {
+    backlog_.ledger_sent = next->first;
+    const Record& record = *next->second;
     if (record.kind == EntryKind::kFact) {
       inventory.add_facts()->ParseFromString(record.payload);
     } else {
       inventory.add_tombstones()->ParseFromString(record.payload);
     }
   }
-  if (backlog_.ledger_sent < records.size()) inventory.set_more(true);
+  if (next != records.end()) inventory.set_more(true);
 }
 
 void Reporter::add_holds(Inventory& inventory) {
@@ -165,7 +167,7 @@ os::Task<> Reporter::add_sessions(Inventory& inventory) {
 bool Reporter::has_urgent_news() const {
   const bool has_news = !backlog_.holds.empty() || backlog_.sessions_due;
   return backlog_.pressing || (has_news && period_ == kHeartbeat) ||
-         backlog_.ledger_sent < store_.ledger.published().size();
+         store_.ledger.has_published_after(backlog_.ledger_sent);
 }
 
 bool Reporter::is_backlog_stale() const {

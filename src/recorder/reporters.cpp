@@ -43,6 +43,7 @@ bool Reporters::heard(const os::Address& gateway, const protocol::Inventory::Rep
   if (whole && reply.caught_up() && !std::exchange(caught_up_, true)) {
     log::info("caught up on releases", "gateway", gateway);
   }
+  if (whole && reply.in_touch()) in_touch_at_ = host_.loop.now();
   store_.neighbours.offer(reply.neighbours());
   on_reply_(reply);
   const auto change = known_.hear(gateway, reply.gateways(), host_.loop.now());

@@ -23,6 +23,8 @@ class Reporters : Reporter::Owner {
 
   // A gateway has the full listing, and has sent the releases that were missed (rule 15).
   bool caught_up() const { return caught_up_; }
+  // When it was last told that it had missed no tombstone at all.
+  os::Time in_touch_at() const { return in_touch_at_; }
   bool draining() const { return !draining_.empty(); }
 
  private:
@@ -42,6 +44,7 @@ class Reporters : Reporter::Owner {
   std::map<os::Address, os::Address> reached_at_;  // By the name that a gateway gives itself.
   std::set<os::Address> draining_;                 // The gateways that say so.
   bool caught_up_;
+  os::Time in_touch_at_ = os::Time::min();
   std::map<os::Address, Reporter> reporters_;
 };
 

@@ -77,6 +77,7 @@ void check(const Caller& caller, const protocol::Keep& request) {
 
 // People release and edit through a gateway, which records who they are.
 void check(const Caller& caller, const protocol::Append& request) {
+  if (request.old()) caller.require(protocol::kServers, "repair");
   for (const format::Tombstone& tombstone : request.tombstones()) {
     check_mark(caller, MarkId(tombstone.mark()), request.session(), request.salt());
     if (tombstone.hold().empty()) {

@@ -59,14 +59,23 @@ os::Task<> Scrubber::make_pass() {
       uint64_t bytes = 0;
       for (const Place& place : batch) bytes += place.bytes;
       co_await store_.volume.verify(std::move(batch), Volume::Source::kDevice);
-      scrubbed_bytes_ += bytes;
-      hurry_bytes_ -= std::min(hurry_bytes_, bytes);
-      hurry_if_damaged();
-      const os::Duration pace = hurry_bytes_ > 0 ? kHurriedTimePerByte : kCalmTimePerByte;
-      co_await os::sleep(loop_, pace * static_cast<int64_t>(bytes));
+      co_await rest_after(bytes);
     }
   }
+  for (;;) {
+    const uint64_t bytes = co_await store_.ledger.archive.scrub();
+    if (bytes == 0) break;
+    co_await rest_after(bytes);
+  }
   co_await identity_.save();
+}
+
+os::Task<> Scrubber::rest_after(uint64_t bytes) {
+  scrubbed_bytes_ += bytes;
+  hurry_bytes_ -= std::min(hurry_bytes_, bytes);
+  hurry_if_damaged();
+  const os::Duration pace = hurry_bytes_ > 0 ? kHurriedTimePerByte : kCalmTimePerByte;
+  co_await os::sleep(loop_, pace * static_cast<int64_t>(bytes));
 }
 
 void Scrubber::hurry_if_damaged() {

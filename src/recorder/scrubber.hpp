@@ -20,6 +20,7 @@ class Scrubber {
   os::Task<> run();
   os::Task<> check_holds();
   os::Task<> make_pass();
+  os::Task<> rest_after(uint64_t bytes);
   void hurry_if_damaged();
 
   os::Loop& loop_;

@@ -13,9 +13,12 @@ using protocol::Keep;
 constexpr os::Duration kChorePeriod = 1s;
 // Longer than gateways leave a new recorder alone, or pause between rounds of balancing.
 constexpr os::Duration kSettlingTime = 5s;
-constexpr int kMostWaits = 8;  // To verify, make room and sync, with setbacks.
+constexpr int kMostWaits =
+    10;  // To consult the archive, verify, make room and sync, with setbacks.
 constexpr uint64_t kBulkBytes = 64 * limits::kKiB;
 constexpr uint64_t kMostUnsyncedBytes = 4 * limits::kMiB;
+// A repair brings old tombstones by the million. Past this many, they do not wait in memory.
+constexpr uint64_t kMostOldTombstones = 10'000;
 constexpr size_t kReviewsPerTurn = 1000;
 
 // How much of the share a hold must leave free. A window often shares its base and costs little,
@@ -37,19 +40,23 @@ struct Store::Attempt {
   std::vector<format::Object> objects;
   bool repair;
   uint64_t most_held_bytes;
+  uint64_t archive_generation = 0;  // The one that was consulted.
 };
 
-Store::Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, double mark_share)
+Store::Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, double mark_share,
+             os::Duration tombstone_recency)
     : volume(host, folder, budget_bytes),
       objects(volume),
       history(host.loop, volume, objects, changes),
-      ledger(volume, changes),
+      ledger(host, folder, volume, changes),
       holds(host.loop, volume, objects, changes),
       neighbours(host.loop, volume),
       reclaimer(host.loop, volume, history, changes),
       loop_(host.loop),
+      tombstone_recency_(tombstone_recency),
       share_bytes_(Budget(budget_bytes).share(mark_share)),
       repair_share_bytes_(Budget(budget_bytes).repair_share()),
+      archive_due_(host.loop),
       tasks_(host.loop) {}
 
 os::Task<> Store::open() {
@@ -59,6 +66,7 @@ os::Task<> Store::open() {
   reclaimer.start();
   settled_at_ = loop_.now() + kSettlingTime;
   tasks_.spawn(look_after());
+  tasks_.spawn(archive_tombstones());
 }
 
 os::Task<std::set<ObjectId>> Store::store(protocol::Store request) {
@@ -132,9 +140,13 @@ os::Task<Keep::Reply> Store::keep(Keep request) {
 
 // Anything may change during a wait, so each call looks at everything afresh. HELD is said only of
 // what is true at that instant.
-Store::Progress Store::advance(const Attempt& attempt) {
+Store::Progress Store::advance(Attempt& attempt) {
   const format::Hold& hold = attempt.hold;
   if (ledger.ends(MarkId(hold.mark().id()), HoldId(hold.id()))) return Keep::Reply::ENDED;
+  // A copy that is here would have been ended when its tombstone was recent.
+  if (attempt.archive_generation != ledger.archive.generation() &&
+      holds.find(HoldId(hold.id())) == nullptr)
+    return consult_archive(attempt);
   Copy& copy = holds.reserve(hold, attempt.payload);
   if (!admit(copy, attempt)) return Keep::Reply::SHARE_FULL;
 
@@ -165,6 +177,19 @@ Store::Progress Store::advance(const Attempt& attempt) {
   return Keep::Reply::HELD;
 }
 
+// A tombstone that ends the hold becomes recent again, and so reaches whoever still has a copy.
+os::Task<> Store::consult_archive(Attempt& attempt) {
+  attempt.archive_generation = ledger.archive.generation();
+  std::vector<MarkId> marks(1, MarkId(attempt.hold.mark().id()));
+  const Archive::Found found = co_await ledger.archive.find(std::move(marks));
+  protocol::Append ending;
+  for (const format::Tombstone& tombstone : found.tombstones()) {
+    if (tombstone.hold().empty() || tombstone.hold() == attempt.hold.id())
+      *ending.add_tombstones() = tombstone;
+  }
+  if (!ending.tombstones().empty()) co_await append(std::move(ending));
+}
+
 uint64_t Store::most_held_bytes(const Keep& request) const {
   if (!request.repair()) return share_bytes_ - kept_for_shortcuts(request.hold(), share_bytes_);
   if (request.up_to_percent() == 0) return repair_share_bytes_;
@@ -180,11 +205,14 @@ bool Store::admit(Copy& copy, const Attempt& attempt) {
 }
 
 os::Task<> Store::append(protocol::Append request) {
-  std::vector<const Record*> records;
-  for (const auto& tombstone : request.tombstones()) records.push_back(&ledger.add(tombstone));
-  for (const auto& fact : request.facts()) records.push_back(&ledger.add(fact));
+  std::vector<Ledger::Key> records;
+  for (const auto& tombstone : request.tombstones())
+    records.push_back(ledger.add(tombstone, request.old()));
+  for (const auto& fact : request.facts()) records.push_back(ledger.add(fact));
   co_await ledger.sync(std::move(records));
   publish_ledger();
+  if (request.old()) old_tombstones_ += request.tombstones_size();
+  if (old_tombstones_ >= kMostOldTombstones) archive_due_.notify();
 }
 
 // A copy ends at the instant its tombstone is published, so no gateway takes a release for a loss.
@@ -231,6 +259,19 @@ os::Task<> Store::look_after() {
     if (std::exchange(losses_reviewed, volume.lost_objects()) != volume.lost_objects()) {
       co_await review();
     }
+  }
+}
+
+os::Task<> Store::archive_tombstones() {
+  constexpr int kBatchesInRecency = 10;  // So that memory has a tenth more than it must, at most.
+  for (;;) {
+    co_await archive_due_.wait_for(tombstone_recency_ / kBatchesInRecency);
+    old_tombstones_ = 0;
+    os::Outcome<> done =
+        co_await os::attempt(ledger.archive_before(loop_.now() - tombstone_recency_));
+    if (!done) log::warning("could not archive tombstones", "why", done.error().what());
+    done = co_await os::attempt(ledger.archive.tidy());
+    if (!done) log::warning("could not merge files of tombstones", "why", done.error().what());
   }
 }
 

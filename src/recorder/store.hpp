@@ -17,7 +17,8 @@ namespace tickrec::recorder {
 // network. Requests must have passed check(). Each part depends only on those declared before it.
 class Store {
  public:
-  Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, double mark_share);
+  Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, double mark_share,
+        os::Duration tombstone_recency);
   // Reads the folder. Call it once, first. If it throws, start again with a new Store.
   os::Task<> open();
 
@@ -51,18 +52,23 @@ class Store {
   using Progress = std::variant<protocol::Keep::Reply::Answer, os::Task<>>;
   bool would_be_evicted_first(const protocol::Store& request) const;
   os::Task<> sync_streamed(std::span<const format::Object> latest);
-  Progress advance(const Attempt& attempt);
+  Progress advance(Attempt& attempt);
+  os::Task<> consult_archive(Attempt& attempt);
   uint64_t most_held_bytes(const protocol::Keep& request) const;
   bool admit(Copy& copy, const Attempt& attempt);
   void publish_ledger();
   os::Task<> look_after();
+  os::Task<> archive_tombstones();
 
   os::Loop& loop_;
+  os::Duration tombstone_recency_;
   uint64_t share_bytes_;
   uint64_t repair_share_bytes_;
   os::Time settled_at_;
   uint64_t streamed_bytes_ = 0;
-  uint64_t synced_bytes_ = 0;  // Of those, as far as is known.
+  uint64_t synced_bytes_ = 0;    // Of those, as far as is known.
+  uint64_t old_tombstones_ = 0;  // That have come since the last were archived.
+  os::Signal archive_due_;
   os::Scope tasks_;
 };
 

@@ -123,6 +123,21 @@ void Volume::reserve_for_ledger() {
   if (spare_bytes < budget_.ledger_segment_bytes() / 2) add_ledger_segment();
 }
 
+bool Volume::has_room_for_other_file(uint64_t bytes) const {
+  return used_bytes() + bytes <= budget_.for_streams();
+}
+
+void Volume::count_other_file(uint64_t bytes) {
+  folder_.used_bytes += bytes;
+  folder_.live_bytes += bytes;
+  peak_used_bytes_ = std::max(peak_used_bytes_, used_bytes());
+}
+
+void Volume::uncount_other_file(uint64_t bytes) {
+  folder_.used_bytes -= bytes;
+  folder_.live_bytes -= bytes;
+}
+
 os::Task<std::vector<std::optional<Bytes>>> Volume::read(std::vector<Place> places, Source source) {
   auto work = [readings = plan_readings(places), source] { return read_all(readings, source); };
   std::vector<std::optional<Bytes>> payloads =

@@ -40,6 +40,10 @@ class Volume {
   Place copy(const Segment& from, EntryKind kind, BytesView payload);
   // Keeps disk space allocated for tombstones, so that others filling the disk cannot block them.
   void reserve_for_ledger();
+  // For the folder's files that are no segments. They count as used, and as live.
+  bool has_room_for_other_file(uint64_t bytes) const;
+  void count_other_file(uint64_t bytes);
+  void uncount_other_file(uint64_t bytes);
 
   // Each payload, or nothing where it is damaged. What lives there is marked as verified or lost.
   os::Task<std::vector<std::optional<Bytes>>> read(std::vector<Place> places,

@@ -170,6 +170,7 @@ void Audit::check_usage() {
     const auto counted = [&](const char* name) {
       return counters.contains(name) && counters.at(name) > 0;
     };
+    if (recorder.usage().archive().bytes() > 0) referee_.reach("tombstones were archived");
     if (counted("evicted_bytes")) referee_.reach("evicted");
     if (counted("mended_holds")) referee_.reach("a damaged copy was mended");
   }

@@ -26,6 +26,7 @@ class Examiner {
   bool heard_all() const { return heard_all_; }
 
   Remains examine(const os::Address& recorder) {
+    read_tombstones(recorder);
     for (const MarkId& mark : std::set(marks_)) {
       protocol::ListHolds request;
       request.set_mark(mark.bytes());
@@ -39,14 +40,25 @@ class Examiner {
   }
 
  private:
-  protocol::Inventory::Reply hear(const protocol::Inventory& inventory) {
-    for (const format::Tombstone& tombstone : inventory.tombstones()) {
-      if (tombstone.hold().empty()) {
-        remains_.released.emplace(tombstone.mark());
-      } else {
-        remains_.withdrawn.emplace(tombstone.hold());
+  void read_tombstones(const os::Address& recorder) {
+    protocol::ListTombstones request;
+    request.set_first(MarkId().bytes());
+    request.set_last(Bytes(MarkId::kSize, '\xff'));
+    request.set_limit(protocol::kMostMarksAsked);
+    while (!request.first().empty()) {
+      const auto listed = process_.run(protocol::call(process_.host(), recorder, request, 10s));
+      for (const format::Tombstone& tombstone : listed.tombstones()) {
+        if (tombstone.hold().empty()) {
+          remains_.released.emplace(tombstone.mark());
+        } else {
+          remains_.withdrawn.emplace(tombstone.hold());
+        }
       }
+      request.set_first(listed.next());
     }
+  }
+
+  protocol::Inventory::Reply hear(const protocol::Inventory& inventory) {
     for (const protocol::HoldEntry& entry : inventory.holds()) {
       if (wanted_(HoldId(entry.hold().id()))) marks_.emplace(entry.hold().mark().id());
     }

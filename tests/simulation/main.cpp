@@ -20,6 +20,9 @@ int main(int argc, char** argv) {
       "--large", [&] { scenario = simulation::run_large_studio; }, "1,000 recorders");
   app.add_flag_callback(
       "--races", [&] { scenario = simulation::run_eviction_races; }, "Eviction overtakes marks");
+  app.add_flag_callback(
+      "--old", [&] { scenario = simulation::run_old_tombstones; },
+      "Tombstones leave memory after seconds");
   app.add_flag("--trace", trace, "Print every service's log, and each fault");
   CLI11_PARSE(app, argc, argv);
   log::set_level(trace ? log::Level::kDebug : log::Level::kOff);

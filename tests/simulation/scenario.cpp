@@ -219,6 +219,15 @@ Verdict run_eviction_races(uint64_t seed) {
   return Scenario(seed, shape, {.rounds = 2, .between_events = 2500ms, .races = true}).run();
 }
 
+Verdict run_old_tombstones(uint64_t seed) {
+  const auto shape = [](sim::SeededRandom& random) {
+    Shape forgetful = small_shape(random);
+    forgetful.tombstone_recency = 8s;
+    return forgetful;
+  };
+  return Scenario(seed, shape, {.rounds = 2, .between_events = 1200ms}).run();
+}
+
 Verdict run_large_studio(uint64_t seed) {
   const auto shape = [](sim::SeededRandom&) {
     return Shape{.recorder_machines = 1000,

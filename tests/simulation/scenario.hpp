@@ -11,6 +11,9 @@ Verdict run_small_studio(uint64_t seed);
 // The same, but many marks and widenings are overtaken by eviction, releases and re-runs.
 Verdict run_eviction_races(uint64_t seed);
 
+// The same, but tombstones are on disks alone after seconds, so that faults meet them there.
+Verdict run_old_tombstones(uint64_t seed);
+
 // One round with 1,000 recorders.
 Verdict run_large_studio(uint64_t seed);
 

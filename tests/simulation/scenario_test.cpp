@@ -42,6 +42,16 @@ TEST_F(Simulation, MarksThatEvictionOvertakesAreWholeOrSayWhatIsGone) {
   EXPECT_GT(repairs_overtaken, 0);
 }
 
+TEST_F(Simulation, TombstonesThatAreOnDisksAloneKeepEveryRule) {
+  uint64_t archived = 0;
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    Verdict verdict = run_old_tombstones(seed);
+    EXPECT_THAT(verdict.violations, IsEmpty()) << "see: tickrec-simulate --old --trace " << seed;
+    archived += verdict.reached["tombstones were archived"];
+  }
+  EXPECT_GT(archived, 0);
+}
+
 TEST_F(Simulation, ASeedRepeatsExactly) {
   const uint64_t fingerprint = run_small_studio(7).fingerprint;
   EXPECT_EQ(fingerprint, run_small_studio(7).fingerprint);

@@ -12,8 +12,10 @@ Studio::Studio(sim::Universe& in, const Shape& wanted) : universe(in), shape(wan
     gateway_addresses.push_back(machine + ":7400");
     gateways.push_back({machine, [this, number](sim::Process& process) {
                           booted[gateway_addresses[number]] = universe.now();
-                          const gateway::GatewayOptions options{.listen = gateway_addresses[number],
-                                                                .peers = gateway_addresses};
+                          const gateway::GatewayOptions options{
+                              .listen = gateway_addresses[number],
+                              .peers = gateway_addresses,
+                              .tombstone_recency = this->shape.tombstone_recency};
                           process.start<gateway::Gateway>(process.host(), options,
                                                           process.gatekeeper());
                         }});
@@ -37,7 +39,8 @@ void Studio::add_recorder(unsigned machine_number, unsigned port) {
       .gateways = gateway_addresses,
       .data = fmt::format("/recorder{}", port),
       .budget_bytes = shape.budget_bytes,
-      .mark_share = shape.mark_share};
+      .mark_share = shape.mark_share,
+      .tombstone_recency = shape.tombstone_recency};
   recorder_options[options.listen] = options;
   recorders.push_back({machine, [this, options](sim::Process& process) {
                          booted[options.listen] = universe.now();

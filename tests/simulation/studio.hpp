@@ -18,6 +18,7 @@ struct Shape {
   bool full_disks = false;  // Junk keeps arriving, so that eviction always has work.
   uint64_t budget_bytes = 1'000'000;
   double mark_share = 0.5;
+  os::Duration tombstone_recency = protocol::kTombstoneRecency;
 };
 
 // One process of the product, which can be killed and started again.

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "gateway/index.hpp"
+#include "os/host.hpp"
+
+namespace tickrec::gateway {
+
+// Reads every recorder's tombstones for a range of marks, as one list in order of mark. Its memory
+// does not depend on how many there are.
+class TombstoneScan {
+ public:
+  struct Entry {
+    format::Tombstone tombstone;
+    std::vector<RecorderId> holders;
+
+    bool is_release() const { return tombstone.hold().empty(); }
+  };
+
+  // A recorder that is silent, or fails, is waited for until that has lasted `patience`.
+  TombstoneScan(os::Host& host, const Index& index, const MarkId& first, const MarkId& last,
+                os::Duration patience = {});
+
+  // All the tombstones of the next marks, each mark's release first. There may be none.
+  os::Task<std::vector<Entry>> next();
+  // The mark with which next() goes on. Nothing, once all are read.
+  const std::optional<MarkId>& position() const { return position_; }
+  // Recorders whose part is missing, or may be.
+  unsigned unheard() const { return unheard_; }
+
+ private:
+  struct Source {
+    RecorderId recorder;
+    std::optional<MarkId> unread;  // Where its next page starts.
+    std::deque<format::Tombstone> read;
+  };
+
+  os::Task<> refill(Source& source);
+  os::Task<> read_page(Source& source, os::Address address);
+
+  os::Host& host_;
+  const Index& index_;
+  MarkId last_;
+  os::Duration patience_;
+  std::vector<Source> sources_;
+  std::optional<MarkId> position_;
+  unsigned unheard_ = 0;
+};
+
+inline MarkId last_mark_id() { return MarkId(Bytes(MarkId::kSize, '\xff')); }
+
+// These ask many recorders, but never crowd out the gateway's other calls.
+constexpr size_t kArchivesAskedAtOnce = 32;
+constexpr os::Duration kArchiveAnswerTime = std::chrono::seconds(3);
+
+}  // namespace tickrec::gateway
