@@ -39,6 +39,9 @@ function(tickrec_add_game name)
     target_link_options(${name} PRIVATE LINKER:--wrap=${symbol})
   endforeach()
 
+  # Lua's seed, as C and as C++: see src/game/runtime/services.cpp.
+  target_link_options(${name} PRIVATE LINKER:--wrap=luaS_hash,--wrap=_Z9luaS_hashPKcmj)
+
   if(ARG_ASSETS)
     _tickrec_embed_assets(${name} ${ARG_ASSETS})
   endif()

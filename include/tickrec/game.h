@@ -17,6 +17,7 @@ extern "C" {
 #endif
 
 #define TICKREC_GAME_INTERFACE 1
+#define TICKREC_HAS_RELOAD 1 /* Older headers have no tickrec_game::reload. */
 
 /* tickrec treats every kind alike. These have names so that its tools can print them. */
 enum tickrec_action_kind {
@@ -64,6 +65,11 @@ typedef struct tickrec_game {
   void (*save)(const void* state);
   void* (*load)(const void* saved, size_t size);
   void (*destroy)(void* state);
+
+  /* Optional. Called on a patched build that has just taken a recorded world over, once for each
+   * asset that the patch changes or adds. It puts the new script to use and leaves the game's state
+   * as it is. It returns 0 if it cannot, and the patch is then replayed from step 0. */
+  int (*reload)(void* state, const char* asset);
 } tickrec_game;
 
 __attribute__((visibility("default"))) extern const tickrec_game tickrec_game_definition;

@@ -5,6 +5,7 @@
 //     World(uint64_t seed, std::string_view config);
 //     void step(uint64_t number, tickrec::Actions actions);
 //     void draw() const;                                    // Optional.
+//     bool reload(std::string_view asset);                  // Optional: see tickrec_game::reload.
 //   };
 //   TICKREC_DESCRIBE(World, players, enemies);
 //   TICKREC_GAME(World, "my-game", 30);
@@ -118,6 +119,12 @@ constexpr tickrec_game define_game(const char* name, uint32_t steps_per_second) 
     static_assert(
         !requires(World& world) { world.draw(); },
         "make draw() const, or rename it if it is not for tickrec's web page");
+  }
+  // A function of that name that reloads a weapon has another signature.
+  if constexpr (requires { static_cast<bool (World::*)(std::string_view)>(&World::reload); }) {
+    game.reload = [](void* world, const char* asset) -> int {
+      return static_cast<World*>(world)->reload(std::string_view(asset));
+    };
   }
   if constexpr (requires(const World& world) { world.save(), World::load(std::string_view()); }) {
     game.save = [](const void* world) { static_cast<const World*>(world)->save(); };

@@ -11,12 +11,14 @@ tickrec_game read_definition(const elf::File& file) {
     fail(Cause::kInvalid, "the library is not a tickrec game: build it with tickrec_add_game()");
   }
   const elf::Symbol* symbol = file.symbol_named("tickrec_game_definition");
-  if (symbol == nullptr || file.from(symbol->address).size() < sizeof(tickrec_game)) {
+  if (symbol == nullptr || file.from(symbol->address).size() < offsetof(tickrec_game, reload)) {
     fail(
         Cause::kInvalid,
         "the library has no symbols, which a hand-over needs: strip it with --strip-debug at most");
   }
-  const auto game = ByteReader(file.from(symbol->address)).fixed<tickrec_game>();
+  // A build that was made with an older header lacks the last callbacks.
+  tickrec_game game{};
+  file.from(symbol->address).copy(reinterpret_cast<char*>(&game), std::min(symbol->size, sizeof game));
   if (game.interface_version != TICKREC_GAME_INTERFACE) {
     fail(Cause::kInvalid, "the game has interface version {}, and this tickrec runs version {}",
          game.interface_version, TICKREC_GAME_INTERFACE);
@@ -39,6 +41,7 @@ Definition::Definition(const elf::File& file) {
   steps_per_second = game.steps_per_second;
   schema = reinterpret_cast<uint64_t>(game.schema);
   draws = game.draw != nullptr;
+  reloads = game.reload != nullptr;
   owns_its_memory = game.save != nullptr;
 
   const elf::Segment& last = file.segments().back();

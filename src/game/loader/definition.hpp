@@ -14,6 +14,7 @@ struct Definition {
   uint32_t steps_per_second = 0;
   uint64_t schema = 0;  // The address of the root's tickrec_type, or 0.
   bool draws = false;
+  bool reloads = false;
   bool owns_its_memory = false;
   uint64_t globals_bytes = 0;  // In the world, from ingame::kGlobalsAddress.
   uint64_t initialised_globals_bytes = 0;

@@ -25,18 +25,20 @@ uint64_t heap_offset(const Definition& game) {
   return round_up(kPageBytes + game.globals_bytes + gap, kWorldGrainBytes);
 }
 
+void pass_input(std::string_view what, BytesView input) {
+  limits::check_bytes(what, input.size(), limits::kConfigBytes);
+  exchange().input_bytes = input.size();
+  *std::ranges::copy(input, exchange().input).out = '\0';
+}
+
 void lay_out_world(const Library& library, uint64_t world_bytes, BytesView config) {
-  limits::check_bytes("the config", config.size(), limits::kConfigBytes);
   TICKREC_ASSERT(world_bytes > heap_offset(library.definition()));
   world_header() = {.magic = WorldHeader::kMagic,
                     .heap_begin = kWorldAddress + heap_offset(library.definition()),
                     .heap_end = kWorldAddress + world_bytes};
   library.reset_globals();
-
-  Exchange& shared = exchange();
-  shared.step = 0;
-  shared.input_bytes = config.size();
-  *std::ranges::copy(config, shared.input).out = '\0';
+  exchange().step = 0;
+  pass_input("the config", config);
 }
 
 void pass_actions(BytesView packed) {
@@ -148,6 +150,12 @@ void Game::release(uint64_t address) { library_->call(Call::kRelease, address); 
 
 void Game::construct(uint64_t function, uint64_t first, uint64_t count) {
   library_->call(Call::kConstruct, function, first, count);
+}
+
+bool Game::reload(std::string_view asset) {
+  if (!library_->definition().reloads) return false;
+  pass_input("an asset's name", asset);
+  return library_->call(Call::kReload) != 0;
 }
 
 }  // namespace tickrec::game

@@ -54,6 +54,7 @@ void wipe_stack() {
 
 std::string occasion_of(Call call) {
   if (call == Call::kStep) return fmt::format("in step {}", exchange().step);
+  if (call == Call::kReload) return "while reloading an asset";
   if (call == Call::kDraw) return "while drawing";
   if (call == Call::kHeapBytes || call == Call::kCreate) return "while creating its world";
   return "while loading";

@@ -158,6 +158,9 @@ void carry_out(Exchange& call) {
       return release_in_world(reinterpret_cast<void*>(first));
     case Call::kConstruct:
       return reinterpret_cast<void (*)(uint64_t, uint64_t)>(first)(second, third);
+    case Call::kReload:
+      call.result = game.reload(state(), call.input) != 0;
+      return save();
   }
 }
 

@@ -21,6 +21,7 @@ enum class Call : uint32_t {
   kRelease,    // Arguments: the address.
   kConstruct,  // Arguments: the function, the first value and the count.
   kUnload,
+  kReload,  // The input is an asset's name. Only if the game has that callback.
 };
 
 // Precedes each outgoing message in the output.
