@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include <atomic>
 #include <mutex>
 #include <thread>
@@ -9,7 +11,7 @@
 #include "cli/table.hpp"
 #include "cli/target.hpp"
 #include "protocol/worker.pb.h"
-#include "rerun/checks/batch.hpp"
+#include "rerun/checks/junit.hpp"
 #include "rerun/file_recording.hpp"
 
 namespace tickrec::cli {
@@ -33,8 +35,9 @@ void add_exports_in(const fs::path& folder, std::vector<Case>& cases) {
 class Lane {
  public:
   // `cluster` is null if every case is a file. Marks go to `worker`, unless that is empty.
-  Lane(const rerun::Trial& trial, const protocol::Settings* cluster, os::Address worker)
-      : trial_(trial), worker_(std::move(worker)) {
+  Lane(const rerun::Trial& trial, std::optional<uint64_t> from, const protocol::Settings* cluster,
+       os::Address worker)
+      : trial_(trial), from_(from), worker_(std::move(worker)) {
     if (cluster == nullptr) return;
     real_.emplace(cluster->credentials);
     gateways_.emplace(real_->host(), cluster->gateways);
@@ -63,28 +66,31 @@ class Lane {
     } else {
       recording = rerun::ClusterRecording::of_mark({*real_, *gateways_}, name);
     }
-    trial.steps = recording->steps({});
-    const rerun::Report report = rerun::run_trial(*recording, trial);
-    Json json = to_json(report);
-    json["text"] = to_text(report);
-    return json;
+    trial.steps = recording->steps({.from = from_});
+    return rerun::full_report(*recording, std::move(trial));
   }
 
-  // Nothing if the worker is down or busy.
+  // Nothing if the worker is down or busy, or of a version that judges proofs without excluding
+  // luck.
   std::optional<Json> ask_worker(const std::string& mark) {
     protocol::Query query;
     query.set_mark(mark);
     query.set_view("report");
     if (trial_.check) (*query.mutable_params())["check"] = trial_.check->lua;
+    if (from_) (*query.mutable_params())["from"] = std::to_string(*from_);
+    (*query.mutable_params())["ignore"] = fmt::to_string(fmt::join(trial_.ignored_paths, ","));
     if (trial_.patched) query.set_body(*trial_.patched);
     limits::check_bytes("a build for a worker", query.ByteSizeLong(), limits::kMessageBytes);
     auto reply = real_->run(os::attempt(
         protocol::call(real_->host(), worker_, query, kWorkerTimeout, os::Lane::kBulk)));
     if (!reply && reply.error().cause() == Cause::kUnavailable) return std::nullopt;
-    return Json::parse(reply->body());
+    Json report = Json::parse(reply->body());
+    if (!report.contains("from_step_0")) return std::nullopt;
+    return report;
   }
 
   const rerun::Trial& trial_;
+  const std::optional<uint64_t> from_;
   const os::Address worker_;
   std::optional<os::RealHost> real_;
   std::optional<protocol::Gateways> gateways_;
@@ -93,7 +99,7 @@ class Lane {
 Exit exit_for(const std::vector<Case>& cases) {
   const auto failed = std::ranges::find(cases, kFailed, &Case::outcome);
   if (failed != cases.end()) return failed->has_check ? Exit::kCheckFailed : Exit::kDiffers;
-  return count(cases, kError) == 0 && count(cases, kPassed) > 0 ? Exit::kOk : Exit::kSkip;
+  return count(cases, kPassed) == cases.size() ? Exit::kOk : Exit::kSkip;
 }
 
 struct Batch {
@@ -103,6 +109,8 @@ struct Batch {
   std::string build;
   std::string check;
   std::string junit;
+  std::optional<uint64_t> from;
+  std::vector<std::string> ignored_paths;
   std::optional<uint64_t> jobs;
   bool on_workers = false;
 
@@ -112,6 +120,8 @@ struct Batch {
                        "The library to test (default: each one's recorded build)");
     arguments.optional("--check", check,
                        "A Lua file (default: NAME.lua beside NAME.tickrec, if any)");
+    arguments.optional("--from", from, "The first step of every case, such as 0");
+    declare_ignored_paths(arguments, ignored_paths);
     arguments.optional("--junit", junit, "Also write the results to this file, as JUnit XML");
     arguments.optional("--jobs", jobs,
                        "Re-runs at once (default: one for each core or worker's slot)");
@@ -167,14 +177,14 @@ struct Batch {
     std::mutex printing;
     size_t finished = 0;
     const auto work = [&](const os::Address& worker) {
-      Lane lane(trial, cluster, worker);
+      Lane lane(trial, from, cluster, worker);
       for (size_t index = next++; index < cases.size(); index = next++) {
         Case& one = cases[index];
         lane.run(one);
         const std::lock_guard lock(printing);
         Context::progress("");
         if (!context.json()) {
-          fmt::print("{:<8}{}  {}\n", name_of(one.outcome), printable(one.name), one.summary);
+          fmt::print("{:<7} {}  {}\n", name_of(one.outcome), printable(one.name), one.summary);
         }
         Context::progress(fmt::format("{} of {} done", ++finished, cases.size()));
       }
@@ -187,11 +197,12 @@ struct Batch {
 
   Exit run(Context& context) const {
     context.exit_on_error = Exit::kSkip;  // `git bisect run` would blame the commit for any other.
-    rerun::Trial trial;
+    rerun::Trial trial{.ignored_paths = ignored_paths, .first_step_is_chosen = from.has_value()};
     if (!build.empty()) trial.patched = read_build(build);
     if (!check.empty()) trial.check = rerun::CheckSource::read(check);
     if (trial.check) const rerun::Check compiles(*trial.check);
     std::vector<Case> cases = list_cases(context);
+    trial.jobs = std::max<size_t>(job_count(jobs) / cases.size(), 1);
     run_cases(context, trial, cases);
 
     Context::progress("");
@@ -199,8 +210,8 @@ struct Batch {
     if (context.json()) {
       Context::print(rerun::to_json(cases));
     } else {
-      fmt::print("{} passed, {} failed, {} never exercised, {} could not be run.\n",
-                 count(cases, kPassed), count(cases, kFailed), count(cases, kSkipped),
+      fmt::print("{} passed, {} failed, {} inconclusive, {} could not be run.\n",
+                 count(cases, kPassed), count(cases, kFailed), count(cases, kInconclusive),
                  count(cases, kError));
     }
     return exit_for(cases);

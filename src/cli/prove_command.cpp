@@ -1,13 +1,17 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/target.hpp"
-#include "rerun/patch/proof.hpp"
 
 namespace tickrec::cli {
 namespace {
 
-using rerun::Proof;
 using rerun::Verdict;
+
+Exit exit_for(Verdict verdict) {
+  if (verdict == Verdict::kProved) return Exit::kOk;
+  if (verdict == Verdict::kDiverged) return Exit::kDiffers;
+  return verdict == Verdict::kInconclusive ? Exit::kInconclusive : Exit::kCheckFailed;
+}
 
 struct Prove {
   Target target;
@@ -18,34 +22,31 @@ struct Prove {
     target.declare_with_steps(arguments);
     arguments.required("--build", build, "The patched library");
     arguments.optional("--check", check, "A Lua file that describes the bug; a crash needs none");
+    declare_ignored_paths(arguments, target.ignored_paths);
   }
 
   Exit run(Context& context) const {
     const auto recording = target.open(context);
-    const rerun::Report report =
-        rerun::run_trial(*recording, target.trial(*recording, build, check));
-    const Proof proof = rerun::judge_fix(report, recording->with_lead_up(report.steps).first);
-    const bool proved = proof.verdict == Verdict::kProved;
-
-    if (context.json()) {
-      Json json = to_json(report);
-      json["comparison"] = json["verdict"];
-      json["verdict"] = name_of(proof.verdict);
-      json["explanation"] = proof.explanation;
-      Context::progress("");
-      Context::print(json);
-    } else {
+    rerun::Trial trial = target.trial(*recording, build, check);
+    trial.prove = true;
+    const rerun::Report report = rerun::run_trial(*recording, trial);
+    const rerun::Proof& proof = report.proof.value();
+    if (!context.json()) {
       print(context, report);
-      fmt::print("{}: {}\n", proved ? "Proved" : "Not proved", proof.explanation);
+      return exit_for(proof.verdict);
     }
-    if (proof.verdict == Verdict::kDiverged) return Exit::kDiffers;
-    if (proof.verdict == Verdict::kInconclusive) return Exit::kInconclusive;
-    return proved ? Exit::kOk : Exit::kCheckFailed;
+    Json json = to_json(report);
+    json["comparison"] = json["verdict"];
+    json.update(Json(json["proof"]));
+    if (proof.verdict == Verdict::kInconclusive) json["reason"] = proof.explanation;
+    Context::progress("");
+    Context::print(json);
+    return exit_for(proof.verdict);
   }
 };
 
 const Registered<Prove> kProve(Topic::kReruns, "prove",
-                               "Show that a check fails on the original and passes on a patch",
+                               "Show that a patch fixes a bug, and not by luck",
                                "tickrec prove 3fa9c2 --build build/ashfall.so --check damage.lua");
 
 }  // namespace

@@ -1,8 +1,10 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <iostream>
 
 #include "base/text.hpp"
+#include "cli/mark_choice.hpp"
 #include "cli/target.hpp"
 #include "rerun/serving.hpp"
 #include "sdk/room/resume.hpp"
@@ -15,13 +17,26 @@ using rerun::Verdict;
 
 Exit exit_for(const Report& report) {
   const Verdict verdict = report.verdict();
-  if (verdict == Verdict::kInconclusive) return Exit::kInconclusive;
+  if ((report.proof ? report.proof->verdict : verdict) == Verdict::kInconclusive)
+    return Exit::kInconclusive;
   const bool finished = verdict == Verdict::kIdentical || verdict == Verdict::kDiffers;
   const auto& check = report.subject().check;
   if (finished && check && check->outcome() != rerun::CheckResult::Outcome::kPassed) {
     return Exit::kCheckFailed;
   }
   return verdict == Verdict::kIdentical ? Exit::kOk : Exit::kDiffers;
+}
+
+// Even with --build, since the recorded world's pointers can lead a patched build anywhere.
+void ask_whether_to_trust() {
+  constexpr std::string_view kRisk =
+      "this recording came from a file, and the server would run its build outside the sandbox, "
+      "with your files and settings";
+  if (isatty(STDIN_FILENO) != 1)
+    fail(Cause::kRefused, "{}. If you trust where it came from, add --trust", kRisk);
+  fmt::print(stderr, "Take care: {}.\nType 'yes' if you trust where it came from: ", kRisk);
+  std::string answer;
+  if (!std::getline(std::cin, answer) || answer != "yes") fail(Cause::kRefused, "nothing was run");
 }
 
 struct Rerun {
@@ -32,18 +47,38 @@ struct Rerun {
   bool full_hash = false;
   bool serve = false;
   bool take_over = false;
+  bool trust = false;
   std::vector<std::string> server;
 
   void declare(Arguments& arguments) {
     target.declare_with_steps(arguments);
     arguments.optional("--build", build, "A patched library, to compare with the recorded one");
     arguments.optional("--check", check, "A Lua file with a condition to test at every step");
+    declare_ignored_paths(arguments, target.ignored_paths);
     arguments.flag("--hashes", hashes, "With --json, list the hash of every step");
     arguments.flag("--full-hash", full_hash, "With --json, hash the last step from scratch too");
     arguments.flag("--serve", serve,
                    "Replay the steps in SERVER, outside the sandbox, for clients to watch");
     arguments.flag("--take-over", take_over, "Let clients of SERVER play on, as a new session");
+    arguments.flag("--trust", trust, "Serve a file's or an imported mark's build without asking");
     arguments.optional("SERVER", server, "After --, the game's server and its arguments");
+  }
+
+  // A file can claim to be anything. So can the session that an import brought in.
+  bool may_be_a_strangers(Context& context, const rerun::Recording& recording) const {
+    const auto is_import = [](const format::MarkInfo& mark) {
+      return mark.origin() == format::MarkInfo::IMPORT;
+    };
+    if (names_a_file(target.name) || (recording.mark() != nullptr && is_import(*recording.mark())))
+      return true;
+    // Only the session's own room makes these.
+    if (recording.mark() != nullptr && !recording.mark()->salt().empty()) return false;
+    protocol::MarkFilter filter;
+    filter.set_session(to_hex(recording.session().id()));
+    for (int state = 0; state < protocol::MarkSummary::State_ARRAYSIZE; ++state)
+      filter.add_states(static_cast<protocol::MarkSummary::State>(state));
+    return std::ranges::any_of(search_marks(context, filter).marks(), is_import,
+                               &protocol::MarkSummary::mark);
   }
 
   // A watcher sees the window and what follows it. A take-over starts at the marked step.
@@ -65,14 +100,25 @@ struct Rerun {
     return last > start ? StepRange{start, last} : StepRange{std::min(window.first, start), start};
   }
 
-  [[noreturn]] void become_server(Context& context, rerun::Recording& recording,
-                                  rerun::Trial trial) const {
+  // Returns only if a patch cannot be served.
+  Exit become_server(Context& context, rerun::Recording& recording, rerun::Trial trial) const {
+    if (!trust && may_be_a_strangers(context, recording)) ask_whether_to_trust();
     const StepRange window = std::exchange(trial.steps, steps_to_serve(recording, trial.steps));
     rerun::Trial tried = trial;
     if (take_over) tried.steps = steps_to_try(recording, window, trial.steps.first);
-    fmt::print(stderr, "{}", rerun::vouch_for_patch(recording, std::move(tried)));
+    const rerun::PatchedStart start = rerun::vouch_for_patch(recording, std::move(tried));
+    Context::progress("");
+    if (start.doubt) {
+      fmt::print(stderr, "Inconclusive: {}\n{}\n", start.doubt->reason, start.doubt->advice);
+      return Exit::kInconclusive;
+    }
+    fmt::print(stderr, "{}", start.notes);
     const auto serving = take_over ? rerun::Serving::kTakeOver : rerun::Serving::kWatch;
-    setenv(room::kResumeVariable, rerun::prepare_resume(recording, trial, serving).c_str(), 1);
+    setenv(room::kResumeVariable,
+           rerun::prepare_resume(recording, trial,
+                                 start.step == Step(0) ? start.step : trial.steps.first, serving)
+               .c_str(),
+           1);
     if (context.flags().contains("config"))
       setenv("TICKREC_CONFIG", context.settings().file.c_str(), 1);
     fmt::print(stderr, "{} {} in {}, outside the sandbox\n",
@@ -101,8 +147,9 @@ struct Rerun {
     const rerun::Laps laps = rerun::Laps::since_process_start();
     const auto recording = target.open(context);
     rerun::Trial trial = target.trial(*recording, build, check);
-    if (!server.empty()) become_server(context, *recording, std::move(trial));
+    if (!server.empty()) return become_server(context, *recording, std::move(trial));
     trial.finish_original = trial.check || hashes || full_hash;
+    trial.prove = trial.check.has_value();
     trial.laps = laps;
     trial.list_hashes = hashes;
     trial.hash_from_scratch = full_hash;

@@ -49,11 +49,20 @@ rerun::PlayerOptions Target::player() const {
 
 rerun::Trial Target::trial(rerun::Recording& recording, const std::string& build_path,
                            const std::string& check_path) const {
-  rerun::Trial trial{
-      .steps = recording.steps(choice), .player = player(), .progress = progress_line()};
+  rerun::Trial trial{.steps = recording.steps(choice),
+                     .ignored_paths = ignored_paths,
+                     .first_step_is_chosen = choice.from || choice.step,
+                     .jobs = job_count({}),
+                     .player = player(),
+                     .progress = progress_line()};
   if (!build_path.empty()) trial.patched = read_build(build_path);
   if (!check_path.empty()) trial.check = rerun::CheckSource::read(check_path);
   return trial;
+}
+
+void declare_ignored_paths(Arguments& arguments, std::vector<std::string>& paths) {
+  arguments.optional("--ignore", paths,
+                     "A path to leave out when the builds are compared; may repeat");
 }
 
 bool is_hex(const std::string& name) {

@@ -16,6 +16,7 @@ struct Target {
   rerun::StepChoice choice;
   std::string step_timeout = "10s";
   bool game_output = false;
+  std::vector<std::string> ignored_paths;
 
   // Call one of these before declaring other positional arguments.
   void declare_with_step(Arguments& arguments);
@@ -28,6 +29,7 @@ struct Target {
                      const std::string& check_path) const;
 };
 
+void declare_ignored_paths(Arguments& arguments, std::vector<std::string>& paths);
 // Whether it could be the start of an id.
 bool is_hex(const std::string& name);
 bool names_a_file(const std::string& name);

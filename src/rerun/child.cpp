@@ -10,6 +10,7 @@
 #include "rerun/absent_chunks.hpp"
 #include "rerun/changed_lines.hpp"
 #include "rerun/channel.hpp"
+#include "rerun/patch/assets.hpp"
 #include "rerun/player.pb.h"
 #include "rerun/sandbox.hpp"
 #include "rerun/watched_world.hpp"
@@ -136,10 +137,24 @@ class Child {
     start_from_file(hand_over_->world_bytes(original_world_->view()), StateHash{});
     find_changes();
     const auto changed_pages = [this] { return find_changes(); };
-    for (const auto& text : hand_over_->apply(original_world_->view(), *game_, changed_pages)) {
-      answer_.add_notes(text);
-    }
+    const auto outcome = hand_over_->carry_out(original_world_->view(), *game_, changed_pages);
+    for (const std::string& note : outcome.notes) answer_.add_notes(note);
+    for (const std::string& doubt : outcome.doubts) answer_.add_doubts(doubt);
+    answer_.set_needs_control(outcome.needs_control);
     for (const uint32_t page : hand_over_->pointing_pages()) answer_.add_pointing_pages(page);
+    if (outcome.doubts.empty()) reload_assets();
+  }
+
+  // The world may have been made from an asset, and only the game knows what to do about that.
+  void reload_assets() {
+    for (const ChangedAsset& asset : changed_assets(*original_, *patched_)) {
+      if (game_->reload(asset.name)) {
+        answer_.add_notes(fmt::format("the asset {} was reloaded", asset.name));
+      } else if (!asset.is_new) {
+        answer_.add_doubts(
+            fmt::format("it changes the asset {}, which the game does not reload", asset.name));
+      }
+    }
   }
 
   // From here on the game's writes are its own.

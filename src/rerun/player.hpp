@@ -17,6 +17,13 @@ struct PlayerOptions {
   // environment too, as it would have a server's.
   bool sandboxed = true;
   std::map<std::string, std::string> environment;  // All that a sandboxed child has.
+
+  // For a run of which the user sees only the outcome.
+  PlayerOptions silent() const {
+    PlayerOptions options = *this;
+    options.show_output = false;
+    return options;
+  }
 };
 
 // A sandboxed child process that runs one build. Nothing that the game does can harm this process.

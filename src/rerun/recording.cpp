@@ -164,6 +164,11 @@ format::WindowPlan Recording::plan(StepRange steps) {
        plan.runnable ? fmt::format(". Try --from {}", plan.runnable->first) : "");
 }
 
+bool Recording::reaches(StepRange steps) {
+  return format::plan_window(pieces_, steps).whole() ||
+         format::plan_window(pieces_around(steps), steps).whole();
+}
+
 StepRange Recording::runnable_end_of(StepRange steps) {
   const auto runnable = format::plan_window(pieces_around(steps), steps).runnable;
   return runnable ? *runnable : plan(steps).asked;

@@ -47,6 +47,8 @@ class Recording {
   // How to re-run all of `steps`. Throws kRefused and names the steps if there is a gap, and
   // kUnavailable if what is lacking may only be out of reach.
   format::WindowPlan plan(StepRange steps);
+  // Whether plan() would succeed.
+  bool reaches(StepRange steps);
   // As much of the end of `steps` as can be re-run. Throws as plan() does if that is nothing.
   StepRange runnable_end_of(StepRange steps);
 

@@ -22,7 +22,8 @@ Replay::Replay(Recording& recording, StepRange steps, const ReplayOptions& optio
       options_(options),
       player_(std::make_unique<Player>(options.player, session_.world_bytes())),
       patched_player_(patched != nullptr ? start_patched(*patched) : nullptr),
-      opening_(open_steps(recording, steps_to_open(recording, steps, options), options.debug_info,
+      opening_(open_steps(recording, steps_to_open(recording, steps, options),
+                          options.watch ? format::DebugInfo::kWith : options.debug_info,
                           player_->file(), options.restoring)),
       step_(opening_.step),
       ordered_(step_) {
@@ -44,15 +45,40 @@ Replay::Replay(const format::SessionInfo& session, Snapshot snapshot, Step last,
       opening_{snapshot.step, snapshot.world.file_hash, std::move(snapshot.library),
                std::move(snapshot.tape)},
       overwrites_(std::move(snapshot.world.overwrites)),
+      program_(std::move(snapshot.program)),
       step_(opening_.step),
       ordered_(step_) {
-  TICKREC_ASSERT(options.wait_at_first_step);
+  TICKREC_ASSERT(options.wait_at_first_step || overwrites_.empty());
   WatchedWorld& world = player_->world();
   world.leave_file(snapshot.world.file->view().size());
   start();
   // The game is given these pages only if it comes to play, by advance_like().
   for (const Order& pages : overwrites_) world.apply(pages);
   answer_.set_hash(static_cast<uint64_t>(snapshot.hash));
+}
+
+Replay::Replay(const format::SessionInfo& session, NewRoom room, Step last,
+               const ReplayOptions& options, const Bytes* patched)
+    : session_(session),
+      seed_(room.seed),
+      steps_{Step(0), last},
+      options_(options),
+      player_(std::make_unique<Player>(options.player, session_.world_bytes())),
+      patched_player_(patched != nullptr ? start_patched(*patched) : nullptr),
+      opening_{Step(0), {}, std::move(room.library), std::move(room.tape)},
+      program_(std::move(room.program)) {
+  player_->load(opening_.library);
+  create();
+}
+
+void Replay::create() {
+  constexpr std::string_view kOccasion = "while creating its world";
+  player_->send(order_for(Order::MEASURE, step_));
+  player_->file().clear(player_->receive(kOccasion).world_bytes());
+  player_->send(order_for(Order::CREATE, step_));
+  run_ahead();
+  answer_ = player_->receive(kOccasion);
+  was_played_ = true;
 }
 
 void Replay::start() {
@@ -85,6 +111,7 @@ void Replay::check_the_rest_in_time() {
 
 Replay::Replay(Replay& original, Bytes library)
     : session_(original.session_),
+      seed_(original.seed_),
       steps_(original.steps_),
       options_(original.options_),
       player_(std::move(original.patched_player_)),
@@ -104,33 +131,34 @@ std::unique_ptr<Player> Replay::start_patched(const Bytes& library) const {
   return player;
 }
 
-std::vector<std::string> Replay::take_over(Replay& original) {
+types::HandOver::Outcome Replay::take_over(Replay& original) {
   TICKREC_ASSERT(original.options_.watch && original.step_ == step_);
   if (const std::string& name = program().definition().name;
       name != original.program().definition().name) {
     fail(Cause::kInvalid, "the build is of the game '{}', and the recording is of '{}'",
          printable(name), printable(original.program().definition().name));
   }
-  const bool creates = !takes_over();
-  const char* const occasion = creates ? "while creating its world" : "while taking the world over";
   original.player_->world().leave_file(original.player_->file().view().size(),
                                        StateHash{original.answer_.hash()});
-
-  for (const Order& pages : original.overwrites_) player_->send(pages);
-  player_->send(order_for(creates ? Order::MEASURE : Order::MEASURE_HAND_OVER, step_));
-  const uint64_t size = player_->receive(occasion).world_bytes();
-  creates ? player_->file().clear(size) : player_->world().leave_file(size);
-  player_->send(order_for(creates ? Order::CREATE : Order::HAND_OVER, step_));
-  run_ahead();
-  answer_ = player_->receive(occasion);
-  was_played_ = creates || original.was_played_;
-  if (!creates) {
-    answer_.set_messages(original.answer_.messages());
-    answer_.set_digest(original.answer_.digest());
+  if (!takes_over()) {
+    create();
+    return {};
   }
-  std::vector<std::string> notes;
-  for (const Bytes& note : answer_.notes()) notes.push_back(printable(note));
-  return notes;
+
+  constexpr std::string_view kOccasion = "while taking the world over";
+  for (const Order& pages : original.overwrites_) player_->send(pages);
+  player_->send(order_for(Order::MEASURE_HAND_OVER, step_));
+  player_->world().leave_file(player_->receive(kOccasion).world_bytes());
+  player_->send(order_for(Order::HAND_OVER, step_));
+  run_ahead();
+  answer_ = player_->receive(kOccasion);
+  was_played_ = original.was_played_;
+  answer_.set_messages(original.answer_.messages());
+  answer_.set_digest(original.answer_.digest());
+  types::HandOver::Outcome outcome{.needs_control = answer_.needs_control()};
+  for (const Bytes& note : answer_.notes()) outcome.notes.push_back(printable(note));
+  for (const Bytes& doubt : answer_.doubts()) outcome.doubts.push_back(printable(doubt));
+  return outcome;
 }
 
 Snapshot Replay::snapshot(Step step) const {
@@ -140,7 +168,7 @@ Snapshot Replay::snapshot(Step step) const {
   SavedWorld saved = world.save();
   if (step != step_) world.undo_step();
   const StateHash hash = step == step_ ? StateHash{answer_.hash()} : previous_hash_;
-  return {step, hash, std::move(saved), opening_.library, opening_.tape};
+  return {step, hash, std::move(saved), opening_.library, opening_.tape, program_};
 }
 
 Order Replay::order_for(Order::Kind kind, Step step) const {
@@ -148,11 +176,11 @@ Order Replay::order_for(Order::Kind kind, Step step) const {
   order.set_kind(kind);
   order.set_step(step.number());
   if (kind == Order::MEASURE || kind == Order::CREATE) {
-    order.set_seed(session_.seed());
+    order.set_seed(seed_);
     order.set_config(session_.config());
   }
   if (step >= steps_.first) {
-    order.set_with_hash(true);
+    order.set_with_hash(options_.verify || options_.watch);
     order.set_with_world(options_.watch);
     order.set_with_shapes(options_.draw);
   }
@@ -243,7 +271,7 @@ Sight Replay::sight() {
 }
 
 const types::Program& Replay::program() const {
-  if (!program_) program_.emplace(opening_.library);
+  if (!program_) program_ = std::make_shared<types::Program>(opening_.library);
   return *program_;
 }
 

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "game/types/world_view.hpp"
+#include "game/types/hand_over.hpp"
 #include "rerun/inspection.hpp"
 #include "rerun/opening.hpp"
 #include "rerun/patch/mimic.hpp"
@@ -18,20 +18,30 @@ struct ReplayOptions {
       false;  // Starts a step early if it can, so as to have that one's messages.
   bool wait_at_first_step = false;  // The game runs no further until go_on().
   bool verify = true;               // Compares every step with the log. Never for a patched build.
-  format::DebugInfo debug_info = format::DebugInfo::kWithout;
+  bool hands_over_step_0 = false;   // Otherwise a patched build that starts there makes its world.
+  format::DebugInfo debug_info = format::DebugInfo::kWithout;  // A watched world always has it.
   // On demand only if nothing is watched. Any call may then throw Pager::Failed, and a game that
   // gives an absent chunk to the system, or handles SIGSEGV itself, may diverge.
   Restoring restoring = Restoring::kWhole;
   std::optional<Control> control;  // If the patched build is a control's.
 };
 
-// The original build's world at one step, from which it can be played again.
+// A build's world at one step, from which it can be played again.
 struct Snapshot {
   Step step;
   StateHash hash{};
   SavedWorld world;
   Bytes library;
   Tape tape;
+  std::shared_ptr<const types::Program> program;  // Of the library, if it has been read already.
+};
+
+// A room that a build is to open with the session's config.
+struct NewRoom {
+  uint64_t seed = 0;
+  Bytes library;
+  Tape tape;  // From step 0.
+  std::shared_ptr<const types::Program> program;
 };
 
 // One build moving forwards through a recording. The game runs ahead in its own process while the
@@ -45,15 +55,18 @@ class Replay {
   // With `patched`, that build's process gets ready meanwhile, for the next constructor.
   Replay(Recording& recording, StepRange steps, const ReplayOptions& options,
          const Bytes* patched = nullptr);
-  // The same, from a snapshot's step, at which it must wait, to `last`.
+  // The same, from a snapshot's step to `last`. If that has overwrites, it must wait there.
   Replay(const format::SessionInfo& session, Snapshot snapshot, Step last,
          const ReplayOptions& options, const Bytes* patched);
+  // The same, from a world that the build creates. Throws kRefused if it cannot.
+  Replay(const format::SessionInfo& session, NewRoom room, Step last, const ReplayOptions& options,
+         const Bytes* patched);
   // The patched build that `original` was given. Call take_over() next.
   Replay(Replay& original, Bytes library);
 
   // Starts from the world of `original`, which is watched and has caught up; from step 0 it makes
-  // its own. Returns notes on what was carried over. Throws kRefused if that cannot be done.
-  std::vector<std::string> take_over(Replay& original);
+  // its own. Throws kRefused if that cannot be done.
+  types::HandOver::Outcome take_over(Replay& original);
   // Of an original that has been taken over from: at this step, or the one before if it was played.
   Snapshot snapshot(Step step) const;
 
@@ -92,7 +105,8 @@ class Replay {
  private:
   std::unique_ptr<Player> start_patched(const Bytes& library) const;
   void start();
-  bool takes_over() const { return steps_.first != Step(0); }
+  void create();
+  bool takes_over() const { return steps_.first != Step(0) || options_.hands_over_step_0; }
   Order order_for(Order::Kind kind, Step step) const;
   void run_ahead();
   void order_steps();
@@ -102,13 +116,14 @@ class Replay {
   void check_the_rest_in_time();
 
   const format::SessionInfo& session_;
+  uint64_t seed_ = session_.seed();
   const StepRange steps_;
   ReplayOptions options_;
   std::unique_ptr<Player> player_;
   std::unique_ptr<Player> patched_player_;  // Until the patched build's replay takes it.
   Opening opening_;
   std::vector<Order> overwrites_;
-  mutable std::optional<types::Program> program_;
+  mutable std::shared_ptr<const types::Program> program_;
   Step step_;
   Step ordered_;  // The last step that the game was told to run.
   Answer answer_;

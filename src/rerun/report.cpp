@@ -2,8 +2,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "game/types/hand_over.hpp"
-
 namespace tickrec::rerun {
 namespace {
 
@@ -41,6 +39,12 @@ Json to_json(const Side& side) {
   return json;
 }
 
+Json to_json(const Proof& proof) {
+  return {{"verdict", name_of(proof.verdict)},
+          {"explanation", proof.explanation},
+          {"advice", proof.advice.empty() ? Json() : Json(proof.advice)}};
+}
+
 std::string list_fields(const StepDifference& difference, std::string_view first,
                         std::string_view second) {
   std::string text;
@@ -50,8 +54,6 @@ std::string list_fields(const StepDifference& difference, std::string_view first
   }
   return difference.more_fields ? text + "  and more\n" : text;
 }
-
-bool is_doubt(const std::string& note) { return note.find(types::kDoubt) != std::string::npos; }
 
 std::string verdict_line(const Report& report) {
   switch (report.verdict()) {
@@ -69,7 +71,7 @@ std::string verdict_line(const Report& report) {
       break;
   }
   if (report.patched) {
-    return fmt::format("No difference in described values or messages, in {}.\n", report.steps);
+    return fmt::format("No difference in state or messages, in {}.\n", report.steps);
   }
   uint64_t verified = report.steps.count();
   for (const StepRange steps : report.unverified.ranges()) verified -= steps.count();
@@ -94,15 +96,7 @@ std::string patch_lines(const Report& report) {
     if (report.patched->stop) text += fmt::format("It first differs at step {}:\n", first->step);
     text += list_fields(*first, "original", "patched");
   }
-  const auto& undescribed = report.first_undescribed_difference;
-  if (undescribed &&
-      (!report.first_difference || undescribed->step < report.first_difference->step)) {
-    text += fmt::format(
-        "Memory that the schema does not describe differs from step {}, which the order of "
-        "allocation alone can cause:\n{}",
-        undescribed->step, list_fields(*undescribed, "original", "patched"));
-  }
-  return text + caveat_lines(report);
+  return text + hand_over_lines(report);
 }
 
 std::string check_lines(const Side& side, std::string_view whose) {
@@ -112,7 +106,37 @@ std::string check_lines(const Side& side, std::string_view whose) {
   return text;
 }
 
+std::string proof_lines(const Proof& proof) {
+  const char* const heading = proof.verdict == Verdict::kProved         ? "Proved"
+                              : proof.verdict == Verdict::kInconclusive ? "Inconclusive"
+                                                                        : "Not proved";
+  return fmt::format("{}: {}{}{}\n", heading, proof.explanation, proof.advice.empty() ? "" : " ",
+                     proof.advice);
+}
+
+std::string findings(const Report& report) {
+  std::string text;
+  if (report.patched) text += patch_lines(report);
+  if (report.original.stop) {
+    text += fmt::format("The recorded build {}, which the live room never finished either.\n",
+                        report.original.stop->how);
+  }
+  text += unverified_lines(report.unverified);
+  if (report.outlived_live_room) {
+    text +=
+        "The live room died in a step that the re-run finished, so the cause lies outside the "
+        "game.\n";
+  }
+  text += check_lines(report.original, "original");
+  return report.patched ? text + check_lines(*report.patched, "patch") : text;
+}
+
 }  // namespace
+
+std::optional<Step> Report::first_departure() const {
+  if (first_difference) return first_difference->step;
+  return patched && patched->stop ? std::optional(patched->stop->step) : std::nullopt;
+}
 
 Verdict Report::verdict() const {
   if (original.stop && original.stop->kind == Stop::Kind::kDiverged) return Verdict::kDiverged;
@@ -141,11 +165,11 @@ Json to_json(const StepSet& steps) {
   return pairs;
 }
 
-std::string caveat_lines(const Report& report) {
+std::string hand_over_lines(const Report& report) {
   std::string text;
-  for (const std::string& note : report.hand_over_notes) {
-    if (!is_doubt(note)) text += "Carried over: " + note + "\n";
-  }
+  if (report.from_step_0)
+    text = fmt::format("Replayed from step 0, because {}\n", *report.from_step_0);
+  for (const std::string& note : report.hand_over_notes) text += "Carried over: " + note + "\n";
   for (const std::string& part : report.not_compared) text += "Not compared: " + part + "\n";
   return text;
 }
@@ -171,7 +195,8 @@ Json to_json(const Report& report) {
             {"difference_from_live", to_json(report.from_live, "live", "rerun")},
             {"patched", report.patched ? to_json(*report.patched) : Json()},
             {"first_difference", to_json(report.first_difference)},
-            {"first_undescribed_difference", to_json(report.first_undescribed_difference)},
+            {"from_step_0", report.from_step_0 ? Json(*report.from_step_0) : Json()},
+            {"proof", report.proof ? to_json(*report.proof) : Json()},
             {"carried_over", report.hand_over_notes},
             {"not_compared", report.not_compared},
             {"times_ms", report.laps.json()}};
@@ -182,32 +207,13 @@ Json to_json(const Report& report) {
   return json;
 }
 
-std::optional<std::string> refusal_for(const std::vector<std::string>& hand_over_notes) {
-  std::string doubts;
-  for (const std::string& note : hand_over_notes) {
-    if (is_doubt(note)) doubts += "\n  " + note;
-  }
-  if (doubts.empty()) return std::nullopt;
-  return "the hand-over is in doubt. With --from 0 the patched build makes a world of its own." +
-         doubts;
-}
-
 std::string to_text(const Report& report) {
-  std::string text = verdict_line(report);
-  if (report.verdict() == Verdict::kDiverged) return text + divergence_lines(report);
-  if (report.patched) text += patch_lines(report);
-  if (report.original.stop) {
-    text += fmt::format("The recorded build {}, which the live room never finished either.\n",
-                        report.original.stop->how);
-  }
-  text += unverified_lines(report.unverified);
-  if (report.outlived_live_room) {
-    text +=
-        "The live room died in a step that the re-run finished, so the cause lies outside the "
-        "game.\n";
-  }
-  text += check_lines(report.original, "original");
-  return report.patched ? text + check_lines(*report.patched, "patch") : text;
+  const std::string verdict = verdict_line(report);
+  // What the builds did in a doubtful run would only be taken for an answer.
+  if (report.verdict() == Verdict::kInconclusive) return verdict;
+  return verdict +
+         (report.verdict() == Verdict::kDiverged ? divergence_lines(report) : findings(report)) +
+         (report.proof ? proof_lines(*report.proof) : "");
 }
 
 }  // namespace tickrec::rerun

@@ -27,6 +27,13 @@ struct Side {
   std::optional<CheckResult> check;
 };
 
+// Whether a patch fixes a bug.
+struct Proof {
+  Verdict verdict;
+  std::string explanation;  // Whole sentences, as the advice is.
+  std::string advice;
+};
+
 // The result of a re-run.
 struct Report {
   SessionId session;
@@ -46,29 +53,30 @@ struct Report {
   std::vector<std::string> hand_over_notes;
   std::optional<Doubt> doubt;  // It makes the verdict inconclusive, whatever the builds did.
   std::optional<StepDifference> first_difference;
-  std::optional<StepDifference> first_undescribed_difference;
-  std::vector<std::string> not_compared;
+  std::vector<std::string> not_compared;   // What only one build has, and what the user ignores.
+  std::optional<std::string> from_step_0;  // Why the patch was replayed from there, unasked.
+  std::optional<Proof> proof;
 
   Laps laps;
 
+  // Of the comparison.
   Verdict verdict() const;
+  // The first step in which the patched build differed or stopped.
+  std::optional<Step> first_departure() const;
   // The patched build if there is one.
   const Side& subject() const { return patched ? *patched : original; }
 };
-
-// Why a hand-over with these notes is refused, and the way out. Nothing if none is a doubt.
-std::optional<std::string> refusal_for(const std::vector<std::string>& hand_over_notes);
 
 std::string_view name_of(CheckResult::Outcome outcome);
 
 // docs/reruns.md lists the keys.
 Json to_json(const Report& report);
-// Whole lines, safe for a terminal. The first is the verdict.
+// Whole lines, safe for a terminal. The first is the verdict, and the last any proof's.
 std::string to_text(const Report& report);
 // Pairs of first and last step.
 Json to_json(const StepSet& steps);
-// What the hand-over did, and what was not compared.
-std::string caveat_lines(const Report& report);
+// How the patch came by its world, and what only one build has.
+std::string hand_over_lines(const Report& report);
 // A line for each run of steps that the live room left unhashed (rule 9).
 std::string unverified_lines(const StepSet& unverified);
 // "failed first at step 9: ...", "passed ..." or "was never exercised".

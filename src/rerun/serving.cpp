@@ -17,18 +17,15 @@ std::string leave_in_memory(const char* name, BytesView content) {
 
 }  // namespace
 
-std::string prepare_resume(Recording& recording, const Trial& trial, Serving serving) {
-  Replay original(recording, trial.steps,
-                  {.player = trial.player,
-                   .watch = true,
-                   .wait_at_first_step = true,
-                   .debug_info = format::DebugInfo::kWith},
+std::string prepare_resume(Recording& recording, const Trial& trial, Step start, Serving serving) {
+  Replay original(recording, {start, trial.steps.last},
+                  {.player = trial.player, .watch = true, .wait_at_first_step = true},
                   trial.patched ? &*trial.patched : nullptr);
   original.catch_up();
   std::optional<Replay> patched;
   if (trial.patched) {
-    const auto refusal = refusal_for(patched.emplace(original, *trial.patched).take_over(original));
-    if (refusal) fail(Cause::kRefused, "{}", *refusal);
+    patched.emplace(original, *trial.patched).take_over(original);
+    for (patched->go_on(); patched->step() < trial.steps.first;) patched->advance();
   }
   const Replay& restored = patched ? *patched : original;
 
@@ -41,7 +38,7 @@ std::string prepare_resume(Recording& recording, const Trial& trial, Serving ser
                           .config = session.config(),
                           .map_name = session.map(),
                           .take_over = serving == Serving::kTakeOver};
-  Tape tape = original.tape();
+  Tape tape = restored.tape();
   for (Step step = point.step + 1; !point.take_over && step <= trial.steps.last; ++step) {
     point.replay.push_back(tape.at(step));
     if (patched) point.replay.back().hash.reset();

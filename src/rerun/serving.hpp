@@ -13,7 +13,8 @@ enum class Serving : uint8_t {
 };
 
 // Restores the first of the trial's steps, with its patched build if it has one, into memory files
-// that outlive an exec. Returns the value for room::kResumeVariable.
-std::string prepare_resume(Recording& recording, const Trial& trial, Serving serving);
+// that outlive an exec. `start` is vouch_for_patch()'s. Returns the value for
+// room::kResumeVariable.
+std::string prepare_resume(Recording& recording, const Trial& trial, Step start, Serving serving);
 
 }  // namespace tickrec::rerun

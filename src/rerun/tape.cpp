@@ -21,6 +21,9 @@ Tape::Tape(Recording& recording, const format::WindowPlan& plan)
   }
 }
 
+Tape::Tape(std::deque<StepRecord> records)
+    : reader_(records.back().step + 1), records_(std::move(records)) {}
+
 std::vector<protocol::Wanted> Tape::next_wanted() const {
   std::vector<protocol::Wanted> wanted;
   uint64_t bytes = 0;

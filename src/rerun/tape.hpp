@@ -16,6 +16,8 @@ using Objects = std::map<ObjectId, format::Object>;
 class Tape {
  public:
   Tape(Recording& recording, const format::WindowPlan& plan);
+  // Of steps that no room has played. They follow each other.
+  explicit Tape(std::deque<StepRecord> records);
 
   // The next stretch of the log, for a caller that fetches it along with something else.
   std::vector<protocol::Wanted> next_wanted() const;
@@ -27,7 +29,7 @@ class Tape {
   void forget_before(Step step);
 
  private:
-  Recording* recording_;
+  Recording* recording_ = nullptr;
   std::deque<format::Piece> unread_;
   format::LogReader reader_;
   std::deque<StepRecord> records_;

@@ -16,25 +16,22 @@ void xor_page(char* __restrict into, const char* __restrict other) {
 }  // namespace
 
 Timeline::Timeline(Recording& recording, const Trial& trial) : first_(trial.steps.first) {
-  vouch_for_patch(recording, trial);
-  const auto debug_info = trial.patched ? format::DebugInfo::kWith : format::DebugInfo::kWithout;
+  const PatchedStart start = vouch_for_patch(recording, trial);
+  if (start.doubt) fail(Cause::kRefused, "{} {}", start.doubt->reason, start.doubt->advice);
   std::optional<Replay> original;
-  original.emplace(recording, trial.steps,
-                   ReplayOptions{.player = trial.player,
-                                 .watch = true,
-                                 .draw = true,
-                                 .play_first_step = true,
-                                 .debug_info = debug_info},
-                   trial.patched ? &*trial.patched : nullptr);
+  original.emplace(
+      recording, StepRange{start.step, trial.steps.last},
+      ReplayOptions{.player = trial.player, .watch = true, .draw = true, .play_first_step = true},
+      trial.patched ? &*trial.patched : nullptr);
   original->catch_up();
   if (!trial.patched) {
     play(*original, trial.progress);
     return;
   }
   Replay patched(*original, *trial.patched);
-  if (const auto refusal = refusal_for(patched.take_over(*original)))
-    fail(Cause::kRefused, "{}", *refusal);
+  patched.take_over(*original);
   original.reset();
+  while (patched.step() < first_) patched.advance();
   play(patched, trial.progress);
 }
 

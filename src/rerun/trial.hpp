@@ -16,6 +16,10 @@ struct Trial {
   StepRange steps;
   std::optional<Bytes> patched;  // A library to run beside the original.
   std::optional<CheckSource> check;
+  std::vector<std::string> ignored_paths;  // Left out when the builds are compared.
+  bool prove = false;                      // Judges whether the patch fixes the bug.
+  bool first_step_is_chosen = false;       // By the user, so that a proof keeps to it.
+  unsigned jobs = 1;                       // How many of a proof's plays may run at once.
   bool stop_at_failed_check = false;
   bool finish_original = true;  // If not, it ends at the first difference.
   bool shown = false;           // Someone will look at the patched world, at any of the steps.
@@ -27,13 +31,20 @@ struct Trial {
 };
 
 // Re-runs the steps with the recorded build and compares each with the live room's. A patched build
-// takes the world over at the first of them, and is compared with the original by value. A lone
-// step is played by both, from the step before it.
+// is compared with the original by value, from the first of them or, if it must be, from step 0. A
+// lone step is played by both, from the step before it.
 // Throws if the steps cannot be re-run. What a game does is reported instead.
 Report run_trial(Recording& recording, const Trial& trial);
 
-// For whoever is about to show the patched build's world at these steps. Throws kRefused if its
-// hand-over is in doubt, and otherwise returns a report's lines on what that leaves open.
-std::string vouch_for_patch(Recording& recording, Trial trial);
+// Whether the session is kept from its start to `last`, and that is short enough to play unasked.
+bool can_replay_from_step_0(Recording& recording, Step last);
+
+// Where a patched build must start, so that its world can be shown at some steps.
+struct PatchedStart {
+  Step step;                   // The first of them, or step 0.
+  std::string notes;           // A report's lines on how it comes by its world.
+  std::optional<Doubt> doubt;  // If so, it must not be shown.
+};
+PatchedStart vouch_for_patch(Recording& recording, Trial trial);
 
 }  // namespace tickrec::rerun

@@ -1,12 +1,13 @@
 #include "worker/views.hpp"
 
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "base/json.hpp"
 #include "base/text.hpp"
 #include "game/loader/definition.hpp"
 #include "protocol/gateway.pb.h"
-#include "rerun/patch/proof.hpp"
+#include "rerun/checks/batch.hpp"
 #include "worker/frames.hpp"
 
 namespace tickrec::worker {
@@ -17,6 +18,8 @@ using rerun::Timeline;
 
 constexpr uint64_t kMostValues = 100'000;
 constexpr size_t kMostChanges = 10'000;
+// More than its slot, since someone is waiting and other slots are mostly idle.
+constexpr unsigned kJobsForAProof = 4;
 
 std::string text(const Query& query, const std::string& name) {
   const auto found = query.params().find(name);
@@ -29,16 +32,18 @@ std::optional<uint64_t> number(const Query& query, const std::string& name) {
   return parse_whole_number(digits, name);
 }
 
+std::vector<std::string> ignored_paths(const Query& query) {
+  std::vector<std::string> paths;
+  std::istringstream list(text(query, "ignore"));
+  for (std::string path; std::getline(list, path, ',');) paths.push_back(path);
+  return paths;
+}
+
 std::string report_view(const Query& query, rerun::Recording& recording, rerun::Trial trial) {
   if (const std::string lua = text(query, "check"); !lua.empty()) trial.check = {"check", lua};
-  const rerun::Report report = rerun::run_trial(recording, trial);
-  Json json = to_json(report);
-  json["text"] = to_text(report);
-  if (trial.patched && (trial.check || report.original.stop)) {
-    const rerun::Proof proof = rerun::judge_fix(report, recording.with_lead_up(report.steps).first);
-    json["proof"] = {{"verdict", name_of(proof.verdict)}, {"explanation", proof.explanation}};
-  }
-  return to_line(json);
+  trial.first_step_is_chosen = number(query, "from").has_value();
+  trial.jobs = kJobsForAProof;
+  return to_line(rerun::full_report(recording, std::move(trial)));
 }
 
 std::string inspect_view(const Query& query, Timeline& timeline) {
@@ -119,10 +124,12 @@ std::string Views::answer(const Query& query, const Bench& bench) {
     if (!located) located = rerun::ClusterRecording::of_mark(bench.cluster, query.mark());
     return *located;
   };
-  rerun::Trial trial{.steps = choice.from && choice.to && !mark.has_release()
-                                  ? StepRange{Step(*choice.from), Step(*choice.to)}
-                                  : recording().steps(choice),
-                     .progress = bench.progress};
+  rerun::Trial trial;
+  trial.steps = choice.from && choice.to && !mark.has_release()
+                    ? StepRange{Step(*choice.from), Step(*choice.to)}
+                    : recording().steps(choice);
+  trial.ignored_paths = ignored_paths(query);
+  trial.progress = bench.progress;
   const std::string build = choose_build(query, trial);
 
   Json common{{"build", build.empty() ? Json() : Json(build)}};
@@ -130,9 +137,9 @@ std::string Views::answer(const Query& query, const Bench& bench) {
     return with_members(report_view(query, recording(), std::move(trial)), common);
 
   Recent<Played>& recent = trial.steps.count() == 1 ? single_steps_ : timelines_;
-  const auto played = recent.find_or_keep(
-      fmt::format("{} {} {}", to_hex(mark.mark().session()), trial.steps, build),
-      std::make_shared<Played>());
+  const auto played = recent.find_or_keep(fmt::format("{} {} {} {}", to_hex(mark.mark().session()),
+                                                      trial.steps, build, text(query, "ignore")),
+                                          std::make_shared<Played>());
   const std::lock_guard lock(played->mutex);
   if (!played->timeline) played->timeline.emplace(recording(), trial);
   Timeline& timeline = *played->timeline;

@@ -50,16 +50,26 @@ class Desk:
     def json(self, *arguments, code=OK):
         return json.loads(self.tickrec(*arguments, "--json", code=code).stdout)
 
+    def why_not_handed_over(self, file, patch, *flags):
+        """The reason that a re-run gives for replaying the patch from step 0."""
+        report = self.json("rerun", file, "--build", patch, *flags, code=None)
+        assert report["first_step"] == 0 and report["from_step_0"], report
+        return report["from_step_0"]
+
     def write(self, name, text):
         (self.folder / name).write_text(text)
         return self.folder / name
 
-    def record(self, quirk="", game=build("original")):
+    def record(self, quirk="", game=build("original"), steps=200):
         folder = self.folder / f"room{len(list(self.folder.glob('room*')))}"
-        done = run(BIN / "duel-server", game, quirk, folder, env=self.env, code=None)
+        done = run(BIN / "duel-server", game, quirk, folder, steps, env=self.env, code=None)
         assert (done.returncode != 0) == (quirk == "crash"), done.stderr
         recording = read_output(done.stdout)
         recording.file, = wait_until(lambda: list(folder.glob("*.tickrec")), "the file is there")
         wait_until(lambda: self.tickrec("export", recording.file, "-o", folder / "probe",
                                         code=None).returncode == OK, "the file has a mark")
         return recording
+
+    def record_late(self, quirk="", game=build("original")):
+        """A mark that is too late in its session for a patch to be replayed from step 0 unasked."""
+        return self.record(quirk, game, steps=20 * 60 * 30 + 200).file

@@ -14,7 +14,7 @@ BUILD = Path(os.environ.get("TICKREC_TEST_BUILD", SOURCE / "build")).resolve()
 BIN = BUILD / "bin"
 PATIENCE_S = 120  # Only ends a hung test: no test asserts a speed.
 
-OK, DIFFERS, COULD_NOT_RUN, REFUSED, CHECK_FAILED = range(5)
+OK, DIFFERS, COULD_NOT_RUN, REFUSED, CHECK_FAILED, INCONCLUSIVE = range(6)
 CANNOT_BE_TESTED = 125
 
 

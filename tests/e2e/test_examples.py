@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from harness import DIFFERS, REFUSED, SOURCE, run
+from harness import DIFFERS, SOURCE, run
 from studio import COMPILERS, Studio
 
 # glibc then behaves as on a processor from before 2011.
@@ -54,7 +54,7 @@ def test_every_example_reruns_exactly_and_through_patches(studio):
     assert "players[0].second.score" in json.dumps(report["first_difference"])
 
 
-def test_a_patch_to_a_lua_game_is_refused_only_if_a_table_has_addresses_for_keys(studio):
+def test_a_patch_to_a_lua_game_starts_from_step_0_only_if_a_table_has_addresses_for_keys(studio):
     scripted = studio.source / "scripted/scripted.cpp"
     plain = scripted.read_text()
     keyed = plain.replace("lua_settop(lua, 0);", """for (const char& key : kKeys) {
@@ -66,14 +66,14 @@ def test_a_patch_to_a_lua_game_is_refused_only_if_a_table_has_addresses_for_keys
         lua_pop(lua, 1);
       }
       cpSpaceStep(""").replace("struct Ball {", "const char kKeys[9]{}; struct Ball {")
-    for source, code in ((keyed, REFUSED), (plain, DIFFERS)):
+    for source in (keyed, plain):
         scripted.write_text(source)
         studio.build("build", "-O2", "scripted")
         session = studio.record("scripted")
         scripted.write_text(source.replace("1.0 / kStepsPerSecond", "2.0 / kStepsPerSecond"))
         studio.build("moved", "-O0", "scripted")
-        assert "control" in studio.rerun(session, "--build", "moved/scripted.so",
-                                         code=code)["times_ms"]
+        report = studio.rerun(session, "--build", "moved/scripted.so", code=DIFFERS)
+        assert bool(report["from_step_0"]) == (source is keyed), report
     scripted.write_text(plain)
 
 

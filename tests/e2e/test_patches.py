@@ -1,10 +1,15 @@
 """Everyday patches. A re-run from step 0 needs no hand-over, so it tells what each really does."""
 import pytest
 
-from duel import Desk, build
-from harness import BUILD, DIFFERS, OK, REFUSED
+from duel import Desk
+from harness import BUILD, DIFFERS, OK
 
 GAMES = BUILD / "tests" / "games"
+
+
+def why_not_handed_over(report):
+    reason, = (line for line in report.splitlines() if line.startswith("Replayed from step 0, "))
+    return reason
 
 
 @pytest.fixture(scope="module")
@@ -47,8 +52,8 @@ def test_a_constant_in_an_unnamed_enum_can_be_tuned(rerun):
     ("reordered_captures", "what a lambda of that function captures"),
     ("reference_captures", "what a lambda of that function captures"),
     ("new_reference", "g_first_laps points into another copy")])
-def test_a_patch_that_would_misread_the_world_is_refused(rerun, variant, words):
-    assert words in rerun(variant, code=REFUSED)
+def test_a_patch_that_would_misread_the_world_is_not_handed_it(rerun, variant, words):
+    assert words in why_not_handed_over(rerun(variant, code=None))
 
 
 @pytest.mark.parametrize("variant, words", [
@@ -57,19 +62,16 @@ def test_a_patch_that_would_misread_the_world_is_refused(rerun, variant, words):
     ("new_alias", "kGate points into another copy"),
     ("new_row", "moves rows of sentry::kRanges"),
     ("new_table", "One that meant the end of that"),
-    ("wider_id", "widens, such as target"),
+    ("wider_id", "target: original 255, patched 65535"),
     ("new_first_value", "g_stunned_steps has the patch's first value")])
 def test_a_difference_that_may_be_the_hand_overs_has_its_cause_named(rerun, variant, words):
     assert words in rerun(variant, code=None)
 
 
-@pytest.mark.parametrize("variant, words", [
-    ("tuned_static", "Not compared: what the original had set up by step 100"),
-    ("edited_text", 'as they were, such as "who goes there"')])
-def test_a_change_that_comes_too_late_to_take_effect_is_pointed_out(rerun, variant, words):
-    truth = rerun(variant, "--from", 0, code=DIFFERS)
-    assert "first changes step 150" in truth and words not in truth
-    assert words in rerun(variant, code=OK)
+@pytest.mark.parametrize("variant", ["tuned_static"])
+def test_a_change_that_a_hand_over_would_come_too_late_for_takes_effect(rerun, variant):
+    truth = rerun(variant, "--from", 0, code=DIFFERS).splitlines()[0]
+    assert rerun(variant, code=DIFFERS).splitlines()[0] == truth
 
 
 @pytest.fixture(scope="module")
@@ -105,19 +107,14 @@ def test_a_functions_own_enum_class_may_be_renumbered_and_is_named(patch_of):
     ("tailor", "globals_field", "Receipt changed ('tip' is new), and no described field leads"),
     ("tailor", "kept_local_enum", "stitch::Turn changed"),
     ("miser", "reordered_part", "Coins changed")])
-def test_a_changed_type_that_would_misread_the_world_is_refused(patch_of, game, variant, words):
-    assert words in patch_of(game, variant, code=REFUSED)
+def test_a_changed_type_that_would_misread_the_world_is_not_handed_it(patch_of, game, variant, words):
+    assert words in why_not_handed_over(patch_of(game, variant, code=None))
 
 
 def test_saved_state_that_is_not_described_is_not_taken_on_trust(desk):
     file = desk.record("", GAMES / "saver_original.so").file
     patch = ["--build", GAMES / "saver_reordered_tail.so"]
     desk.tickrec("rerun", file, *patch, "--from", 0)
-    assert "Odds changed" in desk.tickrec("rerun", file, *patch, code=REFUSED).stderr
+    assert "Odds changed" in desk.why_not_handed_over(file, patch[1])
     report = desk.tickrec("rerun", file, "--build", GAMES / "saver_new_row.so", code=None).stdout
     assert "what save writes" in report and "moves rows of saver::kWeights" in report
-
-
-def test_a_proof_without_a_check_says_if_the_patch_may_only_have_missed_the_crash(desk):
-    proof = desk.json("prove", desk.record("crash").file, "--build", build("fixed"))
-    assert "plays differently from step 112" in proof["explanation"]

@@ -1,11 +1,13 @@
 """Checks, and the commands that use them: find, prove and batch."""
+import functools
 import shutil
 from xml.etree import ElementTree
 
 import pytest
 
 from duel import DAMAGE_CHECK, SHIELD_CHECK, Desk, build
-from harness import BUILD, CANNOT_BE_TESTED, CHECK_FAILED, COULD_NOT_RUN, DIFFERS, OK, REFUSED
+from harness import (BUILD, CANNOT_BE_TESTED, CHECK_FAILED, COULD_NOT_RUN, DIFFERS, INCONCLUSIVE,
+                     OK)
 
 GAMES = BUILD / "tests" / "games"
 
@@ -43,7 +45,7 @@ def test_a_proof_that_starts_too_late_says_how_to_start_earlier(desk, room, chec
     assert "already" in done.stdout and "--from 0" in done.stdout
 
 
-def test_a_fix_for_a_crash_needs_no_check(desk):
+def test_a_crash_is_shown_and_needs_a_check_only_if_its_cause_comes_earlier(desk):
     room = desk.record("crash")
     assert desk.json("rerun", room.file)["original"]["stop"]["step"] == 170
     seen = desk.json("inspect", room.file, "luck")
@@ -53,22 +55,32 @@ def test_a_fix_for_a_crash_needs_no_check(desk):
     assert 'step 170, which never finished:\n  input from client 1: "hit 2"' in desk.tickrec(
         "inspect", room.file).stdout
     assert desk.json("inspect", room.file, "--step", 168)["unfinished"] is None
-    assert desk.json("prove", room.file, "--build", build("fixed"))["verdict"] == "proved"
+    fix = ["prove", room.file, "--build", build("fixed")]
+    assert "plays differently from step 112" in desk.json(*fix, code=INCONCLUSIVE)["reason"]
+    assert desk.json(*fix, "--check", desk.write("cause.lua", SHIELD_CHECK))["verdict"] == "proved"
+    assert desk.json("prove", room.file, "--build", build("calm"))["verdict"] == "proved"
     assert desk.json("prove", room.file, "--build", build("talkative"),
                      code=CHECK_FAILED)["verdict"] == "crashed"
 
 
-def test_a_doubtful_hand_over_is_refused_until_the_patch_starts_at_step_0(desk):
+@pytest.fixture(scope="module")
+def late_mark(tmp_path_factory):
+    """A hoarder's room of the given way, marked long after its start."""
+    desk = Desk(tmp_path_factory.mktemp("desk"))
+    return functools.cache(lambda way: desk.record_late(way, GAMES / "hoarder_original.so"))
+
+
+def test_a_doubtful_hand_over_is_inconclusive_unless_the_patch_can_start_at_step_0(desk, late_mark):
     patch = ["--build", GAMES / "hoarder_unoptimised.so"]
-    file = desk.record("high tag", GAMES / "hoarder_original.so").file
+    file = late_mark("high tag")
     for command in ("rerun", "prove"):
-        report = desk.json(command, file, *patch, code=REFUSED)
-        assert report["verdict"] == "refused"
-        assert "appraise" in report["error"] and "--from 0" in report["error"]
-    assert "agreed in steps 100 to 200" in desk.tickrec("rerun", file, *patch, code=REFUSED).stdout
-    assert desk.json("batch", file, *patch, code=CANNOT_BE_TESTED)["errors"] == 1
-    desk.tickrec("rerun", file, *patch, "--serve", "--", "true", code=REFUSED)
-    assert desk.json("rerun", file, *patch, "--from", 0)["verdict"] == "identical"
+        report = desk.json(command, file, *patch, code=INCONCLUSIVE)
+        assert report["verdict"] == "inconclusive"
+        assert "appraise" in report["reason"] and "--from 0" in report["advice"]
+    assert desk.json("batch", file, *patch, code=CANNOT_BE_TESTED)["inconclusive"] == 1
+    desk.tickrec("rerun", file, *patch, "--serve", "--trust", "--", "true", code=INCONCLUSIVE)
+    file = desk.record("high tag", GAMES / "hoarder_original.so").file
+    assert "appraise" in desk.why_not_handed_over(file, patch[1])
 
 
 @pytest.mark.parametrize("way, variant", [
@@ -77,30 +89,24 @@ def test_a_doubtful_hand_over_is_refused_until_the_patch_starts_at_step_0(desk):
     ("constant offset", "generous"), ("global offset", "generous")])
 def test_a_patch_is_not_blamed_for_an_address_that_its_hand_over_cannot_see(desk, way, variant):
     file = desk.record(way, GAMES / "hoarder_original.so").file
-    patch = ["--build", GAMES / f"hoarder_{variant}.so", "--to", 155]
-    assert desk.json("rerun", file, *patch, "--from", 0)["verdict"] == "identical"
-    error = desk.json("rerun", file, *patch, code=REFUSED)["error"]
-    assert "With no patch" in error and "step 150" in error
+    report = desk.json("rerun", file, "--build", GAMES / f"hoarder_{variant}.so", "--to", 155,
+                       code=None)
+    assert report["from_step_0"] and report["verdict"] in ("identical", "inconclusive"), report
 
 
-@pytest.mark.parametrize("flags", [["--serve"], ["--take-over"], ["--take-over", "--step", 140]])
-def test_a_patched_world_is_not_served_if_its_control_fails(desk, flags):
+@pytest.mark.parametrize("flags", [["--serve"], ["--take-over"]])
+def test_a_patched_world_is_not_served_if_its_control_fails(desk, late_mark, flags):
     def serve(way, code):
-        file = desk.record(way, GAMES / "hoarder_original.so").file
-        return desk.tickrec("rerun", file, "--build", GAMES / "hoarder_generous.so", *flags,
-                            "--", "true", code=code).stderr
-    assert "With no patch" in serve("hash", REFUSED)
-    assert "only the patch's new code" in serve("lambda", OK)
+        return desk.tickrec("rerun", late_mark(way), "--build", GAMES / "hoarder_generous.so",
+                            *flags, "--trust", "--", "true", code=code).stderr
+    assert "With no patch" in serve("hash", INCONCLUSIVE)
+    assert "outside the sandbox" in serve("lambda", OK)
 
 
-def test_offsets_into_a_struct_that_the_patch_reshapes_are_refused_or_named(desk):
+def test_offsets_into_a_struct_that_the_patch_reshapes_are_not_handed_over(desk):
     file = desk.record("", GAMES / "hoarder_tween.so").file
-    refusal = desk.tickrec("rerun", file, "--build", GAMES / "hoarder_tween_new_field.so",
-                           code=REFUSED).stderr
-    assert "Tween::field holds a pointer to a member" in refusal
-    file = desk.record("", GAMES / "hoarder_original.so").file
-    assert "offsetof" in desk.tickrec("rerun", file, "--build",
-                                      GAMES / "hoarder_new_field.so").stdout
+    assert "Tween::field holds a pointer to a member" in desk.why_not_handed_over(
+        file, GAMES / "hoarder_tween_new_field.so")
 
 
 @pytest.fixture(scope="module")
@@ -108,33 +114,31 @@ def workshop(tmp_path_factory):
     return Desk(tmp_path_factory.mktemp("desk")).record("", GAMES / "tinkerer_original.so").file
 
 
-@pytest.mark.parametrize("variant, code, words", [
-    ("new_virtual", REFUSED, "World::measure holds a pointer to a member"),
-    ("new_field", REFUSED, "Nail that it looks after changed"),
-    ("first_row", REFUSED, "kSizes, and the patch adds or removes rows"),
-    ("swapped_rows", REFUSED, "kSizes, and the patch adds or removes rows"),
-    ("new_and_edited_rows", REFUSED, "kSizes, and the patch adds or removes rows"),
-    ("row_before_all", REFUSED, "kWoods, and the patch adds or removes rows"),
-    ("wider_rows", REFUSED, "kWoods, and the patch resizes its rows"),
-    ("longer_vector", OK, "the world's tinkerer::kDepths, since"),
-    ("new_parameter", REFUSED, "linkage of the global tinkerer::next_serial()::serial"),
-    ("made_static", REFUSED, "linkage of the global tinkerer::g_shifts"),
-    ("loose_in_global", REFUSED, "g_loose_screw points to one that no described"),
-    ("loose_in_member", REFUSED, "World::loose_bolts points to one that no described"),
-    ("original", OK, "No difference"),
-    ("edited_row", OK, "No difference"),
-    ("swapped_statics", REFUSED, "reorders the statics of that name"),
-    ("retyped_buffer", REFUSED, "'readings'"),
-    ("new_static", REFUSED, "statics named tinkerer::next_ticket"),
-    ("new_capture", REFUSED, "what a lambda of that function captures"),
-    ("new_id", REFUSED, "kDrillId another value"),
-    ("last_row", OK, "kSizes, which the patch resizes"),
-    ("new_listing", OK, "the world's tinkerer::catalogue")])
-def test_a_patch_is_not_blamed_for_what_it_leaves_out_of_date(desk, workshop, variant, code, words):
-    patch = ["--build", GAMES / f"tinkerer_{variant}.so"]
-    assert desk.json("rerun", workshop, *patch, "--from", 0)["verdict"] == "identical"
-    done = desk.tickrec("rerun", workshop, *patch, code=code)
-    assert words in done.stdout + done.stderr
+@pytest.mark.parametrize("variant, words", [
+    ("new_virtual", "World::measure holds a pointer to a member"),
+    ("new_field", "Nail that it looks after changed"),
+    ("first_row", "kSizes, and the patch adds or removes rows"),
+    ("swapped_rows", "kSizes, and the patch adds or removes rows"),
+    ("new_and_edited_rows", "kSizes, and the patch adds or removes rows"),
+    ("row_before_all", "kWoods, and the patch adds or removes rows"),
+    ("wider_rows", "kWoods, and the patch resizes its rows"),
+    ("longer_vector", "the world's tinkerer::kDepths, since"),
+    ("new_parameter", "linkage of the global tinkerer::next_serial()::serial"),
+    ("made_static", "linkage of the global tinkerer::g_shifts"),
+    ("loose_in_global", "g_loose_screw points to one that no described"),
+    ("loose_in_member", "World::loose_bolts points to one that no described"),
+    ("original", "No difference"),
+    ("edited_row", "No difference"),
+    ("swapped_statics", "reorders the statics of that name"),
+    ("retyped_buffer", "'readings'"),
+    ("new_static", "statics named tinkerer::next_ticket"),
+    ("new_capture", "what a lambda of that function captures"),
+    ("new_id", "kDrillId another value"),
+    ("last_row", "kSizes, which the patch resizes"),
+    ("new_listing", "the world's tinkerer::catalogue")])
+def test_a_patch_is_not_blamed_for_what_it_leaves_out_of_date(desk, workshop, variant, words):
+    assert words in desk.tickrec("rerun", workshop, "--build",
+                                 GAMES / f"tinkerer_{variant}.so").stdout
 
 
 def test_the_address_of_a_libc_function_follows_a_patch(desk):
@@ -143,11 +147,16 @@ def test_the_address_of_a_libc_function_follows_a_patch(desk):
     assert report["verdict"] == "identical"
 
 
-def test_a_proof_does_not_rest_on_an_unseen_address_that_is_used_late(desk):
-    file = desk.record("hash", GAMES / "hoarder_original.so").file
-    check = desk.write("check.lua", "function check(world) expect(world.total < 20) end")
-    assert desk.json("prove", file, "--build", GAMES / "hoarder_generous.so", "--check", check,
-                     code=REFUSED)["verdict"] == "refused"
+def test_a_proof_does_not_rest_on_an_unseen_address_that_is_used_late(desk, late_mark):
+    check = desk.write("check.lua", """
+        local before
+        function check(world)
+          if before then expect(world.total - before <= 5) end
+          before = world.total
+        end""")
+    proof = desk.json("prove", late_mark("hash"), "--build", GAMES / "hoarder_generous.so",
+                      "--check", check, code=INCONCLUSIVE)
+    assert "With no patch" in proof["reason"]
 
 
 def test_a_control_that_agrees_leaves_the_difference_to_the_patch(desk):
@@ -220,7 +229,8 @@ def test_batch_suits_ci_and_bisect(desk, room):
     desk.tickrec("batch", suite, "--build", build("pacifist"), "--junit", desk.folder / "out.xml",
                  code=CHECK_FAILED)
     cases = ElementTree.parse(desk.folder / "out.xml").getroot()
-    assert [[child.tag for child in case] for case in cases] == [["skipped"], ["failure"]]
+    assert [[child.tag for child in case] for case in cases] == [["failure"], ["failure"]]
+    assert [case[0].get("type") for case in cases] == ["never_exercised", "still_fails"]
 
     shutil.copy(suite / "damage.lua", suite / "broken.tickrec")
     assert desk.json("batch", suite, "--build", build("fixed"),

@@ -161,12 +161,13 @@ def test_debug_stops_in_gdb_just_before_the_step_with_symbols(desk, room):
 
 
 def test_serve_replays_the_steps_in_the_games_own_server(desk, room):
-    done = desk.tickrec("rerun", room.file, "--serve", "--", BIN / "duel-server", "", "", "")
+    done = desk.tickrec("rerun", room.file, "--serve", "--trust", "--",
+                        BIN / "duel-server", "", "", "")
     assert read_output(done.stdout).hashes == {s: room.hashes[s] for s in range(100, 201)}
 
 
 def test_serve_can_play_a_patched_build(desk, room):
-    done = desk.tickrec("rerun", room.file, "--serve", "--build", build("fixed"), "--",
+    done = desk.tickrec("rerun", room.file, "--serve", "--trust", "--build", build("fixed"), "--",
                         BIN / "duel-server", "", "", "")
     hashes = read_output(done.stdout).hashes
     assert list(hashes) == list(range(100, 201))

@@ -96,14 +96,16 @@ def test_the_web_page_can_scrub_both_ways_through_both_builds(cluster):
         api.json("GET", f"{views}/{wrong}", status=400)
 
 
-def test_the_web_page_shows_no_patched_world_whose_control_fails(cluster):
+def test_the_web_page_shows_a_patch_its_own_world_if_a_control_fails(cluster):
     games = BUILD / "tests/games"
     room, api = record_in(cluster, "hash", games / "hoarder_original.so"), Client(cluster)
     proof_of(cluster, room.mark)
     api.connection.request("POST", f"/api/v1/marks/{room.mark}/rerun/inspect?path=total",
                            (games / "hoarder_generous.so").read_bytes(),
                            {"Authorization": f"Bearer {api.token}"})
-    assert "With no patch" in json.load(api.connection.getresponse())["error"]["message"]
+    shown = json.load(api.connection.getresponse())
+    # Each of the last 51 steps adds 6, or 5 if the hash is out of date. The patch adds 8 once.
+    assert (shown["step"], shown["value"]) == (200, 51 * 6 + 8)
 
 
 def test_a_live_session_of_a_build_that_diverges_is_marked(cluster):

@@ -40,7 +40,9 @@ struct World {
     for (const tickrec_action& action : actions) strike(tickrec::data_of(action));
     if ((quirk == "nondeterministic" && number == 120) || quirk == "restless") luck = getpid();
     if (quirk == "leaky") luck = ++steps_outside_the_world;
+#ifndef CALM
     if (quirk == "crash" && number == 170 && fighters[2].shield_steps < 0) std::abort();
+#endif
     misbehave(number);
     tickrec::send_message(1, "step " + std::to_string(number));
   }

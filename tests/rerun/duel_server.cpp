@@ -43,7 +43,8 @@ void press_f8(tickrec::Room& room) {
 }  // namespace
 
 int main(int argc, char** argv) try {
-  if (argc != 4) throw std::runtime_error("usage: duel-server GAME.so QUIRK FOLDER");
+  if (argc != 4 && argc != 5)
+    throw std::runtime_error("usage: duel-server GAME.so QUIRK FOLDER [STEPS]");
   std::setvbuf(stdout, nullptr, _IOLBF, 0);  // The game may crash.
   tickrec::Room room({.game = argv[1],
                       .config = argv[2],
@@ -51,7 +52,7 @@ int main(int argc, char** argv) try {
                       .unpaced = true,
                       .checkpoint_steps = 30,
                       .on_hash = print_hash});
-  play(room, room.replay_steps_left().value_or(kSteps));
+  play(room, room.replay_steps_left().value_or(argc == 5 ? std::stoull(argv[4]) : kSteps));
   if (!room.replay_steps_left()) press_f8(room);
   const std::string_view quirk = argv[2];
   if (quirk == "nondeterministic") play(room, kStepsToNextBase);

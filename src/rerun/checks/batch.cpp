@@ -4,66 +4,65 @@
 
 #include <algorithm>
 
-#include "base/text.hpp"
-
 namespace tickrec::rerun {
 namespace {
 
 using enum Case::Outcome;
 
-std::string xml(std::string_view text) {
-  std::string escaped;
-  for (const char c : text) {
-    const bool is_markup = c == '<' || c == '>' || c == '&' || c == '"';
-    escaped += is_markup ? fmt::format("&#{};", int{c}) : std::string(1, c);
-  }
-  return escaped;
+bool is(const Json& verdict, Verdict wanted) {
+  return verdict.get<std::string>() == name_of(wanted);
 }
 
-std::string junit_case(const Case& one) {
-  constexpr const char* kElements[] = {nullptr, "failure", "skipped", "error"};
-  std::string text = fmt::format(R"(  <testcase classname="tickrec" name="{}" time="{:.3f}">)",
-                                 xml(printable(one.name)), one.seconds);
-  if (const char* const element = kElements[static_cast<int>(one.outcome)]) {
-    text += fmt::format(R"(<{0} message="{1}">{2}</{0}>)", element, xml(one.summary),
-                        xml(one.report.is_null() ? "" : one.report.value("text", "")));
-  }
-  return text + "</testcase>\n";
+std::string failure_of(const Json& check) {
+  return fmt::format("Step {}: {}", check.at("first_failure").get<uint64_t>(),
+                     check.at("message").get<std::string>());
 }
 
 }  // namespace
 
+Json full_report(Recording& recording, Trial trial) {
+  trial.prove = true;
+  Report report = run_trial(recording, trial);
+  if (!trial.check && !report.original.stop) report.proof.reset();
+  Json json = to_json(report);
+  json["text"] = to_text(report);
+  return json;
+}
+
 void Case::judge(Json new_report) {
   report = std::move(new_report);
-  const std::string verdict = report.at("verdict");
-  const std::string text = report.at("text");
+  const Json& proof = report.at("proof");
+  const bool is_a_proof = !proof.is_null() && !is(proof.at("verdict"), Verdict::kNotReproduced);
   const Json& subject = report.at(report.at("patched").is_null() ? "original" : "patched");
   const Json& check = subject.at("check");
+  const std::string text = report.at("text");
   has_check = !check.is_null();
-  summary = text.substr(0, text.find('\n'));
+  verdict = (is_a_proof ? proof : report).at("verdict");
+  summary =
+      is_a_proof ? proof.at("explanation").get<std::string>() : text.substr(0, text.find('\n'));
 
-  // A recorded crash is the bug, so a build that gets past it differs and is right to.
-  const bool recorded_a_crash = !report.at("original").at("stop").is_null();
-  if (verdict == "diverged" || verdict == "inconclusive") {
+  outcome = kFailed;
+  if (is(verdict, Verdict::kDiverged)) {
     outcome = kError;
+  } else if (is(verdict, Verdict::kInconclusive)) {
+    outcome = kInconclusive;
   } else if (!subject.at("stop").is_null()) {
-    outcome = kFailed;
     summary = "The game " + subject.at("stop").at("how").get<std::string>();
+  } else if (has_check && !check.at("first_failure").is_null()) {
+    summary = failure_of(check);
+  } else if (is_a_proof) {
+    if (is(verdict, Verdict::kProved)) outcome = kPassed;
   } else if (!has_check) {
-    outcome = verdict == "identical" || recorded_a_crash ? kPassed : kFailed;
-  } else if (check.at("outcome") == "failed") {
-    outcome = kFailed;
-    summary = fmt::format("Step {}: {}", check.at("first_failure").get<uint64_t>(),
-                          check.at("message").get<std::string>());
+    if (is(verdict, Verdict::kIdentical)) outcome = kPassed;
   } else {
-    outcome = check.at("outcome") == "passed" ? kPassed : kSkipped;
-    summary =
-        fmt::format("The check was exercised {} times.", check.at("exercised").get<uint64_t>());
+    const uint64_t exercised = check.at("exercised");
+    summary = fmt::format("The check was exercised {} times.", exercised);
+    if (exercised > 0) outcome = kPassed;
   }
 }
 
 std::string_view name_of(Case::Outcome outcome) {
-  constexpr std::string_view kNames[] = {"passed", "failed", "skipped", "error"};
+  constexpr std::string_view kNames[] = {"passed", "failed", "inconclusive", "error"};
   return kNames[static_cast<int>(outcome)];
 }
 
@@ -74,26 +73,18 @@ size_t count(const std::vector<Case>& cases, Case::Outcome outcome) {
 Json to_json(const std::vector<Case>& cases) {
   Json json{{"passed", count(cases, kPassed)},
             {"failed", count(cases, kFailed)},
-            {"skipped", count(cases, kSkipped)},
+            {"inconclusive", count(cases, kInconclusive)},
             {"errors", count(cases, kError)},
             {"cases", Json::array()}};
   for (const Case& one : cases) {
     json["cases"].push_back({{"name", one.name},
                              {"outcome", name_of(one.outcome)},
+                             {"verdict", one.verdict},
                              {"summary", one.summary},
                              {"seconds", one.seconds},
                              {"report", one.report}});
   }
   return json;
-}
-
-std::string to_junit(const std::vector<Case>& cases) {
-  std::string text = fmt::format(
-      "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n"
-      "<testsuite name=\"tickrec\" tests=\"{}\" failures=\"{}\" errors=\"{}\" skipped=\"{}\">\n",
-      cases.size(), count(cases, kFailed), count(cases, kError), count(cases, kSkipped));
-  for (const Case& one : cases) text += junit_case(one);
-  return text + "</testsuite>\n";
 }
 
 }  // namespace tickrec::rerun

@@ -3,27 +3,36 @@
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
+
 #include "base/json.hpp"
+#include "rerun/trial.hpp"
 
 // The results of running one build over many recordings.
 namespace tickrec::rerun {
+
+// A trial's report as the API gives it: with its "text", and with a "proof" if there is a patch and
+// something to prove.
+Json full_report(Recording& recording, Trial trial);
 
 struct Case {
   enum class Outcome : uint8_t {
     kPassed,
     kFailed,
-    kSkipped,  // Its check was never exercised.
-    kError,    // It could not be run, so it says nothing about the build.
+    kInconclusive,
+    kError,  // It could not be run, so it says nothing about the build.
   };
 
   std::string name;  // A file's path or a mark's id.
   Outcome outcome = Outcome::kError;
+  std::string verdict =
+      "error";  // The proof's if the original fails, and otherwise the comparison's.
   bool has_check = false;
   std::string summary;  // One line, safe for a terminal.
   double seconds = 0;
-  Json report;  // As to_json(Report) gives it, with "text"; null after an error.
+  Json report;  // A full_report(); null after an error.
 
-  // With a check, the case passes if that does. Without, if the build makes no difference.
+  // Where the original fails, a patch passes only if it is proved. Elsewhere a build must pass the
+  // check, or with none make no difference.
   void judge(Json new_report);
 };
 
@@ -31,6 +40,5 @@ std::string_view name_of(Case::Outcome outcome);
 size_t count(const std::vector<Case>& cases, Case::Outcome outcome);
 
 Json to_json(const std::vector<Case>& cases);
-std::string to_junit(const std::vector<Case>& cases);
 
 }  // namespace tickrec::rerun

@@ -1,37 +1,31 @@
 #pragma once
 
-#include "game/types/pairing.hpp"
-#include "rerun/replay.hpp"
+#include "rerun/patch/departure.hpp"
 #include "rerun/report.hpp"
+#include "rerun/trial.hpp"
 
+// A control tells a patch's differences from those that moving code would cause by itself. It is
+// the original's own code at other addresses, put through what the patch was. If that plays
+// differently, the game depends on an address.
 namespace tickrec::rerun {
 
-// Tells a patch's differences from those that its hand-over causes.
-//
-// A hand-over cannot correct an address that the world keeps as an offset or a hash, or put a table
-// of such keys back in order. So the original's own code is moved, and handed the world as the
-// patch was. If it then plays differently, the game depends on such an address.
+// For a patch that took a world over. A hand-over cannot correct an address that the world keeps as
+// an offset or a hash, or put a table of such keys back in order.
 class ControlRun {
  public:
-  // `start` is the last step at which the two builds had equal worlds, described or not.
+  // `start` is the last step at which the two builds had equal worlds, word for word.
   // `pointing_pages` are those in which the patch's hand-over found the library's addresses.
   ControlRun(const Replay& original, Step start, const types::Program& patched,
-             std::span<const uint32_t> pointing_pages, const PlayerOptions& player);
+             std::span<const uint32_t> pointing_pages, const Trial& trial);
 
-  // Plays as far as `last`, unless it has already. Tells the report of a doubt, or of what it could
-  // not try.
-  void vouch_for(Report& report, Step last);
+  // Plays as far as `last`, unless it has already.
+  std::optional<Doubt> doubt_about(const Report& report, Step last);
 
  private:
-  struct Departure {
-    std::string what;  // Completes "the original code ...".
-    std::vector<types::Difference> fields;
-  };
-
   std::optional<Departure> try_with(const Bytes& library, Step last) const;
-  std::optional<Departure> first_departure(const Bytes& library, Step last) const;
 
   const format::SessionInfo& session_;
+  const Trial& trial_;
   const Snapshot start_;
   // The original, with its data parted as the patch's is. That can break it, so what it does counts
   // only if it is what the patch did.
@@ -39,5 +33,9 @@ class ControlRun {
   ReplayOptions options_;
   Step cleared_;
 };
+
+// For a patch that made its own world, and first departed from the `original` library in `last`.
+std::optional<Doubt> control_from_step_0(Recording& recording, const Bytes& original, Step last,
+                                         const Trial& trial);
 
 }  // namespace tickrec::rerun

@@ -1,21 +1,19 @@
 #pragma once
 
-#include <string>
-
 #include "rerun/report.hpp"
+#include "rerun/trial.hpp"
 
 namespace tickrec::rerun {
 
-// Whether a patch fixes a bug. After the first difference the recorded players no longer react to
-// what they see, so a difference proves nothing. A fix is proved when the original fails, and the
-// patch is put to the same test and passes. To fail is to fail the check, or to crash as the live
-// room did.
-struct Proof {
-  Verdict verdict;
-  std::string explanation;  // Whole sentences.
-};
-
-// `report` is of a patched re-run. `earliest` is the first step from which one could start.
-Proof judge_fix(const Report& report, Step earliest);
+// Re-runs a patch and judges whether it fixes the bug: the report has a `proof`. To fail is to fail
+// the check, or to crash as the live room did.
+//
+// After the first difference the recorded players no longer react to what they see, so a patch can
+// miss a bug by luck. It is proved only if it also passes when the steps are played in other ways,
+// and either changes nothing before the failing step or passes many plays that the original fails.
+//
+// The world that a patch is handed may be spoilt already. So unless the user chose the first step,
+// a patch that is not proved is tried again from as early as possible.
+Report run_proof(Recording& recording, const Trial& trial, Laps& laps);
 
 }  // namespace tickrec::rerun

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "game/types/program.hpp"
+
+namespace tickrec::rerun {
+
+struct ChangedAsset {
+  std::string name;
+  bool is_new = false;
+};
+
+// The assets that a patch edits or adds.
+std::vector<ChangedAsset> changed_assets(const types::Program& original,
+                                         const types::Program& patched);
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "game/types/comparison.hpp"
+#include "rerun/replay.hpp"
+
+namespace tickrec::rerun {
+
+// The first thing that one build does otherwise than another.
+struct Departure {
+  std::string what;  // Completes "the other build ...", and names the step.
+  std::vector<types::Difference> fields;
+};
+
+// Starts `other`, which is the library that `original` was given, from the original's first step,
+// and plays both to their last. Nothing if they agree to the end, or both stop in one step.
+std::optional<Departure> first_departure(Replay& original, const Bytes& other,
+                                         const std::vector<std::string>& ignored_paths);
+
+}  // namespace tickrec::rerun

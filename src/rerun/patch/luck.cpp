@@ -1,0 +1,220 @@
+#include "rerun/patch/luck.hpp"
+
+#include <atomic>
+#include <future>
+#include <set>
+
+#include "base/limits.hpp"
+#include "rerun/patch/nudges.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+// If the patch fails a quarter as often as the original, the chance that all of the first 20
+// failures are the original's is 1%. If it fails as often, it is one in a million.
+constexpr size_t kEscapesNeeded = 20;
+// Plays that fail in one step may all be one accident, which the nudges left as it was.
+constexpr size_t kEscapedStepsNeeded = 6;
+// A bug that shows in one play of eight is missed in 48 once in 600 times.
+constexpr size_t kFewestPlays = 48;
+constexpr size_t kMostPlays = 240;
+// The results are looked at after each round, so that the verdict does not depend on timing.
+constexpr size_t kPlaysInRound = 12;
+// A cause that no input affects, such as a spawner's own dice, is the same in every nudged play.
+constexpr size_t kNewRoomInEvery = 3;
+constexpr uint64_t kLeadSeconds = 30;  // Before the failure: a mark's usual window.
+constexpr uint64_t kTailSeconds = 10;  // After the recording, for a failure that is only put off.
+constexpr uint64_t kNewRoomSeconds = 90;
+constexpr uint64_t kMemoryForPlays = 4096 * limits::kMiB;
+
+// What the plays of both builds are made from.
+struct Script {
+  std::vector<StepRecord> records;  // From the step at which the plays start.
+  uint64_t steps = 0;
+};
+
+struct Build {
+  Bytes library;
+  std::shared_ptr<WorldFile> world;  // At the first step of the nudged plays.
+};
+
+struct Result {
+  std::optional<Step> failure;
+  std::string how;
+  bool passed = false;  // Neither is set if the play says nothing about this bug.
+};
+
+struct Results {
+  Result original;
+  Result patched;
+};
+
+std::vector<StepRecord> records_of(Tape tape, StepRange steps) {
+  std::vector<StepRecord> records;
+  for (Step step = steps.first; step <= steps.last; ++step) {
+    records.push_back(tape.at(step));
+    tape.forget_before(step);
+  }
+  return records;
+}
+
+Build copy_of(const Replay& replay) {
+  const BytesView world = replay.world().world();
+  const auto file = std::make_shared<WorldFile>();
+  file->clear(world.size());
+  file->write(0, world);
+  return {replay.library(), file};
+}
+
+class Plays {
+ public:
+  Plays(Recording& recording, const Trial& trial, const Report& report, Step failure,
+        bool count_escapes)
+      : session_(recording.session()),
+        trial_(trial),
+        is_a_crash_(report.original.stop.has_value()),
+        count_escapes_(count_escapes) {
+    const uint64_t second = session_.steps_per_second();
+    const Step first = std::max(report.steps.first, failure - kLeadSeconds * second);
+    const Step last = std::min(report.steps.last, failure + kLeadSeconds * second);
+    Replay original(recording, {report.steps.first, last},
+                    {.player = trial.player.silent(), .watch = true}, &*trial.patched);
+    original.catch_up();
+    Replay patched(original, *trial.patched);
+    patched.take_over(original);
+    while (original.step() < first) original.advance(), patched.advance();
+    original_ = copy_of(original);
+    patched_ = copy_of(patched);
+    window_ = {records_of(original.tape(), {first, last}), last - first + kTailSeconds * second};
+
+    const StepRange start{Step(0), std::min(report.steps.last, Step(kNewRoomSeconds * second))};
+    if (can_replay_from_step_0(recording, start.last))
+      new_room_ = {records_of(Tape(recording, recording.plan(start)), start), start.last.number()};
+    const uint64_t fitting = std::max<uint64_t>(kMemoryForPlays / patched_.world->view().size(), 1);
+    lanes_.resize(std::min<uint64_t>({trial.jobs, kPlaysInRound, fitting}));
+  }
+
+  std::vector<Results> round(size_t first_number) {
+    std::vector<Results> results(kPlaysInRound);
+    std::atomic<size_t> next = 0;
+    const auto work = [&](Lane& lane) {
+      for (size_t index = next++; index < results.size(); index = next++) {
+        results[index] = play_both(lane, first_number + index);
+        if (results[index].patched.failure) next = results.size();  // Earlier ones still finish.
+      }
+    };
+    std::vector<std::future<void>> running;
+    for (Lane& lane : lanes_)
+      running.push_back(std::async(std::launch::async, work, std::ref(lane)));
+    for (std::future<void>& lane : running) lane.get();
+    return results;
+  }
+
+ private:
+  using SharedProgram = std::shared_ptr<const types::Program>;
+  // A Program is for one thread, and slow to read.
+  struct Lane {
+    SharedProgram original;
+    SharedProgram patched;
+  };
+
+  Results play_both(Lane& lane, size_t number) const {
+    Results results{.patched = play(patched_, lane.patched, number)};
+    if (count_escapes_ && results.patched.passed)
+      results.original = play(original_, lane.original, number);
+    return results;
+  }
+
+  Result play(const Build& build, SharedProgram& program, size_t number) const {
+    if (!program && trial_.check) program = std::make_shared<types::Program>(build.library);
+    const bool is_new_room = new_room_ && number % kNewRoomInEvery == kNewRoomInEvery - 1;
+    const Script& script = is_new_room ? *new_room_ : window_;
+    const Step first = script.records.front().step;
+    Tape tape(nudge(script.records, script.steps, number));
+    const ReplayOptions options{
+        .player = trial_.player.silent(), .watch = trial_.check.has_value(), .verify = false};
+    const std::string where =
+        is_new_room ? "in a room with another seed" : "when the inputs are nudged";
+    try {
+      Replay replay =
+          is_new_room
+              ? Replay(session_,
+                       {session_.seed() + number, build.library, std::move(tape), program},
+                       first + script.steps, options, nullptr)
+              : Replay(session_,
+                       Snapshot{first, {}, {build.world}, build.library, std::move(tape), program},
+                       first + script.steps, options, nullptr);
+      return play_out(replay, where);
+    } catch (const Stopped& stopped) {
+      if (!is_a_crash_) return {};
+      return {stopped.stop().step, fmt::format("{} {}", stopped.stop().how, where)};
+    } catch (const Error& error) {
+      // The game may refuse another seed, and a check may read what only the recording has.
+      const bool is_this_plays = error.cause() == Cause::kRefused ||
+                                 error.cause() == Cause::kInvalid ||
+                                 error.cause() == Cause::kDamaged;
+      if (!is_this_plays) throw;
+      return {};
+    }
+  }
+
+  Result play_out(Replay& replay, std::string_view where) const {
+    std::optional<Check> check;
+    if (trial_.check) check.emplace(*trial_.check);
+    for (;; replay.advance()) {
+      if (check) check->look_at(replay.sight());
+      if (check && check->result().first_failure) {
+        return {replay.step(), fmt::format("fails the check in step {} {} ({})", replay.step(),
+                                           where, check->result().message)};
+      }
+      if (replay.at_end()) return {.passed = !check || check->result().exercised > 0};
+    }
+  }
+
+  const format::SessionInfo session_;
+  const Trial& trial_;
+  const bool is_a_crash_;
+  const bool count_escapes_;
+  Build original_;
+  Build patched_;
+  Script window_;
+  std::optional<Script> new_room_;  // If the session's start is kept.
+  std::vector<Lane> lanes_;
+};
+
+// Whether, at the rate so far, the plays that are left could bring the escapes that are lacking.
+bool is_worth_going_on(const OtherPlays& plays) {
+  return !plays.exclude_luck() && plays.count < kMostPlays &&
+         plays.escaped_steps * 2 * kMostPlays >= kEscapesNeeded * plays.count &&
+         plays.escapes < 2 * kFewestPlays;
+}
+
+}  // namespace
+
+bool OtherPlays::exclude_luck() const {
+  return !patch_failure && escapes >= kEscapesNeeded && escaped_steps >= kEscapedStepsNeeded;
+}
+
+OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Report& report,
+                              Step failure, bool count_escapes) {
+  Plays plays(recording, trial, report, failure, count_escapes);
+  OtherPlays found;
+  std::set<Step> steps;
+  while (found.count < kFewestPlays || is_worth_going_on(found)) {
+    if (trial.progress) trial.progress(report.steps.last, report.steps);
+    for (const Results& play : plays.round(found.count)) {
+      ++found.count;
+      if (play.patched.failure) {
+        found.patch_failure = play.patched.how;
+        return found;
+      }
+      if (!play.original.failure) continue;
+      ++found.escapes;
+      steps.insert(*play.original.failure);
+    }
+    found.escaped_steps = steps.size();
+  }
+  return found;
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "rerun/report.hpp"
+#include "rerun/trial.hpp"
+
+namespace tickrec::rerun {
+
+// What came of playing a bug's steps in other ways, with nudged inputs and in rooms of other seeds.
+struct OtherPlays {
+  size_t count = 0;
+  // The first failure of the patch, which ends the search. It completes "the patch ...".
+  std::optional<std::string> patch_failure;
+  // The plays in which the original failed and the patch passed, and at how many different steps.
+  size_t escapes = 0;
+  size_t escaped_steps = 0;
+
+  // Whether a patch that left the bug in could hardly have escaped so often.
+  bool exclude_luck() const;
+};
+
+// `report` is of a patch that passes where the original first fails, in `failure`. The original
+// plays only if `count_escapes`. The result does not depend on the machine or on `trial.jobs`.
+OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Report& report,
+                              Step failure, bool count_escapes);
+
+}  // namespace tickrec::rerun

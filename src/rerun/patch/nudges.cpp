@@ -1,0 +1,116 @@
+#include "rerun/patch/nudges.hpp"
+
+#include <map>
+#include <random>
+
+#include "base/error.hpp"
+#include "tickrec/game.h"
+
+namespace tickrec::rerun {
+namespace {
+
+// Inputs move by up to 2, 4, ... 1,024 steps. A slight move keeps a player's aim, and so the bug. A
+// large one leads to other situations.
+constexpr uint64_t kStrengths = 10;
+// Other actions move by no more than this, so that most of them stay within the play.
+constexpr int64_t kLongestEventShift = 90;
+// Those within one stretch of this many steps move together.
+constexpr size_t kEventStretchSteps = 60;
+
+struct Client {
+  size_t joined = 1;                        // Steps are counted from the first recorded one.
+  std::vector<std::vector<Action>> inputs;  // For each step of its stay, quiet ones included.
+  bool has_left = false;
+  int64_t shift = 0;
+  bool is_present = false;
+  uint32_t sequence = 0;
+
+  // They repeat, if the play is longer.
+  const std::vector<Action>& inputs_at(size_t index) const {
+    const int64_t count = std::ssize(inputs);
+    const int64_t at = static_cast<int64_t>(index - joined) + shift;
+    return inputs[(at % count + count) % count];
+  }
+};
+
+class Nudger {
+ public:
+  Nudger(std::span<const StepRecord> recorded, uint64_t number)
+      : random_(number), reach_(int64_t{2} << (number % kStrengths)) {
+    int64_t shift = 0, latest = 1;
+    for (size_t index = 1; index < recorded.size(); ++index) {
+      if (index % kEventStretchSteps == 1) shift = draw(std::min(reach_, kLongestEventShift));
+      for (const Action& action : unpack_actions(recorded[index].actions)) {
+        Client& client = client_of(action);
+        if (action.kind == TICKREC_ACTION_INPUT) {
+          add_input(client, index, action);
+        } else {
+          latest = std::max(latest, static_cast<int64_t>(index) + shift);
+          events_[latest].push_back(action);
+          if (action.kind == TICKREC_ACTION_JOIN && client.inputs.empty()) client.joined = index;
+          client.has_left = action.kind == TICKREC_ACTION_LEAVE;
+        }
+      }
+    }
+    for (auto& [id, client] : clients_) {
+      if (!client.inputs.empty() && !client.has_left)
+        client.inputs.resize(recorded.size() - client.joined);
+    }
+  }
+
+  // Call it for each step in turn.
+  Bytes actions_at(size_t index) {
+    Bytes packed;
+    const auto append = [&](Action action) {
+      if (action.client != 0) action.sequence = clients_[action.client].sequence++;
+      append_action(packed, action);
+    };
+    for (const Action& event : events_[index]) {
+      clients_[event.client].is_present = event.kind != TICKREC_ACTION_LEAVE;
+      append(event);
+    }
+    for (const auto& [id, client] : clients_) {
+      if (client.is_present && !client.inputs.empty())
+        std::ranges::for_each(client.inputs_at(index), append);
+    }
+    return packed;
+  }
+
+ private:
+  // Not a std::uniform_int_distribution, whose numbers are the library's to choose.
+  int64_t draw(int64_t reach) { return static_cast<int64_t>(random_() % (2 * reach + 1)) - reach; }
+
+  Client& client_of(const Action& action) {
+    const auto [client, is_new] = clients_.try_emplace(action.client);
+    if (is_new) {
+      client->second = {.shift = draw(reach_),
+                        .is_present = action.kind == TICKREC_ACTION_INPUT,
+                        .sequence = action.sequence};
+    }
+    return client->second;
+  }
+
+  static void add_input(Client& client, size_t index, const Action& input) {
+    client.inputs.resize(index - client.joined + 1);
+    client.inputs.back().push_back(input);
+  }
+
+  std::mt19937_64 random_;
+  const int64_t reach_;
+  std::map<uint32_t, Client> clients_;
+  std::map<size_t, std::vector<Action>> events_;
+};
+
+}  // namespace
+
+std::deque<StepRecord> nudge(std::span<const StepRecord> recorded, uint64_t steps,
+                             uint64_t number) {
+  TICKREC_ASSERT(!recorded.empty());
+  Nudger nudger(recorded, number);
+  std::deque<StepRecord> records{{recorded.front().step, recorded.front().actions}};
+  for (size_t index = 1; index <= steps; ++index)
+    records.push_back({recorded.front().step + index, nudger.actions_at(index)});
+  return records;
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,29 @@
+#include "rerun/patch/whole_patch.hpp"
+
+#include "rerun/trial_run.hpp"
+
+namespace tickrec::rerun {
+
+Report run_whole_patch(Recording& recording, const Trial& trial, Laps& laps) {
+  Report handed_over = run_steps(recording, trial, laps);
+  if (handed_over.verdict() != Verdict::kInconclusive || trial.steps.first == Step(0))
+    return handed_over;
+
+  Doubt& doubt = *handed_over.doubt;
+  if (!can_replay_from_step_0(recording, trial.steps.last)) {
+    const std::string way_out =
+        recording.reaches({Step(0), trial.steps.last})
+            ? "With --from 0 the patch makes a world of its own, and plays the whole session."
+            : "The session's start is not in reach, so the patch cannot make a world of its own. "
+              "Try it on a mark from a room's first minutes, or take that part out of the patch.";
+    doubt.advice = doubt.advice.empty() ? way_out : doubt.advice + " " + way_out;
+    return handed_over;
+  }
+  Trial whole = trial;
+  whole.steps.first = Step(0);
+  Report report = run_steps(recording, whole, laps);
+  report.from_step_0 = doubt.reason;
+  return report;
+}
+
+}  // namespace tickrec::rerun

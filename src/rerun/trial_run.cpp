@@ -1,0 +1,301 @@
+#include "rerun/trial_run.hpp"
+
+#include <future>
+
+#include "base/text.hpp"
+#include "rerun/patch/control.hpp"
+#include "rerun/patch/set_up.hpp"
+#include "rerun/patch/side_by_side.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+enum class Way : uint8_t {
+  kQuick,  // A world that is not watched is restored on demand, and a patch's original is mimicked.
+  kPlain,
+};
+
+// One build and its check. It has a replay for as long as it runs.
+struct Runner {
+  explicit Runner(const Trial& trial) {
+    if (trial.check) check.emplace(*trial.check);
+  }
+
+  void look() {
+    if (check) check->look_at(replay->sight());
+  }
+  Side side() const { return {stop, check ? std::optional(check->result()) : std::nullopt}; }
+
+  std::optional<Check> check;
+  std::optional<Replay> replay;
+  std::optional<Stop> stop;
+};
+
+class TrialRun {
+ public:
+  TrialRun(Recording& recording, const Trial& trial, Laps& laps, Way way)
+      : recording_(recording),
+        trial_(trial),
+        laps_(laps),
+        way_(way),
+        original_(trial),
+        patched_(trial) {
+    report_.session = SessionId(recording.session().id());
+    if (recording.mark()) report_.mark = MarkId(recording.mark()->id());
+    report_.steps = trial.steps;
+  }
+
+  bool took_short_cut() const { return took_short_cut_; }
+
+  Report run() {
+    start();
+    laps_.end("restore");
+    while (original_.replay && original_.replay->step() < trial_.steps.first) advance_original();
+    if (original_.replay && patched_.replay) hand_over();
+    laps_.end("catch_up");
+    if (original_.replay && !report_.doubt) play();
+    if (trial_.hash_from_scratch && original_.replay && original_.replay->at_end()) {
+      report_.full_hash = original_.replay->hash_from_scratch();
+    }
+    laps_.end("play");
+    end_comparison();
+    forget_unearned_passes();
+    report_.original = original_.side();
+    if (trial_.patched) report_.patched = patched_.side();
+    if (const std::optional<Step> last = last_step_relied_on()) run_control(*last);
+    if (set_up_) {
+      set_up_->vouch_for(report_);
+      laps_.end("set_up");
+    }
+    // The kernel is slow to take a world's pages back, and can do two at once.
+    [[maybe_unused]] const auto freed =
+        std::async(std::launch::async | std::launch::deferred, [this] { patched_.replay.reset(); });
+    original_.replay.reset();
+    return std::move(report_);
+  }
+
+ private:
+  bool is_handed_over() const { return trial_.steps.first != Step(0); }
+
+  void start() {
+    const bool watch = trial_.patched || trial_.check;
+    const bool mimics = way_ == Way::kQuick && trial_.patched;
+    const ReplayOptions options{
+        .player = trial_.player,
+        .watch = watch,
+        .play_first_step = trial_.check.has_value(),
+        .wait_at_first_step = mimics,
+        .restoring = way_ == Way::kQuick && !watch ? Restoring::kOnDemand : Restoring::kWhole};
+    original_.replay.emplace(recording_, trial_.steps, options,
+                             trial_.patched ? &*trial_.patched : nullptr);
+    report_.checkpoint_step = original_.replay->checkpoint_step();
+    took_short_cut_ = mimics || original_.replay->is_paged();
+    if (!trial_.patched) return;
+    if (is_handed_over()) {
+      set_up_.emplace(recording_, *original_.replay, trial_);
+    } else {
+      original_library_ = original_.replay->library();
+    }
+    patched_.replay.emplace(*original_.replay, *trial_.patched).go_on();
+    // Read the schemas now, while the game is catching up.
+    original_.replay->program();
+    patched_.replay->program();
+  }
+
+  void hand_over() {
+    types::HandOver::Outcome outcome;
+    try {
+      outcome = patched_.replay->take_over(*original_.replay);
+    } catch (const Error& error) {
+      if (error.cause() != Cause::kRefused) throw;
+      patched_.replay.reset();
+      if (!is_handed_over()) {
+        patched_.stop = stop_at_step_0(error);
+        return;
+      }
+      outcome.doubts.push_back(printable(error.what()));
+    }
+    if (!outcome.doubts.empty()) {
+      report_.doubt = {fmt::format("the patch cannot take over the world of step {}: {}.",
+                                   trial_.steps.first, outcome.doubts.front())};
+      return;
+    }
+    report_.hand_over_notes = std::move(outcome.notes);
+    needs_control_ = outcome.needs_control;
+    const auto& pages = patched_.replay->answer().pointing_pages();
+    pointing_pages_.assign(pages.begin(), pages.end());
+    if (set_up_) set_up_->note_hand_over(*original_.replay);
+    comparison_.emplace(*original_.replay, *patched_.replay, trial_.ignored_paths);
+  }
+
+  void end_comparison() {
+    if (!comparison_) return;
+    report_.not_compared = comparison_->not_compared();
+    comparison_.reset();
+  }
+
+  void play() {
+    for (Step step = trial_.steps.first;; ++step) {
+      look_at(step);
+      const bool check_failed = original_.check && original_.check->result().failures > 0;
+      if (trial_.stop_at_failed_check && check_failed) report_.steps.last = step;
+      if (step == report_.steps.last || report_.doubt) return;
+
+      if (patched_.replay) advance(patched_);
+      const Replay* const patched = patched_.replay ? &*patched_.replay : nullptr;
+      if (original_.replay && !original_.replay->advance_like(patched)) advance_original();
+      if (original_.stop && original_.stop->kind == Stop::Kind::kDiverged) return;
+      if (!original_.replay && !patched_.replay) return;
+    }
+  }
+
+  void advance(Runner& runner) {
+    try {
+      runner.replay->advance();
+      if (trial_.progress) trial_.progress(runner.replay->step(), trial_.steps);
+    } catch (const Stopped& stopped) {
+      runner.stop = stopped.stop();
+      note_parting(runner.stop->step);
+      note_stop(runner.stop->step);
+      end_comparison();
+      runner.replay.reset();
+    }
+  }
+
+  void advance_original() {
+    const bool finished_live = original_.replay->next_record().messages.has_value();
+    advance(original_);
+    Stop* const stop = original_.stop ? &*original_.stop : nullptr;
+    if (stop == nullptr || stop->kind == Stop::Kind::kDiverged || !finished_live) return;
+    if (stop->kind == Stop::Kind::kHung) {
+      fail(Cause::kUnavailable, "the game {}; allow it longer with --step-timeout", stop->how);
+    }
+    *stop = {Stop::Kind::kDiverged, stop->step, stop->how + ", which the live room finished"};
+  }
+
+  void look_at(Step step) {
+    if (original_.replay) {
+      note_hash(step);
+      original_.look();
+    }
+    if (!patched_.replay) return;
+    patched_.look();
+    // The world that is handed over is the original's work, so passing on it is no credit.
+    const bool handed_over = step == trial_.steps.first && is_handed_over();
+    if (patched_.check && handed_over) patched_.check->forget_passes();
+    if (report_.first_difference || report_.doubt) return;
+    if (comparison_) {
+      compare(step);
+    } else {
+      report_.first_difference = {step, {{"the step", original_.stop->how, "finished it"}}};
+    }
+  }
+
+  void note_hash(Step step) {
+    if (trial_.list_hashes) report_.hashes.push_back(StateHash{original_.replay->answer().hash()});
+    if (original_.replay->record().hash) return;
+    if (!original_.replay->record().messages) report_.outlived_live_room = true;
+    report_.unverified.add({step, step});
+  }
+
+  void compare(Step step) {
+    types::Differences found = comparison_->compare();
+    if (!found.are_alike || !found.values.empty()) note_parting(step);
+    if (found.values.empty() && !found.unsettled) return;
+    if (found.since_first_step) step = trial_.steps.first;
+    end_comparison();
+
+    if (found.values.empty()) {
+      report_.doubt = {fmt::format("the state may differ in step {}: {}.", step, *found.unsettled),
+                       "Build both with debug information, or leave that value out with --ignore."};
+    } else if (step == trial_.steps.first && is_handed_over()) {
+      const types::Difference& first = found.values.front();
+      report_.doubt = {fmt::format("taking the world of step {} over changes {} from {} to {}.",
+                                   step, first.path, first.original, first.patched)};
+    } else {
+      report_.first_difference = {step, std::move(found.values), found.more_values};
+      if (!trial_.finish_original) original_.replay.reset();
+      if (!relies_on_every_step()) run_control(step);  // Now, while the patched build plays on.
+    }
+  }
+
+  // Until its first difference the patch only repeats the original. If that goes on to fail, those
+  // passes say nothing of the patch.
+  void forget_unearned_passes() {
+    if (!report_.first_difference || !trial_.check || original_.check->result().failures == 0)
+      return;
+    if (patched_.check->result().last_exercised < report_.first_difference->step)
+      patched_.check->forget_passes();
+  }
+
+  // The builds are no longer alike in every way, as of `step`.
+  void note_parting(Step step) {
+    if (control_ || !comparison_ || !needs_control_) return;
+    control_.emplace(*original_.replay, std::max(trial_.steps.first, step - 1),
+                     patched_.replay->program(), pointing_pages_, trial_);
+  }
+
+  // One build has stopped in `step`, and the other may not.
+  void note_stop(Step step) {
+    if (!comparison_ || !is_handed_over()) return;
+    if (const auto doubt = comparison_->doubt_about_departures())
+      report_.doubt = {
+          fmt::format("step {} may not show the patch's own doing: {}.", step, *doubt)};
+  }
+
+  bool relies_on_every_step() const { return trial_.check || trial_.shown; }
+
+  // Nothing if the report does not put anything down to the patch. A patch that made its own world
+  // really does all that follows its first departure.
+  std::optional<Step> last_step_relied_on() const {
+    if (report_.verdict() != Verdict::kCrashed && report_.verdict() != Verdict::kDiffers)
+      return std::nullopt;
+    if (!is_handed_over()) return report_.first_departure();
+    if (patched_.stop) return patched_.stop->step;
+    return relies_on_every_step() || original_.stop ? report_.steps.last
+                                                    : report_.first_difference->step;
+  }
+
+  void run_control(Step last) {
+    if (report_.doubt || (!control_ && original_library_.empty())) return;
+    laps_.end("play");
+    report_.doubt = control_ ? control_->doubt_about(report_, last)
+                             : control_from_step_0(recording_, std::exchange(original_library_, {}),
+                                                   last, trial_);
+    laps_.end("control");
+  }
+
+  Recording& recording_;
+  const Trial& trial_;
+  Laps& laps_;
+  const Way way_;
+  bool took_short_cut_ = false;
+  Report report_;
+  Runner original_;
+  Runner patched_;
+  std::optional<SideBySide> comparison_;
+  std::optional<SetUpTest> set_up_;
+  bool needs_control_ = false;
+  std::vector<uint32_t> pointing_pages_;
+  Bytes original_library_;  // For a control from step 0.
+  std::optional<ControlRun> control_;
+};
+
+}  // namespace
+
+// A game that keeps state outside its world, or hands the world to the system, can diverge only
+// because of a short cut. So the plain way has the last word.
+Report run_steps(Recording& recording, const Trial& trial, Laps& laps) {
+  if (!trial.hash_from_scratch) {
+    try {
+      TrialRun quick(recording, trial, laps, Way::kQuick);
+      Report report = quick.run();
+      if (report.verdict() != Verdict::kDiverged || !quick.took_short_cut()) return report;
+    } catch (const Pager::Failed&) {
+      laps.end("restore");
+    }
+  }
+  return TrialRun(recording, trial, laps, Way::kPlain).run();
+}
+
+}  // namespace tickrec::rerun
