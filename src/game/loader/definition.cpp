@@ -18,7 +18,8 @@ tickrec_game read_definition(const elf::File& file) {
   }
   // A build that was made with an older header lacks the last callbacks.
   tickrec_game game{};
-  file.from(symbol->address).copy(reinterpret_cast<char*>(&game), std::min(symbol->size, sizeof game));
+  file.from(symbol->address)
+      .copy(reinterpret_cast<char*>(&game), std::min(symbol->size, sizeof game));
   if (game.interface_version != TICKREC_GAME_INTERFACE) {
     fail(Cause::kInvalid, "the game has interface version {}, and this tickrec runs version {}",
          game.interface_version, TICKREC_GAME_INTERFACE);

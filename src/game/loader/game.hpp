@@ -78,7 +78,8 @@ class Game {
   void release(uint64_t address);
   // Calls a tickrec_type's `construct`.
   void construct(uint64_t function, uint64_t first, uint64_t count);
-  // Offers the game an asset that has changed. False if it did not take it, or has no such callback.
+  // Offers the game an asset that has changed. False if it did not take it, or has no such
+  // callback.
   bool reload(std::string_view asset);
 
  private:

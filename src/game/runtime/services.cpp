@@ -47,8 +47,8 @@ void tickrec_draw(const tickrec_shape* shape) {
   output(shape->text, text_size);
 }
 
-// Lua's lstate.c calls this only to make a seed out of three addresses. The order of pairs() follows
-// the seed, so it would change with any patch that moves code.
+// Lua's lstate.c calls this only to make a seed out of three addresses. The order of pairs()
+// follows the seed, so it would change with any patch that moves code.
 unsigned __wrap_luaS_hash() { return 0; }
 unsigned __wrap__Z9luaS_hashPKcmj() { return 0; }
 
