@@ -1,6 +1,7 @@
 // The frame around every view: the top bar, and which view an address shows.
 import { get, hasToken, isSignedOut, keepToken, takeTokenFromLink } from "./common/api";
 import { fill, h, link, problem } from "./common/dom";
+import { heartbeatBanner } from "./common/heartbeat";
 import { bindKeys, showKeys } from "./common/keys";
 import { navigate, onNavigation, type Visit } from "./common/router";
 import type { Me } from "./common/types";
@@ -75,7 +76,7 @@ async function show(visit: Visit): Promise<void> {
   if (!visit.signal.aborted) fill(main, view);
 }
 
-document.body.append(topBar(), main);
+document.body.append(h("div", "", topBar(), heartbeatBanner()), main);
 onNavigation((visit) => {
   if (takeTokenFromLink()) me = undefined;
   void show(visit);

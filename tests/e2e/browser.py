@@ -79,6 +79,16 @@ class Browser:
     def press(self, *keys):
         self.actions().send_keys(*keys).perform()
 
+    def repeat_key(self, letter):
+        """What a key that is being held sends, again and again."""
+        self.driver.execute_cdp_cmd("Input.dispatchKeyEvent", {
+            "type": "keyDown", "autoRepeat": True, "text": letter, "key": letter,
+            "code": f"Key{letter.upper()}"})
+
+    def value(self, selector):
+        return self.driver.execute_script(
+            "return document.querySelector(arguments[0])?.value", selector)
+
     def pixels(self, selector):
         return wait_until(lambda: self.driver.execute_script(PIXELS, self.find(selector)),
                           f"{selector} has loaded")

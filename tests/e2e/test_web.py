@@ -1,6 +1,7 @@
 """The web page and Ashfall's browser client, in headless Chromium."""
 import http.client
 import re
+import signal
 from urllib.parse import urlsplit
 
 import pytest
@@ -8,9 +9,10 @@ from selenium.webdriver import Keys
 
 from ashfall import BUILDS, play_until, start_bots, start_room
 from browser import Browser, sign_in
-from harness import BUILD, SOURCE, Cluster, Program, clean_environment, run, wait_until
+from harness import BIN, BUILD, SOURCE, Cluster, Program, clean_environment, run, wait_until
 from recordings import Recorded, wait_until_kept
 
+GAMES = BUILD / "tests/games"
 MARKUP = "<img src=x onerror=document.title='ran'> \"a\" 'b' &amp; </script>"
 HOSTILE = f"{MARKUP} \x1b[31m\x1b]0;x\x07 \u202eright مرحبا 敵が無敵"
 DEFUSED = f"{MARKUP} \\x1b[31m\\x1b]0;x\\x07 \\u202eright مرحبا 敵が無敵"
@@ -117,6 +119,42 @@ def test_a_player_presses_f8_and_finds_that_step_with_its_screenshot(demo, brows
     browser.expect(".values tr", "fire1")
 
 
+@pytest.fixture
+def game(cluster, browser):
+    """The browser has joined a room. This is the room, with its .relay."""
+    room = start_room(cluster)
+    room.relay = cluster.spawn("ashfall-browser", "--port", room.port, "--json")
+    browser.driver.get(room.relay.wait_for("started")[0]["address"])
+    browser.press("maya", Keys.ENTER)
+    step_on_screen(browser)
+    yield room
+    room.kill()
+
+
+def test_a_held_key_stays_out_of_the_note_and_its_card_is_dismissed(game, browser):
+    browser.actions().key_down("w").perform()
+    browser.press(Keys.F8)
+    browser.repeat_key("w")
+    browser.actions().key_up("w").perform()
+    browser.press("wo")
+    browser.repeat_key("o")
+    browser.press(Keys.ENTER)
+    browser.find(".saved")
+    assert browser.texts(".saved bdi") == ["woo"]
+    browser.click(".saved button")
+    assert not browser.all("#reports p")
+
+
+def test_a_note_says_what_became_of_it_when_the_connection_ends(game, browser):
+    game.signal(signal.SIGSTOP)
+    browser.press(Keys.F8, "first", Keys.ENTER)
+    browser.expect("#reports p", "firstNot saved yet: the server does not answer")
+    game.relay.kill()
+    browser.expect("#reports p", "firstThe connection ended before the answer came")
+    browser.press(Keys.F8, "second", Keys.ENTER)
+    browser.expect("#reports p", "secondNot saved: the connection has ended")
+
+
 def test_another_site_cannot_join_the_game(cluster):
     room = start_room(cluster, "--unrecorded")
     relay = cluster.spawn("ashfall-browser", "--port", room.port, "--json")
@@ -133,13 +171,17 @@ def test_another_site_cannot_join_the_game(cluster):
     room.stop()
 
 
-def test_a_patched_build_opens_at_its_first_difference(cluster, browser):
+def mark_after_a_storm(cluster, step, *window):
     room = start_room(cluster, "--fast", "--first-storm-s", 4)
     start_bots(cluster, room, "--players", 8, "--complain", "none")
-    play_until(room, 300)
+    play_until(room, step)
     room.stop()
-    wait_until_kept(cluster, room.session, 300)
-    mark = cluster.json("mark", room.session, "--step", 300)["id"]
+    wait_until_kept(cluster, room.session, step)
+    return cluster.json("mark", room.session, "--step", step, *window)["id"]
+
+
+def test_a_patched_build_opens_at_its_first_difference(cluster, browser):
+    mark = mark_after_a_storm(cluster, 300)
     fix = BUILDS / "ashfall_shield_fix.so"
     difference = cluster.json("rerun", mark, "--build", fix, code=1)["first_difference"]
     step, field = difference["step"], difference["fields"][0]
@@ -160,6 +202,44 @@ def test_a_patched_build_opens_at_its_first_difference(cluster, browser):
     browser.expect(".history tr", f"{step}{field['original']}")
     browser.press(Keys.SPACE)
     wait_until(lambda: step_on_screen(browser) > step + 5, "it plays")
+
+
+def test_a_fix_of_an_earlier_cause_is_found_from_an_early_mark(cluster, browser):
+    mark = mark_after_a_storm(cluster, 900, "--before", "1s")
+    fix = BUILDS / "ashfall_shield_fix.so"
+    step = cluster.json("rerun", mark, "--build", fix, "--from", 0, code=1)["first_difference"]["step"]
+    browser.driver.get(f"{sign_in(browser, cluster)}/marks/{mark}")
+    browser.find("input[type=file]").send_keys(str(fix))
+    browser.find(".difference")
+    assert not browser.all(".difference .good")
+    browser.click(".stretches a")
+    browser.expect(".difference h2", f"First difference: step {step}")
+
+    # The patched world has gone its own way by the end, and is still seen from the same place.
+    browser.press(Keys.END)
+    for follow in ["p", "f"]:
+        browser.press(follow)
+        wait_until(lambda: browser.attributes(".world canvas", "data-step") == ["900"] * 2, "both end")
+        wait_until(lambda: len(set(browser.attributes(".world canvas", "data-view"))) == 1,
+                   "both worlds have one camera")
+
+
+def compare(cluster, browser, game, patch):
+    """Records one of the tests' own games, and opens its mark beside the patched build."""
+    folder = cluster.folder / patch.stem
+    run(BIN / "example-server", game, folder, env=cluster.env, errors="replace")
+    mark = cluster.json("import", next(folder.glob("*.tickrec")))["mark"]
+    browser.driver.get(f"{sign_in(browser, cluster)}/marks/{mark}")
+    browser.find("input[type=file]").send_keys(str(patch))
+    return mark
+
+
+def test_long_messages_leave_the_patched_column_in_sight(cluster, browser):
+    compare(cluster, browser, GAMES / "herald_original.so", GAMES / "herald_reworded.so")
+    browser.expect(".difference td", "outgoing message")
+    assert browser.driver.execute_script(
+        "const panel = document.querySelector('.difference .scroll');"
+        "return panel.scrollWidth <= panel.clientWidth")
 
 
 def test_marks_are_triaged_by_keyboard_and_their_text_stays_text(cluster, browser):
@@ -190,6 +270,88 @@ def test_marks_are_triaged_by_keyboard_and_their_text_stays_text(cluster, browse
 
     for printed in [cluster.tickrec("marks", "--room", room.name), cluster.tickrec("show", mark)]:
         assert "<img" in printed.stdout and not set("\x1b\x07\u202e") & set(printed.stdout)
+
+
+def test_a_filtered_list_shows_anothers_edit_and_does_not_overwrite_it(cluster, browser):
+    room = Recorded(cluster, 100, 200, steps=300)
+    gateway = ["--gateways", cluster.gateways[0].listen]
+    browser.driver.get(f"{sign_in(browser, cluster)}/?room={room.name}&owner=none")
+    mark = browser.attributes(".selected .note", "href")[0].split("/")[-1]
+    cluster.tickrec("edit", mark, "--owner", "ravi", *gateway)
+    wait_until(lambda: browser.value(".selected .owner") == "ravi", "the row has the new owner")
+
+    browser.press("s", "fixed")
+    cluster.tickrec("edit", mark, "--status", "duplicate", *gateway)
+    browser.press(Keys.ENTER)
+    browser.expect(".toast", "has set the status to 'duplicate'")
+    wait_until(lambda: browser.value(".selected .status") == "duplicate", "the row has that status")
+    assert cluster.json("show", mark, *gateway)["facts"]["status"] == "duplicate"
+    browser.press("3")
+    wait_until(lambda: cluster.json("show", mark)["facts"]["status"] == "fixed", "it is overruled")
+
+
+def test_showing_new_marks_keeps_the_selection(cluster, browser):
+    room = Recorded(cluster, 100, 200, steps=300)
+    browser.driver.get(f"{sign_in(browser, cluster)}/?room={room.name}&status=none")
+    browser.find(".selected")
+    browser.press("j")
+    selected = browser.attributes(".selected .note", "href")
+    cluster.tickrec("mark", room.session, "--step", 250)
+    browser.click(".list-summary .primary")
+    browser.expect(".list-summary", "3 marks")
+    assert browser.attributes(".selected .note", "href") == selected
+
+    browser.press("2")
+    wait_until(lambda: cluster.json("marks", "--room", room.name, "--status", "fixing", "--gateways",
+                                    cluster.gateways[0].listen)["marks"], "it is saved")
+    browser.press("r")
+    browser.expect(".list-summary", "2 marks")
+    assert not browser.all(".selected")
+
+
+def test_a_step_is_shown_or_else_refused_by_name(cluster, browser):
+    [mark] = Recorded(cluster, 300, steps=400).marks
+    browser.driver.get(f"{sign_in(browser, cluster)}/marks/{mark}?step=99999")
+    browser.expect(".mark-head .banner", "This mark has no step 99999")
+    browser.driver.get(f"http://{cluster.gateways[0].http}/marks/{mark}")
+
+    def go_to(typed):
+        browser.find("input.step").send_keys(Keys.CONTROL, "a")
+        browser.press(typed, Keys.ENTER)
+    go_to("5,000")
+    browser.expect(".toast", "This mark has no step 5000")
+    shows_step(browser, 300)
+    go_to("20")  # Before its window.
+    shows_step(browser, 20)
+
+
+def test_a_mark_that_is_opened_at_once_gains_its_aftermath(cluster, browser):
+    page = sign_in(browser, cluster)
+    room = cluster.room("--room", "fresh", "--steps", 9000, "--players", 1, "--mark", 30)
+    room.wait_for("answer")
+    room.signal(signal.SIGSTOP)
+    browser.driver.get(f"{page}/marks/{mark_in(cluster, 'fresh')}")
+    shows_step(browser, 30)
+    room.signal(signal.SIGCONT)
+    browser.find(".track[aria-valuemax='330']")
+    browser.press(Keys.END)
+    shows_step(browser, 330)
+    room.stop()
+
+
+def test_the_page_says_when_its_gateway_is_gone_or_no_worker_is_up(make_cluster, browser):
+    cluster = make_cluster(recorders=3, gateways=1)
+    [gateway] = cluster.gateways
+    page = sign_in(browser, cluster)
+    browser.expect(".warnings", "No worker is up")
+    browser.driver.get(page)
+    browser.expect("h1", "No marks yet")
+    gateway.signal(signal.SIGSTOP)
+    browser.expect(".offline:not([hidden])", "This gateway does not answer")
+    gateway.signal(signal.SIGCONT)
+    browser.find(".offline[hidden]")
+    gateway.kill()
+    browser.expect(".offline:not([hidden])", "This gateway does not answer")
 
 
 def mark_in(cluster, room):

@@ -45,6 +45,8 @@ foreach(variant original appended renamed renamed_and_reordered longer_arrays wi
 endforeach()
 
 tickrec_add_variant(wanderer original)
+tickrec_add_variant(herald original)
+tickrec_add_variant(herald reworded)
 
 add_library(litterer-library STATIC litterer_library.c)
 target_compile_options(litterer-library PRIVATE -O2 -fPIC -fstack-protector-all)

@@ -60,7 +60,11 @@ export async function request(path: string, params: Params, init: RequestInit): 
   }
 }
 
-export async function get<T>(path: string, params: Params, signal: AbortSignal): Promise<T> {
+export async function get<T>(
+  path: string,
+  params: Params,
+  signal: AbortSignal | null = null,
+): Promise<T> {
   return (await (await request(path, params, { signal })).json()) as T;
 }
 

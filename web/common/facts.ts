@@ -1,5 +1,5 @@
 // A mark's owner, status and ticket, edited in place.
-import { send } from "./api";
+import { ApiError, get, send } from "./api";
 import type { Watched } from "./async";
 import { h, messageOf, toast } from "./dom";
 import type { Binding } from "./keys";
@@ -23,6 +23,8 @@ export class FactsEditor {
     { target: "_blank", rel: "noopener noreferrer", title: "Open the ticket" },
     "↗",
   );
+  /** What each box held before the user changed it. */
+  private readonly seen = { owner: "", status: "", ticket: "" };
   private saving = Promise.resolve();
   private unsaved = 0;
 
@@ -37,17 +39,24 @@ export class FactsEditor {
     this.inputs[key].focus();
   }
 
-  /** Edits are sent in order. One that fails is undone on the screen, with a message. */
+  /**
+   * Edits are sent in order. One that fails is undone on the screen, with a message. It fails if
+   * it would replace a value that the user has not seen.
+   */
   save(key: Key, value: string): void {
-    this.inputs[key].value = value;
+    const path = `marks/${this.mark.value.id}`;
+    const body = JSON.stringify({ [key]: value, was: { [key]: this.seen[key] } });
+    this.inputs[key].value = this.seen[key] = value;
     this.unsaved++;
     this.saving = this.saving.then(async () => {
       try {
-        const body = JSON.stringify({ [key]: value });
-        this.mark.set(await send<Mark>("PATCH", `marks/${this.mark.value.id}`, {}, body));
+        this.mark.set(await send<Mark>("PATCH", path, {}, body));
         this.inputs[key].animate({ borderColor: ["var(--good)", "transparent"] }, 900);
       } catch (error) {
         toast(`The ${key} was not saved. ${messageOf(error)}`, "bad");
+        if (error instanceof ApiError && error.status === 409) {
+          this.mark.set(await get<Mark>(path, {}).catch(() => this.mark.value));
+        }
       }
       this.unsaved--;
       this.show();
@@ -59,9 +68,10 @@ export class FactsEditor {
     input.spellcheck = false;
     input.onchange = () => this.save(key, input.value.trim());
     input.onkeydown = (event) => {
-      if (event.key === "Escape") input.value = this.mark.value.facts[key] ?? "";
+      if (event.key === "Escape") input.value = this.seen[key];
       if (event.key === "Enter") input.blur();
     };
+    input.onblur = () => this.show();
     return input;
   }
 
@@ -69,7 +79,8 @@ export class FactsEditor {
     if (this.unsaved > 0) return;
     const { facts } = this.mark.value;
     for (const key of KEYS) {
-      if (document.activeElement !== this.inputs[key]) this.inputs[key].value = facts[key] ?? "";
+      if (document.activeElement === this.inputs[key]) continue;
+      this.inputs[key].value = this.seen[key] = facts[key] ?? "";
     }
     this.inputs.status.dataset["status"] = facts["status"] ?? "";
     // A ticket such as "javascript:..." stays text.

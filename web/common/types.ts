@@ -101,7 +101,16 @@ export interface Frames {
 }
 
 export interface Report {
-  verdict: "identical" | "differs" | "diverged" | "crashed" | "refused";
+  verdict: "identical" | "differs" | "diverged" | "crashed" | "inconclusive";
+  /** Why it is inconclusive, and what to do about that. */
+  reason: string | null;
+  advice: string | null;
+  /** Why the patch was played from step 0, if it had to be. */
+  from_step_0?: string | null;
+  /** Whether the patch mends a recorded crash. */
+  proof?: { verdict: string; explanation: string; advice?: string | null } | null;
+  first_step: number;
+  last_step: number;
   text: string;
   build: string;
   first_difference: {
@@ -111,7 +120,7 @@ export interface Report {
   } | null;
   patched: { stop: { step: number } | null };
   carried_over: string[];
-  not_compared: string[];
+  not_compared?: string[];
 }
 
 export interface Recorder {

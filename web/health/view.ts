@@ -157,6 +157,19 @@ function recorderTable(recorders: Recorder[], wanted: string): Child[] {
   ];
 }
 
+/** The gateway's warnings, and what only this page needs or shows. */
+function warningsOf({ warnings, workers, ticks }: Status): string[] {
+  const all = [...warnings];
+  if (workers.length === 0) {
+    all.push(
+      "no worker is up, so marks are not verified and this page cannot re-run them; start one with 'tickrec worker'",
+    );
+  }
+  if (ticks.added_p999_us > TICK_LIMIT_US) all.push("recording adds over 2 ms to a room's ticks");
+  if (ticks.unlogged_steps > 0) all.push("a live room has steps that were not logged");
+  return all;
+}
+
 export async function healthView({ signal }: Visit): Promise<HTMLElement> {
   setTitle("Cluster");
   let status = await get<Status>("status", {}, signal);
@@ -166,7 +179,7 @@ export async function healthView({ signal }: Visit): Promise<HTMLElement> {
   const filter = h("input", { type: "search", placeholder: "Machine, zone or address" });
 
   const draw = () => {
-    const lines = status.warnings.map((warning) => h("p", "banner warn", messageOf(warning)));
+    const lines = warningsOf(status).map((warning) => h("p", "banner warn", messageOf(warning)));
     fill(warnings, ...(lines.length > 0 ? lines : [h("p", "banner good", "All is well.")]));
     fill(cards, clusterCard(status), ...storageCards(status));
     cards.append(marksCard(status), repairCard(status), ticksCard(status));

@@ -77,16 +77,19 @@ export class Camera {
     });
   }
 
-  /** It waits where its target was last seen. If never, it shows the player or else everything. */
-  project(frame: Frame, area: Box, width: number, height: number): Projection {
+  /**
+   * It looks for its target in the first of `frames` that has it, or else waits where that was last
+   * seen. If never, it shows the player or else everything.
+   */
+  project(frames: Frame[], area: Box, width: number, height: number): Projection {
     const { zoom, centre, target } = this.aim.value;
     const whole = Math.min(
       width / (area.right - area.left || 1),
       height / (area.bottom - area.top || 1),
     );
     if (!target) return { centre: centre ?? centreOf(area), scale: whole * zoom };
-    this.lastSeen =
-      locate(frame, target) ?? this.lastSeen ?? locate(frame, { client: this.client.value });
+    const find = (wanted: Target) => frames.map((frame) => locate(frame, wanted)).find(Boolean);
+    this.lastSeen = find(target) ?? this.lastSeen ?? find({ client: this.client.value });
     return { centre: this.lastSeen ?? centreOf(area), scale: whole * this.zoomShown() };
   }
 

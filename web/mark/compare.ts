@@ -1,10 +1,23 @@
 // A patched build: sending one to the worker, and what it changes.
 import { get, send } from "../common/api";
-import { badge } from "../common/badges";
-import { button, cells, fill, h, link, messageOf, panel, table, toast } from "../common/dom";
+import { badge, type Tone } from "../common/badges";
+import {
+  button,
+  cells,
+  type Child,
+  fill,
+  h,
+  link,
+  messageOf,
+  panel,
+  table,
+  toast,
+} from "../common/dom";
+import { shortId, stepsText } from "../common/format";
 import { address, navigate } from "../common/router";
-import type { Report, Steps } from "../common/types";
+import type { Mark, Report, Steps } from "../common/types";
 import type { Scene } from "./scene";
+import { goTo, linkToStretch, takeOver } from "./stretches";
 
 /** The report on the build that was just sent, which saves running it a second time. */
 let sent: { key: string; report: Report } | undefined;
@@ -12,25 +25,31 @@ let sent: { key: string; report: Report } | undefined;
 const keyOf = (mark: string, { first, last }: Steps, build: string) =>
   [mark, first, last, build].join();
 
-export async function reportOn(mark: string, steps: Steps, build: string, signal: AbortSignal) {
-  if (sent?.key === keyOf(mark, steps, build)) return sent.report;
-  const params = { from: steps.first, to: steps.last, build };
-  return get<Report>(`marks/${mark}/rerun/report`, params, signal);
+export async function reportOn(mark: Mark, steps: Steps, build: string, signal: AbortSignal) {
+  if (sent?.key === keyOf(mark.id, steps, build)) return sent.report;
+  const params = { from: takeOver(mark, steps), to: steps.last, build };
+  return get<Report>(`marks/${mark.id}/rerun/report`, params, signal);
 }
 
 /** Asks for a game library, and opens the comparison with it. */
 export function patchChooser({ mark, playhead, signal }: Scene): HTMLElement {
   const { id } = mark.value;
-  const range = { from: playhead.steps.first, to: playhead.steps.last };
   const label = "Compare a patched build…";
   const input = h("input", { type: "file", hidden: true });
   const chooser = button("", () => input.click(), label);
   const upload = async (file: File) => {
+    const { steps } = playhead;
+    const range = { from: steps.first, to: steps.last };
     chooser.disabled = true;
     fill(chooser, `Re-running with ${file.name}…`);
     try {
-      const report = await send<Report>("POST", `marks/${id}/rerun/report`, range, file);
-      sent = { key: keyOf(id, playhead.steps, report.build), report };
+      const report = await send<Report>(
+        "POST",
+        `marks/${id}/rerun/report`,
+        { ...range, from: takeOver(mark.value, steps) },
+        file,
+      );
+      sent = { key: keyOf(id, steps, report.build), report };
       if (!signal.aborted) navigate(address(`/marks/${id}`, { build: report.build, ...range }));
     } catch (error) {
       toast(messageOf(error), "bad");
@@ -45,31 +64,65 @@ export function patchChooser({ mark, playhead, signal }: Scene): HTMLElement {
   return h("span", "", chooser, input);
 }
 
+/** Only a proof is green: "identical" means that the patch did nothing here. */
+function toneOf(verdict: string): Tone {
+  if (verdict === "proved") return "good";
+  return ["crashed", "diverged", "still_fails"].includes(verdict) ? "bad" : "warn";
+}
+
+function explanation(scene: Scene, report: Report): Child[] {
+  const { verdict, proof, reason, advice, text } = report;
+  const say = (tone: Tone, ...sentences: (string | null | undefined)[]) =>
+    h(
+      "p",
+      `banner ${tone}`,
+      sentences.flatMap((one) => (one ? messageOf(one).replace(/\.?$/, ".") : [])).join(" "),
+    );
+  if (verdict === "inconclusive") return [say("warn", reason, advice)];
+  if (proof) return [say(toneOf(proof.verdict), proof.explanation, proof.advice)];
+  if (verdict === "differs") return [];
+  if (verdict !== "identical") return [say("bad", text.split("\n")[0])];
+  const steps = stepsText({ first: report.first_step, last: report.last_step });
+  const earlier =
+    report.first_step > scene.held.value.first &&
+    linkToStretch(scene, "earlier", "compare earlier steps");
+  const nothing = say("warn", `The patch changes nothing in ${steps}`);
+  if (report.first_step === 0) return [nothing];
+  const command = `tickrec rerun ${shortId(scene.mark.value.id)} --build PATCHED.so --from 0`;
+  nothing.append(
+    " If the bug's cause came before, ",
+    ...(earlier ? [earlier] : ["try ", h("code", "", command)]),
+    ".",
+  );
+  return [nothing];
+}
+
 export function differencePanel(scene: Scene, report: Report): HTMLElement {
-  const { verdict, first_difference: difference, text } = report;
+  const { verdict, proof, first_difference: difference } = report;
   const rows = (difference?.fields ?? []).map(({ path, original, patched }) => {
     const goThere = () => {
-      scene.playhead.seek(difference?.step ?? 0);
       if (isPath(path)) scene.path.set(ownerOf(path));
+      goTo(scene, difference?.step ?? 0);
     };
     return cells("differs", button("link", goThere, path), original, patched);
   });
   const notes = [
     ...(difference?.more_fields ? ["More fields differ than are listed."] : []),
+    ...(report.from_step_0 ? [messageOf(report.from_step_0)] : []),
     ...report.carried_over.map((note) => `Carried over: ${note}`),
-    ...report.not_compared.map((part) => `Not compared: ${part}`),
+    ...(report.not_compared ?? []).map((part) => `Not compared: ${part}`),
   ];
-  const tone = verdict === "identical" ? "good" : verdict === "differs" ? "warn" : "bad";
+  const headline = proof?.verdict ?? verdict;
   const heading = [
     h("h2", "", difference ? `First difference: step ${difference.step}` : "Patched build"),
-    badge(tone, "", verdict),
+    badge(toneOf(headline), "", headline.replace("_", " ")),
     h("span", "spacer"),
-    link(`/marks/${scene.mark.value.id}`, "", "Close the comparison"),
+    link(`/marks/${scene.mark.value.id}`, "", "Close"),
   ];
   const body = h(
     "div",
     "scroll",
-    verdict !== "differs" && h("p", "hint", text.split("\n")[0]),
+    ...explanation(scene, report),
     rows.length > 0 && table(["Field", "Original", "Patched"], rows),
     ...notes.map((note) => h("p", "hint", note)),
   );

@@ -20,7 +20,9 @@ export class Film {
     readonly rerun: Rerun,
     private readonly playhead: Watched<number>,
   ) {
-    playhead.watch(oneAtATime(() => this.fetchAll()));
+    const fetchAll = oneAtATime(() => this.fetchAll());
+    playhead.watch(fetchAll);
+    rerun.end.watch(fetchAll);
   }
 
   /** Past the step at which the game stopped, this is its last frame. */

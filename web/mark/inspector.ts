@@ -49,6 +49,10 @@ export class Inspector {
 
     const refresh = oneAtATime(() => this.refresh());
     playhead.step.watch(refresh);
+    scene.lastStep.watch(() => {
+      this.historyPath = undefined;
+      refresh();
+    });
     for (const film of scene.films) film.error.watch(refresh);
     path.watch(() => {
       this.showPath();

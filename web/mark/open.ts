@@ -2,7 +2,7 @@
 import { get } from "../common/api";
 import { poll, Watched } from "../common/async";
 import { messageOf, toast } from "../common/dom";
-import { clamp } from "../common/format";
+import { clamp, stepsText } from "../common/format";
 import { numberIn, type Params, type Visit } from "../common/router";
 import type { Mark, Report, Steps, Timeline } from "../common/types";
 import { firstDifferingPath, reportOn } from "./compare";
@@ -10,17 +10,16 @@ import { Film } from "./film";
 import { Playhead } from "./playhead";
 import { Rerun } from "./rerun";
 import type { Scene, Surroundings } from "./scene";
+import { contains, MOST_STEPS, notHeld, stretchAround, stretchIn, takeOver } from "./stretches";
 
-/** A worker keeps every step that it plays, so a longer mark is played a stretch at a time. */
-const MOST_STEPS = 3600;
 const MOST_NEIGHBOURS = 200;
 /** Screenshots and the proof arrive in the seconds after F8. Little changes later. */
 const YOUNG_MS = 30_000;
 
 export interface Opened {
   scene: Scene;
-  /** All the steps that the mark holds and that can be re-run. */
-  held: Steps;
+  /** Why it does not open at the step that the link names, if so. */
+  missedStep: string | undefined;
   report: Report | undefined;
 }
 
@@ -70,16 +69,11 @@ function heldSteps({ first_step: first, last_step: last }: Mark, { runnable }: T
   return runnable && runnable.first <= first && runnable.last >= last ? runnable : { first, last };
 }
 
+/** A link's own stretch gives way to its step, except in a comparison, which that would change. */
 function stepsToPlay(mark: Mark, held: Steps, query: URLSearchParams): Steps {
-  const within = (step: number) => clamp(step, held.first, held.last);
-  const [from, to] = [numberIn(query, "from"), numberIn(query, "to")];
-  if (from !== undefined && to !== undefined && from <= to) {
-    return { first: within(from), last: within(to) };
-  }
-  const step = within(numberIn(query, "step") ?? mark.step);
-  const first = step < mark.first_step ? held.first : mark.first_step;
-  const last = Math.min(held.last, Math.max(step + MOST_STEPS / 2, first + MOST_STEPS));
-  return { first: Math.max(first, last - MOST_STEPS), last };
+  const [step, named] = [numberIn(query, "step"), stretchIn(query, held)];
+  if (named && (step === undefined || contains(named, step) || query.has("build"))) return named;
+  return stretchAround(step ?? mark.step, mark, held);
 }
 
 /** A worker takes ten seconds to find that a step hangs, and the one before comes at once. */
@@ -87,7 +81,17 @@ function usualStep({ origin, step }: Mark): number {
   return origin === "hang" ? step - 1 : step;
 }
 
-function keepFresh({ mark, surroundings, signal }: Scene): void {
+/** Adds the aftermath to the timeline. A comparison keeps to the steps that its verdict is on. */
+function playOn({ held, playhead, lastStep, films }: Scene): void {
+  const { first } = playhead.steps;
+  const last = Math.min(held.value.last, first + MOST_STEPS);
+  if (films[1] || last <= lastStep.value) return;
+  playhead.steps = { first, last };
+  films[0].rerun.extend(playhead.steps);
+  lastStep.set(last);
+}
+
+function keepFresh({ mark, surroundings, held, signal }: Scene): void {
   const isYoung = () => Math.abs(Date.now() - mark.value.made_unix_ms) < YOUNG_MS;
   const refresh = async () => {
     const before = mark.value;
@@ -95,7 +99,9 @@ function keepFresh({ mark, surroundings, signal }: Scene): void {
     if (mark.value === before) mark.set(fresh); // Or else it was edited meanwhile.
     const around = await surroundingsOf(fresh, signal);
     const changed = JSON.stringify(around) !== JSON.stringify(surroundings.value);
-    if (changed && around.runnable) surroundings.set(around);
+    if (!changed || !around.runnable) return;
+    surroundings.set(around);
+    held.set(heldSteps(fresh, around));
   };
   poll(signal, () => (isYoung() ? 1000 : 20_000), refresh);
 }
@@ -104,10 +110,19 @@ function keepFresh({ mark, surroundings, signal }: Scene): void {
 async function comparisonOf(mark: Mark, steps: Steps, { query, signal }: Visit) {
   const build = query.get("build");
   if (!build) return undefined;
-  return reportOn(mark.id, steps, build, signal).catch((error: unknown) => {
+  return reportOn(mark, steps, build, signal).catch((error: unknown) => {
     if (!signal.aborted) toast(`The comparison cannot be shown. ${messageOf(error)}`, "bad");
     return undefined;
   });
+}
+
+function whyNotAt(query: URLSearchParams, { playhead, held }: Scene): string | undefined {
+  const asked = numberIn(query, "step");
+  if (!query.has("step") || asked === playhead.step.value) return undefined;
+  const instead = `This is step ${playhead.step.value}.`;
+  if (asked === undefined) return `The link's step is not a number. ${instead}`;
+  if (!contains(held.value, asked)) return `${notHeld(asked, held.value)} ${instead}`;
+  return `Step ${asked} is not in this comparison, of ${stepsText(playhead.steps)}. ${instead}`;
 }
 
 export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
@@ -122,14 +137,17 @@ export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
   const wanted = numberIn(query, "step") ?? firstDifference ?? usualStep(mark);
   const playhead = new Playhead(steps, mark.steps_per_second || 30, wanted, signal);
   const options = { mark: mark.id, steps, opening: playhead.step.value, signal };
-  const original = new Film(new Rerun(options), playhead.step);
-  const patched = build && new Film(new Rerun({ ...options, build }), playhead.step);
+  const original = new Film(new Rerun({ ...options, from: steps.first }), playhead.step);
+  const patched =
+    build && new Film(new Rerun({ ...options, from: takeOver(mark, steps), build }), playhead.step);
   const lostFrom = steps.first === mark.first_step ? mark.asked.first : steps.first;
   const scene: Scene = {
     mark: new Watched(mark),
     surroundings: new Watched(surroundings),
+    held: new Watched(held),
     playhead,
-    shown: { first: clamp(lostFrom, steps.first - MOST_STEPS, steps.first), last: steps.last },
+    lastStep: new Watched(steps.last),
+    firstShown: clamp(lostFrom, steps.first - MOST_STEPS, steps.first),
     films: patched ? [original, patched] : [original],
     path: new Watched(query.get("path") ?? (report && firstDifferingPath(report)) ?? ""),
     client: new Watched(
@@ -140,5 +158,6 @@ export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
   };
   playhead.isReady = (step) => scene.films.every((film) => film.at(step));
   keepFresh(scene);
-  return { scene, held, report };
+  if (!query.has("to")) scene.held.watch(() => playOn(scene));
+  return { scene, missedStep: whyNotAt(query, scene), report };
 }

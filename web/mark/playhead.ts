@@ -12,7 +12,7 @@ export class Playhead {
   private animation = 0;
 
   constructor(
-    readonly steps: Steps,
+    public steps: Steps,
     readonly stepsPerSecond: number,
     opening: number,
     signal: AbortSignal,

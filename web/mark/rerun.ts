@@ -8,6 +8,8 @@ const INSPECTED_VALUES = 3000;
 export interface RerunOptions {
   mark: string;
   steps: Steps;
+  /** Where a patched build takes over. Without it, the worker chooses, and may go back to step 0. */
+  from: number | undefined;
   /** A patched build that the worker already has. */
   build?: string;
   /** The step that is wanted first. */
@@ -25,8 +27,10 @@ export class Rerun {
 
   /** Resolves to the last step that the game finished. */
   play(): Promise<number> {
+    const { steps } = this.options;
     this.playing ??= this.ask<Frames>(get, "frames", {}).then(
       ({ last_step: step, stopped }) => {
+        if (steps !== this.options.steps) return this.play();
         this.end.set({ step, stopped });
         return step;
       },
@@ -36,6 +40,13 @@ export class Rerun {
       },
     );
     return this.playing;
+  }
+
+  /** Goes on to a later last step. */
+  extend(steps: Steps): void {
+    this.options.steps = steps;
+    this.playing = undefined;
+    this.end.set(undefined);
   }
 
   frames(step: number, count: number): Promise<Frames> {
@@ -55,7 +66,7 @@ export class Rerun {
    * Reaching one step takes a fraction of the time of drawing and keeping all of them, so the
    * opening step has a re-run of its own. A patched build must start at the first step.
    */
-  private async askAt<T>(getter: typeof get, view: string, step: number, params: Params) {
+  private async askAt<T>(getter: typeof getExact, view: string, step: number, params: Params) {
     const played = this.play();
     const usual = async () =>
       this.ask<T>(getter, view, { ...params, step: Math.min(step, await played) });
@@ -64,9 +75,9 @@ export class Rerun {
     return this.ask<T>(getter, view, { ...params, from: step, to: step }).catch(usual);
   }
 
-  private ask<T>(getter: typeof get, view: string, params: Params): Promise<T> {
-    const { mark, steps, build, signal } = this.options;
-    const all = { from: steps.first, to: steps.last, build, ...params };
+  private ask<T>(getter: typeof getExact, view: string, params: Params): Promise<T> {
+    const { mark, steps, from, build, signal } = this.options;
+    const all = { from, to: steps.last, build, ...params };
     return getter<T>(`marks/${mark}/rerun/${view}`, all, signal);
   }
 }

@@ -13,9 +13,13 @@ export interface Surroundings extends Timeline {
 export interface Scene {
   mark: Watched<Mark>;
   surroundings: Watched<Surroundings>;
+  /** All the steps that the mark holds and that can be re-run. The playhead has a stretch of them. */
+  held: Watched<Steps>;
   playhead: Playhead;
-  /** The steps that the timeline shows: those that can be played, and any that were lost. */
-  shown: Steps;
+  /** The playhead's last step, which moves on when a new mark gains its aftermath. */
+  lastStep: Watched<number>;
+  /** Where the timeline starts: at the playhead's first step, or before it if steps were lost. */
+  firstShown: number;
   /** The original's, then the patched build's if there is one. */
   films: [Film] | [Film, Film];
   /** The value in the inspector, such as "enemies[412]". Empty for the whole world. */

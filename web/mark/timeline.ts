@@ -1,15 +1,21 @@
 // The controls for playing, and the lanes of what happened when.
-import { button, fill, h, link, panel } from "../common/dom";
+import { button, fill, h, link, panel, toast } from "../common/dom";
 import { clamp, count, stepsText, visible } from "../common/format";
 import type { Steps } from "../common/types";
 import type { Scene } from "./scene";
 import { screenshotsOf } from "./screenshots";
+import { goTo, linkToStretch } from "./stretches";
 
 const SPEEDS = [0.1, 0.25, 0.5, 1, 2, 4];
 const RULER_LABELS = 10;
 const PIN_LABELS = { press: "F8", command: "mark", import: "mark", crash: "crash", hang: "hang" };
 
 const only = (step: number): Steps => ({ first: step, last: step });
+
+const shownSteps = ({ firstShown, lastStep }: Scene): Steps => ({
+  first: firstShown,
+  last: lastStep.value,
+});
 
 function place<T extends HTMLElement>(shown: Steps, steps: Steps, element: T): T {
   const percent = (step: number) =>
@@ -33,7 +39,8 @@ function ruler(shown: Steps): HTMLElement[] {
 }
 
 function lanes(scene: Scene): [name: string, events: HTMLElement[]][] {
-  const { shown, playhead, firstDifference } = scene;
+  const { playhead, firstDifference } = scene;
+  const shown = shownSteps(scene);
   const mark = scene.mark.value;
   const { neighbours, checkpoints, gaps, unhashed, drops } = scene.surroundings.value;
   const event = (steps: Steps, className: string, title: string, label = "") => {
@@ -85,16 +92,20 @@ function lanes(scene: Scene): [name: string, events: HTMLElement[]][] {
 }
 
 function tracks(scene: Scene): HTMLElement {
-  const { playhead, shown, films } = scene;
+  const { playhead, films } = scene;
   const names = h("div", "lane-names");
   const events = h("div", "");
   const loaded = h("div", "loaded");
   const needle = h("div", "needle");
-  const track = h("div", "track", h("div", "ruler", ...ruler(shown), loaded), events, needle);
+  const scale = h("div", "ruler");
+  const track = h("div", "track", scale, events, needle);
   Object.assign(track, { role: "slider", ariaLabel: "Step", tabIndex: 0 });
-  Object.assign(track, { ariaValueMin: playhead.steps.first, ariaValueMax: playhead.steps.last });
+  scene.lastStep.watch((last) => {
+    fill(scale, ...ruler(shownSteps(scene)), loaded);
+    Object.assign(track, { ariaValueMin: playhead.steps.first, ariaValueMax: last });
+  });
 
-  for (const part of [scene.surroundings, scene.client]) {
+  for (const part of [scene.surroundings, scene.client, scene.lastStep]) {
     part.watch(() => {
       const all = lanes(scene);
       fill(names, ...all.map(([name]) => h("div", "", name)));
@@ -102,16 +113,21 @@ function tracks(scene: Scene): HTMLElement {
     });
   }
   const film = films[1] ?? films[0];
-  film.arrivals.watch(() => {
-    fill(loaded, ...film.loaded().map((steps) => place(shown, steps, h("span", ""))));
-  });
-  playhead.step.watch((step) => {
-    place(shown, only(step), needle);
-    track.ariaValueNow = String(step);
-  });
+  for (const part of [film.arrivals, scene.lastStep]) {
+    part.watch(() => {
+      fill(loaded, ...film.loaded().map((steps) => place(shownSteps(scene), steps, h("span", ""))));
+    });
+  }
+  for (const part of [playhead.step, scene.lastStep]) {
+    part.watch(() => {
+      place(shownSteps(scene), only(playhead.step.value), needle);
+      track.ariaValueNow = String(playhead.step.value);
+    });
+  }
 
   const stepUnder = ({ clientX }: PointerEvent) => {
     const { left, width } = track.getBoundingClientRect();
+    const shown = shownSteps(scene);
     return shown.first + ((clientX - left) / width) * (shown.last - shown.first);
   };
   track.onpointerdown = (event) => {
@@ -127,7 +143,8 @@ function tracks(scene: Scene): HTMLElement {
   return h("div", "tracks", names, track);
 }
 
-function transport({ playhead, mark }: Scene): HTMLElement[] {
+function transport(scene: Scene): HTMLElement[] {
+  const { playhead, mark } = scene;
   const titled = (title: string, element: HTMLElement) => Object.assign(element, { title });
   const play = button("primary play", () => playhead.toggle());
   playhead.playing.watch((playing) => fill(play, playing ? "Pause" : "Play"));
@@ -135,7 +152,9 @@ function transport({ playhead, mark }: Scene): HTMLElement[] {
   const number = h("input", { className: "step", ariaLabel: "Go to step", inputMode: "numeric" });
   const offset = h("span", "dim offset");
   number.onchange = () => {
-    if (/^\d+$/.test(number.value)) playhead.seek(Number(number.value));
+    const digits = number.value.replace(/[\s,]/g, "");
+    if (/^\d{1,15}$/.test(digits)) goTo(scene, Number(digits));
+    else toast("A step is a whole number.", "bad");
     number.value = String(playhead.step.value);
     number.blur();
   };
@@ -174,8 +193,17 @@ function legend(): HTMLElement {
   return h("div", "legend", ...kinds.map((kind) => h("span", "", h("i", kind), kind)));
 }
 
-/** `more` are links to steps of the mark that are not on this timeline. */
-export function timelinePanel(scene: Scene, more: HTMLElement[]): HTMLElement {
-  const heading = [...transport(scene), h("span", "spacer"), ...more, legend()];
+export function timelinePanel(scene: Scene): HTMLElement {
+  const more = h("span", "row stretches");
+  for (const part of [scene.held, scene.lastStep]) {
+    part.watch(() => {
+      fill(
+        more,
+        linkToStretch(scene, "earlier", "← Earlier"),
+        linkToStretch(scene, "later", "Later →"),
+      );
+    });
+  }
+  const heading = [...transport(scene), h("span", "spacer"), more, legend()];
   return panel("timeline", heading, tracks(scene));
 }

@@ -1,10 +1,10 @@
 // One mark: its panels, its keys and its address.
 import { get } from "../common/api";
-import { button, copy, h, link, setTitle } from "../common/dom";
+import { button, copy, h, setTitle } from "../common/dom";
 import { factKeys, FactsEditor, statusChoices } from "../common/facts";
 import { type Binding, bindKeys } from "../common/keys";
 import { address, type Visit } from "../common/router";
-import type { Mark, Me, Steps } from "../common/types";
+import type { Mark, Me } from "../common/types";
 import { actionsPanel } from "./actions";
 import { Camera } from "./camera";
 import { commandsPanel, rerunCommand } from "./commands";
@@ -14,6 +14,7 @@ import { Inspector } from "./inspector";
 import { openMark } from "./open";
 import type { Scene } from "./scene";
 import { ScreenshotPanel, screenshotsOf } from "./screenshots";
+import { goTo } from "./stretches";
 import { timelinePanel } from "./timeline";
 import { WorldPanel } from "./world";
 
@@ -43,13 +44,12 @@ function keepAddress(scene: Scene): void {
   }
 }
 
-function linksToTheRest({ mark, playhead: { steps } }: Scene, held: Steps): HTMLElement[] {
-  const to = (step: number, label: string) =>
-    link(address(`/marks/${mark.value.id}`, { step }), "", label);
-  return [
-    ...(held.first < steps.first ? [to(steps.first - 1, "← Earlier")] : []),
-    ...(held.last > steps.last ? [to(steps.last + 1, "Later →")] : []),
-  ];
+/** It stays until the user moves on. */
+function missedStepBanner({ playhead }: Scene, text: string): HTMLElement {
+  const banner = h("div", "cautions", h("p", "banner warn", text));
+  const opening = playhead.step.value;
+  playhead.step.watch((step) => step !== opening && banner.remove());
+  return banner;
 }
 
 function playKeys(scene: Scene): Binding[] {
@@ -70,13 +70,13 @@ function playKeys(scene: Scene): Binding[] {
       run: move(playhead.stepsPerSecond),
     },
     { keys: ["Home", "End"], does: "The first or last step", run: move(Infinity) },
-    { keys: ["m"], does: "The marked step", run: () => playhead.seek(mark.value.step) },
+    { keys: ["m"], does: "The marked step", run: () => goTo(scene, mark.value.step) },
     { keys: ["[", "]"], does: "The previous or next screenshot", run: toScreenshot },
   ];
   if (firstDifference === undefined) return keys;
   return [
     ...keys,
-    { keys: ["d"], does: "The first difference", run: () => playhead.seek(firstDifference) },
+    { keys: ["d"], does: "The first difference", run: () => goTo(scene, firstDifference) },
   ];
 }
 
@@ -108,7 +108,7 @@ export async function markView(id: string, me: Me, visit: Visit): Promise<HTMLEl
   const found = await get<Mark>(`marks/${id}`, {}, visit.signal);
   setTitle(found.note || "Mark");
   if (found.released) return releasedNotice(found, found.released);
-  const { scene, held, report } = await openMark(found, visit);
+  const { scene, missedStep, report } = await openMark(found, visit);
   const { mark, films, path } = scene;
   keepAddress(scene);
 
@@ -129,14 +129,21 @@ export async function markView(id: string, me: Me, visit: Visit): Promise<HTMLEl
     { keys: ["c"], does: "Copy the command that re-runs it", run: () => copy(rerunCommand(scene)) },
     ...factKeys(me, () => editor),
   ]);
+  const head = heading(
+    mark,
+    editor.element,
+    button("", copyLink, "Copy link"),
+    patchChooser(scene),
+  );
+  if (missedStep) head.append(missedStepBanner(scene, missedStep));
   return h(
     "div",
     report ? "mark comparing" : "mark",
-    heading(mark, editor.element, button("", copyLink, "Copy link"), patchChooser(scene)),
+    head,
     world.element,
     beside.element,
     inspector.element,
-    timelinePanel(scene, linksToTheRest(scene, held)),
+    timelinePanel(scene),
     actionsPanel(scene, inspector.inspection),
     report ? differencePanel(scene, report) : commandsPanel(scene),
     statusChoices(),

@@ -37,7 +37,7 @@ export class WorldPanel {
     for (const part of [
       scene.playhead.step,
       camera.aim,
-      film.arrivals,
+      ...scene.films.map(({ arrivals }) => arrivals),
       film.error,
       film.rerun.end,
     ]) {
@@ -71,7 +71,11 @@ export class WorldPanel {
     fill(this.caption, `step ${frame.step}`);
     if (!area) return;
     context.scale(devicePixelRatio, devicePixelRatio);
-    const projection = this.camera.project(frame, area, width, height);
+    // Both sides of a comparison go by the same frames, the original's first.
+    const step = this.scene.playhead.step.value;
+    const leading = this.scene.films.flatMap((film) => film.at(step) ?? []);
+    const projection = this.camera.project(leading, leading[0]?.area() ?? area, width, height);
+    this.canvas.dataset["view"] = JSON.stringify(projection);
     this.painter = new Painter(context, projection, width, height);
     this.painter.frame(frame);
     const selected = frame.showing(this.scene.path.value);

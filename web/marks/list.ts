@@ -1,5 +1,5 @@
 // One page of marks, grouped by room and time, with one of them selected.
-import { getImage } from "../common/api";
+import { get, getImage } from "../common/api";
 import { sleep, Watched } from "../common/async";
 import { badgesOf, noteOf, tagsOf } from "../common/badges";
 import { fill, h, link, userText } from "../common/dom";
@@ -19,6 +19,8 @@ export interface Row {
   element: HTMLElement;
   thumbnail: HTMLElement;
   editor: FactsEditor;
+  /** False once the search no longer finds it: it was edited, released or pushed off the page. */
+  isListed: boolean;
 }
 
 type Group = [newest: Mark, ...older: Mark[]];
@@ -70,7 +72,7 @@ function rowOf(first: Mark): Row {
   );
   const summary = h("div", "summary", link(href, "note", noteOf(first)), byline);
   const element = h("article", "mark-row", thumbnail, summary, badges, editor.element);
-  return { mark, element, thumbnail, editor };
+  return { mark, element, thumbnail, editor, isListed: true };
 }
 
 async function showThumbnail(mark: Mark, place: HTMLElement, signal: AbortSignal): Promise<void> {
@@ -86,9 +88,14 @@ async function showThumbnail(mark: Mark, place: HTMLElement, signal: AbortSignal
 export class MarkRows {
   readonly element = h("div", "groups");
   private readonly rows: Row[] = [];
-  private index = 0;
+  private readonly inSight = new Set<Row>();
+  /** -1 while none is selected. */
+  private index = -1;
 
-  constructor(marks: Mark[], signal: AbortSignal) {
+  constructor(
+    marks: Mark[],
+    private readonly signal: AbortSignal,
+  ) {
     for (const group of groupsOf(marks)) {
       const rows = group.map(rowOf);
       this.rows.push(...rows);
@@ -97,8 +104,11 @@ export class MarkRows {
       );
     }
     this.rows.forEach((row, index) => (row.element.onpointerdown = () => this.select(index)));
-    this.select(0);
-    this.loadThumbnailsInSight(signal);
+    this.watchWhatIsInSight();
+  }
+
+  get isEmpty(): boolean {
+    return this.rows.length === 0;
   }
 
   get selected(): Row | undefined {
@@ -110,20 +120,32 @@ export class MarkRows {
     this.selected?.element.scrollIntoView({ block: "nearest" });
   }
 
-  moveTo(id: string): void {
+  /** False if that mark has no row. */
+  selectMark(id: string): boolean {
     const index = this.rows.findIndex((row) => row.mark.value.id === id);
-    if (index >= 0) this.move(index - this.index);
+    if (index >= 0) this.select(index);
+    return index >= 0;
   }
 
   /** Refreshes the rows that are not edited meanwhile. Returns how many marks have no row. */
   async update(listing: Promise<MarkList>): Promise<number> {
-    const rows = this.rows.map(({ mark }) => ({ mark, before: mark.value }));
+    const rows = this.rows.map((row) => ({ row, before: row.mark.value }));
     const fresh = new Map((await listing).marks.map((mark) => [mark.id, mark]));
-    for (const { mark, before } of rows) {
-      if (mark.value === before) mark.set(fresh.get(before.id) ?? before);
+    for (const { row, before } of rows) {
+      const now = fresh.get(before.id);
       fresh.delete(before.id);
+      row.isListed = now !== undefined;
+      if (now && row.mark.value === before) row.mark.set(now);
     }
+    await Promise.all([...this.inSight].map((row) => this.updateIfUnlisted(row)));
     return fresh.size;
+  }
+
+  private async updateIfUnlisted({ mark, isListed }: Row): Promise<void> {
+    if (isListed) return;
+    const before = mark.value;
+    const now = await get<Mark>(`marks/${before.id}`, {}, this.signal).catch(() => before);
+    if (mark.value === before) mark.set(now);
   }
 
   private select(index: number): void {
@@ -132,15 +154,21 @@ export class MarkRows {
     this.selected?.element.classList.add("selected");
   }
 
-  private loadThumbnailsInSight(signal: AbortSignal): void {
-    const load = ({ mark, thumbnail }: Row) => void showThumbnail(mark.value, thumbnail, signal);
+  private watchWhatIsInSight(): void {
+    const rows = new Map<Element, Row>(this.rows.map((row) => [row.element, row]));
+    const withoutThumbnail = new Set(this.rows);
     const observer = new IntersectionObserver((entries) => {
-      for (const { target } of entries.filter((entry) => entry.isIntersecting)) {
-        observer.unobserve(target);
-        this.rows.filter((row) => row.element === target).forEach(load);
+      for (const { target, isIntersecting } of entries) {
+        const row = rows.get(target);
+        if (!row) continue;
+        this.inSight[isIntersecting ? "add" : "delete"](row);
+        if (!isIntersecting) continue;
+        void this.updateIfUnlisted(row);
+        if (withoutThumbnail.delete(row))
+          void showThumbnail(row.mark.value, row.thumbnail, this.signal);
       }
     });
     for (const row of this.rows) observer.observe(row.element);
-    signal.addEventListener("abort", () => observer.disconnect());
+    this.signal.addEventListener("abort", () => observer.disconnect());
   }
 }

@@ -49,12 +49,14 @@ class Results {
 
   async show(params: Params = this.params): Promise<void> {
     if (this.signal.aborted) return;
+    const isSameSearch = params === this.params;
     this.params = params;
     this.showing.abort();
     const { signal } = (this.showing = new AbortController());
     history.replaceState(null, "", address("/", params));
     try {
-      this.draw(await this.search(signal), signal);
+      const list = await this.search(signal);
+      this.draw(list, signal, isSameSearch ? this.rows : undefined);
     } catch (error) {
       if (signal.aborted) return;
       this.rows = undefined;
@@ -67,7 +69,7 @@ class Results {
   async refresh(): Promise<void> {
     const { signal } = this.showing;
     const { rows } = this;
-    if (!rows?.selected) return this.draw(await this.search(signal), signal);
+    if (!rows || rows.isEmpty) return this.draw(await this.search(signal), signal);
     const fresh = await rows.update(this.search(signal));
     if (rows !== this.rows) return;
     const label = `Show ${count(fresh, "new mark")}`;
@@ -81,7 +83,9 @@ class Results {
     return list;
   }
 
-  private draw({ marks, total, next, silent_recorders }: MarkList, signal: AbortSignal): void {
+  /** The selection of `before` carries over, or none does: a key must never edit another mark. */
+  private draw(list: MarkList, signal: AbortSignal, before?: MarkRows): void {
+    const { marks, total, next, silent_recorders } = list;
     const page = (after: string, label: string) =>
       link(address("/", { ...this.params, after }), "button", label);
     const pages = () => [
@@ -105,7 +109,13 @@ class Results {
       marks.length > 0 ? this.rows.element : nothingFound(this.params),
       h("footer", "row", h("span", "spacer"), ...pages()),
     );
-    requestAnimationFrame(() => this.rows?.moveTo(lastSelected));
+    if (before && !before.isEmpty) {
+      this.rows.selectMark(before.selected?.mark.value.id ?? "");
+    } else if (this.rows.selectMark(lastSelected)) {
+      requestAnimationFrame(() => this.rows?.move(0));
+    } else {
+      this.rows.selectMark(marks[0]?.id ?? "");
+    }
   }
 }
 
@@ -124,12 +134,17 @@ export function marksView(me: Me, visit: Visit): HTMLElement {
     const row = results.rows?.selected;
     if (row) navigate(`/marks/${row.mark.value.id}`);
   };
+  const editorInSight = () => {
+    const row = results.rows?.selected;
+    row?.element.scrollIntoView({ block: "nearest" });
+    return row?.editor;
+  };
   bindKeys(visit, [
     { keys: ["/"], does: "Search", run: () => bar.search.focus() },
     { keys: ["j", "ArrowDown"], does: "Select the next mark", run: () => results.rows?.move(1) },
     { keys: ["k", "ArrowUp"], does: "Select the one before", run: () => results.rows?.move(-1) },
     { keys: ["Enter"], does: "Open it", run: open },
-    ...factKeys(me, () => results.rows?.selected?.editor),
+    ...factKeys(me, editorInSight),
     { keys: ["r"], does: "Show new marks", run: () => void results.show() },
   ]);
   const head = h("div", "list-head", bar.element, results.summary);

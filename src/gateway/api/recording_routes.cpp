@@ -39,6 +39,12 @@ os::Task<Recording> locate_mark(Backend backend, const Request& request) {
     }
     recording.pieces.insert(recording.pieces.end(), hold.pieces().begin(), hold.pieces().end());
   }
+  // A hold starts at a base, so the steps since then are held too. Early in a room, they are all
+  // of the lead-up, which then has no hold of its own.
+  for (const Piece& piece : recording.pieces) {
+    if (piece.kind() == Piece::BASE)
+      recording.steps.first = std::min(recording.steps.first, Step(piece.steps().first()));
+  }
   for (const RecorderInfo& holder : located.holders())
     recording.holders.push_back(holder.address());
   co_return recording;

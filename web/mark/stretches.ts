@@ -1,0 +1,58 @@
+// A long mark is played a stretch at a time. This chooses the stretch, and leads to the others.
+import { link, toast } from "../common/dom";
+import { clamp, stepsText } from "../common/format";
+import { address, navigate, numberIn } from "../common/router";
+import type { Mark, Steps } from "../common/types";
+import type { Scene } from "./scene";
+
+/** A worker keeps every step that it plays. */
+export const MOST_STEPS = 3600;
+
+export const contains = ({ first, last }: Steps, step: number) => step >= first && step <= last;
+
+/** It starts with the mark's window, unless `wanted` is earlier or much later. */
+export function stretchAround(wanted: number, mark: Mark, held: Steps): Steps {
+  const step = clamp(wanted, held.first, held.last);
+  const first = step < mark.first_step ? held.first : mark.first_step;
+  const last = Math.min(held.last, Math.max(step + MOST_STEPS / 2, first + MOST_STEPS));
+  return { first: Math.max(first, last - MOST_STEPS), last };
+}
+
+/** The stretch that a link names, if it does. */
+export function stretchIn(query: URLSearchParams, held: Steps): Steps | undefined {
+  const [from, to] = [numberIn(query, "from"), numberIn(query, "to")];
+  if (from === undefined || to === undefined || from > to) return undefined;
+  return { first: clamp(from, held.first, held.last), last: clamp(to, held.first, held.last) };
+}
+
+/** A patch takes over at the first step of a stretch, or where the worker sees fit for the window. */
+export function takeOver(mark: Mark, { first }: Steps): number | undefined {
+  return first === mark.first_step ? undefined : first;
+}
+
+/** The stretch that has `step`, with the same comparison. It opens at `opening`, or as usual. */
+function addressOf({ mark, held, films }: Scene, step: number, opening?: number): string {
+  const build = films[1]?.rerun.options.build;
+  const { first, last } = stretchAround(step, mark.value, held.value);
+  const comparison = build && { build, from: first, to: last };
+  return address(`/marks/${mark.value.id}`, { step: opening, ...comparison });
+}
+
+/** A comparison opens at its first difference, and anything else next to the steps that it leaves. */
+export function linkToStretch(scene: Scene, way: "earlier" | "later", label: string) {
+  const { first, last } = scene.playhead.steps;
+  const step = way === "earlier" ? first - 1 : last + 1;
+  const opening = scene.films[1] ? undefined : step;
+  return contains(scene.held.value, step) && link(addressOf(scene, step, opening), "", label);
+}
+
+export function notHeld(step: number, held: Steps): string {
+  return `This mark has no step ${step}: it holds ${stepsText(held)}.`;
+}
+
+/** Shows exactly that step, or says why not. */
+export function goTo(scene: Scene, step: number): void {
+  if (contains(scene.playhead.steps, step)) scene.playhead.seek(step);
+  else if (contains(scene.held.value, step)) navigate(addressOf(scene, step, step));
+  else toast(notHeld(step, scene.held.value), "bad");
+}
