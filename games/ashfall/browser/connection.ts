@@ -22,6 +22,9 @@ export interface Answer {
   text?: string;
 }
 
+/** What is known of a press. "waiting" and "silent" may still change. */
+export type Progress = Answer | "waiting" | "silent" | "unsent" | "unanswered";
+
 export interface Listener {
   see(view: View): void;
   /** Empty once all is well again. */
@@ -31,7 +34,7 @@ export interface Listener {
 export class Connection {
   private readonly socket = new WebSocket(`ws://${location.host}/`);
   private readonly secret = Math.floor(Math.random() * Number.MAX_SAFE_INTEGER);
-  private readonly presses = new Map<number, { request: string; settle(answer: Answer): void }>();
+  private readonly presses = new Map<number, { request: string; tell(progress: Progress): void }>();
   private pressCount = 0;
   private sequence = 0;
   private step = -1;
@@ -48,6 +51,8 @@ export class Connection {
     this.socket.onclose = () => {
       clearInterval(repeating);
       listener.trouble("The connection has ended. Reload the page to join again.");
+      for (const press of this.presses.values()) press.tell("unanswered");
+      this.presses.clear();
     };
   }
 
@@ -69,11 +74,10 @@ export class Connection {
   }
 
   /** However often it is repeated, it is one mark. */
-  press(step: number, note: string): Promise<Answer> {
-    return new Promise((settle) => {
-      this.presses.set(++this.pressCount, { request: JSON.stringify({ step, note }), settle });
-      this.repeatRequests();
-    });
+  press(step: number, note: string, tell: (progress: Progress) => void): void {
+    if (this.socket.readyState >= WebSocket.CLOSING) return tell("unsent");
+    this.presses.set(++this.pressCount, { request: JSON.stringify({ step, note }), tell });
+    this.repeatRequests();
   }
 
   private send(kind: PacketKind, number: number, body: Uint8Array | string): void {
@@ -85,7 +89,10 @@ export class Connection {
     const silent = performance.now() - this.heardAt > SILENCE_MS;
     if (silent) this.send(PacketKind.Hello, this.secret, this.name);
     this.listener.trouble(silent ? "Waiting for the server…" : this.drops);
-    for (const [number, { request }] of this.presses) this.send(PacketKind.Press, number, request);
+    for (const [number, press] of this.presses) {
+      this.send(PacketKind.Press, number, press.request);
+      press.tell(silent ? "silent" : "waiting");
+    }
   }
 
   private handle({ kind, number, body }: Packet): void {
@@ -97,7 +104,7 @@ export class Connection {
       this.step = view.step;
       this.listener.see(view);
     } else if (kind === PacketKind.Answer) {
-      this.presses.get(number)?.settle(JSON.parse(text()) as Answer);
+      this.presses.get(number)?.tell(JSON.parse(text()) as Answer);
       this.presses.delete(number);
     } else if (kind === PacketKind.Dropped) {
       this.drops = `Screenshots and frames dropped so far: ${number} (${text()})`;

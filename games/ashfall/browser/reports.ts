@@ -1,7 +1,14 @@
 // F8: asking for a note, and showing what became of the press.
-import type { Answer, Connection } from "./connection";
+import type { Connection, Progress } from "./connection";
 
-const MOST_SHOWN = 4;
+const MOST_SAVED_SHOWN = 3;
+const WORDS = {
+  waiting: "Saving…",
+  silent: "Not saved yet: the server does not answer. Still trying.",
+  unsent: "Not saved: the connection has ended. An engineer can still mark step STEP.",
+  unanswered:
+    "The connection ended before the answer came, so this may not be saved. An engineer can still mark step STEP.",
+};
 
 export function element<T extends HTMLElement>(id: string, type: new () => T): T {
   const found = document.getElementById(id);
@@ -19,18 +26,43 @@ function linkTo(mark: string): HTMLAnchorElement | string {
   return link;
 }
 
-async function showOutcome(note: string, answering: Promise<Answer>): Promise<void> {
+/** Adds a card, and returns the function that keeps it up to date. */
+function addCard(note: string, step: number): (progress: Progress) => void {
   const list = element("reports", HTMLElement);
   const card = document.createElement("p");
   const title = Object.assign(document.createElement("bdi"), { textContent: note });
-  card.append(title, "Saving…");
+  const outcome = document.createElement("span");
+  const dismiss = Object.assign(document.createElement("button"), {
+    textContent: "×",
+    ariaLabel: "Dismiss",
+    onclick: () => card.remove(),
+  });
+  card.append(dismiss, title, outcome);
   list.prepend(card);
-  list.children[MOST_SHOWN]?.remove();
+  // Only a saved note may go by itself: the others are nowhere else.
+  list.querySelectorAll(".saved")[MOST_SAVED_SHOWN]?.remove();
 
-  const { mark, text } = await answering;
-  const outcome = mark ? `Saved as ${mark.slice(0, 10)}.` : "Not saved.";
-  card.className = mark ? "saved" : "refused";
-  card.replaceChildren(title, `${outcome} ${text ?? ""} `, mark ? linkTo(mark) : "");
+  return (progress) => {
+    if (typeof progress === "string") {
+      card.className = progress === "waiting" ? "" : "refused";
+      const text = WORDS[progress].replace("STEP", String(step));
+      if (outcome.textContent !== text) outcome.textContent = text;
+      return;
+    }
+    const { mark, text } = progress;
+    const verdict = mark ? `Saved as ${mark.slice(0, 10)}.` : "Not saved.";
+    card.className = mark ? "saved" : "refused";
+    outcome.replaceChildren(`${verdict} ${text ?? ""} `, mark ? linkTo(mark) : "");
+  };
+}
+
+/** A key that was held for driving goes on repeating after F8. */
+function ignoreHeldKeys(dialog: HTMLDialogElement): void {
+  const pressedSince = new Set<string>();
+  dialog.onkeydown = (event) => {
+    if (!event.repeat) pressedSince.add(event.code);
+    if (!pressedSince.has(event.code)) event.preventDefault();
+  };
 }
 
 /** The mark is of `step`, however long the note takes to type. */
@@ -43,8 +75,9 @@ export function report(connection: Connection, step: number, screenshot: Promise
   note.value = dialog.returnValue = "";
   dialog.onclose = () => {
     if (dialog.returnValue !== "save") return;
-    void showOutcome(note.value, connection.press(step, note.value));
+    connection.press(step, note.value, addCard(note.value, step));
   };
+  ignoreHeldKeys(dialog);
   dialog.showModal();
   void screenshot.then((image) => {
     if (!image) return;
