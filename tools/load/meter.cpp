@@ -104,7 +104,8 @@ os::Task<> Meter::count_recorders_totals() {
     for (const auto& [id, now] : readings_.back().status.counters) {
       for (const auto& [name, total] : now.totals) {
         const double grown = growth(total_of(last_counters_[id], name), total);
-        if (name == "evicted_bytes") run_.findings.cluster.add(name, grown);
+        if (name == "evicted_bytes" || name == "copied_holds")
+          run_.findings.cluster.add(name, grown);
         if (name.starts_with("written_")) run_.findings.cluster.add(run_.by_phase(name), grown);
       }
       last_counters_[id] = now;
