@@ -32,7 +32,7 @@ An age was the gateway's clock less the room's. The present is now the median of
 | **A recorder that disagrees by 2 min stores a fact** | Chosen. It costs nothing while clocks agree, and facts are already repaired |
 
 With an even number of readings a mark must match by both middle ones. So one recorder with a wrong clock can hide its marks from an age filter, which `status`
-explains, but never gives one to a release. A mark that a95e6c1 saved with a wrong time cannot be told from an old one.
+explains, but never gives one to a release. The first test of this expected too much: if two holders are wiped before their notes are repaired, one note against the room's time leaves the age in doubt, and the later time counts. A mark that a95e6c1 saved with a wrong time cannot be told from an old one.
 
 ## Revocation
 
@@ -50,6 +50,13 @@ No server lists tokens, so a mistyped id cannot be looked up. Ids are printed wi
 
 Repair stopped half way between the share and the eviction line: 67% of a budget. Six full shares of 50% on four machines need 75%. It now goes to the
 line itself, 85%, which leaves live sessions the 6% above it. Five machines that lose two need 83%, and a share above about 0.56 does not survive two in six.
+
+On real processes (six recorders of 60 MB, ten synthetic rooms pressing every second until the shares were 85 to 98% full, then two recorders killed; a shared machine):
+
+| | Marks | Short after 30 s | After 60 s | Fullest budget, in marks |
+|---|--:|--:|--:|--:|
+| a95e6c1, one run | 812 | 211 | 208 | 67% |
+| Now, three runs | 730 to 767 | 0 | 0 | 75 to 80% |
 
 Balancing looked only at recorders that can take data, and only while few had room. A recorder over a lowered budget is neither case.
 
