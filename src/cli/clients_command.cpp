@@ -104,7 +104,7 @@ struct Clients {
       std::filesystem::create_directories(folder);
       path = fmt::format("{}/client-{}-step-{}.{}", folder, shot.client, shot.step,
                          format::image_type(image.content()).extension);
-      write_file(*path, image.content());
+      write_file(*path, image.content(), 0600);
     };
     recording.fetch({{shot.image}}, write, {});
     return path;

@@ -80,7 +80,7 @@ void restore_edits(std::vector<format::Fact> facts, const MarkId& mark, const Cl
 uint64_t export_mark(Recording& recording, Extent extent, const std::filesystem::path& path) {
   const std::vector<Hold> holds = holds_to_move(recording, extent);
   const std::filesystem::path partial = fmt::format("{}.{}.partial", path.string(), getpid());
-  const Fd file(open(partial.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666),
+  const Fd file(open(partial.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600),
                 "write " + path.string());
   try {
     const uint64_t size = write_archive(recording, holds, file.get());

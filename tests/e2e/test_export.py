@@ -21,7 +21,8 @@ def live_hashes(room):
 def test_an_export_reruns_with_no_cluster_and_imports_under_a_new_id(shared_cluster, tmp_path):
     room, file = record_in(shared_cluster), tmp_path / "bug.tickrec"
     shared_cluster.tickrec("edit", room.mark, "--owner", "ana")
-    shared_cluster.tickrec("export", room.mark, "-o", file)
+    shared_cluster.tickrec("export", room.mark, "-o", file, umask=0)
+    assert file.stat().st_mode & 0o777 == 0o600
     shared_cluster.tickrec("release", room.mark, "--yes")
     assert Desk(tmp_path).json("rerun", file, "--hashes")["hashes"] == live_hashes(room)
 
