@@ -4,6 +4,11 @@
 
 namespace tickrec::capture {
 
+// Whether a kernel, named as by `uname -r`, is 6.9 or later. Until commit 2c7ad9a590d1 it took the
+// wrong bit of a swapped or migrating page for "protected", and so could miss a write. A backport
+// cannot be told from a name.
+bool lists_every_write(std::string_view release);
+
 // Lists the pages that were written, with no help from the writer.
 //
 // Pages are write-protected by asynchronous userfaultfd (Linux 6.7). The first write to one costs a
