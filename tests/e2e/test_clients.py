@@ -1,10 +1,13 @@
 """What Ashfall's bots saw and sent, matched to the room's steps, on bad networks and overloaded."""
+import json
 import os
 import signal
 import struct
 import zlib
 from collections import Counter
 from pathlib import Path
+
+import pytest
 
 from ashfall import play_until, start_bots, start_room
 from duel import Desk
@@ -89,6 +92,7 @@ def test_views_and_screenshots_match_under_delay_loss_and_wrong_clocks(cluster, 
     saved = list(tmp_path.glob("client-*.png"))
     assert len(saved) >= 4
     for path in saved:
+        assert path.stat().st_mode & 0o777 == 0o600
         assert step_on_dashboard(path.read_bytes()) == int(path.stem.split("-")[-1])
 
 
@@ -138,3 +142,20 @@ def test_the_tester_is_listed_at_a_step_in_which_it_did_nothing(tmp_path):
     desk = Desk(tmp_path)
     views = desk.json("clients", desk.record().file, "--step", 0)["clients"]
     assert [(view["client"], view["applied"]) for view in views] == [(1, [])]
+
+
+@pytest.mark.parametrize("ipv6", ["fd00::1", "fd00::9"], ids=["refuses", "is_silent"])
+def test_a_client_uploads_if_its_rooms_name_also_has_an_ipv6_address_that(lan, ipv6):
+    game = lan.add("game")
+    game.shell("ip address add fd00::1/64 dev eth0 nodad\n"
+               "ip neighbour add fd00::9 lladdr 02:00:00:00:00:09 dev eth0\n"
+               f"echo {ipv6} game >> /etc/hosts")
+    room = game.start("TICKREC_LISTEN=0.0.0.0:0 ashfall-server --port 0 --json --folder saved")
+    port = room.wait_for("started")[0]["port"]
+    assert game.shell("getent ahosts game").stdout.startswith(ipv6)
+    game.start(f"ashfall-bots --port {port} --players 1 --screenshot-clients 1")
+
+    def listing():
+        done = game.shell("tickrec clients saved/*.tickrec --list --json", code=None)
+        return json.loads(done.stdout)
+    wait_until(lambda: listing().get("screenshots"), "a screenshot is stored")

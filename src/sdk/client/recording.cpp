@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "base/log.hpp"
+
 namespace tickrec::client {
 namespace {
 
@@ -16,6 +18,10 @@ constexpr size_t kMaxFrameTraffic = 1 << 16;  // Past this a frame is too large 
 constexpr auto kReconnectAfter = 500ms;
 // A connection that gives no receipt for this long may be dead, and a new one costs little.
 constexpr auto kSilence = 30s;
+// An address may swallow packets, so at first each of several has only this long to connect.
+constexpr auto kFirstConnectPatience = 1s;
+// Of every address. A restart of the uplink takes fewer.
+constexpr size_t kRoundsBeforeWarning = 3;
 constexpr int kFinishPollMs = 5;
 
 // Random high bits tell this start of the client from any other. The low bits count.
@@ -25,7 +31,7 @@ uint64_t random_base() { return uint64_t{std::random_device()()} << 24; }
 
 Recording::Recording(BytesView ticket)
     : ticket_(shared_memory::decode_ticket(ticket)),
-      intake_(SocketAddress::resolve(ticket_.address)),
+      addresses_(SocketAddress::resolve(ticket_.address)),
       outbox_(random_base()),
       frame_{.number = random_base()} {}
 
@@ -62,8 +68,8 @@ void Recording::poll() {
   if (outbox_.empty() || Clock::now() < connect_at_) return;
   try {
     exchange();
-  } catch (const Error&) {
-    disconnect();
+  } catch (const Error& error) {
+    disconnect(error.what());
   }
 }
 
@@ -94,7 +100,7 @@ void Recording::close_batch() {
 void Recording::exchange() {
   const Clock::time_point now = Clock::now();
   if (!stream_ || (stream_->established() && !outbox_.awaits_receipt())) heard_at_ = now;
-  if (!stream_) stream_.emplace(intake_, ticket_);
+  if (!stream_) stream_.emplace(addresses_[address_], ticket_);
   if (stream_->receive(unread_) > 0) heard_at_ = now;
   while (const auto receipt = take_receipt(unread_)) outbox_.settle(*receipt);
 
@@ -106,15 +112,29 @@ void Recording::exchange() {
     stream_->send(encode(*upload));
     backlog_bytes_ = stream_->flush();
   }
-  if (now > heard_at_ + kSilence) disconnect();
+  if (now > heard_at_ + patience()) disconnect("it does not answer");
 }
 
-void Recording::disconnect() {
+Recording::Clock::duration Recording::patience() const {
+  if (stream_->established() || addresses_.size() == 1) return kSilence;
+  const auto round = static_cast<int64_t>(failures_ / addresses_.size());
+  return std::min(kSilence, kFirstConnectPatience * (1 + 2 * round));
+}
+
+void Recording::disconnect(std::string_view why) {
+  failures_ = stream_ && stream_->established() ? 0 : failures_ + 1;
+  if (failures_ > 0) address_ = (address_ + 1) % addresses_.size();
+  if (failures_ == kRoundsBeforeWarning * addresses_.size()) {
+    log::warning("frames and screenshots cannot reach the room's uplink", "address",
+                 ticket_.address, "why", why, "check",
+                 "the server's TICKREC_LISTEN and TICKREC_ADVERTISE");
+  }
   stream_.reset();
   unread_.clear();
   backlog_bytes_ = 0;
   outbox_.connection_lost();
-  connect_at_ = Clock::now() + kReconnectAfter;
+  const bool all_were_tried = failures_ % addresses_.size() == 0;
+  connect_at_ = Clock::now() + (all_were_tried ? kReconnectAfter : 0ms);
 }
 
 void Recording::poll_until(Clock::time_point deadline) {

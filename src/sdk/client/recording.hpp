@@ -28,11 +28,14 @@ class Recording {
 
   void close_batch();
   void exchange();
-  void disconnect();
+  Clock::duration patience() const;
+  void disconnect(std::string_view why);
   void poll_until(Clock::time_point deadline);
 
   shared_memory::Ticket ticket_;
-  SocketAddress intake_;
+  std::vector<SocketAddress> addresses_;  // Of the intake, which may listen at only one of them.
+  size_t address_ = 0;                    // The one in use.
+  size_t failures_ = 0;                   // Connections in a row that were never established.
   Outbox outbox_;
 
   format::Frame frame_;

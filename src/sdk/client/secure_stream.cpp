@@ -41,15 +41,18 @@ unsigned copy_key(const std::optional<shared_memory::ClientKey>& key, unsigned c
 
 }  // namespace
 
-SocketAddress SocketAddress::resolve(std::string_view address) {
+std::vector<SocketAddress> SocketAddress::resolve(std::string_view address) {
   const os::HostAndPort parts = os::split_address(address);
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   const int error =
       ::getaddrinfo(parts.host.c_str(), std::to_string(parts.port).c_str(), &hints, &found);
   if (error != 0) fail(Cause::kUnavailable, "could not find {}: {}", address, gai_strerror(error));
-  SocketAddress resolved{.size = found->ai_addrlen};
-  std::memcpy(&resolved.storage, found->ai_addr, found->ai_addrlen);
+  std::vector<SocketAddress> resolved;
+  for (const addrinfo* each = found; each != nullptr; each = each->ai_next) {
+    resolved.push_back({.size = each->ai_addrlen});
+    std::memcpy(&resolved.back().storage, each->ai_addr, each->ai_addrlen);
+  }
   ::freeaddrinfo(found);
   return resolved;
 }

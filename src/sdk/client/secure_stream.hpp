@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <optional>
+#include <vector>
 
 #include "base/fd.hpp"
 #include "os/openssl.hpp"
@@ -15,8 +16,9 @@ struct SocketAddress {
   sockaddr_storage storage{};
   socklen_t size = sizeof storage;
 
-  // Looks up "host:port", which waits unless the host is a number. Throws kUnavailable.
-  static SocketAddress resolve(std::string_view address);
+  // Every address of "host:port", best first. It waits unless the host is a number. Throws
+  // kUnavailable if there is none.
+  static std::vector<SocketAddress> resolve(std::string_view address);
   sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
   // A non-blocking TCP socket of this address's family.
   Fd open_socket() const;

@@ -1,6 +1,7 @@
 #include "uplink/client_uploads/listener.hpp"
 
 #include <netdb.h>
+#include <netinet/in.h>
 
 #include <array>
 
@@ -21,17 +22,30 @@ constexpr size_t kMaxUnsentReceiptBytes = 64 << 10;
 constexpr double kUploadOverheadBytes = 2e3;
 constexpr double kReadOverheadBytes = 500;
 
-Fd listen_at(const os::HostAndPort& where) {
-  const os::Address text = os::join_address(where);
-  auto address = client::SocketAddress::resolve(text);
+Fd listen_at(client::SocketAddress address, const os::Address& text) {
   Fd socket = address.open_socket();
   const int on = 1;
+  const int off = 0;
+  ::setsockopt(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, &off, sizeof off);
   ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   ::setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &kReceiveBufferBytes, sizeof(int));
   if (::bind(socket.get(), address.get(), address.size) != 0 ||
       ::listen(socket.get(), kMaxConnections) != 0)
     fail_errno("listen for clients' uploads at " + text);
   return socket;
+}
+
+// At the first of the host's addresses that this machine has. A client tries them all.
+Fd listen_at(const os::HostAndPort& where) {
+  const os::Address text = os::join_address(where);
+  const std::vector<client::SocketAddress> addresses = client::SocketAddress::resolve(text);
+  for (size_t index = 0;; ++index) {
+    try {
+      return listen_at(addresses.at(index), text);
+    } catch (const Error&) {
+      if (index + 1 == addresses.size()) throw;
+    }
+  }
 }
 
 uint16_t port_of(const Fd& socket) {

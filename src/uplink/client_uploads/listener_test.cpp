@@ -108,7 +108,7 @@ class IntakeTest : public testing::Test {
 
   // A client that speaks the protocol without the SDK's good manners.
   client::SecureStream& connect_raw(const shared_memory::Ticket& given) {
-    raw_.emplace(client::SocketAddress::resolve(given.address), given);
+    raw_.emplace(client::SocketAddress::resolve(given.address).front(), given);
     run_until([&] { return pump_raw() && raw_->established(); });
     return *raw_;
   }
@@ -312,7 +312,7 @@ TEST_F(IntakeTest, AnotherClientsKeyOrAnUnknownIdIsTurnedAway) {
   shared_memory::Ticket borrowed = ticket(1);
   borrowed.client = 2;
   for (const shared_memory::Ticket& bad : {borrowed, ticket(99)}) {
-    raw_.emplace(client::SocketAddress::resolve(bad.address), bad);
+    raw_.emplace(client::SocketAddress::resolve(bad.address).front(), bad);
     run_until([&] { return !pump_raw(); });
     EXPECT_FALSE(raw_->established());
   }
