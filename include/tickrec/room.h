@@ -135,8 +135,9 @@ typedef struct tickrec_answer {
 } tickrec_answer;
 
 // Asks for a mark. It is pending until its answer arrives, and saved only if the answer says so.
-// A press sent again (same client, number and step) is one mark, and its answer is given again.
-// Fails if it is past a limit, names a step to come, or 1,024 are pending. Any thread; never waits.
+// A press sent again, the same in every field, is one mark, and its answer is given again. Fails if
+// it is past a limit or names a step to come, or if its tester has as many presses pending as there
+// are places left of 1,024. Show the tester why. Any thread; never waits.
 bool tickrec_room_mark(tickrec_room* room, const tickrec_press* press);
 // Takes one answer, if there is one. Any thread; never waits.
 bool tickrec_room_next_answer(tickrec_room* room, tickrec_answer* answer);

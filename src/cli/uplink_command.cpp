@@ -1,12 +1,21 @@
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/files.hpp"
 #include "base/log.hpp"
+#include "base/process.hpp"
 #include "cli/command.hpp"
 #include "os/scope.hpp"
+#include "sdk/capture/mapping.hpp"
+#include "sdk/shared_memory/shared.hpp"
 #include "sdk/shared_memory/shared_feed.hpp"
 #include "uplink/client_uploads/listener.hpp"
 #include "uplink/folder.hpp"
+#include "uplink/self_restart.hpp"
+#include "uplink/unsent_folder.hpp"
+#include "uplink/unsent_sender.hpp"
 #include "uplink/uplink.hpp"
 
 namespace tickrec::cli {
@@ -16,6 +25,14 @@ using namespace std::chrono_literals;
 
 constexpr os::Duration kLastUploadsWait = 3s;
 constexpr os::Duration kStopGrace = 5s;
+constexpr os::Duration kUnsentCheckInterval = 10s;
+
+// For a file's name.
+std::string short_digest(BytesView text) { return format::object_id(text).hex().substr(0, 16); }
+
+std::shared_ptr<os::File> open_memory_file(os::Host& host, int fd) {
+  return host.disk.open(fmt::format("/proc/self/fd/{}", fd), os::Disk::IfMissing::kFail);
+}
 
 uplink::UplinkOptions cluster_options(const protocol::Settings& settings) {
   if (settings.gateways.empty() && settings.recorders.empty()) {
@@ -23,11 +40,63 @@ uplink::UplinkOptions cluster_options(const protocol::Settings& settings) {
          "the room has nowhere to record to; start a cluster with 'tickrec up', name one with "
          "TICKREC_CONFIG, or give the room a folder");
   }
+  const std::string& token = settings.credentials.token;
+  const std::string name = token.empty() ? "" : protocol::read_token(token).name;
   return {.gateways = settings.gateways,
           .recorders = settings.recorders,
           .copies = settings.copies,
-          .cache = settings.cache.empty() ? os::Path() : settings.cache / "uplinks"};
+          .machine = settings.machine,
+          .cache = settings.cache.empty() ? os::Path() : settings.cache / "uplinks",
+          .unsent = settings.unsent,
+          .writer = short_digest(settings.credentials.authority + name)};
 }
+
+// Starts `tickrec uplink --send-unsent` when a session on the disk has nobody to send it. That is a
+// process of its own, so that it costs no room's uplink its memory, and outlives them all.
+class UnsentWatch {
+ public:
+  explicit UnsentWatch(Context& context)
+      : context_(context), folder_(context.host().disk, cluster_options(context.settings())) {}
+  ~UnsentWatch() {
+    if (sender_) sender_->detach();
+  }
+
+  os::Task<> run() {
+    while (true) {
+      check();
+      co_await os::sleep(context_.host().loop, kUnsentCheckInterval);
+    }
+  }
+
+  void check() try {
+    // One that failed would fail again. The next room's uplink will try.
+    const std::optional<ProcessEnd> end = sender_ ? sender_->poll() : ProcessEnd();
+    if (!end || end->code != 0) return;
+    const auto is_abandoned = [&](const os::Path& path) { return folder_.claim(path) != nullptr; };
+    if (std::ranges::any_of(folder_.sessions(), is_abandoned)) start_sender();
+  } catch (const Error& error) {
+    log::debug("unsent sessions not looked for", "error", error.what());
+  }
+
+ private:
+  // The sender inherits a lock, so there is one for each token: one whose token has expired does
+  // not keep out the next.
+  void start_sender() {
+    const protocol::Settings& settings = context_.settings();
+    const os::Path path = settings.unsent / (short_digest(settings.credentials.token) + ".lock");
+    const Fd lock(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), "open " + path.string());
+    if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) return;
+    ProcessOptions options{.arguments = {"/proc/self/exe", "uplink", "--send-unsent"},
+                           .fds = {{STDERR_FILENO + 1, lock.get()}}};
+    for (const auto& [key, value] : context_.flags())
+      options.arguments.push_back(protocol::setting_flag(key) + "=" + value);
+    sender_.emplace(options);
+  }
+
+  Context& context_;
+  uplink::UnsentFolder folder_;
+  std::optional<Process> sender_;
+};
 
 os::Task<> answer_doorbell(os::RealHost& real, shared_memory::SharedFeed& room,
                            uplink::Uplink& uplink) {
@@ -40,22 +109,24 @@ os::Task<> answer_doorbell(os::RealHost& real, shared_memory::SharedFeed& room,
   }
 }
 
-os::Task<bool> record(uplink::Uplink& uplink, client_uploads::Listener& listener) {
+enum class Ending : uint8_t { kSaved, kOutOfTime, kStopped };
+
+os::Task<Ending> record(uplink::Uplink& uplink, client_uploads::Listener& listener) {
   co_await uplink.room_ended();
   co_await listener.drain(kLastUploadsWait);
-  co_return co_await uplink.finished();
+  const bool saved = co_await uplink.finished();
+  co_return saved ? Ending::kSaved : Ending::kOutOfTime;
 }
 
 // A signal for the uplink is usually meant for its room too, whose last steps are worth a moment.
-os::Task<bool> stop_on_signal(os::RealHost& real) {
+os::Task<Ending> stop_on_signal(os::RealHost& real) {
   co_await real.stop_requested();
   co_await os::sleep(real.loop(), kStopGrace);
-  co_return false;
+  co_return Ending::kStopped;
 }
 
-// Whether everything was saved.
-os::Task<bool> serve(os::RealHost& real, shared_memory::SharedFeed& room, uplink::Uplink& uplink,
-                     client_uploads::Listener& listener) {
+os::Task<Ending> serve(os::RealHost& real, shared_memory::SharedFeed& room, uplink::Uplink& uplink,
+                       client_uploads::Listener& listener) {
   // The first base is claimed before the room may step, or a fast one could outrun it.
   uplink.poll();
   co_await os::yield(real.loop());
@@ -63,43 +134,83 @@ os::Task<bool> serve(os::RealHost& real, shared_memory::SharedFeed& room, uplink
 
   os::Scope doorbell(real.loop());
   doorbell.spawn(answer_doorbell(real, room, uplink));
-  os::Group<int, bool> endings(real.loop());
+  os::Group<int, Ending> endings(real.loop());
   endings.add(0, record(uplink, listener));
   endings.add(1, stop_on_signal(real));
   auto first = co_await endings.next();
-  co_return *first.value().outcome;
+  const Ending ending = *first.value().outcome;
+  co_await uplink.keep_unsent();
+  co_return ending;
 }
 
 struct Uplink {
   std::string folder;
+  bool send_unsent = false;
 
   void declare(Arguments& arguments) {
     arguments.optional("--folder", folder, "Record to this folder instead of a cluster");
+    arguments.flag("--send-unsent", send_unsent,
+                   "Serve no room, but send what ended rooms left on this machine");
   }
 
   Exit run(Context& context) const {
+    const bool saved = send_unsent ? send_all_unsent(context) : run_for_room(context);
+    return saved ? Exit::kOk : Exit::kCouldNotRun;
+  }
+
+  static bool send_all_unsent(Context& context) {
+    os::Host& host = context.host();
+    const auto new_spool = [&] {
+      return open_memory_file(host, capture::MemoryFile("tickrec-spool", 0).fd());
+    };
+    const uplink::UplinkOptions options = cluster_options(context.settings());
+    const bool saved = context.run(uplink::send_unsent(host, options, new_spool));
+    if (context.json()) Context::print({{"saved", saved}});
+    return saved;
+  }
+
+  bool run_for_room(Context& context) const {
     os::Host& host = context.host();
     const std::unique_ptr<shared_memory::SharedFeed> room =
         shared_memory::SharedFeed::inherit(host.loop);
+    uplink::restart_on_crash();
+    std::optional<UnsentWatch> unsent;
+    os::Scope watching(host.loop);
+    if (folder.empty()) watching.spawn(unsent.emplace(context).run());
+
+    auto ending = Ending::kStopped;
+    try {
+      ending = serve_room(context, *room);
+    } catch (const std::exception& error) {
+      if (shared_memory::has_hung_up(room->doorbell_fd()))
+        log::error("the uplink failed", "why", error.what());
+      uplink::restart_if_room_is_gone();
+      throw;
+    }
+    if (ending == Ending::kOutOfTime && unsent) unsent->check();
+    const bool saved = ending == Ending::kSaved;
+    const SessionId& session = room->start().session;
+    if (!saved) log::error("stopped before everything was saved", "session", session);
+    if (context.json()) Context::print({{"session", session.hex()}, {"saved", saved}});
+    return saved;
+  }
+
+  Ending serve_room(Context& context, shared_memory::SharedFeed& room) const {
+    os::Host& host = context.host();
     const std::string& token = context.settings().credentials.token;
     if (folder.empty() && !token.empty())
-      room->name_session(protocol::new_session_id(protocol::read_token(token).name, host.random));
-    const shared_memory::SessionStart& start = room->start();
+      room.name_session(protocol::new_session_id(protocol::read_token(token).name, host.random));
+    const shared_memory::SessionStart& start = room.start();
     std::optional<uplink::Folder> local;
     if (!folder.empty()) local.emplace(host, std::filesystem::absolute(folder), start.session);
     uplink::UplinkOptions options = local ? local->options() : cluster_options(context.settings());
     options.machine = context.settings().machine;
 
-    const os::Path spool = fmt::format("/proc/self/fd/{}", room->spool_fd());
-    uplink::Uplink uplink(local ? local->host() : host, std::move(options), *room,
-                          host.disk.open(spool, os::Disk::IfMissing::kFail),
+    uplink::Uplink uplink(local ? local->host() : host, std::move(options), room,
+                          open_memory_file(host, room.spool_fd()),
                           [&] { return format::pack_build(read_file(start.game_path)); });
-    client_uploads::Listener listener(context.real(), *room, uplink.clients(), context.settings());
-
-    const bool saved = context.run(serve(context.real(), *room, uplink, listener));
-    if (!saved) log::error("stopped before everything was saved", "session", start.session);
-    if (context.json()) Context::print({{"session", start.session.hex()}, {"saved", saved}});
-    return saved ? Exit::kOk : Exit::kCouldNotRun;
+    client_uploads::Listener listener(context.real(), room, uplink.clients(), context.settings());
+    return context.run(serve(context.real(), room, uplink, listener));
   }
 };
 

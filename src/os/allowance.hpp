@@ -13,6 +13,7 @@ class Allowance {
 
   void spend(Time now, double amount) { full_at_ = std::max(full_at_, now) + cost(amount); }
   Time ready_at() const { return full_at_ - burst_; }
+  bool is_full(Time now) const { return full_at_ <= now; }
 
  private:
   Duration cost(double amount) const {

@@ -100,6 +100,7 @@ class Attempt {
       Keep request;
       *request.mutable_hold() = order_.hold;
       request.set_borrow(order_.borrow);
+      request.set_up_to_percent(order_.up_to_percent);
       for (const Bytes& object : order_.attached) request.add_objects(object);
       auto delivery =
           courier_.deliver(candidate.info.address(), std::move(request), order_.urgency);

@@ -36,6 +36,7 @@ struct HoldOrder {
   std::set<std::string> zones;
   std::vector<Bytes> attached;  // Objects that no recorder has yet; they save a round trip.
   bool borrow = false;          // The session's other recorders probably have the objects.
+  uint32_t up_to_percent = 0;   // As in Keep.
   // Only an awaited hold replaces a recorder for being slower than the others.
   Urgency urgency = Urgency::kAwaited;
   os::Duration timeout = std::chrono::seconds(60);

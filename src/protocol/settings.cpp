@@ -60,7 +60,7 @@ struct Key {
 };
 
 // clang-format off
-const std::array<Key, 17> kKeys{{
+const std::array<Key, 18> kKeys{{
     {{"gateways", "HOST:PORT of one or more gateways"},
      [](Settings& s, Text t) { s.gateways = addresses(t); }},
     {{"recorders", "Recorders for a room to try when no gateway answers"},
@@ -89,6 +89,8 @@ const std::array<Key, 17> kKeys{{
      [](Settings& s, Text t) { s.data = t; }, true},
     {{"cache", "A folder for what can be fetched again"},
      [](Settings& s, Text t) { s.cache = t; }, true},
+    {{"unsent", "A folder for what ended rooms could not send yet"},
+     [](Settings& s, Text t) { s.unsent = t; }, true},
     {{"budget", "Most disk that a recorder uses, such as 500GB (default: 10GB)"},
      [](Settings& s, Text t) { s.budget_bytes = parse_size(t); }},
     {{"mark_share", "Part of the budget that marks may fill (default: 0.5)"},
@@ -172,7 +174,8 @@ std::span<const SettingHelp> setting_keys() {
 Settings load_settings(const std::map<std::string, std::string>& flags) {
   Settings settings{.file = choose_file(flags),
                     .machine = default_machine(),
-                    .cache = user_folder("XDG_CACHE_HOME", ".cache")};
+                    .cache = user_folder("XDG_CACHE_HOME", ".cache"),
+                    .unsent = default_cluster_folder().concat("-unsent")};
   if (!settings.file.empty()) {
     settings.file = fs::absolute(settings.file);
     set_from_file(settings);

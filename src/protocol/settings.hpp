@@ -27,7 +27,8 @@ struct Settings {
   os::Address advertise;       // How others reach `listen`. Empty: see advertised().
   os::Address http;            // A gateway's web page and API; another server's metrics and health.
   std::filesystem::path data;  // A server's own folder.
-  std::filesystem::path cache;  // Shared by a machine's uplinks and commands. Safe to delete.
+  std::filesystem::path cache;   // Shared by a machine's uplinks and commands. Safe to delete.
+  std::filesystem::path unsent;  // Where a machine's uplinks keep what they could not send.
   uint64_t budget_bytes = 10'000'000'000;
   double mark_share = 0.5;
 

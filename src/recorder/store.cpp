@@ -191,9 +191,11 @@ os::Task<> Store::consult_archive(Attempt& attempt) {
 }
 
 uint64_t Store::most_held_bytes(const Keep& request) const {
-  if (!request.repair()) return share_bytes_ - kept_for_shortcuts(request.hold(), share_bytes_);
-  if (request.up_to_percent() == 0) return repair_share_bytes_;
-  return share_bytes_ / 100 * std::min(request.up_to_percent(), 100U);
+  const uint64_t most = request.repair()
+                            ? repair_share_bytes_
+                            : share_bytes_ - kept_for_shortcuts(request.hold(), share_bytes_);
+  if (request.up_to_percent() == 0) return most;
+  return std::min(most, share_bytes_ / 100 * std::min(request.up_to_percent(), 100U));
 }
 
 // Rule 13. Copies on their way count, as reservations. One that does not fit is dropped at once.

@@ -16,6 +16,8 @@ constexpr os::Duration kFollowUpPatience = 2s;
 // A recorder that is taking first bases is slow to answer, and its replacement would be no faster.
 constexpr os::Duration kFirstBasePatience = 300ms;
 constexpr int kWithdrawalRounds = 5;
+// Of a share, for the shortcuts of a flooder's last marks. Recorders keep as much for everyone's.
+constexpr uint32_t kShortcutsPercent = 5;
 
 }  // namespace
 
@@ -65,6 +67,9 @@ protocol::HoldOrder Attempts::order() const {
                             .candidates = streams_.candidates(),
                             .more = std::bind_front(&RecorderPool::more_for_hold, &pool_),
                             .zones = pool_.zones()};
+  order.up_to_percent = record_.share_percent();
+  if (order.up_to_percent > 0 && order.hold.purpose() == Hold::SHORTCUT)
+    order.up_to_percent += kShortcutsPercent;
   if (order.hold.purpose() != Hold::WINDOW) {
     // The first hold's recorders already have the base that the others build on.
     std::ranges::stable_partition(order.candidates, [&](const RecorderInfo& candidate) {

@@ -169,6 +169,14 @@ shared_memory::Answer MarkJob::answer_for(const std::optional<Result>& result) c
             .text = fmt::format("step {} cannot be re-run, so it was not saved: {}", step(),
                                 window.shortfall)};
   }
+  if (result->answer == Result::Answer::kShareFull && record_.share_percent() > 0) {
+    return {.reason = word_for(result->answer),
+            .text = fmt::format(
+                "you have pressed very often, and the share of storage for marks is {}% full, so "
+                "the rest is kept for other testers. List marks with `tickrec marks`, free some of "
+                "yours with `tickrec release`, and try again",
+                record_.share_percent())};
+  }
   if (!result->held()) return {.reason = word_for(result->answer), .text = result->problem};
   const Hold& hold = record_.attempt();
   shared_memory::Answer answer{.outcome = hold.shortened().empty()

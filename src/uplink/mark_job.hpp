@@ -35,6 +35,7 @@ class MarkJob {
 
   // Ends by taking the mark out of the spool.
   os::Task<> run();
+  bool is_answered() const { return !record_.answer().empty(); }
   // Tells the room the answer, if there is one yet.
   void send_answer() const;
   void add_wants(Wants& wants) const;

@@ -1,12 +1,10 @@
 #include "uplink/marker.hpp"
 
-#include <cstring>
-
 #include "base/log.hpp"
 #include "base/mark_id.hpp"
 #include "format/log.hpp"
 #include "uplink/backtrace.hpp"
-#include "uplink/machine_cache.hpp"
+#include "uplink/failures.hpp"
 #include "uplink/utf8.hpp"
 
 namespace tickrec::uplink {
@@ -15,35 +13,6 @@ namespace {
 using Phase = shared_memory::RoomState::Phase;
 
 constexpr std::string_view kLastFailureKey = "last failure";
-// A room that crashes in a loop must not fill the share with marks of one bug.
-constexpr size_t kFailureMarksPerPeriod = 3;
-constexpr std::chrono::milliseconds kFailurePeriod = std::chrono::minutes(10);
-
-// Counts across sessions, by the room's name and build.
-bool may_mark_failure(const Session& session) {
-  const ObjectId room = format::object_id(session.info.build() + session.info.room());
-  const std::string name = "failures-" + room.hex().substr(0, 16);
-  const int64_t now_ms = session.loop().unix_ms();
-  const Bytes earlier = read_cached(session, name, kFailurePeriod);
-  Bytes recent;
-  for (ByteReader in(earlier); in.rest().size() >= sizeof now_ms;) {
-    const auto then_ms = in.fixed<int64_t>();
-    if (then_ms <= now_ms && then_ms > now_ms - kFailurePeriod.count())
-      ByteWriter(recent).fixed(then_ms);
-  }
-  if (recent.size() / sizeof now_ms >= kFailureMarksPerPeriod) return false;
-  ByteWriter(recent).fixed(now_ms);
-  write_cached(session, name, recent);
-  return true;
-}
-
-std::string describe(const shared_memory::RoomState& state) {
-  if (state.phase == Phase::kHung) return fmt::format("The room hung in step {}", state.step);
-  if (state.signal == 0) return fmt::format("The room was killed at step {}", state.step);
-  const char* name = sigabbrev_np(state.signal);
-  return fmt::format("The room crashed at step {} with signal {} (SIG{})", state.step, state.signal,
-                     name == nullptr ? "?" : name);
-}
 
 }  // namespace
 
@@ -56,6 +25,10 @@ Marker::Marker(MarkContext& context)
 void Marker::poll(const shared_memory::RoomState& state) {
   for (const shared_memory::Press& waiting : session_.room.read_presses()) press(waiting);
   if (state.phase == Phase::kCrashed || state.phase == Phase::kHung) mark_failure(state);
+}
+
+bool Marker::all_answered() const {
+  return std::ranges::all_of(jobs_, [](const auto& entry) { return entry.second.is_answered(); });
 }
 
 Wants Marker::wants() const {
@@ -73,14 +46,15 @@ void Marker::press(const shared_memory::Press& press) {
   mark.set_note(valid_utf8(press.note));
   mark.set_tester(valid_utf8(press.tester));
   for (const std::string& tag : press.tags) mark.add_tags(valid_utf8(tag));
+  record.set_share_percent(press_rates_.count(press, session_.now()));
   start(std::move(record));
 }
 
 void Marker::mark_failure(const shared_memory::RoomState& state) {
-  const std::string note = describe(state);
+  const std::string note = describe_failure(state);
   if (session_.spool.get(kLastFailureKey) == note) return;
   const MarkId id = derive_mark_id(session_.id(), note);
-  if (!jobs_.contains(id) && may_mark_failure(session_)) {
+  if (!jobs_.contains(id) && may_mark_failure(session_, state)) {
     // A room that is killed between steps may not have left the newest one behind.
     const std::optional<StepRange> log = context_.history.unbroken_log();
     const bool hung = state.phase == Phase::kHung;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "uplink/mark_job.hpp"
+#include "uplink/press_rates.hpp"
 
 namespace tickrec::uplink {
 
@@ -16,6 +17,7 @@ class Marker {
   void poll(const shared_memory::RoomState& state);
 
   bool idle() const { return jobs_.empty(); }
+  bool all_answered() const;
   Wants wants() const;
 
  private:
@@ -28,6 +30,7 @@ class Marker {
   MarkContext& context_;
   Session& session_;
   std::map<MarkId, MarkJob> jobs_;
+  PressRates press_rates_;
   os::Scope tasks_;
 };
 

@@ -271,6 +271,26 @@ TEST_F(Marks, SpillToOtherRecordersUntilNoThreeHaveRoom) {
   for (const Held& held : holds(Hold::WINDOW)) expect_saved(MarkId(held.hold.mark().id()));
 }
 
+TEST_F(Marks, ATesterWhoFloodsIsRefusedWhileOthersStillSave) {
+  recorder_options.budget_bytes = 50'000'000;
+  recorder_options.mark_share = 0.1;
+  start_all(3);
+  shared_memory::Answer answer;
+  for (int refused = 0, presses = 0; refused < 20 && presses < 2000; ++presses) {
+    play(2s);
+    answer = answer_to(press(), 5s);
+    if (answer.outcome == Outcome::kRefused) ++refused;
+  }
+  EXPECT_EQ(answer.reason, "share_full");
+  EXPECT_THAT(answer.text, HasSubstr("kept for other testers"));
+  for (uint32_t client = 2; client < 5; ++client) {
+    play(20s);
+    const MarkId mark = room.press(room.step(), 0, "odd", client);
+    answer_to(mark);
+    expect_saved(mark);
+  }
+}
+
 TEST_F(Marks, ANoteThatIsNotUtf8IsStillSaved) {
   start_all();
   const MarkId mark = room.press(Step(0), 0, "敵\xff\n");
@@ -309,21 +329,28 @@ TEST_F(Marks, AHangIsMarkedWithTheStepThatIsStillRunning) {
   expect_held(holds(Hold::WINDOW)[0]);
 }
 
-TEST(CrashLoop, IsMarkedOnlyAFewTimes) {
+// How many are marked of one machine's rooms that die, one after another, of these signals.
+size_t marks_of_crashes(const std::vector<int>& signals) {
   sim::Storage machine;
   size_t marks = 0;
-  for (int life = 0; life < 6; ++life) {
+  for (const int signal : signals) {
     TestRig rig;
     machine.names.erase("spool");
     rig.universe.storage("room") = machine;
     rig.options.cache = "cache";
     rig.start_all(3);
     rig.play(2s);
-    EXPECT_TRUE(rig.end(Phase::kCrashed, SIGABRT));
+    EXPECT_TRUE(rig.end(Phase::kCrashed, signal));
     marks += rig.holds(Hold::WINDOW).size();
     machine = rig.universe.storage("room").copy();
   }
-  EXPECT_EQ(marks, 3);
+  return marks;
+}
+
+TEST(CrashLoop, IsMarkedOnlyAFewTimes) { EXPECT_EQ(marks_of_crashes(std::vector(6, SIGABRT)), 3); }
+
+TEST(CrashLoop, LeavesOtherFailuresTheirMarks) {
+  EXPECT_EQ(marks_of_crashes({0, 0, 0, 0, SIGSEGV, SIGABRT}), 5);
 }
 
 }  // namespace

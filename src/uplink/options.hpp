@@ -16,6 +16,11 @@ struct UplinkOptions {
   std::string machine;
   // Shared by a machine's uplinks: the recorders last heard of, and recent crashes. May be empty.
   os::Path cache;
+  // Also shared: where a session goes that cannot be sent when its room ends. May be empty.
+  os::Path unsent;
+  // Stands for the cluster and the token's name. An uplink sends only sessions of its own writer.
+  std::string writer;
+  uint64_t unsent_bytes = 4096 * limits::kMiB;  // All of that folder. About 100 usual sessions.
 
   uint32_t base_interval_s = 120;
   uint32_t waypoint_interval_s = 30;
@@ -30,7 +35,7 @@ struct UplinkOptions {
   uint64_t log_buffer_bytes = 256 * limits::kMiB;
   uint32_t spool_slots = 1 << 18;  // One for each piece, object and unfinished mark.
 
-  // How long to go on trying after the room has ended.
+  // How long to keep a session in memory after its room has ended.
   os::Duration linger = std::chrono::minutes(15);
 };
 

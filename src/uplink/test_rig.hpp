@@ -67,6 +67,8 @@ class TestRig {
     uplink = &process_->start<Uplink>(host, options, *feed, spool, simulation::FakeRoom::build);
   }
 
+  void kill_uplink() { process_.reset(); }
+
   static std::string machine_of(const os::Address& address) {
     return address.substr(0, address.find(':'));
   }

@@ -1,9 +1,11 @@
 #include "uplink/uplink.hpp"
 
+#include "base/log.hpp"
 #include "protocol/fetcher.hpp"
 #include "uplink/client_pieces.hpp"
 #include "uplink/marker.hpp"
 #include "uplink/retention.hpp"
+#include "uplink/unsent_folder.hpp"
 #include "uplink/utf8.hpp"
 #include "uplink/waypoints.hpp"
 
@@ -15,6 +17,11 @@ using namespace std::chrono_literals;
 constexpr os::Duration kPollInterval = 250ms;
 constexpr os::Duration kTrimInterval = 1s;
 constexpr os::Duration kEndingPollInterval = 5ms;
+// While recorders answer, an ended session is given this long before it is copied to the disk. Most
+// are saved by then, and a machine whose rooms all end at once is spared the writes.
+constexpr os::Duration kGraceWithMarks = 250ms;
+constexpr os::Duration kGraceWithoutMarks = 2s;
+constexpr os::Duration kKeepRetryInterval = 10s;
 constexpr std::string_view kSessionKey = "session";
 
 format::SessionInfo describe(const shared_memory::SessionStart& start,
@@ -67,6 +74,7 @@ class Uplink::Parts {
         history_(host.loop, session_.spool),
         reporter_(open(session_, history_, load_build), history_) {
     task_.spawn(keep_polling());
+    if (has_unsent_folder()) task_.spawn(keep_unsent_in_time());
   }
 
   void poll() {
@@ -95,21 +103,66 @@ class Uplink::Parts {
     co_await room_ended();
     session_.closing = true;
     history_.grew().notify();
-    const os::Time deadline = session_.now() + session_.options.linger;
+    os::Time deadline = session_.now() + session_.options.linger;
     for (os::Duration pause = kEndingPollInterval; session_.now() < deadline;) {
+      if (has_only_copy()) deadline = session_.now() + session_.options.linger;
       // The last report counts every screenshot, so it waits for them.
       if (clients_.drained()) reporter_.flush();
-      if (marker_.idle() && checkpointer_.idle() && clients_.drained() && streams_.drained())
+      if (marker_.idle() && checkpointer_.idle() && clients_.drained() && streams_.drained()) {
+        if (has_unsent_folder()) remove_unsent();
         co_return true;
+      }
       co_await os::sleep(session_.loop(), pause);
       pause = std::min(kPollInterval, pause + kEndingPollInterval);
     }
     co_return false;
   }
 
+  os::Task<> keep_unsent() {
+    if (!has_unsent_folder() || !session_.ended || unsent_copy_ || is_saved()) co_return;
+    auto kept = co_await os::attempt(unsent_.keep(session_, !marker_.all_answered()));
+    if (!kept) {
+      log::error("what is unsent is in memory alone", "session", session_.id(), "why",
+                 kept.error().what());
+      co_return;
+    }
+    unsent_copy_ = *kept;
+    log::info("what is unsent is on the disk too", "session", session_.id(), "folder",
+              session_.options.unsent.string());
+  }
+
   ClientSink& clients() { return clients_; }
 
  private:
+  bool has_unsent_folder() const { return !session_.options.unsent.empty(); }
+  bool is_saved() const { return marker_.all_answered() && streams_.drained(); }
+  bool has_only_copy() const {
+    return has_unsent_folder() && !unsent_copy_ && !marker_.all_answered();
+  }
+
+  // No room is left to start another uplink, or to keep the spool if this one is killed.
+  os::Task<> keep_unsent_in_time() {
+    co_await room_ended();
+    while (checkpointer_.restarting_log()) co_await history_.grew().wait();
+    if (streams_.flowing() || !streams_.established()) {
+      const os::Duration grace = marker_.all_answered() ? kGraceWithoutMarks : kGraceWithMarks;
+      co_await os::sleep(session_.loop(), grace);
+    }
+    const bool lacks_last_uploads = !session_.closing;
+    co_await keep_unsent();
+    while (!session_.closing) co_await history_.grew().wait();
+    if (lacks_last_uploads && !clients_.drained()) unsent_copy_.reset();
+    while (true) {
+      co_await keep_unsent();
+      co_await os::sleep(session_.loop(), kKeepRetryInterval);
+    }
+  }
+
+  // A copy that stays is only sent again.
+  void remove_unsent() try { unsent_.remove(session_); } catch (const Error& error) {
+    log::debug("unsent copy not removed", "error", error.what());
+  }
+
   os::Task<> keep_polling() {
     os::Time next_trim = session_.now();
     while (true) {
@@ -152,6 +205,8 @@ class Uplink::Parts {
   Retention retention_{session_, history_, reporter_, streams_, clients_};
   MarkContext marks_{session_, history_, reporter_, log_, checkpointer_, pool_, streams_, courier_};
   Marker marker_{marks_};
+  UnsentFolder unsent_{session_.host.disk, session_.options};
+  std::shared_ptr<os::File> unsent_copy_;  // Locked, so that nobody else sends it meanwhile.
   os::Scope task_{session_.loop()};
 };
 
@@ -166,6 +221,7 @@ Uplink::~Uplink() = default;
 void Uplink::poll() { parts_->poll(); }
 os::Task<> Uplink::room_ended() { return parts_->room_ended(); }
 os::Task<bool> Uplink::finished() { return parts_->finished(); }
+os::Task<> Uplink::keep_unsent() { return parts_->keep_unsent(); }
 ClientSink& Uplink::clients() { return parts_->clients(); }
 
 }  // namespace tickrec::uplink

@@ -27,8 +27,12 @@ class Uplink {
 
   os::Task<> room_ended();
   // Call it once no more can come from clients. It ends when the room has, and everything is saved
-  // (true) or `linger` has passed (false).
+  // (true) or `linger` has passed (false). What is not saved is then in the unsent folder. If that
+  // cannot take it, a mark keeps this waiting.
   os::Task<bool> finished();
+  // Before stopping early: copies an ended session to the unsent folder, unless it is saved or
+  // there. This soon happens by itself.
+  os::Task<> keep_unsent();
 
   ClientSink& clients();
 

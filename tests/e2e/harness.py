@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 import random
+import shutil
 import signal
 import subprocess
 import time
@@ -110,6 +111,7 @@ class Cluster:
         self.settings = {"budget": "1GB", **settings}
         self.ip = ip or "127.{}.{}.{}".format(*random.SystemRandom().choices(range(2, 250), k=3))
         self.config = folder / "operator.toml"
+        self.unsent = folder / ".local/state/tickrec-unsent"
         self.env = clean_environment(folder, TICKREC_CONFIG=str(self.config))
         self.servers, self.spawned = {}, itertools.count(1)
         self.gateways = [self.add("gateway") for _ in range(gateways)]
@@ -171,3 +173,4 @@ class Cluster:
     def close(self):
         for program in reversed(self.programs):
             program.kill()
+        shutil.rmtree(self.unsent, ignore_errors=True)  # Or an uplink would try it for good.

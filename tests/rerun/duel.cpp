@@ -77,6 +77,8 @@ struct World {
     tickrec::send_message(1, "hello");
 #elif defined(CRASHING)
     std::raise(SIGSEGV);
+#elif defined(QUITTING)
+    std::exit(1);
 #elif defined(LOOPING)
     for (volatile bool stuck = true; stuck;) continue;
 #elif defined(GREEDY)

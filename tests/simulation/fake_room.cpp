@@ -138,12 +138,12 @@ MarkId FakeRoom::press() {
   return mark;
 }
 
-MarkId FakeRoom::press(Step step, uint32_t lead_steps, const std::string& note) {
+MarkId FakeRoom::press(Step step, uint32_t lead_steps, const std::string& note, uint32_t client) {
   const Bytes salt = scheduler_.random.id<MarkId>().bytes();
   const MarkId mark = derive_mark_id(start_.session, salt);
   unanswered_[mark] = {.mark = mark,
                        .salt = salt,
-                       .client = 1,
+                       .client = client,
                        .step = step,
                        .lead_steps = lead_steps,
                        .note = note};

@@ -34,7 +34,8 @@ class FakeRoom {
   void advance();
   // On one of the last few steps.
   MarkId press();
-  MarkId press(Step step, uint32_t lead_steps, const std::string& note = "something broke");
+  MarkId press(Step step, uint32_t lead_steps, const std::string& note = "something broke",
+               uint32_t client = 1);
   void lose_next_record() { lost_.insert(step() + 1); }
   void leave_next_step_unhashed() { unhashed_.insert(step() + 1); }
   // Begins a step that never finishes, for a crash or a hang.

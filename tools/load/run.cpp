@@ -30,6 +30,7 @@ Launch Run::launch(const std::string& program, Machine machine, const std::strin
           .variables = {{"TICKREC_CONFIG", options.credentials / (role + ".toml")},
                         {"TICKREC_MACHINE", layout.name(machine)},
                         {"TICKREC_GATEWAYS", addresses(layout.gateways(), Port::kGateway)},
+                        {"TICKREC_UNSENT", folder_of(machine) / "unsent"},
                         {"XDG_CACHE_HOME", folder_of(machine) / "cache"}}};
 }
 

@@ -12,7 +12,10 @@ namespace tickrec::room {
 namespace {
 
 constexpr std::array kFatalSignals{SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGSYS, SIGTRAP};
-constexpr int kOwnFrames = 2;  // The handler, and the kernel's return from it.
+constexpr std::array kStopSignals{SIGTERM, SIGINT, SIGHUP};
+constexpr int kOwnFrames = 2;  // The handler, and what the kernel or libc calls it from.
+// Thirty times a usual step. A stop that meets one this old may be a watchdog's answer to it.
+constexpr capture::Duration kStuckAfter = std::chrono::seconds(1);
 constexpr int kHashPatienceMs = 200;
 
 std::atomic<shared_memory::Shared*> report_to;
@@ -43,9 +46,20 @@ void write_backtrace(shared_memory::Shared& shared, std::span<void*> frames) {
   shared.backtrace.size = out - begin;
 }
 
+[[gnu::always_inline]] inline void note_backtrace(shared_memory::Shared& shared) {
+  std::array<void*, 64> frames{};
+  const int count = backtrace(frames.data(), frames.size());
+  write_backtrace(shared, std::span(frames).first(count).subspan(std::min(count, kOwnFrames)));
+}
+
+bool is_stepping(const shared_memory::Shared& shared, capture::Duration for_at_least = {}) {
+  const capture::Clock::time_point since = shared.stepping_since;
+  return since != capture::Clock::time_point() && capture::Clock::now() - since >= for_at_least;
+}
+
 // The world dies with the process, and a scanning thread may still be hashing the last step.
 void await_last_hash(const shared_memory::Shared& shared) {
-  if (shared.stepping_since.load() != capture::Clock::time_point()) return;
+  if (is_stepping(shared)) return;
   const Step last = shared.bulletin.begun();
   for (int waited_ms = 0; waited_ms < kHashPatienceMs && !shared.bulletin.hash_of(last);
        ++waited_ms) {
@@ -57,9 +71,7 @@ void on_signal(int signal, siginfo_t* info, void* /*context*/) {
   const int saved = errno;
   if (shared_memory::Shared* const shared = own_link()) {
     if (signal != shared_memory::kBacktraceSignal) shared->signal = signal;
-    std::array<void*, 64> frames{};
-    const int count = backtrace(frames.data(), frames.size());
-    write_backtrace(*shared, std::span(frames).first(count).subspan(std::min(count, kOwnFrames)));
+    note_backtrace(*shared);
     await_last_hash(*shared);
   }
   errno = saved;
@@ -70,23 +82,54 @@ void on_signal(int signal, siginfo_t* info, void* /*context*/) {
   if (info->si_code <= 0 || signal == SIGTRAP || signal == SIGSYS) raise(signal);
 }
 
-void take_signal(int signal) {
+using Handler = void (*)(int, siginfo_t*, void*);
+
+Handler handler_of(int signal) {
+  struct sigaction current{};
+  sigaction(signal, nullptr, &current);
+  return current.sa_sigaction;
+}
+
+void on_stop(int signal, siginfo_t* /*info*/, void* /*context*/) {
+  // A handler that the server installed later may pass the signal on, and expects to live.
+  if (handler_of(signal) != on_stop) return;
+  if (shared_memory::Shared* const shared = own_link()) {
+    if (is_stepping(*shared, kStuckAfter)) {
+      shared->signal = signal;
+      if (gettid() == shared->tick_thread) note_backtrace(*shared);
+    } else {
+      shared->leaving = shared_memory::Leaving::kStop;
+    }
+    await_last_hash(*shared);
+  }
+  sigaction(signal, &earlier_actions[signal], nullptr);
+  raise(signal);
+}
+
+void take_signal(int signal, Handler handler) {
   struct sigaction action{};
-  action.sa_sigaction = on_signal;
+  action.sa_sigaction = handler;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_RESTART;
   sigaction(signal, &action, &earlier_actions[signal]);
 }
 
+void take_unused_signal(int signal, Handler handler) {
+  if (handler_of(signal) == nullptr) take_signal(signal, handler);  // SIG_DFL is null.
+}
+
 void give_back_signal(int signal) {
-  struct sigaction current{};
-  sigaction(signal, nullptr, &current);
-  if (current.sa_sigaction == on_signal) sigaction(signal, &earlier_actions[signal], nullptr);
+  const Handler current = handler_of(signal);
+  if (current == on_signal || current == on_stop)
+    sigaction(signal, &earlier_actions[signal], nullptr);
 }
 
 void note_exit() {
   shared_memory::Shared* const shared = own_link();
   if (shared == nullptr) return;
-  shared->exiting = true;
+  const bool by_the_step = gettid() == shared->tick_thread && is_stepping(*shared);
+  if (by_the_step) note_backtrace(*shared);
+  const bool blames_step = by_the_step || is_stepping(*shared, kStuckAfter);
+  shared->leaving = blames_step ? shared_memory::Leaving::kExit : shared_memory::Leaving::kStop;
   await_last_hash(*shared);
 }
 
@@ -103,20 +146,23 @@ CrashReport::CrashReport(shared_memory::Shared& shared, int lifeline) {
 
   TICKREC_ASSERT(report_to.exchange(&shared) == nullptr);
   own_lifeline = lifeline;
-  for (const int signal : kFatalSignals) take_signal(signal);
-  take_signal(shared_memory::kBacktraceSignal);
-  if (earlier_actions[shared_memory::kBacktraceSignal].sa_handler != SIG_DFL) {
-    give_back_signal(shared_memory::kBacktraceSignal);
+  for (const int signal : kFatalSignals) take_signal(signal, on_signal);
+  take_unused_signal(shared_memory::kBacktraceSignal, on_signal);
+  for (const int signal : kStopSignals) {
+    // These do not end process 1.
+    if (getpid() != 1) take_unused_signal(signal, on_stop);
   }
   static std::once_flag once;
   std::call_once(once, [] {
     std::atexit(note_exit);
+    std::at_quick_exit(note_exit);
     pthread_atfork(nullptr, nullptr, drop_lifeline);
   });
 }
 
 CrashReport::~CrashReport() {
   for (const int signal : kFatalSignals) give_back_signal(signal);
+  for (const int signal : kStopSignals) give_back_signal(signal);
   give_back_signal(shared_memory::kBacktraceSignal);
   own_lifeline = -1;
   report_to = nullptr;

@@ -5,8 +5,9 @@
 namespace tickrec::room {
 
 // While this lives, a fatal signal leaves its number and a backtrace in shared memory, for the
-// uplink to put in a mark. The signal then goes on to whatever would have had it. A call to exit()
-// counts as a clean end. One to a process.
+// uplink to put in a mark. The signal then goes on to whatever would have had it. A step that calls
+// exit() leaves a backtrace too. Any other exit(), and a signal that asks the server to stop, count
+// as a clean end, unless a step is stuck. One to a process.
 class CrashReport {
  public:
   // The uplink learns of the process's death when `lifeline` closes, so no forked child keeps that.

@@ -1,10 +1,12 @@
 #include "sdk/room/live_room.hpp"
 
 #include <fcntl.h>
+#include <xxhash.h>
 
 #include "base/mark_id.hpp"
 #include "base/text.hpp"
 #include "game/runtime/exchange.hpp"
+#include "tickrec/game.h"
 
 namespace tickrec::room {
 namespace {
@@ -84,11 +86,13 @@ void use_the_start_of(void* buffer) {
   }
 }
 
-Bytes salt_of(const tickrec_press& press) {
+// Two presses are one mark only if they say the same in every way. A client's id and its count of
+// presses are not enough, since both may be used again, and in a paused room at the same step.
+Bytes salt_of(const shared_memory::Press& press, uint64_t visit) {
+  const Bytes all = shared_memory::encode(press);
+  const XXH128_hash_t digest = XXH3_128bits_withSeed(all.data(), all.size(), visit);
   Bytes salt;
-  for (const uint64_t part : {uint64_t{press.client}, press.number, press.step}) {
-    ByteWriter(salt).fixed(part);
-  }
+  ByteWriter(salt).fixed(digest);
   return salt;
 }
 
@@ -148,6 +152,7 @@ void LiveRoom::add(const Action& action) {
   const size_t after = actions_.size();
   if (after > limits::kStepBytes) actions_.resize(before);
   limits::check_bytes("the step's input", after, limits::kStepBytes);
+  if (action.kind == TICKREC_ACTION_JOIN) ++joins_of(action.client);
 }
 
 void LiveRoom::step() {
@@ -196,9 +201,7 @@ void LiveRoom::mark(const tickrec_press& press) {
   if (press.tag_count > limits::kTags) {
     fail(Cause::kInvalid, "the mark has {} tags; the limit is {}", press.tag_count, limits::kTags);
   }
-  shared_memory::Press checked{.mark = derive_mark_id(link()->shared().session, salt_of(press)),
-                               .salt = salt_of(press),
-                               .client = press.client,
+  shared_memory::Press checked{.client = press.client,
                                .number = press.number,
                                .step = Step(press.step),
                                .lead_steps = press.lead_steps,
@@ -207,6 +210,9 @@ void LiveRoom::mark(const tickrec_press& press) {
   for (const char* tag : std::span(press.tags, press.tag_count)) {
     checked.tags.push_back(limited("a tag", tag));
   }
+  // A tester with a name is known through a reconnection, after which a press may come again.
+  checked.salt = salt_of(checked, checked.tester.empty() ? joins_of(press.client).load() : 0);
+  checked.mark = derive_mark_id(link()->shared().session, checked.salt);
   if (ended_) {
     fail(Cause::kRefused, "the room has ended; use: tickrec mark {} --step {}", session_,
          press.step);

@@ -35,6 +35,7 @@ class LiveRoom {
 
  private:
   void require_own() const;
+  std::atomic<uint32_t>& joins_of(uint32_t client) { return joins_[client % joins_.size()]; }
   void prepare_buffers();
   void take_messages(const game::Outgoing& outgoing);
 
@@ -47,6 +48,8 @@ class LiveRoom {
 
   std::atomic<Step> step_;
   std::atomic<bool> ended_ = false;
+  // Clients that share a count risk only a second mark for a press that is sent again.
+  std::array<std::atomic<uint32_t>, 4093> joins_{};
   Bytes actions_;
   std::vector<tickrec_room_message> messages_;
 };

@@ -58,9 +58,17 @@ struct RoomState {
     kCrashed,  // Died in any other way.
   };
 
+  // Of a crash.
+  enum class Death : uint8_t {
+    kSignal,     // `signal`, or 0 if the room had no chance to say.
+    kExitCall,   // It called exit() in a step.
+    kGameError,  // The game threw or gave up. `backtrace` is its reason.
+  };
+
   Phase phase = Phase::kRunning;
   Step step;       // The newest that has begun.
   int signal = 0;  // Of a crash, where the room could catch it.
+  Death death = Death::kSignal;
   std::string backtrace;
 };
 

@@ -11,6 +11,7 @@ constexpr uint64_t kStateBits = 7;
 
 State state_of(uint64_t label) { return static_cast<State>(label & kStateBits); }
 uint64_t key_of(uint64_t label) { return label & ~kStateBits; }
+bool is_free(uint64_t label) { return state_of(label) == kFree || state_of(label) == kDelivered; }
 
 // Cuts an answer down to what a slot and a tickrec_answer can hold.
 Answer shortened_to_fit(Answer answer) {
@@ -33,7 +34,22 @@ Answer shortened_to_fit(Answer answer) {
 
 uint64_t PressTable::key(const MarkId& mark) { return key_of(std::hash<MarkId>()(mark)); }
 
-PressTable::Added PressTable::add(const Press& press) {
+bool PressTable::is_flooding(Presser presser, const Pressers& pressers) const {
+  size_t free = 0;
+  size_t own = 0;
+  for (size_t index = 0; index < kSlots; ++index) {
+    const Presser other = pressers[index];
+    const bool same_name = other.name_hash != 0 && other.name_hash == presser.name_hash;
+    if (is_free(labels_[index])) {
+      ++free;
+    } else if (other.client == presser.client || same_name) {
+      ++own;
+    }
+  }
+  return free > 0 && own >= free;
+}
+
+PressTable::Added PressTable::add(const Press& press, Pressers& pressers) {
   const uint64_t wanted = key(press.mark);
   for (std::atomic<uint64_t>& label : labels_) {
     uint64_t seen = label;
@@ -43,13 +59,18 @@ PressTable::Added PressTable::add(const Press& press) {
     if (key_of(seen) == wanted) return Added::kPending;
   }
 
+  Presser presser{.client = press.client};
+  if (!press.tester.empty()) presser.name_hash = std::hash<std::string>()(press.tester);
+  if (is_flooding(presser, pressers)) return Added::kFlooding;
+
   const Bytes encoded = encode(press);
   for (size_t tries = 0; tries < kSlots; ++tries) {
     const size_t index = next_++ % kSlots;
     uint64_t seen = labels_[index];
-    if (state_of(seen) != kFree && state_of(seen) != kDelivered) continue;
+    if (!is_free(seen)) continue;
     if (!labels_[index].compare_exchange_strong(seen, wanted | kBusy)) continue;
     slots_[index].press.set(encoded);
+    pressers[index] = presser;
     labels_[index] = wanted | kPending;
     return Added::kNew;
   }

@@ -18,8 +18,17 @@ class PressTable {
 
   // ---- The room, on any thread ----
 
-  enum class Added { kNew, kPending, kAnswered, kFull };
-  Added add(const Press& press);
+  // Who pressed, slot by slot. Only the room needs it.
+  struct alignas(8) Presser {
+    uint32_t client = 0;
+    uint32_t name_hash = 0;  // 0 if the tester has no name.
+  };
+  using Pressers = std::array<std::atomic<Presser>, kSlots>;
+
+  // kFlooding if the client or its tester has as many slots as are free. So one can take half of
+  // them, a second half of the rest, and so on, and one who has none can have the last.
+  enum class Added { kNew, kPending, kAnswered, kFull, kFlooding };
+  Added add(const Press& press, Pressers& pressers);
   std::optional<std::pair<Press, Answer>> take_answer();
 
   // ---- The uplink ----
@@ -30,6 +39,8 @@ class PressTable {
   static uint64_t key(const MarkId& mark);
 
  private:
+  bool is_flooding(Presser presser, const Pressers& pressers) const;
+
   struct Slot {
     Blob<1536> answer;
     Blob<14 * 1024> press;

@@ -30,13 +30,17 @@ void RoomEnd::press(const Press& press) {
   Step newest = newest_pressed_;
   while (newest < press.step && !newest_pressed_.compare_exchange_weak(newest, press.step)) {
   }
-  switch (shared().presses.add(press)) {
+  switch (shared().presses.add(press, pressers_)) {
     case PressTable::Added::kNew:
       return ring_doorbell(room_socket_.get());
     case PressTable::Added::kAnswered:
       return ring_doorbell(uplink_socket_.get());
     case PressTable::Added::kPending:
       return;
+    case PressTable::Added::kFlooding:
+      fail(Cause::kRefused,
+           "too many of your presses are still pending, and the room keeps its other places for "
+           "other testers; press again once yours are answered");
     case PressTable::Added::kFull:
       fail(Cause::kRefused,
            "{} presses are already pending, or have answers that the server has not read; press "

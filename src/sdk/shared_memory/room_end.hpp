@@ -21,7 +21,7 @@ class RoomEnd {
 
   // ---- Any thread ----
 
-  // Throws kRefused if too many presses are waiting.
+  // Throws kRefused if too many presses are waiting, or too many of this tester's.
   void press(const Press& press);
   std::optional<std::pair<Press, Answer>> take_answer();
   int answer_fd() const { return room_socket_.get(); }
@@ -42,6 +42,7 @@ class RoomEnd {
   Fd room_socket_;
   Fd uplink_socket_;
   std::atomic<Step> newest_pressed_;
+  PressTable::Pressers pressers_;
 };
 
 }  // namespace tickrec::shared_memory

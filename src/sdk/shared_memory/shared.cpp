@@ -1,5 +1,6 @@
 #include "sdk/shared_memory/shared.hpp"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 namespace tickrec::shared_memory {
@@ -13,6 +14,11 @@ bool clear_doorbell(int socket) {
     if (count == 0 || (count < 0 && errno == ECONNRESET)) return false;
     if (count < 0) return true;
   }
+}
+
+bool has_hung_up(int socket) {
+  pollfd wanted{.fd = socket};
+  return poll(&wanted, 1, 0) == 1 && (wanted.revents & POLLHUP) != 0;
 }
 
 }  // namespace tickrec::shared_memory

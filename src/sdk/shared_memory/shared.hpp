@@ -18,6 +18,13 @@ enum Inherited : int {
   kDoorbellFd,  // A socket. A byte either way means "look", and its end means the room is gone.
 };
 
+// What a room's process said before it ended without closing the room.
+enum class Leaving : uint8_t {
+  kNothing,
+  kExit,  // It called exit(), which is a failure within a step.
+  kStop,  // It was asked to stop, and any step that it was in is not to blame.
+};
+
 // All that a room and its uplink share. It starts as a file of zeroes and is never constructed.
 // Whatever either side needs after a crash of the other is here.
 struct Shared {
@@ -33,7 +40,7 @@ struct Shared {
   bool unpaced;
   std::atomic<capture::Clock::time_point> stepping_since;  // Zero between steps.
   std::atomic<RoomState::Phase> ended;  // kRunning until the room says otherwise.
-  std::atomic<bool> exiting;            // The process called exit(), so its death is no crash.
+  std::atomic<Leaving> leaving;
   std::atomic<int> signal;
   Blob<16 * 1024> backtrace;
 
@@ -63,9 +70,11 @@ struct Shared {
 // it has a handler, a process ignores it.
 constexpr int kBacktraceSignal = SIGURG;
 
-// Neither ever blocks.
+// None ever blocks.
 void ring_doorbell(int socket);
 // Returns false once the other end has closed.
 bool clear_doorbell(int socket);
+// Whether the other end has closed. A signal handler may call it.
+bool has_hung_up(int socket);
 
 }  // namespace tickrec::shared_memory

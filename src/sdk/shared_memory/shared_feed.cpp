@@ -1,7 +1,6 @@
 #include "sdk/shared_memory/shared_feed.hpp"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/resource.h>
 
 #include "os/offload.hpp"
@@ -57,7 +56,10 @@ class Feed final : public SharedFeed {
 
   RoomState state() override {
     RoomState state{.phase = phase(), .step = shared_.bulletin.begun()};
-    if (state.phase == Phase::kCrashed) state.signal = shared_.signal;
+    if (state.phase == Phase::kCrashed) {
+      state.signal = shared_.signal;
+      state.death = death();
+    }
     if (state.phase == Phase::kCrashed || state.phase == Phase::kHung) {
       state.backtrace = shared_.backtrace.get();
     }
@@ -132,13 +134,19 @@ class Feed final : public SharedFeed {
  private:
   // kRunning while the room may yet write something.
   Phase ending() const {
-    pollfd socket{.fd = doorbell_.get()};
-    const bool gone = poll(&socket, 1, 0) == 1 && (socket.revents & POLLHUP) != 0;
+    const bool gone = has_hung_up(doorbell_.get());
     const Phase said = shared_.ended;
     if (!gone || said != Phase::kRunning) return said;
     const bool between_steps = shared_.stepping_since.load() == capture::Clock::time_point();
-    return shared_.exiting && shared_.signal == 0 && between_steps ? Phase::kExited
-                                                                   : Phase::kCrashed;
+    const Leaving leaving = shared_.leaving;
+    const bool clean = leaving == Leaving::kStop || (leaving == Leaving::kExit && between_steps);
+    return clean && shared_.signal == 0 ? Phase::kExited : Phase::kCrashed;
+  }
+
+  RoomState::Death death() const {
+    if (shared_.ended == Phase::kCrashed) return RoomState::Death::kGameError;
+    const bool exited = shared_.leaving == Leaving::kExit && shared_.signal == 0;
+    return exited ? RoomState::Death::kExitCall : RoomState::Death::kSignal;
   }
 
   Phase phase() {

@@ -30,6 +30,13 @@ Press press_of(uint64_t number) {
   return {.mark = MarkId(id + "id"), .number = number, .note = "no damage", .tags = {"a", "b"}};
 }
 
+Press press_by(uint32_t client, uint64_t number, const std::string& tester = "") {
+  Press press = press_of(number);
+  press.client = client;
+  press.tester = tester;
+  return press;
+}
+
 // Both ends of a link in one process. The test plays the room's tick thread.
 class SharedFeedTest : public testing::Test {
  protected:
@@ -211,12 +218,32 @@ TEST_F(SharedFeedTest, APressSentAgainIsOneMarkAndIsAnsweredAgain) {
 }
 
 TEST_F(SharedFeedTest, TooManyPendingPressesAreRefusedUntilOneIsAnswered) {
-  for (uint64_t number = 0; number < PressTable::kSlots; ++number) room_->press(press_of(number));
-  EXPECT_THROW(room_->press(press_of(5000)), Error);
+  for (uint32_t client = 0; client < PressTable::kSlots; ++client)
+    room_->press(press_by(client, client));
+  EXPECT_THROW(room_->press(press_by(5000, 5000)), Error);
   feed_->answer(press_of(77).mark, {.text = std::string(10'000, 'x')});
   EXPECT_EQ(room_->take_answer().value().first.number, 77U);
-  room_->press(press_of(5000));
+  room_->press(press_by(5000, 5000));
   EXPECT_EQ(feed_->read_presses().size(), PressTable::kSlots);
+}
+
+TEST_F(SharedFeedTest, ThoseWhoFloodAreRefusedBeforeAnyoneElse) {
+  uint64_t number = 0;
+  const auto presses_until_refused = [&](const auto& make_press) {
+    for (size_t taken = 0;; ++taken) {
+      try {
+        room_->press(make_press(++number));
+      } catch (const Error& error) {
+        EXPECT_THAT(error.what(), testing::HasSubstr("too many of your presses"));
+        return taken;
+      }
+    }
+  };
+  EXPECT_EQ(presses_until_refused([](uint64_t next) { return press_by(9, next); }), 512);
+  const auto by_one_who_keeps_rejoining = [](uint64_t next) { return press_by(next, next, "eve"); };
+  EXPECT_EQ(presses_until_refused(by_one_who_keeps_rejoining), 256);
+  for (uint32_t client = 10; client < 10 + 64; ++client) room_->press(press_by(client, ++number));
+  EXPECT_NO_THROW(room_->press(press_by(9, 1))) << "a press that is sent again takes no place";
 }
 
 TEST_F(SharedFeedTest, PressesFromManyThreadsAreEachAnsweredOnce) {

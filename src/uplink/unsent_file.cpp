@@ -1,0 +1,145 @@
+#include "uplink/unsent_file.hpp"
+
+#include <xxhash.h>
+
+#include "uplink/attempts.hpp"
+
+namespace tickrec::uplink {
+namespace {
+
+using shared_memory::RoomStats;
+using shared_memory::SessionStart;
+
+// Change the version with any change to SessionStart, RoomStats or Answer, or to a spool's values.
+constexpr std::string_view kMagic = "tickrec unsent ";
+constexpr char kVersion = '1';
+
+struct RecordHeader {
+  uint64_t key_bytes;
+  uint64_t value_bytes;
+  uint64_t checksum;
+};
+
+uint64_t checksum_of(BytesView key, BytesView value) {
+  return XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(key.data(), key.size()));
+}
+
+// The first record's value. Its key is empty.
+Bytes summary_of(const Session& session) {
+  Bytes summary;
+  ByteWriter out(summary);
+  out.fixed<uint64_t>(session.spool.keys("").size());
+  out.fixed(session.room.stats());
+  out.raw(encode(session.room.start()));
+  return summary;
+}
+
+class RecordReader {
+ public:
+  explicit RecordReader(os::File& file) : file_(file), size_(file.size()) {
+    if (take(kMagic.size()) != kMagic) fail(Cause::kDamaged, "it is not an unsent session");
+    if (take(1)[0] != kVersion) fail(Cause::kInvalid, "only the tickrec that wrote it can send it");
+  }
+
+  std::pair<Bytes, Bytes> next() {
+    const auto header = ByteReader(take(sizeof(RecordHeader))).fixed<RecordHeader>();
+    Bytes key = take(header.key_bytes);
+    Bytes value = take(header.value_bytes);
+    if (checksum_of(key, value) != header.checksum) fail(Cause::kDamaged, "a checksum is wrong");
+    return {std::move(key), std::move(value)};
+  }
+
+ private:
+  Bytes take(uint64_t bytes) {
+    if (bytes > size_ - at_) fail(Cause::kDamaged, "it ends too soon");
+    return file_.read(std::exchange(at_, at_ + bytes), bytes);
+  }
+
+  os::File& file_;
+  uint64_t size_;
+  uint64_t at_ = 0;
+};
+
+// All that it had to say is in the spool, a crash's mark too, and nobody waits for its answers.
+class EndedRoom final : public shared_memory::RoomFeed {
+ public:
+  EndedRoom(SessionStart start, RoomStats stats) : start_(std::move(start)), stats_(stats) {}
+
+  const SessionStart& start() const override { return start_; }
+  shared_memory::RoomState state() override {
+    return {.phase = shared_memory::RoomState::Phase::kExited};
+  }
+  RoomStats stats() const override { return stats_; }
+  std::vector<StepRecord> read_steps() override { return {}; }
+  std::optional<StepRecord> unfinished_step() override { return {}; }
+  void confirm(Step /*step*/) override {}
+  std::vector<shared_memory::Press> read_presses() override { return {}; }
+  void answer(const MarkId& /*mark*/, const shared_memory::Answer& /*answer*/) override {}
+  std::vector<Step> checkpoints() const override { return {}; }
+  void confirm_base() override {}
+  void want_checkpoint() override {}
+  os::Task<format::Packed> pack(format::Piece::Kind /*kind*/, Step /*step*/,
+                                std::optional<format::Piece> /*earlier*/,
+                                ReadObject /*read*/) override {
+    fail(Cause::kUnavailable, "the room's memory is gone");
+  }
+  void hurry_base() override {}
+  std::string intake_address() const override { return {}; }
+  void set_intake_address(std::string_view /*address*/) override {}
+  std::optional<shared_memory::ClientKey> client_key(uint32_t /*client*/) const override {
+    return {};
+  }
+
+ private:
+  SessionStart start_;
+  RoomStats stats_;
+};
+
+// The uplink that made the copy lived on, and may have acknowledged this attempt. So it must never
+// be withdrawn, and the next has a new id (rule 11).
+Bytes without_attempt(BytesView spooled) {
+  auto mark = format::parse<SpooledMark>(spooled, "a spooled mark");
+  mark.clear_attempt();
+  mark.clear_attempt_secret();
+  return mark.SerializeAsString();
+}
+
+}  // namespace
+
+uint64_t unsent_file_bytes(const Session& session) {
+  uint64_t bytes = kMagic.size() + 1 + sizeof(RecordHeader) + summary_of(session).size();
+  for (const Bytes& key : session.spool.keys(""))
+    bytes += sizeof(RecordHeader) + key.size() + session.spool.size_of(key).value();
+  return bytes;
+}
+
+void write_unsent_file(const Session& session, os::File& file) {
+  uint64_t at = 0;
+  const auto append = [&](BytesView bytes) {
+    file.write(std::exchange(at, at + bytes.size()), bytes);
+  };
+  const auto append_record = [&](BytesView key, BytesView value) {
+    Bytes start;
+    ByteWriter(start).fixed(RecordHeader{key.size(), value.size(), checksum_of(key, value)});
+    append(start.append(key));
+    append(value);
+  };
+  append(Bytes(kMagic) + kVersion);
+  append_record("", summary_of(session));
+  for (const Bytes& key : session.spool.keys(""))
+    append_record(key, session.spool.get(key).value());
+}
+
+std::unique_ptr<shared_memory::RoomFeed> read_unsent_file(os::File& file, Spool spool) {
+  RecordReader records(file);
+  const Bytes summary = records.next().second;
+  ByteReader in(summary);
+  for (auto left = in.fixed<uint64_t>(); left > 0; --left) {
+    const auto [key, value] = records.next();
+    spool.put(key, key.starts_with(Attempts::kSpoolPrefix) ? without_attempt(value) : value);
+  }
+  const auto stats = in.fixed<RoomStats>();
+  return std::make_unique<EndedRoom>(shared_memory::decode_session_start(in.rest()), stats);
+}
+
+}  // namespace tickrec::uplink

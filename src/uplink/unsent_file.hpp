@@ -1,0 +1,16 @@
+#pragma once
+
+#include "uplink/session.hpp"
+
+// A copy of an ended session's spool, from which another uplink can finish its work.
+// docs/formats/unsent.md has the layout.
+namespace tickrec::uplink {
+
+uint64_t unsent_file_bytes(const Session& session);
+void write_unsent_file(const Session& session, os::File& file);
+
+// Fills an empty spool, and returns the room as it ended. Throws kDamaged, or kInvalid if the file
+// is of another version.
+std::unique_ptr<shared_memory::RoomFeed> read_unsent_file(os::File& file, Spool spool);
+
+}  // namespace tickrec::uplink

@@ -1,0 +1,159 @@
+// Sessions that cannot be sent when their room ends.
+#include "uplink/test_rig.hpp"
+#include "uplink/unsent_folder.hpp"
+#include "uplink/unsent_sender.hpp"
+
+namespace tickrec::uplink {
+namespace {
+
+using namespace std::chrono_literals;
+using format::Hold;
+using testing::ElementsAre;
+using testing::EndsWith;
+using testing::IsEmpty;
+using Phase = shared_memory::RoomState::Phase;
+
+class Unsent : public testing::Test, public TestRig {
+ protected:
+  Unsent() { options.unsent = "unsent"; }
+
+  // Of 5 s of play, the recorders get the first two.
+  void end_in_an_outage(Phase phase) {
+    start_all(3);
+    play(2s);
+    universe.wires.isolate("room");
+    play(3s);
+    room.end(phase, SIGSEGV);
+    universe.run_for(3s);
+  }
+
+  // What the machine's next room would start.
+  bool send_all() {
+    sim::Process sender(universe, "room", protocol::Role::kRoom);
+    os::Disk& disk = sender.host().disk;
+    const auto new_spool = [&] {
+      disk.remove("spool");
+      return disk.open("spool", os::Disk::IfMissing::kCreate);
+    };
+    return sender.run(send_unsent(sender.host(), options, new_spool), 2h);
+  }
+
+  os::Disk& disk() { return onlooker_.host().disk; }
+  std::vector<std::string> files() { return disk().list("unsent"); }
+  void leave_file(const std::string& name, uint64_t bytes) {
+    disk().open("unsent/" + name, os::Disk::IfMissing::kCreate)->write(0, Bytes(bytes, 'x'));
+  }
+
+  void expect_the_crash_saved() {
+    ASSERT_EQ(holds(Hold::WINDOW).size(), 1);
+    EXPECT_EQ(holds(Hold::WINDOW)[0].hold.mark().signal(), SIGSEGV);
+    EXPECT_EQ(holds(Hold::WINDOW)[0].hold.steps().last(), 50);
+    expect_held(holds(Hold::WINDOW)[0]);
+    expect_whole_session();
+    EXPECT_THAT(files(), IsEmpty());
+  }
+
+ private:
+  sim::Process onlooker_{universe, "room", protocol::Role::kRoom};
+};
+
+TEST_F(Unsent, ACrashOutlivesItsUplink) {
+  end_in_an_outage(Phase::kCrashed);
+  kill_uplink();
+  universe.wires.heal();
+  EXPECT_TRUE(send_all());
+  expect_the_crash_saved();
+}
+
+TEST_F(Unsent, SoDoesHistoryThatNobodyMarked) {
+  end_in_an_outage(Phase::kExited);
+  kill_uplink();
+  universe.wires.heal();
+  EXPECT_TRUE(send_all());
+  expect_whole_session();
+}
+
+TEST_F(Unsent, AnOutageMayLastLongerThanAnUplinkWaits) {
+  end_in_an_outage(Phase::kCrashed);
+  EXPECT_FALSE(end(Phase::kCrashed, SIGSEGV));
+  kill_uplink();
+  const os::Timer healing =
+      universe.scheduler.at(universe.scheduler.now() + 40min, [&] { universe.wires.heal(); });
+  EXPECT_TRUE(send_all());
+  expect_the_crash_saved();
+}
+
+TEST_F(Unsent, AnUplinkThatGetsThroughRemovesItsCopy) {
+  end_in_an_outage(Phase::kCrashed);
+  EXPECT_THAT(files(), ElementsAre(EndsWith(".marks")));
+  universe.wires.heal();
+  EXPECT_TRUE(end(Phase::kCrashed, SIGSEGV));
+  expect_the_crash_saved();
+}
+
+TEST_F(Unsent, NothingIsWrittenWhileRecordersAnswer) {
+  start_all(3);
+  play(5s);
+  room.end(Phase::kCrashed, SIGSEGV);
+  universe.run_for(5s);
+  EXPECT_THAT(files(), IsEmpty());
+}
+
+TEST_F(Unsent, ACopyNeverWithdrawsWhatItsUplinkWentOnToAcknowledge) {
+  start_all(3);
+  play(2s);
+  universe.wires.isolate("room");
+  play(1s);
+  const MarkId mark = press();
+  play(1s);
+  room.end(Phase::kExited);
+  universe.run_for(3s);
+  universe.wires.heal();
+  answer_to(mark, 60s);
+  kill_uplink();
+  const Bytes acknowledged = holds(Hold::WINDOW).at(0).hold.id();
+  ASSERT_THAT(files(), ElementsAre(EndsWith(".marks")));
+
+  recorder_options.mark_share = 1e-5;
+  for (const os::Address& address : options.recorders) wipe_recorder(address);
+  EXPECT_TRUE(send_all());
+  EXPECT_FALSE(withdrawn.empty());
+  EXPECT_FALSE(withdrawn.contains(acknowledged));
+}
+
+TEST_F(Unsent, OldHistoryMakesRoomButMarksDoNot) {
+  options.unsent_bytes = 3'000'000;
+  leave_file("1.marks", 1'000'000);
+  leave_file("2.history", 1'000'000);
+  leave_file("3.history", 1'000'000);
+  end_in_an_outage(Phase::kCrashed);
+  EXPECT_THAT(files(), testing::UnorderedElementsAre("1.marks", "3.history", EndsWith(".marks")));
+}
+
+TEST_F(Unsent, AMarkThatDoesNotFitStaysInMemory) {
+  options.unsent_bytes = 1'000'000;
+  leave_file("1.marks", 1'000'000);
+  end_in_an_outage(Phase::kCrashed);
+  EXPECT_THAT(files(), ElementsAre("1.marks"));
+  const os::Timer healing =
+      universe.scheduler.at(universe.scheduler.now() + 25min, [&] { universe.wires.heal(); });
+  EXPECT_TRUE(end(Phase::kCrashed, SIGSEGV));
+  disk().remove("unsent/1.marks");
+  expect_the_crash_saved();
+}
+
+TEST_F(Unsent, ADamagedFileIsSetAsideAndAnotherWritersIsLeft) {
+  options.writer = "ours";
+  end_in_an_outage(Phase::kCrashed);
+  kill_uplink();
+  universe.wires.heal();
+  const auto file = disk().open("unsent/" + files().at(0), os::Disk::IfMissing::kFail);
+  file->write(file->size() / 2, "rot");
+  leave_file("1-theirs.marks", 100);
+  EXPECT_FALSE(send_all());
+  EXPECT_THAT(files(), testing::UnorderedElementsAre("1-theirs.marks", EndsWith(".damaged")));
+  EXPECT_THAT(holds(Hold::WINDOW), IsEmpty());
+}
+
+}  // namespace
+}  // namespace tickrec::uplink

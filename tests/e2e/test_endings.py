@@ -1,0 +1,147 @@
+"""However a room or its uplink ends, a real failure gets its mark and a routine stop gets none."""
+import os
+import select
+import signal
+
+import pytest
+
+from duel import build
+from harness import BIN, PATIENCE_S, run, wait_until
+
+
+class Server:
+    """See tests/rerun/scripted_server.cpp. A crashing or quitting duel does so in step 150."""
+
+    def __init__(self, cluster, variant, *orders):
+        self.program = cluster.spawn("scripted-server", build(variant), *orders)
+        started, = self.program.wait_for("started")
+        self.session, self.uplink = started["session"], started["uplink"]
+
+    def go_on(self):
+        self.program.wait_for("waiting")
+        self.program.signal(signal.SIGUSR1)
+
+    def await_uplinks_end(self):
+        try:
+            ended = os.pidfd_open(self.uplink)
+        except ProcessLookupError:
+            return
+        assert select.select([ended], [], [], PATIENCE_S)[0]
+        os.close(ended)
+
+
+def marks_of(cluster, server):
+    return [mark for mark in cluster.json("marks")["marks"] if mark["session"] == server.session]
+
+
+def mark_of(cluster, server):
+    mark, = wait_until(lambda: marks_of(cluster, server), "the failure is marked")
+    return cluster.json("show", mark["id"])
+
+
+def unsent(cluster, pattern="*.marks"):
+    return list(cluster.unsent.glob(pattern))
+
+
+def crash_in_an_outage(cluster):
+    server = Server(cluster, "crashing", "play", 100, "wait", "play", 150)
+    server.program.wait_for("waiting")
+    for recorder in cluster.recorders:
+        recorder.kill()
+    server.go_on()
+    assert server.program.wait() == -signal.SIGSEGV
+    wait_until(lambda: unsent(cluster), "the session is on the disk")
+    return server
+
+
+def end_the_outage(cluster):
+    for recorder in cluster.recorders:
+        recorder.start()
+    cluster.wait_ready()
+
+
+def expect_the_crash_saved(cluster, server):
+    mark = mark_of(cluster, server)
+    assert (mark["step"], mark["signal"]) == (150, signal.SIGSEGV)
+    assert cluster.json("rerun", mark["id"])["original"]["stop"]["step"] == 150
+    wait_until(lambda: not unsent(cluster), "the copy is removed")
+
+
+@pytest.mark.parametrize("end", [signal.SIGTERM, signal.SIGKILL], ids=["stopped", "killed"])
+def test_the_next_room_saves_a_crash_in_an_outage_whose_uplink_was(make_cluster, end):
+    cluster = make_cluster(recorders=3)
+    server = crash_in_an_outage(cluster)
+    os.kill(server.uplink, end)
+    server.await_uplinks_end()
+    assert [path.stat().st_mode & 0o077 for path in (cluster.unsent, *unsent(cluster))] == [0, 0]
+    end_the_outage(cluster)
+    Server(cluster, "original", "play", 1)
+    expect_the_crash_saved(cluster, server)
+
+
+def test_a_command_sends_what_is_unsent_where_no_room_runs(make_cluster):
+    cluster = make_cluster(recorders=3)
+    server = crash_in_an_outage(cluster)
+    os.kill(server.uplink, signal.SIGKILL)
+    end_the_outage(cluster)
+    run(BIN / "tickrec", "uplink", "--send-unsent", env=server.program.env)
+    expect_the_crash_saved(cluster, server)
+
+
+def test_an_uplink_that_crashes_after_its_room_starts_again(make_cluster):
+    cluster = make_cluster(recorders=3)
+    server = crash_in_an_outage(cluster)
+    for count, fault in enumerate([signal.SIGABRT, signal.SIGABRT, signal.SIGBUS], start=1):
+        wait_until(lambda: server.program.log.read_text().count("on the disk too") >= count,
+                   "the uplink is at work")
+        os.kill(server.uplink, fault)
+    end_the_outage(cluster)
+    expect_the_crash_saved(cluster, server)
+
+
+def test_routine_stops_make_no_marks_and_use_up_none(cluster):
+    for stop in [signal.SIGTERM] * 3 + [signal.SIGHUP]:
+        server = Server(cluster, "crashing", "play", 30)
+        server.program.wait_for("done")
+        server.program.signal(stop)
+        assert server.program.wait() == -stop
+        server.await_uplinks_end()
+    assert mark_of(cluster, Server(cluster, "crashing", "play", 150))["signal"] == signal.SIGSEGV
+    assert len(cluster.json("marks")["marks"]) == 1
+
+
+def test_a_stop_that_ends_a_stuck_step_is_marked(shared_cluster):
+    server = Server(shared_cluster, "looping", "play", 150)
+    mark_of(shared_cluster, server)  # Of the hang.
+    assert server.program.stop() == -signal.SIGTERM
+    wait_until(lambda: any(mark.get("signal") == signal.SIGTERM
+                           for mark in marks_of(shared_cluster, server)), "the stop is marked")
+
+
+def test_a_server_that_passes_on_sigterm_lives(shared_cluster):
+    server = Server(shared_cluster, "original", "chain", "wait", "press", "ana", "alive")
+    server.program.wait_for("waiting")
+    server.program.signal(signal.SIGTERM)
+    server.go_on()
+    assert server.program.wait_for("answer")[0]["mark"]
+
+
+def test_exit_in_a_step_is_marked_as_that_with_a_backtrace(shared_cluster):
+    mark = mark_of(shared_cluster, Server(shared_cluster, "quitting", "play", 150))
+    assert mark["note"] == "The room called exit() in step 150"
+    assert "duel_quitting.so+" in mark["backtrace"]
+
+
+@pytest.mark.parametrize("ana, ben", [(("ana", "door"), ("ben", "bridge")),
+                                      (("ana", "door"), ("ana", "bridge")), (("", ""), ("", ""))],
+                         ids=["another_tester", "another_note", "nameless"])
+def test_a_press_with_a_used_client_and_number_is_a_mark_of_its_own(shared_cluster, ana, ben):
+    server = Server(shared_cluster, "original", "play", 10, "press", *ana, "press", *ana,
+                    "wait", "join", "press", *ben)
+    first, again = server.program.wait_for("answer", 2)
+    assert first == again
+    shared_cluster.tickrec("release", first["mark"], "--yes")
+    server.go_on()
+    second = shared_cluster.json("show", server.program.wait_for("answer", 3)[2]["mark"])
+    assert second["id"] != first["mark"]
+    assert (second["tester"], second["note"]) == ben
