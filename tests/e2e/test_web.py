@@ -9,7 +9,8 @@ from selenium.webdriver import Keys
 
 from ashfall import BUILDS, play_until, start_bots, start_room
 from browser import Browser, sign_in
-from harness import BIN, BUILD, SOURCE, Cluster, Program, clean_environment, run, wait_until
+from duel import Desk
+from harness import BUILD, INCONCLUSIVE, SOURCE, Cluster, Program, clean_environment, run, wait_until
 from recordings import Recorded, wait_until_kept
 
 GAMES = BUILD / "tests/games"
@@ -224,11 +225,9 @@ def test_a_fix_of_an_earlier_cause_is_found_from_an_early_mark(cluster, browser)
                    "both worlds have one camera")
 
 
-def compare(cluster, browser, game, patch):
+def compare(cluster, browser, game, patch, config=""):
     """Records one of the tests' own games, and opens its mark beside the patched build."""
-    folder = cluster.folder / patch.stem
-    run(BIN / "example-server", game, folder, env=cluster.env, errors="replace")
-    mark = cluster.json("import", next(folder.glob("*.tickrec")))["mark"]
+    mark = cluster.json("import", Desk(cluster.folder).record(config, game).file)["mark"]
     browser.driver.get(f"{sign_in(browser, cluster)}/marks/{mark}")
     browser.find("input[type=file]").send_keys(str(patch))
     return mark
@@ -240,6 +239,22 @@ def test_long_messages_leave_the_patched_column_in_sight(cluster, browser):
     assert browser.driver.execute_script(
         "const panel = document.querySelector('.difference .scroll');"
         "return panel.scrollWidth <= panel.clientWidth")
+
+
+def test_a_doubtful_patch_is_played_from_step_0_or_else_shown_as_inconclusive(cluster, browser):
+    patch = GAMES / "hoarder_generous.so"
+    mark = compare(cluster, browser, GAMES / "hoarder_original.so", patch, "hash")
+    browser.expect(".difference .hint", "step 0")
+    browser.find(".world + .world canvas[data-step]")
+
+    report = cluster.json("rerun", mark, "--build", patch, "--from", 140, code=INCONCLUSIVE)
+    browser.driver.get(f"http://{cluster.gateways[0].http}/marks/{mark}?from=140&to=175")
+    browser.find("input[type=file]").send_keys(str(patch))
+    browser.expect(".difference .badge.warn", "inconclusive")
+    for sentence in [report["reason"], report["advice"]]:
+        browser.expect(".difference .banner", sentence[1:])
+    browser.find(".world canvas[data-step]")
+    assert len(browser.all(".world")) == 1
 
 
 def test_marks_are_triaged_by_keyboard_and_their_text_stays_text(cluster, browser):

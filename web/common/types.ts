@@ -106,9 +106,9 @@ export interface Report {
   reason: string | null;
   advice: string | null;
   /** Why the patch was played from step 0, if it had to be. */
-  from_step_0?: string | null;
+  from_step_0: string | null;
   /** Whether the patch mends a recorded crash. */
-  proof?: { verdict: string; explanation: string; advice?: string | null } | null;
+  proof: { verdict: string; explanation: string; advice: string | null } | null;
   first_step: number;
   last_step: number;
   text: string;

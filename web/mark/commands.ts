@@ -8,8 +8,8 @@ function quoted(word: string): string {
   return /^\w[\w.]*$/.test(word) ? word : `'${word.replace(/[^\w.[\]]/g, "")}'`;
 }
 
-export function rerunCommand({ mark, films }: Scene): string {
-  return `tickrec rerun ${shortId(mark.value.id)}${films.length > 1 ? " --build PATCHED.so" : ""}`;
+export function rerunCommand({ mark, build }: Scene): string {
+  return `tickrec rerun ${shortId(mark.value.id)}${build ? " --build PATCHED.so" : ""}`;
 }
 
 function commandsOf(scene: Scene): string[] {

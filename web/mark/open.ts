@@ -82,10 +82,10 @@ function usualStep({ origin, step }: Mark): number {
 }
 
 /** Adds the aftermath to the timeline. A comparison keeps to the steps that its verdict is on. */
-function playOn({ held, playhead, lastStep, films }: Scene): void {
+function playOn({ held, playhead, lastStep, films, build }: Scene): void {
   const { first } = playhead.steps;
   const last = Math.min(held.value.last, first + MOST_STEPS);
-  if (films[1] || last <= lastStep.value) return;
+  if (build || last <= lastStep.value) return;
   playhead.steps = { first, last };
   films[0].rerun.extend(playhead.steps);
   lastStep.set(last);
@@ -133,13 +133,16 @@ export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
   const report = await comparisonOf(mark, steps, visit);
   const build = report?.build;
   const firstDifference = report?.first_difference?.step ?? report?.patched.stop?.step;
+  const differsHere = firstDifference !== undefined && contains(steps, firstDifference);
 
-  const wanted = numberIn(query, "step") ?? firstDifference ?? usualStep(mark);
+  const wanted = numberIn(query, "step") ?? (differsHere ? firstDifference : usualStep(mark));
   const playhead = new Playhead(steps, mark.steps_per_second || 30, wanted, signal);
   const options = { mark: mark.id, steps, opening: playhead.step.value, signal };
   const original = new Film(new Rerun({ ...options, from: steps.first }), playhead.step);
   const patched =
-    build && new Film(new Rerun({ ...options, from: takeOver(mark, steps), build }), playhead.step);
+    build &&
+    report.verdict !== "inconclusive" &&
+    new Film(new Rerun({ ...options, from: takeOver(mark, steps), build }), playhead.step);
   const lostFrom = steps.first === mark.first_step ? mark.asked.first : steps.first;
   const scene: Scene = {
     mark: new Watched(mark),
@@ -148,6 +151,7 @@ export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
     playhead,
     lastStep: new Watched(steps.last),
     firstShown: clamp(lostFrom, steps.first - MOST_STEPS, steps.first),
+    build,
     films: patched ? [original, patched] : [original],
     path: new Watched(query.get("path") ?? (report && firstDifferingPath(report)) ?? ""),
     client: new Watched(

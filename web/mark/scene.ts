@@ -20,7 +20,9 @@ export interface Scene {
   lastStep: Watched<number>;
   /** Where the timeline starts: at the playhead's first step, or before it if steps were lost. */
   firstShown: number;
-  /** The original's, then the patched build's if there is one. */
+  /** The patched build, in a comparison. */
+  build: string | undefined;
+  /** The original's, then the patched build's if there is one whose world can be trusted. */
   films: [Film] | [Film, Film];
   /** The value in the inspector, such as "enemies[412]". Empty for the whole world. */
   path: Watched<string>;

@@ -31,8 +31,7 @@ export function takeOver(mark: Mark, { first }: Steps): number | undefined {
 }
 
 /** The stretch that has `step`, with the same comparison. It opens at `opening`, or as usual. */
-function addressOf({ mark, held, films }: Scene, step: number, opening?: number): string {
-  const build = films[1]?.rerun.options.build;
+function addressOf({ mark, held, build }: Scene, step: number, opening?: number): string {
   const { first, last } = stretchAround(step, mark.value, held.value);
   const comparison = build && { build, from: first, to: last };
   return address(`/marks/${mark.value.id}`, { step: opening, ...comparison });
@@ -42,7 +41,7 @@ function addressOf({ mark, held, films }: Scene, step: number, opening?: number)
 export function linkToStretch(scene: Scene, way: "earlier" | "later", label: string) {
   const { first, last } = scene.playhead.steps;
   const step = way === "earlier" ? first - 1 : last + 1;
-  const opening = scene.films[1] ? undefined : step;
+  const opening = scene.build ? undefined : step;
   return contains(scene.held.value, step) && link(addressOf(scene, step, opening), "", label);
 }
 

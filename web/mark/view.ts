@@ -21,8 +21,7 @@ import { WorldPanel } from "./world";
 /** Browsers limit how often a page may rewrite its address. */
 const ADDRESS_PAUSE_MS = 150;
 
-function linkTo({ mark, playhead, path, client, films }: Scene): string {
-  const build = films[1]?.rerun.options.build;
+function linkTo({ mark, playhead, path, client, build }: Scene): string {
   return address(`/marks/${mark.value.id}`, {
     step: playhead.step.value,
     path: path.value,
@@ -113,7 +112,7 @@ export async function markView(id: string, me: Me, visit: Visit): Promise<HTMLEl
   keepAddress(scene);
 
   const camera = new Camera(scene.client);
-  const world = new WorldPanel(report ? "Original" : "Re-run", films[0], camera, scene);
+  const world = new WorldPanel(films[1] ? "Original" : "Re-run", films[0], camera, scene);
   const beside = films[1]
     ? new WorldPanel("Patched", films[1], camera, scene)
     : new ScreenshotPanel(scene);
@@ -138,7 +137,7 @@ export async function markView(id: string, me: Me, visit: Visit): Promise<HTMLEl
   if (missedStep) head.append(missedStepBanner(scene, missedStep));
   return h(
     "div",
-    report ? "mark comparing" : "mark",
+    films[1] ? "mark comparing" : "mark",
     head,
     world.element,
     beside.element,
