@@ -108,7 +108,9 @@ export function differencePanel(scene: Scene, report: Report): HTMLElement {
   });
   const notes = [
     ...(difference?.more_fields ? ["More fields differ than are listed."] : []),
-    ...(report.from_step_0 ? [messageOf(report.from_step_0)] : []),
+    ...(report.from_step_0
+      ? [`The patch was played from step 0. ${messageOf(report.from_step_0)}`]
+      : []),
     ...report.carried_over.map((note) => `Carried over: ${note}`),
     ...(report.not_compared ?? []).map((part) => `Not compared: ${part}`),
   ];
