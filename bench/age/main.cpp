@@ -117,6 +117,7 @@ class Bench {
       }
       co_await finish_calls();
       co_await send_to_all(records);
+      if (done % (100 * kEventsInRound) == 0) fmt::print(stderr, "{} of {} events\n", done, events);
       // Each round waits for the gateway to hear the one before, so that it misses none.
       if (!last_release_.empty()) co_await wait_until_heard();
       last_release_ = to_hex(records.tombstones().rbegin()->mark());

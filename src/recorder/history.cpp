@@ -22,9 +22,7 @@ std::set<ObjectId> History::store(const protocol::Store& request,
 
   // An object is written only if it is pinned, so the pins come first.
   std::vector<Pins> pins;
-  for (const Piece& piece : request.pieces()) {
-    pins.emplace_back(objects_, Pins::Strength::kEvictable).add(piece);
-  }
+  for (const Piece& piece : request.pieces()) pins.emplace_back(objects_, piece);
   objects_.put(objects,
                request.repair() ? ObjectTable::Arrival::kRepair : ObjectTable::Arrival::kStream);
 
@@ -91,7 +89,7 @@ void History::remove_damaged() {
 
 void History::adopt_session(const Place& place, BytesView payload) {
   const SessionEntry entry = SessionEntry::decode(payload);
-  const auto [found, is_new] = sessions_.try_emplace(SessionId(entry.info.id()), entry);
+  const auto [found, is_new] = sessions_.try_emplace(SessionId(entry.info.id()), entry, objects_);
   if (entry.ended) found->second.end();
   if (is_new || entry.ended) found->second.record.settle(place);
 }
@@ -102,10 +100,8 @@ void History::adopt_piece(const Place& place, BytesView payload) {
   if (found == sessions_.end() || !objects_.has_all(entry.piece)) return;
 
   Session& session = found->second;
-  Pins pins(objects_, Pins::Strength::kEvictable);
-  pins.add(entry.piece);
-  StoredPiece* stored = session.add(entry, std::move(pins));
-  if (stored != nullptr) stored->record.settle(place);
+  StoredPiece* stored = session.add(entry, Pins(objects_, entry.piece));
+  if (stored != nullptr) stored->settle(place);
   const std::chrono::milliseconds age(loop_.unix_ms() - entry.arrived_unix_ms);
   if (age < kLiveSilence) session.heard = std::max(session.heard, loop_.now() - std::max(age, 0ms));
 }
@@ -119,7 +115,7 @@ Session& History::open(const format::SessionInfo& info) {
   const SessionId id(info.id());
   auto found = sessions_.find(id);
   if (found == sessions_.end()) {
-    found = sessions_.try_emplace(id, SessionEntry{false, info}).first;
+    found = sessions_.try_emplace(id, SessionEntry{false, info}, objects_).first;
     changes_.hurry_sessions();
   }
   Session& session = found->second;
@@ -131,9 +127,9 @@ void History::add(Session& session, const PieceEntry& entry, Pins pins) {
   StoredPiece* stored = session.add(entry, std::move(pins));
   if (stored == nullptr) return;
   try {
-    volume_.write(stored->record, Lane::kPieces);
+    volume_.write(*stored, Lane::kPieces);
   } catch (const Error&) {
-    session.remove(entry.piece.kind(), PieceKey::of(entry.piece));
+    session.remove(*stored);
     throw;
   }
   if (entry.piece.kind() == Piece::REPORT) changes_.report_changed(entry.session);

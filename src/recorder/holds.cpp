@@ -8,7 +8,7 @@ using namespace std::chrono_literals;
 constexpr os::Duration kReservationLife = 30s;
 
 uint64_t record_footprint(const Copy& copy) {
-  return entry_bytes({copy.record.payload}) + entry_bytes({copy.receipt.payload});
+  return kEntryHeaderBytes + copy.record.payload_bytes() + entry_bytes({copy.receipt.payload});
 }
 
 // Field by field, since a copy of its pieces would cost more than all the rest.
@@ -34,19 +34,42 @@ void unlist(Index& index, const typename Index::key_type& key, const HoldId& id)
 
 }  // namespace
 
-Copy::Copy(const format::Hold& hold, Bytes payload, ObjectTable& objects)
+HoldRecord::HoldRecord(const format::Hold& hold, const ObjectTable& objects)
+    : objects_(objects), payload_bytes_(hold.ByteSizeLong()) {
+  format::Hold abridged = hold;
+  for (format::Piece& piece : *abridged.mutable_pieces()) {
+    Bytes numbers;
+    for (const Bytes& id : piece.objects())
+      ByteWriter(numbers).fixed(objects.number_of(ObjectId(id)).value());
+    piece.clear_objects();
+    piece.add_objects(std::move(numbers));
+  }
+  abridged_ = abridged.SerializeAsString();
+}
+
+format::Hold HoldRecord::hold() const {
+  auto hold = format::parse<format::Hold>(abridged_, "a hold");
+  for (format::Piece& piece : *hold.mutable_pieces()) {
+    const Bytes numbers = std::move(*piece.mutable_objects(0));
+    piece.clear_objects();
+    for (ByteReader in(numbers); !in.done();)
+      piece.add_objects(objects_.at(in.fixed<ObjectNumber>()).id.bytes());
+  }
+  return hold;
+}
+
+Copy::Copy(const format::Hold& hold, ObjectTable& objects)
     : id(hold.id()),
       mark(hold.mark().id()),
       session(hold.session().id()),
       follows_up(hold.purpose() >= format::Hold::SHORTCUT),
-      record(EntryKind::kHold, std::move(payload)),
+      pins(objects, hold),
+      record(hold, objects),
       receipt(EntryKind::kReceipt, hold.id()),
-      pins(objects, Pins::Strength::kHeld),
       summary(summarise(hold)),
       reach{Step(UINT64_MAX), Step()} {
   for (const format::Piece& piece : hold.pieces()) {
     const StepRange steps = format::to_range(piece.steps());
-    pins.add(piece);
     coverage.add(piece.kind(), steps);
     bytes += piece.bytes();
     if (piece.kind() == format::Piece::BUILD) continue;
@@ -57,8 +80,9 @@ Copy::Copy(const format::Hold& hold, Bytes payload, ObjectTable& objects)
 Copy& Holds::reserve(const format::Hold& hold, const Bytes& payload) {
   require_same_session(hold);
   Copy* copy = find(HoldId(hold.id()));
-  if (copy == nullptr) copy = &add(hold, payload);
-  if (copy->record.payload != payload) {
+  if (copy == nullptr) {
+    copy = &add(hold);
+  } else if (copy->record.encode() != payload) {
     fail(Cause::kInvalid, "hold {} is already here with other content; use a new id", copy->id);
   }
   copy->expires = loop_.now() + kReservationLife;
@@ -132,11 +156,10 @@ void Holds::adopt_erasure(const Place& place, BytesView payload) {
   add_erasure(payload).settle(place);
 }
 
-void Holds::adopt(const format::Hold& hold, const Place& place, Bytes payload,
-                  const Place* receipt) {
+void Holds::adopt(const format::Hold& hold, const Place& place, const Place* receipt) {
   if (erasures_.contains({place.segment->id(), place.offset})) return;
   if (copies_.contains(HoldId(hold.id()))) return;
-  Copy& copy = add(hold, std::move(payload));
+  Copy& copy = add(hold);
   if (receipt == nullptr && !copy.pins.present()) {
     copy.expires = os::Time::min();  // A reservation that the restart cut short.
     return;
@@ -208,9 +231,8 @@ void Holds::require_same_session(const format::Hold& hold) const {
   }
 }
 
-Copy& Holds::add(const format::Hold& hold, Bytes payload) {
-  Copy& copy =
-      copies_.try_emplace(HoldId(hold.id()), hold, std::move(payload), objects_).first->second;
+Copy& Holds::add(const format::Hold& hold) {
+  Copy& copy = copies_.try_emplace(HoldId(hold.id()), hold, objects_).first->second;
   by_mark_[copy.mark].insert(copy.id);
   by_session_[copy.session].insert(copy.id);
   reserved_.insert(copy.id);

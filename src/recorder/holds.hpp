@@ -12,6 +12,22 @@
 
 namespace tickrec::recorder {
 
+// A hold as it is stored. In memory it names its objects by number, so they must stay pinned.
+class HoldRecord final : public Rewritable {
+ public:
+  HoldRecord(const format::Hold& hold, const ObjectTable& objects);
+
+  format::Hold hold() const;
+  uint32_t payload_bytes() const { return payload_bytes_; }
+  EntryKind entry_kind() const override { return EntryKind::kHold; }
+  Bytes encode() const override { return hold().SerializeAsString(); }
+
+ private:
+  const ObjectTable& objects_;
+  Bytes abridged_;  // A Hold in which each piece has one "object": all its numbers, end to end.
+  uint32_t payload_bytes_;
+};
+
 // This recorder's copy of a hold.
 struct Copy {
   enum class State : uint8_t {
@@ -20,8 +36,8 @@ struct Copy {
     kDamaged,  // It was held, and has lost an object. What it still has stays pinned.
   };
 
-  Copy(const format::Hold& hold, Bytes payload, ObjectTable& objects);
-  format::Hold hold() const { return format::parse<format::Hold>(record.payload, "a hold"); }
+  Copy(const format::Hold& hold, ObjectTable& objects);
+  format::Hold hold() const { return record.hold(); }
   bool reserved() const { return state == State::kReserved; }
   // Whether it may be counted at this instant (rule 10). `state` follows a little later.
   bool sound() const { return record.synced() && pins.sound(); }
@@ -30,11 +46,11 @@ struct Copy {
   MarkId mark;
   SessionId session;
   bool follows_up;  // An acknowledgement.
-  Record record;
+  Pins pins;
+  HoldRecord record;
   // The record is synced beside its objects, and a power loss may keep it without them. A receipt
   // follows, with no wait for its sync, to tell a copy that was damaged from one never made.
   Record receipt;
-  Pins pins;
   Bytes summary;  // The hold as an inventory lists it.
   Coverage coverage;
   StepRange reach;     // Of all its pieces but the build.
@@ -69,7 +85,7 @@ class Holds {
 
   // For recovery: all erasures first, then the holds.
   void adopt_erasure(const Place& place, BytesView payload);
-  void adopt(const format::Hold& hold, const Place& place, Bytes payload, const Place* receipt);
+  void adopt(const format::Hold& hold, const Place& place, const Place* receipt);
 
   Copy* find(const HoldId& id);
   const Copy* find(const HoldId& id) const;
@@ -94,7 +110,7 @@ class Holds {
   using Erased = std::pair<SegmentId, uint32_t>;  // Where a dropped copy's record still lies.
 
   void require_same_session(const format::Hold& hold) const;
-  Copy& add(const format::Hold& hold, Bytes payload);
+  Copy& add(const format::Hold& hold);
   Record& add_erasure(BytesView payload);
 
   os::Loop& loop_;

@@ -118,7 +118,8 @@ std::optional<ObjectId> newest_report(const Store& store, const SessionId& id) {
   const auto newness = [](const auto& report) {
     return std::pair(report.first.last, report.second.arrived_unix_ms);
   };
-  return std::ranges::max_element(session->shelf(Piece::REPORT), {}, newness)->first.root;
+  const auto newest = std::ranges::max_element(session->shelf(Piece::REPORT), {}, newness);
+  return store.objects.at(newest->first.root).id;
 }
 
 protocol::Usage describe_usage(const Store& store) {

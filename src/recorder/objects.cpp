@@ -42,12 +42,11 @@ uint64_t StoredObject::footprint() const { return content_bytes + kOverheadBytes
 
 void ObjectTable::put(std::span<const format::Object> objects, Arrival arrival) {
   for (const format::Object& object : objects) {
-    const auto found = objects_.find(object.id());
-    if (found == objects_.end() || found->second.placed()) continue;
-    StoredObject& stored = found->second;
-    const Place place =
-        volume_.append(lane_for(stored.kind, arrival), EntryKind::kObject,
-                       {object.content(), object.id().view()}, purpose_of(stored.kind));
+    const StoredObject* stored = find(object.id());
+    if (stored == nullptr || stored->placed()) continue;
+    const auto kind = static_cast<Piece::Kind>(stored->kind);
+    const Place place = volume_.append(lane_for(kind, arrival), EntryKind::kObject,
+                                       {object.content(), object.id().view()}, purpose_of(kind));
     adopt(object.id(), place, true);
   }
 }
@@ -95,7 +94,7 @@ bool ObjectTable::has_all(const Piece& piece) const {
 }
 
 bool ObjectTable::adopt(const ObjectId& id, const Place& place, bool verified) {
-  StoredObject& object = find_or_add(id);
+  StoredObject& object = change(find_or_add(id));
   if (object.placed()) return false;
   object.settle(place);
   if (verified) object.set_verified();
@@ -104,18 +103,44 @@ bool ObjectTable::adopt(const ObjectId& id, const Place& place, bool verified) {
 }
 
 void ObjectTable::forget_unpinned() {
-  std::erase_if(objects_, [](const auto& entry) { return entry.second.pins == 0; });
+  const std::vector<ObjectNumber> all(numbers_.begin(), numbers_.end());
+  for (const ObjectNumber number : all) {
+    if (at(number).pins == 0) erase(number);
+  }
 }
 
 const StoredObject* ObjectTable::find(const ObjectId& id) const {
-  const auto found = objects_.find(id);
-  return found == objects_.end() ? nullptr : &found->second;
+  const std::optional<ObjectNumber> number = number_of(id);
+  return number ? &at(*number) : nullptr;
 }
 
-StoredObject& ObjectTable::find_or_add(const ObjectId& id) {
-  auto& [key, object] = *objects_.try_emplace(id).first;
-  object.id = &key;
-  return object;
+std::optional<ObjectNumber> ObjectTable::number_of(const ObjectId& id) const {
+  const auto found = numbers_.find(id);
+  return found == numbers_.end() ? std::nullopt : std::optional(*found);
+}
+
+ObjectNumber ObjectTable::find_or_add(const ObjectId& id) {
+  if (const std::optional<ObjectNumber> known = number_of(id)) return *known;
+  if (unused_.empty()) {
+    TICKREC_ASSERT(objects_.size() < UINT32_MAX);
+    unused_.push_back(static_cast<ObjectNumber>(objects_.size()));
+    objects_.emplace_back(id);
+  }
+  const ObjectNumber number = unused_.back();
+  unused_.pop_back();
+  change(number).id = id;
+  numbers_.insert(number);
+  return number;
+}
+
+void ObjectTable::erase(ObjectNumber number) {
+  StoredObject& object = change(number);
+  TICKREC_ASSERT(object.pins == 0 && object.held_pins == 0);
+  numbers_.erase(number);
+  object.vacate();
+  object.kind = Piece::KIND_UNKNOWN;
+  object.content_bytes = 0;
+  unused_.push_back(number);
 }
 
 void ObjectTable::set_content_bytes(StoredObject& object, uint64_t bytes) {
@@ -123,31 +148,61 @@ void ObjectTable::set_content_bytes(StoredObject& object, uint64_t bytes) {
   object.content_bytes = bytes;
 }
 
-Pins::Pins(ObjectTable& table, Strength strength)
-    : table_(table), strength_(strength), serial_(++table.pins_made_) {}
+Pins::Pins(ObjectTable& table, const Piece& piece)
+    : table_(table), strength_(Strength::kEvictable) {
+  std::vector<ObjectNumber> numbers;
+  add(piece, numbers);
+  finish(numbers);
+}
 
-Pins::~Pins() {
-  for (StoredObject* object : objects_) {
-    if (strength_ == Strength::kHeld && --object->held_pins == 0) {
-      table_.held_bytes_ -= object->footprint();
-    }
-    if (--object->pins == 0) table_.objects_.erase(ObjectId(*object->id));
+Pins::Pins(ObjectTable& table, const format::Hold& hold)
+    : table_(table), strength_(Strength::kHeld) {
+  std::vector<ObjectNumber> numbers;
+  for (const Piece& piece : hold.pieces()) add(piece, numbers);
+  finish(numbers);
+}
+
+Pins::Pins(Pins&& other) noexcept
+    : table_(other.table_), count_(std::exchange(other.count_, 0)), strength_(other.strength_) {
+  if (count_ <= kFew) {
+    few_ = other.few_;
+  } else {
+    many_ = other.many_;
   }
 }
 
-void Pins::add(const Piece& piece) {
+Pins::~Pins() {
+  for (const ObjectNumber number : numbers()) {
+    StoredObject& object = table_.change(number);
+    if (strength_ == Strength::kHeld && --object.held_pins == 0) {
+      table_.held_bytes_ -= object.footprint();
+    }
+    if (--object.pins == 0) table_.erase(number);
+  }
+  if (count_ > kFew) delete[] many_;
+}
+
+void Pins::finish(const std::vector<ObjectNumber>& numbers) {
+  count_ = numbers.size();
+  if (count_ > kFew) many_ = new ObjectNumber[count_];
+  std::ranges::copy(numbers, count_ > kFew ? many_ : few_.data());
+  for (const ObjectNumber number : numbers) table_.change(number).being_pinned = false;
+}
+
+void Pins::add(const Piece& piece, std::vector<ObjectNumber>& numbers) {
   uint64_t unexplained_bytes = piece.bytes();
   std::vector<StoredObject*> unseen;
   for (const Bytes& id : piece.objects()) {
-    StoredObject& object = table_.find_or_add(ObjectId(id));
+    const ObjectNumber number = table_.find_or_add(ObjectId(id));
+    StoredObject& object = table_.change(number);
     unexplained_bytes -= std::min<uint64_t>(unexplained_bytes, object.content_bytes);
-    if (std::exchange(object.newest_pins, serial_) == serial_) continue;
+    if (std::exchange(object.being_pinned, true)) continue;
     if (object.pins++ == 0) object.kind = piece.kind();
     if (strength_ == Strength::kHeld && object.held_pins++ == 0) {
       table_.held_bytes_ += object.footprint();
     }
     if (!object.placed() && object.content_bytes == 0) unseen.push_back(&object);
-    objects_.push_back(&object);
+    numbers.push_back(number);
   }
   // A reservation counts in the share before its objects are here to be measured.
   for (StoredObject* object : unseen) {
@@ -156,17 +211,17 @@ void Pins::add(const Piece& piece) {
   }
 }
 
-bool Pins::present() const { return std::ranges::all_of(objects_, &Resident::placed); }
+bool Pins::present() const { return std::ranges::all_of(objects(), &Resident::placed); }
 
 bool Pins::sound() const {
   return std::ranges::all_of(
-      objects_, [](const StoredObject* object) { return object->verified() && object->synced(); });
+      objects(), [](const StoredObject* object) { return object->verified() && object->synced(); });
 }
 
 std::vector<ObjectId> Pins::missing() const {
   std::vector<ObjectId> ids;
-  for (const StoredObject* object : objects_) {
-    if (!object->placed()) ids.push_back(*object->id);
+  for (const StoredObject* object : objects()) {
+    if (!object->placed()) ids.push_back(object->id);
   }
   return ids;
 }
@@ -177,7 +232,7 @@ std::vector<Place> Pins::unsynced() const { return places_unless(&Resident::sync
 
 std::vector<Place> Pins::places_unless(bool (Resident::*state)() const) const {
   std::vector<Place> places;
-  for (const StoredObject* object : objects_) {
+  for (const StoredObject* object : objects()) {
     if (object->placed() && !(object->*state)()) places.push_back(object->place());
   }
   return places;

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <array>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <deque>
+#include <ranges>
 #include <span>
-#include <unordered_map>
 #include <vector>
 
 #include "format/records.hpp"
@@ -10,17 +13,23 @@
 namespace tickrec::recorder {
 
 // An object that something here names. It is not placed() until it arrives, or once it is lost.
+// These are much of a recorder's memory, so each byte here counts.
 struct StoredObject : Resident {
-  const ObjectId* id = nullptr;
-  uint32_t content_bytes = 0;  // An estimate until it has arrived.
+  explicit StoredObject(const ObjectId& id) : id(id) {}
+
+  uint8_t kind = format::Piece::KIND_UNKNOWN;  // Of the first piece that named it.
+  bool being_pinned = false;                   // Lets one Pins name it only once.
+  uint32_t content_bytes = 0;                  // An estimate until it has arrived.
   uint32_t pins = 0;
   uint32_t held_pins = 0;
-  format::Piece::Kind kind = format::Piece::KIND_UNKNOWN;  // Of the first piece that named it.
-  uint64_t newest_pins = 0;                                // Lets one Pins name it only once.
+  ObjectId id;
 
   // What it takes on disk.
   uint64_t footprint() const;
 };
+
+// Names an object in an eighth of the bytes of its id, for as long as it is pinned.
+enum class ObjectNumber : uint32_t {};
 
 // Every object, once. An object lives exactly as long as some Pins names it, so holding and
 // evicting cannot race (rule 10): each is a change of one count, on one thread.
@@ -29,6 +38,7 @@ class ObjectTable {
   enum class Arrival : uint8_t { kStream, kHold, kRepair };
 
   explicit ObjectTable(Volume& volume) : volume_(volume) {}
+  ObjectTable(const ObjectTable&) = delete;
 
   // Writes those that are pinned and not yet here, and ignores the rest.
   void put(std::span<const format::Object> objects, Arrival arrival);
@@ -45,6 +55,10 @@ class ObjectTable {
   bool adopt(const ObjectId& id, const Place& place, bool verified);
   void forget_unpinned();
   const StoredObject* find(const ObjectId& id) const;
+  std::optional<ObjectNumber> number_of(const ObjectId& id) const;
+  const StoredObject& at(ObjectNumber number) const {
+    return objects_[static_cast<size_t>(number)];
+  }
 
   // Of objects that holds and reservations name, each counted once.
   uint64_t held_bytes() const { return held_bytes_; }
@@ -52,26 +66,38 @@ class ObjectTable {
  private:
   friend class Pins;
 
-  StoredObject& find_or_add(const ObjectId& id);
+  // Hashes and compares numbers by their objects' ids, so that the set has no second copy of those.
+  struct ById {
+    using is_transparent = void;
+
+    const ObjectId& id(const ObjectId& id) const { return id; }
+    const ObjectId& id(ObjectNumber number) const { return table->at(number).id; }
+    size_t operator()(const auto& key) const { return std::hash<ObjectId>()(id(key)); }
+    bool operator()(const auto& a, const auto& b) const { return id(a) == id(b); }
+
+    const ObjectTable* table;
+  };
+
+  StoredObject& change(ObjectNumber number) { return objects_[static_cast<size_t>(number)]; }
+  ObjectNumber find_or_add(const ObjectId& id);
+  void erase(ObjectNumber number);
   void set_content_bytes(StoredObject& object, uint64_t bytes);
 
   Volume& volume_;
-  std::unordered_map<ObjectId, StoredObject> objects_;
+  std::deque<StoredObject> objects_;  // By number. They never move.
+  std::vector<ObjectNumber> unused_;
+  boost::unordered_flat_set<ObjectNumber, ById, ById> numbers_{0, ById{this}, ById{this}};
   uint64_t held_bytes_ = 0;
-  uint64_t pins_made_ = 0;
 };
 
 // Keeps the objects of some pieces, whether or not they have arrived.
 class Pins {
  public:
-  enum class Strength : uint8_t { kEvictable, kHeld };
-
-  Pins(ObjectTable& table, Strength strength);
-  Pins(Pins&&) = default;
+  // The pieces must be valid.
+  Pins(ObjectTable& table, const format::Piece& piece);
+  Pins(ObjectTable& table, const format::Hold& hold);
+  Pins(Pins&& other) noexcept;
   ~Pins();
-
-  // The piece must be valid. Add all of them before another Pins is made.
-  void add(const format::Piece& piece);
 
   bool present() const;
   // Present, synced, and verified since boot.
@@ -79,15 +105,32 @@ class Pins {
   std::vector<ObjectId> missing() const;
   std::vector<Place> unverified() const;
   std::vector<Place> unsynced() const;
-  std::span<const StoredObject* const> objects() const { return objects_; }
+  // Each once, in the order in which the pieces name them.
+  std::span<const ObjectNumber> numbers() const {
+    return {count_ <= kFew ? few_.data() : many_, count_};
+  }
+  auto objects() const {
+    return numbers() |
+           std::views::transform([this](ObjectNumber number) { return &table_.at(number); });
+  }
+  const ObjectTable& table() const { return table_; }
 
  private:
+  enum class Strength : uint8_t { kEvictable, kHeld };
+  // Most pieces have one object, and then a vector would take more than all the rest.
+  static constexpr size_t kFew = 2;
+
+  void add(const format::Piece& piece, std::vector<ObjectNumber>& numbers);
+  void finish(const std::vector<ObjectNumber>& numbers);
   std::vector<Place> places_unless(bool (Resident::*state)() const) const;
 
   ObjectTable& table_;
+  union {
+    std::array<ObjectNumber, kFew> few_{};
+    ObjectNumber* many_;
+  };
+  uint32_t count_ = 0;
   Strength strength_;
-  uint64_t serial_;
-  std::vector<StoredObject*> objects_;
 };
 
 }  // namespace tickrec::recorder

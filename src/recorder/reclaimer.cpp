@@ -186,8 +186,8 @@ os::Task<> Reclaimer::move(std::vector<Place> places) {
     if (segment.has_objects()) {
       copies.push_back(volume_.copy(segment, EntryKind::kObject, *objects[i]));
     } else {
-      const auto& record = static_cast<const Record&>(*resident);
-      copies.push_back(volume_.copy(segment, record.kind, record.payload));
+      const auto& record = static_cast<const Rewritable&>(*resident);
+      copies.push_back(volume_.copy(segment, record.entry_kind(), record.encode()));
     }
     moved.push_back(places[i]);
   }

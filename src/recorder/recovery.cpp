@@ -47,8 +47,7 @@ void adopt_marks(Ledger& ledger, Holds& holds, Records& records) {
     const auto hold = format::parse<format::Hold>(record.payload, "a hold");
     if (ledger.ends(MarkId(hold.mark().id()), HoldId(hold.id()))) return;
     const auto receipt = receipts.find(hold.id());
-    holds.adopt(hold, record.place, std::move(record.payload),
-                receipt == receipts.end() ? nullptr : &receipt->second);
+    holds.adopt(hold, record.place, receipt == receipts.end() ? nullptr : &receipt->second);
   });
 }
 

@@ -40,7 +40,7 @@ struct Spread {
 std::vector<ObjectId> unshared_objects(const Copy& copy) {
   std::vector<ObjectId> ids;
   for (const StoredObject* object : copy.pins.objects()) {
-    if (object->held_pins == 1) ids.push_back(*object->id);
+    if (object->held_pins == 1) ids.push_back(object->id);
   }
   return ids;
 }
@@ -75,10 +75,8 @@ std::vector<protocol::Store> split_at_bases(const protocol::ListPieces::Reply& l
 // 0 for a piece that only a hold has.
 uint64_t age_ms(const Session* session, const Piece& piece, int64_t now_unix_ms) {
   if (session == nullptr) return 0;
-  const Session::Shelf& shelf = session->shelf(piece.kind());
-  const auto stored = shelf.find(PieceKey::of(piece));
-  if (stored == shelf.end()) return 0;
-  return std::max<int64_t>(0, now_unix_ms - stored->second.arrived_unix_ms);
+  const StoredPiece* stored = session->find(piece);
+  return stored == nullptr ? 0 : std::max<int64_t>(0, now_unix_ms - stored->arrived_unix_ms);
 }
 
 }  // namespace

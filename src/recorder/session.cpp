@@ -9,6 +9,11 @@ using format::Piece;
 
 constexpr uint32_t kUsualStepsPerSecond = 30;
 
+ShelfKey key_of(const Piece& piece, ObjectNumber root) {
+  const StepRange steps = format::to_range(piece.steps());
+  return {steps.first, steps.last, piece.client(), root};
+}
+
 }  // namespace
 
 PieceKey PieceKey::of(const Piece& piece) {
@@ -37,32 +42,64 @@ SessionEntry SessionEntry::decode(BytesView payload) {
 
 Bytes SessionEntry::encode() const { return static_cast<char>(ended) + info.SerializeAsString(); }
 
-StoredPiece::StoredPiece(const PieceEntry& entry, Pins pins)
-    : record(EntryKind::kPiece, entry.encode()),
+StoredPiece::StoredPiece(const Session& session, const PieceEntry& entry, Pins pins)
+    : kind(entry.piece.kind()),
       pins(std::move(pins)),
       arrived_unix_ms(entry.arrived_unix_ms),
-      bytes(entry.piece.bytes()) {}
+      session_(session),
+      bytes_(entry.piece.bytes()) {}
 
-Session::Session(const SessionEntry& entry)
+Piece StoredPiece::piece() const {
+  if (unusual_) return *unusual_;
+  Piece piece;
+  piece.set_kind(static_cast<Piece::Kind>(kind));
+  *piece.mutable_steps() = format::to_steps(key_->steps());
+  piece.set_client(key_->client);
+  piece.set_bytes(bytes_);
+  for (const StoredObject* object : pins.objects()) piece.add_objects(object->id.bytes());
+  return piece;
+}
+
+Bytes StoredPiece::encode() const {
+  return PieceEntry{session_.id(), arrived_unix_ms, piece()}.encode();
+}
+
+Session::Session(const SessionEntry& entry, const ObjectTable& objects)
     : record(EntryKind::kSession, entry.encode()),
+      id_(entry.info.id()),
+      objects_(objects),
       steps_per_second_(entry.info.steps_per_second() > 0 ? entry.info.steps_per_second()
                                                           : kUsualStepsPerSecond),
       ended_(entry.ended) {}
 
 StoredPiece* Session::add(const PieceEntry& entry, Pins pins) {
   const Kind kind = entry.piece.kind();
-  const PieceKey key = PieceKey::of(entry.piece);
-  const auto [stored, is_new] = shelves_[kind].try_emplace(key, entry, std::move(pins));
+  const ShelfKey key = key_of(entry.piece, pins.numbers().front());
+  const auto [stored, is_new] = shelves_[kind].try_emplace(key, *this, entry, std::move(pins));
   if (!is_new) return nullptr;
+  stored->second.key_ = &stored->first;
+  if (stored->second.piece().SerializeAsString() != entry.piece.SerializeAsString())
+    stored->second.unusual_ = std::make_unique<Piece>(entry.piece);
   longest_steps_[kind] = std::max(longest_steps_[kind], key.steps().count());
-  bytes_ += stored->second.bytes;
+  bytes_ += stored->second.bytes();
   if (coverage_) coverage_->add(kind, key.steps());
   return &stored->second;
 }
 
-void Session::remove(Kind kind, const PieceKey& key) {
+const StoredPiece* Session::find(const Piece& piece) const {
+  const std::optional<ObjectNumber> root = objects_.number_of(ObjectId(piece.objects(0)));
+  if (!root) return nullptr;
+  const auto found = shelves_[piece.kind()].find(key_of(piece, *root));
+  return found == shelves_[piece.kind()].end() ? nullptr : &found->second;
+}
+
+void Session::remove(const StoredPiece& piece) {
+  remove(static_cast<Kind>(piece.kind), *piece.key_);
+}
+
+void Session::remove(Kind kind, const ShelfKey& key) {
   const auto piece = shelves_[kind].find(key);
-  bytes_ -= piece->second.bytes;
+  bytes_ -= piece->second.bytes();
   shelves_[kind].erase(piece);
   if (kind != Piece::SCREENSHOT && kind != Piece::FRAMES) coverage_.reset();
 }
@@ -127,7 +164,7 @@ const Coverage& Session::coverage() const {
 bool Session::empty() const { return std::ranges::all_of(shelves_, &Shelf::empty); }
 
 Session::Shelf::iterator Session::erase(Shelf& shelf, Shelf::iterator piece) {
-  bytes_ -= piece->second.bytes;
+  bytes_ -= piece->second.bytes();
   coverage_.reset();
   return shelf.erase(piece);
 }

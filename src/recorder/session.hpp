@@ -41,27 +41,54 @@ struct SessionEntry {
   Bytes encode() const;
 };
 
-struct StoredPiece {
-  StoredPiece(const PieceEntry& entry, Pins pins);
-  format::Piece piece() const { return PieceEntry::decode(record.payload).piece; }
+class Session;
 
-  Record record;
-  Pins pins;
-  int64_t arrived_unix_ms;
-  uint64_t bytes;
+// As a PieceKey, in under half the bytes, for a piece that is here.
+struct ShelfKey {
+  Step first;
+  Step last;
+  uint32_t client = 0;
+  ObjectNumber root{};
+
+  StepRange steps() const { return {first, last}; }
+  auto operator<=>(const ShelfKey&) const = default;
+};
+
+// There is one for each second of every log, so it has only what its key and its pins do not say.
+class StoredPiece final : public Rewritable {
+ public:
+  StoredPiece(const Session& session, const PieceEntry& entry, Pins pins);
+
+  format::Piece piece() const;
+  uint64_t bytes() const { return bytes_; }
+  EntryKind entry_kind() const override { return EntryKind::kPiece; }
+  Bytes encode() const override;
+
+  const uint8_t kind;  // First, since it then fits the base's padding.
+  const Pins pins;
+  const int64_t arrived_unix_ms;
+
+ private:
+  friend class Session;
+
+  const Session& session_;
+  const ShelfKey* key_ = nullptr;
+  uint64_t bytes_;
+  std::unique_ptr<const format::Piece> unusual_;  // If it has more, such as unhashed steps.
 };
 
 // One session's evictable pieces.
 class Session {
  public:
   using Kind = format::Piece::Kind;
-  using Shelf = std::map<PieceKey, StoredPiece>;
+  using Shelf = std::map<ShelfKey, StoredPiece>;
 
-  explicit Session(const SessionEntry& entry);
+  Session(const SessionEntry& entry, const ObjectTable& objects);
 
   // Null if the piece is already here. The caller gives its record a place.
   StoredPiece* add(const PieceEntry& entry, Pins pins);
-  void remove(Kind kind, const PieceKey& key);
+  void remove(Kind kind, const ShelfKey& key);
+  void remove(const StoredPiece& piece);
   // Removes all that ends before `step`, but for the build and the newest report.
   void remove_before(Step step);
   // False if no piece had lost an object.
@@ -69,6 +96,7 @@ class Session {
   void end();
 
   const Shelf& shelf(Kind kind) const { return shelves_[kind]; }
+  const StoredPiece* find(const format::Piece& piece) const;
   // Those whose objects are all here, in order.
   std::vector<format::Piece> touching(Kind kind, StepRange steps) const;
   Step newest_step() const;
@@ -76,6 +104,7 @@ class Session {
   // The steps that remove_damaged() has left unrestorable, whether or not they still are.
   const StepSet& ever_damaged() const { return ever_damaged_; }
 
+  const SessionId& id() const { return id_; }
   format::SessionInfo info() const { return SessionEntry::decode(record.payload).info; }
   uint32_t steps_per_second() const { return steps_per_second_; }
   bool ended() const { return ended_; }
@@ -89,6 +118,8 @@ class Session {
  private:
   Shelf::iterator erase(Shelf& shelf, Shelf::iterator piece);
 
+  SessionId id_;
+  const ObjectTable& objects_;
   std::array<Shelf, format::Piece::Kind_ARRAYSIZE> shelves_;
   std::array<uint64_t, format::Piece::Kind_ARRAYSIZE> longest_steps_{};  // Bounds a search.
   mutable std::optional<Coverage> coverage_;  // Worked out again after a removal.

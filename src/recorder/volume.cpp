@@ -95,11 +95,11 @@ Place Volume::append(Lane lane, EntryKind kind, Parts parts, const char* purpose
   return append_to(segment, kind, parts, purpose);
 }
 
-void Volume::write(Record& record, Lane lane) {
-  record.settle(append(lane, record.kind, {record.payload}, "other"));
+void Volume::write(Rewritable& record, Lane lane) {
+  record.settle(append(lane, record.entry_kind(), {record.encode()}, "other"));
 }
 
-bool Volume::try_write(Record& record, Lane lane) {
+bool Volume::try_write(Rewritable& record, Lane lane) {
   try {
     write(record, lane);
     return true;

@@ -12,9 +12,20 @@
 
 namespace tickrec::recorder {
 
-// A small entry whose payload stays in memory, so that it can be written again without a read.
-struct Record : Resident {
+// A small entry that can be written again from memory, without a read.
+struct Rewritable : Resident {
+  virtual ~Rewritable() = default;
+
+  virtual EntryKind entry_kind() const = 0;
+  virtual Bytes encode() const = 0;
+};
+
+// One whose payload is in memory as it is.
+struct Record : Rewritable {
   Record(EntryKind kind, Bytes payload) : kind(kind), payload(std::move(payload)) {}
+
+  EntryKind entry_kind() const override { return kind; }
+  Bytes encode() const override { return payload; }
 
   EntryKind kind;
   Bytes payload;
@@ -33,9 +44,9 @@ class Volume {
 
   // `purpose` is what written_bytes() counts it under.
   Place append(Lane lane, EntryKind kind, Parts parts, const char* purpose);
-  void write(Record& record, Lane lane);
+  void write(Rewritable& record, Lane lane);
   // For a record that nothing promised depends on. A failure is only logged.
-  bool try_write(Record& record, Lane lane);
+  bool try_write(Rewritable& record, Lane lane);
   // Writes an entry of `from` again, in space that is set aside for compaction.
   Place copy(const Segment& from, EntryKind kind, BytesView payload);
   // Keeps disk space allocated for tombstones, so that others filling the disk cannot block them.
