@@ -13,6 +13,31 @@ namespace {
 
 using doctor::Finding;
 
+struct Conclusion {
+  std::string_view verdict;
+  Exit exit;
+  fmt::string_view sentence;  // Of the game's name, the number of steps and the kind of actions.
+};
+
+Conclusion conclude(const std::vector<Finding>& findings) {
+  const auto has = [&](Finding::Risk risk) {
+    return std::ranges::count(findings, risk, &Finding::risk) > 0;
+  };
+  if (std::ranges::any_of(findings, &Finding::is_fault))
+    return {"unsafe", Exit::kCheckFailed, "{} is NOT safe to record.\n"};
+  if (has(Finding::Risk::kOpen)) {
+    return {"inconclusive", Exit::kInconclusive,
+            "Inconclusive: {} showed no fault in {} steps of {} actions, but a warning above can "
+            "break a re-run.\n"};
+  }
+  if (has(Finding::Risk::kAllowed)) {
+    return {"allowed", Exit::kOk,
+            "{} showed no fault in {} steps of {} actions. It re-runs only if what you allowed "
+            "never reaches its world.\n"};
+  }
+  return {"safe", Exit::kOk, "{} is safe to record, as far as {} steps of {} actions show.\n"};
+}
+
 void print_finding(const Finding& finding) {
   fmt::print("{}: {}\n", finding.is_fault ? "FAULT" : "Warning", finding.what);
   for (size_t i = 0; i < std::min(finding.places.size(), doctor::kMostPlaces); ++i) {
@@ -52,7 +77,8 @@ struct Doctor {
     arguments.optional("--game-config", game_config, "The config that the game is created with");
     arguments.optional("--like", like.name,
                        "Take the seed, config and actions from a mark, a session or a file");
-    arguments.optional("--allow", allowed, "An import that never affects the world; may repeat");
+    arguments.optional("--allow", allowed,
+                       "An import or a warning that never affects the world; may repeat");
     arguments.optional("--step-timeout", like.step_timeout, "The longest step (default: 10s)");
   }
 
@@ -93,11 +119,16 @@ struct Doctor {
     Context::progress("");
     std::ranges::stable_partition(findings, &Finding::is_fault);
 
-    const bool is_safe = std::ranges::none_of(findings, &Finding::is_fault);
+    for (Finding& finding : findings) {
+      if (finding.risk == Finding::Risk::kOpen && std::ranges::count(allowed, finding.kind) > 0)
+        finding.risk = Finding::Risk::kAllowed;
+    }
+    const Conclusion conclusion = conclude(findings);
     const std::optional<std::string> no_tracking = capture::why_tracking_is_unavailable();
     if (context.json()) {
       Context::print({{"game", program.definition().name},
-                      {"safe", is_safe},
+                      {"verdict", conclusion.verdict},
+                      {"safe", conclusion.verdict == "safe"},
                       {"steps", exercise.last_step.number()},
                       {"findings", json_of(findings)},
                       {"tracker", no_tracking ? "scan" : "userfaultfd"},
@@ -108,15 +139,10 @@ struct Doctor {
                  no_tracking
                      ? "must scan the whole world after each step: " + *no_tracking
                      : "can track writes, so a step's hash reads only the pages that changed.");
-      print_verdict(printable(program.definition().name), is_safe, exercise.last_step);
+      fmt::print(fmt::runtime(conclusion.sentence), printable(program.definition().name),
+                 exercise.last_step, like.name.empty() ? "made-up" : "recorded");
     }
-    return is_safe ? Exit::kOk : Exit::kCheckFailed;
-  }
-
-  void print_verdict(const std::string& name, bool is_safe, Step last_step) const {
-    if (!is_safe) return fmt::print("{} is NOT safe to record.\n", name);
-    fmt::print("{} is safe to record, as far as {} steps of {} actions show.\n", name, last_step,
-               like.name.empty() ? "made-up" : "recorded");
+    return conclusion.exit;
   }
 };
 

@@ -3,10 +3,12 @@ import json
 
 import pytest
 
-from harness import BIN, BUILD, CHECK_FAILED, COULD_NOT_RUN, OK, clean_environment, run
+from harness import (BIN, BUILD, CHECK_FAILED, COULD_NOT_RUN, INCONCLUSIVE, OK,
+                     clean_environment, run)
 
 GAMES = BUILD / "tests/games"
 CLOSE_FOR_ERRNO = ["--allow", "close"]  # Some games close(-1), to have errno set.
+UNSET_BYTES = ["--allow", "kept_action"]  # Some copy bytes of the stack into the world, on purpose.
 
 
 @pytest.fixture
@@ -112,7 +114,20 @@ def test_another_build_may_play_a_recording_differently(doctor, tmp_path):
 
 def test_an_outside_address_on_the_stack_is_pointed_out(doctor):
     assert "unsteady_stack" in kinds(
-        doctor(GAMES / "patient_outside_file.so", "--allow", "fmemopen", code=OK))
+        doctor(GAMES / "patient_outside_file.so", "--allow", "fmemopen", code=INCONCLUSIVE))
+
+
+@pytest.mark.parametrize("game, flags, code, verdict", [
+    ("patient_outside_file", ["--allow", "fmemopen"], INCONCLUSIVE, "inconclusive"),
+    ("patient_outside_file", ["--allow", "fmemopen", "--allow", "unsteady_stack"], OK, "allowed"),
+    ("patient_environment", ["--allow", "getenv"], OK, "allowed")])
+def test_a_game_is_not_called_safe_beside_a_warning_that_can_break_a_rerun(doctor, tmp_path, game,
+                                                                           flags, code, verdict):
+    report = doctor(GAMES / f"{game}.so", *flags, code=code)
+    assert (report["verdict"], report["safe"]) == (verdict, False)
+    done = run(BIN / "tickrec", "doctor", GAMES / f"{game}.so", *flags, code=code,
+               env=clean_environment(tmp_path))
+    assert "safe" not in done.stdout.splitlines()[-1]
 
 
 @pytest.mark.parametrize("build", ["original", "unoptimised"])
@@ -120,7 +135,7 @@ def test_an_outside_address_on_the_stack_is_pointed_out(doctor):
                                    "once", "jump", "pool", "fibre"])
 def test_a_habit_leaves_the_same_world_and_stack_in_every_process(doctor, build, habit):
     report = doctor(GAMES / f"borrower_{build}.so", "--game-config", habit, "--steps", 50,
-                    *CLOSE_FOR_ERRNO, code=OK)
+                    *CLOSE_FOR_ERRNO, *UNSET_BYTES, code=OK)
     assert kinds(report) <= {"kept_action", "input"}
 
 
@@ -130,7 +145,8 @@ def test_a_habit_leaves_the_same_world_and_stack_in_every_process(doctor, build,
     "litterer_streams", "litterer_streams_unoptimised",
     "litterer_library", "litterer_library_unoptimised"])
 def test_libc_leaves_nothing_for_a_temporary_to_carry_into_the_world(doctor, tmp_path, game):
-    assert "unsteady_stack" not in kinds(doctor(GAMES / f"{game}.so", *CLOSE_FOR_ERRNO, code=OK))
+    assert "unsteady_stack" not in kinds(
+        doctor(GAMES / f"{game}.so", *CLOSE_FOR_ERRNO, *UNSET_BYTES, code=OK))
     session = record(GAMES / f"{game}.so", tmp_path)
     rerun = run(BIN / "tickrec", "rerun", session, env=clean_environment(tmp_path))
     assert "Identical" in rerun.stdout
@@ -139,7 +155,7 @@ def test_libc_leaves_nothing_for_a_temporary_to_carry_into_the_world(doctor, tmp
 @pytest.mark.parametrize("kind", ["real", "complex", "inverses", "times", "input", "locales",
                                   "tokens"])
 def test_what_it_lets_a_game_import_is_the_same_on_another_machine(doctor, kind):
-    report = doctor(GAMES / "traveller_original.so", "--game-config", kind, code=OK,
+    report = doctor(GAMES / "traveller_original.so", "--game-config", kind, *UNSET_BYTES, code=OK,
                     TZ="XYZ-7", LC_ALL="C.UTF-8")
     assert kinds(report) <= {"kept_action"}
 

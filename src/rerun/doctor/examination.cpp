@@ -56,8 +56,9 @@ class Examination {
           {false, "kept_action",
            "The world has the address of an action or the config, but did not follow it.",
            pointers_to_actions_,
-           "In padding or other unset bytes that is harmless. If it is a pointer or a view, copy "
-           "the data instead."});
+           "If it is a pointer or a view, copy the data instead. In padding or other unset bytes "
+           "it is harmless: add --allow kept_action.",
+           Finding::Risk::kOpen});
     }
     if (findings_.empty() && stack_warning_) findings_.push_back(*stack_warning_);
     if (build_warning_) findings_.push_back(*build_warning_);
@@ -228,11 +229,13 @@ class Examination {
       places = stack_differences(program_, stack, restored_->stack());
     if (places.empty()) return;
     stack_warning_ = {
-        false, "unsteady_stack",
+        false,
+        "unsteady_stack",
         fmt::format("After step {}, its stack differs between two processes.", step_),
         std::move(places),
         "Bytes that a temporary leaves unset could carry that into the world. Build it with this "
-        "version of tickrec, and handle outside memory only in an OutsideWorld scope."};
+        "version of tickrec, and handle outside memory only in an OutsideWorld scope.",
+        Finding::Risk::kOpen};
   }
 
   const types::Program& program_;

@@ -46,7 +46,8 @@ void check_imports(const elf::File& file, const CallGraph& graph,
         .kind = hazard.kind,
         .what = fmt::format("It {}.", hazard.what),
         .remedy = fmt::format("{} If its result never reaches the world, name it with --allow.",
-                              hazard.remedy)};
+                              hazard.remedy),
+        .risk = Finding::Risk::kAllowed};
     const auto [first, last] = hazardous.equal_range(&hazard);
     for (const auto& [same, import] : std::ranges::subrange(first, last)) {
       for (std::string& use : uses_of(import, file, graph)) {
