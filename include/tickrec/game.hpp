@@ -17,6 +17,7 @@
 //     using Saved = ...;                        // Optional: a described struct that save() writes.
 #pragma once
 
+#include <concepts>
 #include <cstring>
 #include <optional>
 #include <span>
@@ -120,8 +121,9 @@ constexpr tickrec_game define_game(const char* name, uint32_t steps_per_second) 
         !requires(World& world) { world.draw(); },
         "make draw() const, or rename it if it is not for tickrec's web page");
   }
-  // A function of that name that reloads a weapon has another signature.
-  if constexpr (requires { static_cast<bool (World::*)(std::string_view)>(&World::reload); }) {
+  if constexpr (requires(World& world, std::string_view asset) {
+                  { world.reload(asset) } -> std::same_as<bool>;
+                }) {
     game.reload = [](void* world, const char* asset) -> int {
       return static_cast<World*>(world)->reload(std::string_view(asset));
     };

@@ -1,11 +1,12 @@
 """Moving marks between clusters and files, and re-runs that need a cluster."""
 import random
 import signal
+import subprocess
 
 import pytest
 
 from duel import Desk, build, read_output, record_in
-from harness import BIN, COULD_NOT_RUN, DIFFERS, SOURCE, wait_until
+from harness import BIN, COULD_NOT_RUN, DIFFERS, REFUSED, SOURCE, run, wait_until
 from recordings import session_of, wait_until_kept
 
 
@@ -30,6 +31,13 @@ def test_an_export_reruns_with_no_cluster_and_imports_under_a_new_id(shared_clus
     assert mark != room.mark
     assert shared_cluster.json("rerun", mark, "--hashes")["hashes"] == live_hashes(room)
     assert "ana" in shared_cluster.tickrec("show", mark).stdout
+
+
+def test_an_imports_build_is_served_only_if_it_is_trusted(shared_cluster, tmp_path):
+    mark = shared_cluster.json("import", Desk(tmp_path).record().file)["mark"]
+    assert "--trust" in run(BIN / "tickrec", "rerun", mark, "--serve", "--", "true", code=REFUSED,
+                            env=shared_cluster.env, stdin=subprocess.DEVNULL).stderr
+    shared_cluster.tickrec("rerun", mark, "--serve", "--trust", "--", "true")
 
 
 def test_an_imported_hang_is_inspected_at_the_last_step_that_finished(shared_cluster, tmp_path):

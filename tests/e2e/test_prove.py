@@ -235,3 +235,19 @@ def test_batch_suits_ci_and_bisect(desk, room):
     shutil.copy(suite / "damage.lua", suite / "broken.tickrec")
     assert desk.json("batch", suite, "--build", build("fixed"),
                      code=CANNOT_BE_TESTED)["errors"] == 1
+
+
+def test_batch_fails_a_check_that_is_never_exercised_whatever_the_build(desk, room):
+    check = ["--check", desk.write("check.lua", "function check() end")]
+    for patch in ([], ["--build", build("original")]):
+        assert desk.json("batch", room.file, *check, *patch, code=CHECK_FAILED)["failed"] == 1
+
+
+def test_junit_is_well_formed_whatever_a_message_or_a_name_holds(desk, room):
+    file = shutil.copy(room.file, desk.folder / "a\x01\uffff]]>'\".tickrec")
+    check = desk.write("check.lua", r"""
+        function check() expect(false, "%s", "\u{FFFF}\u{FFFE}\u{D800}\xff\1\r\n<&\"é") end""")
+    desk.tickrec("batch", file, "--check", check, "--junit", desk.folder / "out.xml",
+                 code=CHECK_FAILED)
+    failure, = ElementTree.parse(desk.folder / "out.xml").iter("failure")
+    assert r"\uffff\ufffe" in failure.get("message") and '<&"é' in failure.text

@@ -1,8 +1,12 @@
 """Re-runs, patched re-runs and looking at hidden state, from a room's own file."""
+import os
+import pty
+import subprocess
+
 import pytest
 
 from duel import Desk, build, read_output
-from harness import BIN, BUILD, COULD_NOT_RUN, DIFFERS, REFUSED
+from harness import BIN, BUILD, COULD_NOT_RUN, DIFFERS, OK, REFUSED, run
 
 
 @pytest.fixture(scope="module")
@@ -172,3 +176,15 @@ def test_serve_can_play_a_patched_build(desk, room):
     hashes = read_output(done.stdout).hashes
     assert list(hashes) == list(range(100, 201))
     assert hashes[200] != room.hashes[200]
+
+
+@pytest.mark.parametrize("typed, serves", [(None, False), ("no\n", False), ("yes\n", True)])
+def test_serve_asks_before_it_runs_a_files_build(desk, room, typed, serves):
+    ran = desk.folder / f"ran-{serves}"
+    keyboard, terminal = pty.openpty()
+    os.write(keyboard, (typed or "yes\n").encode())
+    done = run(BIN / "tickrec", "rerun", room.file, "--serve", "--", "touch", ran, env=desk.env,
+               stdin=terminal if typed else subprocess.DEVNULL, code=OK if serves else REFUSED)
+    os.close(keyboard)
+    os.close(terminal)
+    assert "outside the sandbox" in done.stderr and ran.exists() == serves

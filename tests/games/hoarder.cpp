@@ -80,6 +80,8 @@ struct World {
     if (way == "constant offset") price_offset = address_of(kHighPrices) - address_of(kLowPrices);
     if (way == "global offset") purse_offset = address_of(second_purse) - address_of(first_purse);
     if (way == "hash") hash = hash_of(reinterpret_cast<void*>(&appraise));
+    if (way == "visible hash")
+      total = static_cast<int>(hash_of(reinterpret_cast<void*>(&appraise)) / 4);
     if (way == "constant key") registry.add(&kConstantKey);
     if (way == "global key") registry.add(&global_key);
     if (way == "coin key") registry.add(&coins[2]);

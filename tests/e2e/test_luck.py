@@ -1,0 +1,70 @@
+"""A patch that only steers play past a bug is not proved, by any command."""
+import struct
+from xml.etree import ElementTree
+
+import pytest
+
+from duel import Desk
+from harness import BUILD, CANNOT_BE_TESTED, INCONCLUSIVE
+
+GAMES = BUILD / "tests" / "rerun"
+PURSE_CHECK = 'function check(world) expect(world.purse >= 0, "the purse has %d", world.purse) end'
+
+
+@pytest.fixture
+def desk(tmp_path):
+    return Desk(tmp_path)
+
+
+def steering(desk, draws, variant="original"):
+    """A patch that also rolls the dice some more times."""
+    library = bytearray((GAMES / f"gambler_{variant}.so").read_bytes())
+    struct.pack_into("<Q", library, library.index(b"extra draws:\0") + 16, draws)
+    (desk.folder / "patch.so").write_bytes(library)
+    return desk.folder / "patch.so"
+
+
+def bug_in(desk, quirk):
+    file = desk.record(quirk, GAMES / "gambler_original.so").file
+    return [file] + ([] if quirk == "crash" else ["--check", desk.write("purse.lua", PURSE_CHECK)])
+
+
+def lucky_ones(desk, bug, tries):
+    """Of the patches that only steer, those that pass on the recorded inputs, with their proofs."""
+    for draws in range(1, tries + 1):
+        proof = desk.json("prove", *bug, "--from", 100, "--build",
+                          steering(desk, draws), code=None)
+        assert proof["verdict"] != "proved", proof
+        patched = proof["patched"]
+        if not patched["stop"] and not (patched["check"] or {}).get("failures"):
+            yield draws, proof
+
+
+@pytest.mark.parametrize("quirk", ["", "crash", "curse"])
+def test_no_patch_that_only_steers_is_proved(desk, quirk):
+    lucky = [proof for _, proof in lucky_ones(desk, bug_in(desk, quirk), 30)]
+    assert len(lucky) >= 2
+    for proof in lucky:
+        assert proof["verdict"] == "inconclusive" and "steered" in proof["reason"]
+
+
+@pytest.mark.parametrize("quirk", ["", "crash", "curse"])
+@pytest.mark.parametrize("draws, evidence", [(0, "changes nothing before"), (3, "original fails")])
+def test_a_real_fix_is_proved_even_if_it_steers_too(desk, quirk, draws, evidence):
+    proof = desk.json("prove", *bug_in(desk, quirk), "--build", steering(desk, draws, "fixed"))
+    assert evidence in proof["explanation"]
+    assert ("changes nothing" in proof["explanation"]) == (draws == 0)
+
+
+def test_every_command_gives_a_lucky_patch_the_same_verdict(desk):
+    bug = bug_in(desk, "")
+    _, proof = next(lucky_ones(desk, bug, 30))
+    case = [*bug, "--from", 100, "--build", desk.folder / "patch.so"]
+    desk.tickrec("prove", *case, code=INCONCLUSIVE)
+    assert desk.json("rerun", *case, code=INCONCLUSIVE)["proof"] == proof["proof"]
+
+    junit = desk.folder / "out.xml"
+    one, = desk.json("batch", *case, "--jobs", 1, "--junit", junit, code=CANNOT_BE_TESTED)["cases"]
+    assert (one["outcome"], one["report"]["proof"]) == ("inconclusive", proof["proof"])
+    error, = ElementTree.parse(junit).iter("error")
+    assert (error.get("type"), error.get("message")) == ("inconclusive", proof["reason"])

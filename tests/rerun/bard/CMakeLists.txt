@@ -1,0 +1,6 @@
+find_library(TICKREC_LUA liblua5.4.a REQUIRED)
+foreach(variant original moved new_binding)
+  tickrec_add_game(bard_${variant} SOURCES bard.cpp LINKS ${TICKREC_LUA} ASSETS bard.lua)
+  string(TOUPPER ${variant} macro)
+  target_compile_definitions(bard_${variant} PRIVATE ${macro})
+endforeach()

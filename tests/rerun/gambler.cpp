@@ -1,0 +1,104 @@
+// A game of chance, in which a patch easily misses the bug by luck: after step 100, one bet in
+// twelve leaves the purse below zero for a step. Each macro that CMakeLists.txt defines makes one
+// patch of it.
+//
+// With the config "crash" that bet aborts. With "curse" the cause is drawn from dice that no input
+// affects, and shows at the next bet.
+#include <algorithm>
+#include <cstdlib>
+#include <map>
+#include <utility>
+
+#include "tickrec/game.hpp"
+
+namespace gambler {
+
+// Tests edit `draws` in the library's file, to make any number of patches that only steer play.
+const volatile struct {
+  char marker[16] = "extra draws:";
+  uint64_t draws = 0;
+} kSteering;
+
+#ifdef NEW_START
+constexpr int kStartingPurse = 200;
+#else
+constexpr int kStartingPurse = 100;
+#endif
+
+struct Dice {
+  uint64_t roll(uint64_t sides) {
+    state = state * 6364136223846793005 + 1442695040888963407;
+    return (state >> 33) % sides;
+  }
+  uint64_t state;
+};
+TICKREC_DESCRIBE(Dice, state);
+
+struct World {
+  static uint64_t heap_bytes(std::string_view) { return 1 << 20; }
+
+  World(uint64_t seed, std::string_view config) : quirk(config), bets{seed}, fate{seed + 2} {
+#ifdef UNOPENABLE
+    tickrec_fail("the tables are missing");
+#endif
+  }
+
+  void step(uint64_t number, tickrec::Actions actions) {
+    if (number == 1) open_the_house();
+    if (number == 60) tips += bonus();
+    purse = std::max(purse, 0);
+    if (number % 10 == 0) steer();
+    if (quirk == "curse" && number % 10 == 0 && fate.roll(12) == 0) is_cursed = true;
+    for (const tickrec_action& action : actions) {
+      if (tickrec::data_of(action).starts_with("hit")) bet(number);
+    }
+    if (number % 50 == 0 && number > 100) tips += bonus();
+#ifdef NEW_BONUS
+    if (number % 100 == 80 && number > 100) ++tips;
+#endif
+  }
+
+  void open_the_house() {
+#ifdef NEW_FIRST_STEP
+    tables = 5;
+#else
+    tables = 4;
+#endif
+  }
+
+  static int bonus() {
+#ifdef NEW_BONUS
+    static const std::map<int, int> kBonuses{{0, 8}};
+#else
+    static const std::map<int, int> kBonuses{{0, 7}};
+#endif
+    return kBonuses.at(0);
+  }
+
+  void steer() {
+    for (uint64_t draw = 0; draw < kSteering.draws; ++draw) bets.roll(2), fate.roll(2);
+  }
+
+  void bet(uint64_t number) {
+    const uint64_t roll = bets.roll(12);
+    const bool loses = quirk == "curse" ? std::exchange(is_cursed, false) : roll == 0;
+    purse += loses && number > 100 ? -1'000'000 : 1;
+#if defined(FIXED)
+    purse = std::max(purse, 0);
+#endif
+    if (quirk == "crash" && purse < 0) std::abort();
+  }
+
+  std::string quirk;
+  Dice bets;
+  Dice fate;
+  bool is_cursed = false;
+  int purse = kStartingPurse;
+  int tables = 0;
+  int tips = 0;
+};
+TICKREC_DESCRIBE(World, quirk, bets, fate, is_cursed, purse, tables, tips);
+
+}  // namespace gambler
+
+TICKREC_GAME(gambler::World, "gambler", 30);
