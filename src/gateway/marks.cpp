@@ -142,7 +142,6 @@ KnownTombstone& Marks::find_or_add(Mark& mark, const format::Tombstone& tombston
   if (known == mark.tombstones.end()) {
     if (mark.tombstones.empty())
       to_forget_.emplace_back(clock_.now() + tombstone_recency_, mark.id);
-    if (tombstone.hold().empty()) released_.ids.push_back(mark.id);
     return mark.tombstones.emplace_back(KnownTombstone{{.first_seen = clock_.now()}, tombstone});
   }
   // If two people released it, every gateway names the first.
@@ -152,6 +151,7 @@ KnownTombstone& Marks::find_or_add(Mark& mark, const format::Tombstone& tombston
 
 void Marks::put(Recorder* recorder, const format::Tombstone& tombstone) {
   Mark& mark = change(MarkId(tombstone.mark()), recorder);
+  if (tombstone.hold().empty() && mark.release() == nullptr) released_.ids.push_back(mark.id);
   KnownTombstone& known = find_or_add(mark, tombstone);
   if (recorder != nullptr) known.put(*recorder, clock_.now());
   end_holds(mark);

@@ -61,7 +61,8 @@ class Marks {
 
   const Mark* find(const MarkId& id) const;
   const std::map<MarkId, Mark>& all() const { return marks_; }
-  // In the order in which their releases were heard of. Some may have been forgotten.
+  // In the order in which their releases were heard of, but for those read from archives. Some
+  // may have been forgotten.
   const Log& released() const { return released_; }
   const Log& doubts() const { return doubts_; }
   bool heard_enough() const { return heard_enough_; }

@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kMarksInAllPages = 32'768;
 constexpr size_t kFewestMarksInPage = 32;
 constexpr size_t kMostMarksInPage = 1024;
+constexpr auto kFirstCallPause = 20ms;  // Some ten times what a handshake takes of a core.
 
 }  // namespace
 
@@ -25,11 +26,13 @@ TombstoneScan::TombstoneScan(os::Host& host, const Index& index, const MarkId& f
 }
 
 os::Task<std::vector<TombstoneScan::Entry>> TombstoneScan::next() {
+  const bool spread_out = !std::exchange(begun_, true) && patience_ > 0s;
   os::Group<RecorderId> calls(host_.loop);
   for (Source& source : sources_) {
     if (!source.unread || !source.read.empty()) continue;
     if (calls.pending() == kArchivesAskedAtOnce) co_await calls.next();
     calls.add(source.recorder, refill(source));
+    if (spread_out) co_await os::sleep(host_.loop, kFirstCallPause);
   }
   while (calls.pending() > 0) co_await calls.next();
 

@@ -20,7 +20,8 @@ class TombstoneScan {
     bool is_release() const { return tombstone.hold().empty(); }
   };
 
-  // A recorder that is silent, or fails, is waited for until that has lasted `patience`.
+  // A recorder that is silent, or fails, is waited for until that has lasted `patience`. A scan
+  // with any is in no hurry, and spreads out its first calls, each of which may cost a handshake.
   TombstoneScan(os::Host& host, const Index& index, const MarkId& first, const MarkId& last,
                 os::Duration patience = {});
 
@@ -48,6 +49,7 @@ class TombstoneScan {
   std::vector<Source> sources_;
   std::optional<MarkId> position_;
   unsigned unheard_ = 0;
+  bool begun_ = false;
 };
 
 inline MarkId last_mark_id() { return MarkId(Bytes(MarkId::kSize, '\xff')); }
