@@ -62,9 +62,9 @@ class Site:
         self.servers.shell("mount --bind hosts /etc/hosts; tickrec init . --gateways gateway:7400")
         self.servers.start("tickrec gateway --config server.toml --listen 0.0.0.0:7400 --data g")
         self.recorders = [
-            self.servers.start(f"tickrec recorder --config server.toml --machine {name} --budget 1GB"
+            self.servers.start(f"tickrec recorder --config server.toml --machine {name}"
                                f" --data {name} --listen 0.0.0.0:{port} --advertise {name}:{port}"
-                               f" --http 127.0.0.1:{port + 100}")
+                               f" --budget 1GB --http 127.0.0.1:{port + 100}")
             for port, name in enumerate(RECORDERS, 7410)]
         wait_until(self.all_up, "every recorder is up")
 

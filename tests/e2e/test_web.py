@@ -10,7 +10,8 @@ from selenium.webdriver import Keys
 from ashfall import BUILDS, play_until, start_bots, start_room
 from browser import Browser, sign_in
 from duel import Desk
-from harness import BUILD, INCONCLUSIVE, SOURCE, Cluster, Program, clean_environment, run, wait_until
+from harness import (BUILD, INCONCLUSIVE, SOURCE, Cluster, Program, clean_environment, run,
+                     wait_until)
 from recordings import Recorded, wait_until_kept
 
 GAMES = BUILD / "tests/games"
@@ -208,7 +209,8 @@ def test_a_patched_build_opens_at_its_first_difference(cluster, browser):
 def test_a_fix_of_an_earlier_cause_is_found_from_an_early_mark(cluster, browser):
     mark = mark_after_a_storm(cluster, 900, "--before", "1s")
     fix = BUILDS / "ashfall_shield_fix.so"
-    step = cluster.json("rerun", mark, "--build", fix, "--from", 0, code=1)["first_difference"]["step"]
+    report = cluster.json("rerun", mark, "--build", fix, "--from", 0, code=1)
+    step = report["first_difference"]["step"]
     browser.driver.get(f"{sign_in(browser, cluster)}/marks/{mark}")
     browser.find("input[type=file]").send_keys(str(fix))
     browser.find(".difference")
@@ -220,41 +222,42 @@ def test_a_fix_of_an_earlier_cause_is_found_from_an_early_mark(cluster, browser)
     browser.press(Keys.END)
     for follow in ["p", "f"]:
         browser.press(follow)
-        wait_until(lambda: browser.attributes(".world canvas", "data-step") == ["900"] * 2, "both end")
+        wait_until(lambda: browser.attributes(".world canvas", "data-step") == ["900"] * 2,
+                   "both worlds reach the end")
         wait_until(lambda: len(set(browser.attributes(".world canvas", "data-view"))) == 1,
                    "both worlds have one camera")
 
 
-def compare(cluster, browser, game, patch, config=""):
-    """Records one of the tests' own games, and opens its mark beside the patched build."""
-    mark = cluster.json("import", Desk(cluster.folder).record(config, game).file)["mark"]
+def compare(cluster, browser, file, patch):
+    """Imports a file's mark, and opens it beside the patched build."""
+    mark = cluster.json("import", file)["mark"]
     browser.driver.get(f"{sign_in(browser, cluster)}/marks/{mark}")
     browser.find("input[type=file]").send_keys(str(patch))
     return mark
 
 
-def test_long_messages_leave_the_patched_column_in_sight(cluster, browser):
-    compare(cluster, browser, GAMES / "herald_original.so", GAMES / "herald_reworded.so")
+def test_long_messages_leave_the_patched_column_in_sight(cluster, browser, tmp_path):
+    file = Desk(tmp_path).record("", GAMES / "herald_original.so").file
+    compare(cluster, browser, file, GAMES / "herald_reworded.so")
     browser.expect(".difference td", "outgoing message")
     assert browser.driver.execute_script(
         "const panel = document.querySelector('.difference .scroll');"
         "return panel.scrollWidth <= panel.clientWidth")
 
 
-def test_a_doubtful_patch_is_played_from_step_0_or_else_shown_as_inconclusive(cluster, browser):
-    patch = GAMES / "hoarder_generous.so"
-    mark = compare(cluster, browser, GAMES / "hoarder_original.so", patch, "hash")
-    browser.expect(".difference .hint", "step 0")
+def test_a_doubtful_patch_is_played_from_step_0_or_is_inconclusive(cluster, browser, tmp_path):
+    desk, game, patch = Desk(tmp_path), GAMES / "hoarder_original.so", GAMES / "hoarder_generous.so"
+    compare(cluster, browser, desk.record("hash", game).file, patch)
+    browser.expect(".difference .hint", "played from step 0")
     browser.find(".world + .world canvas[data-step]")
 
-    report = cluster.json("rerun", mark, "--build", patch, "--from", 140, code=INCONCLUSIVE)
-    browser.driver.get(f"http://{cluster.gateways[0].http}/marks/{mark}?from=140&to=175")
-    browser.find("input[type=file]").send_keys(str(patch))
+    mark = compare(cluster, browser, desk.record_late("hash", game), patch)
+    report = cluster.json("rerun", mark, "--build", patch, code=INCONCLUSIVE)
     browser.expect(".difference .badge.warn", "inconclusive")
     for sentence in [report["reason"], report["advice"]]:
         browser.expect(".difference .banner", sentence[1:])
     browser.find(".world canvas[data-step]")
-    assert len(browser.all(".world")) == 1
+    assert len(browser.all(".world")) == 1 and not browser.all(".differs")
 
 
 def test_marks_are_triaged_by_keyboard_and_their_text_stays_text(cluster, browser):
@@ -317,8 +320,8 @@ def test_showing_new_marks_keeps_the_selection(cluster, browser):
     assert browser.attributes(".selected .note", "href") == selected
 
     browser.press("2")
-    wait_until(lambda: cluster.json("marks", "--room", room.name, "--status", "fixing", "--gateways",
-                                    cluster.gateways[0].listen)["marks"], "it is saved")
+    wait_until(lambda: cluster.json("marks", "--room", room.name, "--status", "fixing",
+                                    "--gateways", cluster.gateways[0].listen)["marks"], "it is saved")
     browser.press("r")
     browser.expect(".list-summary", "2 marks")
     assert not browser.all(".selected")

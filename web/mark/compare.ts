@@ -15,9 +15,9 @@ import {
 } from "../common/dom";
 import { shortId, stepsText } from "../common/format";
 import { address, navigate } from "../common/router";
-import type { Mark, Report, Steps } from "../common/types";
+import type { Report, Steps } from "../common/types";
 import type { Scene } from "./scene";
-import { goTo, linkToStretch, takeOver } from "./stretches";
+import { goTo, linkToStretch } from "./stretches";
 
 /** The report on the build that was just sent, which saves running it a second time. */
 let sent: { key: string; report: Report } | undefined;
@@ -25,10 +25,10 @@ let sent: { key: string; report: Report } | undefined;
 const keyOf = (mark: string, { first, last }: Steps, build: string) =>
   [mark, first, last, build].join();
 
-export async function reportOn(mark: Mark, steps: Steps, build: string, signal: AbortSignal) {
-  if (sent?.key === keyOf(mark.id, steps, build)) return sent.report;
-  const params = { from: takeOver(mark, steps), to: steps.last, build };
-  return get<Report>(`marks/${mark.id}/rerun/report`, params, signal);
+export async function reportOn(mark: string, steps: Steps, build: string, signal: AbortSignal) {
+  if (sent?.key === keyOf(mark, steps, build)) return sent.report;
+  const params = { from: steps.first, to: steps.last, build };
+  return get<Report>(`marks/${mark}/rerun/report`, params, signal);
 }
 
 /** Asks for a game library, and opens the comparison with it. */
@@ -43,12 +43,7 @@ export function patchChooser({ mark, playhead, signal }: Scene): HTMLElement {
     chooser.disabled = true;
     fill(chooser, `Re-running with ${file.name}…`);
     try {
-      const report = await send<Report>(
-        "POST",
-        `marks/${id}/rerun/report`,
-        { ...range, from: takeOver(mark.value, steps) },
-        file,
-      );
+      const report = await send<Report>("POST", `marks/${id}/rerun/report`, range, file);
       sent = { key: keyOf(id, steps, report.build), report };
       if (!signal.aborted) navigate(address(`/marks/${id}`, { build: report.build, ...range }));
     } catch (error) {
@@ -62,6 +57,11 @@ export function patchChooser({ mark, playhead, signal }: Scene): HTMLElement {
     if (input.files?.[0]) void upload(input.files[0]);
   };
   return h("span", "", chooser, input);
+}
+
+/** That of an inconclusive re-run may not be the patch's doing, so it is not shown. */
+export function differenceIn({ verdict, first_difference }: Report): Report["first_difference"] {
+  return verdict === "inconclusive" ? null : first_difference;
 }
 
 /** Only a proof is green: "identical" means that the patch did nothing here. */
@@ -98,7 +98,8 @@ function explanation(scene: Scene, report: Report): Child[] {
 }
 
 export function differencePanel(scene: Scene, report: Report): HTMLElement {
-  const { verdict, proof, first_difference: difference } = report;
+  const { verdict, proof } = report;
+  const difference = differenceIn(report);
   const rows = (difference?.fields ?? []).map(({ path, original, patched }) => {
     const goThere = () => {
       if (isPath(path)) scene.path.set(ownerOf(path));
@@ -142,7 +143,7 @@ function ownerOf(path: string): string {
 }
 
 /** What the inspector opens at. */
-export function firstDifferingPath({ first_difference }: Report): string | undefined {
-  const field = first_difference?.fields.find(({ path }) => isPath(path));
+export function firstDifferingPath(report: Report): string | undefined {
+  const field = differenceIn(report)?.fields.find(({ path }) => isPath(path));
   return field && ownerOf(field.path);
 }

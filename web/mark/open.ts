@@ -5,12 +5,12 @@ import { messageOf, toast } from "../common/dom";
 import { clamp, stepsText } from "../common/format";
 import { numberIn, type Params, type Visit } from "../common/router";
 import type { Mark, Report, Steps, Timeline } from "../common/types";
-import { firstDifferingPath, reportOn } from "./compare";
+import { differenceIn, firstDifferingPath, reportOn } from "./compare";
 import { Film } from "./film";
 import { Playhead } from "./playhead";
 import { Rerun } from "./rerun";
 import type { Scene, Surroundings } from "./scene";
-import { contains, MOST_STEPS, notHeld, stretchAround, stretchIn, takeOver } from "./stretches";
+import { contains, MOST_STEPS, notHeld, stretchAround, stretchIn } from "./stretches";
 
 const MOST_NEIGHBOURS = 200;
 /** Screenshots and the proof arrive in the seconds after F8. Little changes later. */
@@ -110,7 +110,7 @@ function keepFresh({ mark, surroundings, held, signal }: Scene): void {
 async function comparisonOf(mark: Mark, steps: Steps, { query, signal }: Visit) {
   const build = query.get("build");
   if (!build) return undefined;
-  return reportOn(mark, steps, build, signal).catch((error: unknown) => {
+  return reportOn(mark.id, steps, build, signal).catch((error: unknown) => {
     if (!signal.aborted) toast(`The comparison cannot be shown. ${messageOf(error)}`, "bad");
     return undefined;
   });
@@ -132,17 +132,17 @@ export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
   const steps = stepsToPlay(mark, held, query);
   const report = await comparisonOf(mark, steps, visit);
   const build = report?.build;
-  const firstDifference = report?.first_difference?.step ?? report?.patched.stop?.step;
+  const firstDifference = report && (differenceIn(report) ?? report.patched.stop)?.step;
   const differsHere = firstDifference !== undefined && contains(steps, firstDifference);
 
   const wanted = numberIn(query, "step") ?? (differsHere ? firstDifference : usualStep(mark));
   const playhead = new Playhead(steps, mark.steps_per_second || 30, wanted, signal);
   const options = { mark: mark.id, steps, opening: playhead.step.value, signal };
-  const original = new Film(new Rerun({ ...options, from: steps.first }), playhead.step);
+  const original = new Film(new Rerun(options), playhead.step);
   const patched =
     build &&
     report.verdict !== "inconclusive" &&
-    new Film(new Rerun({ ...options, from: takeOver(mark, steps), build }), playhead.step);
+    new Film(new Rerun({ ...options, build }), playhead.step);
   const lostFrom = steps.first === mark.first_step ? mark.asked.first : steps.first;
   const scene: Scene = {
     mark: new Watched(mark),

@@ -8,8 +8,6 @@ const INSPECTED_VALUES = 3000;
 export interface RerunOptions {
   mark: string;
   steps: Steps;
-  /** Where a patched build takes over. Without it, the worker chooses, and may go back to step 0. */
-  from: number | undefined;
   /** A patched build that the worker already has. */
   build?: string;
   /** The step that is wanted first. */
@@ -76,8 +74,8 @@ export class Rerun {
   }
 
   private ask<T>(getter: typeof getExact, view: string, params: Params): Promise<T> {
-    const { mark, steps, from, build, signal } = this.options;
-    const all = { from, to: steps.last, build, ...params };
+    const { mark, steps, build, signal } = this.options;
+    const all = { from: steps.first, to: steps.last, build, ...params };
     return getter<T>(`marks/${mark}/rerun/${view}`, all, signal);
   }
 }

@@ -25,11 +25,6 @@ export function stretchIn(query: URLSearchParams, held: Steps): Steps | undefine
   return { first: clamp(from, held.first, held.last), last: clamp(to, held.first, held.last) };
 }
 
-/** A patch takes over at the first step of a stretch, or where the worker sees fit for the window. */
-export function takeOver(mark: Mark, { first }: Steps): number | undefined {
-  return first === mark.first_step ? undefined : first;
-}
-
 /** The stretch that has `step`, with the same comparison. It opens at `opening`, or as usual. */
 function addressOf({ mark, held, build }: Scene, step: number, opening?: number): string {
   const { first, last } = stretchAround(step, mark.value, held.value);

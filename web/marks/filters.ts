@@ -44,7 +44,7 @@ export class FilterBar {
   readonly search = h("input", {
     name: "text",
     type: "search",
-    placeholder: "Search notes, testers, tags, rooms, tickets and ids   /",
+    placeholder: "Search notes, names, tags, tickets and ids   /",
     ariaLabel: "Search",
   });
 
