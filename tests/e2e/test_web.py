@@ -321,7 +321,8 @@ def test_showing_new_marks_keeps_the_selection(cluster, browser):
 
     browser.press("2")
     wait_until(lambda: cluster.json("marks", "--room", room.name, "--status", "fixing",
-                                    "--gateways", cluster.gateways[0].listen)["marks"], "it is saved")
+                                    "--gateways", cluster.gateways[0].listen)["marks"],
+               "it is saved")
     browser.press("r")
     browser.expect(".list-summary", "2 marks")
     assert not browser.all(".selected")
