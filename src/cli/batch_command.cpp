@@ -41,6 +41,7 @@ class Lane {
     if (cluster == nullptr) return;
     real_.emplace(cluster->credentials);
     gateways_.emplace(real_->host(), cluster->gateways);
+    directory_.emplace(real_->host(), *gateways_, *cluster);
   }
 
   void run(Case& one) {
@@ -64,7 +65,7 @@ class Lane {
       const fs::path own_check = fs::path(name).replace_extension(".lua");
       if (!trial.check && fs::exists(own_check)) trial.check = rerun::CheckSource::read(own_check);
     } else {
-      recording = rerun::ClusterRecording::of_mark({*real_, *gateways_}, name);
+      recording = rerun::ClusterRecording::of_mark({*real_, *gateways_, *directory_}, name);
     }
     trial.steps = recording->steps({.from = from_});
     return rerun::full_report(*recording, std::move(trial));
@@ -94,6 +95,7 @@ class Lane {
   const os::Address worker_;
   std::optional<os::RealHost> real_;
   std::optional<protocol::Gateways> gateways_;
+  std::optional<protocol::Directory> directory_;
 };
 
 Exit exit_for(const std::vector<Case>& cases) {

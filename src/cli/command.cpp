@@ -26,6 +26,11 @@ protocol::Gateways& Context::gateways() {
   return *gateways_;
 }
 
+protocol::Directory& Context::directory() {
+  if (!directory_) directory_.emplace(host(), gateways(), settings());
+  return *directory_;
+}
+
 void Context::print(const Json& value) {
   fmt::print("{}\n", to_line(value));
   flush();

@@ -10,6 +10,7 @@
 
 #include "base/json.hpp"
 #include "os/real_host.hpp"
+#include "protocol/directory.hpp"
 #include "protocol/rpc.hpp"
 #include "protocol/settings.hpp"
 
@@ -74,6 +75,7 @@ class Context {
   os::RealHost& real();
   os::Host& host() { return real().host(); }
   protocol::Gateways& gateways();
+  protocol::Directory& directory();
 
   template <typename T>
   T run(os::Task<T> task) {
@@ -99,6 +101,7 @@ class Context {
   std::optional<protocol::Settings> settings_;
   std::unique_ptr<os::RealHost> real_;
   std::optional<protocol::Gateways> gateways_;
+  std::optional<protocol::Directory> directory_;
 };
 
 // The sections of `tickrec --help`, in order.

@@ -51,13 +51,19 @@ struct Init {
         "Give each engineer a file of their own:\n"
         "  tickrec token NAME --dir {0} > NAME.toml\n",
         printable(folder));
+    if (!context.flags().contains("recorders")) {
+      fmt::print(
+          "To start rooms and re-run marks while no gateway is up, add a few recorders to each "
+          "file:\n"
+          "  recorders = [\"rec1:7410\", \"rec2:7410\", \"rec3:7410\"]\n");
+    }
     return Exit::kOk;
   }
 };
 
-const Registered<Init> kInit(Topic::kCluster, "init",
-                             "Make a cluster's credentials and settings files",
-                             "tickrec init studio --gateways gw1:7400,gw2:7400,gw3:7400");
+const Registered<Init> kInit(
+    Topic::kCluster, "init", "Make a cluster's credentials and settings files",
+    "tickrec init studio --gateways gw1:7400,gw2:7400 --recorders r1:7410,r2:7410");
 
 }  // namespace
 }  // namespace tickrec::cli

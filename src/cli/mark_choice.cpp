@@ -33,14 +33,7 @@ protocol::SearchMarks::Reply search_marks(Context& context, const protocol::Mark
 }
 
 bool names_session(Context& context, const std::string& id) {
-  if (id.size() >= 2 * MarkId::kSize) return id.size() > 2 * MarkId::kSize;
-  protocol::SearchSessions sessions;
-  sessions.set_session(id);
-  if (id.empty() || context.ask(sessions).total() == 0) return false;
-  protocol::SearchMarks marks;
-  marks.mutable_filter()->set_mark(id);
-  if (context.ask(marks).total() == 0) return true;
-  fail(Cause::kInvalid, "{} could mean a mark or a session; give more digits", id);
+  return context.run(context.directory().names_session(id));
 }
 
 }  // namespace tickrec::cli

@@ -29,6 +29,7 @@ struct RunRecorder {
          .machine = settings.machine,
          .zone = settings.zone,
          .gateways = settings.gateways,
+         .seeds = settings.recorders,
          .data = settings.data,
          .budget_bytes = settings.budget_bytes,
          .mark_share = settings.mark_share,

@@ -36,7 +36,14 @@ std::unique_ptr<rerun::Recording> Target::open(Context& context) const {
   if (!mark_in_file.empty())
     fail(Cause::kInvalid, "--mark is only for a file; give the mark's id alone");
   const rerun::Cluster cluster = cluster_of(context);
-  if (!names_session(context, name)) return rerun::ClusterRecording::of_mark(cluster, name);
+  if (!names_session(context, name)) {
+    auto recording = rerun::ClusterRecording::of_mark(cluster, name);
+    if (const unsigned silent = recording->silent_recorders()) {
+      fmt::print(stderr, "This mark may have been released: {} of the recorders cannot be heard.\n",
+                 silent);
+    }
+    return recording;
+  }
   const std::optional<uint64_t> last = choice.step ? choice.step : choice.to;
   if (!last) fail(Cause::kInvalid, "a session needs --step, or --from and --to");
   const StepRange steps{Step(std::min(*last, choice.from.value_or(*last))), Step(*last)};
@@ -74,7 +81,7 @@ bool names_a_file(const std::string& name) {
 }
 
 rerun::Cluster cluster_of(Context& context) {
-  rerun::Cluster cluster{context.real(), context.gateways()};
+  rerun::Cluster cluster{context.real(), context.gateways(), context.directory()};
   if (context.flags().contains("cache")) cluster.cache.emplace(context.settings().cache);
   return cluster;
 }

@@ -65,6 +65,9 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
   });
   server_.on<ListWorkers>(
       kReaders, [this](const Caller& caller, const ListWorkers&) { return list_workers(caller); });
+  server_.on<ListForgotten>(kServers, [this](const Caller&, const ListForgotten& request) {
+    return list_forgotten(request);
+  });
   server_.on<Place>(kAnyone, std::bind_front(&Gateway::place, this));
   serve_people<LocateMark, LocateSteps, SearchMarks, DescribeMark, SearchSessions, DescribeSession,
                ReleaseMarks, EditMark, GetStatus, Drain, RevokeToken>();
@@ -77,6 +80,20 @@ Inventory::Reply Gateway::hear(const Inventory& inventory) {
   if (server_.is_behind()) reply.set_news_gap_ms(kGapWhenBehind * reply.news_gap_ms());
   old_releases_.qualify(reply);
   peers_.name_gateways(reply);
+  return reply;
+}
+
+// Neighbours chain all recorders together, so a gateway that hears all it knows of knows all.
+ListForgotten::Reply Gateway::list_forgotten(const ListForgotten& request) const {
+  ListForgotten::Reply reply;
+  if (!roll_call_.trusts_view() || index_.fleet().silent() > 0) return reply;
+  for (const RecorderInfo& recorder : request.recorders()) {
+    const auto is_there = [&](const auto& known) {
+      return known.second.info.address() == recorder.address();
+    };
+    if (std::ranges::none_of(index_.fleet().all(), is_there))
+      reply.add_addresses(recorder.address());
+  }
   return reply;
 }
 

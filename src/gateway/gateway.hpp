@@ -12,6 +12,7 @@
 #include "gateway/roll_call.hpp"
 #include "gateway/tombstone_sweeper.hpp"
 #include "gateway/workers.hpp"
+#include "protocol/directory.pb.h"
 #include "protocol/rate_limit.hpp"
 #include "protocol/rpc.hpp"
 
@@ -71,6 +72,7 @@ class Gateway {
   void screen(const protocol::Caller& caller, protocol::Roles roles, std::string_view action,
               unsigned cost);
   protocol::Inventory::Reply hear(const protocol::Inventory& inventory);
+  protocol::ListForgotten::Reply list_forgotten(const protocol::ListForgotten& request) const;
   os::Task<protocol::Place::Reply> place(protocol::Caller caller, protocol::Place request);
   os::Task<protocol::ListWorkers::Reply> list_workers(protocol::Caller caller);
 

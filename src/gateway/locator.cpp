@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "base/prefix.hpp"
 #include "format/missing_log.hpp"
 #include "format/window.hpp"
-#include "gateway/prefix.hpp"
 #include "gateway/timing.hpp"
 #include "os/scope.hpp"
 #include "protocol/rpc.hpp"

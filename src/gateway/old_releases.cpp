@@ -1,6 +1,6 @@
 #include "gateway/old_releases.hpp"
 
-#include "gateway/prefix.hpp"
+#include "base/prefix.hpp"
 #include "gateway/search.hpp"
 #include "gateway/timing.hpp"
 #include "protocol/rpc.hpp"

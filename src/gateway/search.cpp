@@ -5,7 +5,7 @@
 #include <sstream>
 
 #include "base/limits.hpp"
-#include "gateway/prefix.hpp"
+#include "base/prefix.hpp"
 #include "gateway/summaries.hpp"
 
 namespace tickrec::gateway {

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "base/prefix.hpp"
 #include "gateway/fake_fleet.hpp"
-#include "gateway/prefix.hpp"
 
 namespace tickrec::gateway {
 namespace {

@@ -268,19 +268,21 @@ os::Task<std::vector<os::Address>> append_everywhere(os::Host& host, Append requ
 
 }  // namespace
 
-MoreRecorders placed_by(Gateways& gateways, const format::SessionInfo& session,
-                        os::Duration patience) {
+Place place_request(const format::SessionInfo& session, const std::vector<RecorderInfo>& known) {
   Place request;
   request.set_session(session.id());
   request.set_map(session.map());
   request.set_machine(session.machine());
   request.set_count(kPlacedAtOnce);
-  return [&gateways, request, patience](const std::vector<RecorderInfo>& known) {
-    Place others = request;
-    for (const RecorderInfo& info : known) {
-      if (!info.id().empty()) others.add_avoid(info.id());
-    }
-    return gateways.call(others, kPlacingPatiences * patience, patience);
+  for (const RecorderInfo& info : known) {
+    if (!info.id().empty()) request.add_avoid(info.id());
+  }
+  return request;
+}
+
+MoreRecorders placed_by(Gateways& gateways, const format::SessionInfo& session) {
+  return [&gateways, session](const std::vector<RecorderInfo>& known) {
+    return gateways.call(place_request(session, known), kPlacingPatiences * Gateways::kPatience);
   };
 }
 

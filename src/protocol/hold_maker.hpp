@@ -21,10 +21,9 @@ namespace tickrec::protocol {
 // Names more recorders to try, best first, given those that are already known. None ends the
 // search. It throws kDenied if the gateways turn the token away.
 using MoreRecorders = std::function<os::Task<Place::Reply>(std::vector<RecorderInfo>)>;
-// Asks the gateways, which must outlive the result. Each has `patience` before the next is asked
-// too.
-MoreRecorders placed_by(Gateways& gateways, const format::SessionInfo& session,
-                        os::Duration patience = Gateways::kPatience);
+Place place_request(const format::SessionInfo& session, const std::vector<RecorderInfo>& known);
+// Asks the gateways, which must outlive the result.
+MoreRecorders placed_by(Gateways& gateways, const format::SessionInfo& session);
 
 struct HoldOrder {
   format::Hold hold;  // With an id from give_fresh_id().

@@ -63,7 +63,7 @@ struct Key {
 const std::array<Key, 18> kKeys{{
     {{"gateways", "HOST:PORT of one or more gateways"},
      [](Settings& s, Text t) { s.gateways = addresses(t); }},
-    {{"recorders", "Recorders for a room to try when no gateway answers"},
+    {{"recorders", "HOST:PORT of a few recorders, through which marks and the rest are found"},
      [](Settings& s, Text t) { s.recorders = addresses(t); }},
     {{"token", "Who this is, from 'tickrec token'"},
      [](Settings& s, Text t) { s.credentials.token = t; }},

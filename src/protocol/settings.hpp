@@ -17,7 +17,7 @@ struct Settings {
   std::filesystem::path file;  // The settings file that was read; empty if there was none.
 
   std::vector<os::Address> gateways;
-  std::vector<os::Address> recorders;  // Some to try when no gateway answers.
+  std::vector<os::Address> recorders;  // A few: any one leads to all the others.
   os::Credentials credentials;
   std::string machine;  // The failure domain. The default is the same for all of a machine.
   std::string zone;

@@ -1,1 +1,1 @@
-tickrec_library(recorder LINKS tickrec_protocol TEST_LINKS tickrec_sim)
+tickrec_library(recorder FOLDERS directory LINKS tickrec_protocol TEST_LINKS tickrec_sim)

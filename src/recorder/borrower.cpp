@@ -1,7 +1,6 @@
 #include "recorder/borrower.hpp"
 
 #include "base/log.hpp"
-#include "protocol/gateway.pb.h"
 
 namespace tickrec::recorder {
 namespace {
@@ -12,7 +11,6 @@ using Writer = Reclaimer::Writer;
 constexpr size_t kSessionsAtOnce = 16;
 // Sizes are the room's own claim, and making room for them evicts others' history.
 constexpr uint64_t kBytesAtOnce = 32 * limits::kMiB;
-constexpr os::Duration kGatewayTimeout = 1s;
 constexpr os::Duration kRestAfterFailure = 1s;
 
 }  // namespace
@@ -57,14 +55,11 @@ os::Task<> Borrower::fetch(SessionId session, std::vector<protocol::Wanted> want
 }
 
 os::Task<std::vector<os::Address>> Borrower::lenders_of(SessionId session) {
-  protocol::DescribeSession question;
-  question.set_session(session.hex());
-  protocol::Gateways gateways(host_, gateways_);
-  const protocol::DescribeSession::Reply reply = co_await gateways.call(question, kGatewayTimeout);
+  const protocol::Findings found =
+      co_await directory_.find(protocol::subject_of(session.hex(), protocol::Subject::SESSION));
   std::vector<os::Address> lenders;
-  for (const protocol::RecorderInfo& recorder : reply.summary().recorders()) {
-    if (recorder.id() != self_.view()) lenders.push_back(recorder.address());
-  }
+  for (const protocol::Match& match : found.matches())
+    std::ranges::remove_copy(match.holders(), std::back_inserter(lenders), self_);
   co_return lenders;
 }
 

@@ -5,21 +5,23 @@
 
 #include "os/scope.hpp"
 #include "protocol/fetcher.hpp"
-#include "protocol/rpc.hpp"
+#include "recorder/directory/directory.hpp"
 #include "recorder/store.hpp"
 
 namespace tickrec::recorder {
 
 // Fetches a session's objects from its other recorders, so that a room behind a slow link need not
 // send a whole base to this one. It is only a help: the room goes on sending until all is here.
-// A gateway says who the others are. A room's word for that would let it aim this recorder's
+// The directory says who the others are. A room's word for that would let it aim this recorder's
 // connections, and its token, anywhere.
 class Borrower {
  public:
-  // `gateways` must outlive it.
-  Borrower(os::Host& host, Store& store, const RecorderId& self,
-           const std::vector<os::Address>& gateways)
-      : host_(host), store_(store), self_(self), gateways_(gateways), tasks_(host.loop) {}
+  Borrower(os::Host& host, Store& store, os::Address self, Directory& directory)
+      : host_(host),
+        store_(store),
+        self_(std::move(self)),
+        directory_(directory),
+        tasks_(host.loop) {}
 
   // Returns at once. It does nothing if it is already at work on this session, or on many others.
   void borrow(const SessionId& session, const std::vector<ObjectId>& missing);
@@ -31,8 +33,8 @@ class Borrower {
 
   os::Host& host_;
   Store& store_;
-  const RecorderId& self_;
-  const std::vector<os::Address>& gateways_;
+  os::Address self_;
+  Directory& directory_;
   std::set<SessionId> busy_with_;
   os::Scope tasks_;
 };

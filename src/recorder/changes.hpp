@@ -18,8 +18,9 @@ struct Backlog {
   std::set<SessionId> reports;  // Sessions that have a new REPORT.
   uint64_t ledger_sent = 0;     // A position in Ledger::published().
   bool sessions_due = false;
-  bool pressing = false;  // It should not wait even for a heartbeat that the gateway has slowed.
-  os::Signal grew;        // By something that should not wait for the next heartbeat.
+  bool pressing = false;    // It should not wait even for a heartbeat that the gateway has slowed.
+  bool wanted_now = false;  // Nor for the gap that the gateway has asked for between reports.
+  os::Signal grew;          // By something that should not wait for the next heartbeat.
 };
 
 // Where the store notes its changes, for each gateway.
@@ -41,7 +42,11 @@ class Changes {
   void ledger_grew() {
     for (Backlog& backlog : backlogs_) backlog.grew.notify();
   }
+  void mark_changed(const MarkId& id) const {
+    if (on_id_changed) on_id_changed(id.view());
+  }
   void session_changed(const SessionId& id) {
+    if (on_id_changed) on_id_changed(id.view());
     for (Backlog& backlog : backlogs_) backlog.sessions.insert(id);
   }
   // For a session that someone may look for at once: one that has just begun or ended.
@@ -51,9 +56,17 @@ class Changes {
       backlog.grew.notify();
     }
   }
+  // A gateway has been asked about something that it may not have heard of.
+  void hurry() {
+    for (Backlog& backlog : backlogs_) backlog.wanted_now = true;
+    hurry_sessions();
+  }
   void report_changed(const SessionId& id) {
     for (Backlog& backlog : backlogs_) backlog.reports.insert(id);
   }
+
+  // Told of each mark and session that may have come or gone.
+  std::function<void(BytesView id)> on_id_changed;
 
  private:
   std::vector<std::reference_wrapper<Backlog>> backlogs_;

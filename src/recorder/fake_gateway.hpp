@@ -39,12 +39,6 @@ class FakeGateway {
       for (const auto& [machine, view] : views) *located.add_holders() = view.recorder;
       return located;
     });
-    server_.on<protocol::DescribeSession>(protocol::kReaders, [this](auto, auto) {
-      protocol::DescribeSession::Reply described;
-      for (const auto& [machine, view] : views)
-        *described.mutable_summary()->add_recorders() = view.recorder;
-      return described;
-    });
     reply.set_caught_up(true);
   }
 

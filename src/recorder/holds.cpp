@@ -101,6 +101,7 @@ void Holds::set_state(Copy& copy, Copy::State state) {
   // Whoever looks for a mark learns of its follow-ups from its holders.
   const bool is_new_follow_up = was_reserved && copy.within_share && copy.follows_up;
   changes_.hold_changed(copy.id, !is_new_follow_up);
+  changes_.mark_changed(copy.mark);
   changes_.session_changed(copy.session);
 }
 
@@ -112,6 +113,7 @@ void Holds::end(Copy& copy) {
   const HoldId id = copy.id;
   if (!copy.reserved()) {
     changes_.hold_changed(id);
+    changes_.mark_changed(copy.mark);
     changes_.session_changed(copy.session);
   }
   unlist(by_mark_, copy.mark, id);

@@ -91,6 +91,8 @@ class Holds {
   const Copy* find(const HoldId& id) const;
   // Reservations included.
   std::vector<HoldId> of_mark(const MarkId& mark) const;
+  const std::map<MarkId, std::set<HoldId>>& by_mark() const { return by_mark_; }
+  const std::map<SessionId, std::set<HoldId>>& by_session() const { return by_session_; }
   // Reservations left out.
   std::vector<const Copy*> of_session(const SessionId& session) const;
   std::vector<HoldId> ids() const;
@@ -118,7 +120,7 @@ class Holds {
   ObjectTable& objects_;
   Changes& changes_;
   std::unordered_map<HoldId, Copy> copies_;
-  std::unordered_map<MarkId, std::set<HoldId>> by_mark_;
+  std::map<MarkId, std::set<HoldId>> by_mark_;
   std::map<SessionId, std::set<HoldId>> by_session_;
   std::set<HoldId> reserved_;
   std::set<HoldId> damaged_;

@@ -63,6 +63,10 @@ protocol::ListPieces::Reply list_pieces(const Store& store, const SessionId& id,
   std::optional<format::SessionInfo> info = info_of(store, id);
   if (!info) return reply;
   *reply.mutable_session() = std::move(*info);
+  if (const Session* session = store.history.find(id)) {
+    reply.set_newest_step(session->newest_step().number());
+    reply.set_ended(session->ended());
+  }
 
   const Step start = coverage_of(store, id).start_for(steps.first);
   for (auto& [key, piece] : gather(store, id, {start, steps.last})) {
@@ -120,6 +124,16 @@ std::optional<ObjectId> newest_report(const Store& store, const SessionId& id) {
   };
   const auto newest = std::ranges::max_element(session->shelf(Piece::REPORT), {}, newness);
   return store.objects.at(newest->first.root).id;
+}
+
+os::Task<format::Report> read_report(Store& store, SessionId id) {
+  format::Report report;
+  const std::optional<ObjectId> newest = newest_report(store, id);
+  if (!newest) co_return report;
+  std::vector<ObjectId> ids(1, *newest);
+  auto contents = co_await os::attempt(store.objects.read(std::move(ids)));
+  if (!contents || !report.ParseFromString(contents->front())) report.Clear();
+  co_return report;
 }
 
 protocol::Usage describe_usage(const Store& store) {

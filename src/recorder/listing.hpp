@@ -16,6 +16,8 @@ protocol::HoldEntry describe(const Copy& copy);
 // Nothing, if nothing of the session is here. It leaves out the report.
 std::optional<protocol::SessionEntry> describe(const Store& store, const SessionId& id);
 std::optional<ObjectId> newest_report(const Store& store, const SessionId& id);
+// Empty if there is none, or it cannot be read.
+os::Task<format::Report> read_report(Store& store, SessionId id);
 // With the counters that the store keeps.
 protocol::Usage describe_usage(const Store& store);
 

@@ -1,33 +1,43 @@
 #include "recorder/neighbours.hpp"
 
+#include <algorithm>
+
 #include "format/records.hpp"
 
 namespace tickrec::recorder {
 namespace {
 
-constexpr os::Duration kLeastTimeBetweenWrites = std::chrono::milliseconds(500);
+using protocol::RecorderInfo;
 
-protocol::Inventory decode(BytesView payload) {
-  return format::parse<protocol::Inventory>(payload, "the list of neighbours");
-}
+constexpr os::Duration kLeastTimeBetweenOffers = std::chrono::milliseconds(500);
 
 }  // namespace
 
 void Neighbours::offer(const List& neighbours) {
-  if (neighbours.empty() || written_ > loop_.now() - kLeastTimeBetweenWrites) return;
-  protocol::Inventory saved = decode(record_.payload);
-  *saved.mutable_neighbours() = neighbours;
-  if (record_.placed() && saved.SerializeAsString() == record_.payload) return;
-  saved.set_sequence(saved.sequence() + 1);
-  record_.payload = saved.SerializeAsString();
-  written_ = loop_.now();
+  if (neighbours.empty() || offered_ > loop_.now() - kLeastTimeBetweenOffers) return;
+  const auto bytes = &RecorderInfo::SerializeAsString;
+  if (record_.placed() && std::ranges::equal(neighbours, list(), {}, bytes, bytes)) return;
+  *known_.mutable_neighbours() = neighbours;
+  offered_ = loop_.now();
+  write();
+  named_.notify();
+}
+
+void Neighbours::save(Members members) {
+  *known_.mutable_members() = std::move(members);
+  write();
+}
+
+void Neighbours::write() {
+  known_.set_sequence(known_.sequence() + 1);
+  record_.payload = known_.SerializeAsString();
   if (volume_.try_write(record_, Lane::kHolds)) record_.place().segment->start_sync();
 }
 
-Neighbours::List Neighbours::list() const { return decode(record_.payload).neighbours(); }
-
 void Neighbours::adopt(const Place& place, BytesView payload) {
-  if (decode(payload).sequence() <= decode(record_.payload).sequence()) return;
+  auto found = format::parse<protocol::Acquaintances>(payload, "the list of neighbours");
+  if (found.sequence() <= known_.sequence()) return;
+  known_ = std::move(found);
   record_.payload = payload;
   record_.settle(place);
 }

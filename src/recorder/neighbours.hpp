@@ -1,29 +1,40 @@
 #pragma once
 
-#include "protocol/inventory.pb.h"
+#include "os/signal.hpp"
+#include "protocol/directory.pb.h"
 #include "recorder/volume.hpp"
 
 namespace tickrec::recorder {
 
-// A few other recorders, as a gateway last named them. Every recorder remembers its own, so a
-// gateway that starts from nothing can tell when it has not yet heard from all.
+// The other recorders that this one remembers over a restart. A gateway names a few, so that one
+// which starts from nothing can tell when it has not yet heard from all. The rest are its roster.
 class Neighbours {
  public:
   using List = google::protobuf::RepeatedPtrField<protocol::RecorderInfo>;
+  using Members = google::protobuf::RepeatedPtrField<protocol::Member>;
 
-  Neighbours(os::Loop& loop, Volume& volume) : loop_(loop), volume_(volume) {}
+  Neighbours(os::Loop& loop, Volume& volume) : loop_(loop), volume_(volume), named_(loop) {}
 
-  // It may do nothing: gateways repeat the list every second, and need not agree on it.
+  // It may do nothing: gateways repeat the list at every heartbeat, and need not agree on it.
   void offer(const List& neighbours);
-  List list() const;
+  const List& list() const { return known_.neighbours(); }
+  // Notified when the list changes.
+  os::Signal& named() { return named_; }
+
+  void save(Members members);
+  const Members& members() const { return known_.members(); }
   // For recovery.
   void adopt(const Place& place, BytesView payload);
 
  private:
+  void write();
+
   os::Loop& loop_;
   Volume& volume_;
-  Record record_{EntryKind::kNeighbours, {}};  // An Inventory, whose sequence counts the changes.
-  os::Time written_ = os::Time::min();
+  protocol::Acquaintances known_;
+  Record record_{EntryKind::kNeighbours, {}};
+  os::Time offered_ = os::Time::min();
+  os::Signal named_;
 };
 
 }  // namespace tickrec::recorder

@@ -9,6 +9,7 @@
 #include "protocol/rpc.hpp"
 #include "recorder/borrower.hpp"
 #include "recorder/crowd.hpp"
+#include "recorder/directory/directory.hpp"
 #include "recorder/listing.hpp"
 #include "recorder/namesake_check.hpp"
 #include "recorder/repairer.hpp"
@@ -112,7 +113,10 @@ class Recorder::Service {
           namesake_check_.start(reply.namesake());
         });
     scrubber_.emplace(host_.loop, *store_, identity_);
-    borrower_.emplace(host_, *store_, identity_.id(), reporters_->gateways());
+    directory_.emplace(
+        host_, *store_, info_, options_,
+        Directory::Owner{reporters_->gateways(), [this] { return reporters_->draining(); }});
+    borrower_.emplace(host_, *store_, info_.address(), *directory_);
     repairer_.emplace(host_, *store_, info_, reporters_->gateways(), options_.copies);
     opened_.notify();
     log::info("recorder ready", "id", identity_.id(), "address", info_.address(), "holds",
@@ -147,6 +151,11 @@ class Recorder::Service {
     route(kServers, &Service::copy_holds);
     route(kServers, &Service::copy_session);
     route(kServers, &Service::drop_spares);
+    route(kServers, &Service::report_now);
+    route_to_directory<protocol::Place>(kAnyone);
+    route_to_directory<protocol::Find, protocol::Survey>(kReaders);
+    route_to_directory<protocol::Gossip, protocol::Announce, protocol::AskRegistrar,
+                       protocol::SurveyArc, protocol::PlaceNear, protocol::GetLoad>(kServers);
   }
 
   template <typename Request>
@@ -157,6 +166,15 @@ class Recorder::Service {
     server_.on<Request>(roles, [this, handler](const Caller& caller, Request request) {
       return when_ready(caller.token_id, (this->*handler)(caller, std::move(request)));
     });
+  }
+
+  template <typename... Requests>
+  void route_to_directory(protocol::Roles roles) {
+    (route(roles, &Service::ask_directory<Requests>), ...);
+  }
+  template <typename Request>
+  Answer<Request> ask_directory(Caller, Request request) {
+    co_return co_await directory_->answer(std::move(request));
   }
 
   template <typename Reply>
@@ -182,6 +200,7 @@ class Recorder::Service {
       store_->history.end(SessionId(request.session().id()));
     }
     receive(request);
+    directory_->note_stream(request);
     const SessionId session(request.session().id());
     const bool borrow = request.borrow();
     protocol::Store::Reply reply;
@@ -235,6 +254,7 @@ class Recorder::Service {
   Answer<protocol::Append> append(Caller caller, protocol::Append request) {
     check(caller, request);
     revocations_->hear(request);
+    directory_->note_releases(request);
     co_await store_->append(std::move(request));
     co_return protocol::Append::Reply();
   }
@@ -255,17 +275,23 @@ class Recorder::Service {
   Answer<protocol::ListPieces> pieces(Caller caller, protocol::ListPieces request) {
     const SessionId session(request.session());
     caller.require_writer_of(session, protocol::kReaders);
-    co_return list_pieces(*store_, session, format::to_range(request.steps()));
+    protocol::ListPieces::Reply reply =
+        list_pieces(*store_, session, format::to_range(request.steps()));
+    reply.set_streaming(directory_->is_streaming(session));
+    if (request.with_report()) *reply.mutable_report() = co_await read_report(*store_, session);
+    co_return reply;
   }
 
   Answer<protocol::ListHolds> holds(Caller, protocol::ListHolds request) {
-    require_caught_up();
     const MarkId mark(request.mark());
+    unsigned silent = 0;
+    if (!reporters_->caught_up()) silent = co_await directory_->learn_release_of(mark);
     const std::chrono::milliseconds wait(request.shortcut_wait_ms());
     const os::Time deadline = host_.loop.now() + std::min(wait, kLongestShortcutWait);
     for (;;) {
       co_await store_->verify(store_->holds.of_mark(mark));
-      const protocol::ListHolds::Reply reply = list_holds(*store_, mark, host_.loop.now());
+      protocol::ListHolds::Reply reply = list_holds(*store_, mark, host_.loop.now());
+      reply.set_silent_recorders(silent);
       if (reply.settled() || format::find_shortcut_hold(reply.holds()) != nullptr ||
           host_.loop.now() >= deadline)
         co_return reply;
@@ -316,6 +342,13 @@ class Recorder::Service {
     co_return co_await repairer_->drop_spares(std::move(order));
   }
 
+  Answer<protocol::ReportNow> report_now(Caller, protocol::ReportNow) {
+    store_->changes.hurry();
+    protocol::ReportNow::Reply reply;
+    reply.set_ticket(boot_ + ++times_hurried_);
+    co_return reply;
+  }
+
   // Rule 15.
   void require_caught_up() const {
     if (reporters_->caught_up()) return;
@@ -329,6 +362,7 @@ class Recorder::Service {
     inventory.set_in_touch(reporters_->in_touch_at() >
                            host_.loop.now() -
                                protocol::longest_out_of_touch(options_.tombstone_recency));
+    inventory.set_ticket(boot_ + times_hurried_);
     *inventory.mutable_usage() = usage();
     return inventory;
   }
@@ -341,6 +375,7 @@ class Recorder::Service {
   protocol::RecorderInfo info_;
   uint64_t received_bytes_ = 0;
   uint64_t served_bytes_ = 0;
+  uint64_t times_hurried_ = 0;
   os::Signal opened_;
   os::Turnstile fetches_;
   os::Turnstile follow_ups_;
@@ -351,6 +386,7 @@ class Recorder::Service {
   std::optional<Scrubber> scrubber_;
   std::optional<Revocations> revocations_;
   std::optional<Reporters> reporters_;
+  std::optional<Directory> directory_;
   std::optional<Borrower> borrower_;
   std::optional<Repairer> repairer_;
   os::Scope tasks_;

@@ -18,11 +18,14 @@ struct RecorderOptions {
   std::string machine;
   std::string zone;
   std::vector<os::Address> gateways;  // Any one will do: each names the others.
+  std::vector<os::Address> seeds;     // Other recorders, to be met even if no gateway answers.
   os::Path data;
   uint64_t budget_bytes = 0;
   double mark_share = 0.5;
   unsigned copies = 3;
   os::Duration tombstone_recency = protocol::kTombstoneRecency;  // As the gateways'. For tests.
+  // Up to this many recorders, a look-up asks them all, and no registrars are needed.
+  size_t small_fleet = 16;
 };
 
 // The service that keeps all durable state. It starts in its constructor and stops when destroyed,

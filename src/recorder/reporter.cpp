@@ -65,7 +65,8 @@ os::Task<> Reporter::run() {
     period_ = protocol::heartbeat_of(*reply);
     if (inventory.more()) continue;
     const os::Time gap_ends = sent + std::chrono::milliseconds(reply->news_gap_ms());
-    co_await os::sleep_until(host_.loop, std::min(gap_ends, heartbeat_));
+    while (!backlog_.wanted_now && host_.loop.now() < std::min(gap_ends, heartbeat_))
+      co_await backlog_.grew.wait_until(std::min(gap_ends, heartbeat_));
     while (!has_urgent_news() && host_.loop.now() < heartbeat_)
       co_await backlog_.grew.wait_until(heartbeat_);
   }
@@ -91,6 +92,7 @@ os::Task<Inventory> Reporter::next_inventory() {
     heartbeat_ = host_.loop.now() + period_;
     backlog_.sessions_due = true;
   }
+  backlog_.wanted_now = false;
   Inventory inventory = owner_.blank_inventory();
   inventory.set_sequence(++sequence_);
   inventory.set_heartbeat_ms(std::max(period_, heartbeat_ - host_.loop.now()) / 1ms);
@@ -166,7 +168,7 @@ os::Task<> Reporter::add_sessions(Inventory& inventory) {
 
 bool Reporter::has_urgent_news() const {
   const bool has_news = !backlog_.holds.empty() || backlog_.sessions_due;
-  return backlog_.pressing || (has_news && period_ == kHeartbeat) ||
+  return backlog_.wanted_now || backlog_.pressing || (has_news && period_ == kHeartbeat) ||
          store_.ledger.has_published_after(backlog_.ledger_sent);
 }
 

@@ -33,6 +33,7 @@ class Machine {
       : options{.listen = name + ":7410",
                 .machine = name,
                 .gateways = {kGatewayAddress},
+                .seeds = {"m0:7410"},
                 .data = "/data",
                 .budget_bytes = budget_bytes},
         storage(universe.storage(name)),

@@ -8,7 +8,7 @@
 namespace tickrec::rerun {
 namespace {
 
-constexpr os::Duration kGatewayEvery = std::chrono::milliseconds(400);
+constexpr os::Duration kDirectoryEvery = std::chrono::milliseconds(400);
 
 // Nothing, once `wait` has passed. It uses the fetcher's connections, which are then open in time.
 os::Task<std::optional<format::Hold>> await_shortcut_hold(os::Host& host,
@@ -20,7 +20,7 @@ os::Task<std::optional<format::Hold>> await_shortcut_hold(os::Host& host,
   question.set_shortcut_wait_ms(std::chrono::ceil<std::chrono::milliseconds>(wait).count());
   os::Group<os::Address, protocol::ListHolds::Reply> calls(host.loop);
   for (const os::Address& to : holders)
-    calls.add(to, protocol::call(host, to, question, 2 * kGatewayEvery, os::Lane::kBulk));
+    calls.add(to, protocol::call(host, to, question, 2 * kDirectoryEvery, os::Lane::kBulk));
   while (auto listed = co_await calls.next(deadline)) {
     if (!listed->outcome) continue;
     if (const format::Hold* hold = format::find_shortcut_hold(listed->outcome->holds()))
@@ -42,23 +42,30 @@ std::unique_ptr<ClusterRecording> ClusterRecording::of_mark(const Cluster& clust
 void ClusterRecording::locate_mark(const std::string& mark) {
   protocol::LocateMark request;
   request.set_mark(mark);
-  const auto reply = cluster_.real.run(cluster_.gateways.call(request));
+  const auto reply = cluster_.real.run(cluster_.directory.locate(request));
   if (reply.holds().empty()) {
     fail(Cause::kUnavailable, "no holder of mark {} is in reach; see `tickrec status`", mark);
   }
   settled_ = reply.settled();
+  silent_recorders_ = reply.silent_recorders();
   if (!holds().empty() && std::ssize(holds()) >= reply.holds_size()) return;
-  choose_mark({reply.holds().begin(), reply.holds().end()},
-              {reply.facts().begin(), reply.facts().end()});
+  choose_mark({reply.holds().begin(), reply.holds().end()}, {});
   add_holders(reply.holders());
 }
 
-// The gateway is asked only now and then, in case the shortcut went to other recorders.
+std::vector<format::Fact> ClusterRecording::facts() const {
+  protocol::DescribeMark request;
+  request.set_mark(to_hex(mark()->id()));
+  const auto reply = cluster_.real.run(cluster_.gateways.call(request));
+  return {reply.edits().begin(), reply.edits().end()};
+}
+
+// The directory is asked only now and then, in case the shortcut went to other recorders.
 void ClusterRecording::await_late_shortcut(os::Duration patience) {
   const os::Loop& loop = cluster_.real.loop();
   const os::Time deadline = loop.now() + patience;
   while (late_shortcut() && loop.now() < deadline) {
-    const os::Duration wait = std::min(kGatewayEvery, deadline - loop.now());
+    const os::Duration wait = std::min(kDirectoryEvery, deadline - loop.now());
     auto shortcut = cluster_.real.run(
         await_shortcut_hold(cluster_.real.host(), holders_, MarkId(mark()->id()), wait));
     if (shortcut) return add_hold(*std::move(shortcut));
@@ -82,7 +89,7 @@ Recording::Found ClusterRecording::locate(const std::string& session, StepRange 
   protocol::LocateSteps request;
   request.set_session(session);
   *request.mutable_steps() = format::to_steps(steps);
-  const auto reply = cluster_.real.run(cluster_.gateways.call(request));
+  const auto reply = cluster_.real.run(cluster_.directory.locate(request));
   if (session_.id().empty()) session_ = reply.session();
   log_account_ = reply.log();
   return {.pieces = {reply.pieces().begin(), reply.pieces().end()},

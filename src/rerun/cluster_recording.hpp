@@ -3,8 +3,7 @@
 #include <string>
 
 #include "os/real_host.hpp"
-#include "protocol/recorder.pb.h"
-#include "protocol/rpc.hpp"
+#include "protocol/directory.hpp"
 #include "rerun/object_cache.hpp"
 #include "rerun/recording.hpp"
 
@@ -14,10 +13,11 @@ namespace tickrec::rerun {
 struct Cluster {
   os::RealHost& real;
   protocol::Gateways& gateways;
+  protocol::Directory& directory;
   std::optional<ObjectCache> cache;
 };
 
-// A gateway says where the recording is, and its bytes come straight from the recorders.
+// The directory says where the recording is, and its bytes come straight from there.
 class ClusterRecording : public Recording {
  public:
   // Ids are hex, whole or a prefix that only one has. Both throw kNotFound.
@@ -29,6 +29,10 @@ class ClusterRecording : public Recording {
   std::vector<ObjectId> fetch(std::vector<protocol::Wanted> wanted,
                               const protocol::Fetcher::Take& take, os::Duration patience) override;
   void await_late_shortcut(os::Duration patience) override;
+  // Only gateways know a mark's edits, so this throws kUnavailable if none answers.
+  std::vector<format::Fact> facts() const override;
+  // Above 0, the mark may have been released: so many recorders could not be asked.
+  unsigned silent_recorders() const { return silent_recorders_; }
 
  private:
   void locate_mark(const std::string& mark);
@@ -38,6 +42,7 @@ class ClusterRecording : public Recording {
 
   Cluster cluster_;
   std::vector<os::Address> holders_;
+  unsigned silent_recorders_ = 0;
   std::optional<protocol::Fetcher> fetcher_;            // Kept, since it learns which of them lag.
   std::optional<std::pair<StepRange, Found>> located_;  // By of_session(), so as not to ask twice.
 };

@@ -25,7 +25,7 @@ class Recording {
   // Null if no mark was chosen.
   const format::MarkInfo* mark() const { return holds_.empty() ? nullptr : &holds_[0].mark(); }
   const std::vector<format::Hold>& holds() const { return holds_; }
-  const std::vector<format::Fact>& facts() const { return facts_; }
+  virtual std::vector<format::Fact> facts() const { return facts_; }
 
   // The steps that the mark guarantees.
   StepRange window() const;

@@ -20,6 +20,10 @@ constexpr os::Duration kPlacementWait = 1s;
 // it.
 constexpr os::Duration kUnhurriedPatience = 3s;
 constexpr os::Duration kUnhurriedPlacementWait = 5s;
+constexpr int kPatiencesForGateways = 8;
+// A recorder answers in a few tens of milliseconds, or ten times that while all rooms start.
+constexpr os::Duration kSeedPatience = 400ms;
+constexpr os::Duration kSeedsTime = 2s;
 constexpr os::Duration kRefreshInterval = 60s;
 constexpr os::Duration kTroubleMemory = 30s;
 constexpr os::Duration kWarmInterval = 20s;
@@ -76,7 +80,7 @@ RecorderPool::RecorderPool(Session& session)
 
 os::Task<> RecorderPool::keep_fresh() {
   for (os::Duration pause = 125ms;;) {
-    const Placement placed = co_await ask_gateways(std::vector<RecorderInfo>(), kUnhurriedPatience);
+    const Placement placed = co_await ask(std::vector<RecorderInfo>(), kUnhurriedPatience);
     hurry();
     const bool enough = std::cmp_greater_equal(placed.recorders_size(), session_.options.copies);
     if (enough && placed.zones_size() >= cached(kZoneMemory).zones_size())
@@ -86,11 +90,18 @@ os::Task<> RecorderPool::keep_fresh() {
   }
 }
 
-os::Task<Placement> RecorderPool::ask_gateways(std::vector<RecorderInfo> known,
-                                               os::Duration patience) {
-  const protocol::MoreRecorders place =
-      protocol::placed_by(gateways_.value(), session_.info, patience);
-  auto placed = co_await os::attempt(place(std::move(known)));
+// Gateways are asked only if no recorder is known, or none of those can say.
+os::Task<Placement> RecorderPool::ask(std::vector<RecorderInfo> known, os::Duration patience) {
+  protocol::Place request = protocol::place_request(session_.info, known);
+  request.set_spares(!used_.empty());
+  os::Outcome<Placement> placed = Error(Cause::kUnavailable, "no recorder is known");
+  if (const std::vector<os::Address> seeds = this->seeds(); !seeds.empty()) {
+    protocol::Gateways any(session_.host, seeds);
+    placed = co_await os::attempt(any.call(request, kSeedsTime, kSeedPatience));
+  }
+  if (!placed)
+    placed = co_await os::attempt(
+        gateways_.value().call(request, kPatiencesForGateways * patience, patience));
   denial_.reset();
   if (placed) {
     learn(*placed);
@@ -99,6 +110,22 @@ os::Task<Placement> RecorderPool::ask_gateways(std::vector<RecorderInfo> known,
   if (placed.error().cause() == Cause::kDenied) denial_ = placed.error();
   if (used_.empty()) log::warning("no placement", "error", placed.error().what());
   co_return Placement();
+}
+
+// Those that have the stream if there are any, since their connections are open.
+std::vector<os::Address> RecorderPool::seeds() const {
+  std::vector<os::Address> seeds;
+  for (const RecorderInfo& recorder : used_) {
+    if (seeds.size() < session_.options.copies && !in_trouble(recorder.address()))
+      seeds.push_back(recorder.address());
+  }
+  if (!seeds.empty()) return seeds;
+  seeds = session_.options.recorders;
+  const Placement remembered = cached(os::Duration::max());
+  for (const RecorderInfo& recorder : remembered.recorders()) {
+    if (std::ranges::count(seeds, recorder.address()) == 0) seeds.push_back(recorder.address());
+  }
+  return seeds;
 }
 
 void RecorderPool::hurry() {
@@ -158,7 +185,7 @@ os::Task<Placement> RecorderPool::more(std::vector<RecorderInfo> known) {
     if (!lists(known, recorder.address())) *others.add_recorders() = recorder;
   }
   if (!others.recorders().empty() || !gateways_) co_return others;
-  co_return co_await ask_gateways(std::move(known), protocol::Gateways::kPatience);
+  co_return co_await ask(std::move(known), protocol::Gateways::kPatience);
 }
 
 os::Task<Placement> RecorderPool::more_for_hold(std::vector<RecorderInfo> known) {

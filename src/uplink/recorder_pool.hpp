@@ -13,20 +13,20 @@ namespace tickrec::uplink {
 
 using protocol::RecorderInfo;
 
-// The recorders that this session may use, best first. The gateways name them. When none answers,
-// the list comes from the last uplink of this session, from this machine's cache or from the
-// settings, so recording and F8 never depend on a gateway.
+// The recorders that this session may use, best first. Any recorder can name them, and the settings
+// and this machine's cache know a few to ask. If neither they nor a gateway answer, those few are
+// used themselves. So are the settings' recorders if the settings name no gateway.
 class RecorderPool {
  public:
   explicit RecorderPool(Session& session);
 
   // Those not in trouble lately.
   std::vector<RecorderInfo> healthy() const;
-  // Others than `known`: the troubled ones, or else whatever the gateways add. It does not throw.
+  // Others than `known`: the troubled ones, or else whatever the cluster adds. It does not throw.
   os::Task<protocol::Place::Reply> more(std::vector<RecorderInfo> known);
   // The same, but it throws kDenied if there are none because the gateways turn the token away.
   os::Task<protocol::Place::Reply> more_for_hold(std::vector<RecorderInfo> known);
-  // All the cluster's, as far as any gateway has said.
+  // All the cluster's, as far as any server has said.
   const std::set<std::string>& zones() const { return zones_; }
 
   // The recorder has the session's recent objects, so it comes first from now on.
@@ -45,8 +45,8 @@ class RecorderPool {
   os::Task<> keep_fresh();
   os::Task<> fall_back();
   os::Task<> keep_spare_warm();
-  os::Task<protocol::Place::Reply> ask_gateways(std::vector<RecorderInfo> known,
-                                                os::Duration patience);
+  os::Task<protocol::Place::Reply> ask(std::vector<RecorderInfo> known, os::Duration patience);
+  std::vector<os::Address> seeds() const;
   void learn(const protocol::Place::Reply& placement);
   std::vector<RecorderInfo> all() const;
   bool in_trouble(const os::Address& address) const;

@@ -30,6 +30,7 @@ void Jobs::work(const std::function<void(const Bench&)>& job,
                 const std::stop_token& cancelled) const {
   os::RealHost real(settings_.credentials);
   protocol::Gateways gateways(real.host(), settings_.gateways);
+  protocol::Directory directory(real.host(), gateways, settings_);
   const os::Time deadline = real.loop().now() + kLongest;
   const auto keep_within_bounds = [&](Step /*reached*/, StepRange steps) {
     if (cancelled.stop_requested()) fail(Cause::kUnavailable, "this worker is stopping");
@@ -38,7 +39,7 @@ void Jobs::work(const std::function<void(const Bench&)>& job,
          kLongest.count());
   };
   const auto& folder = settings_.data.empty() ? settings_.cache : settings_.data;
-  job({{real, gateways, rerun::ObjectCache(folder)}, keep_within_bounds});
+  job({{real, gateways, directory, rerun::ObjectCache(folder)}, keep_within_bounds});
 }
 
 }  // namespace tickrec::worker

@@ -135,7 +135,8 @@ class Cluster:
 
     def start(self):
         run(BIN / "tickrec", "init", self.folder, env=clean_environment(self.folder),
-            *["--gateways", ",".join(gateway.listen for gateway in self.gateways)])
+            *["--gateways", ",".join(gateway.listen for gateway in self.gateways)],
+            *["--recorders", ",".join(recorder.listen for recorder in self.recorders)])
         for server in self.servers.values():
             server.start()
         self.wait_ready()

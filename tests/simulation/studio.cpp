@@ -40,7 +40,8 @@ void Studio::add_recorder(unsigned machine_number, unsigned port) {
       .data = fmt::format("/recorder{}", port),
       .budget_bytes = shape.budget_bytes,
       .mark_share = shape.mark_share,
-      .tombstone_recency = shape.tombstone_recency};
+      .tombstone_recency = shape.tombstone_recency,
+      .small_fleet = shape.small_fleet};
   recorder_options[options.listen] = options;
   recorders.push_back({machine, [this, options](sim::Process& process) {
                          booted[options.listen] = universe.now();

@@ -19,6 +19,7 @@ struct Shape {
   uint64_t budget_bytes = 1'000'000;
   double mark_share = 0.5;
   os::Duration tombstone_recency = protocol::kTombstoneRecency;
+  size_t small_fleet = recorder::RecorderOptions().small_fleet;  // 0 gives any fleet registrars.
 };
 
 // One process of the product, which can be killed and started again.

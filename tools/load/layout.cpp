@@ -125,6 +125,15 @@ std::optional<Machine> Layout::machine_called(const std::string& name) const {
   return std::nullopt;
 }
 
+std::vector<Machine> Layout::seeds() const {
+  // A burst of 500 re-runs then brings each of them about 16 new connections.
+  constexpr size_t kMostSeeds = 32;
+  const size_t count = std::min(kMostSeeds, recorders_.size());
+  std::vector<Machine> seeds;
+  for (size_t i = 0; i < count; ++i) seeds.push_back(recorders_[i * recorders_.size() / count]);
+  return seeds;
+}
+
 std::vector<Machine> Layout::recorders_from(Machine machine, size_t count) const {
   std::vector<Machine> found;
   while (found.size() < std::min(count, recorders_.size())) {

@@ -43,6 +43,8 @@ class Layout {
   const std::vector<Machine>& recorders() const { return recorders_; }
   // At most `count` of them, starting at `machine` or thereabouts.
   std::vector<Machine> recorders_from(Machine machine, size_t count) const;
+  // The recorders that every settings file names, as an operator would have written it.
+  std::vector<Machine> seeds() const;
   const std::vector<Machine>& gateways() const { return gateways_; }
   const std::vector<Machine>& room_machines() const { return room_machines_; }
   // `unit` is a machine for a server, and a rank for a room or an uplink.

@@ -31,6 +31,7 @@ Launch Run::launch(const std::string& program, Machine machine, const std::strin
                         {"TICKREC_MACHINE", layout.name(machine)},
                         {"TICKREC_GATEWAYS", addresses(layout.gateways(), Port::kGateway)},
                         {"TICKREC_UNSENT", folder_of(machine) / "unsent"},
+                        {"TICKREC_RECORDERS", addresses(layout.seeds(), Port::kRecorder)},
                         {"XDG_CACHE_HOME", folder_of(machine) / "cache"}}};
 }
 

@@ -9,7 +9,7 @@
 #include "base/ids.hpp"
 #include "base/text.hpp"
 
-namespace tickrec::gateway {
+namespace tickrec {
 
 // The leading hex digits of an id, as people type it. An empty one matches every id.
 template <typename IdType>
@@ -63,4 +63,4 @@ class Prefix {
   IdType highest_;
 };
 
-}  // namespace tickrec::gateway
+}  // namespace tickrec

@@ -1,0 +1,94 @@
+#include "protocol/directory.hpp"
+
+#include <algorithm>
+
+#include "os/scope.hpp"
+#include "protocol/mark_lookup.hpp"
+#include "protocol/steps_lookup.hpp"
+
+namespace tickrec::protocol {
+namespace {
+
+// Only a gateway can tell a mark that was lost from one that never was. It has this long to say so.
+constexpr os::Duration kTimeToExplain = std::chrono::seconds(1);
+
+bool is_session_alone(const std::string& id, bool session, bool mark) {
+  if (session && mark)
+    fail(Cause::kInvalid, "{} could mean a mark or a session; give more digits", id);
+  return session;
+}
+
+}  // namespace
+
+template <typename Reply>
+os::Task<Reply> Directory::first_of(os::Task<Reply> from_recorders, os::Task<Reply> from_gateways) {
+  if (seeds_.empty()) co_return co_await from_gateways;
+  os::Outcome<Reply> first = co_await os::attempt(std::move(from_recorders));
+  const Cause cause = first ? Cause::kInvalid : first.error().cause();
+  if (cause == Cause::kInvalid || gateways_.addresses().empty()) co_return std::move(*first);
+
+  os::Loop& loop = seeds_.host().loop;
+  const bool is_certain = cause == Cause::kNotFound || cause == Cause::kDamaged;
+  os::Group<bool, Reply> asking(loop);
+  asking.add(true, std::move(from_gateways));
+  auto second = co_await asking.next(is_certain ? loop.now() + kTimeToExplain : os::kNever);
+  // A gateway that has not heard of a release must not overrule a recorder that has.
+  const bool knows_better =
+      second &&
+      (second->outcome ? !is_certain : second->outcome.error().cause() != Cause::kUnavailable);
+  co_return std::move(knows_better ? *second->outcome : *first);
+}
+
+os::Task<LocateMark::Reply> Directory::locate(LocateMark request) {
+  return first_of(ask_recorders(request), gateways_.call(request));
+}
+
+os::Task<LocateSteps::Reply> Directory::locate(LocateSteps request) {
+  return first_of(ask_recorders(request), gateways_.call(request));
+}
+
+os::Task<bool> Directory::names_session(std::string id) {
+  if (id.empty() || id.size() >= 2 * MarkId::kSize) co_return id.size() > 2 * MarkId::kSize;
+  co_return co_await first_of(recorders_name_session(id), gateways_name_session(id));
+}
+
+os::Task<Findings> Directory::find_one(Subject subject) {
+  Findings found = co_await seeds_.find(subject);
+  std::ignore = only_match(found, subject, silent_in(found, seeds_.copies()));
+  co_return found;
+}
+
+// The bytes will be fetched in the bulk lane, so these calls open its connections.
+os::Task<LocateMark::Reply> Directory::ask_recorders(LocateMark request) {
+  Findings found = co_await find_one(subject_of(request.mark(), Subject::MARK));
+  co_return co_await look_up_mark(seeds_, std::move(found), os::Lane::kBulk);
+}
+
+os::Task<LocateSteps::Reply> Directory::ask_recorders(LocateSteps request) {
+  Findings found = co_await find_one(subject_of(request.session(), Subject::SESSION));
+  co_return co_await look_up_steps(seeds_, std::move(found), request.steps(), os::Lane::kBulk);
+}
+
+os::Task<bool> Directory::recorders_name_session(std::string id) {
+  const Subject subject = subject_of(id, Subject::EITHER);
+  const Findings found = co_await seeds_.find(subject);
+  const unsigned silent = silent_in(found, seeds_.copies());
+  if (found.matches().empty() && silent > 0) std::ignore = only_match(found, subject, silent);
+  const auto is_kept_mark = [](const Match& match) {
+    return !is_session(match) && release_of(match) == nullptr;
+  };
+  co_return is_session_alone(id, std::ranges::any_of(found.matches(), is_session),
+                             std::ranges::any_of(found.matches(), is_kept_mark));
+}
+
+os::Task<bool> Directory::gateways_name_session(std::string id) {
+  SearchSessions sessions;
+  sessions.set_session(id);
+  if ((co_await gateways_.call(sessions)).total() == 0) co_return false;
+  SearchMarks marks;
+  marks.mutable_filter()->set_mark(id);
+  const SearchMarks::Reply listed = co_await gateways_.call(marks);
+  co_return is_session_alone(id, true, listed.total() > 0);
+}
+
+}  // namespace tickrec::protocol

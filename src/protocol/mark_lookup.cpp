@@ -1,0 +1,187 @@
+#include "protocol/mark_lookup.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "base/text.hpp"
+#include "os/scope.hpp"
+
+namespace tickrec::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A holder that has restarted may first have to make a survey of its own.
+constexpr os::Duration kAnswerTime = 3s;
+// Once there is a usable answer, the other holders have this long to add to it.
+constexpr os::Duration kStragglerTime = 15ms;
+// The same where they may have something else, such as a wider window, or the mark's release.
+constexpr os::Duration kWitnessTime = 250ms;
+// In a burst of new marks every holder is slow, and a survey for each would make that worse.
+constexpr os::Duration kCrowdedTime = 1s;
+
+bool is_window(const format::Hold& hold) {
+  return hold.purpose() == format::Hold::WINDOW || hold.purpose() == format::Hold::WIDENED;
+}
+
+class MarkLookup {
+ public:
+  MarkLookup(Seeds& seeds, Findings found, os::Lane lane)
+      : seeds_(seeds),
+        host_(seeds.host()),
+        lane_(lane),
+        found_(std::move(found)),
+        mark_(match().id()),
+        doubted_(match().doubted()),
+        changed_(host_.loop),
+        tasks_(host_.loop) {
+    TICKREC_ASSERT(found_.matches_size() == 1);
+    if (is_survey(found_) && silent_in(found_, seeds.copies()) == 0) silent_ = 0;
+  }
+
+  os::Task<LocateMark::Reply> run() {
+    const os::Time start = host_.loop.now();
+    os::Time usable_since = os::kNever;
+    for (;;) {
+      if (const format::Tombstone* release = release_of(match())) fail_released(*release);
+      ask_holders();
+      const os::Time now = host_.loop.now();
+      os::Time wake = os::kNever;
+      if (silent_ || is_vouched_for()) {
+        LocateMark::Reply reply = gather();
+        if (pending_ == 0 && reply.holds().empty() && silent_) fail_without_holds();
+        if (!reply.holds().empty()) {
+          usable_since = std::min(usable_since, now);
+          wake = usable_since + (has_usual_holders() ? kStragglerTime : kWitnessTime);
+          if (pending_ == 0 || now >= wake) co_return reply;
+        }
+      }
+      if (usable_since == os::kNever && !silent_ && !surveying_) {
+        wake = start + (answers_.empty() || is_new() ? kCrowdedTime : kWitnessTime);
+        if (doubted_ || pending_ == 0 || now >= wake) {
+          surveying_ = true;
+          tasks_.spawn(survey());
+          wake = os::kNever;
+        }
+      }
+      co_await changed_.wait_until(wake);
+    }
+  }
+
+ private:
+  const Match& match() const { return found_.matches(0); }
+
+  void ask_holders() {
+    for (const os::Address& holder : match().holders()) {
+      if (!asked_.insert(holder).second) continue;
+      ++pending_;
+      tasks_.spawn(ask(holder));
+    }
+  }
+
+  os::Task<> ask(os::Address holder) {
+    ListHolds question;
+    question.set_mark(mark_.bytes());
+    auto answer = co_await os::attempt(call(host_, holder, question, kAnswerTime, lane_));
+    --pending_;
+    changed_.notify();
+    if (!answer) {
+      failed_.push_back(holder);
+    } else if (answer->holds().empty() && answer->damaged().empty()) {
+      doubted_ = true;  // It has lately dropped the mark, and may have the reason.
+    } else {
+      RecorderInfo& info = *answer->mutable_recorder();
+      info.set_address(holder);
+      // An older recorder does not say where it is.
+      if (answer->silent_recorders() == 0)
+        witnesses_.insert(info.machine().empty() ? holder : info.machine());
+      answers_.push_back(std::move(*answer));
+    }
+  }
+
+  os::Task<> survey() {
+    const auto time = answers_.empty() ? kSurveyAfterMiss : kSurveyInDoubt;
+    auto surveyed =
+        co_await os::attempt(seeds_.survey(subject_of(mark_.hex(), Subject::MARK), time));
+    if (surveyed) merge(found_, *surveyed);
+    silent_ = surveyed ? silent_in(*surveyed, seeds_.copies()) : seeds_.copies();
+    changed_.notify();
+  }
+
+  bool is_new() const { return !std::ranges::all_of(answers_, &ListHolds::Reply::settled); }
+  bool has_usual_holders() const { return asked_.size() <= seeds_.copies(); }
+
+  bool is_vouched_for() const {
+    const unsigned copies = seeds_.copies();
+    const bool most_will_do = is_new() && asked_.size() >= copies;
+    return !doubted_ && witnesses_.size() >= (most_will_do ? copies / 2 + 1 : copies);
+  }
+
+  // It leaves out holds that were withdrawn, which a holder may not know. Without a window it has
+  // no holds at all.
+  LocateMark::Reply gather() const {
+    LocateMark::Reply reply;
+    const auto add = [&](const format::Hold& hold) {
+      if (std::ranges::count(reply.holds(), hold.id(), &format::Hold::id) == 0 &&
+          std::ranges::count(match().tombstones(), hold.id(), &format::Tombstone::hold) == 0)
+        *reply.add_holds() = hold;
+    };
+    for (const ListHolds::Reply& answer : answers_) std::ranges::for_each(answer.holds(), add);
+    // Copies that are damaged in different places may add up to a whole one.
+    for (const ListHolds::Reply& answer : answers_) std::ranges::for_each(answer.damaged(), add);
+    if (std::ranges::none_of(reply.holds(), is_window)) return {};
+
+    for (const ListHolds::Reply& answer : answers_) *reply.add_holders() = answer.recorder();
+    for (const os::Address& holder : asked_) {
+      if (std::ranges::count(reply.holders(), holder, &RecorderInfo::address) == 0 &&
+          std::ranges::count(failed_, holder) == 0)
+        reply.add_holders()->set_address(holder);
+    }
+    reply.set_settled(!is_new());
+    // A release is on `copies` machines, so fewer silent ones than that hide none.
+    if (!is_vouched_for() && *silent_ >= seeds_.copies()) reply.set_silent_recorders(*silent_);
+    return reply;
+  }
+
+  [[noreturn]] void fail_without_holds() const {
+    if (*silent_ > 0 || !failed_.empty()) {
+      fail(Cause::kUnavailable,
+           "mark {} is unreachable: none of its holders answers; see 'tickrec status'", mark_);
+    }
+    if (match().tombstones().empty() && !doubted_)
+      fail(Cause::kDamaged, "mark {} is lost: no recorder has a copy any more", mark_);
+    // It was withdrawn, released or moved after the survey had passed.
+    fail(Cause::kUnavailable, "mark {} is no longer where it was; try again", mark_);
+  }
+
+  Seeds& seeds_;
+  os::Host& host_;
+  const os::Lane lane_;
+  Findings found_;
+  const MarkId mark_;
+  bool doubted_;
+  bool surveying_ = false;
+  std::optional<unsigned> silent_;  // Set once everybody has been asked.
+  std::set<os::Address> asked_;
+  size_t pending_ = 0;
+  std::vector<os::Address> failed_;
+  std::vector<ListHolds::Reply> answers_;  // Those that have some of the mark, fastest first.
+  std::set<std::string> witnesses_;        // Their machines, if they have missed no release.
+  os::Signal changed_;
+  os::Scope tasks_;
+};
+
+}  // namespace
+
+os::Task<LocateMark::Reply> look_up_mark(Seeds& seeds, Findings found, os::Lane lane) {
+  MarkLookup lookup(seeds, std::move(found), lane);
+  co_return co_await lookup.run();
+}
+
+void fail_released(const format::Tombstone& release) {
+  fail(Cause::kNotFound,
+       "mark {0} was released by {1}; its steps may still be kept: see 'tickrec show {0}'",
+       MarkId(release.mark()), printable(release.by()));
+}
+
+}  // namespace tickrec::protocol

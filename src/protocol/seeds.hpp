@@ -1,0 +1,45 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/findings.hpp"
+#include "protocol/rpc.hpp"
+
+namespace tickrec::protocol {
+
+// How long a survey waits for a silent recorder, when something may be about to go ahead without
+// it, and when nothing was found.
+constexpr std::chrono::milliseconds kSurveyInDoubt{800};
+constexpr std::chrono::milliseconds kSurveyAfterMiss{2000};
+
+// A few recorders, through any one of which all the others can be asked. Every call throws
+// kUnavailable if none of them answers.
+class Seeds {
+ public:
+  Seeds(os::Host& host, std::vector<os::Address> addresses, unsigned copies)
+      : host_(host), any_(host, std::move(addresses)), copies_(copies) {}
+
+  // The registrars' answer if it is one clear match, and otherwise a survey's. It has only matches
+  // that exist.
+  os::Task<Findings> find(Subject subject);
+  os::Task<Findings> survey(Subject subject, std::chrono::milliseconds time);
+
+  bool empty() const { return any_.addresses().empty(); }
+  os::Host& host() const { return host_; }
+  unsigned copies() const { return copies_; }
+
+ private:
+  template <typename Request>
+  os::Task<Findings> ask(Request request, os::Duration patience);
+
+  os::Host& host_;
+  Gateways any_;
+  unsigned copies_;
+};
+
+// Throws kInvalid if there are several. If there is none, it throws kNotFound only if no recorder
+// is `silent` (rule 15), and otherwise kUnavailable.
+const Match& only_match(const Findings& findings, const Subject& subject, unsigned silent);
+
+}  // namespace tickrec::protocol

@@ -1,0 +1,139 @@
+#include "protocol/steps_lookup.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "format/missing_log.hpp"
+#include "format/window.hpp"
+#include "os/scope.hpp"
+
+namespace tickrec::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr os::Duration kAnswerTime = 2s;
+// Once all the steps are there, the other recorders have this long to add to them.
+constexpr os::Duration kStragglerTime = 15ms;
+// A room sends its log every second, so steps this far past the newest may already have run.
+constexpr uint64_t kSecondsInFlight = 5;
+constexpr os::Duration kLongestFlight = 2500ms;
+constexpr os::Duration kFlightPoll = 100ms;
+
+// What one round of questions to a session's recorders adds up to.
+class Listing {
+ public:
+  explicit Listing(StepRange steps) : steps_(steps) {}
+
+  void add(const os::Address& from, ListPieces::Reply answer) {
+    if (answer.session().id().empty()) return;
+    *reply.mutable_session() = answer.session();
+    answer.mutable_recorder()->set_address(from);
+    if (!answer.pieces().empty()) *reply.add_holders() = answer.recorder();
+    for (format::Piece& piece : *answer.mutable_pieces()) {
+      if (listed_.insert(piece.SerializeAsString()).second) *reply.add_pieces() = std::move(piece);
+    }
+    if (answer.report().number() > report_.number()) report_ = answer.report();
+    newest_ = std::max(newest_, Step(answer.newest_step()));
+    streaming_ = streaming_ || answer.streaming();
+    ended_ = ended_ || answer.ended();
+  }
+
+  bool is_whole() const { return has(steps_); }
+
+  // Whether all that is lacking is before the session's start or after its newest step.
+  bool has_all_that_ran() const {
+    const Step first = std::max(steps_.first, Step(reply.session().first_step()));
+    const Step last = std::min(steps_.last, newest_);
+    const bool reaches_end = streaming_ || (ended_ && newest_ + 1 >= Step(report_.log().until()));
+    return (reaches_end || last == steps_.last) && first <= last && has({first, last});
+  }
+
+  bool may_be_in_flight() const {
+    return streaming_ && steps_.last > newest_ &&
+           steps_.last - newest_ <= kSecondsInFlight * reply.session().steps_per_second();
+  }
+
+  // A room's first report comes after ten seconds, and its last is evicted with its log.
+  format::LogAccount account() const {
+    if (report_.has_log()) return report_.log();
+    const bool is_new = streaming_ && report_.number() == 0;
+    return format::account_from(is_new ? Step(reply.session().first_step()) : Step(UINT64_MAX));
+  }
+
+  LocateSteps::Reply reply;
+
+ private:
+  bool has(StepRange steps) const {
+    const std::vector<format::Piece> pieces(reply.pieces().begin(), reply.pieces().end());
+    return format::plan_window(pieces, steps).whole();
+  }
+
+  StepRange steps_;
+  std::set<Bytes> listed_;
+  format::Report report_;
+  Step newest_;
+  bool streaming_ = false;
+  bool ended_ = false;
+};
+
+os::Task<Listing> ask_recorders(os::Host& host, const Match& session, format::Steps steps,
+                                os::Lane lane) {
+  ListPieces question;
+  question.set_session(session.id());
+  *question.mutable_steps() = steps;
+  question.set_with_report(true);
+  os::Group<os::Address, ListPieces::Reply> calls(host.loop);
+  for (const os::Address& to : session.holders())
+    calls.add(to, call(host, to, question, kAnswerTime, lane));
+
+  Listing listing(format::to_range(steps));
+  unsigned silent = session.holders_size();
+  os::Time deadline = os::kNever;
+  while (auto finished = co_await calls.next(deadline)) {
+    if (!finished->outcome) continue;
+    --silent;
+    listing.add(finished->key, std::move(*finished->outcome));
+    if (deadline == os::kNever && listing.is_whole()) deadline = host.loop.now() + kStragglerTime;
+  }
+  listing.reply.set_silent_holders(silent);
+  *listing.reply.mutable_log() = listing.account();
+  co_return listing;
+}
+
+}  // namespace
+
+os::Task<LocateSteps::Reply> look_up_steps(Seeds& seeds, Findings found, format::Steps steps,
+                                           os::Lane lane) {
+  TICKREC_ASSERT(found.matches_size() == 1);
+  if (steps.first() > steps.last()) fail(Cause::kInvalid, "the first step is after the last");
+  os::Host& host = seeds.host();
+  const SessionId id(found.matches(0).id());
+  const os::Time deadline = host.loop.now() + kLongestFlight;
+  Listing listing = co_await ask_recorders(host, found.matches(0), steps, lane);
+  while (listing.may_be_in_flight() && host.loop.now() < deadline) {
+    co_await os::sleep(host.loop, kFlightPoll);
+    listing = co_await ask_recorders(host, found.matches(0), steps, lane);
+  }
+  // Steps that should have come by now may have gone to a recorder that the room has moved to.
+  if (listing.is_whole() || (listing.has_all_that_ran() && !listing.may_be_in_flight()))
+    co_return std::move(listing.reply);
+
+  const int asked = found.matches(0).holders_size();
+  auto surveyed =
+      co_await os::attempt(seeds.survey(subject_of(id.hex(), Subject::SESSION), kSurveyInDoubt));
+  if (surveyed) merge(found, *surveyed);
+  if (found.matches(0).holders_size() > asked)
+    listing = co_await ask_recorders(host, found.matches(0), steps, lane);
+  if (!listing.reply.has_session()) {
+    fail(Cause::kUnavailable,
+         "session {} is unreachable: none of its recorders answers; see 'tickrec status'", id);
+  }
+  // Steps are stored on `copies` machines, so fewer silent strangers than that hide none.
+  const unsigned silent = surveyed ? silent_in(*surveyed, seeds.copies()) : seeds.copies();
+  if (silent >= seeds.copies())
+    listing.reply.set_silent_holders(std::max(listing.reply.silent_holders(), silent));
+  co_return std::move(listing.reply);
+}
+
+}  // namespace tickrec::protocol

@@ -1,0 +1,230 @@
+#include "recorder/directory/directory.hpp"
+
+#include <algorithm>
+
+#include "protocol/seeds.hpp"
+#include "recorder/directory/holdings.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::AskRegistrar;
+using protocol::Findings;
+using protocol::Subject;
+
+// A look-up may overtake the news of a mark that has just been acknowledged, so registrars wait
+// for most of this time.
+constexpr std::chrono::milliseconds kFindTime = 500ms;
+// A small fleet has no registrars, and is asked whole.
+constexpr std::chrono::milliseconds kSmallFindTime = 150ms;
+// A room sends its log every second.
+constexpr os::Duration kStreamIdle = 5s;
+constexpr os::Duration kRosterPeriod = 1s;
+constexpr os::Duration kFirstForgetPause = 2s;
+constexpr os::Duration kLongestForgetPause = 1min;
+
+}  // namespace
+
+Directory::Directory(os::Host& host, Store& store, const protocol::RecorderInfo& self,
+                     const RecorderOptions& options, Owner owner)
+    : host_(host),
+      store_(store),
+      self_(self),
+      copies_(options.copies),
+      owner_(std::move(owner)),
+      roster_(host.loop, self),
+      registry_(host.loop),
+      overlay_(host, roster_, options.seeds, options.small_fleet),
+      announcer_(host, store, roster_, overlay_, registry_),
+      surveyor_(host, roster_, overlay_, std::bind_front(&Directory::find_here, this),
+                options.copies),
+      placer_(host, roster_, overlay_, std::bind_front(&Directory::load, this), options.copies),
+      tasks_(host.loop) {
+  roster_.merge(store.neighbours.members());
+  tasks_.spawn(keep_roster());
+  tasks_.spawn(forget_departed());
+}
+
+os::Task<protocol::Find::Reply> Directory::answer(protocol::Find request) {
+  protocol::Find::Reply reply;
+  *reply.mutable_findings() = co_await find(request.subject());
+  co_return reply;
+}
+
+os::Task<protocol::Survey::Reply> Directory::answer(protocol::Survey request) {
+  std::ignore = IdRange(request.subject());
+  const std::chrono::milliseconds time(request.time_ms());
+  protocol::Survey::Reply reply;
+  *reply.mutable_findings() = co_await surveyor_.survey(request.subject(), time);
+  co_return reply;
+}
+
+os::Task<protocol::Place::Reply> Directory::answer(protocol::Place request) {
+  return placer_.place(std::move(request));
+}
+
+os::Task<protocol::Gossip::Reply> Directory::answer(protocol::Gossip request) {
+  protocol::Gossip::Reply reply = overlay_.answer(request);
+  reply.set_streams(streams_.size());
+  co_return reply;
+}
+
+os::Task<protocol::Announce::Reply> Directory::answer(protocol::Announce request) {
+  for (auto& news : *request.mutable_news()) announcer_.pass_on(std::move(news));
+  co_return protocol::Announce::Reply();
+}
+
+os::Task<protocol::SurveyArc::Reply> Directory::answer(protocol::SurveyArc request) {
+  return surveyor_.survey_arc(std::move(request));
+}
+
+os::Task<protocol::PlaceNear::Reply> Directory::answer(protocol::PlaceNear request) {
+  return placer_.place_near(std::move(request));
+}
+
+os::Task<protocol::GetLoad::Reply> Directory::answer(protocol::GetLoad /*request*/) {
+  co_return load();
+}
+
+os::Task<Findings> Directory::find(Subject subject) {
+  const IdRange range(subject);
+  if (roster_.size() < copies_)
+    fail(Cause::kUnavailable, "this recorder does not know the others yet");
+  if (overlay_.is_small()) co_return co_await surveyor_.survey(std::move(subject), kSmallFindTime);
+  os::Group<unsigned, AskRegistrar::Reply> calls(host_.loop);
+  for (unsigned registrar = 0; registrar < kRegistrars; ++registrar) {
+    AskRegistrar request;
+    request.mutable_route()->set_key(registrar_key(range.lowest, registrar));
+    request.mutable_route()->set_time_ms(kFindTime.count());
+    *request.mutable_subject() = subject;
+    calls.add(registrar, answer(std::move(request)));
+  }
+  Findings found;
+  while (!has_every_holder(found)) {
+    auto finished = co_await calls.next();
+    if (!finished) break;
+    if (finished->outcome) protocol::merge(found, finished->outcome->findings());
+  }
+  co_return found;
+}
+
+bool Directory::has_every_holder(const Findings& findings) const {
+  return std::ranges::any_of(findings.matches(), [&](const protocol::Match& match) {
+    return match.doubted() || std::cmp_greater_equal(match.holders_size(), copies_);
+  });
+}
+
+os::Task<AskRegistrar::Reply> Directory::answer(AskRegistrar request) {
+  return overlay_.route<AskRegistrar>(std::move(request),
+                                      std::bind_front(&Directory::read_registry, this));
+}
+
+os::Task<AskRegistrar::Reply> Directory::read_registry(AskRegistrar request) {
+  const IdRange range(request.subject());
+  // A short prefix reaches into another registrar's keys, where it may have a second match.
+  const Key first = request.route().key() - roster_.own_key();
+  const Key width = registrar_key(range.highest, 0) - registrar_key(range.lowest, 0);
+  const auto next = roster_.ring().upper_bound(first);
+  AskRegistrar::Reply reply;
+  if (width >= (next == roster_.ring().end() ? 0 : next->first) - first) co_return reply;
+
+  const os::Time deadline =
+      host_.loop.now() + std::min(kFindTime, std::chrono::milliseconds(request.route().time_ms()));
+  while (!has_every_holder(registry_.find(range)) && host_.loop.now() < deadline)
+    co_await registry_.changed().wait_until(deadline);
+  *reply.mutable_findings() = registry_.find(range);
+  co_return reply;
+}
+
+os::Task<Findings> Directory::find_here(Subject subject) {
+  Findings found = co_await find_in(store_, IdRange(subject), roster_.self().recorder().address());
+  if (found.matches_size() == 1 && !found.matches(0).holders().empty())
+    announcer_.repeat(found.matches(0).id());
+  co_return found;
+}
+
+os::Task<unsigned> Directory::learn_release_of(MarkId mark) {
+  if (known_unreleased_.contains(mark)) co_return 0;
+  if (roster_.size() < copies_)
+    fail(Cause::kUnavailable, "the recorder has restarted and has not yet heard from the others");
+  const Findings found = co_await surveyor_.survey(protocol::subject_of(mark.hex(), Subject::MARK),
+                                                   protocol::kSurveyInDoubt);
+  protocol::Append missed;
+  for (const protocol::Match& match : found.matches())
+    missed.mutable_tombstones()->MergeFrom(match.tombstones());
+  if (has(store_, mark.view())) co_await store_.append(std::move(missed));
+  const unsigned silent = protocol::silent_in(found, copies_);
+  if (silent >= copies_) co_return silent;
+  if (has(store_, mark.view())) known_unreleased_.insert(mark);
+  co_return 0;
+}
+
+// A recorder that stands in for a holder is a sign that the holder has not heard.
+void Directory::note_releases(const protocol::Append& records) {
+  for (const format::Tombstone& tombstone : records.tombstones()) {
+    if (tombstone.hold().empty() && !has(store_, tombstone.mark()))
+      announcer_.announce_release(MarkId(tombstone.mark()));
+  }
+}
+
+void Directory::note_stream(const protocol::Store& request) {
+  if (request.repair()) return;
+  const SessionId session(request.session().id());
+  streams_[session] = {key_of(request.session().map()), host_.loop.now()};
+  if (request.ended()) streams_.erase(session);
+}
+
+bool Directory::is_streaming(const SessionId& session) const { return streams_.contains(session); }
+
+protocol::GetLoad::Reply Directory::load() {
+  protocol::GetLoad::Reply load;
+  *load.mutable_recorder() = roster_.self().recorder();
+  for (const auto& [session, stream] : streams_) {
+    protocol::GetLoad::Stream& listed = *load.add_streams();
+    listed.set_session(key_of(session.view()));
+    listed.set_map(stream.map);
+  }
+  const auto share_bytes = static_cast<double>(store_.share_bytes());
+  load.set_share_used(share_bytes > 0 ? store_.holds.held_bytes() / share_bytes : 1);
+  load.set_closed(owner_.draining() || !store_.reclaimer.trouble().empty());
+  return load;
+}
+
+// Gateways name a few neighbours, which is how a recorder without seeds meets the rest.
+os::Task<> Directory::keep_roster() {
+  for (uint64_t saved = roster_.changes();;) {
+    const uint64_t before = roster_.changes();
+    for (const auto& neighbour : store_.neighbours.list()) roster_.expect(neighbour);
+    roster_.describe_self(self_, owner_.draining());
+    if (roster_.changes() != before) overlay_.wake();
+    if (std::exchange(saved, roster_.changes()) != roster_.changes())
+      store_.neighbours.save(roster_.all());
+    const os::Time now = host_.loop.now();
+    std::erase_if(streams_,
+                  [&](const auto& entry) { return now - entry.second.heard > kStreamIdle; });
+    co_await store_.neighbours.named().wait_for(kRosterPeriod);
+  }
+}
+
+// Silence alone never takes a recorder off the roster (rule 15). The one before it asks a gateway,
+// which knows whether it was drained, and whether any mark still depends on it.
+os::Task<> Directory::forget_departed() {
+  for (os::Duration pause = kFirstForgetPause;;) {
+    co_await os::sleep(host_.loop, pause);
+    protocol::ListForgotten question;
+    for (const auto& [distance, link] : overlay_.links()) {
+      if (!link.silent) break;
+      *question.add_recorders() = roster_.ring().at(distance).recorder();
+    }
+    pause = question.recorders().empty() ? kFirstForgetPause
+                                         : std::min(pause + pause / 2, kLongestForgetPause);
+    if (question.recorders().empty()) continue;
+    protocol::Gateways gateways(host_, owner_.gateways);
+    auto forgotten = co_await os::attempt(gateways.call(question, pause, pause));
+    if (!forgotten) continue;
+    for (const os::Address& address : forgotten->addresses()) roster_.forget(address);
+  }
+}
+
+}  // namespace tickrec::recorder

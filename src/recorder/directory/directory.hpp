@@ -1,0 +1,75 @@
+#pragma once
+
+#include "recorder/directory/announcer.hpp"
+#include "recorder/directory/placer.hpp"
+#include "recorder/directory/surveyor.hpp"
+#include "recorder/recorder.hpp"
+
+namespace tickrec::recorder {
+
+// A recorder's part in finding marks, sessions and recorders without a gateway (rule 17).
+// docs/directory.md describes the whole.
+class Directory {
+ public:
+  // What it needs to know of the rest of the recorder.
+  struct Owner {
+    const std::vector<os::Address>& gateways;
+    std::function<bool()> draining;
+  };
+
+  // `self` must outlive it.
+  Directory(os::Host& host, Store& store, const protocol::RecorderInfo& self,
+            const RecorderOptions& options, Owner owner);
+
+  os::Task<protocol::Find::Reply> answer(protocol::Find request);
+  os::Task<protocol::Survey::Reply> answer(protocol::Survey request);
+  os::Task<protocol::Place::Reply> answer(protocol::Place request);
+  os::Task<protocol::Gossip::Reply> answer(protocol::Gossip request);
+  os::Task<protocol::Announce::Reply> answer(protocol::Announce request);
+  os::Task<protocol::AskRegistrar::Reply> answer(protocol::AskRegistrar request);
+  os::Task<protocol::SurveyArc::Reply> answer(protocol::SurveyArc request);
+  os::Task<protocol::PlaceNear::Reply> answer(protocol::PlaceNear request);
+  os::Task<protocol::GetLoad::Reply> answer(protocol::GetLoad request);
+
+  // What the registrars know.
+  os::Task<protocol::Findings> find(protocol::Subject subject);
+
+  // A room has sent this. Call it for each Store.
+  void note_stream(const protocol::Store& request);
+  bool is_streaming(const SessionId& session) const;
+  // Call it before they are stored.
+  void note_releases(const protocol::Append& records);
+  // Rule 15, for one mark, where no gateway has been heard since the start: asks everybody for its
+  // tombstones and stores them. Returns how many were silent if they could hide one, and else 0.
+  os::Task<unsigned> learn_release_of(MarkId mark);
+
+ private:
+  struct Stream {
+    uint64_t map = 0;
+    os::Time heard;
+  };
+
+  os::Task<protocol::Findings> find_here(protocol::Subject subject);
+  os::Task<protocol::AskRegistrar::Reply> read_registry(protocol::AskRegistrar request);
+  protocol::GetLoad::Reply load();
+  bool has_every_holder(const protocol::Findings& findings) const;
+  os::Task<> keep_roster();
+  os::Task<> forget_departed();
+
+  os::Host& host_;
+  Store& store_;
+  const protocol::RecorderInfo& self_;
+  const unsigned copies_;
+  Owner owner_;
+  std::map<SessionId, Stream> streams_;
+  std::set<MarkId> known_unreleased_;
+  Roster roster_;
+  Registry registry_;
+  Overlay overlay_;
+  Announcer announcer_;
+  Surveyor surveyor_;
+  Placer placer_;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,173 @@
+#include "recorder/directory/overlay.hpp"
+
+#include <algorithm>
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Each of up to 50 links then has a call before its connection is closed as idle.
+constexpr os::Duration kCalmPeriod = 2s;
+// Until each new link has been called.
+constexpr os::Duration kQuickPeriod = 100ms;
+constexpr os::Duration kGossipTimeout = 1s;
+// Once there is a roster, seeds are called only in case they lead to another part of the cluster.
+constexpr unsigned kRoundsForSeed = 16;
+
+}  // namespace
+
+Overlay::Overlay(os::Host& host, Roster& roster, std::vector<os::Address> seeds, size_t small_fleet)
+    : host_(host),
+      roster_(roster),
+      unmet_seeds_(std::move(seeds)),
+      small_fleet_(small_fleet),
+      boot_(host.random()),
+      woken_(host.loop),
+      tasks_(host.loop) {
+  tasks_.spawn(keep_in_touch());
+}
+
+const std::map<Key, Overlay::Link>& Overlay::links() {
+  if (std::exchange(linked_at_change_, roster_.changes()) == roster_.changes()) return links_;
+  std::map<Key, Link> before = std::exchange(links_, {});
+  std::set<Key> distances = roster_.landmarks();
+  const size_t followers = is_small() ? small_fleet_ : Roster::kFan - 1;
+  for (auto next = std::next(roster_.ring().begin());
+       next != roster_.ring().end() &&
+       std::cmp_less_equal(std::distance(roster_.ring().begin(), next), followers);
+       ++next)
+    distances.insert(next->first);
+  for (const Key distance : distances) {
+    links_.insert(before.extract(distance));
+    links_[distance].address = roster_.ring().at(distance).recorder().address();
+  }
+  return links_;
+}
+
+Overlay::Link* Overlay::find(const os::Address& address) {
+  links();
+  const auto link = links_.find(roster_.distance_to(address));
+  return link == links_.end() ? nullptr : &link->second;
+}
+
+bool Overlay::is_silent(const os::Address& address) {
+  const Link* link = find(address);
+  return link != nullptr && link->silent;
+}
+
+void Overlay::doubt(const os::Address& address) {
+  Link* link = find(address);
+  if (link != nullptr && !link->silent) call(*link);
+}
+
+double Overlay::average_load() {
+  double streams = 0;
+  unsigned heard = 0;
+  for (const auto& [distance, link] : links()) {
+    if (link.silent || !link.streams) continue;
+    streams += *link.streams;
+    ++heard;
+  }
+  return streams / std::max(heard, 1U);
+}
+
+std::optional<os::Address> Overlay::next_hop(Key key, const std::set<os::Address>& avoid) {
+  for (auto link = links().upper_bound(key - roster_.own_key()); link != links_.begin();) {
+    --link;
+    if (!link->second.silent && !avoid.contains(link->second.address)) return link->second.address;
+  }
+  return std::nullopt;
+}
+
+protocol::Gossip::Reply Overlay::answer(const protocol::Gossip& gossip) {
+  const uint64_t changes = roster_.changes();
+  roster_.merge(gossip.self());
+  if (roster_.changes() != changes) wake();
+  Link* link = find(gossip.self().recorder().address());
+  if (link != nullptr && link->silent) call(*link);
+  protocol::Gossip::Reply reply;
+  reply.set_roster_stamp(boot_ + roster_.changes());
+  if (reply.roster_stamp() != gossip.roster_stamp())
+    *reply.mutable_members() = gossip.whole() ? roster_.all() : roster_.for_afar();
+  return reply;
+}
+
+os::Task<> Overlay::keep_in_touch() {
+  Key cursor = host_.random();
+  Key silent_cursor = 0;
+  os::Time next_round = host_.loop.now();
+  for (unsigned round = 0;;) {
+    if (host_.loop.now() >= next_round) {
+      next_round = host_.loop.now() + (links().empty() ? kCalmPeriod / 8 : kCalmPeriod);
+      call_next(cursor, false);
+      call_next(silent_cursor, true);
+      std::erase_if(unmet_seeds_, [&](const os::Address& seed) {
+        return roster_.ring().contains(roster_.distance_to(seed));
+      });
+      if (!unmet_seeds_.empty() && (round++ % kRoundsForSeed == 0 || links().empty()))
+        tasks_.spawn(gossip(unmet_seeds_[host_.random.below(unmet_seeds_.size())]));
+    }
+    if (meet_someone()) {
+      co_await os::sleep(host_.loop, is_small() ? 0s : kQuickPeriod);
+    } else {
+      co_await woken_.wait_until(next_round);
+    }
+  }
+}
+
+// The nearest follower comes first, since it leads to any that are nearer still. The one behind is
+// called too, or it would not learn of this one for a while.
+bool Overlay::meet_someone() {
+  links();
+  const auto is_new = [](const auto& entry) {
+    return !entry.second.streams && !entry.second.silent && !entry.second.calling;
+  };
+  const auto link = std::ranges::find_if(links_, is_new);
+  const os::Address& leader = roster_.ring().rbegin()->second.recorder().address();
+  if (placed_ && !is_small() && std::exchange(greeted_leader_, leader) != leader) {
+    tasks_.spawn(gossip(leader));
+    return true;
+  }
+  if (link != links_.end()) call(link->second);
+  return link != links_.end();
+}
+
+void Overlay::call(Link& link) {
+  if (!std::exchange(link.calling, true)) tasks_.spawn(gossip(link.address));
+}
+
+void Overlay::call_next(Key& cursor, bool silent) {
+  for (size_t left = links().size(); left > 0; --left) {
+    auto next = links_.upper_bound(cursor);
+    if (next == links_.end()) next = links_.begin();
+    cursor = next->first;
+    if (next->second.silent == silent && !next->second.calling) return call(next->second);
+  }
+}
+
+os::Task<> Overlay::gossip(os::Address to) {
+  protocol::Gossip request;
+  *request.mutable_self() = roster_.self();
+  request.set_whole(!placed_ || roster_.distance_to(to) <= roster_.known_distance());
+  if (const Link* link = find(to)) request.set_roster_stamp(link->roster_stamp);
+  auto reply = co_await os::attempt(protocol::call(host_, to, request, kGossipTimeout));
+  if (reply) {
+    std::erase(unmet_seeds_, to);
+    const uint64_t changes = roster_.changes();
+    roster_.merge(reply->members());
+    if (roster_.changes() != changes) wake();
+  }
+  if (Link* link = find(to)) {
+    link->calling = false;
+    link->silent = !reply;
+    if (reply) link->streams = reply->streams();
+    if (reply) link->roster_stamp = reply->roster_stamp();
+  }
+  // The first follower that answers has named those behind it, and none of them is nearer.
+  const auto first =
+      std::ranges::find_if(links_, [](const auto& entry) { return !entry.second.silent; });
+  if (first != links_.end() && first->second.streams && !std::exchange(placed_, true)) wake();
+}
+
+}  // namespace tickrec::recorder

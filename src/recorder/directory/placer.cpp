@@ -1,0 +1,180 @@
+#include "recorder/directory/placer.hpp"
+
+#include <algorithm>
+#include <bit>
+
+#include "protocol/recorder_choice.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Place;
+using protocol::PlaceNear;
+
+// This recorder and its links to those that follow it.
+constexpr size_t kNearbyMachines = Roster::kFan;
+// Beyond the places that it takes to reach the whole ring, in case those were unlucky.
+constexpr unsigned kExtraPlaces = 3;
+constexpr std::chrono::milliseconds kTimeForPlace = 1s;
+constexpr os::Duration kTimeForAll = 3s;
+// A load this fresh is used again, so a storm of rooms adds few calls.
+constexpr os::Duration kLoadLife = 20ms;
+constexpr os::Duration kLoadTimeout = 1s;
+constexpr os::Duration kLoadPatience = 200ms;
+// By then a room that was sent to a recorder shows in its load, or has gone elsewhere.
+constexpr os::Duration kArrivalTime = 5s;
+// A recorder is busy with this many streams, or a quarter more than is usual. The floor keeps a map
+// together while the rest of the fleet is idle, or has only just been filled.
+constexpr double kBusyStreams = 16;
+constexpr double kBusyFactor = 1.25;
+// The first recorders of a new cluster may all be in one zone. A room that is told of one zone has
+// its marks acknowledged there.
+constexpr os::Duration kWaitForZones = 6s;
+
+}  // namespace
+
+void Placer::require_roster() const {
+  const bool awaits_zone =
+      roster_.zones().size() == 1 && host_.loop.now() < started_ + kWaitForZones;
+  if (roster_.size() < copies_ || awaits_zone)
+    fail(Cause::kUnavailable, "this recorder does not know the others yet");
+}
+
+os::Task<Place::Reply> Placer::place(Place request) {
+  require_roster();
+  const os::Time deadline = host_.loop.now() + kTimeForAll;
+  const unsigned places =
+      overlay_.is_small()
+          ? 2
+          : std::bit_width(roster_.estimated_size() / kNearbyMachines) + kExtraPlaces;
+  PlaceNear::Reply best;
+  for (unsigned tried = 0; tried < places && !best.good() && host_.loop.now() < deadline; ++tried) {
+    const uint64_t number = (uint64_t{1} << tried) + host_.random.below(uint64_t{1} << tried);
+    PlaceNear near;
+    near.mutable_route()->set_key(key_of(fmt::format("{} {}", number, request.map())));
+    near.mutable_route()->set_time_ms(kTimeForPlace.count());
+    *near.mutable_place() = request;
+    near.set_however_busy(overlay_.is_small() || tried + 1 == places);
+    PlaceNear::Reply reply = co_await place_near(std::move(near));
+    const auto worth = [](const PlaceNear::Reply& of) {
+      return std::tuple(of.good(), of.with_room(), of.recorders_size(), of.all_heard());
+    };
+    if (worth(reply) > worth(best)) best = std::move(reply);
+  }
+  // A recorder that is cut off leaves the answer to another.
+  const size_t needed = request.avoid().empty() ? copies_ : 1;
+  if (std::cmp_less(best.recorders_size(), needed) && !best.all_heard())
+    fail(Cause::kUnavailable, "this recorder hears too few of the others");
+
+  Place::Reply reply;
+  *reply.mutable_recorders() = std::move(*best.mutable_recorders());
+  for (const std::string& zone : roster_.zones()) reply.add_zones(zone);
+  co_return reply;
+}
+
+os::Task<PlaceNear::Reply> Placer::place_near(PlaceNear request) {
+  return overlay_.route<PlaceNear>(std::move(request), std::bind_front(&Placer::place_here, this));
+}
+
+// From this recorder on, until they span enough machines, and then the first of each other zone.
+std::vector<os::Address> Placer::nearby(const Place& request) const {
+  std::vector<os::Address> addresses;
+  std::set<std::string_view> machines;
+  std::set<std::string_view> zones;
+  for (const auto& [distance, member] : roster_.ring()) {
+    const protocol::RecorderInfo& recorder = member.recorder();
+    const bool wanted = overlay_.is_small() || machines.size() < kNearbyMachines ||
+                        (zones.size() < copies_ && !zones.contains(recorder.zone()));
+    if (!wanted || std::ranges::count(request.avoid(), recorder.id()) > 0) continue;
+    addresses.push_back(recorder.address());
+    machines.insert(recorder.machine());
+    zones.insert(recorder.zone());
+  }
+  return addresses;
+}
+
+os::Task<> Placer::learn_loads(std::vector<os::Address> addresses) {
+  const os::Time now = host_.loop.now();
+  std::erase_if(nearby_,
+                [&](const auto& entry) { return entry.second.asked < now - 2 * kArrivalTime; });
+  for (const os::Address& address : addresses) {
+    Nearby& other = nearby_[address];
+    if (other.asking || other.asked > now - kLoadLife) continue;
+    other.asking = true;
+    other.asked = now;
+    tasks_.spawn(ask(address));
+  }
+  const auto is_awaited = [&](const os::Address& address) {
+    return nearby_[address].asking && !overlay_.is_silent(address);
+  };
+  while (std::ranges::any_of(addresses, is_awaited) && host_.loop.now() < now + kLoadPatience)
+    co_await heard_.wait_until(now + kLoadPatience);
+}
+
+os::Task<> Placer::ask(os::Address address) {
+  std::optional<Load> load;
+  if (key_of(address) == roster_.own_key()) {
+    load = own_load_();
+  } else {
+    const protocol::GetLoad question;
+    auto reply = co_await os::attempt(protocol::call(host_, address, question, kLoadTimeout));
+    if (reply) load = std::move(*reply);
+    if (!reply) overlay_.doubt(address);
+  }
+  nearby_[address].load = std::move(load);
+  nearby_[address].asking = false;
+  heard_.notify();
+}
+
+os::Task<PlaceNear::Reply> Placer::place_here(PlaceNear request) {
+  const Place& room = request.place();
+  const std::vector<os::Address> addresses = nearby(room);
+  co_await learn_loads(addresses);
+
+  const os::Time now = host_.loop.now();
+  const uint64_t map = key_of(room.map());
+  PlaceNear::Reply reply;
+  reply.set_all_heard(true);
+  std::vector<protocol::RecorderOffer> offers;
+  for (const os::Address& address : addresses) {
+    Nearby& other = nearby_[address];
+    if (!other.load) reply.set_all_heard(false);
+    if (!other.load || other.load->closed()) continue;
+    protocol::RecorderOffer& offer = offers.emplace_back(protocol::RecorderOffer{
+        .recorder = &other.load->recorder(), .share_used = other.load->share_used()});
+    std::erase_if(other.sent,
+                  [&](const auto& sent) { return sent.second.second < now - kArrivalTime; });
+    for (const protocol::GetLoad::Stream& stream : other.load->streams()) {
+      other.sent.erase(stream.session());
+      offer.add_stream(stream.map() == map);
+    }
+    for (const auto& [session, sent] : other.sent) offer.add_stream(sent.first == map);
+  }
+
+  const double busy = std::max(kBusyStreams, kBusyFactor * overlay_.average_load());
+  if (!request.however_busy()) {
+    for (protocol::RecorderOffer& offer : offers) offer.busy = offer.streams >= busy;
+  }
+  const std::vector<protocol::RecorderOffer> chosen =
+      protocol::choose_recorders(std::move(offers), room, copies_, host_.random);
+  std::set<std::string> zones;
+  unsigned fit = 0;
+  for (const protocol::RecorderOffer& offer : chosen) {
+    const bool streams_there = std::cmp_less(reply.recorders_size(), copies_);
+    *reply.add_recorders() = *offer.recorder;
+    reply.set_with_room(reply.with_room() + (offer.is_full() ? 0 : 1));
+    if (!streams_there || offer.is_full() || offer.busy) continue;
+    ++fit;
+    zones.insert(offer.recorder->zone());
+  }
+  reply.set_good(fit == copies_ &&
+                 zones.size() >= std::min<size_t>(copies_, roster_.zones().size()));
+  // Nobody would do better, and to ask again would count the room twice.
+  if (overlay_.is_small() && chosen.size() >= copies_) reply.set_good(true);
+  for (size_t i = 0; reply.good() && !room.spares() && i < copies_; ++i)
+    nearby_[chosen[i].recorder->address()].sent[key_of(room.session())] = {map, now};
+  co_return reply;
+}
+
+}  // namespace tickrec::recorder

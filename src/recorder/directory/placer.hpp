@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "recorder/directory/overlay.hpp"
+
+namespace tickrec::recorder {
+
+// Chooses the recorders for a session.
+//
+// Rooms on one map share most of their chunks, and a recorder stores equal chunks once. So each map
+// has its own list of places on the ring. The recorder at such a place asks the next few for their
+// load, and chooses among them. If they are busy or full, the room is taken twice as far down the
+// list. journal/placement.md compares the alternatives.
+class Placer {
+ public:
+  using Load = protocol::GetLoad::Reply;
+
+  Placer(os::Host& host, const Roster& roster, Overlay& overlay, std::function<Load()> own_load,
+         unsigned copies)
+      : host_(host),
+        roster_(roster),
+        overlay_(overlay),
+        own_load_(std::move(own_load)),
+        copies_(copies),
+        started_(host.loop.now()),
+        heard_(host.loop),
+        tasks_(host.loop) {}
+
+  // Throws kUnavailable if this recorder knows or hears too few others.
+  os::Task<protocol::Place::Reply> place(protocol::Place request);
+  os::Task<protocol::PlaceNear::Reply> place_near(protocol::PlaceNear request);
+
+ private:
+  // What is known of a nearby recorder.
+  struct Nearby {
+    std::optional<Load> load;
+    os::Time asked = os::Time::min();
+    bool asking = false;
+    // Rooms that were sent there, and that its load may not show yet: the map and the time.
+    std::map<uint64_t, std::pair<uint64_t, os::Time>> sent;
+  };
+
+  void require_roster() const;
+  std::vector<os::Address> nearby(const protocol::Place& request) const;
+  os::Task<> learn_loads(std::vector<os::Address> addresses);
+  os::Task<> ask(os::Address address);
+  os::Task<protocol::PlaceNear::Reply> place_here(protocol::PlaceNear request);
+
+  os::Host& host_;
+  const Roster& roster_;
+  Overlay& overlay_;
+  std::function<Load()> own_load_;
+  const unsigned copies_;
+  const os::Time started_;
+  std::map<os::Address, Nearby> nearby_;
+  os::Signal heard_;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,232 @@
+// Rule 17: recorders find marks and place rooms among themselves, and none works harder for the
+// fleet being large.
+#include "protocol/directory.hpp"
+
+#include <gmock/gmock.h>
+
+#include "base/log.hpp"
+#include "gateway/fake_inventories.hpp"
+#include "protocol/hold_maker.hpp"
+#include "simulation/studio.hpp"
+
+namespace tickrec::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::LocateMark;
+using testing::HasSubstr;
+
+class WithoutGateways : public testing::Test {
+ protected:
+  struct Saved {
+    MarkId id;
+    std::vector<os::Address> holders;
+  };
+
+  void start(Shape shape) {
+    log::set_level(log::Level::kOff);
+    shape.doubled_machines = 0;
+    shape.gateways = 1;
+    shape.budget_bytes = 10'000'000;
+    studio.emplace(universe, shape);
+    for (const auto& [address, options] : studio->recorder_options) addresses.push_back(address);
+    std::ranges::shuffle(addresses, random());
+    settings.recorders.assign(addresses.end() - 4, addresses.end());
+    universe.run_for(20s);
+    universe.wires.on_reply = [this](const sim::Wires::Request& call, const Bytes&) {
+      peers[call.from].insert(call.to);
+      ++calls[std::string(protocol::detail::open_request(call.payload).name)];
+    };
+  }
+
+  os::Random& random() { return desk.host().random; }
+  Node& gateway() { return studio->gateways.front(); }
+  const std::string& machine_of(const os::Address& recorder) {
+    return studio->recorder_at(recorder).machine;
+  }
+  template <typename Request>
+  typename Request::Reply ask(const os::Address& to, const Request& request) {
+    return desk.run(protocol::call(desk.host(), to, request, 10s));
+  }
+
+  // On the recorders from `first` on.
+  Saved save(size_t first, const MarkId* id = nullptr) {
+    protocol::Keep keep;
+    format::Hold& hold = *keep.mutable_hold() =
+        gateway::testing::fake_hold(random(), gateway::testing::fake_session(random()));
+    if (id != nullptr) hold.mutable_mark()->set_id(id->bytes());
+    keep.add_objects(random().bytes(100));
+    *hold.add_pieces() =
+        format::pack(format::Piece::LOG, {}, {format::Object(keep.objects(0))}).piece;
+    Saved saved{MarkId(hold.mark().id())};
+    for (size_t copy = 0; copy < 3; ++copy) {
+      saved.holders.push_back(addresses[(first + copy) % addresses.size()]);
+      EXPECT_EQ(ask(saved.holders.back(), keep).answer(), protocol::Keep::Reply::HELD);
+    }
+    return saved;
+  }
+
+  void release(const MarkId& mark) {
+    protocol::ReleaseMarks request;
+    request.add_marks(mark.hex());
+    ask(studio->gateway_addresses[0], request);
+  }
+
+  // As a new process would.
+  os::Outcome<LocateMark::Reply> locate(const std::string& hex) {
+    protocol::Gateways none(desk.host(), {});
+    protocol::Directory directory(desk.host(), none, settings);
+    LocateMark request;
+    request.set_mark(hex);
+    const os::Time start = universe.now();
+    auto located = desk.run(os::attempt(directory.locate(request)));
+    slowest = std::max(slowest, universe.now() - start);
+    return located;
+  }
+  std::string refusal(const std::string& hex) {
+    const auto located = locate(hex);
+    return located ? "it was opened" : located.error().what();
+  }
+
+  size_t most_peers() {
+    size_t most = 0;
+    for (const auto& [machine, called] : peers) {
+      if (machine.starts_with("disk")) most = std::max(most, called.size());
+    }
+    return most;
+  }
+  uint64_t surveys() { return calls["tickrec.protocol.Survey"]; }
+
+  sim::Universe universe;
+  std::optional<Studio> studio;
+  std::vector<os::Address> addresses;  // The last few are the seeds.
+  protocol::Settings settings;
+  sim::Process desk{universe, "desk", protocol::Role::kOperator};
+  std::map<std::string, std::set<os::Address>> peers;
+  std::map<std::string, uint64_t> calls;
+  os::Duration slowest{};
+};
+
+TEST_F(WithoutGateways, AThousandRecordersFindEachNewMarkInAFewHopsOverAFewConnections) {
+  start({.recorder_machines = 1000});
+  gateway().process.reset();
+  constexpr size_t kMarks = 1000;
+  for (size_t i = 0; i < kMarks; ++i) {
+    const std::string id = save(3 * i).id.hex();
+    ASSERT_TRUE(locate(i % 2 == 0 ? id : id.substr(0, 8)));
+  }
+  EXPECT_EQ(surveys(), 0U);
+  EXPECT_LE(calls["tickrec.protocol.AskRegistrar"], 3 * 4 * kMarks);
+  EXPECT_LE(most_peers(), 40U);
+
+  calls.clear();
+  EXPECT_THAT(refusal(MarkId().hex()), HasSubstr("there is no mark"));
+  EXPECT_EQ(calls["tickrec.protocol.SurveyArc"], 999U);
+  EXPECT_LE(most_peers(), 40U);
+}
+
+TEST_F(WithoutGateways, WithATenthCutOffEveryMarkInReachIsFoundAndNoneIsSaidNotToExist) {
+  start({.recorder_machines = 300});
+  gateway().process.reset();
+  std::vector<Saved> marks;
+  for (size_t first = 0; first < 60; ++first) marks.push_back(save(first));
+  universe.run_for(30s);
+  for (size_t i = 0; i < 30; ++i) universe.wires.isolate(machine_of(addresses[i]));
+  for (size_t first = 60; first-- > 0;) {
+    auto located = locate(marks[first].id.hex());
+    if (first + 2 >= 30) {
+      EXPECT_TRUE(located) << first << ": " << located.error().what();
+    } else {
+      EXPECT_EQ(located.error().cause(), Cause::kUnavailable);
+    }
+  }
+  EXPECT_THAT(refusal(MarkId().hex()), HasSubstr("30 of the recorders cannot be heard"));
+}
+
+TEST_F(WithoutGateways, APrefixMustHaveOneMatch) {
+  start({.recorder_machines = 100});
+  gateway().process.reset();
+  const MarkId one = MarkId::parse("abcdef01000000000000");
+  const MarkId other = MarkId::parse("abcdef02000000000000");
+  const MarkId far = MarkId::parse("a0000000000000000000");
+  for (const MarkId* id : {&one, &other, &far}) save(random().below(90), id);
+  EXPECT_THAT(refusal("abcdef"), HasSubstr("give more digits"));
+  EXPECT_THAT(refusal("a"), HasSubstr("give more digits"));
+  EXPECT_EQ(locate("abcdef02")->holds(0).mark().id(), other.view());
+  EXPECT_EQ(locate("A0")->holds(0).mark().id(), far.view());
+  EXPECT_THAT(refusal("xyz"), HasSubstr("is not an id"));
+}
+
+class InAnyFleet : public WithoutGateways, public testing::WithParamInterface<unsigned> {
+ protected:
+  InAnyFleet() { start({.recorder_machines = GetParam()}); }
+};
+INSTANTIATE_TEST_SUITE_P(Of, InAnyFleet, testing::Values(10, 100));
+
+TEST_P(InAnyFleet, AMarkIsFoundAfterRepairHasMovedEveryCopy) {
+  const Saved mark = save(0);
+  for (const os::Address& holder : mark.holders) {
+    studio->node_at(holder).process.reset();
+    universe.run_for(40s);
+  }
+  gateway().process.reset();
+  EXPECT_EQ(locate(mark.id.hex())->holders_size(), 3);
+  EXPECT_EQ(surveys(), 0U);
+}
+
+TEST_P(InAnyFleet, AMarkIsFoundAfterAllHaveRestartedAndThreeStayDown) {
+  const Saved mark = save(1);
+  gateway().process.reset();
+  for (Node& node : studio->recorders) node.process.reset();
+  for (size_t i = 3; i < addresses.size(); ++i) studio->start(studio->node_at(addresses[i]));
+  universe.run_for(1s);
+  EXPECT_EQ(locate(mark.id.hex())->silent_recorders(), 3U);
+}
+
+TEST_P(InAnyFleet, AReleaseIsToldHoweverManyHoldersMissedIt) {
+  for (const bool restarted : {false, true}) {
+    for (size_t missed = 0; missed <= 3; ++missed) {
+      const Saved mark = save(0);
+      universe.run_for(5s);
+      for (size_t i = 0; i < missed; ++i) universe.wires.isolate(machine_of(mark.holders[i]));
+      release(mark.id);
+      universe.run_for(3s);
+      gateway().process.reset();
+      universe.wires.heal();
+      for (size_t i = 0; restarted && i < missed; ++i)
+        studio->start(studio->node_at(mark.holders[i]));
+      universe.run_for(100ms);
+      EXPECT_THAT(refusal(mark.id.hex()), HasSubstr("released by desk")) << missed << restarted;
+      studio->start(gateway());
+      universe.run_for(20s);
+    }
+  }
+}
+
+TEST_P(InAnyFleet, ADrainedRecorderIsForgottenAndASilentOneIsNot) {
+  studio->node_at(addresses[0]).process.reset();
+  universe.run_for(5min);
+  EXPECT_THAT(refusal("0123"), HasSubstr("1 of the recorders cannot be heard"));
+  protocol::Drain drain;
+  drain.set_recorder(addresses[0]);
+  drain.set_change(protocol::Drain::LOST);
+  ask(studio->gateway_addresses[0], drain);
+  universe.run_for(5min);
+  EXPECT_THAT(refusal("0123"), HasSubstr("there is no mark"));
+}
+
+TEST_P(InAnyFleet, RoomsOfOneMapMeetEvenIfTheyNeverRunTogether) {
+  gateway().process.reset();
+  std::set<os::Address> used;
+  for (size_t room = 0; room < 10; ++room) {
+    format::SessionInfo session = gateway::testing::fake_session(random());
+    session.set_map("dunes");
+    const auto placed = ask(addresses[room], protocol::place_request(session, {}));
+    for (int i = 0; i < 3; ++i) used.insert(placed.recorders(i).address());
+    universe.run_for(20s);
+  }
+  EXPECT_EQ(used.size(), 3U);
+}
+
+}  // namespace
+}  // namespace tickrec::simulation
