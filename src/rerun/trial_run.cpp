@@ -91,11 +91,7 @@ class TrialRun {
     report_.checkpoint_step = original_.replay->checkpoint_step();
     took_short_cut_ = mimics || original_.replay->is_paged();
     if (!trial_.patched) return;
-    if (is_handed_over()) {
-      set_up_.emplace(recording_, *original_.replay, trial_);
-    } else {
-      original_library_ = original_.replay->library();
-    }
+    if (!is_handed_over()) original_library_ = original_.replay->library();
     patched_.replay.emplace(*original_.replay, *trial_.patched).go_on();
     // Read the schemas now, while the game is catching up.
     original_.replay->program();
@@ -115,6 +111,7 @@ class TrialRun {
       }
       outcome.doubts.push_back(printable(error.what()));
     }
+    if (is_handed_over()) set_up_.emplace(recording_, *original_.replay, trial_);
     if (!outcome.doubts.empty()) {
       report_.doubt = {fmt::format("the patch cannot take over the world of step {}: {}.",
                                    trial_.steps.first, outcome.doubts.front())};
@@ -124,7 +121,6 @@ class TrialRun {
     needs_control_ = outcome.needs_control;
     const auto& pages = patched_.replay->answer().pointing_pages();
     pointing_pages_.assign(pages.begin(), pages.end());
-    if (set_up_) set_up_->note_hand_over(*original_.replay);
     comparison_.emplace(*original_.replay, *patched_.replay, trial_.ignored_paths);
   }
 

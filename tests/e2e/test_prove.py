@@ -251,3 +251,9 @@ def test_junit_is_well_formed_whatever_a_message_or_a_name_holds(desk, room):
                  code=CHECK_FAILED)
     failure, = ElementTree.parse(desk.folder / "out.xml").iter("failure")
     assert r"\uffff\ufffe" in failure.get("message") and '<&"é' in failure.text
+
+
+def test_a_fix_is_proved_however_close_to_the_failure_it_starts(desk, room):
+    proof = desk.json("prove", room.file, "--build", build("fixed"), "--from", 111, "--check",
+                      desk.write("check.lua", SHIELD_CHECK))
+    assert (proof["verdict"], proof["first_step"]) == ("proved", 111)

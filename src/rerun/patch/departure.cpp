@@ -1,7 +1,6 @@
 #include "rerun/patch/departure.hpp"
 
 #include "base/text.hpp"
-#include "rerun/patch/side_by_side.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -38,16 +37,23 @@ std::optional<Departure> first_departure(Replay& original, const Bytes& other,
     if (error.cause() != Cause::kRefused) throw;
     return Departure{fmt::format("cannot start ({})", printable(error.what()))};
   }
-  for (SideBySide both(original, second, ignored_paths);;) {
+  SideBySide both(original, second, ignored_paths);
+  if (auto departure = departure_in(both.compare(), original.step())) return departure;
+  return next_departure(original, second, both);
+}
+
+std::optional<Departure> next_departure(Replay& original, Replay& other, SideBySide& both) {
+  while (!original.at_end()) {
+    const std::optional<Stop> theirs = advance(other);
+    if (!original.advance_like(theirs ? nullptr : &other)) {
+      const std::optional<Stop> ours = advance(original);
+      if (ours && theirs) break;
+      if (ours) return Departure{fmt::format("finishes step {}", ours->step)};
+      if (theirs) return Departure{theirs->how};
+    }
     if (auto departure = departure_in(both.compare(), original.step())) return departure;
-    if (original.at_end()) return std::nullopt;
-    const std::optional<Stop> theirs = advance(second);
-    if (original.advance_like(theirs ? nullptr : &second)) continue;
-    const std::optional<Stop> ours = advance(original);
-    if (ours && theirs) return std::nullopt;
-    if (ours) return Departure{fmt::format("finishes step {}", ours->step)};
-    if (theirs) return Departure{theirs->how};
   }
+  return std::nullopt;
 }
 
 }  // namespace tickrec::rerun

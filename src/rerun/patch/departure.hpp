@@ -1,7 +1,7 @@
 #pragma once
 
 #include "game/types/comparison.hpp"
-#include "rerun/replay.hpp"
+#include "rerun/patch/side_by_side.hpp"
 
 namespace tickrec::rerun {
 
@@ -15,5 +15,7 @@ struct Departure {
 // and plays both to their last. Nothing if they agree to the end, or both stop in one step.
 std::optional<Departure> first_departure(Replay& original, const Bytes& other,
                                          const std::vector<std::string>& ignored_paths);
+// The same, for builds that `both` has found to agree so far.
+std::optional<Departure> next_departure(Replay& original, Replay& other, SideBySide& both);
 
 }  // namespace tickrec::rerun

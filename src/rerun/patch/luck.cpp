@@ -68,12 +68,11 @@ Build copy_of(const Replay& replay) {
 
 class Plays {
  public:
-  Plays(Recording& recording, const Trial& trial, const Report& report, Step failure,
-        bool count_escapes)
+  Plays(Recording& recording, const Trial& trial, const Report& report, Step failure, Search search)
       : session_(recording.session()),
         trial_(trial),
         is_a_crash_(report.original.stop.has_value()),
-        count_escapes_(count_escapes) {
+        count_escapes_(search == Search::kForEscapesToo) {
     const uint64_t second = session_.steps_per_second();
     const Step first = std::max(report.steps.first, failure - kLeadSeconds * second);
     const Step last = std::min(report.steps.last, failure + kLeadSeconds * second);
@@ -88,7 +87,7 @@ class Plays {
     window_ = {records_of(original.tape(), {first, last}), last - first + kTailSeconds * second};
 
     const StepRange start{Step(0), std::min(report.steps.last, Step(kNewRoomSeconds * second))};
-    if (can_replay_from_step_0(recording, start.last))
+    if (count_escapes_ && can_replay_from_step_0(recording, start.last))
       new_room_ = {records_of(Tape(recording, recording.plan(start)), start), start.last.number()};
     const uint64_t fitting = std::max<uint64_t>(kMemoryForPlays / patched_.world->view().size(), 1);
     lanes_.resize(std::min<uint64_t>({trial.jobs, kPlaysInRound, fitting}));
@@ -196,8 +195,8 @@ bool OtherPlays::exclude_luck() const {
 }
 
 OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Report& report,
-                              Step failure, bool count_escapes) {
-  Plays plays(recording, trial, report, failure, count_escapes);
+                              Step failure, Search search) {
+  Plays plays(recording, trial, report, failure, search);
   OtherPlays found;
   std::set<Step> steps;
   while (found.count < kFewestPlays || is_worth_going_on(found)) {

@@ -18,9 +18,14 @@ struct OtherPlays {
   bool exclude_luck() const;
 };
 
-// `report` is of a patch that passes where the original first fails, in `failure`. The original
-// plays only if `count_escapes`. The result does not depend on the machine or on `trial.jobs`.
+enum class Search : uint8_t {
+  kForFailures,    // Of the patch. Only it plays, and only in the recorded room.
+  kForEscapesToo,  // For a patch that nothing else speaks for.
+};
+
+// `report` is of a patch that passes where the original first fails, in `failure`. The result does
+// not depend on the machine or on `trial.jobs`.
 OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Report& report,
-                              Step failure, bool count_escapes);
+                              Step failure, Search search);
 
 }  // namespace tickrec::rerun

@@ -9,7 +9,8 @@ namespace {
 using Outcome = CheckResult::Outcome;
 using enum Verdict;
 
-// A patch that changes every step would first change the failing one, if that came at once.
+// A patch that changes every step would first change the failing one, if that came at once. So it
+// is tried on this many before, as far as they are kept.
 constexpr uint64_t kStepsOfAgreement = 10;
 constexpr const char* kFailsAgain = "the check still fails on the patch.";
 
@@ -108,6 +109,18 @@ Proof judge_other_plays(const Report& report, const OtherPlays& plays, bool is_d
       "step that the patch first changes."};
 }
 
+bool first_changes_the_failure(Recording& recording, Trial trial, const Report& report,
+                               Step failure, Laps& laps) {
+  if (report.first_departure() != failure) return false;
+  if (failure - report.steps.first > kStepsOfAgreement) return true;
+  trial.steps = recording.runnable_end_of({failure - (kStepsOfAgreement + 1), failure});
+  trial.first_step_is_chosen = true;
+  trial.check.reset();
+  if (trial.steps.count() <= 2) return false;  // It would agree in no step that it played.
+  const Report earlier = run_whole_patch(recording, trial, laps);
+  return !earlier.doubt && earlier.first_departure() == failure;
+}
+
 Attempt attempt(Recording& recording, const Trial& trial, Laps& laps) {
   Report report = run_whole_patch(recording, trial, laps);
   report.proof = judge_recorded_inputs(recording, report);
@@ -117,9 +130,9 @@ Attempt attempt(Recording& recording, const Trial& trial, Laps& laps) {
   }
 
   const Step failure = first_failure(report.original).value();
-  const bool is_direct =
-      report.first_departure() == failure && failure - report.steps.first >= kStepsOfAgreement;
-  const OtherPlays plays = play_in_other_ways(recording, trial, report, failure, !is_direct);
+  const bool is_direct = first_changes_the_failure(recording, trial, report, failure, laps);
+  const OtherPlays plays = play_in_other_ways(
+      recording, trial, report, failure, is_direct ? Search::kForFailures : Search::kForEscapesToo);
   laps.end("other_plays");
   report.proof = judge_other_plays(report, plays, is_direct);
   return {std::move(report), plays.patch_failure.has_value()};

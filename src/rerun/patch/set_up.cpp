@@ -5,8 +5,6 @@
 #include "game/types/heap_blocks.hpp"
 #include "game/types/relocation.hpp"
 #include "rerun/patch/assets.hpp"
-#include "rerun/patch/departure.hpp"
-#include "rerun/patch/side_by_side.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -14,13 +12,13 @@ namespace {
 using ingame::kPageBytes;
 using ingame::kWorldAddress;
 
-// The first steps that are tried, times the bytes in use. A larger world takes longer to step: this
-// is 50 steps of one of 40 MB, and most of a session for a small game.
-constexpr uint64_t kFirstStepsBudget = 2'000'000'000;
-constexpr uint64_t kFewestFirstSteps = 10;
-// Only these are set-up for certain. No more are tried if the user chose where the patch starts, or
-// if they must be played with no actions, for want of a log.
+// A room's first second is always tried, as set-up. It costs the reference room 60 ms.
 constexpr uint64_t kSetUpSteps = 30;
+// If the window shows no difference, more is tried where that is cheap: this many steps, divided by
+// the bytes in use, since a larger world takes longer to step. That is most of a small game's
+// session, and is not worth opening two more rooms for if it is under the second figure.
+constexpr uint64_t kEarlierStepsBudget = 2'000'000'000;
+constexpr uint64_t kFewestEarlierSteps = 4 * kSetUpSteps;
 
 Doubt doubt_of(std::string_view change) { return {fmt::format("the patch changes {}.", change)}; }
 
@@ -63,12 +61,6 @@ uint64_t bytes_in_use(const types::WorldView& world) {
   return bytes;
 }
 
-Tape idle_tape(Step last) {
-  std::deque<StepRecord> records;
-  for (Step step; step <= last; ++step) records.push_back({step});
-  return Tape(std::move(records));
-}
-
 }  // namespace
 
 Doubt cannot_open_a_room(const Error& error) {
@@ -88,26 +80,52 @@ SetUpTest::SetUpTest(Recording& recording, const Replay& original, const Trial& 
     : recording_(recording),
       session_(recording.session()),
       trial_(trial),
-      creation_(std::async(std::launch::async, &SetUpTest::create_both, this, original.library())) {
+      handed_over_(original.snapshot(original.step())) {
+  const Step last = std::min(handed_over_.step, Step(kSetUpSteps));
+  new_rooms_ =
+      std::async(std::launch::async, &SetUpTest::open_new_rooms, this, first_steps(last), last);
 }
 
-SetUpTest::Creation SetUpTest::create_both(Bytes library) const {
+// Read already, so that it needs no recording. With no log, nobody joins.
+Tape SetUpTest::first_steps(Step last) const {
+  const StepRange steps{Step(0), last};
+  try {
+    if (recording_.reaches(steps)) {
+      Tape tape(recording_, recording_.plan(steps));
+      tape.at(last);
+      return tape;
+    }
+  } catch (const Error& error) {
+    // Unmarked history may be evicted at any moment.
+    if (error.cause() != Cause::kUnavailable) throw;
+  }
+  std::deque<StepRecord> idle;
+  for (Step step; step <= last; ++step) idle.push_back({step});
+  return Tape(std::move(idle));
+}
+
+SetUpTest::NewRooms SetUpTest::open_new_rooms(Tape tape, Step last) const {
   std::optional<Replay> original, patched;
   try {
-    original.emplace(session_, NewRoom{session_.seed(), std::move(library), idle_tape(Step(0))},
-                     Step(0), ReplayOptions{.player = trial_.player.silent(), .watch = true},
+    original.emplace(session_, NewRoom{session_.seed(), handed_over_.library, std::move(tape)},
+                     last,
+                     ReplayOptions{.player = trial_.player.silent(),
+                                   .watch = true,
+                                   .wait_at_first_step = true,
+                                   .verify = false},
                      &*trial_.patched);
-    patched.emplace(*original, *trial_.patched).take_over(*original);
+    patched.emplace(*original, *trial_.patched).go_on();
+    patched->take_over(*original);
   } catch (const Error& error) {
     if (error.cause() != Cause::kRefused) throw;
     if (!original) return {.doubt = cannot_open_a_room(error)};
     return {.stop = stop_at_step_0(error)};
   }
 
-  Creation creation;
+  NewRooms rooms;
   for (const elf::Symbol& global : types::globals_of(original->program())) {
     if (types::is_guard(global) && types::is_as_linked(original->world(), global))
-      creation.unbuilt_statics.push_back(global.address);
+      rooms.unbuilt_statics.push_back(global.address);
   }
   SideBySide both(*original, *patched, trial_.ignored_paths);
   const types::Differences found = both.compare();
@@ -117,40 +135,47 @@ SetUpTest::Creation SetUpTest::create_both(Bytes library) const {
              : !both.not_compared().empty() ||
                    !changed_assets(original->program(), patched->program()).empty();
   if (may_be_applied) change = left_out_by_hand_over(*original, *patched, session_, trial_);
-  if (change) creation.doubt = doubt_of("how a room is set up: " + *change);
-  return creation;
-}
-
-void SetUpTest::note_hand_over(const Replay& original) {
-  handed_over_ = original.snapshot(original.step());
+  if (change) {
+    rooms.doubt = doubt_of("how a room is set up: " + *change);
+  } else {
+    rooms.departure = next_departure(*original, *patched, both);
+  }
+  return rooms;
 }
 
 void SetUpTest::vouch_for(Report& report) {
   if (report.verdict() == Verdict::kDiverged) return;
-  const Creation creation = creation_.get();
-  if (creation.stop) {
+  const NewRooms rooms = new_rooms_.get();
+  if (rooms.stop) {
     report.steps.first = Step(0);
     report.from_step_0 = "the patched build cannot open a room.";
-    report.patched = Side{creation.stop};
+    report.patched = Side{rooms.stop};
     report.first_difference.reset();
     report.doubt.reset();
     return;
   }
-  if (!report.doubt) report.doubt = creation.doubt;
+  if (!report.doubt) report.doubt = rooms.doubt;
   if (report.doubt) return;
 
-  const std::optional<Step> departure = report.first_departure();
-  std::optional<std::string> change =
-      change_to_statics(creation.unbuilt_statics, departure ? *departure - 1 : report.steps.last);
-  if (!change && !departure) change = change_to_first_steps();
-  if (change) report.doubt = doubt_of(*change);
+  const std::optional<Step> departs = report.first_departure();
+  const Step agreed = departs ? *departs - 1 : report.steps.last;
+  if (const auto departure = departure_with_statics_rebuilt(rooms.unbuilt_statics, agreed)) {
+    report.doubt =
+        doubt_of("a static's initialiser: with statics built again, it " + departure->what);
+  } else if (departs) {
+    return;  // What it changes earlier is most likely the same rule.
+  } else if (const auto earlier =
+                 rooms.departure ? rooms.departure : departure_before_the_window()) {
+    report.doubt = doubt_of(fmt::format("nothing in {}, but it does change the room's start: it {}",
+                                        report.steps, earlier->what));
+  }
 }
 
 // The statics that were built between step 0 and the hand-over are built again, by both builds,
 // which had agreed as far as `last`. One that is not reached by then has no effect by then.
-std::optional<std::string> SetUpTest::change_to_statics(const std::vector<uint64_t>& guards,
-                                                        Step last) const {
-  Snapshot start = handed_over_.value();
+std::optional<Departure> SetUpTest::departure_with_statics_rebuilt(
+    const std::vector<uint64_t>& guards, Step last) const {
+  Snapshot start = handed_over_;
   const BytesView world = start.world.file->view();
   std::map<uint64_t, Bytes> pages;
   for (const uint64_t guard : guards) {
@@ -176,29 +201,27 @@ std::optional<std::string> SetUpTest::change_to_statics(const std::vector<uint64
                    .wait_at_first_step = true,
                    .verify = false},
                   &*trial_.patched);
-  const auto departure = first_departure(original, *trial_.patched, trial_.ignored_paths);
-  if (!departure) return std::nullopt;
-  return "a static's initialiser: with statics built again, it " + departure->what;
+  return first_departure(original, *trial_.patched, trial_.ignored_paths);
 }
 
-// A level that the first step loads, or the health with which a player joins.
-std::optional<std::string> SetUpTest::change_to_first_steps() const {
-  const Snapshot& window = handed_over_.value();
-  const uint64_t bytes = bytes_in_use({*window.program, window.world.file->view()});
-  Step last = std::min(window.step, Step(kFewestFirstSteps + kFirstStepsBudget / (bytes + 1)));
-  const bool is_logged = can_replay_from_step_0(recording_, trial_.steps.last);
-  if (!is_logged || trial_.first_step_is_chosen) last = std::min(last, Step(kSetUpSteps));
-
-  NewRoom room{session_.seed(), window.library,
-               is_logged ? Tape(recording_, recording_.plan({Step(0), last})) : idle_tape(last),
-               window.program};
+// Such as the health of a monster of which none is spawned in the window.
+std::optional<Departure> SetUpTest::departure_before_the_window() const {
+  const uint64_t bytes = bytes_in_use({*handed_over_.program, handed_over_.world.file->view()});
+  const uint64_t affordable = kEarlierStepsBudget / (bytes + 1);
+  if (trial_.first_step_is_chosen || affordable < kFewestEarlierSteps ||
+      !can_replay_from_step_0(recording_, trial_.steps.last)) {
+    return std::nullopt;
+  }
+  const Step last = std::min(handed_over_.step, Step(affordable));
+  NewRoom room{session_.seed(), handed_over_.library,
+               Tape(recording_, recording_.plan({Step(0), last})), handed_over_.program};
   Replay original(session_, std::move(room), last,
-                  {.player = trial_.player.silent(), .watch = true, .verify = false},
+                  {.player = trial_.player.silent(),
+                   .watch = true,
+                   .wait_at_first_step = true,
+                   .verify = false},
                   &*trial_.patched);
-  const auto departure = first_departure(original, *trial_.patched, trial_.ignored_paths);
-  if (!departure) return std::nullopt;
-  return fmt::format("nothing in {}, but it does change the room's start: it {}", trial_.steps,
-                     departure->what);
+  return first_departure(original, *trial_.patched, trial_.ignored_paths);
 }
 
 }  // namespace tickrec::rerun

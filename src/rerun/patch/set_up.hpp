@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "rerun/patch/departure.hpp"
 #include "rerun/report.hpp"
 #include "rerun/trial.hpp"
 
@@ -11,33 +12,33 @@ namespace tickrec::rerun {
 // before the window: the creation of the world, a static's initialiser, the room's first steps.
 class SetUpTest {
  public:
-  // Has both builds create their worlds from the seed, on another thread. The arguments other than
-  // `original` must outlive it.
+  // `original` is at the step in which the patch takes over, or has tried to. Both builds open a
+  // room meanwhile, on another thread. The other arguments must outlive this.
   SetUpTest(Recording& recording, const Replay& original, const Trial& trial);
 
-  // Call it when the patch has taken the world over from `original`.
-  void note_hand_over(const Replay& original);
   // Gives the report a doubt, unless all of the patch has had its effect on what the report says.
   // If the patch cannot open a room, it becomes a report of that.
   void vouch_for(Report& report);
 
  private:
-  struct Creation {
+  struct NewRooms {
     std::optional<Doubt> doubt;
     std::optional<Stop> stop;               // Of the patched build.
     std::vector<uint64_t> unbuilt_statics;  // The addresses of their guards, in the original.
+    std::optional<Departure> departure;     // In their first steps.
   };
 
-  Creation create_both(Bytes original) const;
-  std::optional<std::string> change_to_statics(const std::vector<uint64_t>& guards,
-                                               Step last) const;
-  std::optional<std::string> change_to_first_steps() const;
+  Tape first_steps(Step last) const;
+  NewRooms open_new_rooms(Tape tape, Step last) const;
+  std::optional<Departure> departure_with_statics_rebuilt(const std::vector<uint64_t>& guards,
+                                                          Step last) const;
+  std::optional<Departure> departure_before_the_window() const;
 
   Recording& recording_;
   const format::SessionInfo session_;  // The other thread's: a recording's changes as it is used.
   const Trial& trial_;
-  std::optional<Snapshot> handed_over_;
-  std::future<Creation> creation_;
+  const Snapshot handed_over_;
+  std::future<NewRooms> new_rooms_;
 };
 
 // For an original build that cannot create its world again, as `error` says.
