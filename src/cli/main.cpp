@@ -41,7 +41,8 @@ std::string general_footer() {
     text += fmt::format("  {:<28}{}\n", protocol::setting_flag(key), help);
   }
   return text +
-         "\nExit codes: 0 done or identical, 1 differs, 2 could not run, 3 refused, 4 check failed,\n5 inconclusive."
+         "\nExit codes: 0 done or identical, 1 differs, 2 could not run, 3 refused, 4 check "
+         "failed,\n5 inconclusive."
          "\n\nExample:\n  tickrec up --detach && tickrec marks";
 }
 
