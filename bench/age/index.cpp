@@ -11,14 +11,15 @@ namespace {
 
 using format::Piece;
 
-// What one recorder gets from a 64-player room with a 40 MB world: 28 kB a second.
-constexpr size_t kRunBytes = 10'000;
-constexpr size_t kReportBytes = 200;
+// What one recorder was seen to get from a room of reference.toml, without its clients' uploads.
+constexpr size_t kRunBytes = 8'300;
+constexpr size_t kReportBytes = 40;
 constexpr uint64_t kSecondsBetweenReports = 10;
 constexpr uint64_t kSecondsBetweenCheckpoints = 60;
-constexpr size_t kLastingObjects = 160;  // Of a checkpoint.
-constexpr size_t kNewObjects = 80;
-constexpr size_t kObjectBytes = 12'500;
+constexpr size_t kLastingObjects = 146;         // Of a checkpoint.
+constexpr size_t kLastingObjectBytes = 35'000;  // The room's own quarter of each.
+constexpr size_t kNewObjects = 10;
+constexpr size_t kNewObjectBytes = 100'000;
 constexpr uint64_t kSessionSeconds = 3600;
 constexpr uint64_t kStepsPerSecond = 30;
 constexpr uint64_t kLeadUpSeconds = 600;
@@ -38,14 +39,14 @@ class Room {
   // Each mark holds the ten minutes before it, and they do not overlap.
   os::Task<> play(bool marked) {
     protocol::Store request;
-    const Piece lasting = add(request, Piece::BASE, {}, kLastingObjects, kObjectBytes);
+    const Piece lasting = add(request, Piece::BASE, {}, kLastingObjects, kLastingObjectBytes);
     request.clear_pieces();
     for (uint64_t second = 0; second < kSessionSeconds; ++second) {
       const StepRange steps{Step(second * kStepsPerSecond),
                             Step((second + 1) * kStepsPerSecond - 1)};
       if (second % kSecondsBetweenCheckpoints == 0) {
         Piece& base =
-            add(request, Piece::BASE, {steps.first, steps.first}, kNewObjects, kObjectBytes);
+            add(request, Piece::BASE, {steps.first, steps.first}, kNewObjects, kNewObjectBytes);
         base.mutable_objects()->MergeFrom(lasting.objects());
       }
       add(request, Piece::LOG, steps, 1, kRunBytes);
