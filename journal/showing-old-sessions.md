@@ -31,4 +31,17 @@ dozen. A real one would have 2,880 to fetch as well, and its clients' frames and
 
 ## The choice
 
-It stays as it is. Each cure changes the output or a stored format.
+At first it stayed as it was. Each cure changes the output or a stored format.
+
+## Later: the newest report sums up the rest
+
+Every report now also carries the number of earlier drops, and the last 20. The gateway already has the newest report,
+so `show` asks no recorder. It prints 20 drops, as it did, but the last and not the first. Wall time of `show --json` in ms, as the mean
+of 20 on a shared machine, with the servers' processor time in brackets:
+
+| Session | a95e6c1's command | Now |
+|---|--:|--:|
+| 6 minutes | 18 (3) | 13 (1) |
+| 2 hours | 87 (69) | 12 (under 1) |
+
+Two cases still read every report: a session from an older uplink, and `--json` with over 20 earlier drops, which promises them all.
