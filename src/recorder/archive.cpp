@@ -150,7 +150,8 @@ os::Task<uint64_t> Archive::scrub() {
     next_scrubbed_ = {};
     co_return 0;
   }
-  const TombstoneFile file = *next;
+  const TombstoneFile& file = *next;
+  const SegmentId id = file.id;  // The file may be merged away while it is read.
   const uint32_t first = file.id == next_scrubbed_.first ? next_scrubbed_.second : 0;
   const uint32_t end = std::min<uint32_t>(first + kChunkBytes / kTombstonePageBytes, file.pages);
   const uint64_t bytes = uint64_t{end - first} * kTombstonePageBytes;
@@ -162,9 +163,9 @@ os::Task<uint64_t> Archive::scrub() {
     return damaged;
   };
   if (const uint64_t damaged = co_await os::offload(host_.loop, count_damage)) {
-    log::warning("damage found", "in", path_of(file.id, kWholeSuffix).string(), "pages", damaged);
+    log::warning("damage found", "in", path_of(id, kWholeSuffix).string(), "pages", damaged);
     lost_pages_ += damaged;
-    damaged_.insert(file.id);
+    damaged_.insert(id);
   }
   co_return bytes;
 }

@@ -70,9 +70,9 @@ class ObjectTable {
   struct ById {
     using is_transparent = void;
 
-    const ObjectId& id(const ObjectId& id) const { return id; }
-    const ObjectId& id(ObjectNumber number) const { return table->at(number).id; }
-    size_t operator()(const auto& key) const { return std::hash<ObjectId>()(id(key)); }
+    static BytesView id(const ObjectId& id) { return id.view(); }
+    BytesView id(ObjectNumber number) const { return table->at(number).id.view(); }
+    size_t operator()(const auto& key) const { return std::hash<ObjectId>()(ObjectId(id(key))); }
     bool operator()(const auto& a, const auto& b) const { return id(a) == id(b); }
 
     const ObjectTable* table;
