@@ -208,7 +208,7 @@ Json to_json(const Report& report) {
 }
 
 std::string to_text(const Report& report) {
-  const std::string verdict = verdict_line(report);
+  std::string verdict = verdict_line(report);
   // What the builds did in a doubtful run would only be taken for an answer.
   if (report.verdict() == Verdict::kInconclusive) return verdict;
   return verdict +

@@ -95,8 +95,8 @@ Proof judge_other_plays(const Report& report, const OtherPlays& plays, bool is_d
   if (plays.exclude_luck()) {
     return {kProved,
             fmt::format("the patch passes where the original fails, and in {} other plays, "
-                        "of which the original fails {}.",
-                        plays.count, plays.escapes)};
+                        "of which the original fails {}, at {} different steps.",
+                        plays.count, plays.escapes, plays.escaped_steps)};
   }
   return {
       kInconclusive,

@@ -20,6 +20,12 @@ constexpr uint64_t kSetUpSteps = 30;
 constexpr uint64_t kEarlierStepsBudget = 2'000'000'000;
 constexpr uint64_t kFewestEarlierSteps = 4 * kSetUpSteps;
 
+// The original is mimicked where it can be, and its steps need not be the live room's.
+ReplayOptions options_for(const Trial& trial) {
+  return {
+      .player = trial.player.silent(), .watch = true, .wait_at_first_step = true, .verify = false};
+}
+
 Doubt doubt_of(std::string_view change) { return {fmt::format("the patch changes {}.", change)}; }
 
 std::optional<std::string> first_of(const types::Differences& found) {
@@ -108,12 +114,7 @@ SetUpTest::NewRooms SetUpTest::open_new_rooms(Tape tape, Step last) const {
   std::optional<Replay> original, patched;
   try {
     original.emplace(session_, NewRoom{session_.seed(), handed_over_.library, std::move(tape)},
-                     last,
-                     ReplayOptions{.player = trial_.player.silent(),
-                                   .watch = true,
-                                   .wait_at_first_step = true,
-                                   .verify = false},
-                     &*trial_.patched);
+                     last, options_for(trial_), &*trial_.patched);
     patched.emplace(*original, *trial_.patched).go_on();
     patched->take_over(*original);
   } catch (const Error& error) {
@@ -195,12 +196,7 @@ std::optional<Departure> SetUpTest::departure_with_statics_rebuilt(
     order.add_pages(page);
     order.mutable_contents()->append(bytes);
   }
-  Replay original(session_, std::move(start), last,
-                  {.player = trial_.player.silent(),
-                   .watch = true,
-                   .wait_at_first_step = true,
-                   .verify = false},
-                  &*trial_.patched);
+  Replay original(session_, std::move(start), last, options_for(trial_), &*trial_.patched);
   return first_departure(original, *trial_.patched, trial_.ignored_paths);
 }
 
@@ -215,12 +211,7 @@ std::optional<Departure> SetUpTest::departure_before_the_window() const {
   const Step last = std::min(handed_over_.step, Step(affordable));
   NewRoom room{session_.seed(), handed_over_.library,
                Tape(recording_, recording_.plan({Step(0), last})), handed_over_.program};
-  Replay original(session_, std::move(room), last,
-                  {.player = trial_.player.silent(),
-                   .watch = true,
-                   .wait_at_first_step = true,
-                   .verify = false},
-                  &*trial_.patched);
+  Replay original(session_, std::move(room), last, options_for(trial_), &*trial_.patched);
   return first_departure(original, *trial_.patched, trial_.ignored_paths);
 }
 
