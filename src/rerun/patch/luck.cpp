@@ -200,7 +200,8 @@ OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Re
   OtherPlays found;
   std::set<Step> steps;
   while (found.count < kFewestPlays || is_worth_going_on(found)) {
-    if (trial.progress) trial.progress(report.steps.last, report.steps);
+    const uint64_t done = (report.steps.count() - 1) * (found.count % kFewestPlays) / kFewestPlays;
+    if (trial.progress) trial.progress(report.steps.first + done, report.steps);
     for (const Results& play : plays.round(found.count)) {
       ++found.count;
       if (play.patched.failure) {

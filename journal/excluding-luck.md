@@ -1,0 +1,52 @@
+# Excluding luck from a proof
+
+**Problem.** After its first difference a patch plays a game that the recorded players never saw. A bug that needs a coincidence
+then goes away whatever the patch does. a95e6c1 proved 15 of 102 unrelated patches as fixes of a crash, and 31 from step 0.
+
+## Options
+
+Only the last was built whole. The figure behind the first comes from an earlier survey, and the rest is reasoning.
+
+| Option | Result |
+|---|---|
+| Require the worlds to agree until the failing step | Removes the unrelated patches. But it cannot prove the demo's fix, whose cause comes 4 steps before its symptom, and it proves a wrong fix that first acts in that step |
+| Hand over as late as possible | Not built. One extra roll of the dice just before the cause escapes it as well as a real fix does |
+| Nudge the inputs, and see whether the original escapes too | Tells a fragile bug from a robust one, but says nothing of the patch |
+| Nudge the inputs, and look for a failure of the patch | Finds a bug that is common. For a rare one, finding nothing is no evidence |
+| **Look for a failure of the patch, and also require either agreement or many failures of the original** | Chosen |
+
+Three things about the plays came from thinking of how a lucky patch would pass them:
+
+- Slight nudges can leave one accident as it was, so the original must fail at 6 different steps. The demo's fails at 15 to 24.
+- A cause that no input affects, such as a spawner's own dice, is the same in every nudged play. So a third of the plays are
+  rooms of other seeds.
+- A patch may only put a crash off, so plays go on for 10 s after the recording.
+
+A failure in another play gives `inconclusive`, and not `still_fails`: the check may hold only for the recording, or the crash may be
+another one, and neither can be told without reading messages.
+
+## Results
+
+Two games, with patches that were not written for the bug. Labels of "real fix" are from runs of the games without tickrec.
+
+| Set | Unrelated patches | Got past the bug | Proved | Real fixes proved |
+|---|--:|--:|--:|--:|
+| 6 bugs, from the window and from step 0 | 464 | 53 | 0 | 7 of 7 |
+| 5 bugs in 15 other sessions | 552 | 44 | 0 | 15 of 15, and 24 of 24 with an unrelated patch added |
+
+In the second set, the first failure of 33 lucky patches was in a nudged play, and of 11 in a room of another seed. None
+was left to "too few failures". For 94 patches and 6 of the combined fixes, the bug did not show in the window.
+
+A proof of these small games takes 0.4 to 3 s. The demo's takes about a minute of processor time.
+
+## Wrong guesses
+
+- I gave every proof rooms of other seeds. A check of one entity means nothing there, and the audit's true fix was inconclusive.
+  They are now only for a patch that differs before the failure.
+- I required 10 steps of agreement within the chosen steps, so a fix that was started close to the failure could not be proved.
+  It now looks further back.
+- A real fix can fail on a world that the bug had spoilt before the window. That was `still_fails`, with a hint. Now the proof starts again earlier.
+
+## What cannot be proved
+
+A bug that always shows in one step, with an earlier cause, looks exactly like luck. A check of the cause settles it.
