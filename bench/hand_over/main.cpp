@@ -95,7 +95,7 @@ void measure(const std::string& original_library, const std::string& patched_lib
   timings.time("2. compare the builds' types", [&] { hand_over.emplace(*before, *after); });
   game::PrivateRoom room(patched_library);
   room.map(hand_over->world_bytes(original.world), original.world);
-  timings.time("3. hand over, and check", [&] { hand_over->apply(original.world, room.game()); });
+  timings.time("3. hand over", [&] { hand_over->carry_out(original.world, room.game()); });
   fmt::print("World of {} bytes; {} raw words differ straight after the hand-over.\n",
              original.world.size(), differing_words(original.world, room.world()));
 

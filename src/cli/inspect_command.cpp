@@ -14,11 +14,20 @@ void print_value(const std::string& path, const Value& value, uint64_t limit) {
   constexpr uint64_t kValuesInALine = 16;
   if (value.form() == Value::Form::kScalar) {
     fmt::print("{} = {}\n", path, value.text());
-  } else if (value.form() == Value::Form::kStruct) {
-    for (const types::Field& field : value.type().fields) {
-      fmt::print("{}{}{} = {}\n", path, path.empty() ? "" : ".", printable(field.name),
-                 value.field(field.name)->text(kValuesInALine));
+  } else if (value.form() == Value::Form::kPointer) {
+    if (!value.leads_first()) fmt::print("{} = {}\n", path, value.text());
+    print_value(path, value.target(), limit);
+  } else if (value.form() != Value::Form::kList) {
+    const std::vector<Value::Named> fields = value.fields();
+    const uint64_t shown =
+        value.form() == Value::Form::kTable ? std::min(fields.size(), limit) : fields.size();
+    for (const auto& [name, field] : std::span(fields).first(shown)) {
+      fmt::print("{}{}{} = {}\n", path, path.empty() || name.starts_with('[') ? "" : ".",
+                 printable(name), field.text(kValuesInALine));
     }
+    if (fields.empty() && !path.empty()) fmt::print("{} = {{}}\n", path);
+    if (fields.size() > shown)
+      fmt::print("and {} more; raise --limit to see them\n", fields.size() - shown);
   } else {
     const uint64_t size = value.size();
     for (uint64_t index = 0; index < std::min(size, limit); ++index) {

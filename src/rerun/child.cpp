@@ -135,14 +135,11 @@ class Child {
   // Only the changes in a patched world's hash mean anything, so it can start at zero.
   void take_over() {
     start_from_file(hand_over_->world_bytes(original_world_->view()), StateHash{});
-    find_changes();
-    const auto changed_pages = [this] { return find_changes(); };
-    const auto outcome = hand_over_->carry_out(original_world_->view(), *game_, changed_pages);
+    const auto outcome = hand_over_->carry_out(original_world_->view(), *game_);
     for (const std::string& note : outcome.notes) answer_.add_notes(note);
-    for (const std::string& doubt : outcome.doubts) answer_.add_doubts(doubt);
     answer_.set_needs_control(outcome.needs_control);
     for (const uint32_t page : hand_over_->pointing_pages()) answer_.add_pointing_pages(page);
-    if (outcome.doubts.empty()) reload_assets();
+    reload_assets();
   }
 
   // The world may have been made from an asset, and only the game knows what to do about that.

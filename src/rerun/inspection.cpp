@@ -9,15 +9,21 @@
 namespace tickrec::rerun {
 namespace {
 
+// Numbers and nothing else, in all its bytes.
 bool is_flat(const types::Type& type) {
-  if (type.owns_elements() || (type.embeds_elements() && !is_flat(*type.element))) return false;
-  return std::ranges::all_of(type.fields, [](const auto& field) { return is_flat(*field.type); });
+  if (type.kind == types::Kind::kArray) return is_flat(*type.element);
+  uint64_t bytes = 0;
+  for (const types::Field& field : type.fields)
+    bytes += is_flat(*field.type) ? field.type->size : 0;
+  return type.kind == types::Kind::kStruct ? bytes == type.size
+                                           : type.is_number() && type.bit_count == 0;
 }
 
-// Equal for equal values. Bytes are quicker than text, where a value has no others elsewhere.
+// Equal for equal values. Bytes are quicker than text, where they are the whole value.
 Bytes fingerprint_of(const types::WorldView& world, const std::optional<types::Value>& value) {
   if (!value) return {};
-  if (is_flat(value->type())) return Bytes(world.bytes(value->address(), value->type().size));
+  if (value->form() == types::Value::Form::kList && is_flat(value->type()))
+    return Bytes(world.bytes(value->address(), value->type().size));
   return value->text(UINT64_MAX);
 }
 

@@ -257,7 +257,7 @@ class TrialRun {
     laps_.end("play");
     report_.doubt = control_ ? control_->doubt_about(report_, last)
                              : control_from_step_0(recording_, std::exchange(original_library_, {}),
-                                                   last, trial_);
+                                                   report_, last, trial_);
     laps_.end("control");
   }
 

@@ -1,120 +1,93 @@
 """Everyday patches. A re-run from step 0 needs no hand-over, so it tells what each really does."""
+import functools
+
 import pytest
 
 from duel import Desk
-from harness import BUILD, DIFFERS, OK
+from harness import BUILD
 
 GAMES = BUILD / "tests" / "games"
 
 
-def why_not_handed_over(report):
-    reason, = (line for line in report.splitlines() if line.startswith("Replayed from step 0, "))
-    return reason
-
-
 @pytest.fixture(scope="module")
-def desk(tmp_path_factory):
-    return Desk(tmp_path_factory.mktemp("desk"))
+def rerun(tmp_path_factory):
+    desk = Desk(tmp_path_factory.mktemp("desk"))
+    recording = functools.cache(lambda game: desk.record("", GAMES / f"{game}_original.so").file)
 
-
-@pytest.fixture(scope="module")
-def rerun(desk):
-    file = desk.record("", GAMES / "sentry_original.so").file
-
-    def run(variant, *flags, code):
-        done = desk.tickrec("rerun", file, "--build", GAMES / f"sentry_{variant}.so", *flags,
-                            code=code)
-        return done.stdout + done.stderr
+    def run(patch, *flags):
+        return desk.json("rerun", recording(patch.split("_")[0]), "--build", GAMES / f"{patch}.so",
+                         *flags, code=None)
     return run
 
 
-@pytest.mark.parametrize("variant", ["original", "last_state", "before_count", "new_text"])
-def test_a_harmless_patch_makes_no_difference(rerun, variant):
-    rerun(variant, "--from", 0, code=OK)
-    rerun(variant, code=OK)
+@pytest.mark.parametrize("patch", [
+    "sentry_original", "sentry_last_state", "sentry_before_count", "sentry_new_text",
+    "sentry_before_last_state", "sentry_before_unlisted", "sentry_in_namesake_enum",
+    "sentry_new_alternative", "sentry_derived_field", "sentry_first_field",
+    "tailor_appended", "tailor_renamed", "tailor_wider_in_map", "tailor_local_enum",
+    "tailor_kept_local_enum",
+    "tinkerer_original", "tinkerer_edited_row", "tinkerer_last_row", "tinkerer_row_before_all",
+    "tinkerer_wider_rows", "tinkerer_new_parameter", "tinkerer_made_static",
+    "tinkerer_loose_in_global", "tinkerer_loose_in_member",
+    "saver_new_member", "saver_new_field", "miser_new_scratch", "miser_reordered_part"])
+def test_a_harmless_patch_takes_the_world_over_and_makes_no_difference(rerun, patch):
+    assert rerun(patch, "--from", 0)["verdict"] == "identical"
+    report = rerun(patch)
+    assert (report["verdict"], report["from_step_0"]) == ("identical", None)
 
 
-def test_a_constant_in_an_unnamed_enum_can_be_tuned(rerun):
-    assert "first changes step 150" in rerun("tuned_unnamed_enum", code=DIFFERS)
+@pytest.mark.parametrize("patch, words", [
+    ("sentry_in_key_enum", "the patch changes the keys of its table"),
+    ("sentry_new_comparator", "the patch changes the order of its table"),
+    ("sentry_new_reference", "g_first_laps points into another copy"),
+    ("sentry_new_alias", "kGate points into another copy"),
+    ("sentry_new_first_value", "g_stunned_steps from 0 to 3"),
+    ("sentry_new_table", "With no patch"),
+    ("sentry_transposed", "may be a tagged, unaligned or integer pointer"),
+    ("tailor_longer_arrays", "may be a tagged, unaligned or integer pointer"),
+    ("tailor_undescribed_field", "may be a tagged, unaligned or integer pointer"),
+    ("tailor_globals_field", "Receipt::tip is new, and nothing says what value"),
+    ("tailor_passing_captures", "the captures of a lambda of make_delegate"),
+    ("tinkerer_longer_vector", "depth points into tinkerer::kDepths"),
+    ("tinkerer_swapped_statics", "whether its count"),
+    ("tinkerer_new_static", "whether its tinkerer::next_ticket"),
+    ("tinkerer_retyped_buffer", "readings cannot be carried over"),
+    ("tinkerer_first_row", "kSizes"),
+    ("tinkerer_swapped_rows", "kSizes"),
+    ("tinkerer_new_and_edited_rows", "kSizes")])
+def test_a_harmless_patch_that_could_misread_the_world_makes_its_own(rerun, patch, words):
+    report = rerun(patch)
+    assert words in report["from_step_0"] and report["verdict"] == "identical", report
 
 
-@pytest.mark.parametrize("variant, words", [
-    ("before_last_state", "Life changed ('kDowned' is new)"),
-    ("in_unnamed_enum", "the enum of sentry::kAlarmed changed"),
-    ("in_namesake_enum", "Door::State::kOpen has another number"),
-    ("before_unlisted", "Guard::State::kAsleep has another number"),
-    ("in_key_enum", "renumbers an enum in the keys of keys"),
-    ("new_alternative", "World::orders changed its type"),
-    ("new_comparator", "World::ranks changed its type"),
-    ("transposed", "'yard' moved, changed"),
-    ("swapped_rows", "kInnerBeat, and the patch adds or removes rows"),
-    ("derived_field", "Dog changed, and animals[0] is one"),
-    ("reordered_captures", "what a lambda of that function captures"),
-    ("reference_captures", "what a lambda of that function captures"),
-    ("new_reference", "g_first_laps points into another copy")])
-def test_a_patch_that_would_misread_the_world_is_not_handed_it(rerun, variant, words):
-    assert words in why_not_handed_over(rerun(variant, code=None))
+@pytest.mark.parametrize("patch, words", [
+    ("sentry_in_unnamed_enum", "mood is 1 in the original and 2 in the patch, but the patch renumb"),
+    ("sentry_in_index_enum", "renumbers sentry::Ammo"),
+    ("sentry_new_row", "moves rows of sentry::kRanges"),
+    ("sentry_wider_id", "it may be -1"),
+    ("sentry_reordered_captures", "ration.captures_[0]"),
+    ("sentry_reference_captures", "call.captures_[1]"),
+    ("tailor_kept_captures", "call.captures_[0]"),
+    ("tailor_renamed_and_reordered", "renumbers tailor::Cloth"),
+    ("tinkerer_new_capture", "chore.captures_[0]"),
+    ("tinkerer_new_virtual", "measure"),
+    ("tinkerer_new_field", "the patch changes types that it may hold"),
+    ("saver_reordered_tail", "the patch changes types that it may hold"),
+    ("saver_new_row", "moves rows of saver::kWeights")])
+def test_numbers_whose_meaning_a_patch_changes_settle_nothing(rerun, patch, words):
+    report = rerun(patch)
+    assert report["verdict"] == "inconclusive" and words in report["reason"], report
 
 
-@pytest.mark.parametrize("variant, words", [
-    ("in_index_enum", "values of Ammo by name. The patch renumbers it"),
-    ("first_field", "pointers to the start of Squad"),
-    ("new_alias", "kGate points into another copy"),
-    ("new_row", "moves rows of sentry::kRanges"),
-    ("new_table", "One that meant the end of that"),
-    ("wider_id", "target: original 255, patched 65535"),
-    ("new_first_value", "g_stunned_steps has the patch's first value")])
-def test_a_difference_that_may_be_the_hand_overs_has_its_cause_named(rerun, variant, words):
-    assert words in rerun(variant, code=None)
+@pytest.mark.parametrize("patch, path", [
+    ("sentry_tuned_static", "total"), ("sentry_tuned_unnamed_enum", "total"),
+    ("sentry_edited_text", "challenge"), ("tinkerer_new_listing", "tinkerer::catalogue"),
+    ("tinkerer_new_id", "tinkerer::ids_taken")])
+def test_a_change_is_found_where_a_run_from_step_0_finds_it(rerun, patch, path):
+    truth = rerun(patch, "--from", 0)["first_difference"]
+    assert truth["fields"][0]["path"] == path
+    assert rerun(patch)["first_difference"] == truth
 
 
-@pytest.mark.parametrize("variant", ["tuned_static"])
-def test_a_change_that_a_hand_over_would_come_too_late_for_takes_effect(rerun, variant):
-    truth = rerun(variant, "--from", 0, code=DIFFERS).splitlines()[0]
-    assert rerun(variant, code=DIFFERS).splitlines()[0] == truth
-
-
-@pytest.fixture(scope="module")
-def patch_of(desk):
-    files = {}
-
-    def run(game, variant, *flags, code):
-        if game not in files:
-            files[game] = desk.record("", GAMES / f"{game}_original.so").file
-        patch = ["rerun", files[game], "--build", GAMES / f"{game}_{variant}.so"]
-        done = desk.tickrec(*patch, *flags, code=code)
-        return done.stdout + done.stderr
-    return run
-
-
-@pytest.mark.parametrize("game, variant", [
-    ("tailor", "appended"), ("tailor", "renamed"), ("tailor", "longer_arrays"),
-    ("tailor", "wider_in_map"), ("tailor", "passing_captures"), ("saver", "new_member"),
-    ("miser", "new_scratch")])
-def test_a_changed_type_that_reads_the_world_alike_is_not_refused(patch_of, game, variant):
-    patch_of(game, variant, "--from", 0, code=OK)
-    patch_of(game, variant, code=OK)
-
-
-def test_a_functions_own_enum_class_may_be_renumbered_and_is_named(patch_of):
-    assert "renumbers stitch::Side" in patch_of("tailor", "local_enum", code=OK)
-
-
-@pytest.mark.parametrize("game, variant, words", [
-    ("tailor", "renamed_and_reordered", "World::shelves changed its type"),
-    ("tailor", "kept_captures", "what a lambda of that function captures"),
-    ("tailor", "undescribed_field", "('rolls' is new), and the schema does not describe it"),
-    ("tailor", "globals_field", "Receipt changed ('tip' is new), and no described field leads"),
-    ("tailor", "kept_local_enum", "stitch::Turn changed"),
-    ("miser", "reordered_part", "Coins changed")])
-def test_a_changed_type_that_would_misread_the_world_is_not_handed_it(patch_of, game, variant, words):
-    assert words in why_not_handed_over(patch_of(game, variant, code=None))
-
-
-def test_saved_state_that_is_not_described_is_not_taken_on_trust(desk):
-    file = desk.record("", GAMES / "saver_original.so").file
-    patch = ["--build", GAMES / "saver_reordered_tail.so"]
-    desk.tickrec("rerun", file, *patch, "--from", 0)
-    assert "Odds changed" in desk.why_not_handed_over(file, patch[1])
-    report = desk.tickrec("rerun", file, "--build", GAMES / "saver_new_row.so", code=None).stdout
-    assert "what save writes" in report and "moves rows of saver::kWeights" in report
+def test_a_pointer_into_a_table_of_numbers_keeps_its_place(rerun):
+    assert rerun("sentry_swapped_rows")["first_difference"]["fields"][0]["path"] == "total"

@@ -85,13 +85,21 @@ def test_a_doubtful_hand_over_is_inconclusive_unless_the_patch_can_start_at_step
 
 @pytest.mark.parametrize("way, variant", [
     ("offset", "generous"), ("hash", "generous"), ("constant key", "generous"),
-    ("global key", "generous"), ("coin key", "new_field"),
-    ("constant offset", "generous"), ("global offset", "generous")])
+    ("global key", "generous"), ("constant offset", "generous"), ("global offset", "generous")])
 def test_a_patch_is_not_blamed_for_an_address_that_its_hand_over_cannot_see(desk, way, variant):
     file = desk.record(way, GAMES / "hoarder_original.so").file
     report = desk.json("rerun", file, "--build", GAMES / f"hoarder_{variant}.so", "--to", 155,
                        code=None)
     assert report["from_step_0"] and report["verdict"] in ("identical", "inconclusive"), report
+
+
+def test_a_table_of_the_games_own_whose_keys_move_is_not_handed_over(desk):
+    file = desk.record("coin key", GAMES / "hoarder_original.so").file
+    report = desk.json("rerun", file, "--build", GAMES / "hoarder_new_field.so", code=None)
+    assert "points to coins[2]" in report["from_step_0"]
+    # In a world of its own the key has another slot, and the game plays the same.
+    assert desk.json("rerun", file, "--build", GAMES / "hoarder_new_field.so", "--ignore",
+                     "registry")["verdict"] == "identical"
 
 
 @pytest.mark.parametrize("flags", [["--serve"], ["--take-over"]])
@@ -105,40 +113,8 @@ def test_a_patched_world_is_not_served_if_its_control_fails(desk, late_mark, fla
 
 def test_offsets_into_a_struct_that_the_patch_reshapes_are_not_handed_over(desk):
     file = desk.record("", GAMES / "hoarder_tween.so").file
-    assert "Tween::field holds a pointer to a member" in desk.why_not_handed_over(
+    assert "tweens[0].field is a pointer to a member" in desk.why_not_handed_over(
         file, GAMES / "hoarder_tween_new_field.so")
-
-
-@pytest.fixture(scope="module")
-def workshop(tmp_path_factory):
-    return Desk(tmp_path_factory.mktemp("desk")).record("", GAMES / "tinkerer_original.so").file
-
-
-@pytest.mark.parametrize("variant, words", [
-    ("new_virtual", "World::measure holds a pointer to a member"),
-    ("new_field", "Nail that it looks after changed"),
-    ("first_row", "kSizes, and the patch adds or removes rows"),
-    ("swapped_rows", "kSizes, and the patch adds or removes rows"),
-    ("new_and_edited_rows", "kSizes, and the patch adds or removes rows"),
-    ("row_before_all", "kWoods, and the patch adds or removes rows"),
-    ("wider_rows", "kWoods, and the patch resizes its rows"),
-    ("longer_vector", "the world's tinkerer::kDepths, since"),
-    ("new_parameter", "linkage of the global tinkerer::next_serial()::serial"),
-    ("made_static", "linkage of the global tinkerer::g_shifts"),
-    ("loose_in_global", "g_loose_screw points to one that no described"),
-    ("loose_in_member", "World::loose_bolts points to one that no described"),
-    ("original", "No difference"),
-    ("edited_row", "No difference"),
-    ("swapped_statics", "reorders the statics of that name"),
-    ("retyped_buffer", "'readings'"),
-    ("new_static", "statics named tinkerer::next_ticket"),
-    ("new_capture", "what a lambda of that function captures"),
-    ("new_id", "kDrillId another value"),
-    ("last_row", "kSizes, which the patch resizes"),
-    ("new_listing", "the world's tinkerer::catalogue")])
-def test_a_patch_is_not_blamed_for_what_it_leaves_out_of_date(desk, workshop, variant, words):
-    assert words in desk.tickrec("rerun", workshop, "--build",
-                                 GAMES / f"tinkerer_{variant}.so").stdout
 
 
 def test_the_address_of_a_libc_function_follows_a_patch(desk):

@@ -69,6 +69,7 @@ struct World {
     const auto function = reinterpret_cast<uint64_t>(&appraise);
     const auto coin = reinterpret_cast<uint64_t>(&coins[2]);
     if (way == "high tag") hidden = {function | 0xfff9ULL << 48};
+    if (way == "integer") hidden = {function};
     if (way == "low tag") hidden = {function | 1};
     if (way == "tagged coin") hidden = {coin | 1ULL << 63};
     if (way == "unaligned") hidden = {function << 24, function >> 40};

@@ -152,8 +152,8 @@ struct World {
     favourite_hunger = &animals[1].hunger;
     spare_cell = std::make_unique<Cell>();
     last_cell = Cell();
-    // A number that happens to equal the address of a function.
-    lookalike = reinterpret_cast<uint64_t>(&feed);
+    // A number that happens to be an address, of nothing that a pointer could mean.
+    lookalike = reinterpret_cast<uint64_t>(&feed) + 9;
 #ifdef NEW_CAPTURE
     on_step = [seed, this](uint64_t number) { recent.push_back(number * seed); };
 #else

@@ -4,17 +4,17 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
-#include "game/types/global_kinds.hpp"
-#include "game/types/value_comparer.hpp"
+#include "game/types/lua_comparer.hpp"
+#include "game/types/mirror.hpp"
+#include "game/types/value.hpp"
 
 namespace tickrec::types {
 namespace {
 
-using ingame::kPageBytes;
-using ingame::kWorldAddress;
+using Weight = Finding::Weight;
 
 Changes in_order_and_apart(Changes changes) {
-  std::ranges::stable_sort(changes, {}, &Change::begin);
+  std::ranges::sort(changes, {}, &Change::begin);
   Changes merged;
   for (const Change& change : changes) {
     if (merged.empty() || merged.back().end < change.begin) merged.push_back(change);
@@ -23,227 +23,197 @@ Changes in_order_and_apart(Changes changes) {
   return merged;
 }
 
-std::string text_of_word(const WorldView& world, BytesView bytes) {
-  uint64_t word = 0;
-  bytes.copy(reinterpret_cast<char*>(&word), sizeof word);
-  const elf::Symbol* symbol = world.program().file().symbol_at(word);
-  if (symbol != nullptr) return "&" + printable(display_name(*symbol));
-  return word >> 32 == 0 ? fmt::to_string(word) : fmt::format("{:#x}", word);
+std::string explain(const Finding& finding, std::string_view reason) {
+  if (finding.texts[kOriginal].empty())
+    return fmt::format("{} cannot be compared: {}", finding.path, reason);
+  return fmt::format("{} is {} in the original and {} in the patch, but {}", finding.path,
+                     finding.texts[kOriginal], finding.texts[kPatched], reason);
 }
 
-// Compares memory word by word, and lists what differs once for each name.
-class WordComparer {
+// The one comparison that both kinds of caller get.
+class WorldComparer {
  public:
-  // `is_wanted` is asked about each differing byte, by its address in each world.
-  using Filter = bool (*)(ComparedWorlds&, uint64_t original, uint64_t patched);
+  WorldComparer(Both<WorldView> worlds, const std::vector<std::string>& ignored_paths,
+                bool is_strict)
+      : builds_(worlds[kOriginal].program(), worlds[kPatched].program()),
+        ignored_(ignored_paths),
+        mirror_(builds_, worlds),
+        walk_(builds_, worlds, ignored_, is_strict),
+        lua_(walk_) {}
 
-  WordComparer(ComparedWorlds& worlds, Filter is_wanted, std::vector<Difference>& found)
-      : worlds_(worlds), is_wanted_(is_wanted), found_(found) {}
+  // Without `changes`, every byte counts as changed.
+  Differences compare(std::optional<Changes> changes) {
+    if (changes) changes = in_order_and_apart(std::move(*changes));
+    are_alike_ = are_alike_ && (changes ? mirror_.are_alike(*changes) : mirror_.are_alike());
+    Differences found{.are_alike = are_alike_};
+    if (!are_alike_) {
+      std::vector<Finding> written = lua_.written_definitions();
+      const bool is_late = !written.empty();
+      found = judge(is_late ? std::move(written) : find(changes));
+      found.since_first_step = is_late;
+    }
+    walk_.is_first = false;
+    return found;
+  }
 
-  void compare_changed(uint64_t original, uint64_t patched, uint64_t size) {
-    const auto compare_part = [&](uint64_t offset, uint64_t length) {
-      compare(original + offset, patched + offset, length);
-    };
-    worlds_.for_each_changed(original, size, compare_part);
-    if (patched != original) worlds_.for_each_changed(patched, size, compare_part);
+  Differences compare_copies(Changes changes) {
+    // Equal bytes among the globals need not be equal globals.
+    changes.push_back({0, walk_.worlds[kOriginal].header().heap_begin - ingame::kWorldAddress});
+    was_handed_over_ = true;
+    return compare(std::move(changes));
+  }
+
+  bool is_first() const { return walk_.is_first; }
+
+  std::vector<std::string> not_compared() const {
+    std::vector<std::string> phrases;
+    for (const BuildPair::Change& change : builds_.changes()) {
+      if (!change.is_closure) add_lone_fields(*change.match, phrases);
+    }
+    for (const Side side : kSides) {
+      for (const elf::Symbol* global : builds_.lone_globals(side)) {
+        const Catalogue::Global* declared = builds_.types(side).global(*global);
+        if (declared != nullptr && !declared->is_const && !is_tools_own(*global))
+          phrases.push_back(only_in(side, "the global " + path_name(*global)));
+      }
+    }
+    for (const std::string& path : ignored_.all()) phrases.push_back(path + " (ignored)");
+    for (std::string& phrase : phrases) phrase = printable(phrase);
+    return phrases;
+  }
+
+  std::optional<std::string> doubt_about_departures() const {
+    if (!was_handed_over_ || !walk_.renumbering()) return std::nullopt;
+    return printable(*walk_.renumbering()) +
+           ", and an integer in the world may still have an old number";
   }
 
  private:
-  void compare(uint64_t original, uint64_t patched, uint64_t size) {
-    const BytesView first = worlds_.original.bytes(original, size);
-    const BytesView second = worlds_.patched.bytes(patched, size);
-    for (uint64_t offset = 0; offset < size && found_.size() < Differences::kMostListed;) {
-      const bool is_equal_page = offset % kPageBytes == 0 && first.substr(offset, kPageBytes) ==
-                                                                 second.substr(offset, kPageBytes);
-      if (is_equal_page) {
-        offset += kPageBytes;
-        continue;
+  static std::string only_in(Side side, const std::string& what) {
+    return fmt::format("{} (only in the {})", what, side == kOriginal ? "original" : "patch");
+  }
+
+  static void add_lone_fields(const Match& match, std::vector<std::string>& phrases) {
+    for (const Side side : kSides) {
+      for (const Field& field : match.types[side]->fields) {
+        if (std::ranges::none_of(match.members, [&](const Match::Member& member) {
+              return member.fields[side] == &field;
+            }))
+          phrases.push_back(only_in(side, match.original().name + "::" + field.name));
       }
-      const BytesView one = first.substr(offset, 8);
-      const BytesView other = second.substr(offset, 8);
-      if (one != other) compare_word(original + offset, patched + offset, one, other);
-      offset += 8;
     }
   }
 
-  void compare_word(uint64_t original, uint64_t patched, BytesView first, BytesView second) {
-    if (first.size() == 8 &&
-        worlds_.relocation.are_alike(worlds_.original.read(original), worlds_.patched.read(patched),
-                                     worlds_.patched)) {
-      return;
-    }
-    for (size_t i = 0; i < first.size(); ++i) {
-      if (first[i] == second[i] || !is_wanted_(worlds_, original + i, patched + i)) continue;
-      const std::string path = printable(worlds_.original_places().locate(original + i).name);
-      if (std::ranges::find(found_, path, &Difference::path) == found_.end()) {
-        found_.push_back(
-            {path, text_of_word(worlds_.original, first), text_of_word(worlds_.patched, second)});
+  bool compare_part(PartGraph::Id id) {
+    walk_.begin_part(id);
+    const Part part = walk_.graph.part(id);
+    try {
+      switch (part.form) {
+        case Part::Form::kRoots:
+          compare_roots(walk_);
+          break;
+        case Part::Form::kValues:
+        case Part::Form::kSlice:
+          compare_run(walk_, part);
+          break;
+        case Part::Form::kTarget:
+          compare_target(walk_, part);
+          break;
+        case Part::Form::kBytes:
+          compare_bytes(walk_, part);
+          break;
+        case Part::Form::kLua:
+          lua_.compare(part);
+          break;
       }
-      return;
+    } catch (const Error& error) {
+      if (error.cause() != Cause::kDamaged) throw;
+      walk_.is_unsettled(error.what(), [] { return Both<std::string>(); });
     }
+    return walk_.is_part_equal();
   }
 
-  ComparedWorlds& worlds_;
-  Filter is_wanted_;
-  std::vector<Difference>& found_;
+  std::vector<Finding> find(const std::optional<Changes>& changes) {
+    const auto compare = [this](PartGraph::Id id) { return compare_part(id); };
+    walk_.begin(false);
+    if (changes && walk_.graph.update(*changes, compare)) return {};
+    walk_.begin(true);
+    walk_.graph.walk(compare,
+                     [this] { return walk_.difference_count() <= Differences::kMostListed; });
+    return walk_.take_findings();
+  }
+
+  // If numbers may have changed their meaning, not every difference is one of the state.
+  bool is_decisive(const Finding& finding) const {
+    if (finding.weight == Weight::kNewEnumerator) return true;
+    if (!walk_.renumbering()) return finding.weight < Weight::kUnsettled;
+    return finding.weight == Weight::kDiffers && !was_handed_over_;
+  }
+
+  Differences judge(const std::vector<Finding>& findings) const {
+    Differences found;
+    const bool differs =
+        std::ranges::any_of(findings, [this](const Finding& one) { return is_decisive(one); });
+    for (const Finding& finding : findings) {
+      if (finding.weight == Weight::kRedefined) {
+        found.redefined.push_back(finding.path);
+      } else if (!differs) {
+        if (found.unsettled) continue;
+        found.unsettled =
+            explain(finding, finding.weight == Weight::kUnsettled
+                                 ? printable(finding.reason)
+                                 : printable(*walk_.renumbering()) +
+                                       ", which an integer may hold or an array be indexed by");
+      } else if (finding.weight != Weight::kUnsettled) {
+        found.more_values = found.values.size() == Differences::kMostListed;
+        if (found.more_values) break;
+        found.values.push_back({finding.path, finding.texts[kOriginal], finding.texts[kPatched]});
+      }
+    }
+    return found;
+  }
+
+  BuildPair builds_;
+  IgnoredPaths ignored_;
+  Mirror mirror_;
+  Walk walk_;
+  LuaComparer lua_;
+  bool are_alike_ = true;
+  bool was_handed_over_ = false;
 };
-
-// A described pointer to undescribed memory has no value but its address, so it counts too.
-bool is_undescribed(const WorldView& world, const Locator& places, uint64_t address) {
-  const Type* type = places.type_at(address);
-  if (type == nullptr || type->kind != TICKREC_TYPE_POINTER) return type == nullptr;
-  const uint64_t target = world.read(address / 8 * 8);
-  return target >= world.header().heap_begin && !places.path_of_target(target, type->element);
-}
-
-bool is_undescribed_in_both(ComparedWorlds& worlds, uint64_t original, uint64_t patched) {
-  return is_undescribed(worlds.original, worlds.original_places(), original) &&
-         is_undescribed(worlds.patched, worlds.patched_places(), patched);
-}
-
-bool points_into_heap(const WorldView& world, uint64_t address) {
-  const uint64_t target = world.read(address / 8 * 8);
-  return target >= world.header().heap_begin && target <= world.header().heap_end;
-}
-
-bool is_no_heap_pointer(ComparedWorlds& worlds, uint64_t original, uint64_t patched) {
-  return !points_into_heap(worlds.original, original) || !points_into_heap(worlds.patched, patched);
-}
-
-void add_one_sided_fields(const Match& match, const Type& type, const Type& other,
-                          std::string_view side, std::vector<std::string>& phrases) {
-  for (const Field& field : type.fields) {
-    if (other.field(field.name) != nullptr) continue;
-    phrases.push_back(fmt::format("{} (only in the {})", field_path(match.path, field.name), side));
-  }
-}
 
 }  // namespace
 
 Changes whole_pages(std::span<const uint32_t> pages) {
   Changes changes;
-  for (const uint64_t page : pages) changes.push_back({page * kPageBytes, (page + 1) * kPageBytes});
+  for (const uint64_t page : pages)
+    changes.push_back({page * ingame::kPageBytes, (page + 1) * ingame::kPageBytes});
   return changes;
 }
 
-class Comparison::State {
- public:
-  State(const WorldView& original, const WorldView& patched)
-      : original_(original),
-        patched_(patched),
-        pairing_(original.program(), patched.program()),
-        relocation_(original.program(), patched.program()),
-        is_reshaped_(!std::ranges::all_of(pairing_.matches(), &Match::same_bytes)) {
-    for (const elf::Symbol& global : globals_of(original.program())) {
-      const elf::Symbol* other = relocation_.counterpart(global);
-      if (other != nullptr && other->size == global.size && other->address >= kWorldAddress) {
-        common_globals_.emplace_back(&global, other);
-      }
-    }
-  }
-
-  // Equal bytes among the globals need not be equal globals.
-  Differences compare_copies(Changes changes) {
-    changes.push_back({0, original_.header().heap_begin - kWorldAddress});
-    has_compared_ = true;
-    return compare(std::move(changes), true);
-  }
-
-  Differences compare(std::optional<Changes> changes, bool are_copies = false) {
-    if (!std::exchange(has_compared_, true)) changes.reset();
-    if (changes) changes = in_order_and_apart(std::move(*changes));
-    ComparedWorlds worlds(original_, patched_, relocation_, std::move(changes));
-    worlds.are_copies = are_copies;
-    heaps_are_apart_ =
-        is_reshaped_ || original_.header().heap_begin != patched_.header().heap_begin;
-    Differences found{.heaps_are_apart = heaps_are_apart_};
-    compare_values(worlds, pairing_, equal_tables_, found);
-    if (!undescribed_has_differed_) compare_undescribed(worlds, found.undescribed);
-    undescribed_has_differed_ = undescribed_has_differed_ || !found.undescribed.empty();
-    found.are_alike = found.values.empty() && !undescribed_has_differed_ && !heaps_are_apart_;
-    return found;
-  }
-
-  std::vector<std::string> not_compared() const {
-    std::vector<std::string> phrases;
-    for (const Match& match : pairing_.matches()) {
-      const std::string path = match.path.empty() ? "the whole world" : match.path;
-      if (!match.is_compatible) {
-        phrases.push_back(fmt::format("{} (changed from {} to {})", path, describe(*match.original),
-                                      describe(*match.patched)));
-        continue;
-      }
-      if (match.original->kind == TICKREC_TYPE_OPAQUE) {
-        phrases.push_back(path + " (not described, so compared only as bytes)");
-      }
-      if (match.original->kind == TICKREC_TYPE_ARRAY &&
-          match.original->size / match.element->original->size !=
-              match.patched->size / match.element->patched->size) {
-        phrases.push_back(path + " (beyond the length that both builds have)");
-      }
-      add_one_sided_fields(match, *match.original, *match.patched, "original", phrases);
-      add_one_sided_fields(match, *match.patched, *match.original, "patch", phrases);
-    }
-    add_one_sided_globals(phrases);
-    if (heaps_are_apart_) {
-      phrases.push_back(fmt::format("undescribed members and blocks, and pointers to them ({})",
-                                    is_reshaped_ ? "the patch changes a type" : "the heap moved"));
-    }
-    if (undescribed_has_differed_) {
-      phrases.emplace_back("undescribed memory (after its first difference)");
-    }
-    for (std::string& phrase : phrases) phrase = printable(phrase);
-    return phrases;
-  }
-
- private:
-  void add_one_sided_globals(std::vector<std::string>& phrases) const {
-    std::set<const elf::Symbol*> common;
-    for (const auto& [original, patched] : common_globals_) common.insert({original, patched});
-    std::set<std::string> names;
-    for (const WorldView* world : {&original_, &patched_}) {
-      for (const elf::Symbol& global : globals_of(world->program())) {
-        const bool is_the_compilers = is_guard(global) || global.name.starts_with("_ZSt");
-        if (!common.contains(&global) && !is_the_compilers) names.insert(display_name(global));
-      }
-    }
-    if (names.empty()) return;
-    phrases.push_back(fmt::format("the globals {} (not in both builds)", fmt::join(names, ", ")));
-  }
-
-  void compare_undescribed(ComparedWorlds& worlds, std::vector<Difference>& found) {
-    WordComparer words(worlds, heaps_are_apart_ ? is_no_heap_pointer : is_undescribed_in_both,
-                       found);
-    for (const auto& [original, patched] : common_globals_) {
-      words.compare_changed(original->address, patched->address, original->size);
-    }
-    if (heaps_are_apart_) return;
-    const ingame::WorldHeader first = original_.header();
-    const ingame::WorldHeader second = patched_.header();
-    words.compare_changed(first.heap_begin, first.heap_begin,
-                          std::min(first.heap_end, second.heap_end) - first.heap_begin);
-  }
-
-  WorldView original_;
-  WorldView patched_;
-  Pairing pairing_;
-  Relocation relocation_;
-  const bool is_reshaped_;  // Values of a changed type are in new blocks, and so is what follows.
-  std::vector<std::pair<const elf::Symbol*, const elf::Symbol*>> common_globals_;
-  std::set<Run> equal_tables_;
-  bool has_compared_ = false;
-  bool undescribed_has_differed_ = false;
-  bool heaps_are_apart_ = false;
+class Comparison::State : public WorldComparer {
+  using WorldComparer::WorldComparer;
 };
 
 Comparison::Comparison(const WorldView& original, const WorldView& patched,
-                       const std::vector<std::string>& /*ignored_paths*/)
-    : state_(std::make_unique<State>(original, patched)) {}
+                       const std::vector<std::string>& ignored_paths)
+    : state_(std::make_unique<State>(Both<WorldView>{original, patched}, ignored_paths, false)) {
+  for (const std::string& path : ignored_paths) {
+    try {
+      Value::root(patched).check_path(path);
+    } catch (const Error&) {
+      Value::root(original).check_path(path);
+    }
+  }
+}
+
 Comparison::~Comparison() = default;
 
 Differences Comparison::compare() { return state_->compare(std::nullopt); }
 
-Differences Comparison::compare(Changes changes) { return state_->compare(std::move(changes)); }
+Differences Comparison::compare(Changes changes) {
+  return state_->is_first() ? compare() : state_->compare(std::move(changes));
+}
 
 Differences Comparison::compare_copies(Changes changes) {
   return state_->compare_copies(std::move(changes));
@@ -251,26 +221,35 @@ Differences Comparison::compare_copies(Changes changes) {
 
 std::vector<std::string> Comparison::not_compared() const { return state_->not_compared(); }
 
-std::optional<std::string> Comparison::doubt_about_departures() const { return std::nullopt; }
+std::optional<std::string> Comparison::doubt_about_departures() const {
+  return state_->doubt_about_departures();
+}
 
 std::vector<Difference> locate_differences(const WorldView& first, const WorldView& second) {
-  Relocation relocation(first.program(), second.program());
-  ComparedWorlds worlds(first, second, relocation, std::nullopt);
-  Differences found;
+  std::vector<Difference> found;
   try {
-    found = compare_values_once(first, second);
+    found = WorldComparer({first, second}, {}, true).compare(std::nullopt).values;
   } catch (const Error&) {
-    found.values.clear();  // A damaged header hides every value; the bytes below still tell where.
+    found.clear();  // A damaged header hides every value; the bytes below still tell where.
   }
-  const auto is_no_number = [](ComparedWorlds& both, uint64_t address, uint64_t) {
-    const Type* type = both.original_places().type_at(address);
-    return type == nullptr || !type->is_number();
+  const Locator places(first);
+  const auto text_of_word = [](const WorldView& world, uint64_t address) {
+    const uint64_t word = world.read(address / 8 * 8);
+    const elf::Symbol* symbol = world.program().file().symbol_at(word);
+    if (symbol != nullptr) return "&" + printable(display_name(*symbol));
+    return word >> 32 == 0 ? fmt::to_string(word) : fmt::format("{:#x}", word);
   };
-  const auto is_any = [](ComparedWorlds&, uint64_t, uint64_t) { return true; };
-  WordComparer words(worlds, found.values.empty() ? +is_any : +is_no_number, found.values);
-  words.compare_changed(kWorldAddress, kWorldAddress,
-                        std::min(first.world().size(), second.world().size()));
-  return found.values;
+  const BytesView ours = first.world().substr(0, second.world().size());
+  for (auto next = ours.begin(); found.size() < Differences::kMostListed;) {
+    next = std::mismatch(next, ours.end(), second.world().begin() + (next - ours.begin())).first;
+    if (next == ours.end()) break;
+    const uint64_t address = ingame::kWorldAddress + (next - ours.begin());
+    const std::string path = printable(places.locate(address).name);
+    if (std::ranges::count(found, path, &Difference::path) == 0)
+      found.push_back({path, text_of_word(first, address), text_of_word(second, address)});
+    next += 8 - address % 8;
+  }
+  return found;
 }
 
 }  // namespace tickrec::types

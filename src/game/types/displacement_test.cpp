@@ -4,8 +4,9 @@
 #include <sys/mman.h>
 
 #include "base/fd.hpp"
+#include "game/types/comparison.hpp"
 #include "game/types/hand_over.hpp"
-#include "game/types/value_comparer.hpp"
+#include "game/types/relocation.hpp"
 #include "game/types/zoo_fixture.hpp"
 
 namespace tickrec::types {
@@ -38,14 +39,16 @@ void expect_the_same_play(const std::vector<elf::Run>& runs) {
   write_all(file.get(), displaced.file().bytes());
 
   const HandOver hand_over(original, displaced,
-                           Pairing(original, zoo::program("new_fields")).changed_structs());
+                           moved_structs(original, zoo::program("new_fields")));
   game::PrivateRoom room(fmt::format("/proc/self/fd/{}", file.get()));
   room.map(hand_over.world_bytes(before), before);
-  hand_over.apply(before, room.game());
+  hand_over.carry_out(before, room.game());
   const WorldView moved(displaced, room.world());
   EXPECT_NE(moved.header().root, WorldView(original, before).header().root);
   for (uint64_t number = 41; number <= 90; ++number) zoo::step(room.game(), number);
-  EXPECT_TRUE(compare_values_once({original, after}, moved).values.empty());
+  const Differences found = Comparison({original, after}, moved).compare();
+  EXPECT_TRUE(found.values.empty()) << found.values.front().path;
+  EXPECT_EQ(found.unsettled, std::nullopt);
 
   Bytes caught;  // The game throws and catches an exception.
   append_action(caught, {.client = 1, .data = "no number"});

@@ -5,42 +5,44 @@
 #include <elfutils/libdw.h>
 
 #include <optional>
-#include <string>
+#include <string_view>
+#include <vector>
 
 namespace tickrec::types::dwarf {
 
 // Damaged debug information can make a type contain itself, so every walk is bounded.
-constexpr int kDeepestNesting = 64;
+constexpr int kDeepestNesting = 100;
 
 // Empty, or zero, if it has none.
-std::string_view name_of(Dwarf_Die& die);
-uint64_t number_of(Dwarf_Die& die, unsigned attribute);
+std::string_view name_of(Dwarf_Die die);
+uint64_t number_of(Dwarf_Die die, unsigned attribute);
+bool has(Dwarf_Die die, unsigned attribute);
+int tag_of(Dwarf_Die die);
+Dwarf_Off offset_of(Dwarf_Die die);
+std::optional<Dwarf_Die> follow(Dwarf_Die die, unsigned attribute);
 
-std::optional<Dwarf_Die> type_of(Dwarf_Die& die);
+std::optional<Dwarf_Die> type_of(Dwarf_Die die);
 // Without typedefs and qualifiers.
-std::optional<Dwarf_Die> plain_type_of(Dwarf_Die& die);
-// The name of a member's or variable's type, enough to tell whether that type has changed.
-std::string type_name_of(Dwarf_Die& die);
-// The struct that a pointer, or each of an array of them, points to. Empty for anything else.
-std::string_view pointee_of(Dwarf_Die& die);
+std::optional<Dwarf_Die> plain_type_of(Dwarf_Die die);
+// Whether the type of a variable, or what a pointer points to, is const.
+bool has_const_type(Dwarf_Die die);
 // A struct, class, union or enum.
 bool is_record(int tag);
-
-bool is_const(Dwarf_Die variable);
-// Whether it holds a pointer through which the game can write, even if it is itself const.
-bool leads_to_state(Dwarf_Die& variable);
-bool is_integer(Dwarf_Die& variable);
-// Zero unless it is an array, or a std::array. A row of a matrix is all of its later dimensions.
-uint64_t row_bytes_of(Dwarf_Die& variable);
-// Zero if it has no fixed address.
-Dwarf_Addr address_of(Dwarf_Die& variable);
+// Of a variable or a function. Zero if it has no fixed address.
+Dwarf_Addr address_of(Dwarf_Die die);
+// The declaration that a function's or a class's definition completes, or else the entry itself.
+Dwarf_Die origin_of(Dwarf_Die die);
 
 template <typename Visit>
-void for_each_child(Dwarf_Die& parent, const Visit& visit) {
+void for_each_child(Dwarf_Die parent, const Visit& visit) {
   Dwarf_Die child;
   for (int end = dwarf_child(&parent, &child); end == 0; end = dwarf_siblingof(&child, &child)) {
     visit(child);
   }
 }
+
+std::vector<Dwarf_Die> children_of(Dwarf_Die parent, int tag);
+// A class's data member or a base's, however deep among its bases.
+std::optional<Dwarf_Die> member_named(Dwarf_Die record, std::string_view name, int depth = 0);
 
 }  // namespace tickrec::types::dwarf

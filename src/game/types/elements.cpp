@@ -21,27 +21,40 @@ class ContainerReader {
 
   Elements read() const {
     switch (type_.kind) {
-      case TICKREC_TYPE_ARRAY:
-        return run(address_, type_.size / stride_);
-      case TICKREC_TYPE_OPTIONAL:
+      case Kind::kArray:
+        return run(address_, type_.length());
+      case Kind::kOptional:
         return run(address_, world_.read<uint8_t>(address_ + stride_) != 0 ? 1 : 0);
-      case TICKREC_TYPE_OWNER:
-        return run(word(0), word(0) != 0 ? 1 : 0);
-      case TICKREC_TYPE_VECTOR:
+      case Kind::kVector:
         return vector();
-      case TICKREC_TYPE_DEQUE:
+      case Kind::kBits:
+        return bits();
+      case Kind::kDeque:
         return deque();
-      case TICKREC_TYPE_TREE:
+      case Kind::kTree:
         return tree();
-      case TICKREC_TYPE_HASH_TABLE:
-        return hash_table();
-      default:  // A span or a string.
-        return run(word(0), word(1));
+      case Kind::kHashTable:
+        return chain(word(2, 56), 0, word(3, 56));
+      case Kind::kList:
+        return chain(word(0, 24), address_ + type_.size - 24, word(2, 24));
+      case Kind::kForwardList:
+        return chain(word(0, 8), 0, UINT64_MAX);
+      case Kind::kString:
+        return run(word(0, 32), word(1, 32));
+      case Kind::kStringView:
+        return run(word(1, 16), word(0, 16));
+      default:
+        TICKREC_ASSERT(type_.kind == Kind::kSpan);
+        return run(word(0, 16), word(1, 16));
     }
   }
 
  private:
-  uint64_t word(uint64_t index) const { return world_.read(address_ + 8 * index); }
+  // An allocator's state, if it has any, comes before the `own_bytes` that every such container
+  // has.
+  uint64_t word(uint64_t index, uint64_t own_bytes) const {
+    return world_.read(address_ + type_.size - own_bytes + 8 * index);
+  }
 
   Elements run(uint64_t first, uint64_t count) const {
     require(count <= limits::kWorldBytes / stride_, address_);
@@ -50,10 +63,20 @@ class ContainerReader {
   }
 
   Elements vector() const {
-    const uint64_t begin = word(0);
-    Elements elements = run(begin, (word(2) - begin) / stride_);
-    elements.count = (word(1) - begin) / stride_;
+    const uint64_t begin = word(0, 24);
+    Elements elements = run(begin, (word(2, 24) - begin) / stride_);
+    elements.count = (word(1, 24) - begin) / stride_;
     require(elements.count <= elements.capacity, address_);
+    return elements;
+  }
+
+  // Its two iterators are each a word and a bit in it.
+  Elements bits() const {
+    Elements elements = run(word(0, 40), word(2, 40) - word(0, 40));
+    const auto last_bits = static_cast<uint32_t>(word(3, 40));
+    require(last_bits < 64, address_);
+    if (last_bits > 0) world_.bytes(word(2, 40), 8);
+    elements.count = 8 * elements.count + last_bits;
     return elements;
   }
 
@@ -67,9 +90,9 @@ class ContainerReader {
   Elements deque() const {
     const uint64_t block_bytes = std::max<uint64_t>(512 / stride_, 1) * stride_;
     Elements elements;
-    uint64_t block_end = word(4);
-    uint64_t slot = word(5);
-    for (uint64_t next = word(2), end = word(6); next != end;) {
+    uint64_t block_end = word(4, 80);
+    uint64_t slot = word(5, 80);
+    for (uint64_t next = word(2, 80), end = word(6, 80); next != end;) {
       add(elements, next);
       next += stride_;
       if (next != block_end) continue;
@@ -99,13 +122,11 @@ class ContainerReader {
     return elements;
   }
 
-  // One list runs through all the nodes. Its head and the size lie 40 bytes from the end.
-  Elements hash_table() const {
-    const uint64_t head = address_ + type_.size - 40;
-    const uint64_t count = world_.read(head + 8);
+  // Nodes that each start with a pointer to the next. One chain runs through a whole hash table.
+  Elements chain(uint64_t first, uint64_t end, uint64_t most) const {
     Elements elements;
-    for (uint64_t node = world_.read(head); node != 0; node = world_.read(node)) {
-      require(elements.count < count, address_);
+    for (uint64_t node = first; node != end && node != 0; node = world_.read(node)) {
+      require(elements.count < most, address_);
       add(elements, node + node_header_bytes(type_));
     }
     return elements;
@@ -124,8 +145,32 @@ Elements elements_of(const WorldView& world, const Type& type, uint64_t address)
 }
 
 uint64_t node_header_bytes(const Type& container) {
-  return ingame::round_up(container.kind == TICKREC_TYPE_TREE ? 32 : 8,
-                          container.element->alignment);
+  const uint64_t links = container.kind == Kind::kTree   ? 32
+                         : container.kind == Kind::kList ? 16
+                                                         : 8;
+  return ingame::round_up(links, container.element->alignment);
+}
+
+uint64_t owner_count_address(const WorldView& world, uint64_t weak_pointer) {
+  const uint64_t counts = world.read(weak_pointer + 8);
+  return world.has(counts, 16) ? counts + 8 : 0;
+}
+
+uint64_t pointer_at(const WorldView& world, const Type& type, uint64_t address) {
+  if (type.kind == Kind::kWeak) {
+    const uint64_t owners = owner_count_address(world, address);
+    if (owners == 0 || world.read<uint32_t>(owners) == 0) return 0;
+  }
+  return world.read(address);
+}
+
+const Field* alternative_of(const WorldView& world, const Type& variant, uint64_t address) {
+  const auto index = world.read<uint8_t>(address + variant.element->fields.front().offset);
+  return index < variant.fields.size() ? &variant.fields[index] : nullptr;
+}
+
+bool is_kept_in_function(const Type& callable) {
+  return callable.size <= kCallableBytes && callable.alignment <= 8 && is_trivial(callable);
 }
 
 }  // namespace tickrec::types

@@ -22,10 +22,25 @@ struct Elements {
   }
 };
 
-// `type` embeds or owns elements. Throws kDamaged if they would not all be readable.
+// Of an array, an optional, a string or a container. The `count` of a vector<bool> is of its bits.
+// Throws kDamaged if they would not all be readable.
 Elements elements_of(const WorldView& world, const Type& type, uint64_t address);
 
-// The bytes of a node of a map or set that come before its element.
+// The bytes of a node of a map, a set or a list that come before its element.
 uint64_t node_header_bytes(const Type& container);
+
+// Of any kind of pointer. A weak_ptr is null once its target has gone.
+uint64_t pointer_at(const WorldView& world, const Type& type, uint64_t address);
+// The word that counts the owners of a weak_ptr's target. Zero if there is none.
+uint64_t owner_count_address(const WorldView& world, uint64_t weak_pointer);
+
+// The alternative that a variant holds, or null.
+const Field* alternative_of(const WorldView& world, const Type& variant, uint64_t address);
+
+// A std::function is its callable or a pointer to it, and then two pointers to code.
+constexpr uint64_t kCallableBytes = 16;
+constexpr uint64_t kManagerOffset = 16;
+constexpr uint64_t kInvokerOffset = 24;
+bool is_kept_in_function(const Type& callable);
 
 }  // namespace tickrec::types

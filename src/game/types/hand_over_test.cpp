@@ -40,7 +40,8 @@ struct Outcome {
   std::vector<std::string> notes;
   std::vector<std::string> not_compared;
   std::map<uint64_t, std::vector<Difference>> values;  // Of the steps that have any.
-  std::map<uint64_t, std::vector<Difference>> undescribed;
+  std::map<uint64_t, std::string> unsettled;
+  bool stayed_alike = true;
   bool messages_differ = false;
   Bytes last_world;
 };
@@ -59,7 +60,7 @@ Outcome run_patched(const std::string& variant) {
   const HandOver hand_over(zoo::program("original"), zoo::program(variant));
   game::PrivateRoom room(zoo::library(variant));
   room.map(hand_over.world_bytes(original), original);
-  Outcome outcome{.notes = hand_over.apply(original, room.game())};
+  Outcome outcome{.notes = hand_over.carry_out(original, room.game()).notes};
 
   Comparison comparison({zoo::program("original"), original},
                         {zoo::program(variant), room.world()});
@@ -73,7 +74,8 @@ Outcome run_patched(const std::string& variant) {
 
     const Differences found = comparison.compare(whole_pages(pages));
     if (!found.values.empty()) outcome.values[number] = found.values;
-    if (!found.undescribed.empty()) outcome.undescribed[number] = found.undescribed;
+    if (found.unsettled) outcome.unsettled[number] = *found.unsettled;
+    outcome.stayed_alike = found.are_alike;
   }
   outcome.not_compared = comparison.not_compared();
   return outcome;
@@ -81,6 +83,7 @@ Outcome run_patched(const std::string& variant) {
 
 void expect_same_behaviour(const Outcome& outcome) {
   EXPECT_FALSE(outcome.messages_differ);
+  EXPECT_THAT(outcome.unsettled, IsEmpty());
   for (const auto& [step, found] : outcome.values) {
     ADD_FAILURE() << fmt::format("step {}: {} is {}, not {}", step, found[0].path, found[0].patched,
                                  found[0].original);
@@ -94,25 +97,24 @@ void expect_refusal(const std::string& variant, const std::string& words) {
 TEST(HandOver, TheSameBuildDiffersInNothing) {
   const Outcome outcome = run_patched("original");
   expect_same_behaviour(outcome);
-  EXPECT_THAT(outcome.undescribed, IsEmpty());
+  EXPECT_TRUE(outcome.stayed_alike);
   EXPECT_THAT(outcome.notes, IsEmpty());
-  EXPECT_THAT(outcome.not_compared, Contains(HasSubstr("animals[].habit (not described")));
+  EXPECT_THAT(outcome.not_compared, IsEmpty());
 }
 
 TEST(HandOver, MovingEveryFunctionChangesNothing) {
   const Outcome outcome = run_patched("unoptimised");
   expect_same_behaviour(outcome);
-  EXPECT_THAT(outcome.notes,
-              testing::ElementsAre(HasSubstr("lookalike may be an integer that"), kUnseenPointers));
+  EXPECT_TRUE(outcome.stayed_alike);
 }
 
 TEST(HandOver, AllocatingMoreChangesNoValue) { expect_same_behaviour(run_patched("temporaries")); }
 
 TEST(HandOver, ANewGlobalIsConstructed) {
   const Outcome outcome = run_patched("new_global");
-  EXPECT_THAT(outcome.not_compared, Contains(HasSubstr("zoo::visits (not in both builds)")));
+  EXPECT_THAT(outcome.not_compared, Contains(HasSubstr("zoo::visits (only in the patch)")));
   expect_same_behaviour(outcome);
-  EXPECT_THAT(outcome.undescribed, IsEmpty());
+  EXPECT_TRUE(outcome.stayed_alike);
 }
 
 TEST(HandOver, ADifferenceOfOneStepIsFound) {
@@ -124,26 +126,29 @@ TEST(HandOver, ADifferenceOfOneStepIsFound) {
 }
 
 TEST(HandOver, ATunedGlobalOrTableTakesEffect) {
-  EXPECT_EQ(run_patched("tuned_global").values.at(kHandOverStep + 1)[0].path, "animals[2].hunger");
+  const auto paths = [](const std::vector<Difference>& found) {
+    std::vector<std::string> all;
+    std::ranges::transform(found, std::back_inserter(all), &Difference::path);
+    return all;
+  };
+  EXPECT_THAT(paths(run_patched("tuned_global").values.at(kHandOverStep + 1)),
+              testing::ElementsAre("zoo::meal_size", "animals[2].hunger"));
   const Outcome outcome = run_patched("tuned_table");
   ASSERT_FALSE(outcome.values.empty());
   EXPECT_THAT(outcome.values.begin()->second[0].path, HasSubstr("hunger"));
   EXPECT_THAT(outcome.notes, Contains(HasSubstr("kHungerRates has the patch's value")));
 }
 
-TEST(HandOver, AChangeInUndescribedMemoryIsReportedApart) {
-  const Outcome outcome = run_patched("undescribed_change");
-  expect_same_behaviour(outcome);
-  EXPECT_THAT(
-      outcome.undescribed.at(kHandOverStep + 1),
-      Contains(testing::Field(&Difference::path, "animals[0].habit -> (zoo::Circling)+16")));
+TEST(HandOver, AChangeInADerivedClassIsADifference) {
+  const Difference first = run_patched("undescribed_change").values.at(kHandOverStep + 1).at(0);
+  EXPECT_EQ(first.path + " " + first.original + " " + first.patched, "animals[0].habit.turns 0 1");
 }
 
 TEST(HandOver, FieldsAreAddedRemovedAndReorderedByName) {
   const Outcome outcome = run_patched("new_fields");
   expect_same_behaviour(outcome);
-  EXPECT_THAT(outcome.notes, Contains("animals[].armour is new, and starts at its default"));
-  EXPECT_THAT(outcome.not_compared, Contains("animals[].unused (only in the original)"));
+  EXPECT_THAT(outcome.notes, Contains("zoo::Animal::armour is new"));
+  EXPECT_THAT(outcome.not_compared, Contains("zoo::Animal::unused (only in the original)"));
 
   const WorldView world(zoo::program("new_fields"), outcome.last_world);
   EXPECT_EQ(zoo::text_at(world, "animals[3].armour"), "5");
@@ -156,12 +161,8 @@ TEST(HandOver, FieldsAreAddedRemovedAndReorderedByName) {
 
 TEST(HandOver, AMapsElementsGainAField) { expect_same_behaviour(run_patched("field_in_map")); }
 
-TEST(HandOver, BlocksThatItMovedAreNotReportedAsADifference) {
-  for (const char* variant : {"new_fields", "field_in_map", "widened"}) {
-    const Outcome outcome = run_patched(variant);
-    for (const auto& [step, found] : outcome.undescribed) ADD_FAILURE() << variant << found[0].path;
-    EXPECT_THAT(outcome.not_compared, Contains(HasSubstr("(the patch changes a type)")));
-  }
+TEST(HandOver, AnUndescribedHolderOfAChangedTypeIsRebuiltToo) {
+  expect_same_behaviour(run_patched("hidden_holder"));
 }
 
 TEST(HandOver, NumbersWidenAndEnumsKeepTheirNames) {
@@ -182,19 +183,18 @@ TEST(HandOver, SavedStateGainsAField) {
   const HandOver hand_over(before, after);
   game::PrivateRoom room(games + "saver_new_field.so");
   room.map(hand_over.world_bytes(original), original);
-  hand_over.apply(original, room.game());
+  hand_over.carry_out(original, room.game());
   EXPECT_EQ(game::unpack_messages(room.game().step(Step(4), "").packed).at(0).data, "bcde");
   EXPECT_EQ(zoo::text_at({after, room.world()}, ""), "{bonus: 5, sum: 392, streak: 4}");
 }
 
 TEST(HandOver, WhatCannotBeCarriedOverIsRefusedByName) {
-  expect_refusal("undescribed_field", "zoo::Circling changed ('radius' is new)");
-  expect_refusal("retyped_field", "animals[].hunger changed from integer of 4 bytes to float");
-  expect_refusal("retyped_global", "the global zoo::meals_served changed its type");
-  expect_refusal("narrowed", "random is ");
+  expect_refusal("undescribed_field", "zoo::Circling::radius is new, and nothing says what value");
+  expect_refusal("retyped_field", "from integer of 4 bytes to float");
+  expect_refusal("retyped_global", "the global zoo::meals_served cannot be carried over");
+  expect_refusal("narrowed", "unsigned integer of 4 bytes cannot hold");
   expect_refusal("renamed_function", "feeder points to zoo::feed(zoo::Animal&)");
   expect_refusal("new_capture", "lambda");
-  expect_refusal("hidden_holder", "Point changed, and zoo::Circling::home holds some");
 }
 
 }  // namespace

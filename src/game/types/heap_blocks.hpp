@@ -6,25 +6,38 @@
 
 namespace tickrec::types {
 
-// The blocks of a world's heap, up to the first damaged one, as they were when this was made.
-// A WorldView cannot keep one for all its readers: its bytes change with each step, and a hand-over
-// allocates and frees in the patched world between one reader and the next.
+// What one call of malloc returned. Its size is rounded up, and the bytes added are zeros.
+struct Block {
+  // A block is a multiple of 16 bytes, and takes another 16 that would be too few to stand alone.
+  static constexpr uint64_t kMostSpareBytes = 31;
+
+  uint64_t payload = 0;
+  uint64_t size = 0;
+
+  uint64_t end() const { return payload + size; }
+  uint64_t header() const { return payload - sizeof(ingame::Block); }
+  // Whether it could be the answer to a request for so many bytes.
+  bool is_for(uint64_t bytes) const { return bytes <= size && size - bytes <= kMostSpareBytes; }
+};
+
+// Finds the blocks of a world's heap, without reading all of it. The world may change between
+// calls.
 class HeapBlocks {
  public:
-  struct Block {
-    uint64_t payload = 0;
-    uint64_t size = 0;
-    bool in_use = false;
-  };
+  explicit HeapBlocks(const WorldView& world) : world_(world) {}
 
-  explicit HeapBlocks(const WorldView& world);
-
-  const std::vector<Block>& all() const { return blocks_; }
+  // The block in use whose payload starts there.
+  std::optional<Block> at(uint64_t address) const;
   // The block in use that a pointer with this value points into, or just past.
-  const Block* target_of(uint64_t pointer) const;
+  std::optional<Block> target_of(uint64_t pointer);
+  // Those in use, in order, up to the first damaged one.
+  std::vector<Block> all() const;
 
  private:
-  std::vector<Block> blocks_;
+  std::optional<ingame::Block> header_at(uint64_t address) const;
+
+  WorldView world_;
+  std::vector<uint64_t> last_header_by_page_;  // Of the block that held the page's start.
 };
 
 // Calls visit(address, value) for each aligned word in a range of the world.

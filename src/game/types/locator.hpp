@@ -8,10 +8,8 @@
 namespace tickrec::types {
 
 struct Place {
-  // Such as "enemies[412].health", "global g_cache+8" or "lua -> (96 bytes)+40".
+  // Such as "enemies[412].health", "g_cache+8" or "lua -> ... -> (96 bytes)+40".
   std::string name;
-  const Type* type = nullptr;  // The described value without parts that holds the byte, if any.
-  uint64_t address = 0;        // Where that value starts.
 };
 
 // Names any address in a world or its library. Valid until the game next runs.
@@ -21,11 +19,13 @@ class Locator {
   ~Locator();
 
   Place locate(uint64_t address) const;
-  // Only Place::type, which is far quicker to find than a name.
+  // The value without parts that holds the byte, if its type is known.
   const Type* type_at(uint64_t address) const;
-  // The path of the described value that a pointer to `address` means: the one of type `target` if
-  // that is given, else the largest that starts there.
-  std::optional<std::string> path_of_target(uint64_t address, const Type* target) const;
+  // What a pointer to `address` means: the value of type `target` if that is given, else the
+  // largest that starts there.
+  std::string name_of_target(uint64_t address, const Type* target) const;
+  // Whether the pointer at that address is the one by which its target is named.
+  bool is_first_route(uint64_t pointer_address) const;
 
  private:
   class Index;

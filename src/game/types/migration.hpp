@@ -1,48 +1,45 @@
 #pragma once
 
-#include <optional>
-#include <vector>
-
 #include "game/loader/game.hpp"
-#include "game/types/extents.hpp"
-#include "game/types/type_changes.hpp"
+#include "game/types/census.hpp"
 
 namespace tickrec::types {
 
-// Rebuilds the described values whose layout a patch changed. Each table of them moves to a new
-// block, and then every pointer to the old one is corrected. That one rule repairs the containers
-// too, and a short string's pointer to itself.
+// Rebuilds the values on the heap whose types a patch changes. They stay where they are if their
+// size does. Otherwise their block is replaced, and every pointer to it is corrected: that one rule
+// repairs containers, lists and a short string's pointer to itself alike.
 class Migration {
  public:
-  Migration(const WorldView& original, const Pairing& pairing, const TypeChanges& changes);
+  // Throws kRefused if some such value cannot be rebuilt.
+  Migration(TypedWorld& original, const Census& census);
 
   // How much more heap the patched world needs.
   uint64_t spare_bytes() const;
-  bool moves(uint64_t address) const { return move_of(address) != nullptr; }
-  // `patched` is the world in place, which still has the original's layouts.
-  void run(const WorldView& patched, game::Game& game);
+  bool is_empty() const { return moves_.empty(); }
+
+  // In this order. `target` is the type that is pointed to: Census::kVoid for the innermost value
+  // there, and null if that is not known. Nothing if the patch has no such place, or it is unclear.
+  void allocate(game::Game& game);
+  std::optional<uint64_t> translate(uint64_t address, const Type* target) const;
+  void rebuild(game::Game& game) const;
 
  private:
   struct Move {
-    const Extent* extent;
-    uint64_t from;  // Before the extent's address if it is in a node, which moves with it.
-    uint64_t to = 0;
-    uint64_t to_element = 0;
+    const Region* region;
+    uint64_t from;  // Before the region's address if links or counts move with it.
+    uint64_t to;
+    uint64_t to_first;
+    bool has_new_block = false;
   };
 
-  void rebuild_saved_state(game::Game& game);
-  void allocate(Move& move, game::Game& game) const;
-  void correct_typed_pointers() const;
+  void plan(const Region& region);
+  uint64_t header_bytes_of(const Region& region);
+  [[noreturn]] void refuse(const Region& region, std::string_view reason) const;
   void rebuild(const Move& move, game::Game& game) const;
-  void copy_value(const Match& match, const char* from, uint64_t to, game::Game& game) const;
-  void release_old_blocks(game::Game& game) const;
-  void correct_other_pointers(const WorldView& patched) const;
-  const Move* move_of(uint64_t address) const;
-  uint64_t translate(const Move& move, uint64_t address, const Type* target) const;
+  void rebuild_saved_state(const Region& region, game::Game& game) const;
 
-  WorldView original_;
-  const TypeChanges& changes_;
-  Extents extents_;
+  TypedWorld& original_;
+  const Census& census_;
   std::vector<Move> moves_;  // Ordered by `from`.
 };
 

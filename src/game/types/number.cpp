@@ -2,70 +2,113 @@
 
 #include <bit>
 #include <cmath>
+#include <cstring>
 
 namespace tickrec::types {
 namespace {
 
 using Wide = __int128;
+using Bits = unsigned __int128;
+
+uint64_t bits_in(const Type& type) { return type.bit_count != 0 ? type.bit_count : 8 * type.size; }
 
 Wide integer_in(const Type& type, BytesView bytes) {
-  uint64_t bits = 0;
+  Bits bits = 0;
   bytes.copy(reinterpret_cast<char*>(&bits), type.size);
-  const Type& integer = type.kind == TICKREC_TYPE_ENUM ? *type.element : type;
-  if (integer.kind != TICKREC_TYPE_INT) return bits;
-  const uint64_t unused = 64 - 8 * type.size;
-  return static_cast<int64_t>(bits << unused) >> unused;
+  const uint64_t unused = 8 * sizeof bits - bits_in(type);
+  bits = bits >> type.first_bit << unused;
+  const Type& integer = type.kind == Kind::kEnum ? *type.element : type;
+  return integer.kind == Kind::kInt ? static_cast<Wide>(bits) >> unused
+                                    : static_cast<Wide>(bits >> unused);
+}
+
+bool write_integer(const Type& type, Wide value, char* to) {
+  Bits bits = 0;
+  std::memcpy(&bits, to, type.size);
+  const Bits mask = ((Bits{1} << bits_in(type)) - 1) << type.first_bit;
+  bits = (bits & ~mask) | (static_cast<Bits>(value) << type.first_bit & mask);
+  std::memcpy(to, &bits, type.size);
+  return integer_in(type, {to, type.size}) == value;
 }
 
 double real_in(const Type& type, BytesView bytes) {
+  if (type.kind != Kind::kFloat) return static_cast<double>(integer_in(type, bytes));
   return type.size == 4 ? ByteReader(bytes).fixed<float>() : ByteReader(bytes).fixed<double>();
 }
 
-const std::string* name_in(const Type& type, Wide value) {
-  const auto named = type.enumerators.find(static_cast<int64_t>(value));
-  return named == type.enumerators.end() ? nullptr : &named->second;
+std::optional<int64_t> renumber_enumerator(const Type& from, const std::string& name, int64_t value,
+                                           const Type& to) {
+  if (const int64_t* number = to.enumerator_value(name)) return *number;
+  // One that was renamed keeps its number, unless that now means another of the old names.
+  const std::string* successor = to.enumerator_name(value);
+  if (successor != nullptr && from.enumerator_value(*successor) != nullptr) return std::nullopt;
+  return value;
 }
 
-// An enumerator that was renamed keeps its number, unless that now means another of the old names.
-std::optional<Wide> renumber(const Type& from, Wide value, const Type& to) {
-  const std::string* name = name_in(from, value);
-  if (name == nullptr) return value;
-  for (const auto& [number, other] : to.enumerators) {
-    if (other == *name) return number;
+// Each enumerator is zero, a bit, or made of bits that have names.
+bool is_of_flags(const Type& type) {
+  uint64_t single_bits = 0;
+  uint64_t all_bits = 0;
+  for (const auto& [name, value] : type.enumerators) {
+    all_bits |= value;
+    if (std::has_single_bit(static_cast<uint64_t>(value))) single_bits |= value;
   }
-  const std::string* successor = name_in(to, value);
-  for (const auto& [number, other] : from.enumerators) {
-    if (successor != nullptr && other == *successor) return std::nullopt;
-  }
-  return value;
+  return single_bits == all_bits && std::popcount(all_bits) > 1;
 }
 
 }  // namespace
 
+std::optional<int64_t> renumber(const Type& from, int64_t value, const Type& to) {
+  if (from.kind != Kind::kEnum || to.kind != Kind::kEnum) return value;
+  if (const std::string* name = from.enumerator_name(value))
+    return renumber_enumerator(from, *name, value, to);
+  if (value < 0 || !is_of_flags(from)) return value;
+  int64_t flags = 0;
+  for (uint64_t rest = value; rest != 0; rest &= rest - 1) {
+    const auto bit = static_cast<int64_t>(rest & -rest);
+    const std::string* name = from.enumerator_name(bit);
+    const std::optional<int64_t> moved = name ? renumber_enumerator(from, *name, bit, to) : bit;
+    if (!moved || !std::has_single_bit(static_cast<uint64_t>(*moved))) return value;
+    flags |= *moved;
+  }
+  return flags;
+}
+
 Scalar decode_number(const Type& type, BytesView bytes) {
-  if (type.kind == TICKREC_TYPE_FLOAT) return real_in(type, bytes);
+  if (type.kind == Kind::kFloat) return real_in(type, bytes);
   const Wide value = integer_in(type, bytes);
-  if (type.kind == TICKREC_TYPE_BOOL && value <= 1) return value == 1;
-  if (const std::string* name = name_in(type, value)) return *name;
-  if (type.kind == TICKREC_TYPE_UINT) return static_cast<uint64_t>(value);
+  if (type.kind == Kind::kBool && value <= 1) return value == 1;
+  if (const std::string* name = type.enumerator_name(static_cast<int64_t>(value))) return *name;
+  if (type.kind == Kind::kUint) return static_cast<uint64_t>(value);
   return static_cast<int64_t>(value);
 }
 
-std::optional<Bytes> convert_number(const Type& from, BytesView bytes, const Type& to) {
-  Bytes converted;
-  if (from.kind == TICKREC_TYPE_FLOAT) {
-    const double value = real_in(from, bytes);
-    to.size == 4 ? ByteWriter(converted).fixed(static_cast<float>(value))
-                 : ByteWriter(converted).fixed(value);
-    if (real_in(to, converted) != value && !std::isnan(value)) return std::nullopt;
-    return converted;
+bool are_equal_numbers(const Type& type, BytesView bytes, const Type& other,
+                       BytesView other_bytes) {
+  if (type.kind == Kind::kFloat || other.kind == Kind::kFloat) {
+    if (type.kind == other.kind && type.size == other.size) return bytes == other_bytes;
+    const double value = real_in(type, bytes);
+    const double other_value = real_in(other, other_bytes);
+    return value == other_value || (std::isnan(value) && std::isnan(other_value));
   }
-  const std::optional<Wide> value = renumber(from, integer_in(from, bytes), to);
-  if (!value) return std::nullopt;
-  ByteWriter(converted).fixed(*value);
-  converted.resize(to.size);
-  if (integer_in(to, converted) != *value) return std::nullopt;
-  return converted;
+  const Wide value = integer_in(type, bytes);
+  if (type.kind != Kind::kEnum) return value == integer_in(other, other_bytes);
+  return renumber(type, static_cast<int64_t>(value), other) ==
+         static_cast<int64_t>(integer_in(other, other_bytes));
+}
+
+bool convert_number(const Type& from, BytesView bytes, const Type& to, char* converted) {
+  if (to.kind == Kind::kFloat) {
+    const double value = real_in(from, bytes);
+    const auto narrow = static_cast<float>(value);
+    std::memcpy(converted, to.size == 4 ? static_cast<const void*>(&narrow) : &value, to.size);
+    return are_equal_numbers(from, bytes, to, {converted, to.size});
+  }
+  if (from.kind == Kind::kFloat) return false;
+  const Wide value = integer_in(from, bytes);
+  if (from.kind != Kind::kEnum) return write_integer(to, value, converted);
+  const std::optional<int64_t> number = renumber(from, static_cast<int64_t>(value), to);
+  return number && write_integer(to, *number, converted);
 }
 
 }  // namespace tickrec::types

@@ -1,15 +1,28 @@
 #pragma once
 
 #include <optional>
+#include <string>
+#include <variant>
 
-#include "game/types/value.hpp"
+#include "base/bytes.hpp"
+#include "game/types/type.hpp"
 
 namespace tickrec::types {
+
+// A value without parts. It is std::monostate for a null pointer or an empty optional. An enum is
+// its name if it has one, and a pointer that cannot be followed is the name of what it points to.
+using Scalar = std::variant<std::monostate, bool, int64_t, uint64_t, double, std::string>;
 
 // The value in `bytes`, whose type is_number().
 Scalar decode_number(const Type& type, BytesView bytes);
 
-// The same value in another type, or nothing if that type cannot hold it. Enums go by name.
-std::optional<Bytes> convert_number(const Type& from, BytesView bytes, const Type& to);
+// Whether two numbers mean the same. Enums go by name, and floats of one size bit for bit.
+bool are_equal_numbers(const Type& type, BytesView bytes, const Type& other, BytesView other_bytes);
+
+// Writes the same value in another type. False if that cannot hold it.
+bool convert_number(const Type& from, BytesView bytes, const Type& to, char* converted);
+
+// What an enum's number becomes in a later version of the enum. Nothing if its enumerator is gone.
+std::optional<int64_t> renumber(const Type& from, int64_t value, const Type& to);
 
 }  // namespace tickrec::types

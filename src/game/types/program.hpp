@@ -1,49 +1,16 @@
 #pragma once
 
 #include <deque>
-#include <map>
-#include <string>
-#include <vector>
+#include <mutex>
+#include <span>
 
 #include "base/bytes.hpp"
 #include "game/elf/file.hpp"
 #include "game/loader/definition.hpp"
 #include "game/runtime/layout.hpp"
-#include "tickrec/schema.h"
+#include "game/types/catalogue.hpp"
 
 namespace tickrec::types {
-
-struct Type;
-
-struct Field {
-  std::string name;
-  uint64_t offset = 0;
-  const Type* type = nullptr;
-};
-
-// A tickrec_type, checked and copied out of a library.
-struct Type {
-  tickrec_type_kind kind = TICKREC_TYPE_OPAQUE;
-  uint64_t size = 0;
-  uint64_t alignment = 1;
-  std::string name;
-  const Type* element = nullptr;
-  std::vector<Field> fields;
-  std::map<int64_t, std::string> enumerators;
-  uint64_t construct = 0;  // The address of tickrec_type::construct.
-
-  const Field* field(std::string_view field_name) const;
-  bool is_table() const { return kind == TICKREC_TYPE_TREE || kind == TICKREC_TYPE_HASH_TABLE; }
-  bool is_pair() const { return kind == TICKREC_TYPE_STRUCT && name.empty(); }
-  bool is_number() const { return kind >= TICKREC_TYPE_BOOL && kind <= TICKREC_TYPE_ENUM; }
-  // Whether its elements lie within its own bytes, or in other memory that it owns.
-  bool embeds_elements() const {
-    return kind == TICKREC_TYPE_ARRAY || kind == TICKREC_TYPE_OPTIONAL;
-  }
-  bool owns_elements() const { return kind >= TICKREC_TYPE_OWNER && !embeds_elements(); }
-  // Whether it holds one element or none, and so needs no index in a path.
-  bool is_nullable() const { return kind == TICKREC_TYPE_OWNER || kind == TICKREC_TYPE_OPTIONAL; }
-};
 
 // A build's library, read as data. None of its code runs, so a process can hold any number.
 class Program {
@@ -52,9 +19,11 @@ class Program {
   explicit Program(Bytes library);
 
   const elf::File& file() const { return file_; }
-  // Of kind TICKREC_TYPE_OPAQUE if the game has no schema.
-  const Type& root() const { return *root_; }
   const game::Definition& definition() const { return definition_; }
+  // Null if the game has none.
+  const Type* schema() const { return schema_; }
+  // The first call, from any thread, reads the debug information.
+  const Catalogue& types() const;
 
   // Whether `address` is in the library: its code, its constants or its globals.
   bool holds(uint64_t address) const {
@@ -64,15 +33,32 @@ class Program {
   }
   // The string literal at `address`: a constant that no symbol names.
   std::optional<std::string_view> literal_at(uint64_t address) const;
+  // The globals that lie in the world.
+  std::span<const elf::Symbol> globals() const;
+  // The game's own globals and constants whose types are known, by path_name().
+  using NamedGlobals = std::vector<std::pair<std::string, const elf::Symbol*>>;
+  const NamedGlobals& named_globals() const;
 
  private:
   elf::File file_;
   game::Definition definition_;
-  std::deque<Type> types_;
-  const Type* root_ = nullptr;
+  std::deque<Type> described_;
+  const Type* schema_ = nullptr;
+  mutable std::once_flag has_read_types_;
+  mutable std::optional<Catalogue> types_;
+  mutable std::once_flag has_named_globals_;
+  mutable NamedGlobals named_globals_;
 };
 
 // Such as "zoo::feed(Animal&)" or "the asset maps/dunes.bin".
 std::string display_name(const elf::Symbol& symbol);
+// What a path calls a global: "g_score", "zoo::motto", or "spawn::count" for a function's static.
+std::string path_name(const elf::Symbol& global);
+// The compiler's note that a static has been constructed.
+inline bool is_guard(const elf::Symbol& global) { return global.name.starts_with("_ZGV"); }
+// A guard, or the standard library's or tickrec's.
+bool is_tools_own(const elf::Symbol& global);
+inline bool is_function_static(const elf::Symbol& global) { return global.name.starts_with("_ZZ"); }
+inline bool is_vtable(const elf::Symbol& symbol) { return symbol.name.starts_with("_ZTV"); }
 
 }  // namespace tickrec::types

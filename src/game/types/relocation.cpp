@@ -16,7 +16,7 @@ constexpr uint64_t kFirstVtableOffset = 16;
 bool offset_survives(const elf::Symbol& original, const elf::Symbol& patched, uint64_t offset) {
   if (original.kind == elf::Symbol::Kind::kFunction) return offset == 0;
   if (original.size == patched.size) return true;
-  if (original.name.starts_with("_ZTV")) return offset == kFirstVtableOffset;
+  if (is_vtable(original)) return offset == kFirstVtableOffset;
   // The world may also hold an asset's old size.
   return offset < patched.size && !original.name.starts_with(ingame::kAssetSymbolPrefix);
 }
@@ -45,14 +45,9 @@ std::string plain_name_of(const elf::Symbol& symbol) {
 
 // Not the compiler's, the standard library's or tickrec's, and not outside the world.
 bool is_own_data(const elf::Symbol& symbol) {
-  constexpr std::array kOthers{"_ZT",          "_ZG",      "_ZSt",   "_ZNSt",
-                               "_ZZNSt",       "_ZZNKSt",  "__",     "_ZN7tickrec",
-                               "_ZZN7tickrec", "tickrec_", "CSWTCH."};
   const bool is_outside =
       symbol.address >= ingame::kRuntimeAddress && symbol.address < ingame::kGlobalsAddress;
-  return symbol.kind == elf::Symbol::Kind::kObject && !is_outside &&
-         std::ranges::none_of(kOthers,
-                              [&](const char* prefix) { return symbol.name.starts_with(prefix); });
+  return symbol.kind == elf::Symbol::Kind::kObject && !is_outside && !is_tools_own(symbol);
 }
 
 // A text by itself is preferred to the same letters at the end of a longer one.
@@ -98,13 +93,37 @@ Relocation::Relocation(const Program& original, const Program& patched)
   original_symbols_.reserve(original.file().symbols().size());
   for (const elf::Symbol& symbol : original.file().symbols())
     original_symbols_.emplace(stem_of(symbol), &symbol);
+  pair_rescoped_globals();
+}
+
+// A global keeps its plain name when it is made static, moves to another namespace, or its function
+// gets other parameters. If one such name has gone and one has come, they are the same global.
+void Relocation::pair_rescoped_globals() {
+  std::map<std::string, std::array<std::vector<const elf::Symbol*>, 2>> gone_and_new;
+  const auto name_of = [](const elf::Symbol& global) {
+    return (is_guard(global) ? "guard of " : "") + plain_name_of(global);
+  };
+  for (const elf::Symbol& global : original_.globals()) {
+    if (!patched_symbols_.contains(stem_of(global)))
+      gone_and_new[name_of(global)][0].push_back(&global);
+  }
+  for (const elf::Symbol& global : patched_.globals()) {
+    if (!original_symbols_.contains(stem_of(global)))
+      gone_and_new[name_of(global)][1].push_back(&global);
+  }
+  for (const auto& [name, globals] : gone_and_new) {
+    if (globals[0].size() == 1 && globals[1].size() == 1) rescoped_[globals[0][0]] = globals[1][0];
+  }
 }
 
 // Statics of one name, in one function or in files of one name, are told apart by their order.
 const elf::Symbol* Relocation::counterpart(const elf::Symbol& original) const {
   const std::string_view stem = stem_of(original);
   const auto [first, last] = patched_symbols_.equal_range(stem);
-  if (first == last) return nullptr;
+  if (first == last) {
+    const auto rescoped = rescoped_.find(&original);
+    return rescoped != rescoped_.end() ? rescoped->second : nullptr;
+  }
   if (std::next(first) == last && original_symbols_.count(stem) == 1)
     return first->second;  // Even if it has moved to another file.
 
@@ -124,11 +143,9 @@ bool Relocation::has_namesakes(const elf::Symbol& original) const {
   return !namesakes(patched_symbols_, original).empty();
 }
 
-bool Relocation::is_in_another_scope(const elf::Symbol& original) const {
-  const std::string name = plain_name_of(original);
-  return std::ranges::any_of(globals_of(patched_), [&](const elf::Symbol& global) {
-    return !original_symbols_.contains(stem_of(global)) && plain_name_of(global) == name;
-  });
+bool Relocation::is_new(const elf::Symbol& patched) const {
+  return !original_symbols_.contains(stem_of(patched)) &&
+         std::ranges::none_of(rescoped_, [&](const auto& pair) { return pair.second == &patched; });
 }
 
 std::vector<const elf::Symbol*> Relocation::namesakes(const ByStem& symbols,
@@ -222,12 +239,6 @@ std::vector<uint64_t> Relocation::search(uint64_t address) const {
     }
   }
   return found;
-}
-
-std::span<const elf::Symbol> globals_of(const Program& program) {
-  const std::vector<elf::Symbol>& symbols = program.file().symbols();
-  return {std::ranges::lower_bound(symbols, ingame::kGlobalsAddress, {}, &elf::Symbol::address),
-          symbols.end()};
 }
 
 }  // namespace tickrec::types

@@ -18,9 +18,8 @@ class Relocation {
   const elf::Symbol* counterpart(const elf::Symbol& original) const;
   // For one with no counterpart: whether that is because any of several could be it.
   bool has_namesakes(const elf::Symbol& original) const;
-  // For a global with no counterpart: whether the patch has a new one of that plain name, as after
-  // making it static or changing its function's parameters.
-  bool is_in_another_scope(const elf::Symbol& original) const;
+  // Whether no symbol of the original has this one of the patch's for its counterpart.
+  bool is_new(const elf::Symbol& patched) const;
   bool moves_code() const;
   // The game's own constants and globals, cut wherever the patch changes the distance from one to
   // the next. Empty if it changes none.
@@ -35,6 +34,7 @@ class Relocation {
  private:
   using ByStem = std::unordered_multimap<std::string_view, const elf::Symbol*>;
 
+  void pair_rescoped_globals();
   static std::vector<const elf::Symbol*> namesakes(const ByStem& symbols,
                                                    const elf::Symbol& original);
   const std::vector<uint64_t>& candidates(uint64_t address);
@@ -44,10 +44,8 @@ class Relocation {
   const Program& patched_;
   ByStem original_symbols_;
   ByStem patched_symbols_;
+  std::unordered_map<const elf::Symbol*, const elf::Symbol*> rescoped_;
   std::unordered_map<uint64_t, std::vector<uint64_t>> found_;
 };
-
-// The globals that lie in the world.
-std::span<const elf::Symbol> globals_of(const Program& program);
 
 }  // namespace tickrec::types

@@ -1,58 +1,53 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <set>
-#include <string>
-#include <vector>
 
-#include "game/loader/game.hpp"
-#include "game/types/contents.hpp"
-#include "game/types/lambdas.hpp"
-#include "game/types/locator.hpp"
-#include "game/types/relocation.hpp"
-#include "game/types/table_changes.hpp"
-#include "game/types/type_changes.hpp"
+#include "game/types/migration.hpp"
 
 namespace tickrec::types {
 
-// Moves a world's pointers under a patched build's code: the first half of a hand-over, which
-// changes no layout. `patched` is in place, with a copy of the original's heap and with the globals
-// that the patch's own constructors made.
+// Corrects a world's pointers for a patched build: those into the library follow their symbols,
+// and those to rebuilt values follow the migration. Where the census has a word's type, that
+// decides whether it is a pointer. Throws kRefused for one that cannot be corrected.
 class Transplant {
  public:
-  Transplant(const WorldView& original, const WorldView& patched, const TypeChanges& changes,
-             game::Game& game);
+  Transplant(BuildPair& builds, TypedWorld& original, const Census& census,
+             const Migration& migration, bool is_control)
+      : builds_(builds),
+        original_(original),
+        census_(census),
+        migration_(migration),
 
-  // Points each word of the heap that points into the library to the same thing in the patch.
-  // It searches only `pages`, if given, and returns those in which it found any.
-  std::set<uint32_t> relocate_heap(const std::optional<std::set<uint32_t>>& pages);
-  // The same for bytes that have been copied to `to`. Returns whether any word pointed there.
-  bool relocate(uint64_t from, uint64_t to, uint64_t size);
-  void note_changed_constants(std::vector<std::string>& notes);
+        is_control_(is_control) {}
 
-  Relocation& relocation() { return relocation_; }
-  Contents& contents() { return contents_; }
-  TableChanges& tables() { return tables_; }
-  const Locator& places() const { return places_; }
+  // For bytes of the original's that have been copied to `to`. Returns whether any word of them
+  // points into the library.
+  bool correct(uint64_t from, char* to, uint64_t size);
 
  private:
-  void relocate_word(uint64_t from, uint64_t to, uint64_t value);
-  uint64_t relocated(uint64_t address, uint64_t pointer);
-  void check_target(uint64_t address, uint64_t pointer, const elf::Symbol& symbol);
+  // What the type at a word says of it.
+  struct Use {
+    enum : uint8_t { kData, kInteger, kUnknown, kPointer } kind;
+    const Type* target = nullptr;
+    bool is_key = false;
+    bool knows_what_is_behind = false;
+  };
 
-  WorldView original_;
-  WorldView patched_;
-  const TypeChanges& changes_;
-  game::Game& game_;
-  Relocation relocation_;
-  Lambdas lambdas_;
-  Locator places_;
-  Contents contents_;
-  TableChanges tables_;
-  std::map<uint64_t, uint64_t> copied_literals_;
-  std::set<uint64_t> checked_targets_;
-  std::set<std::string> resized_tables_;  // That the world points into.
+  Use use_of(uint64_t address) const;
+  std::optional<uint64_t> corrected(uint64_t address, uint64_t pointer, const Use& use);
+  std::optional<uint64_t> relocated(uint64_t address, uint64_t pointer, const Use& use);
+  void check_hidden_pointer(uint64_t address, uint64_t pointer, uint64_t tag);
+  bool moves(uint64_t pointer);
+  [[noreturn]] void refuse(uint64_t address, uint64_t pointer, std::string_view verb,
+                           std::string_view reason) const;
+
+  BuildPair& builds_;
+  TypedWorld& original_;
+  const Census& census_;
+  const Migration& migration_;
+  const bool is_control_;
+  std::set<std::pair<const elf::Symbol*, bool>> checked_targets_;
 };
 
 }  // namespace tickrec::types

@@ -1,153 +1,292 @@
 #include "game/types/value.hpp"
 
-#include <fmt/ranges.h>
-
-#include <charconv>
+#include <algorithm>
 
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "game/types/locator.hpp"
-#include "game/types/number.hpp"
+#include "game/types/path_check.hpp"
+#include "game/types/typed_world.hpp"
 
 namespace tickrec::types {
 namespace {
 
-constexpr int kDeepestNullables = 16;
+constexpr int kDeepestHolders = 16;
+// More are seldom of use, and take long to name.
+constexpr uint64_t kMostOpaqueBytes = 4096;
 
-// One `.name` or `[index]` of a path.
-using PathPart = std::variant<std::string_view, uint64_t>;
-
-std::vector<PathPart> parse_path(std::string_view path) {
-  const auto malformed = [path] {
-    fail(Cause::kInvalid, "'{}' is not a path; one looks like enemies[412].health",
-         printable(path));
-  };
-  std::vector<PathPart> parts;
-  for (std::string_view rest = path; !rest.empty();) {
-    if (rest.front() == '[') {
-      uint64_t index = 0;
-      const auto [end, error] = std::from_chars(rest.data() + 1, rest.end(), index);
-      if (error != std::errc() || end == rest.end() || *end != ']') malformed();
-      parts.emplace_back(index);
-      rest = {end + 1, rest.end()};
-      continue;
-    }
-    if (parts.empty() == (rest.front() == '.')) malformed();
-    if (!parts.empty()) rest.remove_prefix(1);
-    const std::string_view name = rest.substr(0, rest.find_first_of(".[]"));
-    if (name.empty()) malformed();
-    parts.emplace_back(name);
-    rest.remove_prefix(name.size());
-  }
-  return parts;
-}
+const Type kNoRoot{.kind = Kind::kStruct};
+const Type kBit{.kind = Kind::kBool, .size = 1};
+const Type kLuaValue{.kind = Kind::kLuaState, .size = 8};
 
 bool is_list(const Type& type) {
-  return (type.embeds_elements() || type.owns_elements()) && !type.is_nullable() &&
-         type.kind != TICKREC_TYPE_STRING;
+  return type.is_container() || type.kind == Kind::kArray || type.kind == Kind::kBits;
 }
 
-// A path is checked against the schema alone, so that a typing mistake is an error at every step.
-void check_path(const Type& root, const std::vector<PathPart>& parts, std::string_view path) {
-  const Type* type = &root;
-  for (const PathPart& part : parts) {
-    for (int i = 0; i < kDeepestNullables && type->is_nullable(); ++i) type = type->element;
-    if (const auto* index = std::get_if<uint64_t>(&part)) {
-      if (!is_list(*type)) {
-        fail(Cause::kInvalid, "in '{}', [{}] follows something that is not a list", printable(path),
-             *index);
-      }
-      type = type->element;
-      continue;
-    }
-    const auto name = std::get<std::string_view>(part);
-    const Field* field = type->field(name);
-    if (field == nullptr) {
-      std::vector<std::string> names;
-      names.reserve(type->fields.size());
-      for (const Field& other : type->fields) names.push_back(printable(other.name));
-      fail(Cause::kInvalid, "in '{}', there is no field '{}'; {}", printable(path), printable(name),
-           is_list(*type)  ? "what comes before it is a list, which needs an index"
-           : names.empty() ? "what comes before it has no described fields"
-                           : fmt::format("there are: {}", fmt::join(names, ", ")));
-    }
-    type = field->type;
-  }
-}
-
-Scalar pointer_to(const WorldView& world, uint64_t address, const Type* target) {
-  if (address == 0) return {};
-  if (const auto literal = world.program().literal_at(address)) return std::string(*literal);
-  const Locator locator(world);
-  const std::optional<std::string> path = locator.path_of_target(address, target);
-  const std::string name = path ? *path : locator.locate(address).name;
-  return name.starts_with("0x") ? "&(" + name + ", outside the world)" : "&" + name;
-}
+// The compiler's pointer to a vtable is no field of the game's.
+bool is_shown(const Field& field) { return !field.name.starts_with("_vptr"); }
 
 }  // namespace
 
+struct Value::Shared {
+  explicit Shared(const WorldView& view) : world(view) {}
+
+  const Locator& places() { return locator ? *locator : locator.emplace(world); }
+
+  TypedWorld world;
+  std::optional<Locator> locator;
+  std::deque<Type> arrays;  // That pointers start.
+};
+
 Value::Value(const WorldView& world, const Type& type, uint64_t address)
-    : world_(world), type_(&type), address_(address) {
-  for (int i = 0; i < kDeepestNullables && type_->is_nullable(); ++i) {
-    const Elements held = elements_of(world_, *type_, address_);
-    if (held.count == 0) break;
-    type_ = type_->element;
-    address_ = held.first;
+    : Value(std::make_shared<Shared>(world), type, address) {}
+
+Value::Value(std::shared_ptr<Shared> shared, const Type& type, uint64_t address)
+    : shared_(std::move(shared)), type_(&type), address_(address) {
+  for (int i = 0; i < kDeepestHolders && look_inside(); ++i) {
   }
+}
+
+// Becomes what it holds, if it is no more than a holder.
+bool Value::look_inside() {
+  TypedWorld& world = shared_->world;
+  const Type& type = *type_;
+  std::optional<Run> held;
+  if (type.kind == Kind::kOptional) {
+    if (elements_of(world, type, address_).count > 0) held = {type.element, address_};
+  } else if (type.kind == Kind::kVariant) {
+    if (const Field* alternative = alternative_of(world, type, address_))
+      held = {alternative->type, address_};
+  } else if (type.is_pointer() && type.element != nullptr) {
+    const uint64_t target = pointer_at(world, type, address_);
+    if (type.element->kind == Kind::kLuaState && lua::Reader(world).is_state(target)) {
+      type_ = &kLuaValue;
+      lua_ = lua::Reader(world).globals(target);
+    } else if (form() == Form::kPointer &&
+               (type.kind == Kind::kOwner || type.kind == Kind::kShared)) {
+      held = type.element->is_polymorphic ? world.object_at(target) : std::nullopt;
+      if (!held) held = {type.element, target};
+    }
+  }
+  if (!held) return false;
+  type_ = held->type;
+  address_ = held->address;
+  return true;
 }
 
 Value Value::root(const WorldView& world) {
-  return {world, world.program().root(), world.header().root};
+  auto shared = std::make_shared<Shared>(world);
+  const Type* type = shared->world.root_type();
+  const uint64_t address = world.header().root;
+  Value root(std::move(shared),
+             type != nullptr && type->kind != Kind::kOpaque && address != 0 ? *type : kNoRoot,
+             address);
+  root.is_root_ = true;
+  return root;
+}
+
+Value Value::part(lua::Value value) const {
+  Value made = part(kLuaValue, 0);
+  made.lua_ = value;
+  return made;
 }
 
 Value::Form Value::form() const {
-  if (type_->kind == TICKREC_TYPE_STRUCT) return Form::kStruct;
-  return is_list(*type_) ? Form::kList : Form::kScalar;
+  if (lua_) return lua_->sort == lua::Sort::kTable ? Form::kTable : Form::kScalar;
+  if (type_->kind == Kind::kStruct || type_->kind == Kind::kUnion) return Form::kStruct;
+  if (is_list(*type_)) return Form::kList;
+  if (!type_->is_pointer()) return Form::kScalar;
+  TypedWorld& world = shared_->world;
+  const uint64_t target = pointer_at(world, *type_, address_);
+  const Type* element = type_->element;
+  if (element == nullptr) return world.object_at(target) ? Form::kPointer : Form::kScalar;
+  const bool can_read = world.has(target, element->size) ||
+                        (world.program().holds(target) &&
+                         world.program().file().from(target).size() >= element->size);
+  return can_read && element->kind < Kind::kCode && element->size > 0 && !element->is_character
+             ? Form::kPointer
+             : Form::kScalar;
+}
+
+Value Value::target() const {
+  TypedWorld& world = shared_->world;
+  const uint64_t target = pointer_at(world, *type_, address_);
+  const Type* element = type_->element;
+  if (const auto object =
+          element == nullptr || element->is_polymorphic ? world.object_at(target) : std::nullopt)
+    return part(*object->type, object->address);
+  const std::optional<Block> block = world.blocks().at(target);
+  const std::optional<Run> run = block ? world.contents_of(*block, *element, target) : std::nullopt;
+  if (!run || block->is_for(run->type->size)) return part(run ? *run->type : *element, target);
+  return part(shared_->arrays.emplace_back(
+                  Type{.kind = Kind::kArray, .size = run->end() - target, .element = element}),
+              target);
+}
+
+bool Value::leads_first() const { return shared_->places().is_first_route(address_); }
+
+bool Value::is_text() const {
+  if (lua_) return lua_->sort == lua::Sort::kString;
+  if (!type_->is_pointer()) return type_->is_string() || type_->kind == Kind::kText;
+  const uint64_t target = pointer_at(shared_->world, *type_, address_);
+  const bool is_to_text = type_->element != nullptr
+                              ? type_->element->is_character
+                              : shared_->world.program().literal_at(target).has_value();
+  return is_to_text && shared_->world.text_at(target);
 }
 
 Scalar Value::scalar() const {
-  const BytesView own = world_.bytes(address_, type_->size);
+  const TypedWorld& world = shared_->world;
+  if (bit_) return *bit_;
+  if (lua_) return lua::Reader(world).scalar(*lua_);
+  const BytesView own = world.bytes(address_, type_->size);
   if (type_->is_number()) return decode_number(*type_, own);
-  switch (type_->kind) {
-    case TICKREC_TYPE_TEXT:
-      return std::string(own.substr(0, own.find_last_not_of('\0') + 1));
-    case TICKREC_TYPE_STRING:
-      return std::string(world_.bytes(elements().first, elements().count));
-    case TICKREC_TYPE_POINTER:
-      return pointer_to(world_, world_.read(address_), type_->element);
-    case TICKREC_TYPE_OPAQUE:
-      return "bytes " + to_hex(own);
-    default:
-      return {};
+  if (type_->is_string())
+    return std::string(elements().count > 0 ? world.bytes(elements().first, elements().count) : "");
+  if (type_->kind == Kind::kText) return std::string(own.substr(0, own.find_last_not_of('\0') + 1));
+  if (type_->kind == Kind::kOptional || type_->kind == Kind::kVariant) return {};
+  if (!type_->is_pointer() && type_->kind != Kind::kFunction)
+    return "bytes " + to_hex(own.substr(0, kMostOpaqueBytes));
+
+  const bool is_function = type_->kind == Kind::kFunction;
+  const uint64_t target =
+      is_function ? world.read(address_ + kManagerOffset) : pointer_at(world, *type_, address_);
+  if (target == 0) return {};
+  if (is_function) return "a std::function";
+  if (is_text()) return std::string(*world.text_at(target));
+  const std::string name = shared_->places().name_of_target(target, type_->element);
+  return name.starts_with("0x") ? "&(" + name + ", outside the world)" : "&" + name;
+}
+
+// Those of the game's own whose types are known. All but the constants if none is `wanted`.
+std::vector<Value::Named> Value::globals(std::optional<std::string_view> wanted) const {
+  std::vector<Named> found;
+  const TypedWorld& world = shared_->world;
+  for (const auto& [name, symbol] : world.program().named_globals()) {
+    if (wanted ? name != *wanted : type_->field(name) != nullptr) continue;
+    const Catalogue::Global& declared = *world.types().global(*symbol);
+    if (wanted || (!declared.is_const && symbol->address >= ingame::kGlobalsAddress))
+      found.emplace_back(name, part(*declared.type, symbol->address));
   }
+  return found;
 }
 
 std::optional<Value> Value::field(std::string_view name) const {
-  const Field* found = type_->field(name);
-  if (found == nullptr) return std::nullopt;
-  return Value(world_, *found->type, address_ + found->offset);
+  if (form() == Form::kPointer) {
+    const Value whole = target();
+    return (whole.form() == Form::kList && !is_list(*type_->element) ? *whole.element(0) : whole)
+        .field(name);
+  }
+  if (form() == Form::kTable) {
+    const lua::Reader reader(shared_->world);
+    for (const auto& [key, value] : reader.entries(*lua_)) {
+      if (key.sort == lua::Sort::kString && reader.text(key) == name) return part(value);
+    }
+    return std::nullopt;
+  }
+  for (const Field& field : type_->fields) {
+    if (field.name == name) return part(*field.type, address_ + field.offset);
+    if (!field.name.empty()) continue;
+    if (auto member = part(*field.type, address_ + field.offset).field(name)) return member;
+  }
+  const std::vector<Named> global = is_root_ ? globals(name) : std::vector<Named>();
+  return global.empty() ? std::nullopt : std::optional(global.front().second);
+}
+
+std::vector<std::pair<Value, Value>> Value::entries() const {
+  const lua::Reader reader(shared_->world);
+  std::vector<lua::Entry> entries = reader.entries(*lua_);
+  std::ranges::sort(entries, {}, [&](const lua::Entry& entry) {
+    const bool is_name = entry.key.sort == lua::Sort::kString;
+    return std::tuple(entry.key.sort, is_name ? reader.text(entry.key) : "",
+                      is_name ? 0 : static_cast<int64_t>(entry.key.bits));
+  });
+  std::vector<std::pair<Value, Value>> pairs;
+  pairs.reserve(entries.size());
+  for (const auto& [key, value] : entries) pairs.emplace_back(part(key), part(value));
+  return pairs;
+}
+
+std::vector<Value::Named> Value::fields() const {
+  std::vector<Named> named;
+  if (form() == Form::kTable) {
+    for (const auto& [key, value] : entries()) {
+      const std::string shown =
+          key.form() == Form::kTable ? fmt::format("table {}", named.size() + 1) : key.text();
+      named.emplace_back(key.is_text() ? std::get<std::string>(key.scalar()) : '[' + shown + ']',
+                         value);
+    }
+    return named;
+  }
+  for (const Field& field : type_->fields) {
+    const Value member = part(*field.type, address_ + field.offset);
+    if (field.name.empty()) {
+      std::ranges::move(member.fields(), std::back_inserter(named));
+    } else if (is_shown(field)) {
+      named.emplace_back(field.name, member);
+    }
+  }
+  if (is_root_) std::ranges::move(globals(std::nullopt), std::back_inserter(named));
+  return named;
 }
 
 const Elements& Value::elements() const {
-  if (!elements_) elements_ = elements_of(world_, *type_, address_);
+  if (!elements_)
+    elements_ = std::make_shared<Elements>(elements_of(shared_->world, *type_, address_));
   return *elements_;
 }
 
-uint64_t Value::size() const { return is_list(*type_) ? elements().count : 0; }
+uint64_t Value::size() const {
+  if (form() == Form::kPointer) return target().form() == Form::kList ? target().size() : 1;
+  if (form() != Form::kTable) return is_list(*type_) ? elements().count : 0;
+  std::vector<uint64_t> indexes;
+  for (const lua::Entry& entry : lua::Reader(shared_->world).entries(*lua_)) {
+    if (entry.key.sort == lua::Sort::kInteger && static_cast<int64_t>(entry.key.bits) > 0)
+      indexes.push_back(entry.key.bits);
+  }
+  std::ranges::sort(indexes);
+  uint64_t length = 0;
+  while (length < indexes.size() && indexes[length] == length + 1) ++length;
+  return length;
+}
 
 std::optional<Value> Value::element(uint64_t index) const {
+  TypedWorld& world = shared_->world;
+  if (form() == Form::kTable) {
+    for (const auto& [key, value] : lua::Reader(world).entries(*lua_)) {
+      if (key == lua::Value{lua::Sort::kInteger, index}) return part(value);
+    }
+    return std::nullopt;
+  }
+  if (form() == Form::kPointer) {
+    if (const Value whole = target(); whole.form() == Form::kList || index == 0)
+      return whole.form() == Form::kList ? whole.element(index) : whole;
+    // As in C, but within its block.
+    const uint64_t first = pointer_at(world, *type_, address_);
+    const std::optional<Block> block =
+        type_->element != nullptr ? world.blocks().target_of(first) : std::nullopt;
+    if (!block || index >= (block->end() - first) / type_->element->size) return std::nullopt;
+    return part(*type_->element, first + index * type_->element->size);
+  }
   if (index >= size()) return std::nullopt;
-  return Value(world_, *type_->element, elements().address(index));
+  if (type_->kind != Kind::kBits) return part(*type_->element, elements().address(index));
+  Value bit = part(kBit, elements().first + index / 8);
+  bit.bit_ = (world.read<uint8_t>(bit.address_) >> index % 8 & 1) != 0;
+  return bit;
+}
+
+void Value::check_path(std::string_view path) const {
+  if (!lua_)
+    check_fields(shared_->world.program(), *type_, is_root_, parse_path(path, EveryIndex::kAllowed),
+                 path);
 }
 
 std::optional<Value> Value::find(std::string_view path) const {
   const std::vector<PathPart> parts = parse_path(path);
-  check_path(*type_, parts, path);
+  check_path(path);
   std::optional<Value> value = *this;
   for (const PathPart& part : parts) {
-    const auto* index = std::get_if<uint64_t>(&part);
-    value =
-        index != nullptr ? value->element(*index) : value->field(std::get<std::string_view>(part));
+    value = part.is_index() ? value->element(part.index) : value->field(part.name);
     if (!value) break;
   }
   return value;

@@ -1,37 +1,53 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
-#include <variant>
 #include <vector>
 
 #include "base/json.hpp"
 #include "game/types/elements.hpp"
+#include "game/types/lua_state.hpp"
+#include "game/types/number.hpp"
 
 namespace tickrec::types {
 
-// A value without parts. It is std::monostate for an empty optional or unique_ptr. An enum is its
-// name if it has one, and a pointer is the name of what it points to.
-using Scalar = std::variant<std::monostate, bool, int64_t, uint64_t, double, std::string>;
-
 // A named part of a world. It reads the world when asked, and is valid until the game next runs.
-// An optional or unique_ptr that holds something stands for what it holds.
+// An optional, a variant or a smart pointer that holds something stands for what it holds, an
+// object is of its own class, and a Lua state is its table of globals.
 class Value {
  public:
-  enum class Form : uint8_t { kScalar, kStruct, kList };
+  enum class Form : uint8_t {
+    kScalar,
+    kStruct,
+    kList,
+    kPointer,  // To a value of a known type. Its parts are that value's.
+    kTable,    // Of Lua's. It has both fields and elements, which start at 1.
+  };
+  using Named = std::pair<std::string, Value>;
 
   Value(const WorldView& world, const Type& type, uint64_t address);
+  // The state that the game's callbacks get. Its globals are fields of this too.
   static Value root(const WorldView& world);
 
   Form form() const;
   const Type& type() const { return *type_; }
-  uint64_t address() const { return address_; }
+  uint64_t address() const { return lua_ ? lua_->bits : address_; }
 
-  // For kScalar.
+  // For kScalar and kPointer.
   Scalar scalar() const;
-  // For kStruct. type().fields has the names.
+  // For kPointer. If it starts an array, that is a list of as many as its block has room for.
+  Value target() const;
+  // For kPointer: whether its target has no path but by way of this pointer, or none so short.
+  bool leads_first() const;
+
   std::optional<Value> field(std::string_view name) const;
-  // For kList. Indexes start at 0; a map's elements have fields `first` and `second`.
+  // For kStruct and kTable. A key that is no string is written like "[3]".
+  std::vector<Named> fields() const;
+  // For kTable: its keys and values, in the order of the keys.
+  std::vector<std::pair<Value, Value>> entries() const;
+  // For kList, whose indexes start at 0, and for kTable. A map's elements have `first` and
+  // `second`.
   uint64_t size() const;
   std::optional<Value> element(uint64_t index) const;
 
@@ -39,18 +55,32 @@ class Value {
   // malformed or names no field, with the fields that there are. Returns nothing if the path is
   // right but the world has no such element at this step.
   std::optional<Value> find(std::string_view path) const;
+  // Throws as find() does, but allows "[]" for any index.
+  void check_path(std::string_view path) const;
 
   // Both stop after about `most_values` scalars, and show how much they left out.
   std::string text(uint64_t most_values = 64) const;  // One line, safe for a terminal.
   Json json(uint64_t most_values = 10'000) const;
+  // Whether text() puts it in quotes.
+  bool is_text() const;
 
  private:
-  const Elements& elements() const;
+  struct Shared;
 
-  WorldView world_;
+  Value(std::shared_ptr<Shared> shared, const Type& type, uint64_t address);
+  Value part(const Type& type, uint64_t address) const { return {shared_, type, address}; }
+  Value part(lua::Value value) const;
+  bool look_inside();
+  const Elements& elements() const;
+  std::vector<Named> globals(std::optional<std::string_view> wanted) const;
+
+  std::shared_ptr<Shared> shared_;  // Among all the values that one has led to.
   const Type* type_;
   uint64_t address_;
-  mutable std::optional<Elements> elements_;
+  std::optional<lua::Value> lua_;
+  std::optional<bool> bit_;  // Of a vector<bool>.
+  bool is_root_ = false;
+  mutable std::shared_ptr<const Elements> elements_;
 };
 
 }  // namespace tickrec::types

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/error.hpp"
 #include "base/text.hpp"
@@ -12,14 +13,10 @@ namespace {
 
 constexpr size_t kLongestText = 200;
 
-bool is_too_deep(uint64_t budget, int depth) { return depth > (budget == 0 ? 4 : 32); }
-
-std::string text_of_string(const Type& type, const std::string& text) {
+std::string text_of_string(const Value& value, const std::string& text) {
   const std::string shown =
       printable(text.substr(0, kLongestText)) + (text.size() > kLongestText ? "..." : "");
-  const bool is_name = type.kind == TICKREC_TYPE_ENUM || type.kind == TICKREC_TYPE_OPAQUE ||
-                       (type.kind == TICKREC_TYPE_POINTER && text.starts_with('&'));
-  return is_name ? shown : '"' + shown + '"';
+  return value.is_text() ? '"' + shown + '"' : shown;
 }
 
 // A float prints as the shortest text that reads back as that float, not as that double.
@@ -33,7 +30,7 @@ std::string text_of_scalar(const Value& value) {
         if constexpr (std::is_same_v<T, std::monostate>) {
           return "null";
         } else if constexpr (std::is_same_v<T, std::string>) {
-          return text_of_string(value.type(), scalar);
+          return text_of_string(value, scalar);
         } else if constexpr (std::is_same_v<T, double>) {
           return text_of_real(value.type(), scalar);
         } else {
@@ -58,65 +55,110 @@ Json json_of_scalar(const Value& value) {
       value.scalar());
 }
 
-// Visits a value's parts, giving each a fair share of `budget`, so that one long list does not
-// hide the fields after it. Returns how many elements it left out.
-template <typename Visit>
-uint64_t visit_parts(const Value& value, uint64_t& budget, const Visit& visit) {
-  if (value.form() == Value::Form::kList) {
-    uint64_t index = 0;
-    for (; index < value.size() && budget > 0; ++index) {
-      const uint64_t before = budget;
-      visit("", *value.element(index), budget);
-      budget = std::min(budget, before - 1);
+// Prints a value as a tree. A pointer is followed if that is how its target is named, and what is
+// met again, as a smart pointer's target or a Lua table may be, is left out.
+class Printer {
+ public:
+  explicit Printer(uint64_t most_values)
+      : deepest_(most_values == UINT64_MAX ? kDeepestWhole : kDeepest) {}
+
+  template <typename Result, typename Leaf, typename Join>
+  Result print(const Value& value, uint64_t& budget, const Leaf& leaf, const Join& join) {
+    try {
+      if (value.form() == Value::Form::kPointer && value.leads_first())
+        return print<Result>(value.target(), budget, leaf, join);
+      if (value.form() == Value::Form::kScalar || value.form() == Value::Form::kPointer) {
+        if (budget > 0) --budget;
+        return leaf(value);
+      }
+      const std::pair place(value.address(), &value.type());
+      if (holders_.size() > (budget == 0 ? kDeepestUnpaid : deepest_) ||
+          std::ranges::count(holders_, place) > 0 ||
+          (value.form() == Value::Form::kTable && !tables_.insert(value.address()).second)) {
+        return Result("...");
+      }
+      Parts<Result> parts = print_parts<Result>(value, budget, leaf, join);
+      return join(value.form() == Value::Form::kList, std::move(parts));
+    } catch (const Error& error) {
+      // A union's other members, or an object that has been destroyed, need make no sense.
+      if (error.cause() != Cause::kDamaged || holders_.empty()) throw;
+      return Result("damaged");
     }
-    return value.size() - index;
   }
-  uint64_t fields_left = value.type().fields.size();
-  for (const Field& field : value.type().fields) {
-    const uint64_t granted = budget / fields_left--;
-    uint64_t share = granted;
-    visit(field.name, *value.field(field.name), share);
-    budget -= granted - share;
+
+  template <typename Result>
+  struct Parts {
+    std::vector<std::pair<std::string, Result>> shown;
+    uint64_t left_out = 0;
+  };
+
+ private:
+  static constexpr size_t kDeepest = 32;
+  static constexpr size_t kDeepestUnpaid = 4;
+  static constexpr size_t kDeepestWhole = 1000;  // As the stack allows.
+
+  // Each field gets a fair share of `budget`, so that one long list does not hide those after it.
+  template <typename Result, typename Leaf, typename Join>
+  Parts<Result> print_parts(const Value& value, uint64_t& budget, const Leaf& leaf,
+                            const Join& join) {
+    const bool is_list = value.form() == Value::Form::kList;
+    const std::vector<Value::Named> fields = is_list ? std::vector<Value::Named>() : value.fields();
+    const uint64_t count = is_list ? value.size() : fields.size();
+    const bool may_be_cut = value.form() != Value::Form::kStruct;
+    holders_.emplace_back(value.address(), &value.type());
+    Parts<Result> parts;
+    for (uint64_t i = 0; i < count && (budget > 0 || !may_be_cut); ++i) {
+      const uint64_t granted = may_be_cut ? budget : budget / (count - i);
+      uint64_t share = granted;
+      const std::optional<Value> part = is_list ? element_of(value, i) : fields[i].second;
+      parts.shown.emplace_back(is_list ? "" : fields[i].first,
+                               part ? print<Result>(*part, share, leaf, join) : Result("damaged"));
+      budget -= std::max<uint64_t>(granted - share, may_be_cut ? 1 : 0);
+    }
+    holders_.pop_back();
+    parts.left_out = count - parts.shown.size();
+    return parts;
   }
-  return 0;
+
+  static std::optional<Value> element_of(const Value& list, uint64_t index) {
+    try {
+      return list.element(index);
+    } catch (const Error&) {
+      return std::nullopt;
+    }
+  }
+
+  const size_t deepest_;
+  std::vector<std::pair<uint64_t, const Type*>> holders_;
+  std::set<uint64_t> tables_;
+};
+
+std::string join_texts(bool is_list, const Printer::Parts<std::string>& parts) {
+  std::vector<std::string> texts;
+  for (const auto& [name, text] : parts.shown)
+    texts.push_back((is_list ? "" : printable(name) + ": ") + text);
+  if (parts.left_out > 0) texts.push_back(fmt::format("... {} more", parts.left_out));
+  const std::string inside = fmt::format("{}", fmt::join(texts, ", "));
+  return is_list ? '[' + inside + ']' : '{' + inside + '}';
 }
 
-std::string text_of(const Value& value, uint64_t& budget, int depth) {
-  if (value.form() == Value::Form::kScalar) {
-    if (budget > 0) --budget;
-    return text_of_scalar(value);
-  }
-  if (is_too_deep(budget, depth)) return "...";
-  std::vector<std::string> parts;
-  const uint64_t left_out =
-      visit_parts(value, budget, [&](const std::string& name, const Value& part, uint64_t& share) {
-        parts.push_back((name.empty() ? "" : printable(name) + ": ") +
-                        text_of(part, share, depth + 1));
-      });
-  if (left_out > 0) parts.push_back(fmt::format("... {} more", left_out));
-  const std::string inside = fmt::format("{}", fmt::join(parts, ", "));
-  return value.form() == Value::Form::kList ? '[' + inside + ']' : '{' + inside + '}';
-}
-
-Json json_of(const Value& value, uint64_t& budget, int depth) {
-  if (value.form() == Value::Form::kScalar) {
-    if (budget > 0) --budget;
-    return json_of_scalar(value);
-  }
-  if (is_too_deep(budget, depth)) return "...";
-  Json json = value.form() == Value::Form::kList ? Json::array() : Json::object();
-  const uint64_t left_out =
-      visit_parts(value, budget, [&](const std::string& name, const Value& part, uint64_t& share) {
-        (json.is_array() ? json.emplace_back() : json[name]) = json_of(part, share, depth + 1);
-      });
-  if (left_out > 0) json.push_back(fmt::format("... {} more", left_out));
+Json join_json(bool is_list, Printer::Parts<Json> parts) {
+  Json json = is_list ? Json::array() : Json::object();
+  for (auto& [name, part] : parts.shown)
+    (is_list ? json.emplace_back() : json[name]) = std::move(part);
+  if (parts.left_out > 0)
+    (is_list ? json.emplace_back() : json["..."]) = fmt::format("... {} more", parts.left_out);
   return json;
 }
 
 }  // namespace
 
-std::string Value::text(uint64_t most_values) const { return text_of(*this, most_values, 0); }
+std::string Value::text(uint64_t most_values) const {
+  return Printer(most_values).print<std::string>(*this, most_values, text_of_scalar, join_texts);
+}
 
-Json Value::json(uint64_t most_values) const { return json_of(*this, most_values, 0); }
+Json Value::json(uint64_t most_values) const {
+  return Printer(most_values).print<Json>(*this, most_values, json_of_scalar, join_json);
+}
 
 }  // namespace tickrec::types

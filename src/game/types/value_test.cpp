@@ -58,13 +58,13 @@ TEST_F(ZooWorld, AWrongPathSaysWhatIsThere) {
   }
 }
 
-TEST_F(ZooWorld, UndescribedMemoryIsNamedByWhatLeadsToIt) {
+TEST_F(ZooWorld, AnyByteIsNamedByWhatLeadsToIt) {
   EXPECT_EQ(name(address("ground[5].wear") + 2), "ground[5].wear");
-  EXPECT_EQ(name(address("ground[5].kind") + 1), "ground[5]+1 (padding or undescribed)");
-  EXPECT_EQ(name(address("animals[3].habit") + 8), "animals[3].habit -> (zoo::Circling)+8");
+  EXPECT_EQ(name(address("ground[5].kind") + 1), "ground[5]+1 (unused)");
+  EXPECT_EQ(name(address("animals[3].habit") + 8), "animals[3].habit.angle");
   const elf::Symbol* motto = world.program().file().symbol_named("_ZN3zoo5mottoB5cxx11E");
-  EXPECT_EQ(name(motto->address + 8), "global zoo::motto[abi:cxx11]+8");
-  EXPECT_THAT(name(world.read(motto->address) + 3), HasSubstr("global zoo::motto[abi:cxx11] -> ("));
+  EXPECT_EQ(name(motto->address + 8), "zoo::motto");
+  EXPECT_EQ(name(world.read(motto->address) + 3), "zoo::motto");
 }
 
 // Every byte of the header, the globals and the small blocks is a candidate, then a sample of the
@@ -103,7 +103,6 @@ TEST_F(ZooWorld, ChangedPagesAloneGiveTheSameAnswer) {
     const Differences found = comparison.compare(whole_pages(changed));
     ASSERT_EQ(found.values.size(), 1);
     EXPECT_EQ(found.values[0].path, "ground[54321].wear");
-    EXPECT_TRUE(found.undescribed.empty());
   }
   other[offset] ^= 1;
   EXPECT_TRUE(comparison.compare(whole_pages(pages)).values.empty());

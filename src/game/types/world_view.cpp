@@ -14,10 +14,15 @@ ingame::WorldHeader WorldView::header() const {
   return header;
 }
 
-BytesView WorldView::bytes(uint64_t address, uint64_t size) const {
-  const uint64_t offset = address - ingame::kWorldAddress;
-  const BytesView rest =
-      offset < world_.size() ? world_.substr(offset) : program_->file().from(address);
+std::optional<std::string_view> WorldView::text_at(uint64_t address) const {
+  const BytesView rest = has(address) ? world_.substr(address - ingame::kWorldAddress)
+                                      : program_->file().from(address);
+  const size_t end = rest.find('\0');
+  return end != BytesView::npos ? std::optional(rest.substr(0, end)) : std::nullopt;
+}
+
+BytesView WorldView::constant_bytes(uint64_t address, uint64_t size) const {
+  const BytesView rest = has(address) ? BytesView() : program_->file().from(address);
   if (size > rest.size()) {
     fail(Cause::kDamaged, "the world points to {} bytes at {:#x}, which is outside it", size,
          address);

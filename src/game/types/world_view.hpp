@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstring>
+
 #include "game/runtime/layout.hpp"
 #include "game/types/program.hpp"
 
@@ -17,13 +19,27 @@ class WorldView {
   ingame::WorldHeader header() const;
 
   // `address` is the game's own, in the world or in the library's constants.
-  BytesView bytes(uint64_t address, uint64_t size) const;
+  BytesView bytes(uint64_t address, uint64_t size) const {
+    return has(address, size) ? BytesView(&world_[address - ingame::kWorldAddress], size)
+                              : constant_bytes(address, size);
+  }
+  // Whether these bytes are in the world itself.
+  bool has(uint64_t address, uint64_t size = 1) const {
+    const uint64_t offset = address - ingame::kWorldAddress;
+    return offset < world_.size() && size <= world_.size() - offset;
+  }
+  // The bytes from there to the next zero, or nothing if they cannot be read.
+  std::optional<std::string_view> text_at(uint64_t address) const;
   template <typename T = uint64_t>
   T read(uint64_t address) const {
-    return ByteReader(bytes(address, sizeof(T))).fixed<T>();
+    T value;
+    std::memcpy(&value, bytes(address, sizeof value).data(), sizeof value);
+    return value;
   }
 
  private:
+  BytesView constant_bytes(uint64_t address, uint64_t size) const;
+
   const Program* program_;
   BytesView world_;
 };

@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "game/loader/game.hpp"
+#include "rerun/checks/lua_unsigned.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -11,7 +12,7 @@ using types::Value;
 constexpr const char* kPartType = "tickrec.part";
 constexpr const char* kCurrentStep = "tickrec.step";
 
-// A struct or a list in the world, as Lua holds it.
+// A struct, a list, a table or a pointer in the world, as Lua holds it.
 struct Part {
   Value value;
   lua_Integer step;
@@ -29,7 +30,7 @@ struct PushScalar {
   void operator()(std::monostate /*nothing*/) const { lua_pushnil(lua); }
   void operator()(bool value) const { lua_pushboolean(lua, static_cast<int>(value)); }
   void operator()(int64_t value) const { lua_pushinteger(lua, value); }
-  void operator()(uint64_t value) const { lua_pushinteger(lua, static_cast<lua_Integer>(value)); }
+  void operator()(uint64_t value) const { push_unsigned(lua, value); }
   void operator()(double value) const { lua_pushnumber(lua, value); }
   void operator()(const std::string& text) const { lua_pushlstring(lua, text.data(), text.size()); }
 };
@@ -56,7 +57,7 @@ const Part& first_argument(lua_State* lua) {
 
 const Part& list_argument(lua_State* lua) {
   const Part& part = first_argument(lua);
-  if (part.value.form() != Value::Form::kList) fail(Cause::kInvalid, "this is not a list");
+  if (part.value.form() == Value::Form::kStruct) fail(Cause::kInvalid, "this is not a list");
   return part;
 }
 
@@ -68,10 +69,10 @@ int index_part(lua_State* lua) {
   }
   const Part& part = first_argument(lua);
   const char* const name = luaL_checkstring(lua, 2);
-  std::optional<Value> field;
-  if (part.value.form() == Value::Form::kStruct) field = part.value.field(name);
-  // A misspelt field must not read as nil. find() throws, and lists the fields that there are.
-  push_value(lua, field ? field : part.value.find(name), part.step);
+  const std::optional<Value> field = part.value.field(name);
+  // A misspelt field must not read as nil. This throws, and lists the fields that there are.
+  if (!field) part.value.check_path(name);
+  push_value(lua, field, part.step);
   return 1;
 }
 
@@ -85,6 +86,19 @@ int part_as_text(lua_State* lua) {
   return 1;
 }
 
+// A pointer is equal to what it points to.
+int are_same_part(lua_State* lua) {
+  const auto place_of = [lua](int argument) -> std::optional<std::pair<uint64_t, uint64_t>> {
+    const auto* part = static_cast<Part*>(luaL_testudata(lua, argument, kPartType));
+    if (part == nullptr) return std::nullopt;
+    const Value& value = part->value;
+    const Value place = value.form() == Value::Form::kPointer ? *value.element(0) : value;
+    return std::pair(place.address(), place.type().size);
+  };
+  lua_pushboolean(lua, static_cast<int>(place_of(1) == place_of(2)));
+  return 1;
+}
+
 int destroy_part(lua_State* lua) {
   std::destroy_at(static_cast<Part*>(lua_touserdata(lua, 1)));
   return 0;
@@ -95,19 +109,47 @@ int next_element(lua_State* lua) {
   lua_pushinteger(lua, index);
   if (lua_istable(lua, 1)) return lua_geti(lua, 1, index) == LUA_TNIL ? 0 : 2;
   const Part& list = list_argument(lua);
-  if (static_cast<uint64_t>(index) >= list.value.size()) return 0;
-  push_value(lua, list.value.element(index), list.step);
-  return 2;
+  const bool is_table = list.value.form() == Value::Form::kTable;
+  if (!is_table && static_cast<uint64_t>(index) >= list.value.size()) return 0;
+  const std::optional<Value> element = list.value.element(index);
+  push_value(lua, element, list.step);
+  return element ? 2 : 0;
 }
 
 // The world's lists start at 0, as paths do, and Lua's own at 1.
 int each(lua_State* lua) {
-  const bool is_table = lua_istable(lua, 1);
-  if (!is_table) list_argument(lua);
+  const bool is_table =
+      lua_istable(lua, 1) || list_argument(lua).value.form() == Value::Form::kTable;
   lua_pushcfunction(lua, guarded<next_element>);
   lua_pushvalue(lua, 1);
   lua_pushinteger(lua, is_table ? 0 : -1);
   return 3;
+}
+
+int next_pair(lua_State* lua) {
+  const lua_Integer index = lua_tointeger(lua, lua_upvalueindex(2));
+  lua_pushinteger(lua, index + 2);
+  lua_replace(lua, lua_upvalueindex(2));
+  lua_geti(lua, lua_upvalueindex(1), index + 1);
+  lua_geti(lua, lua_upvalueindex(1), index + 2);
+  return 2;
+}
+
+// Of a game's Lua table, every key and its value, in the order of the keys.
+int pairs_of_part(lua_State* lua) {
+  const Part& part = first_argument(lua);
+  if (part.value.form() != Value::Form::kTable) return each(lua);
+  lua_newtable(lua);
+  lua_Integer index = 0;
+  for (const auto& [key, value] : part.value.entries()) {
+    push_value(lua, key, part.step);
+    lua_rawseti(lua, -2, ++index);
+    push_value(lua, value, part.step);
+    lua_rawseti(lua, -2, ++index);
+  }
+  lua_pushinteger(lua, 0);
+  lua_pushcclosure(lua, next_pair, 2);
+  return 1;
 }
 
 void set_field(lua_State* lua, const char* name, uint64_t value) {
@@ -137,14 +179,18 @@ void set_list(lua_State* lua, const char* name, const std::vector<Item>& items) 
 }  // namespace
 
 void open_world_library(lua_State* lua) {
-  constexpr luaL_Reg kMethods[] = {
-      {"__index", guarded<index_part>},      {"__gc", destroy_part},
-      {"__len", guarded<length_of_part>},    {"__pairs", guarded<each>},
-      {"__tostring", guarded<part_as_text>}, {}};
+  constexpr luaL_Reg kMethods[] = {{"__index", guarded<index_part>},
+                                   {"__gc", destroy_part},
+                                   {"__len", guarded<length_of_part>},
+                                   {"__pairs", guarded<pairs_of_part>},
+                                   {"__eq", guarded<are_same_part>},
+                                   {"__tostring", guarded<part_as_text>},
+                                   {}};
   luaL_newmetatable(lua, kPartType);
   luaL_setfuncs(lua, kMethods, 0);
   set_field(lua, "__metatable", 0);  // Keeps __gc out of a check's reach.
   lua_pop(lua, 1);
+  open_unsigned_library(lua);
   lua_register(lua, "each", guarded<each>);
   // Lua's own would skip element 0 without a word.
   lua_register(lua, "ipairs", guarded<each>);

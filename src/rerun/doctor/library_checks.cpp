@@ -107,12 +107,12 @@ std::vector<Finding> check_library(const types::Program& program,
   check_imports(program.file(), graph, allowed, findings);
   check_replaced_clocks(program.file(), graph, findings);
   check_needed_libraries(program.file(), findings);
-  if (program.root().kind == TICKREC_TYPE_OPAQUE) {
-    findings.push_back(
-        {.is_fault = false,
-         .kind = "no_schema",
-         .what = "It has no schema, so reports can name no field and checks can read none.",
-         .remedy = "Describe the world's type with TICKREC_DESCRIBE."});
+  if (!program.types().has_debug_information()) {
+    findings.push_back({.is_fault = false,
+                        .kind = "no_debug_information",
+                        .what = "It has no debug information, so a patch cannot take its world "
+                                "over, and only described fields have names.",
+                        .remedy = "Do not strip the library."});
   }
   return findings;
 }

@@ -1,7 +1,7 @@
 #include "rerun/patch/control.hpp"
 
 #include "game/elf/displacement.hpp"
-#include "game/types/pairing.hpp"
+#include "game/types/hand_over.hpp"
 #include "game/types/relocation.hpp"
 #include "rerun/patch/set_up.hpp"
 
@@ -36,7 +36,7 @@ ControlRun::ControlRun(const Replay& original, Step start, const types::Program&
                .wait_at_first_step = true,
                .control = Control()},
       cleared_(start) {
-  for (const std::string& name : types::Pairing(original.program(), patched).changed_structs()) {
+  for (const std::string& name : types::moved_structs(original.program(), patched)) {
     options_.control->add_moved_types(name);
   }
   for (const uint32_t page : pointing_pages) options_.control->add_pointing_pages(page);
@@ -63,22 +63,30 @@ std::optional<Departure> ControlRun::try_with(const Bytes& library, Step last) c
   return first_departure(original, library, trial_.ignored_paths);
 }
 
-std::optional<Doubt> control_from_step_0(Recording& recording, const Bytes& original, Step last,
-                                         const Trial& trial) {
-  const Bytes moved = elf::displace(elf::File(original));
-  NewRoom room{recording.session().seed(), original,
-               Tape(recording, recording.plan({Step(0), last}))};
-  std::optional<Replay> replay;
+std::optional<Doubt> control_from_step_0(Recording& recording, const Bytes& original,
+                                         const Report& report, Step last, const Trial& trial) {
+  const auto try_with = [&](const Bytes& moved) {
+    NewRoom room{recording.session().seed(), original,
+                 Tape(recording, recording.plan({Step(0), last}))};
+    Replay replay(recording.session(), std::move(room), last,
+                  {.player = trial.player.silent(), .watch = true}, &moved);
+    if (replay.record().hash && *replay.record().hash != StateHash{replay.answer().hash()})
+      fail(Cause::kRefused, "it makes another world");
+    return first_departure(replay, moved, trial.ignored_paths);
+  };
+  const types::Program program(original);
+  const std::vector<elf::Run> runs =
+      types::Relocation(program, types::Program(*trial.patched)).parted_data();
   try {
-    replay.emplace(recording.session(), std::move(room), last,
-                   ReplayOptions{.player = trial.player.silent(), .watch = true}, &moved);
+    const std::optional<Departure> parted =
+        runs.empty() ? std::nullopt : try_with(elf::displace(program.file(), runs));
+    if (!runs.empty() && (!parted || is_like_the_patch(parted->fields, report)))
+      return doubt_of(parted);
+    return doubt_of(try_with(elf::displace(program.file())));
   } catch (const Error& error) {
     if (error.cause() != Cause::kRefused) throw;
     return cannot_open_a_room(error);
   }
-  if (replay->record().hash && *replay->record().hash != StateHash{replay->answer().hash()})
-    return cannot_open_a_room(Error(Cause::kRefused, "it makes another world"));
-  return doubt_of(first_departure(*replay, moved, trial.ignored_paths));
 }
 
 }  // namespace tickrec::rerun

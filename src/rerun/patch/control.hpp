@@ -35,7 +35,7 @@ class ControlRun {
 };
 
 // For a patch that made its own world, and first departed from the `original` library in `last`.
-std::optional<Doubt> control_from_step_0(Recording& recording, const Bytes& original, Step last,
-                                         const Trial& trial);
+std::optional<Doubt> control_from_step_0(Recording& recording, const Bytes& original,
+                                         const Report& report, Step last, const Trial& trial);
 
 }  // namespace tickrec::rerun

@@ -25,7 +25,7 @@ Mimic::Mimic(WatchedWorld& world, StateHash hash, const types::WorldView& origin
       page_hashes_(original.world().size() / kPageBytes),
       sum_(static_cast<uint64_t>(hash)) {
   uint64_t taken_until = 0;  // Edits must not overlap, and a global may have several names.
-  for (const elf::Symbol& ours : types::globals_of(original.program())) {
+  for (const elf::Symbol& ours : original.program().globals()) {
     const elf::Symbol* theirs = forwards_.counterpart(ours);
     if (theirs == nullptr || theirs->size != ours.size || ours.address < taken_until) continue;
     if (ours.address > header_.heap_begin || ours.size > header_.heap_begin - ours.address) break;

@@ -29,7 +29,7 @@ std::optional<uint64_t> first_wrong_guess(const std::string& variant) {
   const types::HandOver hand_over(zoo::program("original"), zoo::program(variant));
   game::PrivateRoom room(zoo::library(variant));
   room.map(hand_over.world_bytes(start), start);
-  hand_over.apply(start, room.game());
+  hand_over.carry_out(start, room.game());
   Bytes patched(room.world());
   Mimic mimic(guessed, capture::hash_from_scratch(start),
               {zoo::program("original"), guessed.view()}, {zoo::program(variant), patched});

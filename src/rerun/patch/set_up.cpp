@@ -1,9 +1,8 @@
 #include "rerun/patch/set_up.hpp"
 
 #include "base/text.hpp"
-#include "game/types/global_kinds.hpp"
 #include "game/types/heap_blocks.hpp"
-#include "game/types/relocation.hpp"
+#include "game/types/settings.hpp"
 #include "rerun/patch/assets.hpp"
 
 namespace tickrec::rerun {
@@ -63,7 +62,7 @@ uint64_t bytes_in_use(const types::WorldView& world) {
   uint64_t bytes = world.program().definition().globals_bytes + world.header().saved_bytes;
   if (world.program().definition().owns_its_memory) return bytes;
   const types::HeapBlocks blocks(world);
-  for (const auto& block : blocks.all()) bytes += block.in_use ? block.size : 0;
+  for (const auto& block : blocks.all()) bytes += block.size;
   return bytes;
 }
 
@@ -124,7 +123,7 @@ SetUpTest::NewRooms SetUpTest::open_new_rooms(Tape tape, Step last) const {
   }
 
   NewRooms rooms;
-  for (const elf::Symbol& global : types::globals_of(original->program())) {
+  for (const elf::Symbol& global : original->program().globals()) {
     if (types::is_guard(global) && types::is_as_linked(original->world(), global))
       rooms.unbuilt_statics.push_back(global.address);
   }

@@ -30,7 +30,10 @@ types::Differences SideBySide::compare() {
   const Answer& theirs = patched_.answer();
   if (original_.was_played()) {
     const auto message = compare_messages(original_.answer().messages(), theirs.messages());
-    if (message) found.values.push_back(*message);
+    const auto doubt = found.values.empty() ? doubt_about_departures() : std::nullopt;
+    if (message && !doubt) found.values.push_back(*message);
+    if (message && doubt && !found.unsettled)
+      found.unsettled = message->path + " is another, but " + *doubt;
   } else if (original_.step() == Step(0) &&
              original_.record().messages != MessageDigest{theirs.digest()}) {
     found.values.push_back({"outgoing messages", "as logged", "others"});

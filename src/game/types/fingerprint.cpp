@@ -1,0 +1,67 @@
+#include "game/types/fingerprint.hpp"
+
+#include "game/types/elements.hpp"
+#include "game/types/number.hpp"
+
+namespace tickrec::types {
+namespace {
+
+class Fingerprint {
+ public:
+  Fingerprint(const WorldView& world, Side side) : world_(world), side_(side) {}
+
+  uint64_t value() const { return hash_; }
+
+  void add(const Match& match, uint64_t address, bool follows_pointers) {
+    const Type& type = *match.types[side_];
+    if (!match.is_compatible) return;
+    if (type.is_number()) {
+      const Scalar number = decode_number(type, world_.bytes(address, type.size));
+      const auto* whole = std::get_if<int64_t>(&number);
+      mix(std::hash<Scalar>()(whole != nullptr ? Scalar(static_cast<uint64_t>(*whole)) : number));
+    } else if (type.is_string()) {
+      const Elements text = elements_of(world_, type, address);
+      mix(text.count > 0 ? world_.bytes(text.first, text.count) : "");
+    } else if (type.kind == Kind::kText) {
+      const BytesView text = world_.bytes(address, type.size);
+      mix(text.substr(0, text.find('\0')));
+    } else if (type.is_pointer()) {
+      if (follows_pointers) add_target(match, pointer_at(world_, type, address));
+    } else if (type.kind == Kind::kStruct) {
+      for (const Match::Member& member : match.members)
+        add(*member.match, address + member.fields[side_]->offset, follows_pointers);
+    } else if (type.kind == Kind::kArray && match.original().length() == match.patched().length()) {
+      for (uint64_t at = 0; at < type.size; at += type.element->size)
+        add(*match.element, address + at, follows_pointers);
+    }
+  }
+
+ private:
+  void add_target(const Match& pointer, uint64_t target) {
+    const Type* type = pointer.types[side_]->element;
+    if (const elf::Symbol* symbol = world_.program().file().symbol_at(target)) {
+      mix(symbol->name.substr(0, symbol->name.find('.')));
+    } else if (type != nullptr && type->is_character) {
+      mix(world_.text_at(target).value_or(""));
+    } else if (pointer.element != nullptr && world_.has(target, type->size)) {
+      add(*pointer.element, target, false);
+    }
+  }
+
+  void mix(BytesView bytes) { mix(std::hash<BytesView>()(bytes)); }
+  void mix(uint64_t number) { hash_ = (hash_ ^ hash_ >> 29 ^ number) * 0x9e37'79b9'7f4a'7c15 + 1; }
+
+  const WorldView& world_;
+  const Side side_;
+  uint64_t hash_ = 0;
+};
+
+}  // namespace
+
+uint64_t fingerprint_of(const WorldView& world, const Match& match, Side side, uint64_t address) {
+  Fingerprint fingerprint(world, side);
+  fingerprint.add(match, address, true);
+  return fingerprint.value();
+}
+
+}  // namespace tickrec::types

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "game/types/both.hpp"
+#include "game/types/type.hpp"
+
+namespace tickrec::types {
+
+// A type of the original build, and what stands in its place in the patched one.
+struct Match {
+  struct Member {
+    Both<const Field*> fields;
+    const Match* match;
+    bool is_renamed = false;  // Or it is another field, which has taken this one's place.
+  };
+  // Where a byte of the original's value is in the patch's.
+  struct Place {
+    const Match* match;  // The innermost part that has the byte, or the one that was asked for.
+    uint64_t patched_offset;
+    bool is_padding = false;
+    bool is_wanted = false;
+  };
+
+  Both<const Type*> types{};
+  std::vector<Member> members;  // The fields, or a variant's alternatives, that both have.
+  const Match* element = nullptr;
+  // If an enum indexes this array and the patch renumbers it: each element's new index.
+  std::vector<std::optional<uint64_t>> new_indexes;
+
+  bool is_compatible = true;  // A value of one can be compared with a value of the other.
+  bool same_bytes = true;     // Its own bytes mean the same in both.
+  bool is_plain = true;       // It has nothing but numbers, and storage.
+  bool has_new_fields = false;
+  bool must_move = false;  // A hand-over has to give its values other places.
+
+  const Type& original() const { return *types[kOriginal]; }
+  const Type& patched() const { return *types[kPatched]; }
+  uint64_t size(Side side) const { return types[side]->size; }
+  // Of an array's element. Nothing if the patch has no such element.
+  std::optional<uint64_t> new_index(uint64_t index) const;
+
+  // Descends to the byte at `offset`, and stops early at a value of type `wanted` that starts
+  // there. Nothing if the patch has no such part.
+  std::optional<Place> place_of(uint64_t offset, const Type* wanted = nullptr) const;
+};
+
+using TypeNames = std::set<std::string>;
+
+// Matches two builds' types, field by field, by name.
+class Matches {
+ public:
+  // The structs named in `moved` count as changed, even if they are not. `renumbered` are enums.
+  explicit Matches(TypeNames moved = {}, std::vector<Both<const Type*>> renumbered = {})
+      : moved_(std::move(moved)), renumbered_(std::move(renumbered)) {}
+  Matches(const Matches&) = delete;
+
+  // It lasts as long as this does.
+  const Match& of(const Type& original, const Type& patched);
+  const std::deque<Match>& all() const { return matches_; }
+
+ private:
+  const Match& match(const Type& original, const Type& patched);
+  void match_fields(Match& parent);
+  void match_alternatives(Match& variant);
+  void match_indexes(Match& array) const;
+
+  const TypeNames moved_;
+  const std::vector<Both<const Type*>> renumbered_;
+  std::deque<Match> matches_;
+  std::map<Both<const Type*>, const Match*> known_;
+  std::vector<Match*> lacking_element_;
+};
+
+// Whether an array of this length could have an element for each of the enum's values, with or
+// without a last enumerator that counts the others.
+bool may_index(const Type& enumeration, uint64_t length);
+
+}  // namespace tickrec::types

@@ -1,0 +1,146 @@
+// The standard library's types whose members would mislead: spare capacity, links between nodes,
+// counts of references. elements.cpp reads their values.
+#include <algorithm>
+#include <array>
+
+#include "game/runtime/layout.hpp"
+#include "game/types/type_reader.hpp"
+
+namespace tickrec::types {
+
+using namespace dwarf;
+
+namespace {
+
+struct Standard {
+  std::string_view name;
+  Kind kind;
+  uint64_t smallest_bytes;  // An allocator or a comparator with state adds to it.
+  bool has_keys_and_values = false;
+};
+
+constexpr auto kStandards = std::to_array<Standard>({
+    {"basic_string", Kind::kString, 32},
+    {"basic_string_view", Kind::kStringView, 16},
+    {"vector", Kind::kVector, 24},
+    {"span", Kind::kSpan, 16},
+    {"deque", Kind::kDeque, 80},
+    {"list", Kind::kList, 24},
+    {"forward_list", Kind::kForwardList, 8},
+    {"set", Kind::kTree, 48},
+    {"multiset", Kind::kTree, 48},
+    {"map", Kind::kTree, 48, true},
+    {"multimap", Kind::kTree, 48, true},
+    {"unordered_set", Kind::kHashTable, 56},
+    {"unordered_multiset", Kind::kHashTable, 56},
+    {"unordered_map", Kind::kHashTable, 56, true},
+    {"unordered_multimap", Kind::kHashTable, 56, true},
+    {"optional", Kind::kOptional, 2},
+    {"unique_ptr", Kind::kOwner, 8},
+    {"shared_ptr", Kind::kShared, 16},
+    {"weak_ptr", Kind::kWeak, 16},
+    {"function", Kind::kFunction, 32},
+    {"variant", Kind::kVariant, 2},
+    {"array", Kind::kArray, 1},
+});
+
+std::optional<Dwarf_Die> type_of_member(std::optional<Dwarf_Die> record, std::string_view name) {
+  const std::optional<Dwarf_Die> member = record ? member_named(*record, name) : std::nullopt;
+  return member ? plain_type_of(*member) : std::nullopt;
+}
+
+}  // namespace
+
+bool TypeReader::fill_standard(Type& type, Dwarf_Die entry) {
+  const std::string_view name = name_of(entry).substr(0, name_of(entry).find('<'));
+  const auto* const standard = std::ranges::find(kStandards, name, &Standard::name);
+  if (standard == kStandards.end() || type.size < standard->smallest_bytes) return false;
+  const Kind kind = standard->kind;
+  if (kind == Kind::kVariant) return fill_variant(type, entry);
+  if (kind == Kind::kArray) {
+    const std::optional<Dwarf_Die> elements = type_of_member(entry, "_M_elems");
+    if (!elements || tag_of(*elements) != DW_TAG_array_type) return false;
+    fill_array(type, *elements);
+    return true;
+  }
+  type.alignment = sizeof(void*);
+  if (kind == Kind::kFunction) {
+    type.kind = kind;
+    return true;
+  }
+
+  const std::vector<Dwarf_Die> parameters = children_of(entry, DW_TAG_template_type_parameter);
+  const size_t element_parameters = standard->has_keys_and_values ? 2 : 1;
+  if (parameters.size() < element_parameters) return false;
+  const std::optional<Dwarf_Die> first = plain_type_of(parameters.front());
+  const bool is_of_arrays = first && tag_of(*first) == DW_TAG_array_type;
+  if (kind == Kind::kOwner && type.size != sizeof(void*)) return false;
+  type.kind = kind;
+  if (type.is_pointer()) {
+    if (is_of_arrays && kind == Kind::kOwner) type.kind = Kind::kPointer;
+    point_to(type, is_of_arrays ? *first : parameters.front());
+    return true;
+  }
+  if (!first || (type.is_string() && number_of(*first, DW_AT_byte_size) != 1)) return false;
+  if (type.is_string()) return true;
+  if (kind == Kind::kVector && name_of(*first) == "bool") {
+    type.kind = Kind::kBits;
+    return true;
+  }
+  if (kind == Kind::kOptional) {
+    type.element = &read(*first);
+    type.alignment = type.element->alignment;
+    return type.element->size > 0 && type.element->size < type.size;
+  }
+  if (type.is_table() && parameters.size() > element_parameters) {
+    const std::optional<Dwarf_Die> ordering = plain_type_of(parameters[element_parameters]);
+    if (ordering) type.ordering = name_of(*ordering).substr(0, name_of(*ordering).find('<'));
+  }
+  unfinished_.emplace_back(
+      [this, &type, first, last = parameters[element_parameters - 1], standard] {
+        const Type* value = read_type_of(last);
+        if (value != nullptr && standard->has_keys_and_values)
+          value = &pair_of(read(*first), *value);
+        type.element = value;
+        if (value == nullptr || value->size == 0) type.kind = Kind::kOpaque;
+      });
+  return true;
+}
+
+// Its alternatives are a chain of unions, each of one alternative and the rest.
+bool TypeReader::fill_variant(Type& type, Dwarf_Die entry) {
+  const std::optional<Dwarf_Die> index = member_named(entry, "_M_index");
+  if (!index || read_type_of(*index) == nullptr) return false;
+  const Field which{"index", number_of(*index, DW_AT_data_member_location), read_type_of(*index)};
+  std::vector<Field> alternatives;
+  for (auto rest = type_of_member(entry, "_M_u"); alternatives.size() < kDeepestNesting;
+       rest = type_of_member(rest, "_M_rest")) {
+    const std::optional<Dwarf_Die> holder = type_of_member(rest, "_M_first");
+    if (!holder) break;
+    // One with a destructor may be kept in bytes, whose template names it.
+    std::optional<Dwarf_Die> held = type_of_member(holder, "_M_storage");
+    if (held && index_.is_standard(*held) && name_of(*held).starts_with("__aligned_membuf<")) {
+      const std::vector<Dwarf_Die> named = children_of(*held, DW_TAG_template_type_parameter);
+      held = named.empty() ? std::nullopt : plain_type_of(named.front());
+    }
+    if (!held || read(*held).size > which.offset) return false;
+    alternatives.push_back({std::string(name_of(*held)), 0, &read(*held)});
+    type.alignment = std::max(type.alignment, read(*held).alignment);
+  }
+  if (alternatives.empty() || !which.type->is_number() || which.offset >= type.size) return false;
+  type.kind = Kind::kVariant;
+  type.fields = std::move(alternatives);
+  type.element = &types_.emplace_back(Type{.kind = Kind::kStruct, .fields = {which}});
+  return true;
+}
+
+const Type& TypeReader::pair_of(const Type& first, const Type& second) {
+  const uint64_t alignment = std::max(first.alignment, second.alignment);
+  const uint64_t offset = ingame::round_up(first.size, second.alignment);
+  return types_.emplace_back(Type{.kind = Kind::kStruct,
+                                  .size = ingame::round_up(offset + second.size, alignment),
+                                  .alignment = alignment,
+                                  .fields = {{"first", 0, &first}, {"second", offset, &second}}});
+}
+
+}  // namespace tickrec::types

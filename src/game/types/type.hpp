@@ -1,0 +1,118 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace tickrec::types {
+
+enum class Kind : uint8_t {
+  // These have the numbers of tickrec_type_kind.
+  kOpaque,  // Only its size is known.
+  kBool,
+  kInt,
+  kUint,
+  kFloat,
+  kEnum,
+  kText,     // An array of char.
+  kPointer,  // To one `element` or several, or to anything if that is null.
+  kStruct,
+  kArray,
+  kOwner,  // A unique_ptr.
+  kSpan,
+  kString,
+  kVector,
+  kOptional,
+  kDeque,
+  kTree,
+  kHashTable,
+
+  // Only debug information gives these.
+  kList,
+  kForwardList,
+  kStringView,
+  kBits,  // A vector<bool>.
+  kShared,
+  kWeak,
+  kFunction,  // A std::function.
+  kVariant,   // Its `fields` are its alternatives. The one field of its `element` says which.
+  kUnion,
+  kMemberPointer,
+  // Only pointers lead to these.
+  kCode,
+  kForeign,  // A struct that was compiled without debug information.
+  kLuaState,
+};
+
+struct Type;
+
+struct Field {
+  std::string name;  // Empty for an anonymous union.
+  uint64_t offset = 0;
+  const Type* type = nullptr;
+};
+
+// A type of a game's, from its debug information or its schema.
+struct Type {
+  Kind kind = Kind::kOpaque;
+  uint64_t size = 0;
+  uint64_t alignment = 1;
+  std::string name;
+  const Type* element = nullptr;
+  std::vector<Field> fields;                                 // Those of its base classes too.
+  std::vector<Field> bases;                                  // Direct or not.
+  std::vector<std::pair<std::string, int64_t>> enumerators;  // As they are declared.
+
+  uint8_t bit_count = 0;  // Of a bit-field, whose `size` is the bytes that it touches.
+  uint8_t first_bit = 0;
+  bool is_character = false;    // A plain char.
+  bool is_polymorphic = false;  // It starts with a pointer to a vtable.
+  bool is_partial = false;      // Its padding may be members that its description leaves out.
+  bool has_destructor = false;  // Or a copy constructor, of the game's own.
+  bool points_to_const = false;
+  std::string ordering;    // The comparator of a map or a set, or a hash table's hasher.
+  uint64_t construct = 0;  // The address of tickrec_type::construct.
+
+  const Field* field(std::string_view field_name) const;
+  const std::string* enumerator_name(int64_t value) const;
+  const int64_t* enumerator_value(std::string_view enumerator) const;
+
+  bool is_number() const { return kind >= Kind::kBool && kind <= Kind::kEnum; }
+  bool is_pointer() const { return kind == Kind::kPointer || is_smart_pointer(); }
+  bool is_smart_pointer() const {
+    return kind == Kind::kOwner || kind == Kind::kShared || kind == Kind::kWeak;
+  }
+  bool is_string() const { return kind == Kind::kString || kind == Kind::kStringView; }
+  bool is_table() const { return kind == Kind::kTree || kind == Kind::kHashTable; }
+  bool has_nodes() const { return is_table() || kind == Kind::kList || kind == Kind::kForwardList; }
+  // Whether it has any number of elements, outside its own bytes.
+  bool is_container() const {
+    return has_nodes() || kind == Kind::kVector || kind == Kind::kDeque || kind == Kind::kSpan;
+  }
+  // A char, a uint8_t or a std::byte, of which an array may hold values of any type.
+  bool is_byte() const {
+    return size == 1 && bit_count == 0 && is_number() && kind != Kind::kBool && enumerators.empty();
+  }
+  // Whether nothing says what its bytes are.
+  bool is_storage() const {
+    return kind == Kind::kOpaque || kind == Kind::kText || kind == Kind::kUnion ||
+           (kind == Kind::kArray && element->is_byte());
+  }
+  // Of an array.
+  uint64_t length() const { return size / element->size; }
+  // Of a map or a set.
+  const Type& key() const {
+    return element->kind == Kind::kStruct && element->name.empty() && !element->fields.empty()
+               ? *element->fields.front().type
+               : *element;
+  }
+};
+
+// Whether a copy of a value's bytes is a copy of the value.
+bool is_trivial(const Type& type);
+// Such as "integer of 4 bytes".
+std::string describe(const Type& type);
+
+}  // namespace tickrec::types

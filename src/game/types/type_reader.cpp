@@ -1,0 +1,211 @@
+#include "game/types/type_reader.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "base/limits.hpp"
+
+namespace tickrec::types {
+
+using namespace dwarf;
+
+namespace {
+
+constexpr uint64_t kWordBytes = 8;
+
+// Two bases may each have a member of one name.
+void add_field(Type& record, Field field) {
+  while (!field.name.empty() && record.field(field.name) != nullptr) field.name += '_';
+  record.fields.push_back(std::move(field));
+}
+
+bool has_own_destructor(Dwarf_Die method) {
+  return name_of(method).starts_with('~') && !has(method, DW_AT_artificial) &&
+         !has(method, DW_AT_defaulted);
+}
+
+}  // namespace
+
+const Type* TypeReader::read_type_of(Dwarf_Die entry) {
+  const std::optional<Dwarf_Die> type = plain_type_of(entry);
+  return type ? &read(*type) : nullptr;
+}
+
+void TypeReader::finish() {
+  while (!unfinished_.empty()) {
+    const std::function<void()> work = std::move(unfinished_.back());
+    unfinished_.pop_back();
+    work();
+  }
+}
+
+Dwarf_Die TypeReader::definition_of(Dwarf_Die type) const {
+  if (!has(type, DW_AT_declaration)) return type;
+  const auto found = index_.definitions.find(index_.qualified_name(type));
+  return found != index_.definitions.end() ? found->second : type;
+}
+
+const Type& TypeReader::read(Dwarf_Die type) {
+  Dwarf_Die entry = definition_of(type);
+  if (const auto known = by_entry_.find(offset_of(entry)); known != by_entry_.end())
+    return *known->second;
+
+  std::string declaration;
+  if (const std::string_view name = index_.qualified_name(entry); !name.empty()) {
+    const char* const file = dwarf_decl_file(&entry);
+    const std::string_view path = file != nullptr ? file : "";
+    declaration = fmt::format("{} {} {}:{}", name, number_of(entry, DW_AT_byte_size),
+                              path.substr(path.rfind('/') + 1), number_of(entry, DW_AT_decl_line));
+    if (const auto known = by_declaration_.find(declaration); known != by_declaration_.end())
+      return *(by_entry_[offset_of(entry)] = known->second);
+  }
+
+  // It is known only once it is whole, so that no type can come to embed itself.
+  Type& made = types_.emplace_back();
+  if (++depth_ < kDeepestNesting) fill(made, entry);
+  --depth_;
+  if (made.size > limits::kWorldBytes) made = {};
+  if (!declaration.empty()) by_declaration_[declaration] = &made;
+  return *(by_entry_[offset_of(entry)] = &made);
+}
+
+void TypeReader::fill(Type& type, Dwarf_Die entry) {
+  const int tag = tag_of(entry);
+  type.size = number_of(entry, DW_AT_byte_size);
+  if (is_record(tag)) {
+    const std::string_view qualified = index_.qualified_name(entry);
+    type.name = qualified.empty() ? name_of(entry) : qualified;
+    return tag == DW_TAG_enumeration_type ? fill_enum(type, entry) : fill_record(type, entry);
+  }
+  if (tag == DW_TAG_base_type) return fill_number(type, entry);
+  if (tag == DW_TAG_array_type) return fill_array(type, entry);
+  if (tag == DW_TAG_subroutine_type) {
+    type.kind = Kind::kCode;
+    return;
+  }
+  type.size = type.alignment = kWordBytes;
+  if (tag == DW_TAG_ptr_to_member_type) {
+    type.kind = Kind::kMemberPointer;
+    const std::optional<Dwarf_Die> member = plain_type_of(entry);
+    if (member && tag_of(*member) == DW_TAG_subroutine_type) type.size = 2 * kWordBytes;
+    return;
+  }
+  type.kind = Kind::kPointer;
+  point_to(type, entry);
+}
+
+void TypeReader::point_to(Type& pointer, Dwarf_Die entry) {
+  pointer.points_to_const = has_const_type(entry);
+  unfinished_.emplace_back([this, &pointer, entry] { pointer.element = read_type_of(entry); });
+}
+
+void TypeReader::fill_number(Type& type, Dwarf_Die entry) {
+  type.alignment = std::bit_floor(std::max<uint64_t>(type.size, 1));
+  if (type.size > kWordBytes || !std::has_single_bit(type.size)) return;
+  const uint64_t encoding = number_of(entry, DW_AT_encoding);
+  if (encoding == DW_ATE_boolean) {
+    type.kind = Kind::kBool;
+  } else if (encoding == DW_ATE_float) {
+    type.kind = type.size >= sizeof(float) ? Kind::kFloat : Kind::kUint;
+  } else {
+    const bool is_signed = encoding == DW_ATE_signed || encoding == DW_ATE_signed_char;
+    type.kind = is_signed ? Kind::kInt : Kind::kUint;
+    type.is_character = name_of(entry) == "char";
+  }
+}
+
+void TypeReader::fill_enum(Type& type, Dwarf_Die entry) {
+  type.element = read_type_of(entry);
+  if (type.element == nullptr || !type.element->is_number() || type.element->size != type.size)
+    return;
+  type.kind = Kind::kEnum;
+  type.alignment = type.size;
+  for (const Dwarf_Die enumerator : children_of(entry, DW_TAG_enumerator))
+    type.enumerators.emplace_back(name_of(enumerator), number_of(enumerator, DW_AT_const_value));
+}
+
+// A flexible array has a size of zero.
+void TypeReader::fill_array(Type& type, Dwarf_Die entry) {
+  const Type* element = read_type_of(entry);
+  const std::vector<Dwarf_Die> dimensions = children_of(entry, DW_TAG_subrange_type);
+  for (size_t i = dimensions.size(); i-- > 0 && element != nullptr && element->size > 0;) {
+    const uint64_t length = has(dimensions[i], DW_AT_upper_bound)
+                                ? number_of(dimensions[i], DW_AT_upper_bound) + 1
+                                : number_of(dimensions[i], DW_AT_count);
+    if (length > limits::kWorldBytes / element->size) return;
+    Type& array = i == 0 ? type : types_.emplace_back();
+    array = {.kind = element->is_character ? Kind::kText : Kind::kArray,
+             .size = length * element->size,
+             .alignment = element->alignment,
+             .element = element};
+    element = &array;
+  }
+}
+
+void TypeReader::fill_record(Type& type, Dwarf_Die entry) {
+  if (type.name == "lua_State") {
+    type.kind = knows_lua_ ? Kind::kLuaState : Kind::kForeign;
+    return;
+  }
+  if (has(entry, DW_AT_declaration)) {
+    type.kind = Kind::kForeign;
+    return;
+  }
+  if (index_.is_standard(entry) && fill_standard(type, entry)) return;
+
+  type.kind = tag_of(entry) == DW_TAG_union_type ? Kind::kUnion : Kind::kStruct;
+  type.alignment = std::bit_floor(std::max<uint64_t>(number_of(entry, DW_AT_alignment), 1));
+  bool is_whole = true;
+  for_each_child(entry, [&](Dwarf_Die child) {
+    const int tag = tag_of(child);
+    if (tag == DW_TAG_subprogram && has_own_destructor(child)) type.has_destructor = true;
+    if ((tag == DW_TAG_member || tag == DW_TAG_inheritance) && !has(child, DW_AT_declaration))
+      is_whole = add_member(type, child) && is_whole;
+  });
+  type.is_partial = type.is_partial || !is_whole;
+}
+
+// False if its place or its type is unknown, as a virtual base's place is.
+bool TypeReader::add_member(Type& record, Dwarf_Die member) {
+  const Type* type = read_type_of(member);
+  if (type == nullptr || type->kind >= Kind::kCode || has(member, DW_AT_virtuality)) return false;
+  uint64_t offset = number_of(member, DW_AT_data_member_location);
+  record.alignment = std::max(record.alignment, type->alignment);
+  if (const uint64_t bits = number_of(member, DW_AT_bit_size); bits > 0 && type->is_number()) {
+    // Before DWARF 5, a bit-field's place counts from the top of its storage.
+    const uint64_t first =
+        has(member, DW_AT_bit_offset)
+            ? 8 * (offset + type->size) - number_of(member, DW_AT_bit_offset) - bits
+            : number_of(member, DW_AT_data_bit_offset);
+    if (bits > 8 * kWordBytes) return false;
+    Type& part = types_.emplace_back(*type);
+    part.bit_count = bits;
+    part.first_bit = first % 8;
+    part.size = (part.first_bit + bits + 7) / 8;
+    offset = first / 8;
+    type = &part;
+  }
+  if (offset > record.size || type->size > record.size - offset) return type->fields.empty();
+
+  const std::string_view name = name_of(member);
+  if (has(member, DW_AT_artificial) && name.starts_with("_vptr")) {
+    record.is_polymorphic = true;
+  }
+  const bool is_base = tag_of(member) == DW_TAG_inheritance;
+  if (type->kind != Kind::kStruct || (!is_base && !name.empty())) {
+    add_field(record, {is_base ? "base" : std::string(name), offset, type});
+    return true;
+  }
+  if (is_base) record.bases.push_back({"", offset, type});
+  for (const Field& base : type->bases)
+    record.bases.push_back({"", offset + base.offset, base.type});
+  for (const Field& field : type->fields)
+    add_field(record, {field.name, offset + field.offset, field.type});
+  record.is_polymorphic = record.is_polymorphic || type->is_polymorphic;
+  record.has_destructor = record.has_destructor || type->has_destructor;
+  return !type->is_partial;
+}
+
+}  // namespace tickrec::types

@@ -1,0 +1,133 @@
+#include "game/types/typed_world.hpp"
+
+#include <algorithm>
+
+#include "game/types/elements.hpp"
+
+namespace tickrec::types {
+namespace {
+
+// Before a vtable's functions come the way to the start of the object, and then its type_info.
+constexpr uint64_t kOffsetToTopBytes = 16;
+// A struct is seldom larger than this up to a member by which it is linked, and a pool often is.
+constexpr uint64_t kFarthestLinkOffset = 4096;
+
+bool embeds(const Type& holder, const Type& member, uint64_t offset) {
+  const auto is_there = [&](const Field& part) {
+    return offset >= part.offset && offset - part.offset < part.type->size &&
+           ((offset == part.offset && part.type == &member) ||
+            embeds(*part.type, member, offset - part.offset));
+  };
+  return holder.kind == Kind::kStruct && (std::ranges::any_of(holder.fields, is_there) ||
+                                          std::ranges::any_of(holder.bases, is_there));
+}
+
+}  // namespace
+
+bool is_same_type(const Type& one, const Type& other) {
+  return &one == &other ||
+         (one.kind == other.kind && one.size == other.size && one.name == other.name);
+}
+
+const Field* flexible_array_of(const Type& type) {
+  if (type.kind != Kind::kStruct || type.fields.empty()) return nullptr;
+  const Type& last = *type.fields.back().type;
+  const bool is_array = last.kind == Kind::kArray || last.kind == Kind::kText;
+  return is_array && last.size == 0 ? &type.fields.back() : nullptr;
+}
+
+const Type* TypedWorld::root_type() {
+  if (types_.root() != nullptr) return types_.root();
+  const uint64_t root = header().root;
+  if (const elf::Symbol* symbol = program().file().symbol_at(root)) {
+    const Catalogue::Global* global = types_.global(*symbol);
+    return global != nullptr && symbol->address == root ? global->type : nullptr;
+  }
+  const std::optional<Block> block = blocks_.at(root);
+  if (!block) return nullptr;
+  std::vector<const Type*> fitting;
+  const auto consider = [&](const Type* type) {
+    if (type->kind == Kind::kStruct && block->is_for(type->size)) fitting.push_back(type);
+  };
+  std::ranges::for_each(types_.root_candidates(), consider);
+  if (fitting.empty()) {
+    for (const auto& [name, type] : types_.records()) consider(type);
+  }
+  // The root is hardly a struct that another of them holds.
+  const std::vector<const Type*> all = fitting;
+  std::erase_if(fitting, [&](const Type* type) {
+    return std::ranges::any_of(all, [&](const Type* other) {
+      return other != type && std::ranges::any_of(other->fields, [&](const Field& field) {
+               return field.type == type || field.type->element == type;
+             });
+    });
+  });
+  return fitting.size() == 1 ? fitting.front() : nullptr;
+}
+
+std::optional<Run> TypedWorld::object_at(uint64_t address) {
+  if (!has(address, sizeof(uint64_t))) return std::nullopt;
+  const uint64_t pointer = read(address);
+  if (!program().holds(pointer)) return std::nullopt;
+  const auto [known, is_new] = vtables_.try_emplace(pointer);
+  Vtable& vtable = known->second;
+  if (const elf::Symbol* symbol = is_new ? program().file().symbol_at(pointer - 1) : nullptr;
+      symbol != nullptr && pointer - symbol->address >= kOffsetToTopBytes) {
+    vtable.type = types_.class_of(*symbol);
+    if (vtable.type != nullptr) vtable.offset = -read(pointer - kOffsetToTopBytes);
+  }
+  if (vtable.type == nullptr || vtable.offset >= vtable.type->size ||
+      !has(address - vtable.offset, vtable.type->size)) {
+    return std::nullopt;
+  }
+  return Run{vtable.type, address - vtable.offset};
+}
+
+std::optional<Run> TypedWorld::callable_in(uint64_t function) {
+  for (const uint64_t offset : {kInvokerOffset, kManagerOffset}) {
+    const uint64_t code = read(function + offset);
+    const auto [known, is_new] = callables_.try_emplace(code);
+    if (const elf::Symbol* symbol = is_new ? program().file().symbol_at(code) : nullptr)
+      known->second = types_.callable_of(*symbol);
+    const Type* type = known->second;
+    if (type == nullptr || read(function + kManagerOffset) == 0) continue;
+    const uint64_t address = is_kept_in_function(*type) ? function : read(function);
+    if (has(address, type->size)) return Run{type, address};
+  }
+  return std::nullopt;
+}
+
+const std::vector<const Type*>& TypedWorld::holders_of(const Type& member, uint64_t offset) {
+  static const std::vector<const Type*> kNone;
+  if (member.kind != Kind::kStruct || offset > kFarthestLinkOffset) return kNone;
+  const auto [known, is_new] = holders_.try_emplace({&member, offset});
+  if (is_new) {
+    for (const auto& [name, type] : types_.records()) {
+      if (type->size > member.size && embeds(*type, member, offset)) known->second.push_back(type);
+    }
+  }
+  return known->second;
+}
+
+std::optional<Run> TypedWorld::contents_of(const Block& block, const Type& type, uint64_t address) {
+  const uint64_t offset = address - block.payload;
+  if (type.size == 0 || flexible_array_of(type) != nullptr) return std::nullopt;
+  const auto is_zero_from = [&](uint64_t size) {
+    return bytes(block.payload + size, block.size - size).find_first_not_of('\0') ==
+           BytesView::npos;
+  };
+  std::vector<Run> ways;
+  const uint64_t count = block.size / type.size;
+  if (offset % type.size == 0 && offset / type.size < count && block.is_for(count * type.size) &&
+      is_zero_from(count * type.size)) {
+    ways.push_back({&type, block.payload, count});
+    if (block.is_for(type.size) && offset == 0 && is_zero_from(type.size)) return ways.front();
+  }
+  for (const Type* holder : holders_of(type, offset)) {
+    if (block.is_for(holder->size) && is_zero_from(holder->size))
+      ways.push_back({holder, block.payload});
+  }
+  return ways.size() == 1 ? std::optional(ways.front()) : std::nullopt;
+}
+
+}  // namespace tickrec::types

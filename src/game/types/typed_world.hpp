@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <unordered_map>
+
+#include "game/types/heap_blocks.hpp"
+
+namespace tickrec::types {
+
+// Values of one type that lie side by side.
+struct Run {
+  const Type* type = nullptr;
+  uint64_t address = 0;
+  uint64_t count = 1;
+
+  uint64_t end() const { return address + count * type->size; }
+};
+
+// What only a world's bytes can say of its types. The world may change between calls.
+class TypedWorld : public WorldView {
+ public:
+  explicit TypedWorld(const WorldView& world) : TypedWorld(world, world.program().types()) {}
+  TypedWorld(const WorldView& world, const Catalogue& types)
+      : WorldView(world), types_(types), blocks_(world) {}
+
+  const Catalogue& types() const { return types_; }
+  HeapBlocks& blocks() { return blocks_; }
+
+  // Of the state that the game's callbacks get. Null if there is none, or its type is unknown.
+  const Type* root_type();
+  // The whole object, if a pointer to a vtable is at `address`.
+  std::optional<Run> object_at(uint64_t address);
+  // What a std::function holds. Nothing if it is empty, or its callable's type is unknown.
+  std::optional<Run> callable_in(uint64_t function);
+  // What a block holds, given a pointer to a `type` at `address` in it: that value alone, an array
+  // of them, or the one struct that has such a member there and fills the block. Nothing if none of
+  // those would account for the block, or several would.
+  std::optional<Run> contents_of(const Block& block, const Type& type, uint64_t address);
+
+ private:
+  struct Vtable {
+    const Type* type;
+    uint64_t offset;  // Of this pointer to it, within the whole object.
+  };
+
+  const std::vector<const Type*>& holders_of(const Type& member, uint64_t offset);
+
+  const Catalogue& types_;
+  HeapBlocks blocks_;
+  std::unordered_map<uint64_t, Vtable> vtables_;
+  std::unordered_map<uint64_t, const Type*> callables_;
+  std::map<std::pair<const Type*, uint64_t>, std::vector<const Type*>> holders_;
+};
+
+// Whether these are one type. Each source file has its own copy of a number's or a pointer's.
+bool is_same_type(const Type& one, const Type& other);
+// The array of no fixed length that ends a struct, if one does.
+const Field* flexible_array_of(const Type& type);
+
+}  // namespace tickrec::types
