@@ -1,6 +1,6 @@
 // Ages a cluster of one gateway and three recorders by millions of releases, refusals and ended
-// sessions, and compares it with the same cluster when young. Both have the same marks, and have
-// just been under the same load.
+// sessions, and compares it with a young one. Both have as many marks, have been under the same
+// load, and are measured in turn.
 #include <CLI/CLI.hpp>
 #include <deque>
 
@@ -13,43 +13,66 @@ namespace {
 using namespace std::chrono_literals;
 using namespace protocol;
 
-constexpr size_t kEventsInRound = 3000;   // A third of each kind.
+constexpr size_t kEventsInRound = 6000;   // A third of each kind.
 constexpr size_t kYoungEvents = 300'000;  // Enough to keep up the load for longer than kRecency.
 constexpr size_t kCallsAtOnce = 64;
-constexpr size_t kRepeats = 7;
-
-using Figures = std::vector<std::pair<std::string, double>>;
+constexpr size_t kRepeats = 9;
 
 double median(std::vector<double> values) {
   std::ranges::sort(values);
   return values[values.size() / 2];
 }
 
-class Bench {
+class Cluster {
  public:
-  Bench(os::Host& host, const os::Path& folder, unsigned port, size_t marks)
+  Cluster(os::Host& host, const os::Path& folder, unsigned port, size_t marks)
       : host_(host), marks_(marks), gateway_({address(port), address(port)}) {
     for (unsigned i = 1; i <= 3; ++i) {
-      recorders_.emplace_back(
-          std::vector<std::string>{address(port + i), address(port), folder / std::to_string(i)});
+      recorders_.emplace_back(std::vector<std::string>{address(port + i), address(port),
+                                                       folder / std::to_string(port + i)});
     }
   }
 
-  os::Task<> run(size_t events) {
+  os::Task<> live_through(size_t events) {
     for (const Server& recorder : recorders_) co_await insist(recorder, Ping());
-    for (size_t i = 0; i < marks_; ++i) {
-      co_await send_to_all(new_keep());
-    }
-    co_await age(kYoungEvents);
-    const Figures young = co_await measure();
+    for (size_t i = 0; i < marks_; ++i) co_await send_to_all(new_keep());
     co_await age(events);
-    const Figures old = co_await measure();
-    fmt::print("{:<52}{:>10}{:>10}{:>8}\n", "", "young", "old", "ratio");
-    for (size_t i = 0; i < young.size(); ++i) {
-      fmt::print("{:<52}{:>10.2f}{:>10.2f}{:>8.2f}\n", young[i].first, young[i].second,
-                 old[i].second, old[i].second / young[i].second);
+  }
+
+  void note_resident_memory() {
+    samples["recorder: resident, MB"].push_back(recorders_.front().memory_mb());
+    samples["gateway: resident, MB"].push_back(gateway_.memory_mb());
+  }
+
+  os::Task<> time_requests() {
+    constexpr int kHolds = 5;
+    SearchMarks search;
+    search.mutable_filter()->set_text("damage");
+    search.set_limit(50);
+    co_await time("gateway: a search of all marks", gateway_, search);
+    for (int i = 0; i < kHolds; ++i) {
+      const Keep keep = new_keep();
+      timed_marks_.add_tombstones()->set_mark(keep.hold().mark().id());
+      co_await time("recorder: a new hold", recorders_.front(), keep);
     }
   }
+
+  os::Task<> note_heaps() {
+    co_await send_to_all(timed_marks_);
+    co_await finish_calls();
+    const GetStatus::Reply status = co_await insist(gateway_, GetStatus());
+    samples["recorder: tombstones on disk, MB"].push_back(
+        static_cast<double>(status.recorders(0).usage().archive().bytes()) / 1e6);
+    samples["gateway: heap in use, MB"].push_back(gateway_.heap_mb());
+    samples["recorder: heap in use, MB"].push_back(recorders_.front().heap_mb());
+  }
+
+  os::Task<> time_restarts() {
+    co_await time_restart("recorder", recorders_.front());
+    co_await time_restart("gateway", gateway_);
+  }
+
+  std::map<std::string, std::vector<double>> samples;
 
  private:
   static os::Address address(unsigned port) { return fmt::format("127.0.0.1:{}", port); }
@@ -139,63 +162,27 @@ class Bench {
     }
   }
 
-  os::Task<Figures> measure() {
-    Server& recorder = recorders_.front();
-    Figures figures{{"recorder's memory, MB", recorder.memory_mb()},
-                    {"gateway's memory, MB", gateway_.memory_mb()}};
-    SearchMarks search;
-    search.mutable_filter()->set_text("damage");
-    search.set_limit(50);
-    std::vector<double> times;
-    for (size_t i = 0; i < 10 * kRepeats; ++i) times.push_back(co_await time_ms(gateway_, search));
-    figures.emplace_back("a search of all marks, ms", median(std::exchange(times, {})));
-
-    Append releases;
-    for (size_t i = 0; i < 100 * kRepeats; ++i) {
-      const Keep keep = new_keep();
-      times.push_back(co_await time_ms(recorder, keep));
-      releases.add_tombstones()->set_mark(keep.hold().mark().id());
-    }
-    co_await send_to_all(releases);
-    co_await finish_calls();
-    figures.emplace_back("a new hold, ms", median(times));
-
-    co_await measure_restarts("recorder", recorder, figures);
-    co_await measure_restarts("gateway", gateway_, figures);
-    const GetStatus::Reply status = co_await insist(gateway_, GetStatus());
-    figures.emplace_back("a recorder's tombstones on disk, MB",
-                         static_cast<double>(status.recorders(0).usage().archive().bytes()) / 1e6);
-    co_return figures;
-  }
-
   template <typename Request>
-  os::Task<double> time_ms(const Server& server, Request request) {
+  os::Task<> time(std::string name, const Server& server, Request request) {
     const os::Time start = host_.loop.now();
+    const double cpu_ms = server.cpu_ms();
     co_await insist(server, std::move(request));
-    co_return (host_.loop.now() - start) / 1.0ms;
+    samples[name + ", ms"].push_back((host_.loop.now() - start) / 1.0ms);
+    samples[name + ", CPU ms"].push_back(server.cpu_ms() - cpu_ms);
   }
 
-  os::Task<> measure_restarts(std::string name, Server& server, Figures& figures) {
-    std::vector<double> times;
-    std::vector<double> cpu;
-    std::vector<double> memory;
-    for (size_t i = 0; i < kRepeats; ++i) {
+  os::Task<> time_restart(std::string name, Server& server) {
+    co_await wait_until_listed();
+    const os::Time start = host_.loop.now();
+    server.restart();
+    if (&server == &gateway_) {
       co_await wait_until_listed();
-      const os::Time start = host_.loop.now();
-      server.restart();
-      if (&server == &gateway_) {
-        co_await wait_until_listed();
-      } else {
-        co_await insist(server, Ping());
-      }
-      times.push_back((host_.loop.now() - start) / 1.0ms);
-      cpu.push_back(server.cpu_ms());
-      memory.push_back(server.memory_mb());
-      co_await os::sleep(host_.loop, 1s);
+    } else {
+      co_await insist(server, Ping());
     }
-    figures.emplace_back(name + "'s restart, ms", median(times));
-    figures.emplace_back(name + "'s restart, CPU ms", median(cpu));
-    figures.emplace_back(name + "'s memory after it, MB", median(memory));
+    samples[name + ": restart, ms"].push_back((host_.loop.now() - start) / 1.0ms);
+    samples[name + ": restart, CPU ms"].push_back(server.cpu_ms());
+    samples[name + ": resident after a restart, MB"].push_back(server.memory_mb());
   }
 
   os::Host& host_;
@@ -203,8 +190,29 @@ class Bench {
   Server gateway_;
   std::deque<Server> recorders_;
   std::string last_release_;
+  Append timed_marks_;  // Their releases.
   os::Group<int> calls_{host_.loop};
 };
+
+os::Task<> compare(Cluster& young, Cluster& old, size_t events) {
+  co_await old.live_through(events);
+  co_await young.live_through(kYoungEvents);
+  const std::array both{&young, &old};
+  for (Cluster* cluster : both) cluster->note_resident_memory();
+  for (size_t i = 0; i < 10 * kRepeats; ++i) {
+    for (Cluster* cluster : both) co_await cluster->time_requests();
+  }
+  for (Cluster* cluster : both) co_await cluster->note_heaps();
+  for (size_t i = 0; i < kRepeats; ++i) {
+    for (Cluster* cluster : both) co_await cluster->time_restarts();
+  }
+  fmt::print("{:<44}{:>10}{:>10}{:>8}\n", "", "young", "old", "ratio");
+  for (const auto& [name, samples] : young.samples) {
+    const double then = median(samples);
+    const double now = median(old.samples.at(name));
+    fmt::print("{:<44}{:>10.2f}{:>10.2f}{:>8.2f}\n", name, then, now, now / then);
+  }
+}
 
 }  // namespace
 }  // namespace tickrec::age
@@ -220,7 +228,7 @@ int main(int argc, char** argv) {
   app.add_option("FOLDER", folder, "A new one, for about 2 GB. It is removed at the end");
   app.add_option("--events", events, "Releases, refusals and ended sessions, together");
   app.add_option("--marks", marks, "Those that stay");
-  app.add_option("--port", port, "The first of four");
+  app.add_option("--port", port, "The first of eight");
   app.add_option("--serve", served)->group("");
   CLI11_PARSE(app, argc, argv);
   if (!served.empty()) {
@@ -231,8 +239,9 @@ int main(int argc, char** argv) {
     return app.exit(CLI::ValidationError("FOLDER", "it must be a new folder"));
   {
     os::RealHost real({.token = "bench"});
-    age::Bench bench(real.host(), folder, port, marks);
-    real.run(bench.run(events));
+    age::Cluster young(real.host(), folder, port, marks);
+    age::Cluster old(real.host(), folder, port + 4, marks);
+    real.run(age::compare(young, old, events));
   }
   std::filesystem::remove_all(folder);
 }

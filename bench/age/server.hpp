@@ -1,5 +1,6 @@
 #pragma once
 
+#include <malloc.h>
 #include <signal.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -18,6 +19,14 @@ namespace tickrec::age {
 constexpr auto kRecency = std::chrono::seconds(4);
 constexpr uint64_t kBudgetBytes = 8'000'000'000;
 
+// What it has allocated and not freed goes to standard output at the end.
+inline void run_until_stopped(os::RealHost& real) {
+  real.run(real.stop_requested());
+  const struct mallinfo2 heap = ::mallinfo2();
+  const size_t bytes = heap.uordblks + heap.hblkhd;
+  ::_exit(::write(STDOUT_FILENO, &bytes, sizeof bytes) == sizeof bytes ? 0 : 1);
+}
+
 // `words` are its address, the gateway's, and for a recorder its folder.
 inline void serve(const std::vector<std::string>& words) {
   log::set_level(log::Level::kError);
@@ -28,7 +37,7 @@ inline void serve(const std::vector<std::string>& words) {
   if (words.size() == 2) {
     const gateway::Gateway gateway(real.host(), {.listen = words[0], .tombstone_recency = kRecency},
                                    gatekeeper);
-    return real.run(real.stop_requested());
+    return run_until_stopped(real);
   }
   const recorder::Recorder recorder(real.host(),
                                     {.listen = words[0],
@@ -38,7 +47,7 @@ inline void serve(const std::vector<std::string>& words) {
                                      .budget_bytes = kBudgetBytes,
                                      .tombstone_recency = kRecency},
                                     gatekeeper);
-  real.run(real.stop_requested());
+  run_until_stopped(real);
 }
 
 // This program again, running serve().
@@ -62,6 +71,15 @@ class Server {
     status >> kib;
     return kib * 1024 / 1e6;
   }
+  // This restarts it.
+  double heap_mb() {
+    size_t bytes = 0;
+    ::kill(pid_, SIGTERM);
+    const ssize_t got = ::read(output_, &bytes, sizeof bytes);
+    TICKREC_ASSERT(got == sizeof bytes);
+    restart();
+    return static_cast<double>(bytes) / 1e6;
+  }
   double cpu_ms() const {
     clockid_t clock{};
     timespec time{};
@@ -75,8 +93,13 @@ class Server {
     std::vector<const char*> arguments{"age-bench", "--serve"};
     for (const std::string& word : words_) arguments.push_back(word.c_str());
     arguments.push_back(nullptr);
+    std::array<int, 2> ends{};
+    const int piped = ::pipe(ends.data());
     pid_ = ::fork();
-    TICKREC_ASSERT(pid_ >= 0);
+    TICKREC_ASSERT(piped == 0 && pid_ >= 0);
+    if (pid_ == 0) ::dup2(ends[1], STDOUT_FILENO);
+    ::close(ends[1]);
+    output_ = ends[0];
     if (pid_ > 0) return;
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     ::execv("/proc/self/exe", const_cast<char**>(arguments.data()));
@@ -85,10 +108,12 @@ class Server {
   void kill() const {
     ::kill(pid_, SIGKILL);
     ::waitpid(pid_, nullptr, 0);
+    ::close(output_);
   }
 
   std::vector<std::string> words_;
   pid_t pid_ = 0;
+  int output_ = -1;
 };
 
 }  // namespace tickrec::age
