@@ -6,15 +6,15 @@ target_include_directories(synthetic_planted PRIVATE ..)
 
 tickrec_library(synthetic LINKS dep::fmt dep::openssl ${CMAKE_DL_LIBS}
   TEST_LINKS tickrec_game tickrec_client tickrec_room
-  EXCLUDE game.cpp lose_log.cpp bots_main.cpp room_main.cpp)
+  EXCLUDE game.cpp hooks.cpp bots_main.cpp room_main.cpp)
 target_include_directories(tickrec_synthetic PUBLIC ..)
 add_dependencies(tickrec_synthetic synthetic synthetic_planted)
 
-# The two rooms differ only in lose_log.cpp, and in which SDK they link.
+# The two rooms differ only in hooks.cpp, and in which SDK they link.
 add_library(synthetic_room_main OBJECT room_main.cpp)
 tickrec_configure(synthetic_room_main)
 target_link_libraries(synthetic_room_main PUBLIC tickrec_synthetic)
-tickrec_program(synthetic-room SOURCES lose_log.cpp LINKS synthetic_room_main tickrec_room)
-tickrec_program(synthetic-room-hooks SOURCES lose_log.cpp
+tickrec_program(synthetic-room SOURCES hooks.cpp LINKS synthetic_room_main tickrec_room)
+tickrec_program(synthetic-room-hooks SOURCES hooks.cpp
   LINKS synthetic_room_main tickrec_room_hooked)
 tickrec_program(synthetic-bots SOURCES bots_main.cpp LINKS tickrec_synthetic tickrec_client)

@@ -62,6 +62,7 @@ void declare_script(CLI::App& app, ServerOptions& options) {
   app.add_option("--lead-steps", options.lead_steps, "The window of those marks; 0: the default");
   app.add_option("--note", options.note, "The note of every mark");
   app.add_option("--lose-log-at", options.lose_log_steps)->delimiter(',');
+  app.add_option("--lose-hash-at", options.lose_hash_steps)->delimiter(',');
   app.add_option("--crash-at", options.game.crash_step, "The game crashes in this step");
   app.add_option("--hang-at", options.game.hang_step, "The game never finishes this step");
 }

@@ -192,6 +192,7 @@ void Server::pass_on_answers() {
 
 void Server::step(Clock::time_point due) {
   const uint64_t number = room_.step_number() + 1;
+  if (options_.lose_hash_steps.contains(number)) lose_hash(room_);
   if (options_.lose_log_steps.contains(number)) {
     lose_log(room_);
     print({{"event", "lost_log"}, {"step", number}});

@@ -28,10 +28,12 @@ struct ServerOptions {
   uint32_t lead_steps = 0;
   std::string note;
   std::set<uint64_t> lose_log_steps;
+  std::set<uint64_t> lose_hash_steps;
 };
 
 // Discards the next step's log record. Throws unless this program is synthetic-room-hooks.
 void lose_log(Room& room);
+void lose_hash(Room& room);
 
 // One room of the synthetic game, on one thread. It prints what happens as lines of JSON.
 class Server {

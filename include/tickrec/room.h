@@ -128,7 +128,7 @@ typedef struct tickrec_answer {
   uint64_t step;
   tickrec_outcome outcome;
   char mark[21];                   // The mark's id in hex, unless refused.
-  uint64_t first_step, last_step;  // The steps that are guaranteed to re-run.
+  uint64_t first_step, last_step;  // The steps guaranteed to re-run exactly; none if first > last.
   char reason[32];                 // If shortened or refused: a word, such as "share_full".
   char text[512];                  // The same, as a sentence for the tester.
   char holders[256];               // The recorders that hold it, separated by commas.
@@ -175,6 +175,8 @@ void tickrec_room_read_stats(const tickrec_room* room, tickrec_room_stats* stats
 // Discards the next step's log record after it is numbered. Only in the library
 // tickrec_room_hooked, which is never installed.
 void tickrec_room_lose_log(tickrec_room* room);
+// Logs the next step as unhashed, as a room with no idle time would.
+void tickrec_room_lose_hash(tickrec_room* room);
 #endif
 
 #ifdef __cplusplus

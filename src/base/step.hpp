@@ -35,6 +35,7 @@ struct StepRange {
   Step last;
 
   constexpr bool operator==(const StepRange&) const = default;
+  constexpr bool empty() const { return last < first; }
   constexpr uint64_t count() const { return last - first + 1; }
   constexpr bool contains(Step step) const { return first <= step && step <= last; }
   constexpr bool overlaps(StepRange other) const {

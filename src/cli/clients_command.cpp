@@ -84,13 +84,15 @@ struct Clients {
       text += fmt::format("  screenshot  of step {}: {}\n", shot->second.step,
                           file ? printable(*file) : "out of reach");
     }
+    const StepSet unverified = recording.unhashed({step, step});
     if (context.json()) {
       return Context::print({{"step", moment.step.number()},
+                             {"verified", unverified.empty() && moment.messages_unknown.empty()},
                              {"clients", views},
                              {"drops", client_views::to_json(moment.drops)},
                              {"messages_unknown", moment.messages_unknown}});
     }
-    fmt::print("Step {}\n{}", moment.step,
+    fmt::print("Step {}\n{}{}", moment.step, rerun::unverified_lines(unverified),
                text.empty() ? "No client is known at this step.\n" : text);
     print_drops(moment.drops);
     if (!moment.messages_unknown.empty())

@@ -32,12 +32,16 @@ struct Debug {
     replay.catch_up();
 
     const std::string& revision = recording->session().revision();
+    const StepSet unverified = recording->unhashed(replay.steps());
     if (context.json()) {
-      Context::print(
-          {{"step", step.number()}, {"revision", revision}, {"pid", replay.player().pid()}});
+      Context::print({{"step", step.number()},
+                      {"revision", revision},
+                      {"pid", replay.player().pid()},
+                      {"unverified_steps", rerun::to_json(unverified)}});
     } else {
       fmt::print("Stopping just before step {}. The build is of source revision {}.\n", step,
                  revision.empty() ? "(not recorded)" : printable(revision));
+      fmt::print("{}", rerun::unverified_lines(unverified));
       std::fflush(stdout);
     }
     const ProcessEnd gdb = rerun::run_debugger(replay, commands);

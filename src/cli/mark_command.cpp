@@ -45,9 +45,9 @@ struct Mark {
     }
     const format::Hold& hold = marked.hold;
     fmt::print("Mark {} keeps {}, on {}.\n", to_hex(hold.mark().id()),
-               format::to_range(hold.steps()), printable(machine_list(marked.holders)));
+               format::to_range(hold.window()), printable(machine_list(marked.holders)));
     if (!hold.shortened().empty())
-      fmt::print("It is shortened: {}.\n", printable(hold.shortened()));
+      fmt::print("Not all that was asked for is guaranteed: {}.\n", printable(hold.shortened()));
     return Exit::kOk;
   }
 

@@ -57,7 +57,10 @@ void print_mark(const DescribeMark::Reply& reply, int64_t now_unix_ms) {
     add_room(fields, summary.session());
   }
   if (summary.has_steps()) {
-    fields.add_field("guaranteed", fmt::format("{}", format::to_range(summary.steps())));
+    const StepRange guaranteed = format::to_range(summary.steps());
+    if (summary.has_window() && format::to_range(summary.window()) != guaranteed)
+      fields.add_field("window", fmt::format("{}", format::to_range(summary.window())));
+    fields.add_field("guaranteed", guaranteed.empty() ? "no step" : fmt::format("{}", guaranteed));
     fields.add_field("shortened", summary.shortened());
   }
   for (const auto& [key, value] : std::map(summary.facts().begin(), summary.facts().end())) {

@@ -49,6 +49,11 @@ Message parse(BytesView bytes, std::string_view what) {
   return message;
 }
 
+// Whether a hold re-runs by itself. The others only add to one that does.
+inline bool is_window(Hold::Purpose purpose) {
+  return purpose == Hold::WINDOW || purpose == Hold::WIDENED;
+}
+
 // Null if there is none among a mark's `holds`.
 template <typename Holds>
 const Hold* find_shortcut_hold(const Holds& holds) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/step_set.hpp"
 #include "format/missing_log.hpp"
 
 namespace tickrec::format {
@@ -107,16 +108,7 @@ class Planner {
     for (const Piece& run : plan_.log) {
       for (const Steps& steps : run.unhashed()) add_unhashed(to_range(steps), runnable);
     }
-    StepRange hashed = runnable;
-    for (auto steps = plan_.unhashed.rbegin(); steps != plan_.unhashed.rend(); ++steps) {
-      if (steps->last < hashed.last) {
-        hashed.first = steps->last + 1;
-        break;
-      }
-      if (steps->first == runnable.first) return;
-      hashed.last = steps->first - 1;
-    }
-    plan_.guaranteed = hashed;
+    plan_.guaranteed = plan_.guaranteed_for(runnable.last);
   }
 
   void add_unhashed(StepRange steps, StepRange within) {
@@ -186,6 +178,20 @@ class Planner {
 
 }  // namespace
 
+std::optional<StepRange> WindowPlan::guaranteed_for(Step step) const {
+  if (!runnable) return std::nullopt;
+  StepSet all;
+  StepSet without_hash;
+  all.add(*runnable);
+  for (const StepRange steps : unhashed) without_hash.add(steps);
+  const StepSet hashed = all.without(without_hash);
+  std::optional<StepRange> nearest;
+  for (const StepRange stretch : hashed.ranges()) {
+    if (!nearest || stretch.first <= step) nearest = stretch;
+  }
+  return nearest;
+}
+
 std::vector<Piece> WindowPlan::pieces() const {
   std::vector<Piece> all;
   if (build) all.push_back(*build);
@@ -203,14 +209,30 @@ WindowPlan plan_window(const std::vector<Piece>& pieces, StepRange asked,
 }
 
 Hold hold_for(const WindowPlan& plan) {
-  if (!plan.guaranteed)
+  if (!plan.runnable)
     fail(Cause::kRefused, "step {} cannot be re-run: {}", plan.asked.last, plan.shortfall);
   Hold hold;
-  *hold.mutable_steps() = to_steps(*plan.guaranteed);
+  const StepRange nothing{plan.asked.last + 1, plan.asked.last};
+  *hold.mutable_steps() = to_steps(plan.guaranteed.value_or(nothing));
+  *hold.mutable_window() = to_steps(*plan.runnable);
   *hold.mutable_asked() = to_steps(plan.asked);
   hold.set_shortened(plan.shortfall);
   for (Piece& piece : plan.pieces()) *hold.add_pieces() = std::move(piece);
   return hold;
+}
+
+StepRange window_of(const Hold& hold) {
+  if (hold.has_window()) return to_range(hold.window());
+  // An older hold names only the steps that it guarantees, though it keeps the unhashed ones too.
+  const StepRange guaranteed = to_range(hold.steps());
+  if (hold.shortened().empty()) return guaranteed;
+  const StepRange asked = to_range(hold.asked()).spanning(guaranteed);
+  if (hold.purpose() == Hold::AFTERMATH) return asked;  // Only what was logged was asked for.
+  if (!is_window(hold.purpose())) return guaranteed;
+  const std::vector<Piece> pieces(hold.pieces().begin(), hold.pieces().end());
+  const std::vector<StepRange> gaps = plan_window(pieces, {guaranteed.last, asked.last}).gaps;
+  const Step last = gaps.empty() ? asked.last : std::max(guaranteed.last, gaps.front().first - 1);
+  return plan_window(pieces, {asked.first, last}).runnable.value_or(guaranteed);
 }
 
 }  // namespace tickrec::format

@@ -16,7 +16,8 @@ struct WindowPlan {
   // The end of `asked` that has no gap and a checkpoint to start from. Absent if the last step
   // cannot be reached; `build`, `base`, `shortcut` and `log` are then of no use.
   std::optional<StepRange> runnable;
-  // The latest stretch of `runnable` in which every step is hashed: what a mark promises (rule 9).
+  // The latest stretch of `runnable` in which every step is hashed: what a mark of its last step
+  // promises (rule 9). The mark opens all of `runnable` even so.
   std::optional<StepRange> guaranteed;
   // Why `guaranteed` is less than `asked`, naming the steps. Empty if it is not.
   std::string shortfall;
@@ -35,6 +36,9 @@ struct WindowPlan {
   std::vector<Piece> remains;
 
   bool whole() const { return runnable == asked; }
+  // What a mark of `step` promises: the hashed stretch that has it, or else the nearest before it,
+  // or else after it.
+  std::optional<StepRange> guaranteed_for(Step step) const;
   // The nearest checkpoint. Only for a runnable plan.
   const Piece& checkpoint() const { return shortcut ? *shortcut : base.value(); }
   // What a hold keeps: the build, the base (or else the shortcut), the log and the remains.
@@ -47,7 +51,10 @@ WindowPlan plan_window(const std::vector<Piece>& pieces, StepRange asked,
                        const LogAccount& account = {});
 
 // A hold of the plan's pieces, with its steps and shortfall. The caller adds the id, purpose, mark
-// and session. Throws kRefused with the shortfall if the plan guarantees nothing.
+// and session. Throws kRefused with the shortfall if the plan is not runnable.
 Hold hold_for(const WindowPlan& plan);
+
+// The steps that a hold lets an engineer open, hashed or not (rule 9).
+StepRange window_of(const Hold& hold);
 
 }  // namespace tickrec::format

@@ -101,6 +101,48 @@ TEST_F(Window, GuaranteesNoUnhashedStepButRunsAcrossIt) {
   EXPECT_EQ(plan(30, 80).shortfall, "there is no live hash for steps 40 to 41");
 }
 
+TEST_F(Window, GuaranteesTheHashedStretchNearestToTheMarkedStep) {
+  base(0);
+  Piece& run = add(Piece::LOG, 0, 99);
+  *run.add_unhashed() = to_steps(steps(30, 31));
+  *run.add_unhashed() = to_steps(steps(60, 60));
+  const WindowPlan window = plan(30, 90);
+  EXPECT_EQ(window.guaranteed_for(Step(30)), steps(32, 59));
+  EXPECT_EQ(window.guaranteed_for(Step(50)), steps(32, 59));
+  EXPECT_EQ(window.guaranteed_for(Step(60)), steps(32, 59));
+  EXPECT_EQ(window.guaranteed_for(Step(61)), steps(61, 90));
+}
+
+TEST_F(Window, AHoldOpensItsUnhashedStepsEvenIfItGuaranteesNone) {
+  base(0);
+  *add(Piece::LOG, 0, 99).add_unhashed() = to_steps(steps(40, 50));
+  for (const StepRange asked : {steps(30, 50), steps(30, 51), steps(40, 50)})
+    EXPECT_EQ(window_of(hold_for(plan_window(pieces, asked))), asked);
+  EXPECT_TRUE(to_range(hold_for(plan(40, 50)).steps()).empty());
+}
+
+TEST_F(Window, AnOlderHoldOpensAllThatItsPiecesAllow) {
+  base(0);
+  add(Piece::LOG, 0, 19);
+  base(25);
+  Piece& run = add(Piece::LOG, 21, 99);
+  *run.add_unhashed() = to_steps(steps(88, 88));
+  *run.add_unhashed() = to_steps(steps(90, 90));
+  const auto older_hold = [&](uint64_t first, uint64_t last) {
+    Hold hold = hold_for(plan(first, last));
+    hold.clear_window();
+    return hold;
+  };
+  EXPECT_EQ(to_range(older_hold(30, 90).steps()), steps(89, 89));
+  EXPECT_EQ(window_of(older_hold(30, 90)), steps(30, 90));
+  EXPECT_EQ(window_of(older_hold(10, 90)), steps(25, 90)) << "not across the gap";
+  Hold cut_short = older_hold(30, 99);
+  cut_short.mutable_asked()->set_last(200);
+  EXPECT_EQ(window_of(cut_short), steps(30, 99)) << "nor past the end of the log";
+  cut_short.clear_pieces();
+  EXPECT_EQ(window_of(cut_short), steps(91, 99)) << "as an older recorder reports it";
+}
+
 // Whether some checkpoint at or before `first` has a record for every step from it to `last`.
 bool can_run(const std::vector<Piece>& pieces, uint64_t first, uint64_t last) {
   const auto has = [&](uint64_t step, bool is_log) {

@@ -47,7 +47,8 @@ struct Replicated {
 struct KnownHold : Replicated {
   HoldId id;
   format::Hold::Purpose purpose = format::Hold::WINDOW;
-  StepRange steps;
+  StepRange guaranteed;
+  StepRange steps;  // All that it opens.
   StepRange asked;
   std::string shortened;
   uint64_t bytes = 0;
@@ -56,9 +57,7 @@ struct KnownHold : Replicated {
   bool being_made = false;
 
   // Whether it can be re-run by itself.
-  bool is_window() const {
-    return purpose == format::Hold::WINDOW || purpose == format::Hold::WIDENED;
-  }
+  bool is_window() const { return format::is_window(purpose); }
 };
 
 struct KnownTombstone : Replicated {

@@ -153,8 +153,8 @@ os::Task<Marked> Marker::widen(std::string mark, Window window) {
   Step last = last_in_reach(asked, Step(info.step()), summary);
   // A mark's window is that of its widest hold, so the new one must take in the earlier ones.
   for (const Hold& earlier : located.holds()) {
-    if (earlier.purpose() != Hold::WINDOW && earlier.purpose() != Hold::WIDENED) continue;
-    const StepRange steps = format::to_range(earlier.steps());
+    if (!format::is_window(earlier.purpose())) continue;
+    const StepRange steps = format::window_of(earlier);
     asked = asked.spanning(steps);
     last = std::max(last, steps.last);
   }
@@ -176,12 +176,13 @@ os::Task<Marked> Marker::hold(Hold::Purpose purpose, format::MarkInfo mark, Step
     if (!plan.whole() && located.silent_holders() > 0) {
       plan.shortfall += fmt::format(", but {} of its recorders cannot be heard; try again later",
                                     located.silent_holders());
-      if (!plan.guaranteed) throw Error(Cause::kUnavailable, plan.shortfall);
+      if (!plan.runnable) throw Error(Cause::kUnavailable, plan.shortfall);
     } else if (tries > 1 && !plan.whole()) {
       plan.shortfall = "part of the window was just evicted: " + plan.shortfall;
     }
+    plan.guaranteed = plan.guaranteed_for(Step(mark.step()));
     Hold hold = format::hold_for(plan);
-    if (purpose == Hold::WIDENED && !plan.guaranteed->contains(Step(mark.step()))) {
+    if (purpose == Hold::WIDENED && !plan.runnable->contains(Step(mark.step()))) {
       fail(Cause::kRefused, "the mark cannot be widened that far: {}", plan.shortfall);
     }
     note_missing_end(hold, asked, last);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "format/window.hpp"
 #include "gateway/timing.hpp"
 
 namespace tickrec::gateway {
@@ -19,7 +20,8 @@ KnownHold known_hold(const protocol::HoldEntry& entry, os::Time now) {
   hold.first_seen = now;
   hold.id = HoldId(entry.hold().id());
   hold.purpose = entry.hold().purpose();
-  hold.steps = format::to_range(entry.hold().steps());
+  hold.guaranteed = format::to_range(entry.hold().steps());
+  hold.steps = format::window_of(entry.hold());
   hold.asked = format::to_range(entry.hold().asked());
   hold.shortened = entry.hold().shortened();
   hold.bytes = entry.bytes();

@@ -51,7 +51,8 @@ MarkSummary summarize(const Mark& mark) {
   summary.set_state(mark.state.value_or(MarkSummary::LOST));
   summary.set_bytes(bytes_of(mark));
   if (const KnownHold* window = mark.window()) {
-    *summary.mutable_steps() = format::to_steps(window->steps);
+    *summary.mutable_steps() = format::to_steps(window->guaranteed);
+    *summary.mutable_window() = format::to_steps(window->steps);
     *summary.mutable_asked() = format::to_steps(window->asked);
     summary.set_shortened(window->shortened);
     add_holders(summary, *window);

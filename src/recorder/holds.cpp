@@ -1,5 +1,7 @@
 #include "recorder/holds.hpp"
 
+#include "format/window.hpp"
+
 namespace tickrec::recorder {
 namespace {
 
@@ -18,6 +20,7 @@ Bytes summarise(const format::Hold& hold) {
   summary.set_purpose(hold.purpose());
   *summary.mutable_mark() = hold.mark();
   *summary.mutable_steps() = hold.steps();
+  *summary.mutable_window() = format::to_steps(format::window_of(hold));
   *summary.mutable_asked() = hold.asked();
   summary.set_shortened(hold.shortened());
   *summary.mutable_session() = hold.session();

@@ -34,8 +34,8 @@ StepRange Recording::window() const {
   TICKREC_ASSERT(mark() != nullptr);
   std::optional<StepRange> widest;
   for (const format::Hold& hold : holds_) {
-    if (hold.purpose() != format::Hold::WINDOW && hold.purpose() != format::Hold::WIDENED) continue;
-    const StepRange steps = format::to_range(hold.steps());
+    if (!format::is_window(hold.purpose())) continue;
+    const StepRange steps = format::window_of(hold);
     if (!widest || steps.count() > widest->count()) widest = steps;
   }
   if (!widest) {
@@ -162,6 +162,13 @@ format::WindowPlan Recording::plan(StepRange steps) {
   if (plan.whole()) return plan;
   fail(Cause::kRefused, "cannot re-run {}: {}{}", steps, plan.shortfall,
        plan.runnable ? fmt::format(". Try --from {}", plan.runnable->first) : "");
+}
+
+StepSet Recording::unhashed(StepRange steps) {
+  StepSet found;
+  if (!reaches(steps)) return found;
+  for (const StepRange range : format::plan_window(pieces_, steps).unhashed) found.add(range);
+  return found;
 }
 
 bool Recording::reaches(StepRange steps) {

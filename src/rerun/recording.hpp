@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/step_record.hpp"
+#include "base/step_set.hpp"
 #include "format/window.hpp"
 #include "protocol/fetcher.hpp"
 
@@ -27,7 +28,7 @@ class Recording {
   const std::vector<format::Hold>& holds() const { return holds_; }
   virtual std::vector<format::Fact> facts() const { return facts_; }
 
-  // The steps that the mark guarantees.
+  // The mark's steps, hashed or not (rule 9).
   StepRange window() const;
   // What `choice` leaves open is taken from the window or, with no mark, from the end of the log.
   StepRange steps(const StepChoice& choice);
@@ -47,6 +48,8 @@ class Recording {
   // How to re-run all of `steps`. Throws kRefused and names the steps if there is a gap, and
   // kUnavailable if what is lacking may only be out of reach.
   format::WindowPlan plan(StepRange steps);
+  // Those of `steps` that can be re-run, but that the live room left unhashed.
+  StepSet unhashed(StepRange steps);
   // Whether plan() would succeed.
   bool reaches(StepRange steps);
   // As much of the end of `steps` as can be re-run. Throws as plan() does if that is nothing.

@@ -13,9 +13,7 @@ namespace {
 
 using format::Hold;
 
-bool is_window(const Hold& hold) {
-  return hold.purpose() == Hold::WINDOW || hold.purpose() == Hold::WIDENED;
-}
+bool is_window(const Hold& hold) { return format::is_window(hold.purpose()); }
 
 // Windows first. Hints name what may never have arrived, so they are left behind.
 std::vector<Hold> holds_to_move(const Recording& recording, Extent extent) {
@@ -111,7 +109,7 @@ Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copie
                   .candidates = holders,
                   .more = protocol::placed_by(cluster.gateways, file.session())}));
     if (result.held()) {
-      const StepRange steps = format::to_range(hold.steps());
+      const StepRange steps = format::window_of(hold);
       if (holders.empty() || (is_window(hold) && steps.count() > imported.window.count()))
         imported.window = steps;
       holders = result.holders;
@@ -120,7 +118,7 @@ Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copie
     cluster.real.run(protocol::withdraw_hold(host, hold, secret, result.asked));
     if (holders.empty()) result.require_held();
     imported.problems.push_back(fmt::format("what the file has of {} is not held: {}",
-                                            format::to_range(hold.steps()), result.problem));
+                                            format::window_of(hold), result.problem));
   }
   try {
     restore_edits(file.facts(), imported.mark, cluster);

@@ -32,7 +32,7 @@ Hold extension(const SpooledMark& mark, std::vector<Piece> pieces, StepRange ste
            (piece.kind() == Piece::BASE && piece.steps().first() > mark.window_base());
   });
   const format::WindowPlan plan = format::plan_window(pieces, steps);
-  if (!plan.guaranteed) return {};
+  if (!plan.runnable) return {};
   Hold hold = format::hold_for(plan);
   hold.clear_pieces();
   const StepRange held = format::to_range(mark.window_log());
@@ -65,6 +65,8 @@ Hold addition(const SpooledMark& mark, const std::vector<Piece>& pieces, Predica
   Hold hold;
   *hold.mutable_steps() = format::to_steps(shared_memory::decode_answer(mark.answer()).steps);
   *hold.mutable_asked() = hold.steps();
+  *hold.mutable_window() = mark.asked();
+  hold.mutable_window()->set_first(std::max(mark.asked().first(), mark.window_base()));
   for (const Piece& piece : pieces) {
     if (wanted(piece)) *hold.add_pieces() = piece;
   }

@@ -140,7 +140,7 @@ os::Task<> MarkJob::find_shortcut(os::Duration wait) {
 
 std::optional<Hold> MarkJob::draft_window() {
   const format::WindowPlan window = plan();
-  if (!window.guaranteed) return std::nullopt;
+  if (!window.runnable) return std::nullopt;
   Hold hold = format::hold_for(window);
   if (window.evicted || (attempts_.anything_gone() && !hold.shortened().empty()))
     hold.set_shortened("part of the window was already evicted, or is out of reach: " +

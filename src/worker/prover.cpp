@@ -102,6 +102,8 @@ os::Task<bool> Prover::prove(MarkId mark, bool has_diverged) {
   const auto job = [&](const Bench& bench) {
     const auto recording = ClusterRecording::of_mark(bench.cluster, mark.hex());
     report = rerun_quietly(*recording, recording->window(), bench);
+    if (report.verdict() == Verdict::kIdentical && report.unverified.covers(report.steps))
+      fail(Cause::kRefused, "it re-runs, but the live room has no hash of {}", report.steps);
   };
   const os::Outcome<> ran = co_await os::attempt(jobs_.run(job));
   if (!ran && !would_happen_again(ran.error())) throw Error(ran.error());

@@ -377,6 +377,17 @@ def mark_in(cluster, room):
     return wait_until(lambda: cluster.json("marks", "--room", room)["marks"], "a mark")[0]["id"]
 
 
+def test_a_mark_on_an_unhashed_step_opens_there_with_its_whole_window(cluster, browser):
+    page = sign_in(browser, cluster)
+    cluster.spawn("synthetic-room-hooks", "--room", "busy", "--steps", 200, "--unpaced",
+                  "--lead-steps", 90, "--lose-hash-at", "198,200", "--mark", 200)
+    browser.driver.get(f"{page}/marks/{mark_in(cluster, 'busy')}")
+    browser.expect(".banner", "no live hash for step 198")
+    shows_step(browser, 200)
+    browser.find(".track[aria-valuemin='110']")
+    assert len(browser.attributes(".lane .unhashed", "title")) == 2
+
+
 def test_a_gap_and_a_crash_are_shown(cluster, browser):
     page = sign_in(browser, cluster)
     cluster.spawn("synthetic-room-hooks", "--room", "torn", "--steps", 500, "--unpaced",

@@ -49,6 +49,9 @@ class FakeRoom {
   bool is_lost(Step step) const { return lost_.contains(step); }
   // Whether every one of these steps was logged and hashed.
   bool flawless(StepRange steps) const;
+  bool unbroken(StepRange steps) const {
+    return lost_.lower_bound(steps.first) == lost_.upper_bound(steps.last);
+  }
   // The objects of the checkpoint at `step`: its own, one that changes slowly, and its map's.
   std::vector<format::Object> checkpoint(Step step) const;
 

@@ -59,7 +59,11 @@ void Referee::on_answer(const FakeRoom& room, const shared_memory::Press& press,
   *claim.mutable_steps() = format::to_steps(answer.steps);
   claim.set_shortened(answer.text);
   const SeenHold* seen = on_acknowledged(room, claim);
-  for (Step step = asked.first; seen != nullptr && step <= asked.last; ++step) {
+  if (seen == nullptr) return;
+  const StepRange window = format::to_range(seen->hold.window());
+  require(window == asked || !room.unbroken({asked.first - kWindowSteps, asked.last}),
+          "rule 9: mark {} opens only {} of {}", press.mark, window, asked);
+  for (Step step = asked.first; step <= asked.last; ++step) {
     if (room.is_lost(step) || logs(seen->hold, step)) continue;
     return violate(fmt::format("rule 9: mark {} does not hold step {}, which exists: {}",
                                press.mark, step, answer.text));
@@ -70,7 +74,7 @@ void Referee::on_refusal(const FakeRoom& room, const shared_memory::Press& press
                          const shared_memory::Answer& answer) {
   reach("refused: " + answer.reason);
   if (answer.reason != "share_full") {
-    return require(!room.flawless({press.step - kWindowSteps, press.step}),
+    return require(!room.unbroken({press.step - kWindowSteps, press.step}),
                    "a press at step {} of {} was refused: {}", press.step, room.start().session,
                    answer.text);
   }
@@ -84,7 +88,7 @@ void Referee::on_refusal(const FakeRoom& room, const shared_memory::Press& press
 const SeenHold* Referee::on_acknowledged(const FakeRoom& room, const format::Hold& claim) {
   const MarkId mark(claim.mark().id());
   const StepRange steps = format::to_range(claim.steps());
-  promises.try_emplace(mark, &room).first->second.windows.push_back(steps);
+  std::vector<StepRange>& windows = promises.try_emplace(mark, &room).first->second.windows;
   require(room.flawless(steps), "rule 9: mark {} promises flawed {}", mark, steps);
   require(claim.shortened().empty() == (steps == format::to_range(claim.asked())),
           "rule 9: mark {} got {} of {}, and was told \"{}\"", mark, steps,
@@ -95,9 +99,15 @@ const SeenHold* Referee::on_acknowledged(const FakeRoom& room, const format::Hol
     if (!named || seen.hold.mark().id() != mark.view() || seen.hold.purpose() != claim.purpose())
       continue;
     if (seen.withdrawn || !spread_enough(seen.confirmed) || !can_rerun(seen.hold, steps)) continue;
+    const StepRange window = format::to_range(seen.hold.window());
+    require(
+        window.first <= steps.first && steps.last <= window.last && can_rerun(seen.hold, window),
+        "rule 9: mark {} promises {}, but opens {}", mark, steps, window);
+    windows.push_back(window);
     seen.acknowledged = true;
     return &seen;
   }
+  windows.push_back(steps);
   violate(fmt::format("rule 8: no whole hold of mark {} is on enough machines and zones", mark));
   return nullptr;
 }

@@ -14,9 +14,12 @@ constexpr double kSlowPressMs = 2000;
 }  // namespace
 
 Mark read_acknowledgement(const Run& run, const LiveRoom& room, const Json& answer) {
+  // A mark that guarantees no step must still re-run its last.
+  const uint64_t last = answer.at("last_step");
+  const uint64_t first = std::min(answer.at("first_step").get<uint64_t>(), last);
   Mark mark{.id = answer.at("mark"),
             .press = answer.at("press"),
-            .window = room.session().window(answer.at("first_step"), answer.at("last_step")),
+            .window = room.session().window(first, last),
             .acknowledged_s = run.now_s()};
   for (const Json& holder : answer.value("holders", Json::array())) {
     if (const auto machine = run.layout.machine_called(holder)) mark.holders.push_back(*machine);
@@ -78,12 +81,12 @@ os::Task<> Presses::follow(PlannedPress press, std::shared_ptr<LiveRoom> room, P
   Tally& tally = run_.findings.of(room->plan().group);
   const Json& answer = *record.answer;
   const Mark mark = read_acknowledgement(run_, *room, answer);
-  const Window& window = mark.window;
+  const StepRange promised{Step(answer.at("first_step").get<uint64_t>()),
+                           Step(answer.at("last_step").get<uint64_t>())};
   const Step marked(record.step.value_or(0));
   const uint64_t lead_steps = std::llround(run_.workload.marks.lead_s * kStepsPerSecond);
   const AnswerVerdict verdict = judge_answer(room->session(), {marked - lead_steps, marked},
-                                             {Step(window.first_step), Step(window.last_step)},
-                                             !answer.at("shortened").is_null());
+                                             promised, !answer.at("shortened").is_null());
   const std::string ending = class_of(press, *room);
 
   tally.add("acknowledged");

@@ -20,8 +20,7 @@ export interface Mark {
   id: string;
   session: string;
   step: number;
-  first_step: number;
-  last_step: number;
+  window: Steps;
   asked: Steps;
   shortened: string;
   state: "held" | "short" | "unreachable" | "lost" | "released";

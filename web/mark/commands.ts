@@ -30,9 +30,9 @@ export function commandsPanel(scene: Scene): HTMLElement {
   for (const part of [scene.playhead.step, scene.path]) {
     part.watch(() => fill(commands, ...commandsOf(scene).map(line)));
   }
-  scene.mark.watch(({ first_step: first, last_step: last, bytes, holders }) => {
+  scene.mark.watch(({ window, bytes, holders }) => {
     const machines = holders.map(({ machine }) => machine).join(", ") || "no recorder in reach";
-    fill(about, `Holds ${stepsText({ first, last })}, in ${size(bytes)}, on ${machines}.`);
+    fill(about, `Holds ${stepsText(window)}, in ${size(bytes)}, on ${machines}.`);
   });
   return panel("commands", [h("h2", "", "In a terminal")], h("div", "scroll", commands, about));
 }

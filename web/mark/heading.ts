@@ -6,11 +6,13 @@ import { address } from "../common/router";
 import type { Mark, Release } from "../common/types";
 
 /** Things to read before trusting what the page shows. */
-function cautions({ facts, shortened, backtrace, proof }: Mark): Child[] {
+function cautions({ facts, shortened, backtrace, proof, window, asked }: Mark): Child[] {
+  const isWhole = window.first === asked.first && window.last === asked.last;
+  const lack = isWhole ? "cannot be verified at every step" : "holds less than was asked for";
   const detail = proof !== "verified" && facts["proof_detail"];
   return [
     detail && h("p", "banner bad", detail),
-    shortened && h("p", "banner warn", `This mark holds less than was asked for: ${shortened}`),
+    shortened && h("p", "banner warn", `This mark ${lack}: ${shortened}`),
     backtrace && h("details", "banner bad", h("summary", "", "Backtrace"), h("pre", "", backtrace)),
   ];
 }

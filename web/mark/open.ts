@@ -41,7 +41,8 @@ function union<T>(one: T[], other: T[]): T[] {
  * knows of gaps. Any part may be out of reach: the mark still opens, and its world says what is wrong.
  */
 async function surroundingsOf(mark: Mark, signal: AbortSignal): Promise<Surroundings> {
-  const { id, session, last_step: last } = mark;
+  const { id, session } = mark;
+  const { last } = mark.window;
   const first = Math.max(mark.asked.first, last - MOST_STEPS);
   const getOr = <T>(otherwise: T, path: string, params: Params = {}) =>
     get<T>(path, params, signal).catch(() => otherwise);
@@ -58,14 +59,14 @@ async function surroundingsOf(mark: Mark, signal: AbortSignal): Promise<Surround
     drops: union(own.drops, sessions.drops),
     gaps: union(
       own.gaps,
-      sessions.gaps.filter((gap) => gap.last < mark.first_step),
+      sessions.gaps.filter((gap) => gap.last < mark.window.first),
     ),
     neighbours: marks.filter((other) => other.id !== id),
   };
 }
 
 /** The window, and whatever is held without a break around it. */
-function heldSteps({ first_step: first, last_step: last }: Mark, { runnable }: Timeline): Steps {
+function heldSteps({ window: { first, last } }: Mark, { runnable }: Timeline): Steps {
   return runnable && runnable.first <= first && runnable.last >= last ? runnable : { first, last };
 }
 
@@ -143,7 +144,7 @@ export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
     build &&
     report.verdict !== "inconclusive" &&
     new Film(new Rerun({ ...options, build }), playhead.step);
-  const lostFrom = steps.first === mark.first_step ? mark.asked.first : steps.first;
+  const lostFrom = steps.first === mark.window.first ? mark.asked.first : steps.first;
   const scene: Scene = {
     mark: new Watched(mark),
     surroundings: new Watched(surroundings),

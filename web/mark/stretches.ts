@@ -13,7 +13,7 @@ export const contains = ({ first, last }: Steps, step: number) => step >= first 
 /** It starts with the mark's window, unless `wanted` is earlier or much later. */
 export function stretchAround(wanted: number, mark: Mark, held: Steps): Steps {
   const step = clamp(wanted, held.first, held.last);
-  const first = step < mark.first_step ? held.first : mark.first_step;
+  const first = step < mark.window.first ? held.first : mark.window.first;
   const last = Math.min(held.last, Math.max(step + MOST_STEPS / 2, first + MOST_STEPS));
   return { first: Math.max(first, last - MOST_STEPS), last };
 }

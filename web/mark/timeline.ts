@@ -51,7 +51,7 @@ function lanes(scene: Scene): [name: string, events: HTMLElement[]][] {
     return [element];
   };
   const marks = [
-    ...event({ first: mark.first_step, last: mark.last_step }, "window", "The mark's window"),
+    ...event(mark.window, "window", "The mark's window"),
     ...neighbours
       .filter(({ step }) => step >= shown.first && step <= shown.last)
       .map(({ id, step, note, tester }) => {

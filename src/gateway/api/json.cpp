@@ -133,6 +133,7 @@ Json to_json(const MarkSummary& summary) {
             {"step", mark.step()},
             {"first_step", summary.steps().first()},
             {"last_step", summary.steps().last()},
+            {"window", to_json(summary.has_window() ? summary.window() : summary.steps())},
             {"asked", to_json(summary.asked())},
             {"shortened", summary.shortened()},
             {"state", name_of(summary.state())},
@@ -278,10 +279,15 @@ Json to_json(const protocol::RevokeToken::Reply& reply, const std::string& token
 
 Json to_json(const gateway::Marked& marked) {
   const format::Hold& hold = marked.hold;
-  return {{"id", to_hex(hold.mark().id())},   {"session", to_hex(hold.mark().session())},
-          {"step", hold.mark().step()},       {"first_step", hold.steps().first()},
-          {"last_step", hold.steps().last()}, {"asked", to_json(hold.asked())},
-          {"shortened", hold.shortened()},    {"holders", array_of(marked.holders, recorder_json)}};
+  return {{"id", to_hex(hold.mark().id())},
+          {"session", to_hex(hold.mark().session())},
+          {"step", hold.mark().step()},
+          {"first_step", hold.steps().first()},
+          {"last_step", hold.steps().last()},
+          {"asked", to_json(hold.asked())},
+          {"window", to_json(hold.window())},
+          {"shortened", hold.shortened()},
+          {"holders", array_of(marked.holders, recorder_json)}};
 }
 
 }  // namespace tickrec::api

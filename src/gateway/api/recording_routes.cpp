@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "format/image.hpp"
+#include "format/window.hpp"
 #include "gateway/api/body.hpp"
 #include "gateway/api/routes.hpp"
 #include "gateway/api/timeline.hpp"
@@ -20,23 +21,20 @@ constexpr auto kRerunTime = 2min;
 constexpr uint64_t kLongestTimelineSteps = 108'000;  // An hour, at 30 steps a second.
 
 // Some steps of a session, and where their objects are.
-struct Recording {
+struct LocatedSteps {
   format::MarkInfo mark;
   StepRange steps;
   std::vector<Piece> pieces;
   std::vector<os::Address> holders;
 };
 
-os::Task<Recording> locate_mark(Backend backend, const Request& request) {
+os::Task<LocatedSteps> locate_mark(Backend backend, const Request& request) {
   LocateMark locate;
   locate.set_mark(request.wildcards[0]);
   const LocateMark::Reply located = co_await backend.gateway.ask(request.caller, locate);
-  Recording recording{located.holds(0).mark(), format::to_range(located.holds(0).steps())};
+  LocatedSteps recording{located.holds(0).mark(), format::window_of(located.holds(0))};
   for (const format::Hold& hold : located.holds()) {
-    const StepRange steps = format::to_range(hold.steps());
-    if (hold.has_steps()) {
-      recording.steps = recording.steps.spanning(steps);
-    }
+    if (hold.has_steps()) recording.steps = recording.steps.spanning(format::window_of(hold));
     recording.pieces.insert(recording.pieces.end(), hold.pieces().begin(), hold.pieces().end());
   }
   // A hold starts at a base, so the steps since then are held too. Early in a room, they are all
@@ -50,14 +48,14 @@ os::Task<Recording> locate_mark(Backend backend, const Request& request) {
   co_return recording;
 }
 
-os::Task<Recording> locate_steps(Backend backend, const Request& request) {
+os::Task<LocatedSteps> locate_steps(Backend backend, const Request& request) {
   const std::optional<uint64_t> first = request.number("first");
   const std::optional<uint64_t> last = request.number("last");
   if (!first || !last || *first > *last || *last - *first > kLongestTimelineSteps) {
     fail(Cause::kInvalid, "give the steps 'first' and 'last', up to {} apart",
          kLongestTimelineSteps);
   }
-  Recording recording{.steps = {Step(*first), Step(*last)}};
+  LocatedSteps recording{.steps = {Step(*first), Step(*last)}};
   LocateSteps locate;
   locate.set_session(request.wildcards[0]);
   *locate.mutable_steps() = format::to_steps(recording.steps);
@@ -68,11 +66,11 @@ os::Task<Recording> locate_steps(Backend backend, const Request& request) {
   co_return recording;
 }
 
-using Locate = os::Task<Recording> (*)(Backend, const Request&);
+using Locate = os::Task<LocatedSteps> (*)(Backend, const Request&);
 
 template <Locate locate>
 Answer get_timeline(Backend backend, Request request) {
-  const Recording recording = co_await locate(backend, request);
+  const LocatedSteps recording = co_await locate(backend, request);
   std::vector<Wanted> wanted;
   for (const Piece& piece : recording.pieces) {
     if (piece.kind() == Piece::REPORT) want(wanted, piece);
@@ -96,7 +94,7 @@ Answer fetch_image(Backend backend, std::vector<os::Address> holders, ObjectId i
 }
 
 Answer get_thumbnail(Backend backend, Request request) {
-  const Recording recording = co_await locate_mark(backend, request);
+  const LocatedSteps recording = co_await locate_mark(backend, request);
   const Piece* best = thumbnail_of(recording.mark, recording.pieces);
   if (best == nullptr) fail(Cause::kNotFound, "this mark has no screenshot");
   const ObjectId image(best->objects(1));

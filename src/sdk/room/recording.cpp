@@ -88,6 +88,7 @@ void Recording::log(BytesView actions) {
 
 void Recording::settle(std::optional<StateHash> hash) {
   settled_ = true;
+  if (hashes_to_lose.contains(step_)) hash.reset();
   writer_.settle(hash);
   if (!hash) ++shared_.counters.unhashed_steps;
   if (keeper_) link_.on_settled(step_);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "sdk/capture/capture.hpp"
 #include "sdk/room/crash_report.hpp"
 #include "sdk/room/uplink_keeper.hpp"
@@ -37,6 +39,7 @@ class Recording {
 
   // Empty, unless test_hooks.cpp is linked.
   std::function<bool(Step)> should_log;
+  std::set<Step> hashes_to_lose;
 
  private:
   void log(BytesView actions);

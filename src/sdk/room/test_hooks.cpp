@@ -7,3 +7,8 @@ void tickrec_room_lose_log(tickrec_room* room) {
     };
   }
 }
+
+void tickrec_room_lose_hash(tickrec_room* room) {
+  if (tickrec::room::Recording* recording = room->recording())
+    recording->hashes_to_lose.emplace(room->step_number() + 1);
+}

@@ -11,4 +11,12 @@ void lose_log([[maybe_unused]] Room& room) {
 #endif
 }
 
+void lose_hash([[maybe_unused]] Room& room) {
+#ifdef TICKREC_ROOM_TEST_HOOKS
+  tickrec_room_lose_hash(room.get());
+#else
+  throw std::runtime_error("this SDK cannot lose a hash: run synthetic-room-hooks");
+#endif
+}
+
 }  // namespace tickrec::synthetic

@@ -1,0 +1,63 @@
+"""An unhashed step narrows what a mark guarantees, but never what it opens (rule 9)."""
+import pytest
+
+from harness import wait_until
+from recordings import wait_until_kept
+
+FIRST, MARKED, END = 110, 200, 230
+CASES = {  # The unhashed steps, and the steps that are still guaranteed.
+    "just before the press": ([199], [200, 200]),
+    "the pressed step": ([150, 200], [151, 199]),
+    "the whole window": (list(range(FIRST, MARKED + 1)), [201, 200]),
+}
+
+
+def press(cluster, unhashed):
+    room = cluster.spawn("synthetic-room-hooks", "--unpaced", "--players", 2, "--steps", END,
+                         "--lead-steps", MARKED - FIRST, "--mark", MARKED,
+                         "--lose-hash-at", ",".join(map(str, unhashed)))
+    assert room.wait() == 0
+    wait_until_kept(cluster, room.events("started")[0]["session"], END)
+    return room.events("answer")[0]
+
+
+def steps_in(ranges):
+    return [step for first, last in ranges for step in range(first, last + 1)]
+
+
+def expect_whole_window(cluster, target, unhashed):
+    for command in (["rerun", target], ["history", target, "steps"]):
+        report = cluster.json(*command)
+        assert (report["first_step"], report["last_step"]) == (FIRST, MARKED)
+        assert steps_in(report["unverified_steps"]) == unhashed
+    for command in ("inspect", "clients"):
+        sight = cluster.json(command, target)
+        assert (sight["step"], sight["verified"]) == (MARKED, MARKED not in unhashed)
+        said = "Unverified" in cluster.tickrec(command, target).stdout
+        assert said == (MARKED in unhashed)
+
+
+@pytest.mark.parametrize("unhashed, guaranteed", CASES.values(), ids=CASES)
+def test_a_mark_opens_whole_wherever_it_goes(shared_cluster, tmp_path, unhashed, guaranteed):
+    cluster = shared_cluster
+    answer = press(cluster, unhashed)
+    assert answer["shortened"] == "unhashed"
+    assert [answer["first_step"], answer["last_step"]] == guaranteed
+    shown = cluster.json("show", answer["mark"])
+    assert shown["window"] == {"first": FIRST, "last": MARKED}
+    assert [shown["first_step"], shown["last_step"]] == guaranteed
+    expect_whole_window(cluster, answer["mark"], unhashed)
+
+    file = tmp_path / "mark.tickrec"
+    cluster.tickrec("export", answer["mark"], "-o", file)
+    expect_whole_window(cluster, file, unhashed)
+    expect_whole_window(cluster, cluster.json("import", file)["mark"], unhashed)
+
+
+def test_a_mark_widens_across_unhashed_steps_and_still_guarantees_its_own(shared_cluster):
+    mark = press(shared_cluster, [100, 210])["mark"]
+    widened = shared_cluster.json("mark", mark, "--before", "5s", "--after", "1s")
+    assert widened["window"] == {"first": 50, "last": END}
+    assert (widened["first_step"], widened["last_step"]) == (101, 209)
+    wait_until(lambda: shared_cluster.json("rerun", mark)["first_step"] == 50, "it opens wider")
+    assert shared_cluster.json("inspect", mark)["step"] == MARKED
