@@ -29,10 +29,17 @@ TEST_F(IndexTest, ALargeFleetIsAskedToReportLessOftenAndIsGivenTheTime) {
   recorders[0].next.set_heartbeat_ms(report(0).heartbeat_ms());
   EXPECT_EQ(report(0).heartbeat_ms(), 4000);
   recorders[0].silent = recorders[1].silent = true;
-  pass(kSilence + 2s);
+  pass(kSilence + 1s);
   EXPECT_EQ(index.fleet().silent(), 1);  // The one that did not agree to it.
   pass(1s);
+  EXPECT_EQ(index.fleet().silent(), 1);
+  pass(1s);
   EXPECT_EQ(index.fleet().silent(), 2);
+
+  // Nor are the rest asked for more when many fall silent, since overload may be why.
+  for (size_t i = 2; i < 600; ++i) recorders[i].silent = true;
+  pass(2 * kSilence);
+  EXPECT_EQ(report(600).heartbeat_ms(), 4000);
 }
 
 TEST_F(IndexTest, AMarkIsShortThenUnreachableThenHeldAgain) {

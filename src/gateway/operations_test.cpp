@@ -119,6 +119,23 @@ TEST_F(Operations, OneDeadRecorderIsDrainedAndStaysSoForANewGateway) {
   EXPECT_THAT(status().warnings(), IsEmpty());
 }
 
+TEST_F(Operations, TheOnlySilentRecorderIsNotSafeToStopUntilItsMarksHaveThreeOtherCopies) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(kGrace);
+  running.erase("a");
+  cut({"b", "c"}, {"d", "e", "f"});
+  drain("a");
+  universe.run_for(3 * kGrace);
+  ASSERT_EQ(holders_of(mark).size(), 2);
+  EXPECT_FALSE(drain("a").unheard());
+  EXPECT_FALSE(drain("a").safe_to_stop());
+
+  universe.wires.heal();
+  universe.run_for(3 * kGrace);
+  EXPECT_EQ(holders_of(mark).size(), 3);
+  EXPECT_TRUE(drain("a").safe_to_stop());
+}
+
 TEST_F(Operations, ADrainMovesHistoryThatItsGatewayHearsOfOnlyAfterwards) {
   const Store history = store_history({"a"});
   universe.run_for(kSettle);
@@ -160,6 +177,7 @@ TEST_F(Operations, ARoomsWrongCalendarDoesNotAgeItsMarks) {
   for (const char* gateway : {"east", "west"}) start_gateway(gateway);
   universe.run_for(2 * kGrace);
   EXPECT_EQ(older_than(kMonth), 0);
+  EXPECT_EQ(newer_than(kMonth), 1);  // Here the earlier time counts.
   move_every_calendar(kMonth + 1h);
   EXPECT_EQ(older_than(kMonth), 1);
   move_every_calendar(kError);

@@ -171,6 +171,24 @@ TEST_F(Holding, RepairMayExceedTheShareButThatCopyAcknowledgesNothing) {
   EXPECT_EQ(keep(machine, request), Keep::Reply::HELD);
 }
 
+TEST_F(Holding, RepairThatTakesAllThatItMayLeavesALiveSessionItsHistory) {
+  const auto repair = [&](size_t bytes) {
+    Keep request = new_keep(bytes);
+    request.set_repair(true);
+    return keep(machine, request) == Keep::Reply::HELD;
+  };
+  for (const size_t bytes : {1'000'000, 100'000, 10'000}) {
+    for (int copies = 0; repair(bytes); ++copies) ASSERT_LT(copies, 10);
+  }
+  EXPECT_GT(machine.usage().held_bytes(), 8 * kMB);
+  Room live = new_room();
+  const std::vector<Piece> history = play(live, 60, 400'000);
+  store(machine, live, history);
+  flood(machine, 2 * kMB);
+  EXPECT_TRUE(serves(machine, history));
+  EXPECT_LE(machine.usage().used_bytes(), 10 * kMB);
+}
+
 TEST_F(Holding, ATombstoneWinsOverAHoldThatComesLaterEvenAfterAPowerLoss) {
   const Keep request = new_keep();
   ask(machine, release_of(request));
