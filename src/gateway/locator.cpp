@@ -166,10 +166,8 @@ os::Task<LocateMark::Reply> Locator::ask_holders(const Mark& mark) {
   // Copies that are damaged in different places may add up to a whole one.
   add_holds(reply, mark, damaged);
 
-  const auto is_window = [](const format::Hold& hold) {
-    return hold.purpose() == format::Hold::WINDOW || hold.purpose() == format::Hold::WIDENED;
-  };
-  if (std::ranges::none_of(reply.holds(), is_window)) reply.clear_holds();
+  if (std::ranges::none_of(reply.holds(), format::is_window, &format::Hold::purpose))
+    reply.clear_holds();
   for (const Recorder* holder : mark.holders()) *reply.add_holders() = holder->info;
   for (const KnownFact& fact : mark.facts) *reply.add_facts() = fact.record;
   co_return reply;

@@ -20,9 +20,7 @@ constexpr os::Duration kWitnessTime = 250ms;
 // In a burst of new marks every holder is slow, and a survey for each would make that worse.
 constexpr os::Duration kCrowdedTime = 1s;
 
-bool is_window(const format::Hold& hold) {
-  return hold.purpose() == format::Hold::WINDOW || hold.purpose() == format::Hold::WIDENED;
-}
+bool is_window(const format::Hold& hold) { return format::is_window(hold.purpose()); }
 
 class MarkLookup {
  public:
