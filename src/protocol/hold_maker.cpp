@@ -220,6 +220,8 @@ class Attempt {
     // Recorders that are down are no reason to say "full": the rest must suffice but for their
     // shares.
     if (full_share_bytes_ > 0 && candidates_.suffice({State::kHeld, State::kFull})) {
+      result_.only_past_limit =
+          order_.up_to_percent > 0 && 100 * full_held_bytes_ < kFullPercent * full_share_bytes_;
       return decide(Answer::kShareFull,
                     fmt::format("the share of storage for marks is full: {} recorders are needed "
                                 "and {} had room; the others hold {} of their {}. List marks with "

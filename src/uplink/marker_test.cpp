@@ -281,7 +281,7 @@ TEST_F(Marks, ATesterWhoFloodsIsRefusedWhileOthersStillSave) {
     answer = answer_to(press(), 5s);
     if (answer.outcome == Outcome::kRefused) ++refused;
   }
-  EXPECT_EQ(answer.reason, "share_full");
+  EXPECT_EQ(answer.reason, "flooding");
   EXPECT_THAT(answer.text, HasSubstr("kept for other testers"));
   for (uint32_t client = 2; client < 5; ++client) {
     play(20s);
@@ -289,6 +289,20 @@ TEST_F(Marks, ATesterWhoFloodsIsRefusedWhileOthersStillSave) {
     answer_to(mark);
     expect_saved(mark);
   }
+
+  // Once the others have filled the share, the flooder is told that too.
+  answer = {};
+  for (uint32_t client = 5; answer.reason.empty() && client < 2000; ++client) {
+    play(2s);
+    answer = answer_to(room.press(room.step(), 0, "odd", client), 5s);
+  }
+  EXPECT_EQ(answer.reason, "share_full");
+  for (int presses = 0; presses < 20; ++presses) {
+    play(1s);
+    answer = answer_to(press(), 5s);
+  }
+  EXPECT_EQ(answer.reason, "share_full");
+  EXPECT_THAT(answer.text, HasSubstr("kept for other testers"));
 }
 
 TEST_F(Marks, ANoteThatIsNotUtf8IsStillSaved) {

@@ -160,8 +160,8 @@ def answers_fall_short_only_for_stated_reasons(evidence: Evidence) -> Cases:
     """No window here is long enough to be evicted, and recorders out of reach are no reason."""
     for answer in evidence["answer"]:
         if reason := answer.get("refused") or answer["shortened"]:
-            yield answer, unless(reason in ("gap", "unhashed", "share_full") and answer["text"],
-                                 "not a reason that applies")
+            yield answer, unless(reason in ("gap", "unhashed", "share_full", "flooding")
+                                 and answer["text"], "not a reason that applies")
 
 
 @check
@@ -210,7 +210,7 @@ def patches_are_reported_at_their_first_step(evidence: Evidence) -> Cases:
 @met_only_in("long")
 def a_full_share_refuses_clearly(evidence: Evidence) -> Cases:
     for answer in evidence["answer"]:
-        if answer.get("refused") == "share_full":
+        if answer.get("refused") in ("share_full", "flooding"):
             clear = "full" in answer["text"] and "release" in answer["text"]
             yield answer, unless(clear, "it does not say what happened and what to do")
 
