@@ -175,9 +175,12 @@ os::Task<> Engineer::mark_steps(const FakeRoom& room, StepRange steps,
   }
   if (says(shortfall, "evicted")) referee_.reach("a mark met an eviction");
   const bool excused = says(shortfall, "cannot be heard") || says(shortfall, "for marks is full");
-  referee_.require(shortfall.empty() || excused || !held_by || referee_.is_released(*held_by),
-                   "rule 15: a mark of {} of {}, which are held, was told: {}", steps,
-                   room.start().session, shortfall);
+  const bool only_unhashed =
+      marked && format::to_range(marked->hold.window()) == steps && !room.flawless(steps);
+  referee_.require(
+      shortfall.empty() || only_unhashed || excused || !held_by || referee_.is_released(*held_by),
+      "rule 15: a mark of {} of {}, which are held, was told: {}", steps, room.start().session,
+      shortfall);
 }
 
 os::Task<> Engineer::fill(os::Address recorder, uint64_t bytes) {

@@ -9,7 +9,7 @@ constexpr size_t kCopies = 3;
 // A mark that someone was told is saved.
 struct Promise {
   const FakeRoom* room;
-  std::vector<StepRange> windows;  // The first, and one for each widening.
+  std::vector<StepRange> windows;  // What it opens: at first, and after each widening.
   enum class Release : uint8_t { kNever, kAsked, kAcknowledged } release = Release::kNever;
 };
 
