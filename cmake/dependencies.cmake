@@ -19,7 +19,7 @@ find_program(TICKREC_PROTOC protoc REQUIRED)
 find_path(TICKREC_LUA_HEADERS lua.hpp PATH_SUFFIXES lua5.4 REQUIRED)
 
 tickrec_dependency(dw ARCHIVES dw elf z lzma bz2)
-tickrec_dependency(fmt DEFINES FMT_HEADER_ONLY)
+tickrec_dependency(fmt LINKS tickrec_base)  # See src/base/fmt.cpp.
 tickrec_dependency(lua ARCHIVES lua5.4 INCLUDES ${TICKREC_LUA_HEADERS} LINKS ${CMAKE_DL_LIBS})
 tickrec_dependency(lua_for_cpp ARCHIVES lua5.4-c++ INCLUDES ${TICKREC_LUA_HEADERS})
 tickrec_dependency(lz4 ARCHIVES lz4)

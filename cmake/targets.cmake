@@ -23,6 +23,7 @@ function(tickrec_configure target)
   target_compile_options(${target} PRIVATE -Wall -Wextra -Wno-missing-field-initializers
     -ffunction-sections -fdata-sections)
   target_link_options(${target} PRIVATE -Wl,--gc-sections)
+  tickrec_use_precompiled(${target})
   if(TICKREC_SANITIZE)
     target_compile_options(${target} PRIVATE -fsanitize=${TICKREC_SANITIZE} -fno-sanitize-recover=all)
     target_link_options(${target} PRIVATE -fsanitize=${TICKREC_SANITIZE})

@@ -70,8 +70,8 @@ struct std::hash<tickrec::Id<Tag, Size>> {
 };
 
 template <typename Tag, size_t Size>
-struct fmt::formatter<tickrec::Id<Tag, Size>> : fmt::formatter<std::string> {
+struct fmt::formatter<tickrec::Id<Tag, Size>> : tickrec::PlainFormatter {
   auto format(const tickrec::Id<Tag, Size>& id, fmt::format_context& context) const {
-    return fmt::formatter<std::string>::format(id.hex(), context);
+    return write(context, id.hex());
   }
 };

@@ -20,6 +20,14 @@ void write_to_stderr(std::string_view line) {
   std::fputs(fmt::format("time={:%FT%T}.{:03}Z {}\n", utc, ms, line).c_str(), stderr);
 }
 
+std::string text_of(fmt::format_args::format_arg field) { return fmt::vformat("{}", {&field, 1}); }
+
+std::string as_value(std::string_view value) {
+  std::string text = printable(value);
+  if (!text.empty() && text.find_first_of(" \"=") == std::string::npos) return text;
+  return (std::ostringstream() << std::quoted(text)).str();
+}
+
 Level lowest_level = Level::kInfo;
 std::function<void(std::string_view)> current_sink = write_to_stderr;
 
@@ -30,17 +38,14 @@ void set_sink(std::function<void(std::string_view)> sink) { current_sink = std::
 
 bool detail::enabled(Level level) { return level >= lowest_level; }
 
-void detail::append_field(std::string& line, std::string_view key, std::string_view value) {
-  std::string text = printable(value);
-  if (text.empty() || text.find_first_of(" \"=") != std::string::npos) {
-    text = (std::ostringstream() << std::quoted(text)).str();
-  }
-  line += fmt::format(" {}={}", key, text);
-}
-
-void detail::emit(Level level, std::string_view fields) {
+void detail::emit(Level level, std::string_view event, fmt::format_args fields) {
   constexpr std::array kNames{"debug", "info", "warning", "error"};
-  current_sink(fmt::format("level={}{}", kNames.at(static_cast<size_t>(level)), fields));
+  std::string line =
+      fmt::format("level={} event={}", kNames.at(static_cast<size_t>(level)), as_value(event));
+  for (int key = 0; fields.get(key); key += 2) {
+    line += fmt::format(" {}={}", text_of(fields.get(key)), as_value(text_of(fields.get(key + 1))));
+  }
+  current_sink(line);
 }
 
 }  // namespace tickrec::log

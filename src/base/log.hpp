@@ -1,11 +1,11 @@
 #pragma once
 
-#include <fmt/format.h>
-
 #include <cstdint>
 #include <functional>
 #include <string>
 #include <string_view>
+
+#include "base/fmt.hpp"
 
 // Structured logs, one logfmt line an event:  log::info("mark saved", "mark", id, "took_ms", 12);
 namespace tickrec::log {
@@ -18,25 +18,15 @@ void set_sink(std::function<void(std::string_view line)> sink);
 
 namespace detail {
 bool enabled(Level level);
-void append_field(std::string& line, std::string_view key, std::string_view value);
-void emit(Level level, std::string_view fields);
-
-inline void append_fields(std::string& /*line*/) {}
-template <typename Value, typename... Rest>
-void append_fields(std::string& line, std::string_view key, const Value& value,
-                   const Rest&... rest) {
-  append_field(line, key, fmt::format("{}", value));
-  append_fields(line, rest...);
-}
+// `fields` alternates keys and values.
+void emit(Level level, std::string_view event, fmt::format_args fields);
 
 template <Level level>
 struct Writer {
   template <typename... KeysAndValues>
   void operator()(std::string_view event, const KeysAndValues&... fields) const {
-    if (!enabled(level)) return;
-    std::string line;
-    append_fields(line, "event", event, fields...);
-    emit(level, line);
+    static_assert(sizeof...(fields) % 2 == 0, "each key needs a value");
+    if (enabled(level)) emit(level, event, fmt::make_format_args(fields...));
   }
 };
 }  // namespace detail

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <compare>
 #include <cstdint>
+
+#include "base/fmt.hpp"
 
 namespace tickrec {
 
@@ -50,15 +50,15 @@ struct StepRange {
 }  // namespace tickrec
 
 template <>
-struct fmt::formatter<tickrec::Step> : fmt::formatter<uint64_t> {
+struct fmt::formatter<tickrec::Step> : tickrec::PlainFormatter {
   auto format(tickrec::Step step, fmt::format_context& context) const {
-    return fmt::formatter<uint64_t>::format(step.number(), context);
+    return fmt::format_to(context.out(), "{}", step.number());
   }
 };
 
 // "step 7" or "steps 7 to 9".
 template <>
-struct fmt::formatter<tickrec::StepRange> : fmt::formatter<fmt::string_view> {
+struct fmt::formatter<tickrec::StepRange> : tickrec::PlainFormatter {
   auto format(tickrec::StepRange range, fmt::format_context& context) const {
     if (range.first == range.last) return fmt::format_to(context.out(), "step {}", range.first);
     return fmt::format_to(context.out(), "steps {} to {}", range.first, range.last);

@@ -9,7 +9,7 @@
 namespace tickrec::http {
 namespace {
 
-std::string quoted(std::string_view value) {
+std::string as_label_value(std::string_view value) {
   std::string text = "\"";
   for (const char letter : printable(value)) {
     if (letter == '"' || letter == '\\') text += '\\';
@@ -37,7 +37,7 @@ void Metrics::add(const std::string& name, std::string_view type, std::string_vi
   family += name;
   char separator = '{';
   for (const auto& [label, text] : labels) {
-    family += fmt::format("{}{}={}", std::exchange(separator, ','), label, quoted(text));
+    family += fmt::format("{}{}={}", std::exchange(separator, ','), label, as_label_value(text));
   }
   family += fmt::format("{} {}\n", labels.empty() ? "" : "}", value);
 }

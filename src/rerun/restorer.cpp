@@ -98,7 +98,8 @@ void Restorer::restore_if_complete(size_t index) {
   if (chunk.delta && !arrived_.contains(chunk.delta->id)) return;
 
   const format::Object key = arrived_.at(chunk.key->id);
-  const auto delta = chunk.delta ? std::optional(arrived_.at(chunk.delta->id)) : std::nullopt;
+  std::optional<format::Object> delta;
+  if (chunk.delta) delta = arrived_.at(chunk.delta->id);
   helpers_->run([=, this] {
     unpack(index, key.content(), delta ? BytesView(delta->content()) : BytesView());
   });

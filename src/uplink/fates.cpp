@@ -17,7 +17,9 @@ Bytes encode(const UploadId& upload) {
 
 UploadId read_upload(ByteReader& in) { return {in.fixed<uint32_t>(), in.fixed<uint64_t>()}; }
 
-Bytes announcement_key(const UploadId& upload) { return Bytes(kAnnouncedPrefix) + encode(upload); }
+Bytes announcement_key(const UploadId& upload) {
+  return Bytes(kAnnouncedPrefix).append(encode(upload));
+}
 
 }  // namespace
 
