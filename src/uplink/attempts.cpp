@@ -21,7 +21,7 @@ constexpr uint32_t kShortcutsPercent = 5;
 
 }  // namespace
 
-Attempts::Attempts(Session& session, History& history, RecorderPool& pool, Streams& streams,
+Attempts::Attempts(LiveSession& session, History& history, RecorderPool& pool, Streams& streams,
                    protocol::Courier& courier, SpooledMark& record)
     : session_(session),
       history_(history),

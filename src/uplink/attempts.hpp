@@ -20,7 +20,7 @@ class Attempts {
   // Gives a hold's steps and pieces, from those that are not gone, or nothing if none can be made.
   using Draft = std::function<std::optional<format::Hold>()>;
 
-  Attempts(Session& session, History& history, RecorderPool& pool, Streams& streams,
+  Attempts(LiveSession& session, History& history, RecorderPool& pool, Streams& streams,
            protocol::Courier& courier, SpooledMark& record);
 
   // Goes on until the hold is held or refused, however long the recorders are out of reach. Gives
@@ -42,7 +42,7 @@ class Attempts {
   os::Task<> wait_for_recorders();
   void withdraw(const std::set<os::Address>& asked);
 
-  Session& session_;
+  LiveSession& session_;
   History& history_;
   RecorderPool& pool_;
   Streams& streams_;

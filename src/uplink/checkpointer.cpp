@@ -13,7 +13,7 @@ constexpr os::Duration kHoldsHeadStart = std::chrono::milliseconds(150);
 
 }  // namespace
 
-Checkpointer::Checkpointer(Session& session, History& history)
+Checkpointer::Checkpointer(LiveSession& session, History& history)
     : session_(session),
       history_(history),
       interval_steps_(session.steps_in(session.options.base_interval_s)),

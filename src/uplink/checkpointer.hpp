@@ -5,7 +5,7 @@
 
 #include "os/scope.hpp"
 #include "uplink/history.hpp"
-#include "uplink/session.hpp"
+#include "uplink/live_session.hpp"
 
 namespace tickrec::uplink {
 
@@ -13,7 +13,7 @@ namespace tickrec::uplink {
 // after each gap, and a shortcut when a mark wants one.
 class Checkpointer {
  public:
-  Checkpointer(Session& session, History& history);
+  Checkpointer(LiveSession& session, History& history);
 
   // Starts a base if one is due.
   void poll();
@@ -43,7 +43,7 @@ class Checkpointer {
   os::Task<> pack_shortcut(Step step, format::Piece base);
   os::Task<> pack(Kind kind, Step step, std::optional<format::Piece> earlier, bool essential);
 
-  Session& session_;
+  LiveSession& session_;
   History& history_;
   uint64_t interval_steps_;
   bool packing_base_ = false;

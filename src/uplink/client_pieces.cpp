@@ -29,8 +29,8 @@ int shedding_rank(const Entry* entry) {
 
 }  // namespace
 
-ClientPieces::ClientPieces(Session& session, History& history, Reporter& reporter, Streams& streams,
-                           protocol::Courier& courier)
+ClientPieces::ClientPieces(LiveSession& session, History& history, Reporter& reporter,
+                           Streams& streams, protocol::Courier& courier)
     : session_(session),
       history_(history),
       reporter_(reporter),

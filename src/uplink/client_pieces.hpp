@@ -11,7 +11,7 @@ namespace tickrec::uplink {
 // overload they are what piles up and is shed.
 class ClientPieces : public ClientSink {
  public:
-  ClientPieces(Session& session, History& history, Reporter& reporter, Streams& streams,
+  ClientPieces(LiveSession& session, History& history, Reporter& reporter, Streams& streams,
                protocol::Courier& courier);
 
   void expect_screenshot(UploadId upload, Step step) override { fates_.announce(upload, step); }
@@ -35,7 +35,7 @@ class ClientPieces : public ClientSink {
   void shed(Kind kind, uint64_t limit_bytes);
   void settle(Entry& entry, std::string_view drop_cause);
 
-  Session& session_;
+  LiveSession& session_;
   History& history_;
   Reporter& reporter_;
   Streams& streams_;

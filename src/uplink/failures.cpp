@@ -43,7 +43,7 @@ std::string describe_failure(const RoomState& state) {
                      name == nullptr ? "?" : name);
 }
 
-bool may_mark_failure(const Session& session, const RoomState& state) {
+bool may_mark_failure(const LiveSession& session, const RoomState& state) {
   const std::string kind =
       describe_failure({.phase = state.phase, .signal = state.signal, .death = state.death});
   const ObjectId key = format::object_id(session.info.build() + kind + session.info.room());

@@ -12,7 +12,7 @@ using format::Piece;
 constexpr double kShareForLeadUp = 0.5;
 
 // The steps from the window's first to the end of the aftermath.
-StepRange with_aftermath(const Session& session, const SpooledMark& mark) {
+StepRange with_aftermath(const LiveSession& session, const SpooledMark& mark) {
   const StepRange window = format::to_range(mark.asked());
   return {window.first, window.last + session.steps_in(session.options.aftermath_s)};
 }
@@ -47,12 +47,14 @@ Hold extension(const SpooledMark& mark, std::vector<Piece> pieces, StepRange ste
   return hold;
 }
 
-Hold aftermath(const Session& session, const SpooledMark& mark, const std::vector<Piece>& pieces) {
+Hold aftermath(const LiveSession& session, const SpooledMark& mark,
+               const std::vector<Piece>& pieces) {
   const StepRange after{Step(mark.mark().step()), with_aftermath(session, mark).last};
   return extension(mark, pieces, logged_part(pieces, after));
 }
 
-Hold lead_up(const Session& session, const SpooledMark& mark, const std::vector<Piece>& pieces) {
+Hold lead_up(const LiveSession& session, const SpooledMark& mark,
+             const std::vector<Piece>& pieces) {
   if (mark.share_used() >= kShareForLeadUp) return {};
   const Step marked(mark.mark().step());
   const Step first = marked - session.steps_in(session.options.lead_up_s);
@@ -73,7 +75,7 @@ Hold addition(const SpooledMark& mark, const std::vector<Piece>& pieces, Predica
   return hold;
 }
 
-Hold draft(Hold::Purpose purpose, const Session& session, const SpooledMark& mark,
+Hold draft(Hold::Purpose purpose, const LiveSession& session, const SpooledMark& mark,
            const std::vector<Piece>& pieces) {
   if (purpose == Hold::AFTERMATH) return aftermath(session, mark, pieces);
   if (purpose == Hold::LEAD_UP) return lead_up(session, mark, pieces);
@@ -90,7 +92,7 @@ Hold draft(Hold::Purpose purpose, const Session& session, const SpooledMark& mar
 
 }  // namespace
 
-std::optional<Hold> draft_follow_up(Hold::Purpose purpose, const Session& session,
+std::optional<Hold> draft_follow_up(Hold::Purpose purpose, const LiveSession& session,
                                     const SpooledMark& mark, const std::vector<Piece>& pieces) {
   Hold hold = draft(purpose, session, mark, pieces);
   if (hold.pieces().empty()) return std::nullopt;

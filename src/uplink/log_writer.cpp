@@ -10,7 +10,7 @@ constexpr os::Duration kMaxRunAge = std::chrono::milliseconds(1500);
 
 }  // namespace
 
-LogWriter::LogWriter(Session& session, History& history, Reporter& reporter)
+LogWriter::LogWriter(LiveSession& session, History& history, Reporter& reporter)
     : session_(session), history_(history), reporter_(reporter), next_(session.first_step()) {
   if (const std::optional<StepRange> logged = history_.unbroken_log()) next_ = logged->last + 1;
 }

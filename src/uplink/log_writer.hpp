@@ -3,8 +3,8 @@
 #include <vector>
 
 #include "uplink/history.hpp"
+#include "uplink/live_session.hpp"
 #include "uplink/reporter.hpp"
-#include "uplink/session.hpp"
 
 namespace tickrec::uplink {
 
@@ -12,7 +12,7 @@ namespace tickrec::uplink {
 // run is in the spool, so a crash of the uplink loses none and repeats none.
 class LogWriter {
  public:
-  LogWriter(Session& session, History& history, Reporter& reporter);
+  LogWriter(LiveSession& session, History& history, Reporter& reporter);
 
   // Reads the room's new records, and writes the runs that are due.
   void poll();
@@ -24,7 +24,7 @@ class LogWriter {
  private:
   void append(StepRecord record);
 
-  Session& session_;
+  LiveSession& session_;
   History& history_;
   Reporter& reporter_;
   Step next_;

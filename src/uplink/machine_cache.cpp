@@ -9,7 +9,7 @@ constexpr size_t kMaxFileBytes = 64 * limits::kKiB;
 
 }  // namespace
 
-Bytes read_cached(const Session& session, std::string_view name, os::Duration max_age) {
+Bytes read_cached(const LiveSession& session, std::string_view name, os::Duration max_age) {
   if (session.options.cache.empty()) return {};
   try {
     const os::Path path = session.options.cache / name;
@@ -24,7 +24,7 @@ Bytes read_cached(const Session& session, std::string_view name, os::Duration ma
   }
 }
 
-void write_cached(const Session& session, std::string_view name, BytesView content) {
+void write_cached(const LiveSession& session, std::string_view name, BytesView content) {
   const os::Path& folder = session.options.cache;
   if (folder.empty()) return;
   os::Disk& disk = session.host.disk;

@@ -13,7 +13,7 @@ namespace tickrec::uplink {
 
 // What all of a session's marks use.
 struct MarkContext {
-  Session& session;
+  LiveSession& session;
   History& history;
   const Reporter& reporter;
   LogWriter& log;
@@ -60,7 +60,7 @@ class MarkJob {
   Step step() const { return Step(record_.mark().step()); }
 
   MarkContext& context_;
-  Session& session_;
+  LiveSession& session_;
   SpooledMark record_;
   Attempts attempts_;
   os::Time started_;

@@ -28,7 +28,7 @@ class Marker {
   os::Task<> run(MarkId id);
 
   MarkContext& context_;
-  Session& session_;
+  LiveSession& session_;
   std::map<MarkId, MarkJob> jobs_;
   PressRates press_rates_;
   os::Scope tasks_;

@@ -62,7 +62,7 @@ bool lists(const std::vector<RecorderInfo>& recorders, const os::Address& addres
   return std::ranges::find(recorders, address, &RecorderInfo::address) != recorders.end();
 }
 
-RecorderPool::RecorderPool(Session& session)
+RecorderPool::RecorderPool(LiveSession& session)
     : session_(session), changed_(session.loop()), tasks_(session.loop()) {
   if (const std::optional<Bytes> saved = session_.spool.get(kSpoolKey)) {
     used_ = recorders_of(decode(*saved));

@@ -7,7 +7,7 @@
 
 #include "os/scope.hpp"
 #include "protocol/hold_maker.hpp"
-#include "uplink/session.hpp"
+#include "uplink/live_session.hpp"
 
 namespace tickrec::uplink {
 
@@ -18,7 +18,7 @@ using protocol::RecorderInfo;
 // used themselves. So are the settings' recorders if the settings name no gateway.
 class RecorderPool {
  public:
-  explicit RecorderPool(Session& session);
+  explicit RecorderPool(LiveSession& session);
 
   // Those not in trouble lately.
   std::vector<RecorderInfo> healthy() const;
@@ -53,7 +53,7 @@ class RecorderPool {
   protocol::Place::Reply cached(os::Duration max_age) const;
   void save() const;
 
-  Session& session_;
+  LiveSession& session_;
   std::optional<protocol::Gateways> gateways_;
   std::vector<RecorderInfo> used_;
   std::vector<RecorderInfo> spares_;

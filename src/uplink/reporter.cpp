@@ -37,7 +37,7 @@ void add_earlier_drops(const google::protobuf::RepeatedPtrField<format::Drop>& d
 
 }  // namespace
 
-Reporter::Reporter(Session& session, History& history)
+Reporter::Reporter(LiveSession& session, History& history)
     : session_(session), history_(history), due_(session.now() + kInterval) {
   if (const std::optional<Bytes> saved = session_.spool.get(kKey)) {
     report_ = format::parse<format::Report>(*saved, "the spooled report");

@@ -4,7 +4,7 @@
 
 #include "format/report.pb.h"
 #include "uplink/history.hpp"
-#include "uplink/session.hpp"
+#include "uplink/live_session.hpp"
 
 namespace tickrec::uplink {
 
@@ -12,7 +12,7 @@ namespace tickrec::uplink {
 // counts are in the spool as soon as they are made.
 class Reporter {
  public:
-  Reporter(Session& session, History& history);
+  Reporter(LiveSession& session, History& history);
 
   void count_drop(Kind kind, uint32_t client, StepRange steps, uint64_t count,
                   std::string_view cause);
@@ -27,7 +27,7 @@ class Reporter {
   format::Drop& drop_for(Kind kind, uint32_t client, StepRange steps, std::string_view cause);
   void save();
 
-  Session& session_;
+  LiveSession& session_;
   History& history_;
   format::Report report_;  // The next one. Its room's totals are still those of the last.
   bool has_news_ = true;

@@ -20,7 +20,7 @@ struct Wants {
 // oldest log.
 class Retention {
  public:
-  Retention(Session& session, History& history, Reporter& reporter, const Streams& streams,
+  Retention(LiveSession& session, History& history, Reporter& reporter, const Streams& streams,
             ClientPieces& clients)
       : session_(session),
         history_(history),
@@ -44,7 +44,7 @@ class Retention {
   void shed_log();
   void shed(Entry& entry);
 
-  Session& session_;
+  LiveSession& session_;
   History& history_;
   Reporter& reporter_;
   const Streams& streams_;

@@ -24,7 +24,7 @@ constexpr int kRetryDoublings = 4;
 
 }  // namespace
 
-Stream::Stream(Session& session, History& history, protocol::Courier& courier,
+Stream::Stream(LiveSession& session, History& history, protocol::Courier& courier,
                RecorderInfo recorder, bool replacement, os::Signal& changed)
     : session_(session),
       history_(history),

@@ -5,8 +5,8 @@
 #include "os/scope.hpp"
 #include "protocol/courier.hpp"
 #include "uplink/history.hpp"
+#include "uplink/live_session.hpp"
 #include "uplink/recorder_pool.hpp"
-#include "uplink/session.hpp"
 
 namespace tickrec::uplink {
 
@@ -15,7 +15,7 @@ class Stream {
  public:
   // `changed` is notified whenever what the accessors say may have changed. A
   // `replacement` joins other recorders that have the history, and may fetch it from them.
-  Stream(Session& session, History& history, protocol::Courier& courier, RecorderInfo recorder,
+  Stream(LiveSession& session, History& history, protocol::Courier& courier, RecorderInfo recorder,
          bool replacement, os::Signal& changed);
 
   const RecorderInfo& recorder() const { return recorder_; }
@@ -53,7 +53,7 @@ class Stream {
   bool lacks_anything() const;
   os::Task<> back_off(std::string problem);
 
-  Session& session_;
+  LiveSession& session_;
   History& history_;
   protocol::Courier& courier_;
   RecorderInfo recorder_;

@@ -21,7 +21,8 @@ bool is_sound(const Stream& stream) { return !stream.troubled(); }
 
 }  // namespace
 
-Streams::Streams(Session& session, History& history, RecorderPool& pool, protocol::Courier& courier)
+Streams::Streams(LiveSession& session, History& history, RecorderPool& pool,
+                 protocol::Courier& courier)
     : session_(session),
       history_(history),
       pool_(pool),

@@ -11,7 +11,7 @@ namespace tickrec::uplink {
 // brought in beside it, without waiting to learn why. Whichever catches up first stays.
 class Streams {
  public:
-  Streams(Session& session, History& history, RecorderPool& pool, protocol::Courier& courier);
+  Streams(LiveSession& session, History& history, RecorderPool& pool, protocol::Courier& courier);
 
   // Whether `copies` machines have the entry; for a client's piece, whether one has.
   bool is_safe(const Entry& entry) const;
@@ -41,7 +41,7 @@ class Streams {
   bool make_room();
   os::Task<> search();
 
-  Session& session_;
+  LiveSession& session_;
   History& history_;
   RecorderPool& pool_;
   protocol::Courier& courier_;

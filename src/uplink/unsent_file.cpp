@@ -25,7 +25,7 @@ uint64_t checksum_of(BytesView key, BytesView value) {
 }
 
 // The first record's value. Its key is empty.
-Bytes summary_of(const Session& session) {
+Bytes summary_of(const LiveSession& session) {
   Bytes summary;
   ByteWriter out(summary);
   out.fixed<uint64_t>(session.spool.keys("").size());
@@ -106,14 +106,14 @@ Bytes without_attempt(BytesView spooled) {
 
 }  // namespace
 
-uint64_t unsent_file_bytes(const Session& session) {
+uint64_t unsent_file_bytes(const LiveSession& session) {
   uint64_t bytes = kMagic.size() + 1 + sizeof(RecordHeader) + summary_of(session).size();
   for (const Bytes& key : session.spool.keys(""))
     bytes += sizeof(RecordHeader) + key.size() + session.spool.size_of(key).value();
   return bytes;
 }
 
-void write_unsent_file(const Session& session, os::File& file) {
+void write_unsent_file(const LiveSession& session, os::File& file) {
   uint64_t at = 0;
   const auto append = [&](BytesView bytes) {
     file.write(std::exchange(at, at + bytes.size()), bytes);

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "uplink/session.hpp"
+#include "uplink/live_session.hpp"
 
 // A copy of an ended session's spool, from which another uplink can finish its work.
 // docs/formats/unsent.md has the layout.
 namespace tickrec::uplink {
 
-uint64_t unsent_file_bytes(const Session& session);
-void write_unsent_file(const Session& session, os::File& file);
+uint64_t unsent_file_bytes(const LiveSession& session);
+void write_unsent_file(const LiveSession& session, os::File& file);
 
 // Fills an empty spool, and returns the room as it ended. Throws kDamaged, or kInvalid if the file
 // is of another version.

@@ -28,7 +28,7 @@ UnsentFolder::UnsentFolder(os::Disk& disk, const UplinkOptions& options)
       writer_(options.writer),
       limit_bytes_(options.unsent_bytes) {}
 
-os::Task<std::shared_ptr<os::File>> UnsentFolder::keep(const Session& session, bool has_marks) {
+os::Task<std::shared_ptr<os::File>> UnsentFolder::keep(const LiveSession& session, bool has_marks) {
   const uint64_t bytes = unsent_file_bytes(session);
   const os::Path draft = path_of(session, kDraft);
   disk_.make_folder(folder_);
@@ -70,7 +70,7 @@ void UnsentFolder::make_room(uint64_t bytes) {
        format_size(bytes), printable(folder_.string()), format_size(limit_bytes_));
 }
 
-void UnsentFolder::remove(const Session& session) {
+void UnsentFolder::remove(const LiveSession& session) {
   for (const std::string_view extension : {kMarks, kHistory})
     disk_.remove(path_of(session, extension));
 }
@@ -93,7 +93,7 @@ void UnsentFolder::set_aside(os::Path path) {
 }
 
 // The time comes first, so that names sort by age.
-os::Path UnsentFolder::path_of(const Session& session, std::string_view extension) const {
+os::Path UnsentFolder::path_of(const LiveSession& session, std::string_view extension) const {
   return folder_ / fmt::format("{:013}-{}-{}{}", session.info.started_unix_ms(), session.id(),
                                writer_, extension);
 }

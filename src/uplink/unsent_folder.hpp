@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "uplink/session.hpp"
+#include "uplink/live_session.hpp"
 
 namespace tickrec::uplink {
 
@@ -15,8 +15,8 @@ class UnsentFolder {
   // Copies an ended session here, in place of any earlier copy, and returns the file, locked. Once
   // this has first suspended, the copy survives the process. To make room, it removes the oldest
   // sessions that have no mark to save. Throws kDiskFull if that is not enough.
-  os::Task<std::shared_ptr<os::File>> keep(const Session& session, bool has_marks);
-  void remove(const Session& session);
+  os::Task<std::shared_ptr<os::File>> keep(const LiveSession& session, bool has_marks);
+  void remove(const LiveSession& session);
 
   // This writer's: those with marks first, and then the oldest.
   std::vector<os::Path> sessions() const;
@@ -26,7 +26,7 @@ class UnsentFolder {
   void set_aside(os::Path path);
 
  private:
-  os::Path path_of(const Session& session, std::string_view extension) const;
+  os::Path path_of(const LiveSession& session, std::string_view extension) const;
   std::vector<os::Path> files(std::initializer_list<std::string_view> extensions) const;
   void make_room(uint64_t bytes);
 

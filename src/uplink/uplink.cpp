@@ -45,8 +45,8 @@ format::SessionInfo describe(const shared_memory::SessionStart& start,
 }
 
 // The build is read once a session: the file may be rebuilt while the room runs.
-Session& open(Session& session, History& history,
-              const std::function<format::PackedBuild()>& load_build) {
+LiveSession& open(LiveSession& session, History& history,
+                  const std::function<format::PackedBuild()>& load_build) {
   if (const std::optional<Bytes> saved = session.spool.get(kSessionKey)) {
     session.info = format::parse<format::SessionInfo>(*saved, "the spooled session");
     return session;
@@ -192,7 +192,7 @@ class Uplink::Parts {
     co_return contents;
   }
 
-  Session session_;
+  LiveSession session_;
   History history_;
   Reporter reporter_;
   LogWriter log_{session_, history_, reporter_};

@@ -10,7 +10,7 @@ constexpr os::Duration kPackingWait = 10s;
 
 }  // namespace
 
-Waypoints::Waypoints(Session& session, History& history, Checkpointer& checkpointer,
+Waypoints::Waypoints(LiveSession& session, History& history, Checkpointer& checkpointer,
                      Streams& streams, protocol::Courier& courier)
     : session_(session),
       history_(history),

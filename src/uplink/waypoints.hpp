@@ -10,7 +10,7 @@ namespace tickrec::uplink {
 // cannot be sent is skipped.
 class Waypoints {
  public:
-  Waypoints(Session& session, History& history, Checkpointer& checkpointer, Streams& streams,
+  Waypoints(LiveSession& session, History& history, Checkpointer& checkpointer, Streams& streams,
             protocol::Courier& courier);
 
  private:
@@ -18,7 +18,7 @@ class Waypoints {
   std::optional<Step> due() const;
   os::Task<> send(Step step);
 
-  Session& session_;
+  LiveSession& session_;
   History& history_;
   Checkpointer& checkpointer_;
   Streams& streams_;

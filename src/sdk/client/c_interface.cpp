@@ -1,12 +1,12 @@
 #include <tickrec/client.h>
 
-#include "sdk/client/recording.hpp"
+#include "sdk/client/uploader.hpp"
 
 using tickrec::BytesView;
 using tickrec::Step;
 
-struct tickrec_client : tickrec::client::Recording {
-  using Recording::Recording;
+struct tickrec_client : tickrec::client::Uploader {
+  using Uploader::Uploader;
 };
 
 namespace {

@@ -109,7 +109,7 @@ size_t tickrec_room_ticket(tickrec_room* room, uint32_t client, char ticket[TICK
 
 void tickrec_room_read_stats(const tickrec_room* room, tickrec_room_stats* stats) {
   *stats = {};
-  room::Recording* const recording = room->recording();
+  room::StepRecording* const recording = room->recording();
   if (recording == nullptr) return;
   const shared_memory::RoomStats read = recording->link().shared().counters.read();
   *stats = {.steps = read.steps,

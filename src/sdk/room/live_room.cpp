@@ -102,9 +102,9 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
     : resume_(Resume::from_environment(asked)),
       game_(game_path(resume_ ? resume_->options() : asked)) {
   const tickrec_room_options& options = resume_ ? resume_->options() : asked;
-  Recording::Options recording{.start = describe_session(options, game_),
-                               .unpaced = options.unpaced,
-                               .uplink_command = uplink_command(options)};
+  StepRecording::Options recording{.start = describe_session(options, game_),
+                                   .unpaced = options.unpaced,
+                                   .uplink_command = uplink_command(options)};
   shared_memory::SessionStart& start = recording.start;
   step_ = start.first_step;
 
@@ -127,7 +127,7 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
       options.on_hash(options.context, step.number(), hash ? &value : nullptr);
     };
   }
-  recording_ = std::make_unique<Recording>(std::move(recording), *memory_, outgoing.digest);
+  recording_ = std::make_unique<StepRecording>(std::move(recording), *memory_, outgoing.digest);
   if (link() != nullptr) session_ = link()->shared().session.hex();
 }
 

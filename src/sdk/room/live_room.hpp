@@ -1,8 +1,8 @@
 #pragma once
 
 #include "game/loader/game.hpp"
-#include "sdk/room/recording.hpp"
 #include "sdk/room/resume.hpp"
+#include "sdk/room/step_recording.hpp"
 #include "tickrec/room.h"
 
 namespace tickrec::room {
@@ -29,7 +29,7 @@ class LiveRoom {
   // uplink is still its parent's, so it must neither use the room nor destroy it.
   bool is_inherited() const { return getpid() != opened_by_; }
   // Null if recording is off, or the room is inherited.
-  Recording* recording() const { return is_inherited() ? nullptr : recording_.get(); }
+  StepRecording* recording() const { return is_inherited() ? nullptr : recording_.get(); }
   // Null unless the session is being kept.
   shared_memory::RoomEnd* link() const;
 
@@ -43,7 +43,7 @@ class LiveRoom {
   std::unique_ptr<Resume> resume_;
   game::Game game_;
   std::optional<capture::Memory> memory_;
-  std::unique_ptr<Recording> recording_;
+  std::unique_ptr<StepRecording> recording_;
   std::string session_;
 
   std::atomic<Step> step_;

@@ -1,4 +1,4 @@
-#include "sdk/room/recording.hpp"
+#include "sdk/room/step_recording.hpp"
 
 namespace tickrec::room {
 namespace {
@@ -11,7 +11,7 @@ constexpr capture::Duration kUnpacedPatience = 5s;
 
 }  // namespace
 
-Recording::Recording(Options options, const capture::Memory& memory, MessageDigest messages)
+StepRecording::StepRecording(Options options, const capture::Memory& memory, MessageDigest messages)
     : options_(std::move(options)),
       link_(options_.start, memory.bytes(), options_.unpaced),
       shared_(link_.shared()),
@@ -36,7 +36,7 @@ Recording::Recording(Options options, const capture::Memory& memory, MessageDige
   keeper_.emplace(options_.uplink_command, link_.descriptors(), shared_);
 }
 
-void Recording::before_step(Step step, BytesView actions) {
+void StepRecording::before_step(Step step, BytesView actions) {
   const capture::Duration began = capture::thread_cpu_time();
   follow_tick_thread();
   if (!settled_) settle(capture_.settle(capture::Deadline(capture::Capture::kCatchUp)));
@@ -47,7 +47,7 @@ void Recording::before_step(Step step, BytesView actions) {
   capture_.begin_step(added_);
 }
 
-void Recording::after_step(MessageDigest messages) {
+void StepRecording::after_step(MessageDigest messages) {
   const capture::Duration began = capture::thread_cpu_time();
   writer_.finish(messages);
   shared_.stepping_since = capture::Clock::time_point();
@@ -60,24 +60,24 @@ void Recording::after_step(MessageDigest messages) {
   if (options_.unpaced && keeper_) wait_for_checkpoint();
 }
 
-bool Recording::await_hash(capture::Duration patience) {
+bool StepRecording::await_hash(capture::Duration patience) {
   return settled_ ||
          scanned_.wait_until([&] { return shared_.bulletin.hash_of(step_).has_value(); }, patience);
 }
 
-void Recording::on_game_failed(std::string_view reason) {
+void StepRecording::on_game_failed(std::string_view reason) {
   settled_ = true;
   shared_.backtrace.set(reason.substr(0, shared_.backtrace.bytes.size()));
   link_.end(Phase::kCrashed);
 }
 
-bool Recording::finish(capture::Duration patience) {
+bool StepRecording::finish(capture::Duration patience) {
   if (!settled_) settle(capture_.settle());
   link_.end(Phase::kExited);
   return !keeper_ || keeper_->wait_until_done(patience);
 }
 
-void Recording::log(BytesView actions) {
+void StepRecording::log(BytesView actions) {
   settled_ = false;
   if (options_.uplink_command.empty()) return;
   const Chain before = std::exchange(chain_, next_chain(chain_, step_, actions));
@@ -86,7 +86,7 @@ void Recording::log(BytesView actions) {
   if (!logged) ++shared_.counters.unlogged_steps;
 }
 
-void Recording::settle(std::optional<StateHash> hash) {
+void StepRecording::settle(std::optional<StateHash> hash) {
   settled_ = true;
   if (hashes_to_lose.contains(step_)) hash.reset();
   writer_.settle(hash);
@@ -96,13 +96,13 @@ void Recording::settle(std::optional<StateHash> hash) {
 }
 
 // A server may open its room on one thread and step it on another.
-void Recording::follow_tick_thread() {
+void StepRecording::follow_tick_thread() {
   if (std::exchange(tick_thread_, std::this_thread::get_id()) == std::this_thread::get_id()) return;
   capture::ensure_signal_stack();
   shared_.tick_thread = gettid();
 }
 
-void Recording::wait_for_checkpoint() {
+void StepRecording::wait_for_checkpoint() {
   if (step_.number() % options_.start.checkpoint_steps != 0) return;
   // An uplink that missed the last one is frozen, and is not waited for until it makes one again.
   if (step_ - shared_.newest_checkpoint.load() > 2 * options_.start.checkpoint_steps) return;

@@ -11,9 +11,9 @@ namespace tickrec::client {
 
 // One client's recording: gathers frames into batches, and keeps a connection to the intake.
 // tickrec/client.h states each call's contract.
-class Recording {
+class Uploader {
  public:
-  explicit Recording(BytesView ticket);
+  explicit Uploader(BytesView ticket);
 
   void sent(uint32_t sequence, BytesView input);
   void received(Step step, BytesView message);

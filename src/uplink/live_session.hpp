@@ -9,7 +9,7 @@
 namespace tickrec::uplink {
 
 // What every part of an uplink works with.
-struct Session {
+struct LiveSession {
   os::Host& host;
   UplinkOptions options;
   shared_memory::RoomFeed& room;

@@ -1,4 +1,4 @@
-#include "sdk/client/recording.hpp"
+#include "sdk/client/uploader.hpp"
 
 #include <poll.h>
 
@@ -29,23 +29,23 @@ uint64_t random_base() { return uint64_t{std::random_device()()} << 24; }
 
 }  // namespace
 
-Recording::Recording(BytesView ticket)
+Uploader::Uploader(BytesView ticket)
     : ticket_(shared_memory::decode_ticket(ticket)),
       addresses_(SocketAddress::resolve(ticket_.address)),
       outbox_(random_base()),
       frame_{.number = random_base()} {}
 
-void Recording::sent(uint32_t sequence, BytesView input) {
+void Uploader::sent(uint32_t sequence, BytesView input) {
   if (frame_.sent.size() < kMaxFrameTraffic)
     frame_.sent.push_back({sequence, format::digest_of(input)});
 }
 
-void Recording::received(Step step, BytesView message) {
+void Uploader::received(Step step, BytesView message) {
   if (frame_.received.size() < kMaxFrameTraffic)
     frame_.received.push_back({step, format::digest_of(message)});
 }
 
-void Recording::frame(Step shown) {
+void Uploader::frame(Step shown) {
   if (!batch_.empty()) {
     const Step first = batch_.front().shown;
     if (std::max(shown - first, first - shown) >= format::kMaxBatchSteps / 2) close_batch();
@@ -58,12 +58,12 @@ void Recording::frame(Step shown) {
   poll();
 }
 
-void Recording::screenshot(Step step, BytesView image, bool for_mark) {
+void Uploader::screenshot(Step step, BytesView image, bool for_mark) {
   outbox_.add_screenshot(step, image, for_mark);
   poll();
 }
 
-void Recording::poll() {
+void Uploader::poll() {
   if (Clock::now() >= batch_due_) close_batch();
   if (outbox_.empty() || Clock::now() < connect_at_) return;
   try {
@@ -73,7 +73,7 @@ void Recording::poll() {
   }
 }
 
-bool Recording::finish(std::chrono::milliseconds wait) {
+bool Uploader::finish(std::chrono::milliseconds wait) {
   const Clock::time_point deadline = Clock::now() + wait;
   close_batch();
   poll_until(deadline - wait / 4);  // The rest of the time is for saying what was dropped.
@@ -84,20 +84,20 @@ bool Recording::finish(std::chrono::milliseconds wait) {
   return settled;
 }
 
-tickrec_client_status Recording::status() const {
+tickrec_client_status Uploader::status() const {
   tickrec_client_status status = outbox_.status();
   status.connected = stream_ && stream_->established();
   status.frames.offered += batch_.size();
   return status;
 }
 
-void Recording::close_batch() {
+void Uploader::close_batch() {
   if (!batch_.empty()) outbox_.add_frames(batch_);
   batch_.clear();
   batch_traffic_ = 0;
 }
 
-void Recording::exchange() {
+void Uploader::exchange() {
   const Clock::time_point now = Clock::now();
   if (!stream_ || (stream_->established() && !outbox_.awaits_receipt())) heard_at_ = now;
   if (!stream_) stream_.emplace(addresses_[address_], ticket_);
@@ -115,13 +115,13 @@ void Recording::exchange() {
   if (now > heard_at_ + patience()) disconnect("it does not answer");
 }
 
-Recording::Clock::duration Recording::patience() const {
+Uploader::Clock::duration Uploader::patience() const {
   if (stream_->established() || addresses_.size() == 1) return kSilence;
   const auto round = static_cast<int64_t>(failures_ / addresses_.size());
   return std::min(kSilence, kFirstConnectPatience * (1 + 2 * round));
 }
 
-void Recording::disconnect(std::string_view why) {
+void Uploader::disconnect(std::string_view why) {
   failures_ = stream_ && stream_->established() ? 0 : failures_ + 1;
   if (failures_ > 0) address_ = (address_ + 1) % addresses_.size();
   if (failures_ == kRoundsBeforeWarning * addresses_.size()) {
@@ -137,7 +137,7 @@ void Recording::disconnect(std::string_view why) {
   connect_at_ = Clock::now() + (all_were_tried ? kReconnectAfter : 0ms);
 }
 
-void Recording::poll_until(Clock::time_point deadline) {
+void Uploader::poll_until(Clock::time_point deadline) {
   for (poll(); !outbox_.empty() && Clock::now() < deadline; poll()) {
     pollfd socket{.fd = stream_ ? stream_->fd() : -1, .events = POLLIN};
     if (backlog_bytes_ > 0) socket.events |= POLLOUT;

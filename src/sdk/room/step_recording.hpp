@@ -10,7 +10,7 @@
 namespace tickrec::room {
 
 // All that recording adds around a game's step: the log, the hash, and the time they take.
-class Recording {
+class StepRecording {
  public:
   struct Options {
     shared_memory::SessionStart start;
@@ -20,7 +20,7 @@ class Recording {
   };
 
   // Records the world as it is now as the session's first step, which sent `messages`.
-  Recording(Options options, const capture::Memory& memory, MessageDigest messages);
+  StepRecording(Options options, const capture::Memory& memory, MessageDigest messages);
 
   void before_step(Step step, BytesView actions);
   void after_step(MessageDigest messages);
