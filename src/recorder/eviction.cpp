@@ -3,6 +3,7 @@
 #include <queue>
 
 #include "base/log.hpp"
+#include "base/window_times.hpp"
 
 namespace tickrec::recorder {
 namespace {
@@ -10,8 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 using format::Piece;
 
-// A mark's default window, and time for the press to arrive and its holds to be made.
-constexpr uint64_t kProtectedSeconds = 40;
+// A live session reports every 20 s even if it has nothing new, so this is a missed report.
 constexpr os::Duration kShortSilence = 30s;
 
 // The next thing to take from one session: a piece, all before a step, or else all of it.
@@ -25,7 +25,7 @@ struct Victim {
 };
 
 Step window_start(const Session& session) {
-  return session.newest_step() - kProtectedSeconds * session.steps_per_second();
+  return session.newest_step() - uint64_t{kWindowWithMarginSeconds} * session.steps_per_second();
 }
 
 std::optional<Victim> oldest_extra(const SessionId& id, const Session& session, bool recent_too) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/limits.hpp"
+#include "base/window_times.hpp"
 #include "os/host.hpp"
 
 namespace tickrec::uplink {
@@ -24,7 +25,7 @@ struct UplinkOptions {
 
   uint32_t base_interval_s = 120;
   uint32_t waypoint_interval_s = 30;
-  uint32_t window_s = 30;  // Before the marked step, unless the press says otherwise.
+  uint32_t window_s = kDefaultWindowSeconds;
   uint32_t aftermath_s = 10;
   uint32_t lead_up_s = 600;
 

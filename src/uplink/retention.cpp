@@ -7,7 +7,6 @@ using namespace std::chrono_literals;
 using format::Piece;
 
 // A press names a step that the tester saw a little while ago.
-constexpr uint64_t kPressDelaySeconds = 5;
 // A recorder does not sync what is streamed at once. Kept this long, a piece can be sent again
 // after a power loss, however fast the room steps.
 constexpr os::Duration kUnsyncedFor = 10s;

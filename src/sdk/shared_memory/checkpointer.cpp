@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/window_times.hpp"
+
 namespace tickrec::shared_memory {
 namespace {
 
@@ -13,8 +15,6 @@ static_assert(format::kChunkBytes == capture::kBlockBytes);
 
 // On top of the uplink's own. Against one scanner, this gets a tenth of a processor.
 constexpr int kNiceness = 7;
-// A mark's default window, and a margin for a press that is slow to arrive.
-constexpr uint64_t kSecondsKept = 40;
 // Costly checkpoints come up to this many times less often, to stay near 1% of a processor.
 constexpr uint64_t kMostStretch = 4;
 constexpr int kRestPerCopyTime = 100;
@@ -22,7 +22,7 @@ constexpr size_t kMostUrgentChunks = 32;
 constexpr size_t kChunksWorthTrimming = 64;
 
 capture::Mirror::Limits mirror_limits(const SessionStart& start) {
-  return {.steps = kSecondsKept * start.steps_per_second,
+  return {.steps = uint64_t{kWindowWithMarginSeconds} * start.steps_per_second,
           .undo_bytes = start.world_bytes / 4 + 24 * limits::kMiB};
 }
 
