@@ -16,6 +16,7 @@ using format::Piece;
 using protocol::HoldResult;
 using protocol::LocateSteps;
 
+// Each try leaves out what was evicted during the last, which takes only the oldest pieces.
 constexpr int kTriesAgainstEviction = 5;
 
 void check_limits(const format::MarkInfo& mark) {
@@ -73,29 +74,22 @@ class Holder {
  public:
   Holder(os::Host& host, protocol::Gateways& gateways, unsigned copies,
          const LocateSteps::Reply& located)
-      : host_(host),
-        fetcher_(host, addresses_of(located)),
+      : fetcher_(host, addresses_of(located)),
         courier_(host, std::bind_front(&protocol::Fetcher::fetch_what_is_left, &fetcher_)) {
     order_.candidates.assign(located.holders().begin(), located.holders().end());
     order_.copies = copies;
     order_.more = protocol::placed_by(gateways, located.session());
   }
 
-  // A hold that is not held is withdrawn.
+  // Gives `hold` its id.
   os::Task<HoldResult> make(Hold& hold) {
-    const Bytes secret = protocol::give_fresh_id(hold, host_.random);
     order_.hold = hold;
-    HoldResult result = co_await protocol::make_hold(courier_, order_);
-    if (result.held()) {
-      order_.candidates = result.holders;
-    } else {
-      co_await protocol::withdraw_hold(host_, hold, secret, result.asked);
-    }
+    HoldResult result = co_await protocol::hold_or_withdraw(courier_, order_);
+    hold.set_id(order_.hold.id());
     co_return result;
   }
 
  private:
-  os::Host& host_;
   protocol::Fetcher fetcher_;
   protocol::Courier courier_;
   protocol::HoldOrder order_;

@@ -316,4 +316,15 @@ os::Task<std::vector<os::Address>> withdraw_hold(os::Host& host, const format::H
   return append_everywhere(host, std::move(request), std::move(asked));
 }
 
+os::Task<HoldResult> hold_or_withdraw(Courier& courier, HoldOrder& order) {
+  const Bytes secret = give_fresh_id(order.hold, courier.host().random);
+  HoldResult result = co_await make_hold(courier, order);
+  if (result.held()) {
+    order.candidates = result.holders;
+  } else {
+    co_await withdraw_hold(courier.host(), order.hold, secret, result.asked);
+  }
+  co_return result;
+}
+
 }  // namespace tickrec::protocol

@@ -12,10 +12,6 @@
 #include "protocol/rpc.hpp"
 
 // The one way to put a hold on enough recorders to acknowledge it (rules 8 and 11).
-//
-//   const Bytes secret = give_fresh_id(order.hold, host.random);
-//   HoldResult result = co_await make_hold(courier, order);
-//   if (!result.held()) co_await withdraw_hold(host, order.hold, secret, result.asked);
 namespace tickrec::protocol {
 
 // Names more recorders to try, best first, given those that are already known. None ends the
@@ -80,5 +76,10 @@ os::Task<HoldResult> make_hold(Courier& courier, HoldOrder order);
 os::Task<std::vector<os::Address>> withdraw_hold(os::Host& host, const format::Hold& hold,
                                                  const Bytes& secret,
                                                  std::vector<os::Address> asked);
+
+// One whole attempt: gives the hold a fresh id, makes it, and withdraws it unless it is held. If it
+// is, its holders become the order's candidates, for the holds that build on it. An uplink, which
+// must remember an attempt through its own crash, takes these steps itself.
+os::Task<HoldResult> hold_or_withdraw(Courier& courier, HoldOrder& order);
 
 }  // namespace tickrec::protocol

@@ -97,26 +97,23 @@ Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copie
     return read_objects(file.archive(), std::move(ids));
   });
   Imported imported{host.random.id<MarkId>()};
-  std::vector<protocol::RecorderInfo> holders;
+  protocol::HoldOrder order{.copies = copies,
+                            .more = protocol::placed_by(cluster.gateways, file.session())};
   for (Hold& hold : holds_to_move(file, Extent::kEverything)) {
-    const Bytes secret = protocol::give_fresh_id(hold, host.random);
     hold.mutable_mark()->set_id(imported.mark.bytes());
     hold.mutable_mark()->clear_salt();
     hold.mutable_mark()->set_origin(format::MarkInfo::IMPORT);
-    const protocol::HoldResult result = cluster.real.run(protocol::make_hold(
-        courier, {.hold = hold,
-                  .copies = copies,
-                  .candidates = holders,
-                  .more = protocol::placed_by(cluster.gateways, file.session())}));
+    order.hold = hold;
+    const bool is_first = order.candidates.empty();
+    const protocol::HoldResult result =
+        cluster.real.run(protocol::hold_or_withdraw(courier, order));
     if (result.held()) {
       const StepRange steps = format::window_of(hold);
-      if (holders.empty() || (is_window(hold) && steps.count() > imported.window.count()))
+      if (is_first || (is_window(hold) && steps.count() > imported.window.count()))
         imported.window = steps;
-      holders = result.holders;
       continue;
     }
-    cluster.real.run(protocol::withdraw_hold(host, hold, secret, result.asked));
-    if (holders.empty()) result.require_held();
+    if (is_first) result.require_held();
     imported.problems.push_back(fmt::format("what the file has of {} is not held: {}",
                                             format::window_of(hold), result.problem));
   }
