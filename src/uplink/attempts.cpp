@@ -9,12 +9,16 @@ using namespace std::chrono_literals;
 using format::Hold;
 using protocol::HoldResult;
 
+// After this long a press starts again, with the recorders that the streams have found meanwhile.
 constexpr os::Duration kRound = 10s;
-constexpr os::Duration kRetryPause = 100ms;
+// A tester is waiting, so the pauses stay short.
+constexpr os::Duration kFirstRetry = 200ms;
+constexpr os::Duration kLongestRetry = 1s;
 // Nobody waits for a follow-up, and it may have much to upload.
 constexpr os::Duration kFollowUpPatience = 2s;
 // A recorder that is taking first bases is slow to answer, and its replacement would be no faster.
 constexpr os::Duration kFirstBasePatience = 300ms;
+// Once one recorder has a withdrawal, the gateways pass it on.
 constexpr int kWithdrawalRounds = 5;
 // Of a share, for the shortcuts of a flooder's last marks. Recorders keep as much for everyone's.
 constexpr uint32_t kShortcutsPercent = 5;
@@ -32,6 +36,7 @@ Attempts::Attempts(LiveSession& session, History& history, RecorderPool& pool, S
 
 os::Task<std::optional<HoldResult>> Attempts::settle(Hold::Purpose purpose, Draft draft) {
   std::set<os::Address> asked;
+  protocol::Backoff backoff(kFirstRetry, kLongestRetry);
   while (record_.has_attempt() || start(purpose, draft())) {
     HoldResult result = co_await protocol::make_hold(courier_, order());
     if (result.held()) {
@@ -40,6 +45,7 @@ os::Task<std::optional<HoldResult>> Attempts::settle(Hold::Purpose purpose, Draf
     }
     asked.insert(result.asked.begin(), result.asked.end());
     if (result.answer == HoldResult::Answer::kUnreachable) {
+      co_await backoff.wait(session_.host);
       co_await wait_for_recorders();
       continue;
     }
@@ -93,7 +99,6 @@ protocol::HoldOrder Attempts::order() const {
 
 // The streams never stop trying, so they are the first to know when it is worth asking again.
 os::Task<> Attempts::wait_for_recorders() {
-  co_await os::sleep(session_.loop(), kRetryPause + session_.host.random.up_to(kRetryPause));
   const os::Time deadline = session_.now() + kRound;
   while (!streams_.flowing() && session_.now() < deadline)
     co_await streams_.changed().wait_until(deadline);
@@ -115,8 +120,9 @@ os::Task<> Attempts::send_withdrawals() {
     hold.set_id(withdrawal.hold());
     *hold.mutable_mark() = record_.mark();
     std::vector<os::Address> left(withdrawal.recorders().begin(), withdrawal.recorders().end());
+    protocol::Backoff backoff(kFirstRetry, kLongestRetry);
     for (int round = 0; round < kWithdrawalRounds && !left.empty(); ++round) {
-      co_await os::sleep(session_.loop(), round * kRetryPause);
+      if (round > 0) co_await backoff.wait(session_.host);
       left = co_await protocol::withdraw_hold(session_.host, hold, withdrawal.secret(), left);
     }
   }

@@ -25,6 +25,9 @@ constexpr int kPatiencesForGateways = 8;
 constexpr os::Duration kSeedPatience = 400ms;
 constexpr os::Duration kSeedsTime = 2s;
 constexpr os::Duration kRefreshInterval = 60s;
+// A room that knows too few recorders is not being recorded, so it soon asks again.
+constexpr os::Duration kFirstRetry = 300ms;
+constexpr os::Duration kLongestRetry = kRefreshInterval / 3;
 constexpr os::Duration kTroubleMemory = 30s;
 constexpr os::Duration kWarmInterval = 20s;
 // A gateway that has lost its cache may not know of a zone that is down, so a longer list that this
@@ -79,14 +82,17 @@ RecorderPool::RecorderPool(LiveSession& session)
 }
 
 os::Task<> RecorderPool::keep_fresh() {
-  for (os::Duration pause = 125ms;;) {
+  for (protocol::Backoff backoff(kFirstRetry, kLongestRetry);;) {
     const Placement placed = co_await ask(std::vector<RecorderInfo>(), kUnhurriedPatience);
     hurry();
     const bool enough = std::cmp_greater_equal(placed.recorders_size(), session_.options.copies);
     if (enough && placed.zones_size() >= cached(kZoneMemory).zones_size())
       write_cached(session_, cache_name(session_.options), placed.SerializeAsString());
-    pause = enough ? kRefreshInterval : std::min(2 * pause, kRefreshInterval / 4);
-    co_await os::sleep(session_.loop(), pause / 2 + session_.host.random.up_to(pause));
+    if (enough) backoff.reset();
+    const os::Duration pause =
+        enough ? kRefreshInterval / 2 + session_.host.random.up_to(kRefreshInterval)
+               : backoff.next(session_.host.random);
+    co_await os::sleep(session_.loop(), pause);
   }
 }
 

@@ -13,14 +13,15 @@ using namespace std::chrono_literals;
 // The order of sending. A recorder can use a log only when it has the build and a base.
 constexpr std::array kStreamed{format::Piece::BUILD, format::Piece::BASE, format::Piece::LOG,
                                format::Piece::REPORT};
+// A batch that fails is sent again whole, and a new run of the log waits behind it.
 constexpr uint64_t kBatchBytes = 512 * limits::kKiB;
 constexpr uint64_t kAttachedBytes = 64 * limits::kKiB;
 constexpr size_t kBatchPieces = 256;
+// A paused room still tells its recorders that it is live, before they count it as silent.
 constexpr os::Duration kHeartbeat = 20s;
+// A recorder that takes longer over a batch is lagging, and another is brought in.
 constexpr os::Duration kAllowedLag = 2s;
 constexpr os::Duration kAllowedLagPerByte = 200ns;  // 5 MB/s.
-constexpr os::Duration kFirstRetry = 50ms;
-constexpr int kRetryDoublings = 4;
 
 }  // namespace
 
@@ -50,7 +51,8 @@ os::Task<> Stream::run() {
       co_await back_off(reply.error().what());
       continue;
     }
-    failures_ = 0;
+    failing_ = false;
+    backoff_.reset();
     note_stored(*reply, batch.entries);
     told_end_ = told_end_ || tells_end;
     // What was added meanwhile does not count, or a busy room's streams would never catch up.
@@ -106,16 +108,14 @@ void Stream::note_stored(const protocol::Store::Reply& reply,
 }
 
 os::Task<> Stream::back_off(std::string problem) {
-  if (failures_ == 0)
+  if (!std::exchange(failing_, true))
     log::warning("recorder failed", "recorder", recorder_.address(), "error", problem);
   taken_.clear();
   told_end_ = false;
   caught_up_ = false;
   troubled_ = true;
-  const os::Duration pause = kFirstRetry * (1 << std::min(failures_, kRetryDoublings));
-  failures_ = std::min(failures_, kRetryDoublings) + 1;
   changed_.notify();
-  co_await os::sleep(session_.loop(), pause + session_.host.random.up_to(pause / 2));
+  co_await backoff_.wait(session_.host);
 }
 
 bool Stream::lacks_anything() const {

@@ -32,7 +32,7 @@ class Stream {
   bool drained() const;
   // It failed or was slow, and has not caught up since.
   bool troubled() const { return troubled_; }
-  bool failing() const { return failures_ > 0; }
+  bool failing() const { return failing_; }
   // When the delivery in progress should be done. `tolerance` multiplies the time allowed.
   os::Time due(int tolerance) const;
 
@@ -64,7 +64,10 @@ class Stream {
   bool caught_up_ = false;
   bool troubled_ = false;
   bool told_end_ = false;
-  int failures_ = 0;
+  bool failing_ = false;
+  // Soon at first, since most failures are one broken connection. A recorder that is back is found
+  // within about a second.
+  protocol::Backoff backoff_{std::chrono::milliseconds(75), std::chrono::milliseconds(1200)};
   os::Time sent_at_ = os::kNever;  // Of the delivery in progress.
   uint64_t sent_bytes_ = 0;
   os::Scope task_;
