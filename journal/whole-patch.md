@@ -15,7 +15,8 @@ script, an initialiser or a table that was not applied. Every report carried the
 
 Creation is not all of set-up, which three more tests cover:
 
-- **Assets** are compared as bytes. A changed one needs the game's reload hook.
+- **Assets** are compared as bytes. A changed one needs the game's reload hook. A reload leaves timers and coroutines with
+  their old code and locals, which I had missed at first, so any such closure is a doubt too.
 - **Statics** are built at first use, at any step. Comparing the initialiser's code was dropped unbuilt: after inlining,
   its function is the whole step, so every patch would be in doubt. Rebuilding them in the patch alone was dropped too, since one
   that is built from its first caller's arguments would differ falsely. So both builds play the window with those guards cleared.

@@ -96,7 +96,7 @@ def test_a_script_that_is_not_reloaded_is_played_from_step_0(desk):
 
 @pytest.mark.parametrize("variant, edits, code, step", [
     ("original", {"= state or {": "=          {"}, OK, None),
-    ("original", {"{ voice = 85 }": "{ voice = 86 }"}, DIFFERS, 0),
+    ("original", {"{ voice = 85,": "{ voice = 86,"}, DIFFERS, 0),
     ("new_binding", {"--[[ .. encore() ]]": "     .. encore()   "}, DIFFERS, 5)],
     ids=["wipes the state", "new first value", "new binding"])
 def test_a_reload_that_is_not_the_whole_patch_is_not_relied_on(desk, song, variant, edits, code,
@@ -104,6 +104,16 @@ def test_a_reload_that_is_not_the_whole_patch_is_not_relied_on(desk, song, varia
     report = desk.json("rerun", song, "--build", bard(desk, edits, variant), code=code)
     assert report["from_step_0"]
     assert (report["first_difference"] or {}).get("step") == step
+
+
+@pytest.mark.parametrize("config, edits, reason", [
+    ("", {"applause + 20": "applause + 21"}, "which the patch edits"),
+    ("cheers", {"CHEER = 1": "CHEER = 2"}, "its own copy of 'CHEER'")])
+def test_a_closure_that_a_reload_leaves_behind_is_not_played_with_its_old_rules(desk, config, edits,
+                                                                                reason):
+    file = desk.record(config, GAMES / "bard/bard_original.so").file
+    report = desk.json("rerun", file, "--build", bard(desk, edits), "--from", 100, code=DIFFERS)
+    assert reason in report["from_step_0"] and report["first_difference"]["step"] == 150
 
 
 def test_moving_code_keeps_the_order_of_a_lua_table(desk, song):

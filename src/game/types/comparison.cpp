@@ -60,7 +60,9 @@ class WorldComparer {
     // Equal bytes among the globals need not be equal globals.
     changes.push_back({0, walk_.worlds[kOriginal].header().heap_begin - ingame::kWorldAddress});
     was_handed_over_ = true;
-    return compare(std::move(changes));
+    Differences found = compare(std::move(changes));
+    if (!found.unsettled) found.unsettled = lua_.stale_closure();
+    return found;
   }
 
   bool is_first() const { return walk_.is_first; }

@@ -29,7 +29,8 @@ LuaComparer::LuaComparer(Walk& walk)
           walk.graph.reads(address, size);
         });
       })),
-      unwatched_(walk.worlds[kOriginal]) {}
+      unwatched_(walk.worlds[kOriginal]),
+      stale_(walk.worlds[kOriginal], walk.worlds[kPatched]) {}
 
 void LuaComparer::compare(const Part& part) {
   const auto sort = static_cast<Sort>(part.count);
@@ -39,6 +40,7 @@ void LuaComparer::compare(const Part& part) {
   if (!readers_[kOriginal].is_live(objects[kOriginal]) ||
       !readers_[kPatched].is_live(objects[kPatched]))
     return walk_.is_unsettled("it has been collected", [] { return Both<std::string>(); });
+  if (walk_.is_first && sort == Sort::kFunction) stale_.note(objects[kOriginal], objects[kPatched]);
   const bool has_rival = is_paired_otherwise(objects);
   if (objects[kOriginal].is_function() && has_rival) {
     // Two closures of one function are told apart by their upvalues.

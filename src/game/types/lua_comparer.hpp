@@ -3,6 +3,7 @@
 #include <map>
 
 #include "game/types/lua_state.hpp"
+#include "game/types/stale_closures.hpp"
 #include "game/types/walk.hpp"
 
 namespace tickrec::types {
@@ -18,6 +19,8 @@ class LuaComparer {
   void compare(const Part& part);
   // What has differed from the start, and has now been written.
   std::vector<Finding> written_definitions() const;
+  // After the first walk of a world that was handed over.
+  std::optional<std::string> stale_closure() const { return stale_.find(); }
 
  private:
   // A table, or one variable of the original's: a global, an upvalue or a local.
@@ -51,6 +54,7 @@ class LuaComparer {
   Walk& walk_;
   Both<lua::Reader> readers_;
   const lua::Reader unwatched_;  // Of the original.
+  StaleClosures stale_;
   bool edits_code_ = false;
   std::set<uint64_t> globals_;
   std::map<uint64_t, Holder> first_holders_;    // Of each of the original's objects, at the start.

@@ -202,10 +202,16 @@ uint64_t Reader::c_function(Value closure) const {
 }
 
 uint64_t Reader::code_hash(Value function) const {
-  return hash_prototype(world_.read(function.bits + Closure::kCode), 0);
+  return hash_prototype(world_.read(function.bits + Closure::kCode), 0, nullptr);
 }
 
-uint64_t Reader::hash_prototype(uint64_t prototype, int depth) const {
+std::set<uint64_t> Reader::code_hashes_within(Value function) const {
+  std::set<uint64_t> all;
+  hash_prototype(world_.read(function.bits + Closure::kCode), 0, &all);
+  return all;
+}
+
+uint64_t Reader::hash_prototype(uint64_t prototype, int depth, std::set<uint64_t>* all) const {
   if (depth == kDeepestFunctions) fail(Cause::kDamaged, "a Lua function is damaged");
   const auto count = [&](uint64_t offset) -> uint64_t {
     return world_.read<uint32_t>(prototype + offset);
@@ -223,7 +229,8 @@ uint64_t Reader::hash_prototype(uint64_t prototype, int depth) const {
   for (uint64_t i = 0; i < count(Proto::kSizeupvalues); ++i)
     hash = mix(hash, unwatched.name_at(array(Proto::kUpvalues) + i * Proto::kUpvaldescBytes, i));
   for (uint64_t i = 0; i < count(Proto::kSizep); ++i)
-    hash = mix(hash + hash_prototype(world_.read(array(Proto::kP) + 8 * i), depth + 1), "");
+    hash = mix(hash + hash_prototype(world_.read(array(Proto::kP) + 8 * i), depth + 1, all), "");
+  if (all != nullptr) all->insert(hash);
   return hash;
 }
 

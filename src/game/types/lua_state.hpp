@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "game/types/number.hpp"
 #include "game/types/world_view.hpp"
@@ -80,6 +81,8 @@ class Reader {
   uint64_t c_function(Value closure) const;
   // Equal for functions that do the same, on whatever lines they are written.
   uint64_t code_hash(Value function) const;
+  // Its own, and that of each function that it can make.
+  std::set<uint64_t> code_hashes_within(Value function) const;
   // The address and the size of a userdata's bytes.
   std::pair<uint64_t, uint64_t> memory(Value userdata) const;
   // Outermost first. A thread with no call in progress has one frame, of what is on its stack.
@@ -91,7 +94,7 @@ class Reader {
  private:
   BytesView watched(uint64_t address, uint64_t size) const;
   std::string name_at(uint64_t address, uint64_t otherwise) const;
-  uint64_t hash_prototype(uint64_t prototype, int depth) const;
+  uint64_t hash_prototype(uint64_t prototype, int depth, std::set<uint64_t>* all) const;
   Frame frame_of(uint64_t call) const;
 
   WorldView world_;

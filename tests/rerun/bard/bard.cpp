@@ -21,6 +21,8 @@ struct World {
       return 1;
     });
 #endif
+    lua_pushboolean(lua, config == "cheers");
+    lua_setglobal(lua, "CHEERS");
     run("bard.lua");
   }
 

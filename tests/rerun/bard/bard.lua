@@ -1,7 +1,18 @@
 -- Tests edit this text in the library's file, so each edit keeps its length.
-state = state or { voice = 85 }
+state = state or { voice = 85, applause = 0 }
+local CHEER = 1
+
+-- Each waits from step 50 until step 150.
+local function promise(cheers)
+  state.promises = {
+    function() state.applause = state.applause + 20 end,
+    cheers and function() state.applause = state.applause + CHEER end or nil,
+  }
+end
 
 function sing(step)
+  if step == 50 then promise(CHEERS) end
+  for i = 1, step == 150 and #state.promises or 0 do state.promises[i]() end
   state.voice = state.voice - 3
   if state.voice < -9 then state.voice = 85 end
   local song = ""
