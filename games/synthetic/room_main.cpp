@@ -95,6 +95,7 @@ int run(int argc, char** argv) {
   apply(shape, options.game);
   options.room.map_name = "synthetic-" + std::to_string(options.game.map_set) + "-" +
                           std::to_string(options.game.first_map);
+  json_output();  // Before the game can print.
   Server(options).run();
   return 0;
 }

@@ -27,9 +27,9 @@ void time_work(bool running) {
 
 void StepTimer::attach_to(const std::string& game_library) {
   void* library = dlopen(game_library.c_str(), RTLD_NOW | RTLD_NOLOAD);
-  void* stopwatch = library == nullptr ? nullptr : dlsym(library, kStopwatchSymbol);
-  if (stopwatch == nullptr) throw std::runtime_error(game_library + " is not the synthetic game");
-  *static_cast<Stopwatch*>(stopwatch) = time_work;
+  if (library == nullptr) throw std::runtime_error(game_library + " is not loaded");
+  if (void* stopwatch = dlsym(library, kStopwatchSymbol))
+    *static_cast<Stopwatch*>(stopwatch) = time_work;
   dlclose(library);
 }
 
