@@ -39,8 +39,10 @@ function(tickrec_add_game name)
     target_link_options(${name} PRIVATE LINKER:--wrap=${symbol})
   endforeach()
 
-  # Lua's seed, as C and as C++: see src/game/runtime/services.cpp.
-  target_link_options(${name} PRIVATE LINKER:--wrap=luaS_hash,--wrap=_Z9luaS_hashPKcmj)
+  # Lua's seeds: see services.cpp and lua_random.cpp in src/game/runtime. Lua's archive is searched
+  # before the runtime asks for its luaopen_math.
+  target_link_options(${name} PRIVATE LINKER:--wrap=luaS_hash,--wrap=_Z9luaS_hashPKcmj
+    LINKER:--wrap=luaopen_math,--undefined=luaopen_math)
 
   if(ARG_ASSETS)
     _tickrec_embed_assets(${name} ${ARG_ASSETS})

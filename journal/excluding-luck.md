@@ -10,7 +10,7 @@ Only the last was built whole. The figure behind the first comes from an earlier
 | Option | Result |
 |---|---|
 | Require the worlds to agree until the failing step | Removes the unrelated patches. But it cannot prove the demo's fix, whose cause comes 4 steps before its symptom, and it proves a wrong fix that first acts in that step |
-| Hand over as late as possible | Not built. One extra roll of the dice just before the cause escapes it as well as a real fix does |
+| Hand over as late as possible | By itself, no: one extra roll of the dice just before the cause escapes it as well as a real fix does |
 | Nudge the inputs, and see whether the original escapes too | Tells a fragile bug from a robust one, but says nothing of the patch |
 | Nudge the inputs, and look for a failure of the patch | Finds a bug that is common. For a rare one, finding nothing is no evidence |
 | **Look for a failure of the patch, and also require either agreement or many failures of the original** | Chosen |
@@ -38,6 +38,16 @@ In the second set, the first failure of 33 lucky patches was in a nudged play, a
 was left to "too few failures". For 94 patches and 6 of the combined fixes, the bug did not show in the window.
 
 A proof of these small games takes 0.4 to 3 s. The demo's takes about a minute of processor time.
+
+## Patches that make a bug rarer
+
+The first independent set, of three unseen games, proved 1 of 500 unrelated patches and 26 of 27 real fixes. That one halved
+the patience of an inn's guests, so that fame hardly ever reached the value at which it overflowed. The original failed 28 of
+48 plays and the patch none, and no affordable number of plays would tell: it failed in one session of twelve.
+
+So the late hand-over that I had dismissed is needed after all, though as a second condition. A patch that differs before the failure
+must pass when it takes over 2 s before it, or else fail when it misses its own first change. On that set this cost one real fix,
+which is a change of balance itself. Counting other plays as exercising the check gained another, so 26 are still proved.
 
 ## Wrong guesses
 

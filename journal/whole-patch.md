@@ -45,7 +45,7 @@ verdict is the same on every machine.
 
 Lua makes its hash seed from three addresses, so a patch that only moved code changed the order of `pairs()`, and was "proved".
 Pinning `lua_newstate` is not enough, since the stack's depth and the state's address go in too. `lstate.c` is the only outside
-caller of `luaS_hash`, so the linker wraps that, and Debian's archive stays as it is. For everything else, Abseil included, the
+caller of `luaS_hash`, so the linker wraps that, and Debian's archive stays as it is. `math.random` starts from the state's address too, which an unseen game showed, so `luaopen_math` is wrapped as well. For everything else, Abseil included, the
 [control](control.md) now runs from step 0 as well, and makes such a difference inconclusive.
 
 ## What is still missed

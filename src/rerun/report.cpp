@@ -133,6 +133,11 @@ std::string findings(const Report& report) {
 
 }  // namespace
 
+std::optional<Step> Side::first_failure() const {
+  if (check && check->first_failure) return check->first_failure;
+  return stop ? std::optional(stop->step) : std::nullopt;
+}
+
 std::optional<Step> Report::first_departure() const {
   if (first_difference) return first_difference->step;
   return patched && patched->stop ? std::optional(patched->stop->step) : std::nullopt;

@@ -25,6 +25,9 @@ struct StepDifference {
 struct Side {
   std::optional<Stop> stop;
   std::optional<CheckResult> check;
+
+  // The first step in which it failed its check or stopped.
+  std::optional<Step> first_failure() const;
 };
 
 // Whether a patch fixes a bug.

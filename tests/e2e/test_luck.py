@@ -56,6 +56,25 @@ def test_a_real_fix_is_proved_even_if_it_steers_too(desk, quirk, draws, evidence
     assert ("changes nothing" in proof["explanation"]) == (draws == 0)
 
 
+def test_a_patch_that_only_makes_the_bug_rare_is_not_proved(desk):
+    proof = desk.json("prove", *bug_in(desk, "streak"), "--build", steering(desk, 0, "cautious"),
+                      code=INCONCLUSIVE)
+    assert "rarer" in proof["reason"]
+
+
+def test_a_fix_that_avoids_the_checks_case_is_proved_by_plays_that_meet_it_later(desk):
+    file = desk.record("", GAMES / "gambler_original.so").file
+    check = desk.write("bets.lua", """
+        local before = 0
+        function check(world)
+          if world.purse < 0 or world.purse == before + 1 then expect(world.purse >= 0) end
+          before = world.purse
+        end""")
+    proof = desk.json("prove", file, "--build", steering(desk, 0, "fixed"), "--check", check,
+                      "--to", 170)
+    assert proof["patched"]["check"]["outcome"] == "never_exercised"
+
+
 def test_every_command_gives_a_lucky_patch_the_same_verdict(desk):
     bug = bug_in(desk, "")
     _, proof = next(lucky_ones(desk, bug, 30))

@@ -116,7 +116,7 @@ def test_a_closure_that_a_reload_leaves_behind_is_not_played_with_its_old_rules(
     assert reason in report["from_step_0"] and report["first_difference"]["step"] == 150
 
 
-def test_moving_code_keeps_the_order_of_a_lua_table(desk, song):
+def test_moving_code_and_data_keeps_the_order_of_a_lua_table_and_its_random_numbers(desk, song):
     assert desk.json("rerun", song, "--build", bard(desk, {}, "moved"),
                      "--from", 0)["verdict"] == "identical"
 

@@ -3,7 +3,8 @@
 // patch of it.
 //
 // With the config "crash" that bet aborts. With "curse" the cause is drawn from dice that no input
-// affects, and shows at the next bet.
+// affects, and shows at the next bet. With "streak" bets add to a heat, and the purse is lost 70
+// steps after that has grown high.
 #include <algorithm>
 #include <cstdlib>
 #include <map>
@@ -14,7 +15,7 @@
 namespace gambler {
 
 // Tests edit `draws` in the library's file, to make any number of patches that only steer play.
-const volatile struct {
+constexpr struct {
   char marker[16] = "extra draws:";
   uint64_t draws = 0;
 } kSteering;
@@ -76,17 +77,28 @@ struct World {
   }
 
   void steer() {
-    for (uint64_t draw = 0; draw < kSteering.draws; ++draw) bets.roll(2), fate.roll(2);
+    const volatile uint64_t& draws = kSteering.draws;
+    for (uint64_t draw = 0; draw < draws; ++draw) bets.roll(2), fate.roll(2);
   }
 
   void bet(uint64_t number) {
     const uint64_t roll = bets.roll(12);
-    const bool loses = quirk == "curse" ? std::exchange(is_cursed, false) : roll == 0;
+    bool loses = quirk == "curse" ? std::exchange(is_cursed, false) : roll == 0;
+    if (quirk == "streak") loses = heats_up(number, roll);
     purse += loses && number > 100 ? -1'000'000 : 1;
 #if defined(FIXED)
     purse = std::max(purse, 0);
 #endif
     if (quirk == "crash" && purse < 0) std::abort();
+  }
+
+  bool heats_up(uint64_t number, uint64_t roll) {
+#ifdef CAUTIOUS
+    heat -= heat / 4;
+#endif
+    heat += static_cast<int>(roll);
+    if (heat > 125 && overheated_at == 0) overheated_at = number;
+    return overheated_at != 0 && number >= overheated_at + 70;
   }
 
   std::string quirk;
@@ -96,8 +108,10 @@ struct World {
   int purse = kStartingPurse;
   int tables = 0;
   int tips = 0;
+  int heat = 0;
+  uint64_t overheated_at = 0;
 };
-TICKREC_DESCRIBE(World, quirk, bets, fate, is_cursed, purse, tables, tips);
+TICKREC_DESCRIBE(World, quirk, bets, fate, is_cursed, purse, tables, tips, heat);
 
 }  // namespace gambler
 

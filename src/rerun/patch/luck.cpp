@@ -41,7 +41,8 @@ struct Build {
 struct Result {
   std::optional<Step> failure;
   std::string how;
-  bool passed = false;  // Neither is set if the play says nothing about this bug.
+  // The last step in which it was put to the test. Neither is set if the play says nothing.
+  std::optional<Step> passed_until;
 };
 
 struct Results {
@@ -119,7 +120,7 @@ class Plays {
 
   Results play_both(Lane& lane, size_t number) const {
     Results results{.patched = play(patched_, lane.patched, number)};
-    if (count_escapes_ && results.patched.passed)
+    if (count_escapes_ && results.patched.passed_until)
       results.original = play(original_, lane.original, number);
     return results;
   }
@@ -166,7 +167,10 @@ class Plays {
         return {replay.step(), fmt::format("fails the check in step {} {} ({})", replay.step(),
                                            where, check->result().message)};
       }
-      if (replay.at_end()) return {.passed = !check || check->result().exercised > 0};
+      if (!replay.at_end()) continue;
+      if (!check) return {.passed_until = replay.step()};
+      if (check->result().exercised == 0) return {};
+      return {.passed_until = check->result().last_exercised};
     }
   }
 
@@ -208,7 +212,7 @@ OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Re
         found.patch_failure = play.patched.how;
         return found;
       }
-      if (!play.original.failure) continue;
+      if (!play.original.failure || play.patched.passed_until < play.original.failure) continue;
       ++found.escapes;
       steps.insert(*play.original.failure);
     }

@@ -10,7 +10,8 @@ struct OtherPlays {
   size_t count = 0;
   // The first failure of the patch, which ends the search. It completes "the patch ...".
   std::optional<std::string> patch_failure;
-  // The plays in which the original failed and the patch passed, and at how many different steps.
+  // The plays in which the original failed and the patch was tested then or later, and at how many
+  // different steps.
   size_t escapes = 0;
   size_t escaped_steps = 0;
 

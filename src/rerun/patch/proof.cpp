@@ -1,17 +1,14 @@
 #include "rerun/patch/proof.hpp"
 
+#include "rerun/patch/cause.hpp"
 #include "rerun/patch/luck.hpp"
 #include "rerun/patch/whole_patch.hpp"
 
 namespace tickrec::rerun {
 namespace {
 
-using Outcome = CheckResult::Outcome;
 using enum Verdict;
 
-// A patch that changes every step would first change the failing one, if that came at once. So it
-// is tried on this many before, as far as they are kept.
-constexpr uint64_t kStepsOfAgreement = 10;
 constexpr const char* kFailsAgain = "the check still fails on the patch.";
 
 struct Attempt {
@@ -20,11 +17,6 @@ struct Attempt {
 
   Verdict verdict() const { return report.proof.value().verdict; }
 };
-
-std::optional<Step> first_failure(const Side& side) {
-  if (side.check && side.check->first_failure) return side.check->first_failure;
-  return side.stop ? std::optional(side.stop->step) : std::nullopt;
-}
 
 Step earliest_start(Recording& recording, StepRange steps) {
   if (can_replay_from_step_0(recording, steps.last)) return Step(0);
@@ -56,14 +48,14 @@ Proof judge_failed_check(Recording& recording, const Report& report) {
           advice};
 }
 
-// Nothing if the original fails and the patch passes.
+// Nothing if the original fails and the patch does not.
 std::optional<Proof> judge_recorded_inputs(Recording& recording, const Report& report) {
   if (report.verdict() == kDiverged)
     return Proof{kDiverged, "this build is not deterministic, so the bug cannot be repeated."};
   if (report.doubt) return Proof{kInconclusive, report.doubt->reason, report.doubt->advice};
   if (report.patched->stop && report.patched->stop->step == Step(0))
     return Proof{kCrashed, "the patched build cannot open a room."};
-  if (!first_failure(report.original)) {
+  if (!report.original.first_failure()) {
     return Proof{kNotReproduced,
                  report.original.check
                      ? "the check does not fail on the original, so it does not describe this bug."
@@ -71,71 +63,73 @@ std::optional<Proof> judge_recorded_inputs(Recording& recording, const Report& r
   }
   if (report.patched->stop) return Proof{kCrashed, "the patched build does not finish the steps."};
   const std::optional<CheckResult>& check = report.patched->check;
-  if (!check || check->outcome() == Outcome::kPassed) return std::nullopt;
-  if (check->outcome() == Outcome::kFailed) return judge_failed_check(recording, report);
-  return Proof{kNeverExercised, "the check is never exercised on the patch, which is not a pass."};
+  if (check && check->first_failure) return judge_failed_check(recording, report);
+  return std::nullopt;
 }
 
-Proof judge_other_plays(const Report& report, const OtherPlays& plays, bool is_direct) {
-  if (plays.patch_failure) {
-    return {kInconclusive,
-            fmt::format("the patch passes on the recorded inputs, but {}. It may only have steered "
-                        "play past the bug.",
-                        *plays.patch_failure),
-            report.original.check
-                ? "Fix that case too. If the check holds only for this recording, make it general."
-                : "Fix that case too. If it is another crash, describe this one with --check."};
-  }
-  if (is_direct) {
-    return {kProved,
-            fmt::format("the patch changes nothing before step {}, in which the original fails. It "
-                        "passes there, and in {} other plays.",
-                        report.first_difference->step, plays.count)};
-  }
-  if (plays.exclude_luck()) {
-    return {kProved,
-            fmt::format("the patch passes where the original fails, and in {} other plays, "
-                        "of which the original fails {}, at {} different steps.",
-                        plays.count, plays.escapes, plays.escaped_steps)};
-  }
+Proof fails_otherwise(const Report& report, const OtherPlays& plays) {
+  return {kInconclusive,
+          fmt::format("the patch passes on the recorded inputs, but {}. It may only have steered "
+                      "play past the bug.",
+                      plays.patch_failure.value()),
+          report.original.check
+              ? "Fix that case too. If the check holds only for this recording, make it general."
+              : "Fix that case too. If it is another crash, describe this one with --check."};
+}
+
+Proof may_have_steered(const Report& report, std::string_view why) {
   return {
       kInconclusive,
       fmt::format("the patch plays differently from step {}, so it may only have steered play "
-                  "past the bug. Of {} other plays the original fails {}, at {} different "
-                  "steps, which is too few to exclude luck.",
-                  report.first_departure().value_or(report.steps.first), plays.count, plays.escapes,
-                  plays.escaped_steps),
+                  "past the bug. {}",
+                  report.first_departure().value_or(report.steps.first), why),
       "Change only what is wrong, and give a --check for the cause: one that first fails in the "
       "step that the patch first changes."};
 }
 
-bool first_changes_the_failure(Recording& recording, Trial trial, const Report& report,
-                               Step failure, Laps& laps) {
-  if (report.first_departure() != failure) return false;
-  if (failure - report.steps.first > kStepsOfAgreement) return true;
-  trial.steps = recording.runnable_end_of({failure - (kStepsOfAgreement + 1), failure});
-  trial.first_step_is_chosen = true;
-  trial.check.reset();
-  if (trial.steps.count() <= 2) return false;  // It would agree in no step that it played.
-  const Report earlier = run_whole_patch(recording, trial, laps);
-  return !earlier.doubt && earlier.first_departure() == failure;
+// The original fails on the recorded inputs, and the patch does not.
+Attempt exclude_luck(Recording& recording, const Trial& trial, Report report, Laps& laps) {
+  const Step failure = report.original.first_failure().value();
+  const bool is_exercised = !report.patched->check || report.patched->check->exercised > 0;
+  const bool is_direct =
+      is_exercised && first_changes_the_failure(recording, trial, report, failure, laps);
+  const OtherPlays plays = play_in_other_ways(
+      recording, trial, report, failure, is_direct ? Search::kForFailures : Search::kForEscapesToo);
+  laps.end("other_plays");
+
+  const std::string escapes =
+      fmt::format("{} other plays, of which the original fails {}, at {} different steps",
+                  plays.count, plays.escapes, plays.escaped_steps);
+  if (!is_exercised && !plays.exclude_luck()) {
+    report.proof = {kNeverExercised,
+                    "the check is never exercised on the patch, which is not a pass."};
+  } else if (plays.patch_failure) {
+    report.proof = fails_otherwise(report, plays);
+  } else if (is_direct) {
+    report.proof = {kProved, fmt::format("the patch changes nothing before step {}, in which the "
+                                         "original fails. It passes there, and in {} other plays.",
+                                         failure, plays.count)};
+  } else if (!plays.exclude_luck()) {
+    report.proof = may_have_steered(
+        report, fmt::format("It passes {}, which is too few to exclude luck.", escapes));
+  } else if (!acts_on_the_cause(recording, trial, report, failure, laps)) {
+    report.proof = may_have_steered(report,
+                                    "It passes other plays too, but is not seen to pass if it "
+                                    "takes over just before the failure, so it "
+                                    "may only make the bug rarer.");
+  } else {
+    report.proof = {kProved,
+                    fmt::format("the patch passes where the original fails, and in {}.", escapes)};
+  }
+  return {std::move(report), plays.patch_failure.has_value()};
 }
 
 Attempt attempt(Recording& recording, const Trial& trial, Laps& laps) {
   Report report = run_whole_patch(recording, trial, laps);
   report.proof = judge_recorded_inputs(recording, report);
-  if (report.proof) {
-    const bool patch_failed = first_failure(*report.patched).has_value();
-    return {std::move(report), patch_failed};
-  }
-
-  const Step failure = first_failure(report.original).value();
-  const bool is_direct = first_changes_the_failure(recording, trial, report, failure, laps);
-  const OtherPlays plays = play_in_other_ways(
-      recording, trial, report, failure, is_direct ? Search::kForFailures : Search::kForEscapesToo);
-  laps.end("other_plays");
-  report.proof = judge_other_plays(report, plays, is_direct);
-  return {std::move(report), plays.patch_failure.has_value()};
+  if (!report.proof) return exclude_luck(recording, trial, std::move(report), laps);
+  const bool patch_failed = report.patched->first_failure().has_value();
+  return {std::move(report), patch_failed};
 }
 
 bool may_have_started_too_late(const Attempt& first) {

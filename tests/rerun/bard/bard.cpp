@@ -14,6 +14,7 @@ struct World {
 
   World(uint64_t, std::string_view config) : reloads(config != "no reload") {
     luaL_requiref(lua, LUA_GNAME, luaopen_base, 1);
+    luaL_requiref(lua, LUA_MATHLIBNAME, luaopen_math, 1);
     lua_settop(lua, 0);
 #ifdef NEW_BINDING
     lua_register(lua, "encore", [](lua_State* state) {
@@ -55,6 +56,9 @@ struct World {
 
   bool reloads;
   int voice = 0;
+#ifdef MOVED
+  std::vector<char> moves_the_state = std::vector<char>(500);
+#endif
   lua_State* lua = luaL_newstate();
 };
 TICKREC_DESCRIBE(World, voice);

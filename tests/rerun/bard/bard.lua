@@ -15,7 +15,7 @@ function sing(step)
   for i = 1, step == 150 and #state.promises or 0 do state.promises[i]() end
   state.voice = state.voice - 3
   if state.voice < -9 then state.voice = 85 end
-  local song = ""
+  local song = tostring(math.random(1000))
   for verse in pairs({ ale = 1, bog = 1, cat = 1, dew = 1, elm = 1, fen = 1, gnu = 1 }) do
     song = song .. verse
   end

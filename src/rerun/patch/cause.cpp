@@ -1,0 +1,57 @@
+#include "rerun/patch/cause.hpp"
+
+#include "rerun/patch/whole_patch.hpp"
+#include "rerun/trial_run.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+// A patch that changes every step would first change the failing one, if that came at once. So it
+// is tried on this many before, as far as they are kept.
+constexpr uint64_t kStepsOfAgreement = 10;
+// Long enough for a cause to show, and too short for a change of balance to build up.
+constexpr uint64_t kLateSeconds = 2;
+// A failure that comes this much later has only been put off.
+constexpr uint64_t kStepsPutOff = 10;
+
+Trial quietly(Trial trial, StepRange steps) {
+  trial.steps = steps;
+  trial.first_step_is_chosen = true;
+  trial.player = trial.player.silent();
+  return trial;
+}
+
+// Whether the patch passes the failure if it takes over at `start`. Nothing if that cannot be told.
+std::optional<bool> passes_from(Recording& recording, const Trial& trial, Step start, Step failure,
+                                Laps& laps) {
+  if (start == Step(0) || start >= failure) return std::nullopt;
+  const StepRange steps{start, std::min(trial.steps.last, failure + kStepsPutOff)};
+  const Report report = run_steps(recording, quietly(trial, steps), laps);
+  if (report.doubt || report.original.first_failure() != failure) return std::nullopt;
+  return !report.patched->first_failure();
+}
+
+}  // namespace
+
+bool first_changes_the_failure(Recording& recording, const Trial& trial, const Report& report,
+                               Step failure, Laps& laps) {
+  if (report.first_departure() != failure) return false;
+  if (failure - report.steps.first > kStepsOfAgreement) return true;
+  Trial earlier =
+      quietly(trial, recording.runnable_end_of({failure - (kStepsOfAgreement + 1), failure}));
+  earlier.check.reset();
+  if (earlier.steps.count() <= 2) return false;  // It would agree in no step that it played.
+  const Report compared = run_whole_patch(recording, earlier, laps);
+  return !compared.doubt && compared.first_departure() == failure;
+}
+
+bool acts_on_the_cause(Recording& recording, const Trial& trial, const Report& report, Step failure,
+                       Laps& laps) {
+  const std::optional<Step> change = report.first_departure();
+  if (!change) return false;
+  const Step late = failure - kLateSeconds * recording.session().steps_per_second();
+  return *change > late || passes_from(recording, trial, late, failure, laps) == true ||
+         passes_from(recording, trial, *change, failure, laps) == false;
+}
+
+}  // namespace tickrec::rerun
