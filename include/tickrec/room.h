@@ -170,6 +170,9 @@ typedef struct tickrec_room_stats {
 
 // Any thread.
 void tickrec_room_read_stats(const tickrec_room* room, tickrec_room_stats* stats);
+// How many bytes recording has hashed, compared or copied on the calling thread. Read around a
+// step, it gives that step's work in a form that a stalling machine cannot inflate.
+uint64_t tickrec_room_bytes_processed(void);
 
 #ifdef TICKREC_ROOM_TEST_HOOKS
 // Discards the next step's log record after it is numbered. Only in the library

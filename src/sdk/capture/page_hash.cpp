@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "sdk/capture/bytes_processed.hpp"
 
 extern "C" tickrec::capture::VectorPath::Kernel tickrec_hash_page_avx512f,
     tickrec_hash_page_of_run_avx512f, tickrec_hash_page_avx2, tickrec_hash_page_of_run_avx2,
@@ -31,6 +32,7 @@ uint64_t hash_page(const char* bytes, size_t page) {
   static const VectorPath fastest = vector_paths().front();
   thread_local const char* next = nullptr;
   thread_local size_t in_a_row = 0;
+  bytes_processed += kPageBytes;
   in_a_row = std::exchange(next, bytes + kPageBytes) == bytes ? in_a_row + 1 : 0;
   return (in_a_row < kPagesThatMakeARun ? fastest.hash_page : fastest.hash_page_of_run)(bytes,
                                                                                         page);

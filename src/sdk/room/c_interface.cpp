@@ -1,6 +1,7 @@
 // tickrec/room.h, on top of LiveRoom. No exception passes through here.
 #include <fmt/ranges.h>
 
+#include "sdk/capture/bytes_processed.hpp"
 #include "sdk/room/live_room.hpp"
 
 namespace {
@@ -106,6 +107,8 @@ size_t tickrec_room_ticket(tickrec_room* room, uint32_t client, char ticket[TICK
   });
   return encoded.copy(ticket, TICKREC_TICKET_BYTES);
 }
+
+uint64_t tickrec_room_bytes_processed() { return capture::bytes_processed; }
 
 void tickrec_room_read_stats(const tickrec_room* room, tickrec_room_stats* stats) {
   *stats = {};

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "sdk/capture/bytes_processed.hpp"
 #include "sdk/capture/mapping.hpp"
 
 namespace tickrec::shared_memory {
@@ -59,6 +60,7 @@ StepWriter::StepWriter(StepRing& ring)
 }
 
 bool StepWriter::begin(Step step, BytesView actions, Chain before, Chain after) {
+  capture::bytes_processed += 2 * actions.size();  // Hashed into `chain`, and copied here.
   const uint64_t at = ring_.written;
   const uint64_t end = at + entry_bytes(actions.size());
   if (end > ring_.freed + StepRing::kBytes) return false;
