@@ -64,4 +64,24 @@ void Tape::forget_before(Step step) {
   while (!records_.empty() && records_.front().step < step) records_.pop_front();
 }
 
+std::deque<StepRecord> Tape::take(StepRange steps) {
+  std::deque<StepRecord> records;
+  for (Step step = steps.first; step <= steps.last; ++step) {
+    records.push_back(at(step));
+    forget_before(step);
+  }
+  return records;
+}
+
+std::optional<std::deque<StepRecord>> read_first_steps(Recording& recording, Step last) {
+  const StepRange steps{Step(0), last};
+  if (!recording.reaches(steps)) return std::nullopt;
+  try {
+    return Tape(recording, recording.plan(steps)).take(steps);
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kUnavailable) throw;
+    return std::nullopt;
+  }
+}
+
 }  // namespace tickrec::rerun

@@ -27,6 +27,8 @@ class Tape {
   // `step` is in the plan, and not forgotten. The result is valid until it is forgotten.
   const StepRecord& at(Step step);
   void forget_before(Step step);
+  // Forgets all but the last of them.
+  std::deque<StepRecord> take(StepRange steps);
 
  private:
   Recording* recording_ = nullptr;
@@ -34,5 +36,8 @@ class Tape {
   format::LogReader reader_;
   std::deque<StepRecord> records_;
 };
+
+// The log from step 0 to `last`, if that is still kept and in reach. A mark need not hold it.
+std::optional<std::deque<StepRecord>> read_first_steps(Recording& recording, Step last);
 
 }  // namespace tickrec::rerun

@@ -60,7 +60,8 @@ def test_a_build_that_cannot_open_a_room_passes_nothing(desk, request, mark):
     case = [request.getfixturevalue(mark), "--build", gambler("unopenable")]
     check = ["--check", desk.write("true.lua", "function check() expect(true) end")]
     report = desk.json("rerun", *case, code=DIFFERS)
-    assert report["verdict"] == "crashed" and "tables are missing" in report["patched"]["stop"]["how"]
+    assert report["verdict"] == "crashed"
+    assert "tables are missing" in report["patched"]["stop"]["how"]
     assert desk.json("prove", *case, *check, code=CHECK_FAILED)["verdict"] == "crashed"
     assert desk.json("batch", *case, code=DIFFERS)["failed"] == 1
     assert desk.json("batch", *case, *check, code=None)["failed"] == 1

@@ -40,7 +40,8 @@ def test_a_batch_runs_a_search_of_marks_on_the_workers(cluster, tmp_path):
     assert {case["name"] for case in results["cases"] if case["outcome"] == "passed"} == marks
     here = cluster.json("prove", min(marks), *flags[-2:], "--build", build("fixed"))["proof"]
     assert [case["report"]["proof"] for case in results["cases"]] == 3 * [here]
-    late = cluster.json("batch", *flags, "--build", build("fixed"), "--from", 120, code=CHECK_FAILED)
+    late = cluster.json("batch", *flags, "--build", build("fixed"), "--from", 120,
+                        code=CHECK_FAILED)
     assert [case["verdict"] for case in late["cases"]] == 3 * ["still_fails"]
     assert cluster.json("batch", *flags, "--build", build("crashing"),
                         code=CHECK_FAILED)["failed"] == 3

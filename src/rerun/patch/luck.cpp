@@ -29,7 +29,7 @@ constexpr uint64_t kMemoryForPlays = 4096 * limits::kMiB;
 
 // What the plays of both builds are made from.
 struct Script {
-  std::vector<StepRecord> records;  // From the step at which the plays start.
+  std::deque<StepRecord> records;  // From the step at which the plays start.
   uint64_t steps = 0;
 };
 
@@ -49,15 +49,6 @@ struct Results {
   Result original;
   Result patched;
 };
-
-std::vector<StepRecord> records_of(Tape tape, StepRange steps) {
-  std::vector<StepRecord> records;
-  for (Step step = steps.first; step <= steps.last; ++step) {
-    records.push_back(tape.at(step));
-    tape.forget_before(step);
-  }
-  return records;
-}
 
 Build copy_of(const Replay& replay) {
   const BytesView world = replay.world().world();
@@ -85,11 +76,11 @@ class Plays {
     while (original.step() < first) original.advance(), patched.advance();
     original_ = copy_of(original);
     patched_ = copy_of(patched);
-    window_ = {records_of(original.tape(), {first, last}), last - first + kTailSeconds * second};
+    window_ = {Tape(original.tape()).take({first, last}), last - first + kTailSeconds * second};
 
-    const StepRange start{Step(0), std::min(report.steps.last, Step(kNewRoomSeconds * second))};
-    if (count_escapes_ && can_replay_from_step_0(recording, start.last))
-      new_room_ = {records_of(Tape(recording, recording.plan(start)), start), start.last.number()};
+    const Step end = std::min(report.steps.last, Step(kNewRoomSeconds * second));
+    if (auto log = count_escapes_ ? read_first_steps(recording, end) : std::nullopt)
+      new_room_ = {*std::move(log), end.number()};
     const uint64_t fitting = std::max<uint64_t>(kMemoryForPlays / patched_.world->view().size(), 1);
     lanes_.resize(std::min<uint64_t>({trial.jobs, kPlaysInRound, fitting}));
   }

@@ -35,7 +35,7 @@ struct Client {
 
 class Nudger {
  public:
-  Nudger(std::span<const StepRecord> recorded, uint64_t number)
+  Nudger(const std::deque<StepRecord>& recorded, uint64_t number)
       : random_(number), reach_(int64_t{2} << (number % kStrengths)) {
     int64_t shift = 0, latest = 1;
     for (size_t index = 1; index < recorded.size(); ++index) {
@@ -103,7 +103,7 @@ class Nudger {
 
 }  // namespace
 
-std::deque<StepRecord> nudge(std::span<const StepRecord> recorded, uint64_t steps,
+std::deque<StepRecord> nudge(const std::deque<StepRecord>& recorded, uint64_t steps,
                              uint64_t number) {
   TICKREC_ASSERT(!recorded.empty());
   Nudger nudger(recorded, number);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <span>
 
 #include "base/step_record.hpp"
 
@@ -14,6 +13,7 @@ namespace tickrec::rerun {
 // Every client's inputs are its own, taken from a little or a lot earlier or later. All other
 // actions keep their order and move by a few seconds. So no client acts before it joins or after it
 // leaves, and each one's sequence numbers count up.
-std::deque<StepRecord> nudge(std::span<const StepRecord> recorded, uint64_t steps, uint64_t number);
+std::deque<StepRecord> nudge(const std::deque<StepRecord>& recorded, uint64_t steps,
+                             uint64_t number);
 
 }  // namespace tickrec::rerun

@@ -14,8 +14,8 @@ constexpr uint64_t kFirst = 500;
 constexpr uint64_t kSteps = 400;
 
 // Client 1 plays throughout, 2 leaves, 3 takes its place, and 4 gives a single input.
-std::vector<StepRecord> recording() {
-  std::vector<StepRecord> records;
+std::deque<StepRecord> recording() {
+  std::deque<StepRecord> records;
   std::map<uint32_t, uint32_t> sequences;
   for (uint64_t index = 0; index <= kSteps; ++index) {
     Bytes& packed = records.emplace_back(StepRecord{Step(kFirst + index)}).actions;
@@ -32,7 +32,7 @@ std::vector<StepRecord> recording() {
 }
 
 TEST(Nudges, AreWhatTheSameClientsCouldHaveSent) {
-  const std::vector<StepRecord> recorded = recording();
+  const std::deque<StepRecord> recorded = recording();
   for (uint64_t number = 0; number < 100; ++number) {
     const std::deque<StepRecord> nudged = nudge(recorded, 2 * kSteps, number);
     ASSERT_EQ(nudged.back().step, Step(kFirst + 2 * kSteps));
@@ -59,7 +59,7 @@ TEST(Nudges, AreWhatTheSameClientsCouldHaveSent) {
 }
 
 TEST(Nudges, DifferFromEachOtherAndNotFromRunToRun) {
-  const std::vector<StepRecord> recorded = recording();
+  const std::deque<StepRecord> recorded = recording();
   std::set<Bytes> plays;
   for (uint64_t number = 0; number < 48; ++number) {
     const std::deque<StepRecord> nudged = nudge(recorded, kSteps, number);

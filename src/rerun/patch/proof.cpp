@@ -168,8 +168,9 @@ Report run_proof(Recording& recording, const Trial& trial, Laps& laps) {
     }
     return earlier.report;
   } catch (const Error& error) {
-    if (error.cause() != Cause::kInvalid) throw;
-    return first.report;  // The check reads something that the world had yet to have.
+    // The check may read what the world had yet to have, and unmarked history may just have gone.
+    if (error.cause() != Cause::kInvalid && error.cause() != Cause::kUnavailable) throw;
+    return first.report;
   }
 }
 

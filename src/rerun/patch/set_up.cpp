@@ -58,6 +58,14 @@ std::optional<std::string> left_out_by_hand_over(const Replay& original, const R
       types::Comparison(handed.world(), patched.world(), trial.ignored_paths).compare());
 }
 
+// With no log of them, nobody joins.
+Tape first_steps(Recording& recording, Step last) {
+  if (auto logged = read_first_steps(recording, last)) return Tape(*std::move(logged));
+  std::deque<StepRecord> idle;
+  for (Step step; step <= last; ++step) idle.push_back({step});
+  return Tape(std::move(idle));
+}
+
 uint64_t bytes_in_use(const types::WorldView& world) {
   uint64_t bytes = world.program().definition().globals_bytes + world.header().saved_bytes;
   if (world.program().definition().owns_its_memory) return bytes;
@@ -87,26 +95,8 @@ SetUpTest::SetUpTest(Recording& recording, const Replay& original, const Trial& 
       trial_(trial),
       handed_over_(original.snapshot(original.step())) {
   const Step last = std::min(handed_over_.step, Step(kSetUpSteps));
-  new_rooms_ =
-      std::async(std::launch::async, &SetUpTest::open_new_rooms, this, first_steps(last), last);
-}
-
-// Read already, so that it needs no recording. With no log, nobody joins.
-Tape SetUpTest::first_steps(Step last) const {
-  const StepRange steps{Step(0), last};
-  try {
-    if (recording_.reaches(steps)) {
-      Tape tape(recording_, recording_.plan(steps));
-      tape.at(last);
-      return tape;
-    }
-  } catch (const Error& error) {
-    // Unmarked history may be evicted at any moment.
-    if (error.cause() != Cause::kUnavailable) throw;
-  }
-  std::deque<StepRecord> idle;
-  for (Step step; step <= last; ++step) idle.push_back({step});
-  return Tape(std::move(idle));
+  new_rooms_ = std::async(std::launch::async, &SetUpTest::open_new_rooms, this,
+                          first_steps(recording, last), last);
 }
 
 SetUpTest::NewRooms SetUpTest::open_new_rooms(Tape tape, Step last) const {
@@ -208,8 +198,9 @@ std::optional<Departure> SetUpTest::departure_before_the_window() const {
     return std::nullopt;
   }
   const Step last = std::min(handed_over_.step, Step(affordable));
-  NewRoom room{session_.seed(), handed_over_.library,
-               Tape(recording_, recording_.plan({Step(0), last})), handed_over_.program};
+  auto log = read_first_steps(recording_, last);
+  if (!log) return std::nullopt;
+  NewRoom room{session_.seed(), handed_over_.library, Tape(*std::move(log)), handed_over_.program};
   Replay original(session_, std::move(room), last, options_for(trial_), &*trial_.patched);
   return first_departure(original, *trial_.patched, trial_.ignored_paths);
 }

@@ -28,7 +28,6 @@ class SetUpTest {
     std::optional<Departure> departure;     // In their first steps.
   };
 
-  Tape first_steps(Step last) const;
   NewRooms open_new_rooms(Tape tape, Step last) const;
   std::optional<Departure> departure_with_statics_rebuilt(const std::vector<uint64_t>& guards,
                                                           Step last) const;
