@@ -6,6 +6,7 @@
 namespace tickrec::protocol {
 namespace {
 
+// One recorder that fails says nothing of its zone, but two do.
 constexpr int kLossesThatEndAZone = 2;
 
 }  // namespace
@@ -15,32 +16,31 @@ void Candidates::learn(const RecorderInfo& info) {
   if (std::ranges::none_of(candidates_, same)) candidates_.push_back({info});
 }
 
-Candidates::Spread Candidates::spread(std::initializer_list<State> states) const {
+Spread Candidates::spread(std::initializer_list<State> states) const {
   Spread covered;
   for (const Candidate& candidate : candidates_) {
-    if (std::ranges::count(states, candidate.state) > 0) covered.add(candidate);
+    if (std::ranges::count(states, candidate.state) > 0)
+      covered.add(candidate.machine(), candidate.info.zone());
   }
   return covered;
 }
 
 bool Candidates::is_enough(const Spread& covered) const {
-  return covered.machines.size() >= copies_ && covered.zones.size() >= zones_needed();
+  return covered.machines() >= copies_ && covered.zones() >= zones_needed();
 }
 
 size_t Candidates::zones_needed() const {
   Spread reachable = spread({State::kHeld, State::kAsked});
-  const std::set<std::string> taken = reachable.machines;
   std::map<std::string, int> losses;
   for (const Candidate& candidate : candidates_) {
     if (candidate.state == State::kStalled || candidate.state == State::kFailed)
       ++losses[candidate.info.zone()];
   }
   for (const Candidate& candidate : candidates_) {
-    if (candidate.state == State::kUntried && !taken.contains(candidate.machine()) &&
-        losses[candidate.info.zone()] < kLossesThatEndAZone)
-      reachable.add(candidate);
+    if (candidate.state == State::kUntried && losses[candidate.info.zone()] < kLossesThatEndAZone)
+      reachable.add(candidate.machine(), candidate.info.zone());
   }
-  return std::min<size_t>(copies_, std::max(fewest_zones(), reachable.zones.size()));
+  return std::min<size_t>(copies_, std::max(fewest_zones(), reachable.zones()));
 }
 
 size_t Candidates::fewest_zones() const {
@@ -54,13 +54,12 @@ size_t Candidates::fewest_zones() const {
 }
 
 Candidate* Candidates::best_addition(const Spread& covered) {
-  const bool needs_zone = covered.zones.size() < zones_needed();
+  const bool needs_zone = covered.zones() < zones_needed();
   Candidate* fallback = nullptr;
   for (Candidate& candidate : candidates_) {
-    if (candidate.state != State::kUntried || covered.machines.contains(candidate.machine()))
-      continue;
-    if (!needs_zone || covered.lacks_zone_of(candidate)) return &candidate;
-    const bool may_help = covered.machines.size() < copies_ || candidate.is_unknown();
+    if (candidate.state != State::kUntried || covered.has_machine(candidate.machine())) continue;
+    if (!needs_zone || !covered.has_zone(candidate.info)) return &candidate;
+    const bool may_help = covered.machines() < copies_ || candidate.is_unknown();
     if (fallback == nullptr && may_help) fallback = &candidate;
   }
   return fallback;

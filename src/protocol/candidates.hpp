@@ -5,7 +5,7 @@
 #include <string>
 
 #include "os/loop.hpp"
-#include "protocol/recorder.pb.h"
+#include "protocol/spread.hpp"
 
 namespace tickrec::protocol {
 
@@ -25,19 +25,6 @@ struct Candidate {
 class Candidates {
  public:
   using State = Candidate::State;
-  // The failure domains that some copies cover.
-  struct Spread {
-    std::set<std::string> machines;
-    std::set<std::string> zones;
-
-    void add(const Candidate& candidate) {
-      machines.insert(candidate.machine());
-      if (!candidate.info.zone().empty()) zones.insert(candidate.info.zone());
-    }
-    bool lacks_zone_of(const Candidate& candidate) const {
-      return !candidate.info.zone().empty() && !zones.contains(candidate.info.zone());
-    }
-  };
 
   // `zones` are all that the cluster is known to have.
   Candidates(unsigned copies, std::set<std::string> zones)
@@ -48,7 +35,7 @@ class Candidates {
   void learn_of_zone(const std::string& zone) { zones_.insert(zone); }
   const std::deque<Candidate>& all() const { return candidates_; }
 
-  // Of those in any of these states.
+  // Of those in any of these states. It lasts only until one of them answers.
   Spread spread(std::initializer_list<State> states) const;
   bool is_enough(const Spread& covered) const;
   bool suffice(std::initializer_list<State> states) const { return is_enough(spread(states)); }

@@ -12,7 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using Answer = HoldResult::Answer;
-using Spread = Candidates::Spread;
 using State = Candidate::State;
 
 // A recorder restarts in about a second.
@@ -43,7 +42,7 @@ class Attempt {
     while (!decided_ && !candidates_.suffice({State::kHeld}) && host_.loop.now() < deadline) {
       ask_enough();
       os::Time give_up = deadline;
-      if (!searching_ && candidates_.spread({State::kAsked, State::kStalled}).machines.empty()) {
+      if (!searching_ && candidates_.spread({State::kAsked, State::kStalled}).machines() == 0) {
         const bool has_hope = is_full_unless_one_returns() || is_full_until_repair_is_done();
         if (!has_hope || host_.loop.now() >= hope_until) break;
         give_up = hope_until;
@@ -63,8 +62,7 @@ class Attempt {
       const auto may_do = [](const Candidate& candidate) {
         return candidate.state == State::kAsked && candidate.is_unknown();
       };
-      if (covered.machines.size() >= order_.copies &&
-          std::ranges::any_of(candidates_.all(), may_do))
+      if (covered.machines() >= order_.copies && std::ranges::any_of(candidates_.all(), may_do))
         return;
       Candidate* next = candidates_.best_addition(covered);
       if (next == nullptr) {
@@ -226,7 +224,7 @@ class Attempt {
                     fmt::format("the share of storage for marks is full: {} recorders are needed "
                                 "and {} had room; the others hold {} of their {}. List marks with "
                                 "`tickrec marks`, free some with `tickrec release`, and try again",
-                                order_.copies, held.machines.size(), format_size(full_held_bytes_),
+                                order_.copies, held.machines(), format_size(full_held_bytes_),
                                 format_size(full_share_bytes_)));
     }
     decide(
@@ -234,7 +232,7 @@ class Attempt {
         fmt::format("recorders on {} machines{} are needed and {} answered ({}); see `tickrec "
                     "status`",
                     order_.copies, candidates_.zones_needed() > 1 ? " in more than one zone" : "",
-                    held.machines.size(), last_error_));
+                    held.machines(), last_error_));
   }
 
   Courier& courier_;

@@ -4,6 +4,7 @@
 #include "protocol/fetcher.hpp"
 #include "protocol/gateway.pb.h"
 #include "protocol/rpc.hpp"
+#include "protocol/spread.hpp"
 #include "recorder/listing.hpp"
 #include "recorder/requests.hpp"
 
@@ -25,17 +26,6 @@ constexpr const char* kTooBusy = "the recorder is too busy with repairs; try aga
 constexpr os::Duration kPeerTimeout = 3s;
 constexpr os::Duration kMendPeriod = 2s;
 constexpr size_t kMendBatchObjects = 32;
-
-// Copies that are counted together, of which only distinct machines and zones matter.
-struct Spread {
-  std::set<std::string> machines;
-  std::set<std::string> zones;
-
-  void add(const protocol::RecorderInfo& recorder) {
-    machines.insert(recorder.machine());
-    if (!recorder.zone().empty()) zones.insert(recorder.zone());
-  }
-};
 
 std::vector<ObjectId> unshared_objects(const Copy& copy) {
   std::vector<ObjectId> ids;
@@ -198,7 +188,7 @@ os::Task<> Repairer::require_keepers(const protocol::DropSpares& order, uint64_t
   protocol::ConfirmHolds question;
   *question.mutable_holds() = order.holds();
   question.set_nonce(nonce);
-  Spread before;
+  protocol::Spread before;
   before.add(self_);
   os::Group<os::Address, protocol::ConfirmHolds::Reply> calls(host_.loop);
   for (const protocol::RecorderInfo& keeper : order.keepers()) {
@@ -206,19 +196,20 @@ os::Task<> Repairer::require_keepers(const protocol::DropSpares& order, uint64_t
     calls.add(keeper.address(), protocol::call(host_, keeper.address(), question, kPeerTimeout));
   }
 
-  Spread after;
+  std::vector<protocol::RecorderInfo> confirmed;
   while (auto answer = co_await calls.next()) {
     if (!answer->outcome) continue;
     const protocol::ConfirmHolds::Reply& reply = *answer->outcome;
-    if (reply.confirmed() && reply.nonce() == nonce) after.add(reply.recorder());
+    if (reply.confirmed() && reply.nonce() == nonce) confirmed.push_back(reply.recorder());
   }
-  const size_t zones = std::min<size_t>(before.zones.size(), copies_);
-  if (after.machines.size() >= copies_ && after.zones.size() >= zones) co_return;
+  protocol::Spread after;
+  for (const protocol::RecorderInfo& keeper : confirmed) after.add(keeper);
+  const size_t zones = std::min<size_t>(before.zones(), copies_);
+  if (after.machines() >= copies_ && after.zones() >= zones) co_return;
   fail(Cause::kUnavailable,
        "the copy on {} stays: of {} keepers, {} machines in {} zones confirmed, and it takes {} in "
        "{}",
-       self_.machine(), order.keepers_size(), after.machines.size(), after.zones.size(), copies_,
-       zones);
+       self_.machine(), order.keepers_size(), after.machines(), after.zones(), copies_, zones);
 }
 
 os::Task<> Repairer::mend_all() {
