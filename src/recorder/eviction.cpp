@@ -24,11 +24,12 @@ struct Victim {
   auto operator<=>(const Victim&) const = default;
 };
 
-Step window_start(const Session& session) {
+Step window_start(const StoredSession& session) {
   return session.newest_step() - uint64_t{kWindowWithMarginSeconds} * session.steps_per_second();
 }
 
-std::optional<Victim> oldest_extra(const SessionId& id, const Session& session, bool recent_too) {
+std::optional<Victim> oldest_extra(const SessionId& id, const StoredSession& session,
+                                   bool recent_too) {
   std::optional<Victim> oldest;
   for (const Piece::Kind kind : {Piece::SCREENSHOT, Piece::FRAMES, Piece::SHORTCUT}) {
     if (session.shelf(kind).empty()) continue;
@@ -40,7 +41,7 @@ std::optional<Victim> oldest_extra(const SessionId& id, const Session& session, 
   return oldest;
 }
 
-int64_t oldest_arrival(const Session& session) {
+int64_t oldest_arrival(const StoredSession& session) {
   for (const Piece::Kind kind : {Piece::LOG, Piece::BASE, Piece::BUILD}) {
     if (!session.shelf(kind).empty()) return session.shelf(kind).begin()->second.arrived_unix_ms;
   }
@@ -48,9 +49,9 @@ int64_t oldest_arrival(const Session& session) {
 }
 
 // The first base that some log or another base comes before.
-std::optional<Step> next_start(const Session& session) {
-  const Session::Shelf& bases = session.shelf(Piece::BASE);
-  const Session::Shelf& log = session.shelf(Piece::LOG);
+std::optional<Step> next_start(const StoredSession& session) {
+  const StoredSession::Shelf& bases = session.shelf(Piece::BASE);
+  const StoredSession::Shelf& log = session.shelf(Piece::LOG);
   if (bases.empty()) return std::nullopt;
   const Step first = bases.begin()->first.first;
   if (!log.empty() && log.begin()->first.last < first) return first;
@@ -58,13 +59,13 @@ std::optional<Step> next_start(const Session& session) {
   return second == bases.end() ? std::nullopt : std::optional(second->first.first);
 }
 
-std::optional<Victim> oldest_log(const SessionId& id, const Session& session) {
+std::optional<Victim> oldest_log(const SessionId& id, const StoredSession& session) {
   const std::optional<Step> start = next_start(session);
   if (session.live && (!start || *start > window_start(session))) return std::nullopt;
   return Victim{oldest_arrival(session), id, std::nullopt, start};
 }
 
-std::optional<Victim> next_victim(const SessionId& id, const Session& session, Tier tier,
+std::optional<Victim> next_victim(const SessionId& id, const StoredSession& session, Tier tier,
                                   os::Time now) {
   if (tier == Tier::kOldLog) return oldest_log(id, session);
   if (tier != Tier::kSilentSessions) return oldest_extra(id, session, tier == Tier::kRecentExtras);
@@ -73,7 +74,7 @@ std::optional<Victim> next_victim(const SessionId& id, const Session& session, T
 }
 
 void take(History& history, const Victim& victim) {
-  Session& session = history.sessions().at(victim.session);
+  StoredSession& session = history.sessions().at(victim.session);
   if (victim.first_of_kind) {
     session.remove(*victim.first_of_kind, session.shelf(*victim.first_of_kind).begin()->first);
     return;
@@ -95,7 +96,7 @@ void take(History& history, const Victim& victim) {
 bool evict(History& history, Changes& changes, Tier tier, os::Time now,
            const std::function<bool()>& enough) {
   std::priority_queue<Victim, std::vector<Victim>, std::greater<>> victims;
-  const auto consider = [&](const SessionId& id, const Session& session) {
+  const auto consider = [&](const SessionId& id, const StoredSession& session) {
     if (const auto victim = next_victim(id, session, tier, now)) victims.push(*victim);
   };
   for (const auto& [id, session] : history.sessions()) consider(id, session);
@@ -107,7 +108,8 @@ bool evict(History& history, Changes& changes, Tier tier, os::Time now,
     take(history, victim);
     took = true;
     changes.session_changed(victim.session);
-    if (const Session* session = history.find(victim.session)) consider(victim.session, *session);
+    if (const StoredSession* session = history.find(victim.session))
+      consider(victim.session, *session);
   }
   return took;
 }

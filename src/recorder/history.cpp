@@ -15,7 +15,7 @@ constexpr size_t kMostUnfinishedPieces = 200'000;
 std::set<ObjectId> History::store(const protocol::Store& request,
                                   std::span<const format::Object> objects) {
   const SessionId id(request.session().id());
-  Session& session = open(request.session());
+  StoredSession& session = open(request.session());
   if (!request.repair()) session.heard = loop_.now();
   session.live = is_live(session);
   changes_.session_changed(id);
@@ -49,7 +49,7 @@ std::set<ObjectId> History::store(const protocol::Store& request,
 void History::end(const SessionId& id) {
   const auto found = sessions_.find(id);
   if (found == sessions_.end()) return;
-  Session& session = found->second;
+  StoredSession& session = found->second;
   changes_.session_changed(id);
   changes_.hurry_sessions();
   if (session.ended()) return;
@@ -69,7 +69,7 @@ void History::expire() {
   oldest_log_unix_ms_.reset();
   for (auto entry = sessions_.begin(); entry != sessions_.end();) {
     auto& [id, session] = *entry++;
-    if (const Session::Shelf& log = session.shelf(Piece::LOG); !log.empty()) {
+    if (const StoredSession::Shelf& log = session.shelf(Piece::LOG); !log.empty()) {
       const int64_t arrived = log.begin()->second.arrived_unix_ms;
       oldest_log_unix_ms_ = std::min(oldest_log_unix_ms_.value_or(arrived), arrived);
     }
@@ -99,31 +99,31 @@ void History::adopt_piece(const Place& place, BytesView payload) {
   const auto found = sessions_.find(entry.session);
   if (found == sessions_.end() || !objects_.has_all(entry.piece)) return;
 
-  Session& session = found->second;
+  StoredSession& session = found->second;
   StoredPiece* stored = session.add(entry, Pins(objects_, entry.piece));
   if (stored != nullptr) stored->settle(place);
   const std::chrono::milliseconds age(loop_.unix_ms() - entry.arrived_unix_ms);
   if (age < kLiveSilence) session.heard = std::max(session.heard, loop_.now() - std::max(age, 0ms));
 }
 
-const Session* History::find(const SessionId& id) const {
+const StoredSession* History::find(const SessionId& id) const {
   const auto found = sessions_.find(id);
   return found == sessions_.end() ? nullptr : &found->second;
 }
 
-Session& History::open(const format::SessionInfo& info) {
+StoredSession& History::open(const format::SessionInfo& info) {
   const SessionId id(info.id());
   auto found = sessions_.find(id);
   if (found == sessions_.end()) {
     found = sessions_.try_emplace(id, SessionEntry{false, info}, objects_).first;
     changes_.hurry_sessions();
   }
-  Session& session = found->second;
+  StoredSession& session = found->second;
   if (!session.record.placed()) volume_.write(session.record, Lane::kPieces);
   return session;
 }
 
-void History::add(Session& session, const PieceEntry& entry, Pins pins) {
+void History::add(StoredSession& session, const PieceEntry& entry, Pins pins) {
   StoredPiece* stored = session.add(entry, std::move(pins));
   if (stored == nullptr) return;
   try {
@@ -136,7 +136,7 @@ void History::add(Session& session, const PieceEntry& entry, Pins pins) {
   if (session.ended()) changes_.hurry_sessions();
 }
 
-bool History::is_live(const Session& session) const {
+bool History::is_live(const StoredSession& session) const {
   return !session.ended() && session.heard > loop_.now() - kLiveSilence;
 }
 

@@ -7,7 +7,7 @@
 
 #include "protocol/recorder.pb.h"
 #include "recorder/changes.hpp"
-#include "recorder/session.hpp"
+#include "recorder/stored_session.hpp"
 
 namespace tickrec::recorder {
 
@@ -16,7 +16,7 @@ namespace tickrec::recorder {
 // harmless.
 class History {
  public:
-  using Sessions = std::map<SessionId, Session>;
+  using Sessions = std::map<SessionId, StoredSession>;
 
   History(os::Loop& loop, Volume& volume, ObjectTable& objects, Changes& changes)
       : loop_(loop), volume_(volume), objects_(objects), changes_(changes) {}
@@ -37,7 +37,7 @@ class History {
 
   Sessions& sessions() { return sessions_; }
   const Sessions& sessions() const { return sessions_; }
-  const Session* find(const SessionId& id) const;
+  const StoredSession* find(const SessionId& id) const;
   // As of the last expire(); 0 if there was no log.
   int64_t oldest_log_unix_ms() const { return oldest_log_unix_ms_.value_or(0); }
 
@@ -47,11 +47,11 @@ class History {
     Pins pins;
     os::Time expires;
   };
-  using UnfinishedKey = std::tuple<SessionId, Session::Kind, PieceKey>;
+  using UnfinishedKey = std::tuple<SessionId, StoredSession::Kind, PieceKey>;
 
-  Session& open(const format::SessionInfo& info);
-  void add(Session& session, const PieceEntry& entry, Pins pins);
-  bool is_live(const Session& session) const;
+  StoredSession& open(const format::SessionInfo& info);
+  void add(StoredSession& session, const PieceEntry& entry, Pins pins);
+  bool is_live(const StoredSession& session) const;
 
   os::Loop& loop_;
   Volume& volume_;

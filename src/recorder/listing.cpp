@@ -19,7 +19,7 @@ void add(Pieces& pieces, const Piece& piece) {
 // The pieces that touch `steps`, and the build.
 Pieces gather(const Store& store, const SessionId& id, StepRange steps) {
   Pieces pieces;
-  if (const Session* session = store.history.find(id)) {
+  if (const StoredSession* session = store.history.find(id)) {
     for (int number = Piece::BUILD; number <= Piece::Kind_MAX; ++number) {
       const auto kind = static_cast<Piece::Kind>(number);
       for (const Piece& piece : session->touching(kind, kind == Piece::BUILD ? kAllSteps : steps)) {
@@ -42,7 +42,7 @@ Pieces gather(const Store& store, const SessionId& id, StepRange steps) {
 
 Coverage coverage_of(const Store& store, const SessionId& id) {
   Coverage coverage;
-  if (const Session* session = store.history.find(id)) coverage = session->coverage();
+  if (const StoredSession* session = store.history.find(id)) coverage = session->coverage();
   for (const Copy* copy : store.holds.of_session(id)) {
     if (copy->state == Copy::State::kComplete) coverage.add(copy->coverage);
   }
@@ -50,7 +50,7 @@ Coverage coverage_of(const Store& store, const SessionId& id) {
 }
 
 std::optional<format::SessionInfo> info_of(const Store& store, const SessionId& id) {
-  if (const Session* session = store.history.find(id)) return session->info();
+  if (const StoredSession* session = store.history.find(id)) return session->info();
   const std::vector<const Copy*> copies = store.holds.of_session(id);
   if (copies.empty()) return std::nullopt;
   return copies.front()->hold().session();
@@ -63,7 +63,7 @@ protocol::ListPieces::Reply list_pieces(const Store& store, const SessionId& id,
   std::optional<format::SessionInfo> info = info_of(store, id);
   if (!info) return reply;
   *reply.mutable_session() = std::move(*info);
-  if (const Session* session = store.history.find(id)) {
+  if (const StoredSession* session = store.history.find(id)) {
     reply.set_newest_step(session->newest_step().number());
     reply.set_ended(session->ended());
   }
@@ -107,7 +107,7 @@ std::optional<protocol::SessionEntry> describe(const Store& store, const Session
   *entry.mutable_info() = std::move(*info);
   const StepSet kept = coverage_of(store, id).restorable();
   for (const StepRange steps : kept.ranges()) *entry.add_kept() = format::to_steps(steps);
-  if (const Session* session = store.history.find(id)) {
+  if (const StoredSession* session = store.history.find(id)) {
     entry.set_live(session->live);
     entry.set_bytes(session->bytes());
     const StepSet lost = session->ever_damaged().without(kept);
@@ -117,7 +117,7 @@ std::optional<protocol::SessionEntry> describe(const Store& store, const Session
 }
 
 std::optional<ObjectId> newest_report(const Store& store, const SessionId& id) {
-  const Session* session = store.history.find(id);
+  const StoredSession* session = store.history.find(id);
   if (session == nullptr || session->shelf(Piece::REPORT).empty()) return std::nullopt;
   const auto newness = [](const auto& report) {
     return std::pair(report.first.last, report.second.arrived_unix_ms);

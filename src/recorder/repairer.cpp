@@ -63,7 +63,7 @@ std::vector<protocol::Store> split_at_bases(const protocol::ListPieces::Reply& l
 }
 
 // 0 for a piece that only a hold has.
-uint64_t age_ms(const Session* session, const Piece& piece, int64_t now_unix_ms) {
+uint64_t age_ms(const StoredSession* session, const Piece& piece, int64_t now_unix_ms) {
   if (session == nullptr) return 0;
   const StoredPiece* stored = session->find(piece);
   return stored == nullptr ? 0 : std::max<int64_t>(0, now_unix_ms - stored->arrived_unix_ms);
@@ -154,7 +154,7 @@ os::Task<> Repairer::copy_history(protocol::CopySession order) {
   const SessionId id(order.session());
   for (protocol::Store& part :
        split_at_bases(list_pieces(store_, id, format::to_range(order.steps())))) {
-    const Session* session = store_.history.find(id);
+    const StoredSession* session = store_.history.find(id);
     part.set_age_ms(age_ms(session, *part.pieces().rbegin(), host_.loop.unix_ms()));
     part.set_ended(session != nullptr && session->ended());
     // What is still missing afterwards was evicted here meanwhile, and needs no copy.

@@ -41,7 +41,7 @@ struct SessionEntry {
   Bytes encode() const;
 };
 
-class Session;
+class StoredSession;
 
 // As a PieceKey, in under half the bytes, for a piece that is here.
 struct ShelfKey {
@@ -57,7 +57,7 @@ struct ShelfKey {
 // There is one for each second of every log, so it has only what its key and its pins do not say.
 class StoredPiece final : public Rewritable {
  public:
-  StoredPiece(const Session& session, const PieceEntry& entry, Pins pins);
+  StoredPiece(const StoredSession& session, const PieceEntry& entry, Pins pins);
 
   format::Piece piece() const;
   uint64_t bytes() const { return bytes_; }
@@ -69,21 +69,21 @@ class StoredPiece final : public Rewritable {
   const int64_t arrived_unix_ms;
 
  private:
-  friend class Session;
+  friend class StoredSession;
 
-  const Session& session_;
+  const StoredSession& session_;
   const ShelfKey* key_ = nullptr;
   uint64_t bytes_;
   std::unique_ptr<const format::Piece> unusual_;  // If it has more, such as unhashed steps.
 };
 
 // One session's evictable pieces.
-class Session {
+class StoredSession {
  public:
   using Kind = format::Piece::Kind;
   using Shelf = std::map<ShelfKey, StoredPiece>;
 
-  Session(const SessionEntry& entry, const ObjectTable& objects);
+  StoredSession(const SessionEntry& entry, const ObjectTable& objects);
 
   // Null if the piece is already here. The caller gives its record a place.
   StoredPiece* add(const PieceEntry& entry, Pins pins);

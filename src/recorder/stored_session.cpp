@@ -1,4 +1,4 @@
-#include "recorder/session.hpp"
+#include "recorder/stored_session.hpp"
 
 #include <algorithm>
 
@@ -42,7 +42,7 @@ SessionEntry SessionEntry::decode(BytesView payload) {
 
 Bytes SessionEntry::encode() const { return static_cast<char>(ended) + info.SerializeAsString(); }
 
-StoredPiece::StoredPiece(const Session& session, const PieceEntry& entry, Pins pins)
+StoredPiece::StoredPiece(const StoredSession& session, const PieceEntry& entry, Pins pins)
     : kind(entry.piece.kind()),
       pins(std::move(pins)),
       arrived_unix_ms(entry.arrived_unix_ms),
@@ -64,7 +64,7 @@ Bytes StoredPiece::encode() const {
   return PieceEntry{session_.id(), arrived_unix_ms, piece()}.encode();
 }
 
-Session::Session(const SessionEntry& entry, const ObjectTable& objects)
+StoredSession::StoredSession(const SessionEntry& entry, const ObjectTable& objects)
     : record(EntryKind::kSession, entry.encode()),
       id_(entry.info.id()),
       objects_(objects),
@@ -72,7 +72,7 @@ Session::Session(const SessionEntry& entry, const ObjectTable& objects)
                                                           : kUsualStepsPerSecond),
       ended_(entry.ended) {}
 
-StoredPiece* Session::add(const PieceEntry& entry, Pins pins) {
+StoredPiece* StoredSession::add(const PieceEntry& entry, Pins pins) {
   const Kind kind = entry.piece.kind();
   const ShelfKey key = key_of(entry.piece, pins.numbers().front());
   const auto [stored, is_new] = shelves_[kind].try_emplace(key, *this, entry, std::move(pins));
@@ -86,25 +86,25 @@ StoredPiece* Session::add(const PieceEntry& entry, Pins pins) {
   return &stored->second;
 }
 
-const StoredPiece* Session::find(const Piece& piece) const {
+const StoredPiece* StoredSession::find(const Piece& piece) const {
   const std::optional<ObjectNumber> root = objects_.number_of(ObjectId(piece.objects(0)));
   if (!root) return nullptr;
   const auto found = shelves_[piece.kind()].find(key_of(piece, *root));
   return found == shelves_[piece.kind()].end() ? nullptr : &found->second;
 }
 
-void Session::remove(const StoredPiece& piece) {
+void StoredSession::remove(const StoredPiece& piece) {
   remove(static_cast<Kind>(piece.kind), *piece.key_);
 }
 
-void Session::remove(Kind kind, const ShelfKey& key) {
+void StoredSession::remove(Kind kind, const ShelfKey& key) {
   const auto piece = shelves_[kind].find(key);
   bytes_ -= piece->second.bytes();
   shelves_[kind].erase(piece);
   if (kind != Piece::SCREENSHOT && kind != Piece::FRAMES) coverage_.reset();
 }
 
-void Session::remove_before(Step step) {
+void StoredSession::remove_before(Step step) {
   for (int kind = 0; kind < Piece::Kind_ARRAYSIZE; ++kind) {
     if (kind == Piece::BUILD) continue;
     Shelf& shelf = shelves_[kind];
@@ -115,7 +115,7 @@ void Session::remove_before(Step step) {
   }
 }
 
-bool Session::remove_damaged() {
+bool StoredSession::remove_damaged() {
   const StepSet before = coverage().restorable();
   bool removed = false;
   for (Shelf& shelf : shelves_) {
@@ -129,12 +129,12 @@ bool Session::remove_damaged() {
   return removed;
 }
 
-void Session::end() {
+void StoredSession::end() {
   ended_ = true;
   record.payload = SessionEntry{true, info()}.encode();
 }
 
-std::vector<Piece> Session::touching(Kind kind, StepRange steps) const {
+std::vector<Piece> StoredSession::touching(Kind kind, StepRange steps) const {
   std::vector<Piece> pieces;
   const Shelf& shelf = shelves_[kind];
   for (auto piece = shelf.lower_bound({steps.first - longest_steps_[kind]});
@@ -146,12 +146,12 @@ std::vector<Piece> Session::touching(Kind kind, StepRange steps) const {
   return pieces;
 }
 
-Step Session::newest_step() const {
+Step StoredSession::newest_step() const {
   const Shelf& log = shelves_[Piece::LOG];
   return log.empty() ? Step() : log.rbegin()->first.last;
 }
 
-const Coverage& Session::coverage() const {
+const Coverage& StoredSession::coverage() const {
   if (!coverage_) {
     coverage_.emplace();
     for (const Kind kind : {Piece::BUILD, Piece::LOG, Piece::BASE, Piece::SHORTCUT}) {
@@ -161,9 +161,9 @@ const Coverage& Session::coverage() const {
   return *coverage_;
 }
 
-bool Session::empty() const { return std::ranges::all_of(shelves_, &Shelf::empty); }
+bool StoredSession::empty() const { return std::ranges::all_of(shelves_, &Shelf::empty); }
 
-Session::Shelf::iterator Session::erase(Shelf& shelf, Shelf::iterator piece) {
+StoredSession::Shelf::iterator StoredSession::erase(Shelf& shelf, Shelf::iterator piece) {
   bytes_ -= piece->second.bytes();
   coverage_.reset();
   return shelf.erase(piece);
