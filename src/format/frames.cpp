@@ -37,6 +37,8 @@ Digest digest_of(BytesView data) { return Digest(XXH3_64bits(data.data(), data.s
 
 // The digests go apart from the rest, which then repeats and compresses to almost nothing.
 Bytes encode_frames(std::span<const Frame> frames) {
+  TICKREC_ASSERT(!frames.empty());
+  TICKREC_ASSERT(frames.back().number - frames.front().number == frames.size() - 1);
   Bytes numbers;
   Bytes digests;
   ByteWriter out(numbers);

@@ -211,6 +211,8 @@ WindowPlan plan_window(const std::vector<Piece>& pieces, StepRange asked,
 Hold hold_for(const WindowPlan& plan) {
   if (!plan.runnable)
     fail(Cause::kRefused, "step {} cannot be re-run: {}", plan.asked.last, plan.shortfall);
+  TICKREC_ASSERT(plan.build && !plan.log.empty() && plan.runnable->last == plan.asked.last);
+  TICKREC_ASSERT(first_of(&plan.checkpoint()) <= plan.runnable->first);
   Hold hold;
   const StepRange nothing{plan.asked.last + 1, plan.asked.last};
   *hold.mutable_steps() = to_steps(plan.guaranteed.value_or(nothing));

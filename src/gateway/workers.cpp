@@ -7,6 +7,7 @@
 namespace tickrec::gateway {
 namespace {
 
+// A mark that is not proved in this time is offered again, since its worker may have died.
 constexpr auto kProofTime = 2min;
 constexpr auto kSamplingPeriod = 5s;
 constexpr uint64_t kSampleSteps = 600;  // A session is worth sampling once it has this many.

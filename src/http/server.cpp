@@ -22,9 +22,11 @@ using namespace std::chrono_literals;
 using ErrorCode = boost::system::error_code;
 using Parser = beast::request_parser<beast::string_body>;
 
+// A browser opens six, so this is a studio's 300 engineers at once.
 constexpr size_t kConnections = 2000;
 constexpr uint32_t kHeaderBytes = 16 * limits::kKiB;
 constexpr auto kHeaderTime = 30s;  // Which is also how long a connection may be idle.
+// Enough to upload a patched build over a slow link.
 constexpr auto kBodyTime = 2min;
 
 // A socket, with TLS if it is given a session. Its calls throw once it is of no use.

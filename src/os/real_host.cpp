@@ -22,6 +22,7 @@ namespace asio = boost::asio;
 using Descriptor = asio::posix::stream_descriptor;
 
 constexpr size_t kOtherThreads = 8;  // Enough that a mark's sync need not wait behind bulk ones.
+// Timers get a turn after this many, however busy the sockets are.
 constexpr int kEventsPerTurn = 64;
 
 class RealLoop : public Loop {

@@ -15,6 +15,7 @@ namespace {
 using boost::asio::ip::tcp;
 using namespace std::chrono_literals;
 
+// Until it has shown a token, a stranger may hold little memory, and not for long.
 constexpr auto kGreetingTimeout = 20s;
 constexpr uint64_t kGreetingBytes = 4 * limits::kKiB;
 // Past either of these, a connection is not read until its answers drain.

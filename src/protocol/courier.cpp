@@ -15,6 +15,7 @@ namespace {
 constexpr os::Duration kTimeout = std::chrono::seconds(4);
 constexpr os::Duration kTimeoutPerByte = std::chrono::microseconds(10);  // 100 kB/s.
 constexpr size_t kMessageObjects = 256;
+// A larger message takes the bulk connection, so that no press waits behind it.
 constexpr size_t kUrgentBytes = 64 * limits::kKiB;
 constexpr size_t kBytesWorthProbing = 4 * limits::kMiB;
 // A recorder that keeps losing what it is sent (it evicts at once, or its disk is failing) must not

@@ -15,12 +15,16 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// Small enough that the holders share a checkpoint evenly, and that a slow one delays little of it.
 constexpr uint64_t kRequestBytes = 512 << 10;
 constexpr size_t kRequestObjects = 256;
 constexpr unsigned kRequestsPerHolder = 2;  // One on the wire while the other is unpacked.
+// A holder gets time to reconnect, but a dead one does not keep the fetch from ending.
 constexpr unsigned kFailuresPerHolder = 3;
+// It can be long, since others are asked for the same objects meanwhile.
 constexpr os::Duration kTimeout = 15s;
 constexpr os::Duration kPauseAfterFailure = 100ms;
+// A request is overdue at three times the slowest reply so far, within these two bounds.
 constexpr os::Duration kAskAnotherAfter = 50ms;
 constexpr os::Duration kAskAgainAfter = 10ms;
 

@@ -19,8 +19,11 @@ constexpr os::Duration kFirstRetry = 1s;
 constexpr os::Duration kLongestRetry = 2s;
 // Before saying "full", for recorders that may have room and be restarting.
 constexpr os::Duration kRestartWait = 3s;
+// Shares that are emptier than this are never called full.
 constexpr uint64_t kFullPercent = 80;
+// Each that is asked may be left with a copy, and must be sent a withdrawal.
 constexpr size_t kMaxAsked = 32;
+// Three copies and spares for each, so that one placement is usually enough.
 constexpr uint32_t kPlacedAtOnce = 8;
 constexpr int kPlacingPatiences = 8;
 

@@ -45,6 +45,7 @@ os::Path Archive::path_of(SegmentId id, std::string_view suffix) const {
 }
 
 os::Task<> Archive::add(std::vector<TombstoneRow> rows) {
+  TICKREC_ASSERT(std::ranges::is_sorted(rows, {}, &TombstoneRow::mark));
   co_await write({}, std::move(rows));
   ++generation_;
 }

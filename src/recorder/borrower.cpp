@@ -11,6 +11,7 @@ using Writer = Reclaimer::Writer;
 constexpr size_t kSessionsAtOnce = 16;
 // Sizes are the room's own claim, and making room for them evicts others' history.
 constexpr uint64_t kBytesAtOnce = 32 * limits::kMiB;
+// The room sends the objects itself meanwhile.
 constexpr os::Duration kRestAfterFailure = 1s;
 
 }  // namespace

@@ -6,7 +6,9 @@ namespace {
 using namespace std::chrono_literals;
 using format::Piece;
 
+// A room may be cut off for this long without a gap, so its session counts as live until then.
 constexpr os::Duration kLiveSilence = 10min;
+// A piece's objects follow it within a round trip or a few. If not, its sender has gone.
 constexpr os::Duration kUnfinishedLife = 30s;
 constexpr size_t kMostUnfinishedPieces = 200'000;
 

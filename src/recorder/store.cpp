@@ -15,10 +15,13 @@ constexpr os::Duration kChorePeriod = 1s;
 constexpr os::Duration kSettlingTime = 5s;
 constexpr int kMostWaits =
     10;  // To consult the archive, verify, make room and sync, with setbacks.
+// A large write waits for a sync once this much is unsynced, which a mark's sync would have to
+// write.
 constexpr uint64_t kBulkBytes = 64 * limits::kKiB;
 constexpr uint64_t kMostUnsyncedBytes = 4 * limits::kMiB;
 // A repair brings old tombstones by the million. Past this many, they do not wait in memory.
 constexpr uint64_t kMostOldTombstones = 10'000;
+// Between turns, calls are served.
 constexpr size_t kReviewsPerTurn = 1000;
 
 // How much of the share a hold must leave free. A window often shares its base and costs little,

@@ -7,6 +7,7 @@
 namespace tickrec::rerun {
 namespace {
 
+// As far as a mark's lead-up reaches. Commands look no further from a step unless they are told to.
 constexpr uint64_t kNearSeconds = 600;
 // A session has a checkpoint about every 30 s, so asking it then saves at least a third.
 constexpr uint64_t kFarSeconds = 45;

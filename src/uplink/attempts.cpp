@@ -105,6 +105,9 @@ os::Task<> Attempts::wait_for_recorders() {
 }
 
 void Attempts::withdraw(const std::set<os::Address>& asked) {
+  // Rule 11: the hold that an answer stands on is never withdrawn.
+  TICKREC_ASSERT(record_.has_attempt());
+  TICKREC_ASSERT(record_.answer().empty() || record_.attempt().purpose() != Hold::WINDOW);
   SpooledMark::Withdrawal& withdrawal = *record_.add_withdrawals();
   withdrawal.set_hold(record_.attempt().id());
   withdrawal.set_secret(record_.attempt_secret());

@@ -42,7 +42,9 @@ bool Checkpointer::has_base_for_log() const {
 }
 
 Step Checkpointer::next_base() const {
-  return history_.latest(format::Piece::BASE)->steps().first + interval_steps_;
+  const Entry* base = history_.latest(format::Piece::BASE);
+  TICKREC_ASSERT(base != nullptr);
+  return base->steps().first + interval_steps_;
 }
 
 // Otherwise a full buffer would shed the log between a mark's window and the last base before it.

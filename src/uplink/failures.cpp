@@ -11,6 +11,7 @@ namespace {
 using shared_memory::RoomState;
 
 constexpr std::chrono::milliseconds kPeriod = std::chrono::minutes(10);
+// A few show whether a crash repeats. More only fill the share.
 constexpr size_t kMarksOfOnePlace = 3;
 // Of one signal, say. A bug that corrupts memory may crash in a new place every time.
 constexpr size_t kMarksOfOneKind = 12;

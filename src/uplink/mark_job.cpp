@@ -14,11 +14,15 @@ using format::Hold;
 using format::Piece;
 using Result = protocol::HoldResult;
 
+// A press that takes this long is logged, with where its time went.
 constexpr os::Duration kSlowAnswer = 500ms;
+// A tester is waiting, so a window is shortened rather than wait longer for its oldest part.
 constexpr os::Duration kRecallWait = 1s;
+// Nobody waits for this: the press has its answer, and a re-run can do without the shortcut.
 constexpr os::Duration kLateShortcutWait = 10s;
 // Clients upload their frames every two seconds.
 constexpr os::Duration kClientDelay = 4s;
+// As many as a room can have presses pending.
 constexpr size_t kMaxQueuedClientHolds = 1024;
 
 const char* word_for(Result::Answer refusal) {
@@ -178,6 +182,7 @@ shared_memory::Answer MarkJob::answer_for(const std::optional<Result>& result) c
                 record_.share_percent())};
   }
   if (!result->held()) return {.reason = word_for(result->answer), .text = result->problem};
+  TICKREC_ASSERT(record_.has_attempt() && !result->holders.empty());
   const Hold& hold = record_.attempt();
   shared_memory::Answer answer{.outcome = hold.shortened().empty()
                                               ? shared_memory::Answer::Outcome::kSaved

@@ -10,6 +10,7 @@ struct Tier {
 
 // Any press may fill 95%. The first is a very busy person, and the second a script or a stuck key.
 constexpr std::array kTiers{Tier{1.0 / 60, 85}, Tier{1.0 / 5, 65}};
+// Someone who sees a bug may well press several times in a row.
 constexpr double kBurst = 10;
 
 }  // namespace

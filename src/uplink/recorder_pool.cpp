@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 using Placement = protocol::Place::Reply;
 
 constexpr std::string_view kSpoolKey = "recorders";
+// Enough to remember three replacements of every copy, whose recorders have the older history.
 constexpr size_t kMaxUsed = 12;
 constexpr size_t kMaxSpares = 24;
 constexpr os::Duration kPlacementWait = 1s;
@@ -24,11 +25,13 @@ constexpr int kPatiencesForGateways = 8;
 // A recorder answers in a few tens of milliseconds, or ten times that while all rooms start.
 constexpr os::Duration kSeedPatience = 400ms;
 constexpr os::Duration kSeedsTime = 2s;
+// Spares are renewed at this pace on average, so that a failover seldom picks a dead one.
 constexpr os::Duration kRefreshInterval = 60s;
 // A room that knows too few recorders is not being recorded, so it soon asks again.
 constexpr os::Duration kFirstRetry = 300ms;
 constexpr os::Duration kLongestRetry = kRefreshInterval / 3;
 constexpr os::Duration kTroubleMemory = 30s;
+// Well within the time after which an idle connection is closed.
 constexpr os::Duration kWarmInterval = 20s;
 // A gateway that has lost its cache may not know of a zone that is down, so a longer list that this
 // machine was given within this time stands.

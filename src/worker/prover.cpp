@@ -14,7 +14,9 @@ using rerun::Verdict;
 
 constexpr size_t kMostWaiting = 256;
 constexpr size_t kMostRemembered = 1024;
+// First for a checkpoint that is on its way, and then for one that the room has yet to cut.
 constexpr std::array<os::Duration, 2> kWaitsForACheckpoint = {5s, 75s};
+// Long enough to meet most nondeterminism, and short enough not to keep marks waiting.
 constexpr uint64_t kSampleSeconds = 20;
 
 Report rerun_quietly(rerun::Recording& recording, StepRange steps, const Bench& bench) {
