@@ -58,6 +58,7 @@ os::Task<std::vector<TombstoneScan::Entry>> TombstoneScan::next() {
 }
 
 os::Task<> TombstoneScan::refill(Source& source) {
+  protocol::Backoff backoff(kSilence, kGrace / 2);
   for (const os::Time deadline = host_.loop.now() + patience_;;) {
     const Recorder* recorder = index_.fleet().find(source.recorder);
     if (recorder == nullptr) break;
@@ -71,7 +72,7 @@ os::Task<> TombstoneScan::refill(Source& source) {
       if (read) co_return;
     }
     if (host_.loop.now() >= gives_up) break;
-    co_await os::sleep(host_.loop, kSilence);
+    co_await backoff.wait(host_);
   }
   source.unread.reset();
   ++unheard_;
