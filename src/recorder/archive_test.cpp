@@ -78,6 +78,22 @@ TEST_F(Archiving, OldTombstonesAreFoundInFewFilesAndLeaveTheInventory) {
   EXPECT_EQ(find(*released.begin()).tombstones(0).by(), "ada");
 }
 
+TEST_F(Archiving, CompactionLeavesNoDeadTombstonesForARestartToBringBack) {
+  machine.options.budget_bytes = 10'000 * kMB;  // Its segments of compacted records are large.
+  machine.restart();
+  for (int batch = 0; batch < 150; ++batch) {
+    release_new(2000);
+    universe.run_for(400ms);
+  }
+  age();
+  machine.restart();
+  universe.run_for(2s);
+  constexpr size_t kEntryBytes = kEntryHeaderBytes + MarkId::kSize;
+  EXPECT_LT(view_of(machine).tombstones.size(), limits::kMiB / kEntryBytes);
+  for (const auto& [name, file] : machine.storage.names)
+    EXPECT_NE(name.extension(), ".kept-records");
+}
+
 TEST_F(Archiving, IdsThatAreNotRandomAreFoundToo) {
   std::vector<MarkId> marks;
   for (int i = 0; i < 5000; ++i) marks.emplace_back(fmt::format("{:010}", i));

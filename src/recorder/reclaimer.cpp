@@ -13,6 +13,8 @@ constexpr os::Duration kWriterPatience = 5s;
 constexpr os::Duration kTroubleMemory = 3s;
 // Rounding to blocks alone wastes up to half of this, and compaction cannot win that back.
 constexpr uint64_t kLeastGainBytes = 9 * limits::kKiB;
+// To close a segment early costs the next mark a new file, so it must save a restart some time.
+constexpr uint64_t kLeastOpenGainBytes = limits::kMiB;
 
 // The ledger's open segments are its reserve.
 bool is_reserve(const Segment& segment) {
@@ -30,10 +32,20 @@ double live_fraction(const Segment& segment) {
   return static_cast<double>(segment.live_bytes()) / static_cast<double>(segment.disk_bytes());
 }
 
+bool is_tombstone(const Place& place) {
+  return static_cast<const Rewritable&>(*place.resident()).entry_kind() == EntryKind::kTombstone;
+}
+
 // A restart reads every record, dead or not, so these do not wait until the disk is full.
+// Tombstones are left where they are: they are about to be archived, and would then lie dead
+// somewhere else.
 bool has_mostly_dead_records(const Segment& segment) {
-  return !segment.has_objects() && segment.closed() &&
-         4 * segment.live_bytes() + kLeastGainBytes <= segment.size();
+  const uint64_t least_gain_bytes = segment.closed() ? kLeastGainBytes : kLeastOpenGainBytes;
+  if (segment.has_objects() || is_reserve(segment) ||
+      4 * segment.live_bytes() + least_gain_bytes > segment.size())
+    return false;
+  return segment.lane() != Lane::kLedger ||
+         std::ranges::none_of(segment.live_places(), is_tombstone);
 }
 
 }  // namespace
