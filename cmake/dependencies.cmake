@@ -31,6 +31,10 @@ tickrec_dependency(utf8proc ARCHIVES utf8proc)
 tickrec_dependency(xxhash DEFINES XXH_INLINE_ALL)
 tickrec_dependency(zstd ARCHIVES zstd)
 
+# Debian has no static build of this one, and only tickrec-mark links it.
+find_library(TICKREC_LIB_Zydis Zydis REQUIRED)
+tickrec_dependency(zydis LINKS ${TICKREC_LIB_Zydis})
+
 if(TICKREC_DEVELOPER)
   find_package(GTest REQUIRED)
 endif()

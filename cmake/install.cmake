@@ -17,8 +17,9 @@ list(REMOVE_DUPLICATES archives)
 set(package_folder lib/cmake/tickrec)
 install(TARGETS ${archives} DESTINATION lib)
 install(TARGETS tickrec tickrec-ingame EXPORT tickrec RUNTIME DESTINATION bin ARCHIVE DESTINATION lib)
+install(TARGETS tickrec-mark EXPORT tickrec RUNTIME DESTINATION libexec/tickrec)
 add_custom_target(tickrec_installable)
-add_dependencies(tickrec_installable ${archives} tickrec tickrec-ingame)
+add_dependencies(tickrec_installable ${archives} tickrec tickrec-ingame tickrec-mark)
 install(DIRECTORY include/tickrec DESTINATION include)
 install(EXPORT tickrec NAMESPACE tickrec:: FILE tickrec-targets.cmake DESTINATION ${package_folder})
 
@@ -28,5 +29,5 @@ configure_package_config_file(cmake/tickrec-config.cmake.in tickrec-config.cmake
 write_basic_package_version_file(tickrec-config-version.cmake COMPATIBILITY SameMinorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/tickrec-config.cmake
   ${PROJECT_BINARY_DIR}/tickrec-config-version.cmake
-  cmake/tickrec_add_game.cmake cmake/stamp_revision.cmake cmake/game_exports.ld
-  cmake/game_sections.ld DESTINATION ${package_folder})
+  cmake/tickrec_add_game.cmake cmake/add_marks.cmake cmake/stamp_revision.cmake
+  cmake/game_exports.ld cmake/game_sections.ld DESTINATION ${package_folder})

@@ -47,6 +47,12 @@ function(tickrec_add_game name)
   if(ARG_ASSETS)
     _tickrec_embed_assets(${name} ${ARG_ASSETS})
   endif()
+  # An engine with its own memory writes the world only as it saves, so marks would not pay.
+  if(NOT ARG_OWN_MEMORY)
+    add_custom_command(TARGET ${name} POST_BUILD VERBATIM
+      COMMAND ${CMAKE_COMMAND} -DLIBRARY=$<TARGET_FILE:${name}> -DOBJCOPY=${CMAKE_OBJCOPY}
+        -DMARK=$<TARGET_FILE:tickrec::mark> -P ${here}/add_marks.cmake)
+  endif()
   add_custom_command(TARGET ${name} POST_BUILD VERBATIM
     COMMAND ${CMAKE_COMMAND} -DLIBRARY=$<TARGET_FILE:${name}> -DOBJCOPY=${CMAKE_OBJCOPY}
       -DSOURCE=${CMAKE_CURRENT_SOURCE_DIR} -P ${here}/stamp_revision.cmake)

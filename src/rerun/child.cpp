@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/files.hpp"
+#include "game/loader/cards.hpp"
 #include "game/loader/game.hpp"
 #include "game/types/hand_over.hpp"
 #include "rerun/absent_chunks.hpp"
@@ -35,6 +36,8 @@ Bytes read_inherited(int fd) {
 
 class Child {
  public:
+  explicit Child(game::Marks marks) : marks_(marks) {}
+
   void serve() {
     for (Order order;;) {
       os::Duration for_ever = os::Duration::max();
@@ -56,7 +59,7 @@ class Child {
   bool carry_out(const Order& order) {
     switch (order.kind()) {
       case Order::LOAD:
-        game_.emplace(library_path());
+        game_.emplace(library_path(), marks_);
         return false;
       case Order::OVERWRITE:
         overwrites_.push_back(order);
@@ -108,13 +111,13 @@ class Child {
   void create(const Order& order) {
     const size_t size = capture::map_populated(inherited(kWorldFd), game::kWorldAddress).size();
     note(order, game_->create(size, order.seed(), order.config()));
-    start_from_file(size, std::nullopt);
+    start_from_file(size, std::nullopt, tracking());
   }
 
   void resume(const Order& order) {
-    start_from_file(inherited(kWorldFd).size(), order.has_file_hash()
-                                                    ? std::optional(StateHash{order.file_hash()})
-                                                    : std::nullopt);
+    const auto hash =
+        order.has_file_hash() ? std::optional(StateHash{order.file_hash()}) : std::nullopt;
+    start_from_file(inherited(kWorldFd).size(), hash, tracking());
     if (const auto& absent = order.absent_chunks(); !absent.empty()) {
       absent_.emplace(world_->bytes(), std::span(absent.data(), absent.size()),
                       [this](uint32_t chunk) { return await(chunk); });
@@ -134,12 +137,15 @@ class Child {
 
   // Only the changes in a patched world's hash mean anything, so it can start at zero.
   void take_over() {
-    start_from_file(hand_over_->world_bytes(original_world_->view()), StateHash{});
+    start_from_file(hand_over_->world_bytes(original_world_->view()), StateHash{},
+                    capture::Tracking::kAutomatic);  // The hand-over's own writes have no marks.
     const auto outcome = hand_over_->carry_out(original_world_->view(), *game_);
     for (const std::string& note : outcome.notes) answer_.add_notes(note);
     answer_.set_needs_control(outcome.needs_control);
     for (const uint32_t page : hand_over_->pointing_pages()) answer_.add_pointing_pages(page);
     reload_assets();
+    find_changes();
+    hasher_->change_tracking(tracking());
   }
 
   // The world may have been made from an asset, and only the game knows what to do about that.
@@ -154,19 +160,30 @@ class Child {
     }
   }
 
+  capture::Tracking tracking() const {
+    return game_->why_unmarked() ? capture::Tracking::kAutomatic : capture::Tracking::kMarks;
+  }
+
+  void overwrite_world(const Order& pages) {
+    overwrite(world_->bytes(), pages);
+    if (tracking() != capture::Tracking::kMarks) return;
+    for (const uint64_t page : pages.pages())
+      game::cards::mark(game::kWorldAddress + page * capture::kPageBytes, capture::kPageBytes);
+  }
+
   // From here on the game's writes are its own.
-  void start_from_file(size_t size, std::optional<StateHash> hash) {
+  void start_from_file(size_t size, std::optional<StateHash> hash, capture::Tracking tracking) {
     hasher_.reset();
     world_.emplace(kWorldFd, size, game::kWorldAddress);
     sent_.emplace(kWorldFd, size);
     hasher_.emplace(world_->bytes(), sent_->bytes(),
-                    hash ? *hash : capture::hash_from_scratch(sent_->bytes()));
-    for (const Order& pages : std::exchange(overwrites_, {})) overwrite(world_->bytes(), pages);
+                    hash ? *hash : capture::hash_from_scratch(sent_->bytes()), tracking);
+    for (const Order& pages : std::exchange(overwrites_, {})) overwrite_world(pages);
   }
 
   // To a later step, which the re-run has already.
   void jump() {
-    for (const Order& pages : overwrites_) overwrite(world_->bytes(), pages);
+    for (const Order& pages : overwrites_) overwrite_world(pages);
     hasher_->update();
     for (const Order& pages : std::exchange(overwrites_, {})) overwrite(sent_->bytes(), pages);
     game_->resume();
@@ -214,6 +231,7 @@ class Child {
     channel_.flush();
   }
 
+  const game::Marks marks_;
   Channel channel_{Fd(kChannelFd)};
   Answer answer_;
   std::optional<game::Game> game_;
@@ -235,7 +253,8 @@ void run_child(std::optional<uint64_t> memory_bytes, bool debuggable) {
   prctl(PR_SET_NAME, "tickrec-player");
   prctl(PR_SET_PDEATHSIG, SIGKILL);  // A game that loops never finds the channel closed.
   if (debuggable) prctl(PR_SET_PTRACER, getppid());
-  Child child;
+  // A debugger's breakpoints go into the original code.
+  Child child(debuggable ? game::Marks::kNone : game::Marks::kIfPossible);
   try {
     try {
       if (memory_bytes) enter_sandbox({library_path(), "/proc/self/pagemap"}, *memory_bytes);

@@ -158,7 +158,7 @@ std::vector<Import> File::imports() const {
       const uint64_t index = ELF64_R_SYM(relocation.r_info);
       if (index == 0 || index >= symbols.size() || symbols[index].st_shndx != SHN_UNDEF) continue;
       imports.push_back({string_in(linked_data(sections_, dynamic->link), symbols[index].st_name),
-                         relocation.r_offset});
+                         relocation.r_offset, index});
     }
   }
   return imports;

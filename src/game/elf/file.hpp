@@ -44,6 +44,7 @@ constexpr std::string_view kGatesSymbol = "tickrec_gates";
 struct Import {
   std::string_view name;
   uint64_t slot = 0;
+  uint64_t number = 0;  // In the dynamic symbol table, which is that of its gate.
 };
 
 // An x86-64 shared library. Views into it last as long as it does.

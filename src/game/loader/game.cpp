@@ -92,11 +92,13 @@ std::vector<Shape> unpack_shapes(BytesView packed) {
   return shapes;
 }
 
-Game::Game(const std::filesystem::path& library) : library_(std::make_unique<Library>(library)) {}
+Game::Game(const std::filesystem::path& library, Marks marks)
+    : library_(std::make_unique<Library>(library, marks)) {}
 Game::~Game() = default;
 
 const std::string& Game::name() const { return library_->definition().name; }
 uint32_t Game::steps_per_second() const { return library_->definition().steps_per_second; }
+const std::optional<std::string>& Game::why_unmarked() const { return library_->why_unmarked(); }
 
 uint64_t Game::world_bytes(BytesView config) {
   // A scratch world lets the game use its globals and containers to read the config.

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -38,6 +39,9 @@ struct Shape {
 // The shapes' texts point into `packed`.
 std::vector<Shape> unpack_shapes(BytesView packed);
 
+// Whether a game's code marks what it writes in the table of cards.hpp. It makes no other difference.
+enum class Marks { kNone, kIfPossible };
+
 // A game's library, loaded at its fixed address. A process can have one at a time. Use it in this
 // order, from one thread at a time:
 //
@@ -52,11 +56,13 @@ std::vector<Shape> unpack_shapes(BytesView packed);
 class Game {
  public:
   // Throws kInvalid if the file was not built by tickrec_add_game().
-  explicit Game(const std::filesystem::path& library);
+  explicit Game(const std::filesystem::path& library, Marks marks = Marks::kNone);
   ~Game();  // Unmaps the world too.
 
   const std::string& name() const;
   uint32_t steps_per_second() const;
+  // Nothing if it marks its writes.
+  const std::optional<std::string>& why_unmarked() const;
 
   // A multiple of ingame::kWorldGrainBytes. Call it before mapping the world.
   uint64_t world_bytes(BytesView config);

@@ -21,16 +21,21 @@ constexpr uint64_t kUsualStackBytes = 128 << 10;
 
 void* at(uint64_t address) { return reinterpret_cast<void*>(address); }
 
-Definition read_definition(const std::filesystem::path& path) {
-  std::error_code missing;
-  const uint64_t size = std::filesystem::file_size(path, missing);
-  if (!missing) limits::check_bytes("the game's library", size, limits::kBuildBytes);
+// Names the file in any complaint about it.
+auto about(const std::filesystem::path& path, const auto& read) {
   try {
-    return Definition(elf::File(read_file(path)));
+    return read();
   } catch (const Error& error) {
     if (error.cause() != Cause::kInvalid) throw;
     fail(Cause::kInvalid, "{}: {}", printable(path.string()), error.what());
   }
+}
+
+elf::File read_library(const std::filesystem::path& path) {
+  std::error_code missing;
+  const uint64_t size = std::filesystem::file_size(path, missing);
+  if (!missing) limits::check_bytes("the game's library", size, limits::kBuildBytes);
+  return about(path, [&] { return elf::File(read_file(path)); });
 }
 
 void* open_library(const std::filesystem::path& path) {
@@ -73,8 +78,11 @@ FixedMapping::FixedMapping(uint64_t address, uint64_t size) : address_(at(addres
 
 FixedMapping::~FixedMapping() { munmap(address_, size_); }
 
-Library::Library(const std::filesystem::path& path)
-    : definition_(read_definition(path)),
+Library::Library(const std::filesystem::path& path, Marks marks)
+    : Library(path, read_library(path), marks) {}
+
+Library::Library(const std::filesystem::path& path, const elf::File& file, Marks marks)
+    : definition_(about(path, [&] { return Definition(file); })),
       stack_and_exchange_(kStackAddress, kStackBytes + sizeof(Exchange)),
       handle_(open_library(path), close_library) {
   // The dynamic loader moves a library, silently, if its address is taken.
@@ -91,6 +99,13 @@ Library::Library(const std::filesystem::path& path)
   exchange().step = 0;
   call(Call::kLoad);
   unmap_world();
+
+  try {
+    if (marks == Marks::kNone) fail(Cause::kRefused, "none were wanted");
+    marked_code_.emplace(file);
+  } catch (const Error& error) {
+    why_unmarked_ = error.what();
+  }
 }
 
 Library::~Library() {

@@ -4,6 +4,8 @@
 #include <memory>
 
 #include "game/loader/definition.hpp"
+#include "game/loader/game.hpp"
+#include "game/loader/marked_code.hpp"
 #include "game/runtime/exchange.hpp"
 
 namespace tickrec::game {
@@ -24,19 +26,24 @@ class FixedMapping {
 // A game's code in this process, with the stack on which it runs.
 class Library {
  public:
-  explicit Library(const std::filesystem::path& path);
+  Library(const std::filesystem::path& path, Marks marks);
   ~Library();
 
   const Definition& definition() const { return definition_; }
+  const std::optional<std::string>& why_unmarked() const { return why_unmarked_; }
   // Gives the globals in the world the values that they had before any constructor ran.
   void reset_globals() const;
   // The call's step and input are in ingame::exchange() already. Throws kRefused if the game fails.
   uint64_t call(ingame::Call call, uint64_t first = 0, uint64_t second = 0, uint64_t third = 0);
 
  private:
+  Library(const std::filesystem::path& path, const elf::File& file, Marks marks);
+
   Definition definition_;
   FixedMapping stack_and_exchange_;
   std::unique_ptr<void, void (*)(void*)> handle_;
+  std::optional<MarkedCode> marked_code_;
+  std::optional<std::string> why_unmarked_;
   void (*enter_)(uint64_t stack_top) = nullptr;
   Bytes initial_globals_;
 };

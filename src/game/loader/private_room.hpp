@@ -10,7 +10,8 @@ namespace tickrec::game {
 // A game with its world in this process's private memory, unrecorded: for the doctor and for tests.
 class PrivateRoom {
  public:
-  explicit PrivateRoom(const std::filesystem::path& library) : game_(library) {}
+  explicit PrivateRoom(const std::filesystem::path& library, Marks marks = Marks::kNone)
+      : game_(library, marks) {}
 
   Game& game() { return game_; }
   BytesView world() const { return {reinterpret_cast<const char*>(kWorldAddress), world_bytes_}; }

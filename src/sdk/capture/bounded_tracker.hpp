@@ -29,6 +29,9 @@ class BoundedTracker {
   size_t tracked_pages() const { return tracked_pages_; }
   uint64_t escapes() const { return escapes_; }
 
+  // Lifts all protection, as an escape does, for while something else follows the writes.
+  void stand_by() { tracker_.lift(0, tracked_pages_.exchange(0)); }
+
   void begin_step(Duration allowance);
   // Returns what tracking cost during the step.
   Duration end_step();

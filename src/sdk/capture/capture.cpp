@@ -8,8 +8,11 @@ namespace {
 
 // A world this small is hashed whole in less time than it takes to track.
 constexpr size_t kTinyWorldPages = 128;
-// More stale pages than this are left to the idle time, unless that has been too short.
+// After page faults, more stale pages than this are left to the idle time, unless that has been too
+// short.
 constexpr size_t kLightStepPages = 128;
+// A step's allowance is too short to hash more than this, even from the processor's cache.
+constexpr size_t kHeavyStepPages = 6000;
 // Covers 40 MB in about 40 s.
 constexpr size_t kPagesAuditedPerStep = 8;
 
@@ -21,12 +24,15 @@ Capture::Capture(const Memory& memory, Step step, Bulletin& bulletin, Tracking t
       step_(step),
       bulletin_(bulletin),
       hashes_(memory.bytes(), bulletin, std::move(on_scanned)) {
+  if (tracking == Tracking::kMarks && WriteMarks::can_cover(memory.bytes().size())) {
+    if (marks_.emplace(memory.bytes()).are_useless()) marks_.reset();
+  }
   try {
-    if (tracking == Tracking::kAutomatic && pages_ > kTinyWorldPages) {
-      tracker_.emplace(memory, kAllowance);
-    }
+    if (tracking != Tracking::kScan && pages_ > kTinyWorldPages) tracker_.emplace(memory, kAllowance);
+    if (tracker_ && marks_) tracker_->stand_by();
   } catch (const Error& error) {
-    stop_tracking(error.what());
+    why_no_tracker_ = error.what();
+    if (!marks_) stop_tracking(why_no_tracker_);
   }
   bulletin_.post_begun(step_);
   refresh({});
@@ -43,24 +49,48 @@ void Capture::begin_step(Duration spent) {
   hashes_.end_scan();
   bulletin_.post_begun(++step_);
   allowance_ = kAllowance - spent;
-  if (tracker_) tracker_->begin_step(allowance_);
+  if (tracker_ && !marks_) tracker_->begin_step(allowance_);
 }
 
 std::optional<StateHash> Capture::end_step() {
-  added_during_step_ = tracker_ ? tracker_->end_step() : Duration();
+  added_during_step_ = tracker_ && !marks_ ? tracker_->end_step() : Duration();
   const Deadline deadline(allowance_ - added_during_step_);
 
-  if (tracker_) tracker_->collect(hashes_, deadline);
-  if (tracker_ && !deadline.passed()) audit();
-  hashes_.mark_stale(tracker_ ? tracker_->reach() : 0, pages_);
+  marks_ ? collect_marks() : collect_faults(deadline);
   hashes_.next_step();
 
-  const size_t worth_trying = short_of_idle_time_ ? 16 * kLightStepPages : kLightStepPages;
+  const size_t worth_trying = marks_ || short_of_idle_time_ ? kHeavyStepPages : kLightStepPages;
   if (hashes_.stale_pages() <= worth_trying) {
     if (const auto hash = refresh(deadline)) return hash;
   }
   hashes_.start_scan(step_);
   return std::nullopt;
+}
+
+void Capture::collect_marks() {
+  if (const auto pages = marks_->take()) {
+    for (const uint32_t page : *pages) hashes_.mark_stale(page, page + 1);
+    audit(pages_);
+  } else {
+    hashes_.mark_stale(0, pages_);
+    if (marks_->are_useless()) give_up_marks();
+  }
+}
+
+void Capture::collect_faults(Deadline deadline) {
+  if (tracker_) tracker_->collect(hashes_, deadline);
+  if (tracker_ && !deadline.passed()) audit(tracker_->reach());
+  hashes_.mark_stale(tracker_ ? tracker_->reach() : 0, pages_);
+}
+
+// Marks that only sometimes fail are still better than scanning always.
+void Capture::give_up_marks() {
+  if (tracker_) {
+    marks_.reset();
+  } else if (!why_no_tracker_.empty()) {
+    log::warning("the game writes without marks, so the whole world is scanned after such steps",
+                 "why", std::exchange(why_no_tracker_, {}));
+  }
 }
 
 std::optional<StateHash> Capture::refresh(Deadline deadline) {
@@ -70,20 +100,22 @@ std::optional<StateHash> Capture::refresh(Deadline deadline) {
   return hash;
 }
 
-// Tracking sees every write through the world's own addresses, but none by a device.
-void Capture::audit() {
+// Marks show only the game's own writes, and page faults none by a device.
+void Capture::audit(size_t pages) {
   for (size_t count = 0; count < kPagesAuditedPerStep; ++count) {
-    const size_t page = next_audited_++ % tracker_->reach();
+    const size_t page = next_audited_++ % pages;
     if (hashes_.audit(page)) continue;
     stop_tracking(fmt::format(
         "by step {}, page {} of the world had changed unseen, so recent hashes may not re-run; "
         "find what writes the world from outside the game",
         step_, page));
+    hashes_.mark_stale(0, pages_);
     return;
   }
 }
 
 void Capture::stop_tracking(std::string_view why) {
+  marks_.reset();
   tracker_.reset();
   log::warning("writes are not tracked, so the whole world is scanned between steps", "why", why);
 }

@@ -35,12 +35,17 @@ class Capture {
 
   // What page faults and escaping added inside the game's last step.
   Duration added_during_step() const { return added_during_step_; }
-  bool tracks_writes() const { return tracker_.has_value(); }
+  bool tracks_writes() const { return marks_ || tracker_; }
+  bool follows_marks() const { return marks_.has_value(); }
   // How many steps wrote too much to be tracked to their end.
   uint64_t escapes() const { return tracker_ ? tracker_->escapes() : 0; }
 
  private:
-  void audit();
+  // These two mark stale each page that the step may have written.
+  void collect_marks();
+  void collect_faults(Deadline deadline);
+  void audit(size_t pages);
+  void give_up_marks();
   void stop_tracking(std::string_view why);
   std::optional<StateHash> refresh(Deadline deadline);
 
@@ -48,7 +53,10 @@ class Capture {
   Step step_;
   Bulletin& bulletin_;
   PageHashes hashes_;
+  std::optional<WriteMarks> marks_;
+  // It takes too long to make between steps, so it stands by while there are marks.
   std::optional<BoundedTracker> tracker_;
+  std::string why_no_tracker_;
 
   Duration allowance_{};
   Duration added_during_step_{};

@@ -15,8 +15,18 @@ Hasher::Hasher(std::span<char> world, std::span<const char> before, StateHash ha
       page_hashes_(world.size() / kPageBytes),
       is_known_(page_hashes_.size(), before.empty()),
       sum_(static_cast<uint64_t>(hash)) {
+  change_tracking(tracking);
+}
+
+void Hasher::change_tracking(Tracking tracking) {
+  marks_.reset();
+  tracker_.reset();
+  if (tracking == Tracking::kMarks && WriteMarks::can_cover(world_.size())) {
+    marks_.emplace(world_);
+    return;
+  }
   try {
-    if (tracking == Tracking::kAutomatic) tracker_.emplace(world).protect(0, page_hashes_.size());
+    if (tracking != Tracking::kScan) tracker_.emplace(world_).protect(0, page_hashes_.size());
   } catch (const Error&) {
     tracker_.reset();  // Scanning gives the same hashes.
   }
@@ -25,8 +35,27 @@ Hasher::Hasher(std::span<char> world, std::span<const char> before, StateHash ha
 StateHash Hasher::update(std::span<const WriteTracker::Run> parts) {
   // After a heavy step, reading every page again costs less than a fault for each written one.
   const bool heavy = changed_.size() > page_hashes_.size() / 10;
-  const auto then = heavy ? WriteTracker::Then::kLeaveOpen : WriteTracker::Then::kProtect;
   changed_.clear();
+  if (const auto pages = marks_ ? marks_->take() : std::nullopt) {
+    rehash_marked(*pages, parts);
+  } else {
+    rehash_written(parts, heavy ? WriteTracker::Then::kLeaveOpen : WriteTracker::Then::kProtect);
+  }
+  if (marks_ && marks_->are_useless()) change_tracking(Tracking::kAutomatic);
+  return hash();
+}
+
+// A page can be marked without being written, and so be outside the parts.
+void Hasher::rehash_marked(std::span<const uint32_t> pages,
+                           std::span<const WriteTracker::Run> parts) {
+  auto part = parts.begin();
+  for (const uint32_t page : pages) {
+    while (part != parts.end() && part->end <= page) ++part;
+    if (part != parts.end() && part->first <= page) rehash(page);
+  }
+}
+
+void Hasher::rehash_written(std::span<const WriteTracker::Run> parts, WriteTracker::Then then) {
   for (const WriteTracker::Run& part : parts) {
     const auto runs =
         tracker_ ? tracker_->written(then, part.first, part.end) : std::span(&part, 1);
@@ -34,7 +63,6 @@ StateHash Hasher::update(std::span<const WriteTracker::Run> parts) {
       for (size_t page = run.first; page < run.end; ++page) rehash(page);
     }
   }
-  return hash();
 }
 
 StateHash Hasher::reset() {

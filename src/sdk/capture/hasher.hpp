@@ -6,12 +6,14 @@
 #include <vector>
 
 #include "sdk/capture/page_hash.hpp"
+#include "sdk/capture/write_marks.hpp"
 #include "sdk/capture/write_tracker.hpp"
 
 namespace tickrec::capture {
 
 enum class Tracking {
-  kAutomatic,  // Track writes where the kernel allows it, and scan otherwise.
+  kMarks,      // All that writes the world marks its writes. If that ends, as kAutomatic.
+  kAutomatic,  // Track writes by page faults where the kernel allows it, and scan otherwise.
   kScan,       // Always read the whole world.
 };
 
@@ -32,17 +34,22 @@ class Hasher {
   StateHash update(std::span<const WriteTracker::Run> parts);
   // Reads everything. Needed after the world was written through another mapping.
   StateHash reset();
+  // Call it only when nothing has been written since the last update.
+  void change_tracking(Tracking tracking);
 
   StateHash hash() const { return StateHash{sum_}; }
   // The pages whose bytes the last update() or reset() found changed, in order.
   std::span<const uint32_t> changed_pages() const { return changed_; }
-  bool tracks_writes() const { return tracker_.has_value(); }
+  bool tracks_writes() const { return marks_ || tracker_; }
 
  private:
+  void rehash_marked(std::span<const uint32_t> pages, std::span<const WriteTracker::Run> parts);
+  void rehash_written(std::span<const WriteTracker::Run> parts, WriteTracker::Then then);
   void rehash(size_t page);
 
   std::span<char> world_;
   std::span<const char> before_;
+  std::optional<WriteMarks> marks_;  // At most one of these two.
   std::optional<WriteTracker> tracker_;
   std::vector<uint64_t> page_hashes_;
   std::vector<bool> is_known_;

@@ -8,6 +8,8 @@
 #include <cstdlib>
 #include <mutex>
 
+#include "game/loader/marked_code.hpp"
+
 namespace tickrec::room {
 namespace {
 
@@ -46,9 +48,24 @@ void write_backtrace(shared_memory::Shared& shared, std::span<void*> frames) {
   shared.backtrace.size = out - begin;
 }
 
-[[gnu::always_inline]] inline void note_backtrace(shared_memory::Shared& shared) {
+greg_t& next_instruction(void* context) {
+  return static_cast<ucontext_t*>(context)->uc_mcontext.gregs[REG_RIP];
+}
+
+greg_t in_original_code(greg_t address) {
+  return static_cast<greg_t>(game::MarkedCode::original_address(address));
+}
+
+// `context` is the signal's, if there is one. Only a game's original code can be unwound.
+[[gnu::always_inline]] inline void note_backtrace(shared_memory::Shared& shared,
+                                                  void* context = nullptr) {
   std::array<void*, 64> frames{};
+  greg_t none = 0;
+  volatile greg_t& next = context != nullptr ? next_instruction(context) : none;
+  const greg_t interrupted = next;
+  next = in_original_code(interrupted);
   const int count = backtrace(frames.data(), frames.size());
+  next = interrupted;
   write_backtrace(shared, std::span(frames).first(count).subspan(std::min(count, kOwnFrames)));
 }
 
@@ -67,11 +84,18 @@ void await_last_hash(const shared_memory::Shared& shared) {
   }
 }
 
-void on_signal(int signal, siginfo_t* info, void* /*context*/) {
+// So that the server's own handler, or a core dump, finds the fault in code that has symbols.
+void repeat_fault_in_original_code(void* context) {
+  greg_t& next = next_instruction(context);
+  const greg_t original = in_original_code(next);
+  if (original != next && game::MarkedCode::remove()) next = original;
+}
+
+void on_signal(int signal, siginfo_t* info, void* context) {
   const int saved = errno;
   if (shared_memory::Shared* const shared = own_link()) {
     if (signal != shared_memory::kBacktraceSignal) shared->signal = signal;
-    note_backtrace(*shared);
+    note_backtrace(*shared, context);
     await_last_hash(*shared);
   }
   errno = saved;
@@ -79,7 +103,11 @@ void on_signal(int signal, siginfo_t* info, void* /*context*/) {
 
   // A fault happens again on return, with its own details. Anything else must be sent again.
   sigaction(signal, &earlier_actions[signal], nullptr);
-  if (info->si_code <= 0 || signal == SIGTRAP || signal == SIGSYS) raise(signal);
+  if (info->si_code <= 0 || signal == SIGTRAP || signal == SIGSYS) {
+    raise(signal);
+  } else {
+    repeat_fault_in_original_code(context);
+  }
 }
 
 using Handler = void (*)(int, siginfo_t*, void*);
@@ -90,13 +118,13 @@ Handler handler_of(int signal) {
   return current.sa_sigaction;
 }
 
-void on_stop(int signal, siginfo_t* /*info*/, void* /*context*/) {
+void on_stop(int signal, siginfo_t* /*info*/, void* context) {
   // A handler that the server installed later may pass the signal on, and expects to live.
   if (handler_of(signal) != on_stop) return;
   if (shared_memory::Shared* const shared = own_link()) {
     if (is_stepping(*shared, kStuckAfter)) {
       shared->signal = signal;
-      if (gettid() == shared->tick_thread) note_backtrace(*shared);
+      if (gettid() == shared->tick_thread) note_backtrace(*shared, context);
     } else {
       shared->leaving = shared_memory::Leaving::kStop;
     }

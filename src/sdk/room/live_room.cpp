@@ -100,11 +100,13 @@ Bytes salt_of(const shared_memory::Press& press, uint64_t visit) {
 
 LiveRoom::LiveRoom(const tickrec_room_options& asked)
     : resume_(Resume::from_environment(asked)),
-      game_(game_path(resume_ ? resume_->options() : asked)) {
+      game_(game_path(resume_ ? resume_->options() : asked),
+            asked.recording == TICKREC_OFF ? game::Marks::kNone : game::Marks::kIfPossible) {
   const tickrec_room_options& options = resume_ ? resume_->options() : asked;
   StepRecording::Options recording{.start = describe_session(options, game_),
                                    .unpaced = options.unpaced,
                                    .uplink_command = uplink_command(options)};
+  if (!game_.why_unmarked()) recording.tracking = capture::Tracking::kMarks;
   shared_memory::SessionStart& start = recording.start;
   step_ = start.first_step;
 

@@ -16,7 +16,7 @@ StepRecording::StepRecording(Options options, const capture::Memory& memory, Mes
       link_(options_.start, memory.bytes(), options_.unpaced),
       shared_(link_.shared()),
       writer_(shared_.steps),
-      capture_(memory, options_.start.first_step, shared_.bulletin, capture::Tracking::kAutomatic,
+      capture_(memory, options_.start.first_step, shared_.bulletin, options_.tracking,
                [this](Step step) {
                  link_.on_settled(step);
                  scanned_.ring();

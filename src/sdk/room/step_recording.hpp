@@ -15,6 +15,7 @@ class StepRecording {
   struct Options {
     shared_memory::SessionStart start;
     bool unpaced = false;
+    capture::Tracking tracking = capture::Tracking::kAutomatic;
     std::vector<std::string> uplink_command;  // If empty, steps are hashed but nothing is kept.
     std::function<void(Step, std::optional<StateHash>)> on_hash;
   };

@@ -1,0 +1,66 @@
+// Where marked code says what it has written. A card is 256 bytes of memory, and has one byte in a
+// table, by the low 32 bits of its address. So a write outside the world marks a card too, harmlessly.
+// A mark means that its card, or the next, may have been written.
+#pragma once
+
+#include <sys/mman.h>
+
+#include "game/runtime/layout.hpp"
+
+namespace tickrec::game::cards {
+
+constexpr unsigned kCardBits = 8;
+constexpr uint64_t kCardBytes = 1 << kCardBits;
+
+// Low enough to be an instruction's offset, and between a fixed program and AddressSanitizer's shadow.
+constexpr uint64_t kTableAddress = 0x7000'0000;
+// Twice what the cards take: the marks of a string instruction do not wrap round, but run on.
+constexpr uint64_t kTableBytes = 2ULL << (32 - kCardBits);
+// A larger world's cards would wrap round.
+constexpr uint64_t kMostWorldBytes = (1ULL << 32) - static_cast<uint32_t>(ingame::kWorldAddress);
+
+// Writes to the stack are not marked. Instead, code that may have moved to another stack sets a byte
+// here, by the high 32 bits of (%rsp + kStackBias). That gives all of the world one byte.
+constexpr uint64_t kStacksAddress = kTableAddress + kTableBytes;
+constexpr int64_t kStackBias = -int64_t{static_cast<uint32_t>(ingame::kWorldAddress)};
+// Set if anything in the world may have been written without a mark.
+constexpr uint64_t kUnseenAddress = kStacksAddress + (ingame::kWorldAddress >> 32);
+// Set, and never cleared, if that may happen at any later time too. No stack lies that low.
+constexpr uint64_t kUnseenForGoodAddress = kStacksAddress + 1;
+
+constexpr bool is_in_world(uint64_t address) {
+  return address >= ingame::kWorldAddress && address < ingame::kWorldLimitAddress;
+}
+constexpr uint64_t card_address(uint64_t address) {
+  return kTableAddress + (static_cast<uint32_t>(address) >> kCardBits);
+}
+inline uint8_t& byte_at(uint64_t address) { return *reinterpret_cast<uint8_t*>(address); }
+
+// Once for the process, and it takes memory only where it is used. False if the place is taken.
+inline bool map_table() {
+  static const bool is_mapped = [] {
+    void* const table = &byte_at(kTableAddress);
+    if (mmap(table, 2 * kTableBytes, PROT_READ | PROT_WRITE,
+             MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE, -1, 0) != table) {
+      return false;
+    }
+    madvise(table, 2 * kTableBytes, MADV_NOHUGEPAGE);
+    return true;
+  }();
+  return is_mapped;
+}
+
+// For a write by code that has no marks. One mark for each page will do.
+inline void mark(uint64_t address, uint64_t size) {
+  if (size == 0) return;
+  byte_at(card_address(address)) = 1;
+  for (uint64_t page = (address | (ingame::kPageBytes - 1)) + 1; page - address < size;
+       page += ingame::kPageBytes) {
+    byte_at(card_address(page)) = 1;
+  }
+}
+
+inline void mark_unseen() { byte_at(kUnseenAddress) = 1; }
+inline void mark_unseen_for_good() { byte_at(kUnseenForGoodAddress) = 1; }
+
+}  // namespace tickrec::game::cards

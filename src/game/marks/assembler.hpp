@@ -1,0 +1,55 @@
+#pragma once
+
+#include "game/marks/instructions.hpp"
+
+namespace tickrec::marks {
+
+// Writes x86-64 code. No mark changes a flag or touches the stack, so a game cannot tell that it ran.
+// Each takes the registers that are `live`: it uses another, or else saves and restores one.
+class Assembler {
+ public:
+  explicit Assembler(uint64_t address) : address_(address) {}
+
+  const Bytes& bytes() const { return bytes_; }
+  uint64_t here() const { return address_ + bytes_.size(); }
+
+  void mark(const Address& address, RegisterSet live);
+  void mark_repeated(uint16_t element_bytes);
+  void mark_unseen();
+  // Has the effect of mark_unseen() if the stack is in the world.
+  void check_stack(RegisterSet live);
+
+  // An instruction that does not lead to a fixed address.
+  void copy(const Instruction& instruction);
+  // These two return a place to give to aim().
+  size_t jump();
+  size_t branch_like(const Instruction& instruction);
+  void aim(size_t place, uint64_t target);
+  void align();
+
+ private:
+  enum class Width { k32, k64 };
+
+  void put(std::initializer_list<unsigned> bytes);
+  void put_word(uint64_t value) { ByteWriter(bytes_).fixed(static_cast<uint32_t>(value)); }
+  size_t put_distance();
+  // An instruction with a one-byte opcode and a memory operand, up to its immediate.
+  void put_with_memory(unsigned opcode, Width width, unsigned field, const Address& address);
+
+  void load_address(Register to, Width width, const Address& address);
+  void rotate_right(Register which, unsigned bits);
+  void set_byte(const Address& low_address);
+  void save(Register which, int slot);
+  void restore(Register which, int slot);
+  // Sets byte number (address >> bits) of a table.
+  void set_entry(uint64_t table, const Address& address, Width width, unsigned bits,
+                 RegisterSet live);
+
+  const uint64_t address_;
+  Bytes bytes_;
+};
+
+// The offset that leads from the end of an instruction to `target`. Throws kRefused if too far.
+int32_t distance(uint64_t instruction_end, uint64_t target);
+
+}  // namespace tickrec::marks

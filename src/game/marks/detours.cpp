@@ -1,0 +1,116 @@
+#include "game/marks/detours.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "game/marks/assembler.hpp"
+
+namespace tickrec::marks {
+namespace {
+
+using Flow = Instruction::Flow;
+
+constexpr char kInvalidInstruction = 0x06;
+constexpr uint64_t kJumpBytes = 5;
+constexpr uint64_t kShortJumpBytes = 2;
+
+class Detours {
+ public:
+  Detours(const Code& code, std::vector<bool> is_entry, const MarkedCopy& copy)
+      : code_(code),
+        copy_(copy),
+        is_entry_(std::move(is_entry)),
+        image_(code.segment().data.size(), kInvalidInstruction),
+        is_taken_(image_.size()) {}
+
+  Bytes make() && {
+    for (size_t index = 0; index < code_.size(); ++index) {
+      if (code_[index].flow == Flow::kCall) {
+        keep_call(code_[index]);
+      } else if (is_entry_[index]) {
+        leave_at(index);
+      }
+    }
+    for (const size_t index : cramped_) leave_by_two_jumps(index);
+    return std::move(image_);
+  }
+
+ private:
+  void put(uint64_t address, BytesView bytes) {
+    for (size_t at = address - code_.segment().address; const char byte : bytes) {
+      TICKREC_ASSERT(!is_taken_.at(at));
+      is_taken_[at] = true;
+      image_[at++] = byte;
+    }
+  }
+
+  void put_jump(uint64_t address, size_t index) {
+    Assembler jump(address);
+    jump.aim(jump.jump(), copy_.places[index]);
+    put(address, jump.bytes());
+  }
+
+  void keep_call(const Instruction& call) {
+    Bytes bytes(call.bytes);
+    if (call.target != 0) {
+      bytes.resize(bytes.size() - sizeof(int32_t));
+      ByteWriter(bytes).fixed(distance(call.end(), copy_.places[code_.index_of(call.target)]));
+    }
+    put(call.address, bytes);
+  }
+
+  // Up to the next instruction that needs its place, or as much as any jump takes.
+  uint64_t room_at(size_t index) const {
+    uint64_t room = code_[index].bytes.size();
+    for (size_t next = index + 1; room < kJumpBytes && next < code_.size(); ++next) {
+      if (is_entry_[next] || code_[next].flow == Flow::kCall) break;
+      room += code_[next].bytes.size();
+    }
+    return room;
+  }
+
+  void leave_at(size_t index) {
+    const Instruction& first = code_[index];
+    const uint64_t room = room_at(index);
+    if (room >= kJumpBytes) return put_jump(first.address, index);
+    if (first.store.kind == Store::Kind::kNone && !first.may_change_stacks && first.target == 0) {
+      put(first.address, first.bytes);  // It needs no mark, so it can run where it is.
+      if (first.goes_on() && index + 1 < code_.size()) is_entry_[index + 1] = true;
+      return;
+    }
+    if (room < kShortJumpBytes) refuse(first);
+    put(first.address, BytesView("\xeb\0", kShortJumpBytes));
+    cramped_.push_back(index);
+  }
+
+  void leave_by_two_jumps(size_t index) {
+    const auto from =
+        static_cast<int64_t>(code_[index].address + kShortJumpBytes - code_.segment().address);
+    const auto first = is_taken_.begin() + std::max<int64_t>(from + INT8_MIN, 0);
+    const auto last =
+        is_taken_.begin() + std::min<int64_t>(from + INT8_MAX + kJumpBytes, std::ssize(is_taken_));
+    const auto gap = std::search_n(first, last, kJumpBytes, false);
+    if (gap == last) refuse(code_[index]);
+    put_jump(code_.segment().address + (gap - is_taken_.begin()), index);
+    image_[from - 1] = static_cast<char>(gap - is_taken_.begin() - from);
+  }
+
+  [[noreturn]] static void refuse(const Instruction& entry) {
+    fail(Cause::kRefused, "its code at {:#x} has no room for a jump", entry.address);
+  }
+
+  const Code& code_;
+  const MarkedCopy& copy_;
+  std::vector<bool> is_entry_;
+  Bytes image_;
+  std::vector<bool> is_taken_;
+  std::vector<size_t> cramped_;  // Entries that have room for a short jump only.
+};
+
+}  // namespace
+
+Bytes make_detours(const Code& code, std::vector<bool> is_entry, const MarkedCopy& copy) {
+  return Detours(code, std::move(is_entry), copy).make();
+}
+
+}  // namespace tickrec::marks

@@ -1,0 +1,126 @@
+#include "game/marks/marked_copy.hpp"
+
+#include <algorithm>
+
+#include "game/loader/cards.hpp"
+#include "game/marks/assembler.hpp"
+
+namespace tickrec::marks {
+namespace {
+
+using Flow = Instruction::Flow;
+
+// Each carries what is known over one more backward jump. Few registers are found dead after these.
+constexpr int kLivenessPasses = 3;
+// How far a mark looks for later stores to stand for, which keeps a huge block from taking long.
+constexpr size_t kMostInstructionsAhead = 64;
+
+// The registers whose values may matter before each instruction. Whatever is called or returned to
+// may push any register, from where it can reach the world's padding, so there they all matter.
+std::vector<RegisterSet> live_registers(const Code& code) {
+  std::vector<RegisterSet> live(code.size() + 1, kEveryRegister);
+  for (int pass = 0; pass < kLivenessPasses; ++pass) {
+    for (size_t index = code.size(); index-- > 0;) {
+      const Instruction& instruction = code[index];
+      if (instruction.flow == Flow::kCall || instruction.flow == Flow::kLeave) continue;
+      RegisterSet after = instruction.goes_on() ? live[index + 1] : 0;
+      if (instruction.target != 0) after |= live[code.index_of(instruction.target)];
+      live[index] = (after & ~instruction.replaces) | instruction.reads;
+    }
+  }
+  return live;
+}
+
+class Copier {
+ public:
+  Copier(const Code& code, std::vector<bool> is_entry, uint64_t address)
+      : code_(code),
+        live_(live_registers(code)),
+        is_jumped_to_(std::move(is_entry)),
+        is_marked_(code.size()),
+        out_(address) {
+    for (const Instruction& instruction : code) {
+      if (instruction.target != 0) is_jumped_to_[code.index_of(instruction.target)] = true;
+    }
+  }
+
+  void copy_into(MarkedCopy& copy) {
+    for (size_t index = 0; index < code_.size(); ++index) {
+      if (index > 0 && code_[index - 1].is_padding && code_[index].address % 16 == 0) out_.align();
+      copy.places.push_back(out_.here());
+      mark(index);
+      translate(code_[index]);
+      if (code_[index].may_change_stacks) out_.check_stack(live_[index + 1]);
+    }
+    for (const auto& [place, target] : jumps_) out_.aim(place, copy.places[code_.index_of(target)]);
+    copy.bytes = out_.bytes();
+  }
+
+ private:
+  void mark(size_t index) {
+    const Store& store = code_[index].store;
+    if (store.kind == Store::Kind::kUnknown) out_.mark_unseen();
+    if (store.kind == Store::Kind::kRepeated) out_.mark_repeated(store.bytes);
+    if (store.kind != Store::Kind::kPlain || is_marked_[index]) return;
+    if (store.address.registers() == 0 && !game::cards::is_in_world(store.address.offset)) return;
+    out_.mark(gather_neighbours(index), live_[index]);
+  }
+
+  // A mark stands for a card's length from its address. So one serves the later stores that are that
+  // close, by the same registers, and that can only be reached through this one.
+  Address gather_neighbours(size_t first) {
+    Address lowest = code_[first].store.address;
+    int64_t end = lowest.offset + code_[first].store.bytes;
+    for (size_t next = first + 1; next < std::min(code_.size(), first + kMostInstructionsAhead);
+         ++next) {
+      const Instruction& before = code_[next - 1];
+      if (is_jumped_to_[next] || !before.goes_on() || (before.writes & lowest.registers()) != 0)
+        break;
+      const auto& [kind, bytes, address] = code_[next].store;
+      if (kind != Store::Kind::kPlain || address.base != lowest.base ||
+          address.index != lowest.index || address.scale != lowest.scale) {
+        continue;
+      }
+      const int64_t new_lowest = std::min(lowest.offset, address.offset);
+      const int64_t new_end = std::max(end, address.offset + bytes);
+      if (static_cast<uint64_t>(new_end - new_lowest) > game::cards::kCardBytes) continue;
+      lowest.offset = new_lowest;
+      end = new_end;
+      is_marked_[next] = true;
+    }
+    return lowest;
+  }
+
+  void translate(const Instruction& instruction) {
+    switch (instruction.flow) {
+      case Flow::kCall:
+        return out_.aim(out_.jump(), instruction.address);
+      case Flow::kJump:
+        return jumps_.push_back({out_.jump(), instruction.target});
+      case Flow::kBranch:
+        return jumps_.push_back({out_.branch_like(instruction), instruction.target});
+      default:
+        if (!instruction.is_padding) out_.copy(instruction);
+    }
+  }
+
+  struct Jump {
+    size_t place;
+    uint64_t target;  // In the original.
+  };
+
+  const Code& code_;
+  const std::vector<RegisterSet> live_;
+  std::vector<bool> is_jumped_to_;
+  std::vector<bool> is_marked_;  // By an earlier store's mark.
+  std::vector<Jump> jumps_;
+  Assembler out_;
+};
+
+}  // namespace
+
+MarkedCopy::MarkedCopy(const Code& code, const std::vector<bool>& is_entry, uint64_t address) {
+  Copier(code, is_entry, address).copy_into(*this);
+}
+
+}  // namespace tickrec::marks

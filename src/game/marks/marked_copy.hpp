@@ -1,0 +1,19 @@
+#pragma once
+
+#include <vector>
+
+#include "game/marks/instructions.hpp"
+
+namespace tickrec::marks {
+
+// A copy of a library's code, with a mark before each store. It makes no call itself, but jumps to
+// the call in the original, so the stack only ever has the original's addresses.
+struct MarkedCopy {
+  // `is_entry` is from find_entries().
+  MarkedCopy(const Code& code, const std::vector<bool>& is_entry, uint64_t address);
+
+  Bytes bytes;
+  std::vector<uint64_t> places;  // Where each instruction's copy starts, with its mark.
+};
+
+}  // namespace tickrec::marks

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "sdk/capture/mapping.hpp"
+
+namespace tickrec::capture {
+
+// Lists the pages that a game has written, from the marks that its code leaves in the table of
+// game/loader/cards.hpp. It needs nothing of the kernel. Use it only while the game is not running.
+class WriteMarks {
+ public:
+  // Whether the table can describe a world of this size.
+  static bool can_cover(size_t world_bytes);
+
+  // Forgets the marks so far. One to a world.
+  explicit WriteMarks(std::span<const char> world);
+
+  // The pages that may have been written since the last call, in order, or nothing if the game has
+  // done something that marks cannot follow. Valid until the next call.
+  std::optional<std::span<const uint32_t>> take();
+  // Whether that has happened for good, or so often that another way would be cheaper.
+  bool are_useless() const;
+
+ private:
+  const uint64_t address_;
+  std::vector<uint32_t> pages_;  // As many as the world has.
+  size_t unseen_debt_ = 0;
+};
+
+}  // namespace tickrec::capture
