@@ -115,9 +115,10 @@ class Child {
   }
 
   void resume(const Order& order) {
-    const auto hash =
-        order.has_file_hash() ? std::optional(StateHash{order.file_hash()}) : std::nullopt;
-    start_from_file(inherited(kWorldFd).size(), hash, tracking());
+    start_from_file(
+        inherited(kWorldFd).size(),
+        order.has_file_hash() ? std::optional(StateHash{order.file_hash()}) : std::nullopt,
+        tracking());
     if (const auto& absent = order.absent_chunks(); !absent.empty()) {
       absent_.emplace(world_->bytes(), std::span(absent.data(), absent.size()),
                       [this](uint32_t chunk) { return await(chunk); });

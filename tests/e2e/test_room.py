@@ -14,6 +14,7 @@ from recordings import expect_exact, wait_for_step
 
 PROFILE = SOURCE / "packaging/seccomp.json"
 FALLBACK = "writes are not tracked"
+UNMARKED = "env", "TICKREC_WRITE_MARKS=off"
 PATTERNS = {"clustered": 16, "scattered": 100, "sweep": 1300}
 
 
@@ -47,14 +48,15 @@ def confined(profile):
     return sys.executable, Path(__file__).with_name("confined.py"), profile
 
 
-def test_the_seccomp_profile_takes_nothing_from_an_unprivileged_room(public_folder):
+@pytest.mark.parametrize("marks", [(), UNMARKED], ids=["marks", "faults"])
+def test_the_seccomp_profile_takes_nothing_from_an_unprivileged_room(public_folder, marks):
     anything = public_folder / "anything.json"
     profile = json.loads(PROFILE.read_text())
     for rule in profile["syscalls"]:
         rule.pop("args", None)
     anything.write_text(json.dumps(profile))
-    free_hashes, free_log = record(public_folder, *confined(anything))
-    hashes, log = record(public_folder, *confined(PROFILE))
+    free_hashes, free_log = record(public_folder, *marks, *confined(anything))
+    hashes, log = record(public_folder, *marks, *confined(PROFILE))
     assert hashes == free_hashes
     assert log.count(FALLBACK) == free_log.count(FALLBACK)
     assert "Function not implemented" not in log
@@ -66,9 +68,10 @@ def test_a_room_that_may_not_track_says_so_once_and_hashes_the_same(public_folde
     profile["syscalls"] = [rule for rule in profile["syscalls"] if denied not in rule["names"]]
     stricter = public_folder / "stricter.json"
     stricter.write_text(json.dumps(profile))
-    hashes, log = record(public_folder, *confined(stricter))
+    hashes, log = record(public_folder, *UNMARKED, *confined(stricter))
     assert log.count(FALLBACK) == 1
-    assert hashes == record(public_folder)[0]
+    assert hashes == record(public_folder, *UNMARKED)[0]
+    assert (hashes, "") == record(public_folder, *confined(stricter))  # Marks need neither call.
 
 
 @pytest.mark.parametrize("pattern", PATTERNS)

@@ -1,6 +1,6 @@
 // Where marked code says what it has written. A card is 256 bytes of memory, and has one byte in a
-// table, by the low 32 bits of its address. So a write outside the world marks a card too, harmlessly.
-// A mark means that its card, or the next, may have been written.
+// table, by the low 32 bits of its address. So a write outside the world marks a card too,
+// harmlessly. A mark means that its card, or the next, may have been written.
 #pragma once
 
 #include <sys/mman.h>
@@ -12,15 +12,16 @@ namespace tickrec::game::cards {
 constexpr unsigned kCardBits = 8;
 constexpr uint64_t kCardBytes = 1 << kCardBits;
 
-// Low enough to be an instruction's offset, and between a fixed program and AddressSanitizer's shadow.
+// Low enough to be an instruction's offset, and between a fixed program and AddressSanitizer's
+// shadow.
 constexpr uint64_t kTableAddress = 0x7000'0000;
 // Twice what the cards take: the marks of a string instruction do not wrap round, but run on.
 constexpr uint64_t kTableBytes = 2ULL << (32 - kCardBits);
 // A larger world's cards would wrap round.
 constexpr uint64_t kMostWorldBytes = (1ULL << 32) - static_cast<uint32_t>(ingame::kWorldAddress);
 
-// Writes to the stack are not marked. Instead, code that may have moved to another stack sets a byte
-// here, by the high 32 bits of (%rsp + kStackBias). That gives all of the world one byte.
+// Writes to the stack are not marked. Instead, code that may have moved to another stack sets a
+// byte here, by the high 32 bits of (%rsp + kStackBias). That gives all of the world one byte.
 constexpr uint64_t kStacksAddress = kTableAddress + kTableBytes;
 constexpr int64_t kStackBias = -int64_t{static_cast<uint32_t>(ingame::kWorldAddress)};
 // Set if anything in the world may have been written without a mark.

@@ -39,7 +39,8 @@ struct Shape {
 // The shapes' texts point into `packed`.
 std::vector<Shape> unpack_shapes(BytesView packed);
 
-// Whether a game's code marks what it writes in the table of cards.hpp. It makes no other difference.
+// Whether a game's code marks what it writes in the table of cards.hpp. It makes no other
+// difference.
 enum class Marks { kNone, kIfPossible };
 
 // A game's library, loaded at its fixed address. A process can have one at a time. Use it in this

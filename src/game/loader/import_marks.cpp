@@ -60,7 +60,8 @@ extern "C" [[gnu::used, gnu::visibility("hidden")]] uint64_t tickrec_mark_import
   return callee.function;
 }
 
-// Lays an ImportCall out on the stack, and then goes on to the import with every argument as it was.
+// Lays an ImportCall out on the stack, and then goes on to the import with every argument as it
+// was.
 static_assert(sizeof(ImportCall) == 192);
 asm(R"(
   .pushsection .text

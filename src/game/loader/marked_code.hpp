@@ -7,9 +7,9 @@
 
 namespace tickrec::game {
 
-// Makes a loaded game run the marked copy of its code, which src/game/marks made when it was linked.
-// The game's registers, stack and world are just what they would have been, so any process may do
-// this or not. One at a time, and it must outlive every call into the game.
+// Makes a loaded game run the marked copy of its code, which src/game/marks made when it was
+// linked. The game's registers, stack and world are just what they would have been, so any process
+// may do this or not. One at a time, and it must outlive every call into the game.
 class MarkedCode {
  public:
   // Throws kRefused, with the reason, and then nothing has changed.

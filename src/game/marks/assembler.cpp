@@ -31,7 +31,8 @@ int32_t distance(uint64_t instruction_end, uint64_t target) {
 }
 
 void Assembler::mark(const Address& address, RegisterSet live) {
-  if (address.registers() != 0) return set_entry(kTableAddress, address, Width::k32, kCardBits, live);
+  if (address.registers() != 0)
+    return set_entry(kTableAddress, address, Width::k32, kCardBits, live);
   set_byte({.offset = static_cast<int64_t>(card_address(address.offset))});
 }
 
@@ -125,7 +126,8 @@ void Assembler::put_with_memory(unsigned opcode, Width width, unsigned field,
     put({opcode, mod_rm(mode, field, address.base)});
   } else {  // In the second byte, %rsp stands for no index and %rbp for no base.
     put({opcode, mod_rm(mode, field, kRsp),
-         mod_rm(std::countr_zero(address.scale), address.index == kNoRegister ? kRsp : address.index,
+         mod_rm(std::countr_zero(address.scale),
+                address.index == kNoRegister ? kRsp : address.index,
                 has_base ? address.base : kRbp)});
   }
   is_near ? put({static_cast<unsigned>(address.offset)}) : put_word(address.offset);

@@ -4,8 +4,8 @@
 
 namespace tickrec::marks {
 
-// Writes x86-64 code. No mark changes a flag or touches the stack, so a game cannot tell that it ran.
-// Each takes the registers that are `live`: it uses another, or else saves and restores one.
+// Writes x86-64 code. No mark changes a flag or touches the stack, so a game cannot tell that it
+// ran. Each takes the registers that are `live`: it uses another, or else saves and restores one.
 class Assembler {
  public:
   explicit Assembler(uint64_t address) : address_(address) {}

@@ -13,6 +13,8 @@ using Flow = Instruction::Flow;
 constexpr char kInvalidInstruction = 0x06;
 constexpr uint64_t kJumpBytes = 5;
 constexpr uint64_t kShortJumpBytes = 2;
+// Of instructions in a row. Keeping more would leave too few gaps for the jumps of cramped entries.
+constexpr size_t kMostKept = 10;
 
 class Detours {
  public:
@@ -69,12 +71,27 @@ class Detours {
     return room;
   }
 
+  static bool can_stay(const Instruction& instruction) {
+    return instruction.store.kind == Store::Kind::kNone && !instruction.may_change_stacks &&
+           instruction.target == 0;
+  }
+
+  // Such as the loading of arguments between two calls, which is not worth two jumps.
+  bool stays_until_it_leaves(size_t index) const {
+    for (const size_t end = std::min(code_.size(), index + kMostKept); index < end; ++index) {
+      if (code_[index].flow == Flow::kCall) return true;
+      if (!can_stay(code_[index])) return false;
+      if (code_[index].flow == Flow::kLeave) return true;
+    }
+    return false;
+  }
+
   void leave_at(size_t index) {
     const Instruction& first = code_[index];
     const uint64_t room = room_at(index);
-    if (room >= kJumpBytes) return put_jump(first.address, index);
-    if (first.store.kind == Store::Kind::kNone && !first.may_change_stacks && first.target == 0) {
-      put(first.address, first.bytes);  // It needs no mark, so it can run where it is.
+    if (room >= kJumpBytes && !stays_until_it_leaves(index)) return put_jump(first.address, index);
+    if (can_stay(first)) {
+      put(first.address, first.bytes);
       if (first.goes_on() && index + 1 < code_.size()) is_entry_[index + 1] = true;
       return;
     }

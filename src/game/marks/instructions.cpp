@@ -17,10 +17,10 @@ using Flow = Instruction::Flow;
 
 // Each writes memory that its operands do not name, or changes what later instructions write.
 constexpr std::array kUnknownWriters{
-    ZYDIS_MNEMONIC_SYSCALL,     ZYDIS_MNEMONIC_SYSENTER,  ZYDIS_MNEMONIC_INT,
-    ZYDIS_MNEMONIC_STD,         ZYDIS_MNEMONIC_POPFQ,     ZYDIS_MNEMONIC_WRFSBASE,
-    ZYDIS_MNEMONIC_CLZERO,      ZYDIS_MNEMONIC_MOVDIR64B, ZYDIS_MNEMONIC_ENQCMD,
-    ZYDIS_MNEMONIC_TILESTORED,  ZYDIS_MNEMONIC_MASKMOVQ,  ZYDIS_MNEMONIC_MASKMOVDQU,
+    ZYDIS_MNEMONIC_SYSCALL,    ZYDIS_MNEMONIC_SYSENTER,  ZYDIS_MNEMONIC_INT,
+    ZYDIS_MNEMONIC_STD,        ZYDIS_MNEMONIC_POPFQ,     ZYDIS_MNEMONIC_WRFSBASE,
+    ZYDIS_MNEMONIC_CLZERO,     ZYDIS_MNEMONIC_MOVDIR64B, ZYDIS_MNEMONIC_ENQCMD,
+    ZYDIS_MNEMONIC_TILESTORED, ZYDIS_MNEMONIC_MASKMOVQ,  ZYDIS_MNEMONIC_MASKMOVDQU,
     ZYDIS_MNEMONIC_VMASKMOVDQU};
 // With a register for the bit's number, these reach far past their operand.
 constexpr std::array kBitWriters{ZYDIS_MNEMONIC_BTS, ZYDIS_MNEMONIC_BTR, ZYDIS_MNEMONIC_BTC};
@@ -42,8 +42,8 @@ class Decoder {
   Decoder() { ZydisDecoderInit(&decoder_, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64); }
 
   Instruction decode(uint64_t address, BytesView rest) {
-    if (ZYAN_FAILED(ZydisDecoderDecodeFull(&decoder_, rest.data(), rest.size(), &raw_,
-                                           operands_.data()))) {
+    if (ZYAN_FAILED(
+            ZydisDecoderDecodeFull(&decoder_, rest.data(), rest.size(), &raw_, operands_.data()))) {
       fail(Cause::kRefused, "its code at {:#x} is not an instruction", address);
     }
     Instruction found{.address = address, .bytes = rest.substr(0, raw_.length)};
@@ -99,11 +99,10 @@ class Decoder {
     }
     if ((operand.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) == 0) return;
     const auto bytes = static_cast<uint16_t>(operand.size / 8);
-    const bool is_known = operand.mem.type == ZYDIS_MEMOP_TYPE_MEM && bytes > 0 &&
-                          bytes <= game::cards::kCardBytes &&
-                          operand.mem.segment != ZYDIS_REGISTER_GS &&
-                          found.store.kind == Store::Kind::kNone &&
-                          !(is(kBitWriters) && operands_[1].type == ZYDIS_OPERAND_TYPE_REGISTER);
+    const bool is_known =
+        operand.mem.type == ZYDIS_MEMOP_TYPE_MEM && bytes > 0 && bytes <= game::cards::kCardBytes &&
+        operand.mem.segment != ZYDIS_REGISTER_GS && found.store.kind == Store::Kind::kNone &&
+        !(is(kBitWriters) && operands_[1].type == ZYDIS_OPERAND_TYPE_REGISTER);
     const bool is_on_stack = address.base == kRsp && address.index == kNoRegister;
     if (is_on_stack || operand.mem.segment == ZYDIS_REGISTER_FS) return;
     const bool is_repeated = (raw_.attributes & (ZYDIS_ATTRIB_HAS_REP | ZYDIS_ATTRIB_HAS_REPE |

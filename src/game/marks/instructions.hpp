@@ -8,7 +8,18 @@
 namespace tickrec::marks {
 
 // A general register, by its number in an instruction.
-enum Register : uint8_t { kRax, kRcx, kRdx, kRbx, kRsp, kRbp, kRsi, kRdi, kR11 = 11, kNoRegister = 16 };
+enum Register : uint8_t {
+  kRax,
+  kRcx,
+  kRdx,
+  kRbx,
+  kRsp,
+  kRbp,
+  kRsi,
+  kRdi,
+  kR11 = 11,
+  kNoRegister = 16
+};
 using RegisterSet = uint16_t;
 constexpr RegisterSet kEveryRegister = 0xffff;
 constexpr RegisterSet set_of(Register one) { return static_cast<RegisterSet>(1U << one); }

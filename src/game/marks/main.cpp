@@ -7,7 +7,8 @@
 int main(int argc, char** argv) {
   using namespace tickrec;
   if (argc != 3) {
-    std::fputs("usage: tickrec-mark LIBRARY SECTION\ntickrec_add_game() runs it for you.\n", stderr);
+    std::fputs("usage: tickrec-mark LIBRARY SECTION\ntickrec_add_game() runs it for you.\n",
+               stderr);
     return 2;
   }
   try {

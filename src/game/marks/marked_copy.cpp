@@ -15,15 +15,17 @@ constexpr int kLivenessPasses = 3;
 // How far a mark looks for later stores to stand for, which keeps a huge block from taking long.
 constexpr size_t kMostInstructionsAhead = 64;
 
-// The registers whose values may matter before each instruction. Whatever is called or returned to
-// may push any register, from where it can reach the world's padding, so there they all matter.
+// The registers whose values may matter before each instruction. Code that is returned to, or
+// reached by a pointer, may push any register, from where it can get into the world's padding. So
+// there they all matter, whatever the calling convention says.
 std::vector<RegisterSet> live_registers(const Code& code) {
   std::vector<RegisterSet> live(code.size() + 1, kEveryRegister);
   for (int pass = 0; pass < kLivenessPasses; ++pass) {
     for (size_t index = code.size(); index-- > 0;) {
       const Instruction& instruction = code[index];
-      if (instruction.flow == Flow::kCall || instruction.flow == Flow::kLeave) continue;
-      RegisterSet after = instruction.goes_on() ? live[index + 1] : 0;
+      const bool is_call = instruction.flow == Flow::kCall;
+      if (instruction.flow == Flow::kLeave || (is_call && instruction.target == 0)) continue;
+      RegisterSet after = instruction.goes_on() && !is_call ? live[index + 1] : 0;
       if (instruction.target != 0) after |= live[code.index_of(instruction.target)];
       live[index] = (after & ~instruction.replaces) | instruction.reads;
     }
@@ -66,8 +68,8 @@ class Copier {
     out_.mark(gather_neighbours(index), live_[index]);
   }
 
-  // A mark stands for a card's length from its address. So one serves the later stores that are that
-  // close, by the same registers, and that can only be reached through this one.
+  // A mark stands for a card's length from its address. So one serves the later stores that are
+  // that close, by the same registers, and that can only be reached through this one.
   Address gather_neighbours(size_t first) {
     Address lowest = code_[first].store.address;
     int64_t end = lowest.offset + code_[first].store.bytes;

@@ -28,7 +28,8 @@ Capture::Capture(const Memory& memory, Step step, Bulletin& bulletin, Tracking t
     if (marks_.emplace(memory.bytes()).are_useless()) marks_.reset();
   }
   try {
-    if (tracking != Tracking::kScan && pages_ > kTinyWorldPages) tracker_.emplace(memory, kAllowance);
+    if (tracking != Tracking::kScan && pages_ > kTinyWorldPages)
+      tracker_.emplace(memory, kAllowance);
     if (tracker_ && marks_) tracker_->stand_by();
   } catch (const Error& error) {
     why_no_tracker_ = error.what();

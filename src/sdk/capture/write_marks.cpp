@@ -13,7 +13,8 @@ using namespace game::cards;
 
 constexpr size_t kCardsInPage = kPageBytes / kCardBytes;
 
-// A step that is unseen costs a scan, which is about what page faults cost in this many light steps.
+// A step that is unseen costs a scan, which is about what page faults cost in this many light
+// steps.
 constexpr size_t kCostOfUnseenStep = 30;
 // A few in a row, as when a level loads, are forgiven.
 constexpr size_t kMostUnseenDebt = 8 * kCostOfUnseenStep;

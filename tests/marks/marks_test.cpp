@@ -1,0 +1,138 @@
+#include <gmock/gmock.h>
+
+#include <filesystem>
+
+#include "base/files.hpp"
+#include "game/elf/displacement.hpp"
+#include "game/loader/private_room.hpp"
+#include "sdk/capture/hasher.hpp"
+
+namespace tickrec {
+namespace {
+
+using game::Marks;
+using testing::HasSubstr;
+using testing::Optional;
+
+const std::string kBuild = TICKREC_BUILD_DIR;
+
+std::span<char> bytes_of(const game::PrivateRoom& room) {
+  return {reinterpret_cast<char*>(game::kWorldAddress), room.world().size()};
+}
+
+Bytes order(BytesView text) {
+  Bytes packed;
+  append_action(packed, {.kind = TICKREC_ACTION_INPUT, .client = 1, .data = text});
+  return packed;
+}
+
+// Each step's hash, from scratch. With marks, it expects the hash that follows them to be the same.
+std::vector<StateHash> play(const std::string& library, Marks marks, BytesView action, int steps) {
+  game::PrivateRoom room(library, marks);
+  room.create(1, "");
+  std::optional<capture::Hasher> hasher;
+  if (!room.game().why_unmarked()) hasher.emplace(bytes_of(room), capture::Tracking::kMarks);
+  EXPECT_EQ(hasher.has_value(), marks == Marks::kIfPossible);
+  std::vector<StateHash> hashes;
+  for (int step = 1; step <= steps; ++step) {
+    room.game().step(Step(step), order(action));
+    hashes.push_back(capture::hash_from_scratch(bytes_of(room)));
+    if (hasher && hasher->update() != hashes.back()) {
+      ADD_FAILURE() << "a write was missed in step " << step;
+      break;
+    }
+  }
+  return hashes;
+}
+
+class Scribbler : public testing::TestWithParam<const char*> {
+ protected:
+  const std::string library_ = kBuild + "/tests/marks/" + GetParam() + ".so";
+
+  // How many pages one step has marked, and whether marks are of any use afterwards.
+  std::pair<std::optional<size_t>, bool> marks_of(BytesView way) const {
+    game::PrivateRoom room(library_, Marks::kIfPossible);
+    room.create(1, "");
+    capture::WriteMarks marks(bytes_of(room));
+    room.game().step(Step(1), order(way));
+    const auto pages = marks.take();
+    room.game().step(Step(2), order("global"));
+    return {pages ? std::optional(pages->size()) : std::nullopt, marks.take().has_value()};
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Builds, Scribbler,
+                         testing::Values("scribbler", "scribbler_unoptimised",
+                                         "scribbler_fortified"));
+
+constexpr std::array kMarkedWays{"straddle",       "neighbours",     "moving_base",    "joined",
+                                 "odd_registers",  "from_the_stack", "read_and_write", "repeated",
+                                 "repeated_words", "counted_loop",   "crowded_calls",  "flags",
+                                 "leftovers",      "global",         "atomic",         "switch",
+                                 "exception",      "long_jump",      "stream",         "memset",
+                                 "memmove",        "strcpy",         "strtok",         "wmemset",
+                                 "sprintf",        "snprintf",       "strtod",         "frexp"};
+constexpr std::array kUnseenWays{"percent_n", "sscanf",  "system_call",
+                                 "backwards", "far_bit", "own_fibre"};
+constexpr std::array kLastingWays{"unknown_import", "thread"};
+
+TEST_P(Scribbler, NoWriteIsMissedAndTheWorldIsAsWithoutMarks) {
+  const auto check = [&](const auto& ways) {
+    for (const char* way : ways) {
+      SCOPED_TRACE(way);
+      EXPECT_EQ(play(library_, Marks::kIfPossible, way, 150),
+                play(library_, Marks::kNone, way, 150));
+    }
+  };
+  check(kMarkedWays);
+  check(kUnseenWays);
+  check(std::array{"unknown_import"});
+}
+
+TEST_P(Scribbler, OnlyPagesNearAWriteAreMarked) {
+  for (const char* way : kMarkedWays) {
+    EXPECT_THAT(marks_of(way), testing::Pair(Optional(testing::Le(30)), true)) << way;
+  }
+}
+
+TEST_P(Scribbler, AStepThatMarksCannotFollowIsKnown) {
+  for (const char* way : kUnseenWays) {
+    EXPECT_THAT(marks_of(way), testing::Pair(std::nullopt, true)) << way;
+  }
+}
+
+TEST_P(Scribbler, MarksAreNotTrustedAgainAfterAnUnknownImport) {
+  for (const char* way : kLastingWays) {
+    EXPECT_THAT(marks_of(way), testing::Pair(std::nullopt, false)) << way;
+  }
+}
+
+// Between them: containers, streams, exceptions, Lua, physics, and uninitialised padding.
+TEST(Marks, RealGamesPlayAsWithoutThem) {
+  for (const char* game :
+       {"games/ashfall/ashfall", "tests/games/examples/scripted", "tests/games/sentry_original",
+        "tests/games/zoo_unoptimised", "tests/games/hoarder_original",
+        "tests/games/litterer_streams", "tests/games/litterer_library_unoptimised"}) {
+    SCOPED_TRACE(game);
+    const std::string library = kBuild + "/" + game + ".so";
+    EXPECT_EQ(play(library, Marks::kIfPossible, "2", 100), play(library, Marks::kNone, "2", 100));
+  }
+}
+
+std::optional<std::string> why_unmarked(const std::string& library) {
+  return game::Game(library, Marks::kIfPossible).why_unmarked();
+}
+
+TEST(Marks, AGameWithFibresHasNone) {
+  EXPECT_THAT(why_unmarked(kBuild + "/tests/games/borrower_original.so"),
+              Optional(HasSubstr("has none")));
+}
+
+TEST(Marks, AreNotUsedForOtherCodeThanTheyWereMadeFrom) {
+  const std::string moved = testing::TempDir() + "moved_" + std::to_string(getpid()) + ".so";
+  write_file(moved, elf::displace(elf::File(read_file(kBuild + "/tests/marks/scribbler.so"))));
+  EXPECT_THAT(why_unmarked(moved), Optional(HasSubstr("was changed")));
+  std::filesystem::remove(moved);
+}
+
+}  // namespace
+}  // namespace tickrec
