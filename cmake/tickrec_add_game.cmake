@@ -49,6 +49,8 @@ function(tickrec_add_game name)
   endif()
   # An engine with its own memory writes the world only as it saves, so marks would not pay.
   if(NOT ARG_OWN_MEMORY)
+    set_property(TARGET ${name} APPEND PROPERTY LINK_DEPENDS ${here}/add_marks.cmake
+      $<TARGET_FILE:$<IF:$<TARGET_EXISTS:tickrec_marks>,tickrec_marks,tickrec::mark>>)
     add_custom_command(TARGET ${name} POST_BUILD VERBATIM
       COMMAND ${CMAKE_COMMAND} -DLIBRARY=$<TARGET_FILE:${name}> -DOBJCOPY=${CMAKE_OBJCOPY}
         -DMARK=$<TARGET_FILE:tickrec::mark> -P ${here}/add_marks.cmake)

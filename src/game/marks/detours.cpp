@@ -13,14 +13,15 @@ using Flow = Instruction::Flow;
 constexpr char kInvalidInstruction = 0x06;
 constexpr uint64_t kJumpBytes = 5;
 constexpr uint64_t kShortJumpBytes = 2;
-// Of instructions in a row. Keeping more would leave too few gaps for the jumps of cramped entries.
+// Of instructions in a row. Keeping them leaves fewer gaps for the jumps of cramped entries.
 constexpr size_t kMostKept = 10;
 
 class Detours {
  public:
-  Detours(const Code& code, std::vector<bool> is_entry, const MarkedCopy& copy)
+  Detours(const Code& code, std::vector<bool> is_entry, const MarkedCopy& copy, size_t most_kept)
       : code_(code),
         copy_(copy),
+        most_kept_(most_kept),
         is_entry_(std::move(is_entry)),
         image_(code.segment().data.size(), kInvalidInstruction),
         is_taken_(image_.size()) {}
@@ -78,7 +79,7 @@ class Detours {
 
   // Such as the loading of arguments between two calls, which is not worth two jumps.
   bool stays_until_it_leaves(size_t index) const {
-    for (const size_t end = std::min(code_.size(), index + kMostKept); index < end; ++index) {
+    for (const size_t end = std::min(code_.size(), index + most_kept_); index < end; ++index) {
       if (code_[index].flow == Flow::kCall) return true;
       if (!can_stay(code_[index])) return false;
       if (code_[index].flow == Flow::kLeave) return true;
@@ -118,6 +119,7 @@ class Detours {
 
   const Code& code_;
   const MarkedCopy& copy_;
+  const size_t most_kept_;
   std::vector<bool> is_entry_;
   Bytes image_;
   std::vector<bool> is_taken_;
@@ -126,8 +128,12 @@ class Detours {
 
 }  // namespace
 
-Bytes make_detours(const Code& code, std::vector<bool> is_entry, const MarkedCopy& copy) {
-  return Detours(code, std::move(is_entry), copy).make();
+Bytes make_detours(const Code& code, const std::vector<bool>& is_entry, const MarkedCopy& copy) {
+  try {
+    return Detours(code, is_entry, copy, kMostKept).make();
+  } catch (const Error&) {
+    return Detours(code, is_entry, copy, 0).make();
+  }
 }
 
 }  // namespace tickrec::marks
