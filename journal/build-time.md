@@ -20,6 +20,9 @@ each, on a machine that others were using. The same files took 60.5 and 64.6 s i
 | **And fmt's large templates compiled once** | **39** |
 | And `-fno-semantic-interposition -fvisibility-inlines-hidden` | 40 |
 
+The whole build was estimated from every eighth of its files, with both trees compiled at the same time: 37 minutes (±4) for the 362 files of
+a95e6c1, and 18 (±3) for the 424 of 8c3df4a. That includes compiling fmt once.
+
 ## What was learnt
 
 The guess was that precompiled headers alone would halve the time. They saved a sixth. GCC's collector starts at 128 MB, and the loaded header is
