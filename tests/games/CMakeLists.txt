@@ -45,6 +45,11 @@ foreach(variant original appended renamed renamed_and_reordered longer_arrays wi
 endforeach()
 
 tickrec_add_variant(wanderer original)
+
+tickrec_add_game(estate SOURCES estate.cpp)
+tickrec_add_game(quarry SOURCES quarry.c)
+find_library(LUA_ARCHIVE liblua5.4.a REQUIRED)
+tickrec_add_game(fable SOURCES fable.cpp LINKS ${LUA_ARCHIVE})
 tickrec_add_variant(herald original)
 tickrec_add_variant(herald reworded)
 

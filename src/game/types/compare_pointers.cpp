@@ -82,6 +82,8 @@ struct Acquaintance {
   bool agrees = false;          // Some part has them at one place, or ends at both.
   bool is_in_storage = false;   // A pool or an arena, which hands its places out as it likes.
   bool is_owned = false;
+  bool is_in_union = false;
+  std::vector<Id> finders;      // The other targets that have accounted for its block.
   Id rival = PartGraph::kNone;  // A part that has one of them, and pairs it with something else.
 };
 
@@ -97,6 +99,7 @@ class TargetComparer {
   void compare() {
     if (compare_as_lua() || !find_dynamic_type()) return;
     const Acquaintance known = look_up();
+    for (const Id finder : known.finders) walk_.graph.leads_to(finder);
     if (known.typed != PartGraph::kNone) return walk_.graph.leads_to(known.typed);
     if (known.rival != PartGraph::kNone && !known.agrees) return report_rival(known);
     const bool is_in_values = known.agrees && !known.is_in_storage;
@@ -112,8 +115,8 @@ class TargetComparer {
     }
     const bool is_alone =
         is_whole_object_ || (pointer_ != nullptr && pointer_->original().is_smart_pointer());
-    if (match_ != nullptr &&
-        (known.is_owned || is_in_values || (is_alone && is_all_of(*blocks[kOriginal]))))
+    if (match_ != nullptr && (known.is_owned || is_in_values || known.is_in_union ||
+                              (is_alone && is_all_of(*blocks[kOriginal]))))
       return add_value();
     compare_blocks({*blocks[kOriginal], *blocks[kPatched]}, known);
   }
@@ -147,7 +150,9 @@ class TargetComparer {
       const auto named = [&] { return for_both([&](Side side) { return "a " + names[side]; }); };
       if (walk_.builds.counterpart(*objects[kOriginal]->type) == nullptr) {
         walk_.is_unsettled("the patch renames or removes that class", named);
-      } else if (!may_dangle()) {
+      } else if (may_be_reused()) {
+        walk_.is_unsettled("it may point to memory that was freed and used again", named);
+      } else {
         walk_.differs(at_[kOriginal], named);
       }
       return false;
@@ -164,6 +169,9 @@ class TargetComparer {
     return (pointer_ == nullptr || !pointer_->original().is_smart_pointer()) &&
            walk_.graph.was_reached(walk_.id());
   }
+
+  // Heaps that have it at one address would have used it again alike.
+  bool may_be_reused() const { return may_dangle() && values_[kOriginal] != values_[kPatched]; }
 
   Acquaintance look_up() const {
     Acquaintance known;
@@ -190,6 +198,13 @@ class TargetComparer {
   void consider(Id id, Acquaintance& known) const {
     const Part& part = walk_.graph.part(id);
     const uint64_t offset = at_[kOriginal] - part.at[kOriginal];
+    // What a pointer led to is known for as long as that pointer's target, which has the rest of
+    // the block too, is kept.
+    const Id finder = walk_.graph.route(id).from;
+    if (walk_.graph.part(finder).form == Form::kTarget) {
+      if (finder == walk_.id() || !walk_.graph.is_live(finder)) return;
+      if (part.form == Form::kValues) known.finders.push_back(finder);
+    }
     if (part.form != Form::kValues) {
       if (offset == part.count) return;
       known.is_in_storage = true;
@@ -214,6 +229,8 @@ class TargetComparer {
     const bool agrees = (place && start + place->patched_offset == at_[kPatched]) ||
                         (match_ == nullptr && within == 0 && start == at_[kPatched]);
     known.is_in_storage = known.is_in_storage || is_storage;
+    known.is_in_union =
+        known.is_in_union || (place && place->match->original().kind == Kind::kUnion);
     known.is_owned = known.is_owned || walk_.graph.route(id).is_owned;
     known.agrees = known.agrees || agrees;
     if (agrees && (match_ == nullptr ? !is_storage : place->is_wanted)) known.typed = id;
@@ -260,7 +277,7 @@ class TargetComparer {
     }
     // Freed memory holds nothing, but it may be used again.
     walk_.reads(at_, {1, 1});
-    if ((blocks[kOriginal] || blocks[kPatched]) && !may_dangle())
+    if ((blocks[kOriginal] || blocks[kPatched]) && !may_be_reused())
       walk_.is_unsettled("it points to freed memory in one world", texts());
   }
 
@@ -285,7 +302,9 @@ class TargetComparer {
     const bool are_apart =
         std::max(sizes[kOriginal], sizes[kPatched]) - std::min(sizes[kOriginal], sizes[kPatched]) >
         Block::kMostSpareBytes;
-    if (are_apart && walk_.builds.changes().empty() && may_dangle()) return;
+    const bool is_suspect = are_apart && walk_.builds.changes().empty() && may_be_reused();
+    const Walk::Within suspect(
+        walk_, is_suspect ? std::max(walk_.standing(), Standing::kDoubtful) : walk_.standing());
     if (match_ != nullptr && !is_whole_object_ && compare_contents(blocks)) return;
     const bool is_foreign = target_type(pointer_, kOriginal) != nullptr &&
                             target_type(pointer_, kOriginal)->kind >= Kind::kForeign;

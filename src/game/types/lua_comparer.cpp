@@ -41,14 +41,8 @@ void LuaComparer::compare(const Part& part) {
       !readers_[kPatched].is_live(objects[kPatched]))
     return walk_.is_unsettled("it has been collected", [] { return Both<std::string>(); });
   if (walk_.is_first && sort == Sort::kFunction) stale_.note(objects[kOriginal], objects[kPatched]);
-  const bool has_rival = is_paired_otherwise(objects);
-  if (objects[kOriginal].is_function() && has_rival) {
-    // Two closures of one function are told apart by their upvalues.
-    if (sort == Sort::kFunction && readers_[kOriginal].code_hash(objects[kOriginal]) !=
-                                       readers_[kPatched].code_hash(objects[kPatched]))
-      return walk_.is_unsettled("it is another function, or another version of the same",
-                                [&] { return texts_of(objects); });
-  } else if (has_rival) {
+  // Two closures of one function are told apart by their upvalues.
+  if (!objects[kOriginal].is_function() && is_paired_otherwise(objects)) {
     return walk_.differs(part.at[kOriginal], [&] {
       return Both<std::string>{texts_of(objects)[kOriginal],
                                "another " + texts_of(objects)[kPatched]};
@@ -181,22 +175,35 @@ void LuaComparer::compare_table(Both<Value> tables) {
                for_both([&](Side side) { return readers_[side].metatable(tables[side]); }));
 }
 
-void LuaComparer::compare_function(Both<Value> functions) {
-  const uint64_t address = functions[kOriginal].bits;
+// Functions with other code are two versions of one, or two that the game has chosen between.
+void LuaComparer::compare_code(Both<Value> functions) {
   const auto texts = [&] { return texts_of(functions); };
-  if (functions[kOriginal].sort == Sort::kCClosure) {
-    compare_pointers(walk_, nullptr, address, for_both([&](Side side) {
+  const auto hashes = for_both([&](Side side) {
+    if (walk_.is_first) scripts_[side].merge(readers_[side].code_hashes_within(functions[side]));
+    return readers_[side].code_hash(functions[side]);
+  });
+  if (hashes[kOriginal] == hashes[kPatched]) return;
+  if (walk_.is_first && !walk_.is_strict) {
+    versions_.insert(hashes);
+    return walk_.is_redefined(texts);
+  }
+  if (versions_.contains(hashes)) return;
+  if (versions_.empty() || scripts_[kOriginal].contains(hashes[kPatched]))
+    return walk_.differs(functions[kOriginal].bits, texts);
+  const auto is_another = [&](const Both<uint64_t>& pair) {
+    return pair[kOriginal] == hashes[kOriginal] || pair[kPatched] == hashes[kPatched];
+  };
+  if (scripts_[kPatched].contains(hashes[kOriginal]) || std::ranges::any_of(versions_, is_another))
+    walk_.is_unsettled("it is another function, or another version of the same", texts);
+}
+
+void LuaComparer::compare_function(Both<Value> functions) {
+  if (functions[kOriginal].sort == Sort::kFunction) {
+    compare_code(functions);
+  } else {
+    compare_pointers(walk_, nullptr, functions[kOriginal].bits, for_both([&](Side side) {
                        return readers_[side].c_function(functions[side]);
                      }));
-  } else if (readers_[kOriginal].code_hash(functions[kOriginal]) !=
-             readers_[kPatched].code_hash(functions[kPatched])) {
-    // Unless the patch edits some function, these are two of the script's.
-    if (walk_.is_first && !walk_.is_strict) {
-      edits_code_ = true;
-      walk_.is_redefined(texts);
-    } else if (!edits_code_) {
-      return walk_.differs(address, texts);
-    }
   }
   compare_variables(for_both([&](Side side) { return readers_[side].upvalues(functions[side]); }));
 }
@@ -281,10 +288,7 @@ void LuaComparer::report(const Holder& slot, Both<Value> values) {
   }
   redefined_[slot] = prints;
   walk_.is_redefined(texts);
-  if (is_new || is_code) {
-    edits_code_ = edits_code_ || is_code;
-    return;
-  }
+  if (is_new || is_code) return;
   Definition& definition =
       definitions_.emplace_back(Definition{{Finding::Weight::kDiffers, walk_.path(), texts()}});
   for (Holder holder = slot; holder != Holder();) {

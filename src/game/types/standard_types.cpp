@@ -117,12 +117,9 @@ bool TypeReader::fill_variant(Type& type, Dwarf_Die entry) {
        rest = type_of_member(rest, "_M_rest")) {
     const std::optional<Dwarf_Die> holder = type_of_member(rest, "_M_first");
     if (!holder) break;
-    // One with a destructor may be kept in bytes, whose template names it.
-    std::optional<Dwarf_Die> held = type_of_member(holder, "_M_storage");
-    if (held && index_.is_standard(*held) && name_of(*held).starts_with("__aligned_membuf<")) {
-      const std::vector<Dwarf_Die> named = children_of(*held, DW_TAG_template_type_parameter);
-      held = named.empty() ? std::nullopt : plain_type_of(named.front());
-    }
+    const std::vector<Dwarf_Die> named = children_of(*holder, DW_TAG_template_type_parameter);
+    const std::optional<Dwarf_Die> held =
+        named.empty() ? type_of_member(holder, "_M_storage") : plain_type_of(named.front());
     if (!held || read(*held).size > which.offset) return false;
     alternatives.push_back({std::string(name_of(*held)), 0, &read(*held)});
     type.alignment = std::max(type.alignment, read(*held).alignment);

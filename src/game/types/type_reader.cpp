@@ -189,7 +189,9 @@ bool TypeReader::add_member(Type& record, Dwarf_Die member) {
   }
   if (offset > record.size || type->size > record.size - offset) return type->fields.empty();
 
-  const std::string_view name = name_of(member);
+  std::string_view name = name_of(member);
+  if (record.name.empty() && name.starts_with("__"))
+    name.remove_prefix(2);  // gcc's, for a capture.
   if (has(member, DW_AT_artificial) && name.starts_with("_vptr")) {
     record.is_polymorphic = true;
   }

@@ -12,6 +12,8 @@ constexpr uint64_t kOffsetToTopBytes = 16;
 // A struct is seldom larger than this up to a member by which it is linked, and a pool often is.
 constexpr uint64_t kFarthestLinkOffset = 4096;
 
+constexpr uint64_t kElementsTried = 16;
+
 bool embeds(const Type& holder, const Type& member, uint64_t offset) {
   const auto is_there = [&](const Field& part) {
     return offset >= part.offset && offset - part.offset < part.type->size &&
@@ -118,6 +120,16 @@ std::optional<Run> TypedWorld::contents_of(const Block& block, const Type& type,
   };
   std::vector<Run> ways;
   const uint64_t count = block.size / type.size;
+  // A larger struct that starts with this one seldom has pointers where an array would.
+  const auto has_its_pointers = [&] {
+    return std::ranges::all_of(type.fields, [&](const Field& field) {
+      for (uint64_t i = 0; field.type->is_pointer() && i < std::min(count, kElementsTried); ++i) {
+        const uint64_t pointer = read(block.payload + i * type.size + field.offset);
+        if (pointer != 0 && !has(pointer) && !program().holds(pointer)) return false;
+      }
+      return true;
+    });
+  };
   if (offset % type.size == 0 && offset / type.size < count && block.is_for(count * type.size) &&
       is_zero_from(count * type.size)) {
     ways.push_back({&type, block.payload, count});
@@ -127,6 +139,7 @@ std::optional<Run> TypedWorld::contents_of(const Block& block, const Type& type,
     if (block.is_for(holder->size) && is_zero_from(holder->size))
       ways.push_back({holder, block.payload});
   }
+  if (ways.size() == 2 && ways.front().type == &type && !has_its_pointers()) return ways.back();
   return ways.size() == 1 ? std::optional(ways.front()) : std::nullopt;
 }
 

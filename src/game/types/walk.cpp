@@ -159,7 +159,8 @@ bool Walk::may_be_mistyped(PartGraph::Id id) const {
                        [&](PartGraph::Id other) {
                          const Part& rival = graph.part(other);
                          holds_others = holds_others || (rival.form == Part::Form::kValues &&
-                                                         rival.match != part.match);
+                                                         rival.match != part.match &&
+                                                         !rival.match->original().is_storage());
                        });
   return holds_others;
 }
