@@ -46,6 +46,7 @@ struct Fable {
   Fable(uint64_t, std::string_view config) {
     for (const luaL_Reg library : {luaL_Reg{LUA_GNAME, luaopen_base},
                                    {LUA_STRLIBNAME, luaopen_string},
+                                   {LUA_MATHLIBNAME, luaopen_math},
                                    {LUA_TABLIBNAME, luaopen_table},
                                    {LUA_COLIBNAME, luaopen_coroutine}}) {
       luaL_requiref(lua, library.name, library.func, 1);

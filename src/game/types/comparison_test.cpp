@@ -187,6 +187,14 @@ TEST(Comparison, AScriptsConstantsAndCodeAreNoState) {
   EXPECT_FALSE(used.found.since_first_step);
 }
 
+TEST(Comparison, AnotherSeedOfLuasCountsOnlyOnceItIsUsed) {
+  EXPECT_EQ(summary(compare("fable", {.config = "math.randomseed(7)"})), "equal");
+  EXPECT_THAT(
+      summary(compare("fable", {.change = "math.random()", .config = "math.randomseed(7)"})),
+      HasSubstr("seeded differently"));
+  EXPECT_THAT(summary(compare("fable", {"math.random()"})), StartsWith("lua.math.random"));
+}
+
 TEST(Comparison, WhatAScriptSetsUpInItsStateHasDifferedFromTheStart) {
   const Outcome outcome = compare("fable", {.config = "state.limits.most = 20"});
   EXPECT_EQ(summary(outcome), "at step 1: lua.state.limits.most: 8 -> 20");

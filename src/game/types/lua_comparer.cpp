@@ -208,11 +208,37 @@ void LuaComparer::compare_function(Both<Value> functions) {
   compare_variables(for_both([&](Side side) { return readers_[side].upvalues(functions[side]); }));
 }
 
+// A library keeps its own state in an upvalue of its C functions, and may start it from an address,
+// as math.random does. That is of no account for as long as neither world uses it.
+bool LuaComparer::is_librarys_seed(Both<uint64_t> at, Both<uint64_t> sizes) {
+  const auto bytes =
+      for_both([&](Side side) { return Bytes(walk_.worlds[side].bytes(at[side], sizes[side])); });
+  const auto no_texts = [] { return Both<std::string>(); };
+  if (walk_.is_first && !walk_.is_strict && bytes[kOriginal] != bytes[kPatched] &&
+      walk_.graph.part(walk_.graph.route(walk_.id()).from).count ==
+          static_cast<uint64_t>(Sort::kCClosure)) {
+    seeds_[at] = bytes;
+    walk_.is_redefined(no_texts);
+  }
+  const auto seed = seeds_.find(at);
+  if (seed == seeds_.end()) return false;
+  walk_.reads(at, sizes);
+  if (bytes[kOriginal] == bytes[kPatched]) {
+    seeds_.erase(seed);
+  } else if (bytes != seed->second) {
+    walk_.is_unsettled(
+        "it was seeded differently, as math.random is unless the script calls math.randomseed",
+        no_texts);
+  }
+  return true;
+}
+
 void LuaComparer::compare_userdata(Both<Value> userdata) {
   compare_variables(for_both([&](Side side) { return readers_[side].upvalues(userdata[side]); }));
   const auto memory = for_both([&](Side side) { return readers_[side].memory(userdata[side]); });
-  compare_storage(walk_, {memory[kOriginal].first, memory[kPatched].first},
-                  {memory[kOriginal].second, memory[kPatched].second});
+  const Both<uint64_t> at{memory[kOriginal].first, memory[kPatched].first};
+  const Both<uint64_t> sizes{memory[kOriginal].second, memory[kPatched].second};
+  if (!is_librarys_seed(at, sizes)) compare_storage(walk_, at, sizes);
   const Walk::Within meta(walk_, PathPart{"(metatable)"});
   compare_slot({}, for_both([&](Side side) { return readers_[side].metatable(userdata[side]); }));
 }

@@ -41,6 +41,7 @@ class LuaComparer {
   void compare_table(Both<lua::Value> tables);
   void compare_function(Both<lua::Value> functions);
   void compare_code(Both<lua::Value> functions);
+  bool is_librarys_seed(Both<uint64_t> at, Both<uint64_t> sizes);
   void compare_userdata(Both<lua::Value> userdata);
   void compare_variables(const Both<std::vector<lua::Variable>>& variables);
   void compare_slot(const Holder& slot, Both<lua::Value> values);
@@ -58,6 +59,7 @@ class LuaComparer {
   StaleClosures stale_;
   Both<std::set<uint64_t>> scripts_;   // The code of all functions, at the start.
   std::set<Both<uint64_t>> versions_;  // Of the functions that the patch edits.
+  std::map<Both<uint64_t>, Both<Bytes>> seeds_;
   std::set<uint64_t> globals_;
   std::map<uint64_t, Holder> first_holders_;    // Of each of the original's objects, at the start.
   std::map<Holder, Both<uint64_t>> redefined_;  // With fingerprints of both values.
