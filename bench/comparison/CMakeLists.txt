@@ -1,0 +1,5 @@
+tickrec_program(comparison-bench SOURCES main.cpp LINKS tickrec_types)
+find_library(LUA_ARCHIVE liblua5.4.a REQUIRED)
+tickrec_add_game(horde SOURCES horde.cpp LINKS ${LUA_ARCHIVE})
+target_compile_definitions(comparison-bench PRIVATE HORDE="$<TARGET_FILE:horde>")
+add_dependencies(comparison-bench horde)
