@@ -1,5 +1,7 @@
 #include "sdk/capture/mirror.hpp"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <numeric>
 
@@ -45,11 +47,15 @@ void append_undo(Bytes& undo, size_t page, const char* before, const char* after
   undo.append(buffer.data(), out);
 }
 
-void apply_undo(BytesView undo, std::span<char> block) {
+void apply_undo(BytesView undo, PageSet pages, std::span<char> block) {
   for (const char* in = undo.data(); in != undo.end();) {
     uint16_t number = 0;
     std::memcpy(&number, in, 2);
     auto changed = static_cast<uint8_t>(in[2]);
+    if ((pages >> (number / kPageLines) & 1) == 0) {
+      in += 3 + 8 * std::popcount(changed);
+      continue;
+    }
     for (in += 3; changed != 0; changed &= changed - 1, in += 8) {
       char* const at = &block[number * sizeof(Line) + std::countr_zero(changed) * 8];
       uint64_t word = 0, difference = 0;
@@ -68,6 +74,8 @@ Mirror::Mirror(PageTransfer& transfer, std::span<const char> space, Limits limit
       space_(space),
       limits_(limits),
       copy_(space.size()),
+      kept_(block_count(space.size() / kPageBytes)),
+      changed_at_(space.size() / kPageBytes),
       page_hashes_(space.size() / kPageBytes),
       block_hashes_(block_count(page_hashes_.size())) {
   if (transfer_.state == PageTransfer::State::kFull && transfer_.has_every_page) return;
@@ -83,6 +91,8 @@ std::optional<Step> Mirror::catch_up() {
       if (take_transfer()) return checkpoints_.back().step;
       transfer_.wants_every_page = true;
     }
+    let_go_of_stored_pages();
+    copy_borrowed_pages();
     has_taken_transfer_ = false;
     transfer_.state = PageTransfer::State::kEmpty;
   }
@@ -93,6 +103,7 @@ std::optional<Step> Mirror::catch_up() {
 }
 
 bool Mirror::take_transfer() {
+  borrows_transfer_ = checkpoints_.empty() && pages_kept() == 0;
   for (size_t block = 0; block < block_hashes_.size(); ++block) take_block(block);
   if (StateHash{std::reduce(block_hashes_.begin(), block_hashes_.end())} != transfer_.hash)
     return false;
@@ -106,24 +117,68 @@ bool Mirror::take_transfer() {
 }
 
 void Mirror::take_block(size_t block) {
-  Bytes undo;
+  Undo undo{block, transfer_.pages[block] & ~kept_[block]};
   for_each_page(block, transfer_.pages[block], [&](size_t page) {
-    const char* const bytes = &space_[transfer_.slots[page] * kPageBytes];
+    const char* const bytes = transferred_page(page);
     const uint64_t hash = hash_page(bytes, page);
-    if (hash == page_hashes_[page]) return;
+    const bool arrives = (undo.arrived >> page % kBlockPages & 1) != 0;
+    if (hash == page_hashes_[page] && !arrives) return;
     block_hashes_[block] += hash - std::exchange(page_hashes_[page], hash);
+    changed_at_[page] = transfer_.step;
+    if (borrows_transfer_) return;
 
     char* const kept = &copy_.bytes()[page * kPageBytes];
-    if (!checkpoints_.empty()) append_undo(undo, page, kept, bytes);
+    if (!checkpoints_.empty() && !arrives) append_undo(undo.words, page, kept, bytes);
     // A page that has only ever held zeroes takes no memory.
-    if (!is_zeroes(bytes) || !is_zeroes(kept)) std::memcpy(kept, bytes, kPageBytes);
+    if (!arrives || !is_zeroes(bytes)) std::memcpy(kept, bytes, kPageBytes);
   });
-  if (undo.empty()) return;
+  kept_[block] |= undo.arrived;
+  if (checkpoints_.empty() || (undo.words.empty() && undo.arrived == 0)) return;
 
-  undo.shrink_to_fit();
-  undo_bytes_ += undo.size();
-  checkpoints_.back().undo.push_back({block, std::move(undo)});
+  undo.words.shrink_to_fit();
+  undo_bytes_ += undo.words.size();
+  checkpoints_.back().undo.push_back(std::move(undo));
   for (; undo_bytes_ > limits_.undo_bytes; ++dropped_) drop_oldest();
+}
+
+void Mirror::let_go_of_stored_pages() {
+  std::optional<Step> base;
+  while (!bases_.empty() && !checkpoints_.empty() && bases_.front() <= checkpoints_.front().step) {
+    base = bases_.front();
+    bases_.pop_front();
+  }
+  for (size_t block = 0; base && block < kept_.size(); ++block) {
+    for_each_page(block, kept_[block], [&](size_t page) {
+      if (changed_at_[page] > *base) return;
+      kept_[block] &= ~(PageSet{1} << page % kBlockPages);
+      // It then reads as zeroes, which take_block() relies on.
+      if (!borrows_transfer_) madvise(&copy_.bytes()[page * kPageBytes], kPageBytes, MADV_DONTNEED);
+    });
+  }
+}
+
+void Mirror::copy_borrowed_pages() {
+  if (!std::exchange(borrows_transfer_, false)) return;
+  for (size_t block = 0; block < kept_.size(); ++block) {
+    for_each_page(block, kept_[block], [&](size_t page) {
+      const char* const bytes = transferred_page(page);
+      if (!is_zeroes(bytes)) std::memcpy(&copy_.bytes()[page * kPageBytes], bytes, kPageBytes);
+    });
+  }
+}
+
+const char* Mirror::transferred_page(size_t page) const {
+  return &space_[transfer_.slots[page] * kPageBytes];
+}
+
+const char* Mirror::kept_page(size_t page) const {
+  return borrows_transfer_ ? transferred_page(page) : &copy_.bytes()[page * kPageBytes];
+}
+
+size_t Mirror::pages_kept() const {
+  size_t count = 0;
+  for (const PageSet pages : kept_) count += std::popcount(pages);
+  return count;
 }
 
 void Mirror::drop_oldest() {
@@ -147,13 +202,26 @@ std::deque<Mirror::Checkpoint>::const_iterator Mirror::find(Step step) const {
 
 std::span<const uint64_t> Mirror::block_hashes(Step step) const { return find(step)->block_hashes; }
 
-void Mirror::read_block(Step step, size_t block, std::span<char> out) const {
-  std::memcpy(out.data(), &copy_.bytes()[block * kBlockBytes], out.size());
-  for (auto checkpoint = find(step); checkpoint != checkpoints_.end(); ++checkpoint) {
-    for (const Undo& undo : checkpoint->undo) {
-      if (undo.block == block) apply_undo(undo.words, out);
+bool Mirror::read_block(Step step, size_t block, std::span<char> out) const {
+  const auto for_each_later_undo = [&](auto visit) {
+    for (auto checkpoint = find(step); checkpoint != checkpoints_.end(); ++checkpoint) {
+      for (const Undo& undo : checkpoint->undo) {
+        if (undo.block == block) visit(undo);
+      }
     }
-  }
+  };
+  PageSet pages = kept_[block];
+  for_each_later_undo([&](const Undo& undo) { pages &= ~undo.arrived; });
+  for_each_page(block, pages, [&](size_t page) {
+    std::memcpy(&out[page % kBlockPages * kPageBytes], kept_page(page), kPageBytes);
+  });
+  for_each_later_undo([&](const Undo& undo) { apply_undo(undo.words, pages, out); });
+
+  uint64_t hash = 0;
+  for_each_page(block, first_pages(out.size() / kPageBytes), [&](size_t page) {
+    hash += hash_page(&out[page % kBlockPages * kPageBytes], page);
+  });
+  return hash == find(step)->block_hashes[block];
 }
 
 }  // namespace tickrec::capture

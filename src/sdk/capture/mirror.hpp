@@ -7,10 +7,12 @@
 
 namespace tickrec::capture {
 
-// A copy of a live world, from which its recent checkpoints can be read.
+// A copy of the pages of a live world that have changed lately, from which its recent checkpoints
+// can be read.
 //
-// It takes changed pages from a PageTransfer and hashes its own copy. Only when that hash equals a
+// It takes changed pages from a PageTransfer and hashes them itself. Only when its hash equals a
 // step's is there a checkpoint. Earlier checkpoints are kept as the words that have changed since.
+// A page that a stored base shows is not kept at all.
 class Mirror {
  public:
   struct Limits {
@@ -33,12 +35,21 @@ class Mirror {
 
   // Each block's part of a checkpoint's hash. Both throw kUnavailable if `step` is not in steps().
   std::span<const uint64_t> block_hashes(Step step) const;
-  // `out` is the size of the block.
-  void read_block(Step step, size_t block, std::span<char> out) const;
+  // Writes the pages that it keeps of that block over `out`, which is the block's size and should
+  // be the block as a base shows it. Returns whether the result has the checkpoint's hash.
+  bool read_block(Step step, size_t block, std::span<char> out) const;
+
+  // The checkpoint of `step` is stored. Once none is older, the pages that have not changed since
+  // are let go, and readers must start from this base or a later one.
+  void note_base(Step step) { bases_.push_back(step); }
+  // Makes the next checkpoint readable with no base.
+  void want_every_page() { transfer_.wants_every_page = true; }
+  size_t pages_kept() const;
 
  private:
   struct Undo {
     size_t block;
+    PageSet arrived;  // They were not kept before.
     Bytes words;
   };
   struct Checkpoint {
@@ -51,13 +62,22 @@ class Mirror {
   bool take_transfer();
   void take_block(size_t block);
   void drop_oldest();
+  void let_go_of_stored_pages();
+  void copy_borrowed_pages();
+  const char* kept_page(size_t page) const;
+  const char* transferred_page(size_t page) const;
 
   PageTransfer& transfer_;
   const std::span<const char> space_;
   const Limits limits_;
 
   bool has_taken_transfer_ = false;
+  // The first world is read where the room left it, and most of it is let go before it is copied.
+  bool borrows_transfer_ = false;
   Mapping copy_;
+  std::vector<PageSet> kept_;
+  std::vector<Step> changed_at_;  // For each page, the checkpoint that last took it.
+  std::deque<Step> bases_;
   std::vector<uint64_t> page_hashes_;
   std::vector<uint64_t> block_hashes_;
 

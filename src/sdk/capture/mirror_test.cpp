@@ -36,12 +36,13 @@ class MirrorTest : public testing::Test {
         filled_.wait_until([&] { return transfer_->state == PageTransfer::State::kFull; }, 10min));
   }
 
-  void expect_exact_checkpoints(const Mirror& mirror) {
+  void expect_exact_checkpoints(const Mirror& mirror, const std::vector<char>& base = {}) {
     for (const Step step : mirror.steps()) {
-      std::vector<char> bytes(kPages * kPageBytes);
+      std::vector<char> bytes = base;
+      bytes.resize(kPages * kPageBytes);
       for (size_t block = 0; block < block_count(kPages); ++block) {
         const std::span<char> rest = std::span(bytes).subspan(block * kBlockBytes);
-        mirror.read_block(step, block, rest.first(std::min(rest.size(), kBlockBytes)));
+        ASSERT_TRUE(mirror.read_block(step, block, rest.first(std::min(rest.size(), kBlockBytes))));
       }
       ASSERT_EQ(hash_from_scratch(bytes), hashes_.at(step)) << "step " << step.number();
     }
@@ -60,6 +61,37 @@ class MirrorTest : public testing::Test {
   TestWriter writer_{world_.bytes(), 5};
   std::map<Step, StateHash> hashes_{{step_, *capture_.settle()}};
 };
+
+TEST_F(MirrorTest, WithEachBaseAndThePagesChangedSinceItGivesEveryCheckpoint) {
+  Mirror mirror(*transfer_, space_.bytes(), {.steps = 20, .undo_bytes = limits::kWorldBytes});
+  std::map<Step, std::vector<char>> bases;
+  for (int count = 0; count <= 200; ++count) {
+    if (count > 0) step([&] { world_.bytes()[count * 7 % kPages * kPageBytes + count] ^= 1; });
+    if (count % 5 != 0) continue;
+    ASSERT_EQ(catch_up(mirror), step_);
+    if (count % 60 == 0) {
+      bases[step_].assign(world_.bytes().begin(), world_.bytes().end());
+      mirror.note_base(step_);
+    }
+    expect_exact_checkpoints(mirror, std::prev(bases.upper_bound(mirror.steps().front()))->second);
+    EXPECT_TRUE(count == 0 || mirror.pages_kept() <= 90) << count;
+  }
+}
+
+TEST_F(MirrorTest, WithoutItsBaseItSaysSoAndCanTakeEveryPageAgain) {
+  step([&] { std::ranges::fill(world_.bytes(), 'x'); });
+  Mirror mirror(*transfer_, space_.bytes(), {.steps = 1, .undo_bytes = limits::kWorldBytes});
+  mirror.note_base(*catch_up(mirror));
+  step([] {});
+  std::vector<char> block(kBlockBytes);
+  EXPECT_FALSE(mirror.read_block(*catch_up(mirror), 0, block));
+  EXPECT_EQ(mirror.pages_kept(), 0U);
+
+  mirror.want_every_page();
+  step([] {});
+  EXPECT_TRUE(mirror.read_block(*catch_up(mirror), 0, block));
+  EXPECT_EQ(block, std::vector<char>(kBlockBytes, 'x'));
+}
 
 TEST_F(MirrorTest, KeepsEachCheckpointOfTheRecentPast) {
   Mirror mirror(*transfer_, space_.bytes(), {.steps = 20, .undo_bytes = limits::kWorldBytes});

@@ -77,6 +77,7 @@ std::future<format::Packed> Checkpointer::pack(format::Piece::Kind kind, Step st
       const format::Chunk& chunk = basis.chunks[index];
       if (chunk.key && chunk.hash != found->second.at(index)) {
         basis.keys[index] = {*chunk.key, read(chunk.key->id)};
+        if (chunk.delta) basis.deltas[index] = read(chunk.delta->id);
       }
     }
   }
@@ -140,6 +141,8 @@ void Checkpointer::copy() {
   const capture::Duration before = capture::thread_cpu_time();
   const uint64_t dropped_before = mirror_.dropped();
   std::unique_lock changing(mirror_mutex_);
+  for (const Step base : take_packed_bases()) mirror_.note_base(base);
+  if (lacks_pages_.exchange(false)) mirror_.want_every_page();
   const std::optional<Step> step = mirror_.catch_up();
   changing.unlock();
   spent_copying_ += capture::thread_cpu_time() - before;
@@ -170,6 +173,12 @@ void Checkpointer::copy() {
   if (chunks_encoded_.exchange(0) >= kChunksWorthTrimming) malloc_trim(0);
 }
 
+// The first base is in the spool only once that is confirmed.
+std::vector<Step> Checkpointer::take_packed_bases() {
+  const std::lock_guard lock(mutex_);
+  return base_confirmed_ ? std::exchange(packed_bases_, {}) : std::vector<Step>();
+}
+
 format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const Earlier& earlier) {
   const std::shared_lock reading(mirror_mutex_);
   const std::span<const uint64_t> hashes = mirror_.block_hashes(step);
@@ -181,13 +190,24 @@ format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const E
     }
     ++chunks_encoded_;
     bytes.resize(std::min(format::kChunkBytes, start_.world_bytes - index * format::kChunkBytes));
-    mirror_.read_block(step, index, bytes);
     const auto key = earlier.keys.find(index);
+    const auto delta = earlier.deltas.find(index);
+    format::restore_chunk(key == earlier.keys.end() ? BytesView() : key->second.content,
+                          delta == earlier.deltas.end() ? BytesView() : delta->second, bytes);
+    if (!mirror_.read_block(step, index, bytes)) {
+      lacks_pages_ = true;
+      want_checkpoint();
+      fail(Cause::kUnavailable, "the base that step {} builds on is no longer in memory", step);
+    }
     writer.add(bytes, hashes[index], key == earlier.keys.end() ? nullptr : &key->second);
   };
   size_t next = 0;
   const auto finish = [&] {
     while (next < hashes.size()) add_chunk(next++);
+    if (kind == format::Piece::BASE) {
+      const std::lock_guard lock(mutex_);
+      packed_bases_.push_back(step);
+    }
     return std::move(writer).finish(kind);
   };
   // A thread cannot raise its own priority, so it hands the rest over, and keeps the mirror still.

@@ -35,6 +35,7 @@ class Checkpointer {
   struct Earlier {
     std::vector<format::Chunk> chunks;
     std::map<size_t, format::CheckpointWriter::Key> keys;  // Of the chunks that have changed.
+    std::map<size_t, Bytes> deltas;                        // Likewise.
   };
 
   using Job = std::packaged_task<format::Packed()>;
@@ -47,6 +48,7 @@ class Checkpointer {
   bool is_due() const;
   capture::Duration time_until_due() const;
   void copy();
+  std::vector<Step> take_packed_bases();
   format::Packed encode(format::Piece::Kind kind, Step step, const Earlier& earlier);
 
   Shared& shared_;
@@ -59,10 +61,12 @@ class Checkpointer {
   std::atomic<size_t> chunks_encoded_ = 0;  // Since the last checkpoint.
   std::atomic<bool> wanted_ = true;
   std::atomic<bool> base_confirmed_ = false;
+  std::atomic<bool> lacks_pages_ = false;  // A job needed some that the mirror had let go.
   std::atomic<bool> base_hurried_ = false;
 
-  mutable std::mutex mutex_;  // Held only to read or change the three below.
+  mutable std::mutex mutex_;  // Held only to read or change the four below.
   std::map<Step, std::vector<uint64_t>> chunk_hashes_;
+  std::vector<Step> packed_bases_;  // Since the last checkpoint.
   Jobs jobs_;
   Jobs urgent_jobs_;
 

@@ -53,7 +53,9 @@ class RoomFeed {
   using ReadObject = std::function<Bytes(const ObjectId&)>;
   // Turns one of checkpoints() into a piece of `kind`, compressing in the background. The piece may
   // name objects of `earlier`, usually the base before it; only the others come with it. `read` is
-  // called only before the first suspension. Throws kUnavailable if the checkpoint has left memory.
+  // called only before the first suspension. Throws kUnavailable if the checkpoint has left memory,
+  // or if it needs the base before it and `earlier` is not that. The next checkpoint then needs
+  // none.
   virtual os::Task<format::Packed> pack(format::Piece::Kind kind, Step step,
                                         std::optional<format::Piece> earlier, ReadObject read) = 0;
   // A press waits for the base that is being packed, so the rest of that is no background work.
