@@ -52,7 +52,7 @@ void Pacer::rest_after(size_t bytes, os::Duration took) {
 }
 
 os::Time Pacer::link_free_at() const {
-  os::Time free_at = rests_until_;
+  os::Time free_at = std::max(rests_until_, stands_aside_until_);
   for (const Place& place : places_) {
     if (place.started != os::kNever) free_at = std::max(free_at, place.started + kLongestTurn);
   }

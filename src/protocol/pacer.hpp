@@ -49,6 +49,8 @@ class Pacer {
   // takes it below `least_bytes_per_s`.
   void spread(uint64_t least_bytes_per_s) { least_bytes_per_s_ = least_bytes_per_s; }
   void hurry();
+  // Starts no turn for this long, unless it is awaited. end_rest() does not cut that short.
+  void stand_aside_for(os::Duration time) { stands_aside_until_ = loop_.now() + time; }
   // For this turn only, since nobody else is uploading.
   void end_rest();
   bool spreading() const { return least_bytes_per_s_ > 0; }
@@ -78,6 +80,7 @@ class Pacer {
   std::set<os::Address> slow_to_;  // Since the last fast upload.
   uint64_t least_bytes_per_s_ = 0;
   os::Time rests_until_ = os::Time::min();
+  os::Time stands_aside_until_ = os::Time::min();
   os::Signal changed_;
 };
 

@@ -5,6 +5,7 @@
 #include "uplink/client_pieces.hpp"
 #include "uplink/marker.hpp"
 #include "uplink/retention.hpp"
+#include "uplink/right_of_way.hpp"
 #include "uplink/unsent_folder.hpp"
 #include "uplink/utf8.hpp"
 #include "uplink/waypoints.hpp"
@@ -74,6 +75,8 @@ class Uplink::Parts {
         history_(host.loop, session_.spool),
         reporter_(open(session_, history_, load_build), history_) {
     task_.spawn(keep_polling());
+    task_.spawn(share_the_way(session_, streams_, courier_.pacer(),
+                              [this] { return !marker_.all_answered(); }));
     if (has_unsent_folder()) task_.spawn(keep_unsent_in_time());
   }
 
