@@ -416,8 +416,7 @@ void compare_pointers(Walk& walk, const Match* pointer, uint64_t address, Both<u
                      pointer->element->original().kind == Kind::kLuaState)) {
       stage = Stage::kOwner;
     } else if (target != nullptr && !target->original().is_number()) {
-      stage = walk.worlds[kOriginal].blocks().at(values[kOriginal]) ? Stage::kWholeBlock
-                                                                    : Stage::kWithinBlock;
+      stage = Stage::kWholeBlock;
     }
     // What a constant points to is constant only if it says so. A pointer's type is declared even
     // where its holder's was inferred, as far as the value at its very address goes.

@@ -15,6 +15,8 @@ using Weight = Finding::Weight;
 
 // A change has so many bytes compared again. Each part costs about as much as comparing them does.
 constexpr uint64_t kLargestPartBytes = ingame::kPageBytes;
+// Fewer, if any of them could be a pointer, each of which costs a look-up.
+constexpr uint64_t kLargestLinkedBytes = 512;
 // Larger runs are cut into this many, again and again, so that no part leads to very many.
 constexpr uint64_t kSlicesInARun = 16;
 
@@ -144,8 +146,9 @@ void compare_struct(Walk& walk, const Match& match, Both<uint64_t> at) {
 void compare_elements(Walk& walk, const Match& element, Both<uint64_t> first, uint64_t count,
                       int64_t first_index) {
   const uint64_t bytes = count * element.size(kOriginal);
-  if (count > 1 && bytes > kLargestPartBytes) {
-    uint64_t each = std::max<uint64_t>(kLargestPartBytes / element.size(kOriginal), 1);
+  const uint64_t most_bytes = element.is_plain ? kLargestPartBytes : kLargestLinkedBytes;
+  if (count > 1 && bytes > most_bytes) {
+    uint64_t each = std::max<uint64_t>(most_bytes / element.size(kOriginal), 1);
     while (each * kSlicesInARun < count) each *= kSlicesInARun;
     for (uint64_t i = 0; i < count; i += each) {
       walk.leads_to({.form = Form::kSlice,

@@ -49,7 +49,7 @@ class Fingerprint {
   }
 
   void mix(BytesView bytes) { mix(std::hash<BytesView>()(bytes)); }
-  void mix(uint64_t number) { hash_ = (hash_ ^ hash_ >> 29 ^ number) * 0x9e37'79b9'7f4a'7c15 + 1; }
+  void mix(uint64_t number) { hash_ = types::mix(hash_, number); }
 
   const WorldView& world_;
   const Side side_;

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "game/types/fingerprint.hpp"
 
 namespace tickrec::types {
 namespace {
@@ -15,10 +16,6 @@ using lua::Value;
 constexpr size_t kMostDefinitions = 1000;
 // Lua's allocator gives an object no less, and its first bytes are the collector's.
 constexpr uint64_t kIdentityBytes = 8;
-
-uint64_t mix(uint64_t hash, uint64_t number) {
-  return (hash ^ hash >> 29 ^ number) * 0x9e37'79b9'7f4a'7c15 + 1;
-}
 
 }  // namespace
 
@@ -121,6 +118,7 @@ uint64_t LuaComparer::fingerprint_of_key(Side side, Value key) const {
   const lua::Reader& reader = readers_[side];
   const auto sort = static_cast<uint64_t>(key.sort);
   if (key.sort == Sort::kString) return std::hash<std::string_view>()(reader.text(key));
+  if (key.sort == Sort::kInteger) return key.bits;  // So that a list is in order already.
   if (key.sort < Sort::kString) return mix(sort, key.bits);
   uint64_t sum = sort;
   if (key.sort == Sort::kTable) {
@@ -143,7 +141,8 @@ void LuaComparer::compare_table(Both<Value> tables) {
     for (const lua::Entry& entry : readers_[side].entries(tables[side]))
       keyed.push_back({fingerprint_of_key(side, entry.key),
                        entry.key.sort > Sort::kString ? entry.key.bits : 0, entry});
-    std::ranges::sort(keyed, {}, [](const Keyed& one) { return std::pair(one.print, one.order); });
+    const auto place = [](const Keyed& one) { return std::pair(one.print, one.order); };
+    if (!std::ranges::is_sorted(keyed, {}, place)) std::ranges::sort(keyed, {}, place);
     return keyed;
   });
   for (auto ours = entries[kOriginal].begin(), theirs = entries[kPatched].begin();

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/error.hpp"
+#include "game/types/fingerprint.hpp"
 
 namespace tickrec::types::lua {
 namespace {
@@ -85,7 +86,7 @@ Value decode(const char* tag, const char* bits) {
 }
 
 uint64_t mix(uint64_t hash, BytesView bytes) {
-  return (hash ^ std::hash<BytesView>()(bytes)) * 0x9e37'79b9'7f4a'7c15 + 1;
+  return types::mix(hash, std::hash<BytesView>()(bytes));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "game/types/fingerprint.hpp"
 
 namespace tickrec::types {
 namespace {
@@ -17,10 +18,11 @@ constexpr size_t kMostLabels = 24;
 }  // namespace
 
 size_t PartHash::operator()(const Part& part) const {
-  constexpr uint64_t kOdd = 0x9e37'79b9'7f4a'7c15;
-  const uint64_t hash = (part.at[kOriginal] * kOdd + part.at[kPatched] + part.count) * kOdd +
-                        reinterpret_cast<uintptr_t>(part.match);
-  return hash ^ hash >> 32;
+  uint64_t hash = static_cast<uint64_t>(part.form) << 8 | static_cast<uint64_t>(part.standing);
+  for (const uint64_t word :
+       {part.at[kOriginal], part.at[kPatched], part.count, reinterpret_cast<uint64_t>(part.match)})
+    hash = mix(hash, word);
+  return hash;
 }
 
 void PartGraph::walk(const Compare& compare, const std::function<bool()>& goes_on) {
@@ -64,7 +66,7 @@ bool PartGraph::update(const Changes& changes, const Compare& compare) {
 void PartGraph::enqueue(Id id) {
   Node& node = nodes_[id];
   if (node.is_live && !std::exchange(node.is_queued, true))
-    queues_[static_cast<size_t>(node.stage)].push_back(id);
+    queues_[static_cast<size_t>(node.route.stage)].push_back(id);
 }
 
 PartGraph::Id PartGraph::next() {
@@ -87,20 +89,20 @@ void PartGraph::run(Id id, const Compare& compare, bool keeps_unequal) {
     live_.erase(node.part);
     return;
   }
-  const std::vector<Id> before = std::exchange(node.children, {});
-  node.children.reserve(before.size());
+  former_edges_.assign(node.children.begin(), node.children.end());
+  node.children.clear();
   ++node.version;
   current_ = id;
   node.is_equal = compare(id);
-  release(before);
+  release(former_edges_);
   if (node.is_equal) return;
   unequal_.push_back(id);
   if (!keeps_unequal) release(std::exchange(node.children, {}));
 }
 
-void PartGraph::release(const std::vector<Id>& children) {
-  for (const Id child : children) {
-    if (--nodes_[child].parents == 0) orphans_.push_back(child);
+void PartGraph::release(const std::vector<Edge>& edges) {
+  for (const Edge& edge : edges) {
+    if (edge.child != kNone && --nodes_[edge.child].parents == 0) orphans_.push_back(edge.child);
   }
 }
 
@@ -123,20 +125,26 @@ void PartGraph::reads(uint64_t address, uint64_t size) {
   });
 }
 
-void PartGraph::leads_to(const Part& part, Stage stage, const std::function<Route()>& route) {
+void PartGraph::leads_to(const Part& part, const std::function<Route()>& route) {
+  std::vector<Edge>& edges = nodes_[current_].children;
+  const uint64_t hash = PartHash()(part);
+  if (edges.size() < former_edges_.size() && former_edges_[edges.size()].hash == hash)
+    return edges.push_back(std::exchange(former_edges_[edges.size()], {kNone}));
+
   const auto [known, is_new] = live_.try_emplace(part, nodes_.size());
   if (is_new) {
-    nodes_.push_back({.part = part, .route = route(), .first_step = step_, .stage = stage});
+    nodes_.push_back({.part = part, .route = route(), .first_step = step_});
     nodes_.back().route.from = current_;
     enqueue(known->second);
   }
   leads_to(known->second);
+  edges.back().hash = hash;
 }
 
 void PartGraph::leads_to(Id id) {
   TICKREC_ASSERT(nodes_[id].is_live);
   ++nodes_[id].parents;
-  nodes_[current_].children.push_back(id);
+  nodes_[current_].children.push_back({id});
 }
 
 void PartGraph::claim(Id id, Both<uint64_t> sizes) {

@@ -64,7 +64,8 @@ class PartGraph {
     IgnoredPaths::Progress progress;
     int64_t first_index = kNoIndex;  // If its values are elements.
     bool may_be_by_enum = false;     // In an array that a renumbered enum may index.
-    bool is_owned = false;           // It is a global's, a container's or a smart pointer's.
+    Stage stage = Stage::kOwned;
+    bool is_owned = false;  // It is a global's, a container's or a smart pointer's.
 
     static constexpr int64_t kNoIndex = -1;
   };
@@ -81,7 +82,7 @@ class PartGraph {
   // These are for the part that is being compared.
   void reads(uint64_t address, uint64_t size);
   // `route` is called if the part is new.
-  void leads_to(const Part& part, Stage stage, const std::function<Route()>& route);
+  void leads_to(const Part& part, const std::function<Route()>& route);
   void leads_to(Id id);
 
   const Part& part(Id id) const { return nodes_[id].part; }
@@ -102,14 +103,19 @@ class PartGraph {
   }
 
  private:
+  // A part that is compared again mostly leads where it did. The hash tells so without a look at
+  // each child, of which a long table has thousands.
+  struct Edge {
+    Id child;
+    uint64_t hash = 0;
+  };
   struct Node {
     Part part;
     Route route;
-    std::vector<Id> children;
+    std::vector<Edge> children;
     uint32_t parents = 0;
     uint32_t version = 0;  // Counts its comparisons.
     uint32_t first_step = 0;
-    Stage stage = Stage::kOwned;
     bool is_live = true;
     bool is_queued = false;
     bool is_equal = true;
@@ -123,7 +129,7 @@ class PartGraph {
   void enqueue(Id id);
   Id next();
   void run(Id id, const Compare& compare, bool keeps_unequal);
-  void release(const std::vector<Id>& children);
+  void release(const std::vector<Edge>& edges);
   bool drop_orphans();
 
   std::deque<Node> nodes_;
@@ -135,6 +141,7 @@ class PartGraph {
   std::vector<Id> unequal_;
   std::unordered_set<Part, PartHash> earlier_targets_;
   Id current_ = kNone;
+  std::vector<Edge> former_edges_;  // The current part's, but for those that it has again.
   uint32_t step_ = 0;
   bool is_whole_ = false;  // The last walk ended with every part equal.
 };

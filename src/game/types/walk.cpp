@@ -96,13 +96,16 @@ void Walk::reads(Both<uint64_t> at, Both<uint64_t> sizes) {
 void Walk::leads_to(Part part, Stage stage, bool is_owned, int64_t first_index) {
   part.standing = std::max(part.standing, standing_);
   const auto route = [&] {
+    const bool is_within = stage == Stage::kWholeBlock && part.form == Part::Form::kTarget &&
+                           !worlds[kOriginal].blocks().at(part.at[kOriginal]);
     return PartGraph::Route{.label = label(),
                             .progress = progress_,
                             .first_index = first_index,
                             .may_be_by_enum = may_be_by_enum_,
+                            .stage = is_within ? Stage::kWithinBlock : stage,
                             .is_owned = is_owned};
   };
-  graph.leads_to(part, stage, std::ref(route));
+  graph.leads_to(part, std::ref(route));
 }
 
 void Walk::differs(uint64_t address, const Texts& texts, Weight weight) {

@@ -64,7 +64,8 @@ class Walk {
   std::string path() const;
 
   void reads(Both<uint64_t> at, Both<uint64_t> sizes);
-  // The part gets the present standing, or its own if that is less.
+  // The part gets the present standing, or its own if that is less. A target that is
+  // given kWholeBlock waits until kWithinBlock if it starts no block.
   void leads_to(Part part, Stage stage, bool is_owned = false,
                 int64_t first_index = PartGraph::Route::kNoIndex);
 
