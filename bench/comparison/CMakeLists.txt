@@ -1,4 +1,4 @@
-tickrec_program(comparison-bench SOURCES main.cpp LINKS tickrec_types)
+tickrec_program(comparison-bench SOURCES main.cpp LINKS tickrec_compare)
 find_library(LUA_ARCHIVE liblua5.4.a REQUIRED)
 tickrec_add_game(horde SOURCES horde.cpp LINKS ${LUA_ARCHIVE})
 target_compile_definitions(comparison-bench PRIVATE HORDE="$<TARGET_FILE:horde>")

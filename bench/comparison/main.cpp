@@ -7,8 +7,8 @@
 
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "game/compare/comparison.hpp"
 #include "game/loader/private_room.hpp"
-#include "game/types/comparison.hpp"
 
 namespace tickrec {
 namespace {

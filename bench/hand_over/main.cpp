@@ -8,9 +8,9 @@
 
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "game/compare/comparison.hpp"
+#include "game/hand_over/hand_over.hpp"
 #include "game/loader/private_room.hpp"
-#include "game/types/comparison.hpp"
-#include "game/types/hand_over.hpp"
 #include "rerun/doctor/examination.hpp"
 
 namespace tickrec {

@@ -5,9 +5,9 @@
 #include <csignal>
 
 #include "base/files.hpp"
+#include "game/hand_over/hand_over.hpp"
 #include "game/loader/cards.hpp"
 #include "game/loader/game.hpp"
-#include "game/types/hand_over.hpp"
 #include "rerun/absent_chunks.hpp"
 #include "rerun/changed_lines.hpp"
 #include "rerun/channel.hpp"

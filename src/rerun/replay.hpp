@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "game/types/hand_over.hpp"
+#include "game/hand_over/hand_over.hpp"
 #include "rerun/inspection.hpp"
 #include "rerun/opening.hpp"
 #include "rerun/patch/mimic.hpp"

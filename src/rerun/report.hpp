@@ -7,7 +7,7 @@
 #include "base/ids.hpp"
 #include "base/json.hpp"
 #include "base/step_set.hpp"
-#include "game/types/comparison.hpp"
+#include "game/compare/comparison.hpp"
 #include "rerun/checks/check.hpp"
 #include "rerun/laps.hpp"
 #include "rerun/stop.hpp"

@@ -5,7 +5,7 @@
 
 #include "base/json.hpp"
 #include "base/step_record.hpp"
-#include "game/types/comparison.hpp"
+#include "game/compare/comparison.hpp"
 
 // Shows a step's actions and outgoing messages, whose bytes only the game understands.
 namespace tickrec::rerun {

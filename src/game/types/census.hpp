@@ -4,7 +4,7 @@
 #include <functional>
 #include <unordered_set>
 
-#include "game/types/build_pair.hpp"
+#include "game/types/matches.hpp"
 #include "game/types/range_index.hpp"
 #include "game/types/typed_world.hpp"
 

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "game/types/comparison.hpp"
+#include "game/compare/comparison.hpp"
 #include "game/types/locator.hpp"
 #include "game/types/zoo_fixture.hpp"
 

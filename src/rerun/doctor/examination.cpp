@@ -3,7 +3,7 @@
 #include <random>
 #include <thread>
 
-#include "game/types/comparison.hpp"
+#include "game/compare/comparison.hpp"
 #include "rerun/doctor/escaped_pointers.hpp"
 #include "rerun/doctor/library_checks.hpp"
 #include "rerun/doctor/specimen.hpp"

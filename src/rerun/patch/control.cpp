@@ -1,8 +1,8 @@
 #include "rerun/patch/control.hpp"
 
+#include "game/compare/relocation.hpp"
 #include "game/elf/displacement.hpp"
-#include "game/types/hand_over.hpp"
-#include "game/types/relocation.hpp"
+#include "game/hand_over/hand_over.hpp"
 #include "rerun/patch/set_up.hpp"
 
 namespace tickrec::rerun {

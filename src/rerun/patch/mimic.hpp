@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "game/types/relocation.hpp"
+#include "game/compare/relocation.hpp"
 #include "rerun/watched_world.hpp"
 
 namespace tickrec::rerun {

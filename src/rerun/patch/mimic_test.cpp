@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "game/types/hand_over.hpp"
+#include "game/hand_over/hand_over.hpp"
 #include "game/types/zoo_fixture.hpp"
 #include "rerun/changed_lines.hpp"
 #include "sdk/capture/page_hash.hpp"

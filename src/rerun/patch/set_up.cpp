@@ -1,8 +1,8 @@
 #include "rerun/patch/set_up.hpp"
 
 #include "base/text.hpp"
+#include "game/hand_over/settings.hpp"
 #include "game/types/heap_blocks.hpp"
-#include "game/types/settings.hpp"
 #include "rerun/patch/assets.hpp"
 
 namespace tickrec::rerun {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "game/types/comparison.hpp"
+#include "game/compare/comparison.hpp"
 #include "rerun/replay.hpp"
 
 namespace tickrec::rerun {

@@ -1,0 +1,245 @@
+// Compares memory of no known type by its shape: words that could be addresses by what they lead
+// to, and all else as it is.
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "game/compare/walk.hpp"
+#include "game/types/address_search.hpp"
+
+namespace tickrec::types {
+namespace {
+
+using Form = Part::Form;
+
+constexpr uint64_t kAddressMask = (uint64_t{1} << 8 * kAddressBytes) - 1;
+constexpr uint64_t kLargestLowTag = 7;
+constexpr uint64_t kLargestPartBytes = ingame::kPageBytes;
+constexpr uint64_t kPiecesInARun = 16;
+
+bool is_address(const TypedWorld& world, uint64_t word) {
+  return (word >= ingame::kGlobalsAddress && world.has(word)) || world.program().holds(word);
+}
+
+// What is left of a pointer, once something shorter has been written over it.
+bool is_top_of_address(uint64_t word) {
+  return (word & kAddressMask) >> 33 == ingame::kWorldAddress >> 33;
+}
+
+// Whether each half is zero or a float of an everyday size, or the whole is such a double. What a
+// stack leaves in padding is mostly addresses and counts, which are not.
+bool is_quantity(uint64_t word) {
+  const auto is_everyday = [](double number) {
+    return number == 0 || (std::abs(number) > 1e-12 && std::abs(number) < 1e12);
+  };
+  const auto halves = std::bit_cast<std::array<float, 2>>(word);
+  return is_everyday(std::bit_cast<double>(word)) || std::ranges::all_of(halves, is_everyday);
+}
+
+class ByteComparer {
+ public:
+  ByteComparer(Walk& walk, const Part& part) : walk_(walk), part_(part) {}
+
+  void compare() {
+    const uint64_t size = part_.count;
+    walk_.reads(part_.at, {size, size});
+    if (are_plainly_equal(walk_, part_.at, size)) return;
+    const bool has_words = part_.at[kOriginal] % 8 == part_.at[kPatched] % 8;
+    for (uint64_t offset = 0; offset < size;) {
+      const uint64_t length = std::min(8 - (part_.at[kOriginal] + offset) % 8, size - offset);
+      const auto words = for_both([&](Side side) {
+        uint64_t word = 0;
+        walk_.worlds[side]
+            .bytes(part_.at[side] + offset, length)
+            .copy(reinterpret_cast<char*>(&word), length);
+        return word;
+      });
+      if (words[kOriginal] != words[kPatched] || is_top_of_address(words[kOriginal]))
+        compare_word(offset, words, has_words && length == 8);
+      offset += length;
+    }
+  }
+
+ private:
+  // Whether a typed value, which is compared for itself, lies here in a pool.
+  bool is_typed(Side side, uint64_t address) const {
+    bool found = false;
+    walk_.graph.for_each_claim(side, address, 1, [&](PartGraph::Id id) {
+      const Part& values = walk_.graph.part(id);
+      if (values.form != Form::kValues || is_holder(id)) return;
+      const auto place =
+          values.match->same_bytes
+              ? values.match->place_of((address - values.at[side]) % values.match->size(side))
+              : std::nullopt;
+      found = found || !place || !place->match->original().is_storage();
+    });
+    return found;
+  }
+
+  bool is_holder(PartGraph::Id values) const {
+    for (PartGraph::Id id = walk_.graph.route(walk_.id()).from; id != PartGraph::kNone;
+         id = walk_.graph.route(id).from) {
+      if (id == values) return true;
+      if (walk_.graph.part(id).form == Form::kValues || walk_.graph.part(id).form == Form::kTarget)
+        return false;
+    }
+    return false;
+  }
+
+  // Whether any does, here or in the pages around.
+  bool is_pool() const {
+    PartGraph::Id whole = walk_.id();
+    while (walk_.graph.part(walk_.graph.route(whole).from).form == Form::kBytes)
+      whole = walk_.graph.route(whole).from;
+    const Part& storage = walk_.graph.part(whole);
+    bool found = false;
+    walk_.graph.for_each_claim(
+        kOriginal, storage.at[kOriginal], storage.count, [&](PartGraph::Id id) {
+          const Part& values = walk_.graph.part(id);
+          found = found ||
+                  (values.form == Form::kValues && values.at[kOriginal] >= storage.at[kOriginal] &&
+                   !is_holder(id) && !values.match->original().is_storage() &&
+                   values.count * values.match->size(kOriginal) <= storage.count);
+        });
+    return found;
+  }
+
+  void compare_word(uint64_t offset, Both<uint64_t> words, bool is_whole) {
+    const uint64_t address = part_.at[kOriginal] + offset;
+    const uint64_t first_byte = words[kOriginal] == words[kPatched]
+                                    ? 0
+                                    : std::countr_zero(words[kOriginal] ^ words[kPatched]) / 8;
+    if (is_typed(kOriginal, address + first_byte)) return;
+    const int64_t first_index = std::max<int64_t>(walk_.graph.route(walk_.id()).first_index, 0);
+    {
+      const Walk::Within word(walk_, PathPart{.index = first_index + static_cast<int64_t>(offset)});
+      if (is_whole && compare_as_addresses(walk_, address, words)) return;
+    }
+    if (words[kOriginal] == words[kPatched]) return;
+
+    const Walk::Within byte(
+        walk_, PathPart{.index = first_index + static_cast<int64_t>(offset + first_byte)});
+    const auto texts = [&] {
+      return for_both([&](Side side) {
+        const bool is_pointer = is_whole && is_address(walk_.worlds[side], words[side]);
+        return is_pointer ? walk_.text_of_word(side, words[side])
+                          : fmt::to_string(words[side] >> 8 * first_byte & 0xff);
+      });
+    };
+    const bool has_remains = first_byte >= 4 && (is_top_of_address(words[kOriginal]) ||
+                                                 is_top_of_address(words[kPatched]));
+    if (has_remains ||
+        (is_whole && is_top_of_address(words[kOriginal]) != is_top_of_address(words[kPatched]) &&
+         words[kOriginal] != 0 && words[kPatched] != 0)) {
+      walk_.is_unsettled("it has no known type, and may be what is left of a pointer", texts);
+    } else if (may_hold_changed_type()) {
+      walk_.is_unsettled("it has no known type, and the patch changes types that it may hold",
+                         texts);
+    } else if (is_pool()) {
+      walk_.is_unsettled("it is in a pool, but in no object that a pointer leads to", texts);
+    } else {
+      const bool is_settled =
+          walk_.standing() == Standing::kForeign && std::ranges::all_of(words, is_quantity);
+      const Walk::Within quantity(walk_, is_settled ? Standing::kDeclared : walk_.standing());
+      walk_.differs(address + first_byte, texts, Finding::Weight::kNumberDiffers);
+    }
+  }
+
+  bool may_hold_changed_type() const {
+    return std::ranges::any_of(walk_.builds.changes(), [&](const BuildPair::Change& change) {
+      const bool is_piece =
+          walk_.graph.part(walk_.graph.route(walk_.id()).from).form == Form::kBytes;
+      return is_piece || change.match->size(kOriginal) <= part_.count;
+    });
+  }
+
+  Walk& walk_;
+  const Part& part_;
+};
+
+}  // namespace
+
+bool are_plainly_equal(const Walk& walk, Both<uint64_t> at, uint64_t size) {
+  const BytesView bytes = walk.worlds[kOriginal].bytes(at[kOriginal], size);
+  if (bytes != walk.worlds[kPatched].bytes(at[kPatched], size)) return false;
+  bool has_address = false;
+  for_each_possible_address(bytes, [&](size_t offset) {
+    has_address = has_address || (at[kOriginal] + offset) % 8 == 0;
+  });
+  return !has_address;
+}
+
+bool compare_as_addresses(Walk& walk, uint64_t address, Both<uint64_t> words) {
+  if (words[kOriginal] >> 8 * kAddressBytes != words[kPatched] >> 8 * kAddressBytes) return false;
+  const Both<uint64_t> values{words[kOriginal] & kAddressMask, words[kPatched] & kAddressMask};
+  if (!is_address(walk.worlds[kOriginal], values[kOriginal]) ||
+      !is_address(walk.worlds[kPatched], values[kPatched]))
+    return false;
+  const bool are_equal = values[kOriginal] == values[kPatched];
+
+  if (values[kOriginal] < ingame::kGlobalsAddress) {
+    // A number that only looks like an address is hardly that of a symbol's very start.
+    const uint64_t tag = values[kOriginal] & kLargestLowTag;
+    const elf::Symbol* symbol = walk.builds.program(kOriginal).file().symbol_at(values[kOriginal]);
+    const bool is_symbol = symbol != nullptr && symbol->address == values[kOriginal];
+    if ((are_equal && !is_symbol) ||
+        walk.builds.are_alike(values[kOriginal], values[kPatched], walk.worlds[kPatched]) ||
+        walk.builds.are_alike(values[kOriginal] - tag, values[kPatched] - tag,
+                              walk.worlds[kPatched])) {
+      return true;
+    }
+    if (!is_symbol && walk.standing() == Standing::kInferred) return false;
+    compare_pointers(walk, nullptr, address, values);
+    return true;
+  }
+  // Only a pointer to the start of a block is beyond chance, and beyond a leftover.
+  const bool is_to_block = walk.worlds[kOriginal].blocks().at(values[kOriginal]) &&
+                           walk.worlds[kPatched].blocks().at(values[kPatched]);
+  if (!is_to_block && are_equal && values != words) return true;
+  const Walk::Within pointer(walk, is_to_block || !are_equal
+                                       ? walk.standing()
+                                       : std::max(walk.standing(), Standing::kDoubtful));
+  compare_pointers(walk, nullptr, address, values);
+  return true;
+}
+
+void compare_storage(Walk& walk, Both<uint64_t> at, Both<uint64_t> sizes) {
+  const uint64_t common = std::min(sizes[kOriginal], sizes[kPatched]);
+  const bool is_block = walk.graph.part(walk.id()).form == Form::kTarget;
+  for (const Side side : kSides) {
+    if (sizes[side] == common) continue;
+    walk.graph.reads(at[side] + common, sizes[side] - common);
+    // An array's new elements are no state that both have.
+    if (is_block &&
+        walk.worlds[side].bytes(at[side] + common, sizes[side] - common).find_first_not_of('\0') !=
+            BytesView::npos) {
+      walk.is_unsettled("it has no known type, and another size", [&] {
+        return for_both([&](Side each) { return fmt::format("{} bytes", sizes[each]); });
+      });
+    }
+  }
+  if (common == 0) return;
+  if (common <= kLargestPartBytes / kPiecesInARun && !is_block) {
+    walk.reads(at, {common, common});
+    if (are_plainly_equal(walk, at, common)) return;
+  }
+  walk.leads_to({.form = Form::kBytes, .at = at, .count = common}, Walk::Stage::kBytes, !is_block);
+}
+
+void compare_bytes(Walk& walk, const Part& part) {
+  const PartGraph::Route& route = walk.graph.route(walk.id());
+  if (walk.graph.part(route.from).form != Form::kBytes)
+    walk.graph.claim(walk.id(), {part.count, part.count});
+  if (part.count <= kLargestPartBytes) return ByteComparer(walk, part).compare();
+  uint64_t each = kLargestPartBytes;
+  while (each * kPiecesInARun < part.count) each *= kPiecesInARun;
+  for (uint64_t offset = 0; offset < part.count; offset += each) {
+    walk.leads_to({.form = Form::kBytes,
+                   .at = {part.at[kOriginal] + offset, part.at[kPatched] + offset},
+                   .count = std::min(each, part.count - offset)},
+                  Walk::Stage::kBytes, false,
+                  std::max<int64_t>(route.first_index, 0) + static_cast<int64_t>(offset));
+  }
+}
+
+}  // namespace tickrec::types

@@ -1,0 +1,179 @@
+// Compares containers by their elements, whatever their capacity or the order of a hash table.
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "game/compare/walk.hpp"
+#include "game/types/elements.hpp"
+#include "game/types/fingerprint.hpp"
+
+namespace tickrec::types {
+namespace {
+
+using Form = Part::Form;
+using Stage = Walk::Stage;
+
+std::optional<Elements> read_elements(Walk& walk, Side side, const Type& type, uint64_t address) {
+  try {
+    Elements elements = elements_of(walk.worlds[side], type, address);
+    if (type.has_nodes()) {
+      const uint64_t links = node_header_bytes(type);
+      for (const uint64_t element : elements.scattered) walk.graph.reads(element - links, links);
+    }
+    return elements;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+class ContainerComparer {
+ public:
+  ContainerComparer(Walk& walk, const Match& match, Both<uint64_t> at, Both<Elements> elements)
+      : walk_(walk),
+        match_(match),
+        at_(at),
+        elements_(std::move(elements)),
+        common_(std::min(elements_[kOriginal].count, elements_[kPatched].count)) {}
+
+  void compare() {
+    const Type& type = match_.original();
+    if (elements_[kOriginal].count != elements_[kPatched].count) report();
+    if (common_ == 0) return;
+    if (type.is_string() || type.kind == Kind::kBits) return compare_contents();
+    if (type.kind == Kind::kOptional) return compare_value(walk_, *match_.element, at_);
+    if (type.is_table()) return compare_by_key();
+    const Walk::Within sequence(walk_, walk_.standing());
+    walk_.note_length(elements_[kOriginal].count);
+    walk_.note_constant_rows(*match_.element,
+                             {elements_[kOriginal].count, elements_[kPatched].count},
+                             [&](uint64_t row) { return addresses({row, row}); });
+    compare_in_order();
+  }
+
+ private:
+  void report() {
+    const bool may_count_enumerators =
+        walk_.builds.may_be_indexed_by_renumbered_enum(elements_[kOriginal].count);
+    walk_.differs(
+        at_[kOriginal],
+        [&] {
+          return for_both(
+              [&](Side side) { return walk_.text_of(side, *match_.types[side], at_[side]); });
+        },
+        may_count_enumerators ? Finding::Weight::kNumberDiffers : Finding::Weight::kDiffers);
+  }
+
+  Both<uint64_t> addresses(Both<uint64_t> indexes) const {
+    return for_both([&](Side side) { return elements_[side].address(indexes[side]); });
+  }
+
+  void compare_contents() {
+    const bool is_of_bits = match_.original().kind == Kind::kBits;
+    const uint64_t size = is_of_bits ? (common_ + 7) / 8 : common_;
+    const Both<uint64_t> first{elements_[kOriginal].first, elements_[kPatched].first};
+    walk_.reads(first, {size, size});
+    const auto bytes =
+        for_both([&](Side side) { return walk_.worlds[side].bytes(first[side], size); });
+    const unsigned last_bits = is_of_bits && common_ % 8 != 0 ? (1U << common_ % 8) - 1 : 0xff;
+    if (bytes[kOriginal].substr(0, size - 1) != bytes[kPatched].substr(0, size - 1) ||
+        ((bytes[kOriginal].back() ^ bytes[kPatched].back()) & last_bits) != 0) {
+      report();
+    }
+  }
+
+  void add(Both<uint64_t> indexes, uint64_t count) {
+    walk_.leads_to(
+        {.form = Form::kValues, .match = match_.element, .at = addresses(indexes), .count = count},
+        Stage::kOwned, true, static_cast<int64_t>(indexes[kOriginal]));
+  }
+
+  void compare_in_order() {
+    if (match_.element->original().is_byte() && match_.element->same_bytes &&
+        elements_[kOriginal].scattered.empty() && elements_[kPatched].scattered.empty()) {
+      return compare_storage(walk_, addresses({0, 0}), {common_, common_});
+    }
+    const auto is_adjacent = [&](uint64_t index) {
+      return std::ranges::all_of(kSides, [&](Side side) {
+        return elements_[side].address(index) ==
+               elements_[side].address(index - 1) + match_.element->size(side);
+      });
+    };
+    const bool is_one_run =
+        elements_[kOriginal].scattered.empty() && elements_[kPatched].scattered.empty();
+    for (uint64_t first = 0, end = is_one_run ? common_ : 1; first < common_; first = end++) {
+      while (end < common_ && is_adjacent(end)) ++end;
+      add({first, first}, end - first);
+    }
+  }
+
+  const Match& key() const {
+    const Match& element = *match_.element;
+    const bool is_pair =
+        &match_.original().key() != match_.original().element && !element.members.empty();
+    return is_pair ? *element.members.front().match : element;
+  }
+
+  bool have_keys_in_one_order() const {
+    const Match& match = key();
+    if (!match.same_bytes || elements_[kOriginal].count != elements_[kPatched].count) return false;
+    for (uint64_t i = 0; i < common_; ++i) {
+      const Both<uint64_t> at = addresses({i, i});
+      if (walk_.worlds[kOriginal].bytes(at[kOriginal], match.size(kOriginal)) !=
+          walk_.worlds[kPatched].bytes(at[kPatched], match.size(kPatched)))
+        return false;
+    }
+    return true;
+  }
+
+  // Elements whose keys have no equal in the other table are paired as they come, and so differ.
+  void compare_by_key() {
+    for (const Side side : kSides) {
+      for (const uint64_t element : elements_[side].scattered)
+        walk_.graph.reads(element, key().size(side));
+    }
+    if (have_keys_in_one_order()) return compare_in_order();
+    const auto print = [&](Side side, uint64_t index) {
+      return fingerprint_of(walk_.worlds[side], key(), side, elements_[side].address(index));
+    };
+    std::multimap<uint64_t, uint64_t> unpaired;
+    for (uint64_t i = 0; i < elements_[kPatched].count; ++i)
+      unpaired.emplace(print(kPatched, i), i);
+    std::vector<uint64_t> left_over;
+    for (uint64_t i = 0; i < elements_[kOriginal].count; ++i) {
+      const uint64_t wanted = print(kOriginal, i);
+      const auto other = unpaired.lower_bound(wanted);
+      if (other == unpaired.end() || other->first != wanted) {
+        left_over.push_back(i);
+        continue;
+      }
+      add({i, other->second}, 1);
+      unpaired.erase(other);
+    }
+    for (size_t i = 0; i < left_over.size() && !unpaired.empty(); ++i)
+      add({left_over[i], unpaired.extract(unpaired.begin()).mapped()}, 1);
+  }
+
+  Walk& walk_;
+  const Match& match_;
+  const Both<uint64_t> at_;
+  const Both<Elements> elements_;
+  const uint64_t common_;
+};
+
+}  // namespace
+
+void compare_container(Walk& walk, const Match& match, Both<uint64_t> at) {
+  const Both<uint64_t> sizes{match.size(kOriginal), match.size(kPatched)};
+  if (match.original().kind == Kind::kOptional) walk.reads(at, sizes);
+  auto elements =
+      for_both([&](Side side) { return read_elements(walk, side, *match.types[side], at[side]); });
+  if (elements[kOriginal] && elements[kPatched]) {
+    return ContainerComparer(walk, match, at,
+                             {std::move(*elements[kOriginal]), std::move(*elements[kPatched])})
+        .compare();
+  }
+  // It may never have been constructed, or have been destroyed.
+  const Walk::Within doubtful(walk, std::max(walk.standing(), Standing::kDoubtful));
+  compare_storage(walk, at, sizes);
+}
+
+}  // namespace tickrec::types

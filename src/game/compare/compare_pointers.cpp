@@ -1,0 +1,449 @@
+// Compares pointers by what they lead to, wherever that was allocated. Two pointers to one thing
+// must lead to one thing in the other world too.
+#include <algorithm>
+
+#include "game/compare/walk.hpp"
+#include "game/types/lua_state.hpp"
+
+namespace tickrec::types {
+namespace {
+
+using Form = Part::Form;
+using Id = PartGraph::Id;
+using Stage = Walk::Stage;
+
+// No address is this close to zero, or to -1, so such a pointer is a number.
+constexpr uint64_t kLargestSentinel = 1 << 16;
+
+const Type* target_type(const Match* pointer, Side side) {
+  return pointer != nullptr ? pointer->types[side]->element : nullptr;
+}
+
+// Null if the pointer's type says nothing of what is there.
+const Match* target_match(const Match* pointer) {
+  const Match* target = pointer != nullptr ? pointer->element : nullptr;
+  const bool is_known = target != nullptr && target->original().kind < Kind::kCode &&
+                        target->patched().kind < Kind::kCode && !target->original().is_byte() &&
+                        target->size(kOriginal) > 0 && target->size(kPatched) > 0;
+  return is_known ? target : nullptr;
+}
+
+Walk::Texts texts_of(Walk& walk, const Match* pointer, const Both<uint64_t>& values) {
+  return [&walk, pointer, &values] {
+    return for_both([&](Side side) {
+      return walk.text_of_pointer(side, values[side], target_type(pointer, side));
+    });
+  };
+}
+
+// At least one of them is to code or to a constant.
+void compare_constant_pointers(Walk& walk, const Match* pointer, uint64_t address,
+                               Both<uint64_t> values) {
+  BuildPair& builds = walk.builds;
+  const Type* target = target_type(pointer, kOriginal);
+  if (builds.are_alike(values[kOriginal], values[kPatched], walk.worlds[kPatched], target)) return;
+  const Walk::Texts texts = texts_of(walk, pointer, values);
+  const auto symbols =
+      for_both([&](Side side) { return builds.program(side).file().symbol_at(values[side]); });
+  if (target != nullptr && target->is_character) {
+    const auto text = for_both([&](Side side) { return walk.worlds[side].text_at(values[side]); });
+    for (const Side side : kSides)
+      walk.graph.reads(values[side], text[side].value_or("").size() + 1);
+    if (text[kOriginal] && text[kOriginal] == text[kPatched]) return;
+    // The end of one text is the start of whatever follows it.
+    if (symbols[kOriginal] == nullptr && symbols[kPatched] == nullptr)
+      return walk.differs(address, texts);
+  }
+  if (symbols[kOriginal] != nullptr && builds.lambdas().may_be_renumbered(*symbols[kOriginal]))
+    return walk.is_unsettled(
+        "the patch adds, removes or reorders lambdas, which have only numbers for names", texts);
+  const elf::Symbol* before = builds.program(kOriginal).file().symbol_at(values[kOriginal] - 1);
+  if (const elf::Symbol* other =
+          before != nullptr ? builds.relocation().counterpart(*before) : nullptr;
+      other != nullptr && before->kind == elf::Symbol::Kind::kObject &&
+      values == Both<uint64_t>{before->address + before->size, other->address + other->size}) {
+    return;  // Both are just past one table.
+  }
+  // The patch may only have renamed it, or kept the same thing in another way.
+  const bool is_gone = !builds.program(kOriginal).holds(values[kOriginal]) ||
+                       !builds.translate(values[kOriginal], target);
+  const bool is_new =
+      symbols[kPatched] == nullptr || builds.relocation().is_new(*symbols[kPatched]);
+  const bool is_row = symbols[kOriginal] != nullptr &&
+                      builds.relocation().counterpart(*symbols[kOriginal]) == symbols[kPatched];
+  if (is_gone && (is_new || is_row))
+    return walk.is_unsettled("what the original points to has no counterpart in the patch", texts);
+  walk.differs(address, texts);
+}
+
+// What is known already of the memory that two pointers lead to.
+struct Acquaintance {
+  Id typed = PartGraph::kNone;  // A part that has them at one place, with the type that is wanted.
+  bool agrees = false;          // Some part has them at one place, or ends at both.
+  bool is_in_storage = false;   // A pool or an arena, which hands its places out as it likes.
+  bool is_owned = false;
+  bool is_in_union = false;
+  std::vector<Id> finders;      // The other targets that have accounted for its block.
+  Id rival = PartGraph::kNone;  // A part that has one of them, and pairs it with something else.
+};
+
+class TargetComparer {
+ public:
+  TargetComparer(Walk& walk, const Part& part)
+      : walk_(walk),
+        pointer_(part.match),
+        values_(part.at),
+        at_(part.at),
+        match_(target_match(part.match)) {}
+
+  void compare() {
+    if (compare_as_lua() || !find_dynamic_type()) return;
+    const Acquaintance known = look_up();
+    for (const Id finder : known.finders) walk_.graph.leads_to(finder);
+    if (known.typed != PartGraph::kNone) return walk_.graph.leads_to(known.typed);
+    if (known.rival != PartGraph::kNone && !known.agrees) return report_rival(known);
+    const bool is_in_values = known.agrees && !known.is_in_storage;
+    if (match_ == nullptr && (is_in_values || known.is_owned)) return check_offsets(known);
+
+    const auto blocks =
+        for_both([&](Side side) { return walk_.worlds[side].blocks().target_of(at_[side]); });
+    if (!blocks[kOriginal] || !blocks[kPatched]) return compare_outside_blocks(blocks, known);
+    for (const Side side : kSides) {
+      walk_.graph.reads(blocks[side]->header(), sizeof(ingame::Block));
+      walk_.graph.reads(blocks[side]->end() - std::min(blocks[side]->size, Block::kMostSpareBytes),
+                        std::min(blocks[side]->size, Block::kMostSpareBytes));
+    }
+    const bool is_alone =
+        is_whole_object_ || (pointer_ != nullptr && pointer_->original().is_smart_pointer());
+    if (match_ != nullptr && (known.is_owned || is_in_values || known.is_in_union ||
+                              (is_alone && is_all_of(*blocks[kOriginal]))))
+      return add_value();
+    compare_blocks({*blocks[kOriginal], *blocks[kPatched]}, known);
+  }
+
+ private:
+  Walk::Texts texts() { return texts_of(walk_, pointer_, values_); }
+
+  bool compare_as_lua() {
+    const Type* type = target_type(pointer_, kOriginal);
+    if (type == nullptr || type->kind != Kind::kLuaState) return false;
+    const auto is_state = [&](Side side) {
+      return lua::Reader(walk_.worlds[side]).is_state(at_[side]);
+    };
+    if (!is_state(kOriginal) || !is_state(kPatched)) return false;
+    walk_.leads_to(
+        {.form = Form::kLua, .at = at_, .count = static_cast<uint64_t>(lua::Sort::kThread)},
+        Stage::kOwner);
+    return true;
+  }
+
+  // False if the objects are of different classes.
+  bool find_dynamic_type() {
+    const Type* declared = target_type(pointer_, kOriginal);
+    if (declared != nullptr && !declared->is_polymorphic) return true;
+    walk_.reads(at_, {sizeof(uint64_t), sizeof(uint64_t)});
+    const auto objects =
+        for_both([&](Side side) { return walk_.worlds[side].object_at(at_[side]); });
+    if (!objects[kOriginal] || !objects[kPatched]) return true;
+    const Both<std::string> names{objects[kOriginal]->type->name, objects[kPatched]->type->name};
+    if (names[kOriginal] != names[kPatched]) {
+      const auto named = [&] { return for_both([&](Side side) { return "a " + names[side]; }); };
+      if (walk_.builds.counterpart(*objects[kOriginal]->type) == nullptr) {
+        walk_.is_unsettled("the patch renames or removes that class", named);
+      } else if (may_be_reused()) {
+        walk_.is_unsettled("it may point to memory that was freed and used again", named);
+      } else {
+        walk_.differs(at_[kOriginal], named);
+      }
+      return false;
+    }
+    match_ = &walk_.builds.match(*objects[kOriginal]->type, *objects[kPatched]->type);
+    at_ = {objects[kOriginal]->address, objects[kPatched]->address};
+    is_whole_object_ = true;
+    return true;
+  }
+
+  // A plain pointer that has not changed may have outlived its target, whose memory each world has
+  // since given to something else.
+  bool may_dangle() const {
+    return (pointer_ == nullptr || !pointer_->original().is_smart_pointer()) &&
+           walk_.graph.was_reached(walk_.id());
+  }
+
+  // Heaps that have it at one address would have used it again alike.
+  bool may_be_reused() const { return may_dangle() && values_[kOriginal] != values_[kPatched]; }
+
+  Acquaintance look_up() const {
+    Acquaintance known;
+    const PartGraph& graph = walk_.graph;
+    graph.for_each_claim(kOriginal, at_[kOriginal] - 1, 2, [&](Id id) { consider(id, known); });
+    graph.for_each_claim(kPatched, at_[kPatched], 1, [&](Id id) {
+      const Part& part = graph.part(id);
+      const uint64_t size = part.count * (part.match != nullptr ? part.match->size(kOriginal) : 1);
+      if (at_[kOriginal] - part.at[kOriginal] > size && part.form == Form::kValues &&
+          !is_storage_at(part, kPatched))
+        known.rival = id;
+    });
+    return known;
+  }
+
+  bool is_storage_at(const Part& part, Side side) const {
+    const std::optional<Match::Place> place =
+        part.match->same_bytes
+            ? part.match->place_of((at_[side] - part.at[side]) % part.match->size(side))
+            : std::nullopt;
+    return !part.match->same_bytes || (place && place->match->original().is_storage());
+  }
+
+  void consider(Id id, Acquaintance& known) const {
+    const Part& part = walk_.graph.part(id);
+    const uint64_t offset = at_[kOriginal] - part.at[kOriginal];
+    // What a pointer led to is known for as long as that pointer's target, which has the rest of
+    // the block too, is kept.
+    const Id finder = walk_.graph.route(id).from;
+    if (walk_.graph.part(finder).form == Form::kTarget) {
+      if (finder == walk_.id() || !walk_.graph.is_live(finder)) return;
+      if (part.form == Form::kValues) known.finders.push_back(finder);
+    }
+    if (part.form != Form::kValues) {
+      if (offset == part.count) return;
+      known.is_in_storage = true;
+      known.is_owned = known.is_owned || walk_.graph.route(id).is_owned;
+      known.agrees = known.agrees || at_[kPatched] - part.at[kPatched] == offset;
+      return;
+    }
+    const Match& match = *part.match;
+    const uint64_t index = offset / match.size(kOriginal);
+    const uint64_t start = part.at[kPatched] + index * match.size(kPatched);
+    if (index == part.count) {
+      // The end of an array is no place to read.
+      if (start == at_[kPatched] && !walk_.worlds[kOriginal].object_at(at_[kOriginal]) &&
+          at_[kOriginal] >= heap_begin() && is_end_of_block(part))
+        known.typed = id;
+      known.agrees = known.agrees || start == at_[kPatched];
+      return;
+    }
+    const uint64_t within = offset % match.size(kOriginal);
+    const auto place = match.place_of(within, match_ != nullptr ? &match_->original() : nullptr);
+    const bool is_storage = place && !place->is_wanted && place->match->original().is_storage();
+    const bool agrees = (place && start + place->patched_offset == at_[kPatched]) ||
+                        (match_ == nullptr && within == 0 && start == at_[kPatched]);
+    known.is_in_storage = known.is_in_storage || is_storage;
+    known.is_in_union =
+        known.is_in_union || (place && place->match->original().kind == Kind::kUnion);
+    known.is_owned = known.is_owned || walk_.graph.route(id).is_owned;
+    known.agrees = known.agrees || agrees;
+    if (agrees && (match_ == nullptr ? !is_storage : place->is_wanted)) known.typed = id;
+    if (!agrees && !is_storage) known.rival = id;
+  }
+
+  uint64_t heap_begin() const {
+    return walk_.worlds[kOriginal].read(ingame::kWorldAddress +
+                                        offsetof(ingame::WorldHeader, heap_begin));
+  }
+
+  // Whether the part that ends at the target is a vector's elements, or has its block to itself.
+  bool is_end_of_block(const Part& part) const {
+    const std::optional<Block> block = walk_.worlds[kOriginal].blocks().at(part.at[kOriginal]);
+    return block && !walk_.graph.route(walk_.id()).is_owned && match_ == part.match &&
+           block->end() - at_[kOriginal] < part.match->size(kOriginal);
+  }
+
+  void report_rival(const Acquaintance& known) {
+    if (may_dangle() && walk_.graph.route(known.rival).is_owned) return;
+    const Standing standing = walk_.graph.part(known.rival).standing;
+    if (standing == Standing::kConstant && walk_.has_redefined_constants() && match_ != nullptr) {
+      // The patch may have moved the row, which is then known by its contents.
+      const Walk::Within row(walk_, Standing::kDoubtful);
+      return walk_.leads_to({.form = Form::kSlice, .match = match_, .at = at_}, Stage::kOwned);
+    }
+    if (standing == Standing::kDoubtful)
+      return walk_.is_unsettled("nothing shows what it points to", texts());
+    walk_.differs(at_[kOriginal], texts());
+  }
+
+  // For a pointer of no known type, which has only its place to be compared by.
+  void check_offsets(const Acquaintance& known) {
+    if (!known.agrees)
+      walk_.is_unsettled("it points to another place in memory of no known type", texts());
+  }
+
+  void compare_outside_blocks(const Both<std::optional<Block>>& blocks, const Acquaintance& known) {
+    const bool is_global = at_[kOriginal] < heap_begin() ||
+                           walk_.builds.program(kOriginal).definition().owns_its_memory;
+    if (is_global && !blocks[kPatched]) {
+      if (match_ != nullptr && (known.is_in_storage || !known.agrees)) add_value();
+      return;
+    }
+    // Freed memory holds nothing, but it may be used again.
+    walk_.reads(at_, {1, 1});
+    if ((blocks[kOriginal] || blocks[kPatched]) && !may_be_reused())
+      walk_.is_unsettled("it points to freed memory in one world", texts());
+  }
+
+  bool fits(Side side) const { return walk_.worlds[side].has(at_[side], match_->size(side)); }
+
+  // A shared_ptr's counts come before its object.
+  bool is_all_of(const Block& block) const {
+    return Block{at_[kOriginal], block.end() - at_[kOriginal]}.is_for(match_->size(kOriginal)) &&
+           (at_[kOriginal] - block.payload <=
+            std::max(sizeof(ingame::Block), match_->original().alignment));
+  }
+
+  void add_value() {
+    const bool is_owner = pointer_ != nullptr && pointer_->original().is_smart_pointer();
+    if (fits(kOriginal) && fits(kPatched))
+      walk_.leads_to({.form = Form::kValues, .match = match_, .at = at_}, Stage::kOwned, is_owner);
+  }
+
+  void compare_blocks(Both<Block> blocks, const Acquaintance& known) {
+    const Both<uint64_t> starts{blocks[kOriginal].payload, blocks[kPatched].payload};
+    const Both<uint64_t> sizes{blocks[kOriginal].size, blocks[kPatched].size};
+    const bool are_apart =
+        std::max(sizes[kOriginal], sizes[kPatched]) - std::min(sizes[kOriginal], sizes[kPatched]) >
+        Block::kMostSpareBytes;
+    const bool is_suspect = are_apart && walk_.builds.changes().empty() && may_be_reused();
+    const Walk::Within suspect(
+        walk_, is_suspect ? std::max(walk_.standing(), Standing::kDoubtful) : walk_.standing());
+    if (match_ != nullptr && !is_whole_object_ && compare_contents(blocks)) return;
+    const bool is_foreign = target_type(pointer_, kOriginal) != nullptr &&
+                            target_type(pointer_, kOriginal)->kind >= Kind::kForeign;
+    const Walk::Within block(walk_, std::max(walk_.standing(), at_ != starts ? Standing::kDoubtful
+                                                               : is_foreign  ? Standing::kForeign
+                                                                            : Standing::kDeclared));
+    if (match_ == nullptr) {
+      if (!known.agrees && at_[kOriginal] - starts[kOriginal] != at_[kPatched] - starts[kPatched])
+        check_offsets(known);
+      return compare_storage(walk_, starts, sizes);
+    }
+    {
+      const Walk::Within value(walk_, walk_.graph.part(walk_.id()).standing);
+      add_value();
+    }
+    if (at_ != starts) return compare_storage(walk_, starts, sizes);
+    compare_tails(blocks);
+  }
+
+  // What follows a struct in its block: a flexible array, or the rest of a larger struct.
+  void compare_tails(Both<Block> blocks) {
+    const auto tails = for_both([&](Side side) {
+      const Type& type = *match_->types[side];
+      uint64_t end = 0;
+      for (const Field& field : type.fields) end = std::max(end, field.offset + field.type->size);
+      return blocks[side].payload +
+             std::min(type.kind == Kind::kStruct ? end : type.size, blocks[side].size);
+    });
+    const auto sizes = for_both([&](Side side) { return blocks[side].end() - tails[side]; });
+    const Field* flexible = flexible_array_of(match_->original());
+    if (flexible != nullptr && !match_->members.empty() &&
+        match_->members.back().fields[kOriginal] == flexible) {
+      const Walk::Within field(walk_, PathPart{flexible->name});
+      const Match* element = match_->members.back().match->element;
+      if (element == nullptr || element->original().is_byte())
+        return compare_storage(walk_, tails, sizes);
+      return compare_arrays(*element, tails, sizes, true);
+    }
+    const Walk::Within rest(walk_, PathPart{"(rest of its block)"});
+    compare_storage(walk_, tails, sizes);
+  }
+
+  // As many as both have room for. A larger block is only more capacity, while the rest is zeros.
+  void compare_arrays(const Match& element, Both<uint64_t> first, Both<uint64_t> sizes,
+                      bool has_indexes) {
+    const uint64_t count = std::min(sizes[kOriginal] / element.size(kOriginal),
+                                    sizes[kPatched] / element.size(kPatched));
+    if (count > 0) {
+      walk_.leads_to({Form::kValues, count > 1 ? Standing::kInferred : Standing::kDeclared,
+                      &element, first, count},
+                     Stage::kOwned, false, has_indexes ? 0 : PartGraph::Route::kNoIndex);
+    }
+    for (const Side side : kSides) {
+      const uint64_t used = count * element.size(side);
+      walk_.graph.reads(first[side] + used, sizes[side] - used);
+      if (walk_.worlds[side]
+              .bytes(first[side] + used, sizes[side] - used)
+              .find_first_not_of('\0') != BytesView::npos)
+        walk_.is_unsettled("its block is longer in one world, and the rest is in use or was",
+                           texts());
+    }
+  }
+
+  // If the pointer's type accounts for both blocks in one way.
+  bool compare_contents(Both<Block> blocks) {
+    const auto runs = for_both([&](Side side) {
+      return walk_.worlds[side].contents_of(blocks[side], *match_->types[side], at_[side]);
+    });
+    if (!runs[kOriginal] || !runs[kPatched] ||
+        runs[kOriginal]->type->name != runs[kPatched]->type->name)
+      return false;
+    const Match& element = walk_.builds.match(*runs[kOriginal]->type, *runs[kPatched]->type);
+    const auto indexes = for_both(
+        [&](Side side) { return (at_[side] - blocks[side].payload) / element.size(side); });
+    if (indexes[kOriginal] != indexes[kPatched]) return false;
+    const bool is_array =
+        !blocks[kOriginal].is_for(element.size(kOriginal)) || indexes[kOriginal] > 0;
+    std::optional<Walk::Within> whole;
+    if (indexes[kOriginal] > 0) whole.emplace(walk_, PathPart{"(its array)"});
+    if (is_array || &element != match_ || runs[kOriginal]->count == 1) {
+      compare_arrays(element, {blocks[kOriginal].payload, blocks[kPatched].payload},
+                     {blocks[kOriginal].size, blocks[kPatched].size}, is_array);
+    } else {
+      add_value();  // The rest is zeros, which this part has read.
+    }
+    return true;
+  }
+
+  Walk& walk_;
+  const Match* const pointer_;
+  const Both<uint64_t> values_;
+  Both<uint64_t> at_;
+  const Match* match_;
+  bool is_whole_object_ = false;
+};
+
+}  // namespace
+
+void compare_pointers(Walk& walk, const Match* pointer, uint64_t address, Both<uint64_t> values) {
+  const auto is_in_world = [&](Side side) {
+    return values[side] >= ingame::kGlobalsAddress && walk.worlds[side].has(values[side]);
+  };
+  if (is_in_world(kOriginal) && is_in_world(kPatched)) {
+    const bool is_owner = pointer != nullptr && pointer->original().is_smart_pointer();
+    if (walk.is_ignored() && !is_owner) return;
+    const Match* target = target_match(pointer);
+    Stage stage = Stage::kUntyped;
+    if (is_owner || (pointer != nullptr && pointer->element != nullptr &&
+                     pointer->element->original().kind == Kind::kLuaState)) {
+      stage = Stage::kOwner;
+    } else if (target != nullptr && !target->original().is_number()) {
+      stage = Stage::kWholeBlock;
+    }
+    // What a constant points to is constant only if it says so. A pointer's type is declared even
+    // where its holder's was inferred, as far as the value at its very address goes.
+    const bool leads_to_state = walk.standing() == Standing::kConstant && pointer != nullptr &&
+                                !pointer->original().points_to_const;
+    const Walk::Within standing(walk, leads_to_state || walk.standing() == Standing::kInferred
+                                          ? Standing::kDeclared
+                                          : walk.standing());
+    return walk.leads_to({.form = Form::kTarget, .match = pointer, .at = values}, stage);
+  }
+  const auto is_sentinel = [&](Side side) {
+    return values[side] + kLargestSentinel < 2 * kLargestSentinel;
+  };
+  const auto is_address = [&](Side side) {
+    return is_in_world(side) || walk.builds.program(side).holds(values[side]);
+  };
+  if (is_address(kOriginal) && is_address(kPatched))
+    return compare_constant_pointers(walk, pointer, address, values);
+  if (values[kOriginal] == values[kPatched]) return;
+  const auto texts = texts_of(walk, pointer, values);
+  if ((is_sentinel(kOriginal) || is_address(kOriginal)) &&
+      (is_sentinel(kPatched) || is_address(kPatched)))
+    return walk.differs(address, texts);
+  if (!compare_as_addresses(walk, address, values))
+    walk.is_unsettled("it points outside the world", texts);
+}
+
+void compare_target(Walk& walk, const Part& part) { TargetComparer(walk, part).compare(); }
+
+}  // namespace tickrec::types

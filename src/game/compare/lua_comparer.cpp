@@ -1,0 +1,380 @@
+#include "game/compare/lua_comparer.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "base/text.hpp"
+#include "game/types/fingerprint.hpp"
+
+namespace tickrec::types {
+namespace {
+
+using lua::Sort;
+using lua::Value;
+
+// Each is looked at after every step.
+constexpr size_t kMostDefinitions = 1000;
+// Lua's allocator gives an object no less, and its first bytes are the collector's.
+constexpr uint64_t kIdentityBytes = 8;
+
+}  // namespace
+
+LuaComparer::LuaComparer(Walk& walk)
+    : walk_(walk),
+      readers_(for_both([&](Side side) {
+        return lua::Reader(walk.worlds[side], [&walk](uint64_t address, uint64_t size) {
+          walk.graph.reads(address, size);
+        });
+      })),
+      unwatched_(walk.worlds[kOriginal]),
+      stale_(walk.worlds[kOriginal], walk.worlds[kPatched]) {}
+
+void LuaComparer::compare(const Part& part) {
+  const auto sort = static_cast<Sort>(part.count);
+  const auto objects = for_both([&](Side side) { return Value{sort, part.at[side]}; });
+  // An object that Lua has freed leads nowhere. One that it has replaced may not be what it was.
+  for (const Side side : kSides) walk_.graph.reads(part.at[side], 2 * kIdentityBytes);
+  if (!readers_[kOriginal].is_live(objects[kOriginal]) ||
+      !readers_[kPatched].is_live(objects[kPatched]))
+    return walk_.is_unsettled("it has been collected", [] { return Both<std::string>(); });
+  if (walk_.is_first && sort == Sort::kFunction) stale_.note(objects[kOriginal], objects[kPatched]);
+  // Two closures of one function are told apart by their upvalues.
+  if (!objects[kOriginal].is_function() && is_paired_otherwise(objects)) {
+    return walk_.differs(part.at[kOriginal], [&] {
+      return Both<std::string>{texts_of(objects)[kOriginal],
+                               "another " + texts_of(objects)[kPatched]};
+    });
+  }
+  walk_.graph.claim(walk_.id(), {kIdentityBytes, kIdentityBytes});
+  switch (sort) {
+    case Sort::kThread:
+      return compare_thread(objects);
+    case Sort::kTable:
+      return compare_table(objects);
+    case Sort::kUserdata:
+      return compare_userdata(objects);
+    default:
+      return compare_function(objects);
+  }
+}
+
+bool LuaComparer::is_paired_otherwise(Both<Value> objects) const {
+  bool found = false;
+  for (const Side side : kSides) {
+    walk_.graph.for_each_claim(side, objects[side].bits, 1, [&](PartGraph::Id id) {
+      const Part& other = walk_.graph.part(id);
+      found =
+          found || (other.form == Part::Form::kLua &&
+                    other.at != Both<uint64_t>{objects[kOriginal].bits, objects[kPatched].bits});
+    });
+  }
+  return found;
+}
+
+void LuaComparer::compare_thread(Both<Value> threads) {
+  const auto globals =
+      for_both([&](Side side) { return readers_[side].globals(threads[side].bits); });
+  globals_.insert(globals[kOriginal].bits);
+  compare_slot({}, globals);
+  compare_frames(for_both([&](Side side) { return readers_[side].frames(threads[side]); }));
+  // Later, so that a table's path is by way of the globals if it has one.
+  const Walk::Within registry(walk_, PathPart{"(registry)"});
+  const auto tables =
+      for_both([&](Side side) { return readers_[side].registry(threads[side].bits).bits; });
+  walk_.leads_to(
+      {.form = Part::Form::kLua, .at = tables, .count = static_cast<uint64_t>(Sort::kTable)},
+      Walk::Stage::kWholeBlock);
+}
+
+void LuaComparer::compare_frames(const Both<std::vector<lua::Frame>>& frames) {
+  const Walk::Within stack(walk_, PathPart{"(stack)"});
+  const auto counts = [&] {
+    return for_both([&](Side side) { return fmt::format("{} calls", frames[side].size()); });
+  };
+  const uint64_t address = walk_.graph.part(walk_.id()).at[kOriginal];
+  if (frames[kOriginal].size() != frames[kPatched].size())
+    return walk_.is_unsettled("it is suspended in other calls", counts);
+  for (size_t i = 0; i < frames[kOriginal].size(); ++i) {
+    const Walk::Within call(walk_, PathPart{.index = static_cast<int64_t>(i)});
+    const lua::Frame& original = frames[kOriginal][i];
+    const lua::Frame& patched = frames[kPatched][i];
+    compare_slot({}, {original.function, patched.function});
+    compare_variables({original.locals, patched.locals});
+    const bool is_same_code = original.function.sort == Sort::kFunction &&
+                              patched.function.sort == Sort::kFunction &&
+                              readers_[kOriginal].code_hash(original.function) ==
+                                  readers_[kPatched].code_hash(patched.function);
+    if (is_same_code && original.position != patched.position) {
+      walk_.differs(address, [&] {
+        return Both<std::string>{fmt::format("at instruction {}", original.position),
+                                 fmt::format("at instruction {}", patched.position)};
+      });
+    }
+  }
+}
+
+// An object that is a key is known by the numbers and strings that it holds.
+uint64_t LuaComparer::fingerprint_of_key(Side side, Value key) const {
+  const lua::Reader& reader = readers_[side];
+  const auto sort = static_cast<uint64_t>(key.sort);
+  if (key.sort == Sort::kString) return std::hash<std::string_view>()(reader.text(key));
+  if (key.sort == Sort::kInteger) return key.bits;  // So that a list is in order already.
+  if (key.sort < Sort::kString) return mix(sort, key.bits);
+  uint64_t sum = sort;
+  if (key.sort == Sort::kTable) {
+    for (const auto& [name, value] : reader.entries(key)) {
+      if (name.sort <= Sort::kString && value.sort <= Sort::kString)
+        sum += mix(fingerprint_of_key(side, name), fingerprint_of_key(side, value));
+    }
+  }
+  return sum;
+}
+
+void LuaComparer::compare_table(Both<Value> tables) {
+  struct Keyed {
+    uint64_t print;
+    uint64_t order;
+    lua::Entry entry;
+  };
+  const auto entries = for_both([&](Side side) {
+    std::vector<Keyed> keyed;
+    for (const lua::Entry& entry : readers_[side].entries(tables[side]))
+      keyed.push_back({fingerprint_of_key(side, entry.key),
+                       entry.key.sort > Sort::kString ? entry.key.bits : 0, entry});
+    const auto place = [](const Keyed& one) { return std::pair(one.print, one.order); };
+    if (!std::ranges::is_sorted(keyed, {}, place)) std::ranges::sort(keyed, {}, place);
+    return keyed;
+  });
+  for (auto ours = entries[kOriginal].begin(), theirs = entries[kPatched].begin();
+       ours != entries[kOriginal].end() || theirs != entries[kPatched].end();) {
+    const bool has_ours = theirs == entries[kPatched].end() ||
+                          (ours != entries[kOriginal].end() && ours->print <= theirs->print);
+    const bool has_theirs = ours == entries[kOriginal].end() ||
+                            (theirs != entries[kPatched].end() && theirs->print <= ours->print);
+    const Side side = has_ours ? kOriginal : kPatched;
+    const uint64_t print = (has_ours ? ours : theirs)->print;
+    const Both<lua::Entry> pair{has_ours ? ours++->entry : lua::Entry(),
+                                has_theirs ? theirs++->entry : lua::Entry()};
+    const Value key = pair[side].key;
+
+    PathPart part{"(key)"};
+    if (key.sort == Sort::kInteger) part = {.index = static_cast<int64_t>(key.bits)};
+    if (const auto name =
+            key.sort == Sort::kString ? lua::Reader(walk_.worlds[side]).text(key) : "";
+        !name.empty())
+      part = {name};
+    const Walk::Within within(walk_, part);
+    const Holder slot{tables[kOriginal], Value{Sort::kInteger, print}};
+    if (has_ours && has_theirs && key.sort > Sort::kString)
+      compare_slot(slot, {pair[kOriginal].key, pair[kPatched].key});
+    compare_slot(slot, {pair[kOriginal].value, pair[kPatched].value});
+  }
+  const Walk::Within meta(walk_, PathPart{"(metatable)"});
+  compare_slot({tables[kOriginal], Value()},
+               for_both([&](Side side) { return readers_[side].metatable(tables[side]); }));
+}
+
+// Functions with other code are two versions of one, or two that the game has chosen between.
+void LuaComparer::compare_code(Both<Value> functions) {
+  const auto texts = [&] { return texts_of(functions); };
+  const auto hashes = for_both([&](Side side) {
+    if (walk_.is_first) scripts_[side].merge(readers_[side].code_hashes_within(functions[side]));
+    return readers_[side].code_hash(functions[side]);
+  });
+  if (hashes[kOriginal] == hashes[kPatched]) return;
+  if (walk_.is_first && !walk_.is_strict) {
+    versions_.insert(hashes);
+    return walk_.is_redefined(texts);
+  }
+  if (versions_.contains(hashes)) return;
+  if (versions_.empty() || scripts_[kOriginal].contains(hashes[kPatched]))
+    return walk_.differs(functions[kOriginal].bits, texts);
+  const auto is_another = [&](const Both<uint64_t>& pair) {
+    return pair[kOriginal] == hashes[kOriginal] || pair[kPatched] == hashes[kPatched];
+  };
+  if (scripts_[kPatched].contains(hashes[kOriginal]) || std::ranges::any_of(versions_, is_another))
+    walk_.is_unsettled("it is another function, or another version of the same", texts);
+}
+
+void LuaComparer::compare_function(Both<Value> functions) {
+  if (functions[kOriginal].sort == Sort::kFunction) {
+    compare_code(functions);
+  } else {
+    compare_pointers(walk_, nullptr, functions[kOriginal].bits, for_both([&](Side side) {
+                       return readers_[side].c_function(functions[side]);
+                     }));
+  }
+  compare_variables(for_both([&](Side side) { return readers_[side].upvalues(functions[side]); }));
+}
+
+// A library keeps its own state in an upvalue of its C functions, and may start it from an address,
+// as math.random does. That is of no account for as long as neither world uses it.
+bool LuaComparer::is_librarys_seed(Both<uint64_t> at, Both<uint64_t> sizes) {
+  const auto bytes =
+      for_both([&](Side side) { return Bytes(walk_.worlds[side].bytes(at[side], sizes[side])); });
+  const auto no_texts = [] { return Both<std::string>(); };
+  if (walk_.is_first && !walk_.is_strict && bytes[kOriginal] != bytes[kPatched] &&
+      walk_.graph.part(walk_.graph.route(walk_.id()).from).count ==
+          static_cast<uint64_t>(Sort::kCClosure)) {
+    seeds_[at] = bytes;
+    walk_.is_redefined(no_texts);
+  }
+  const auto seed = seeds_.find(at);
+  if (seed == seeds_.end()) return false;
+  walk_.reads(at, sizes);
+  if (bytes[kOriginal] == bytes[kPatched]) {
+    seeds_.erase(seed);
+  } else if (bytes != seed->second) {
+    walk_.is_unsettled(
+        "it was seeded differently, as math.random is unless the script calls math.randomseed",
+        no_texts);
+  }
+  return true;
+}
+
+void LuaComparer::compare_userdata(Both<Value> userdata) {
+  compare_variables(for_both([&](Side side) { return readers_[side].upvalues(userdata[side]); }));
+  const auto memory = for_both([&](Side side) { return readers_[side].memory(userdata[side]); });
+  const Both<uint64_t> at{memory[kOriginal].first, memory[kPatched].first};
+  const Both<uint64_t> sizes{memory[kOriginal].second, memory[kPatched].second};
+  if (!is_librarys_seed(at, sizes)) compare_storage(walk_, at, sizes);
+  const Walk::Within meta(walk_, PathPart{"(metatable)"});
+  compare_slot({}, for_both([&](Side side) { return readers_[side].metatable(userdata[side]); }));
+}
+
+// Those that only one version of a function has are like a struct's new fields.
+void LuaComparer::compare_variables(const Both<std::vector<lua::Variable>>& variables) {
+  for (auto original = variables[kOriginal].begin(); original != variables[kOriginal].end();
+       ++original) {
+    auto rank = std::ranges::count(variables[kOriginal].begin(), original, original->name,
+                                   &lua::Variable::name);
+    const auto patched = std::ranges::find_if(variables[kPatched], [&](const lua::Variable& other) {
+      return other.name == original->name && rank-- == 0;
+    });
+    if (patched == variables[kPatched].end()) continue;
+    const Walk::Within within(walk_, PathPart{original->name});
+    compare_slot({.cell = original->cell}, {original->value, patched->value});
+  }
+}
+
+bool LuaComparer::are_equal(Both<Value> values) {
+  if (values[kOriginal].sort != values[kPatched].sort) {
+    const auto number = [](Value value) {
+      return value.sort == Sort::kFloat ? std::bit_cast<double>(value.bits)
+                                        : static_cast<double>(static_cast<int64_t>(value.bits));
+    };
+    const auto is_number = [](Value value) {
+      return value.sort == Sort::kInteger || value.sort == Sort::kFloat;
+    };
+    if (is_number(values[kOriginal]) && is_number(values[kPatched]) &&
+        number(values[kOriginal]) == number(values[kPatched])) {
+      walk_.is_unsettled("it is an integer in one world and a float in the other",
+                         [&] { return texts_of(values); });
+      return true;
+    }
+    return false;
+  }
+  if (values[kOriginal].sort == Sort::kString)
+    return readers_[kOriginal].text(values[kOriginal]) == readers_[kPatched].text(values[kPatched]);
+  return values[kOriginal].sort == Sort::kNil || values[kOriginal].bits == values[kPatched].bits;
+}
+
+void LuaComparer::compare_slot(const Holder& slot, Both<Value> values) {
+  if (walk_.is_ignored()) return;
+  const Sort sort = values[kOriginal].sort;
+  const Both<uint64_t> bits{values[kOriginal].bits, values[kPatched].bits};
+  if (sort == values[kPatched].sort && values[kOriginal].is_object()) {
+    if (walk_.is_first) first_holders_.emplace(bits[kOriginal], slot);
+    // A table's path is by way of other tables if it has one.
+    return walk_.leads_to(
+        {.form = Part::Form::kLua, .at = bits, .count = static_cast<uint64_t>(sort)},
+        sort == Sort::kTable ? Walk::Stage::kOwned : Walk::Stage::kOwner);
+  }
+  if (sort == values[kPatched].sort && sort > Sort::kString)
+    return compare_pointers(walk_, nullptr, bits[kOriginal], bits);
+  if (!are_equal(values)) report(slot, values);
+}
+
+void LuaComparer::report(const Holder& slot, Both<Value> values) {
+  const auto texts = [&] { return texts_of(values); };
+  const bool is_code = values[kOriginal].is_function() || values[kPatched].is_function();
+  const bool is_new = values[kOriginal].sort == Sort::kNil && (is_code || is_globals(slot.table));
+  // A new global or function is like a new field, whatever it comes to hold.
+  const auto prints = for_both([&](Side side) {
+    return is_new || values[side].is_object() ? 0 : fingerprint_of_key(side, values[side]);
+  });
+  if (const auto known = redefined_.find(slot);
+      known != redefined_.end() && known->second == prints)
+    return;
+  if (!walk_.is_first || walk_.is_strict || definitions_.size() == kMostDefinitions) {
+    const uint64_t address =
+        slot.cell != 0 ? slot.cell : mix(slot.table.bits, slot.key.value_or(Value()).bits);
+    return walk_.differs(address, texts);
+  }
+  redefined_[slot] = prints;
+  walk_.is_redefined(texts);
+  if (is_new || is_code) return;
+  Definition& definition =
+      definitions_.emplace_back(Definition{{Finding::Weight::kDiffers, walk_.path(), texts()}});
+  for (Holder holder = slot; holder != Holder();) {
+    const bool is_variable = holder.cell != 0 || is_globals(holder.table);
+    const Holder whole = is_variable ? holder : Holder{holder.table};
+    definition.holders.emplace_back(whole, contents_of(whole));
+    const auto next = is_variable ? first_holders_.end() : first_holders_.find(holder.table.bits);
+    if (next == first_holders_.end() || definition.holders.size() > first_holders_.size()) break;
+    holder = next->second;
+  }
+}
+
+uint64_t LuaComparer::contents_of(const Holder& holder) const {
+  const auto print = [&](Value value) {
+    return value.sort == Sort::kString
+               ? std::hash<std::string_view>()(unwatched_.text(value))
+               : mix(static_cast<uint64_t>(value.sort), value.sort == Sort::kNil ? 0 : value.bits);
+  };
+  try {
+    if (holder.cell != 0) return print(unwatched_.value_at(holder.cell));
+    uint64_t sum = 0;
+    for (const auto& [key, value] : unwatched_.entries(holder.table)) {
+      if (!holder.key || holder.key->bits == print(key)) sum += mix(print(key), print(value));
+    }
+    return sum;
+  } catch (const Error&) {
+    return 0;
+  }
+}
+
+std::vector<Finding> LuaComparer::written_definitions() const {
+  std::vector<Finding> written;
+  std::map<Holder, uint64_t> now;
+  for (const auto& [finding, holders] : definitions_) {
+    const auto has_changed = [&](const auto& held) {
+      const auto [known, is_new] = now.try_emplace(held.first);
+      if (is_new) known->second = contents_of(held.first);
+      return known->second != held.second;
+    };
+    if (std::ranges::any_of(holders, has_changed)) written.push_back(finding);
+  }
+  return written;
+}
+
+Both<std::string> LuaComparer::texts_of(Both<Value> values) const {
+  return for_both([&](Side side) {
+    const Scalar scalar = lua::Reader(walk_.worlds[side]).scalar(values[side]);
+    return std::visit(
+        [&]<typename T>(const T& value) -> std::string {
+          if constexpr (std::is_same_v<T, std::monostate>) {
+            return "nil";
+          } else if constexpr (std::is_same_v<T, std::string>) {
+            return fmt::format(
+                fmt::runtime(values[side].sort == Sort::kString ? "\"{:.200}\"" : "{}"),
+                printable(value));
+          } else {
+            return fmt::to_string(value);
+          }
+        },
+        scalar);
+  });
+}
+
+}  // namespace tickrec::types

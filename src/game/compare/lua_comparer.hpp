@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+
+#include "game/compare/stale_closures.hpp"
+#include "game/compare/walk.hpp"
+#include "game/types/lua_state.hpp"
+
+namespace tickrec::types {
+
+// Compares two Lua states by their tables, upvalues and coroutines.
+//
+// A script keeps its constants where it keeps its state. So what differs from the start counts as a
+// change of the program, until the original writes to it or to a table that holds it.
+class LuaComparer {
+ public:
+  explicit LuaComparer(Walk& walk);
+
+  void compare(const Part& part);
+  // What has differed from the start, and has now been written.
+  std::vector<Finding> written_definitions() const;
+  // After the first walk of a world that was handed over.
+  std::optional<std::string> stale_closure() const { return stale_.find(); }
+
+ private:
+  // A table, or one variable of the original's: a global, an upvalue or a local.
+  struct Holder {
+    lua::Value table;
+    std::optional<lua::Value> key;
+    uint64_t cell = 0;
+
+    auto operator<=>(const Holder&) const = default;
+  };
+  struct Definition {
+    Finding finding;
+    std::vector<std::pair<Holder, uint64_t>> holders;  // With what each held at the start.
+  };
+
+  void compare_thread(Both<lua::Value> threads);
+  void compare_frames(const Both<std::vector<lua::Frame>>& frames);
+  void compare_table(Both<lua::Value> tables);
+  void compare_function(Both<lua::Value> functions);
+  void compare_code(Both<lua::Value> functions);
+  bool is_librarys_seed(Both<uint64_t> at, Both<uint64_t> sizes);
+  void compare_userdata(Both<lua::Value> userdata);
+  void compare_variables(const Both<std::vector<lua::Variable>>& variables);
+  void compare_slot(const Holder& slot, Both<lua::Value> values);
+  void report(const Holder& slot, Both<lua::Value> values);
+  bool are_equal(Both<lua::Value> values);
+  bool is_paired_otherwise(Both<lua::Value> objects) const;
+  uint64_t fingerprint_of_key(Side side, lua::Value key) const;
+  uint64_t contents_of(const Holder& holder) const;
+  Both<std::string> texts_of(Both<lua::Value> values) const;
+  bool is_globals(lua::Value table) const { return globals_.contains(table.bits); }
+
+  Walk& walk_;
+  Both<lua::Reader> readers_;
+  const lua::Reader unwatched_;  // Of the original.
+  StaleClosures stale_;
+  Both<std::set<uint64_t>> scripts_;   // The code of all functions, at the start.
+  std::set<Both<uint64_t>> versions_;  // Of the functions that the patch edits.
+  std::map<Both<uint64_t>, Both<Bytes>> seeds_;
+  std::set<uint64_t> globals_;
+  std::map<uint64_t, Holder> first_holders_;    // Of each of the original's objects, at the start.
+  std::map<Holder, Both<uint64_t>> redefined_;  // With fingerprints of both values.
+  std::vector<Definition> definitions_;
+};
+
+}  // namespace tickrec::types

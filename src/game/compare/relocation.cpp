@@ -1,0 +1,244 @@
+#include "game/compare/relocation.hpp"
+
+#include <algorithm>
+#include <array>
+#include <set>
+#include <tuple>
+
+#include "base/error.hpp"
+
+namespace tickrec::types {
+namespace {
+
+// Where an object's first vtable pointer points. Later ones move when a virtual function is added.
+constexpr uint64_t kFirstVtableOffset = 16;
+
+bool offset_survives(const elf::Symbol& original, const elf::Symbol& patched, uint64_t offset) {
+  if (original.kind == elf::Symbol::Kind::kFunction) return offset == 0;
+  if (original.size == patched.size) return true;
+  if (is_vtable(original)) return offset == kFirstVtableOffset;
+  // The world may also hold an asset's old size.
+  return offset < patched.size && !original.name.starts_with(ingame::kAssetSymbolPrefix);
+}
+
+// A function's static without the number that gcc gives it: C has "count.3", and C++ ends a second
+// one of the same name with "_0".
+std::string_view stem_of(const elf::Symbol& symbol) {
+  const std::string_view name = symbol.name;
+  const size_t mark = name.find_last_not_of("0123456789");
+  if (symbol.kind != elf::Symbol::Kind::kObject || mark + 1 == name.size() || mark > name.size())
+    return name;
+  const std::string_view stem = name.substr(0, mark);
+  if (name[mark] == '.') return stem;
+  const bool is_local = name.starts_with("_ZZ") || name.starts_with("_ZGVZ");
+  // The ending may also be part of its name, as in "slot_1".
+  return is_local && name[mark] == '_' && !elf::demangle(name).ends_with(name.substr(mark)) ? stem
+                                                                                            : name;
+}
+
+// "count" for "game::next(int)::count[abi:cxx11]".
+std::string plain_name_of(const elf::Symbol& symbol) {
+  std::string name = elf::demangle(stem_of(symbol));
+  if (name.ends_with(']')) name.erase(std::min(name.rfind('['), name.size()));
+  return name.substr(name.rfind(':') + 1);
+}
+
+// Not the compiler's, the standard library's or tickrec's, and not outside the world.
+bool is_own_data(const elf::Symbol& symbol) {
+  const bool is_outside =
+      symbol.address >= ingame::kRuntimeAddress && symbol.address < ingame::kGlobalsAddress;
+  return symbol.kind == elf::Symbol::Kind::kObject && !is_outside && !is_tools_own(symbol);
+}
+
+// A text by itself is preferred to the same letters at the end of a longer one.
+std::optional<uint64_t> find_text(const elf::File& file, std::string_view literal,
+                                  uint64_t likely) {
+  const elf::Section* constants = file.section(".rodata");
+  if (constants == nullptr) return std::nullopt;
+  const std::string text = std::string(literal) + '\0';
+  std::optional<uint64_t> ending;
+  const auto stands_alone = [&](uint64_t address) {
+    if (!ending) ending = address;
+    return file.from(address - 1).starts_with('\0');
+  };
+  if (file.from(likely).starts_with(text) && stands_alone(likely)) return likely;
+  const BytesView all = constants->data;
+  for (size_t at = all.find(text); at != BytesView::npos; at = all.find(text, at + 1)) {
+    if (stands_alone(constants->address + at)) return constants->address + at;
+  }
+  return ending;
+}
+
+// A pointer into a text, or to its end, keeps its place in the whole of it. If that is gone, the
+// rest may be a literal of its own, which the linker had merged into the longer one.
+std::vector<uint64_t> find_literal(const Program& original, const elf::File& patched,
+                                   uint64_t address) {
+  const elf::Section& constants = *original.file().section(".rodata");
+  const BytesView before = constants.data.substr(0, address - constants.address);
+  for (const uint64_t start : {constants.address + (before.rfind('\0') + 1), address}) {
+    const std::optional<std::string_view> text = original.literal_at(start);
+    if (const auto found = text ? find_text(patched, *text, start) : std::nullopt)
+      return {*found + (address - start)};
+  }
+  return {};
+}
+
+}  // namespace
+
+Relocation::Relocation(const Program& original, const Program& patched)
+    : original_(original), patched_(patched) {
+  patched_symbols_.reserve(patched.file().symbols().size());
+  for (const elf::Symbol& symbol : patched.file().symbols())
+    patched_symbols_.emplace(stem_of(symbol), &symbol);
+  original_symbols_.reserve(original.file().symbols().size());
+  for (const elf::Symbol& symbol : original.file().symbols())
+    original_symbols_.emplace(stem_of(symbol), &symbol);
+  pair_rescoped_globals();
+}
+
+// A global keeps its plain name when it is made static, moves to another namespace, or its function
+// gets other parameters. If one such name has gone and one has come, they are the same global.
+void Relocation::pair_rescoped_globals() {
+  std::map<std::string, std::array<std::vector<const elf::Symbol*>, 2>> gone_and_new;
+  const auto name_of = [](const elf::Symbol& global) {
+    return (is_guard(global) ? "guard of " : "") + plain_name_of(global);
+  };
+  for (const elf::Symbol& global : original_.globals()) {
+    if (!patched_symbols_.contains(stem_of(global)))
+      gone_and_new[name_of(global)][0].push_back(&global);
+  }
+  for (const elf::Symbol& global : patched_.globals()) {
+    if (!original_symbols_.contains(stem_of(global)))
+      gone_and_new[name_of(global)][1].push_back(&global);
+  }
+  for (const auto& [name, globals] : gone_and_new) {
+    if (globals[0].size() == 1 && globals[1].size() == 1) rescoped_[globals[0][0]] = globals[1][0];
+  }
+}
+
+// Statics of one name, in one function or in files of one name, are told apart by their order.
+const elf::Symbol* Relocation::counterpart(const elf::Symbol& original) const {
+  const std::string_view stem = stem_of(original);
+  const auto [first, last] = patched_symbols_.equal_range(stem);
+  if (first == last) {
+    const auto rescoped = rescoped_.find(&original);
+    return rescoped != rescoped_.end() ? rescoped->second : nullptr;
+  }
+  if (std::next(first) == last && original_symbols_.count(stem) == 1)
+    return first->second;  // Even if it has moved to another file.
+
+  const auto ours = namesakes(original_symbols_, original);
+  const auto theirs = namesakes(patched_symbols_, original);
+  if (ours.size() == theirs.size())
+    return theirs[std::ranges::find(ours, original.number, &elf::Symbol::number) - ours.begin()];
+  if (original.address >= ingame::kGlobalsAddress) return nullptr;
+  const auto same = std::ranges::find_if(theirs, [&](const elf::Symbol* patched) {
+    return patched_.file().from(patched->address).substr(0, patched->size) ==
+           original_.file().from(original.address).substr(0, original.size);
+  });
+  return same != theirs.end() ? *same : nullptr;
+}
+
+bool Relocation::has_namesakes(const elf::Symbol& original) const {
+  return !namesakes(patched_symbols_, original).empty();
+}
+
+bool Relocation::is_new(const elf::Symbol& patched) const {
+  return !original_symbols_.contains(stem_of(patched)) &&
+         std::ranges::none_of(rescoped_, [&](const auto& pair) { return pair.second == &patched; });
+}
+
+std::vector<const elf::Symbol*> Relocation::namesakes(const ByStem& symbols,
+                                                      const elf::Symbol& original) {
+  std::vector<const elf::Symbol*> found;
+  const auto [first, last] = symbols.equal_range(stem_of(original));
+  for (auto entry = first; entry != last; ++entry) {
+    if (entry->second->source == original.source) found.push_back(entry->second);
+  }
+  std::ranges::sort(found, {}, [](const elf::Symbol* symbol) {
+    return std::tuple(symbol->name.size(), symbol->name, symbol->number);
+  });
+  return found;
+}
+
+std::vector<elf::Run> Relocation::parted_data() const {
+  std::vector<elf::Run> runs;
+  std::optional<uint64_t> last_distance;
+  std::set<uint64_t> distances;
+  uint64_t taken_until = 0;
+  for (const elf::Symbol& symbol : original_.file().symbols()) {
+    const elf::Symbol* patched = is_own_data(symbol) ? counterpart(symbol) : nullptr;
+    if (patched == nullptr || symbol.address < taken_until) continue;
+    const uint64_t distance = patched->address - symbol.address;
+    const bool starts_globals =
+        taken_until < ingame::kGlobalsAddress && symbol.address >= ingame::kGlobalsAddress;
+    if (distance != last_distance || starts_globals) runs.emplace_back();
+    runs.back().push_back(&symbol);
+    distances.insert(distance);
+    last_distance = distance;
+    taken_until = symbol.address + symbol.size;
+  }
+  if (distances.size() < 2) runs.clear();
+  return runs;
+}
+
+bool Relocation::moves_code() const {
+  const auto literals = [](const Program& program) {
+    const elf::Section* section = program.file().section(".rodata");
+    return section != nullptr ? std::pair(section->address, section->data.size())
+                              : std::pair<uint64_t, size_t>();
+  };
+  if (literals(original_) != literals(patched_)) return true;
+  return std::ranges::any_of(original_.file().symbols(), [this](const elf::Symbol& symbol) {
+    const elf::Symbol* patched = counterpart(symbol);
+    return patched == nullptr ? symbol.kind == elf::Symbol::Kind::kFunction
+                              : patched->address != symbol.address;
+  });
+}
+
+std::optional<uint64_t> Relocation::translate(uint64_t address) {
+  const std::vector<uint64_t>& found = candidates(address);
+  return found.empty() ? std::nullopt : std::optional(found.front());
+}
+
+bool Relocation::are_alike(uint64_t original, uint64_t patched, const WorldView& patched_world) {
+  if (!original_.holds(original)) return original == patched;
+  if (std::ranges::count(candidates(original), patched) > 0) return true;
+  const std::optional<std::string_view> literal = original_.literal_at(original);
+  if (!literal) return original == patched && candidates(original).empty();
+  try {
+    return patched_world.bytes(patched, literal->size() + 1) == std::string(*literal) + '\0';
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+const std::vector<uint64_t>& Relocation::candidates(uint64_t address) {
+  const auto [entry, is_new] = found_.try_emplace(address);
+  if (is_new) entry->second = search(address);
+  return entry->second;
+}
+
+std::vector<uint64_t> Relocation::search(uint64_t address) const {
+  const elf::File& file = original_.file();
+  const elf::Symbol* symbol = file.symbol_at(address);
+  const std::optional<std::string_view> literal = original_.literal_at(address);
+  const bool may_be_past_a_table = symbol == nullptr && (!literal || literal->empty());
+  if (may_be_past_a_table) symbol = file.symbol_at(address - 1);
+  if (symbol == nullptr)
+    return literal ? find_literal(original_, patched_.file(), address) : std::vector<uint64_t>();
+
+  // An optimiser may give several functions one address.
+  std::vector<uint64_t> found;
+  const uint64_t offset = address - symbol->address;
+  for (const elf::Symbol& alias :
+       std::ranges::equal_range(file.symbols(), symbol->address, {}, &elf::Symbol::address)) {
+    const elf::Symbol* patched = counterpart(alias);
+    if (patched != nullptr && offset_survives(alias, *patched, offset)) {
+      found.push_back(patched->address + offset);
+    }
+  }
+  return found;
+}
+
+}  // namespace tickrec::types

@@ -1,0 +1,1 @@
+tickrec_library(hand_over LINKS tickrec_compare)

@@ -1,0 +1,67 @@
+#include "game/elf/displacement.hpp"
+
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+
+#include "base/fd.hpp"
+#include "game/compare/comparison.hpp"
+#include "game/compare/relocation.hpp"
+#include "game/hand_over/hand_over.hpp"
+#include "game/types/zoo_fixture.hpp"
+
+namespace tickrec::types {
+namespace {
+
+TEST(Displacement, NothingKeepsItsAddress) {
+  const Program& original = zoo::program("original");
+  const Program displaced(elf::displace(original.file()));
+  const Relocation relocation(original, displaced);
+  for (const elf::Symbol& symbol : original.file().symbols()) {
+    if (symbol.kind == elf::Symbol::Kind::kThreadLocal) continue;
+    ASSERT_NE(relocation.counterpart(symbol)->address, symbol.address) << symbol.name;
+  }
+}
+
+TEST(Displacement, DataIsPartedWhereAPatchPartsIt) {
+  const Program& original = zoo::program("original");
+  EXPECT_TRUE(Relocation(original, original).parted_data().empty());
+  const auto runs = Relocation(original, zoo::program("new_global")).parted_data();
+  const Program displaced(elf::displace(original.file(), runs));
+  EXPECT_GT(runs.size(), 2);
+  EXPECT_EQ(Relocation(original, displaced).parted_data(), runs);
+}
+
+void expect_the_same_play(const std::vector<elf::Run>& runs) {
+  const Program& original = zoo::program("original");
+  const Program displaced(elf::displace(original.file(), runs));
+  const Bytes before = zoo::world_at(40), after = zoo::world_at(90);
+  const Fd file(memfd_create("zoo", 0), "make a memory file");
+  write_all(file.get(), displaced.file().bytes());
+
+  const HandOver hand_over(original, displaced,
+                           moved_structs(original, zoo::program("new_fields")));
+  game::PrivateRoom room(fmt::format("/proc/self/fd/{}", file.get()));
+  room.map(hand_over.world_bytes(before), before);
+  hand_over.carry_out(before, room.game());
+  const WorldView moved(displaced, room.world());
+  EXPECT_NE(moved.header().root, WorldView(original, before).header().root);
+  for (uint64_t number = 41; number <= 90; ++number) zoo::step(room.game(), number);
+  const Differences found = Comparison({original, after}, moved).compare();
+  EXPECT_TRUE(found.values.empty()) << found.values.front().path;
+  EXPECT_EQ(found.unsettled, std::nullopt);
+
+  Bytes caught;  // The game throws and catches an exception.
+  append_action(caught, {.client = 1, .data = "no number"});
+  EXPECT_EQ(game::unpack_messages(room.game().step(Step(91), caught).packed).at(0).data,
+            "not a number");
+}
+
+TEST(Displacement, TheCodePlaysOnAsBeforeWithItsTablesMoved) { expect_the_same_play({}); }
+
+TEST(Displacement, TheCodePlaysOnAsBeforeWithItsDataParted) {
+  expect_the_same_play(
+      Relocation(zoo::program("original"), zoo::program("new_global")).parted_data());
+}
+
+}  // namespace
+}  // namespace tickrec::types

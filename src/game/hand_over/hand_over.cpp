@@ -1,0 +1,262 @@
+#include "game/hand_over/hand_over.hpp"
+
+#include <algorithm>
+
+#include "base/limits.hpp"
+#include "base/text.hpp"
+#include "game/hand_over/conversion.hpp"
+#include "game/hand_over/refusal.hpp"
+#include "game/hand_over/settings.hpp"
+#include "game/hand_over/transplant.hpp"
+#include "game/hand_over/untyped_memory.hpp"
+#include "game/runtime/exchange.hpp"
+
+namespace tickrec::types {
+namespace {
+
+using ingame::kGlobalsAddress;
+using ingame::kPageBytes;
+using ingame::kWorldAddress;
+
+char* at(uint64_t address) { return reinterpret_cast<char*>(address); }
+
+// Room for the patch's constructors, which may allocate more than the original's did.
+uint64_t constructor_bytes(const WorldView& original) {
+  const uint64_t needed = std::min(original.header().constructor_bytes, limits::kWorldBytes);
+  return ingame::round_up(2 * needed + 4 * ingame::kWorldGrainBytes, ingame::kWorldGrainBytes);
+}
+
+// The original world's types, each with what the patch makes of it, and what must be rebuilt.
+class Survey {
+ public:
+  Survey(BuildPair& builds, BytesView bytes, const std::set<const elf::Symbol*>& left_behind)
+      : builds_(builds),
+        world({builds.program(kOriginal), bytes}),
+        census(world, starts(left_behind),
+               [this](const Type& type, uint64_t code) { return match(type, code); }),
+        migration(world, checked_census()) {}
+
+ private:
+  std::vector<Census::Start> starts(const std::set<const elf::Symbol*>& left_behind) {
+    std::vector<Census::Start> starts;
+    const Type* root = world.root_type();
+    const Type* patched = builds_.types(kPatched).root();
+    if (root != nullptr && (patched == nullptr || builds_.types(kOriginal).root() == nullptr))
+      patched = builds_.counterpart(*root);
+    const bool is_typed = root != nullptr && patched != nullptr && root->kind != Kind::kOpaque;
+    if (world.header().root >= world.header().heap_begin)
+      starts.push_back(
+          {is_typed ? &builds_.match(*root, *patched) : nullptr, world.header().root, nullptr});
+    for (const BuildPair::Global& global : builds_.globals()) {
+      const elf::Symbol* symbol = global.symbols[kOriginal];
+      if (!left_behind.contains(symbol)) starts.push_back({global.match, symbol->address, symbol});
+    }
+    return starts;
+  }
+
+  const Match* match(const Type& type, uint64_t code) {
+    const std::optional<uint64_t> moved = code != 0 ? builds_.translate(code) : std::nullopt;
+    const elf::Symbol* function =
+        moved ? builds_.program(kPatched).file().symbol_at(*moved) : nullptr;
+    const Type* patched = code == 0             ? builds_.counterpart(type)
+                          : function != nullptr ? builds_.types(kPatched).callable_of(*function)
+                                                : nullptr;
+    return patched != nullptr ? &builds_.match(type, *patched) : nullptr;
+  }
+
+  const Census& checked_census() {
+    check_untyped_memory(builds_, world, census);
+    return census;
+  }
+
+  BuildPair& builds_;
+
+ public:
+  TypedWorld world;
+  Census census;
+  Migration migration;
+};
+
+void note_fields(const BuildPair& builds, std::vector<std::string>& notes) {
+  for (const BuildPair::Change& change : builds.changes()) {
+    for (const Side side : change.is_closure ? std::span<const Side>() : kSides) {
+      for (const Field& field : change.match->types[side]->fields) {
+        if (std::ranges::none_of(change.match->members, [&](const Match::Member& member) {
+              return member.fields[side] == &field;
+            }))
+          notes.push_back(fmt::format("{}::{} is {}", change.scope, field.name,
+                                      side == kOriginal ? "gone" : "new"));
+      }
+    }
+  }
+}
+
+// One that has been written must not lose its value to a new name.
+void check_lone_globals(BuildPair& builds, const WorldView& original,
+                        std::vector<std::string>& notes) {
+  const auto is_variable = [&](Side side, const elf::Symbol* global) {
+    const Catalogue::Global* declared = builds.types(side).global(*global);
+    return !is_tools_own(*global) && (declared == nullptr || !declared->is_const);
+  };
+  for (const elf::Symbol* global : builds.lone_globals(kOriginal)) {
+    if (!is_variable(kOriginal, global) || is_as_linked(original, *global)) continue;
+    for (const elf::Symbol* added : builds.lone_globals(kPatched)) {
+      if (is_variable(kPatched, added))
+        refuse_hand_over(fmt::format(
+            "the patch has no global {}, and nothing says whether its {} takes that one's place",
+            display_name(*global), display_name(*added)));
+    }
+    notes.push_back(fmt::format("the global {} is gone", display_name(*global)));
+  }
+}
+
+}  // namespace
+
+class HandOver::Plan {
+ public:
+  Plan(const Program& original, const Program& patched, TypeNames moved, bool is_control)
+      : builds_(original, patched, std::move(moved)), is_control_(is_control) {
+    if (original.definition().owns_its_memory != patched.definition().owns_its_memory)
+      refuse_hand_over("only one of the builds has save and load callbacks");
+    for (const Side side : kSides) {
+      if (!builds_.types(side).has_debug_information())
+        refuse_hand_over(fmt::format(
+            "the {} build has no debug information, which tells what types a patch changes",
+            side == kOriginal ? "original" : "patched"));
+    }
+  }
+
+  uint64_t world_bytes(BytesView bytes) {
+    const uint64_t total =
+        bytes.size() + constructor_bytes({builds_.program(kOriginal), bytes}) + spare_bytes(bytes);
+    if (total > limits::kWorldBytes)
+      refuse_hand_over(
+          fmt::format("it would take {}, which is past the limit", format_size(total)));
+    return total;
+  }
+
+  Outcome carry_out(BytesView bytes, game::Game& game) {
+    const WorldView original(builds_.program(kOriginal), bytes);
+    const WorldView patched(builds_.program(kPatched), {at(kWorldAddress), world_bytes(bytes)});
+    const ingame::WorldHeader header = original.header();
+    const game::Definition& definition = patched.program().definition();
+    if (kGlobalsAddress + definition.globals_bytes > header.heap_begin) {
+      refuse_hand_over(fmt::format("its globals grew from {} bytes to {}, which is into the heap",
+                                   original.program().definition().globals_bytes,
+                                   definition.globals_bytes));
+    }
+    Outcome outcome;
+    note_fields(builds_, outcome.notes);
+    check_lone_globals(builds_, original, outcome.notes);
+    std::memset(at(kGlobalsAddress), 0, header.heap_begin - kGlobalsAddress);
+    game.adopt(constructor_bytes(original), spare_bytes(bytes));
+
+    const std::set<const elf::Symbol*> replaced = settings_to_replace(builds_, original, patched);
+    for (const BuildPair::Global& global : builds_.globals()) {
+      if (replaced.contains(global.symbols[kOriginal]))
+        outcome.notes.push_back(fmt::format("the constant {} has the patch's value",
+                                            display_name(*global.symbols[kOriginal])));
+    }
+    Survey survey(builds_, bytes, replaced);
+    survey.migration.allocate(game);
+    Transplant transplant(builds_, survey.world, survey.census, survey.migration, is_control_);
+    if (!definition.owns_its_memory) correct_heap(transplant, header, survey.migration.is_empty());
+    // Default constructors must not use up, say, a global counter of ids.
+    const Bytes constructed(patched.bytes(kGlobalsAddress, definition.globals_bytes));
+    survey.migration.rebuild(game);
+    std::ranges::copy(constructed, at(kGlobalsAddress));
+    carry_globals(original, patched, replaced, transplant, game);
+    if (!definition.owns_its_memory) {
+      const uint64_t root = header.root < header.heap_begin
+                                ? builds_.translate(header.root).value_or(header.root)
+                                : survey.migration.translate(header.root, survey.world.root_type())
+                                      .value_or(header.root);
+      ingame::world_header().root = root;
+      outcome.needs_control = !survey.migration.is_empty() || builds_.relocation().moves_code();
+    }
+    game.resume();
+    for (std::string& note : outcome.notes) note = printable(note);
+    return outcome;
+  }
+
+  std::optional<Pages> pages_to_search;
+  Pages pointing_pages;
+
+ private:
+  // Constants are left out, since the patch's constructors make those of a changed type anew.
+  uint64_t spare_bytes(BytesView bytes) {
+    if (builds_.changes().empty()) return 0;
+    if (measured_.data() == bytes.data() && measured_.size() == bytes.size()) return spare_bytes_;
+    std::set<const elf::Symbol*> constants;
+    for (const BuildPair::Global& global : builds_.globals()) {
+      if (global.is_const && !is_function_static(*global.symbols[kOriginal]) && !is_control_)
+        constants.insert(global.symbols[kOriginal]);
+    }
+    spare_bytes_ = Survey(builds_, bytes, constants).migration.spare_bytes() +
+                   constructor_bytes({builds_.program(kOriginal), bytes});
+    measured_ = bytes;
+    return spare_bytes_;
+  }
+
+  void correct_heap(Transplant& transplant, const ingame::WorldHeader& header, bool moves_nothing) {
+    pointing_pages.clear();
+    for (uint64_t address = header.heap_begin; address < header.heap_end; address += kPageBytes) {
+      const auto page = static_cast<uint32_t>((address - kWorldAddress) / kPageBytes);
+      if (moves_nothing && pages_to_search && !pages_to_search->contains(page)) continue;
+      if (transplant.correct(address, at(address), std::min(kPageBytes, header.heap_end - address)))
+        pointing_pages.insert(page);
+    }
+  }
+
+  void carry_globals(const WorldView& original, const WorldView& patched,
+                     const std::set<const elf::Symbol*>& replaced, Transplant& transplant,
+                     game::Game& game) {
+    for (const auto& [symbols, match, is_const, is_renamed] : builds_.globals()) {
+      const auto& [ours, theirs] = symbols;
+      // If nothing seems to have written it, it has the patch's first value. That shows as a
+      // difference.
+      if (replaced.contains(ours) ||
+          (is_as_linked(original, *ours) && is_as_linked(patched, *theirs)))
+        continue;
+      Bytes value(original.bytes(ours->address, ours->size));
+      transplant.correct(ours->address, value.data(), value.size());
+      try {
+        convert_values(*match, value.data(), theirs->address, 1, Defaults::kInPlace, game);
+      } catch (const Error& error) {
+        if (error.cause() != Cause::kRefused) throw;
+        refuse_hand_over(fmt::format("the global {} cannot be carried over: {}", path_name(*ours),
+                                     error.what()));
+      }
+    }
+  }
+
+  BuildPair builds_;
+  const bool is_control_;
+  BytesView measured_;  // The world that needs `spare_bytes_`.
+  uint64_t spare_bytes_ = 0;
+};
+
+HandOver::HandOver(const Program& original, const Program& patched)
+    : plan_(std::make_unique<Plan>(original, patched, TypeNames(), false)) {}
+HandOver::HandOver(const Program& original, const Program& displaced, TypeNames moved,
+                   std::optional<Pages> pointing_pages)
+    : plan_(std::make_unique<Plan>(original, displaced, std::move(moved), true)) {
+  plan_->pages_to_search = std::move(pointing_pages);
+}
+HandOver::~HandOver() = default;
+
+const HandOver::Pages& HandOver::pointing_pages() const { return plan_->pointing_pages; }
+
+uint64_t HandOver::world_bytes(BytesView original_world) const {
+  return plan_->world_bytes(original_world);
+}
+
+HandOver::Outcome HandOver::carry_out(BytesView original_world, game::Game& game) const {
+  return plan_->carry_out(original_world, game);
+}
+
+TypeNames moved_structs(const Program& original, const Program& patched) {
+  return BuildPair(original, patched).moved_structs();
+}
+
+}  // namespace tickrec::types

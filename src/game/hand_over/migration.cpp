@@ -1,0 +1,202 @@
+#include "game/hand_over/migration.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "game/hand_over/conversion.hpp"
+#include "game/hand_over/refusal.hpp"
+#include "game/runtime/exchange.hpp"
+#include "game/types/elements.hpp"
+
+namespace tickrec::types {
+namespace {
+
+using ingame::round_up;
+
+// A hash table's node may keep the element's hash after it.
+constexpr uint64_t kNodeTrailerBytes = 8;
+// make_shared puts a pointer to a vtable and two counts before its object.
+constexpr uint64_t kSharedCountsBytes = 16;
+// Allowed for what a default constructor allocates.
+constexpr uint64_t kBytesPerConstruction = 512;
+// A block's header, and what rounding and alignment may add.
+constexpr uint64_t kBytesPerBlock = 64;
+
+char* at(uint64_t address) { return reinterpret_cast<char*>(address); }
+
+Kind holder_kind(const Region& region) {
+  return region.holder != nullptr ? region.holder->original().kind : Kind::kOpaque;
+}
+
+uint64_t trailer_bytes(const Region& region) {
+  return holder_kind(region) == Kind::kHashTable ? kNodeTrailerBytes : 0;
+}
+
+bool is_root(const Region& region) { return region.from == nullptr; }
+
+}  // namespace
+
+Migration::Migration(TypedWorld& original, const Census& census)
+    : original_(original), census_(census) {
+  for (const Region& region : census.regions()) {
+    if (region.match != nullptr && region.global == nullptr) plan(region);
+  }
+  std::ranges::sort(moves_, {}, &Move::from);
+  const auto overlap = std::ranges::adjacent_find(
+      moves_, [](const Move& one, const Move& next) { return next.from < one.region->end(); });
+  if (overlap != moves_.end())
+    refuse(*overlap->region, "its memory is also that of a value of another type");
+}
+
+void Migration::refuse(const Region& region, std::string_view reason) const {
+  refuse_hand_over(fmt::format("{} cannot be carried over: {}",
+                               census_.path_to(region, region.address, &region.match->original()),
+                               reason));
+}
+
+void Migration::plan(const Region& region) {
+  const Match& match = *region.match;
+  if (region.holder != nullptr && region.holder->original().is_table()) {
+    const bool is_of_pairs =
+        &region.holder->original().key() != &match.original() && !match.members.empty();
+    if (!(is_of_pairs ? *match.members.front().match : match).same_bytes)
+      refuse(region, "the patch changes the keys of its table");
+    if (region.holder->original().ordering != region.holder->patched().ordering)
+      refuse(region, "the patch changes the order of its table");
+  }
+  if (match.same_bytes) return;
+  if (original_.program().definition().owns_its_memory) {
+    if (!is_root(region))
+      refuse(region, "the patch changes its type, and it is not the saved struct");
+    return moves_.push_back({&region, region.address, region.address, region.address});
+  }
+  if (region.address < original_.header().heap_begin)
+    refuse(region, "the patch changes its type, and it is kept in a global of another");
+  const bool is_in_function =
+      holder_kind(region) == Kind::kFunction && region.address == region.holder_address;
+  if (holder_kind(region) == Kind::kFunction &&
+      is_kept_in_function(match.original()) != is_kept_in_function(match.patched()))
+    refuse(region, "the patch changes what its lambda captures");
+  if (!match.must_move && census_.leaf_at(region.address).region == &region && !is_in_function)
+    return moves_.push_back({&region, region.address, region.address, region.address});
+  if (is_in_function) refuse(region, "the patch changes what its lambda captures");
+  if (holder_kind(region) == Kind::kDeque)
+    refuse(region, "the patch changes the size of a deque's elements");
+  moves_.push_back(
+      {.region = &region, .from = region.address - header_bytes_of(region), .has_new_block = true});
+}
+
+// Refuses unless the region has its block to itself.
+uint64_t Migration::header_bytes_of(const Region& region) {
+  const std::optional<Block> block = original_.blocks().target_of(region.address);
+  uint64_t header = region.header_bytes();
+  if (block && header == 0 && region.address - block->payload == kSharedCountsBytes &&
+      region.count == 1) {
+    const elf::Symbol* vtable =
+        original_.program().file().symbol_at(original_.read(block->payload));
+    if (vtable != nullptr && vtable->name.starts_with("_ZTVSt23_Sp_counted_ptr_inplace"))
+      header = kSharedCountsBytes;
+  }
+  const uint64_t used =
+      round_up(region.end(), trailer_bytes(region) > 0 ? 8 : 1) + trailer_bytes(region);
+  if (!block || block->payload != region.address - header ||
+      !block->is_for(std::min(used, block->end()) - block->payload) ||
+      (used < block->end() &&
+       original_.bytes(used, block->end() - used).find_first_not_of('\0') != BytesView::npos)) {
+    refuse(region, "the patch changes its size, and its block holds other things too");
+  }
+  if (region.match->patched().alignment >
+          std::max(region.match->original().alignment, sizeof(uint64_t)) &&
+      header > 0)
+    refuse(region, "the patch changes its alignment");
+  return header;
+}
+
+uint64_t Migration::spare_bytes() const {
+  if (moves_.empty()) return 0;
+  // Twice the new tables, so that each still has room to grow.
+  uint64_t bytes = ingame::kWorldGrainBytes;
+  for (const Move& move : moves_) {
+    const Type& type = move.region->match->patched();
+    bytes += 2 * (move.region->capacity * type.size + type.alignment + kBytesPerBlock);
+    if (move.region->match->has_new_fields && !is_trivial(type))
+      bytes += move.region->count * kBytesPerConstruction;
+  }
+  return round_up(bytes, ingame::kWorldGrainBytes);
+}
+
+void Migration::allocate(game::Game& game) {
+  for (Move& move : moves_) {
+    if (!move.has_new_block) continue;
+    const Region& region = *move.region;
+    const uint64_t header = region.address - move.from;
+    const Type& type = region.match->patched();
+    move.to = game.allocate(
+        round_up(header + region.capacity * type.size, 8) + trailer_bytes(region), type.alignment);
+    move.to_first = move.to + header;
+  }
+}
+
+std::optional<uint64_t> Migration::translate(uint64_t address, const Type* target) const {
+  const auto next = std::ranges::upper_bound(moves_, address, {}, &Move::from);
+  if (next == moves_.begin() || address > std::prev(next)->region->end()) return address;
+  const Move& move = *std::prev(next);
+  const Region& region = *move.region;
+  if (address < region.address) return move.to + (address - move.from);
+  const uint64_t start =
+      move.to_first + (address - region.address) / region.stride() * region.match->size(kPatched);
+  const uint64_t offset = (address - region.address) % region.stride();
+  if (address == region.end()) return start;
+  const auto place = region.match->place_of(offset, target != &Census::kVoid ? target : nullptr);
+  if (!place) return offset == 0 ? std::optional(start) : std::nullopt;
+  // It could mean the struct or its first field.
+  if (target == nullptr && offset == 0 && place->patched_offset != 0) return std::nullopt;
+  return start + place->patched_offset;
+}
+
+void Migration::rebuild(game::Game& game) const {
+  for (const Move& move : moves_) {
+    try {
+      original_.program().definition().owns_its_memory ? rebuild_saved_state(*move.region, game)
+                                                       : rebuild(move, game);
+    } catch (const Error& error) {
+      if (error.cause() != Cause::kRefused) throw;
+      refuse(*move.region, error.what());
+    }
+  }
+  for (const Move& move : moves_) {
+    if (move.has_new_block) game.release(move.from);
+  }
+}
+
+void Migration::rebuild(const Move& move, game::Game& game) const {
+  const Region& region = *move.region;
+  const Match& match = *region.match;
+  const Bytes values(at(region.address), region.count * region.stride());
+  if (move.has_new_block) {
+    std::copy_n(at(move.from), region.address - move.from, at(move.to));
+    std::copy_n(at(round_up(region.end(), 8)), trailer_bytes(region),
+                at(round_up(move.to_first + match.size(kPatched), 8)));
+  } else {
+    std::fill_n(at(region.address), values.size(), '\0');
+  }
+  // The end of a block that a plain pointer leads to was never used, if it is zeros.
+  const uint64_t used = region.is_inferred
+                            ? (values.find_last_not_of('\0') + region.stride()) / region.stride()
+                            : region.count;
+  convert_values(match, values.data(), move.to_first, used,
+                 is_root(region) ? Defaults::kZeros : Defaults::kNone, game);
+}
+
+void Migration::rebuild_saved_state(const Region& region, game::Game& game) const {
+  const Match& match = *region.match;
+  ingame::WorldHeader& world = ingame::world_header();
+  const BytesView saved =
+      original_.bytes(world.root, std::max(world.saved_bytes, match.size(kOriginal)));
+  std::fill_n(at(world.root), saved.size(), '\0');
+  convert_values(match, saved.data(), world.root, 1, Defaults::kZeros, game);
+  std::ranges::copy(saved.substr(match.size(kOriginal)), at(world.root + match.size(kPatched)));
+  world.saved_bytes = saved.size() - match.size(kOriginal) + match.size(kPatched);
+}
+
+}  // namespace tickrec::types
