@@ -3,6 +3,8 @@ import pytest
 
 from harness import wait_until
 from recordings import wait_until_kept
+from test_api import Client
+from test_worker import proof_of
 
 FIRST, MARKED, END = 110, 200, 230
 CASES = {  # The unhashed steps, and the steps that are still guaranteed.
@@ -61,3 +63,20 @@ def test_a_mark_widens_across_unhashed_steps_and_still_guarantees_its_own(shared
     assert (widened["first_step"], widened["last_step"]) == (101, 209)
     wait_until(lambda: shared_cluster.json("rerun", mark)["first_step"] == 50, "it opens wider")
     assert shared_cluster.json("inspect", mark)["step"] == MARKED
+
+
+def test_the_api_opens_the_whole_window_and_no_hash_is_no_proof(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1, workers=1)
+    api, mark = Client(cluster), press(cluster, [150, MARKED])["mark"]
+    report = api.json("GET", f"marks/{mark}/rerun/report")
+    assert (report["first_step"], report["last_step"]) == (FIRST, MARKED)
+    assert steps_in(report["unverified_steps"]) == [150, MARKED]
+    sight = api.json("GET", f"marks/{mark}/rerun/inspect")
+    assert (sight["step"], sight["verified"]) == (MARKED, False)
+    timeline = api.json("GET", f"marks/{mark}/timeline")
+    assert timeline["runnable"]["first"] <= FIRST and timeline["runnable"]["last"] >= MARKED
+    assert [steps["first"] for steps in timeline["unhashed"]] == [150, MARKED]
+    assert proof_of(cluster, mark)["proof"] == "verified"
+
+    shown = proof_of(cluster, press(cluster, range(FIRST, MARKED + 1))["mark"])
+    assert shown["proof"] == "failed" and "has no hash" in shown["facts"]["proof_detail"]
