@@ -37,13 +37,17 @@ static uint64_t pop_hash(lua_State* L, View view) {
     lua_Debug frame;
     for (int level = 0; lua_getstack(thread, level, &frame); level++) {
       for (int i = 1; (name = lua_getlocal(thread, &frame, i)); i++) {
-        if (listed(" night pause _ ", name)) hash += mix_number(*name, lua_tonumber(thread, -1));
+        if (listed(" night pause _ (for state) ", name)) hash += mix_number(*name, lua_tonumber(thread, -1));
         lua_pop(thread, 1);
       }
     }
   } else if (lua_istable(L, -1)) {
-    /* In play, a row of the menu counts by its name. */
-    if (lua_getfield(L, -1, "name") == LUA_TSTRING && view != SETTINGS) {
+    /* In play, a row of the menu counts by its place. What it holds is a setting. */
+    lua_getglobal(L, "plain_rows");
+    lua_pushvalue(L, -2);
+    const bool is_row = lua_rawget(L, -2) != LUA_TNIL;
+    lua_remove(L, -2);
+    if (is_row && view != SETTINGS) {
       hash = pop_hash(L, view);
     } else {
       lua_pop(L, 1);

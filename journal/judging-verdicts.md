@@ -1,0 +1,67 @@
+# Judging verdicts against a ground truth
+
+**Problem.** The comparison and the proofs were rewritten beside a set of patches that their authors knew, so passing that set
+showed little. They needed games and patches that they had never seen, and answers that did not come from tickrec.
+
+## Method
+
+[bench/verdicts](../bench/verdicts/README.md) has three games, in C, C++ and Lua, and three sets of 200 patches. A model wrote them
+from the manual and the public headers, without reading the code under test. The truth is model-written too: it is computed by each
+game's own plain build, from a dump of its logical state. All three sets were written before the first was judged, and each was
+kept from the authors of the comparison until its first run.
+
+## First runs
+
+Each row is a set's first run on that commit. "Near miss" is a patch that was meant as a fix, but leaves the bug.
+
+| Set | Commit | `rerun`: right | Wrong | No answer | Real fixes proved | Near misses proved | Unrelated proved, of 500 |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 1 | a95e6c1 | 90 | 85 | 25 | 16 of 27 | 3 of 10 | 23 |
+| 2 | a95e6c1 | 79 | 94 | 27 | 14 of 25 | 3 of 11 | 24 |
+| 3 | a95e6c1 | 83 | 92 | 25 | 14 of 24 | 7 of 12 | 30 |
+| 1 | 11671f3: whole patches and proofs, with the old comparison | 128 | 72 | 0 | 26 of 27 | 0 of 10 | 1 |
+| **1** | **d337fca**: all of the state | 199 | 0 | 1 | 26 of 27 | 0 of 10 | **1** |
+| **2** | **2918ab4**: after the fixes for set 1 | 197 | **2**, both the truth's fault | 1 | 22 of 25 | 0 of 11 | 0 |
+| **3** | **2918ab4** | 198 | 0 | 2 | 23 of 24 | 0 of 12 | 0 |
+
+- The games describe almost nothing, which is a95e6c1's worst case.
+- Of the right answers in the last three rows, 7, 5 and 9 name state that is debatable, such as a tuning global, a spare slot or a new
+  key of a Lua table. That allowance was made before any run. A stricter judge would count those 21 as too early.
+- About a third of the re-runs (62, 66 and 69) fell back to step 0. These sessions are about a minute long, so that cost nothing here.
+- On a shared machine, set 3's median re-run took 0.4 s, and its median proof of a fix 5 s.
+
+At 2918ab4 and with the truth corrected, sets 1 and 2 have 200 and 199 right and none wrong, and none of their 1,000 unrelated pairs
+is proved. Those are second runs.
+
+## What was wrong
+
+**One false proof, in set 1.** `tavern-half-patience-back` makes guests less patient, so fame seldom nears the limit that the bug
+overshoots. It passed 48 nudged plays, of which the original failed 28. The plain build still shows the bug, but in only one of 12
+sessions, at step 5,592. So nudging cannot tell a rare bug from a fixed one. A patch that plays differently well before the failure must now also pass when it takes
+over just before it ([excluding-luck.md](excluding-luck.md)). That costs real fixes: `dwarves-drink-one`, `room-for-two` and
+`no-parties` are inconclusive.
+
+**Two faults of the truth, in set 2.** Set 3 was run because the truth had to be corrected after the fact.
+
+| Patch | tickrec said | The truth said | Why tickrec was right |
+|---|---|---|---|
+| `tavern-nine-arrivals` | Step 1 | Step 211 | The dump left out the hidden counter of a `for` loop in a suspended coroutine |
+| `tavern-farmer-renamed` | Step 331 | Step 28 | The dump knew a row of the menu by its name, which the patch edits. A row's other fields were settings, and now its name is too |
+
+The second is arguable, since a guest points to that row from step 28.
+
+## What gets no answer
+
+| Patch | Why |
+|---|---|
+| `convoy-sky-inserted` | An enum is renumbered inside a C union, whose live member is unknown |
+| `tavern-float-patience` | A Lua integer becomes the equal float |
+| `tavern-sleep-helper` | A coroutine is suspended in other calls |
+| `tavern-fame-has-room`, `tavern-songs-stop-at-95` | The fix removes the message that the check reads, so it is never exercised |
+
+## What this does not show
+
+The games are 200 to 450 lines long, with worlds of a few MB at most, and all are built by g++ or gcc 12. None owns its memory, has a
+custom allocator or hides a pointer in an integer. Seven of the nine checks read messages. A "real fix" is one after which 13 sessions
+show no bug, so a rarer bug would pass for fixed. All three sets are now known, so they guard against regressions and no longer measure
+new ground.
