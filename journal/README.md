@@ -3,7 +3,8 @@
 One file for each key decision: the problem, the options with their numbers, the choice, and what went
 wrong. Unlike docs/, entries describe the time at which they were written. Start with
 [prior-art.md](prior-art.md) and [no-consensus.md](no-consensus.md). Verdicts on patches are in
-[whole-patch.md](whole-patch.md) and [excluding-luck.md](excluding-luck.md).
+[whole-patch.md](whole-patch.md), [excluding-luck.md](excluding-luck.md) and
+[judging-verdicts.md](judging-verdicts.md).
 
 | Tag | Commit | What it is |
 |---|---|---|

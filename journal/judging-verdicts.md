@@ -8,7 +8,7 @@ showed little. They needed games and patches that they had never seen, and answe
 [bench/verdicts](../bench/verdicts/README.md) has three games, in C, C++ and Lua, and three sets of 200 patches. A model wrote them
 from the manual and the public headers, without reading the code under test. The truth is model-written too: it is computed by each
 game's own plain build, from a dump of its logical state. All three sets were written before the first was judged, and each was
-kept from the authors of the comparison until its first run.
+kept outside the repository until its first run. Nothing of set 1 was shared between its runs on 11671f3 and d337fca.
 
 ## First runs
 
@@ -61,7 +61,7 @@ The second is arguable, since a guest points to that row from step 28.
 
 ## What this does not show
 
-The games are 200 to 450 lines long, with worlds of a few MB at most, and all are built by g++ or gcc 12. None owns its memory, has a
+The games are 330 to 460 lines long, with worlds of a few MB at most, and all are built by g++ or gcc 12. None owns its memory, has a
 custom allocator or hides a pointer in an integer. Seven of the nine checks read messages. A "real fix" is one after which 13 sessions
 show no bug, so a rarer bug would pass for fixed. All three sets are now known, so they guard against regressions and no longer measure
 new ground.

@@ -37,7 +37,8 @@ static uint64_t pop_hash(lua_State* L, View view) {
     lua_Debug frame;
     for (int level = 0; lua_getstack(thread, level, &frame); level++) {
       for (int i = 1; (name = lua_getlocal(thread, &frame, i)); i++) {
-        if (listed(" night pause _ (for state) ", name)) hash += mix_number(*name, lua_tonumber(thread, -1));
+        if (listed(" night pause _ (for state) ", name))
+          hash += mix_number(*name, lua_tonumber(thread, -1));
         lua_pop(thread, 1);
       }
     }
