@@ -4,8 +4,9 @@
 #include <array>
 #include <utility>
 
-#include "game/loader/cards.hpp"
+#include "base/error.hpp"
 #include "game/loader/import_writes.hpp"
+#include "game/loader/marked_code.hpp"
 #include "game/runtime/gates.h"
 
 extern "C" void tickrec_marking_import();
@@ -112,7 +113,7 @@ tickrec_marking_import:
 
 void mark_imports(const elf::File& library) {
   const elf::Symbol* table = library.symbol_named("tickrec_imports");
-  if (table == nullptr) return cards::mark_unseen_for_good();
+  TICKREC_ASSERT(table != nullptr);
   Import* const imports = reinterpret_cast<Import*>(table->address);
   first_import = imports;
   std::array<bool, GATE_COUNT> is_done{};
@@ -121,7 +122,7 @@ void mark_imports(const elf::File& library) {
       if (!std::exchange(is_done[import.number], true)) wrap(imports[import.number], import.name);
     } else if (*reinterpret_cast<const uint64_t*>(import.slot) != 0 &&
                !is_harmless_without_gate(import.name)) {
-      cards::mark_unseen_for_good();
+      MarkedCode::remove();
     }
   }
 }

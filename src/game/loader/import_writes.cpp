@@ -9,6 +9,7 @@
 #include <string>
 
 #include "game/loader/cards.hpp"
+#include "game/loader/marked_code.hpp"
 
 namespace tickrec::game {
 namespace {
@@ -18,7 +19,7 @@ constexpr std::string_view kReaders =
     " abort abs labs llabs div ldiv lldiv exit Exit quick_exit assert_fail stack_chk_fail chk_fail "
     "raise errno_location cxa_finalize cxa_thread_atexit_impl getenv secure_getenv getauxval "
     "getpid getppid gettid sysconf getpagesize rand random srand srandom drand48 lrand48 mrand48 "
-    "srand48 arc4random arc4random_uniform difftime usleep sleep sched_yield pthread_self "
+    "srand48 arc4random arc4random_uniform difftime sched_yield pthread_self "
     "pthread_getspecific pthread_setspecific dl_iterate_phdr fnmatch "
     // Outside the world: the game's own heap has other names.
     "malloc calloc realloc memalign free malloc_usable_size "
@@ -170,7 +171,7 @@ constexpr std::array kRules = std::to_array<Rule>({
      structures<0>},
     {" strtod strtof strtold strtod_l strtof_l strtold_l strtol strtoll strtoul strtoull "
      "isoc23_strtol isoc23_strtoll isoc23_strtoul isoc23_strtoull gmtime_r localtime_r "
-     "clock_gettime nanosleep fstat fstat64 dl_find_object ",
+     "clock_gettime fstat fstat64 dl_find_object ",
      structures<1>},
     {" gettimeofday ", structures<0, 1>},
     {" wcrtomb ", structures<0, 2>},
@@ -193,7 +194,7 @@ constexpr std::array kRules = std::to_array<Rule>({
     {" vsscanf isoc99_vsscanf isoc23_vsscanf ", scanned<kList>},
     {" mmap munmap mprotect madvise ",
      [](const ImportCall& call) {
-       if (cards::is_in_world(call[0])) cards::mark_unseen_for_good();
+       if (cards::is_in_world(call[0])) MarkedCode::remove();
      }},
 });
 
@@ -213,7 +214,7 @@ MarkWrites writes_of(std::string_view import) {
   for (const Rule& rule : kRules) {
     if (has(rule.names, import)) return rule.mark_writes;
   }
-  return [](const ImportCall&) { cards::mark_unseen_for_good(); };
+  return [](const ImportCall&) { MarkedCode::remove(); };
 }
 
 bool is_harmless_without_gate(std::string_view import) { return has(kHarmlessWithoutGate, import); }

@@ -4,21 +4,33 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdlib>
 #include <fstream>
+#include <optional>
 
 #include "base/error.hpp"
 #include "game/loader/cards.hpp"
+#include "game/loader/code_map.hpp"
 #include "game/loader/import_marks.hpp"
 #include "game/loader/marks_header.hpp"
 
 namespace tickrec::game {
 namespace {
 
-MarksHeader installed;  // Its sizes are zero if nothing is.
-Bytes installed_map;
+enum class State { kAbsent, kMarking, kSuspended };
+
+std::atomic<State> state = State::kAbsent;
+MarksHeader installed;  // Its sizes are zero if nothing has been.
+CodeMap code_map;
+std::atomic<void (*)()> removal_callback;
 
 char* at(uint64_t address) { return reinterpret_cast<char*>(address); }
+
+// Where the detours wait while the original code runs.
+uint64_t aside_address(const MarksHeader& header) {
+  return ingame::round_up(header.copy_address + header.copy_bytes, ingame::kPageBytes);
+}
 
 // Its breakpoints would be in code that does not run.
 bool has_debugger() {
@@ -35,7 +47,7 @@ void require(bool condition, const char* otherwise) {
 
 // A library can be changed after it was linked, as a control's is.
 bool fits(const MarksHeader& header, const elf::File& library, size_t rest_bytes) {
-  const uint64_t copy_end = header.copy_address + header.copy_bytes;
+  const uint64_t copy_end = aside_address(header) + header.code_bytes;
   const auto is_in_the_way = [&](const elf::Segment& segment) {
     return segment.address < copy_end &&
            header.copy_address < segment.address + segment.memory_bytes;
@@ -68,14 +80,22 @@ bool overwrite_code(const MarksHeader& header, BytesView detours) {
   return true;
 }
 
-// Where the jumps of a detour lead, if there is one at `address`.
-uint64_t past_detour(uint64_t address) {
-  if (address - installed.code_address >= installed.code_bytes || *at(address) != '\xe9')
-    return address;
-  int32_t distance = 0;
-  std::memcpy(&distance, at(address + 1), sizeof distance);
-  const uint64_t target = address + 1 + sizeof distance + distance;
-  return target - installed.copy_address < installed.copy_bytes ? target : address;
+// The offset in the copy that is at `address`, or to which a detour there jumps.
+std::optional<uint64_t> copy_offset(uint64_t address) {
+  if (address - installed.code_address < installed.code_bytes && *at(address) == '\xe9') {
+    int32_t distance = 0;
+    std::memcpy(&distance, at(address + 1), sizeof distance);
+    address += 1 + sizeof distance + distance;
+  }
+  const uint64_t offset = address - installed.copy_address;
+  return offset < installed.copy_bytes ? std::optional(offset) : std::nullopt;
+}
+
+// It moves pages and copies none. With MREMAP_DONTUNMAP (Linux 5.13), the library's file shows
+// again where they were.
+bool move_detours(uint64_t from, uint64_t to, int flags) {
+  return mremap(at(from), installed.code_bytes, installed.code_bytes,
+                MREMAP_MAYMOVE | MREMAP_FIXED | flags, at(to)) == at(to);
 }
 
 }  // namespace
@@ -89,15 +109,18 @@ MarkedCode::MarkedCode(const elf::File& library) {
   const auto header = in.fixed<MarksHeader>();
   require(header.magic == MarksHeader::kMagic, "the build's are of another version of tickrec");
   require(fits(header, library, in.rest().size()), "the build was changed after it was linked");
+  require(library.symbol_named("tickrec_imports") != nullptr, "the build has no gates");
   require(__builtin_cpu_supports("bmi2") != 0, "the processor lacks BMI2");
   require(!has_debugger(), "a debugger is attached");
   require(cards::map_table(), "something is mapped where their table goes");
   const BytesView detours = in.raw(header.code_bytes);
-  require(map_copy(header, in.raw(header.copy_bytes)) && overwrite_code(header, detours),
+  const BytesView copy = in.raw(header.copy_bytes);
+  code_map = CodeMap(in.rest());
+  require(map_copy(header, copy) && overwrite_code(header, detours),
           "the system does not let a process change its code");
 
-  installed_map = in.rest();
   installed = header;
+  state = State::kMarking;
   mark_imports(library);
 }
 
@@ -108,24 +131,50 @@ MarkedCode::~MarkedCode() {
 }
 
 uint64_t MarkedCode::original_address(uint64_t address) {
-  const uint64_t offset = past_detour(address) - installed.copy_address;
-  if (offset >= installed.copy_bytes) return address;
-  uint64_t original = installed.code_address;
-  uint64_t copied = 0;
-  for (ByteReader in(installed_map); !in.done();) {
-    const uint64_t original_distance = in.varint();
-    copied += in.varint();
-    if (copied > offset) break;
-    original += original_distance;
+  const std::optional<uint64_t> offset = copy_offset(address);
+  return offset ? installed.code_address + code_map.find(*offset).original_offset : address;
+}
+
+unsigned MarkedCode::added_percent(uint64_t address) {
+  const std::optional<uint64_t> offset = copy_offset(address);
+  return offset ? code_map.find(*offset).added_percent : 0;
+}
+
+bool MarkedCode::suspend(ucontext_t& interrupted) {
+  if (state != State::kMarking) return true;
+  greg_t& next = interrupted.uc_mcontext.gregs[REG_RIP];
+  if (const std::optional<uint64_t> offset = copy_offset(next)) {
+    const MappedInstruction instruction = code_map.find(*offset);
+    const uint64_t done_bytes = *offset - instruction.copy_offset;
+    if (done_bytes != 0 && done_bytes != instruction.mark_bytes) return false;
   }
-  return original;
+  const auto original = static_cast<greg_t>(original_address(next));
+  if (move_detours(installed.code_address, aside_address(installed), MREMAP_DONTUNMAP)) {
+    state = State::kSuspended;
+    cards::mark_unseen();
+  } else if (!remove()) {
+    return true;  // It goes on in the copy, and trying again would not help.
+  }
+  next = original;
+  return true;
+}
+
+bool MarkedCode::resume() {
+  if (state == State::kSuspended) {
+    state = State::kMarking;
+    if (!move_detours(aside_address(installed), installed.code_address, 0)) remove();
+  }
+  return state == State::kMarking;
 }
 
 // The pages are a private mapping of the library's file, so dropping them undoes their changes.
 bool MarkedCode::remove() {
-  if (installed.code_bytes == 0) return false;
+  if (state.exchange(State::kAbsent) == State::kAbsent) return false;
   cards::mark_unseen_for_good();
+  if (const auto callback = removal_callback.load()) callback();
   return madvise(at(installed.code_address), installed.code_bytes, MADV_DONTNEED) == 0;
 }
+
+void MarkedCode::on_removal(void (*callback)()) { removal_callback = callback; }
 
 }  // namespace tickrec::game

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <optional>
-#include <string>
+#include <ucontext.h>
 
 #include "game/elf/file.hpp"
 
@@ -9,7 +8,7 @@ namespace tickrec::game {
 
 // Makes a loaded game run the marked copy of its code, which src/game/marks made when it was
 // linked. The game's registers, stack and world are just what they would have been, so any process
-// may do this or not. One at a time, and it must outlive every call into the game.
+// may do this or not, and may change its mind in mid-step. A process has one at a time.
 class MarkedCode {
  public:
   // Throws kRefused, with the reason, and then nothing has changed.
@@ -17,13 +16,24 @@ class MarkedCode {
   MarkedCode(const MarkedCode&) = delete;
   ~MarkedCode();
 
-  // ---- Safe in a signal handler ----
+  // ---- These are about the process's one, if it has one, and are safe in a signal handler ----
 
   // The address in the library, for a debugger or an unwinder, of the instruction at `address`.
   static uint64_t original_address(uint64_t address);
-  // Brings the library's own code back, if it can, after which writes go unseen. A thread that is
-  // in the copy leaves it at its next call or return. None may be in mid-detour.
+  // What share of the instructions around `address` are there only for the sake of marks.
+  static unsigned added_percent(uint64_t address);
+
+  // Moves an interrupted game to its original code, where its writes are unseen until resume().
+  // False, with nothing changed, if it is in the middle of a mark.
+  static bool suspend(ucontext_t& interrupted);
+  // Call it between calls into the game. Returns whether the game now marks its writes.
+  static bool resume();
+
+  // Brings the original code back for good, and returns whether it could. The game must not be in a
+  // detour. If it is in the copy, it leaves at its next call or return.
   static bool remove();
+  // `callback` may be null. It is called by remove().
+  static void on_removal(void (*callback)());
 };
 
 }  // namespace tickrec::game

@@ -116,6 +116,7 @@ void Assembler::put(std::initializer_list<unsigned> bytes) {
 
 void Assembler::put_with_memory(unsigned opcode, Width width, unsigned field,
                                 const Address& address) {
+  ++mark_instructions_;
   const unsigned rex = (width == Width::k64 ? 8 : 0) | is_high(field) << 2 |
                        is_high(address.index) << 1 | is_high(address.base);
   if (rex != 0) put({0x40 | rex});
@@ -139,6 +140,7 @@ void Assembler::load_address(Register to, Width width, const Address& address) {
 
 // rorx, on all 64 bits.
 void Assembler::rotate_right(Register which, unsigned bits) {
+  ++mark_instructions_;
   put({0xc4, is_high(which) != 0 ? 0x43U : 0xe3U, 0xfb, 0xf0, mod_rm(3, which, which), bits});
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "game/marks/instructions.hpp"
 
 namespace tickrec::marks {
@@ -18,6 +20,8 @@ class Assembler {
   void mark_unseen();
   // Has the effect of mark_unseen() if the stack is in the world.
   void check_stack(RegisterSet live);
+  // How many instructions those have written since the last call.
+  size_t take_mark_instructions() { return std::exchange(mark_instructions_, 0); }
 
   // An instruction that does not lead to a fixed address.
   void copy(const Instruction& instruction);
@@ -47,6 +51,7 @@ class Assembler {
 
   const uint64_t address_;
   Bytes bytes_;
+  size_t mark_instructions_ = 0;
 };
 
 // The offset that leads from the end of an instruction to `target`. Throws kRefused if too far.

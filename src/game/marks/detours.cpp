@@ -49,7 +49,7 @@ class Detours {
 
   void put_jump(uint64_t address, size_t index) {
     Assembler jump(address);
-    jump.aim(jump.jump(), copy_.places[index]);
+    jump.aim(jump.jump(), copy_.place_of(index));
     put(address, jump.bytes());
   }
 
@@ -57,7 +57,7 @@ class Detours {
     Bytes bytes(call.bytes);
     if (call.target != 0) {
       bytes.resize(bytes.size() - sizeof(int32_t));
-      ByteWriter(bytes).fixed(distance(call.end(), copy_.places[code_.index_of(call.target)]));
+      ByteWriter(bytes).fixed(distance(call.end(), copy_.place_of(code_.index_of(call.target))));
     }
     put(call.address, bytes);
   }

@@ -1,6 +1,8 @@
 #include "game/marks/marked_copy.hpp"
 
 #include <algorithm>
+#include <span>
+#include <utility>
 
 #include "game/loader/cards.hpp"
 #include "game/marks/assembler.hpp"
@@ -49,16 +51,33 @@ class Copier {
   void copy_into(MarkedCopy& copy) {
     for (size_t index = 0; index < code_.size(); ++index) {
       if (index > 0 && code_[index - 1].is_padding && code_[index].address % 16 == 0) out_.align();
-      copy.places.push_back(out_.here());
+      if (index == 0 || is_jumped_to_[index] || code_[index - 1].flow != Flow::kNext)
+        end_block(copy);
+      const uint64_t place = out_.here();
       mark(index);
+      copy.instructions.push_back(
+          {.original_offset = code_[index].address - code_.segment().address,
+           .copy_offset = place - copy.address,
+           .mark_bytes = static_cast<uint8_t>(out_.here() - place)});
       translate(code_[index]);
       if (code_[index].may_change_stacks) out_.check_stack(live_[index + 1]);
     }
-    for (const auto& [place, target] : jumps_) out_.aim(place, copy.places[code_.index_of(target)]);
+    end_block(copy);
+    for (const auto& [place, target] : jumps_)
+      out_.aim(place, copy.place_of(code_.index_of(target)));
     copy.bytes = out_.bytes();
   }
 
  private:
+  // Says what share marking has in the instructions since the last block ended.
+  void end_block(MarkedCopy& copy) {
+    const auto block = std::span(copy.instructions).subspan(block_start_);
+    block_start_ = copy.instructions.size();
+    const size_t added = out_.take_mark_instructions() + std::exchange(detour_jumps_, 0);
+    for (game::MappedInstruction& instruction : block)
+      instruction.added_percent = 100 * added / (added + block.size());
+  }
+
   void mark(size_t index) {
     const Store& store = code_[index].store;
     if (store.kind == Store::Kind::kUnknown) out_.mark_unseen();
@@ -96,6 +115,7 @@ class Copier {
   void translate(const Instruction& instruction) {
     switch (instruction.flow) {
       case Flow::kCall:
+        detour_jumps_ += 2;  // To the call, and back from after it.
         return out_.aim(out_.jump(), instruction.address);
       case Flow::kJump:
         return jumps_.push_back({out_.jump(), instruction.target});
@@ -116,12 +136,15 @@ class Copier {
   std::vector<bool> is_jumped_to_;
   std::vector<bool> is_marked_;  // By an earlier store's mark.
   std::vector<Jump> jumps_;
+  size_t block_start_ = 0;
+  size_t detour_jumps_ = 0;  // In this block.
   Assembler out_;
 };
 
 }  // namespace
 
-MarkedCopy::MarkedCopy(const Code& code, const std::vector<bool>& is_entry, uint64_t address) {
+MarkedCopy::MarkedCopy(const Code& code, const std::vector<bool>& is_entry, uint64_t at)
+    : address(at) {
   Copier(code, is_entry, address).copy_into(*this);
 }
 

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "game/loader/code_map.hpp"
 #include "game/marks/instructions.hpp"
 
 namespace tickrec::marks {
@@ -10,10 +11,14 @@ namespace tickrec::marks {
 // the call in the original, so the stack only ever has the original's addresses.
 struct MarkedCopy {
   // `is_entry` is from find_entries().
-  MarkedCopy(const Code& code, const std::vector<bool>& is_entry, uint64_t address);
+  MarkedCopy(const Code& code, const std::vector<bool>& is_entry, uint64_t at);
 
+  // Where an instruction's copy starts, with its mark.
+  uint64_t place_of(size_t index) const { return address + instructions[index].copy_offset; }
+
+  uint64_t address;
   Bytes bytes;
-  std::vector<uint64_t> places;  // Where each instruction's copy starts, with its mark.
+  std::vector<game::MappedInstruction> instructions;
 };
 
 }  // namespace tickrec::marks

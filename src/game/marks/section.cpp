@@ -37,19 +37,6 @@ uint64_t free_address(const elf::File& library) {
   return ingame::round_up(end, ingame::kPageBytes);
 }
 
-Bytes make_map(const Code& code, const MarkedCopy& copy, const game::MarksHeader& header) {
-  Bytes map;
-  uint64_t original = header.code_address;
-  uint64_t copied = header.copy_address;
-  for (size_t index = 0; index < code.size(); ++index) {
-    ByteWriter(map).varint(code[index].address - original);
-    ByteWriter(map).varint(copy.places[index] - copied);
-    original = code[index].address;
-    copied = copy.places[index];
-  }
-  return map;
-}
-
 }  // namespace
 
 Bytes make_section(const elf::File& library) {
@@ -68,7 +55,8 @@ Bytes make_section(const elf::File& library) {
 
   Bytes section;
   ByteWriter(section).fixed(header);
-  return section + make_detours(code, is_entry, copy) + copy.bytes + make_map(code, copy, header);
+  return section + make_detours(code, is_entry, copy) + copy.bytes +
+         game::CodeMap::encode(copy.instructions);
 }
 
 }  // namespace tickrec::marks

@@ -49,12 +49,12 @@ std::optional<StateHash> Capture::settle(Deadline deadline) {
 void Capture::begin_step(Duration spent) {
   hashes_.end_scan();
   bulletin_.post_begun(++step_);
-  allowance_ = kAllowance - spent;
+  allowance_ = (marks_ ? kAllowanceWithMarks : kAllowance) - spent;
   if (tracker_ && !marks_) tracker_->begin_step(allowance_);
 }
 
-std::optional<StateHash> Capture::end_step() {
-  added_during_step_ = tracker_ && !marks_ ? tracker_->end_step() : Duration();
+std::optional<StateHash> Capture::end_step(Duration added_by_marks) {
+  added_during_step_ = tracker_ && !marks_ ? tracker_->end_step() : added_by_marks;
   const Deadline deadline(allowance_ - added_during_step_);
 
   marks_ ? collect_marks() : collect_faults(deadline);

@@ -18,6 +18,8 @@ class Capture {
  public:
   // All that a step is planned to cost. The rest of the promised 2 ms is margin.
   static constexpr Duration kAllowance = std::chrono::microseconds(1200);
+  // The same with marks, whose costs vary less than those of page faults.
+  static constexpr Duration kAllowanceWithMarks = std::chrono::microseconds(1400);
   // The part of it that settle() may spend on a scan that the idle time was too short for.
   static constexpr Duration kCatchUp = std::chrono::microseconds(500);
 
@@ -31,9 +33,12 @@ class Capture {
   std::optional<StateHash> settle(Deadline deadline = {});
   // `spent` is what recording has already added to this tick.
   void begin_step(Duration spent = {});
-  std::optional<StateHash> end_step();
+  // `added_by_marks` is what they have added to the step.
+  std::optional<StateHash> end_step(Duration added_by_marks = {});
 
-  // What page faults and escaping added inside the game's last step.
+  // What is left for the step that has begun.
+  Duration allowance() const { return allowance_; }
+  // What marks, page faults and escaping added inside the game's last step.
   Duration added_during_step() const { return added_during_step_; }
   bool tracks_writes() const { return marks_ || tracker_; }
   bool follows_marks() const { return marks_.has_value(); }

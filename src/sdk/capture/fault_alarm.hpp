@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/fd.hpp"
+#include "sdk/capture/alarm_signal.hpp"
 
 namespace tickrec::capture {
 
@@ -14,15 +15,12 @@ class FaultAlarm {
 
   // `ring` runs in a signal handler. Throws kSystem, with the remedy, where this is not allowed.
   explicit FaultAlarm(std::function<void()> ring);
-  FaultAlarm(const FaultAlarm&) = delete;
-  FaultAlarm& operator=(const FaultAlarm&) = delete;
-  ~FaultAlarm();
 
   // This thread's page faults so far. Safe in a signal handler.
   static int64_t faults();
 
  private:
-  std::function<void()> ring_;
+  AlarmListener listener_;
   Fd counter_;
 };
 

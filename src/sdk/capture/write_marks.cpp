@@ -1,5 +1,6 @@
 #include "sdk/capture/write_marks.hpp"
 
+#include <algorithm>
 #include <cstring>
 #include <utility>
 
@@ -16,6 +17,8 @@ constexpr size_t kCardsInPage = kPageBytes / kCardBytes;
 // A step that is unseen costs a scan, which is about what page faults cost in this many light
 // steps.
 constexpr size_t kCostOfUnseenStep = 30;
+// Page faults cannot follow a step that writes this many pages, so it would cost a scan as well.
+constexpr size_t kHeavyStepPages = 256;
 // A few in a row, as when a level loads, are forgiven.
 constexpr size_t kMostUnseenDebt = 8 * kCostOfUnseenStep;
 
@@ -51,7 +54,7 @@ std::optional<std::span<const uint32_t>> WriteMarks::take() {
     unseen_debt_ += kCostOfUnseenStep;
     return std::nullopt;
   }
-  if (unseen_debt_ > 0) --unseen_debt_;
+  unseen_debt_ -= std::min(unseen_debt_, count >= kHeavyStepPages ? kCostOfUnseenStep : 1);
   return std::span(pages_).first(count);
 }
 

@@ -1,5 +1,7 @@
 #include "sdk/room/step_recording.hpp"
 
+#include "game/loader/marked_code.hpp"
+
 namespace tickrec::room {
 namespace {
 
@@ -45,13 +47,16 @@ void StepRecording::before_step(Step step, BytesView actions) {
   shared_.stepping_since = capture::Clock::now();
   added_ = capture::thread_cpu_time() - began;
   capture_.begin_step(added_);
+  if (mark_allowance_) mark_allowance_->begin_step(capture_.allowance());
 }
 
 void StepRecording::after_step(MessageDigest messages) {
   const capture::Duration began = capture::thread_cpu_time();
+  const capture::Duration by_marks = mark_allowance_ ? mark_allowance_->end_step() : 0s;
   writer_.finish(messages);
   shared_.stepping_since = capture::Clock::time_point();
-  std::optional<StateHash> hash = capture_.end_step();
+  std::optional<StateHash> hash = capture_.end_step(by_marks);
+  if (mark_allowance_ && !capture_.follows_marks()) do_without_marks();
   if (!hash && options_.unpaced) hash = capture_.settle();
   shared_.counters.tracks_writes = capture_.tracks_writes();
   shared_.counters.count_step(added_ + capture_.added_during_step() +
@@ -66,6 +71,7 @@ bool StepRecording::await_hash(capture::Duration patience) {
 }
 
 void StepRecording::on_game_failed(std::string_view reason) {
+  mark_allowance_.reset();
   settled_ = true;
   shared_.backtrace.set(reason.substr(0, shared_.backtrace.bytes.size()));
   link_.end(Phase::kCrashed);
@@ -100,6 +106,17 @@ void StepRecording::follow_tick_thread() {
   if (std::exchange(tick_thread_, std::this_thread::get_id()) == std::this_thread::get_id()) return;
   capture::ensure_signal_stack();
   shared_.tick_thread = gettid();
+  if (!capture_.follows_marks()) return do_without_marks();
+  try {
+    mark_allowance_.emplace();
+  } catch (const Error&) {
+    do_without_marks();  // They would have no bound.
+  }
+}
+
+void StepRecording::do_without_marks() {
+  mark_allowance_.reset();
+  game::MarkedCode::remove();
 }
 
 void StepRecording::wait_for_checkpoint() {

@@ -4,6 +4,7 @@
 
 #include "sdk/capture/capture.hpp"
 #include "sdk/room/crash_report.hpp"
+#include "sdk/room/mark_allowance.hpp"
 #include "sdk/room/uplink_keeper.hpp"
 #include "sdk/shared_memory/room_end.hpp"
 
@@ -46,6 +47,7 @@ class StepRecording {
   void log(BytesView actions);
   void settle(std::optional<StateHash> hash);
   void follow_tick_thread();
+  void do_without_marks();
   void wait_for_checkpoint();
 
   const Options options_;
@@ -54,6 +56,7 @@ class StepRecording {
   shared_memory::StepWriter writer_;
   capture::Bell scanned_;
   capture::Capture capture_;
+  std::optional<MarkAllowance> mark_allowance_;  // While the game has marks.
   std::optional<CrashReport> crash_report_;
   std::optional<UplinkKeeper> keeper_;
 
