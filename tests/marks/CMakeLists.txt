@@ -4,7 +4,7 @@ target_compile_options(scribbler_unoptimised PRIVATE -O0)
 tickrec_add_game(scribbler_fortified SOURCES scribbler.cpp)
 target_compile_options(scribbler_fortified PRIVATE -Os -D_FORTIFY_SOURCE=2 -fcf-protection -fno-plt)
 
-tickrec_program(marks_test SOURCES marks_test.cpp
-  LINKS tickrec_game tickrec_capture GTest::gmock GTest::gtest_main)
+tickrec_program(marks_test SOURCES marks_test.cpp marked_room_test.cpp
+  LINKS tickrec_room GTest::gmock GTest::gtest_main)
 target_compile_definitions(marks_test PRIVATE TICKREC_BUILD_DIR="${tickrec_BINARY_DIR}")
 add_test(NAME marks COMMAND marks_test)

@@ -1,11 +1,13 @@
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <filesystem>
 
 #include "base/files.hpp"
 #include "game/elf/displacement.hpp"
 #include "game/loader/private_room.hpp"
 #include "sdk/capture/hasher.hpp"
+#include "sdk/capture/threads.hpp"
 
 namespace tickrec {
 namespace {
@@ -109,13 +111,40 @@ TEST_P(Scribbler, MarksAreNotTrustedAgainAfterAnUnknownImport) {
 // Between them: containers, streams, exceptions, Lua, physics, and uninitialised padding.
 TEST(Marks, RealGamesPlayAsWithoutThem) {
   for (const char* game :
-       {"games/ashfall/ashfall", "tests/games/examples/scripted", "tests/games/sentry_original",
-        "tests/games/zoo_unoptimised", "tests/games/hoarder_original",
-        "tests/games/litterer_streams", "tests/games/litterer_library_unoptimised"}) {
+       {"games/ashfall/ashfall", "games/brawl/brawl", "tests/games/examples/scripted",
+        "tests/games/sentry_original", "tests/games/zoo_unoptimised",
+        "tests/games/hoarder_original", "tests/games/litterer_streams",
+        "tests/games/litterer_library_unoptimised"}) {
     SCOPED_TRACE(game);
     const std::string library = kBuild + "/" + game + ".so";
     EXPECT_EQ(play(library, Marks::kIfPossible, "2", 100), play(library, Marks::kNone, "2", 100));
   }
+}
+
+uint64_t* fault_address = nullptr;  // Shared with a child.
+
+uint64_t address_of_crash(Marks marks) {
+  const capture::MemoryFile file("fault", capture::kPageBytes);
+  const capture::Mapping shared(file, capture::Mapping::Access::kReadWrite);
+  fault_address = reinterpret_cast<uint64_t*>(shared.bytes().data());
+  const auto crash = [&] {
+    capture::ensure_signal_stack();
+    struct sigaction action{};
+    action.sa_flags = SA_SIGINFO | SA_ONSTACK;
+    action.sa_sigaction = [](int, siginfo_t*, void* context) {
+      const greg_t address = static_cast<ucontext_t*>(context)->uc_mcontext.gregs[REG_RIP];
+      *fault_address = game::MarkedCode::original_address(address);
+      _exit(0);
+    };
+    sigaction(SIGSEGV, &action, nullptr);
+    play(kBuild + "/tests/marks/scribbler.so", marks, "crash", 1);
+  };
+  EXPECT_EXIT(crash(), testing::ExitedWithCode(0), "");
+  return *fault_address;
+}
+
+TEST(MarksDeathTest, ACrashIsTracedToTheOriginalInstruction) {
+  EXPECT_EQ(address_of_crash(Marks::kIfPossible), address_of_crash(Marks::kNone));
 }
 
 std::optional<std::string> why_unmarked(const std::string& library) {

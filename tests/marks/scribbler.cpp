@@ -105,6 +105,12 @@ constexpr Way kWays[] = {
              "mov %%al, (%%rdi); call 1f; jmp 2f; 1: push %%r11; push %%rcx;"
              "push %%rdx; push %%r10; add $32, %%rsp; ret;"
              "2: lea -2048(%%rsp), %%rsi; mov $256, %%ecx; rep movsq"),
+    // So many stores that marks would add far more than 2 ms on any machine.
+    ASSEMBLE("flood",
+             "mov $30000000, %%ecx; 1: movzwl %%cx, %%edx; add %%al, (%%rdi, %%rdx);"
+             "add %%rcx, %%rax; dec %%ecx; jnz 1b"),
+    WRITE("flood_of_calls", for (int count = 0; count < 5'000'000; ++count)
+                                pick_a_case(at, value = value * 6364136223846793005 + 1)),
     WRITE("global", global_pages[1][kPageBytes - 1] = static_cast<char>(value)),
     WRITE("atomic", std::atomic_ref(*at).fetch_add(1)),
     WRITE("switch", pick_a_case(at, value)),

@@ -16,8 +16,8 @@ namespace {
 
 // Names have no leading underscores here, and a space on either side.
 constexpr std::string_view kReaders =
-    " abort abs labs llabs div ldiv lldiv exit Exit quick_exit assert_fail stack_chk_fail chk_fail "
-    "raise errno_location cxa_finalize cxa_thread_atexit_impl getenv secure_getenv getauxval "
+    " abs labs llabs div ldiv lldiv "
+    "errno_location cxa_finalize cxa_thread_atexit_impl getenv secure_getenv getauxval "
     "getpid getppid gettid sysconf getpagesize rand random srand srandom drand48 lrand48 mrand48 "
     "srand48 arc4random arc4random_uniform difftime sched_yield pthread_self "
     "pthread_getspecific pthread_setspecific dl_iterate_phdr fnmatch "

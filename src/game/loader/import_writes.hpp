@@ -20,7 +20,7 @@ struct ImportCall {
 using MarkWrites = void (*)(const ImportCall& call);
 
 // Null for a function that cannot write the world. One that is not known here might keep a pointer,
-// or start a thread, so calling it ends all trust in marks.
+// start a thread, sleep or end the process, so calling it removes the marks first.
 MarkWrites writes_of(std::string_view import);
 
 // Whether something that the game reaches directly, such as a variable, cannot write the world.

@@ -142,6 +142,10 @@ unsigned MarkedCode::added_percent(uint64_t address) {
 
 bool MarkedCode::suspend(ucontext_t& interrupted) {
   if (state != State::kMarking) return true;
+  // It may be in another signal's handler, which may have stopped the game anywhere.
+  const auto handlers_stack = reinterpret_cast<uint64_t>(interrupted.uc_stack.ss_sp);
+  if (interrupted.uc_mcontext.gregs[REG_RSP] - handlers_stack < interrupted.uc_stack.ss_size)
+    return false;
   greg_t& next = interrupted.uc_mcontext.gregs[REG_RIP];
   if (const std::optional<uint64_t> offset = copy_offset(next)) {
     const MappedInstruction instruction = code_map.find(*offset);

@@ -36,8 +36,6 @@ class Capture {
   // `added_by_marks` is what they have added to the step.
   std::optional<StateHash> end_step(Duration added_by_marks = {});
 
-  // What is left for the step that has begun.
-  Duration allowance() const { return allowance_; }
   // What marks, page faults and escaping added inside the game's last step.
   Duration added_during_step() const { return added_during_step_; }
   bool tracks_writes() const { return marks_ || tracker_; }

@@ -54,7 +54,7 @@ std::unique_ptr<Captured> room_tracked_whole(size_t most_pages) {
 
 class CaptureTest : public testing::TestWithParam<Tracking> {};
 INSTANTIATE_TEST_SUITE_P(Trackers, CaptureTest,
-                         testing::Values(Tracking::kAutomatic, Tracking::kScan));
+                         testing::Values(Tracking::kMarks, Tracking::kAutomatic, Tracking::kScan));
 
 // Idle time of every length, from none on, so that scans are cut off at random places.
 TEST_P(CaptureTest, AnyHashThatItGivesEqualsOneFromScratch) {
@@ -173,6 +173,26 @@ TEST(Capture, TheAuditFindsAWriteThatTrackingCannotSee) {
   for (int count = 0; count < 10'000 && room->capture.tracks_writes(); ++count) room->run([] {});
   EXPECT_FALSE(room->capture.tracks_writes());
   room->check([] {});
+}
+
+TEST(Capture, TheAuditFindsAWriteThatHasNoMark) {
+  Captured room(1000, Tracking::kMarks);
+  room.world.bytes()[3'000'000] = 1;
+  for (int count = 0; count < 1000 && room.capture.tracks_writes(); ++count) room.run([] {});
+  EXPECT_FALSE(room.capture.tracks_writes());
+  room.check([] {});
+}
+
+TEST(Capture, PageFaultsTakeOverFromMarksThatKeepFailing) {
+  const bool has_page_faults = !why_tracking_is_unavailable();
+  Captured room(1000, Tracking::kMarks);
+  for (int count = 0; count < 100; ++count) {
+    room.check([&] {
+      ++room.world.bytes()[room.writer.below(room.world.bytes().size())];
+      if (room.capture.follows_marks()) game::cards::mark_unseen();
+    });
+  }
+  EXPECT_EQ(room.capture.follows_marks(), !has_page_faults);
 }
 
 void capture_without(int system_call) {

@@ -40,7 +40,7 @@ TEST(PageHash, SwappingTwoPagesChangesTheHash) {
 
 class HasherTest : public testing::TestWithParam<Tracking> {};
 INSTANTIATE_TEST_SUITE_P(Trackers, HasherTest,
-                         testing::Values(Tracking::kAutomatic, Tracking::kScan));
+                         testing::Values(Tracking::kMarks, Tracking::kAutomatic, Tracking::kScan));
 
 TEST_P(HasherTest, EqualsAHashFromScratch) {
   for (const size_t pages : {1, 73, 512, 1291}) {
@@ -72,6 +72,8 @@ TEST_P(HasherTest, ListsThePagesThatChanged) {
   world.bytes()[700 * kPageBytes] = 1;
   world.bytes()[4 * kPageBytes - 1] = 1;
   world.bytes()[9 * kPageBytes] = 0;
+  if (GetParam() == Tracking::kMarks)
+    game::cards::mark(reinterpret_cast<uint64_t>(world.bytes().data()), 701 * kPageBytes);
   hasher.update();
   EXPECT_THAT(hasher.changed_pages(), testing::ElementsAre(3, 700));
 }

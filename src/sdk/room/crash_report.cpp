@@ -88,7 +88,10 @@ void await_last_hash(const shared_memory::Shared& shared) {
 void repeat_fault_in_original_code(void* context) {
   greg_t& next = next_instruction(context);
   const greg_t original = in_original_code(next);
-  if (original != next && game::MarkedCode::remove()) next = original;
+  const shared_memory::Shared* const shared = own_link();
+  const bool is_in_step =
+      shared != nullptr && gettid() == shared->tick_thread && is_stepping(*shared);
+  if (is_in_step && game::MarkedCode::remove()) next = original;
 }
 
 void on_signal(int signal, siginfo_t* info, void* context) {

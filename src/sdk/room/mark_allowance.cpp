@@ -16,6 +16,8 @@ using game::MarkedCode;
 constexpr Duration kFirstLook = 1500us;
 // A look costs about a hundredth of this.
 constexpr Duration kBetweenLooks = 500us;
+// Once half of the allowance has gone, so that no one look decides on an escape, or is late for it.
+constexpr Duration kBetweenCloseLooks = 125us;
 // For a step that is to escape, but was in the middle of a mark.
 constexpr Duration kRetry = 20us;
 
@@ -46,9 +48,10 @@ MarkAllowance::~MarkAllowance() {
   timer_delete(timer);
 }
 
-void MarkAllowance::begin_step(Duration allowance) {
-  allowance_ = allowance;
-  looks_ = sum_of_percents_ = 0;
+void MarkAllowance::begin_step(Duration spent) {
+  allowance_ = kMost - spent;
+  between_looks_ = kBetweenLooks;
+  sampled_ = added_in_sample_ = Duration();
   stepping_ = MarkedCode::resume();
   if (stepping_) set_timer(kFirstLook, kBetweenLooks);
 }
@@ -60,16 +63,26 @@ Duration MarkAllowance::end_step() {
 
 // While the thread is preempted its signals merge into one, so that time is not counted.
 Duration MarkAllowance::added() const {
-  if (looks_ == 0) return 0s;
-  return (kFirstLook + (looks_ - 1) * kBetweenLooks) * sum_of_percents_.load() / (100 * looks_);
+  const Duration sampled = sampled_;
+  if (sampled == 0s) return 0s;
+  const auto percent = 100 * added_in_sample_.load() / sampled;
+  return added_in_sample_.load() + (kFirstLook - kBetweenLooks) * percent / 100;
 }
 
 void MarkAllowance::look(ucontext_t& interrupted) {
   if (!stepping_) return;
-  if (added() <= allowance_.load()) {
-    sum_of_percents_ += MarkedCode::added_percent(interrupted.uc_mcontext.gregs[REG_RIP]);
-    ++looks_;
-    if (added() <= allowance_.load()) return;
+  const Duration allowance = allowance_;
+  if (added() <= allowance) {
+    const Duration since = between_looks_;
+    const unsigned percent = MarkedCode::added_percent(interrupted.uc_mcontext.gregs[REG_RIP]);
+    sampled_ = sampled_.load() + since;
+    added_in_sample_ = added_in_sample_.load() + since * percent / 100;
+  }
+  if (added() <= allowance / 2) return;
+  if (added() <= allowance) {
+    if (between_looks_.exchange(kBetweenCloseLooks) != kBetweenCloseLooks)
+      set_timer(kBetweenCloseLooks, kBetweenCloseLooks);
+    return;
   }
   if (!MarkedCode::suspend(interrupted)) return set_timer(kRetry, 0s);
   stepping_ = false;

@@ -15,12 +15,16 @@ namespace tickrec::room {
 // Use it on the thread that made it. One to a process.
 class MarkAllowance {
  public:
+  // Nearer to the promised 2 ms than a step's other work is planned, since an escape costs a scan.
+  static constexpr capture::Duration kMost = std::chrono::microseconds(1650);
+
   // Throws kSystem if there can be no timer.
   MarkAllowance();
   MarkAllowance(const MarkAllowance&) = delete;
   ~MarkAllowance();
 
-  void begin_step(capture::Duration allowance);
+  // `spent` is what recording has already added to this tick.
+  void begin_step(capture::Duration spent);
   // Returns an estimate of what marks have added to the step.
   capture::Duration end_step();
 
@@ -35,8 +39,9 @@ class MarkAllowance {
   // Shared with the signal's handler, which runs on the same thread.
   std::atomic<capture::Duration> allowance_;
   std::atomic<bool> stepping_ = false;
-  std::atomic<unsigned> looks_ = 0;
-  std::atomic<unsigned> sum_of_percents_ = 0;
+  std::atomic<capture::Duration> between_looks_;
+  std::atomic<capture::Duration> sampled_;  // The time that the looks so far stand for.
+  std::atomic<capture::Duration> added_in_sample_;
   std::atomic<uint64_t> escapes_ = 0;
 };
 

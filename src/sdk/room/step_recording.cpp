@@ -47,7 +47,7 @@ void StepRecording::before_step(Step step, BytesView actions) {
   shared_.stepping_since = capture::Clock::now();
   added_ = capture::thread_cpu_time() - began;
   capture_.begin_step(added_);
-  if (mark_allowance_) mark_allowance_->begin_step(capture_.allowance());
+  if (mark_allowance_) mark_allowance_->begin_step(added_);
 }
 
 void StepRecording::after_step(MessageDigest messages) {

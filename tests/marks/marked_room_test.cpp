@@ -1,0 +1,80 @@
+// A live room whose steps escape from their marks, or lose them, has the hashes of one that has
+// none.
+#include <gmock/gmock.h>
+
+#include "game/loader/marked_code.hpp"
+#include "game/loader/private_room.hpp"
+#include "sdk/capture/page_hash.hpp"
+#include "sdk/room/mark_allowance.hpp"
+#include "tickrec/room.hpp"
+
+namespace tickrec {
+namespace {
+
+using Ways = std::vector<std::string>;
+
+const std::string kScribbler = TICKREC_BUILD_DIR "/tests/marks/scribbler.so";
+
+std::vector<uint64_t> hashes_from_scratch(const std::string& library, const Ways& ways,
+                                          room::MarkAllowance* allowance = nullptr) {
+  game::PrivateRoom room(library, allowance ? game::Marks::kIfPossible : game::Marks::kNone);
+  room.create(0, "");
+  std::vector<uint64_t> hashes{static_cast<uint64_t>(capture::hash_from_scratch(room.world()))};
+  for (const std::string& way : ways) {
+    Bytes packed;
+    append_action(packed, {.kind = TICKREC_ACTION_INPUT, .client = 1, .data = way});
+    if (allowance) allowance->begin_step(room::MarkAllowance::kMost);  // With nothing to spare.
+    room.game().step(Step(hashes.size()), packed);
+    if (allowance) allowance->end_step();
+    hashes.push_back(static_cast<uint64_t>(capture::hash_from_scratch(room.world())));
+  }
+  return hashes;
+}
+
+// Returns whether the room still has marks at the end.
+bool expect_true_hashes(const Ways& ways) {
+  const std::vector<uint64_t> truth = hashes_from_scratch(kScribbler, ways);
+  std::vector<uint64_t> hashes;
+  Room room({.game = kScribbler,
+             .recording = TICKREC_HASH_ONLY,
+             .unpaced = true,
+             .on_hash = [&](uint64_t, std::optional<uint64_t> hash) {
+               hashes.push_back(hash.value_or(0));
+             }});
+  for (const std::string& way : ways) {
+    room.add(TICKREC_ACTION_INPUT, 1, 0, way);
+    room.step();
+  }
+  EXPECT_EQ(hashes, truth);
+  return game::MarkedCode::resume();
+}
+
+TEST(MarkedRoom, MarksComeBackAfterAStepHasEscaped) {
+  EXPECT_TRUE(expect_true_hashes({"memset", "flood", "straddle", "leftovers", "flood_of_calls",
+                                  "leftovers", "sscanf", "repeated", "flood", "switch"}));
+}
+
+TEST(MarkedRoom, GoesOnWithoutMarksAfterAnUnknownImport) {
+  Ways ways{"memset", "unknown_import"};
+  ways.resize(60, "straddle");
+  EXPECT_FALSE(expect_true_hashes(ways));
+}
+
+TEST(MarkedRoom, HashesStepsThatMarksCanNeverFollow) { expect_true_hashes(Ways(60, "own_fibre")); }
+
+// Each step escapes at whatever instruction the timer finds it.
+TEST(MarkAllowance, AnEscapeAtAnyInstructionChangesNothing) {
+  room::MarkAllowance allowance;
+  Ways floods;
+  for (int count = 0; count < 10; ++count) floods.insert(floods.end(), {"flood", "flood_of_calls"});
+  EXPECT_EQ(hashes_from_scratch(kScribbler, floods, &allowance),
+            hashes_from_scratch(kScribbler, floods));
+  EXPECT_EQ(allowance.escapes(), floods.size());
+
+  const std::string brawl = TICKREC_BUILD_DIR "/games/brawl/brawl.so";
+  const Ways inputs(200, "fire");
+  EXPECT_EQ(hashes_from_scratch(brawl, inputs, &allowance), hashes_from_scratch(brawl, inputs));
+}
+
+}  // namespace
+}  // namespace tickrec
