@@ -17,6 +17,12 @@ constexpr int kLivenessPasses = 3;
 // How far a mark looks for later stores to stand for, which keeps a huge block from taking long.
 constexpr size_t kMostInstructionsAhead = 64;
 
+// A loop this short is often limited by how fast the processor stores, and a mark is one more
+// store. In such a loop, marks were measured to take half of the time while being 3 instructions
+// of 8.
+constexpr size_t kTightLoopInstructions = 24;
+constexpr size_t kWeightInTightLoop = 2;
+
 // The registers whose values may matter before each instruction. Code that is returned to, or
 // reached by a pointer, may push any register, from where it can get into the world's padding. So
 // there they all matter, whatever the calling convention says.
@@ -42,9 +48,14 @@ class Copier {
         live_(live_registers(code)),
         is_jumped_to_(std::move(is_entry)),
         is_marked_(code.size()),
+        is_in_tight_loop_(code.size() + 1),
         out_(address) {
-    for (const Instruction& instruction : code) {
-      if (instruction.target != 0) is_jumped_to_[code.index_of(instruction.target)] = true;
+    for (size_t index = 0; index < code.size(); ++index) {
+      if (code[index].target == 0) continue;
+      const size_t target = code.index_of(code[index].target);
+      is_jumped_to_[target] = true;
+      if (code[index].flow == Flow::kBranch && index - target < kTightLoopInstructions)
+        std::fill_n(is_in_tight_loop_.begin() + target, index - target + 1, true);
     }
   }
 
@@ -72,8 +83,9 @@ class Copier {
   // Says what share marking has in the instructions since the last block ended.
   void end_block(MarkedCopy& copy) {
     const auto block = std::span(copy.instructions).subspan(block_start_);
+    const size_t weight = is_in_tight_loop_[block_start_] ? kWeightInTightLoop : 1;
+    const size_t added = weight * out_.take_mark_instructions() + std::exchange(detour_jumps_, 0);
     block_start_ = copy.instructions.size();
-    const size_t added = out_.take_mark_instructions() + std::exchange(detour_jumps_, 0);
     for (game::MappedInstruction& instruction : block)
       instruction.added_percent = 100 * added / (added + block.size());
   }
@@ -135,6 +147,7 @@ class Copier {
   const std::vector<RegisterSet> live_;
   std::vector<bool> is_jumped_to_;
   std::vector<bool> is_marked_;  // By an earlier store's mark.
+  std::vector<bool> is_in_tight_loop_;
   std::vector<Jump> jumps_;
   size_t block_start_ = 0;
   size_t detour_jumps_ = 0;  // In this block.

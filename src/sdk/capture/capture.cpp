@@ -60,7 +60,8 @@ std::optional<StateHash> Capture::end_step(Duration added_by_marks) {
   marks_ ? collect_marks() : collect_faults(deadline);
   hashes_.next_step();
 
-  const size_t worth_trying = marks_ || short_of_idle_time_ ? kHeavyStepPages : kLightStepPages;
+  const size_t unmarked_pages = short_of_idle_time_ ? 16 * kLightStepPages : kLightStepPages;
+  const size_t worth_trying = marks_ ? kHeavyStepPages : unmarked_pages;
   if (hashes_.stale_pages() <= worth_trying) {
     if (const auto hash = refresh(deadline)) return hash;
   }

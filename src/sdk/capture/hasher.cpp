@@ -49,7 +49,10 @@ StateHash Hasher::update(std::span<const WriteTracker::Run> parts) {
 void Hasher::rehash_marked(std::span<const uint32_t> pages,
                            std::span<const WriteTracker::Run> parts) {
   auto part = parts.begin();
-  for (const uint32_t page : pages) {
+  for (size_t index = 0; index < pages.size(); ++index) {
+    const uint32_t page = pages[index];
+    if (const size_t ahead = index + kPagesToPrefetchAhead; ahead < pages.size())
+      prefetch_page(&world_[pages[ahead] * kPageBytes]);
     while (part != parts.end() && part->end <= page) ++part;
     if (part != parts.end() && part->first <= page) rehash(page);
   }

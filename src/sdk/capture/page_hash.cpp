@@ -38,6 +38,13 @@ uint64_t hash_page(const char* bytes, size_t page) {
                                                                                         page);
 }
 
+void prefetch_page(const char* bytes) {
+  constexpr size_t kLineBytes = 64;
+  constexpr int kToSecondLevel = 2;
+  for (size_t at = 0; at < kPageBytes; at += kLineBytes)
+    __builtin_prefetch(bytes + at, 0, kToSecondLevel);
+}
+
 StateHash hash_from_scratch(std::span<const char> world) {
   TICKREC_ASSERT(world.size() % kPageBytes == 0);
   uint64_t sum = 0;

@@ -52,12 +52,27 @@ void PageHashes::mark_stale(size_t first, size_t end) {
   }
 }
 
+size_t PageHashes::next_stale(size_t first) const {
+  for (size_t block = first / kBlockPages; block < blocks_.size(); ++block) {
+    const size_t start = block * kBlockPages;
+    const PageSet pages = stale(block) & ~first_pages(std::max(first, start) - start);
+    if (pages != 0) return start + std::countr_zero(pages);
+  }
+  return hashes_.size();
+}
+
 void PageHashes::refresh(Deadline deadline) {
+  size_t ahead = next_stale(0);
+  for (size_t count = 0; count < kPagesToPrefetchAhead; ++count) ahead = next_stale(ahead + 1);
   for (size_t block = 0; block < blocks_.size() && stale_pages_ > 0; ++block) {
     if (stale(block) == 0) continue;
     if (deadline.passed()) return;
     PageSet changed = 0;
     for_each_page(block, stale(block), [&](size_t page) {
+      if (ahead < hashes_.size()) {
+        if (ahead != page + kPagesToPrefetchAhead) prefetch_page(&world_[ahead * kPageBytes]);
+        ahead = next_stale(ahead + 1);
+      }
       const uint64_t hash = hash_page(&world_[page * kPageBytes], page);
       if (hash == hashes_[page]) return;
       changed |= PageSet{1} << page % kBlockPages;

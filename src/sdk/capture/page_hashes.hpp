@@ -57,6 +57,8 @@ class PageHashes {
     std::atomic<uint64_t> offered_difference;
   };
 
+  // From `first` on, or else the number of pages.
+  size_t next_stale(size_t first) const;
   void accept(size_t block, size_t page, uint64_t hash);
   void mark_fresh(size_t block);
   void serve_scans(size_t first_block, size_t stride, const std::stop_token& stop);

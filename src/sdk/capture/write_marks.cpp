@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "game/loader/cards.hpp"
+#include "sdk/capture/bytes_processed.hpp"
 
 namespace tickrec::capture {
 namespace {
@@ -37,6 +38,7 @@ WriteMarks::WriteMarks(std::span<const char> world)
 }
 
 std::optional<std::span<const uint32_t>> WriteMarks::take() {
+  bytes_processed += pages_.size() * kCardsInPage;
   size_t count = 0;
   bool is_reached = true;  // By a mark in the card before. The world's first page may always be.
   for (uint32_t page = 0; page < pages_.size(); ++page) {
