@@ -49,6 +49,7 @@ struct Recorder {
   uint64_t sequence = 0;
   uint32_t listing = 0;    // Counts full listings. A copy that the newest one left out is gone.
   bool listed = false;     // The newest listing is complete.
+  uint64_t ticket = 0;     // That of its newest complete report: see ReportNow.
   uint64_t reports = 0;    // Counts the inventories after which it had nothing more to say.
   uint64_t closed_at = 0;  // While it drains: the report that will show the last that it took.
   uint64_t losses_at_report = 0;  // How many recorders had been lost by its newest report.

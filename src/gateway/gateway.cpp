@@ -39,7 +39,7 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
       placement_(host, index_),
       old_releases_(host, index_, roll_call_),
       tombstone_sweeper_(host, index_, roll_call_),
-      locator_(host, index_, roll_call_, old_releases_),
+      locator_(host, index_, roll_call_),
       repairer_(host, index_, roll_call_),
       editor_(host, index_, locator_, repairer_.history(), tombstone_sweeper_),
       workers_(host.loop, index_),
@@ -202,7 +202,7 @@ GetStatus::Reply Gateway::status() const {
   GetStatus::Reply status = summarize(index_, host_.loop.now());
   *status.mutable_repair() = repairer_.progress();
   peers_.name_gateways(status);
-  warn_of_tokens(status, gatekeeper_, host_.loop.unix_ms());
+  warn_of_tokens(status, index_, gatekeeper_, host_.loop.unix_ms());
   warn_of_calendars(status, index_, host_.loop);
   namesakes_.warn(status);
   if (server_.is_behind())

@@ -6,6 +6,7 @@
 #include "gateway/index.hpp"
 #include "gateway/locator.hpp"
 #include "gateway/namesakes.hpp"
+#include "gateway/old_releases.hpp"
 #include "gateway/peers.hpp"
 #include "gateway/placement.hpp"
 #include "gateway/repairer.hpp"

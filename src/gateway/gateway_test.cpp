@@ -147,7 +147,11 @@ TEST_F(GatewayTest, AReleaseIsNotUndoneByNewGatewaysThatHearOnlyThoseWhoMissedIt
   for (const char* gateway : {"east", "west"}) start_gateway(gateway);
   universe.wires.heal();
   universe.run_for(3 * kGrace);  // Repair copies it to e and f meanwhile.
-  EXPECT_EQ(ask(about<LocateMark>(released)).error().cause(), Cause::kUnavailable);
+  // Nothing in reach tells the two marks apart, and the kept one must re-run.
+  for (const std::string& mark : {released, kept}) {
+    EXPECT_EQ(ask(about<LocateMark>(mark))->silent_recorders(), 3);
+    EXPECT_EQ(ask(about<DescribeMark>(mark)).error().cause(), Cause::kUnavailable);
+  }
   EXPECT_EQ(ask(SearchMarks())->total(), 0);
   EXPECT_THAT(ask(GetStatus())->warnings(), Contains(HasSubstr("may have been released")));
   EXPECT_TRUE(ask(about<LocateMark>(save_mark({"a", "e", "f"}))));
@@ -158,16 +162,17 @@ TEST_F(GatewayTest, AReleaseIsNotUndoneByNewGatewaysThatHearOnlyThoseWhoMissedIt
   EXPECT_TRUE(ask(about<LocateMark>(kept)));
 }
 
-TEST_F(GatewayTest, AWithheldMarkSaysWhyAndItsStepsCanStillBeFound) {
+TEST_F(GatewayTest, AMarkThatIsLeftOutOfListsSaysWhyAndCanStillBeRerun) {
   const std::string mark = save_mark({"a", "b", "c"});
   LocateSteps steps;
   steps.set_session(to_hex(ask(about<LocateMark>(mark))->holds(0).session().id()));
   for (const char* name : {"b", "c", "d"}) running.erase(name);
   for (const char* gateway : {"east", "west"}) start_gateway(gateway);
   universe.run_for(kGrace);
-  const std::string refusal = ask(about<LocateMark>(mark)).error().what();
+  const std::string refusal = ask(about<DescribeMark>(mark)).error().what();
   EXPECT_THAT(refusal, HasSubstr("may have been released"));
-  EXPECT_THAT(refusal, HasSubstr("tickrec rerun " + steps.session() + " --from 0 --to 900"));
+  EXPECT_THAT(refusal, HasSubstr("tickrec rerun " + mark));
+  EXPECT_EQ(ask(about<LocateMark>(mark))->holds_size(), 1);
   EXPECT_EQ(ask(steps)->pieces_size(), 1);
 }
 

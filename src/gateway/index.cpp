@@ -101,6 +101,7 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
 
   if (!inventory.more()) {
     ++recorder.reports;
+    recorder.ticket = inventory.ticket();
     recorder.losses_at_report = losses_;
   }
   if (!inventory.more() && !recorder.listed) {

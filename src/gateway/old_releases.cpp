@@ -143,24 +143,6 @@ size_t OldReleases::most_unheard() const {
          1;
 }
 
-os::Task<unsigned> OldReleases::recall(MarkId first, MarkId last) {
-  if (!index_.has_old_tombstones()) co_return 0;
-  co_return co_await scans_.pass(scan_for(first, last));
-}
-
-os::Task<unsigned> OldReleases::scan_for(MarkId first, MarkId last) {
-  TombstoneScan scan(host_, index_, first, last);
-  std::vector<format::Tombstone> releases;
-  while (scan.position() && releases.size() < 2) {
-    const std::vector<TombstoneScan::Entry> entries = co_await scan.next();
-    for (const TombstoneScan::Entry& entry : entries) {
-      if (entry.is_release() && releases.size() < 2) releases.push_back(entry.tombstone);
-    }
-  }
-  index_.learn_archived(releases);
-  co_return scan.unheard();
-}
-
 os::Task<SearchMarks::Reply> OldReleases::search(SearchMarks request, AgreedTime now) {
   const Prefix<MarkId> prefix(request.filter().mark());
   const size_t limit = std::min<size_t>(request.limit(), kLongestPage);

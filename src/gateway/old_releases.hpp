@@ -19,9 +19,6 @@ class OldReleases {
   // Takes `caught_up` from a reply while that may be untrue, and sets `in_touch`.
   void qualify(protocol::Inventory::Reply& reply) const;
 
-  // Tells the index of up to two releases from `first` to `last`, which is enough to tell an id
-  // from an ambiguous prefix. Returns how many recorders did not answer.
-  os::Task<unsigned> recall(MarkId first, MarkId last);
   // As search(), but a list of released marks goes on to the old ones, in order of id.
   os::Task<protocol::SearchMarks::Reply> search(protocol::SearchMarks request, AgreedTime now);
 
@@ -34,7 +31,6 @@ class OldReleases {
   uint64_t answered_by_enough() const;
   size_t most_unheard() const;
 
-  os::Task<unsigned> scan_for(MarkId first, MarkId last);
   os::Task<> add_page(MarkId first, MarkId last, size_t limit, protocol::SearchMarks::Reply& reply);
 
   os::Host& host_;

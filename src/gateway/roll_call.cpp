@@ -9,7 +9,6 @@ namespace tickrec::gateway {
 namespace {
 
 constexpr auto kLongestCatchUp = 6s;  // For recorders that are known of, but say nothing at all.
-constexpr auto kReportDelay = 500ms;
 // A large fleet always has a few machines down, and cannot wait for all of them.
 constexpr size_t kMachinesForEachUnheard = 10;
 
@@ -110,35 +109,6 @@ os::Task<> RollCall::wait_for_zones() {
          first_heard_ > loop_.now() - kLongestCatchUp) {
     co_await os::sleep(loop_, 50ms);
   }
-}
-
-os::Task<unsigned> RollCall::wait_for(std::function<bool()> known) {
-  const os::Time start = loop_.now();
-  // The usual wait is for an inventory that is already on its way.
-  while (!known() && loop_.now() < start + 100ms) {
-    co_await index_.changed().wait_until(start + 100ms);
-  }
-  if (known()) co_return 0;
-
-  // The next report may have been written before now, but the one after it cannot have been.
-  std::vector<std::pair<RecorderId, uint64_t>> awaited;
-  os::Duration slowed_by{};
-  for (const auto& [id, recorder] : index_.fleet().all()) {
-    awaited.emplace_back(id, recorder.reports + 2);
-    slowed_by = std::max(slowed_by, recorder.slowed_by);
-  }
-  const os::Time deadline = start + 2 * (kHeartbeat + slowed_by) + kReportDelay;
-  const auto has_reported = [&](const std::pair<RecorderId, uint64_t>& entry) {
-    const Recorder* recorder = index_.fleet().find(entry.first);
-    return recorder == nullptr || recorder->reports >= entry.second;
-  };
-  while (!known() && !awaited.empty() && loop_.now() < deadline) {
-    co_await os::sleep(loop_, 25ms);
-    while (!awaited.empty() && has_reported(awaited.back())) awaited.pop_back();
-  }
-  std::erase_if(awaited, has_reported);
-  check_releases();  // Or a mark that is being withheld might be said not to exist.
-  co_return std::max({static_cast<unsigned>(awaited.size()), index_.fleet().silent(), unmet()});
 }
 
 unsigned RollCall::could_hide_steps() const {

@@ -27,9 +27,6 @@ class RollCall {
   // cluster, and a room that is told of one zone will have its marks acknowledged there.
   os::Task<> wait_for_zones();
 
-  // Waits until `known()`, or until every recorder has said what it had when this was called, or
-  // has had time to. Returns how many have not: if `known()` is false, only 0 makes that certain.
-  os::Task<unsigned> wait_for(std::function<bool()> known);
   // How many recorders are silent, if they are enough to have every copy of some steps. Else 0.
   unsigned could_hide_steps() const;
 

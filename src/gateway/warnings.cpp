@@ -14,8 +14,6 @@ using protocol::GetStatus;
 using protocol::MarkSummary;
 
 constexpr double kWarningShare = 0.8;
-// Time to take a new file to every machine, even over a holiday.
-constexpr std::chrono::days kExpiryNotice(30);
 
 std::string roughly(int64_t ms) {
   constexpr int64_t kMinuteMs = 60'000;
@@ -104,9 +102,17 @@ void warn_of_index(GetStatus::Reply& status, const Index& index, os::Time now) {
 }
 
 // One warning for each role, since a whole fleet's tokens may end together.
-void warn_of_tokens(GetStatus::Reply& status, const protocol::Gatekeeper& gatekeeper,
-                    int64_t now_unix_ms) {
-  const std::vector<protocol::Caller> callers = gatekeeper.expiring_within(kExpiryNotice);
+void warn_of_tokens(GetStatus::Reply& status, const Index& index,
+                    const protocol::Gatekeeper& gatekeeper, int64_t now_unix_ms) {
+  std::vector<protocol::Caller> callers = gatekeeper.expiring_within(protocol::kExpiryNotice);
+  for (const Recorder* recorder : index.fleet().ring()) {
+    for (const protocol::ExpiringToken& token : recorder->usage.expiring()) {
+      callers.push_back({.name = token.name(),
+                         .role = static_cast<protocol::Role>(token.role()),
+                         .expires_unix_ms = token.expires_unix_ms()});
+    }
+  }
+  std::ranges::stable_sort(callers, {}, &protocol::Caller::expires_unix_ms);
   for (const protocol::Role role : {protocol::Role::kServer, protocol::Role::kRoom}) {
     const auto first = std::ranges::find(callers, role, &protocol::Caller::role);
     if (first == callers.end()) continue;

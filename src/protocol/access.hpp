@@ -77,6 +77,9 @@ std::string make_token(const Caller& caller, const std::string& authority_key);
 // What a token claims, unverified: for its own bearer. Throws kDenied if it is malformed.
 Caller read_token(std::string_view token);
 
+// Time to take a new file to every machine, even over a holiday.
+constexpr std::chrono::days kExpiryNotice(30);
+
 // Turns tokens into callers.
 class Gatekeeper {
  public:

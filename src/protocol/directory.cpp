@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "format/window.hpp"
 #include "os/scope.hpp"
 #include "protocol/mark_lookup.hpp"
 #include "protocol/steps_lookup.hpp"
@@ -44,7 +45,18 @@ os::Task<LocateMark::Reply> Directory::locate(LocateMark request) {
 }
 
 os::Task<LocateSteps::Reply> Directory::locate(LocateSteps request) {
-  return first_of(ask_recorders(request), gateways_.call(request));
+  LocateSteps::Reply reply = co_await first_of(ask_recorders(request), gateways_.call(request));
+  const std::vector<format::Piece> pieces(reply.pieces().begin(), reply.pieces().end());
+  if (reply.log().from() != UINT64_MAX ||
+      format::plan_window(pieces, format::to_range(request.steps())).whole())
+    co_return reply;
+  // The room's reports were evicted with its log. A gateway may remember which steps it logged.
+  DescribeSession question;
+  question.set_session(to_hex(reply.session().id()));
+  auto described = co_await os::attempt(gateways_.call(question, kTimeToExplain));
+  if (described && described->summary().report().has_log())
+    *reply.mutable_log() = described->summary().report().log();
+  co_return reply;
 }
 
 os::Task<bool> Directory::names_session(std::string id) {
@@ -58,15 +70,14 @@ os::Task<Findings> Directory::find_one(Subject subject) {
   co_return found;
 }
 
-// The bytes will be fetched in the bulk lane, so these calls open its connections.
 os::Task<LocateMark::Reply> Directory::ask_recorders(LocateMark request) {
   Findings found = co_await find_one(subject_of(request.mark(), Subject::MARK));
-  co_return co_await look_up_mark(seeds_, std::move(found), os::Lane::kBulk);
+  co_return co_await look_up_mark(seeds_, std::move(found), Locating::kCommand);
 }
 
 os::Task<LocateSteps::Reply> Directory::ask_recorders(LocateSteps request) {
   Findings found = co_await find_one(subject_of(request.session(), Subject::SESSION));
-  co_return co_await look_up_steps(seeds_, std::move(found), request.steps(), os::Lane::kBulk);
+  co_return co_await look_up_steps(seeds_, std::move(found), request.steps(), Locating::kCommand);
 }
 
 os::Task<bool> Directory::recorders_name_session(std::string id) {

@@ -24,10 +24,10 @@ bool is_window(const format::Hold& hold) { return format::is_window(hold.purpose
 
 class MarkLookup {
  public:
-  MarkLookup(Seeds& seeds, Findings found, os::Lane lane)
+  MarkLookup(Seeds& seeds, Findings found, Locating caller)
       : seeds_(seeds),
         host_(seeds.host()),
-        lane_(lane),
+        caller_(caller),
         found_(std::move(found)),
         mark_(match().id()),
         doubted_(match().doubted()),
@@ -39,28 +39,23 @@ class MarkLookup {
 
   os::Task<LocateMark::Reply> run() {
     const os::Time start = host_.loop.now();
-    os::Time usable_since = os::kNever;
     for (;;) {
       if (const format::Tombstone* release = release_of(match())) fail_released(*release);
       ask_holders();
       const os::Time now = host_.loop.now();
+      LocateMark::Reply reply = gather();
+      const bool is_usable = !reply.holds().empty() && (silent_ || is_vouched_for());
       os::Time wake = os::kNever;
-      if (silent_ || is_vouched_for()) {
-        LocateMark::Reply reply = gather();
-        if (pending_ == 0 && reply.holds().empty() && silent_) fail_without_holds();
-        if (!reply.holds().empty()) {
-          usable_since = std::min(usable_since, now);
-          wake = usable_since + (has_usual_holders() ? kStragglerTime : kWitnessTime);
-          if (pending_ == 0 || now >= wake) co_return reply;
-        }
-      }
-      if (usable_since == os::kNever && !silent_ && !surveying_) {
+      if (is_usable) {
+        wake = first_answer_ + (has_usual_holders() ? kStragglerTime : kWitnessTime);
+        if (pending_ == 0 || now >= wake) co_return reply;
+      } else if (silent_) {
+        if (pending_ == 0) fail_without_holds();
+      } else if (!surveying_) {
         wake = start + (answers_.empty() || is_new() ? kCrowdedTime : kWitnessTime);
-        if (doubted_ || pending_ == 0 || now >= wake) {
-          surveying_ = true;
-          tasks_.spawn(survey());
-          wake = os::kNever;
-        }
+        surveying_ = doubted_ || pending_ == 0 || now >= wake;
+        if (surveying_) tasks_.spawn(survey());
+        if (surveying_) wake = os::kNever;
       }
       co_await changed_.wait_until(wake);
     }
@@ -80,7 +75,8 @@ class MarkLookup {
   os::Task<> ask(os::Address holder) {
     ListHolds question;
     question.set_mark(mark_.bytes());
-    auto answer = co_await os::attempt(call(host_, holder, question, kAnswerTime, lane_));
+    auto answer =
+        co_await os::attempt(call(host_, holder, question, kAnswerTime, lane_of(caller_)));
     --pending_;
     changed_.notify();
     if (!answer) {
@@ -93,6 +89,7 @@ class MarkLookup {
       // An older recorder does not say where it is.
       if (answer->silent_recorders() == 0)
         witnesses_.insert(info.machine().empty() ? holder : info.machine());
+      first_answer_ = std::min(first_answer_, host_.loop.now());
       answers_.push_back(std::move(*answer));
     }
   }
@@ -110,6 +107,7 @@ class MarkLookup {
   bool has_usual_holders() const { return asked_.size() <= seeds_.copies(); }
 
   bool is_vouched_for() const {
+    if (caller_ == Locating::kGateway && !doubted_) return true;
     const unsigned copies = seeds_.copies();
     const bool most_will_do = is_new() && asked_.size() >= copies;
     return !doubted_ && witnesses_.size() >= (most_will_do ? copies / 2 + 1 : copies);
@@ -137,7 +135,7 @@ class MarkLookup {
     }
     reply.set_settled(!is_new());
     // A release is on `copies` machines, so fewer silent ones than that hide none.
-    if (!is_vouched_for() && *silent_ >= seeds_.copies()) reply.set_silent_recorders(*silent_);
+    if (!is_vouched_for() && silent_ >= seeds_.copies()) reply.set_silent_recorders(*silent_);
     return reply;
   }
 
@@ -154,7 +152,7 @@ class MarkLookup {
 
   Seeds& seeds_;
   os::Host& host_;
-  const os::Lane lane_;
+  const Locating caller_;
   Findings found_;
   const MarkId mark_;
   bool doubted_;
@@ -162,6 +160,7 @@ class MarkLookup {
   std::optional<unsigned> silent_;  // Set once everybody has been asked.
   std::set<os::Address> asked_;
   size_t pending_ = 0;
+  os::Time first_answer_ = os::kNever;
   std::vector<os::Address> failed_;
   std::vector<ListHolds::Reply> answers_;  // Those that have some of the mark, fastest first.
   std::set<std::string> witnesses_;        // Their machines, if they have missed no release.
@@ -171,8 +170,8 @@ class MarkLookup {
 
 }  // namespace
 
-os::Task<LocateMark::Reply> look_up_mark(Seeds& seeds, Findings found, os::Lane lane) {
-  MarkLookup lookup(seeds, std::move(found), lane);
+os::Task<LocateMark::Reply> look_up_mark(Seeds& seeds, Findings found, Locating caller) {
+  MarkLookup lookup(seeds, std::move(found), caller);
   co_return co_await lookup.run();
 }
 

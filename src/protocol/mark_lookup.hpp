@@ -9,11 +9,11 @@ namespace tickrec::protocol {
 //
 // A holder may have missed the mark's release. So the holds are given out on the word of `copies`
 // machines, or of most of those if the mark is only seconds old, and otherwise not until everybody
-// has been asked. If some of those were silent, the reply says how many.
+// has been asked. If some of those were silent, the reply says how many. A gateway hears of
+// releases by itself, so for it one holder will do, unless the match is doubted.
 //
 // It throws kNotFound for a released mark, kDamaged for a lost one, and otherwise kUnavailable.
-// `lane` is that of the caller's next calls to the holders, whose connections are then open.
-os::Task<LocateMark::Reply> look_up_mark(Seeds& seeds, Findings found, os::Lane lane);
+os::Task<LocateMark::Reply> look_up_mark(Seeds& seeds, Findings found, Locating caller);
 
 [[noreturn]] void fail_released(const format::Tombstone& release);
 

@@ -11,7 +11,7 @@ constexpr size_t kMostChosen = 64;
 // A recorder that lacks the map wins if those that have it are busier by a part of the average
 // load, and a few streams.
 constexpr double kHandicap = 0.25;
-constexpr double kHandicapStreams = 2;
+constexpr double kHandicapStreams = 8;
 // In streams. Each map has its own order of recorders, so its rooms meet in an idle cluster too.
 constexpr double kOrderWeight = 2;
 // In streams. Spares are named long before they are needed, and then by many rooms at once. They

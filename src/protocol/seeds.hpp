@@ -13,6 +13,12 @@ namespace tickrec::protocol {
 constexpr std::chrono::milliseconds kSurveyInDoubt{800};
 constexpr std::chrono::milliseconds kSurveyAfterMiss{2000};
 
+enum class Locating : uint8_t { kCommand, kGateway };
+// A command goes on to fetch in the bulk lane, so its questions open those connections.
+inline os::Lane lane_of(Locating caller) {
+  return caller == Locating::kCommand ? os::Lane::kBulk : os::Lane::kUrgent;
+}
+
 // A few recorders, through any one of which all the others can be asked. Every call throws
 // kUnavailable if none of them answers.
 class Seeds {

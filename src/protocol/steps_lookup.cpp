@@ -104,7 +104,8 @@ os::Task<Listing> ask_recorders(os::Host& host, const Match& session, format::St
 }  // namespace
 
 os::Task<LocateSteps::Reply> look_up_steps(Seeds& seeds, Findings found, format::Steps steps,
-                                           os::Lane lane) {
+                                           Locating caller) {
+  const os::Lane lane = lane_of(caller);
   TICKREC_ASSERT(found.matches_size() == 1);
   if (steps.first() > steps.last()) fail(Cause::kInvalid, "the first step is after the last");
   os::Host& host = seeds.host();

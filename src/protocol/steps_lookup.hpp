@@ -9,6 +9,6 @@ namespace tickrec::protocol {
 // names in its one match. If steps are lacking it asks everybody, and waits a little for any that a
 // live room may be sending. Throws kUnavailable if no recorder of the session answers.
 os::Task<LocateSteps::Reply> look_up_steps(Seeds& seeds, Findings found, format::Steps steps,
-                                           os::Lane lane);
+                                           Locating caller);
 
 }  // namespace tickrec::protocol

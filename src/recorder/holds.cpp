@@ -8,6 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr os::Duration kReservationLife = 30s;
+// Longer than a look-up asks around.
+constexpr os::Duration kMoveMemory = 10s;
 
 uint64_t record_footprint(const Copy& copy) {
   return kEntryHeaderBytes + copy.record.payload_bytes() + entry_bytes({copy.receipt.payload});
@@ -128,6 +130,7 @@ void Holds::end(Copy& copy) {
 }
 
 void Holds::drop(Copy& copy) {
+  if (!copy.reserved()) lately_moved_[copy.mark] = loop_.now();
   if (copy.record.placed()) {
     const Place place = copy.record.place();
     Bytes payload;
@@ -140,6 +143,8 @@ void Holds::drop(Copy& copy) {
 }
 
 void Holds::expire() {
+  std::erase_if(lately_moved_,
+                [this](const auto& moved) { return moved.second < loop_.now() - kMoveMemory; });
   for (auto id = reserved_.begin(); id != reserved_.end();) {
     Copy& copy = copies_.at(*id++);
     if (copy.expires <= loop_.now()) drop(copy);

@@ -93,6 +93,8 @@ class Holds {
   std::vector<HoldId> of_mark(const MarkId& mark) const;
   const std::map<MarkId, std::set<HoldId>>& by_mark() const { return by_mark_; }
   const std::map<SessionId, std::set<HoldId>>& by_session() const { return by_session_; }
+  // Marks of which a spare copy was dropped in the last few seconds, and when.
+  const std::map<MarkId, os::Time>& lately_moved() const { return lately_moved_; }
   // Reservations left out.
   std::vector<const Copy*> of_session(const SessionId& session) const;
   std::vector<HoldId> ids() const;
@@ -122,6 +124,7 @@ class Holds {
   std::unordered_map<HoldId, Copy> copies_;
   std::map<MarkId, std::set<HoldId>> by_mark_;
   std::map<SessionId, std::set<HoldId>> by_session_;
+  std::map<MarkId, os::Time> lately_moved_;
   std::set<HoldId> reserved_;
   std::set<HoldId> damaged_;
   std::map<Erased, Record> erasures_;

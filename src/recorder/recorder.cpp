@@ -90,6 +90,16 @@ class Recorder::Service {
     counters["served_bytes"] = served_bytes_;
     counters["scrubbed_bytes"] = scrubber_->scrubbed_bytes();
     counters["copied_holds"] = repairer_->copied_holds();
+    for (const Caller& caller : gatekeeper_.expiring_within(protocol::kExpiryNotice)) {
+      const auto role = static_cast<uint32_t>(caller.role);
+      if (protocol::kPeople.has(caller.role) ||
+          std::ranges::count(usage.expiring(), role, &protocol::ExpiringToken::role) > 0)
+        continue;
+      protocol::ExpiringToken& token = *usage.add_expiring();
+      token.set_name(caller.name);
+      token.set_role(role);
+      token.set_expires_unix_ms(caller.expires_unix_ms);
+    }
     return usage;
   }
 

@@ -22,6 +22,9 @@ ALLOWED = {
     "recorder": {
         "Ping": ROLES, "ListHolds": READERS, "WeighMarks": READERS, "ConfirmHolds": {"server"},
         "CopyHolds": {"server"}, "CopySession": {"server"}, "DropSpares": {"server"},
+        "Place": ROLES, "Find": READERS, "Survey": READERS, "Gossip": {"server"},
+        "Announce": {"server"}, "AskRegistrar": {"server"}, "SurveyArc": {"server"},
+        "PlaceNear": {"server"}, "GetLoad": {"server"}, "ReportNow": {"server"},
         "ListRevocations": {"server"}},
     "gateway": {
         "Place": ROLES, "LocateMark": READERS, "LocateSteps": READERS, "SearchMarks": READERS,
@@ -29,7 +32,7 @@ ALLOWED = {
         "EditMark": READERS, "GetStatus": READERS, "ListWorkers": READERS,
         "ReleaseMarks": {"engineer", "operator"}, "Drain": {"operator"},
         "RevokeToken": {"operator"}, "Inventory": {"server"}, "Roster": {"server"},
-        "Enlist": {"server"}},
+        "Enlist": {"server"}, "ListForgotten": {"server"}},
     "worker": {"Query": READERS},
 }
 

@@ -2,4 +2,5 @@ tickrec_library(simulation EXCLUDE main.cpp
   LINKS tickrec_gateway tickrec_recorder tickrec_sim tickrec_uplink)
 target_include_directories(tickrec_simulation PUBLIC ..)
 tickrec_program(tickrec-simulate SOURCES main.cpp LINKS tickrec_simulation)
+add_test(NAME model COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/../model/check)
 add_test(NAME mutants_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/mutate --check)

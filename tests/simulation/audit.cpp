@@ -61,6 +61,7 @@ void Audit::check_marks() {
   for (const os::Address& gateway : studio_.gateway_addresses) check_list(gateway);
   check_usage();
   for (const auto& [mark, promise] : std::map(referee_.promises)) {
+    check_without_gateways(mark, promise);
     if (promise.release != Release::kNever) continue;
     for (const StepRange steps : promise.windows) {
       const auto outcome = engineer_.rerun_now(mark, steps);
@@ -68,6 +69,16 @@ void Audit::check_marks() {
                        outcome ? "" : outcome.error().what());
     }
   }
+}
+
+void Audit::check_without_gateways(const MarkId& mark, const Promise& promise) {
+  if (promise.release == Release::kAsked) return;
+  const auto outcome = engineer_.rerun_without_gateways_now(mark);
+  const std::string told = outcome ? "it re-runs" : outcome.error().what();
+  const bool is_true = promise.release == Release::kNever
+                           ? bool(outcome)
+                           : told.find("was released") != std::string::npos;
+  referee_.require(is_true, "rule 17: the recorders say of mark {}: {}", mark, told);
 }
 
 std::set<os::Address> Audit::recorders_where(

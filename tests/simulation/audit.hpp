@@ -20,6 +20,7 @@ class Audit {
   void check_history(bool complete);
 
  private:
+  void check_without_gateways(const MarkId& mark, const Promise& promise);
   void check_copies();
   void check_releases();
   void check_list(const os::Address& gateway);

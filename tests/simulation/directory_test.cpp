@@ -215,6 +215,70 @@ TEST_P(InAnyFleet, ADrainedRecorderIsForgottenAndASilentOneIsNot) {
   EXPECT_THAT(refusal("0123"), HasSubstr("there is no mark"));
 }
 
+class Placing : public WithoutGateways {
+ protected:
+  // All at once, through any recorder, and each then streams to its first three.
+  void open_rooms(size_t rooms, size_t maps) {
+    os::Group<size_t> opening(desk.host().loop);
+    for (size_t room = 0; room < rooms; ++room)
+      opening.add(room, open_room(fmt::format("map{}", room % maps)));
+    while (auto opened = desk.run(opening.next()))
+      ASSERT_TRUE(opened->outcome) << opened->outcome.error().what();
+  }
+
+  os::Task<> open_room(std::string map) {
+    co_await os::sleep(desk.host().loop, random().up_to(1s));
+    protocol::Store store;
+    *store.mutable_session() = gateway::testing::fake_session(random());
+    store.mutable_session()->set_id(protocol::new_session_id("desk", random()).bytes());
+    store.mutable_session()->set_map(map);
+    const protocol::Place place = protocol::place_request(store.session(), {});
+    const os::Address& seed = addresses[random().below(addresses.size())];
+    const auto placed = co_await protocol::call(desk.host(), seed, place, 10s);
+    std::set<std::string> zones;
+    for (int i = 0; i < 3; ++i) {
+      const protocol::RecorderInfo& recorder = placed.recorders(i);
+      zones.insert(recorder.zone());
+      ++streams[recorder.address()][map];
+      co_await protocol::call(desk.host(), recorder.address(), store, 10s);
+    }
+    EXPECT_EQ(zones.size(), std::max(studio->shape.zones, 1U));
+  }
+
+  std::pair<unsigned, size_t> busiest_and_maps_stored() {
+    unsigned busiest = 0;
+    size_t stored = 0;
+    for (const auto& [recorder, by_map] : streams) {
+      unsigned total = 0;
+      for (const auto& [map, count] : by_map) total += count;
+      busiest = std::max(busiest, total);
+      stored += by_map.size();
+    }
+    RecordProperty("busiest", static_cast<int>(busiest));
+    RecordProperty("maps_stored", static_cast<int>(stored));
+    RecordProperty("most_peers", static_cast<int>(most_peers()));
+    return {busiest, stored};
+  }
+
+  std::map<os::Address, std::map<std::string, unsigned>> streams;
+};
+
+// The average is 12 streams. Chance would give 23 on the busiest, and store 10,400 maps.
+TEST_F(Placing, FourThousandRoomsMeetByMapAndMakeNoHotSpot) {
+  start({.recorder_machines = 1000, .zones = 3});
+  gateway().process.reset();
+  open_rooms(4000, 40);
+  const auto [busiest, stored] = busiest_and_maps_stored();
+  EXPECT_LE(busiest, 22U);
+  EXPECT_LE(stored, 2500U);
+}
+
+TEST_F(Placing, OneMapSpreadsOverTheFleet) {
+  start({.recorder_machines = 300});
+  open_rooms(1200, 1);
+  EXPECT_LE(busiest_and_maps_stored().first, 22U);
+}
+
 TEST_P(InAnyFleet, RoomsOfOneMapMeetEvenIfTheyNeverRunTogether) {
   gateway().process.reset();
   std::set<os::Address> used;

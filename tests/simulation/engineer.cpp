@@ -1,6 +1,7 @@
 #include "simulation/engineer.hpp"
 
 #include "base/log.hpp"
+#include "protocol/directory.hpp"
 #include "protocol/fetcher.hpp"
 #include "simulation/replay.hpp"
 
@@ -28,7 +29,11 @@ Engineer::Engineer(Studio& studio, Referee& referee)
       marker_(host_, gateways_, kCopies),
       tasks_(host_.loop) {}
 
-void Engineer::start_rerun(const MarkId& mark) { tasks_.spawn(try_rerun(mark)); }
+void Engineer::start_rerun(const MarkId& mark) {
+  tasks_.spawn(try_rerun(mark, rerun(mark, referee_.promises.at(mark).windows.back())));
+  tasks_.spawn(try_rerun(mark, rerun_without_gateways(mark)));
+}
+
 void Engineer::start_listing() { tasks_.spawn(list()); }
 void Engineer::start_release(const MarkId& mark) { tasks_.spawn(release(mark)); }
 void Engineer::start_widening(const MarkId& mark) { tasks_.spawn(widen(mark)); }
@@ -47,6 +52,10 @@ os::Outcome<> Engineer::rerun_now(const MarkId& mark, StepRange steps) {
   return process_.run(os::attempt(rerun(mark, steps)));
 }
 
+os::Outcome<> Engineer::rerun_without_gateways_now(const MarkId& mark) {
+  return process_.run(os::attempt(rerun_without_gateways(mark)));
+}
+
 os::Outcome<> Engineer::restore_now(const FakeRoom& room, StepRange steps) {
   return process_.run(os::attempt(restore(room, steps)));
 }
@@ -59,13 +68,53 @@ os::Task<> Engineer::rerun(MarkId mark, StepRange steps) {
   protocol::LocateMark request;
   request.set_mark(mark.hex());
   const auto located = co_await protocol::call(host_, any_gateway(), request, kTimeout);
+  co_await replay_holds(mark, located, steps);
+  referee_.reach("re-run");
+}
+
+os::Task<> Engineer::rerun_without_gateways(MarkId mark) {
+  protocol::Settings settings;
+  while (settings.recorders.size() < kCopies) {
+    const auto& recorders = studio_.recorder_options;
+    settings.recorders.push_back(
+        std::next(recorders.begin(), host_.random.below(recorders.size()))->first);
+  }
+  protocol::Gateways none(host_, {});
+  protocol::Directory directory(host_, none, settings);
+  const Promise promise = referee_.promises.at(mark);
+  protocol::LocateMark request;
+  request.set_mark(mark.hex());
+  const auto located = co_await directory.locate(request);
+  if (promise.release == Promise::Release::kAcknowledged) check_opened_after_release(mark, located);
+  co_await replay_holds(mark, located, promise.windows.back());
+  referee_.reach("re-run without a gateway");
+}
+
+// It must say that it is unsure, unless the release was kept from two of the mark's holders, or a
+// tombstone has since been destroyed.
+void Engineer::check_opened_after_release(const MarkId& mark,
+                                          const protocol::LocateMark::Reply& located) {
+  if (located.silent_recorders() >= kCopies) return referee_.reach("a mark was opened in doubt");
+  const std::set<os::Address>& told = referee_.promises.at(mark).confirmed_release;
+  std::set<std::string> untold;
+  for (const protocol::RecorderInfo& holder : located.holders()) {
+    if (!holder.machine().empty() && !told.contains(holder.address()))
+      untold.insert(holder.machine());
+  }
+  const auto was_harmed = [&](const os::Address& told) { return referee_.recently_harmed(told); };
+  referee_.require(untold.size() >= 2 || std::ranges::any_of(told, was_harmed),
+                   "rule 17: released mark {} was opened on the word of {}", mark,
+                   fmt::join(untold, ", "));
+}
+
+os::Task<> Engineer::replay_holds(MarkId mark, protocol::LocateMark::Reply located,
+                                  StepRange steps) {
   std::vector<format::Piece> pieces;
   for (const format::Hold& hold : located.holds()) {
     pieces.insert(pieces.end(), hold.pieces().begin(), hold.pieces().end());
   }
   co_await fetch_and_replay(*referee_.promises.at(mark).room, format::plan_window(pieces, steps),
                             located.holders());
-  referee_.reach("re-run");
 }
 
 os::Task<> Engineer::restore(const FakeRoom& room, StepRange steps) {
@@ -95,9 +144,8 @@ os::Task<> Engineer::fetch_and_replay(const FakeRoom& room, format::WindowPlan p
   check_replay(referee_, room, plan, objects, host_.random);
 }
 
-os::Task<> Engineer::try_rerun(MarkId mark) {
-  const StepRange steps = referee_.promises.at(mark).windows.back();
-  const auto outcome = co_await os::attempt(rerun(mark, steps));
+os::Task<> Engineer::try_rerun(MarkId mark, os::Task<> rerunning) {
+  const auto outcome = co_await os::attempt(std::move(rerunning));
   if (outcome || referee_.is_released(mark)) co_return;
   referee_.require(outcome.error().cause() == Cause::kUnavailable,
                    "rule 15: an engineer was told of acknowledged mark {}: {}", mark,

@@ -30,6 +30,7 @@ class Engineer {
 
   // These run the universe until they have an answer.
   os::Outcome<> rerun_now(const MarkId& mark, StepRange steps);
+  os::Outcome<> rerun_without_gateways_now(const MarkId& mark);
   os::Outcome<> restore_now(const FakeRoom& room, StepRange steps);
   template <typename Request>
   os::Outcome<typename Request::Reply> ask_now(const os::Address& to, const Request& request) {
@@ -42,9 +43,12 @@ class Engineer {
   using Holders = google::protobuf::RepeatedPtrField<protocol::RecorderInfo>;
 
   os::Task<> rerun(MarkId mark, StepRange steps);
+  os::Task<> rerun_without_gateways(MarkId mark);
+  void check_opened_after_release(const MarkId& mark, const protocol::LocateMark::Reply& located);
+  os::Task<> replay_holds(MarkId mark, protocol::LocateMark::Reply located, StepRange steps);
   os::Task<> restore(const FakeRoom& room, StepRange steps);
   os::Task<> fetch_and_replay(const FakeRoom& room, format::WindowPlan plan, Holders holders);
-  os::Task<> try_rerun(MarkId mark);
+  os::Task<> try_rerun(MarkId mark, os::Task<> rerunning);
   os::Task<> list();
   os::Task<> release(MarkId mark);
   os::Task<> widen(MarkId mark);

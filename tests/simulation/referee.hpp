@@ -11,6 +11,7 @@ struct Promise {
   const FakeRoom* room;
   std::vector<StepRange> windows;  // What it opens: at first, and after each widening.
   enum class Release : uint8_t { kNever, kAsked, kAcknowledged } release = Release::kNever;
+  std::set<os::Address> confirmed_release;
 };
 
 // What the network has shown of one hold.

@@ -94,8 +94,10 @@ class Scenario {
   }
 
   void hide_a_release() {
-    if (const auto mark = any_mark())
+    if (const auto mark = any_mark()) {
       saboteur_.hide_release(*mark, [&] { engineer_.start_release(*mark); });
+      engineer_.start_rerun(*mark);
+    }
   }
 
   // A command is frozen just after it has found its pieces. Meanwhile every recorder evicts, and a
@@ -206,7 +208,12 @@ Shape small_shape(sim::SeededRandom& random) {
 }  // namespace
 
 Verdict run_small_studio(uint64_t seed) {
-  return Scenario(seed, small_shape, {.rounds = 2, .between_events = 1200ms}).run();
+  const auto shape = [seed](sim::SeededRandom& random) {
+    Shape drawn = small_shape(random);
+    if (seed % 2 == 1) drawn.small_fleet = 0;  // Registrars then meet every fault too.
+    return drawn;
+  };
+  return Scenario(seed, shape, {.rounds = 2, .between_events = 1200ms}).run();
 }
 
 Verdict run_eviction_races(uint64_t seed) {

@@ -108,7 +108,11 @@ void Wiretap::on(const Call& call, const Append& append, const Append::Reply& /*
     check_tombstone(call, tombstone);
     if (tombstone.hold().empty()) released.emplace_back(tombstone.mark());
   }
-  for (const MarkId& mark : released) tombstones_[mark][call.to] = studio_.universe.now();
+  for (const MarkId& mark : released) {
+    tombstones_[mark][call.to] = studio_.universe.now();
+    if (referee_.promises.contains(mark))
+      referee_.promises.at(mark).confirmed_release.insert(call.to);
+  }
   if (released.empty() || referee_.has_hidden_rot(call.to)) return;
   const Remains remains = autopsy(disk_of(call.to).durable_copy(), studio_.recorder_at(call.to),
                                   [](const HoldId&) { return false; });
@@ -202,8 +206,8 @@ void Wiretap::on(const Call& call, const ConfirmHolds& question, const ConfirmHo
   for (const Bytes& hold : question.holds()) check_caught_up(call.to, HoldId(hold));
 }
 
-void Wiretap::on(const Call& call, const LocateMark& locate, const LocateMark::Reply& /*reply*/) {
-  check_not_released(call.to, MarkId::parse(locate.mark()));
+void Wiretap::on(const Call& call, const LocateMark& locate, const LocateMark::Reply& reply) {
+  if (reply.silent_recorders() < kCopies) check_not_released(call.to, MarkId::parse(locate.mark()));
 }
 
 void Wiretap::on(const Call& call, const SearchMarks& /*search*/, const SearchMarks::Reply& reply) {

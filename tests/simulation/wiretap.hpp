@@ -31,7 +31,8 @@ class Wiretap {
           const protocol::ListHolds::Reply& reply);
   void on(const Call& call, const protocol::ConfirmHolds& question,
           const protocol::ConfirmHolds::Reply& reply);
-  void on(const Call& call, const protocol::LocateMark& locate, const protocol::LocateMark::Reply&);
+  void on(const Call& call, const protocol::LocateMark& locate,
+          const protocol::LocateMark::Reply& reply);
   void on(const Call& call, const protocol::SearchMarks&,
           const protocol::SearchMarks::Reply& reply);
 

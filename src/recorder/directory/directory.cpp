@@ -139,7 +139,7 @@ os::Task<AskRegistrar::Reply> Directory::read_registry(AskRegistrar request) {
 
 os::Task<Findings> Directory::find_here(Subject subject) {
   Findings found = co_await find_in(store_, IdRange(subject), roster_.self().recorder().address());
-  if (found.matches_size() == 1 && !found.matches(0).holders().empty())
+  if (found.matches_size() == 1 && has(store_, found.matches(0).id()))
     announcer_.repeat(found.matches(0).id());
   co_return found;
 }
@@ -175,7 +175,10 @@ void Directory::note_stream(const protocol::Store& request) {
   if (request.ended()) streams_.erase(session);
 }
 
-bool Directory::is_streaming(const SessionId& session) const { return streams_.contains(session); }
+bool Directory::is_streaming(const SessionId& session) const {
+  const auto* const stored = store_.history.find(session);
+  return stored != nullptr && !stored->ended() && streams_.contains(session);
+}
 
 protocol::GetLoad::Reply Directory::load() {
   protocol::GetLoad::Reply load;

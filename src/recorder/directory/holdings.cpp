@@ -70,6 +70,13 @@ os::Task<Findings> find_in(Store& store, IdRange range, os::Address self) {
   if (range.marks) {
     const MarkId lowest = lowest_in<MarkId>(range);
     const MarkId highest = highest_in<MarkId>(range);
+    // Its new holders may have been asked before they had it, so this keeps it from seeming absent.
+    const auto moved = store.holds.lately_moved().lower_bound(lowest);
+    if (moved != store.holds.lately_moved().end() && moved->first <= highest) {
+      protocol::Match& match = *found.add_matches();
+      match.set_id(moved->first.bytes());
+      match.add_holders(self);
+    }
     const auto listed = co_await store.ledger.list(lowest, highest, kMostMatches);
     if (listed.damaged()) found.set_silent(1);
     for (const format::Tombstone& tombstone : listed.tombstones()) {

@@ -14,11 +14,14 @@ using protocol::PlaceNear;
 
 // This recorder and its links to those that follow it.
 constexpr size_t kNearbyMachines = Roster::kFan;
+// All rooms of a map try its first few places in the same order, which keeps them together. After
+// those, each is drawn from twice as many as the last, so a few more tries reach the whole ring.
+constexpr unsigned kSteadyPlaces = 4;
 // Beyond the places that it takes to reach the whole ring, in case those were unlucky.
 constexpr unsigned kExtraPlaces = 3;
 constexpr std::chrono::milliseconds kTimeForPlace = 1s;
 constexpr os::Duration kTimeForAll = 3s;
-// A load this fresh is used again, so a storm of rooms adds few calls.
+// A load this fresh is used again. Others place rooms there too, so an older one makes hot spots.
 constexpr os::Duration kLoadLife = 20ms;
 constexpr os::Duration kLoadTimeout = 1s;
 constexpr os::Duration kLoadPatience = 200ms;
@@ -26,7 +29,7 @@ constexpr os::Duration kLoadPatience = 200ms;
 constexpr os::Duration kArrivalTime = 5s;
 // A recorder is busy with this many streams, or a quarter more than is usual. The floor keeps a map
 // together while the rest of the fleet is idle, or has only just been filled.
-constexpr double kBusyStreams = 16;
+constexpr double kBusyStreams = 18;
 constexpr double kBusyFactor = 1.25;
 // The first recorders of a new cluster may all be in one zone. A room that is told of one zone has
 // its marks acknowledged there.
@@ -44,13 +47,14 @@ void Placer::require_roster() const {
 os::Task<Place::Reply> Placer::place(Place request) {
   require_roster();
   const os::Time deadline = host_.loop.now() + kTimeForAll;
-  const unsigned places =
-      overlay_.is_small()
-          ? 2
-          : std::bit_width(roster_.estimated_size() / kNearbyMachines) + kExtraPlaces;
+  const unsigned places = overlay_.is_small()
+                              ? 2
+                              : std::bit_width(roster_.estimated_size() / kNearbyMachines) +
+                                    kExtraPlaces + kSteadyPlaces;
   PlaceNear::Reply best;
   for (unsigned tried = 0; tried < places && !best.good() && host_.loop.now() < deadline; ++tried) {
-    const uint64_t number = (uint64_t{1} << tried) + host_.random.below(uint64_t{1} << tried);
+    const uint64_t choices = uint64_t{1} << (std::max(tried, kSteadyPlaces) - kSteadyPlaces);
+    const uint64_t number = std::min(tried, kSteadyPlaces) + choices + host_.random.below(choices);
     PlaceNear near;
     near.mutable_route()->set_key(key_of(fmt::format("{} {}", number, request.map())));
     near.mutable_route()->set_time_ms(kTimeForPlace.count());
@@ -77,19 +81,21 @@ os::Task<PlaceNear::Reply> Placer::place_near(PlaceNear request) {
   return overlay_.route<PlaceNear>(std::move(request), std::bind_front(&Placer::place_here, this));
 }
 
-// From this recorder on, until they span enough machines, and then the first of each other zone.
+// From this recorder on, the same number of machines from each zone. Every room needs each zone, so
+// one that was alone in its zone for a stretch of the ring would get all the rooms of that stretch.
 std::vector<os::Address> Placer::nearby(const Place& request) const {
+  const size_t zones = std::max<size_t>(roster_.zones().size(), 1);
+  const size_t from_each_zone = (kNearbyMachines + zones - 1) / zones;
   std::vector<os::Address> addresses;
-  std::set<std::string_view> machines;
-  std::set<std::string_view> zones;
+  std::map<std::string_view, std::set<std::string_view>> machines;  // By zone.
   for (const auto& [distance, member] : roster_.ring()) {
     const protocol::RecorderInfo& recorder = member.recorder();
-    const bool wanted = overlay_.is_small() || machines.size() < kNearbyMachines ||
-                        (zones.size() < copies_ && !zones.contains(recorder.zone()));
-    if (!wanted || std::ranges::count(request.avoid(), recorder.id()) > 0) continue;
+    if (std::ranges::count(request.avoid(), recorder.id()) > 0) continue;
+    const bool has_enough = machines[recorder.zone()].size() >= from_each_zone ||
+                            addresses.size() >= 2 * kNearbyMachines;
+    if (has_enough && !overlay_.is_small()) continue;
     addresses.push_back(recorder.address());
-    machines.insert(recorder.machine());
-    zones.insert(recorder.zone());
+    machines[recorder.zone()].insert(recorder.machine());
   }
   return addresses;
 }

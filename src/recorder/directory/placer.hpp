@@ -11,8 +11,8 @@ namespace tickrec::recorder {
 //
 // Rooms on one map share most of their chunks, and a recorder stores equal chunks once. So each map
 // has its own list of places on the ring. The recorder at such a place asks the next few for their
-// load, and chooses among them. If they are busy or full, the room is taken twice as far down the
-// list. journal/placement.md compares the alternatives.
+// load, and chooses among them. If they are busy or full, the room goes on down the
+// list. journal/directory.md compares the alternatives.
 class Placer {
  public:
   using Load = protocol::GetLoad::Reply;

@@ -1,0 +1,1 @@
+tickrec_program(directory-bench SOURCES main.cpp LINKS tickrec_simulation)

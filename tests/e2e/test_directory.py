@@ -1,0 +1,74 @@
+"""Rule 17: rooms start, and marks are saved, found and re-run, with no gateway."""
+import signal
+
+import pytest
+
+from harness import COULD_NOT_RUN, wait_until
+from recordings import Recorded, expect_exact, holders_of, session_of, wait_for_step
+
+
+# The larger fleet has registrars, and in the smaller each look-up asks everybody.
+@pytest.fixture(params=[6, 20])
+def cluster(make_cluster, request):
+    return make_cluster(recorders=request.param)
+
+
+def kill_gateways(cluster):
+    for gateway in cluster.gateways:
+        gateway.kill()
+
+
+def marked_room(cluster):
+    room = cluster.room("--players", 2, "--lead-steps", 90, "--mark", 120)
+    answer = room.wait_for("answer")[0]
+    assert answer.get("mark"), answer
+    return room, answer
+
+
+def refusal(cluster, mark):
+    return cluster.tickrec("rerun", mark, code=COULD_NOT_RUN).stderr
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_new_room_is_recorded_and_rerun(cluster, fault):
+    for gateway in cluster.gateways:
+        gateway.signal(fault)
+    room, answer = marked_room(cluster)
+    wait_for_step(room, 150)
+    expect_exact(cluster, room, answer["mark"])
+    expect_exact(cluster, room, answer["mark"][:8])
+    expect_exact(cluster, room, session_of(room)[:8], "--from", 125, "--to", 145)
+    assert "there is no mark" in refusal(cluster, "0" * 20)
+
+
+@pytest.mark.parametrize("gateways_restart", [False, True])
+def test_a_mark_reruns_from_its_last_holder_with_three_machines_down(cluster, gateways_restart):
+    room, answer = marked_room(cluster)
+    last, *others = holders_of(cluster, answer)
+    bystander = next(r for r in cluster.recorders if r.listen not in answer["holders"])
+    kill_gateways(cluster)
+    for recorder in [last, *others, bystander]:
+        recorder.kill()
+    for server in [last, *(cluster.gateways if gateways_restart else [])]:
+        server.start()
+    done = wait_until(lambda: (done := cluster.tickrec("rerun", answer["mark"], code=None))
+                      .returncode == 0 and done, "the last holder is up")
+    assert "may have been released: 3 of the recorders" in done.stderr
+    expect_exact(cluster, room, answer["mark"])
+    assert "3 of the recorders cannot be heard" in refusal(cluster, "0" * 20)
+
+
+def test_a_release_is_told_though_every_holder_missed_it(cluster):
+    mark = Recorded(cluster, 100, steps=200).marks[0]
+    listed = {holder["address"] for holder in cluster.json("show", mark)["holders"]}
+    holders = [recorder for recorder in cluster.recorders if recorder.listen in listed]
+    for holder in holders:
+        holder.kill()
+    if len(cluster.recorders) == 6:  # A release needs more than half of the machines.
+        holders.pop().start()
+    wait_until(lambda: cluster.tickrec("release", mark, code=None).returncode == 0, "it is released")
+    kill_gateways(cluster)
+    for holder in holders:
+        holder.start()
+    for _ in range(5):
+        assert "was released by" in refusal(cluster, mark)
