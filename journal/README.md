@@ -3,7 +3,7 @@
 One file for each key decision: the problem, the options with their numbers, the choice, and what went
 wrong. Unlike docs/, entries describe the time at which they were written. Start with
 [prior-art.md](prior-art.md) and [no-consensus.md](no-consensus.md). Verdicts on patches are in
-[whole-patch.md](whole-patch.md), [excluding-luck.md](excluding-luck.md) and
+[whole-state.md](whole-state.md), [whole-patch.md](whole-patch.md), [excluding-luck.md](excluding-luck.md) and
 [judging-verdicts.md](judging-verdicts.md).
 How marks are found without a gateway is in [directory.md](directory.md).
 

@@ -1,5 +1,5 @@
-// A game whose state is all in Lua. Its config is run after its script, and each action is run as
-// a script too.
+// A game whose state is all in Lua. Its config is run after its script, and so is each action that
+// comes from no client.
 #include <lua5.4/lua.hpp>
 
 #include "tickrec/game.hpp"
@@ -65,6 +65,7 @@ struct Fable {
   void step(uint64_t number, tickrec::Actions actions) const {
     run("on_step(" + std::to_string(number) + ")");
     for (const tickrec_action& action : actions) {
+      if (action.client != 0) continue;
       const std::string_view script = tickrec::data_of(action);
       run(script == "clutter"
               ? "for i = 1, 40 do state[i] = {i} end for i = 1, 40 do state[i] = nil end"

@@ -153,7 +153,8 @@ struct World {
     spare_cell = std::make_unique<Cell>();
     last_cell = Cell();
     // A number that happens to be an address, of nothing that a pointer could mean.
-    lookalike = reinterpret_cast<uint64_t>(&feed) + 9;
+    const volatile uint64_t into_it = 9;
+    lookalike = reinterpret_cast<uint64_t>(&feed) + into_it;
 #ifdef NEW_CAPTURE
     on_step = [seed, this](uint64_t number) { recent.push_back(number * seed); };
 #else

@@ -27,12 +27,15 @@ class Possible {
     for (const Field& field : type->fields) {
       if (field.name.empty() || type->kind == Kind::kVariant) add(field.type);
     }
-    if (!type->is_pointer() || type->element == nullptr) return;
-    // A derived class, or a struct that starts with the one that is pointed to.
+    if (type->is_pointer() && type->element != nullptr) add_extensions(type->element);
+  }
+
+  // Its derived classes, and the structs that start with it.
+  void add_extensions(const Type* base) {
     for (const auto& [name, other] : types_.records()) {
-      if (std::ranges::count(other->bases, type->element, &Field::type) > 0 ||
+      if (std::ranges::count(other->bases, base, &Field::type) > 0 ||
           (other->kind == Kind::kStruct && !other->fields.empty() &&
-           other->fields.front().type == type->element)) {
+           other->fields.front().type == base)) {
         add(other);
       }
     }
@@ -56,6 +59,11 @@ void check_fields(const Program& program, const Type& start, bool is_root,
   static const Type kBit{.kind = Kind::kBool, .size = 1};
   std::optional<Possible> possible(program.types());
   possible->add(&start);
+  // An object's neighbour in a list may be of another class.
+  for (const Field& base : start.bases) {
+    if (base.type->is_polymorphic) possible->add_extensions(base.type);
+  }
+  if (start.is_polymorphic) possible->add_extensions(&start);
   for (const PathPart& part : parts) {
     if (possible->is_anything) return;
     const std::vector<const Type*> types = std::move(possible->all);
