@@ -1,6 +1,7 @@
 #include "gateway/calendars.hpp"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 
 #include "protocol/calendar_note.hpp"
 

@@ -15,10 +15,6 @@ constexpr size_t kMostInARow = 32;
 constexpr size_t kHeartbeatsEachSecond = 200;
 constexpr size_t kNewsEachSecond = 500;
 
-bool contains(const auto& names, std::string_view name) {
-  return std::ranges::find(names, name) != names.end();
-}
-
 }  // namespace
 
 void Recorder::end_idle_streams(os::Time now) {
@@ -117,20 +113,6 @@ void Fleet::count(const Recorder& recorder, bool in) {
   if (recorder.up()) up_ += in ? 1 : -1;
   if (recorder.usable() && !recorder.info.zone().empty()) count_in(usable_by_zone_);
   if (!recorder.draining) count_in(known_by_zone_);
-}
-
-void Spread::add(const protocol::RecorderInfo& recorder) {
-  if (has_machine(recorder)) return;
-  machines_.emplace_back(recorder.machine());
-  if (!has_zone(recorder)) zones_.emplace_back(recorder.zone());
-}
-
-bool Spread::has_machine(const protocol::RecorderInfo& recorder) const {
-  return contains(machines_, recorder.machine());
-}
-
-bool Spread::has_zone(const protocol::RecorderInfo& recorder) const {
-  return recorder.zone().empty() || contains(zones_, recorder.zone());
 }
 
 }  // namespace tickrec::gateway

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
-#include <boost/container/small_vector.hpp>
 #include <map>
 #include <set>
 #include <string>
@@ -10,6 +9,7 @@
 #include "base/ids.hpp"
 #include "os/loop.hpp"
 #include "protocol/inventory.pb.h"
+#include "protocol/spread.hpp"
 
 namespace tickrec::gateway {
 
@@ -135,22 +135,7 @@ class Fleet {
   size_t up_ = 0;
 };
 
-// The machines and zones that some copies cover.
-class Spread {
- public:
-  void add(const protocol::RecorderInfo& recorder);
-  bool has_machine(const protocol::RecorderInfo& recorder) const;
-  // True of a recorder that names no zone: it may be in any, so a copy there adds none.
-  bool has_zone(const protocol::RecorderInfo& recorder) const;
-  size_t machines() const { return machines_.size(); }
-  size_t zones() const { return zones_.size(); }
-
- private:
-  // They borrow from the recorders, and are too short to be worth a set.
-  using Names = boost::container::small_vector<std::string_view, 6>;
-  Names machines_;
-  Names zones_;
-};
+using protocol::Spread;
 
 // What rule 8 asks of copies, given the zones that can be reached now.
 struct Goal {
