@@ -15,31 +15,33 @@ constexpr size_t kJobsInRound = 200;
 // An order's effect shows in the next inventory. Until then the same plan would be made again.
 constexpr auto kReportTime = 1500ms;
 
-bool counts(const Session::Part& part) { return part.recorder->up() && !part.recorder->draining; }
+bool counts(const KnownSession::Part& part) {
+  return part.recorder->up() && !part.recorder->draining;
+}
 
 // Holders start and end at different steps, so a range may be safe though none has all of it.
-StepSet steps_with_copies(const Session& session, unsigned copies) {
+StepSet steps_with_copies(const KnownSession& session, unsigned copies) {
   std::map<std::string_view, StepSet> by_machine;
-  for (const Session::Part& part : session.parts) {
+  for (const KnownSession::Part& part : session.parts) {
     if (counts(part)) by_machine[part.recorder->info.machine()].add(part.kept);
   }
   return steps_in_at_least(copies, by_machine | std::views::values);
 }
 
-Spread spread_of(const Session& session, StepRange steps) {
+Spread spread_of(const KnownSession& session, StepRange steps) {
   Spread spread;
-  for (const Session::Part& part : session.parts) {
+  for (const KnownSession::Part& part : session.parts) {
     if (counts(part) && part.kept.covers(steps)) spread.add(part.recorder->info);
   }
   return spread;
 }
 
-std::optional<HistoryOrder> plan_copy(const Index& index, const Session& session,
+std::optional<HistoryOrder> plan_copy(const Index& index, const KnownSession& session,
                                       const StepSet& wanted, bool may_evict, unsigned attempt) {
   Wish wish{.seed = std::hash<SessionId>()(session.id), .attempt = attempt};
-  for (const Session::Part& part : session.parts) wish.familiar.push_back(part.recorder);
+  for (const KnownSession::Part& part : session.parts) wish.familiar.push_back(part.recorder);
   for (size_t i = 0; i < session.parts.size(); ++i) {
-    const Session::Part& source = session.parts[(i + attempt) % session.parts.size()];
+    const KnownSession::Part& source = session.parts[(i + attempt) % session.parts.size()];
     if (!source.recorder->up()) continue;
     wish.spare_bytes = may_evict ? 0 : std::max<uint64_t>(source.bytes, 1);
     const StepSet available = wanted.within(source.kept);
@@ -53,7 +55,7 @@ std::optional<HistoryOrder> plan_copy(const Index& index, const Session& session
 
 }  // namespace
 
-std::optional<HistoryOrder> plan_history_repair(const Index& index, const Session& session,
+std::optional<HistoryOrder> plan_history_repair(const Index& index, const KnownSession& session,
                                                 const Loss& loss, unsigned attempt) {
   const StepSet wanted = loss.steps.without(steps_with_copies(session, index.copies()));
   if (auto order = plan_copy(index, session, wanted, false, attempt)) return order;
@@ -87,7 +89,7 @@ void HistoryRepairer::work() {
 
 bool HistoryRepairer::advance(const Key& key, Job& job) {
   if (job.retry.not_before > host_.loop.now()) return true;
-  const Session* session = index_.sessions().find(key.second);
+  const KnownSession* session = index_.sessions().find(key.second);
   if (session == nullptr || job.orders == kOrdersForSession) return false;
   if (!write_off_what_was_evicted(*session, job)) return true;
   const auto order = plan_history_repair(index_, *session, job.loss, job.retry.attempt);
@@ -105,13 +107,14 @@ bool HistoryRepairer::advance(const Key& key, Job& job) {
 }
 
 // A copy keeps its age, so a full target may evict it at once, and would do so every time.
-bool HistoryRepairer::write_off_what_was_evicted(const Session& session, Job& job) const {
+bool HistoryRepairer::write_off_what_was_evicted(const KnownSession& session, Job& job) const {
   const Recorder* target = job.delivery ? index_.fleet().find(job.delivery->target) : nullptr;
   if (target != nullptr && target->up()) {
     if (target->reports < job.delivery->shown_by_report) return false;
     StepSet evicted;
     evicted.add(job.delivery->steps);
-    if (const Session::Part* part = session.part_on(*target)) evicted = evicted.without(part->kept);
+    if (const KnownSession::Part* part = session.part_on(*target))
+      evicted = evicted.without(part->kept);
     job.loss.steps = job.loss.steps.without(evicted);
   }
   job.delivery.reset();

@@ -14,7 +14,7 @@ struct HistoryOrder : Burden {
 };
 
 // A copy of the newest of the lost steps that are still kept, but on too few machines.
-std::optional<HistoryOrder> plan_history_repair(const Index& index, const Session& session,
+std::optional<HistoryOrder> plan_history_repair(const Index& index, const KnownSession& session,
                                                 const Loss& loss, unsigned attempt);
 
 // Copies unmarked log and bases, but only those that were lost. Otherwise it would undo eviction.
@@ -49,7 +49,7 @@ class HistoryRepairer {
   // False if the job is over.
   bool advance(const Key& key, Job& job);
   // False if that is not known yet.
-  bool write_off_what_was_evicted(const Session& session, Job& job) const;
+  bool write_off_what_was_evicted(const KnownSession& session, Job& job) const;
   os::Task<> follow(Job& job, Delivery delivery, os::Task<bool> order);
 
   os::Host& host_;

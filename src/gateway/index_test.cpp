@@ -276,7 +276,7 @@ TEST_F(IndexTest, ASessionIsTheUnionOfItsParts) {
   recorders[0].add(info, {Step(0), Step(500)}, true);
   recorders[1].add(info, {Step(400), Step(900)}, true);
   report();
-  const Session& session = *index.sessions().find(SessionId(info.id()));
+  const KnownSession& session = *index.sessions().find(SessionId(info.id()));
   EXPECT_TRUE(session.live());
   EXPECT_TRUE(session.kept().covers({Step(0), Step(900)}));
 

@@ -47,13 +47,12 @@ protocol::Seeds Locator::any_recorders() const {
 std::optional<Match> Locator::from_index(const Subject& subject) const {
   Match match;
   if (subject.kind() == Subject::SESSION) {
-    const Session* session =
-        Prefix<SessionId>(subject.prefix()).find_in(index_.sessions().all(), [](const Session&) {
-          return true;
-        });
+    const KnownSession* session =
+        Prefix<SessionId>(subject.prefix())
+            .find_in(index_.sessions().all(), [](const KnownSession&) { return true; });
     if (session == nullptr) return std::nullopt;
     match.set_id(session->id.bytes());
-    for (const Session::Part& part : session->parts) {
+    for (const KnownSession::Part& part : session->parts) {
       if (part.recorder->up()) match.add_holders(part.recorder->info.address());
     }
     return match;
@@ -211,7 +210,7 @@ os::Task<LocateSteps::Reply> Locator::locate(LocateSteps request) {
   reply.set_silent_holders(
       std::max({reply.silent_holders(), unheard, roll_call_.could_hide_steps()}));
   // The room's report may have been evicted, and an older recorder does not send it.
-  const Session* session = index_.sessions().find(id);
+  const KnownSession* session = index_.sessions().find(id);
   if (session != nullptr && session->report.has_log() &&
       (reply.log().from() == UINT64_MAX || session->report.log().until() > reply.log().until()))
     *reply.mutable_log() = session->report.log();

@@ -221,8 +221,8 @@ Wish wish_for(const Index& index, const Mark& mark, unsigned attempt) {
   };
   for_each_needed_record(mark, add_holders);
   if (mark.session.id().size() != SessionId::kSize) return wish;
-  if (const Session* session = index.sessions().find(SessionId(mark.session.id()))) {
-    for (const Session::Part& part : session->parts) wish.familiar.push_back(part.recorder);
+  if (const KnownSession* session = index.sessions().find(SessionId(mark.session.id()))) {
+    for (const KnownSession::Part& part : session->parts) wish.familiar.push_back(part.recorder);
   }
   return wish;
 }

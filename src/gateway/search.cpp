@@ -210,15 +210,15 @@ SearchSessions::Reply search(const Index& index, const SearchSessions& request) 
   limits::check_bytes("the search", request.text().size(), limits::kNoteBytes);
   const Prefix<SessionId> prefix(request.session());
   const std::string text = fold_case(request.text());
-  Page<Session> page(request.after(), request.limit());
-  const auto consider = [&](const Session& session) {
+  Page<KnownSession> page(request.after(), request.limit());
+  const auto consider = [&](const KnownSession& session) {
     if (prefix.matches(session.id.view()) && (text.empty() || is_named(session.info, text))) {
       page.offer(session.info.started_unix_ms(), session);
     }
   };
   const Sessions& sessions = index.sessions();
   if (request.live()) {
-    for (const Session* session : sessions.live(index.fleet())) consider(*session);
+    for (const KnownSession* session : sessions.live(index.fleet())) consider(*session);
   } else if (text.empty() && prefix.hex().empty()) {
     page.offer_all(sessions.by_start());
   } else {

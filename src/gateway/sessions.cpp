@@ -13,16 +13,16 @@ StepSet to_set(const google::protobuf::RepeatedPtrField<format::Steps>& ranges) 
 
 }  // namespace
 
-const Session::Part* Session::part_on(const Recorder& recorder) const {
+const KnownSession::Part* KnownSession::part_on(const Recorder& recorder) const {
   const auto at = std::ranges::find(parts, &recorder, &Part::recorder);
   return at == parts.end() ? nullptr : &*at;
 }
 
-bool Session::live() const {
+bool KnownSession::live() const {
   return std::ranges::any_of(parts, [&](const Part& part) { return streams_to(*part.recorder); });
 }
 
-StepSet Session::kept() const {
+StepSet KnownSession::kept() const {
   StepSet kept;
   for (const Part& part : parts) {
     if (part.recorder->up()) kept.add(part.kept);
@@ -32,24 +32,24 @@ StepSet Session::kept() const {
 
 StepSet Sessions::put(Recorder& recorder, const protocol::SessionEntry& entry, os::Time now) {
   const SessionId id(entry.id());
-  Session*& known = by_id_[id];
+  KnownSession*& known = by_id_[id];
   if (known == nullptr) {
     known = &(sessions_[id] = {id, entry.info()});
     by_start_[{known->info.started_unix_ms(), id}] = known;
   }
-  Session& session = *known;
+  KnownSession& session = *known;
 
   auto part =
       std::ranges::lower_bound(session.parts, recorder.id, {},
-                               [](const Session::Part& other) { return other.recorder->id; });
+                               [](const KnownSession::Part& other) { return other.recorder->id; });
   const bool added = part == session.parts.end() || part->recorder != &recorder;
   if (added) {
     part = session.parts.insert(part, {.recorder = &recorder});
     recorder.sessions.insert(id);
   }
 
-  Session::Part told{&recorder, recorder.listing, to_set(entry.kept()), entry.bytes(),
-                     to_set(entry.lost())};
+  KnownSession::Part told{&recorder, recorder.listing, to_set(entry.kept()), entry.bytes(),
+                          to_set(entry.lost())};
   const bool grew = added || told.kept.last() > part->kept.last();
   StepSet lost = told.damaged.without(part->damaged);
   // A recorder that has restarted does not know what it had.
@@ -72,9 +72,9 @@ StepSet Sessions::put(Recorder& recorder, const protocol::SessionEntry& entry, o
 void Sessions::drop(Recorder& recorder, const SessionId& id) {
   if (recorder.sessions.erase(id) == 0) return;
   recorder.streams.erase(id);
-  Session& session = *by_id_.at(id);
+  KnownSession& session = *by_id_.at(id);
   std::erase_if(session.parts,
-                [&](const Session::Part& part) { return part.recorder == &recorder; });
+                [&](const KnownSession::Part& part) { return part.recorder == &recorder; });
   if (!session.parts.empty()) return;
   by_start_.erase({session.info.started_unix_ms(), id});
   by_id_.erase(id);
@@ -89,7 +89,7 @@ std::vector<SessionId> Sessions::unlisted(const Recorder& recorder) const {
   return ids;
 }
 
-std::vector<const Session*> Sessions::live(const Fleet& fleet) const {
+std::vector<const KnownSession*> Sessions::live(const Fleet& fleet) const {
   std::vector<SessionId> ids;
   for (const auto& [id, recorder] : fleet.all()) {
     if (!recorder.up()) continue;
@@ -97,12 +97,12 @@ std::vector<const Session*> Sessions::live(const Fleet& fleet) const {
   }
   std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
-  std::vector<const Session*> live(ids.size());
+  std::vector<const KnownSession*> live(ids.size());
   std::ranges::transform(ids, live.begin(), std::bind_front(&Sessions::find, this));
   return live;
 }
 
-const Session* Sessions::find(const SessionId& id) const {
+const KnownSession* Sessions::find(const SessionId& id) const {
   const auto at = by_id_.find(id);
   return at == by_id_.end() ? nullptr : at->second;
 }

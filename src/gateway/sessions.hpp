@@ -24,7 +24,7 @@ struct Loss {
   Worth worth = Worth::kSpareRoom;
 };
 
-struct Session {
+struct KnownSession {
   // What one recorder has of it.
   struct Part {
     Recorder* recorder;
@@ -57,17 +57,17 @@ class Sessions {
   // Those that the recorder's newest listing has not named.
   std::vector<SessionId> unlisted(const Recorder& recorder) const;
 
-  const Session* find(const SessionId& id) const;
-  const std::map<SessionId, Session>& all() const { return sessions_; }
+  const KnownSession* find(const SessionId& id) const;
+  const std::map<SessionId, KnownSession>& all() const { return sessions_; }
   // By start and id, oldest first. History may hold millions, of which a list shows the last few.
-  using ByStart = std::map<std::pair<int64_t, SessionId>, const Session*>;
+  using ByStart = std::map<std::pair<int64_t, SessionId>, const KnownSession*>;
   const ByStart& by_start() const { return by_start_; }
   // Each once, in order of id.
-  std::vector<const Session*> live(const Fleet& fleet) const;
+  std::vector<const KnownSession*> live(const Fleet& fleet) const;
 
  private:
-  std::map<SessionId, Session> sessions_;
-  std::unordered_map<SessionId, Session*> by_id_;  // Much faster, where order does not matter.
+  std::map<SessionId, KnownSession> sessions_;
+  std::unordered_map<SessionId, KnownSession*> by_id_;  // Much faster, where order does not matter.
   ByStart by_start_;
 };
 

@@ -84,13 +84,13 @@ protocol::DescribeMark::Reply describe(const Mark& mark) {
   return reply;
 }
 
-protocol::SessionSummary summarize(const Session& session) {
+protocol::SessionSummary summarize(const KnownSession& session) {
   protocol::SessionSummary summary;
   *summary.mutable_session() = session.info;
   summary.mutable_session()->set_id(session.id.bytes());
   if (session.report.number() > 0) *summary.mutable_report() = session.report;
   StepSet anywhere;
-  for (const Session::Part& part : session.parts) {
+  for (const KnownSession::Part& part : session.parts) {
     anywhere.add(part.kept);
     summary.set_bytes(std::max(summary.bytes(), part.bytes));
     if (part.recorder->up()) *summary.add_recorders() = part.recorder->info;
@@ -122,9 +122,9 @@ GetStatus::Reply summarize(const Index& index, os::Time now) {
   }
   (*status.mutable_marks())[MarkSummary::RELEASED] += index.marks().forgotten_releases();
   status.set_sessions(index.sessions().all().size());
-  const std::vector<const Session*> live = index.sessions().live(index.fleet());
+  const std::vector<const KnownSession*> live = index.sessions().live(index.fleet());
   status.set_live_sessions(live.size());
-  for (const Session* session : live) add_report(*status.mutable_ticks(), session->report);
+  for (const KnownSession* session : live) add_report(*status.mutable_ticks(), session->report);
   warn_of_index(status, index, now);
   return status;
 }

@@ -7,7 +7,7 @@ namespace tickrec::gateway {
 
 protocol::MarkSummary summarize(const Mark& mark);
 protocol::DescribeMark::Reply describe(const Mark& mark);
-protocol::SessionSummary summarize(const Session& session);
+protocol::SessionSummary summarize(const KnownSession& session);
 // All but the repair progress and the workers.
 protocol::GetStatus::Reply summarize(const Index& index, os::Time now);
 

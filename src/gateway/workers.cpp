@@ -101,7 +101,7 @@ void Workers::offer_samples(protocol::Enlist::Reply& reply) {
   next_sampling_ = now + kSamplingPeriod;
   for (const Recorder* recorder : index_.fleet().ring()) {
     for (const auto& [id, stream] : recorder->streams) {
-      const Session& session = *index_.sessions().find(id);
+      const KnownSession& session = *index_.sessions().find(id);
       if (const auto sampled = sampled_builds_.find(session.info.build());
           sampled != sampled_builds_.end()) {
         sampled->second = now;
