@@ -66,13 +66,13 @@ INSTANTIATE_TEST_SUITE_P(Builds, Scribbler,
                          testing::Values("scribbler", "scribbler_unoptimised",
                                          "scribbler_fortified"));
 
-constexpr std::array kMarkedWays{"straddle",       "neighbours",     "moving_base",    "joined",
-                                 "odd_registers",  "from_the_stack", "read_and_write", "repeated",
-                                 "repeated_words", "counted_loop",   "crowded_calls",  "flags",
-                                 "leftovers",      "global",         "atomic",         "switch",
-                                 "exception",      "long_jump",      "stream",         "memset",
-                                 "memmove",        "strcpy",         "strtok",         "wmemset",
-                                 "sprintf",        "snprintf",       "strtod",         "frexp"};
+constexpr std::array kMarkedWays{
+    "straddle",       "neighbours",     "moving_base", "joined",          "odd_registers",
+    "from_the_stack", "read_and_write", "repeated",    "repeated_words",  "counted_loop",
+    "crowded_calls",  "flags",          "leftovers",   "global",          "atomic",
+    "switch",         "exception",      "long_jump",   "stream",          "memset",
+    "memmove",        "strcpy",         "strtok",      "wmemset",         "sprintf",
+    "snprintf",       "strtod",         "frexp",       "scratch_register"};
 constexpr std::array kUnseenWays{"percent_n", "sscanf",  "system_call",
                                  "backwards", "far_bit", "own_fibre"};
 constexpr std::array kLastingWays{"unknown_import", "thread"};

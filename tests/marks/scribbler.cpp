@@ -82,6 +82,10 @@ constexpr Way kWays[] = {
              "mov %%rdi, %%r12; mov %%rdi, %%r13; mov %%rdi, %%r11;"
              "mov $3000, %%r9d; mov %%al, (%%r12); mov %%al, 9000(%%r13);"
              "mov %%al, -128(%%r11, %%r9, 8); mov %%r11, (%%r11, %%r9, 2)"),
+    ASSEMBLE(
+        "scratch_register",
+        "mov %%rax, %%r11; mov %%al, (%%rdi); call 1f; inc %%r11; call 1f; mov %%r11, 8(%%rdi);"
+        "jmp 2f; 1: mov %%al, 16(%%rdi); add $3, %%r11b; mov %%al, 999(%%rdi); ret; 2:"),
     ASSEMBLE("from_the_stack", "sub %%rsp, %%rdi; mov %%rax, (%%rsp, %%rdi)"),
     ASSEMBLE("read_and_write",
              "add %%rax, (%%rdi); notb 5000(%%rdi); xchg %%al, 10000(%%rdi);"

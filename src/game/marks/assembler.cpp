@@ -37,7 +37,6 @@ void Assembler::mark(const Address& address, RegisterSet live) {
 }
 
 void Assembler::mark_repeated(uint16_t element_bytes) {
-  save(kR11, 0);
   save(kRcx, 1);
   load_address(kR11, Width::k32, {.base = kRdi});
   rotate_right(kR11, kCardBits);
@@ -51,6 +50,8 @@ void Assembler::mark_repeated(uint16_t element_bytes) {
   restore(kR11, 0);
 }
 
+void Assembler::keep_scratch() { save(kR11, 0); }
+
 void Assembler::mark_unseen() { set_byte({.offset = kUnseenAddress}); }
 
 void Assembler::check_stack(RegisterSet live) {
@@ -61,7 +62,6 @@ void Assembler::set_entry(uint64_t table, const Address& address, Width width, u
                           RegisterSet live) {
   const auto dead = static_cast<Register>(std::countr_one<RegisterSet>(live | set_of(kRsp)));
   const Register scratch = dead != kNoRegister ? dead : kR11;
-  if (dead == kNoRegister) save(scratch, 0);
   load_address(scratch, width, address);
   rotate_right(scratch, bits);  // Unlike a shift, it leaves the flags alone.
   set_byte({.base = scratch, .offset = static_cast<int64_t>(table)});

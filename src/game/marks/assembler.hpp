@@ -7,7 +7,7 @@
 namespace tickrec::marks {
 
 // Writes x86-64 code. No mark changes a flag or touches the stack, so a game cannot tell that it
-// ran. Each takes the registers that are `live`: it uses another, or else saves and restores one.
+// ran. Each takes the registers that are `live`. It uses another, or else uses %r11 and reloads it.
 class Assembler {
  public:
   explicit Assembler(uint64_t address) : address_(address) {}
@@ -15,6 +15,9 @@ class Assembler {
   const Bytes& bytes() const { return bytes_; }
   uint64_t here() const { return address_ + bytes_.size(); }
 
+  // Must follow each write to %r11 that matters. Saving it before each mark instead would make
+  // every round of a loop wait for the last.
+  void keep_scratch();
   void mark(const Address& address, RegisterSet live);
   void mark_repeated(uint16_t element_bytes);
   void mark_unseen();

@@ -74,7 +74,7 @@ class Detours {
 
   static bool can_stay(const Instruction& instruction) {
     return instruction.store.kind == Store::Kind::kNone && !instruction.may_change_stacks &&
-           instruction.target == 0;
+           instruction.target == 0 && (instruction.writes & set_of(kR11)) == 0;
   }
 
   // Such as the loading of arguments between two calls, which is not worth two jumps.

@@ -18,10 +18,10 @@ constexpr int kLivenessPasses = 3;
 constexpr size_t kMostInstructionsAhead = 64;
 
 // A loop this short is often limited by how fast the processor stores, and a mark is one more
-// store. In such a loop, marks were measured to take half of the time while being 3 instructions
-// of 8.
+// store. In such a loop, marks were measured to take up to two thirds of the time, as 4
+// instructions of 9.
 constexpr size_t kTightLoopInstructions = 24;
-constexpr size_t kWeightInTightLoop = 2;
+constexpr size_t kWeightInTightLoop = 3;
 
 // The registers whose values may matter before each instruction. Code that is returned to, or
 // reached by a pointer, may push any register, from where it can get into the world's padding. So
@@ -71,6 +71,7 @@ class Copier {
            .copy_offset = place - copy.address,
            .mark_bytes = static_cast<uint8_t>(out_.here() - place)});
       translate(code_[index]);
+      if ((code_[index].writes & live_[index + 1] & set_of(kR11)) != 0) out_.keep_scratch();
       if (code_[index].may_change_stacks) out_.check_stack(live_[index + 1]);
     }
     end_block(copy);

@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 using capture::Duration;
 using game::MarkedCode;
 
-// Marks are at most about two thirds of any code, so no shorter step can pass an allowance.
+// No shorter step can pass an allowance, even if it is nearly all marks.
 constexpr Duration kFirstLook = 1500us;
 // A look costs about a hundredth of this.
 constexpr Duration kBetweenLooks = 500us;

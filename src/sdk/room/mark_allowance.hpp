@@ -16,7 +16,7 @@ namespace tickrec::room {
 class MarkAllowance {
  public:
   // Nearer to the promised 2 ms than a step's other work is planned, since an escape costs a scan.
-  static constexpr capture::Duration kMost = std::chrono::microseconds(1650);
+  static constexpr capture::Duration kMost = std::chrono::microseconds(1550);
 
   // Throws kSystem if there can be no timer.
   MarkAllowance();
