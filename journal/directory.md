@@ -20,6 +20,9 @@ processors, so the calls stand for load. Each row is 300 look-ups, from the id t
 | Everybody, through a tree | 79, 80 ms | 1,003 | The same | A burst of 500 is 500 calls on every machine, and each look-up waits for the silent |
 | **Registrars on a ring** | **75, 77 ms** | **13** | The same | Chosen, with the row above for misses and doubts. Announcing a mark and its session takes 62 calls |
 
+With 20 machines silent too, registrars took 75 ms at the median and 449 at p99, because one old mark in 17 has a silent holder and needs a survey.
+Named holders took 36 and 446, for the same reason, and asking everybody 214 and 1,164. All found every mark.
+
 Two more were ruled out by arithmetic, and not built. Gateways that each own a part are the first row again when they are down. Calling
 registrars directly saves two hops of 1 to 3 ms, but 50,000 marks in a minute would have each recorder open connections to about 360
 others. Through links, no recorder called more than 32.
