@@ -66,7 +66,7 @@ def test_a_release_is_told_though_every_holder_missed_it(cluster):
         holder.kill()
     if len(cluster.recorders) == 6:  # A release needs more than half of the machines.
         holders.pop().start()
-    wait_until(lambda: cluster.tickrec("release", mark, code=None).returncode == 0, "it is released")
+    wait_until(lambda: cluster.tickrec("release", mark, code=None).returncode == 0, "released")
     kill_gateways(cluster)
     for holder in holders:
         holder.start()
