@@ -1,5 +1,6 @@
 #include "protocol/rpc.hpp"
 
+#include "base/limits.hpp"
 #include "base/text.hpp"
 #include "os/scope.hpp"
 
@@ -14,6 +15,8 @@ constexpr BytesView kTimeoutTag = "\xfd\xff\xff\xff\x0f";
 constexpr os::Duration kLongWait = std::chrono::seconds(1);
 // Each recorder has one report in flight, so this is far more than any fleet needs.
 constexpr size_t kMostUpkeepWaiting = 20'000;
+constexpr uint64_t kMostUpkeepBytes = 256 * limits::kMiB;
+constexpr const char* kBehindWithUpkeep = "this server is behind with its upkeep";
 
 os::Task<Bytes> checked(os::Task<Bytes> call) {
   Bytes frame = co_await call;
@@ -86,14 +89,24 @@ Server::Server(os::Host& host, Gatekeeper& gatekeeper, const os::Address& addres
     : loop_(host.loop),
       gatekeeper_(gatekeeper),
       rate_limit_(host.loop, kCallsPerSecond, kCallsInBurst),
-      upkeep_line_(host.loop, "this server is behind with its upkeep", 1, kMostUpkeepWaiting),
+      upkeep_line_(host.loop, kBehindWithUpkeep, 1, kMostUpkeepWaiting),
       listener_(host.network.listen(address, *this)) {}
 
 void Server::add_upkeep(const std::string& name, Roles roles, Upkeep handle) {
   auto queue = [this, handle = std::move(handle)](const Caller& caller, BytesView body) mutable {
-    return upkeep_line_.pass(do_upkeep(handle, Bytes(body), loop_.now()), {}, caller.gives_up);
+    return queue_upkeep(handle, Bytes(body), caller.gives_up);
   };
   routes_.insert_or_assign(name, Route{roles, std::move(queue)});
+}
+
+os::Task<Bytes> Server::queue_upkeep(Upkeep& handle, Bytes body, os::Time gives_up) {
+  if (upkeep_bytes_ >= kMostUpkeepBytes) fail(Cause::kUnavailable, "{}", kBehindWithUpkeep);
+  const size_t bytes = body.size();
+  upkeep_bytes_ += bytes;
+  os::Outcome<Bytes> reply = co_await os::attempt(
+      upkeep_line_.pass(do_upkeep(handle, std::move(body), loop_.now()), {}, gives_up));
+  upkeep_bytes_ -= bytes;
+  co_return std::move(*reply);
 }
 
 os::Task<Bytes> Server::do_upkeep(Upkeep& handle, Bytes body, os::Time came) {

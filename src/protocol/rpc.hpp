@@ -142,6 +142,7 @@ class Server : os::Service {
 
   using Upkeep = std::function<Bytes(BytesView)>;
   void add_upkeep(const std::string& name, Roles roles, Upkeep handle);
+  os::Task<Bytes> queue_upkeep(Upkeep& handle, Bytes body, os::Time gives_up);
   os::Task<Bytes> do_upkeep(Upkeep& handle, Bytes body, os::Time came);
 
   void admit(const std::string& token, os::Duration waited) override;
@@ -152,6 +153,7 @@ class Server : os::Service {
   Gatekeeper& gatekeeper_;
   RateLimit rate_limit_;
   os::Turnstile upkeep_line_;
+  uint64_t upkeep_bytes_ = 0;  // In that line.
   os::Time behind_until_;
   std::map<std::string, Route, std::less<>> routes_;
   std::unique_ptr<os::Listener> listener_;
