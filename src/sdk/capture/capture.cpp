@@ -28,8 +28,7 @@ Capture::Capture(const Memory& memory, Step step, Bulletin& bulletin, Tracking t
     if (marks_.emplace(memory.bytes()).are_useless()) marks_.reset();
   }
   try {
-    if (tracking == Tracking::kOpenSet) open_set_.emplace(memory.bytes());
-    if (!open_set_ && tracking != Tracking::kScan && pages_ > kTinyWorldPages)
+    if (tracking != Tracking::kScan && pages_ > kTinyWorldPages)
       tracker_.emplace(memory, kAllowance);
     if (tracker_ && marks_) tracker_->stand_by();
   } catch (const Error& error) {
@@ -62,7 +61,7 @@ std::optional<StateHash> Capture::end_step(Duration added_by_marks) {
   hashes_.next_step();
 
   const size_t unmarked_pages = short_of_idle_time_ ? 16 * kLightStepPages : kLightStepPages;
-  const size_t worth_trying = marks_ || open_set_ ? kHeavyStepPages : unmarked_pages;
+  const size_t worth_trying = marks_ ? kHeavyStepPages : unmarked_pages;
   if (hashes_.stale_pages() <= worth_trying) {
     if (const auto hash = refresh(deadline)) return hash;
   }
@@ -81,7 +80,6 @@ void Capture::collect_marks() {
 }
 
 void Capture::collect_faults(Deadline deadline) {
-  if (open_set_) return open_set_->collect(hashes_);
   if (tracker_) tracker_->collect(hashes_, deadline);
   if (tracker_ && !deadline.passed()) audit(tracker_->reach());
   hashes_.mark_stale(tracker_ ? tracker_->reach() : 0, pages_);

@@ -4,7 +4,6 @@
 
 #include "sdk/capture/bounded_tracker.hpp"
 #include "sdk/capture/hasher.hpp"
-#include "sdk/capture/open_set_tracker.hpp"
 
 namespace tickrec::capture {
 
@@ -61,7 +60,6 @@ class Capture {
   // It takes too long to make between steps, so it stands by while there are marks.
   std::optional<BoundedTracker> tracker_;
   std::string why_no_tracker_;
-  std::optional<OpenSetTracker> open_set_;
 
   Duration allowance_{};
   Duration added_during_step_{};

@@ -54,8 +54,7 @@ std::unique_ptr<Captured> room_tracked_whole(size_t most_pages) {
 
 class CaptureTest : public testing::TestWithParam<Tracking> {};
 INSTANTIATE_TEST_SUITE_P(Trackers, CaptureTest,
-                         testing::Values(Tracking::kOpenSet, Tracking::kMarks, Tracking::kAutomatic,
-                                         Tracking::kScan));
+                         testing::Values(Tracking::kMarks, Tracking::kAutomatic, Tracking::kScan));
 
 // Idle time of every length, from none on, so that scans are cut off at random places.
 TEST_P(CaptureTest, AnyHashThatItGivesEqualsOneFromScratch) {

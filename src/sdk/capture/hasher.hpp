@@ -14,7 +14,6 @@ namespace tickrec::capture {
 enum class Tracking {
   kMarks,      // All that writes the world marks its writes. If that ends, as kAutomatic.
   kAutomatic,  // Track writes by page faults where the kernel allows it, and scan otherwise.
-  kOpenSet,    // For Capture only: a contender, chosen by TICKREC_OPEN_SET.
   kScan,       // Always read the whole world.
 };
 

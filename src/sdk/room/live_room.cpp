@@ -107,7 +107,6 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
                                    .unpaced = options.unpaced,
                                    .uplink_command = uplink_command(options)};
   if (!game_.why_unmarked()) recording.tracking = capture::Tracking::kMarks;
-  if (std::getenv("TICKREC_OPEN_SET") != nullptr) recording.tracking = capture::Tracking::kOpenSet;
   shared_memory::SessionStart& start = recording.start;
   step_ = start.first_step;
 
