@@ -3,6 +3,7 @@
 #include "base/text.hpp"
 #include "cli/target.hpp"
 #include "format/build.hpp"
+#include "game/loader/marks_header.hpp"
 #include "rerun/doctor/examination.hpp"
 #include "rerun/doctor/library_checks.hpp"
 #include "rerun/tape.hpp"
@@ -125,20 +126,22 @@ struct Doctor {
     }
     const Conclusion conclusion = conclude(findings);
     const std::optional<std::string> no_tracking = capture::why_tracking_is_unavailable();
+    const bool has_marks = program.file().section(game::kMarksSection) != nullptr;
     if (context.json()) {
       Context::print({{"game", program.definition().name},
                       {"verdict", conclusion.verdict},
                       {"safe", conclusion.verdict == "safe"},
                       {"steps", exercise.last_step.number()},
                       {"findings", json_of(findings)},
+                      {"write_marks", has_marks},
                       {"tracker", no_tracking ? "scan" : "userfaultfd"},
                       {"tracker_problem", no_tracking ? Json(*no_tracking) : Json()}});
     } else {
       for (const Finding& finding : findings) print_finding(finding);
-      fmt::print("This machine {}\n",
-                 no_tracking
-                     ? "must scan the whole world after each step: " + *no_tracking
-                     : "can track writes, so a step's hash reads only the pages that changed.");
+      fmt::print(
+          "The build has {}write marks. Without them, this machine {}\n", has_marks ? "" : "no ",
+          no_tracking ? "must scan the whole world after each step: " + *no_tracking
+                      : "can track writes, so a step's hash reads only the pages that changed.");
       fmt::print(fmt::runtime(conclusion.sentence), printable(program.definition().name),
                  exercise.last_step, like.name.empty() ? "made-up" : "recorded");
     }
