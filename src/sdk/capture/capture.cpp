@@ -13,6 +13,8 @@ constexpr size_t kTinyWorldPages = 128;
 constexpr size_t kLightStepPages = 128;
 // A step's allowance is too short to hash more than this, even from the processor's cache.
 constexpr size_t kHeavyStepPages = 6000;
+// What marks added since they were last estimated is not known, so some time is kept for that.
+constexpr Duration kMostHashingAfterMarks = std::chrono::microseconds(900);
 // Covers 40 MB in about 40 s.
 constexpr size_t kPagesAuditedPerStep = 8;
 
@@ -55,7 +57,8 @@ void Capture::begin_step(Duration spent) {
 
 std::optional<StateHash> Capture::end_step(Duration added_by_marks) {
   added_during_step_ = tracker_ && !marks_ ? tracker_->end_step() : added_by_marks;
-  const Deadline deadline(allowance_ - added_during_step_);
+  const Duration left = allowance_ - added_during_step_;
+  const Deadline deadline(marks_ ? std::min(left, kMostHashingAfterMarks) : left);
 
   marks_ ? collect_marks() : collect_faults(deadline);
   hashes_.next_step();

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/error.hpp"
 #include "game/loader/marked_code.hpp"
 
@@ -12,24 +14,24 @@ using namespace std::chrono_literals;
 using capture::Duration;
 using game::MarkedCode;
 
-// No shorter step can pass an allowance, even if it is nearly all marks.
-constexpr Duration kFirstLook = 1500us;
-// A look costs about a hundredth of this.
-constexpr Duration kBetweenLooks = 500us;
-// Once half of the allowance has gone, so that no one look decides on an escape, or is late for it.
-constexpr Duration kBetweenCloseLooks = 125us;
+// Marks take at most about this much of any code's time.
+constexpr int kMostPercent = 70;
+// In a virtual machine, where it was measured. Elsewhere it is less.
+constexpr Duration kCostOfLook = 35us;
+constexpr Duration kLeastBetweenLooks = 100us;
+// One look may fall in a short loop that is unlike the rest of the step.
+constexpr int kLooksToEscape = 3;
 // For a step that is to escape, but was in the middle of a mark.
 constexpr Duration kRetry = 20us;
 
 timer_t timer;
 
-void set_timer(Duration first, Duration later) {
-  const itimerspec times{.it_interval = {.tv_nsec = later / 1ns},
-                         .it_value = {.tv_nsec = first / 1ns}};
+void set_timer(Duration from_now) {
+  const itimerspec times{.it_value = {.tv_nsec = from_now / 1ns}};
   timer_settime(timer, 0, &times, nullptr);
 }
 
-void stop_timer() { set_timer(0s, 0s); }
+void stop_timer() { set_timer(0s); }
 
 }  // namespace
 
@@ -50,43 +52,40 @@ MarkAllowance::~MarkAllowance() {
 
 void MarkAllowance::begin_step(Duration spent) {
   allowance_ = kMost - spent;
-  between_looks_ = kBetweenLooks;
-  sampled_ = added_in_sample_ = Duration();
+  looks_ = sum_of_percents_ = 0;
+  added_ = elapsed_ = Duration();
   stepping_ = MarkedCode::resume();
-  if (stepping_) set_timer(kFirstLook, kBetweenLooks);
+  if (stepping_) plan_look();
 }
 
 Duration MarkAllowance::end_step() {
   if (stepping_.exchange(false)) stop_timer();
-  return added();
+  return added_;
 }
 
-// While the thread is preempted its signals merge into one, so that time is not counted.
-Duration MarkAllowance::added() const {
-  const Duration sampled = sampled_;
-  if (sampled == 0s) return 0s;
-  const auto percent = 100 * added_in_sample_.load() / sampled;
-  return added_in_sample_.load() + (kFirstLook - kBetweenLooks) * percent / 100;
+// Looks are dear, so the next one comes no sooner than the allowance could be spent. A thread that
+// is preempted looks late, and that wait is not counted.
+void MarkAllowance::plan_look() {
+  const Duration left = allowance_.load() - added_.load();
+  const Duration wait = std::max(left * 100 / kMostPercent, kLeastBetweenLooks);
+  elapsed_ = elapsed_.load() + wait;
+  set_timer(wait);
+}
+
+bool MarkAllowance::is_spent() const {
+  return looks_ >= kLooksToEscape && added_.load() > allowance_.load();
 }
 
 void MarkAllowance::look(ucontext_t& interrupted) {
   if (!stepping_) return;
-  const Duration allowance = allowance_;
-  if (added() <= allowance) {
-    const Duration since = between_looks_;
-    const unsigned percent = MarkedCode::added_percent(interrupted.uc_mcontext.gregs[REG_RIP]);
-    sampled_ = sampled_.load() + since;
-    added_in_sample_ = added_in_sample_.load() + since * percent / 100;
+  if (!is_spent()) {
+    sum_of_percents_ += MarkedCode::added_percent(interrupted.uc_mcontext.gregs[REG_RIP]);
+    const int64_t looks = ++looks_;
+    added_ = elapsed_.load() / 100 * sum_of_percents_.load() / looks + looks * kCostOfLook;
+    if (!is_spent()) return plan_look();
   }
-  if (added() <= allowance / 2) return;
-  if (added() <= allowance) {
-    if (between_looks_.exchange(kBetweenCloseLooks) != kBetweenCloseLooks)
-      set_timer(kBetweenCloseLooks, kBetweenCloseLooks);
-    return;
-  }
-  if (!MarkedCode::suspend(interrupted)) return set_timer(kRetry, 0s);
+  if (!MarkedCode::suspend(interrupted)) return set_timer(kRetry);
   stepping_ = false;
-  stop_timer();
   ++escapes_;
 }
 

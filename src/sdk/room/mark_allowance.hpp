@@ -16,7 +16,7 @@ namespace tickrec::room {
 class MarkAllowance {
  public:
   // Nearer to the promised 2 ms than a step's other work is planned, since an escape costs a scan.
-  static constexpr capture::Duration kMost = std::chrono::microseconds(1550);
+  static constexpr capture::Duration kMost = std::chrono::microseconds(1450);
 
   // Throws kSystem if there can be no timer.
   MarkAllowance();
@@ -32,16 +32,18 @@ class MarkAllowance {
 
  private:
   void look(ucontext_t& interrupted);
-  capture::Duration added() const;
+  void plan_look();
+  bool is_spent() const;
 
   capture::AlarmListener listener_;
 
   // Shared with the signal's handler, which runs on the same thread.
   std::atomic<capture::Duration> allowance_;
   std::atomic<bool> stepping_ = false;
-  std::atomic<capture::Duration> between_looks_;
-  std::atomic<capture::Duration> sampled_;  // The time that the looks so far stand for.
-  std::atomic<capture::Duration> added_in_sample_;
+  std::atomic<capture::Duration> elapsed_;  // By the time of the next look.
+  std::atomic<capture::Duration> added_;    // By the time of the last.
+  std::atomic<int64_t> looks_ = 0;
+  std::atomic<int64_t> sum_of_percents_ = 0;
   std::atomic<uint64_t> escapes_ = 0;
 };
 
