@@ -64,7 +64,8 @@ std::optional<StateHash> Capture::end_step(Duration added_by_marks) {
   hashes_.next_step();
 
   const size_t unmarked_pages = short_of_idle_time_ ? 16 * kLightStepPages : kLightStepPages;
-  const size_t worth_trying = marks_ ? kHeavyStepPages : unmarked_pages;
+  const size_t marked_pages = short_of_idle_time_ ? pages_ : kHeavyStepPages;
+  const size_t worth_trying = marks_ ? marked_pages : unmarked_pages;
   if (hashes_.stale_pages() <= worth_trying) {
     if (const auto hash = refresh(deadline)) return hash;
   }

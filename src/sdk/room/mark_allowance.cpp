@@ -18,9 +18,20 @@ using game::MarkedCode;
 constexpr int kMostPercent = 70;
 // In a virtual machine, where it was measured. Elsewhere it is less.
 constexpr Duration kCostOfLook = 35us;
-constexpr Duration kLeastBetweenLooks = 100us;
-// One look may fall in a short loop that is unlike the rest of the step.
-constexpr int kLooksToEscape = 3;
+
+// When a step escapes. An escape costs a scan, for which a busy core has no time, so it must be
+// sure.
+struct Rule {
+  Duration allowance;
+  int64_t least_looks;
+  Duration least_between_looks;
+};
+// Where marks are much of the code, the estimate grows fast and is soon sure.
+constexpr int64_t kDensePercent = 45;
+constexpr int64_t kLooksInDenseCode = 3;
+constexpr Duration kBetweenLooksInDenseCode = 100us;
+// In ordinary code it grows slowly, and one look says little.
+constexpr Rule kOrdinaryRule{1900us, 10, 500us};
 // For a step that is to escape, but was in the middle of a mark.
 constexpr Duration kRetry = 20us;
 
@@ -30,6 +41,8 @@ void set_timer(Duration from_now) {
   const itimerspec times{.it_value = {.tv_nsec = from_now / 1ns}};
   timer_settime(timer, 0, &times, nullptr);
 }
+
+Duration time_to_spend(Duration allowance) { return allowance * 100 / kMostPercent; }
 
 void stop_timer() { set_timer(0s); }
 
@@ -51,11 +64,12 @@ MarkAllowance::~MarkAllowance() {
 }
 
 void MarkAllowance::begin_step(Duration spent) {
-  allowance_ = kMost - spent;
+  dense_allowance_ = kMost - spent;
   looks_ = sum_of_percents_ = 0;
-  added_ = elapsed_ = Duration();
+  added_ = Duration();
+  began_ = capture::thread_cpu_time();
   stepping_ = MarkedCode::resume();
-  if (stepping_) plan_look();
+  if (stepping_) set_timer(time_to_spend(kMost));
 }
 
 Duration MarkAllowance::end_step() {
@@ -63,27 +77,21 @@ Duration MarkAllowance::end_step() {
   return added_;
 }
 
-// Looks are dear, so the next one comes no sooner than the allowance could be spent. A thread that
-// is preempted looks late, and that wait is not counted.
-void MarkAllowance::plan_look() {
-  const Duration left = allowance_.load() - added_.load();
-  const Duration wait = std::max(left * 100 / kMostPercent, kLeastBetweenLooks);
-  elapsed_ = elapsed_.load() + wait;
-  set_timer(wait);
-}
-
-bool MarkAllowance::is_spent() const {
-  return looks_ >= kLooksToEscape && added_.load() > allowance_.load();
-}
-
 void MarkAllowance::look(ucontext_t& interrupted) {
   if (!stepping_) return;
-  if (!is_spent()) {
-    sum_of_percents_ += MarkedCode::added_percent(interrupted.uc_mcontext.gregs[REG_RIP]);
-    const int64_t looks = ++looks_;
-    added_ = elapsed_.load() / 100 * sum_of_percents_.load() / looks + looks * kCostOfLook;
-    if (!is_spent()) return plan_look();
-  }
+  sum_of_percents_ += MarkedCode::added_percent(interrupted.uc_mcontext.gregs[REG_RIP]);
+  const int64_t looks = ++looks_;
+  const int64_t percent = sum_of_percents_ / looks;
+  const Duration added =
+      (capture::thread_cpu_time() - began_.load()) * percent / 100 + looks * kCostOfLook;
+  added_ = added;
+  const Rule rule = percent < kDensePercent
+                        ? kOrdinaryRule
+                        : Rule{dense_allowance_, kLooksInDenseCode, kBetweenLooksInDenseCode};
+  // Looks are dear, so the next one comes no sooner than the allowance could be spent.
+  if (looks < rule.least_looks || added <= rule.allowance)
+    return set_timer(std::max(time_to_spend(rule.allowance - added), rule.least_between_looks));
+
   if (!MarkedCode::suspend(interrupted)) return set_timer(kRetry);
   stepping_ = false;
   ++escapes_;

@@ -15,7 +15,7 @@ namespace tickrec::room {
 // Use it on the thread that made it. One to a process.
 class MarkAllowance {
  public:
-  // Nearer to the promised 2 ms than a step's other work is planned, since an escape costs a scan.
+  // The allowance of a step that is mostly marks, with time in hand for its escape.
   static constexpr capture::Duration kMost = std::chrono::microseconds(1450);
 
   // Throws kSystem if there can be no timer.
@@ -32,16 +32,14 @@ class MarkAllowance {
 
  private:
   void look(ucontext_t& interrupted);
-  void plan_look();
-  bool is_spent() const;
 
   capture::AlarmListener listener_;
 
   // Shared with the signal's handler, which runs on the same thread.
-  std::atomic<capture::Duration> allowance_;
+  std::atomic<capture::Duration> dense_allowance_;
   std::atomic<bool> stepping_ = false;
-  std::atomic<capture::Duration> elapsed_;  // By the time of the next look.
-  std::atomic<capture::Duration> added_;    // By the time of the last.
+  std::atomic<capture::Duration> began_;  // In the thread's processor time.
+  std::atomic<capture::Duration> added_;  // By the time of the last look.
   std::atomic<int64_t> looks_ = 0;
   std::atomic<int64_t> sum_of_percents_ = 0;
   std::atomic<uint64_t> escapes_ = 0;
