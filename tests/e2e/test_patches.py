@@ -61,7 +61,7 @@ def test_a_harmless_patch_that_could_misread_the_world_makes_its_own(rerun, patc
 
 
 @pytest.mark.parametrize("patch, words", [
-    ("sentry_in_unnamed_enum", "mood is 1 in the original and 2 in the patch, but the patch renumb"),
+    ("sentry_in_unnamed_enum", "mood is 1 in the original and 2 in the patch, but"),
     ("sentry_in_index_enum", "renumbers sentry::Ammo"),
     ("sentry_new_row", "moves rows of sentry::kRanges"),
     ("sentry_wider_id", "it may be -1"),

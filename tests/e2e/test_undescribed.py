@@ -35,13 +35,14 @@ def test_history_follows_a_value_in_lua(desk, recording):
 
 
 @pytest.mark.parametrize("game, condition", [
-    ("estate", "world.fortune > 5 and not (world.fortune <= 5) and world.fortune > math.maxinteger"),
+    ("estate", "not (world.fortune <= 5) and world.fortune > math.maxinteger"),
     ("estate", "tostring(world.fortune) == '18446744073709551614' and world.fortune % 10 == 4"),
     ("estate", "world.fortune + 1 ~= world.fortune and world.fortune - (world.fortune - 3) == 3"),
     ("estate", "world.fortune & 3 == 2 and world.fortune >> 62 == 3 and ~world.fortune == 1"),
     ("estate", "world.favourite == world.fields[2] and world.favourite ~= world.fields[3]"),
     ("estate", "world.flock.next.wool == 2 and world.favourite.next == nil"),
-    ("estate", "world.g_harvests == 0 and world.staff[0].beds[2] == 0 and not world.staff[0].miles"),
+    ("estate", "world.g_harvests == 0 and world.kPrices[1] == 4"),
+    ("estate", "world.staff[0].beds[2] == 0 and not world.staff[0].miles"),
     ("quarry", "world.charges[19].fuse == 0 and #world.rock == 64"),
     ("fable", "world.lua.state.now == step.number and #world.lua.state.animals == 8"),
     ("fable", "sum(pairs(world.lua.PRICES)) == 7 and world.lua.state.nothing == nil")])

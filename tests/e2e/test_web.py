@@ -247,7 +247,7 @@ def test_long_messages_leave_the_patched_column_in_sight(cluster, browser, tmp_p
 
 def test_a_doubtful_patch_is_played_from_step_0_or_is_inconclusive(cluster, browser, tmp_path):
     desk, game, patch = Desk(tmp_path), GAMES / "hoarder_original.so", GAMES / "hoarder_generous.so"
-    compare(cluster, browser, desk.record("hash", game).file, patch)
+    compare(cluster, browser, desk.record("high tag", game).file, patch)
     browser.expect(".difference .hint", "played from step 0")
     browser.find(".world + .world canvas[data-step]")
 

@@ -4,7 +4,6 @@
 
 namespace tickrec::types {
 
-using ingame::kGlobalsAddress;
 using ingame::kPageBytes;
 using ingame::kWorldAddress;
 

@@ -45,26 +45,25 @@ class Converter {
   void convert(const Match& match, const char* from, uint64_t to, Defaults defaults) {
     const Type& original = match.original();
     const Type& patched = match.patched();
+    const Kind kind = original.kind == patched.kind ? original.kind : Kind::kOpaque;
     if (match.same_bytes && original.bit_count == 0) {
       std::copy_n(from, original.size, at(to));
     } else if (original.is_number() && patched.is_number()) {
       convert_one_number(match, from, to);
-    } else if (original.kind != patched.kind) {
-      refuse_change(match);
-    } else if (original.kind == Kind::kStruct) {
+    } else if (kind == Kind::kStruct) {
       convert_struct(match, from, to, defaults);
-    } else if (original.kind == Kind::kText) {
+    } else if (kind == Kind::kText) {
       copy_text(match, from, to);
-    } else if (original.kind == Kind::kArray) {
+    } else if (kind == Kind::kArray) {
       convert_array(match, from, to, defaults);
-    } else if (original.kind == Kind::kOptional) {
+    } else if (kind == Kind::kOptional) {
       std::fill_n(at(to), patched.size, '\0');
       at(to)[patched.element->size] = from[original.element->size];
       convert_each(*match.element, from, to, from[original.element->size] != 0 ? 1 : 0,
                    Defaults::kNone);
-    } else if (original.kind == Kind::kVariant) {
+    } else if (kind == Kind::kVariant) {
       convert_variant(match, from, to);
-    } else if (original.kind == Kind::kUnion && is_zero(from, original.size)) {
+    } else if (kind == Kind::kUnion && is_zero(from, original.size)) {
       std::fill_n(at(to), patched.size, '\0');
     } else {
       refuse_change(match);

@@ -8,37 +8,27 @@ namespace {
 
 class Describer {
  public:
-  // Every Type belongs to the catalogue that is being made, so none is shared yet.
-  const Type& join(const Type& type, const Type& description) {
-    if (description.kind == Kind::kOpaque) {
-      if (description.construct != 0) const_cast<Type&>(type).construct = description.construct;
-      return type;
-    }
-    if (type.kind != description.kind || type.size != description.size)
-      return retype(type, description);
-    if (type.is_number() || !joined_.emplace(&type, &description).second) return type;
-    auto& joined = const_cast<Type&>(type);
-    if (description.construct != 0) joined.construct = description.construct;
-    if (type.kind == Kind::kStruct) join_fields(joined, description);
-    if (description.element == nullptr) return type;
-    if (type.element == nullptr) return description;
-    join(*type.element, *description.element);
+  // Returns the one of the two to use. Every Type belongs to the catalogue that is being made, so
+  // none is shared yet.
+  const Type* join(const Type* type, const Type* description) {
+    auto& joined = const_cast<Type&>(*type);
+    const bool is_owner = type->kind == Kind::kPointer && description->kind == Kind::kOwner;
+    if (description->kind != Kind::kOpaque && !is_owner &&
+        (type->kind != description->kind || type->size != description->size))
+      return says_more(*description, *type) ? description : type;
+    if (description->construct != 0) joined.construct = description->construct;
+    if (type->is_number() || !joined_.emplace(type, description).second) return type;
+    if (description->kind == Kind::kStruct) join_fields(joined, *description);
+    if (description->element == nullptr) return type;
+    if (type->element == nullptr) return description;
+    join(type->element, description->element);
     return type;
   }
 
  private:
-  const Type& retype(const Type& type, const Type& description) {
-    if (type.kind == Kind::kPointer && description.kind == Kind::kOwner)
-      return type.element != nullptr ? own(type, description) : description;
-    const bool says_more = description.is_container() || description.kind == Kind::kText ||
-                           (description.kind == Kind::kEnum) || type.is_storage() ||
-                           type.size != description.size;
-    return says_more ? description : type;
-  }
-
-  const Type& own(const Type& pointer, const Type& owner) {
-    join(*pointer.element, *owner.element);
-    return pointer;
+  static bool says_more(const Type& description, const Type& type) {
+    return description.is_container() || description.kind == Kind::kText ||
+           description.kind == Kind::kEnum || type.is_storage() || type.size != description.size;
   }
 
   void join_fields(Type& type, const Type& description) {
@@ -51,8 +41,7 @@ class Describer {
       if (member == type.fields.end()) continue;
       const size_t index = member - type.fields.begin();
       if (member->offset == described.offset && member->type->size == described.type->size) {
-        const Type& joined = join(*member->type, *described.type);
-        type.fields[index] = {described.name, described.offset, &joined};
+        type.fields[index] = {described.name, described.offset, join(member->type, described.type)};
         continue;
       }
       // A pointer and a count that are described as one span, say.
@@ -60,7 +49,7 @@ class Describer {
       if (described.type->kind == Kind::kSpan && pointer->is_pointer() &&
           pointer->element != nullptr && pointer->element->size == described.type->element->size) {
         const_cast<Type*>(described.type)->element =
-            &join(*pointer->element, *described.type->element);
+            join(pointer->element, described.type->element);
       }
       const bool is_within =
           member->offset <= described.offset &&
@@ -83,7 +72,7 @@ bool can_describe(const Type& description, const Type& type) {
 }
 
 const Type& add_description(const Type& type, const Type& description) {
-  return Describer().join(type, description);
+  return *Describer().join(&type, &description);
 }
 
 }  // namespace tickrec::types

@@ -58,7 +58,8 @@ std::optional<Block> HeapBlocks::target_of(uint64_t pointer) {
     if (address <= begin) return std::nullopt;
     if (is_new_page) {
       const uint64_t known = last_header_by_page_[page_of(address)];
-      if ((header = header_at(known)) && known <= address && address < known + header->bytes()) {
+      header = header_at(known);
+      if (header && known <= address && address < known + header->bytes()) {
         address = known;
         break;
       }
