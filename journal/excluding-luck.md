@@ -47,7 +47,8 @@ the patience of an inn's guests, so that fame hardly ever reached the value at w
 
 So the late hand-over that I had dismissed is needed after all, though as a second condition. A patch that differs before the failure
 must pass when it takes over 2 s before it, or else fail when it misses its own first change. On that set this cost one real fix,
-which is a change of balance itself. Counting other plays as exercising the check gained another, so 26 are still proved.
+which is a change of balance itself. Counting other plays as exercising the check gained another, so 26 are still proved. On the second set above it cost 5 of the 24 combined fixes, all of them scripts in a game
+with no reload hook, which cannot be handed over late.
 
 ## Wrong guesses
 
