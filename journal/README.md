@@ -5,6 +5,7 @@ wrong. Unlike docs/, entries describe the time at which they were written. Start
 [prior-art.md](prior-art.md) and [no-consensus.md](no-consensus.md). Verdicts on patches are in
 [whole-state.md](whole-state.md), [whole-patch.md](whole-patch.md), [excluding-luck.md](excluding-luck.md) and
 [judging-verdicts.md](judging-verdicts.md).
+Hashing heavy steps is in [write-marks.md](write-marks.md).
 How marks are found without a gateway is in [directory.md](directory.md).
 
 | Tag | Commit | What it is |
