@@ -56,6 +56,15 @@ void remove_copies(Mark& mark, Recorder& recorder, Predicate unwanted) {
   if (!any_left) recorder.marks.erase(mark.id);
 }
 
+bool is_listed(const Mark& mark) {
+  return mark.state && mark.state != protocol::MarkSummary::RELEASED;
+}
+
+// Zeros, if the hold did not name one.
+SessionId session_of(const Mark& mark) {
+  return mark.session.id().size() == SessionId::kSize ? SessionId(mark.session.id()) : SessionId();
+}
+
 bool is_empty(const Mark& mark) {
   return mark.holds.empty() && mark.tombstones.empty() && mark.facts.empty();
 }
@@ -107,6 +116,7 @@ void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
   if (mark.info.id().empty()) {
     mark.info = entry.hold().mark();
     mark.session = entry.hold().session();
+    by_session_[session_of(mark)].insert(&mark);
     mark.words = words_of(mark);
   }
   auto hold = std::ranges::find(mark.holds, id, &KnownHold::id);
@@ -285,6 +295,10 @@ void Marks::forget_spent(Mark& mark) {
 
   if (is_empty(mark) && mark.readers.expired()) {
     if (mark.state) --counts_.at(*mark.state);
+    if (const auto others = by_session_.find(session_of(mark)); others != by_session_.end()) {
+      others->second.erase(&mark);
+      if (others->second.empty()) by_session_.erase(others);
+    }
     without_copies_.erase(id);
     by_id_.erase(id);
     marks_.erase(id);
@@ -319,7 +333,10 @@ std::vector<Mark*> Marks::settle(bool all_heard, bool has_old_tombstones) {
     if (std::exchange(mark.suspect, false)) doubt_unless_witnessed(mark);
     if (is_empty(mark)) to_forget_.emplace_back(clock_.now() + tombstone_recency_, mark.id);
     if (mark.state) --counts_.at(*mark.state);
+    const bool was_listed = is_listed(mark);
     mark.state = mark.assess(copies_);
+    if (!was_listed && is_listed(mark)) by_age_[{mark.info.made_unix_ms(), mark.id}] = &mark;
+    if (was_listed && !is_listed(mark)) by_age_.erase({mark.info.made_unix_ms(), mark.id});
     // Repair may have put a copy on a recorder that has not been heard since.
     if (mark.state == protocol::MarkSummary::LOST) {
       without_copies_.insert(mark.id);

@@ -61,6 +61,11 @@ class Marks {
 
   const Mark* find(const MarkId& id) const;
   const std::map<MarkId, Mark>& all() const { return marks_; }
+  // Those that a list shows by default, which is all with a state but RELEASED. Oldest first.
+  using ByAge = std::map<std::pair<int64_t, MarkId>, const Mark*>;
+  const ByAge& by_age() const { return by_age_; }
+  using BySession = std::map<SessionId, std::set<const Mark*>>;
+  const BySession& by_session() const { return by_session_; }
   // In the order in which their releases were heard of, but for those read from archives. Some
   // may have been forgotten.
   const Log& released() const { return released_; }
@@ -84,6 +89,8 @@ class Marks {
   os::Duration tombstone_recency_;
   std::map<MarkId, Mark> marks_;
   std::unordered_map<MarkId, Mark*> by_id_;  // Much faster, where order does not matter.
+  ByAge by_age_;
+  BySession by_session_;
   std::unordered_map<HoldId, MarkId> mark_of_hold_;
   std::vector<Mark*> changed_;
   Log released_;

@@ -94,7 +94,17 @@ class MarkMatcher {
     for (std::string word; text >> word;) words_.push_back(word);
   }
 
-  auto candidates(const Marks& marks) const { return mark_.range_in(marks.all()); }
+  // Visits all that may match, and with an id to go by, few others.
+  template <typename Visit>
+  void for_each_candidate(const Marks& marks, Visit visit) const {
+    if (session_.hex().empty() || !mark_.hex().empty()) {
+      for (const auto& [id, mark] : mark_.range_in(marks.all())) visit(mark);
+      return;
+    }
+    for (const auto& [session, of_session] : session_.range_in(marks.by_session())) {
+      for (const Mark* mark : of_session) visit(*mark);
+    }
+  }
   bool matches(const Mark& mark) const {
     return has_state(mark) && has_ids(mark) && has_names(mark) && has_age(mark) &&
            has_facts(mark) && has_words(mark) && has_holder(mark);
@@ -173,6 +183,8 @@ class UsageByOwner {
   std::map<std::string_view, SearchMarks::Usage> owners_;
 };
 
+bool is_blank(const protocol::MarkFilter& filter) { return filter.ByteSizeLong() == 0; }
+
 bool is_named(const format::SessionInfo& session, const std::string& text) {
   const auto names = {&session.room(), &session.game(), &session.map(), &session.machine()};
   return std::ranges::any_of(names, [&](const std::string* name) {
@@ -193,11 +205,18 @@ SearchMarks::Reply search(const Index& index, const SearchMarks& request, Agreed
   const MarkMatcher matcher(request.filter(), now);
   Page<Mark> page(request.after(), request.limit());
   UsageByOwner usage;
-  for (const auto& [id, mark] : matcher.candidates(index.marks())) {
-    if (!matcher.matches(mark) || !index.vouches_for(mark)) continue;
+  const auto consider = [&](const Mark& mark) {
+    if (!matcher.matches(mark) || !index.vouches_for(mark)) return;
     const format::Tombstone* release = mark.release();
     page.offer(release != nullptr ? release->unix_ms() : mark.info.made_unix_ms(), mark);
     if (request.usage()) usage.add(mark);
+  };
+  const bool shows_all =
+      index.knows_releases() && (!index.has_old_tombstones() || index.marks().doubts().ids.empty());
+  if (shows_all && is_blank(request.filter()) && !request.usage()) {
+    page.offer_all(index.marks().by_age());
+  } else {
+    matcher.for_each_candidate(index.marks(), consider);
   }
   SearchMarks::Reply reply;
   page.write(reply, *reply.mutable_marks());
