@@ -35,7 +35,7 @@ TEST(Gates, EachFailsOnWhatItForbids) {
   EXPECT_THAT(failed(report_of({})), IsEmpty());
   const std::map<std::string, std::vector<std::string>> forbidden{
       {"Exact", {"hash_mismatches", "wrong_patch_reports", "wrong_windows"}},
-      {"Durable", {"lost_marks", "too_few_copies", "releases_undone"}},
+      {"Durable", {"lost_marks", "too_few_copies", "releases_undone", "unchecked_marks"}},
       {"No guessing", {"reruns_across_gap", "unexplained_gaps"}},
       {"Budget", {"early_share_full"}},
       {"Tick", {"steps_over_2ms"}},
@@ -54,6 +54,18 @@ TEST(Gates, ADiskOverBudgetOrASlowRepairFails) {
   Tally tally{.peaks = {{"peak_disk_mb", 100.01}}};
   tally.sample("repair_ms", 60'001);
   EXPECT_THAT(failed(report_of({part(0, tally)})), ElementsAre("Durable", "Budget"));
+}
+
+TEST(Gates, RecoversFailsOnACommandThatStaysSlowOrNeverEnds) {
+  const auto failed_with = [](double before_ms, double after_ms) {
+    Tally tally;
+    tally.sample("before.ack_ms", before_ms);
+    tally.sample("recovered.ack_ms", after_ms);
+    return failed(report_of({part(0, tally)}));
+  };
+  EXPECT_THAT(failed_with(100, 125), IsEmpty());
+  EXPECT_THAT(failed_with(100, 126), ElementsAre("Recovers"));
+  EXPECT_THAT(failed_with(kInfinitelySlow, kInfinitelySlow), ElementsAre("Recovers"));
 }
 
 TEST(Gates, TickAllowsTheStallsOfTheControlAndNoMore) {

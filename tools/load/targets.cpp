@@ -110,7 +110,7 @@ Gate recovery_gate(const Json& report, bool enforced) {
     if (before == 0 || after == 0) return;
     const std::string evidence =
         fmt::format("{} {} before, {} {}", name, shown(before, "ms"), shown(after, "ms"), phase);
-    check.needs(after <= kMostSlowing * before, evidence);
+    check.needs(after < kInfinitelySlow && after <= kMostSlowing * before, evidence);
     all += (all.empty() ? "" : "; ") + evidence;
   };
   for (const char* name : {"f8_to_rerun_ms", "ack_ms", "search_ms"}) compare("recovered", name);
