@@ -2,11 +2,7 @@
 
 One file for each key decision: the problem, the options with their numbers, the choice, and what went
 wrong. Unlike docs/, entries describe the time at which they were written. Start with
-[prior-art.md](prior-art.md) and [no-consensus.md](no-consensus.md). Verdicts on patches are in
-[whole-state.md](whole-state.md), [whole-patch.md](whole-patch.md), [excluding-luck.md](excluding-luck.md) and
-[judging-verdicts.md](judging-verdicts.md).
-Hashing heavy steps is in [write-marks.md](write-marks.md).
-How marks are found without a gateway is in [directory.md](directory.md).
+[prior-art.md](prior-art.md) and [no-consensus.md](no-consensus.md).
 
 | Tag | Commit | What it is |
 |---|---|---|
@@ -15,3 +11,76 @@ How marks are found without a gateway is in [directory.md](directory.md).
 
 Between the two, some robustness work had already landed, so `baseline` is slightly more than
 `first-working` with a driver.
+
+## The whole
+
+- [Prior art, and what tickrec takes from it](prior-art.md)
+- [Why there is no leader and no consensus](no-consensus.md)
+- [Services as coroutines on a replaceable host](one-thread-services.md)
+- [Twice as few bytes, or twice as quick to a moment](twice-the-peers.md)
+- [Shortening the first build](build-time.md)
+
+## Capture
+
+- [Real C++ in a restored world](real-cpp-in-a-world.md)
+- [What a game may import from libc](imports-from-libc.md)
+- [Hashing every step within 2 ms](capture.md)
+- [Hashing a heavy step inside the step](write-marks.md)
+- [Tracking part of a world](tracking-a-part.md)
+- [A world that no kernel thread can lock](private-world.md)
+- [What splitting a huge page costs](split-huge-pages.md)
+- [Slow steps on the whole system](slow-steps.md)
+- [Checkpoints that the room never sees](checkpoints.md)
+
+## The uplink
+
+- [How the log is batched and encoded](log-encoding.md)
+- [Which checkpoints are sent, and when](checkpoint-schedule.md)
+- [Reaching an unmarked moment](waypoints.md)
+- [What an uplink leaves for the next one](uplink-spool.md)
+- [Unsent sessions, routine stops and floods](unsent-sessions.md)
+- [Replacing recorders, and sharing a narrow link](failover-and-pacing.md)
+- [When 128 rooms start at once](start-storm.md)
+- [A press among 128 first bases](first-bases.md)
+- [A press in a room's first seconds, on one core](young-rooms.md)
+- [Client recordings: small, clock-free, and never lost in silence](client-recordings.md)
+- [Whose mark is it?](whose-mark.md)
+
+## Recorders and gateways
+
+- [How a recorder stores things](recorder-store.md)
+- [The size of a recorder's index](recorder-index.md)
+- [Tombstones on disk alone](old-tombstones.md)
+- [Old marks on full shares](old-marks.md)
+- [Evicted or lost](evicted-or-lost.md)
+- [Many re-runs from the same holders](crowded-holders.md)
+- [Finding marks without a gateway](directory.md)
+- [Placing rooms by map without hot spots](placement.md)
+- [A gateway that knows what it does not know](gateway-index.md)
+- [A gateway that falls behind](overload.md)
+- [Repair that is fast for marks and sparing with history](repair.md)
+- [Showing an old session](showing-old-sessions.md)
+- [Telling an operator only what is known](operator-answers.md)
+- [Name look-ups when a name server is dead](name-look-ups.md)
+
+## Re-runs and verdicts
+
+- [The re-run's hot path](re-run-pipeline.md)
+- [Starting a re-run before its world is whole](restoring-on-demand.md)
+- [Not playing the original in a patched re-run](mimicking-the-original.md)
+- [Handing a world to a patched build](hand-over.md)
+- [Refusing a hand-over that is in doubt](doubtful-hand-overs.md)
+- [A control for each hand-over](control.md)
+- [Letting all of the state decide](whole-state.md)
+- [Running all of a patch](whole-patch.md)
+- [Excluding luck from a proof](excluding-luck.md)
+- [Judging verdicts against a ground truth](judging-verdicts.md)
+- [The web page](web-page.md)
+
+## Testing
+
+- [What the simulation found](simulation.md)
+- [A load driver that cannot flatter](load-driver.md)
+- [The fleet on one-core machines](fleet.md)
+- [The audit](audit.md)
+- [The code against the manuals](reading-the-manuals.md)

@@ -144,7 +144,16 @@ The baseline's median was 0.86 to 0.90 in all nine, and the newer commits' p99 0
 Against bc936d0, the three runs with slow steps were those whose processors waited about 40 s for their host, where the others waited 3 to 16 s. The run of 694b4c2 with 51 waited 188 s,
 and had 295 stalls in the game's arithmetic, against 22 and 30 in its other two. Those predict only 13 of the 51. The baseline's run with 112 waited under 3 s.
 
-## Why not 1,000 machines
+## 1,000 machines
+
+At a95e6c1 no press could be re-run there: [the gateways collapsed](overload.md). At f5045b1, with [look-ups on the recorders](directory.md), all were,
+and [Performance](../docs/performance.md#the-fleet) has the figures. Finding a mark took 72 ms at the median, which is what the simulation had said. Of the 183
+answered presses that took over 3 s, 109 were in the burst, 49 in the first 10 s, 16 at a fault and 9 ordinary. We had expected the start to lead. At 100
+machines the burst is 50 presses, and hides in the p99.
+
+In one of three runs of `playtest.toml`, the drivers on two machines that only re-run stopped answering and never reported. We did not find out why.
+
+## Why 1,000 machines came late
 
 The full run costs hundreds of core-hours, and was to wait until 100 machines were clean. The Tick gate has failed in every run
 there, if only by 9 to 6, and to repeat a run until it passed would prove nothing. What stands in for it is `many-recorders.toml`, with

@@ -56,7 +56,20 @@ They are now marked as old.
 
 ## Measured
 
-FIGURES
+`age-bench`, one run on a shared machine: one gateway and three recorders after five million releases, refusals and ended sessions, beside a
+young cluster with as many marks. A run of ten million was not finished.
+
+| | Young | Old | Ratio |
+|---|--:|--:|--:|
+| Gateway: heap in use, MB | 66.6 | 66.3 | 1.00 |
+| Its search of all marks, ms | 20.4 | 19.1 | 0.93 |
+| Its restart, s | 3.54 | 3.52 | 0.99 |
+| Its resident memory after that, MB | 76 | 90 | **1.19** |
+| Recorder: heap in use, MB | 31.0 | 30.6 | 0.99 |
+| Its restart, s | 1.33 | 1.78 | **1.33** |
+| Its resident memory after that, MB | 38 | 70 | **1.86** |
+
+The figures in bold miss the target of a tenth.
 
 ## Also unbounded, and now not
 
