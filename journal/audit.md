@@ -413,3 +413,9 @@ shown to catch only forged records. So have the 17 newer ones, but for those beh
 
 - Until 0ed5362, the upkeep run restarted an old room's uplink as the new version. The two no longer share a link (finding 20).
 - Faults that the released programs are known to have (8, 15 and 17) are judged only on today's.
+
+## After the directory and write marks
+
+The long run at 1f49c40, on one computer that was running the tests too, with the recorders named in every setting: 19,640 re-runs and
+4,101 marks, with no wrong answer and no loss. It failed one check, by one step: a heavy room had a step of 5.2 ms where its unrecorded twin had none.
+Its checks are those of a95e6c1, so none yet demands a re-run with every gateway down, or recovery from overload.

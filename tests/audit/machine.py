@@ -10,7 +10,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from plan import COPIES, GATEWAY_PORT, Plan
+from plan import COPIES, GATEWAY_PORT, RECORDER_PORT, Plan
 from record import Event, Record, short_id
 
 PATIENCE_S = 120  # Only ends what has hung.
@@ -24,6 +24,7 @@ class Machine:
         self.start_unix_s, self.credentials = start_unix_s, credentials
         self.todays, self.released, self.data = programs, released, data
         self.gateways = [f"{hosts[gateway]}:{GATEWAY_PORT}" for gateway in plan.gateways]
+        self.seeds = [f"{hosts[recorder]}:{RECORDER_PORT}" for recorder in plan.recorders]
         data.mkdir(parents=True, exist_ok=True)
         self.scratch = records / f"scratch-{index}"  # Not on the disk that fails.
         self.scratch.mkdir(parents=True, exist_ok=True)
@@ -70,6 +71,7 @@ class Machine:
         return {"PATH": f"{programs / 'bin'}:{os.environ['PATH']}", "HOME": str(self.data),
                 "TICKREC_CONFIG": str(self.credentials / f"{role}.toml"),
                 "TICKREC_GATEWAYS": ",".join(self.gateways),
+                "TICKREC_RECORDERS": ",".join(self.seeds),
                 "TICKREC_MACHINE": f"machine-{self.index}",
                 "TICKREC_PROGRAM": str(programs / "bin/tickrec")}
 
