@@ -419,3 +419,7 @@ shown to catch only forged records. So have the 17 newer ones, but for those beh
 The long run at 1f49c40, on one computer that was running the tests too, with the recorders named in every setting: 19,640 re-runs and
 4,101 marks, with no wrong answer and no loss. It failed one check, by one step: a heavy room had a step of 5.2 ms where its unrecorded twin had none.
 Its checks are those of a95e6c1, so none yet demands a re-run with every gateway down, or recovery from overload.
+
+The upkeep run, with its upgrade from a95e6c1, lost nothing in 16,430 re-runs, but **failed `a_released_mark_does_not_open`, 5 times in 1,355.** In the two cases that we read, one
+recorder was down during the release. Then the other five crashed and both gateways were wiped, and the mark re-ran. The look-up [now opens a mark](directory.md)
+whose tombstones may all be on silent machines, where a95e6c1 refused. That is against rule 15 for a recorder that has restarted, and it is not fixed.
