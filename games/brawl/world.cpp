@@ -1,5 +1,5 @@
 // Brawl: 64 tanks against a swarm of drones, on Debian's Chipmunk and Lua, unmodified. It is the
-// heavy room that capture is measured on, so its rules are frozen: see docs/workloads.md.
+// heavy room that capture is measured on, so its rules are frozen (docs/internals/workloads.md).
 //
 // It takes the synthetic game's config and sends its Progress, so synthetic-room can serve it.
 #include "brawl/script.hpp"

@@ -1,5 +1,5 @@
 // The synthetic game: a world of any size, with a known amount of work and writing in each step.
-// docs/workloads.md defines it.
+// docs/internals/workloads.md defines it.
 #include <tickrec/game.hpp>
 
 #include <algorithm>

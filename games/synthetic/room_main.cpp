@@ -25,7 +25,7 @@ void declare_game(CLI::App& app, Shape& shape, Config& game) {
   const std::map<std::string, Pattern> patterns{{"clustered", Pattern::kClustered},
                                                 {"scattered", Pattern::kScattered},
                                                 {"sweep", Pattern::kSweep}};
-  app.option_defaults()->group("The game, as in docs/workloads.md");
+  app.option_defaults()->group("The game, as in docs/internals/workloads.md");
   app.add_option("--world-mb", shape.world_mb)->check(CLI::PositiveNumber);
   app.add_option("--unique-percent", shape.unique_percent)->check(CLI::Range(0.0, 100.0));
   app.add_option("--step-cpu-ms", shape.step_cpu_ms)->check(CLI::NonNegativeNumber);

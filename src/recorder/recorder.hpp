@@ -29,7 +29,7 @@ struct RecorderOptions {
 };
 
 // The service that keeps all durable state. It starts in its constructor and stops when destroyed,
-// which is as safe at any moment as a crash is. docs/recorder.md describes it.
+// which is as safe at any moment as a crash is. docs/internals/recorder.md describes it.
 class Recorder {
  public:
   // Throws if the options are wrong, or the folder or the address cannot be had.

@@ -7,7 +7,8 @@ namespace tickrec::load {
 namespace {
 
 void declare(CLI::App& command, WorkloadChoice& choice) {
-  command.add_option("WORKLOAD", choice.file, "A TOML file: see docs/workloads.md")->required();
+  command.add_option("WORKLOAD", choice.file, "A TOML file: see docs/internals/workloads.md")
+      ->required();
   command.add_option("--scale", choice.scale, "Multiply machines, rooms and marks by this")
       ->check(CLI::Range(1e-6, 100.0));
   command.add_option("--gateways", choice.gateways, "How many to run (default: 3)")

@@ -43,7 +43,7 @@ struct RunFacts {
                                  doomed, loses_files)
 };
 
-// The report of docs/workloads.md, less its gates.
+// The report of docs/internals/load-driver.md, less its gates.
 Json make_report(const RunFacts& facts, const std::vector<Part>& parts);
 // Joins the reports of all of a run's machines. Throws kInvalid if they are not that.
 Json merge_reports(const std::vector<Json>& reports);

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-// A workload file, key for key. docs/workloads.md gives the meaning of each.
+// A workload file, key for key. docs/internals/workloads.md gives the meaning of each.
 namespace tickrec::load {
 
 constexpr uint64_t kStepsPerSecond = 30;

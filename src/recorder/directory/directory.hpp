@@ -8,7 +8,7 @@
 namespace tickrec::recorder {
 
 // A recorder's part in finding marks, sessions and recorders without a gateway (rule 17).
-// docs/directory.md describes the whole.
+// docs/internals/directory.md describes the whole.
 class Directory {
  public:
   // What it needs to know of the rest of the recorder.

@@ -8,7 +8,7 @@
 namespace tickrec::capture {
 
 // Hashes a live world after every step, while adding a bounded time to the tick thread whatever the
-// game writes. docs/capture.md explains how. Each tick goes:
+// game writes. docs/internals/capture.md explains how. Each tick goes:
 //
 //   settle()       takes the last step's hash, if that was still being worked out
 //   begin_step()
