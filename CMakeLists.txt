@@ -11,6 +11,13 @@ set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
+if(NOT PROJECT_IS_TOP_LEVEL)
+  # As part of a game's build, only what that links is built, and optimised whatever the game is.
+  set_directory_properties(PROPERTIES EXCLUDE_FROM_ALL ON)
+  add_compile_options(-O2)
+endif()
+
+include(cmake/compiler_wrapper.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/precompiled_headers.cmake)
 include(cmake/targets.cmake)
@@ -23,7 +30,15 @@ tickrec_add_folders(src/* src/*/*)
 if(TICKREC_DEVELOPER)
   tickrec_add_folders(games/* tools/* bench/* tests/* web)
 endif()
-include(cmake/install.cmake OPTIONAL)
+
+# A project that uses FetchContent or add_subdirectory gets the names that the package gives.
+add_executable(tickrec::tickrec ALIAS tickrec)
+foreach(sdk room client)
+  add_library(tickrec::${sdk} ALIAS tickrec_${sdk})
+  target_compile_features(tickrec_${sdk} PUBLIC cxx_std_20)
+endforeach()
+
 if(PROJECT_IS_TOP_LEVEL)
+  include(cmake/install.cmake)
   include(cmake/package.cmake)
 endif()

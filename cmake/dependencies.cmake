@@ -3,11 +3,21 @@
 
 find_package(Threads REQUIRED)
 
+# A game's build needs few of them, so there one that is missing fails only a target that uses it.
+if(PROJECT_IS_TOP_LEVEL)
+  set(required REQUIRED)
+else()
+  set(required "")
+endif()
+
 function(tickrec_dependency name)
   cmake_parse_arguments(ARG "" "" "ARCHIVES;DEFINES;INCLUDES;LINKS" ${ARGN})
   add_library(dep::${name} INTERFACE IMPORTED GLOBAL)
   foreach(archive IN LISTS ARG_ARCHIVES)
-    find_library(TICKREC_LIB_${archive} lib${archive}.a REQUIRED)
+    find_library(TICKREC_LIB_${archive} lib${archive}.a ${required})
+    if(NOT TICKREC_LIB_${archive})
+      set(TICKREC_LIB_${archive} -l:lib${archive}.a)
+    endif()
     target_link_libraries(dep::${name} INTERFACE ${TICKREC_LIB_${archive}})
   endforeach()
   target_link_libraries(dep::${name} INTERFACE ${ARG_LINKS})
@@ -15,8 +25,11 @@ function(tickrec_dependency name)
   target_include_directories(dep::${name} INTERFACE ${ARG_INCLUDES})
 endfunction()
 
-find_program(TICKREC_PROTOC protoc REQUIRED)
-find_path(TICKREC_LUA_HEADERS lua.hpp PATH_SUFFIXES lua5.4 REQUIRED)
+find_program(TICKREC_PROTOC protoc ${required})
+find_path(TICKREC_LUA_HEADERS lua.hpp PATH_SUFFIXES lua5.4 ${required})
+if(NOT TICKREC_LUA_HEADERS)
+  set(TICKREC_LUA_HEADERS "")
+endif()
 
 tickrec_dependency(dw ARCHIVES dw elf z lzma bz2)
 tickrec_dependency(fmt LINKS tickrec_base)  # See src/base/fmt.cpp.

@@ -1,11 +1,4 @@
-# Installs the program, the SDK and the package that find_package(tickrec) reads. A project that uses
-# FetchContent or add_subdirectory gets targets of the same names.
-
-add_executable(tickrec::tickrec ALIAS tickrec)
-foreach(sdk room client)
-  add_library(tickrec::${sdk} ALIAS tickrec_${sdk})
-  target_compile_features(tickrec_${sdk} PUBLIC cxx_std_20)
-endforeach()
+# Installs the program, the SDK and the package that find_package(tickrec) reads.
 
 # Each archive needs only those after it.
 set(room_archives tickrec_room tickrec_game tickrec_elf tickrec_room_end tickrec_capture tickrec_base)
@@ -18,6 +11,7 @@ set(package_folder lib/cmake/tickrec)
 install(TARGETS ${archives} DESTINATION lib)
 install(TARGETS tickrec tickrec-ingame EXPORT tickrec RUNTIME DESTINATION bin ARCHIVE DESTINATION lib)
 install(TARGETS tickrec-mark EXPORT tickrec RUNTIME DESTINATION libexec/tickrec)
+install(PROGRAMS ${PROJECT_BINARY_DIR}/installable/tickrec-cc DESTINATION bin)
 add_custom_target(tickrec_installable)
 add_dependencies(tickrec_installable ${archives} tickrec tickrec-ingame tickrec-mark)
 install(DIRECTORY include/tickrec DESTINATION include)
@@ -29,5 +23,5 @@ configure_package_config_file(cmake/tickrec-config.cmake.in tickrec-config.cmake
 write_basic_package_version_file(tickrec-config-version.cmake COMPATIBILITY SameMinorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/tickrec-config.cmake
   ${PROJECT_BINARY_DIR}/tickrec-config-version.cmake
-  cmake/tickrec_add_game.cmake cmake/add_marks.cmake cmake/stamp_revision.cmake
-  cmake/game_exports.ld cmake/game_sections.ld DESTINATION ${package_folder})
+  cmake/tickrec_add_game.cmake cmake/game_exports.ld cmake/game_sections.ld
+  DESTINATION ${package_folder})

@@ -4,6 +4,8 @@ install(FILES packaging/tickrec@.service DESTINATION lib/systemd/system)
 install(FILES packaging/completion.bash DESTINATION share/bash-completion/completions RENAME tickrec)
 install(DIRECTORY docs/ DESTINATION share/doc/tickrec/docs)
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/tickrec)
+install(DIRECTORY examples DESTINATION share/doc/tickrec)
+include(cmake/licences.cmake)
 
 set(CPACK_GENERATOR DEB TGZ)
 set(CPACK_PACKAGE_CONTACT "tickrec maintainers")

@@ -1,12 +1,13 @@
 """The .deb, and FetchContent. test_examples.py builds against the tarball."""
 import json
+import re
 import shutil
 import urllib.request
 
 import pytest
 
-from harness import SOURCE
-from studio import Studio
+from harness import BUILD, SOURCE
+from studio import COMPILERS, Studio
 
 
 @pytest.fixture
@@ -68,3 +69,54 @@ def test_a_game_builds_with_the_sdk_from_a_git_url(studio):
         FetchContent_MakeAvailable(tickrec)"""))
     studio.build("build", "", "orchard", "example-server")
     assert studio.rerun(studio.record("orchard"))["verdict"] == "identical"
+
+
+def test_a_game_that_fetches_the_sdk_builds_only_what_it_links_and_optimises_that(studio):
+    lists = studio.source / "CMakeLists.txt"
+    lists.write_text(lists.read_text().replace("find_package(tickrec REQUIRED)", f"""
+        include(FetchContent)
+        FetchContent_Declare(tickrec SOURCE_DIR {SOURCE})
+        FetchContent_MakeAvailable(tickrec)"""))
+    studio.run("cmake", "-S", studio.source, "-B", "build", "-G", "Ninja")
+    commands = studio.run("ninja", "-C", "build", "-t", "commands").stdout.splitlines()
+    compiled = [command for command in commands if f" -c {SOURCE}/src/" in command]
+    folders = {command.split(f" -c {SOURCE}/src/")[1].split("/")[0] for command in compiled}
+    assert folders == {"base", "game", "sdk"}
+    assert all(" -O2 " in command for command in compiled)
+
+
+def test_the_package_has_the_examples_and_the_licence_of_every_archive_that_it_links(studio):
+    documents = studio.folder / "installed/share/doc/tickrec"
+    assert (documents / "examples/orchard/orchard.cpp").exists()
+    archives = re.findall(r"TICKREC_(?:LIB_\S+|MUSL):FILEPATH=(\S+)",
+                          (BUILD / "CMakeCache.txt").read_text())
+    assert len(archives) > 10
+    for owner in studio.run("dpkg-query", "-S", *archives).stdout.splitlines():
+        library = owner.split(":")[0].removesuffix("-dev")
+        assert "opyright" in (documents / "licences" / library).read_text()
+
+
+MAKEFILE = """
+CFLAGS = -O2 -g0 -fPIE -fstack-protector-all
+build/%.so: %.o main.o table.h
+\t$(CC) -pie -s -o $@ $*.o main.o $(LDFLAGS) -llua5.4 -lchipmunk -lm
+main.c:
+\techo 'int main(void) { return 0; }' > $@
+table.h: main.c
+\t$(CC) -o generator main.c && ./generator > $@
+VPATH = examples/scripted examples/engine
+"""
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_a_makefile_that_links_a_program_builds_a_game_through_the_wrapper(studio, compiler):
+    studio.build("build", "-O2", "example-server")
+    (studio.folder / "Makefile").write_text(MAKEFILE)
+    make = ["make", f"CC=tickrec-cc {COMPILERS[compiler]}", f"CXX=tickrec-cc {compiler} -std=c++20"]
+    studio.run(*make, "build/engine.so", "LDFLAGS=--tickrec-own-memory")
+    studio.run(*make, "build/scripted.so",
+               "LDFLAGS=--tickrec-source=examples --tickrec-assets=scripted/rules.lua")
+    for game in ("engine", "scripted"):
+        studio.run("tickrec", "doctor", f"build/{game}.so")
+        assert studio.rerun(studio.record(game))["verdict"] == "identical"
+    assert ".tickrec.marks" in studio.run("readelf", "-SW", "build/scripted.so").stdout

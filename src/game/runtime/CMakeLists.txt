@@ -48,9 +48,8 @@ target_include_directories(tickrec-ingame PRIVATE ${tickrec_SOURCE_DIR}/src
   PUBLIC $<BUILD_INTERFACE:${tickrec_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>)
 target_compile_features(tickrec-ingame PUBLIC cxx_std_20)
 target_compile_options(tickrec-ingame PRIVATE -O2 -Wall -Wextra -ffp-contract=off -ffunction-sections
-  # Full debug information lets a hand-over see which types a patch changed.
-  INTERFACE -g2 -ftrivial-auto-var-init=zero -ffp-contract=off -fno-stack-protector
-    -ffunction-sections -fdata-sections $<$<COMPILE_LANG_AND_ID:CXX,Clang>:-fstandalone-debug>)
+  INTERFACE ${TICKREC_GAME_OPTIONS}
+    "$<$<COMPILE_LANG_AND_ID:CXX,Clang>:${TICKREC_GAME_CLANG_OPTIONS}>")
 
 if(TICKREC_DEVELOPER)
   tickrec_program(ingame_test SOURCES heap.cpp heap_test.cpp sort.cpp sort_test.cpp

@@ -1,0 +1,21 @@
+# Makes tickrec-cc twice: for this build folder, and for wherever the SDK is installed.
+
+# What every file of a game is compiled with, by tickrec-cc or as a user of tickrec::ingame. Full
+# debug information lets a hand-over see which types a patch changed.
+set(TICKREC_GAME_OPTIONS -g2 -ftrivial-auto-var-init=zero -ffp-contract=off -fno-stack-protector
+  -ffunction-sections -fdata-sections)
+set(TICKREC_GAME_CLANG_OPTIONS -fstandalone-debug)
+
+function(tickrec_write_wrapper file headers linker_scripts runtime marker)
+  list(JOIN TICKREC_GAME_OPTIONS " " compile_options)
+  list(JOIN TICKREC_GAME_CLANG_OPTIONS " " clang_options)
+  configure_file(cmake/tickrec-cc.in ${file} @ONLY)
+endfunction()
+
+tickrec_write_wrapper(bin/tickrec-cc ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/cmake
+  $here/../src/game/runtime/libtickrec_ingame.a $here/tickrec-mark)
+tickrec_write_wrapper(installable/tickrec-cc $here/../include $here/../lib/cmake/tickrec
+  $here/../lib/libtickrec_ingame.a $here/../libexec/tickrec/tickrec-mark)
+
+add_executable(tickrec::cc IMPORTED GLOBAL)
+set_target_properties(tickrec::cc PROPERTIES IMPORTED_LOCATION ${PROJECT_BINARY_DIR}/bin/tickrec-cc)
