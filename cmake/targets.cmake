@@ -71,7 +71,7 @@ endfunction()
 # tickrec_library(NAME [LINKS target...] [TEST_LINKS target...] [EXCLUDE file...]) builds the current
 # folder as tickrec_NAME.
 function(tickrec_library name)
-  cmake_parse_arguments(ARG "" "" "LINKS;TEST_LINKS;EXCLUDE;FOLDERS" ${ARGN})
+  cmake_parse_arguments(ARG "" "SHARDS" "LINKS;TEST_LINKS;EXCLUDE;FOLDERS" ${ARGN})
   # FOLDERS are subfolders that belong to this library too.
   list(TRANSFORM ARG_FOLDERS APPEND /*pp OUTPUT_VARIABLE more_sources)
   list(TRANSFORM ARG_FOLDERS APPEND /*_test.cpp OUTPUT_VARIABLE more_tests)
@@ -95,7 +95,17 @@ function(tickrec_library name)
       LINKS tickrec_${name} ${ARG_TEST_LINKS} GTest::gmock GTest::gtest_main)
     target_compile_definitions(${name}_test PRIVATE
       TICKREC_SOURCE_DIR="${tickrec_SOURCE_DIR}" TICKREC_BUILD_DIR="${tickrec_BINARY_DIR}")
-    add_test(NAME ${name} COMMAND ${name}_test)
+    # SHARDS splits a long suite into that many tests, which can run side by side.
+    if(ARG_SHARDS)
+      math(EXPR last "${ARG_SHARDS} - 1")
+      foreach(shard RANGE ${last})
+        add_test(NAME ${name}_${shard} COMMAND ${name}_test)
+        set_tests_properties(${name}_${shard} PROPERTIES
+          ENVIRONMENT "GTEST_TOTAL_SHARDS=${ARG_SHARDS};GTEST_SHARD_INDEX=${shard}")
+      endforeach()
+    else()
+      add_test(NAME ${name} COMMAND ${name}_test)
+    endif()
   endif()
   foreach(fuzzer IN LISTS fuzzers)
     cmake_path(GET fuzzer STEM stem)

@@ -62,6 +62,7 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
   }
   const bool named_all = static_cast<size_t>(reply.tombstones_size()) < kTombstonesInReply;
   reply.set_caught_up(caught_up && recorder.listed && named_all);
+  reply.set_vouched(reply.caught_up() && vouches_for(recorder));
   reply.set_draining(recorder.draining);
   reply.set_heartbeat_ms(fleet_.heartbeat() / 1ms);
   reply.set_news_gap_ms(fleet_.news_gap() / 1ms);

@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A holder that has restarted may first have to make a survey of its own.
+// A holder that has restarted first has to verify the mark's objects.
 constexpr os::Duration kAnswerTime = 3s;
 // Once there is a usable answer, the other holders have this long to add to it.
 constexpr os::Duration kStragglerTime = 15ms;
@@ -44,13 +44,13 @@ class MarkLookup {
       ask_holders();
       const os::Time now = host_.loop.now();
       LocateMark::Reply reply = gather();
-      const bool is_usable = !reply.holds().empty() && (silent_ || is_vouched_for());
       os::Time wake = os::kNever;
-      if (is_usable) {
+      if (!reply.holds().empty() && may_open()) {
         wake = first_answer_ + (has_usual_holders() ? kStragglerTime : kWitnessTime);
         if (pending_ == 0 || now >= wake) co_return reply;
       } else if (silent_) {
-        if (pending_ == 0) fail_without_holds();
+        if (pending_ == 0 && reply.holds().empty()) fail_without_holds();
+        if (pending_ == 0) fail_in_doubt(*std::ranges::find_if(reply.holds(), is_window));
       } else if (!surveying_) {
         wake = start + (answers_.empty() || is_new() ? kCrowdedTime : kWitnessTime);
         surveying_ = doubted_ || pending_ == 0 || now >= wake;
@@ -75,6 +75,7 @@ class MarkLookup {
   os::Task<> ask(os::Address holder) {
     ListHolds question;
     question.set_mark(mark_.bytes());
+    question.set_even_if_unsure(true);
     auto answer =
         co_await os::attempt(call(host_, holder, question, kAnswerTime, lane_of(caller_)));
     --pending_;
@@ -87,8 +88,7 @@ class MarkLookup {
       RecorderInfo& info = *answer->mutable_recorder();
       info.set_address(holder);
       // An older recorder does not say where it is.
-      if (answer->silent_recorders() == 0)
-        witnesses_.insert(info.machine().empty() ? holder : info.machine());
+      if (!answer->unsure()) witnesses_.insert(info.machine().empty() ? holder : info.machine());
       first_answer_ = std::min(first_answer_, host_.loop.now());
       answers_.push_back(std::move(*answer));
     }
@@ -113,6 +113,14 @@ class MarkLookup {
     return !doubted_ && witnesses_.size() >= (most_will_do ? copies / 2 + 1 : copies);
   }
 
+  // A release is on `copies` machines, so fewer silent ones than that hide none.
+  bool could_miss_release() const { return !silent_ || *silent_ >= seeds_.copies(); }
+
+  // With that many silent, one witness is all that a kept mark may have left (rule 17).
+  bool may_open() const {
+    return is_vouched_for() || !could_miss_release() || (silent_ && !witnesses_.empty());
+  }
+
   // It leaves out holds that were withdrawn, which a holder may not know. Without a window it has
   // no holds at all.
   LocateMark::Reply gather() const {
@@ -134,9 +142,17 @@ class MarkLookup {
         reply.add_holders()->set_address(holder);
     }
     reply.set_settled(!is_new());
-    // A release is on `copies` machines, so fewer silent ones than that hide none.
-    if (!is_vouched_for() && silent_ >= seeds_.copies()) reply.set_silent_recorders(*silent_);
+    if (silent_ && !is_vouched_for() && could_miss_release()) reply.set_silent_recorders(*silent_);
     return reply;
+  }
+
+  [[noreturn]] void fail_in_doubt(const format::Hold& window) const {
+    const StepRange steps = format::to_range(window.steps());
+    fail(Cause::kUnavailable,
+         "mark {} may have been released: {} of the recorders cannot be heard, and its holders "
+         "have restarted or got it by repair; see 'tickrec status'. Its steps can be re-run "
+         "meanwhile: tickrec rerun {} --from {} --to {}",
+         mark_, *silent_, to_hex(window.session().id()), steps.first, steps.last);
   }
 
   [[noreturn]] void fail_without_holds() const {
@@ -163,7 +179,7 @@ class MarkLookup {
   os::Time first_answer_ = os::kNever;
   std::vector<os::Address> failed_;
   std::vector<ListHolds::Reply> answers_;  // Those that have some of the mark, fastest first.
-  std::set<std::string> witnesses_;        // Their machines, if they have missed no release.
+  std::set<std::string> witnesses_;        // The machines of those that are not unsure.
   os::Signal changed_;
   os::Scope tasks_;
 };

@@ -243,6 +243,7 @@ void Holds::require_same_session(const format::Hold& hold) const {
 
 Copy& Holds::add(const format::Hold& hold) {
   Copy& copy = copies_.try_emplace(HoldId(hold.id()), hold, objects_).first->second;
+  copy.arrived = loop_.now();
   by_mark_[copy.mark].insert(copy.id);
   by_session_[copy.session].insert(copy.id);
   reserved_.insert(copy.id);

@@ -58,6 +58,7 @@ struct Copy {
 
   State state = State::kReserved;
   os::Time expires;                       // Of a reservation.
+  os::Time arrived;                       // When it was reserved, or read from the disk.
   os::Time made = os::Time::min();        // When its maker was last told that it is held.
   bool within_share = false;              // Since boot, it was held within the share (rule 13).
   std::optional<uint64_t> leaving_nonce;  // Rule 14.

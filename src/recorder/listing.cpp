@@ -76,15 +76,21 @@ protocol::ListPieces::Reply list_pieces(const Store& store, const SessionId& id,
   return reply;
 }
 
-protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os::Time now) {
+protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os::Time now,
+                                      os::Time vouched_at) {
   protocol::ListHolds::Reply reply;
+  bool vouched_since = false;
+  bool all_from_makers = true;
   reply.set_settled(true);
   for (const HoldId& id : store.holds.of_mark(mark)) {
     const Copy& copy = *store.holds.find(id);
     if (copy.reserved()) continue;
     *(copy.pins.present() ? reply.add_holds() : reply.add_damaged()) = copy.hold();
     if (copy.made > now - kShortcutTime) reply.set_settled(false);
+    vouched_since = vouched_since || copy.arrived <= vouched_at;
+    all_from_makers = all_from_makers && copy.made != os::Time::min();
   }
+  reply.set_unsure(!vouched_since && !all_from_makers);
   return reply;
 }
 

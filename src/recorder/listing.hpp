@@ -9,8 +9,9 @@
 namespace tickrec::recorder {
 
 protocol::ListPieces::Reply list_pieces(const Store& store, const SessionId& id, StepRange steps);
-// The copies should have been through Store::verify.
-protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os::Time now);
+// The copies should have been through Store::verify. `vouched_at` is as in Reporters.
+protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os::Time now,
+                                      os::Time vouched_at);
 
 protocol::HoldEntry describe(const Copy& copy);
 // Nothing, if nothing of the session is here. It leaves out the report.

@@ -293,15 +293,14 @@ class Recorder::Service {
   }
 
   Answer<protocol::ListHolds> holds(Caller, protocol::ListHolds request) {
+    if (!request.even_if_unsure()) require_caught_up();
     const MarkId mark(request.mark());
-    unsigned silent = 0;
-    if (!reporters_->caught_up()) silent = co_await directory_->learn_release_of(mark);
     const std::chrono::milliseconds wait(request.shortcut_wait_ms());
     const os::Time deadline = host_.loop.now() + std::min(wait, kLongestShortcutWait);
     for (;;) {
       co_await store_->verify(store_->holds.of_mark(mark));
-      protocol::ListHolds::Reply reply = list_holds(*store_, mark, host_.loop.now());
-      reply.set_silent_recorders(silent);
+      protocol::ListHolds::Reply reply =
+          list_holds(*store_, mark, host_.loop.now(), reporters_->vouched_at());
       if (reply.settled() || format::find_shortcut_hold(reply.holds()) != nullptr ||
           host_.loop.now() >= deadline)
         co_return reply;

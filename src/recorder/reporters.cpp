@@ -44,6 +44,7 @@ bool Reporters::heard(const os::Address& gateway, const protocol::Inventory::Rep
     log::info("caught up on releases", "gateway", gateway);
   }
   if (whole && reply.in_touch()) in_touch_at_ = host_.loop.now();
+  if (whole && reply.caught_up() && reply.vouched()) vouched_at_ = host_.loop.now();
   store_.neighbours.offer(reply.neighbours());
   on_reply_(reply);
   const auto change = known_.hear(gateway, reply.gateways(), host_.loop.now());

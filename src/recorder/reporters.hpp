@@ -25,6 +25,8 @@ class Reporters : Reporter::Owner {
   bool caught_up() const { return caught_up_; }
   // When it was last told that it had missed no tombstone at all.
   os::Time in_touch_at() const { return in_touch_at_; }
+  // When a gateway last said that none of its marks may have been released unheard.
+  os::Time vouched_at() const { return vouched_at_; }
   bool draining() const { return !draining_.empty(); }
 
  private:
@@ -45,6 +47,7 @@ class Reporters : Reporter::Owner {
   std::set<os::Address> draining_;                 // The gateways that say so.
   bool caught_up_;
   os::Time in_touch_at_ = os::Time::min();
+  os::Time vouched_at_ = os::Time::min();
   std::map<os::Address, Reporter> reporters_;
 };
 

@@ -17,6 +17,7 @@ os::Task<std::optional<format::Hold>> await_shortcut_hold(os::Host& host,
   const os::Time deadline = host.loop.now() + wait;
   protocol::ListHolds question;
   question.set_mark(mark.bytes());
+  question.set_even_if_unsure(true);
   question.set_shortcut_wait_ms(std::chrono::ceil<std::chrono::milliseconds>(wait).count());
   os::Group<os::Address, protocol::ListHolds::Reply> calls(host.loop);
   for (const os::Address& to : holders)

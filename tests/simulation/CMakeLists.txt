@@ -1,4 +1,4 @@
-tickrec_library(simulation EXCLUDE main.cpp
+tickrec_library(simulation EXCLUDE main.cpp SHARDS 10
   LINKS tickrec_gateway tickrec_recorder tickrec_sim tickrec_uplink)
 target_include_directories(tickrec_simulation PUBLIC ..)
 tickrec_program(tickrec-simulate SOURCES main.cpp LINKS tickrec_simulation)

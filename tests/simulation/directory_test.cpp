@@ -174,13 +174,50 @@ TEST_P(InAnyFleet, AMarkIsFoundAfterRepairHasMovedEveryCopy) {
   EXPECT_EQ(surveys(), 0U);
 }
 
-TEST_P(InAnyFleet, AMarkIsFoundAfterAllHaveRestartedAndThreeStayDown) {
+TEST_P(InAnyFleet, AMarkOpensWithThreeMachinesDownAndTheGatewayRestarted) {
+  const Saved mark = save(1);
+  universe.run_for(5s);
+  for (size_t i = 0; i < 3; ++i) studio->node_at(addresses[i]).process.reset();
+  studio->start(gateway());
+  for (int second = 0; second < 60; second += 5) {
+    EXPECT_TRUE(locate(mark.id.hex())) << second;
+    universe.run_for(5s);
+  }
+}
+
+TEST_P(InAnyFleet, AfterAllHaveRestartedAMarkOpensOnceTooFewAreSilentToHideARelease) {
   const Saved mark = save(1);
   gateway().process.reset();
   for (Node& node : studio->recorders) node.process.reset();
   for (size_t i = 3; i < addresses.size(); ++i) studio->start(studio->node_at(addresses[i]));
   universe.run_for(1s);
-  EXPECT_EQ(locate(mark.id.hex())->silent_recorders(), 3U);
+  EXPECT_THAT(refusal(mark.id.hex()), HasSubstr("can be re-run meanwhile: tickrec rerun"));
+  studio->start(studio->node_at(addresses[0]));
+  universe.run_for(5s);
+  EXPECT_EQ(locate(mark.id.hex())->silent_recorders(), 0U);
+}
+
+// Repair copies it meanwhile, to recorders that have run throughout.
+TEST_F(WithoutGateways, AReleaseIsNotUndoneByAHolderThatWasDownAndANewGateway) {
+  start({.recorder_machines = 10});
+  const Saved mark = save(0);
+  universe.run_for(5s);
+  studio->node_at(mark.holders[0]).process.reset();
+  release(mark.id);
+  gateway().process.reset();
+  protocol::ListTombstones question;
+  question.add_marks(mark.id.bytes());
+  for (size_t i = 1; i < addresses.size(); ++i) {
+    if (!ask(addresses[i], question).tombstones().empty())
+      studio->node_at(addresses[i]).process.reset();
+  }
+  studio->start(studio->node_at(mark.holders[0]));
+  studio->start(gateway());
+  for (int second = 0; second < 90; second += 5) {
+    universe.run_for(5s);
+    EXPECT_THAT(refusal(mark.id.hex()), HasSubstr("may have been released")) << second;
+  }
+  EXPECT_GT(calls["tickrec.protocol.CopyHolds"], 0U);
 }
 
 TEST_P(InAnyFleet, AReleaseIsToldHoweverManyHoldersMissedIt) {

@@ -32,7 +32,7 @@ void Wiretap::on_reply(const Call& call, const Bytes& frame) {
   if (frame.front() != 0) return;
   if (request_in<LocateSteps>(call.payload)) referee_.reach("steps were located");
   dispatch<Keep, Append, ReleaseMarks, DropSpares, Inventory, ListHolds, ConfirmHolds, LocateMark,
-           SearchMarks, SurveyArc>(call, frame);
+           SearchMarks>(call, frame);
 }
 
 sim::Storage& Wiretap::disk_of(const os::Address& recorder) {
@@ -182,22 +182,9 @@ void Wiretap::on(const Call& /*call*/, const Inventory& inventory, const Invento
   if (reply.caught_up()) caught_up_at_[inventory.recorder().address()] = studio_.universe.now();
 }
 
-void Wiretap::on(const Call& call, const SurveyArc& survey, const SurveyArc::Reply& reply) {
-  if (reply.findings().answered() > 0 && survey.subject().prefix().size() == 2 * MarkId::kSize)
-    surveyed_at_[survey.subject().prefix()][call.to] = studio_.universe.now();
-}
-
-// In place of a gateway's word it may have that of all but two machines, or say that it has
-// neither.
-void Wiretap::on(const Call& call, const ListHolds& request, const ListHolds::Reply& reply) {
-  if (reply.holds().empty() || reply.silent_recorders() >= kCopies) return;
-  std::set<os::Address> unheard;
-  for (const auto& [recorder, options] : studio_.recorder_options) unheard.insert(recorder);
-  unheard.erase(call.to);
-  for (const auto& [recorder, time] : surveyed_at_[to_hex(request.mark())]) {
-    if (time >= studio_.booted.at(call.to)) unheard.erase(recorder);
-  }
-  if (!referee_.spread_enough(unheard, 0)) return referee_.reach("a holder asked everybody");
+void Wiretap::on(const Call& call, const ListHolds& /*request*/, const ListHolds::Reply& reply) {
+  if (reply.holds().empty()) return;
+  if (reply.unsure()) return referee_.reach("a holder was unsure");
   for (const format::Hold& hold : reply.holds()) check_caught_up(call.to, HoldId(hold.id()));
 }
 

@@ -25,8 +25,6 @@ class Wiretap {
   void on(const Call& call, const protocol::DropSpares& drop, const protocol::DropSpares::Reply&);
   void on(const Call& call, const protocol::Inventory& inventory,
           const protocol::Inventory::Reply& reply);
-  void on(const Call& call, const protocol::SurveyArc& survey,
-          const protocol::SurveyArc::Reply& reply);
   void on(const Call& call, const protocol::ListHolds& request,
           const protocol::ListHolds::Reply& reply);
   void on(const Call& call, const protocol::ConfirmHolds& question,
@@ -54,7 +52,6 @@ class Wiretap {
   std::map<HoldId, std::set<os::Address>> listed_by_;
   std::map<os::Address, os::Time> caught_up_at_;
   std::map<std::pair<os::Address, HoldId>, os::Time> kept_at_;
-  std::map<std::string, std::map<os::Address, os::Time>> surveyed_at_;  // By the mark, in hex.
   std::map<os::Address, uint64_t> evicted_bytes_;
   std::map<std::pair<os::Address, HoldId>, uint64_t> evicted_before_repair_;
 };

@@ -144,22 +144,6 @@ os::Task<Findings> Directory::find_here(Subject subject) {
   co_return found;
 }
 
-os::Task<unsigned> Directory::learn_release_of(MarkId mark) {
-  if (known_unreleased_.contains(mark)) co_return 0;
-  if (roster_.size() < copies_)
-    fail(Cause::kUnavailable, "the recorder has restarted and has not yet heard from the others");
-  const Findings found = co_await surveyor_.survey(protocol::subject_of(mark.hex(), Subject::MARK),
-                                                   protocol::kSurveyInDoubt);
-  protocol::Append missed;
-  for (const protocol::Match& match : found.matches())
-    missed.mutable_tombstones()->MergeFrom(match.tombstones());
-  if (has(store_, mark.view())) co_await store_.append(std::move(missed));
-  const unsigned silent = protocol::silent_in(found, copies_);
-  if (silent >= copies_) co_return silent;
-  if (has(store_, mark.view())) known_unreleased_.insert(mark);
-  co_return 0;
-}
-
 // A recorder that stands in for a holder is a sign that the holder has not heard.
 void Directory::note_releases(const protocol::Append& records) {
   for (const format::Tombstone& tombstone : records.tombstones()) {

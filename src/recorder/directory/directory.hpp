@@ -39,9 +39,6 @@ class Directory {
   bool is_streaming(const SessionId& session) const;
   // Call it before they are stored.
   void note_releases(const protocol::Append& records);
-  // Rule 15, for one mark, where no gateway has been heard since the start: asks everybody for its
-  // tombstones and stores them. Returns how many were silent if they could hide one, and else 0.
-  os::Task<unsigned> learn_release_of(MarkId mark);
 
  private:
   struct Stream {
@@ -62,7 +59,6 @@ class Directory {
   const unsigned copies_;
   Owner owner_;
   std::map<SessionId, Stream> streams_;
-  std::set<MarkId> known_unreleased_;
   Roster roster_;
   Registry registry_;
   Overlay overlay_;
