@@ -2,6 +2,7 @@
 import argparse
 import os
 import signal
+import subprocess
 import sys
 import tempfile
 from collections.abc import Iterable
@@ -10,6 +11,7 @@ from pathlib import Path
 import heavy_rooms
 import isolation
 import local
+import outage_rooms
 import rooms
 import servers
 import upkeep_rooms
@@ -49,6 +51,8 @@ def be_a_machine(options: argparse.Namespace) -> int | None:
                    *rooms.start_rooms(machine, desk)]
         if plan.is_upkeep:
             threads += upkeep_rooms.start(machine, desk)
+        if plan.is_outage:
+            threads += outage_rooms.start(machine, desk)
         if machine.index in plan.heavy_machines:
             threads.append(machine.thread(heavy_rooms.keep_running, machine, desk))
         if machine.index in plan.marked_heavy_machines:
@@ -90,8 +94,8 @@ def judge_records(folders: Iterable[Path], timing: bool) -> int:
 def run_locally(options: argparse.Namespace) -> int:
     if options.isolate:
         isolation.enter_own_namespaces()
-    elif options.size == "upkeep":
-        sys.exit("The faults of --size upkeep need --isolate")
+    elif options.size in ("upkeep", "outage"):
+        sys.exit(f"The faults of --size {options.size} need --isolate")
     folder = options.folder or Path(tempfile.mkdtemp(prefix="tickrec-audit-"))
     print(f"The records go in {folder / 'records'}", flush=True)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
@@ -99,6 +103,23 @@ def run_locally(options: argparse.Namespace) -> int:
     local.run(Plan(options.size, options.machines, options.seed), options.programs.resolve(),
               released(options), folder.resolve(), machine_class)
     return judge_records([folder / "records"], not options.no_timing)
+
+
+def run_everything(options: argparse.Namespace) -> int:
+    """The long run has the computer to itself, since it judges the 2 ms."""
+    folder = options.folder or Path(tempfile.mkdtemp(prefix="tickrec-audit-"))
+    codes = {"forge": forge(options)}
+    for sizes in (["long"], ["upkeep", "outage"]):
+        runs = {size: subprocess.Popen(
+            [sys.executable, "-B", Path(__file__).parent, "local", "--isolate", "--size", size,
+             "--seed", str(options.seed), "--programs", options.programs, "--folder", folder / size,
+             "--released", released(options), *["--no-timing"] * options.no_timing],
+            stdout=subprocess.PIPE, text=True) for size in sizes}
+        for size, run in runs.items():
+            print(f"\nThe {size} run\n{run.communicate()[0]}", flush=True)
+            codes[size] = run.returncode
+    print(", ".join(f"{name} {'FAILED' if code else 'passed'}" for name, code in codes.items()))
+    return 1 if any(codes.values()) else 0
 
 
 def forge(_: argparse.Namespace) -> int:
@@ -133,7 +154,9 @@ def parse() -> argparse.Namespace:
         "folders": dict(nargs="+", help="searched for records"),
     }
     commands = [
-        ("local", run_locally, "run everything on this computer, and judge it",
+        ("all", run_everything, "forge, and every size but the short one; needs root",
+         "--seed --programs --released --folder --no-timing"),
+        ("local", run_locally, "make one run on this computer, and judge it",
          "--size --seed --machines --programs --released --folder --isolate --no-timing"),
         ("schedule", print_schedule, "print the faults that the machines' owner must cause",
          "--size --seed --machines"),

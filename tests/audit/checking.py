@@ -7,7 +7,8 @@ from record import Event
 
 Cases = Iterator[tuple[Event, str | None]]
 Check = Callable[[Evidence], Cases]
-OK, DIFFERS, COULD_NOT_RUN, REFUSED, CHECK_FAILED = range(5)
+OK, DIFFERS, COULD_NOT_RUN, REFUSED, CHECK_FAILED, INCONCLUSIVE = range(6)
+SKIPPED = 125  # By `git bisect`.
 CHECKS = {}
 ABOUT_TIME = set()
 ONLY_MET_IN = {}

@@ -268,8 +268,9 @@ def a_killed_room_leaves_a_mark(evidence: Evidence) -> Cases:
 @check
 def workers_call_no_good_mark_bad(evidence: Evidence) -> Cases:
     for listed in evidence["listed"]:
-        if listed["mark"] in evidence.saved:
-            yield listed, unless(listed["proof"] in ("saved", "verified"), "its proof failed")
+        if mark := evidence.saved.get(listed["mark"]):
+            right = "verified" if mark["first_step"] <= mark["last_step"] else "failed"  # No hash.
+            yield listed, unless(listed["proof"] in ("saved", right), f"it should be {right}")
 
 
 @check

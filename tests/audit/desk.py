@@ -16,6 +16,7 @@ if TYPE_CHECKING:
 PATCH_MARKER = b"tickrec: planted patch".ljust(24, b"\0")  # See games/synthetic/planted*.hpp.
 NOTHING, HIDDEN_BIT, FLEETING_BIT = range(3)
 KEPT_FOR_EVER = 0.04
+OLD_EXPORTS = 10  # On each machine.
 THINK_S = 0.03
 MARK_FIELDS = ("mark", "session", "step", "first_step", "last_step")
 
@@ -32,7 +33,7 @@ class Desk:
         self.machine, self.note, self.dice = machine, machine.note, machine.dice("desk")
         self.held, self.fresh, self.rooms = {}, collections.deque(), []
         self.sessions, self.to_release_again = set(), collections.deque()
-        self.released, self.veteran = [], None
+        self.released, self.veteran, self.old_exports = [], None, []
         # With --full-hash a world is restored whole, and without it on demand.
         self.ways_to_rerun = itertools.cycle((["--full-hash"], []))
         self.rebuilt = itertools.cycle((True, True, not machine.plan.is_upkeep))
@@ -72,10 +73,10 @@ class Desk:
     def rerun_mark(self, mark: Event, why: str = "mark") -> int:
         return self.rerun(why, mark["mark"], mark=mark["mark"])
 
-    def plant(self, game: str, change: int, step: int) -> Path:
+    def plant(self, game: str, change: int, step: int, patched: Path | None = None) -> Path:
         """Gives a build that makes this change in this step."""
         library = (self.machine.programs / "games" / game / f"{game}_planted.so").read_bytes()
-        patched = self.machine.scratch / "patched.so"
+        patched = patched or self.machine.scratch / "patched.so"
         patched.write_bytes(library.replace(PATCH_MARKER + bytes(16),
                                             PATCH_MARKER + struct.pack("<QQ", change, step)))
         return patched
@@ -91,13 +92,16 @@ class Desk:
                    changed_step=None if change == NOTHING else step)
 
     def rerun_export(self, mark: Event) -> None:
-        file = self.machine.data / "export.tickrec"
+        file, is_old = self.machine.data / "export.tickrec", not self.machine.is_upgraded()
         _, outcome = self.machine.tickrec("export", mark["mark"], "-o", file)
         self.note("export", mark=mark["mark"], **outcome)
         if outcome["code"] == 0:
             self.rerun("export", file, mark=mark["mark"])
             if self.machine.plan.is_upkeep:
                 self.import_file(file, mark)
+            if is_old and len(self.old_exports) < OLD_EXPORTS:
+                kept = file.rename(file.with_name(f"old-{len(self.old_exports)}.tickrec"))
+                self.old_exports.append((kept, mark))
         file.unlink(missing_ok=True)
 
     def import_file(self, file: Path, mark: Event) -> None:
@@ -239,6 +243,9 @@ class Desk:
 
     def sweep(self) -> None:
         """Once all is quiet: waits for repair, lists every mark, and re-runs each held one."""
+        for file, mark in self.old_exports:
+            self.rerun("old export", file, exported=mark["mark"])
+            self.import_file(file, mark)
         deadline = time.monotonic() + PATIENCE_S
         while True:
             listing, _ = self.machine.tickrec("marks", "--limit", 0, "--state", "any")

@@ -118,6 +118,7 @@ HONEST_UPKEEP = {
                 "stop": {"kind": "crashed", "step": 7},
                 "mark": {"step": 7, "signal": 11, "backtrace": "game.so"}},
     "ending": {"kind": "fate", "session": "s", "fate": "last_step", "step": 60},
+    "old export": {**RERUN, "why": "old export", "mark": None, "exported": "kept"},
 }
 UPKEEP_LIES = [
     ("widening_only_adds", "widened", {"first_step": 31}),
@@ -125,6 +126,8 @@ UPKEEP_LIES = [
     ("what_the_release_stored_opens_after_the_upgrade", "sweep", {"code": 2, "error": "damaged"}),
     ("a_drained_recorder_is_safe_to_erase", "drained", {"elsewhere": {"kept": HOLDERS[:2]}}),
     ("a_drained_recorder_is_safe_to_erase", "drained", {"code": -9}),
+    *(("what_the_release_exported_opens_after_the_upgrade", "old export", lie)
+      for lie in ({"code": 2}, {"got": {**IDENTICAL, "first_step": 31}})),
     ("copies_span_zones", "answer", {"holders": ["one:1", "four:1", "four:2"]}),
     ("copies_span_zones", "kept", {"holders": ["one:1", "two:1", "four:1"]}),
     ("a_failed_sync_acknowledges_nothing", "failed_syncs", {"address": "one:1"}),
@@ -236,6 +239,84 @@ ACCESS_LIES = [
     ("the_api_reruns_a_held_mark", "view", {"got": {**IDENTICAL, "first_step": 31}}),
 ]
 
+# With seed 1, the outage run's last three machines down are 1, 4 and 0.
+ALONE = {**RERUN, "why": "probe", "began": 135, "t": 136, "error": ""}
+TIMES = {f"{command} {began}": {"kind": "timed", "command": command, "code": 0, "began": began,
+                                "t": began + 0.1}
+         for command in ("rerun", "control") for began in (20, 90)}
+FOOTPRINT = {"kind": "footprint", "role": "gateway", "connections": 10, "peers": 11, "heap_kb": 1}
+NOTHING = dict.fromkeys(("verdict", "first_step", "last_step", "step", "unverified_steps",
+                         "verified", "inconclusive", "first_difference", "explained"))
+OPENED = {**NOTHING, "first_step": 0, "last_step": 2, "unverified_steps": [[2, 2]]}
+BLIND = {"kind": "window", "mark": "blind", "began": 60, "t": 61, "code": 0, "asked": [0, 2]}
+DOUBTED = {"kind": "verdict", "command": "rerun", "began": 70, "t": 71, "code": 5,
+           "got": {**NOTHING, "verdict": "inconclusive", "explained": True}}
+HONEST_OUTAGE = {
+    **HONEST, **TIMES,
+    "boot": {"plan": {"size_name": "outage", "machines": 12, "seed": 1},
+             "hosts": ["one", "two", "four", "five", "three"]},
+    "status": {**STATUS, "copied_holds": 0},
+    "calm again": {**STATUS, "copied_holds": 0, "t": 90},
+    "alone": ALONE,
+    "born alone": {**HONEST["later"], "mark": "new", "t": 133},
+    "its release": {"kind": "releasing", "mark": "new", "t": 179},
+    "repaired": {**HONEST["repaired"], "marks": "kept later new"},
+    "new alone": {**ALONE, "mark": "new"},
+    "reopen alone": {"kind": "reopen", "mark": "gone", "began": 135, "t": 136, "code": 2,
+                     "error": "it was released by someone"},
+    "gateway before": FOOTPRINT,
+    "gateway after": {**FOOTPRINT, "connections": 60, "t": 90},
+    "uplink": {**FOOTPRINT, "role": "uplink"},
+    "stranded": {"uplink_was_gone": True, "answered": 0, "pressed": 5, "crashed": 9,
+                 "marks": {"press": [0, 5], "crash": [0, 9]}},
+    "blind steps": {**HONEST["steps"], "kind": "steps", "session": "b",
+                    "hashes": HASHES[:16] + "-" * 8},
+    "blind mark": {**HONEST["later"], "mark": "blind", "session": "b", "t": 59},
+    "blind release": {"kind": "releasing", "mark": "blind", "t": 62},
+    "blind press": {"kind": "press", "session": "b", "press": 1, "lead_steps": 2, "t": 59},
+    "blind answer": {**HONEST["answer"], "kind": "answer", "session": "b", "mark": "blind",
+                     "step": 2, "shortened": "unhashed", "text": "no hash", "t": 59},
+    "whole": {**BLIND, "command": "history", "got": OPENED},
+    "sight": {**BLIND, "command": "inspect", "got": {**NOTHING, "step": 2, "verified": False}},
+    "no start": {**DOUBTED, "case": "fewer drones", "has_its_start": False},
+    "luck": {**DOUBTED, "command": "prove", "case": "luck"},
+    "playtest": {"session": "p", "game": "brawl", "shape": "--world-mb 40",
+                 "added_us": [2001] * 9 + [2000] * 99},
+    "playtest steps": {**HONEST["steps"], "kind": "steps", "session": "p"},
+    "playtest fate": {"kind": "fate", "session": "p", "fate": "playtest"},
+    "playtest answer": {**HONEST["answer"], "kind": "answer", "session": "p", "mark": "p"},
+}
+OUTAGE_LIES = [
+    *((name, "alone", {"code": 2}) for name in ("marks_rerun_with_every_gateway_down",
+                                                "a_mark_that_repair_moved_reruns_with_no_gateway")),
+    ("a_rerun_waits_for_no_gateway", "alone", {"t": 140}),
+    ("a_mark_saved_with_no_gateway_reruns_before_one_is_back", "new alone", {"code": 2}),
+    ("a_released_mark_is_called_that_with_no_gateway", "reopen alone", {"error": "there is no"}),
+    *((name, "rerun 90", lie) for lie in ({"t": 90.126}, {"code": 2})
+      for name in ("an_overload_ends_with_its_cause",
+                   "commands_are_no_slower_after_thousands_of_releases")),
+    ("an_overload_orders_no_copy", "calm again", {"copied_holds": 1}),
+    ("servers_keep_no_connections_of_callers_that_have_gone", "gateway after", {"connections": 61}),
+    ("a_room_calls_under_half_the_fleet", "uplink", {"peers": 12}),
+    *(("a_crash_in_an_outage_outlives_its_uplink", "stranded", {"marks": marks})
+      for marks in ({"press": [0, 5]}, {"crash": [0, 9]}, {"press": [0, 5], "crash": [0, 8]})),
+    *(("an_unhashed_step_never_costs_the_window", "whole", lie)
+      for lie in ({"got": {**OPENED, "last_step": 1}}, {"got": {**OPENED, "unverified_steps": []}},
+                  {"got": NOTHING, "code": 3, "began": 70, "t": 71}, {"changed_step": 2})),
+    *(("an_unhashed_step_never_costs_the_window", "sight", {"got": {**NOTHING, **lie}})
+      for lie in ({"step": 1, "verified": False}, {"step": 2, "verified": True})),
+    ("only_an_unhashed_step_is_called_one", "blind steps", {"hashes": HASHES}),
+    *(("a_verdict_is_true_of_the_whole_patch_or_inconclusive", "no start", lie)
+      for lie in ({"code": 0, "got": {**NOTHING, "verdict": "identical"}}, {"code": 3},
+                  {"code": 1, "got": {**NOTHING, "verdict": "differs", "first_difference": 41}},
+                  {"got": {**NOTHING, "verdict": "inconclusive"}}, {"has_its_start": True})),
+    ("a_pass_by_luck_is_inconclusive", "luck",
+     {"code": 0, "got": {**NOTHING, "verdict": "proved"}}),
+    ("playtests_hash_every_step", "playtest steps", {"hashes": "-" * 8 + HASHES[8:]}),
+    ("playtests_presses_are_saved_in_full", "playtest answer", {"shortened": "unhashed"}),
+    ("recording_adds_at_most_2_ms_in_playtests", "playtest", {"added_us": [2001] * 10}),
+]
+
 RECORDS = [(HONEST, LIES), (HONEST_UPKEEP, UPKEEP_LIES), (HONEST_REVIEW, REVIEW_LIES),
-           (HONEST_ACCESS, ACCESS_LIES)]
+           (HONEST_ACCESS, ACCESS_LIES), (HONEST_OUTAGE, OUTAGE_LIES)]
 FORGERIES = [(honest, *lie) for honest, lies in RECORDS for lie in lies]

@@ -1,4 +1,4 @@
-"""Rooms of 40 MB. Each that writes much is followed by the same room unrecorded."""
+"""Rooms of 40 MB or more. Each that writes much is followed by the same room unrecorded."""
 import itertools
 import signal
 import subprocess
@@ -13,10 +13,18 @@ WRITES = (("clustered", 16), ("scattered", 96), ("sweep", 1000))  # 96 kB are 1,
 PARTLY_TRACKED_KB = 19.2  # 300 records, so that only the first part of the world is tracked.
 LEAD_STEPS = 60
 EARLY_KILL_S = 0.2
+# A real game, and the first two groups of playtest.toml. Each writes about 1,000 pages a step.
+PLAYTESTS = (("brawl", "--world-mb 40 --players 64"),
+             ("synthetic", "--world-mb 42 --players 64 --unique-percent 40 --step-cpu-ms 4 "
+                           "--dirty-pattern scattered --dirty-kb-per-step 70"),
+             ("synthetic", "--world-mb 100 --players 48 --unique-percent 30 --step-cpu-ms 3 "
+                           "--dirty-pattern sweep --dirty-kb-per-step 500"))
+PLAYTEST_STEPS, PLAYTEST_LEAD_STEPS = 450, 300
 
 
-def unrecorded_costs_us(machine: Machine, flags: list[object]) -> list[int]:
-    library = machine.programs / "games/synthetic/synthetic.so"
+def unrecorded_costs_us(machine: Machine, flags: list[object],
+                        game: str = "synthetic") -> list[int]:
+    library = machine.programs / "games" / game / f"{game}.so"
     room = machine.spawn("room", "synthetic-room-hooks", "--game", library, "--unrecorded", *flags,
                          stdout=subprocess.PIPE)
     costs_us = [cost_us(event) for kind, event in events_of(room)
@@ -38,7 +46,7 @@ def keep_running(machine: Machine, desk: Desk) -> None:
                       unrecorded_us=unrecorded_costs_us(machine, flags))
 
 
-def note_presses(room: Room, steps: list[int]) -> None:
+def note_presses(room: Room, steps: list[int], lead_steps: int = LEAD_STEPS) -> None:
     """Of a room that presses F8 itself after these steps. It ends once they are answered."""
     deadline = time.monotonic() + PATIENCE_S
 
@@ -47,7 +55,7 @@ def note_presses(room: Room, steps: list[int]) -> None:
     for press, step in enumerate(steps, 1):
         while room.last_step < step and is_running():
             time.sleep(0.01)
-        room.note("press", press=press, lead_steps=LEAD_STEPS)
+        room.note("press", press=press, lead_steps=lead_steps)
         room.note("pressed", press=press, step=step)
     while (len(room.answers) < len(steps) or room.last_step < steps[-1]) and is_running():
         time.sleep(0.05)
@@ -93,3 +101,22 @@ def keep_killing_new_uplinks(machine: Machine, desk: Desk) -> None:
             presses.join()
         room.wait()
         time.sleep(3)
+
+
+def keep_playtesting(machine: Machine, desk: Desk) -> None:
+    """One kind of room to a machine, so that the load is alike before and after the storm."""
+    dice = machine.dice("playtests")
+    game, shape = PLAYTESTS[machine.index % len(PLAYTESTS)]
+    while machine.under_load():
+        flags = [*shape.split(), "--seed", dice.randrange(1 << 30)]
+        steps = [*sorted(dice.sample(range(1, PLAYTEST_STEPS), 2)), PLAYTEST_STEPS]
+        room = Room(machine, desk, game, *flags, "--lead-steps", PLAYTEST_LEAD_STEPS,
+                    "--mark", *steps, is_light=False)
+        if room.session:
+            room.note("fate", fate="playtest")
+            note_presses(room, steps, PLAYTEST_LEAD_STEPS)
+        room.wait()
+        if room.session:
+            twin_us = unrecorded_costs_us(machine, [*flags, "--steps", PLAYTEST_STEPS], game)
+            room.note("playtest", game=game, shape=shape,
+                      added_us=[own - twin for own, twin in zip(room.costs_us, twin_us)])

@@ -5,8 +5,11 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 import checks, upkeep_checks, history_checks, review_checks, access_checks  # noqa: E401, F401
+import doubt_checks
+import outage_checks
 from checking import ABOUT_TIME, CHECKS, DIFFERS, OK, ONLY_MET_IN
 from evidence import Evidence
+from outage_checks import percentile
 from record import Event
 from rooms import STEPS_PER_S
 
@@ -70,9 +73,12 @@ def shortfalls(evidence: Evidence, cases: dict[str, int]) -> Iterator[str]:
         for machine in set(fault.machines) - destroyed if fault.kind == "power_loss" else ():
             if not any(abs(boot["t"] - fault.at_s) < 20 for boot in boots[machine][1:]):
                 yield f"machine {machine} did not lose power at {fault.at_s} s"
-    if plan.size_name != "short":  # A short run need not meet every case.
-        yield from (f"{name} met no case" for name, count in cases.items()
-                    if not count and ONLY_MET_IN.get(name) in (None, plan.size_name))
+    if plan.is_outage and not outage_checks.was_overloaded(evidence):
+        yield "the storm overloaded nothing"
+    # A short run need not meet any case, nor an outage run those that others do.
+    owed = {"short": (), "outage": ("outage",)}.get(plan.size_name, (None, plan.size_name))
+    yield from (f"{name} met no case" for name, count in cases.items()
+                if not count and ONLY_MET_IN.get(name) in owed)
 
 
 def figures(evidence: Evidence) -> list[str]:
@@ -95,7 +101,11 @@ def figures(evidence: Evidence) -> list[str]:
         f"{len(evidence.saved.keys() - evidence.releasing.keys())} held to the end",
         f"Rooms: {tally(evidence.fates.values())}",
         f"Steps over 2 ms: {len(over)} of {sum(steps['timed'] for steps in timed)}, "
-        f"the worst {max(over, default=0)} us"]
+        f"the worst {max(over, default=0)} us",
+        *(f"Added to {len(added_us)} steps of {game}, {shape.split()[1]} MB: median "
+          f"{percentile(added_us, 0.5)} us, p99 {percentile(added_us, 0.99)} us"
+          for (game, shape), added_us in doubt_checks.added_by_shape(evidence).items()),
+        *(outage_checks.figures(evidence) if evidence.plan.is_outage else ())]
 
 
 def judge(events: list[Event], timing: bool) -> Verdict:

@@ -8,6 +8,9 @@ COPIES, ZONES = 3, 3
 REPAIR_S = 60
 NEWS_S = 4  # For news to reach a gateway, or for it to find that a recorder is silent.
 TICK_LIMIT_US = 2000
+RECOVERY_S = 30  # After an overload ends, commands must be as quick as before it.
+TIMED_S = 20  # For how long they are timed, before and after.
+FLEET_PORTS = (7410, 7412, 7414, 7416)  # 24 recorders: a fleet of 16 has no registrars.
 DAY_S = 86400
 # No machine can, or should, do these to itself.
 OWNERS_FAULTS = ("power_loss", "partition", "destroy", "mute", "deaf", "slow_link", "fill_disk")
@@ -28,7 +31,8 @@ class Size:
 
 SIZES = {"short": Size(24, 30, 3, 4, False, 6, 0.4, 0.5, 50),
          "long": Size(240, 250, 3, 20, True, 16, 0.8, 0.04, 10_000),
-         "upkeep": Size(240, 400, 2, 20, True, 16, 0.8, 0.2, 5_000)}
+         "upkeep": Size(240, 400, 2, 20, True, 16, 0.8, 0.2, 5_000),
+         "outage": Size(180, 300, 2, 20, False, 16, 0.5, 0.4, 5_000)}
 
 
 @dataclass(frozen=True)
@@ -78,6 +82,10 @@ class Plan:
         return self.size_name == "upkeep"
 
     @property
+    def is_outage(self) -> bool:
+        return self.size_name == "outage"
+
+    @property
     def victims(self) -> list[int]:
         return random.Random(self.seed).sample(self.recorders, RECORDERS)
 
@@ -86,6 +94,11 @@ class Plan:
 
     def has_two_recorders(self, machine: int) -> bool:
         return self.is_upkeep and machine == self.victims[0]
+
+    def recorder_ports(self, machine: int) -> tuple[int, ...]:
+        if self.is_outage:
+            return FLEET_PORTS
+        return (RECORDER_PORT, TWIN_PORT) if self.has_two_recorders(machine) else (RECORDER_PORT,)
 
     def clock_error_s(self, machine: int) -> int:
         """Of the machine's recorders or gateway. The audit's own clock stays right."""
@@ -99,7 +112,36 @@ class Plan:
         return upgrades[0] if upgrades else float("-inf")
 
     def faults(self) -> list[Fault]:
-        return self.upkeep() if self.is_upkeep else self.disasters()
+        return {"upkeep": self.upkeep, "outage": self.outages}.get(self.size_name, self.disasters)()
+
+    def fault(self, kind: str) -> Fault:
+        """The first of this kind."""
+        return next(fault for fault in self.faults() if fault.kind == kind)
+
+    def timed_spans_s(self) -> tuple[tuple[float, float], tuple[float, float]]:
+        """The calm before the storm, and the time at which all must be as it was then."""
+        storm = self.fault("storm")
+        recovered_s = storm.at_s + storm.for_s + RECOVERY_S
+        return (storm.at_s - TIMED_S, storm.at_s), (recovered_s, recovered_s + TIMED_S)
+
+    def outages(self) -> list[Fault]:
+        """An overload, and then a long time with no gateway and ever fewer recorders."""
+        a, b, c, d, e, f = self.victims
+        in_seconds = [
+            (1, 10, "crash", (d, e, f)),  # So the first marks are on the three that go last.
+            (38, 12, "storm", self.room_machines),
+            (38, 12, "stutter", (a, d)),
+            (38, 6, "stutter", self.gateways),
+            (44, 0, "crash", self.gateways),
+            (44.5, 5, "stutter", self.gateways),
+            (101, 71, "wipe", (a, b)),
+            (102, 14, "partition", self.room_machines[:1]),
+            (130, 16, "pause", self.gateways),
+            (131, 15, "crash", (c,)),
+            (146, 26, "wipe", self.gateways),
+            (157, 1, "crash", (c, d, e, f)),  # Which empties every registrar.
+        ]
+        return [Fault(*fault) for fault in in_seconds]
 
     def upkeep(self) -> list[Fault]:
         """A rolling upgrade, a drain, and then the faults that leave a machine half alive."""

@@ -1,9 +1,9 @@
 """Checks of what an engineer is told about a moment: proofs, batches, hidden state and inputs."""
-from checking import CHECK_FAILED, OK, REFUSED, Cases, about_time, check, met_only_in, unless
+from checking import (CHECK_FAILED, OK, REFUSED, SKIPPED, Cases, about_time, check, met_only_in,
+                      unless)
 from evidence import Evidence
 from record import Event
 
-SKIPPED = 125
 # For each case of reviewer.py, the verdict and exit code that checks.md gives.
 RIGHT = {"prove": {"cured": ("proved", OK),
                    "not patched": ("still_fails", CHECK_FAILED),

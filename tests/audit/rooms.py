@@ -35,11 +35,17 @@ def cost_us(step: Event) -> int:
     return step["cpu_us"] + step["blocked_us"]
 
 
+def uplinks_of(room: subprocess.Popen[str]) -> list[int]:
+    with contextlib.suppress(OSError):
+        lists = Path(f"/proc/{room.pid}/task").glob("*/children")
+        return [int(pid) for path in lists for pid in path.read_text().split()]
+    return []
+
+
 def signal_uplink(room: subprocess.Popen[str], number: int) -> list[int]:
     """Gives the pids that it reached."""
     with contextlib.suppress(OSError):
-        lists = Path(f"/proc/{room.pid}/task").glob("*/children")
-        pids = [int(pid) for path in lists for pid in path.read_text().split()]
+        pids = uplinks_of(room)
         for pid in pids:
             os.kill(pid, number)
         return pids
@@ -63,10 +69,10 @@ class Room:
     """A running game server. `session` is None if it did not start."""
 
     def __init__(self, machine: Machine, desk: Desk, game: str, *flags: object,
-                 keeps_marks: bool = False) -> None:
+                 keeps_marks: bool = False, is_light: bool = True) -> None:
         self.machine, self.desk, self.game, self.keeps_marks = machine, desk, game, keeps_marks
         self.answers, self.lost_steps, self.steps, self.last_step = {}, [], [], 0
-        self.costs_us = []
+        self.costs_us, self.is_light = [], is_light and game == "synthetic"
         program = "ashfall-server" if game == "ashfall" else "synthetic-room-hooks"
         # A studio's game servers are rebuilt long after the package is upgraded.
         self.is_todays = machine.is_upgraded() and next(desk.rebuilt)
@@ -104,11 +110,11 @@ class Room:
     def note_steps(self) -> None:
         steps, self.steps = self.steps, []
         if steps:
-            # These synthetic games do next to nothing, so all of a step is charged to recording.
-            timed = [step for step in steps
-                     if self.is_todays and self.game == "synthetic" and step["step"]]
+            played = [step for step in steps if self.is_todays and step["step"]]
+            # A light game does next to nothing, so all of a step is charged to recording.
+            timed = played if self.is_light else []
             slow = [step for step in timed if cost_us(step) > TICK_LIMIT_US]
-            self.costs_us += map(cost_us, timed)
+            self.costs_us += map(cost_us, played if self.game != "ashfall" else [])
             self.note("steps", first_step=steps[0]["step"], timed=len(timed), slow=slow,
                       hashes=pack_hashes(step.get("hash") for step in steps),
                       over_2ms=[cost_us(step) for step in slow])

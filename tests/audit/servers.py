@@ -10,8 +10,9 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from footprint import footprint
 from machine import Machine
-from plan import GATEWAY_PORT, RECORDER_PORT, TWIN_PORT, WORKER_PORT
+from plan import GATEWAY_PORT, WORKER_PORT
 from scripts import Scripts
 from visitors import Visitors
 
@@ -33,6 +34,8 @@ class Server:
         self.being_broken = threading.Lock()
         self.start()
         machine.thread(self.notice_death)
+        if machine.plan.is_outage:
+            machine.thread(self.watch_footprint)
 
     def start(self) -> None:
         error_s = self.machine.plan.clock_error_s(self.machine.index)
@@ -54,6 +57,12 @@ class Server:
                 if self.process.poll() is not None:
                     self.machine.note("server_died", role=self.role, code=self.process.returncode)
                     self.start()
+
+    def watch_footprint(self) -> None:
+        while True:
+            time.sleep(2)
+            if taken := footprint(self.process.pid):
+                self.machine.note("footprint", role=self.role, address=self.address, **taken)
 
     @contextlib.contextmanager
     def down(self, number: int, for_s: float) -> Iterator[None]:
@@ -183,6 +192,7 @@ def watch_status(machine: Machine, own_gateway: str) -> None:
             machine.note("status", marks=status["marks"], up=len(up),
                          held_bytes=sum(recorder["held_bytes"] for recorder in up),
                          share_bytes=sum(recorder["share_bytes"] for recorder in up),
+                         copied_holds=sum(r["counters"].get("copied_holds", 0) for r in up),
                          evicted_bytes=sum(r["counters"].get("evicted_bytes", 0) for r in up))
         time.sleep(0.5)
 
@@ -190,7 +200,7 @@ def watch_status(machine: Machine, own_gateway: str) -> None:
 def start_recorder(machine: Machine) -> None:
     plan, zone = machine.plan, machine.plan.zone(machine.index)
     flags = [f"--budget={plan.size.budget_mb}MB"] + ([f"--zone={zone}"] if zone else [])
-    for port in [RECORDER_PORT] + [TWIN_PORT] * plan.has_two_recorders(machine.index):
+    for port in plan.recorder_ports(machine.index):
         server = Server(machine, "recorder", port, *flags)
         machine.thread(server.follow_schedule)
         machine.thread(watch_disk, machine, server.data)

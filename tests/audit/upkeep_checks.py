@@ -71,6 +71,14 @@ def what_the_release_stored_opens_after_the_upgrade(evidence: Evidence) -> Cases
 
 @check
 @met_only_in("upkeep")
+def what_the_release_exported_opens_after_the_upgrade(evidence: Evidence) -> Cases:
+    for rerun in evidence.all_by("rerun", "why")["old export"]:
+        mark = evidence.saved[rerun["exported"]]
+        yield rerun, unless(rerun["code"] == OK and covers(rerun["got"], mark), "it is not whole")
+
+
+@check
+@met_only_in("upkeep")
 def a_drained_recorder_is_safe_to_erase(evidence: Evidence) -> Cases:
     for drained in evidence["drained"]:
         short = [mark for mark, holders in drained["elsewhere"].items()
