@@ -27,8 +27,9 @@ set_source_files_properties(${CMAKE_CURRENT_BINARY_DIR}/planted.cpp PROPERTIES
 
 # The test variant can lose a log record on purpose.
 file(GLOB server_sources CONFIGURE_DEPENDS server/*.cpp wire/*.cpp)
-tickrec_program(ashfall-server SOURCES ${server_sources} LINKS tickrec_room dep::fmt)
-tickrec_program(ashfall-server-hooks SOURCES ${server_sources} LINKS tickrec_room_hooked dep::fmt)
+tickrec_program(ashfall-server SOURCES ${server_sources} LINKS tickrec_games_common dep::fmt)
+tickrec_program(ashfall-server-hooks SOURCES ${server_sources}
+  LINKS tickrec_games_common tickrec_room_hooked dep::fmt)
 add_dependencies(ashfall-server ashfall)
 
 add_library(ashfall_player STATIC bots/driver.cpp bots/screen.cpp bots/tester.cpp)

@@ -1,43 +1,45 @@
 #pragma once
 
-#include <sys/resource.h>
-
-#include <algorithm>
 #include <ctime>
+#include <string>
+
+#include "common/step_cost.hpp"
 
 namespace games {
 
-// Times this thread from its construction, by the kernel's clocks and not the SDK's statistics.
+// Measures this thread from its construction. All but `bytes` comes from the kernel or the linker,
+// and not from the SDK's own statistics.
 class Stopwatch {
  public:
-  struct Reading {
-    double cpu_us = 0;
-    double wall_us = 0;
-    double blocked_us = 0;  // All its time off the processor, if it gave that up even once.
-  };
+  // Has the loaded game report its arithmetic to each Stopwatch, if it has an ArithmeticHook.
+  static void attach_to(const std::string& game_library);
 
-  // The time so far, less some that does not count.
-  Reading read(double less_cpu_us = 0, double less_wall_us = 0) const {
-    const double cpu_us = now_us(CLOCK_THREAD_CPUTIME_ID) - cpu_us_ - less_cpu_us;
-    const double wall_us = now_us(CLOCK_MONOTONIC) - wall_us_ - less_wall_us;
-    return {cpu_us, wall_us, waits() == waits_ ? 0 : std::max(0.0, wall_us - cpu_us)};
-  }
-
-  static double now_us(clockid_t clock) {
-    timespec time{};
-    clock_gettime(clock, &time);
-    return double(time.tv_sec) * 1e6 + double(time.tv_nsec) / 1e3;
-  }
+  Stopwatch();
+  StepCost read() const;
 
  private:
-  static long waits() {
-    rusage usage{};
-    return getrusage(RUSAGE_THREAD, &usage) == 0 ? usage.ru_nvcsw : 0;
-  }
+  // The kernel's totals for this thread.
+  struct Usage {
+    static Usage now();
 
-  long waits_ = waits();
-  double wall_us_ = now_us(CLOCK_MONOTONIC);
-  double cpu_us_ = now_us(CLOCK_THREAD_CPUTIME_ID);
+    long sleeps;
+    long faults;
+  };
+
+  // In this order, so that the clocks time as little of the measuring as they can.
+  double queued_us_;
+  Usage usage_;
+  double wall_us_;
+  double cpu_us_;
+  uint64_t system_calls_;
+  uint64_t bytes_;
 };
+
+double now_us(clockid_t clock);
+
+// How many operations of do_arithmetic() this processor does in a millisecond, at its best.
+uint64_t operations_per_ms();
+// Does as much arithmetic as takes that long at best. A stall therefore adds to it.
+void pad_with_arithmetic(double time_us);
 
 }  // namespace games

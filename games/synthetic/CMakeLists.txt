@@ -4,7 +4,7 @@ target_compile_definitions(synthetic_planted PRIVATE PLANTED_PATCH)
 target_include_directories(synthetic PRIVATE ..)
 target_include_directories(synthetic_planted PRIVATE ..)
 
-tickrec_library(synthetic LINKS dep::fmt dep::openssl ${CMAKE_DL_LIBS}
+tickrec_library(synthetic LINKS tickrec_games_common dep::fmt dep::openssl
   TEST_LINKS tickrec_game tickrec_client tickrec_room
   EXCLUDE game.cpp hooks.cpp bots_main.cpp room_main.cpp)
 target_include_directories(tickrec_synthetic PUBLIC ..)

@@ -10,13 +10,14 @@
 #include <sstream>
 #include <thread>
 
-#include "synthetic/json_line.hpp"
+#include "common/json_line.hpp"
 #include "synthetic/rules.hpp"
 
 namespace tickrec::synthetic {
 namespace {
 
 using namespace std::chrono_literals;
+using games::print;
 
 constexpr auto kResendTime = 100ms;
 constexpr auto kAnswerPatience = 10s;

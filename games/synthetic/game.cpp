@@ -6,12 +6,12 @@
 #include <csignal>
 #include <vector>
 
+#include "common/arithmetic.hpp"
 #include "synthetic/planted_patch.hpp"
 #include "synthetic/rules.hpp"
 
 extern "C" {
-[[gnu::visibility("default")]] TICKREC_OUTSIDE tickrec::synthetic::Stopwatch exported_stopwatch =
-    nullptr;
+[[gnu::visibility("default")]] TICKREC_OUTSIDE games::ArithmeticHook exported_stopwatch = nullptr;
 }
 
 namespace tickrec::synthetic {
@@ -66,7 +66,7 @@ struct World {
 
   void do_work() {
     if (exported_stopwatch != nullptr) exported_stopwatch(true);
-    worked = work(worked ^ actions, config.work_operations);
+    worked = games::do_arithmetic(worked ^ actions, config.work_operations);
     if (exported_stopwatch != nullptr) exported_stopwatch(false);
   }
 

@@ -41,7 +41,7 @@ void declare_game(CLI::App& app, Shape& shape, Config& game) {
 
 void declare_room(CLI::App& app, ServerOptions& options) {
   app.option_defaults()->group("The room");
-  app.add_option("--game", options.room.game, "The game's library");
+  app.add_option("--game", options.room.game, "The game's library, or brawl.so");
   app.add_option("--seed", options.room.seed);
   app.add_option("--room", options.room.room_name, "Its name");
   app.add_option("--config", options.room.settings, "A tickrec.toml");
@@ -50,6 +50,8 @@ void declare_room(CLI::App& app, ServerOptions& options) {
   app.add_option("--port", options.port, "For synthetic-bots");
   app.add_option("--messages-per-s", options.messages_per_s)->check(CLI::NonNegativeNumber);
   app.add_flag_callback("--unrecorded", [&] { options.room.recording = TICKREC_OFF; });
+  app.add_option("--twins", options.twins.plain, "Also play each step unrecorded so many times");
+  app.add_flag("--control", options.twins.control, "And once more, padded to the same CPU time");
   app.add_flag("--unpaced", options.room.unpaced, "Step as fast as possible");
   app.add_flag("--json")->description("Changes nothing: the output is always JSON");
 }
@@ -69,7 +71,7 @@ void declare_script(CLI::App& app, ServerOptions& options) {
 
 void apply(Shape shape, Config& game) {
   if (shape.step_cpu_ms > 0 && shape.operations_per_ms == 0)
-    shape.operations_per_ms = calibrate_work();
+    shape.operations_per_ms = games::operations_per_ms();
   game.records = round_up(shape.world_mb * 1e6 / kRecordBytes);
   game.unique_records = round_up(static_cast<double>(game.records) * shape.unique_percent / 100);
   game.work_operations = round_up(shape.step_cpu_ms * static_cast<double>(shape.operations_per_ms));
@@ -95,7 +97,7 @@ int run(int argc, char** argv) {
   apply(shape, options.game);
   options.room.map_name = "synthetic-" + std::to_string(options.game.map_set) + "-" +
                           std::to_string(options.game.first_map);
-  json_output();  // Before the game can print.
+  games::json_output();  // Before the game can print.
   Server(options).run();
   return 0;
 }

@@ -39,15 +39,4 @@ constexpr uint64_t digest_action(uint64_t before, uint16_t kind, uint32_t client
   return mix(mix(before, uint64_t{kind} << 32 | client), data);
 }
 
-// Each operation needs the one before, so no processor or compiler can shorten the chain.
-inline uint64_t work(uint64_t value, uint64_t operations) {
-  for (uint64_t i = 0; i < operations; ++i)
-    value = (value ^ (value >> 29)) * 0x9e3779b97f4a7c15 + 1;
-  return value;
-}
-
-// The game calls it with true before its work and false after. It lives outside the world.
-using Stopwatch = void (*)(bool running);
-constexpr const char* kStopwatchSymbol = "exported_stopwatch";
-
 }  // namespace tickrec::synthetic

@@ -12,6 +12,8 @@ namespace tickrec::synthetic {
 namespace {
 
 using namespace std::chrono_literals;
+using games::Json;
+using games::print;
 
 constexpr auto kStepTime = Clock::duration(1s) / kStepsPerSecond;
 constexpr auto kMostBehind = 3 * kStepTime;
@@ -50,10 +52,11 @@ Json describe(const Room::Answer& answer) {
 Server::Server(ServerOptions options)
     : options_(std::move(options)),
       signals_(watch_signals()),
+      twins_(options_.twins, room_options(), kStepTime),
       requests_(options_.port),
       draws_(options_.room.seed, "server"),
       room_(room_options()) {
-  StepTimer::attach_to(options_.room.game);
+  games::Stopwatch::attach_to(options_.room.game);
 }
 
 Room::Options Server::room_options() {
@@ -126,22 +129,22 @@ void Server::take_arrivals() {
     for (const Packet& packet : packets) {
       const auto input = packet.as<Input>();
       if (!input) continue;
-      arrivals_.emplace(input->arrives, Arrival{TICKREC_ACTION_INPUT,
-                                                input->client,
-                                                input->sequence,
-                                                {input->random, sizeof input->random}});
+      arrivals_.emplace(input->arrives, games::Action{TICKREC_ACTION_INPUT,
+                                                      input->client,
+                                                      input->sequence,
+                                                      {input->random, sizeof input->random}});
     }
   }
   const auto sequence = static_cast<uint32_t>(room_.step_number() + 1);
   for (uint32_t client = 1; client <= options_.players; ++client) {
-    arrivals_.emplace(
-        now, Arrival{TICKREC_ACTION_INPUT, client, sequence, draws_.bytes(sizeof Input::random)});
+    arrivals_.emplace(now, games::Action{TICKREC_ACTION_INPUT, client, sequence,
+                                         draws_.bytes(sizeof Input::random)});
   }
   while (options_.messages_per_s > 0 && next_message_ <= now) {
     const std::chrono::duration<double> gap(draws_.exponential(1 / options_.messages_per_s));
     next_message_ += std::chrono::duration_cast<Clock::duration>(gap);
     arrivals_.emplace(next_message_,
-                      Arrival{TICKREC_ACTION_BACKEND, 0, 0, draws_.bytes(kMessageBytes)});
+                      games::Action{TICKREC_ACTION_BACKEND, 0, 0, draws_.bytes(kMessageBytes)});
   }
 }
 
@@ -198,33 +201,27 @@ void Server::step(Clock::time_point due) {
     print({{"event", "lost_log"}, {"step", number}});
   }
   take_arrivals();
-  const auto arrived =
-      std::ranges::subrange(arrivals_.begin(), arrivals_.upper_bound(Clock::now()));
-  for (const auto& [time, action] : arrived) {
+  std::vector<games::Action> actions;
+  for (const auto end = arrivals_.upper_bound(Clock::now()); arrivals_.begin() != end;) {
+    const auto& action = actions.emplace_back(arrivals_.extract(arrivals_.begin()).mapped());
     actions_digest_ = digest_action(actions_digest_, action.kind, action.client, action.data);
   }
 
-  const StepTimer timer;
-  for (const auto& [time, action] : arrived) {
-    room_.add(action.kind, action.client, action.sequence, action.data);
-  }
-  const std::vector<Room::Message>& sent = room_.step();
-  const StepCost cost = timer.stop();
+  const games::TimedStep played(room_, actions);
+  const bool late = Clock::now() > due + kStepTime;
+  twins_.step(actions, due, played.cost);
 
-  arrivals_.erase(arrived.begin(), arrived.end());
-  const auto progress = Packet{0, sent.at(0).data}.as<Progress>();
+  const auto progress =
+      Packet{0, played.messages.empty() ? "" : played.messages[0].data}.as<Progress>();
   if (progress.value().step != number || progress->actions != actions_digest_)
     throw std::runtime_error(
         fmt::format("step {} did not get the actions that were added", number));
 
   Json& line = costs_.emplace_back(Json{{"event", "step"}, {"step", number}});
-  if (cost.blocked_us > 0) take_signals();
+  if (played.cost.blocked_us > 0) take_signals();
   if (std::exchange(was_stopped_, false)) return;  // Time spent under SIGSTOP is no cost.
-  line.update({{"cpu_us", std::lround(cost.cpu_us)},
-               {"wall_us", std::lround(cost.wall_us)},
-               {"blocked_us", std::lround(cost.blocked_us)},
-               {"work_us", std::lround(StepTimer::work_us())},
-               {"late", Clock::now() > due + kStepTime}});
+  played.cost.write_to(line);
+  line["late"] = late;
 }
 
 void Server::print_steps() {

@@ -8,9 +8,9 @@
 #include <set>
 #include <string>
 
-#include "synthetic/json_line.hpp"
+#include "common/json_line.hpp"
+#include "common/twins.hpp"
 #include "synthetic/rules.hpp"
-#include "synthetic/step_timer.hpp"
 #include "synthetic/wire.hpp"
 
 namespace tickrec::synthetic {
@@ -20,6 +20,7 @@ struct ServerOptions {
   Config game;
   uint16_t port = 0;
   double messages_per_s = 0;
+  games::Twins::Options twins;
 
   // A script, for tests that want no bots.
   std::optional<uint64_t> steps;
@@ -44,13 +45,6 @@ class Server {
   void run();
 
  private:
-  struct Arrival {
-    uint16_t kind;
-    uint32_t client;
-    uint32_t sequence;
-    std::string data;
-  };
-
   Room::Options room_options();
   void serve_until(Clock::time_point deadline);
   void take_signals();
@@ -65,12 +59,13 @@ class Server {
 
   ServerOptions options_;
   int signals_;
+  games::Twins twins_;
   Socket requests_;
   Socket inputs_;
   uint16_t bots_port_ = 0;
   Draws draws_;
 
-  std::multimap<Clock::time_point, Arrival> arrivals_;
+  std::multimap<Clock::time_point, games::Action> arrivals_;
   Clock::time_point next_message_;
   uint64_t actions_digest_ = 0;
 
@@ -79,7 +74,7 @@ class Server {
   uint64_t own_presses_ = 0;
 
   // A step is printed once both are known, and a heavy step's hash comes late.
-  std::deque<Json> costs_;
+  std::deque<games::Json> costs_;
   std::deque<std::optional<uint64_t>> hashes_;
 
   bool ending_ = false;

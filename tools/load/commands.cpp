@@ -5,12 +5,13 @@
 
 #include "base/files.hpp"
 #include "base/text.hpp"
+#include "common/stopwatch.hpp"
 #include "load/driver.hpp"
+#include "load/gates.hpp"
 #include "load/isolation.hpp"
 #include "load/network_fault.hpp"
 #include "load/targets.hpp"
 #include "protocol/settings.hpp"
-#include "synthetic/step_timer.hpp"
 
 namespace tickrec::load {
 namespace {
@@ -94,7 +95,10 @@ RunFacts facts_of(const WorkloadChoice& choice, const Run& run) {
                  .recorders = workload.cluster.recorders,
                  .drivers = run.layout.separate() ? run.layout.machines() : 1,
                  .loses_files = workload.has(Kind::kDestroy) || workload.has(Kind::kOldDisk) ||
-                                workload.has(Kind::kCorrupt)};
+                                workload.has(Kind::kCorrupt),
+                 .lead_s = workload.marks.lead_s};
+  for (const RoomGroup& group : workload.rooms)
+    facts.groups.push_back({group.game, group.heavy(), group.compressed_mb()});
   for (const Json& fault : owner_schedule(workload, run.layout)) {
     for (const Machine machine : fault["machines"]) facts.doomed.push_back(machine);
   }
@@ -108,11 +112,14 @@ Json read_json(const fs::path& file) {
 }
 
 TickRule tick_rule(const ReportChoice& choice) {
-  if (choice.control.empty()) return {choice.enforce_tick};
-  const Json control = read_json(choice.control);
-  if (control["run"]["recorded"])
-    fail(Cause::kInvalid, "--control takes the report of a run with --unrecorded");
-  return {choice.enforce_tick, control.at("steps_over_2ms")};
+  TickRule rule{.enforced = choice.enforce_tick};
+  for (const fs::path& file : choice.pooled) {
+    const Json earlier = read_json(file);
+    if (!earlier.contains("control"))
+      fail(Cause::kInvalid, "{} is not of a run --with-control", printable(file.string()));
+    std::ranges::copy(excess_slow_steps(earlier), std::back_inserter(rule.earlier_excess));
+  }
+  return rule;
 }
 
 int conclude(Json report, const ReportChoice& choice) {
@@ -153,13 +160,16 @@ Json drive(const WorkloadChoice& choice, const Workload& workload, RunChoice cho
     run_tool({options.build / "bin/tickrec", "init", options.credentials, "--gateways",
               layout.address(layout.gateways().front(), Port::kGateway)});
   }
-  if (options.operations_per_ms == 0) options.operations_per_ms = synthetic::calibrate_work();
+  if (options.operations_per_ms == 0) options.operations_per_ms = games::operations_per_ms();
 
   const os::Credentials credentials =
       protocol::load_settings({{"config", options.credentials / "server.toml"}}).credentials;
   os::RealHost real(credentials);
   Run run(workload, layout, options, real);
   run.findings.cluster.sample("operations_per_ms", static_cast<double>(options.operations_per_ms));
+  run.findings.cluster.sample("prices.fault_ns", run.prices.fault_us * 1000);
+  run.findings.cluster.sample("prices.system_call_ns", run.prices.system_call_us * 1000);
+  run.findings.cluster.sample("prices.kb_ns", run.prices.byte_us * 1e6);
   Driver driver(run, credentials.token);
   const std::vector<Part> parts = real.run(until_interrupted(real, driver));
   Json report = make_report(facts_of(choice, run), parts);

@@ -18,8 +18,8 @@ struct WorkloadChoice {
 };
 
 struct ReportChoice {
-  std::filesystem::path file;     // Empty: only the summary.
-  std::filesystem::path control;  // The report of an unrecorded run.
+  std::filesystem::path file;                 // Empty: only the summary.
+  std::vector<std::filesystem::path> pooled;  // Earlier runs' reports, for the Tick gate.
   bool enforce_tick = true;
 };
 

@@ -9,7 +9,10 @@
 namespace tickrec::load {
 namespace {
 
-constexpr double kPromiseUs = 2000;
+using tick_gate::Added;
+using tick_gate::Baseline;
+using tick_gate::StepCost;
+
 constexpr uint64_t kWarmUpSteps = 10;
 constexpr uint64_t kRefillSteps = 30;
 constexpr double kControlRoundS = 1.5;
@@ -20,45 +23,64 @@ bool refills(const RoomGroup& shape, uint64_t step) {
          step % round_steps < kRefillSteps;
 }
 
-double median(std::vector<double> values) {
-  if (values.empty()) return 0;
-  std::ranges::sort(values);
-  return values[(values.size() - 1) / 2];
+// Steps of one sort all do the same work, so any three of them are three plays of one.
+Baseline baseline_of_like(std::span<const StepCost> steps) {
+  std::vector<StepCost> leasts;
+  for (auto rest = steps; rest.size() >= tick_gate::kPlays; rest = rest.subspan(tick_gate::kPlays))
+    leasts.push_back(Baseline::of(rest.first(tick_gate::kPlays)).least);
+  if (leasts.empty()) return {};
+  return {.usual = Baseline::of(steps).usual, .least = Baseline::of(leasts).usual};
+}
+
+// The figures that are published for a room and its control alike. `whose` starts their names.
+void tally_play(Tally& tally, const std::string& whose, const Added& added, bool late) {
+  tally.sample(whose + "added_cpu_us", added.us);
+  tally.sample(whose + "added_wall_us", added.wall_us);
+  tally.sample(whose + "priced_us", added.priced_us);
+  tally.sample(whose + "slept_us", added.slept_us);
+  tally.add(whose + "steps_over_2ms", added.us > tick_gate::kPromiseUs ? 1 : 0);
+  tally.add(whose + "slow_steps", added.slow ? 1 : 0);
+  tally.add(whose + "late_steps", late ? 1 : 0);
+}
+
+void explain_if_costly(const RoomPlan& plan, uint64_t step, const StepCost& cost,
+                       const Added& added) {
+  if (added.us <= tick_gate::kPromiseUs && added.priced_us <= tick_gate::kMostWorkUs &&
+      added.slept_us <= tick_gate::kMostSleepUs)
+    return;
+  log::warning("slow step", "room", plan.name, "step", step, "cpu_us", std::lround(added.cpu_us),
+               "blocked_us", cost.blocked_us, "slept_us", cost.slept_us, "priced_us",
+               std::lround(added.priced_us), "faults", cost.faults, "system_calls",
+               cost.system_calls, "bytes", cost.bytes);
 }
 
 }  // namespace
 
-void Control::tally_step(Run& run, const RoomPlan& plan, const Json& line) const {
+void Control::tally_step(Run& run, const RoomPlan& plan, const StepPlays& plays) const {
   Tally& tally = run.findings.of(plan.group);
-  const uint64_t step = line.at("step");
-  const bool is_beside = run.options.with_control && !plan.recorded;
-  const std::string whose = is_beside ? "control." : "";
-  if (plan.recorded && line.at("hash").is_null()) tally.add("unhashed_steps");
+  const uint64_t step = plays.room.at("step");
+  if (plan.recorded && plays.room.at("hash").is_null()) tally.add("unhashed_steps");
   if (step == 0) return;
-  tally.add(whose + "steps");
-  if (!line.contains("cpu_us")) return;
-  const Cost& median = steps[refills(plan.shape, step) ? 1 : 0];
-  const Cost usual{line.value("unrecorded_cpu_us", median.cpu_us),
-                   line.value("unrecorded_wall_us", median.wall_us)};
-  const double added_cpu_us = line.at("cpu_us").get<double>() - usual.cpu_us;
-  const double added_us = added_cpu_us + line.at("blocked_us").get<double>();
-  if (!is_beside) tally.add(run.by_phase("recording_cpu_s"), added_cpu_us / 1e6);
-  tally.sample(whose + "added_cpu_us", added_us);
-  tally.sample(whose + "added_wall_us", line.at("wall_us").get<double>() - usual.wall_us);
-  if (added_us > kPromiseUs) {
-    tally.add(whose + "steps_over_2ms");
-    log::warning("slow step", "room", plan.name, "step", step, "cpu_us", std::lround(added_cpu_us),
-                 "blocked_us", std::lround(added_us - added_cpu_us));
-  }
-  if (line.at("late")) tally.add(whose + "late_steps");
-  if (!is_beside && line.contains("work_us")) tally_stalls(tally, line);
-}
+  tally.add("steps");
+  if (!plays.room.contains("cpu_us")) return;
 
-void Control::tally_stalls(Tally& tally, const Json& line) const {
-  const double took_us = line.at("work_us");
-  tally.add("arithmetic.cpu_s", took_us / 1e6);
-  tally.add("arithmetic.rest_of_steps_cpu_s", line.at("cpu_us").get<double>() / 1e6);
-  tally.add("arithmetic.stalls_over_2ms", took_us - work_us > kPromiseUs ? 1 : 0);
+  const Baseline baseline =
+      plays.twins.empty() ? steps[refills(plan.shape, step) ? 1 : 0] : Baseline::of(plays.twins);
+  const auto cost = StepCost::read_from(plays.room);
+  const Added added(cost, baseline, run.prices);
+  tally.add("game_cpu_s", baseline.usual.all_cpu_us() / 1e6);
+  tally.add(run.by_phase("recording_cpu_s"), added.cpu_us / 1e6);
+  tally_play(tally, "", added, plays.room.at("late"));
+  explain_if_costly(plan, step, cost, added);
+  if (plays.control.is_null()) return;
+
+  const Added unrecorded(StepCost::read_from(plays.control), baseline, run.prices);
+  tally.add("control.steps");
+  tally_play(tally, "control.", unrecorded, plays.control.at("late"));
+  if (added.slow == unrecorded.slow) return;
+  const double minute = std::floor(run.now_s() / 60);
+  run.findings.cluster.add(fmt::format("excess_slow_steps.m{}-{}", plan.machine, minute),
+                           added.slow ? 1 : -1);
 }
 
 os::Task<Control> measure_control(Run& run, size_t group) {
@@ -74,27 +96,19 @@ os::Task<Control> measure_control(Run& run, size_t group) {
   plan.shape.round_s = std::min(plan.shape.round_s, kControlRoundS);
   const uint64_t steps = kStepsPerSecond * (plan.shape.round_s > 0 ? 3 : 1);
 
-  std::array<std::vector<double>, 2> cpu_us;
-  std::array<std::vector<double>, 2> wall_us;
-  std::vector<double> work_us;
-  const LiveRoom::OnStep note = [&](const Json& line) {
-    if (line.at("step") < kWarmUpSteps || !line.contains("cpu_us")) return;
-    const size_t sort = refills(plan.shape, line.at("step")) ? 1 : 0;
-    cpu_us[sort].push_back(line.at("cpu_us"));
-    wall_us[sort].push_back(line.at("wall_us"));
-    work_us.push_back(line.value("work_us", 0.0));
+  std::array<std::vector<StepCost>, 2> by_sort;
+  const LiveRoom::OnStep note = [&](const StepPlays& plays) {
+    const uint64_t step = plays.room.at("step");
+    if (step < kWarmUpSteps || !plays.room.contains("cpu_us")) return;
+    by_sort[refills(plan.shape, step) ? 1 : 0].push_back(StepCost::read_from(plays.room));
   };
   LiveRoom room(run, plan, note);
   co_await room.reach_step(kWarmUpSteps + steps);
   if (room.over())
     fail(Cause::kInternal, "a room cannot run: {}", fmt::join(run.findings.notes, "; "));
 
-  Control control{.work_us = median(work_us),
-                  .memory_bytes = static_cast<double>(memory_bytes_of(room.pids()))};
-  for (size_t sort = 0; sort < control.steps.size(); ++sort) {
-    control.steps[sort] = {median(cpu_us[sort]), median(wall_us[sort])};
-  }
-  co_return control;
+  co_return Control{.steps = {baseline_of_like(by_sort[0]), baseline_of_like(by_sort[1])},
+                    .memory_bytes = static_cast<double>(memory_bytes_of(room.pids()))};
 }
 
 }  // namespace tickrec::load

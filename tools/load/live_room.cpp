@@ -76,8 +76,8 @@ void LiveRoom::take(const Json& line) {
   const auto press = presses_.find(line.value("press", uint64_t{0}));
   if (event == "step") {
     take_step(line);
-  } else if (event == "twin") {
-    take_cost(line);
+  } else if (event == "twin" || event == "control") {
+    take_play(event, line);
   } else if (event == "started") {
     session_.id = line.at("session");
     bots_.emplace(run_.real, launch_.bots.option("--port", line.at("port").get<int>()));
@@ -105,16 +105,19 @@ void LiveRoom::take_step(const Json& line) {
   session_.hashes.resize(std::max(session_.hashes.size(), step + 1), kUnhashed);
   session_.hashes[step] = parse_hash(line.at("hash"));
 
-  take_cost(line);
+  if (fate_ == Fate::kRunning) take_play("step", line);
 }
 
-void LiveRoom::take_cost(const Json& line) {
-  if (fate_ != Fate::kRunning) return;
-  if (plan_.shape.synthetic() || line.at("step") == 0) return on_step_(line);
-  const auto [other, is_first] = unpaired_.try_emplace(line.at("step"), line);
-  if (is_first) return;
-  other->second.update(line);
-  on_step_(unpaired_.extract(other).mapped());
+void LiveRoom::take_play(const std::string& event, const Json& line) {
+  const uint64_t step = line.at("step");
+  StepPlays& plays = plays_[step];
+  if (event == "step") plays.room = line;
+  if (event == "twin") plays.twins.push_back(games::StepCost::read_from(line));
+  if (event == "control") plays.control = line;
+  const bool others_played =
+      plays.twins.size() == plan_.twins.plain && plays.control.is_null() != plan_.twins.control;
+  if (!plays.room.is_null() && (others_played || step == 0))
+    on_step_(plays_.extract(step).mapped());
 }
 
 os::Task<> LiveRoom::wait_until_over() {

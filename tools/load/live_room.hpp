@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "common/twins.hpp"
 #include "load/ledger.hpp"
 #include "load/run.hpp"
 
@@ -20,6 +21,14 @@ struct RoomPlan {
   uint64_t seed = 0;
   bool recorded = true;
   bool new_build = false;
+  games::Twins::Options twins;
+};
+
+// All that was said of one step.
+struct StepPlays {
+  Json room;  // The server's line.
+  std::vector<games::StepCost> twins;
+  Json control;  // Its line, if the room has one.
 };
 
 // How a room is started. `bots` lacks the port, which the room chooses.
@@ -41,8 +50,7 @@ struct PressRecord {
 class LiveRoom {
  public:
   enum class Fate : uint8_t { kRunning, kEnded, kKilled };
-  // Gets the server's line about each step, with its twin's keys added if it has a twin.
-  using OnStep = std::function<void(const Json& line)>;
+  using OnStep = std::function<void(const StepPlays& plays)>;
 
   LiveRoom(Run& run, RoomPlan plan, OnStep on_step);
   ~LiveRoom();
@@ -78,7 +86,7 @@ class LiveRoom {
   os::Task<> hear_bots();
   void take(const Json& line);
   void take_step(const Json& line);
-  void take_cost(const Json& line);
+  void take_play(const std::string& event, const Json& line);
   void find_uplinks();
 
   Run& run_;
@@ -88,7 +96,7 @@ class LiveRoom {
   RoomLaunch launch_;
   Session session_;
   std::map<uint64_t, PressRecord> presses_;  // Those that somebody waits for.
-  std::map<uint64_t, Json> unpaired_;        // By step: a line of the server's or of its twin's.
+  std::map<uint64_t, StepPlays> plays_;      // By step, until all have played it.
   Fate fate_ = Fate::kRunning;
   bool server_gone_ = false;
   bool over_ = false;

@@ -17,8 +17,11 @@ void declare(CLI::App& command, WorkloadChoice& choice) {
 
 void declare(CLI::App& command, ReportChoice& choice) {
   command.add_option("--report", choice.file, "Write the report to this JSON file");
-  command.add_option("--control", choice.control,
-                     "The report of an --unrecorded run, whose stalls the Tick gate allows");
+  command
+      .add_option("--pool", choice.pooled,
+                  "Reports of earlier runs --with-control, for the Tick gate to judge with this")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   command.add_flag_callback(
       "--report-tick", [&] { choice.enforce_tick = false; },
       "Report the Tick gate without enforcing it");
@@ -33,9 +36,8 @@ void declare(CLI::App& command, RunChoice& choice) {
       "The control: the same rooms with recording off");
   command
       .add_flag("--with-control", options.with_control,
-                "Run an unrecorded copy beside each room, whose stalls the Tick gate allows")
-      ->excludes(unrecorded)
-      ->excludes("--control");
+                "Play each room unrecorded too, for part 3 of the Tick gate")
+      ->excludes(unrecorded);
   command.add_flag("--audit-all", options.audit_all, "Re-run every held mark in the audit");
   command.add_option("--dir", options.folder, "Where the run's files go until it ends");
   command.add_option("--logs", options.logs, "Keep every process's log in this folder");

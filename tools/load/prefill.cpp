@@ -71,7 +71,7 @@ os::Task<> save_marks_in_a_room(Run& run, Judge& judge, Machine machine, uint64_
                       .shape = {.players = 1, .world_mb = 1, .step_cpu_ms = 0},
                       .machine = machine,
                       .seed = run.draws("prefill", machine, first).next()};
-  LiveRoom room(run, plan, [](const Json&) {});
+  LiveRoom room(run, plan, [](const StepPlays&) {});
   co_await room.reach_step(kStepsPerSecond / 2);
   std::vector<os::Task<>> presses;
   for (uint64_t count = first; count < end; ++count) {

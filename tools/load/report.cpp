@@ -22,6 +22,7 @@ constexpr std::array kCounts{"presses",
                              "wrong_patch_reports",
                              "steps",
                              "steps_over_2ms",
+                             "slow_steps",
                              "late_steps",
                              "unhashed_steps",
                              "log_gaps",
@@ -31,7 +32,8 @@ constexpr std::array kCounts{"presses",
                              "screenshots.dropped",
                              "screenshots.mismatched"};
 constexpr std::array kSpreads{"patched_rerun_ms", "old_mark_rerun_ms", "unmarked_restore_ms",
-                              "added_cpu_us", "added_wall_us"};
+                              "added_cpu_us",     "added_wall_us",     "priced_us",
+                              "slept_us"};
 constexpr std::array kPressSpreads{"ack_ms", "f8_to_rerun_ms"};
 constexpr std::array kPressClasses{"", "_all", "_at_fault", "_in_burst", "_at_start"};
 constexpr std::array kByteKinds{"log", "checkpoints", "builds", "clients", "screenshots"};
@@ -63,6 +65,27 @@ Json counts_and_spreads(Tally tally) {
   return object;
 }
 
+// Of a core, for one of the rooms in `rooms`. Every room has an equal part of the recorders'.
+double recording_cpu_percent(const Tally& rooms, const Tally& total, const std::string& phase) {
+  const auto percent = [&](const Tally& tally, const char* name) {
+    const double room_s = tally.sum(phase + "room_seconds");
+    return room_s > 0 ? 100 * tally.sum(phase + name) / room_s : 0;
+  };
+  return percent(rooms, "recording_cpu_s") + percent(total, "recorders_cpu_s");
+}
+
+// The figures of some of the run's rooms.
+Json figures_of(const Tally& rooms, const Tally& total, double lead_s) {
+  Json figures = counts_and_spreads(rooms);
+  for (const std::string phase : {"", "at_start."}) {
+    member(figures, phase + "recording_cpu_percent") =
+        number(recording_cpu_percent(rooms, total, phase));
+  }
+  const double timed_steps = std::max(1.0, figures["added_cpu_us"]["count"].get<double>());
+  figures["g_ms"] = number(1000 * rooms.sum("game_cpu_s") / timed_steps * lead_s * kStepsPerSecond);
+  return figures;
+}
+
 // `phase` is "" or "at_start.".
 void add_costs(Json& report, const Tally& total, const std::string& phase) {
   Json& written = member(report, phase + "bytes_written");
@@ -77,9 +100,6 @@ void add_costs(Json& report, const Tally& total, const std::string& phase) {
       total.sum(phase + "written_other_bytes") + total.sum(phase + "written_compaction_bytes"),
       total.sum(phase + "kernel_bytes_written") - of_known_kinds));
 
-  const double room_s = total.sum(phase + "room_seconds");
-  const double cpu_s = total.sum(phase + "recording_cpu_s") + total.sum(phase + "recorders_cpu_s");
-  member(report, phase + "recording_cpu_percent") = number(room_s > 0 ? 100 * cpu_s / room_s : 0);
   member(report, phase + "naive_bytes") = number(std::round(total.sum(phase + "naive_bytes")));
   member(report, phase + "bytes_sent") = number(total.sum(phase + "bytes_sent"));
 }
@@ -106,7 +126,7 @@ Json make_report(const RunFacts& facts, const std::vector<Part>& parts) {
   total.peak("peak_disk_mb", 0);
   total.peak("peak_recorder_memory_mb", 0);
 
-  Json report = counts_and_spreads(total);
+  Json report = figures_of(total, total, facts.lead_s);
   add_costs(report, total, "");
   add_costs(report, total, "at_start.");
   const double recorders_mb =
@@ -115,7 +135,13 @@ Json make_report(const RunFacts& facts, const std::vector<Part>& parts) {
       number(total.spreads["room_memory_mb"].quantile(0.5) +
              recorders_mb / std::max(1.0, static_cast<double>(facts.rooms)));
   report["groups"] = Json::array();
-  for (const Tally& group : all.groups) report["groups"].push_back(counts_and_spreads(group));
+  std::map<std::string, Tally> by_weight;
+  for (size_t i = 0; i < all.groups.size(); ++i) {
+    report["groups"].push_back(figures_of(all.groups[i], total, facts.lead_s));
+    by_weight[facts.groups.at(i).heavy ? "heavy" : "light"].merge(all.groups[i]);
+  }
+  for (const auto& [weight, rooms] : by_weight)
+    report[weight] = figures_of(rooms, total, facts.lead_s);
   report["notes"] = all.notes;
   report["run"] = facts;
   return report;

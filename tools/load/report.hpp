@@ -22,6 +22,15 @@ struct Part {
 // Adds `part`, unless a newer one of the same driver is there. An older one is replaced.
 void keep_newest(std::vector<Part>& parts, const Part& part);
 
+// What decides a group's targets.
+struct GroupFacts {
+  std::string game;
+  bool heavy = false;
+  double compressed_mb = 0;
+
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(GroupFacts, game, heavy, compressed_mb)
+};
+
 // What a report says of its run. The reports of one run's machines agree on it.
 struct RunFacts {
   std::string workload;  // The file's name.
@@ -37,10 +46,12 @@ struct RunFacts {
   uint64_t drivers = 1;
   std::vector<Machine> doomed;  // Those whose drivers may not live to the end.
   bool loses_files = false;     // Events may take away what has only one copy.
+  double lead_s = 0;
+  std::vector<GroupFacts> groups;
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE(RunFacts, workload, digest, scale, recorded, encrypted,
                                  start_unix_s, duration_s, budget_mb, rooms, recorders, drivers,
-                                 doomed, loses_files)
+                                 doomed, loses_files, lead_s, groups)
 };
 
 // The report of docs/internals/load-driver.md, less its gates.

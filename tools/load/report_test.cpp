@@ -9,9 +9,15 @@ namespace tickrec::load {
 namespace {
 
 using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
 
-const RunFacts kFacts{.budget_mb = 100, .drivers = 3, .doomed = {2}};
+const RunFacts kFacts{
+    .budget_mb = 100,
+    .drivers = 3,
+    .doomed = {2},
+    .lead_s = 10,
+    .groups = {{.heavy = false}, {.game = "brawl", .heavy = true, .compressed_mb = 30}}};
 
 Part part(Machine machine, const Tally& tally, double taken_s = 1) {
   return {.machine = machine, .taken_s = taken_s, .complete = machine != 2, .findings = {tally}};
@@ -23,7 +29,25 @@ Json report_of(const std::vector<Part>& parts) {
   return report;
 }
 
-std::vector<std::string> failed(const Json& report, TickRule tick = {}) {
+Json report_of_groups(const Tally& light, const Tally& heavy) {
+  return report_of({{.findings = {.groups = {light, heavy}}}});
+}
+
+// So many steps, of which the last few have another value of `spread`.
+Tally steps_with(const std::string& spread, int steps, int last_steps, double value) {
+  Tally tally;
+  for (int left = steps; left > 0; --left) tally.sample(spread, left > last_steps ? 10 : value);
+  return tally;
+}
+
+// So many machine-minutes, each with one slow step more than its control.
+Json report_with_worse_minutes(int minutes) {
+  Tally tally{.sums = {{"control.steps", 1000}}};
+  while (minutes-- > 0) tally.add(fmt::format("excess_slow_steps.m1-{}", minutes));
+  return report_of({part(0, tally)});
+}
+
+std::vector<std::string> failed(const Json& report, const TickRule& tick = {}) {
   std::vector<std::string> names;
   for (const Gate& gate : judge_gates(report, tick)) {
     if (!gate.held && gate.enforced) names.push_back(gate.name);
@@ -38,7 +62,6 @@ TEST(Gates, EachFailsOnWhatItForbids) {
       {"Durable", {"lost_marks", "too_few_copies", "releases_undone", "unchecked_marks"}},
       {"No guessing", {"reruns_across_gap", "unexplained_gaps"}},
       {"Budget", {"early_share_full"}},
-      {"Tick", {"steps_over_2ms"}},
       {"Honest shedding",
        {"screenshots.offered", "screenshots.mismatched", "screenshots.gone", "screenshots.due"}},
       {"Ran as written", {"presses", "rooms_died", "prefill_incomplete", "faults_missed"}},
@@ -68,30 +91,51 @@ TEST(Gates, RecoversFailsOnACommandThatStaysSlowOrNeverEnds) {
   EXPECT_THAT(failed_with(kInfinitelySlow, kInfinitelySlow), ElementsAre("Recovers"));
 }
 
-TEST(Gates, TickAllowsTheStallsOfTheControlAndNoMore) {
-  const Json report = report_of({part(0, {.sums = {{"steps_over_2ms", 3}}})});
-  EXPECT_THAT(failed(report, {.control_steps_over_2ms = 3}), IsEmpty());
-  EXPECT_THAT(failed(report, {.control_steps_over_2ms = 2}), ElementsAre("Tick"));
-}
-
-TEST(Gates, TickAllowsTheStallsOfTheRoomsBesideAndNoMore) {
-  const auto failed_with = [](double unrecorded) {
-    const Tally tally{.sums = {{"steps_over_2ms", 3}, {"control.steps_over_2ms", unrecorded}}};
-    return failed(report_of({part(0, tally)}));
+TEST(Gates, TickFailsOnOneStepInAMillionThatDoesTooMuchOrSleeps) {
+  const auto failed_with = [](const std::string& spread, double us) {
+    return failed(report_of({part(0, steps_with(spread, 1'000'000, 1, us))}));
   };
-  EXPECT_THAT(failed_with(3), IsEmpty());
-  EXPECT_THAT(failed_with(2), ElementsAre("Tick"));
+  EXPECT_THAT(failed_with("priced_us", 1500), IsEmpty());
+  EXPECT_THAT(failed_with("priced_us", 1501), ElementsAre("Tick"));
+  EXPECT_THAT(failed_with("slept_us", 500), IsEmpty());
+  EXPECT_THAT(failed_with("slept_us", 501), ElementsAre("Tick"));
 }
 
-TEST(Gates, TickSaysWhatStallsInTheArithmeticPredictAndStillFails) {
-  const Tally tally{.sums = {{"steps_over_2ms", 1},
-                             {"arithmetic.stalls_over_2ms", 80},
-                             {"arithmetic.cpu_s", 200},
-                             {"arithmetic.rest_of_steps_cpu_s", 5}}};
-  const Json report = report_of({part(0, tally)});
-  EXPECT_THAT(failed(report), ElementsAre("Tick"));
-  EXPECT_THAT(judge_gates(report, {}), testing::Contains(testing::Field(
-                                           &Gate::evidence, testing::HasSubstr("predict 2.0"))));
+TEST(Gates, TickHoldsLightAndHeavyRoomsToTheirOwnMargins) {
+  const auto two_in_1000 = [](double us) { return steps_with("added_cpu_us", 1000, 2, us); };
+  EXPECT_THAT(failed(report_of_groups(two_in_1000(500), two_in_1000(1500))), IsEmpty());
+  EXPECT_THAT(failed(report_of_groups(two_in_1000(501), {})), ElementsAre("Tick"));
+  EXPECT_THAT(failed(report_of_groups({}, two_in_1000(1501))), ElementsAre("Tick"));
+}
+
+TEST(Gates, TickFailsOnMoreSlowStepsThanChanceGivesInAllRunsPooled) {
+  EXPECT_THAT(failed(report_with_worse_minutes(10)), ElementsAre("Tick"));
+  const Json report = report_with_worse_minutes(5);
+  EXPECT_THAT(failed(report), IsEmpty());
+  EXPECT_THAT(failed(report, {.earlier_excess = excess_slow_steps(report)}), ElementsAre("Tick"));
+}
+
+TEST(Summary, ShowsAStallThatTheTickGateExcusesBesideTheControls) {
+  Tally tally = steps_with("added_cpu_us", 1000, 1, 9000);
+  tally.sums = {
+      {"steps", 1000}, {"steps_over_2ms", 1}, {"control.steps", 1000}, {"control.late_steps", 4}};
+  const Json report = report_of_groups(tally, {});
+  EXPECT_THAT(failed(report), IsEmpty());
+  EXPECT_THAT(summary(report, {}), HasSubstr("1 with over 2 ms added, worst 9000 us"));
+  EXPECT_THAT(summary(report, {}), HasSubstr("1000 of the control: 4 late, 0 with over 2 ms"));
+}
+
+TEST(Summary, HoldsHeavyRoomsToTargetsThatFollowFromG) {
+  Tally heavy = steps_with("added_cpu_us", 1000, 0, 0);
+  heavy.add("game_cpu_s", 4);
+  heavy.sample("f8_to_rerun_ms", 2400);
+  heavy.sample("patched_rerun_ms", 2200);
+  const Json report = report_of_groups({}, heavy);
+  EXPECT_EQ(report["groups"][1]["g_ms"], 1200);
+  const std::string text = summary(report, {});
+  EXPECT_THAT(text, HasSubstr("2400 ms   2410 ms  met"));  // 1.3 G + 0.7 s + 10 MB more at 15 ms.
+  EXPECT_THAT(text, HasSubstr("2200 ms   2100 ms  MISSED"));
+  EXPECT_THAT(text, testing::Not(HasSubstr("900 ms")));  // The reference room's.
 }
 
 TEST(Report, BytesThatTheRecordersDoNotOwnUpToAreCounted) {

@@ -6,26 +6,31 @@ namespace {
 constexpr size_t kSeedRecorders = 5;
 constexpr uint64_t kNewBuildMaps = 1'000'000'000;  // The first of their numbers.
 
+// Brawl has no server or bots of its own: the synthetic game's serve it.
+bool is_ashfall(const RoomGroup& shape) { return shape.game == "ashfall"; }
+
 Launch server_launch(const Run& run, const RoomPlan& plan) {
   const RoomGroup& shape = plan.shape;
-  std::string program = shape.synthetic() ? "synthetic-room" : "ashfall-server";
+  std::string program = is_ashfall(shape) ? "ashfall-server" : "synthetic-room";
   if (run.workload.has(Kind::kLoseLog)) program += "-hooks";
   Launch server = run.launch(program, plan.machine, "room");
   server.variables["TICKREC_RECORDERS"] =
       run.addresses(run.layout.recorders_from(plan.machine, kSeedRecorders), Port::kRecorder);
   server.arguments.emplace_back("--json");
   if (!plan.recorded) server.arguments.emplace_back("--unrecorded");
+  if (plan.twins.plain > 0) server.option("--twins", plan.twins.plain);
+  if (plan.twins.control) server.arguments.emplace_back("--control");
   server.option("--seed", plan.seed)
       .option("--room", plan.name)
       .option("--port", 0)
       .option("--messages-per-s", shape.messages_per_s);
 
   // A new build may lay its world out anew, so it shares no map with the old one.
-  if (plan.new_build) server.option("--game", run.planted_library(shape.game).string());
+  const auto library = plan.new_build ? run.planted_library(shape.game) : run.library(shape.game);
+  server.option("--game", library.string());
   uint64_t map = Draws(plan.seed, "map").below(shape.maps);
   if (plan.new_build) map += kNewBuildMaps;
-  if (!shape.synthetic()) {
-    server.arguments.emplace_back("--twin");
+  if (is_ashfall(shape)) {
     // Groups share no map.
     for (size_t group = 0; group < plan.group; ++group) map += run.workload.rooms[group].maps;
     return server.option("--map", map);
@@ -43,8 +48,9 @@ Launch server_launch(const Run& run, const RoomPlan& plan) {
 }
 
 Launch bots_launch(const Run& run, const RoomPlan& plan) {
-  Launch bots{.arguments = {run.options.build / "bin" / (plan.shape.game + "-bots"), "--json"}};
-  if (!plan.shape.synthetic()) {
+  const char* program = is_ashfall(plan.shape) ? "ashfall-bots" : "synthetic-bots";
+  Launch bots{.arguments = {run.options.build / "bin" / program, "--json"}};
+  if (is_ashfall(plan.shape)) {
     bots.arguments.emplace_back("--commands");
     bots.option("--complain", "none").option("--stay-s", 0);
   }

@@ -11,10 +11,15 @@ constexpr auto kUplinkPatience = 5s;
 constexpr double kAfterDeathS = 1;
 constexpr double kPromptS = 1;
 
+// The synthetic game's steps are alike, so it needs no twin to show what one costs unrecorded.
+games::Twins::Options twins_for(const RoomGroup& shape, bool with_control) {
+  const uint32_t plays = with_control ? tick_gate::kPlays : 1;
+  return {.plain = shape.synthetic() ? 0 : plays, .control = with_control};
+}
+
 }  // namespace
 
-Rooms::Rooms(Run& run)
-    : run_(run), keepers_(run.loop()), meters_(run.loop()), beside_(run.loop()) {}
+Rooms::Rooms(Run& run) : run_(run), keepers_(run.loop()), meters_(run.loop()) {}
 
 os::Task<> Rooms::measure_controls() {
   controls_.resize(run_.workload.rooms.size());
@@ -62,30 +67,14 @@ std::shared_ptr<LiveRoom> Rooms::start_room(uint64_t rank) {
                       .machine = machine,
                       .seed = run_.draws("room", rank, machine, slot.lives++).next(),
                       .recorded = run_.options.recorded,
-                      .new_build = slot.new_build};
-  slot.room = std::make_shared<LiveRoom>(run_, plan, [this, plan](const Json& line) {
-    controls_[plan.group].tally_step(run_, plan, line);
+                      .new_build = slot.new_build,
+                      .twins = twins_for(run_.workload.rooms[group], run_.options.with_control)};
+  slot.room = std::make_shared<LiveRoom>(run_, plan, [this, plan](const StepPlays& plays) {
+    controls_[plan.group].tally_step(run_, plan, plays);
   });
-  if (run_.options.with_control) beside_.spawn(run_control_beside(slot.room));
   run_.findings.of(group).add("rooms");
   meters_.spawn(meter(slot.room));
   return all_.emplace_back(slot.room);
-}
-
-// The same game and bots on the same machine for the same time, so it meets the same stalls.
-os::Task<> Rooms::run_control_beside(std::shared_ptr<LiveRoom> room) {
-  RoomPlan plan = room->plan();
-  plan.name += "-control";
-  plan.recorded = false;
-  plan.clients.screenshot_clients = 0;
-  const LiveRoom::OnStep count = [&](const Json& line) {
-    // It opens sooner, and may not be given more time in which to meet one.
-    if (!room->session().hashes.empty()) controls_[plan.group].tally_step(run_, plan, line);
-  };
-  LiveRoom control(run_, plan, count);
-  while (room->fate() == LiveRoom::Fate::kRunning) co_await room->changed().wait();
-  control.end();
-  co_await control.wait_until_over();
 }
 
 os::Task<> Rooms::meter(std::shared_ptr<LiveRoom> room) {
@@ -119,7 +108,6 @@ os::Task<> Rooms::stop() {
   keepers_.cancel();
   for (const auto& room : all_) end(*room);
   for (const auto& room : all_) co_await room->wait_until_over();
-  co_await beside_.join();
   const os::Time deadline = run_.loop().now() + kUplinkPatience;
   for (const auto& room : all_) {
     while (room->has_uplink() && run_.loop().now() < deadline) co_await run_.sleep(50ms);

@@ -40,7 +40,6 @@ class Rooms {
 
   os::Task<> keep_alive(uint64_t rank, bool at_time_zero);
   std::shared_ptr<LiveRoom> start_room(uint64_t rank);
-  os::Task<> run_control_beside(std::shared_ptr<LiveRoom> room);
   os::Task<> meter(std::shared_ptr<LiveRoom> room);
   void end(LiveRoom& room);
 
@@ -50,7 +49,6 @@ class Rooms {
   std::vector<std::shared_ptr<LiveRoom>> all_;
   os::Scope keepers_;
   os::Scope meters_;
-  os::Scope beside_;
 };
 
 }  // namespace tickrec::load

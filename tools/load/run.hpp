@@ -9,6 +9,7 @@
 #include "load/tally.hpp"
 #include "load/workload.hpp"
 #include "os/scope.hpp"
+#include "tick_gate/prices.hpp"
 
 namespace tickrec::load {
 
@@ -31,7 +32,7 @@ struct RunOptions {
   std::filesystem::path logs;         // The standard error of every process.
   std::filesystem::path credentials;  // As `tickrec init` makes it.
   bool recorded = true;
-  bool with_control = false;  // Each room has an unrecorded one beside it.
+  bool with_control = false;  // For part 3 of the Tick gate.
   bool audit_all = false;
   uint64_t operations_per_ms = 0;
 
@@ -50,6 +51,7 @@ class Run {
   RunOptions options;
   os::RealHost& real;
   Findings findings;
+  const tick_gate::Prices prices = tick_gate::Prices::measure();
   // 0, unless this driver was started again after its machine failed. It skips what came before.
   double joined_s = 0;
 
@@ -80,6 +82,9 @@ class Run {
   // The answer to a command, which is tried again until `patience` is over. Throws kUnavailable.
   os::Task<Json> ask(std::vector<std::string> arguments, os::Duration patience = 30s) const;
 
+  std::filesystem::path library(const std::string& game) const {
+    return options.build / "games" / game / (game + ".so");
+  }
   // The game's second build, which plays as the first until a patch is written into it.
   std::filesystem::path planted_library(const std::string& game) const {
     return options.build / "games" / game / (game + "_planted.so");

@@ -4,121 +4,14 @@
 
 #include <algorithm>
 
-#include "load/repairs.hpp"
+#include "load/figures.hpp"
+#include "load/report.hpp"
+#include "tick_gate/tick_gate.hpp"
 
 namespace tickrec::load {
 namespace {
 
 constexpr size_t kNotesShown = 8;
-
-// The number at a JSON pointer without its first slash, or 0.
-double figure(const Json& report, const std::string& path) {
-  return report.value(Json::json_pointer("/" + path), 0.0);
-}
-
-std::string shown(double value, std::string_view unit) {
-  if (value >= kInfinitelySlow) return "never";
-  return fmt::format("{:.{}f} {}", value, value < 100 ? 1 : 0, unit);
-}
-
-// The presses that the product should have acknowledged.
-double presses_with_room(const Json& report) {
-  return figure(report, "presses") - figure(report, "after_room_ended") -
-         figure(report, "cut_off_by_crash") - figure(report, "refused/share_full");
-}
-
-// Builds one gate from the conditions that it needs.
-class GateCheck {
- public:
-  GateCheck(const Json& report, std::string name)
-      : report_(report), gate_{.name = std::move(name)} {}
-
-  GateCheck& none_of(std::initializer_list<const char*> counts) {
-    for (const char* count : counts) {
-      needs(figure(report_, count) == 0, fmt::format("{} {}", figure(report_, count), count));
-    }
-    return *this;
-  }
-  GateCheck& needs(bool condition, const std::string& otherwise) {
-    if (condition) return *this;
-    gate_.evidence += (gate_.held ? "" : ", ") + otherwise;
-    gate_.held = false;
-    return *this;
-  }
-  Gate or_else(const std::string& evidence) {
-    if (gate_.held) gate_.evidence = evidence;
-    return gate_;
-  }
-
- private:
-  const Json& report_;
-  Gate gate_;
-};
-
-Gate shedding_gate(const Json& report) {
-  const auto count = [&](const std::string& name) { return figure(report, "screenshots/" + name); };
-  const std::string account = fmt::format("{} screenshots offered, {} stored, {} dropped",
-                                          count("offered"), count("stored"), count("dropped"));
-  const bool may_vanish = figure(report, "evicted_bytes") > 0 || report["run"]["loses_files"];
-  return GateCheck(report, "Honest shedding")
-      .needs(count("offered") == count("stored") + count("dropped"), account)
-      .none_of({"screenshots/mismatched"})
-      // A bot that never gets a ticket from its room has nothing to offer screenshots to.
-      .needs(count("offered") >= count("due") / 2,
-             fmt::format("only {} of {} due were offered", count("offered"), count("due")))
-      .needs(may_vanish || count("gone") == 0,
-             fmt::format("{} said to be stored are not", count("gone")))
-      .or_else(account);
-}
-
-// How many slow steps the machines' own stalls would make. It informs, and excuses nothing.
-std::string stalls_expected(const Json& report) {
-  const double stalls = figure(report, "arithmetic/stalls_over_2ms");
-  if (stalls == 0) return "";
-  return fmt::format("; {} stalls in the game's arithmetic predict {:.1f}", stalls,
-                     stalls * figure(report, "arithmetic/rest_of_steps_cpu_s") /
-                         figure(report, "arithmetic/cpu_s"));
-}
-
-Gate tick_gate(const Json& report, const TickRule& rule) {
-  const auto slow_steps = [&](const std::string& whose) {
-    return fmt::format("{} steps over 2 ms, worst {}", figure(report, whose + "steps_over_2ms"),
-                       shown(figure(report, whose + "added_cpu_us/max"), "us"));
-  };
-  const bool beside = report.contains("control");
-  const double allowed =
-      beside ? figure(report, "control/steps_over_2ms") : rule.control_steps_over_2ms;
-  std::string evidence =
-      beside ? fmt::format("{}; unrecorded beside them: {}", slow_steps(""), slow_steps("control/"))
-             : fmt::format("{} ({} unrecorded)", slow_steps(""), allowed);
-  evidence += stalls_expected(report);
-  Gate gate = GateCheck(report, "Tick")
-                  .needs(figure(report, "steps_over_2ms") <= allowed, evidence)
-                  .or_else(evidence);
-  gate.enforced = rule.enforced && report["run"]["recorded"];
-  return gate;
-}
-
-// Like Tick it depends on speeds, so it is not `enforced` on a busy machine.
-Gate recovery_gate(const Json& report, bool enforced) {
-  constexpr double kMostSlowing = 1.25;
-  GateCheck check(report, "Recovers");
-  std::string all;
-  const auto compare = [&](const std::string& phase, const std::string& name) {
-    const double before = figure(report, "before/" + name + "/p99");
-    const double after = figure(report, phase + "/" + name + "/p99");
-    if (before == 0 || after == 0) return;
-    const std::string evidence =
-        fmt::format("{} {} before, {} {}", name, shown(before, "ms"), shown(after, "ms"), phase);
-    check.needs(after < kInfinitelySlow && after <= kMostSlowing * before, evidence);
-    all += (all.empty() ? "" : "; ") + evidence;
-  };
-  for (const char* name : {"f8_to_rerun_ms", "ack_ms", "search_ms"}) compare("recovered", name);
-  compare("gateways_paused", "f8_to_rerun_ms");
-  Gate gate = check.or_else(all.empty() ? "no event had 30 quiet seconds after it" : all);
-  gate.enforced = enforced;
-  return gate;
-}
 
 struct Goal {
   double must = 0;  // 0 means that there is no target.
@@ -154,55 +47,119 @@ constexpr std::array<SpeedTarget, 15> kSpeedTargets{{
 }};
 // clang-format on
 
-// A `must` of 0 means that there is no target.
-std::string row(std::string_view name, double value, std::string_view unit, double must, double aim,
+std::string row(std::string_view name, double value, std::string_view unit, Goal goal,
                 const std::string& detail) {
-  const char* verdict = must == 0       ? ""
-                        : value <= aim  ? "aim met"
-                        : value <= must ? "met"
-                                        : "MISSED";
+  const char* verdict = goal.must == 0       ? ""
+                        : value <= goal.aim  ? "aim met"
+                        : value <= goal.must ? "met"
+                                             : "MISSED";
   return fmt::format("  {:<34}{:>10}{:>10}  {:<8} {}\n", name, shown(value, unit),
-                     must == 0 ? "" : shown(must, unit), verdict, detail);
+                     goal.must == 0 ? "" : shown(goal.must, unit), verdict, detail);
 }
 
-std::string speed_rows(const Json& report) {
-  std::string rows;
+std::string spread_row(std::string_view name, const Json& spread, const char* quantile,
+                       std::string_view unit, Goal goal) {
+  if (spread.value("count", 0) == 0) return "";
+  return row(name, spread[quantile], unit, goal,
+             fmt::format("median {}, worst {}, of {}", shown(spread["p50"], unit),
+                         shown(spread["max"], unit), spread["count"].dump()));
+}
+
+std::string saved_in_full_row(const Json& rooms) {
+  const double judged = presses_with_room(rooms);
+  if (judged <= 0) return "";
+  const double in_full = figure(rooms, "acknowledged") - figure(rooms, "shortened");
+  return row("Presses not saved in full", 100 * (1 - in_full / judged), "%", {0.1, 0},
+             "while the share had room");
+}
+
+// Bytes and CPU have targets only once the burst at the start is over.
+struct CostPhase {
+  explicit CostPhase(const Json& rooms)
+      : settled(figure(rooms, "room_seconds") > 0),
+        figures(settled ? rooms : rooms.at("at_start")) {}
+
+  std::string row_of(std::string_view name, double percent, Goal goal) const {
+    return row(name, percent, "%", settled ? goal : Goal{},
+               settled ? "after the first 60 s" : "in the first 60 s, which have no target");
+  }
+
+  bool settled;
+  const Json& figures;
+};
+
+std::string cpu_row(const Json& rooms, Goal goal) {
+  const CostPhase phase(rooms);
+  return phase.row_of("Recording CPU of a room", phase.figures["recording_cpu_percent"], goal);
+}
+
+std::string heading(std::string_view whose) {
+  return fmt::format("\n{:<36}{:>10}{:>10}\n", whose, "measured", "must");
+}
+
+// Heavy rooms' presses and steps are left out. What belongs to no room is all the cluster's.
+std::string reference_rows(const Json& report) {
+  const Json light = report.value("light", Json::object());
+  const Json heavy = report.value("heavy", Json::object());
+  std::string rows = heading("Against the reference room's targets");
   for (const SpeedTarget& target : kSpeedTargets) {
-    const Json spread = report.value(target.spread, Json{{"count", 0}});
-    if (spread["count"] == 0) continue;
-    const Goal& goal =
-        figure(report, "run/drivers") > 1 ? target.on_a_fleet : target.on_one_computer;
-    rows += row(target.name, spread[target.quantile], target.unit, goal.must, goal.aim,
-                fmt::format("median {}, worst {}, of {}", shown(spread["p50"], target.unit),
-                            shown(spread["max"], target.unit), spread["count"].dump()));
+    const bool has_heavy = figure(heavy, std::string(target.spread) + "/count") > 0;
+    const Json spread = (has_heavy ? light : report).value(target.spread, Json::object());
+    rows +=
+        spread_row(target.name, spread, target.quantile, target.unit,
+                   figure(report, "run/drivers") > 1 ? target.on_a_fleet : target.on_one_computer);
   }
   if (report.contains("burst_answered_ms"))
-    rows += row("Burst, first press to last answer", report["burst_answered_ms"], "ms", 2000, 1200,
-                "the target is for 500 in one second");
-  const double judged = presses_with_room(report);
-  if (judged > 0) {
-    const double in_full = figure(report, "acknowledged") - figure(report, "shortened");
-    rows += row("Presses not saved in full", 100 * (1 - in_full / judged), "%", 0.1, 0,
-                "while the share had room");
+    rows += row("Burst, first press to last answer", report["burst_answered_ms"], "ms",
+                {2000, 1200}, "the target is for 500 in one second");
+  if (!light.empty()) {
+    rows += row("G, the game's own time", light["g_ms"], "ms", {}, "for a press's window") +
+            saved_in_full_row(light) + cpu_row(light, {2, 0.7});
   }
-  return rows;
-}
 
-std::string cost_rows(const Json& report) {
-  const bool settled = figure(report, "room_seconds") > 0;
-  const Json& phase = settled ? report : report.at("at_start");
-  const std::string when =
-      settled ? "after the first 60 s" : "in the first 60 s, which have no target";
-  const double target = settled ? 1 : 0;
+  // These two cannot be told apart by room, so they have a target only where all are light.
+  const CostPhase phase(report);
   double written = 0;
-  for (const auto& [kind, bytes] : phase["bytes_written"].items()) {
+  for (const auto& [kind, bytes] : phase.figures["bytes_written"].items()) {
     if (kind != "screenshots") written += bytes.get<double>();
   }
-  const double naive = std::max(1.0, figure(phase, "naive_bytes"));
-  return row("Recording CPU of a room", phase["recording_cpu_percent"], "%", 2 * target, 0.7,
-             when) +
-         row("Bytes written, against naive", 100 * written / naive, "%", 5 * target, 2.5, when) +
-         row("Recording memory of a room", report["recording_memory_mb"], "MB", 60, 40, "");
+  const double naive = std::max(1.0, figure(phase.figures, "naive_bytes"));
+  return rows +
+         phase.row_of("Bytes written, against naive", 100 * written / naive,
+                      heavy.empty() ? Goal{5, 2.5} : Goal{}) +
+         row("Recording memory of a room", report["recording_memory_mb"], "MB",
+             heavy.empty() ? Goal{60, 40} : Goal{}, "");
+}
+
+std::string heavy_rows(const Json& rooms, const GroupFacts& facts, size_t group) {
+  const double g_ms = rooms["g_ms"];
+  const double larger_world_ms = 15 * std::max(0.0, facts.compressed_mb - 20);
+  const double unhashed = figure(rooms, "unhashed_steps");
+  return heading(fmt::format("Heavy rooms: group {}, {}", group + 1, facts.game)) +
+         row("G, the game's own time", g_ms, "ms", {}, "for a press's window") +
+         fmt::format("  {:<34}{:>10}{:>10}  {:<8} of {}, {} late\n", "Unhashed steps", unhashed, 0,
+                     unhashed == 0 ? "met" : "MISSED", figure(rooms, "steps"),
+                     figure(rooms, "late_steps")) +
+         saved_in_full_row(rooms) +
+         spread_row("F8-to-rerun, ordinary presses", rooms["f8_to_rerun_ms"], "p99", "ms",
+                    {1.3 * g_ms + 700 + larger_world_ms, 0.5 * g_ms}) +
+         spread_row("F8-to-rerun, p99 of all presses", rooms["f8_to_rerun_ms_all"], "p99", "ms",
+                    {}) +
+         spread_row("Acknowledgement, p99", rooms["ack_ms"], "p99", "ms", {}) +
+         spread_row("Patched re-run, p99", rooms["patched_rerun_ms"], "p99", "ms",
+                    {1.5 * g_ms + 300, 1.1 * g_ms}) +
+         spread_row("Added to a step, p99.9", rooms["added_cpu_us"], "p999", "us",
+                    {tick_gate::margin_us(true), 0}) +
+         cpu_row(rooms, {4, 2});
+}
+
+// What is always published, whatever the Tick gate makes of it. `plays` are rooms or controls.
+std::string steps_line(const Json& plays, std::string_view name) {
+  return fmt::format("{} {}: {} late, {} with over 2 ms added, worst {} ({} by the wall clock)\n",
+                     figure(plays, "steps"), name, figure(plays, "late_steps"),
+                     figure(plays, "steps_over_2ms"),
+                     shown(figure(plays, "added_cpu_us/max"), "us"),
+                     shown(figure(plays, "added_wall_us/max"), "us"));
 }
 
 std::string presses_line(const Json& report) {
@@ -210,54 +167,12 @@ std::string presses_line(const Json& report) {
   const double apart = count("after_room_ended") + count("cut_off_by_crash");
   return fmt::format(
       "{} presses: {} acknowledged ({} shortened), refused {}, {} unanswered, {} met an ended "
-      "room\n"
-      "{} steps: {} late, {} unhashed\n",
+      "room\n",
       count("presses"), count("acknowledged"), count("shortened"), report["refused"].dump(),
-      count("unanswered"), apart, count("steps"), count("late_steps"), count("unhashed_steps"));
+      count("unanswered"), apart);
 }
 
 }  // namespace
-
-std::vector<Gate> judge_gates(const Json& report, const TickRule& tick) {
-  const auto count = [&](const char* name) { return figure(report, name); };
-  const std::string repair = "repair took " + shown(count("repair_ms/max"), "ms");
-  const std::string disk =
-      fmt::format("{:.1f} MB of {} MB at the peak", count("peak_disk_mb"), count("run/budget_mb"));
-  return {
-      GateCheck(report, "Exact")
-          .none_of({"hash_mismatches", "wrong_patch_reports", "wrong_windows"})
-          .or_else(fmt::format("{} re-runs, {} patched", count("reruns"), count("patched_reruns"))),
-      GateCheck(report, "Durable")
-          .none_of({"lost_marks", "unchecked_marks", "too_few_copies", "releases_undone"})
-          .needs(count("repair_ms/max") <= 1000 * kRepairPromiseS, repair)
-          .or_else(fmt::format("{} marks listed, {} re-run{}", count("audit/held"),
-                               count("audit/reruns"),
-                               count("repair_ms/count") > 0 ? ", " + repair : "")),
-      GateCheck(report, "No guessing")
-          .none_of({"reruns_across_gap", "unexplained_gaps"})
-          .or_else(fmt::format("{} gaps, {} re-runs refused at one", count("log_gaps"),
-                               count("reruns_refused_at_gap"))),
-      GateCheck(report, "Budget")
-          .needs(count("peak_disk_mb") <= count("run/budget_mb"), disk)
-          .none_of({"early_share_full"})
-          .or_else(disk),
-      tick_gate(report, tick),
-      shedding_gate(report),
-      recovery_gate(report, tick.enforced),
-      // Without this one, a product could pass the others by doing nothing.
-      GateCheck(report, "Ran as written")
-          .none_of({"rooms_died", "servers_died", "prefill_incomplete", "faults_missed",
-                    "out_of_time", "ledger_entries_lost", "machines_missing"})
-          .needs(count("acknowledged") > 0 || presses_with_room(report) == 0,
-                 "no press was acknowledged")
-          .or_else(fmt::format("{} rooms started, faults {}", count("rooms"),
-                               report.value("faults", Json::object()).dump())),
-  };
-}
-
-bool all_held(const std::vector<Gate>& gates) {
-  return std::ranges::all_of(gates, [](const Gate& gate) { return gate.held || !gate.enforced; });
-}
 
 std::string summary(const Json& report, const std::vector<Gate>& gates) {
   const Json& run = report.at("run");
@@ -267,14 +182,19 @@ std::string summary(const Json& report, const std::vector<Gate>& gates) {
                   !run["recorded"]    ? ", unrecorded"
                   : !run["encrypted"] ? ", not encrypted"
                                       : "");
-  text += presses_line(report) + "\nGates\n";
+  text += presses_line(report) +
+          steps_line(report, fmt::format("steps, {} unhashed", figure(report, "unhashed_steps")));
+  if (report.contains("control")) text += steps_line(report["control"], "of the control");
+  text += "\nGates\n";
   for (const Gate& gate : gates) {
     const char* verdict = gate.held ? "held" : gate.enforced ? "FAILED" : "failed, not enforced:";
     text += fmt::format("  {:<16} {:<6} {}\n", gate.name, verdict, gate.evidence);
   }
-  text += fmt::format("\n{:<36}{:>10}{:>10}\n", "Against the reference room's targets", "measured",
-                      "must");
-  text += speed_rows(report) + cost_rows(report);
+  text += reference_rows(report);
+  for (size_t group = 0; group < report.at("groups").size(); ++group) {
+    const GroupFacts facts = run.at("groups").at(group);
+    if (facts.heavy) text += heavy_rows(report["groups"][group], facts, group);
+  }
   const Json& notes = report.at("notes");
   for (size_t i = 0; i < std::min(notes.size(), kNotesShown); ++i) {
     text += fmt::format("{}{:.160}\n", i == 0 ? "\n" : "", notes[i].get<std::string>());

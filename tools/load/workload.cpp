@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "base/limits.hpp"
 #include "base/text.hpp"
+#include "tick_gate/tick_gate.hpp"
 
 namespace tickrec::load {
 namespace {
@@ -24,7 +25,7 @@ constexpr auto kTargets = std::to_array<std::string_view>(
     {"any_gateway", "any_uplink", "all_recorders", "any_recorder", "any_room", "busiest_recorder",
      "new_mark_holder", "new_mark_room", "old_mark_holder", "top_room"});
 constexpr auto kRoles = std::to_array<std::string_view>({"recorder", "gateway", "room", "uplink"});
-constexpr auto kGames = std::to_array<std::string_view>({"synthetic", "ashfall"});
+constexpr auto kGames = std::to_array<std::string_view>({"synthetic", "ashfall", "brawl"});
 constexpr auto kPatterns = std::to_array<std::string_view>({"clustered", "scattered", "sweep"});
 
 constexpr double kWeekS = 7 * 24 * 3600;
@@ -32,7 +33,7 @@ constexpr double kMostMachines = 10'000;
 constexpr double kMostCount = 1e6;
 constexpr double kMostPerSecond = 10'000;
 constexpr double kMostWorldMb = 4000;
-constexpr double kAshfallWorldMb = 40;
+constexpr double kRealGamesWorldMb = 40;  // Brawl can be given more, which it does not use.
 
 // One table of the file. Reading a key also declares it, so finish() can reject all others.
 class Section {
@@ -149,7 +150,8 @@ RoomGroup read_rooms(Section& in) {
   in.number("round_s", group.round_s, 0, kWeekS);
   in.number("lifetime_s", group.lifetime_s, 0, kWeekS);
   in.number("messages_per_s", group.messages_per_s, 0, 100'000);
-  if (!group.synthetic()) group.world_mb = kAshfallWorldMb;
+  if (group.game == "ashfall") group.world_mb = kRealGamesWorldMb;
+  if (group.game == "brawl") group.world_mb = std::max(group.world_mb, kRealGamesWorldMb);
   return group;
 }
 
@@ -230,6 +232,16 @@ Role role_of(Target target) {
       return Role::kRecorder;
   }
 }
+
+bool RoomGroup::heavy() const {
+  if (!synthetic()) return game == "brawl";
+  // Scattered records of 64 bytes each have a page to themselves, if the world has enough.
+  constexpr double kPageBytes = 4096;
+  const double pages = dirty_kb_per_step * 1000 / (dirty_pattern == "scattered" ? 64 : kPageBytes);
+  return std::min(pages, world_mb * kMb / kPageBytes) >= tick_gate::kHeavyPages;
+}
+
+double RoomGroup::compressed_mb() const { return (synthetic() ? world_mb : kRealGamesWorldMb) / 2; }
 
 uint64_t Workload::room_count() const {
   uint64_t count = 0;

@@ -27,6 +27,9 @@ struct RoomGroup {
   double messages_per_s = 0;
 
   bool synthetic() const { return game == "synthetic"; }
+  // Heavy rooms have targets of their own.
+  bool heavy() const;
+  double compressed_mb() const;
 };
 
 enum class Kind : uint8_t {

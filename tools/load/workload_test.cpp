@@ -41,6 +41,15 @@ TEST(Workload, ReadsGroupsAndEvents) {
   EXPECT_EQ(faults.events.back().target, Target::kAllRecorders);
 }
 
+TEST(Workload, ThePlaytestsFirstTwoGroupsAreHeavyAndSoIsBrawl) {
+  std::vector<bool> heavy;
+  const Workload playtest = reference("playtest.toml");
+  for (const RoomGroup& group : playtest.rooms) heavy.push_back(group.heavy());
+  EXPECT_EQ(heavy, std::vector({true, true, false, false}));
+  EXPECT_TRUE(parse_workload("[[rooms]]\ngame = 'brawl'", "").rooms[0].heavy());
+  EXPECT_FALSE(parse_workload("[[rooms]]\ngame = 'ashfall'", "").rooms[0].heavy());
+}
+
 TEST(Workload, AnEventOnRoomsDrawsOneUnlessToldOtherwise) {
   EXPECT_EQ(parse_workload("[[events]]\nkind = 'lose_log'", "").events[0].target, Target::kAnyRoom);
 }

@@ -47,7 +47,8 @@ struct Flags {
     app.add_flag("--await-hashes", server.await_hashes,
                  "On a busy machine, step late rather than leave a step unhashed");
     app.add_flag("--unrecorded", unrecorded, "Run with recording off");
-    app.add_flag("--twin", server.twin, "Also play each step unrecorded, and print what that cost");
+    app.add_option("--twins", server.twins.plain, "Also play each step unrecorded so many times");
+    app.add_flag("--control", server.twins.control, "And once more, padded to the same CPU time");
     app.add_flag("--json", server.console.json, "Print every event, steps too, as a JSON line");
   }
 

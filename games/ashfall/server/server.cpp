@@ -28,7 +28,7 @@ tickrec::Room::Options reporting_hashes(tickrec::Room::Options options, StepRepo
 
 Server::Server(const ServerOptions& options)
     : options_(options),
-      twin_(options.twin ? std::make_unique<Twin>(options.room) : nullptr),
+      twins_(options.twins, options.room, kStepTime),
       socket_(options.listen),
       report_(options.console, options.room.recording != TICKREC_OFF),
       room_(reporting_hashes(options.room, report_)),
@@ -154,15 +154,11 @@ void Server::hear_from_backend() {
 }
 
 void Server::step() {
-  const games::Stopwatch stopwatch;
-  for (const Action& action : actions_)
-    room_.add(action.kind, action.client, action.sequence, action.data);
-  const auto& messages = room_.step();
-  const StepReport::Cost cost{room_.step_number(), stopwatch.read(),
-                              Clock::now() > due_ + kStepTime};
+  const auto [messages, time] = games::TimedStep(room_, actions_);
+  const StepReport::Cost cost{room_.step_number(), time, Clock::now() > due_ + kStepTime};
   for (const auto& message : messages)
     send(message.client, {Packet::Kind::kMessage, cost.step, message.data});
-  if (twin_) twin_->step(actions_);
+  twins_.step(actions_, due_, time);
   actions_.clear();
   for (Player& player : lobby_.players()) player.actions_this_step = 0;
   if (is_rerun_ && (steps_played_ == 0 || room_.replay_steps_left())) recast(messages);
@@ -171,7 +167,7 @@ void Server::step() {
 
 // The recorded players are those whom the game addresses. A watcher whose player has left is let
 // go, and becomes another when it next says hello.
-void Server::recast(const std::vector<tickrec::Room::Message>& messages) {
+void Server::recast(std::span<const tickrec::Room::Message> messages) {
   std::vector<uint32_t> cast;
   for (const auto& message : messages) {
     if (message.client == TICKREC_EVERY_CLIENT) continue;

@@ -3,10 +3,10 @@
 #include <random>
 #include <tickrec/room.hpp>
 
+#include "common/twins.hpp"
 #include "server/lobby.hpp"
 #include "server/mark_desk.hpp"
 #include "server/step_report.hpp"
-#include "server/twin.hpp"
 
 namespace ashfall {
 
@@ -17,7 +17,7 @@ struct ServerOptions {
   double backend_messages_per_s = 0;
   uint32_t first_identity = 0;  // In a re-run: the recorded client that the first newcomer becomes.
   bool await_hashes = false;
-  bool twin = false;
+  games::Twins::Options twins;
   Console console;
 };
 
@@ -43,17 +43,17 @@ class Server {
   void dismiss_the_silent();
   void hear_from_backend();
   void step();
-  void recast(const std::vector<tickrec::Room::Message>& messages);
+  void recast(std::span<const tickrec::Room::Message> messages);
   void send(uint32_t client, const Packet& packet);
 
   ServerOptions options_;
-  std::unique_ptr<Twin> twin_;
+  games::Twins twins_;
   UdpSocket socket_;
   StepReport report_;
   tickrec::Room room_;
   Lobby lobby_;
   MarkDesk marks_;
-  std::vector<Action> actions_;  // For the next step, in order of arrival.
+  std::vector<games::Action> actions_;  // For the next step, in order of arrival.
   std::mt19937_64 backend_random_;
   const bool is_rerun_;  // Started by `tickrec rerun --serve`.
   uint64_t steps_played_ = 0;

@@ -15,13 +15,12 @@ void StepReport::print_ready() {
     if (!console_.json) continue;
     const Cost& cost = costs_.front();
     const std::optional<uint64_t>& hash = hashes_.front();
-    console_.report({{"event", "step"},
-                     {"step", cost.step},
-                     {"hash", hash ? Json(fmt::format("{:016x}", *hash)) : Json()},
-                     {"cpu_us", cost.time.cpu_us},
-                     {"wall_us", cost.time.wall_us},
-                     {"blocked_us", cost.time.blocked_us},
-                     {"late", cost.late}});
+    Json line{{"event", "step"},
+              {"step", cost.step},
+              {"hash", hash ? Json(fmt::format("{:016x}", *hash)) : Json()},
+              {"late", cost.late}};
+    cost.time.write_to(line);
+    console_.report(line);
   }
 }
 

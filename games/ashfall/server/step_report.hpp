@@ -4,7 +4,7 @@
 #include <deque>
 #include <optional>
 
-#include "common/stopwatch.hpp"
+#include "common/step_cost.hpp"
 #include "wire/console.hpp"
 
 namespace ashfall {
@@ -14,7 +14,7 @@ class StepReport {
  public:
   struct Cost {
     uint64_t step = 0;
-    games::Stopwatch::Reading time;
+    games::StepCost time;
     bool late = false;
   };
 

@@ -6,7 +6,7 @@
 #include <cstdio>
 #include <nlohmann/json.hpp>
 
-namespace tickrec::synthetic {
+namespace games {
 
 using Json = nlohmann::json;
 
@@ -28,4 +28,4 @@ inline void print(const Json& line) {
   std::fflush(json_output());
 }
 
-}  // namespace tickrec::synthetic
+}  // namespace games
