@@ -1,142 +1,101 @@
 #include "contenders.hpp"
 
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
-#include "sdk/capture/capture.hpp"
-#include "sdk/capture/scratch_world.hpp"
-#include "sdk/shared_memory/checkpointer.hpp"
-#include "sdk/shared_memory/room_end.hpp"
+#include <thread>
+
+#include "game/loader/private_room.hpp"
+#include "sdk/capture/page_hash.hpp"
 
 namespace tickrec::bench {
 namespace {
 
 using namespace std::chrono_literals;
 
-// The peer, as in Factorio and Redis. It gets huge pages, which make both hash and fork faster.
-class Forking final : public Contender {
+class SdkRoom final : public Contender {
  public:
-  explicit Forking(size_t size) : memory_(size) { madvise(world().data(), size, MADV_HUGEPAGE); }
-
-  std::span<char> world() override { return memory_.bytes(); }
-  void start() override {}
-
-  void after_step(std::span<const uint32_t> /*written_pages*/) override {
-    hash_ = capture::hash_from_scratch(world());
-    if (steps_++ % kStepsPerFork != 0) return;
-    if (fork() != 0) return;
-    std::this_thread::sleep_for(kTimeToSave);
-    _exit(0);
+  SdkRoom(const Room::Options& options, double padding_us)
+      : room_(options), padding_us_(padding_us) {
+    games::Stopwatch::attach_to(options.game);
   }
 
-  uint64_t checkpoints() override {
-    uint64_t children = 0;
-    while (wait(nullptr) > 0) ++children;
-    return children;
+  games::StepCost step(std::span<const games::Action> actions) override {
+    return games::TimedStep(room_, actions, padding_us_).cost;
+  }
+
+  double helpers_cpu_us() override {
+    const pid_t uplink = room_.stats().uplink_pid;
+    clockid_t clock = 0;
+    return uplink != 0 && clock_getcpuclockid(uplink, &clock) == 0 ? games::now_us(clock) : 0;
+  }
+
+  uint64_t finish() override {
+    room_.finish(kUplinkPatience);
+    return room_.stats().unhashed_steps;
+  }
+
+ private:
+  static constexpr auto kUplinkPatience = 60s;  // For the first base of a large world.
+
+  Room room_;
+  double padding_us_;
+};
+
+class ForkingRoom final : public Contender {
+ public:
+  explicit ForkingRoom(const Room::Options& options) : room_(options.game) {
+    const uint64_t bytes = room_.game().world_bytes(options.config);
+    room_.map(bytes);
+    madvise(const_cast<char*>(room_.world().data()), bytes, MADV_HUGEPAGE);
+    room_.game().create(bytes, options.seed, options.config);
+    games::Stopwatch::attach_to(options.game);
+  }
+
+  games::StepCost step(std::span<const games::Action> actions) override {
+    const games::Stopwatch stopwatch;
+    packed_.clear();
+    for (const games::Action& action : actions)
+      append_action(packed_, {.kind = action.kind,
+                              .client = action.client,
+                              .sequence = action.sequence,
+                              .data = action.data});
+    room_.game().step(++step_, packed_);
+    capture::hash_from_scratch(room_.world());
+    if (step_.number() % kStepsPerFork == kStepsPerFork / 3 * 2 && fork() == 0) {
+      std::this_thread::sleep_for(kTimeToSave);
+      _exit(0);
+    }
+    return stopwatch.read();
+  }
+
+  double helpers_cpu_us() override {
+    while (waitpid(-1, nullptr, WNOHANG) > 0) continue;
+    rusage used{};
+    getrusage(RUSAGE_CHILDREN, &used);
+    return static_cast<double>((used.ru_utime.tv_sec + used.ru_stime.tv_sec) * 1'000'000 +
+                               used.ru_utime.tv_usec + used.ru_stime.tv_usec);
   }
 
  private:
   static constexpr uint64_t kStepsPerFork = 300;
   static constexpr auto kTimeToSave = 100ms;
 
-  capture::Mapping memory_;
-  uint64_t steps_ = 0;
-  StateHash hash_{};
-};
-
-// Checkpoints as an uplink makes them, but on a thread of this process so that its time is counted.
-class Mirrored : public Contender {
- public:
-  explicit Mirrored(size_t size)
-      : world_(size), start_{.checkpoint_steps = 15, .world_bytes = size} {}
-
-  std::span<char> world() override { return world_.bytes(); }
-  uint64_t checkpoints() override { return link_.shared().checkpoint_made.count(); }
-
- protected:
-  const capture::Memory& memory() const { return world_.memory(); }
-  capture::Bulletin& bulletin() { return link_.shared().bulletin; }
-
-  void start_mirror() {
-    link_.offer_first_checkpoint();
-    checkpointer_.emplace(link_.shared(), start_).confirm_base();
-  }
-
- private:
-  capture::ScratchWorld world_;
-  shared_memory::SessionStart start_;
-  shared_memory::RoomEnd link_{start_, world_.bytes(), false};
-  std::optional<shared_memory::Checkpointer> checkpointer_;
-};
-
-template <capture::Tracking tracking>
-class Bounded final : public Mirrored {
- public:
-  using Mirrored::Mirrored;
-
-  void start() override {
-    capture_.emplace(memory(), Step(), bulletin(), tracking);
-    start_mirror();
-  }
-
-  bool before_step() override {
-    const capture::Duration began = capture::thread_cpu_time();
-    if (!hash_) hash_ = capture_->settle(capture::Deadline(capture::Capture::kCatchUp));
-    capture_->begin_step(capture::thread_cpu_time() - began);
-    return hash_.has_value();
-  }
-
-  void after_step(std::span<const uint32_t> /*written_pages*/) override {
-    hash_ = capture_->end_step();
-  }
-
- private:
-  std::optional<capture::Capture> capture_;
-  std::optional<StateHash> hash_;
-};
-
-// The game lists the pages that it wrote, and they are hashed on the spot.
-class Declared final : public Mirrored {
- public:
-  using Mirrored::Mirrored;
-
-  void start() override {
-    hashes_.emplace(world(), bulletin(), [](Step) {});
-    after_step({});
-    start_mirror();
-  }
-
-  bool before_step() override {
-    bulletin().post_begun(++step_);
-    return true;
-  }
-
-  void after_step(std::span<const uint32_t> written_pages) override {
-    for (const uint32_t page : written_pages) hashes_->mark_stale(page, page + 1);
-    hashes_->refresh({});
-    bulletin().post_hash(capture::Bulletin::kTickThread, step_, *hashes_->hash());
-  }
-
- private:
+  game::PrivateRoom room_;
   Step step_;
-  std::optional<capture::PageHashes> hashes_;
+  Bytes packed_;
 };
-
-template <typename Kind>
-std::unique_ptr<Contender> make(size_t world_bytes) {
-  return std::make_unique<Kind>(world_bytes);
-}
-
-constexpr std::array<Entrant, 4> kEntrants{{
-    {"tickrec", "tracked pages, with a bounded escape to a scan in idle time",
-     make<Bounded<capture::Tracking::kAutomatic>>},
-    {"scan", "a full scan in idle time: the fallback", make<Bounded<capture::Tracking::kScan>>},
-    {"declared", "the game declares its writes", make<Declared>},
-    {"fork", "a whole-world hash each step, and a fork every 10 s", make<Forking>},
-}};
 
 }  // namespace
 
-std::span<const Entrant> entrants() { return kEntrants; }
+std::unique_ptr<Contender> open_sdk_room(const Room::Options& options, double padding_us) {
+  return std::make_unique<SdkRoom>(options, padding_us);
+}
+
+std::unique_ptr<Contender> open_forking_room(const Room::Options& options) {
+  return std::make_unique<ForkingRoom>(options);
+}
 
 }  // namespace tickrec::bench

@@ -1,35 +1,29 @@
 #pragma once
 
 #include <memory>
-#include <span>
-#include <string_view>
-#include <vector>
+
+#include "common/timed_step.hpp"
 
 namespace tickrec::bench {
 
-// One way to hash a world after every step and to keep checkpoints of it. None compresses or sends
-// them, since that costs all of them alike.
+// One way to run a room. A process can have one.
 class Contender {
  public:
   virtual ~Contender() = default;
 
-  virtual std::span<char> world() = 0;
-  // Comes once the world is filled, and after the control run.
-  virtual void start() = 0;
-
-  // Returns false if the step before went unhashed.
-  virtual bool before_step() { return true; }
-  // Only one contender looks at `written_pages`.
-  virtual void after_step(std::span<const uint32_t> written_pages) = 0;
-
-  virtual uint64_t checkpoints() = 0;
+  virtual games::StepCost step(std::span<const games::Action> actions) = 0;
+  // The processor time so far of the processes that work for it.
+  virtual double helpers_cpu_us() { return 0; }
+  // Ends the room, and returns how many steps went unhashed.
+  virtual uint64_t finish() { return 0; }
 };
 
-struct Entrant {
-  std::string_view name;
-  std::string_view method;
-  std::unique_ptr<Contender> (*make)(size_t world_bytes);
-};
-std::span<const Entrant> entrants();
+// The SDK, with its uplink if `options` says to record. Each step ends with `padding_us` of
+// arithmetic.
+std::unique_ptr<Contender> open_sdk_room(const Room::Options& options, double padding_us = 0);
+
+// The peer, as in Factorio and Redis: a whole-world hash each step, and a fork every 10 s. It is
+// spared logging, compressing and writing, and gets huge pages, which speed up both hash and fork.
+std::unique_ptr<Contender> open_forking_room(const Room::Options& options);
 
 }  // namespace tickrec::bench

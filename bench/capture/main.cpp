@@ -1,8 +1,11 @@
-// Runs each way of capturing a world on the same work, and prints what it adds to a step.
+// Records rooms that write in many ways, prints what that adds to a step, and enforces the Tick
+// gate.
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <numeric>
 
 #include "base/error.hpp"
+#include "tick_gate/tick_gate.hpp"
 #include "trial.hpp"
 
 namespace tickrec::bench {
@@ -10,9 +13,9 @@ namespace {
 
 using enum Pattern;
 
-constexpr double kLimitUs = 2000;
+constexpr std::optional<Pattern> kBrawl;
 
-constexpr std::array<Scenario, 16> kScenarios{{
+constexpr std::array<Scenario, 19> kScenarios{{
     {"reference", 40, kClustered, 5},
     {"hot-300", 40, kHot, 300},
     {"scattered-250", 40, kScattered, 250},
@@ -29,76 +32,124 @@ constexpr std::array<Scenario, 16> kScenarios{{
     {"4x-in-phase", 40, kScattered, 1500, 4, true},
     {"4x-beside-rerun", 40, kScattered, 1500, 4, false, 1, 1},
     {"4x-rewrite", 40, kRewrite, 5, 4},
+    {"brawl", 40, kBrawl},
+    {"brawl-unused-heap", 160, kBrawl},
+    {"4x-brawl", 40, kBrawl, 0, 4},
 }};
+
+bool is_heavy(const Scenario& scenario) {
+  return !scenario.pattern || scenario.pattern == kRewrite || scenario.pattern == kSplitRewrite ||
+         static_cast<double>(scenario.pages) >= tick_gate::kHeavyPages;
+}
 
 double quantile(const std::vector<double>& sorted, double fraction) {
   return sorted[static_cast<size_t>(std::ceil(fraction * static_cast<double>(sorted.size()))) - 1];
 }
 
-void print_heading() {
-  for (const Entrant& entrant : entrants()) fmt::print("{:>9}: {}\n", entrant.name, entrant.method);
+void print_heading(const tick_gate::Prices& prices) {
   fmt::print(
-      "\nTimes are microseconds added to a step, in the tick thread's processor time unless they\n"
-      "say wall. Noise is the worst unrecorded step. CPU is of one core, for all of one room.\n\n"
-      "| scenario | contender | p50 | p99 | p99.9 | worst | noise | over 2 ms | wall p99 | "
-      "wall worst | CPU | unhashed | checkpoints |\n"
-      "|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|\n");
+      "Times are microseconds added to a step. docs/internals/tick-gate.md explains the columns.\n"
+      "Prices: a fault {:.2f}, a system call {:.2f}, a megabyte {:.0f}.\n\n"
+      "| scenario | played | p50 | p99.9 | worst | over 2 ms | wall worst | least | priced | slept "
+      "| slow | late | unhashed | CPU |\n"
+      "|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|\n",
+      prices.fault_us, prices.system_call_us, prices.byte_us * 1e6);
 }
 
-// Returns whether the promise held.
-bool print_row(const Scenario& scenario, const Entrant& entrant, const Result& result) {
-  const std::vector<double>& cpu = result.added_cpu_us;
-  const auto over_limit = std::ranges::count_if(cpu, [](double us) { return us > kLimitUs; });
+void print_row(const Scenario& scenario, std::string_view played, const Figures& figures) {
+  const std::vector<double>& added = figures.added_us;
   fmt::print(
-      "| {:17} | {:8} | {:5.0f} | {:5.0f} | {:5.0f} | {:5.0f} | {:4.0f} | {:4} | {:5.0f} | {:5.0f} "
-      "| {:5.1f}% | {:3} | {:3} |\n",
-      scenario.name, entrant.name, quantile(cpu, 0.5), quantile(cpu, 0.99), quantile(cpu, 0.999),
-      cpu.back(), result.control_worst_cpu_us, over_limit, quantile(result.added_wall_us, 0.99),
-      result.added_wall_us.back(), result.cpu_percent, result.unhashed, result.checkpoints);
-  std::fflush(stdout);
-  return over_limit == 0 && result.unhashed == 0;
+      "| {:17} | {:7} | {:5.0f} | {:5.0f} | {:5.0f} | {:4} | {:6.0f} | {:5.0f} | {:5.0f} | {:5.0f} "
+      "| {:4} | {:4} | {:4} | {:5.1f}% |\n",
+      scenario.name, played, quantile(added, 0.5), quantile(added, 0.999), added.back(),
+      added.end() - std::ranges::upper_bound(added, tick_gate::kPromiseUs), figures.worst_wall_us,
+      figures.worst_least_us, figures.worst_priced_us, figures.worst_slept_us,
+      std::reduce(figures.slow_steps.begin(), figures.slow_steps.end()), figures.late,
+      figures.unhashed, figures.cpu_percent);
 }
 
-// All of `choices` if `names` is empty.
-template <typename Choice>
-std::vector<Choice> chosen(std::span<const Choice> choices, const std::vector<std::string>& names) {
-  if (names.empty()) return {choices.begin(), choices.end()};
-  std::vector<Choice> found;
+// Gathers what fails the gate, over all scenarios.
+class Verdict {
+ public:
+  void add(const Scenario& scenario, const Trial& trial) {
+    const auto at_most = [&](double limit_us, double us, std::string_view what) {
+      if (us > limit_us)
+        failures_.push_back(
+            fmt::format("{}: {} {:.0f} us, over {}", scenario.name, what, us, limit_us));
+    };
+    const Figures& recorded = trial.recorded;
+    at_most(tick_gate::kMostWorkUs, recorded.worst_least_us, "part 1: a step's least is");
+    at_most(tick_gate::kMostWorkUs, recorded.worst_priced_us, "part 2: a step is priced at");
+    at_most(tick_gate::kMostSleepUs, recorded.worst_slept_us, "part 2: a step slept");
+    at_most(tick_gate::margin_us(is_heavy(scenario)), quantile(recorded.added_us, 0.999),
+            "part 4: p99.9 is");
+    if (recorded.unhashed > 0)
+      failures_.push_back(fmt::format("{}: {} steps unhashed", scenario.name, recorded.unhashed));
+    std::ranges::transform(recorded.slow_steps, trial.control.slow_steps,
+                           std::back_inserter(excess_), std::minus());
+  }
+
+  // Returns whether the gate held.
+  bool print() {
+    const double chance = tick_gate::chance_of(excess_);
+    fmt::print("\nSlow steps beyond the control's: {} in {} plays or minutes, p = {:.2g}\n",
+               std::reduce(excess_.begin(), excess_.end()), excess_.size(), chance);
+    if (chance <= tick_gate::kSignificance)
+      failures_.emplace_back("part 3: more slow steps than the control");
+    for (const std::string& failure : failures_) fmt::print("FAILED {}\n", failure);
+    if (failures_.empty()) fmt::print("The Tick gate held, and every step was hashed.\n");
+    return failures_.empty();
+  }
+
+ private:
+  std::vector<std::string> failures_;
+  std::vector<int64_t> excess_;
+};
+
+// All of them if `names` is empty.
+std::vector<Scenario> scenarios_called(const std::vector<std::string>& names) {
+  if (names.empty()) return {kScenarios.begin(), kScenarios.end()};
+  std::vector<Scenario> found;
   for (const std::string& name : names) {
-    const auto choice = std::ranges::find(choices, name, &Choice::name);
-    if (choice == choices.end()) fail(Cause::kInvalid, "nothing is called '{}'", name);
-    found.push_back(*choice);
+    const auto* const scenario = std::ranges::find(kScenarios, name, &Scenario::name);
+    if (scenario == kScenarios.end()) {
+      std::string all;
+      for (const Scenario& each : kScenarios) all += fmt::format(" {}", each.name);
+      fail(Cause::kInvalid, "no scenario is called '{}'; there are:{}", name, all);
+    }
+    found.push_back(*scenario);
   }
   return found;
 }
 
 int run(int argc, char** argv) {
-  std::vector<std::string> scenarios;
-  std::vector<std::string> contenders;
-  int steps = 300;
-  int core = 0;
+  std::vector<std::string> names;
+  Course course;
+  bool with_fork = false;
   CLI::App app(
-      "Compares ways to hash and checkpoint a world. Exits 1 if tickrec's adds more than 2 ms to a "
-      "step or leaves one unhashed.\nExample: capture-bench --scenario reference --steps 3000");
-  app.add_option("--scenario", scenarios, "Default: all, which takes a quarter of an hour")
-      ->delimiter(',');
-  app.add_option("--contender", contenders, "Default: all")->delimiter(',');
-  app.add_option("--steps", steps, "Recorded steps of each room")->check(CLI::Range(1, 1'000'000));
-  app.add_option("--core", core, "The first core to use")->check(CLI::NonNegativeNumber);
+      "Measures what recording adds to a step. Exits 1 if the Tick gate fails or a step goes "
+      "unhashed.\nExample: capture-bench --scenario reference,4x-brawl --fork");
+  app.add_option("--scenario", names, "Default: all, at a minute and a half each")->delimiter(',');
+  app.add_flag("--fork", with_fork,
+               "Also play the peer: a whole-world hash, and a fork every 10 s");
+  app.add_option("--steps", course.steps, "Of each room in each play (default: 300)")
+      ->check(CLI::Range(1, 1'000'000));
+  app.add_option("--core", course.first_core, "The first core to use")
+      ->check(CLI::NonNegativeNumber);
   CLI11_PARSE(app, argc, argv);
 
-  const std::vector<Entrant> running = chosen(entrants(), contenders);
-  const std::vector<Scenario> course = chosen<Scenario>(kScenarios, scenarios);
-  print_heading();
-  std::fflush(stdout);
-  bool kept_promise = true;
-  for (const Scenario& scenario : course) {
-    for (const Entrant& entrant : running) {
-      const bool held = print_row(scenario, entrant, run_trial(scenario, entrant, steps, core));
-      if (entrant.name == "tickrec" && !held) kept_promise = false;
-    }
+  const std::vector<Scenario> scenarios = scenarios_called(names);
+  const auto prices = tick_gate::Prices::measure();
+  print_heading(prices);
+  Verdict verdict;
+  for (const Scenario& scenario : scenarios) {
+    const Trial trial = run_trial(scenario, course, prices, with_fork);
+    print_row(scenario, "tickrec", trial.recorded);
+    print_row(scenario, "control", trial.control);
+    if (trial.forked) print_row(scenario, "fork", *trial.forked);
+    verdict.add(scenario, trial);
   }
-  return kept_promise ? 0 : 1;
+  return verdict.print() ? 0 : 1;
 }
 
 }  // namespace

@@ -1,0 +1,170 @@
+#include "play.hpp"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <tickrec/game.h>
+
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+#include "base/error.hpp"
+#include "sdk/capture/mapping.hpp"
+#include "synthetic/rules.hpp"
+
+namespace tickrec::bench {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+using games::StepCost;
+
+constexpr Clock::duration kStepTime = 33'333'333ns;
+constexpr uint64_t kArithmeticMs = 2;  // The reference room's.
+constexpr uint32_t kPlayers = 64;
+
+// A play's results, in memory that its processes share.
+class Results {
+ public:
+  Results(int rooms, int steps)
+      : rooms_(rooms),
+        steps_(steps),
+        file_("results", sizeof(Totals) + rooms_ * steps_ * sizeof(StepCost)) {}
+
+  struct Totals {
+    std::atomic<size_t> rooms_open;
+    std::atomic<size_t> rooms_done;
+    std::atomic<uint64_t> late;
+    std::atomic<uint64_t> unhashed;
+    std::atomic<double> background_percent;
+  };
+  Totals& totals() { return *reinterpret_cast<Totals*>(memory_.bytes().data()); }
+  std::span<StepCost> all_steps() {
+    return {reinterpret_cast<StepCost*>(&totals() + 1), rooms_ * steps_};
+  }
+  std::span<StepCost> steps_of(int room) { return all_steps().subspan(room * steps_, steps_); }
+
+  // Waits for the other rooms, and returns a time at which all of them can agree a step begins.
+  Clock::time_point start_together() {
+    for (++totals().rooms_open; totals().rooms_open < rooms_;) std::this_thread::sleep_for(1ms);
+    const Clock::time_point now = Clock::now();
+    return now - now.time_since_epoch() % kStepTime + kStepTime;
+  }
+
+ private:
+  size_t rooms_;
+  size_t steps_;
+  capture::MemoryFile file_;
+  capture::Mapping memory_{file_, capture::Mapping::Access::kReadWrite};
+};
+
+Room::Options options_of(const Scenario& scenario, int room) {
+  const auto bytes_of = [](const auto& config) {
+    return std::string(reinterpret_cast<const char*>(&config), sizeof config);
+  };
+  const auto world_bytes = static_cast<uint64_t>(scenario.world_mb * 1e6);
+  Room::Options options{.seed = static_cast<uint64_t>(room), .room_name = "capture-bench"};
+  if (scenario.pattern) {
+    options.game = TICKREC_BUILD_DIR "/bench/capture/pages.so";
+    options.config = bytes_of(PagesConfig{world_bytes, *scenario.pattern, scenario.pages,
+                                          kArithmeticMs * games::operations_per_ms()});
+  } else {
+    options.game = TICKREC_BUILD_DIR "/games/brawl/brawl.so";
+    options.config = bytes_of(synthetic::Config{.records = world_bytes / synthetic::kRecordBytes});
+  }
+  return options;
+}
+
+std::vector<games::Action> inputs_of(int room, uint32_t step) {
+  synthetic::Draws draws(room, step);
+  std::vector<games::Action> inputs;
+  for (uint32_t client = 1; client <= kPlayers; ++client)
+    inputs.push_back({TICKREC_ACTION_INPUT, client, step, draws.bytes(4)});
+  return inputs;
+}
+
+void run_room(const Scenario& scenario, int room, Contender& contender, Results& results) {
+  const auto background_us = [&] {
+    return games::now_us(CLOCK_PROCESS_CPUTIME_ID) - games::now_us(CLOCK_THREAD_CPUTIME_ID) +
+           contender.helpers_cpu_us();
+  };
+  const std::span<StepCost> steps = results.steps_of(room);
+  const size_t half = steps.size() / 2;
+  double half_way_us = 0;
+  Clock::time_point due = results.start_together();
+  if (!scenario.in_phase) due += kStepTime * room / scenario.rooms;
+  for (uint32_t step = 0; step < steps.size(); ++step, due += kStepTime) {
+    const std::vector<games::Action> inputs = inputs_of(room, step);
+    std::this_thread::sleep_until(due);
+    if (step == half) half_way_us = background_us();
+    steps[step] = contender.step(inputs);
+    if (Clock::now() > due + kStepTime) ++results.totals().late;
+  }
+  std::this_thread::sleep_until(due);
+  const std::chrono::duration<double, std::micro> metered = (steps.size() - half) * kStepTime;
+  results.totals().background_percent += 100 * (background_us() - half_way_us) / metered.count();
+  results.totals().unhashed += contender.finish();
+  ++results.totals().rooms_done;
+}
+
+// Keeps this process to `count` of the cores that it may use, from number `first` among them.
+void pin(int first, int count) {
+  cpu_set_t set;
+  sched_getaffinity(0, sizeof set, &set);
+  std::vector<int> allowed;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &set)) allowed.push_back(core);
+  }
+  CPU_ZERO(&set);
+  for (int index = first; index < first + count; ++index) {
+    CPU_SET(allowed[index % allowed.size()], &set);
+  }
+  sched_setaffinity(0, sizeof set, &set);
+}
+
+void start_process(const Scenario& scenario, const Course& course,
+                   const std::function<void()>& work) {
+  std::fflush(stdout);
+  const pid_t pid = fork();
+  if (pid < 0) fail_errno("start a process");
+  if (pid > 0) return;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  dup2(open("/dev/null", O_WRONLY | O_CLOEXEC), STDOUT_FILENO);  // Chipmunk prints a greeting.
+  pin(course.first_core, scenario.cores);
+  try {
+    work();
+    _exit(0);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "capture-bench: {}\n", error.what());
+    _exit(1);
+  }
+}
+
+}  // namespace
+
+Play play(const Scenario& scenario, const Course& course, const OpenRoom& open_room) {
+  games::operations_per_ms();  // Measured once, so that every play has the same work.
+  Results results(scenario.rooms, course.steps);
+  Results::Totals& totals = results.totals();
+  for (int hog = 0; hog < scenario.hogs; ++hog) {
+    start_process(scenario, course, [&] {
+      while (totals.rooms_done == 0) games::pad_with_arithmetic(1000);
+    });
+  }
+  for (int room = 0; room < scenario.rooms; ++room) {
+    start_process(scenario, course, [&] {
+      run_room(scenario, room, *open_room(options_of(scenario, room)), results);
+    });
+  }
+  for (int status = 0; wait(&status) > 0;) {
+    if (status != 0) fail(Cause::kSystem, "a room of {} failed", scenario.name);
+  }
+  return {.steps = {results.all_steps().begin(), results.all_steps().end()},
+          .late = totals.late,
+          .unhashed = totals.unhashed,
+          .background_percent = totals.background_percent / scenario.rooms};
+}
+
+}  // namespace tickrec::bench
