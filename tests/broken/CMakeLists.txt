@@ -13,7 +13,7 @@ set(replaced
   READ_RUN=_ZN7tickrec6format9LogReader4readESt17basic_string_viewIcSt11char_traitsIcEE
   PRINT=_ZN7tickrec3cli7Context5printERKN8nlohmann16json_abi_v3_11_210basic_jsonINS3_11ordered_mapESt6vectorNSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEEEblmdSaNS3_14adl_serializerES6_IhSaIhEEEE)
 
-add_library(bugs OBJECT bugs.cpp)
+add_library(bugs OBJECT bugs.cpp costly_steps.cpp)
 tickrec_configure(bugs)
 target_link_libraries(bugs PUBLIC tickrec_format tickrec_capture)
 foreach(entry IN LISTS replaced)
@@ -28,7 +28,7 @@ function(broken_copy_of program)
   tickrec_program(broken-${program} SOURCES $<TARGET_OBJECTS:${program}> LINKS bugs ${libraries})
   set_target_properties(broken-${program} PROPERTIES OUTPUT_NAME ${program} LINKER_LANGUAGE CXX)
 endfunction()
-foreach(program tickrec synthetic-room synthetic-room-hooks synthetic-bots)
+foreach(program tickrec synthetic-room synthetic-room-hooks synthetic-bots capture-bench)
   broken_copy_of(${program})
 endforeach()
 file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/broken)

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "costly_steps.hpp"
 #include "format/log.hpp"
 #include "format/window.hpp"
 
@@ -25,6 +26,8 @@ bool has(std::string_view bug) {
   return chosen != nullptr && chosen == bug;
 }
 
+bool in_room() { return std::string_view(program_invocation_short_name) != "tickrec"; }
+
 }  // namespace
 
 // ---- acknowledges_before_syncing ----
@@ -37,9 +40,12 @@ REPLACE(FSYNC, int, sync_all, (int fd)) {
   return has("acknowledges_before_syncing") ? 0 : real::sync_all(fd);
 }
 
+// ---- hashes_on_a_timer and waits_for_a_page: see costly_steps.hpp ----
 // ---- drops_an_action: the log lacks the last action of every twentieth step ----
 
 REPLACE(NEXT_CHAIN, Chain, chain_after, (Chain before, Step step, BytesView actions)) {
+  if (has("hashes_on_a_timer") && in_room()) hash_on_a_timer();
+  if (has("waits_for_a_page") && in_room()) wait_for_a_page();
   if (has("drops_an_action") || has("skips_the_gap_check")) return before;
   return real::chain_after(before, step, actions);
 }
@@ -85,8 +91,7 @@ REPLACE(READ_RUN, std::vector<StepRecord>, read_run, (format::LogReader * reader
 
 REPLACE(HASH_PAGE, uint64_t, hash_page, (const char* bytes, size_t page)) {
   const uint64_t hash = real::hash_page(bytes, page);
-  const bool in_room = std::string_view(program_invocation_short_name).starts_with("synthetic");
-  if (page % 32 != 10 || !in_room || !has("misses_a_written_page")) return hash;
+  if (page % 32 != 10 || !in_room() || !has("misses_a_written_page")) return hash;
   static std::mutex mutex;
   static std::map<size_t, uint64_t> first_seen;
   const std::lock_guard lock(mutex);

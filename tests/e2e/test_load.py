@@ -83,6 +83,10 @@ def failed_gates(report):
     return {gate["name"] for gate in report["gates"] if gate["enforced"] and not gate["held"]}
 
 
+def tick_gate(report):
+    return next(gate for gate in report["gates"] if gate["name"] == "Tick")
+
+
 # A mark has three copies, and repair has a minute. So each run takes two away, in its own manner.
 @pytest.mark.parametrize("losses", [{"destroy"}, {"old_disk", "corrupt"}, {"old_disk", "destroy"}],
                          ids=["machines", "disks", "a disk and then a machine"])
@@ -137,6 +141,14 @@ def test_ashfall_rooms_are_driven_too(driver):
     assert report["patched_reruns"] > 0 and report["screenshots"]["listed"] > 0
 
 
+def test_brawl_rooms_are_driven_too_and_held_to_targets_of_their_own(driver):
+    light = "[[rooms]]\nworld_mb = 0.2\nplayers = 4"
+    report = driver.run(tiny(rooms='game = "brawl"', marks="zipf = 5", more=light))
+    assert [group["heavy"] for group in report["run"]["groups"]] == [True, False]
+    assert report["heavy"]["reruns"] > 0 and report["heavy"]["g_ms"] > 0
+    assert report["heavy"]["steps"] + report["light"]["steps"] == report["steps"]
+
+
 def test_a_partition_really_cuts_a_room_off(driver):
     cut = event(at_s=1, kind="partition", target="top_room", for_s=3)
     if report := driver.run(tiny(duration_s=5, more=cut)):
@@ -149,11 +161,26 @@ def test_the_control_runs_the_same_rooms_without_recording(driver):
     assert report["steps"] > 0 and report["presses"] == 0 and report["peak_disk_mb"] == 0
 
 
-def test_a_control_beside_the_rooms_is_counted_apart(driver):
-    report = driver.run(tiny(duration_s=4), "--with-control")
-    assert report["control"]["steps"] > 0
-    assert report["control"]["added_cpu_us"]["count"] <= report["control"]["steps"]
-    assert report["added_cpu_us"]["count"] <= report["steps"]
+@pytest.mark.parametrize("game", ["synthetic", "ashfall", "brawl"])
+def test_a_control_plays_the_same_steps_and_is_counted_apart(driver, game):
+    workload = tiny(rooms=f'game = "{game}"\nplayers = 4')
+    report = driver.run(workload, "--with-control")
+    assert report["control"]["steps"] == report["added_cpu_us"]["count"] == report["steps"] > 0
+    assert report["control"]["added_cpu_us"]["count"] == report["steps"]
+    assert sum(report.get("excess_slow_steps", {}).values()) == (
+        report["slow_steps"] - report["control"]["slow_steps"])
+    assert "against the control's" in tick_gate(report)["evidence"] or not tick_gate(report)["held"]
+
+
+def test_the_tick_gate_fails_work_on_a_timer(driver):
+    report = driver.run(tiny(), "--build", BUILD / "broken", BUG="hashes_on_a_timer")
+    assert report["priced_us"]["max"] > 65_000 * report["prices"]["kb_ns"]["p50"] / 1000 * 0.99
+    assert not tick_gate(report)["held"] and "priced at" in tick_gate(report)["evidence"]
+
+
+def test_the_tick_gate_fails_a_wait_for_a_page(driver):
+    report = driver.run(tiny(duration_s=8), "--build", BUILD / "broken", BUG="waits_for_a_page")
+    assert not tick_gate(report)["held"] and "longest sleep" in tick_gate(report)["evidence"]
 
 
 @pytest.mark.parametrize("bug, workload, count, gate", [
