@@ -6,12 +6,12 @@
 #include <algorithm>
 #include <atomic>
 #include <cstdlib>
-#include <fstream>
 #include <optional>
 
 #include "base/error.hpp"
 #include "game/loader/cards.hpp"
 #include "game/loader/code_map.hpp"
+#include "game/loader/debugger.hpp"
 #include "game/loader/import_marks.hpp"
 #include "game/loader/marks_header.hpp"
 
@@ -30,15 +30,6 @@ char* at(uint64_t address) { return reinterpret_cast<char*>(address); }
 // Where the detours wait while the original code runs.
 uint64_t aside_address(const MarksHeader& header) {
   return ingame::round_up(header.copy_address + header.copy_bytes, ingame::kPageBytes);
-}
-
-// Its breakpoints would be in code that does not run.
-bool has_debugger() {
-  std::ifstream status("/proc/self/status");
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("TracerPid:")) return !line.ends_with("\t0");
-  }
-  return false;
 }
 
 void require(bool condition, const char* otherwise) {
@@ -89,6 +80,16 @@ std::optional<uint64_t> copy_offset(uint64_t address) {
   }
   const uint64_t offset = address - installed.copy_address;
   return offset < installed.copy_bytes ? std::optional(offset) : std::nullopt;
+}
+
+// Where the original code can take over from `address`. Nowhere in the middle of a mark.
+std::optional<greg_t> place_in_original(greg_t address) {
+  if (const std::optional<uint64_t> offset = copy_offset(address)) {
+    const MappedInstruction instruction = code_map.find(*offset);
+    const uint64_t done_bytes = *offset - instruction.copy_offset;
+    if (done_bytes != 0 && done_bytes != instruction.mark_bytes) return std::nullopt;
+  }
+  return static_cast<greg_t>(MarkedCode::original_address(address));
 }
 
 // It moves pages and copies none. With MREMAP_DONTUNMAP (Linux 5.13), the library's file shows
@@ -147,19 +148,19 @@ bool MarkedCode::suspend(ucontext_t& interrupted) {
   if (interrupted.uc_mcontext.gregs[REG_RSP] - handlers_stack < interrupted.uc_stack.ss_size)
     return false;
   greg_t& next = interrupted.uc_mcontext.gregs[REG_RIP];
-  if (const std::optional<uint64_t> offset = copy_offset(next)) {
-    const MappedInstruction instruction = code_map.find(*offset);
-    const uint64_t done_bytes = *offset - instruction.copy_offset;
-    if (done_bytes != 0 && done_bytes != instruction.mark_bytes) return false;
-  }
-  const auto original = static_cast<greg_t>(original_address(next));
-  if (move_detours(installed.code_address, aside_address(installed), MREMAP_DONTUNMAP)) {
-    state = State::kSuspended;
-    cards::mark_unseen();
-  } else if (!remove()) {
-    return true;  // It goes on in the copy, and trying again would not help.
-  }
-  next = original;
+  const std::optional<greg_t> original = place_in_original(next);
+  if (!original) return false;
+  // If neither works it goes on in the copy, and trying again would not help.
+  if (suspend() || remove()) next = *original;
+  return true;
+}
+
+bool MarkedCode::suspend() {
+  if (state != State::kMarking) return true;
+  if (!move_detours(installed.code_address, aside_address(installed), MREMAP_DONTUNMAP))
+    return false;
+  state = State::kSuspended;
+  cards::mark_unseen();
   return true;
 }
 
@@ -177,6 +178,17 @@ bool MarkedCode::remove() {
   cards::mark_unseen_for_good();
   if (const auto callback = removal_callback.load()) callback();
   return madvise(at(installed.code_address), installed.code_bytes, MADV_DONTNEED) == 0;
+}
+
+void MarkedCode::give_way_to_debugger(ucontext_t* interrupted) {
+  const auto leave = [](void* context) {
+    greg_t none = 0;
+    greg_t& next =
+        context != nullptr ? static_cast<ucontext_t*>(context)->uc_mcontext.gregs[REG_RIP] : none;
+    const greg_t original = place_in_original(next).value_or(next);
+    if (remove()) next = original;
+  };
+  with_breakpoints_lifted(leave, interrupted);
 }
 
 void MarkedCode::on_removal(void (*callback)()) { removal_callback = callback; }

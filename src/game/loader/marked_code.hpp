@@ -26,12 +26,17 @@ class MarkedCode {
   // Moves an interrupted game to its original code, where its writes are unseen until resume().
   // False, with nothing changed, if it is in the middle of a mark.
   static bool suspend(ucontext_t& interrupted);
+  // The same between calls into the game. False, with nothing changed, before Linux 5.13.
+  static bool suspend();
   // Call it between calls into the game. Returns whether the game now marks its writes.
   static bool resume();
 
   // Brings the original code back for good, and returns whether it could. The game must not be in a
   // detour. If it is in the copy, it leaves at its next call or return.
   static bool remove();
+  // As remove(), and any breakpoints move to the original code. `interrupted` is null between calls
+  // into the game.
+  static void give_way_to_debugger(ucontext_t* interrupted);
   // `callback` may be null. It is called by remove().
   static void on_removal(void (*callback)());
 };

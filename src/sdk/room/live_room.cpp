@@ -5,6 +5,7 @@
 
 #include "base/mark_id.hpp"
 #include "base/text.hpp"
+#include "game/loader/marked_code.hpp"
 #include "game/runtime/exchange.hpp"
 #include "tickrec/game.h"
 
@@ -107,6 +108,7 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
                                    .unpaced = options.unpaced,
                                    .uplink_command = uplink_command(options)};
   if (!game_.why_unmarked()) recording.tracking = capture::Tracking::kMarks;
+  game::MarkedCode::suspend();  // Only steps need marks, and only they watch for a debugger.
   shared_memory::SessionStart& start = recording.start;
   step_ = start.first_step;
 

@@ -56,6 +56,7 @@ MarkAllowance::MarkAllowance()
   if (timer_create(CLOCK_MONOTONIC, &event, &timer) != 0) fail_errno("make a timer");
   // That comes before any call that might sleep, which the signal would cut short.
   MarkedCode::on_removal(stop_timer);
+  MarkedCode::resume();
 }
 
 MarkAllowance::~MarkAllowance() {
@@ -69,7 +70,9 @@ void MarkAllowance::begin_step(Duration spent) {
   added_ = Duration();
   began_ = capture::thread_cpu_time();
   stepping_ = MarkedCode::resume();
-  if (stepping_) set_timer(time_to_spend(kMost));
+  if (!stepping_) return;
+  set_timer(time_to_spend(kMost));
+  give_way_to_any_debugger(nullptr);
 }
 
 Duration MarkAllowance::end_step() {
@@ -77,8 +80,16 @@ Duration MarkAllowance::end_step() {
   return added_;
 }
 
+bool MarkAllowance::give_way_to_any_debugger(ucontext_t* interrupted) {
+  if (!debugger_.has_attached() || !stepping_.exchange(false)) return false;
+  stop_timer();
+  MarkedCode::give_way_to_debugger(interrupted);
+  return true;
+}
+
+// The timer runs out while a debugger has a step stopped, so this comes before the game goes on.
 void MarkAllowance::look(ucontext_t& interrupted) {
-  if (!stepping_) return;
+  if (!stepping_ || give_way_to_any_debugger(&interrupted)) return;
   sum_of_percents_ += MarkedCode::added_percent(interrupted.uc_mcontext.gregs[REG_RIP]);
   const int64_t looks = ++looks_;
   const int64_t percent = sum_of_percents_ / looks;

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <ctime>
 
+#include "game/loader/debugger.hpp"
 #include "sdk/capture/alarm_signal.hpp"
 #include "sdk/capture/threads.hpp"
 
@@ -11,6 +12,7 @@ namespace tickrec::room {
 // Bounds what write marks add to a step, which grows with the step's length and its stores. A timer
 // looks where the game is, and so what share of its instructions are marks. If that share of the
 // time so far passes the allowance, the step escapes: it goes on in the game's original code.
+// The marks also end, for good, when a debugger attaches.
 //
 // Use it on the thread that made it. One to a process.
 class MarkAllowance {
@@ -31,11 +33,13 @@ class MarkAllowance {
   uint64_t escapes() const { return escapes_; }
 
  private:
+  bool give_way_to_any_debugger(ucontext_t* interrupted);
   void look(ucontext_t& interrupted);
 
   capture::AlarmListener listener_;
 
   // Shared with the signal's handler, which runs on the same thread.
+  game::DebuggerWatch debugger_;
   std::atomic<capture::Duration> dense_allowance_;
   std::atomic<bool> stepping_ = false;
   std::atomic<capture::Duration> began_;  // In the thread's processor time.
