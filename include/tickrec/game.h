@@ -46,7 +46,8 @@ typedef struct tickrec_game {
   const char* name;
   uint32_t steps_per_second;
 
-  /* The most that the game will have allocated at once. It is fixed for the life of a room. */
+  /* Optional. The most that the game will have allocated at once, which fixes the world's size.
+   * Without it, the world grows as the game allocates. */
   uint64_t (*heap_bytes)(const char* config, size_t config_size);
   /* Makes step 0. Returns the state that the other callbacks get. */
   void* (*create)(uint64_t seed, const char* config, size_t config_size);

@@ -1,10 +1,10 @@
 // Makes a C++ class a tickrec game. docs/integration.md builds one step by step.
 //
 //   struct World {
-//     static uint64_t heap_bytes(std::string_view config);  // The most it will allocate at once.
 //     World(uint64_t seed, std::string_view config);
 //     void step(uint64_t number, tickrec::Actions actions);
 //     void draw() const;                                    // Optional.
+//     static uint64_t heap_bytes(std::string_view config);  // Optional: fixes the heap's size.
 //     bool reload(std::string_view asset);                  // Optional: see tickrec_game::reload.
 //   };
 //   TICKREC_DESCRIBE(World, players, enemies);
@@ -105,9 +105,11 @@ constexpr tickrec_game define_game(const char* name, uint32_t steps_per_second) 
   game.interface_version = TICKREC_GAME_INTERFACE;
   game.name = name;
   game.steps_per_second = steps_per_second;
-  game.heap_bytes = [](const char* config, size_t size) -> uint64_t {
-    return World::heap_bytes(std::string_view(config, size));
-  };
+  if constexpr (requires { World::heap_bytes(std::string_view()); }) {
+    game.heap_bytes = [](const char* config, size_t size) -> uint64_t {
+      return World::heap_bytes(std::string_view(config, size));
+    };
+  }
   game.create = [](uint64_t seed, const char* config, size_t size) -> void* {
     return new World(seed, std::string_view(config, size));
   };

@@ -33,13 +33,15 @@ AbsentChunks::AbsentChunks(std::span<char> world, std::span<const uint32_t> abse
   sigaction(SIGSEGV, &action, nullptr);
 }
 
-std::vector<capture::WriteTracker::Run> AbsentChunks::present_pages() const {
+std::vector<capture::WriteTracker::Run> AbsentChunks::present_pages(size_t world_bytes_now) const {
   std::vector<capture::WriteTracker::Run> runs;
   for (size_t chunk = 0; chunk < is_absent_.size(); ++chunk) {
     if (is_absent_[chunk]) continue;
     if (chunk == 0 || is_absent_[chunk - 1]) runs.push_back({chunk * kPagesInChunk});
     runs.back().end = std::min((chunk + 1) * kPagesInChunk, world_.size() / capture::kPageBytes);
   }
+  if (world_bytes_now > world_.size())
+    runs.push_back({world_.size() / capture::kPageBytes, world_bytes_now / capture::kPageBytes});
   return runs;
 }
 

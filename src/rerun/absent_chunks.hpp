@@ -21,7 +21,7 @@ class AbsentChunks {
   AbsentChunks(const AbsentChunks&) = delete;
 
   // The pages of all the other chunks, in order.
-  std::vector<capture::WriteTracker::Run> present_pages() const;
+  std::vector<capture::WriteTracker::Run> present_pages(size_t world_bytes_now) const;
 
  private:
   static void on_fault(int signal, siginfo_t* info, void* context);

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/files.hpp"
+#include "base/limits.hpp"
 #include "game/hand_over/hand_over.hpp"
 #include "game/loader/cards.hpp"
 #include "game/loader/game.hpp"
@@ -21,6 +22,9 @@ namespace tickrec::rerun {
 namespace {
 
 constexpr size_t kFlushBytes = 256 << 10;
+// The sandbox limits addresses, so these cannot reserve room to grow. They lie where nothing is.
+constexpr uint64_t kSentWorldAddress = game::kWorldAddress + 4 * limits::kWorldBytes;
+constexpr uint64_t kOriginalWorldAddress = kSentWorldAddress + 2 * limits::kWorldBytes;
 
 // Not /proc/self, which a debugger would take for its own.
 std::string library_path() { return fmt::format("/proc/{}/fd/{}", getpid(), int{kLibraryFd}); }
@@ -71,11 +75,12 @@ class Child {
         answer_.set_world_bytes(game_->world_bytes(order.config()));
         return true;
       case Order::MEASURE_HAND_OVER:
-        original_world_.emplace(kWorldFd, inherited(kWorldFd).size());
+        original_world_.emplace(kWorldFd, inherited(kWorldFd).size(), kOriginalWorldAddress);
         for (const Order& pages : overwrites_) overwrite(original_world_->bytes(), pages);
         answer_.set_world_bytes(hand_over_->world_bytes(original_world_->view()));
         return true;
       case Order::HASH_FROM_SCRATCH:
+        find_changes();
         answer_.set_hash(static_cast<uint64_t>(capture::hash_from_scratch(world_->bytes())));
         return true;
       case Order::STEP:
@@ -111,7 +116,13 @@ class Child {
   void create(const Order& order) {
     const size_t size = capture::map_populated(inherited(kWorldFd), game::kWorldAddress).size();
     note(order, game_->create(size, order.seed(), order.config()));
-    start_from_file(size, std::nullopt, tracking());
+    const size_t grown = game_->grows() ? game::Game::world_bytes_now() : size;
+    if (grown > size) {
+      lseek(kWorldFd, 0, SEEK_END);
+      write_all(kWorldFd, {reinterpret_cast<char*>(game::kWorldAddress) + size, grown - size});
+      answer_.set_grown_bytes(grown);
+    }
+    start_from_file(grown, std::nullopt, tracking());
   }
 
   void resume(const Order& order) {
@@ -176,7 +187,7 @@ class Child {
   void start_from_file(size_t size, std::optional<StateHash> hash, capture::Tracking tracking) {
     hasher_.reset();
     world_.emplace(kWorldFd, size, game::kWorldAddress);
-    sent_.emplace(kWorldFd, size);
+    sent_.emplace(kWorldFd, size, kSentWorldAddress);
     hasher_.emplace(world_->bytes(), sent_->bytes(),
                     hash ? *hash : capture::hash_from_scratch(sent_->bytes()), tracking);
     for (const Order& pages : std::exchange(overwrites_, {})) overwrite_world(pages);
@@ -190,9 +201,19 @@ class Child {
     game_->resume();
   }
 
+  void follow_growth() {
+    const uint64_t size = game_->grows() ? game::Game::world_bytes_now() : 0;
+    if (size <= world_->bytes().size()) return;
+    world_->note_growth(size);
+    sent_->grow(size);
+    hasher_->grow(size);
+    answer_.set_grown_bytes(size);
+  }
+
   // Returns the pages that have changed since the last answer, in order.
   std::span<const uint32_t> find_changes() {
-    absent_ ? hasher_->update(absent_->present_pages()) : hasher_->update();
+    absent_ ? hasher_->update(absent_->present_pages(world_->bytes().size())) : hasher_->update();
+    follow_growth();
     std::vector<uint32_t> pages;
     std::ranges::set_union(changed_, hasher_->changed_pages(), std::back_inserter(pages));
     return changed_ = std::move(pages);

@@ -262,7 +262,7 @@ void Replay::verify() {
 
 types::WorldView Replay::world() const {
   TICKREC_ASSERT(options_.watch);
-  return {program(), player_->world().view()};
+  return types::WorldView::following(program(), player_->world().followed_view());
 }
 
 Sight Replay::sight() {

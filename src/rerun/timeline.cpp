@@ -54,6 +54,7 @@ void Timeline::play(Replay& replay, const Progress& progress) {
 
 void Timeline::add(Replay& replay) {
   const Answer& answer = replay.answer();
+  world_.resize(replay.world().world().size());
   Bytes change;
   for (const uint64_t page : answer.pages()) {
     const BytesView now = replay.world().world().substr(page * kPageBytes, kPageBytes);
@@ -98,7 +99,8 @@ types::WorldView Timeline::world(Step step) {
   moment(step);
   while (shown_ < step) toggle(moment(++shown_));
   for (; shown_ > step; shown_ = shown_ - 1) toggle(moment(shown_));
-  return {*program_, world_};
+  const types::WorldView largest(*program_, world_);
+  return {*program_, largest.world().substr(0, largest.header().world_bytes())};
 }
 
 }  // namespace tickrec::rerun

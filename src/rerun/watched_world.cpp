@@ -1,6 +1,7 @@
 #include "rerun/watched_world.hpp"
 
 #include "base/error.hpp"
+#include "base/limits.hpp"
 #include "rerun/changed_lines.hpp"
 #include "rerun/channel.hpp"
 #include "sdk/capture/page_hash.hpp"
@@ -21,12 +22,23 @@ void WatchedWorld::leave_file(uint64_t size, StateHash file_hash) {
   begin_step();
   file_hash_ = file_hash;
   copy_.emplace(file_->fd(), size);
-  is_written_.resize(size / kPageBytes);
+  grow(other_size_ = size);
+}
+
+void WatchedWorld::grow(uint64_t size) {
+  if (copy_) {
+    copy_->grow(size_ = std::max(size_, size));
+    is_written_.resize(size_ / kPageBytes);
+  } else if (size > file_->view().size()) {
+    file_->grow(size);
+  }
+  followed_ = view();
 }
 
 void WatchedWorld::begin_step() {
   edits_.clear();
   replaced_.clear();
+  other_size_ = size_;
 }
 
 std::span<char> WatchedWorld::edit(uint64_t offset, uint64_t size) {
@@ -42,6 +54,9 @@ std::span<char> WatchedWorld::edit(uint64_t offset, uint64_t size) {
 void WatchedWorld::take(const Answer& answer, const std::function<void(std::span<char>)>& read) {
   if (answer.lines_size() != answer.pages_size()) throw Channel::Closed();
   begin_step();
+  if (answer.grown_bytes() > limits::kWorldBytes || answer.grown_bytes() % kPageBytes != 0)
+    throw Channel::Closed();
+  grow(answer.grown_bytes());
   const BytesView world = view();
   for (int i = 0; i < answer.pages_size(); ++i) {
     const uint64_t page = answer.pages(i);
@@ -60,6 +75,7 @@ void WatchedWorld::apply(const Order& order) {
 
 void WatchedWorld::undo_step() {
   TICKREC_ASSERT(copy_.has_value());
+  std::swap(size_, other_size_);
   auto other = replaced_.begin();
   for (const std::span<char> bytes : edits_)
     other = std::swap_ranges(bytes.begin(), bytes.end(), other);
@@ -67,7 +83,7 @@ void WatchedWorld::undo_step() {
 
 std::vector<Order> WatchedWorld::overwrites() const {
   std::vector<Order> orders;
-  for (size_t page = 0; page < is_written_.size(); ++page) {
+  for (size_t page = 0; page < size_ / kPageBytes; ++page) {
     if (!is_written_[page]) continue;
     if (orders.empty() || orders.back().pages_size() == kPagesInOrder) {
       orders.emplace_back().set_kind(Order::OVERWRITE);
@@ -81,7 +97,9 @@ std::vector<Order> WatchedWorld::overwrites() const {
 SavedWorld WatchedWorld::save() const {
   TICKREC_ASSERT(copy_.has_value());
   const auto written = static_cast<size_t>(std::ranges::count(is_written_, true));
-  if (written * kCostOfOverwriting <= is_written_.size()) return {file_, overwrites(), file_hash_};
+  const bool has_grown = size_ > file_->view().size();
+  if (!has_grown && written * kCostOfOverwriting <= is_written_.size())
+    return {file_, overwrites(), file_hash_};
   const auto file = std::make_shared<WorldFile>();
   file->clear(view().size());
   file->write(0, view());

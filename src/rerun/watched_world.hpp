@@ -25,7 +25,9 @@ class WatchedWorld {
   explicit WatchedWorld(std::shared_ptr<WorldFile> file) : file_(std::move(file)) {}
 
   const std::shared_ptr<WorldFile>& file() const { return file_; }
-  BytesView view() const { return copy_ ? copy_->view() : file_->view(); }
+  BytesView view() const { return copy_ ? copy_->view().substr(0, size_) : file_->view(); }
+  // The same, for a reader that must follow it as it grows. It is set by each step.
+  const BytesView& followed_view() const { return followed_; }
 
   // From now on the file stays as it is, so that other children can start from it. The view grows
   // to `size`, and earlier ones no longer follow it.
@@ -48,8 +50,13 @@ class WatchedWorld {
   SavedWorld save() const;
 
  private:
+  void grow(uint64_t size);
+
   std::shared_ptr<WorldFile> file_;
   std::optional<WorldCopy> copy_;
+  uint64_t size_ = 0;        // Of the copy, unless the step that grew it is undone.
+  uint64_t other_size_ = 0;  // What undoing the step makes it.
+  BytesView followed_;
   StateHash file_hash_{};
   std::vector<bool> is_written_;
   std::vector<std::span<char>> edits_;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <span>
 
 #include "base/bytes.hpp"
 #include "base/fd.hpp"
@@ -13,19 +13,24 @@ namespace tickrec::rerun {
 class WorldFile {
  public:
   WorldFile();
+  WorldFile(const WorldFile&) = delete;
+  WorldFile& operator=(const WorldFile&) = delete;
+  ~WorldFile();
 
   int fd() const { return file_.get(); }
   // Makes it `size` zeros. Views of it are then invalid.
   void clear(uint64_t size);
+  // Adds zeros. Its bytes stay where they are.
+  void grow(uint64_t size);
   // Quicker than bytes() for pages that were never touched. Any thread.
   void write(uint64_t offset, BytesView bytes) const;
 
-  std::span<char> bytes() const { return mapping_ ? mapping_->bytes() : std::span<char>(); }
+  std::span<char> bytes() const { return bytes_; }
   BytesView view() const { return {bytes().data(), bytes().size()}; }
 
  private:
   Fd file_;
-  std::optional<capture::Mapping> mapping_;
+  std::span<char> bytes_;  // The start of a mapping as large as any world.
 };
 
 // A world that starts as a file's, and then zeros. Only the pages that are written take memory, and
@@ -38,11 +43,17 @@ class WorldCopy {
   WorldCopy& operator=(const WorldCopy&) = delete;
   ~WorldCopy();
 
+  // Adds zeros. Its bytes stay where they are.
+  void grow(uint64_t size);
+  // The same, where the game's loader has mapped them.
+  void note_growth(uint64_t size) { bytes_ = {bytes_.data(), size}; }
+
   std::span<char> bytes() const { return bytes_; }
   BytesView view() const { return {bytes_.data(), bytes_.size()}; }
 
  private:
   std::span<char> bytes_;
+  uint64_t reserved_bytes_ = 0;
 };
 
 }  // namespace tickrec::rerun

@@ -44,7 +44,7 @@ def test_a_healthy_game_is_safe(doctor, game):
     ("patient_drawing_writes", {"drawing": "frames"}),
     ("patient_kept_action", {"escaped_pointer": "last_input points into an action"}),
     ("patient_kept_view", {"escaped_pointer": "undescribed points into an action"}),
-    ("patient_hidden_imports", {"memory": "table points to mmap", "machine": "calls getauxval",
+    ("patient_hidden_imports", {"memory": "table points to sbrk", "machine": "calls getauxval",
                                 "maths": "calls cbrtl", "import": "calls strsignal"}),
     ("saver_forgetful", {"outside_state": "sum"}),
 ])

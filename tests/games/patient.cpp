@@ -1,6 +1,6 @@
 // A game for `tickrec doctor` to examine. Each macro that CMakeLists.txt defines plants one fault.
 #include <sys/auxv.h>
-#include <sys/mman.h>
+#include <unistd.h>
 #include <x86intrin.h>
 
 #include <chrono>
@@ -75,7 +75,7 @@ struct World {
     if (std::getenv("PATIENT_LOOT") != nullptr) ++loot;
     if (std::getenv("PATIENT_GREETING") != nullptr) tickrec::send_message(1, "hello");
 #elif defined(HIDDEN_IMPORTS)  // It calls none of them in the steps that the doctor plays.
-    static void (*volatile const table[])() = {reinterpret_cast<void (*)()>(&mmap)};
+    static void (*volatile const table[])() = {reinterpret_cast<void (*)()>(&sbrk)};
     if (number < 1'000'000) return;
     table[0]();
     loot += getauxval(AT_HWCAP) + std::strlen(strsignal(1));

@@ -38,8 +38,14 @@ bool Mirror::are_alike(const Changes& changes) {
 }
 
 bool Mirror::are_alike_in_heap(uint64_t begin, uint64_t end) {
-  for (; begin < end; begin += kPageBytes) {
-    if (!are_alike({begin, begin}, std::min(kPageBytes, end - begin))) return false;
+  // Only the patch uses the reserve, so nothing that is alike can point there.
+  const ingame::WorldHeader header = worlds_[kOriginal].header();
+  const bool skips_reserve =
+      header.has_unused_reserve() && header.reserve_end == worlds_[kPatched].header().reserve_end;
+  for (uint64_t next = 0; begin < end; begin = next) {
+    next = std::min(ingame::round_up(begin + 1, kPageBytes), end);
+    if (skips_reserve && begin >= header.reserve_begin && begin < header.reserve_end) continue;
+    if (!are_alike({begin, begin}, next - begin)) return false;
   }
   return true;
 }

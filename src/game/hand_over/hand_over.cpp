@@ -20,10 +20,14 @@ using ingame::kWorldAddress;
 
 char* at(uint64_t address) { return reinterpret_cast<char*>(address); }
 
-// Room for the patch's constructors, which may allocate more than the original's did.
+uint64_t room_for_constructors(const WorldView& original) {
+  return ingame::room_for_constructors(
+      std::min(original.header().constructor_bytes, limits::kWorldBytes));
+}
+
+// What must be added to the world for the patch's constructors.
 uint64_t constructor_bytes(const WorldView& original) {
-  const uint64_t needed = std::min(original.header().constructor_bytes, limits::kWorldBytes);
-  return ingame::round_up(2 * needed + 4 * ingame::kWorldGrainBytes, ingame::kWorldGrainBytes);
+  return original.header().has_unused_reserve() ? 0 : room_for_constructors(original);
 }
 
 // The original world's types, each with what the patch makes of it, and what must be rebuilt.
@@ -193,7 +197,7 @@ class HandOver::Plan {
         constants.insert(global.symbols[kOriginal]);
     }
     spare_bytes_ = Survey(builds_, bytes, constants).migration.spare_bytes() +
-                   constructor_bytes({builds_.program(kOriginal), bytes});
+                   room_for_constructors({builds_.program(kOriginal), bytes});
     measured_ = bytes;
     return spare_bytes_;
   }

@@ -24,9 +24,9 @@ tickrec_game read_definition(const elf::File& file) {
     fail(Cause::kInvalid, "the game has interface version {}, and this tickrec runs version {}",
          game.interface_version, TICKREC_GAME_INTERFACE);
   }
-  if (game.name == nullptr || game.steps_per_second == 0 || game.heap_bytes == nullptr ||
-      game.create == nullptr || game.step == nullptr) {
-    fail(Cause::kInvalid, "a game needs a name, steps_per_second, heap_bytes, create and step");
+  if (game.name == nullptr || game.steps_per_second == 0 || game.create == nullptr ||
+      game.step == nullptr) {
+    fail(Cause::kInvalid, "a game needs a name, steps_per_second, create and step");
   }
   if ((game.save == nullptr) != (game.load == nullptr)) {
     fail(Cause::kInvalid, "a game needs both of save and load, or neither");
@@ -41,6 +41,7 @@ Definition::Definition(const elf::File& file) {
   name = file.string_at(reinterpret_cast<uint64_t>(game.name));
   steps_per_second = game.steps_per_second;
   schema = reinterpret_cast<uint64_t>(game.schema);
+  grows = game.heap_bytes == nullptr;
   draws = game.draw != nullptr;
   reloads = game.reload != nullptr;
   owns_its_memory = game.save != nullptr;

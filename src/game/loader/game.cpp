@@ -100,7 +100,11 @@ const std::string& Game::name() const { return library_->definition().name; }
 uint32_t Game::steps_per_second() const { return library_->definition().steps_per_second; }
 const std::optional<std::string>& Game::why_unmarked() const { return library_->why_unmarked(); }
 
+bool Game::grows() const { return library_->definition().grows; }
+uint64_t Game::world_bytes_now() { return world_header().world_bytes(); }
+
 uint64_t Game::world_bytes(BytesView config) {
+  if (grows()) return heap_offset(library_->definition()) + kWorldGrainBytes;
   // A scratch world lets the game use its globals and containers to read the config.
   const FixedMapping scratch(kWorldAddress, limits::kWorldBytes);
   lay_out_world(*library_, limits::kWorldBytes, config);

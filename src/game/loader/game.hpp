@@ -65,8 +65,12 @@ class Game {
   // Nothing if it marks its writes.
   const std::optional<std::string>& why_unmarked() const;
 
-  // A multiple of ingame::kWorldGrainBytes. Call it before mapping the world.
+  // The size to start with, a multiple of ingame::kWorldGrainBytes. Call it before mapping the
+  // world.
   uint64_t world_bytes(BytesView config);
+  // If so, any call but draw() may map more zeros at the world's end.
+  bool grows() const;
+  static uint64_t world_bytes_now();
 
   Outgoing create(uint64_t world_bytes, uint64_t seed, BytesView config);
   // Call it each time that the world's bytes have been replaced by those of some step.

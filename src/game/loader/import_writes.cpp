@@ -192,7 +192,7 @@ constexpr std::array kRules = std::to_array<Rule>({
     {" vsnprintf_chk ", printed_to_text<4, kList, true>},
     {" sscanf isoc99_sscanf isoc23_sscanf ", scanned<kVariadic>},
     {" vsscanf isoc99_vsscanf isoc23_vsscanf ", scanned<kList>},
-    {" mmap munmap mprotect madvise ",
+    {" mmap munmap mremap mprotect madvise ",
      [](const ImportCall& call) {
        if (cards::is_in_world(call[0])) MarkedCode::remove();
      }},

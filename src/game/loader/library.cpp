@@ -44,8 +44,6 @@ void* open_library(const std::filesystem::path& path) {
   return handle;
 }
 
-void unmap_world() { munmap(at(kWorldAddress), kWorldLimitAddress - kWorldAddress); }
-
 void close_library(void* handle) {
   dlclose(handle);
   unmap_world();
@@ -57,6 +55,23 @@ void wipe_stack() {
   madvise(at(kStackAddress), kStackBytes - kUsualStackBytes, MADV_DONTNEED);
 }
 
+// A live room has reserved the addresses, with its own advice to the kernel.
+int64_t grow_world(uint64_t end, uint64_t bytes) {
+  constexpr int kAccess = PROT_READ | PROT_WRITE;
+  if (mprotect(at(end), bytes, kAccess) == 0) return 0;
+  if (mmap(at(end), bytes, kAccess, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1,
+           0) == MAP_FAILED) {
+    return -errno;
+  }
+  madvise(at(end), bytes, MADV_NOHUGEPAGE);
+  return 0;
+}
+
+int64_t answer_request(Request request, const char* /*path*/, uint64_t number, void* /*data*/,
+                       uint64_t size) {
+  return request == Request::kGrow ? grow_world(number, size) : -ENOSYS;
+}
+
 std::string occasion_of(Call call) {
   if (call == Call::kStep) return fmt::format("in step {}", exchange().step);
   if (call == Call::kReload) return "while reloading an asset";
@@ -66,6 +81,8 @@ std::string occasion_of(Call call) {
 }
 
 }  // namespace
+
+void unmap_world() { munmap(at(kWorldAddress), kWorldLimitAddress - kWorldAddress); }
 
 FixedMapping::FixedMapping(uint64_t address, uint64_t size) : address_(at(address)), size_(size) {
   if (mmap(address_, size, PROT_READ | PROT_WRITE,
@@ -97,7 +114,7 @@ Library::Library(const std::filesystem::path& path, const elf::File& file, Marks
   initial_globals_.assign(static_cast<char*>(at(kGlobalsAddress)),
                           definition_.initialised_globals_bytes);
   exchange().step = 0;
-  call(Call::kLoad);
+  call(Call::kLoad, reinterpret_cast<uint64_t>(static_cast<AnswerRequest*>(answer_request)));
   unmap_world();
 
   try {

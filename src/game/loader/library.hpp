@@ -10,6 +10,9 @@
 
 namespace tickrec::game {
 
+// However far it has grown.
+void unmap_world();
+
 // Private zeros at an address that nothing else uses. They take no memory until they are written.
 class FixedMapping {
  public:

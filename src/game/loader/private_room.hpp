@@ -14,17 +14,22 @@ class PrivateRoom {
       : game_(library, marks) {}
 
   Game& game() { return game_; }
-  BytesView world() const { return {reinterpret_cast<const char*>(kWorldAddress), world_bytes_}; }
+  BytesView world() const {
+    const bool has_header = memory_ && ingame::world_header().heap_end != 0;
+    const uint64_t grown = game_.grows() && has_header ? Game::world_bytes_now() : 0;
+    return {reinterpret_cast<const char*>(kWorldAddress), std::max(world_bytes_, grown)};
+  }
 
   // Replaces the world with `start`, and then zeros.
   void map(uint64_t world_bytes, BytesView start = {}) {
+    unmap();
     memory_.emplace(kWorldAddress, world_bytes);
     world_bytes_ = world_bytes;
     start.copy(reinterpret_cast<char*>(kWorldAddress), world_bytes);
   }
 
   Outgoing create(uint64_t seed, BytesView config) {
-    memory_.reset();
+    unmap();
     map(game_.world_bytes(config));
     return game_.create(world_bytes_, seed, config);
   }
@@ -35,6 +40,11 @@ class PrivateRoom {
   }
 
  private:
+  void unmap() {
+    memory_.reset();
+    unmap_world();
+  }
+
   Game game_;
   std::optional<FixedMapping> memory_;
   uint64_t world_bytes_ = 0;

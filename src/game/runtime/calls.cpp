@@ -32,6 +32,10 @@ namespace {
 
 const tickrec_game& game = tickrec_game_definition;
 
+// The rest of a growing heap starts at a multiple of this, so that in a new room too, most patches
+// to constructors move nothing else.
+constexpr uint64_t kReserveEndBytes = 2 << 20;
+
 const char* gate_failure = nullptr;
 
 // As the library is loaded: the loader then takes the globals' first values, and some are imports.
@@ -58,7 +62,8 @@ void fill_character_caches(const void* locale) {
 }
 
 // A restored world skips the constructors that would start the C++ runtime, so this does it.
-void load() {
+void load(uint64_t answer_request) {
+  meet_loader(answer_request);
   if (gate_failure != nullptr) fail_call("%s", gate_failure);
   char unused = 0;
   if (_ZNSt8ios_base4InitC1Ev != nullptr) _ZNSt8ios_base4InitC1Ev(&unused);
@@ -71,13 +76,44 @@ void replace_own_state(void* state) {
   if (old != nullptr && game.destroy != nullptr) game.destroy(old);
 }
 
+// Runs `fill`, which may allocate from that range alone, and then seals what is left of it.
+void fill_region(uint64_t begin, uint64_t end, void (*fill)()) {
+  const FreeLists others = std::exchange(world_header().free_lists, {});
+  const bool may_grow = std::exchange(process.may_grow, false);
+  heap().add_region(begin, end);
+  fill();
+  heap().seal();
+  process.may_grow = may_grow;
+  world_header().free_lists = others;
+}
+
+// A patch's constructors cannot have the end of a world that grows: the patch would then allocate
+// at other addresses than the original.
+void keep_reserve() {
+  WorldHeader& world = world_header();
+  const uint64_t begin = world.heap_end;
+  const uint64_t end =
+      round_up(begin + room_for_constructors(world.constructor_bytes), kReserveEndBytes);
+  if (!grow_world(end - begin + kWorldGrainBytes)) return;
+  heap().seal();
+  fill_region(begin, end, [] {});
+  heap().add_region(end, world.heap_end);
+  world.reserve_begin = begin;
+  world.reserve_end = end;
+}
+
+uint64_t used_bytes() {
+  return world_header().heap_end - world_header().heap_begin - heap().free_bytes();
+}
+
 void start_world() {
   if (owns_its_memory()) return;
   WorldHeader& world = world_header();
   heap().add_region(world.heap_begin, world.heap_end);
-  const uint64_t free_before = heap().free_bytes();
+  const uint64_t used_before = used_bytes();
   run_constructors();
-  world.constructor_bytes = free_before - heap().free_bytes();
+  world.constructor_bytes = used_bytes() - used_before;
+  keep_reserve();
 }
 
 void save() {
@@ -112,27 +148,26 @@ void resume() {
 }
 
 // The constructors get a region of their own, so that the inherited heap goes on to give the same
-// addresses as it does in the original build.
+// addresses as it does in the original build. Given no bytes, they get the reserve.
 void adopt(uint64_t constructor_bytes, uint64_t spare_bytes) {
   WorldHeader& world = world_header();
-  const auto extend = [&world](uint64_t bytes) {
-    if (!owns_its_memory()) heap().add_region(world.heap_end, world.heap_end + bytes);
-    world.heap_end += bytes;
-  };
-  const FreeLists inherited = world.free_lists;
-  world.free_lists = {};
-  extend(constructor_bytes);
-  if (!owns_its_memory()) run_constructors();
-  heap().seal();
-  world.free_lists = inherited;
-  if (spare_bytes > 0) extend(spare_bytes);
+  const uint64_t end = world.heap_end;
+  world.heap_end += constructor_bytes + spare_bytes;
+  if (owns_its_memory()) return;
+  if (constructor_bytes > 0) {
+    fill_region(end, end + constructor_bytes, run_constructors);
+  } else {
+    world.reserve_is_used = 1;
+    fill_region(world.reserve_begin, world.reserve_end, run_constructors);
+  }
+  if (spare_bytes > 0) heap().add_region(end + constructor_bytes, world.heap_end);
 }
 
 void carry_out(Exchange& call) {
   const auto [first, second, third] = call.arguments;
   switch (call.call) {
     case Call::kLoad:
-      return load();
+      return load(first);
     case Call::kUnload:
       replace_own_state(nullptr);
       return _ZN9__gnu_cxx9__freeresEv();
@@ -182,6 +217,7 @@ extern "C" void tickrec_carry_out_call() {
       call.call == Call::kLoad || call.call == Call::kUnload || call.call == Call::kDraw;
   process.may_use_heap = !owns_its_memory() && !leaves_world_alone;
   process.is_playing = call.call != Call::kLoad && call.call != Call::kUnload;
+  process.may_grow = game.heap_bytes == nullptr && !leaves_world_alone;
   process.outside_depth = 0;
   process.rest_of_tokens = nullptr;
   try {

@@ -10,7 +10,7 @@ namespace tickrec::ingame {
 // Recorded builds are run by later versions of tickrec, so add only at the end. Any other
 // change to this file needs a new TICKREC_GAME_INTERFACE.
 enum class Call : uint32_t {
-  kLoad,       // Once in each process.
+  kLoad,       // Once in each process. Arguments: an AnswerRequest, or 0 from an older loader.
   kHeapBytes,  // On a scratch world. The input is the config.
   kCreate,     // Arguments: the seed. The input is the config.
   kResume,
@@ -23,6 +23,16 @@ enum class Call : uint32_t {
   kUnload,
   kReload,  // The input is an asset's name. Only if the game has that callback.
 };
+
+// What a game can ask of its loader in the middle of a call. Add only at the end. Each gives a
+// negative errno if it fails.
+enum class Request : uint32_t {
+  kGrow,  // Maps zeros from `number`, which is the world's end, for `size` bytes.
+};
+
+// It runs behind a gate, as an import does, so it leaves no trace on the game's stack.
+using AnswerRequest = int64_t(Request request, const char* path, uint64_t number, void* data,
+                              uint64_t size);
 
 // Precedes each outgoing message in the output.
 struct MessageHeader {

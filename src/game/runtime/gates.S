@@ -145,4 +145,9 @@
   jmp .Lchoose_stack
   end tickrec_pass_full_gate
 
+  function tickrec_ask_loader
+  lea tickrec_loader(%rip), %r11
+  jmp tickrec_pass_gate
+  end tickrec_ask_loader
+
   .section .note.GNU-stack, "", @progbits

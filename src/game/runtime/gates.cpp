@@ -5,6 +5,7 @@
 #include <link.h>
 #include <sys/mman.h>
 
+#include <cerrno>
 #include <cstring>
 #include <span>
 
@@ -30,6 +31,8 @@ struct ThreadLocal {
 
 extern "C" {
 Import tickrec_imports[GATE_COUNT];
+Import tickrec_loader{0, FEW_ARGUMENTS | NO_RDX | NO_XMM0 | NO_XMM1};
+AnswerRequest tickrec_ask_loader;  // In gates.S.
 extern const char tickrec_gates[GATE_COUNT][GATE_BYTES];
 int __real__dl_find_object(void* address, dl_find_object* found);
 }
@@ -133,6 +136,13 @@ void close_gate(const Elf64_Rela& relocation) {
 }
 
 }  // namespace
+
+void meet_loader(uint64_t answer_request) { tickrec_loader.function = answer_request; }
+
+int64_t ask_loader(Request request, const char* path, uint64_t number, void* data, uint64_t size) {
+  if (tickrec_loader.function == 0) return -EACCES;
+  return tickrec_ask_loader(request, path, number, data, size);
+}
 
 const char* close_gates() {
   if (!find_this_library()) return "it is not at the address for which it was linked";

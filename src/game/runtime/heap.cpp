@@ -27,6 +27,11 @@ uint64_t block_bytes_for(uint64_t size) {
   return std::max(kSmallestBytes, round_up(size, Heap::kAlignment) + sizeof(Block));
 }
 
+// A free block of this size can hold that allocation, wherever it lies.
+uint64_t free_bytes_for(uint64_t size, uint64_t alignment) {
+  return block_bytes_for(size) + (alignment > Heap::kAlignment ? alignment + kSmallestBytes : 0);
+}
+
 size_t list_for(uint64_t bytes) {
   const size_t power = std::bit_width(bytes) - 1;
   return 4 * (power - 5) + ((bytes >> (power - 2)) & 3);
@@ -51,15 +56,6 @@ void absorb_above(Block* block) {
   *upper = {};
 }
 
-// Leaves alone what is zero already: a written page costs a fault and a hash.
-void wipe(char* bytes, uint64_t size) {
-  for (uint64_t done = 0; done < size; done += kPageBytes) {
-    char* part = bytes + done;
-    const uint64_t length = std::min(kPageBytes, size - done);
-    if (part[0] != 0 || std::memcmp(part, part + 1, length - 1) != 0) std::memset(part, 0, length);
-  }
-}
-
 // How far into a free block an allocation starts: 0, or enough to leave a block below it.
 uint64_t gap_below(const Block* block, uint64_t bytes, uint64_t alignment) {
   const uint64_t payload = address_of(block + 1);
@@ -73,11 +69,32 @@ uint64_t gap_below(const Block* block, uint64_t bytes, uint64_t alignment) {
 
 }  // namespace
 
+void wipe(char* bytes, uint64_t size) {
+  for (uint64_t done = 0; done < size; done += kPageBytes) {
+    char* part = bytes + done;
+    const uint64_t length = std::min(kPageBytes, size - done);
+    if (part[0] != 0 || std::memcmp(part, part + 1, length - 1) != 0) std::memset(part, 0, length);
+  }
+}
+
 void Heap::add_region(uint64_t begin, uint64_t end) {
   // An empty block that is always in use ends the region, so that nothing merges across it.
   block_at(end - sizeof(Block))->bytes_and_flag = sizeof(Block) | Block::kInUse;
   set_size(block_at(begin), end - begin - sizeof(Block), 0);
   link(block_at(begin));
+}
+
+void Heap::extend_region(uint64_t end, uint64_t new_end) {
+  block_at(new_end - sizeof(Block))->bytes_and_flag = sizeof(Block) | Block::kInUse;
+  Block* const added = block_at(end - sizeof(Block));
+  set_size(added, new_end - end, 0);
+  merge_and_link(added);
+}
+
+uint64_t Heap::shortfall(uint64_t end, uint64_t size, uint64_t alignment) {
+  if (size > kLargestBytes || alignment > kLargestBytes) return UINT64_MAX;
+  const Block* const last = below(block_at(end - sizeof(Block)));
+  return free_bytes_for(size, alignment) - (last->in_use() ? 0 : last->bytes());
 }
 
 void Heap::seal() {
@@ -93,7 +110,7 @@ void* Heap::allocate(uint64_t size, uint64_t alignment) {
   if (size > kLargestBytes || alignment > kLargestBytes) return nullptr;
   alignment = std::max(alignment, kAlignment);
   const uint64_t bytes = block_bytes_for(size);
-  Block* block = find(alignment == kAlignment ? bytes : bytes + alignment + kSmallestBytes);
+  Block* block = find(free_bytes_for(size, alignment));
   if (block == nullptr) return nullptr;
 
   unlink(block);
@@ -111,6 +128,10 @@ void Heap::release(void* payload) {
   wipe(static_cast<char*>(payload), usable_bytes(payload));
   Block* block = block_of(payload);
   block->bytes_and_flag &= ~Block::kInUse;
+  merge_and_link(block);
+}
+
+void Heap::merge_and_link(Block* block) {
   if (!above(block)->in_use()) {
     unlink(above(block));
     absorb_above(block);

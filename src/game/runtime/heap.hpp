@@ -4,6 +4,9 @@
 
 namespace tickrec::ingame {
 
+// Zeroes them, but leaves alone what is zero already: a written page costs a fault and a hash.
+void wipe(char* bytes, uint64_t size);
+
 // The allocator behind a game's malloc. All its state is in the world, so that what it returns
 // depends on nothing else. Large blocks come from the top of free space and small ones from the
 // bottom: rooms on one map then keep their big tables at equal addresses, and share them on disk.
@@ -15,6 +18,10 @@ class Heap {
 
   // The range must hold zeros.
   void add_region(uint64_t begin, uint64_t end);
+  // Moves the end of a region up, over zeros.
+  void extend_region(uint64_t end, uint64_t new_end);
+  // By how much the region that has that end must grow, to hold an allocation that it cannot.
+  static uint64_t shortfall(uint64_t end, uint64_t size, uint64_t alignment);
   // Marks all free space as in use, for ever.
   void seal();
 
@@ -30,6 +37,7 @@ class Heap {
 
  private:
   FreeBlock* find(uint64_t bytes) const;
+  void merge_and_link(Block* block);
   void link(Block* block);
   void unlink(Block* block);
   void trim(Block* block, uint64_t bytes);

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <random>
 #include <span>
+#include <utility>
 #include <vector>
 
 namespace tickrec::ingame {
@@ -79,6 +80,24 @@ TEST_F(HeapTest, AFreedBlockIsNotAllocated) {
   heap.allocate(64);
   heap.release(first);
   EXPECT_FALSE(Heap::is_allocated(first));
+}
+
+TEST(GrowingHeap, GrowsByTheShortfallAndMergesWithWhatWasFree) {
+  std::vector<char> memory(1 << 20);
+  FreeLists lists{};
+  Heap heap(lists);
+  const auto begin = reinterpret_cast<uint64_t>(memory.data());
+  uint64_t end = begin + 1024;
+  heap.add_region(begin, end);
+  std::vector<void*> blocks;
+  for (const auto& [size, alignment] : {std::pair(5000, 16), {1, 16}, {70'000, 4096}, {9000, 64}}) {
+    ASSERT_EQ(heap.allocate(size, alignment), nullptr);
+    const uint64_t new_end = end + Heap::shortfall(end, size, alignment);
+    heap.extend_region(std::exchange(end, new_end), new_end);
+    ASSERT_NE(blocks.emplace_back(heap.allocate(size, alignment)), nullptr);
+  }
+  for (void* block : blocks) heap.release(block);
+  EXPECT_NE(heap.allocate(end - begin - 2 * sizeof(Block)), nullptr);
 }
 
 TEST_F(HeapTest, SealingLeavesNothingFree) {

@@ -13,7 +13,7 @@ constexpr uint64_t kPageBytes = 4096;
 constexpr uint64_t kWorldGrainBytes = 256 << 10;
 
 // Far from where the kernel and AddressSanitizer put things, and unlike any common number.
-// cmake/tickrec_add_game.cmake gives the linker kLibraryAddress and kGlobalsAddress.
+// cmake/tickrec-cc.in gives the linker kLibraryAddress and kGlobalsAddress.
 constexpr uint64_t kWorldAddress = 0x2a5e'8000'0000;
 constexpr uint64_t kGlobalsAddress = kWorldAddress + kPageBytes;
 constexpr uint64_t kLibraryAddress = kWorldAddress - (1ULL << 30);
@@ -30,6 +30,11 @@ constexpr std::string_view kAssetSymbolPrefix = "tickrec_asset_";
 
 constexpr uint64_t round_up(uint64_t value, uint64_t unit) {
   return (value + unit - 1) / unit * unit;
+}
+
+// Room for a patch's constructors, which may allocate more than the original's did.
+constexpr uint64_t room_for_constructors(uint64_t original_bytes) {
+  return round_up(2 * original_bytes + 4 * kWorldGrainBytes, kWorldGrainBytes);
 }
 
 // The heap is a run of blocks, each a Block and then its payload. A free payload is all zeros after
@@ -63,6 +68,17 @@ struct WorldHeader {
   uint64_t saved_bytes;        // For a game that owns its memory: what it saved, at `root`.
   uint64_t constructor_bytes;  // What the globals' constructors allocated.
   FreeLists free_lists;
+  // These are zero in a world that an older build made.
+  uint64_t reserve_begin;  // A region of the heap that is kept for a patch's constructors.
+  uint64_t reserve_end;
+  uint64_t reserve_is_used;
+  struct Arena* arenas;  // What mmap() has given.
+  // By how much the steady clock is ahead of the room's age, and what it last said.
+  uint64_t clock_lead_ns;
+  uint64_t clock_latest_ns;
+
+  uint64_t world_bytes() const { return heap_end - kWorldAddress; }
+  bool has_unused_reserve() const { return reserve_end != 0 && reserve_is_used == 0; }
 };
 static_assert(sizeof(WorldHeader) <= kPageBytes);
 

@@ -11,6 +11,7 @@ struct Process {
   // False while the dynamic loader runs the C++ runtime's constructors, and between calls.
   bool may_use_heap = false;
   bool is_playing = false;  // In any call that makes, steps or draws a world.
+  bool may_grow = false;    // Whether the world may, in this part of the call.
   int outside_depth = 0;
   char* rest_of_tokens = nullptr;  // Where strtok() goes on. Each call starts with none.
   void* own_state = nullptr;       // Of a game that owns its memory.
@@ -21,9 +22,26 @@ extern Process process;
 inline bool owns_its_memory() { return tickrec_game_definition.save != nullptr; }
 inline Heap heap() { return Heap(world_header().free_lists); }
 
+inline bool allocates_in_world() { return process.may_use_heap && process.outside_depth == 0; }
+inline bool is_in_world(const void* pointer) {
+  const auto address = reinterpret_cast<uint64_t>(pointer);
+  return address >= kWorldAddress && address < kWorldLimitAddress;
+}
+
+// Adds at least that many zeros to the world's end. False if it cannot grow, or not that far.
+bool grow_world(uint64_t bytes);
+// Ends the call. `need` is such as "it asked for 100 bytes".
+[[noreturn]] void fail_as_full(const char* need);
+// Grows the world if it must. Null if that is not enough.
+void* try_to_allocate_in_world(uint64_t size, uint64_t alignment);
 // These two end the call if the world is full, or the pointer was not allocated.
 void* allocate_in_world(uint64_t size, uint64_t alignment);
 void release_in_world(void* payload);
+
+void meet_loader(uint64_t answer_request);
+// The only way in which anything but its actions reaches a game.
+int64_t ask_loader(Request request, const char* path, uint64_t number, void* data = nullptr,
+                   uint64_t size = 0);
 
 // Puts a gate in the way of each import. Returns why it could not, or null.
 const char* close_gates();

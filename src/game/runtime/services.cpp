@@ -1,5 +1,6 @@
 // The functions that tickrec/game.h offers to a game.
 #include <algorithm>
+#include <cstdio>
 #include <cstring>
 
 #include "game/runtime/process.hpp"
@@ -65,9 +66,10 @@ void tickrec_save(const void* data, size_t size) {
   if (!owns_its_memory()) fail_call("it called tickrec_save(), but has no save callback");
   const WorldHeader& world = world_header();
   const uint64_t room = world.heap_end - world.heap_begin;
-  if (size > room - process.saved_bytes) {
-    fail_call("its world is full: it saved more than %lu bytes. Return more from heap_bytes()",
-              room);
+  if (size > room - process.saved_bytes && !grow_world(size - (room - process.saved_bytes))) {
+    char need[64];
+    std::snprintf(need, sizeof need, "it saved more than %lu bytes", room);
+    fail_as_full(need);
   }
   // Only what changed is written, so that only that is hashed and stored again.
   char* to = reinterpret_cast<char*>(world.heap_begin + process.saved_bytes);

@@ -30,13 +30,6 @@ char __wrap___libc_single_threaded = 0;
 namespace tickrec::ingame {
 namespace {
 
-bool allocates_in_world() { return process.may_use_heap && process.outside_depth == 0; }
-
-bool is_in_world(const void* pointer) {
-  const auto address = reinterpret_cast<uint64_t>(pointer);
-  return address >= kWorldAddress && address < kWorldLimitAddress;
-}
-
 void check_allocated(const void* payload) {
   if (!Heap::is_allocated(payload)) {
     fail_call("it freed %p, which is not allocated or whose neighbour was overrun", payload);
@@ -51,13 +44,12 @@ size_t product(size_t count, size_t size) {
 }  // namespace
 
 void* allocate_in_world(uint64_t size, uint64_t alignment) {
-  void* payload = heap().allocate(size, alignment);
+  void* payload = try_to_allocate_in_world(size, alignment);
   if (payload == nullptr) {
-    const WorldHeader& world = world_header();
-    fail_call(
-        "its world is full: it asked for %lu bytes, with %lu of its heap's %lu free. "
-        "Return more from heap_bytes()",
-        size, heap().free_bytes(), world.heap_end - world.heap_begin);
+    char need[128];
+    std::snprintf(need, sizeof need, "it asked for %lu bytes, with %lu of its heap's %lu free",
+                  size, heap().free_bytes(), world_header().heap_end - world_header().heap_begin);
+    fail_as_full(need);
   }
   return payload;
 }

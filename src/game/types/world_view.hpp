@@ -13,20 +13,26 @@ class WorldView {
  public:
   // Both must outlive the view. The bytes may change between uses.
   WorldView(const Program& program, BytesView world) : program_(&program), world_(world) {}
+  // For a world that may grow between uses. `world` itself must outlive the view.
+  static WorldView following(const Program& program, const BytesView& world) {
+    WorldView view(program, {});
+    view.followed_ = &world;
+    return view;
+  }
 
   const Program& program() const { return *program_; }
-  BytesView world() const { return world_; }
+  BytesView world() const { return followed_ != nullptr ? *followed_ : world_; }
   ingame::WorldHeader header() const;
 
   // `address` is the game's own, in the world or in the library's constants.
   BytesView bytes(uint64_t address, uint64_t size) const {
-    return has(address, size) ? BytesView(&world_[address - ingame::kWorldAddress], size)
+    return has(address, size) ? BytesView(&world()[address - ingame::kWorldAddress], size)
                               : constant_bytes(address, size);
   }
   // Whether these bytes are in the world itself.
   bool has(uint64_t address, uint64_t size = 1) const {
     const uint64_t offset = address - ingame::kWorldAddress;
-    return offset < world_.size() && size <= world_.size() - offset;
+    return offset < world().size() && size <= world().size() - offset;
   }
   // The bytes from there to the next zero, or nothing if they cannot be read.
   std::optional<std::string_view> text_at(uint64_t address) const;
@@ -42,6 +48,7 @@ class WorldView {
 
   const Program* program_;
   BytesView world_;
+  const BytesView* followed_ = nullptr;
 };
 
 }  // namespace tickrec::types

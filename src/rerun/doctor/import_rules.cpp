@@ -58,8 +58,14 @@ constexpr std::string_view kWrapped =
     "@(get|set|swap|make)context qsort?(_r)";
 
 // So it does with these, but only in a build that has the symbol.
-constexpr std::string_view kWrappedLately = "uselocale fma?(f) @(str|wcs)ftime f?(re)open?(64)";
-constexpr std::string_view kLateRuntimeSymbol = "tickrec_prepare_streams";
+struct WrappedLately {
+  std::string_view symbol;
+  std::string_view imports;
+};
+constexpr std::array kWrappedLately{
+    WrappedLately{"tickrec_prepare_streams", "uselocale fma?(f) @(str|wcs)ftime f?(re)open?(64)"},
+    WrappedLately{"tickrec_ask_loader", "m@(map?(64)|unmap|remap|protect|advise)"},
+};
 
 constexpr std::string_view kRuntimesOwn =
     "m@(map|unmap|protect|advise) dl_iterate_phdr fnmatch fopencookie syscall secure_getenv "
@@ -126,7 +132,9 @@ const Hazard* hazard_of(std::string_view import, const elf::File& library) {
   const std::string_view name = plain_name(import);
   if (matches(name, kReproducible) || matches(name, kWrapped) ||
       matches(import, kReproducibleInLibstdcxx) ||
-      (matches(name, kWrappedLately) && library.symbol_named(kLateRuntimeSymbol) != nullptr)) {
+      std::ranges::any_of(kWrappedLately, [&](const WrappedLately& wrapped) {
+        return matches(name, wrapped.imports) && library.symbol_named(wrapped.symbol) != nullptr;
+      })) {
     return nullptr;
   }
   return &*std::ranges::find_if(

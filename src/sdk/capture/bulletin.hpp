@@ -34,6 +34,10 @@ class Bulletin {
   void post_begun(Step step) { begun_ = step.number(); }
   Step begun() const { return Step(begun_); }
 
+  // The world's size, which only grows. It is posted before the step's hash.
+  void post_pages(size_t pages) { pages_ = pages; }
+  size_t pages() const { return pages_; }
+
   // Each has a place of its own, so that a scanner that runs late cannot hide a newer hash.
   enum Poster { kTickThread, kScanner };
   void post_hash(Poster poster, Step step, StateHash hash) {
@@ -63,6 +67,7 @@ class Bulletin {
   };
 
   std::atomic<uint64_t> begun_;
+  std::atomic<size_t> pages_;
   std::array<Post, 2> posts_;
   std::array<std::atomic<PageSet>, limits::kWorldBytes / kBlockBytes> changed_;
 };

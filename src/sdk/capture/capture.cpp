@@ -55,6 +55,12 @@ void Capture::begin_step(Duration spent) {
   if (tracker_ && !marks_) tracker_->begin_step(allowance_);
 }
 
+// Page faults follow only the part that there was at first. The rest is marked, or else scanned.
+void Capture::grow(size_t pages) {
+  hashes_.grow(pages_ = pages);
+  if (marks_) marks_->grow(pages);
+}
+
 std::optional<StateHash> Capture::end_step(Duration added_by_marks) {
   added_during_step_ = tracker_ && !marks_ ? tracker_->end_step() : added_by_marks;
   const Duration left = allowance_ - added_during_step_;

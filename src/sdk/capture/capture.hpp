@@ -33,6 +33,8 @@ class Capture {
   std::optional<StateHash> settle(Deadline deadline = {});
   // `spent` is what recording has already added to this tick.
   void begin_step(Duration spent = {});
+  // Before end_step(), if the step has made the world larger.
+  void grow(size_t pages);
   // `added_by_marks` is what they have added to the step.
   std::optional<StateHash> end_step(Duration added_by_marks = {});
 
@@ -52,7 +54,7 @@ class Capture {
   void stop_tracking(std::string_view why);
   std::optional<StateHash> refresh(Deadline deadline);
 
-  const size_t pages_;
+  size_t pages_;
   Step step_;
   Bulletin& bulletin_;
   PageHashes hashes_;

@@ -19,6 +19,7 @@ Hasher::Hasher(std::span<char> world, std::span<const char> before, StateHash ha
 }
 
 void Hasher::change_tracking(Tracking tracking) {
+  tracking_ = tracking;
   marks_.reset();
   tracker_.reset();
   if (tracking == Tracking::kMarks && WriteMarks::can_cover(world_.size())) {
@@ -66,6 +67,15 @@ void Hasher::rehash_written(std::span<const WriteTracker::Run> parts, WriteTrack
       for (size_t page = run.first; page < run.end; ++page) rehash(page);
     }
   }
+}
+
+void Hasher::grow(size_t size) {
+  const size_t first = page_hashes_.size();
+  world_ = {world_.data(), size};
+  page_hashes_.resize(size / kPageBytes);
+  is_known_.resize(size / kPageBytes, true);
+  for (size_t page = first; page < page_hashes_.size(); ++page) rehash(page);
+  change_tracking(tracking_);
 }
 
 StateHash Hasher::reset() {

@@ -32,6 +32,8 @@ class Hasher {
   StateHash update() { return update(std::array{WriteTracker::Run{0, page_hashes_.size()}}); }
   // The same, if it can have written only in these parts, which are in order. It reads no others.
   StateHash update(std::span<const WriteTracker::Run> parts);
+  // Straight after an update, to which it adds the new pages.
+  void grow(size_t size);
   // Reads everything. Needed after the world was written through another mapping.
   StateHash reset();
   // Call it only when nothing has been written since the last update.
@@ -49,6 +51,7 @@ class Hasher {
 
   std::span<char> world_;
   std::span<const char> before_;
+  Tracking tracking_;
   std::optional<WriteMarks> marks_;  // At most one of these two.
   std::optional<WriteTracker> tracker_;
   std::vector<uint64_t> page_hashes_;

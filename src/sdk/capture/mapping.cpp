@@ -36,7 +36,9 @@ Mapping::Mapping(const MemoryFile& file, Access access)
 
 Mapping::Mapping(size_t size)
     : bytes_(
-          map(0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1)) {}
+          map(0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1)) {
+  madvise(bytes_.data(), size, MADV_NOHUGEPAGE);  // One would take 2 MiB for the first byte.
+}
 
 Mapping::~Mapping() { munmap(bytes_.data(), bytes_.size()); }
 

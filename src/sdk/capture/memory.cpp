@@ -11,16 +11,32 @@ constexpr int kCollapse = 25;  // MADV_COLLAPSE, which Debian 12's headers lack.
 
 }  // namespace
 
-Memory::Memory(uintptr_t address, size_t size) {
+Memory::Memory(uintptr_t address, size_t size, size_t capacity) : capacity_(capacity) {
   limits::check_bytes("the world", size, limits::kWorldBytes);
-  TICKREC_ASSERT(address % kHugePageBytes == 0 && size % kPageBytes == 0);
+  TICKREC_ASSERT(address % kHugePageBytes == 0 && size % kPageBytes == 0 && size <= capacity);
   bytes_ = map_zeroes_at(address, size);
-  const auto advise = [&](int advice) { madvise(bytes_.data(), size, advice); };
-  advise(MADV_DONTFORK);  // After a fork, a step would have to copy each page that it wrote.
-  advise(MADV_HUGEPAGE);
+  if (capacity > size && mmap(bytes_.data() + size, capacity - size, PROT_NONE,
+                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == MAP_FAILED) {
+    fail_errno("reserve addresses for the world");
+  }
+  // After a fork, a step would have to copy each page that it wrote.
+  madvise(bytes_.data(), capacity, MADV_DONTFORK);
+  madvise(bytes_.data(), capacity, MADV_HUGEPAGE);
   for (size_t at = 0; at < size; at += kPageBytes) bytes_[at] = 0;
-  advise(kCollapse);        // For a kernel that is set not to give huge pages at a fault.
-  advise(MADV_NOHUGEPAGE);  // If it made one later, a step would wait for the copy.
+  collapse();
+}
+
+void Memory::grow(size_t size) {
+  TICKREC_ASSERT(size >= bytes_.size() && size <= capacity_ && size % kPageBytes == 0);
+  bytes_ = {bytes_.data(), size};
+}
+
+void Memory::collapse() const {
+  madvise(bytes_.data(), bytes_.size(), MADV_HUGEPAGE);
+  // For a kernel that is set not to give huge pages at a fault.
+  madvise(bytes_.data(), bytes_.size(), kCollapse);
+  // If it made one later, a step would wait for the copy.
+  madvise(bytes_.data(), capacity_, MADV_NOHUGEPAGE);
 }
 
 }  // namespace tickrec::capture

@@ -70,14 +70,7 @@ void apply_undo(BytesView undo, PageSet pages, std::span<char> block) {
 }  // namespace
 
 Mirror::Mirror(PageTransfer& transfer, std::span<const char> space, Limits limits)
-    : transfer_(transfer),
-      space_(space),
-      limits_(limits),
-      copy_(space.size()),
-      kept_(block_count(space.size() / kPageBytes)),
-      changed_at_(space.size() / kPageBytes),
-      page_hashes_(space.size() / kPageBytes),
-      block_hashes_(block_count(page_hashes_.size())) {
+    : transfer_(transfer), space_(space), limits_(limits), copy_(space.size()) {
   if (transfer_.state == PageTransfer::State::kFull && transfer_.has_every_page) return;
   // An earlier mirror may have left it full, of changes to a world that this one lacks.
   auto full = PageTransfer::State::kFull;
@@ -102,7 +95,16 @@ std::optional<Step> Mirror::catch_up() {
   return std::nullopt;
 }
 
+void Mirror::grow(size_t pages) {
+  TICKREC_ASSERT(pages >= page_hashes_.size() && pages <= space_.size() / kPageBytes);
+  kept_.resize(block_count(pages));
+  changed_at_.resize(pages);
+  page_hashes_.resize(pages);
+  block_hashes_.resize(block_count(pages));
+}
+
 bool Mirror::take_transfer() {
+  grow(transfer_.world_pages);
   borrows_transfer_ = checkpoints_.empty() && pages_kept() == 0;
   for (size_t block = 0; block < block_hashes_.size(); ++block) take_block(block);
   if (StateHash{std::reduce(block_hashes_.begin(), block_hashes_.end())} != transfer_.hash)
@@ -110,7 +112,7 @@ bool Mirror::take_transfer() {
 
   const Step step = transfer_.step;
   if (checkpoints_.empty() || checkpoints_.back().step != step) {
-    checkpoints_.push_back({step, block_hashes_, {}});
+    checkpoints_.push_back({step, page_hashes_.size(), block_hashes_, {}});
   }
   while (checkpoints_.size() > 1 && step - checkpoints_[1].step >= limits_.steps) drop_oldest();
   return true;
@@ -201,6 +203,8 @@ std::deque<Mirror::Checkpoint>::const_iterator Mirror::find(Step step) const {
 }
 
 std::span<const uint64_t> Mirror::block_hashes(Step step) const { return find(step)->block_hashes; }
+
+uint64_t Mirror::world_bytes(Step step) const { return find(step)->pages * kPageBytes; }
 
 bool Mirror::read_block(Step step, size_t block, std::span<char> out) const {
   const auto for_each_later_undo = [&](auto visit) {

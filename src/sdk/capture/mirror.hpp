@@ -35,6 +35,7 @@ class Mirror {
 
   // Each block's part of a checkpoint's hash. Both throw kUnavailable if `step` is not in steps().
   std::span<const uint64_t> block_hashes(Step step) const;
+  uint64_t world_bytes(Step step) const;
   // Writes the pages that it keeps of that block over `out`, which is the block's size and should
   // be the block as a base shows it. Returns whether the result has the checkpoint's hash.
   bool read_block(Step step, size_t block, std::span<char> out) const;
@@ -54,11 +55,13 @@ class Mirror {
   };
   struct Checkpoint {
     Step step;
+    size_t pages;
     std::vector<uint64_t> block_hashes;
     std::vector<Undo> undo;  // What has changed between this checkpoint and the next, or now.
   };
 
   std::deque<Checkpoint>::const_iterator find(Step step) const;
+  void grow(size_t pages);
   bool take_transfer();
   void take_block(size_t block);
   void drop_oldest();

@@ -16,13 +16,13 @@ constexpr size_t kBytesPerScanner = 96 * limits::kMiB;
 
 PageHashes::PageHashes(std::span<const char> world, Bulletin& bulletin,
                        std::function<void(Step)> on_scanned)
-    : world_(world),
+    : world_(world.data()),
       bulletin_(bulletin),
       on_scanned_(std::move(on_scanned)),
-      blocks_(block_count(world.size() / kPageBytes)),
-      hashes_(world.size() / kPageBytes),
-      offered_(hashes_.size()) {
-  mark_stale(0, hashes_.size());
+      blocks_(0, limits::kWorldBytes / kBlockBytes),
+      hashes_(0, limits::kWorldBytes / kPageBytes),
+      offered_(0, limits::kWorldBytes / kPageBytes) {
+  grow(world.size() / kPageBytes);
   const size_t count = std::min<size_t>(world.size() / kBytesPerScanner + 1, usable_processors());
   for (size_t first = 0; first < count; ++first) {
     // As nice as the tick thread and no nicer: hashing outranks compression, uploads and re-runs.
@@ -40,6 +40,15 @@ PageHashes::~PageHashes() {
 std::optional<StateHash> PageHashes::hash() const {
   if (stale_pages_ > 0) return std::nullopt;
   return StateHash{sum_.load()};
+}
+
+void PageHashes::grow(size_t pages) {
+  const size_t before = hashes_.size();
+  blocks_.grow(block_count(pages));
+  hashes_.grow(pages);
+  offered_.grow(pages);
+  mark_stale(before, pages);
+  bulletin_.post_pages(pages);
 }
 
 void PageHashes::mark_stale(size_t first, size_t end) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "sdk/capture/bulletin.hpp"
+#include "sdk/capture/growing_array.hpp"
 #include "sdk/capture/threads.hpp"
 #include "sdk/capture/yield_request.hpp"
 
@@ -27,6 +28,8 @@ class PageHashes {
   // Nothing while any page is stale.
   std::optional<StateHash> hash() const;
 
+  // The new pages start stale.
+  void grow(size_t pages);
   // Pages from `first` up to, but not including, `end`.
   void mark_stale(size_t first, size_t end);
   // Hashes stale pages on this thread.
@@ -65,13 +68,13 @@ class PageHashes {
   void offer(size_t block, uint32_t scan);
   void post_if_complete(uint32_t scan);
 
-  const std::span<const char> world_;
+  const char* const world_;
   Bulletin& bulletin_;
   const std::function<void(Step)> on_scanned_;
 
-  std::vector<Block> blocks_;
-  std::vector<std::atomic<uint64_t>> hashes_;
-  std::vector<uint64_t> offered_;
+  GrowingArray<Block> blocks_;
+  GrowingArray<std::atomic<uint64_t>> hashes_;
+  GrowingArray<uint64_t> offered_;
   std::atomic<uint64_t> sum_ = 0;
   size_t stale_pages_ = 0;
 

@@ -64,6 +64,8 @@ bool PageSender::catch_up() {
   const Step step = bulletin_.begun();
   const std::optional<StateHash> hash = bulletin_.hash_of(step);
   if (!hash) return false;
+  world_ = {world_.data(), std::max(world_.size(), bulletin_.pages() * kPageBytes)};
+  suspect_.resize(block_count(world_.size() / kPageBytes));
   if (transfer_.wants_every_page.exchange(false)) {
     for (size_t block = 0; block < suspect_.size(); ++block) {
       suspect_[block] = first_pages(world_.size() / kPageBytes - block * kBlockPages);
@@ -80,6 +82,7 @@ bool PageSender::catch_up() {
   }
   transfer_.step = step;
   transfer_.hash = *hash;
+  transfer_.world_pages = world_.size() / kPageBytes;
   transfer_.has_every_page = slots_used_ == world_.size() / kPageBytes;
   return true;
 }

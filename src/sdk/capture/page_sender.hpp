@@ -27,7 +27,7 @@ class PageSender {
   void copy(size_t block, PageSet pages);
   void free_spare_slots();
 
-  const std::span<const char> world_;
+  std::span<const char> world_;
   Bulletin& bulletin_;
   PageTransfer& transfer_;
   const std::span<char> space_;

@@ -22,11 +22,12 @@ struct alignas(kPageBytes) PageTransfer {
   // ---- The room's in kAsked, and the mirror's in kFull ----
   Step step;
   StateHash hash;
+  size_t world_pages;
   Duration time_to_fill;
   bool has_every_page;
   std::array<PageSet, limits::kWorldBytes / kBlockBytes> pages;
-  // Where each of those pages is, in space that is as large as the world and lies elsewhere. Slots
-  // are given out in order, so a light room uses little of it.
+  // Where each of those pages is, in space that is as large as the world can be, and lies
+  // elsewhere. Slots are given out in order, so a light room uses little of it.
   std::array<uint32_t, limits::kWorldBytes / kPageBytes> slots;
 };
 

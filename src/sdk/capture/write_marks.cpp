@@ -37,6 +37,10 @@ WriteMarks::WriteMarks(std::span<const char> world)
   byte_at(kUnseenAddress) = 0;
 }
 
+void WriteMarks::grow(size_t pages) {
+  can_cover(pages * kPageBytes) ? pages_.resize(pages) : mark_unseen_for_good();
+}
+
 std::optional<std::span<const uint32_t>> WriteMarks::take() {
   bytes_processed += pages_.size() * kCardsInPage;
   size_t count = 0;

@@ -18,6 +18,9 @@ class WriteMarks {
   // Forgets the marks so far. One to a world.
   explicit WriteMarks(std::span<const char> world);
 
+  // Past what the table can describe, marks are useless.
+  void grow(size_t pages);
+
   // The pages that may have been written since the last call, in order, or nothing if the game has
   // done something that marks cannot follow. Valid until the next call.
   std::optional<std::span<const uint32_t>> take();

@@ -67,14 +67,18 @@ std::vector<std::string> uplink_command(const tickrec_room_options& options) {
   return command;
 }
 
-capture::Memory restored_world(const std::string& path) {
+capture::Memory memory_for(const game::Game& game, uint64_t bytes) {
+  return {game::kWorldAddress, bytes, game.grows() ? limits::kWorldBytes : bytes};
+}
+
+capture::Memory restored_world(const std::string& path, const game::Game& game) {
   const capture::MemoryFile file(
       Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open the world in " + printable(path)));
   if (file.size() == 0 || file.size() % ingame::kWorldGrainBytes != 0) {
     fail(Cause::kInvalid, "{} is not a whole world; write it again", printable(path));
   }
   const capture::Mapping restored(file, capture::Mapping::Access::kRead);
-  capture::Memory memory(game::kWorldAddress, file.size());
+  capture::Memory memory = memory_for(game, file.size());
   std::ranges::copy(restored.bytes(), memory.bytes().begin());
   return memory;
 }
@@ -114,11 +118,12 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
 
   game::Outgoing outgoing;
   if (const std::string world_file = text_of(options.world_file); !world_file.empty()) {
-    memory_.emplace(restored_world(world_file));
+    memory_.emplace(restored_world(world_file, game_));
     game_.resume();
   } else {
-    memory_.emplace(game::kWorldAddress, game_.world_bytes(start.config));
+    memory_.emplace(memory_for(game_, game_.world_bytes(start.config)));
     outgoing = game_.create(memory_->bytes().size(), start.seed, start.config);
+    if (follow_growth()) memory_->collapse();
   }
   take_messages(outgoing);
   prepare_buffers();
@@ -174,9 +179,16 @@ void LiveRoom::step() {
     if (recording_) recording_->on_game_failed(error.what());
     throw;
   }
+  if (follow_growth() && recording_) recording_->grow(memory_->pages());
   if (recording_) recording_->after_step(outgoing.digest);
   actions_.clear();
   take_messages(outgoing);
+}
+
+bool LiveRoom::follow_growth() {
+  if (!game_.grows() || game::Game::world_bytes_now() == memory_->bytes().size()) return false;
+  memory_->grow(game::Game::world_bytes_now());
+  return true;
 }
 
 void LiveRoom::take_messages(const game::Outgoing& outgoing) {

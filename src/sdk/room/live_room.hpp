@@ -37,6 +37,8 @@ class LiveRoom {
   void require_own() const;
   std::atomic<uint32_t>& joins_of(uint32_t client) { return joins_[client % joins_.size()]; }
   void prepare_buffers();
+  // Returns whether the game has made its world larger.
+  bool follow_growth();
   void take_messages(const game::Outgoing& outgoing);
 
   const pid_t opened_by_ = getpid();

@@ -25,6 +25,7 @@ class StepRecording {
   StepRecording(Options options, const capture::Memory& memory, MessageDigest messages);
 
   void before_step(Step step, BytesView actions);
+  void grow(size_t pages) { capture_.grow(pages); }
   void after_step(MessageDigest messages);
   // Returns whether the last step has its hash within `patience`.
   bool await_hash(capture::Duration patience);

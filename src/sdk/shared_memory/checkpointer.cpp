@@ -31,7 +31,7 @@ capture::Mirror::Limits mirror_limits(const SessionStart& start) {
 Checkpointer::Checkpointer(Shared& shared, const SessionStart& start)
     : shared_(shared),
       start_(start),
-      mirror_(shared.transfer, shared.transfer_space(start.world_bytes), mirror_limits(start)) {
+      mirror_(shared.transfer, shared.transfer_space(), mirror_limits(start)) {
   copy();
   thread_ = capture::start_background_thread("tickrec-mirror", kNiceness,
                                              [this](const std::stop_token& stop) { run(stop); });
@@ -73,7 +73,7 @@ std::future<format::Packed> Checkpointer::pack(format::Piece::Kind kind, Step st
   std::unique_lock lock(mutex_);
   // If it has left memory, the job will say so.
   if (const auto found = chunk_hashes_.find(step); found != chunk_hashes_.end()) {
-    for (size_t index = 0; index < basis.chunks.size(); ++index) {
+    for (size_t index = 0; index < std::min(basis.chunks.size(), found->second.size()); ++index) {
       const format::Chunk& chunk = basis.chunks[index];
       if (chunk.key && chunk.hash != found->second.at(index)) {
         basis.keys[index] = {*chunk.key, read(chunk.key->id)};
@@ -182,14 +182,15 @@ std::vector<Step> Checkpointer::take_packed_bases() {
 format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const Earlier& earlier) {
   const std::shared_lock reading(mirror_mutex_);
   const std::span<const uint64_t> hashes = mirror_.block_hashes(step);
-  format::CheckpointWriter writer(step, start_.world_bytes);
+  const uint64_t world_bytes = mirror_.world_bytes(step);
+  format::CheckpointWriter writer(step, world_bytes);
   Bytes bytes;
   const auto add_chunk = [&](size_t index) {
     if (index < earlier.chunks.size() && earlier.chunks[index].hash == hashes[index]) {
       return writer.reuse(earlier.chunks[index]);
     }
     ++chunks_encoded_;
-    bytes.resize(std::min(format::kChunkBytes, start_.world_bytes - index * format::kChunkBytes));
+    bytes.resize(std::min(format::kChunkBytes, world_bytes - index * format::kChunkBytes));
     const auto key = earlier.keys.find(index);
     const auto delta = earlier.deltas.find(index);
     format::restore_chunk(key == earlier.keys.end() ? BytesView() : key->second.content,

@@ -5,8 +5,8 @@
 namespace tickrec::shared_memory {
 
 RoomEnd::RoomEnd(const SessionStart& start, std::span<const char> world, bool unpaced)
-    : file_("tickrec-link", sizeof(Shared) + world.size()),
-      filler_(world, shared().bulletin, shared().transfer, shared().transfer_space(world.size()),
+    : file_("tickrec-link", sizeof(Shared) + limits::kWorldBytes),
+      filler_(world, shared().bulletin, shared().transfer, shared().transfer_space(),
               shared().checkpoint_wanted) {
   std::array<int, 2> sockets{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, sockets.data()) != 0) {

@@ -29,7 +29,7 @@ enum class Leaving : uint8_t {
 // Whatever either side needs after a crash of the other is here.
 struct Shared {
   // Change it with any change to this layout, or to messages.hpp.
-  static constexpr uint64_t kVersion = 0x3230'6b6e'696c'7274;  // "trlink02"
+  static constexpr uint64_t kVersion = 0x3330'6b6e'696c'7274;  // "trlink03"
 
   uint64_t version;
 
@@ -60,9 +60,9 @@ struct Shared {
   PressTable presses;
   StepRing steps;
 
-  // The transfer's space follows in the same file.
-  std::span<char> transfer_space(size_t world_bytes) {
-    return {reinterpret_cast<char*>(this + 1), world_bytes};
+  // The transfer's space follows in the same file. Only what is used of it takes memory.
+  std::span<char> transfer_space() {
+    return {reinterpret_cast<char*>(this + 1), limits::kWorldBytes};
   }
 };
 

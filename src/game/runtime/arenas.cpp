@@ -1,0 +1,153 @@
+// mmap() and its kin, for an engine that takes its memory from the kernel. What they map is a block
+// of the world's heap. Its pages can always be read and written, whatever was asked.
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdarg>
+#include <cstring>
+#include <new>
+
+#include "game/runtime/process.hpp"
+
+extern "C" {
+void* __real_mmap(void* address, size_t size, int access, int flags, int fd, off_t offset);
+int __real_munmap(void* address, size_t size);
+int __real_mprotect(void* address, size_t size, int access);
+int __real_madvise(void* address, size_t size, int advice);
+void* __real_mremap(void* address, size_t size, size_t new_size, int flags, ...);
+}
+
+namespace tickrec::ingame {
+
+// Allocators unmap the ends of a mapping to align it, so its block is freed with the last page.
+struct Arena {
+  Arena* next;
+  uint64_t bytes;
+  uint64_t mapped_pages;
+  char* first_page;
+
+  // A bit for each page follows, set once it is unmapped.
+  uint8_t* unmapped() { return reinterpret_cast<uint8_t*>(this + 1); }
+};
+
+namespace {
+
+void* refuse(int reason) {
+  errno = reason;
+  return MAP_FAILED;
+}
+
+uint64_t whole_pages(uint64_t size) { return round_up(std::min(size, 1UL << 62), kPageBytes); }
+
+void* map_arena(uint64_t bytes) {
+  auto* const pages = static_cast<char*>(try_to_allocate_in_world(bytes, kPageBytes));
+  if (pages == nullptr) return refuse(ENOMEM);
+  void* const record = allocate_in_world(sizeof(Arena) + bytes / kPageBytes / 8 + 1, 0);
+  Arena*& first = world_header().arenas;
+  first = new (record) Arena{first, bytes, bytes / kPageBytes, pages};
+  return pages;
+}
+
+// Gives zeros to the pages of that range that are in an arena, and maps or unmaps them. Returns how
+// many bytes those were.
+uint64_t reset_pages(char* begin, uint64_t bytes, bool is_mapped) {
+  uint64_t found = 0;
+  for (Arena** link = &world_header().arenas; Arena* const arena = *link;) {
+    char* const end = std::min(begin + bytes, arena->first_page + arena->bytes);
+    for (char* page = std::max(begin, arena->first_page); page < end; page += kPageBytes) {
+      const uint64_t number = (page - arena->first_page) / kPageBytes;
+      uint8_t& bits = arena->unmapped()[number / 8];
+      const uint8_t bit = 1 << (number % 8);
+      if (((bits & bit) == 0) != is_mapped) {
+        bits ^= bit;
+        is_mapped ? ++arena->mapped_pages : --arena->mapped_pages;
+      }
+      wipe(page, kPageBytes);
+      found += kPageBytes;
+    }
+    if (arena->mapped_pages > 0) {
+      link = &arena->next;
+      continue;
+    }
+    *link = arena->next;
+    release_in_world(arena->first_page);
+    release_in_world(arena);
+  }
+  return found;
+}
+
+bool is_page(const void* address) { return reinterpret_cast<uint64_t>(address) % kPageBytes == 0; }
+
+// Over a range that the game has reserved, as allocators do to commit it.
+void* map_again(void* address, uint64_t bytes) {
+  const bool is_found =
+      is_page(address) && reset_pages(static_cast<char*>(address), bytes, true) == bytes;
+  return is_found ? address : refuse(ENOMEM);
+}
+
+}  // namespace
+
+extern "C" {
+
+void* __wrap_mmap(void* address, size_t size, int access, int flags, int fd, off_t offset) {
+  if (!allocates_in_world()) return __real_mmap(address, size, access, flags, fd, offset);
+  if (size == 0) return refuse(EINVAL);
+  if ((access & PROT_EXEC) != 0) return refuse(EACCES);
+  if ((flags & MAP_FIXED_NOREPLACE) != 0) return refuse(EEXIST);
+  if ((flags & MAP_ANONYMOUS) == 0) return refuse(ENODEV);
+  const uint64_t bytes = whole_pages(size);
+  return (flags & MAP_FIXED) != 0 ? map_again(address, bytes) : map_arena(bytes);
+}
+
+void* __wrap_mmap64(void* address, size_t size, int access, int flags, int fd, off_t offset) {
+  return __wrap_mmap(address, size, access, flags, fd, offset);
+}
+
+int __wrap_munmap(void* address, size_t size) {
+  if (!is_in_world(address)) return __real_munmap(address, size);
+  if (!is_page(address) || size == 0) {
+    errno = EINVAL;
+    return -1;
+  }
+  reset_pages(static_cast<char*>(address), whole_pages(size), false);
+  return 0;
+}
+
+void* __wrap_mremap(void* address, size_t size, size_t new_size, int flags, ...) {
+  if (!is_in_world(address)) {
+    va_list rest;
+    va_start(rest, flags);
+    void* const target = (flags & MREMAP_FIXED) != 0 ? va_arg(rest, void*) : nullptr;
+    va_end(rest);
+    return __real_mremap(address, size, new_size, flags, target);
+  }
+  if (!is_page(address) || new_size == 0 || (flags & ~MREMAP_MAYMOVE) != 0) return refuse(EINVAL);
+  const uint64_t bytes = whole_pages(size), new_bytes = whole_pages(new_size);
+  auto* const old = static_cast<char*>(address);
+  if (new_bytes <= bytes) {
+    reset_pages(old + new_bytes, bytes - new_bytes, false);
+    return address;
+  }
+  void* const moved = flags == MREMAP_MAYMOVE ? map_arena(new_bytes) : refuse(ENOMEM);
+  if (moved == MAP_FAILED) return moved;
+  std::memcpy(moved, old, bytes);
+  reset_pages(old, bytes, false);
+  return moved;
+}
+
+int __wrap_mprotect(void* address, size_t size, int access) {
+  if (!is_in_world(address)) return __real_mprotect(address, size, access);
+  if ((access & PROT_EXEC) == 0) return 0;
+  errno = EACCES;
+  return -1;
+}
+
+int __wrap_madvise(void* address, size_t size, int advice) {
+  if (!is_in_world(address)) return __real_madvise(address, size, advice);
+  if (advice == MADV_DONTNEED) wipe(static_cast<char*>(address), whole_pages(size));
+  return 0;
+}
+
+}  // extern "C"
+}  // namespace tickrec::ingame
