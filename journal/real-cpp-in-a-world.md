@@ -134,3 +134,25 @@ Freed memory is zeroed. That costs a write, but temporaries then leave no trace:
 allocates differently leaves less to explain, a hand-over meets no stale pointers, and the world
 compresses better. Large blocks come from the top of the heap, so that a room's small allocations do
 not shift its map and spoil the chunks that it shares with other rooms.
+
+## What tickrec_add_game does
+
+Each measure, and what goes wrong without it:
+
+| Measure | Without it |
+|---|---|
+| Links the library, and its globals, at fixed addresses | Pointers to functions and vtables are wrong after a restore |
+| Sends `malloc`, `new`, `strdup` and `asprintf` into the world | The heap is not recorded |
+| Runs the globals' constructors when the world is created, and no destructors | They allocate before there is a world, and again after a restore |
+| Links libstdc++ statically, with its own globals outside the world | The world points into libc |
+| Links its own `float` and `double` maths, real and complex; `-ffp-contract=off` | Results depend on the processor |
+| Runs each step on a wiped stack at a fixed address; `-ftrivial-auto-var-init=zero` | Padding and uninitialised values differ between processes |
+| Runs every imported function on another stack, and clears its registers afterwards. That adds 3 to 5 ns to a call | The unset bytes of a temporary, such as an empty `optional`, carry libc's addresses into the world |
+| Gives fixed addresses to libc's functions, `errno`, the standard streams, the C locale, `<ctype.h>`'s tables, `strerror`'s texts and exceptions in flight. Fixes the stack canary | The game's own frames hold them, and the world cannot keep a pointer to `fmod` or `stderr` |
+| Links its own `qsort`, `bsearch`, `tsearch`, `call_once`, `setjmp` and `<ucontext.h>` | libc's call the game back among their traces, or scramble addresses with a secret |
+| Runs each step in the C locale, and offers no other. `strftime` takes every time for UTC | The server's locale and time zone change what is printed |
+| Lets `fopen` work only in an `OutsideWorld` scope, and makes `stdin` empty | The room reads what a re-run cannot |
+| Starts `strtok` afresh in each step | A restored room loses its place |
+| Makes `time()` and `clock()` give the room's age in game time | Lua seeds itself differently in each run |
+| Gives Lua's string hash and `math.random` fixed seeds. Call `math.randomseed` with the room's | Both change with any patch that moves code or data |
+| Adds debug information and the source's git revision | A hand-over cannot see which types changed |

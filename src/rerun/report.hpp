@@ -72,7 +72,7 @@ struct Report {
 
 std::string_view name_of(CheckResult::Outcome outcome);
 
-// docs/reruns.md lists the keys.
+// docs/api.md lists the keys.
 Json to_json(const Report& report);
 // Whole lines, safe for a terminal. The first is the verdict, and the last any proof's.
 std::string to_text(const Report& report);

@@ -7,7 +7,7 @@
 namespace tickrec::worker {
 
 // What the game draws at up to `count` steps, `every` apart, as the JSON object that
-// docs/workers.md describes. Throws kInvalid if `first` is outside the timeline.
+// docs/api.md describes. Throws kInvalid if `first` is outside the timeline.
 std::string pack_frames(const rerun::Timeline& timeline, Step first, uint64_t count,
                         uint64_t every);
 

@@ -7,7 +7,7 @@
 
 namespace tickrec::worker {
 
-// Answers queries about marks: see docs/workers.md. A window is played once, and kept as a timeline
+// Answers queries about marks: see docs/api.md. A window is played once, and kept as a timeline
 // from which any step's state and picture come at once. Any thread.
 class Views {
  public:

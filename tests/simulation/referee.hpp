@@ -31,7 +31,7 @@ struct Verdict {
 };
 
 // Keeps the score, and judges each answer that a person is given by the rules of
-// docs/guarantees.md. A Wiretap and an Audit report to it.
+// docs/internals/architecture.md. A Wiretap and an Audit report to it.
 class Referee {
  public:
   explicit Referee(Studio& studio) : studio_(studio) {}

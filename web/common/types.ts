@@ -1,4 +1,4 @@
-// The parts of the API's answers that this page reads. docs/api.md and docs/workers.md explain them.
+// The parts of the API's answers that this page reads. docs/api.md explains them.
 import type { BigInteger } from "./api";
 
 export interface Steps {
