@@ -41,13 +41,13 @@ bool DebuggerWatch::has_attached() {
 }
 
 // A child of vfork() would trip over the breakpoints, so debuggers take them out while it lives.
-// NOLINTBEGIN(clang-analyzer-*vfork*,clang-analyzer-unix.Vfork)
+// NOLINTBEGIN(bugprone-unsafe-functions,clang-analyzer-*fork)
 void with_breakpoints_lifted(void (*change)(void*), void* argument) {
   const pid_t child = vfork();
   if (child <= 0) change(argument);
   if (child == 0) _exit(0);
   if (child > 0) waitpid(child, nullptr, 0);
 }
-// NOLINTEND(clang-analyzer-*vfork*,clang-analyzer-unix.Vfork)
+// NOLINTEND(bugprone-unsafe-functions,clang-analyzer-*fork)
 
 }  // namespace tickrec::game
