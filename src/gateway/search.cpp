@@ -81,8 +81,9 @@ bool is_start_of(BytesView id, const std::string& word) {
 
 class MarkMatcher {
  public:
-  MarkMatcher(const protocol::MarkFilter& filter, AgreedTime now)
+  MarkMatcher(const protocol::MarkFilter& filter, unsigned copies, AgreedTime now)
       : filter_(filter),
+        copies_(copies),
         now_(now),
         mark_(filter.mark()),
         session_(filter.session()),
@@ -107,7 +108,7 @@ class MarkMatcher {
   }
   bool matches(const Mark& mark) const {
     return has_state(mark) && has_ids(mark) && has_names(mark) && has_age(mark) &&
-           has_facts(mark) && has_words(mark) && has_holder(mark);
+           has_facts(mark) && has_words(mark) && has_holder(mark) && is_short_without(mark);
   }
 
  private:
@@ -153,8 +154,21 @@ class MarkMatcher {
       return is_called(holder->info, filter_.holder());
     });
   }
+  bool is_short_without(const Mark& mark) const {
+    const KnownHold* window = mark.window();
+    if (filter_.short_without().empty() || window == nullptr) return true;
+    std::vector<std::string_view> others;
+    for (const Copy& copy : window->copies) {
+      const std::string& machine = copy.recorder->info.machine();
+      if (copy.counts() && std::ranges::count(filter_.short_without(), machine) == 0 &&
+          std::ranges::count(others, machine) == 0)
+        others.push_back(machine);
+    }
+    return others.size() < copies_;
+  }
 
   const protocol::MarkFilter& filter_;
+  unsigned copies_;
   AgreedTime now_;
   Prefix<MarkId> mark_;
   Prefix<SessionId> session_;
@@ -202,7 +216,7 @@ bool is_called(const protocol::RecorderInfo& recorder, const std::string& name) 
 }
 
 SearchMarks::Reply search(const Index& index, const SearchMarks& request, AgreedTime now) {
-  const MarkMatcher matcher(request.filter(), now);
+  const MarkMatcher matcher(request.filter(), index.copies(), now);
   Page<Mark> page(request.after(), request.limit());
   UsageByOwner usage;
   const auto consider = [&](const Mark& mark) {

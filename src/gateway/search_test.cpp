@@ -57,6 +57,18 @@ TEST_F(SearchTest, EveryConditionMustHold) {
   EXPECT_EQ(run().total(), 0);
 }
 
+TEST_F(SearchTest, FindsTheMarksThatWouldLackACopyWithoutSomeMachines) {
+  new_mark({0, 1, 2}, "just enough");
+  new_mark({0, 1, 2, 3}, "one to spare");
+  new_mark({1, 2}, "short already");
+  filter.add_short_without("none");
+  EXPECT_EQ(run().total(), 1);
+  filter.add_short_without("m0");
+  EXPECT_EQ(run().total(), 2);
+  filter.add_short_without("m3");
+  EXPECT_EQ(run().total(), 3);
+}
+
 TEST_F(SearchTest, WordsMatchInAnyScriptsCaseAndIdsByTheirStart) {
   new_mark({0, 1, 2}, "Überhitzt: ВРАГИ on the Straße");
   new_mark({0, 1, 2}, "another");

@@ -9,6 +9,18 @@ std::vector<StepRange> ranges(const Json& list) {
   return found;
 }
 
+os::Task<Holders> find_marks(const Run& run, std::string filter, std::string value) {
+  std::vector<std::string> command{"marks", "--limit", "0"};
+  if (!value.empty()) command.insert(command.end(), {filter, value});
+  const Json answer = co_await run.ask(command);
+  Holders marks;
+  for (const Json& mark : answer.at("marks")) {
+    std::vector<std::string>& machines = marks[mark.at("id")];
+    for (const Json& holder : mark.at("holders")) machines.push_back(holder.at("machine"));
+  }
+  co_return marks;
+}
+
 }  // namespace
 
 os::Task<ClusterStatus> read_status(const Run& run) {
@@ -26,15 +38,12 @@ os::Task<ClusterStatus> read_status(const Run& run) {
 }
 
 os::Task<Holders> list_marks(const Run& run, std::string session) {
-  std::vector<std::string> command{"marks", "--limit", "0"};
-  if (!session.empty()) command.insert(command.end(), {"--session", session});
-  const Json answer = co_await run.ask(command);
-  Holders marks;
-  for (const Json& mark : answer.at("marks")) {
-    std::vector<std::string>& machines = marks[mark.at("id")];
-    for (const Json& holder : mark.at("holders")) machines.push_back(holder.at("machine"));
-  }
-  co_return marks;
+  return find_marks(run, "--session", std::move(session));
+}
+
+os::Task<Holders> list_short_marks(const Run& run, const std::set<std::string>& destroyed) {
+  return find_marks(run, "--short-without",
+                    destroyed.empty() ? "none" : fmt::to_string(fmt::join(destroyed, ",")));
 }
 
 os::Task<ShownMark> show_mark(const Run& run, std::string mark) {

@@ -28,6 +28,10 @@ os::Task<ClusterStatus> read_status(const Run& run);
 // names of the machines that hold it.
 using Holders = std::map<std::string, std::vector<std::string>>;
 os::Task<Holders> list_marks(const Run& run, std::string session);
+// Only those that lack a copy once the `destroyed` machines are left out, whether or not the
+// gateway has noticed that they are gone. Listing all of a fleet's would load the gateways under
+// test.
+os::Task<Holders> list_short_marks(const Run& run, const std::set<std::string>& destroyed);
 
 struct ShownMark {
   std::string origin;

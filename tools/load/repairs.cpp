@@ -53,7 +53,7 @@ os::Task<RepairWatch> Repairs::watch(double until_s) {
   RepairWatch watched;
   while (run_.now_s() < until_s) {
     const os::Time asked = run_.loop().now();
-    auto marks = co_await os::attempt(list_marks(run_, ""));
+    auto marks = co_await os::attempt(list_short_marks(run_, destroyed_));
     if (marks) watched.see(*marks, destroyed_, run_.now_s());
     if (marks && watched.waiting().empty()) break;
     // A long list is work for a gateway, so it is asked for less often.

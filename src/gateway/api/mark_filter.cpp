@@ -31,6 +31,11 @@ void set_states(Filter& filter, Text text) {
   }
 }
 
+void set_short_without(Filter& filter, Text text) {
+  std::istringstream names(text);
+  for (std::string name; std::getline(names, name, ',');) filter.add_short_without(name);
+}
+
 // `unset` is the word that asks for marks without the fact.
 void set_fact(Filter& filter, const char* key, Text text, const char* unset = "none") {
   (*filter.mutable_facts())[key] = text == unset ? "" : text;
@@ -46,7 +51,7 @@ void set_proof(Filter& filter, Text text) {
 }
 
 // clang-format off
-const std::array<FilterKey, 14> kKeys{{
+const std::array<FilterKey, 15> kKeys{{
     {"text", "Words that all occur in the note, tester, tags, room, map or facts, or an id",
      [](Filter& f, Text t) { f.set_text(t); }},
     {"tester", "Who made it", [](Filter& f, Text t) { f.set_tester(t); }},
@@ -61,6 +66,8 @@ const std::array<FilterKey, 14> kKeys{{
     {"state", "held, short, unreachable, lost, released or any; commas join them", set_states},
     {"holder", "A recorder that has it: its id, address, host or machine",
      [](Filter& f, Text t) { f.set_holder(t); }},
+    {"short_without", "Machines, or none: it lacks a copy if they are gone; commas join them",
+     set_short_without},
     {"older_than", "An age, such as 30d",
      [](Filter& f, Text t) { f.set_older_than_ms(parse_long_duration(t).count()); }},
     {"newer_than", "An age, such as 2h",
