@@ -3,6 +3,7 @@ import collections
 import itertools
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -18,6 +19,7 @@ NOTHING, HIDDEN_BIT, FLEETING_BIT = range(3)
 KEPT_FOR_EVER = 0.04
 OLD_EXPORTS = 10  # On each machine.
 THINK_S = 0.03
+SWEEPERS = 4
 MARK_FIELDS = ("mark", "session", "step", "first_step", "last_step")
 
 
@@ -261,7 +263,10 @@ class Desk:
                           holders=[holder["address"] for holder in mark["holders"]],
                           **{key: mark[key] for key in ("session", "step", "origin", "state",
                                                         "proof", "first_step", "last_step")})
-        for mark in list(self.held.values()):
-            self.rerun_mark(mark, "sweep")
-            self.rerun_follow_up_holds(mark)
+        with ThreadPoolExecutor(SWEEPERS) as pool:
+            list(pool.map(self.rerun_all_of, list(self.held.values())))
         self.note("swept")
+
+    def rerun_all_of(self, mark: Event) -> None:
+        self.rerun_mark(mark, "sweep")
+        self.rerun_follow_up_holds(mark)

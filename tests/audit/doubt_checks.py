@@ -33,9 +33,10 @@ def an_unhashed_step_never_costs_the_window(evidence: Evidence) -> Cases:
         labelled = {step for since, until in got["unverified_steps"] or []
                     for step in range(since, until + 1)}
         changed = question.get("changed_step")
+        played = {step for step in unhashed if step <= (changed or last)}  # A difference ends it.
         yield question, (
             unless([got["first_step"], got["last_step"]] == [first, last], "not the whole window")
-            or unless(labelled == unhashed, f"the room did not hash {sorted(unhashed)}")
+            or unless(played <= labelled <= unhashed, "other steps were unhashed")
             or unless((question["code"], got["first_difference"])
                       == (DIFFERS if changed else OK, changed), "the verdict is wrong"))
 
