@@ -9,6 +9,10 @@ from evidence import EARLY_S, FULL, Evidence
 from plan import COPIES, REPAIR_S, TICK_LIMIT_US
 from record import UNHASHED, Event, short_id, unpack_hashes
 
+# A flooder may be refused once no three machines are under 65%, so with two of four empty.
+LEAST_FILL = {"share_full": FULL, "flooding": 0.65 / 2}
+BURST = 10
+
 
 def mismatch(got: Event, live: dict[int, str], fatal_step: int | None) -> str | None:
     """Steps past the end of `live` are those that a killed room had no time to print."""
@@ -220,11 +224,14 @@ def a_full_share_refuses_clearly(evidence: Evidence) -> Cases:
 def a_share_with_room_refuses_nothing(evidence: Evidence) -> Cases:
     """The uplink decides this, so a room of the released version is left out."""
     for answer in evidence["answer"]:
-        if answer.get("refused") == "share_full" and evidence.rooms[answer["session"]]["todays"]:
+        least = LEAST_FILL.get(answer.get("refused"))
+        if least and evidence.rooms[answer["session"]]["todays"]:
             asked_s = answer["t"] - answer["ack_us"] / 1e6
             fullest = evidence.fullest_share(asked_s - 2, answer["t"] + 2)
             if fullest is not None:
-                yield answer, unless(fullest >= FULL, f"marks filled {fullest:.0%} of the shares")
+                yield answer, unless(fullest >= least, f"marks filled {fullest:.0%} of the shares")
+        if answer.get("refused") == "flooding":
+            yield answer, unless(answer["press"] > BURST, "it had hardly pressed")
 
 
 @check
