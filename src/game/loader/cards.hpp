@@ -51,13 +51,15 @@ inline bool map_table() {
   return is_mapped;
 }
 
-// For a write by code that has no marks. One mark for each page will do.
+// Marks are read for each part of the world of this size, and no more finely.
+constexpr uint64_t kGrainBytes = 1024;
+
+// For a write by code that has no marks.
 inline void mark(uint64_t address, uint64_t size) {
   if (size == 0) return;
   byte_at(card_address(address)) = 1;
-  for (uint64_t page = (address | (ingame::kPageBytes - 1)) + 1; page - address < size;
-       page += ingame::kPageBytes) {
-    byte_at(card_address(page)) = 1;
+  for (uint64_t at = (address | (kGrainBytes - 1)) + 1; at - address < size; at += kGrainBytes) {
+    byte_at(card_address(at)) = 1;
   }
 }
 

@@ -28,6 +28,7 @@ Capture::Capture(const Memory& memory, Step step, Bulletin& bulletin, Tracking t
       hashes_(memory.bytes(), bulletin, std::move(on_scanned)) {
   if (tracking == Tracking::kMarks && WriteMarks::can_cover(memory.bytes().size())) {
     if (marks_.emplace(memory.bytes()).are_useless()) marks_.reset();
+    if (marks_) marks_->prepare_for(memory.bytes());
   }
   try {
     if (tracking != Tracking::kScan && pages_ > kTinyWorldPages)
@@ -40,6 +41,13 @@ Capture::Capture(const Memory& memory, Step step, Bulletin& bulletin, Tracking t
   bulletin_.post_begun(step_);
   refresh({});
   hashes_.next_step();
+}
+
+// What a marked step left over is finished now, as it would have been in that step. Its successor
+// leaves over in turn, so a room without idle time hashes each step just before the next.
+Deadline Capture::catch_up() const {
+  const bool is_in_reach = marks_ && hashes_.stale_pages() <= kHeavyStepPages;
+  return Deadline(is_in_reach ? kMostHashingAfterMarks : kCatchUp);
 }
 
 std::optional<StateHash> Capture::settle(Deadline deadline) {
@@ -81,7 +89,7 @@ std::optional<StateHash> Capture::end_step(Duration added_by_marks) {
 
 void Capture::collect_marks() {
   if (const auto pages = marks_->take()) {
-    for (const uint32_t page : *pages) hashes_.mark_stale(page, page + 1);
+    hashes_.mark_stale(*pages);
     audit(pages_);
   } else {
     hashes_.mark_stale(0, pages_);

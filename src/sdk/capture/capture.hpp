@@ -29,6 +29,8 @@ class Capture {
       const Memory& memory, Step step, Bulletin& bulletin, Tracking tracking = Tracking::kAutomatic,
       std::function<void(Step)> on_scanned = [](Step) {});
 
+  // How long settle() should have before the next step.
+  Deadline catch_up() const;
   // The hash of the last step, or nothing if it could not be finished by `deadline`.
   std::optional<StateHash> settle(Deadline deadline = {});
   // `spent` is what recording has already added to this tick.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <seccomp.h>
 
+#include "sdk/capture/bytes_processed.hpp"
 #include "sdk/capture/scratch_world.hpp"
 #include "sdk/capture/test_writer.hpp"
 
@@ -83,6 +84,30 @@ TEST_P(CaptureTest, IdleTimeAloneHashesAHeavyStep) {
     room.wait_for_idle_scan();
     EXPECT_EQ(room.capture.settle(Deadline(0us)), room.truth());
   }
+}
+
+// No scanner is waited for, and no clock decides: hashing this much always fits.
+TEST(Capture, AMarkedStepThatHadNoTimeToHashIsHashedBeforeTheNext) {
+  Captured room(256, Tracking::kMarks);
+  for (int count = 0; count < 1000; ++count) {
+    room.capture.begin_step();
+    room.writer.scatter(200);
+    ASSERT_EQ(room.capture.end_step(/*added_by_marks=*/2ms), std::nullopt);
+    ASSERT_EQ(room.capture.settle(room.capture.catch_up()), room.truth()) << "step " << count;
+  }
+}
+
+TEST(Capture, ScatteredWritesSoonCostLessThanHalfOfTheirPages) {
+  constexpr size_t kWrites = 300;
+  Captured room(2000, Tracking::kMarks);
+  uint64_t least = UINT64_MAX;
+  for (int count = 0; count < 100'000 && least > kWrites * kPageBytes / 2; ++count) {
+    const uint64_t before = bytes_processed;
+    const bool is_hashed = room.run([&] { room.writer.scatter(kWrites); }).has_value();
+    if (is_hashed) least = std::min(least, bytes_processed - before);
+    ASSERT_EQ(room.capture.settle(), room.truth()) << "step " << count;
+  }
+  EXPECT_LE(least, kWrites * kPageBytes / 2);
 }
 
 // Each step begins at about the time when the last one's pages are being protected again.

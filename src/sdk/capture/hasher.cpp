@@ -47,15 +47,18 @@ StateHash Hasher::update(std::span<const WriteTracker::Run> parts) {
 }
 
 // A page can be marked without being written, and so be outside the parts.
-void Hasher::rehash_marked(std::span<const uint32_t> pages,
+void Hasher::rehash_marked(std::span<const WrittenPage> pages,
                            std::span<const WriteTracker::Run> parts) {
+  if (QuarterSums::would_pay(pages)) sums_.cover(page_hashes_.size());
+  for (const WrittenPage written : pages) sums_.forget(written);
   auto part = parts.begin();
   for (size_t index = 0; index < pages.size(); ++index) {
-    const uint32_t page = pages[index];
+    const uint32_t page = pages[index].page;
     if (const size_t ahead = index + kPagesToPrefetchAhead; ahead < pages.size())
-      prefetch_page(&world_[pages[ahead] * kPageBytes]);
+      sums_.prefetch(&world_[pages[ahead].page * kPageBytes], pages[ahead].page);
     while (part != parts.end() && part->end <= page) ++part;
-    if (part != parts.end() && part->first <= page) rehash(page);
+    if (part != parts.end() && part->first <= page)
+      accept(page, sums_.hash(&world_[page * kPageBytes], page));
   }
 }
 
@@ -86,7 +89,11 @@ StateHash Hasher::reset() {
 }
 
 void Hasher::rehash(size_t page) {
-  const uint64_t hash = hash_page(&world_[page * kPageBytes], page);
+  sums_.forget(page, page + 1);
+  accept(page, hash_page(&world_[page * kPageBytes], page));
+}
+
+void Hasher::accept(size_t page, uint64_t hash) {
   if (!is_known_[page]) page_hashes_[page] = hash_page(&before_[page * kPageBytes], page);
   is_known_[page] = true;
   const uint64_t difference = hash - page_hashes_[page];

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "sdk/capture/page_hash.hpp"
+#include "sdk/capture/quarter_sums.hpp"
 #include "sdk/capture/write_marks.hpp"
 #include "sdk/capture/write_tracker.hpp"
 
@@ -45,15 +45,18 @@ class Hasher {
   bool tracks_writes() const { return marks_ || tracker_; }
 
  private:
-  void rehash_marked(std::span<const uint32_t> pages, std::span<const WriteTracker::Run> parts);
+  void rehash_marked(std::span<const WrittenPage> pages, std::span<const WriteTracker::Run> parts);
   void rehash_written(std::span<const WriteTracker::Run> parts, WriteTracker::Then then);
+  // Reads all of the page.
   void rehash(size_t page);
+  void accept(size_t page, uint64_t hash);
 
   std::span<char> world_;
   std::span<const char> before_;
   Tracking tracking_;
   std::optional<WriteMarks> marks_;  // At most one of these two.
   std::optional<WriteTracker> tracker_;
+  QuarterSums sums_;
   std::vector<uint64_t> page_hashes_;
   std::vector<bool> is_known_;
   std::vector<uint32_t> changed_;

@@ -23,6 +23,25 @@ TEST(PageHash, EveryVectorPathIsPlainXxh3) {
   }
 }
 
+TEST(PageHash, EveryVectorPathGivesTheSameFromAnyWrittenQuarters) {
+  std::mt19937_64 random(1);
+  for (const VectorPath& path : vector_paths()) {
+    for (size_t page = 0; page < 200; ++page) {
+      std::vector<char> bytes(kPageBytes);
+      PageSums sums;
+      Quarters written = kAllQuarters;
+      for (int round = 0; round < 20; ++round, written = random() & kAllQuarters) {
+        for (size_t at = 0; at < kPageBytes; ++at) {
+          if ((written >> at / kQuarterBytes & 1) != 0) bytes[at] = static_cast<char>(random());
+        }
+        ASSERT_EQ(path.hash_quarters(bytes.data(), page * 5003, written, &sums),
+                  XXH3_64bits_withSeed(bytes.data(), kPageBytes, page * 5003))
+            << path.name;
+      }
+    }
+  }
+}
+
 // Stored logs hold these hashes, so this value may never change.
 TEST(PageHash, TheStateHashIsFixed) {
   std::vector<char> world(3 * kPageBytes);

@@ -1,5 +1,6 @@
 #include "sdk/capture/page_hash.hpp"
 
+#include <bit>
 #include <utility>
 
 #include "base/error.hpp"
@@ -8,6 +9,8 @@
 extern "C" tickrec::capture::VectorPath::Kernel tickrec_hash_page_avx512f,
     tickrec_hash_page_of_run_avx512f, tickrec_hash_page_avx2, tickrec_hash_page_of_run_avx2,
     tickrec_hash_page_sse2, tickrec_hash_page_of_run_sse2;
+extern "C" tickrec::capture::VectorPath::QuarterKernel tickrec_hash_quarters_avx512f,
+    tickrec_hash_quarters_avx2, tickrec_hash_quarters_sse2;
 
 namespace tickrec::capture {
 namespace {
@@ -19,12 +22,15 @@ constexpr size_t kPagesThatMakeARun = 8;
 std::vector<VectorPath> vector_paths() {
   std::vector<VectorPath> paths;
   if (__builtin_cpu_supports("avx512f")) {
-    paths.push_back({"avx512", tickrec_hash_page_avx512f, tickrec_hash_page_of_run_avx512f});
+    paths.push_back({"avx512", tickrec_hash_page_avx512f, tickrec_hash_page_of_run_avx512f,
+                     tickrec_hash_quarters_avx512f});
   }
   if (__builtin_cpu_supports("avx2")) {
-    paths.push_back({"avx2", tickrec_hash_page_avx2, tickrec_hash_page_of_run_avx2});
+    paths.push_back({"avx2", tickrec_hash_page_avx2, tickrec_hash_page_of_run_avx2,
+                     tickrec_hash_quarters_avx2});
   }
-  paths.push_back({"sse2", tickrec_hash_page_sse2, tickrec_hash_page_of_run_sse2});
+  paths.push_back(
+      {"sse2", tickrec_hash_page_sse2, tickrec_hash_page_of_run_sse2, tickrec_hash_quarters_sse2});
   return paths;
 }
 
@@ -38,8 +44,13 @@ uint64_t hash_page(const char* bytes, size_t page) {
                                                                                         page);
 }
 
+uint64_t hash_quarters(const char* bytes, size_t page, Quarters quarters, PageSums& sums) {
+  static const VectorPath fastest = vector_paths().front();
+  bytes_processed += std::popcount(quarters) * kQuarterBytes + sizeof sums;
+  return fastest.hash_quarters(bytes, page, quarters, &sums);
+}
+
 void prefetch_page(const char* bytes) {
-  constexpr size_t kLineBytes = 64;
   constexpr int kToSecondLevel = 2;
   for (size_t at = 0; at < kPageBytes; at += kLineBytes)
     __builtin_prefetch(bytes + at, 0, kToSecondLevel);

@@ -11,6 +11,8 @@ constexpr auto kRelaxed = std::memory_order_relaxed;
 
 // One thread reads this much in under a third of a 33 ms step.
 constexpr size_t kBytesPerScanner = 96 * limits::kMiB;
+// Four times what a whole block takes from memory.
+constexpr Duration kLongestBlock = std::chrono::microseconds(100);
 
 }  // namespace
 
@@ -20,8 +22,9 @@ PageHashes::PageHashes(std::span<const char> world, Bulletin& bulletin,
       bulletin_(bulletin),
       on_scanned_(std::move(on_scanned)),
       blocks_(0, limits::kWorldBytes / kBlockBytes),
-      hashes_(0, limits::kWorldBytes / kPageBytes),
-      offered_(0, limits::kWorldBytes / kPageBytes) {
+      hashes_(0, kMostPages),
+      offered_(0, kMostPages),
+      covering_("tickrec-sums", [this] { sums_.cover(hashes_.size()); }) {
   grow(world.size() / kPageBytes);
   const size_t count = std::min<size_t>(world.size() / kBytesPerScanner + 1, usable_processors());
   for (size_t first = 0; first < count; ++first) {
@@ -52,6 +55,7 @@ void PageHashes::grow(size_t pages) {
 }
 
 void PageHashes::mark_stale(size_t first, size_t end) {
+  sums_.forget(first, end);
   for (size_t index = first / kBlockPages; index < block_count(end); ++index) {
     const size_t start = index * kBlockPages;
     const PageSet pages = first_pages(end - start) & ~first_pages(std::max(first, start) - start);
@@ -59,6 +63,17 @@ void PageHashes::mark_stale(size_t first, size_t end) {
     blocks_[index].stale.store(before | pages, kRelaxed);
     stale_pages_ += std::popcount(pages & ~before);
   }
+}
+
+void PageHashes::mark_stale(std::span<const WrittenPage> written) {
+  for (const WrittenPage page : written) {
+    sums_.forget(page);
+    std::atomic<PageSet>& stale = blocks_[page.page / kBlockPages].stale;
+    const PageSet before = stale.load(kRelaxed);
+    stale.store(before | PageSet{1} << page.page % kBlockPages, kRelaxed);
+    stale_pages_ += stale.load(kRelaxed) != before ? 1 : 0;
+  }
+  if (sums_.covered_pages() < hashes_.size() && QuarterSums::would_pay(written)) covering_.ask();
 }
 
 size_t PageHashes::next_stale(size_t first) const {
@@ -73,23 +88,30 @@ size_t PageHashes::next_stale(size_t first) const {
 void PageHashes::refresh(Deadline deadline) {
   size_t ahead = next_stale(0);
   for (size_t count = 0; count < kPagesToPrefetchAhead; ++count) ahead = next_stale(ahead + 1);
-  for (size_t block = 0; block < blocks_.size() && stale_pages_ > 0; ++block) {
+  Duration left = deadline.left();
+  Clock::time_point last = Clock::now();
+  for (size_t block = 0; block < blocks_.size() && stale_pages_ > 0 && left > Duration(); ++block) {
     if (stale(block) == 0) continue;
-    if (deadline.passed()) return;
-    PageSet changed = 0;
-    for_each_page(block, stale(block), [&](size_t page) {
-      if (ahead < hashes_.size()) {
-        if (ahead != page + kPagesToPrefetchAhead) prefetch_page(&world_[ahead * kPageBytes]);
-        ahead = next_stale(ahead + 1);
-      }
-      const uint64_t hash = hash_page(&world_[page * kPageBytes], page);
-      if (hash == hashes_[page]) return;
-      changed |= PageSet{1} << page % kBlockPages;
-      accept(block, page, hash);
-    });
-    if (changed != 0) bulletin_.post_changed(block, changed);
-    mark_fresh(block);
+    refresh_block(block, ahead);
+    const Clock::time_point now = Clock::now();
+    left -= std::min(now - std::exchange(last, now), kLongestBlock);
   }
+}
+
+void PageHashes::refresh_block(size_t block, size_t& ahead) {
+  PageSet changed = 0;
+  for_each_page(block, stale(block), [&](size_t page) {
+    if (ahead < hashes_.size()) {
+      if (ahead != page + kPagesToPrefetchAhead) sums_.prefetch(&world_[ahead * kPageBytes], ahead);
+      ahead = next_stale(ahead + 1);
+    }
+    const uint64_t hash = sums_.hash(&world_[page * kPageBytes], page);
+    if (hash == hashes_[page]) return;
+    changed |= PageSet{1} << page % kBlockPages;
+    accept(block, page, hash);
+  });
+  if (changed != 0) bulletin_.post_changed(block, changed);
+  mark_fresh(block);
 }
 
 bool PageHashes::audit(size_t page) const {

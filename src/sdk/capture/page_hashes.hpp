@@ -5,6 +5,7 @@
 
 #include "sdk/capture/bulletin.hpp"
 #include "sdk/capture/growing_array.hpp"
+#include "sdk/capture/quarter_sums.hpp"
 #include "sdk/capture/threads.hpp"
 #include "sdk/capture/yield_request.hpp"
 
@@ -32,7 +33,9 @@ class PageHashes {
   void grow(size_t pages);
   // Pages from `first` up to, but not including, `end`.
   void mark_stale(size_t first, size_t end);
-  // Hashes stale pages on this thread.
+  void mark_stale(std::span<const WrittenPage> written);
+  // Hashes stale pages on this thread. Time for which the machine seems to have stalled is not
+  // counted, so that a stall costs no hash.
   void refresh(Deadline deadline);
   // Whether a page still has its hash, if it is not stale.
   bool audit(size_t page) const;
@@ -62,6 +65,7 @@ class PageHashes {
 
   // From `first` on, or else the number of pages.
   size_t next_stale(size_t first) const;
+  void refresh_block(size_t block, size_t& ahead);
   void accept(size_t block, size_t page, uint64_t hash);
   void mark_fresh(size_t block);
   void serve_scans(size_t first_block, size_t stride, const std::stop_token& stop);
@@ -82,6 +86,8 @@ class PageHashes {
   std::atomic<Step> scanned_step_;
   YieldRequest yield_request_;
   Bell bell_;
+  QuarterSums sums_;
+  Errand covering_;  // Has sums_ cover the world.
   std::vector<std::jthread> scanners_;
 };
 

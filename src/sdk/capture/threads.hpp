@@ -24,6 +24,10 @@ class Deadline {
       : earliest_(Clock::now() + from_now), end_(thread_cpu_time() + from_now) {}
 
   bool passed() const { return Clock::now() >= earliest_ && thread_cpu_time() >= end_; }
+  Duration left() const {
+    const Clock::time_point now = Clock::now();
+    return now < earliest_ ? earliest_ - now : end_ - thread_cpu_time();
+  }
 
  private:
   // Reading the wall clock takes no system call, and none of the scheduler's locks.

@@ -1,5 +1,7 @@
 #include "sdk/capture/write_marks.hpp"
 
+#include <emmintrin.h>
+
 #include <algorithm>
 #include <cstring>
 #include <utility>
@@ -14,6 +16,9 @@ namespace {
 using namespace game::cards;
 
 constexpr size_t kCardsInPage = kPageBytes / kCardBytes;
+static_assert(kCardsInPage == sizeof(__m128i) && kGrainBytes == kQuarterBytes);
+// The processor does not prefetch across pages of the table by itself.
+constexpr size_t kTableBytesAhead = 1024;
 
 // A step that is unseen costs a scan, which is about what page faults cost in this many light
 // steps.
@@ -23,45 +28,76 @@ constexpr size_t kHeavyStepPages = 256;
 // A few in a row, as when a level loads, are forgiven.
 constexpr size_t kMostUnseenDebt = 8 * kCostOfUnseenStep;
 
+// A bit for each of a page's cards that has a mark.
+unsigned marked_cards(const uint8_t* cards) {
+  const __m128i bytes = _mm_load_si128(reinterpret_cast<const __m128i*>(cards));
+  return _mm_movemask_epi8(_mm_cmpgt_epi8(bytes, _mm_setzero_si128()));
+}
+
+Quarters quarters_of(unsigned cards) {
+  Quarters quarters = 0;
+  for (size_t quarter = 0; quarter < kPageQuarters; ++quarter, cards >>= 4) {
+    quarters |= static_cast<unsigned>((cards & 0b1111) != 0) << quarter;
+  }
+  return quarters;
+}
+
+bool is_zeroes(std::span<const char> bytes) {
+  return bytes[0] == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0;
+}
+
 }  // namespace
 
 bool WriteMarks::can_cover(size_t world_bytes) { return world_bytes <= kMostWorldBytes; }
 
 WriteMarks::WriteMarks(std::span<const char> world)
-    : address_(reinterpret_cast<uint64_t>(world.data())), pages_(world.size() / kPageBytes) {
+    : address_(reinterpret_cast<uint64_t>(world.data())),
+      pages_(world.size() / kPageBytes, kMostPages) {
   TICKREC_ASSERT(map_table() && can_cover(world.size()) && address_ % kPageBytes == 0);
-  // Writing them all also spares the first steps their page faults.
   for (size_t page = 0; page < pages_.size(); ++page) {
-    std::memset(&byte_at(card_address(address_ + page * kPageBytes)), 0, kCardsInPage);
+    uint8_t* const cards = cards_of(page);
+    if (marked_cards(cards) != 0) std::memset(cards, 0, kCardsInPage);
   }
   byte_at(kUnseenAddress) = 0;
 }
 
-void WriteMarks::grow(size_t pages) {
-  can_cover(pages * kPageBytes) ? pages_.resize(pages) : mark_unseen_for_good();
+// The table for the rest stays the kernel's one page of zeroes, which is always in the cache.
+void WriteMarks::prepare_for(std::span<const char> world) {
+  for (size_t page = 0; page < pages_.size(); ++page) {
+    pages_[page] = {};
+    if (!is_zeroes(world.subspan(page * kPageBytes, kPageBytes))) *cards_of(page) = 0;
+  }
 }
 
-std::optional<std::span<const uint32_t>> WriteMarks::take() {
-  bytes_processed += pages_.size() * kCardsInPage;
+void WriteMarks::grow(size_t pages) {
+  can_cover(pages * kPageBytes) ? pages_.grow(pages) : mark_unseen_for_good();
+}
+
+uint8_t* WriteMarks::cards_of(size_t page) const {
+  return &byte_at(card_address(address_ + page * kPageBytes));
+}
+
+std::optional<std::span<const WrittenPage>> WriteMarks::take() {
+  const size_t pages = pages_.size();
+  bytes_processed += pages * kCardsInPage;
   size_t count = 0;
-  bool is_reached = true;  // By a mark in the card before. The world's first page may always be.
-  for (uint32_t page = 0; page < pages_.size(); ++page) {
-    uint8_t* const cards = &byte_at(card_address(address_ + page * kPageBytes));
-    uint64_t halves[2];
-    static_assert(sizeof halves == kCardsInPage);
-    std::memcpy(halves, cards, sizeof halves);
-    if ((halves[0] | halves[1]) == 0 && !is_reached) [[likely]]
+  unsigned reached = 1;  // The first card, by a mark in the one before. The world's may always be.
+  for (uint32_t page = 0; page < pages; ++page) {
+    uint8_t* const cards = cards_of(page);
+    __builtin_prefetch(cards + kTableBytesAhead);
+    const unsigned marked = marked_cards(cards);
+    if ((marked | reached) == 0) [[likely]]
       continue;
-    pages_[count++] = page;
-    is_reached = cards[kCardsInPage - 1] != 0;
-    std::memset(cards, 0, kCardsInPage);
+    pages_[count++] = {page, quarters_of(marked | marked << 1 | reached)};
+    reached = marked >> (kCardsInPage - 1);
+    if (marked != 0) std::memset(cards, 0, kCardsInPage);
   }
   if ((std::exchange(byte_at(kUnseenAddress), 0) | byte_at(kUnseenForGoodAddress)) != 0) {
     unseen_debt_ += kCostOfUnseenStep;
     return std::nullopt;
   }
   unseen_debt_ -= std::min(unseen_debt_, count >= kHeavyStepPages ? kCostOfUnseenStep : 1);
-  return std::span(pages_).first(count);
+  return std::span(pages_.begin(), count);
 }
 
 bool WriteMarks::are_useless() const {

@@ -2,9 +2,9 @@
 
 #include <optional>
 #include <span>
-#include <vector>
 
-#include "sdk/capture/mapping.hpp"
+#include "sdk/capture/growing_array.hpp"
+#include "sdk/capture/page_hash.hpp"
 
 namespace tickrec::capture {
 
@@ -18,18 +18,22 @@ class WriteMarks {
   // Forgets the marks so far. One to a world.
   explicit WriteMarks(std::span<const char> world);
 
+  // Spares steps the page faults for the parts of `world` that are in use. It reads all of it.
+  void prepare_for(std::span<const char> world);
   // Past what the table can describe, marks are useless.
   void grow(size_t pages);
 
   // The pages that may have been written since the last call, in order, or nothing if the game has
   // done something that marks cannot follow. Valid until the next call.
-  std::optional<std::span<const uint32_t>> take();
+  std::optional<std::span<const WrittenPage>> take();
   // Whether that has happened for good, or so often that another way would be cheaper.
   bool are_useless() const;
 
  private:
+  uint8_t* cards_of(size_t page) const;
+
   const uint64_t address_;
-  std::vector<uint32_t> pages_;  // As many as the world has.
+  GrowingArray<WrittenPage> pages_;  // As many as the world has.
   size_t unseen_debt_ = 0;
 };
 

@@ -41,7 +41,7 @@ StepRecording::StepRecording(Options options, const capture::Memory& memory, Mes
 void StepRecording::before_step(Step step, BytesView actions) {
   const capture::Duration began = capture::thread_cpu_time();
   follow_tick_thread();
-  if (!settled_) settle(capture_.settle(capture::Deadline(capture::Capture::kCatchUp)));
+  if (!settled_) settle(capture_.settle(capture_.catch_up()));
   step_ = step;
   log(actions);
   shared_.stepping_since = capture::Clock::now();

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <atomic>
+
+#include "sdk/capture/page_hash.hpp"
+
+namespace tickrec::capture {
+
+// Hashes a page again without reading the quarters of it that were not written.
+//
+// XXH3 sums up each KiB by itself, and then mixes the four sums. So the sums are kept, which takes
+// a sixteenth of the memory that they stand for. The result is always that of hash_page().
+class QuarterSums {
+ public:
+  // It covers no page yet.
+  QuarterSums();
+
+  // Whether keeping sums would have spared a step with these writes enough to be worth its memory.
+  static bool would_pay(std::span<const WrittenPage> written);
+
+  // Keeps sums for this many pages from now on. It takes their memory at once, so a thread that
+  // must not wait leaves this call to another.
+  void cover(size_t pages);
+  size_t covered_pages() const { return covered_pages_; }
+
+  // Every write must be reported by one of these two before its page is hashed again.
+  void forget(WrittenPage written);
+  void forget(size_t first_page, size_t end_page);
+
+  // `bytes` points at the page itself. These are prefetch_page() and hash_page(), but read less.
+  void prefetch(const char* bytes, size_t page) const;
+  uint64_t hash(const char* bytes, size_t page);
+
+ private:
+  Quarters& known(size_t page) const;
+  PageSums& sums(size_t page) const;
+
+  const Mapping known_{kMostPages * sizeof(Quarters)};
+  const Mapping sums_{kMostPages * sizeof(PageSums)};
+  std::atomic<size_t> covered_pages_ = 0;
+};
+
+}  // namespace tickrec::capture
