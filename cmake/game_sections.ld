@@ -18,6 +18,8 @@ SECTIONS {
    They lie 64 MiB below it, with those that the game marks TICKREC_OUTSIDE. */
 SECTIONS {
   .tickrec.runtime 0x2a5e7c000000 : {
+    /* Abseil seeds its hashes with this constant's address, so every build has it in one place. */
+    *libabsl_hash.a:*(.data.rel.ro .data.rel.ro.*)
     *(.data.rel.local.DW.ref.* .data.DW.ref.* .tm_clone_table)
     /* But the default std::pmr resource is the game's to choose. */
     EXCLUDE_FILE(*libstdc++.a:memory_resource.o) *libstdc++.a:*(.data .data.* .bss .bss.*)

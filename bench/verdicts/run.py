@@ -166,14 +166,25 @@ def try_case(work: Path, case: Case, true: Truth) -> Report:
             "outcome": outcome, "truth": true, "report": report}
 
 
-def cases_of(patches: list[Patch], truths: dict[str, Truth]) -> list[Case]:
+def cases_of(patches: list[Patch], truths: dict[str, Truth], pairs: int) -> list[Case]:
     unrelated = [Case("unrelated", patch, bug) for patch in patches
                  for bug in truths[patch.name]["bugs_left"] if bug != patch.bug]
     random.Random(0).shuffle(unrelated)
     unrelated.sort(key=lambda case: case.bug != "crash")  # A crash is the easiest to miss by luck.
     return ([Case("rerun", patch, session_for(patch)) for patch in patches] +
             [Case("fix", patch, patch.bug) for patch in patches if patch.bug] +
-            unrelated[:UNRELATED_PAIRS])
+            unrelated[:pairs])
+
+
+def print_ways(rows: list[Report]) -> None:
+    """Only a hand-over answers for a room whose start is out of reach."""
+    def way(row: Report) -> str:
+        if row["outcome"] == "no answer":
+            return "no answer"
+        return "from step 0" if row["report"]["first_step"] == 0 else "handed over"
+    for kind in ["all", *sorted({row["kind"] for row in rows})]:
+        ways = Counter(way(row) for row in rows if kind in ("all", row["kind"]))
+        print(f"  {kind}:", dict(sorted(ways.items())))
 
 
 def main() -> int:
@@ -183,6 +194,7 @@ def main() -> int:
     parser.add_argument("prefix", type=Path, nargs="?",
                         help="where tickrec is installed; without it, only the truth is made")
     parser.add_argument("--only", default="", help="patches whose names contain this")
+    parser.add_argument("--unrelated", type=int, default=UNRELATED_PAIRS, help="pairs to prove")
     parser.add_argument("--jobs", type=int, default=min(10, len(os.sched_getaffinity(0))))
     options = parser.parse_args()
     os.nice(5)
@@ -198,13 +210,14 @@ def main() -> int:
     build_with_tickrec(prefix, work, patches, options.jobs)
     list(pool.map(lambda session: record(work, *session), SESSIONS))
     rows = list(pool.map(lambda case: try_case(work, case, truths[case.patch.name]),
-                         cases_of(patches, truths)))
+                         cases_of(patches, truths, options.unrelated)))
     (work / "results.json").write_text(json.dumps(rows, indent=1))
     wrong = [row for row in rows if row["outcome"] == "wrong"]
     for row in wrong:
         print(f"WRONG {row['group']}: {row['report']['verdict']}: {row['report']['command']}")
     for group in dict.fromkeys(row["group"] for row in rows):
         print(f"{group}:", dict(Counter(row["outcome"] for row in rows if row["group"] == group)))
+    print_ways([row for row in rows if row["group"] == "rerun"])
     print(f"The commands run in {work}, and results.json there has each report and its truth.")
     return 1 if wrong else 0
 

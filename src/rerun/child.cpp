@@ -78,6 +78,8 @@ class Child {
         original_world_.emplace(kWorldFd, inherited(kWorldFd).size(), kOriginalWorldAddress);
         for (const Order& pages : overwrites_) overwrite(original_world_->bytes(), pages);
         answer_.set_world_bytes(hand_over_->world_bytes(original_world_->view()));
+        for (const std::string& key : hand_over_->wanted_first_values())
+          answer_.add_wanted_first_values(key);
         return true;
       case Order::HASH_FROM_SCRATCH:
         find_changes();
@@ -91,7 +93,7 @@ class Child {
         create(order);
         break;
       case Order::HAND_OVER:
-        take_over();
+        take_over(order);
         break;
       default:
         resume(order);
@@ -148,12 +150,16 @@ class Child {
   }
 
   // Only the changes in a patched world's hash mean anything, so it can start at zero.
-  void take_over() {
+  void take_over(const Order& order) {
+    types::FirstValues first_values;
+    for (const FirstValue& first : order.first_values())
+      first_values[first.key()] = {first.value(), first.has_unused_zeros(), first.unknown()};
     start_from_file(hand_over_->world_bytes(original_world_->view()), StateHash{},
                     capture::Tracking::kAutomatic);  // The hand-over's own writes have no marks.
-    const auto outcome = hand_over_->carry_out(original_world_->view(), *game_);
+    const auto outcome = hand_over_->carry_out(original_world_->view(), *game_, first_values);
     for (const std::string& note : outcome.notes) answer_.add_notes(note);
     answer_.set_needs_control(outcome.needs_control);
+    answer_.set_needs_rehearsal(outcome.needs_rehearsal);
     for (const uint32_t page : hand_over_->pointing_pages()) answer_.add_pointing_pages(page);
     reload_assets();
     find_changes();

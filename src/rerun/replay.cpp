@@ -1,6 +1,7 @@
 #include "rerun/replay.hpp"
 
 #include "base/text.hpp"
+#include "rerun/patch/rehearsal.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -26,7 +27,8 @@ Replay::Replay(Recording& recording, StepRange steps, const ReplayOptions& optio
                           options.watch ? format::DebugInfo::kWith : options.debug_info,
                           player_->file(), options.restoring)),
       step_(opening_.step),
-      ordered_(step_) {
+      ordered_(step_),
+      recording_(&recording) {
   start();
   if (record().hash && *record().hash != StateHash{answer_.hash()}) {
     fail(Cause::kDamaged, "the checkpoint of step {} does not have that step's hash", step_);
@@ -47,7 +49,8 @@ Replay::Replay(const format::SessionInfo& session, Snapshot snapshot, Step last,
       overwrites_(std::move(snapshot.world.overwrites)),
       program_(std::move(snapshot.program)),
       step_(opening_.step),
-      ordered_(step_) {
+      ordered_(step_),
+      first_values_(std::move(snapshot.first_values)) {
   TICKREC_ASSERT(options.wait_at_first_step || overwrites_.empty());
   WatchedWorld& world = player_->world();
   world.leave_file(snapshot.world.file->view().size());
@@ -148,17 +151,37 @@ types::HandOver::Outcome Replay::take_over(Replay& original) {
   constexpr std::string_view kOccasion = "while taking the world over";
   for (const Order& pages : original.overwrites_) player_->send(pages);
   player_->send(order_for(Order::MEASURE_HAND_OVER, step_));
-  player_->world().leave_file(player_->receive(kOccasion).world_bytes());
-  player_->send(order_for(Order::HAND_OVER, step_));
+  const Answer measured = player_->receive(kOccasion);
+  player_->world().leave_file(measured.world_bytes());
+  player_->send(order_to_take_over(original, measured));
   run_ahead();
   answer_ = player_->receive(kOccasion);
   was_played_ = original.was_played_;
   answer_.set_messages(original.answer_.messages());
   answer_.set_digest(original.answer_.digest());
-  types::HandOver::Outcome outcome{.needs_control = answer_.needs_control()};
+  types::HandOver::Outcome outcome{.needs_control = answer_.needs_control(),
+                                   .needs_rehearsal = answer_.needs_rehearsal()};
   for (const Bytes& note : answer_.notes()) outcome.notes.push_back(printable(note));
   for (const Bytes& doubt : answer_.doubts()) outcome.doubts.push_back(printable(doubt));
   return outcome;
+}
+
+Order Replay::order_to_take_over(Replay& original, const Answer& measured) const {
+  const auto& wanted = measured.wanted_first_values();
+  if (!wanted.empty() && original.recording_ != nullptr) {
+    original.first_values_ =
+        learn_first_values(original, *this, steps_to_rehearse(*original.recording_, steps_.last),
+                           {wanted.begin(), wanted.end()}, options_.player);
+  }
+  Order order = order_for(Order::HAND_OVER, step_);
+  for (const auto& [key, first] : original.first_values_) {
+    FirstValue& sent = *order.add_first_values();
+    sent.set_key(key);
+    sent.set_value(first.bytes);
+    sent.set_has_unused_zeros(first.has_unused_zeros);
+    sent.set_unknown(first.unknown);
+  }
+  return order;
 }
 
 Snapshot Replay::snapshot(Step step) const {
@@ -168,7 +191,7 @@ Snapshot Replay::snapshot(Step step) const {
   SavedWorld saved = world.save();
   if (step != step_) world.undo_step();
   const StateHash hash = step == step_ ? StateHash{answer_.hash()} : previous_hash_;
-  return {step, hash, std::move(saved), opening_.library, opening_.tape, program_};
+  return {step, hash, std::move(saved), opening_.library, opening_.tape, program_, first_values_};
 }
 
 Order Replay::order_for(Order::Kind kind, Step step) const {

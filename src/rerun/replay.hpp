@@ -34,6 +34,7 @@ struct Snapshot {
   Bytes library;
   Tape tape;
   std::shared_ptr<const types::Program> program;  // Of the library, if it has been read already.
+  types::FirstValues first_values;  // Of the new fields of the patch that took over from it.
 };
 
 // A room that a build is to open with the session's config.
@@ -93,6 +94,7 @@ class Replay {
   bool was_played() const { return was_played_; }
   types::WorldView world() const;
   const types::Program& program() const;
+  std::shared_ptr<const types::Program> shared_program() const { return program(), program_; }
   Sight sight();
 
   // Reads every byte of the game's own memory. Only at the end.
@@ -106,6 +108,7 @@ class Replay {
   std::unique_ptr<Player> start_patched(const Bytes& library) const;
   void start();
   void create();
+  Order order_to_take_over(Replay& original, const Answer& measured) const;
   bool takes_over() const { return steps_.first != Step(0) || options_.hands_over_step_0; }
   Order order_for(Order::Kind kind, Step step) const;
   void run_ahead();
@@ -129,6 +132,8 @@ class Replay {
   Answer answer_;
   StateHash previous_hash_{};
   std::optional<Mimic> mimic_;
+  Recording* recording_ = nullptr;  // If it started from one.
+  types::FirstValues first_values_;
   bool was_played_ = false;
 };
 

@@ -64,7 +64,7 @@ class TrialRun {
     if (trial_.patched) report_.patched = patched_.side();
     if (const std::optional<Step> last = last_step_relied_on()) run_control(*last);
     if (set_up_) {
-      set_up_->vouch_for(report_);
+      set_up_->vouch_for(report_, needs_rehearsal_);
       laps_.end("set_up");
     }
     // The kernel is slow to take a world's pages back, and can do two at once.
@@ -119,6 +119,7 @@ class TrialRun {
     }
     report_.hand_over_notes = std::move(outcome.notes);
     needs_control_ = outcome.needs_control;
+    needs_rehearsal_ = outcome.needs_rehearsal;
     const auto& pages = patched_.replay->answer().pointing_pages();
     pointing_pages_.assign(pages.begin(), pages.end());
     comparison_.emplace(*original_.replay, *patched_.replay, trial_.ignored_paths);
@@ -272,6 +273,7 @@ class TrialRun {
   std::optional<SideBySide> comparison_;
   std::optional<SetUpTest> set_up_;
   bool needs_control_ = false;
+  bool needs_rehearsal_ = false;
   std::vector<uint32_t> pointing_pages_;
   Bytes original_library_;  // For a control from step 0.
   std::optional<ControlRun> control_;

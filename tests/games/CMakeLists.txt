@@ -44,6 +44,16 @@ foreach(variant original appended renamed renamed_and_reordered longer_arrays wi
   tickrec_add_variant(tailor ${variant})
 endforeach()
 
+add_library(abseil-tables STATIC abseil_tables.cpp)
+target_link_libraries(abseil-tables PRIVATE tickrec::ingame)
+foreach(part hash city low_level_hash throw_delegate raw_logging_internal)
+  find_library(ABSEIL_${part} libabsl_${part}.a REQUIRED)
+  target_link_libraries(abseil-tables PUBLIC ${ABSEIL_${part}})
+endforeach()
+foreach(variant original wider strikes ranked dated aged cached)
+  tickrec_add_variant(armoury ${variant} LINKS abseil-tables)
+endforeach()
+
 tickrec_add_variant(wanderer original)
 
 tickrec_add_game(estate SOURCES estate.cpp)

@@ -1,7 +1,6 @@
 #include "game/compare/build_pair.hpp"
 
 #include <algorithm>
-#include <cctype>
 #include <ranges>
 
 #include "base/error.hpp"
@@ -120,15 +119,17 @@ std::vector<std::optional<uint64_t>> find_moved_rows(Both<const Program*> progra
   return any_moved ? new_rows : std::vector<std::optional<uint64_t>>();
 }
 
-bool has_word(std::string_view text, std::string_view word) {
-  const auto is_in_word = [&](size_t at) {
-    return at < text.size() &&
-           (std::isalnum(static_cast<uint8_t>(text[at])) != 0 || text[at] == '_');
-  };
-  for (size_t at = text.find(word); at != std::string_view::npos; at = text.find(word, at + 1)) {
-    if (!is_in_word(at - 1) && !is_in_word(at + word.size())) return true;
+std::vector<Both<const Type*>> find_reshaped_structs(Both<const Catalogue*> types) {
+  std::vector<Both<const Type*>> found;
+  if (types[kOriginal] == types[kPatched]) return found;
+  for (const auto& [name, original] : types[kOriginal]->records()) {
+    if (original->kind != Kind::kStruct) continue;
+    const Type* patched = closest(*original, types[kPatched]->records(), name);
+    if (patched != nullptr && patched->kind == Kind::kStruct &&
+        (original->size != patched->size || original->fields.size() != patched->fields.size()))
+      found.push_back({original, patched});
   }
-  return false;
+  return found;
 }
 
 }  // namespace
@@ -139,7 +140,7 @@ BuildPair::BuildPair(const Program& original, const Program& patched, TypeNames 
       relocation_(original, patched),
       lambdas_(original, patched),
       renumbered_enums_(find_renumbered_enums(types_)),
-      matches_(std::move(moved), renumbered_enums_) {
+      matches_(std::move(moved), renumbered_enums_, find_reshaped_structs(types_)) {
   match_records();
   match_closures();
   match_globals();

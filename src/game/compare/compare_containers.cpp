@@ -15,7 +15,8 @@ using Stage = Walk::Stage;
 std::optional<Elements> read_elements(Walk& walk, Side side, const Type& type, uint64_t address) {
   try {
     Elements elements = elements_of(walk.worlds[side], type, address);
-    if (type.has_nodes()) {
+    for (const auto& [first, size] : elements.directories) walk.graph.reads(first, size);
+    if (type.has_nodes() && !type.has_slots()) {
       const uint64_t links = node_header_bytes(type);
       for (const uint64_t element : elements.scattered) walk.graph.reads(element - links, links);
     }

@@ -224,8 +224,13 @@ class TargetComparer {
       return;
     }
     const uint64_t within = offset % match.size(kOriginal);
-    const auto place = match.place_of(within, match_ != nullptr ? &match_->original() : nullptr);
-    const bool is_storage = place && !place->is_wanted && place->match->original().is_storage();
+    auto place = match.place_of(within, match_ != nullptr ? &match_->original() : nullptr);
+    // A whole object is no other's base, though it may be in a slot that was made for one.
+    const bool is_in_slot = place && place->is_wanted && is_whole_object_ &&
+                            !is_same_type(place->match->original(), match_->original());
+    if (is_in_slot) place->is_wanted = false;
+    const bool is_storage =
+        is_in_slot || (place && !place->is_wanted && place->match->original().is_storage());
     const bool agrees = (place && start + place->patched_offset == at_[kPatched]) ||
                         (match_ == nullptr && within == 0 && start == at_[kPatched]);
     known.is_in_storage = known.is_in_storage || is_storage;

@@ -5,6 +5,7 @@
 #include "game/compare/walk.hpp"
 #include "game/types/elements.hpp"
 #include "game/types/number.hpp"
+#include "game/types/pools.hpp"
 
 namespace tickrec::types {
 namespace {
@@ -126,11 +127,14 @@ bool hides_changed_type(Walk& walk, const Match& match, uint64_t address) {
          });
 }
 
-void compare_struct(Walk& walk, const Match& match, Both<uint64_t> at) {
+// If it `may_be_destroyed`, the memory that its members owned may have been freed.
+void compare_struct(Walk& walk, const Match& match, Both<uint64_t> at,
+                    bool may_be_destroyed = false) {
   const bool hides_change = hides_changed_type(walk, match, at[kOriginal]);
   for (const Match::Member& member : match.members) {
     const std::string& name = member.fields[kOriginal]->name;
-    const Walk::Within renamed(walk, member.is_renamed || hides_change
+    const bool may_dangle = may_be_destroyed && !is_trivial(member.match->original());
+    const Walk::Within renamed(walk, member.is_renamed || hides_change || may_dangle
                                          ? std::max(walk.standing(), Standing::kDoubtful)
                                          : walk.standing());
     std::optional<Walk::Within> field;
@@ -171,7 +175,37 @@ void compare_elements(Walk& walk, const Match& element, Both<uint64_t> first, ui
   }
 }
 
+void compare_pool(Walk& walk, const Match& match, Both<uint64_t> first) {
+  const Match& value = *match.element;
+  walk.reads(first, sizes_of(match));
+  const Walk::Within inferred(walk, std::max(walk.standing(), Standing::kInferred));
+  for (uint64_t i = 0; i < match.original().length(); ++i) {
+    const Both<uint64_t> at = element_at(value, first, i);
+    const auto slots = for_both([&](Side side) {
+      return state_of_slot(walk.worlds[side], *match.types[side], first[side], at[side]);
+    });
+    std::optional<Walk::Within> index;
+    if (match.original().length() > 1)
+      index.emplace(walk, PathPart{.index = static_cast<int64_t>(i)});
+    const auto texts = [&] {
+      return for_both(
+          [&](Side side) { return std::string(slots[side] == Slot::kFree ? "free" : "in use"); });
+    };
+    if (slots[kOriginal] == Slot::kOther || slots[kPatched] == Slot::kOther) {
+      walk.is_unsettled("its pool holds objects of several classes", texts);
+    } else if (slots[kOriginal] != slots[kPatched]) {
+      walk.differs(at[kOriginal], texts);
+    } else if (slots[kOriginal] == Slot::kValue) {
+      compare_struct(walk, value, at, true);
+    } else {
+      const auto links = for_both([&](Side side) { return walk.worlds[side].read(at[side]); });
+      compare_pointers(walk, nullptr, at[kOriginal], links);
+    }
+  }
+}
+
 void compare_array(Walk& walk, const Match& match, Both<uint64_t> at) {
+  if (match.original().is_pool) return compare_pool(walk, match, at);
   const Walk::Within array(walk, walk.standing());
   const Match& element = *match.element;
   if (match.new_indexes.empty()) {

@@ -98,9 +98,7 @@ class WorldComparer {
   static void add_lone_fields(const Match& match, std::vector<std::string>& phrases) {
     for (const Side side : kSides) {
       for (const Field& field : match.types[side]->fields) {
-        if (std::ranges::none_of(match.members, [&](const Match::Member& member) {
-              return member.fields[side] == &field;
-            }))
+        if (match.is_new(field, side))
           phrases.push_back(only_in(side, match.original().name + "::" + field.name));
       }
     }

@@ -48,6 +48,7 @@ class Displacement {
     choose_distance();
     group_segments();
     place_jumps();
+    find_pinned_seed();
     if (groups_.size() == 1 || groups_.back().segments.size() > 1) return;  // No game is like that.
     for (const Run& run : runs) is_global(run.front()->address) ? part_globals(run) : copy(run);
   }
@@ -135,6 +136,14 @@ class Displacement {
     code.data_end = code.end = next;
   }
 
+  // No patch moves the constant whose address seeds Abseil's hashes: see game_sections.ld.
+  void find_pinned_seed() {
+    const Section* runtime = library_.section(".tickrec.runtime");
+    const Symbol* first = runtime != nullptr ? library_.symbol_at(runtime->address) : nullptr;
+    if (first != nullptr && first->name.ends_with("HashState5kSeedE"))
+      pinned_seed_ = first->address;
+  }
+
   bool is_global(uint64_t address) const {
     const Segment& globals = library_.segments().back();
     return address - globals.address <= globals.memory_bytes;
@@ -188,6 +197,7 @@ class Displacement {
 
   // Of a pointer, which may be to the end of a table.
   uint64_t new_address(uint64_t address) const {
+    if (address == pinned_seed_) return address;
     if (const auto jump = jumps_.find(address); jump != jumps_.end()) return jump->second;
     const bool may_be_an_end =
         move_of(address) == nullptr && move_of(address - 1) != nullptr &&
@@ -302,6 +312,7 @@ class Displacement {
   const Elf64_Ehdr header_;
   uint64_t alignment_ = 16;
   uint64_t distance_ = 0;
+  std::optional<uint64_t> pinned_seed_;
   std::map<uint64_t, Move> moves_;  // By old address.
   std::vector<Group> groups_;
   std::map<uint64_t, uint64_t> jumps_;  // By the old address of each function.

@@ -4,6 +4,7 @@
 
 #include "game/hand_over/refusal.hpp"
 #include "game/types/number.hpp"
+#include "game/types/pools.hpp"
 
 namespace tickrec::types {
 namespace {
@@ -23,13 +24,27 @@ bool can_be_zeros(const Type& type) {
                              [](const Field& field) { return can_be_zeros(*field.type); });
 }
 
-std::string name_of(const Match& match, const Field& field) {
-  return match.original().name + "::" + field.name;
+// An element that is in use got its new fields from the code that filled it in, not from the
+// array's constructor.
+Defaults for_elements(const Match& array, Defaults defaults) {
+  if (defaults == Defaults::kBlank) return defaults;
+  const bool is_described = array.element->patched().construct != 0;
+  return defaults == Defaults::kInPlace && is_described ? defaults : Defaults::kNone;
 }
 
 class Converter {
  public:
-  explicit Converter(game::Game& game) : game_(game) {}
+  explicit Converter(const Destination& destination)
+      : game_(destination.game),
+        patched_(destination.world),
+        first_values_(destination.first_values) {}
+
+  void convert_slot(const Match& match, const char* from, uint64_t to, Defaults defaults) {
+    const bool is_unused = defaults == Defaults::kNone && is_blank(match.original(), from);
+    convert_each(match, from, to, 1, is_unused ? Defaults::kBlank : defaults);
+    if (match.original().kind == Kind::kStruct && match.keeps_first_word())
+      std::copy_n(from, std::min(match.size(kOriginal), sizeof(uint64_t)), at(to));
+  }
 
   void convert_each(const Match& match, const char* from, uint64_t to, uint64_t count,
                     Defaults defaults) {
@@ -105,29 +120,58 @@ class Converter {
                                    match.original().name));
     if (match.original().is_partial) std::copy_n(from, match.size(kOriginal), at(to));
     for (const Field& field : match.patched().fields) {
-      const auto is_it = [&](const Match::Member& member) {
-        return member.fields[kPatched] == &field;
-      };
-      if (defaults == Defaults::kInPlace || std::ranges::any_of(match.members, is_it)) continue;
-      if (defaults == Defaults::kZeros && field.type->construct != 0) {
-        game_.construct(field.type->construct, to + field.offset, 1);
-      } else if (defaults == Defaults::kNone || !can_be_zeros(*field.type)) {
-        refuse_hand_over(fmt::format("{} is new, and nothing says what value it would have by now",
-                                     name_of(match, field)));
-      }
+      if (defaults != Defaults::kInPlace && match.is_new(field, kPatched))
+        fill(key_of_field(match.patched(), field), *field.type, to + field.offset, defaults);
     }
     for (const auto& [fields, member, is_renamed] : match.members)
       convert_each(*member, from + fields[kOriginal]->offset, to + fields[kPatched]->offset, 1,
                    defaults);
   }
 
-  // An element that is in use got its new fields from the code that filled it in, not from the
-  // array's constructor.
+  void fill(const std::string& key, const Type& type, uint64_t to, Defaults defaults) {
+    const auto found = first_values_.find(key);
+    const FirstValue* first = found != first_values_.end() ? &found->second : nullptr;
+    const bool stays_blank =
+        defaults == Defaults::kBlank && (first == nullptr || first->has_unused_zeros);
+    const bool may_be_zeros = stays_blank || defaults == Defaults::kZeros;
+    if (first != nullptr && first->unknown.empty() && !stays_blank) {
+      place_copy(first->bytes, type, to);
+    } else if (may_be_zeros && type.construct != 0) {
+      game_.construct(type.construct, to, 1);
+    } else if (!may_be_zeros || !can_be_zeros(type)) {
+      refuse_hand_over(
+          fmt::format("{} is new, and nothing says what value it would have by now: {}", key,
+                      first != nullptr ? first->unknown : "the patch was not seen to make one"));
+    }
+  }
+
+  void convert_pool(const Match& match, const char* from, uint64_t to) {
+    const Match& value = *match.element;
+    const uint64_t common = std::min(value.size(kOriginal), value.size(kPatched));
+    for (uint64_t i = 0; i < match.original().length(); ++i) {
+      const char* const source = from + i * value.size(kOriginal);
+      const uint64_t target = to + i * value.size(kPatched);
+      std::fill_n(at(target), value.size(kPatched), '\0');
+      if (is_zero(source, value.size(kOriginal))) continue;
+      if (is_free(match, source, to, target)) {
+        std::copy_n(source, common, at(target));
+      } else {
+        convert_slot(value, source, target, Defaults::kNone);
+      }
+    }
+  }
+
+  // The slot's pointers have been corrected, so it is judged as one of the patched pool's.
+  bool is_free(const Match& pool, const char* source, uint64_t first, uint64_t target) const {
+    uint64_t word = 0;
+    std::memcpy(&word, source, std::min(pool.element->size(kOriginal), sizeof word));
+    return state_of_slot(patched_, pool.patched(), first, target, word) == Slot::kFree;
+  }
+
   void convert_array(const Match& match, const char* from, uint64_t to, Defaults defaults) {
+    if (match.original().is_pool) return convert_pool(match, from, to);
     const Match& element = *match.element;
-    const Defaults each = defaults == Defaults::kInPlace && element.patched().construct != 0
-                              ? defaults
-                              : Defaults::kNone;
+    const Defaults each = for_elements(match, defaults);
     if (match.patched().length() > match.original().length() && defaults != Defaults::kInPlace &&
         !can_be_zeros(element.patched()))
       refuse_hand_over(
@@ -135,12 +179,9 @@ class Converter {
     for (uint64_t i = 0; i < match.original().length(); ++i) {
       const char* const source = from + i * element.size(kOriginal);
       const std::optional<uint64_t> index = match.new_index(i);
-      const bool is_unused = is_zero(source, element.size(kOriginal));
-      if (!index && !is_unused)
+      if (!index && !is_zero(source, element.size(kOriginal)))
         refuse_hand_over("the patch shortens an array in it, whose last elements are in use");
-      if (index)
-        convert_each(element, source, to + *index * element.size(kPatched), 1,
-                     is_unused && each == Defaults::kNone ? Defaults::kZeros : each);
+      if (index) convert_slot(element, source, to + *index * element.size(kPatched), each);
     }
   }
 
@@ -159,13 +200,43 @@ class Converter {
   }
 
   game::Game& game_;
+  const WorldView& patched_;
+  const FirstValues& first_values_;
 };
 
 }  // namespace
 
 void convert_values(const Match& match, const char* from, uint64_t to, uint64_t count,
-                    Defaults defaults, game::Game& game) {
-  Converter(game).convert_each(match, from, to, count, defaults);
+                    Defaults defaults, const Destination& destination) {
+  Converter(destination).convert_each(match, from, to, count, defaults);
+}
+
+void convert_slots(const Match& match, const char* from, uint64_t to, uint64_t count,
+                   const Destination& destination) {
+  Converter converter(destination);
+  for (uint64_t i = 0; i < count; ++i) {
+    converter.convert_slot(match, from + i * match.size(kOriginal), to + i * match.size(kPatched),
+                           Defaults::kNone);
+  }
+}
+
+void add_fields_without_defaults(const Match& match, Defaults defaults,
+                                 std::set<std::string>& keys) {
+  const Type& patched = match.patched();
+  if (!match.has_new_fields || patched.kind == Kind::kUnion) return;
+  if (patched.construct != 0) defaults = Defaults::kInPlace;
+  if (patched.kind == Kind::kArray)
+    return add_fields_without_defaults(*match.element, for_elements(match, defaults), keys);
+  if (patched.kind == Kind::kOptional)
+    return add_fields_without_defaults(*match.element, Defaults::kNone, keys);
+  if (patched.kind == Kind::kVariant) defaults = Defaults::kNone;
+  for (const Field& field : patched.fields) {
+    if (patched.kind == Kind::kStruct && defaults != Defaults::kInPlace &&
+        match.is_new(field, kPatched))
+      keys.insert(key_of_field(patched, field));
+  }
+  for (const Match::Member& member : match.members)
+    add_fields_without_defaults(*member.match, defaults, keys);
 }
 
 }  // namespace tickrec::types

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "game/hand_over/first_values.hpp"
 #include "game/loader/game.hpp"
 #include "game/types/matches.hpp"
 
@@ -7,15 +8,29 @@ namespace tickrec::types {
 
 // Where the values of a patch's new fields come from.
 enum class Defaults : uint8_t {
-  kNone,  // Only from a description's `construct`. Zero might be a value that the patch never gives
-          // it.
-  kZeros,    // For the root, which is compared with the one that the patch creates.
+  kNone,     // Only from a description, or its first value. Zero might switch the patch off.
+  kZeros,    // Or else zeros. For the root, which is compared with the one that the patch creates.
+  kBlank,    // For a slot that has never been used.
   kInPlace,  // The patch has constructed the value that is written over.
 };
+
+// The world that values are converted into.
+struct Destination {
+  game::Game& game;
+  const WorldView& world;
+  const FirstValues& first_values;
+};
+
+// Adds the keys of the new fields in a value for which only a first value would do.
+void add_fields_without_defaults(const Match& match, Defaults defaults,
+                                 std::set<std::string>& keys);
 
 // Writes `count` values of the original's type as values of the patch's, in the patched world,
 // field by field. Throws kRefused with a clause about "it".
 void convert_values(const Match& match, const char* from, uint64_t to, uint64_t count,
-                    Defaults defaults, game::Game& game);
+                    Defaults defaults, const Destination& destination);
+// The same for slots, some of which may never have been used.
+void convert_slots(const Match& match, const char* from, uint64_t to, uint64_t count,
+                   const Destination& destination);
 
 }  // namespace tickrec::types

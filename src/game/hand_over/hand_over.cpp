@@ -7,6 +7,7 @@
 #include "game/hand_over/conversion.hpp"
 #include "game/hand_over/refusal.hpp"
 #include "game/hand_over/settings.hpp"
+#include "game/hand_over/survey.hpp"
 #include "game/hand_over/transplant.hpp"
 #include "game/hand_over/untyped_memory.hpp"
 #include "game/runtime/exchange.hpp"
@@ -31,63 +32,42 @@ uint64_t constructor_bytes(const WorldView& original) {
 }
 
 // The original world's types, each with what the patch makes of it, and what must be rebuilt.
-class Survey {
- public:
-  Survey(BuildPair& builds, BytesView bytes, const std::set<const elf::Symbol*>& left_behind)
-      : builds_(builds),
-        world({builds.program(kOriginal), bytes}),
-        census(world, starts(left_behind),
-               [this](const Type& type, uint64_t code) { return match(type, code); }),
-        migration(world, checked_census()) {}
+struct Survey {
+  Survey(BuildPair& builds, BytesView bytes, const std::set<const elf::Symbol*>& left_behind,
+         bool is_control)
+      : world({builds.program(kOriginal), bytes}),
+        census(survey(builds, world, left_behind)),
+        migration(world, checked_census(builds, is_control), is_control) {}
 
- private:
-  std::vector<Census::Start> starts(const std::set<const elf::Symbol*>& left_behind) {
-    std::vector<Census::Start> starts;
-    const Type* root = world.root_type();
-    const Type* patched = builds_.types(kPatched).root();
-    if (root != nullptr && (patched == nullptr || builds_.types(kOriginal).root() == nullptr))
-      patched = builds_.counterpart(*root);
-    const bool is_typed = root != nullptr && patched != nullptr && root->kind != Kind::kOpaque;
-    if (world.header().root >= world.header().heap_begin)
-      starts.push_back(
-          {is_typed ? &builds_.match(*root, *patched) : nullptr, world.header().root, nullptr});
-    for (const BuildPair::Global& global : builds_.globals()) {
-      const elf::Symbol* symbol = global.symbols[kOriginal];
-      if (!left_behind.contains(symbol)) starts.push_back({global.match, symbol->address, symbol});
-    }
-    return starts;
-  }
-
-  const Match* match(const Type& type, uint64_t code) {
-    const std::optional<uint64_t> moved = code != 0 ? builds_.translate(code) : std::nullopt;
-    const elf::Symbol* function =
-        moved ? builds_.program(kPatched).file().symbol_at(*moved) : nullptr;
-    const Type* patched = code == 0             ? builds_.counterpart(type)
-                          : function != nullptr ? builds_.types(kPatched).callable_of(*function)
-                                                : nullptr;
-    return patched != nullptr ? &builds_.match(type, *patched) : nullptr;
-  }
-
-  const Census& checked_census() {
-    check_untyped_memory(builds_, world, census);
+  // A control changes no type, so what memory has none does not matter to it.
+  const Census& checked_census(const BuildPair& builds, bool is_control) {
+    if (!builds.changes().empty()) census.follow_untyped();
+    passed_over_bytes = !is_control && check_untyped_memory(builds, world, census);
     return census;
   }
 
-  BuildPair& builds_;
-
- public:
+  bool passed_over_bytes = false;
   TypedWorld world;
   Census census;
   Migration migration;
 };
 
+std::set<std::string> fields_without_defaults(const Census& census) {
+  std::set<std::pair<const Match*, Defaults>> values;
+  for (const Region& region : census.regions()) {
+    if (region.match != nullptr && region.count > 0)
+      values.emplace(region.match, region.global != nullptr ? Defaults::kInPlace : Defaults::kNone);
+  }
+  std::set<std::string> keys;
+  for (const auto& [match, defaults] : values) add_fields_without_defaults(*match, defaults, keys);
+  return keys;
+}
+
 void note_fields(const BuildPair& builds, std::vector<std::string>& notes) {
   for (const BuildPair::Change& change : builds.changes()) {
     for (const Side side : change.is_closure ? std::span<const Side>() : kSides) {
       for (const Field& field : change.match->types[side]->fields) {
-        if (std::ranges::none_of(change.match->members, [&](const Match::Member& member) {
-              return member.fields[side] == &field;
-            }))
+        if (change.match->is_new(field, side))
           notes.push_back(fmt::format("{}::{} is {}", change.scope, field.name,
                                       side == kOriginal ? "gone" : "new"));
       }
@@ -139,7 +119,7 @@ class HandOver::Plan {
     return total;
   }
 
-  Outcome carry_out(BytesView bytes, game::Game& game) {
+  Outcome carry_out(BytesView bytes, game::Game& game, const FirstValues& first_values) {
     const WorldView original(builds_.program(kOriginal), bytes);
     const WorldView patched(builds_.program(kPatched), {at(kWorldAddress), world_bytes(bytes)});
     const ingame::WorldHeader header = original.header();
@@ -161,15 +141,17 @@ class HandOver::Plan {
         outcome.notes.push_back(fmt::format("the constant {} has the patch's value",
                                             display_name(*global.symbols[kOriginal])));
     }
-    Survey survey(builds_, bytes, replaced);
+    Survey survey(builds_, bytes, replaced, is_control_);
+    outcome.needs_rehearsal = survey.passed_over_bytes || !first_values.empty();
     survey.migration.allocate(game);
     Transplant transplant(builds_, survey.world, survey.census, survey.migration, is_control_);
     if (!definition.owns_its_memory) correct_heap(transplant, header, survey.migration.is_empty());
     // Default constructors must not use up, say, a global counter of ids.
     const Bytes constructed(patched.bytes(kGlobalsAddress, definition.globals_bytes));
-    survey.migration.rebuild(game);
+    const Destination destination{game, patched, first_values};
+    survey.migration.rebuild(destination);
     std::ranges::copy(constructed, at(kGlobalsAddress));
-    carry_globals(original, patched, replaced, transplant, game);
+    carry_globals(original, patched, replaced, transplant, destination);
     if (!definition.owns_its_memory) {
       const uint64_t root = header.root < header.heap_begin
                                 ? builds_.translate(header.root).value_or(header.root)
@@ -185,6 +167,7 @@ class HandOver::Plan {
 
   std::optional<Pages> pages_to_search;
   Pages pointing_pages;
+  std::set<std::string> wanted_first_values;
 
  private:
   // Constants are left out, since the patch's constructors make those of a changed type anew.
@@ -196,8 +179,10 @@ class HandOver::Plan {
       if (global.is_const && !is_function_static(*global.symbols[kOriginal]) && !is_control_)
         constants.insert(global.symbols[kOriginal]);
     }
-    spare_bytes_ = Survey(builds_, bytes, constants).migration.spare_bytes() +
-                   room_for_constructors({builds_.program(kOriginal), bytes});
+    const Survey survey(builds_, bytes, constants, is_control_);
+    wanted_first_values = fields_without_defaults(survey.census);
+    spare_bytes_ =
+        survey.migration.spare_bytes() + room_for_constructors({builds_.program(kOriginal), bytes});
     measured_ = bytes;
     return spare_bytes_;
   }
@@ -214,7 +199,7 @@ class HandOver::Plan {
 
   void carry_globals(const WorldView& original, const WorldView& patched,
                      const std::set<const elf::Symbol*>& replaced, Transplant& transplant,
-                     game::Game& game) {
+                     const Destination& destination) {
     for (const auto& [symbols, match, is_const, is_renamed] : builds_.globals()) {
       const auto& [ours, theirs] = symbols;
       // If nothing seems to have written it, it has the patch's first value. That shows as a
@@ -225,7 +210,7 @@ class HandOver::Plan {
       Bytes value(original.bytes(ours->address, ours->size));
       transplant.correct(ours->address, value.data(), value.size());
       try {
-        convert_values(*match, value.data(), theirs->address, 1, Defaults::kInPlace, game);
+        convert_values(*match, value.data(), theirs->address, 1, Defaults::kInPlace, destination);
       } catch (const Error& error) {
         if (error.cause() != Cause::kRefused) throw;
         refuse_hand_over(fmt::format("the global {} cannot be carried over: {}", path_name(*ours),
@@ -255,8 +240,13 @@ uint64_t HandOver::world_bytes(BytesView original_world) const {
   return plan_->world_bytes(original_world);
 }
 
-HandOver::Outcome HandOver::carry_out(BytesView original_world, game::Game& game) const {
-  return plan_->carry_out(original_world, game);
+const std::set<std::string>& HandOver::wanted_first_values() const {
+  return plan_->wanted_first_values;
+}
+
+HandOver::Outcome HandOver::carry_out(BytesView original_world, game::Game& game,
+                                      const FirstValues& first_values) const {
+  return plan_->carry_out(original_world, game, first_values);
 }
 
 TypeNames moved_structs(const Program& original, const Program& patched) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "game/hand_over/first_values.hpp"
 #include "game/loader/game.hpp"
 #include "game/types/matches.hpp"
 #include "game/types/world_view.hpp"
@@ -24,6 +25,8 @@ class HandOver {
     // Why the patched world may be wrong, as clauses. It is for the caller to add these.
     std::vector<std::string> doubts;
     bool needs_control = false;  // Code or data moved, so a hidden address may be out of date.
+    // It rests on first values, or on bytes being only bytes, which a new room can put to the test.
+    bool needs_rehearsal = false;
   };
 
   // Compares the builds' types. It needs no world, so it can run while the original catches up.
@@ -37,11 +40,14 @@ class HandOver {
 
   // The size of the patched world, which is larger than the original. Throws kRefused.
   uint64_t world_bytes(BytesView original_world) const;
+  // Afterwards, the keys of that world's new fields that no description gives a default.
+  const std::set<std::string>& wanted_first_values() const;
 
   // `game` is the patched build, with world_bytes() mapped at kWorldAddress: a copy of
   // `original_world`, and then zeros. On return it is ready to step. Throws kRefused, naming what
   // could not be carried over.
-  Outcome carry_out(BytesView original_world, game::Game& game) const;
+  Outcome carry_out(BytesView original_world, game::Game& game,
+                    const FirstValues& first_values = {}) const;
   // Afterwards, the pages of the original's heap that pointed into the library.
   const Pages& pointing_pages() const;
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/error.hpp"
-#include "game/hand_over/conversion.hpp"
 #include "game/hand_over/refusal.hpp"
+#include "game/hand_over/repacking.hpp"
 #include "game/runtime/exchange.hpp"
 #include "game/types/elements.hpp"
 
@@ -36,10 +36,19 @@ bool is_root(const Region& region) { return region.from == nullptr; }
 
 }  // namespace
 
-Migration::Migration(TypedWorld& original, const Census& census)
+Migration::Migration(TypedWorld& original, const Census& census, bool is_control)
     : original_(original), census_(census) {
+  for (const Census::Leaf& container : census.packed_containers()) {
+    if (!container.match->element->must_move) continue;
+    if (container.match->original().kind != container.match->patched().kind) continue;
+    containers_.emplace(container.address, container);
+  }
   for (const Region& region : census.regions()) {
-    if (region.match != nullptr && region.global == nullptr) plan(region);
+    try {
+      if (region.match != nullptr && region.global == nullptr) plan(region);
+    } catch (const Error& error) {
+      if (!is_control || error.cause() != Cause::kRefused) throw;
+    }
   }
   std::ranges::sort(moves_, {}, &Move::from);
   const auto overlap = std::ranges::adjacent_find(
@@ -80,8 +89,11 @@ void Migration::plan(const Region& region) {
   if (!match.must_move && census_.leaf_at(region.address).region == &region && !is_in_function)
     return moves_.push_back({&region, region.address, region.address, region.address});
   if (is_in_function) refuse(region, "the patch changes what its lambda captures");
-  if (holder_kind(region) == Kind::kDeque)
-    refuse(region, "the patch changes the size of a deque's elements");
+  if (holder_kind(region) == Kind::kDeque || holder_kind(region) == Kind::kFlatTable) {
+    if (!containers_.contains(region.holder_address))
+      refuse(region, "the patch changes its container");
+    return moves_.push_back({.region = &region, .from = region.address, .is_repacked = true});
+  }
   moves_.push_back(
       {.region = &region, .from = region.address - header_bytes_of(region), .has_new_block = true});
 }
@@ -113,9 +125,11 @@ uint64_t Migration::header_bytes_of(const Region& region) {
 }
 
 uint64_t Migration::spare_bytes() const {
-  if (moves_.empty()) return 0;
+  if (is_empty()) return 0;
   // Twice the new tables, so that each still has room to grow.
   uint64_t bytes = ingame::kWorldGrainBytes;
+  for (const auto& [address, container] : containers_)
+    bytes += 2 * bytes_to_repack(original_, container);
   for (const Move& move : moves_) {
     const Type& type = move.region->match->patched();
     bytes += 2 * (move.region->capacity * type.size + type.alignment + kBytesPerBlock);
@@ -126,9 +140,20 @@ uint64_t Migration::spare_bytes() const {
 }
 
 void Migration::allocate(game::Game& game) {
+  std::map<uint64_t, std::vector<uint64_t>> places;
+  for (const auto& [address, container] : containers_) {
+    Repacking repacked = repack(original_, container, game);
+    places[address] = std::move(repacked.places);
+    new_words_.merge(repacked.words);
+    old_directories_[repacked.old_directory.end()] = repacked.old_directory.payload;
+    std::ranges::copy(repacked.old_blocks, std::back_inserter(old_blocks_));
+  }
   for (Move& move : moves_) {
-    if (!move.has_new_block) continue;
     const Region& region = *move.region;
+    if (move.is_repacked)
+      move.to = move.to_first = places.at(region.holder_address).at(region.first_index.value());
+    if (!move.has_new_block) continue;
+    old_blocks_.push_back(move.from);
     const uint64_t header = region.address - move.from;
     const Type& type = region.match->patched();
     move.to = game.allocate(
@@ -137,7 +162,23 @@ void Migration::allocate(game::Game& game) {
   }
 }
 
+bool Migration::is_in_old_directory(uint64_t address) const {
+  const auto directory = old_directories_.upper_bound(address);
+  return directory != old_directories_.end() && directory->second <= address;
+}
+
+bool Migration::replaces(uint64_t address) const {
+  return new_words_.contains(address) || is_in_old_directory(address);
+}
+
+void Migration::replace_words(uint64_t from, char* to, uint64_t size) const {
+  for (auto word = new_words_.lower_bound(from);
+       word != new_words_.end() && word->first < from + size; ++word)
+    std::memcpy(to + (word->first - from), &word->second, sizeof word->second);
+}
+
 std::optional<uint64_t> Migration::translate(uint64_t address, const Type* target) const {
+  if (is_in_old_directory(address)) return std::nullopt;  // Such as an iterator into a deque.
   const auto next = std::ranges::upper_bound(moves_, address, {}, &Move::from);
   if (next == moves_.begin() || address > std::prev(next)->region->end()) return address;
   const Move& move = *std::prev(next);
@@ -154,22 +195,21 @@ std::optional<uint64_t> Migration::translate(uint64_t address, const Type* targe
   return start + place->patched_offset;
 }
 
-void Migration::rebuild(game::Game& game) const {
+void Migration::rebuild(const Destination& destination) const {
   for (const Move& move : moves_) {
     try {
-      original_.program().definition().owns_its_memory ? rebuild_saved_state(*move.region, game)
-                                                       : rebuild(move, game);
+      original_.program().definition().owns_its_memory
+          ? rebuild_saved_state(*move.region, destination)
+          : rebuild(move, destination);
     } catch (const Error& error) {
       if (error.cause() != Cause::kRefused) throw;
       refuse(*move.region, error.what());
     }
   }
-  for (const Move& move : moves_) {
-    if (move.has_new_block) game.release(move.from);
-  }
+  for (const uint64_t block : old_blocks_) destination.game.release(block);
 }
 
-void Migration::rebuild(const Move& move, game::Game& game) const {
+void Migration::rebuild(const Move& move, const Destination& destination) const {
   const Region& region = *move.region;
   const Match& match = *region.match;
   const Bytes values(at(region.address), region.count * region.stride());
@@ -180,21 +220,22 @@ void Migration::rebuild(const Move& move, game::Game& game) const {
   } else {
     std::fill_n(at(region.address), values.size(), '\0');
   }
+  if (!region.is_inferred) {
+    return convert_values(match, values.data(), move.to_first, region.count,
+                          is_root(region) ? Defaults::kZeros : Defaults::kNone, destination);
+  }
   // The end of a block that a plain pointer leads to was never used, if it is zeros.
-  const uint64_t used = region.is_inferred
-                            ? (values.find_last_not_of('\0') + region.stride()) / region.stride()
-                            : region.count;
-  convert_values(match, values.data(), move.to_first, used,
-                 is_root(region) ? Defaults::kZeros : Defaults::kNone, game);
+  const uint64_t used = (values.find_last_not_of('\0') + region.stride()) / region.stride();
+  convert_slots(match, values.data(), move.to_first, used, destination);
 }
 
-void Migration::rebuild_saved_state(const Region& region, game::Game& game) const {
+void Migration::rebuild_saved_state(const Region& region, const Destination& destination) const {
   const Match& match = *region.match;
   ingame::WorldHeader& world = ingame::world_header();
   const BytesView saved =
       original_.bytes(world.root, std::max(world.saved_bytes, match.size(kOriginal)));
   std::fill_n(at(world.root), saved.size(), '\0');
-  convert_values(match, saved.data(), world.root, 1, Defaults::kZeros, game);
+  convert_values(match, saved.data(), world.root, 1, Defaults::kZeros, destination);
   std::ranges::copy(saved.substr(match.size(kOriginal)), at(world.root + match.size(kPatched)));
   world.saved_bytes = saved.size() - match.size(kOriginal) + match.size(kPatched);
 }

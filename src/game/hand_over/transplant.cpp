@@ -38,7 +38,10 @@ bool Transplant::correct(uint64_t from, char* to, uint64_t size) {
     if (pointer < kLibraryAddress || pointer >= limit) return;
     const uint64_t address = from + offset;
     const bool is_aligned = address % sizeof word == 0;
-    const Use use = use_of(address);
+    if (migration_.replaces(address)) return;
+    Use use = use_of(address);
+    if (use.kind != Use::kPointer && tag == 0 && is_link_between_slots(address, pointer))
+      use = {Use::kPointer, &Census::kVoid};
     if (use.kind == Use::kData) return;
     if (tag != 0 || use.kind == Use::kInteger || (!is_aligned && use.kind != Use::kPointer))
       return check_hidden_pointer(address, pointer, tag);
@@ -50,7 +53,18 @@ bool Transplant::correct(uint64_t from, char* to, uint64_t size) {
       refuse(address, pointer, "is a key of a table, and points to", "which the patch moves");
     std::memcpy(to + offset, &*moved, sizeof word);
   });
+  migration_.replace_words(from, to, size);
   return points_into_library;
+}
+
+// A pool may link its free slots through their first words, whatever their type has there.
+bool Transplant::is_link_between_slots(uint64_t address, uint64_t pointer) const {
+  if (builds_.changes().empty() || address % sizeof pointer != 0) return false;
+  const Match* slot = census_.slot_at(address);
+  if (slot == nullptr || slot != census_.slot_at(pointer)) return false;
+  if (!is_control_ && !slot->keeps_first_word())
+    refuse(address, pointer, "may link a free slot to", "and the patch changes how a slot starts");
+  return true;
 }
 
 Transplant::Use Transplant::use_of(uint64_t address) const {

@@ -19,7 +19,6 @@ class Transplant {
         original_(original),
         census_(census),
         migration_(migration),
-
         is_control_(is_control) {}
 
   // For bytes of the original's that have been copied to `to`. Returns whether any word of them
@@ -36,6 +35,7 @@ class Transplant {
   };
 
   Use use_of(uint64_t address) const;
+  bool is_link_between_slots(uint64_t address, uint64_t pointer) const;
   std::optional<uint64_t> corrected(uint64_t address, uint64_t pointer, const Use& use);
   std::optional<uint64_t> relocated(uint64_t address, uint64_t pointer, const Use& use);
   void check_hidden_pointer(uint64_t address, uint64_t pointer, uint64_t tag);

@@ -17,23 +17,27 @@ std::string name_of(const Change& change) {
 // The types that globals, the root and containers declare that they hold. A pointer is no holder,
 // since its target may be anywhere.
 std::set<const Type*> held_types(const Census& census) {
+  std::set<const Match*> seen;
+  std::vector<const Match*> pending;
+  const auto add = [&](const Match* match) {
+    if (match != nullptr && seen.insert(match).second) pending.push_back(match);
+  };
+  for (const Region& region : census.regions()) add(region.match);
   std::set<const Type*> held;
-  std::vector<const Type*> pending;
-  for (const Region& region : census.regions()) {
-    if (region.match != nullptr && held.insert(&region.match->original()).second)
-      pending.push_back(&region.match->original());
-  }
   while (!pending.empty()) {
-    const Type& type = *pending.back();
+    const Match& match = *pending.back();
     pending.pop_back();
-    std::vector<const Type*> parts{type.kind != Kind::kPointer ? type.element : nullptr};
-    for (const Field& field : type.fields) parts.push_back(field.type);
-    for (const Field& base : type.bases) parts.push_back(base.type);
-    for (const Type* part : parts) {
-      if (part != nullptr && held.insert(part).second) pending.push_back(part);
-    }
+    held.insert(&match.original());
+    for (const Field& base : match.original().bases) held.insert(base.type);
+    if (match.original().kind != Kind::kPointer) add(match.element);
+    for (const Match::Member& member : match.members) add(member.match);
   }
   return held;
+}
+
+bool is_text(BytesView bytes) {
+  return std::ranges::all_of(bytes, [](char c) { return c >= ' ' || c == '\n' || c == '\0'; }) &&
+         bytes.find_first_not_of('\0', bytes.find('\0')) == BytesView::npos;
 }
 
 class Checker {
@@ -52,25 +56,38 @@ class Checker {
     }
   }
 
+  bool passed_over_bytes() const { return passed_over_bytes_; }
+
   void check() {
     for (const Region& region : census_.regions()) {
-      const bool is_text =
+      const bool is_string =
           region.holder != nullptr && region.holder->original().element != nullptr &&
           region.holder->original().element->is_character &&
           original_.text_at(region.address).value_or("").size() + Block::kMostSpareBytes >=
               region.count;
-      if (region.match == nullptr && !is_text &&
-          (!region.is_in_lua || lua::is_userdata(original_, region.address)))
-        check(structs_, region.address, region.count,
-              [&] { return census_.path_to(region, region.address); });
-      if (region.match != nullptr && region.match->original().is_byte())
-        check(homeless_, region.address, region.count,
-              [&] { return census_.path_to(region, region.address); });
+      const auto place = [&] { return census_.path_to(region, region.address); };
+      if (region.match != nullptr) {
+        if (region.match->original().is_byte())
+          check(homeless_, region.address, region.count, place);
+      } else if (!is_string && (!region.is_in_lua || lua::is_userdata(original_, region.address))) {
+        const Type* declared =
+            region.holder != nullptr ? region.holder->original().element : nullptr;
+        const bool is_of_bytes = declared != nullptr && declared->is_byte();
+        passed_over_bytes_ = passed_over_bytes_ || (is_of_bytes && !structs_.empty());
+        check(is_of_bytes ? homeless_ : structs_, region.address, region.count, place);
+      }
     }
     for (const Census::Leaf& leaf : census_.storage()) {
-      if (leaf.match->original().kind != Kind::kUnion)
+      const Type& type = leaf.match->original();
+      if (type.kind != Kind::kUnion &&
+          (type.kind != Kind::kText || !is_text(original_.bytes(leaf.address, type.size))))
         check(homeless_, leaf.address, leaf.match->size(kOriginal),
               [&] { return census_.path_to(*leaf.region, leaf.address); });
+    }
+    for (const Census::Leaf& slot : census_.strays()) {
+      refuse_hand_over(fmt::format("the patch changes {}, and its pool has another class at {}",
+                                   slot.match->original().name,
+                                   census_.path_to(*slot.region, slot.address, &Census::kVoid)));
     }
     if (!original_.program().definition().owns_its_memory) return;
     const ingame::WorldHeader header = original_.header();
@@ -86,6 +103,7 @@ class Checker {
              const std::function<std::string()>& place) {
     for (const Change* change : changes) {
       if (change->match->size(kOriginal) > size) continue;
+      if (change->match->original().is_polymorphic && !has_vtable_pointer(address, size)) continue;
       if (original_.bytes(address, size).find_first_not_of('\0') == BytesView::npos) return;
       refuse_hand_over(
           fmt::format("the patch changes {}, and {} has no known type and may hold one",
@@ -93,8 +111,20 @@ class Checker {
     }
   }
 
+  bool has_vtable_pointer(uint64_t address, uint64_t size) const {
+    bool found = false;
+    for_each_word(original_, address, size, [&](uint64_t /*at*/, uint64_t word) {
+      const elf::Symbol* symbol = original_.program().holds(word)
+                                      ? original_.program().file().symbol_at(word - 1)
+                                      : nullptr;
+      found = found || (symbol != nullptr && is_vtable(*symbol));
+    });
+    return found;
+  }
+
   TypedWorld& original_;
   const Census& census_;
+  bool passed_over_bytes_ = false;
   std::vector<const Change*> structs_;
   std::vector<const Change*> homeless_;  // Of those, the ones that nothing is declared to hold.
 };
@@ -110,11 +140,7 @@ bool moves_virtual_functions(const BuildPair& builds) {
 
 }  // namespace
 
-void check_untyped_memory(const BuildPair& builds, TypedWorld& original, Census& census) {
-  if (!builds.changes().empty()) {
-    census.follow_untyped();
-    Checker(builds, original, census).check();
-  }
+bool check_untyped_memory(const BuildPair& builds, TypedWorld& original, const Census& census) {
   // A pointer to a member is only an offset, into its class or its vtable.
   for (const Census::Leaf& leaf : census.member_pointers()) {
     const bool is_to_method = leaf.match->size(kOriginal) > sizeof(uint64_t);
@@ -126,6 +152,10 @@ void check_untyped_memory(const BuildPair& builds, TypedWorld& original, Census&
                                    is_to_method ? "virtual functions" : "fields"));
     }
   }
+  if (builds.changes().empty()) return false;
+  Checker checker(builds, original, census);
+  checker.check();
+  return checker.passed_over_bytes();
 }
 
 }  // namespace tickrec::types

@@ -7,6 +7,7 @@ namespace tickrec::types {
 
 // Only values whose types are known can be rebuilt. Throws kRefused if memory of no known type, or
 // a pointer to a member, could hold one that the patch changes.
-void check_untyped_memory(const BuildPair& builds, TypedWorld& original, Census& census);
+// Returns whether it took a block of bytes at its word, though a changed type would fit in it.
+bool check_untyped_memory(const BuildPair& builds, TypedWorld& original, const Census& census);
 
 }  // namespace tickrec::types

@@ -74,6 +74,13 @@ bool has_known_lua(const elf::File& library) {
          library.symbol_named("luaH_realasize") != nullptr;
 }
 
+// tickrec's interface is no part of a game's state, and Abseil's tables are read by their elements.
+bool is_libraries_own(std::string_view name) {
+  return name.starts_with("tickrec_") || name.starts_with("tickrec::") ||
+         (name.starts_with("absl::") &&
+          name.substr(0, name.find('<')).find("container_internal::") != std::string_view::npos);
+}
+
 void add_pointed_structs(Dwarf_Die scope, TypeReader& reader, std::vector<const Type*>& found,
                          int depth = 0) {
   for_each_child(scope, [&](Dwarf_Die child) {
@@ -95,8 +102,7 @@ Catalogue::Catalogue(const elf::File& library, uint64_t schema_address, const Ty
   has_debug_information_ = !index.definitions.empty();
   TypeReader reader(index, has_known_lua(library), types_);
   for (const auto& [name, entry] : index.definitions) {
-    // tickrec's interface is no part of a game's state.
-    if (name.starts_with("tickrec_") || name.starts_with("tickrec::")) continue;
+    if (is_libraries_own(name)) continue;
     const Type* type = &reader.read(entry);
     const auto [first, last] = records_.equal_range(name);
     if (std::none_of(first, last, [&](const auto& known) { return known.second == type; }))

@@ -4,6 +4,7 @@
 #include "game/types/address_search.hpp"
 #include "game/types/elements.hpp"
 #include "game/types/path.hpp"
+#include "game/types/pools.hpp"
 
 namespace tickrec::types {
 namespace {
@@ -140,8 +141,20 @@ void Census::visit(const Region& region, const Match& match, uint64_t address) {
            .holder_address = address});
   } else if (type.kind == Kind::kMemberPointer) {
     member_pointers_.push_back({&region, &match, address});
+  } else if (type.is_pool) {
+    visit_pool(region, match, address);
   } else if (type.kind != Kind::kBits) {
     visit_container(region, match, address);
+  }
+}
+
+void Census::visit_pool(const Region& region, const Match& match, uint64_t address) {
+  const Match& value = *match.element;
+  pools_.emplace(address, &match);
+  for (uint64_t at = address; at < address + match.size(kOriginal); at += value.size(kOriginal)) {
+    const Slot slot = state_of_slot(world_, match.original(), address, at);
+    if (slot == Slot::kValue) visit(region, value, at);
+    if (slot == Slot::kOther) strays_.push_back({&region, &value, at});
   }
 }
 
@@ -163,6 +176,8 @@ void Census::visit_container(const Region& region, const Match& match, uint64_t 
               .holder = &match,
               .holder_address = address,
               .first_index = 0};
+  if (kind == Kind::kDeque || kind == Kind::kFlatTable)
+    packed_containers_.push_back({&region, &match, address});
   if (kind == Kind::kSpan || kind == Kind::kStringView) {
     if (elements.count > 0) pointers_[2].push_back({&region, &match, address});
     return;
@@ -305,6 +320,19 @@ Census::Leaf Census::leaf_at(uint64_t address) const {
   const auto& [first, string] = *std::prev(next);
   const std::optional<Block> block = world_.blocks().at(first);
   return block && address < block->end() ? string : best;
+}
+
+const Match* Census::slot_at(uint64_t address) const {
+  if (const auto next = pools_.upper_bound(address); next != pools_.begin()) {
+    const auto& [first, pool] = *std::prev(next);
+    if (address - first < pool->size(kOriginal))
+      return (address - first) % pool->element->size(kOriginal) == 0 ? pool->element : nullptr;
+  }
+  const Region* region = leaf_at(address).region;
+  const bool is_slot = region != nullptr && region->is_inferred &&
+                       region->match->original().kind == Kind::kStruct &&
+                       (address - region->address) % region->stride() == 0;
+  return is_slot ? region->match : nullptr;
 }
 
 std::string Census::path_to(const Region& region, uint64_t address, const Type* target) const {

@@ -60,9 +60,15 @@ class Census {
   // Arrays of bytes, unions and the like, within typed values.
   const std::vector<Leaf>& storage() const { return storage_; }
   const std::vector<Leaf>& member_pointers() const { return member_pointers_; }
+  // Deques and flat tables, whose elements share blocks in ways that depend on their size.
+  const std::vector<Leaf>& packed_containers() const { return packed_containers_; }
+  // Slots of pools that have an object of another class than the pool's.
+  const std::vector<Leaf>& strays() const { return strays_; }
 
   // Of the regions that have this byte, the one that says most of it.
   Leaf leaf_at(uint64_t address) const;
+  // The struct that starts there, if it is an element of a pool or of an inferred array.
+  const Match* slot_at(uint64_t address) const;
   // Such as "enemies[412].health", "g_cache+8" or "lua -> ... -> (96 bytes)+40". It stops at the
   // value of type `target` that starts there, or at the largest if `target` is void.
   std::string path_to(const Region& region, uint64_t address, const Type* target = nullptr) const;
@@ -80,6 +86,7 @@ class Census {
   void visit_each(const Region& region, const Match& match, uint64_t first, uint64_t count);
   void visit(const Region& region, const Match& match, uint64_t address);
   void visit_container(const Region& region, const Match& match, uint64_t address);
+  void visit_pool(const Region& region, const Match& match, uint64_t address);
   void follow(const Pointer& pointer);
   void scan(const Region& region, uint64_t address, uint64_t size);
   Leaf descend(const Region& region, uint64_t address, const Type* target, std::string* path) const;
@@ -92,7 +99,10 @@ class Census {
   std::array<std::deque<Pointer>, 4> pointers_;  // Those that say most about their targets first.
   std::vector<Leaf> storage_;
   std::vector<Leaf> member_pointers_;
-  std::map<uint64_t, Leaf> texts_;  // The strings that have blocks, by those.
+  std::vector<Leaf> packed_containers_;
+  std::vector<Leaf> strays_;
+  std::map<uint64_t, const Match*> pools_;  // By address.
+  std::map<uint64_t, Leaf> texts_;          // The strings that have blocks, by those.
   std::unordered_set<uint64_t> untyped_blocks_;
   bool follows_untyped_ = false;
 };

@@ -35,6 +35,9 @@ class ContainerReader {
         return tree();
       case Kind::kHashTable:
         return chain(word(2, 56), 0, word(3, 56));
+      case Kind::kFlatTable:
+      case Kind::kNodeTable:
+        return slots();
       case Kind::kList:
         return chain(word(0, 24), address_ + type_.size - 24, word(2, 24));
       case Kind::kForwardList:
@@ -86,9 +89,24 @@ class ContainerReader {
     elements.scattered.push_back(element);
   }
 
-  // Two iterators follow the map of blocks. Each is: position, block begin, block end, map slot.
+  Elements slots() const {
+    const uint64_t controls = world_.read(address_);
+    const uint64_t slots = world_.read(address_ + kSlotsOffset);
+    const uint64_t count = world_.read(address_ + kSlotCountOffset);
+    if (count == 0) return {};
+    const bool is_flat = type_.kind == Kind::kFlatTable;
+    Elements elements{.directories = {{controls, count}}};
+    if (!is_flat) elements.directories.emplace_back(slots, 8 * count);
+    const BytesView states = world_.bytes(controls, count);
+    for (uint64_t i = 0; i < count; ++i) {
+      if (static_cast<int8_t>(states[i]) >= 0)
+        add(elements, is_flat ? slots + i * stride_ : world_.read(slots + 8 * i));
+    }
+    return elements;
+  }
+
   Elements deque() const {
-    const uint64_t block_bytes = std::max<uint64_t>(512 / stride_, 1) * stride_;
+    const uint64_t block_bytes = deque_block_length(stride_) * stride_;
     Elements elements;
     uint64_t block_end = word(4, 80);
     uint64_t slot = word(5, 80);
@@ -145,6 +163,7 @@ Elements elements_of(const WorldView& world, const Type& type, uint64_t address)
 }
 
 uint64_t node_header_bytes(const Type& container) {
+  if (container.has_slots()) return 0;
   const uint64_t links = container.kind == Kind::kTree   ? 32
                          : container.kind == Kind::kList ? 16
                                                          : 8;

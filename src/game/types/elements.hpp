@@ -1,6 +1,7 @@
-// The one place that knows how libstdc++ lays out its containers.
+// How libstdc++ and Abseil lay out their containers.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "game/types/world_view.hpp"
@@ -16,6 +17,8 @@ struct Elements {
   uint64_t capacity = 0;
   // If they do not: where each one is.
   std::vector<uint64_t> scattered;
+  // The addresses and sizes of what says where they are, beside the container and its nodes.
+  std::vector<std::pair<uint64_t, uint64_t>> directories;
 
   uint64_t address(uint64_t index) const {
     return scattered.empty() ? first + index * stride : scattered[index];
@@ -28,6 +31,16 @@ Elements elements_of(const WorldView& world, const Type& type, uint64_t address)
 
 // The bytes of a node of a map, a set or a list that come before its element.
 uint64_t node_header_bytes(const Type& container);
+
+// A deque is a map of blocks, that map's length, and two iterators. Each of those is a position,
+// the start and end of its block, and that block's place in the map.
+constexpr uint64_t kDequeBytes = 80;
+inline uint64_t deque_block_length(uint64_t stride) { return std::max<uint64_t>(512 / stride, 1); }
+
+// An Abseil table starts with a pointer to one byte for each slot, which is negative unless that
+// slot is in use.
+constexpr uint64_t kSlotsOffset = 8;
+constexpr uint64_t kSlotCountOffset = 24;
 
 // Of any kind of pointer. A weak_ptr is null once its target has gone.
 uint64_t pointer_at(const WorldView& world, const Type& type, uint64_t address);

@@ -1,8 +1,10 @@
 #include "game/types/matches.hpp"
 
 #include <algorithm>
+#include <cctype>
 
 #include "game/types/number.hpp"
+#include "game/types/pools.hpp"
 #include "game/types/typed_world.hpp"
 
 namespace tickrec::types {
@@ -48,10 +50,45 @@ const Field* namesake_of(const Field& field, const Type& holder, const Type& oth
 
 }  // namespace
 
+bool has_word(std::string_view text, std::string_view word) {
+  const auto is_in_word = [&](size_t at) {
+    return at < text.size() &&
+           (std::isalnum(static_cast<uint8_t>(text[at])) != 0 || text[at] == '_');
+  };
+  for (size_t at = text.find(word); at != std::string_view::npos; at = text.find(word, at + 1)) {
+    if (!is_in_word(at - 1) && !is_in_word(at + word.size())) return true;
+  }
+  return false;
+}
+
 bool may_index(const Type& enumeration, uint64_t length) {
   int64_t largest = 0;
   for (const auto& [name, value] : enumeration.enumerators) largest = std::max(largest, value);
   return length - largest <= 1;
+}
+
+bool Match::keeps_first_word() const {
+  constexpr uint64_t kWordBytes = 8;
+  if (same_bytes) return true;
+  if (original().kind != Kind::kStruct || patched().kind != Kind::kStruct) return false;
+  const uint64_t word = std::min(kWordBytes, size(kOriginal));
+  for (const Side side : kSides) {
+    for (const Field& field : types[side]->fields) {
+      if (field.offset < word && is_new(field, side)) return false;
+    }
+  }
+  return std::ranges::all_of(members, [&](const Member& member) {
+    const auto& [before, after] = member.fields;
+    if (std::min(before->offset, after->offset) >= word) return true;
+    return before->offset == after->offset &&
+           (member.match->same_bytes ||
+            (member.match->size(kOriginal) >= kWordBytes && member.match->keeps_first_word()));
+  });
+}
+
+bool Match::is_new(const Field& field, Side side) const {
+  return std::ranges::none_of(members,
+                              [&](const Member& member) { return member.fields[side] == &field; });
 }
 
 std::optional<uint64_t> Match::new_index(uint64_t index) const {
@@ -109,10 +146,11 @@ const Match& Matches::of(const Type& original, const Type& patched) {
 }
 
 const Match& Matches::match(const Type& original, const Type& patched) {
-  const auto [known, is_new] = known_.try_emplace({&original, &patched});
-  if (!is_new) return *known->second;
-  Match& made = matches_.emplace_back(Match{.types = {&original, &patched}});
-  known->second = &made;
+  const Both<const Type*> types{&original, &patched};
+  if (const auto known = known_.find(types); known != known_.end()) return *known->second;
+  if (const Match* pool = match_pool(types, original.name)) return *(known_[types] = pool);
+  Match& made = matches_.emplace_back(Match{.types = types});
+  known_[types] = &made;
 
   made.is_compatible = are_compatible(original, patched);
   made.must_move = original.size != patched.size || moved_.contains(original.name);
@@ -130,12 +168,52 @@ const Match& Matches::match(const Type& original, const Type& patched) {
     made.element = &match(*original.element, *patched.element);
     take_in(made, *made.element);
     if (original.kind == Kind::kArray) match_indexes(made);
+    if (original.is_pool) made.is_plain = false;
   } else if (original.element != nullptr && patched.element != nullptr) {
     lacking_element_.push_back(&made);
   } else {
     match_fields(made);
   }
   return made;
+}
+
+// The sizes show the struct if they change in step with it for several slots. For one slot, or a
+// struct that keeps its size, it must be a member of the union or be named in the `holder`'s name.
+const Match* Matches::match_pool(Both<const Type*> storage, std::string_view holder) {
+  if (storage[kOriginal]->kind != storage[kPatched]->kind) return nullptr;
+  const std::string_view arguments = holder.substr(std::min(holder.find('<'), holder.size()));
+  std::vector<Both<const Type*>> fitting;
+  for (const Both<const Type*>& value : reshaped_) {
+    const uint64_t count = storage[kOriginal]->size / std::max<uint64_t>(value[kOriginal]->size, 1);
+    if (count == 0 || !std::ranges::all_of(kSides, [&](Side side) {
+          return storage[side]->size == count * value[side]->size &&
+                 is_raw_memory_for(*storage[side], value[side]);
+        }))
+      continue;
+    // What only wraps such memory, or has it as its one member, is not what it holds.
+    if (std::ranges::any_of(value[kOriginal]->fields, [&](const Field& field) {
+          return field.type->size == value[kOriginal]->size &&
+                 is_raw_memory_for(*field.type, nullptr);
+        }))
+      continue;
+    const bool is_named =
+        has_word(arguments, value[kOriginal]->name) ||
+        std::ranges::count(storage[kOriginal]->fields, value[kOriginal], &Field::type) > 0;
+    if (is_named || (count > 1 && value[kOriginal]->size != value[kPatched]->size))
+      fitting.push_back(value);
+  }
+  if (fitting.size() != 1 ||
+      !match(*fitting.front()[kOriginal], *fitting.front()[kPatched]).keeps_first_word())
+    return nullptr;
+  const auto pools = for_both([&](Side side) {
+    return &pools_.emplace_back(Type{.kind = Kind::kArray,
+                                     .size = storage[side]->size,
+                                     .alignment = fitting.front()[side]->alignment,
+                                     .name = storage[side]->name,
+                                     .element = fitting.front()[side],
+                                     .is_pool = true});
+  });
+  return &match(*pools[kOriginal], *pools[kPatched]);
 }
 
 void Matches::match_fields(Match& parent) {
@@ -155,7 +233,8 @@ void Matches::match_fields(Match& parent) {
       }
     }
     next_patched = other - patched.fields.data() + 1;
-    const Match& member = match(*field.type, *other->type);
+    const Match* pool = match_pool({field.type, other->type}, original.name);
+    const Match& member = pool != nullptr ? *pool : match(*field.type, *other->type);
     parent.members.push_back({{&field, other}, &member, is_gone});
     take_in(parent, member);
     if (field.offset != other->offset) parent.same_bytes = false;

@@ -40,6 +40,9 @@ struct Match {
   const Type& original() const { return *types[kOriginal]; }
   const Type& patched() const { return *types[kPatched]; }
   uint64_t size(Side side) const { return types[side]->size; }
+  // Whether a struct's first word stays as it is, as a link between free slots must.
+  bool keeps_first_word() const;
+  bool is_new(const Field& field, Side side) const;  // Or gone, if it is the original's.
   // Of an array's element. Nothing if the patch has no such element.
   std::optional<uint64_t> new_index(uint64_t index) const;
 
@@ -51,11 +54,18 @@ struct Match {
 using TypeNames = std::set<std::string>;
 
 // Matches two builds' types, field by field, by name.
+//
+// Raw memory that has room for as many values of a changed struct in one build as in the other is a
+// pool of them. Its Match is of two arrays, whatever the game declares.
 class Matches {
  public:
-  // The structs named in `moved` count as changed, even if they are not. `renumbered` are enums.
-  explicit Matches(TypeNames moved = {}, std::vector<Both<const Type*>> renumbered = {})
-      : moved_(std::move(moved)), renumbered_(std::move(renumbered)) {}
+  // The structs named in `moved` count as changed, even if they are not. `renumbered` are enums,
+  // and `reshaped` are the structs whose size or number of fields the patch changes.
+  explicit Matches(TypeNames moved = {}, std::vector<Both<const Type*>> renumbered = {},
+                   std::vector<Both<const Type*>> reshaped = {})
+      : moved_(std::move(moved)),
+        renumbered_(std::move(renumbered)),
+        reshaped_(std::move(reshaped)) {}
   Matches(const Matches&) = delete;
 
   // It lasts as long as this does.
@@ -64,16 +74,21 @@ class Matches {
 
  private:
   const Match& match(const Type& original, const Type& patched);
+  const Match* match_pool(Both<const Type*> storage, std::string_view holder);
   void match_fields(Match& parent);
   void match_alternatives(Match& variant);
   void match_indexes(Match& array) const;
 
   const TypeNames moved_;
   const std::vector<Both<const Type*>> renumbered_;
+  const std::vector<Both<const Type*>> reshaped_;
+  std::deque<Type> pools_;
   std::deque<Match> matches_;
   std::map<Both<const Type*>, const Match*> known_;
   std::vector<Match*> lacking_element_;
 };
+
+bool has_word(std::string_view text, std::string_view word);
 
 // Whether an array of this length could have an element for each of the enum's values, with or
 // without a last enumerator that counts the others.

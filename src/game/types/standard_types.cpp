@@ -1,9 +1,10 @@
-// The standard library's types whose members would mislead: spare capacity, links between nodes,
-// counts of references. elements.cpp reads their values.
+// The standard library's and Abseil's types whose members would mislead: spare capacity, links
+// between nodes, counts of references. elements.cpp reads their values.
 #include <algorithm>
 #include <array>
 
 #include "game/runtime/layout.hpp"
+#include "game/types/elements.hpp"
 #include "game/types/type_reader.hpp"
 
 namespace tickrec::types {
@@ -35,6 +36,10 @@ constexpr auto kStandards = std::to_array<Standard>({
     {"unordered_multiset", Kind::kHashTable, 56},
     {"unordered_map", Kind::kHashTable, 56, true},
     {"unordered_multimap", Kind::kHashTable, 56, true},
+    {"flat_hash_set", Kind::kFlatTable, 40},
+    {"flat_hash_map", Kind::kFlatTable, 40, true},
+    {"node_hash_set", Kind::kNodeTable, 40},
+    {"node_hash_map", Kind::kNodeTable, 40, true},
     {"optional", Kind::kOptional, 2},
     {"unique_ptr", Kind::kOwner, 8},
     {"shared_ptr", Kind::kShared, 16},
@@ -50,6 +55,16 @@ std::optional<Dwarf_Die> type_of_member(std::optional<Dwarf_Die> record, std::st
 }
 
 }  // namespace
+
+// Releases after 2022 keep these members in other ways, and are read as any struct is.
+bool TypeReader::is_known_abseil_table(Dwarf_Die entry) const {
+  const auto is_at = [&](std::string_view name, uint64_t offset) {
+    const std::optional<Dwarf_Die> member = member_named(entry, name);
+    return member && number_of(*member, DW_AT_data_member_location) == offset;
+  };
+  return index_.qualified_name(entry).starts_with("absl::") && is_at("ctrl_", 0) &&
+         is_at("slots_", kSlotsOffset) && is_at("capacity_", kSlotCountOffset);
+}
 
 bool TypeReader::fill_standard(Type& type, Dwarf_Die entry) {
   const std::string_view name = name_of(entry).substr(0, name_of(entry).find('<'));

@@ -36,15 +36,39 @@ bool is_trivial(const Type& type) {
 }
 
 std::string describe(const Type& type) {
-  constexpr std::array kKinds{
-      "unknown type",  "bool",           "integer",    "unsigned integer",
-      "float",         "enum",           "char array", "pointer",
-      "struct",        "array",          "unique_ptr", "span",
-      "string",        "vector",         "optional",   "deque",
-      "map or set",    "hash table",     "list",       "forward_list",
-      "string_view",   "vector<bool>",   "shared_ptr", "weak_ptr",
-      "std::function", "variant",        "union",      "pointer to a member",
-      "function",      "foreign struct", "Lua state"};
+  constexpr std::array kKinds{"unknown type",
+                              "bool",
+                              "integer",
+                              "unsigned integer",
+                              "float",
+                              "enum",
+                              "char array",
+                              "pointer",
+                              "struct",
+                              "array",
+                              "unique_ptr",
+                              "span",
+                              "string",
+                              "vector",
+                              "optional",
+                              "deque",
+                              "map or set",
+                              "hash table",
+                              "list",
+                              "forward_list",
+                              "flat hash table",
+                              "node hash table",
+                              "string_view",
+                              "vector<bool>",
+                              "shared_ptr",
+                              "weak_ptr",
+                              "std::function",
+                              "variant",
+                              "union",
+                              "pointer to a member",
+                              "function",
+                              "foreign struct",
+                              "Lua state"};
   static_assert(kKinds.size() == static_cast<size_t>(Kind::kLuaState) + 1);
   return fmt::format("{} of {} bytes", kKinds.at(static_cast<size_t>(type.kind)), type.size);
 }

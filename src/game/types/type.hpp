@@ -32,6 +32,8 @@ enum class Kind : uint8_t {
   // Only debug information gives these.
   kList,
   kForwardList,
+  kFlatTable,  // Abseil's flat_hash_map or flat_hash_set.
+  kNodeTable,  // Its node_hash_map or node_hash_set.
   kStringView,
   kBits,  // A vector<bool>.
   kShared,
@@ -72,6 +74,7 @@ struct Type {
   bool is_partial = false;      // Its padding may be members that its description leaves out.
   bool has_destructor = false;  // Or a copy constructor, of the game's own.
   bool points_to_const = false;
+  bool is_pool = false;    // An array that the game declares as raw memory: see Matches.
   std::string ordering;    // The comparator of a map or a set, or a hash table's hasher.
   uint64_t construct = 0;  // The address of tickrec_type::construct.
 
@@ -85,11 +88,17 @@ struct Type {
     return kind == Kind::kOwner || kind == Kind::kShared || kind == Kind::kWeak;
   }
   bool is_string() const { return kind == Kind::kString || kind == Kind::kStringView; }
-  bool is_table() const { return kind == Kind::kTree || kind == Kind::kHashTable; }
-  bool has_nodes() const { return is_table() || kind == Kind::kList || kind == Kind::kForwardList; }
+  bool has_slots() const { return kind == Kind::kFlatTable || kind == Kind::kNodeTable; }
+  bool is_table() const { return kind == Kind::kTree || kind == Kind::kHashTable || has_slots(); }
+  // Whether each element has a block to itself, with any links before it.
+  bool has_nodes() const {
+    return (is_table() && kind != Kind::kFlatTable) || kind == Kind::kList ||
+           kind == Kind::kForwardList;
+  }
   // Whether it has any number of elements, outside its own bytes.
   bool is_container() const {
-    return has_nodes() || kind == Kind::kVector || kind == Kind::kDeque || kind == Kind::kSpan;
+    return has_nodes() || is_table() || kind == Kind::kVector || kind == Kind::kDeque ||
+           kind == Kind::kSpan;
   }
   // A char, a uint8_t or a std::byte, of which an array may hold values of any type.
   bool is_byte() const {

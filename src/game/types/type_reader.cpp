@@ -153,7 +153,8 @@ void TypeReader::fill_record(Type& type, Dwarf_Die entry) {
     type.kind = Kind::kForeign;
     return;
   }
-  if (index_.is_standard(entry) && fill_standard(type, entry)) return;
+  if ((index_.is_standard(entry) || is_known_abseil_table(entry)) && fill_standard(type, entry))
+    return;
 
   type.kind = tag_of(entry) == DW_TAG_union_type ? Kind::kUnion : Kind::kStruct;
   type.alignment = std::bit_floor(std::max<uint64_t>(number_of(entry, DW_AT_alignment), 1));

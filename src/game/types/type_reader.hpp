@@ -32,6 +32,7 @@ class TypeReader {
 
   // In standard_types.cpp. False if its members say all that there is to say.
   bool fill_standard(Type& type, Dwarf_Die entry);
+  bool is_known_abseil_table(Dwarf_Die entry) const;
   bool fill_variant(Type& type, Dwarf_Die entry);
   const Type& pair_of(const Type& first, const Type& second);
 

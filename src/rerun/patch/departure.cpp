@@ -22,7 +22,8 @@ std::optional<Departure> departure_in(const types::Differences& found, Step step
                      found.values};
   }
   if (!found.unsettled) return std::nullopt;
-  return Departure{fmt::format("may differ in step {}, since {}", step, *found.unsettled)};
+  return Departure{
+      fmt::format("may differ in step {}, since {}", step, *found.unsettled), {}, true};
 }
 
 }  // namespace

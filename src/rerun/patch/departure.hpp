@@ -9,6 +9,7 @@ namespace tickrec::rerun {
 struct Departure {
   std::string what;  // Completes "the other build ...", and names the step.
   std::vector<types::Difference> fields;
+  bool is_unsettled = false;
 };
 
 // Starts `other`, which is the library that `original` was given, from the original's first step,

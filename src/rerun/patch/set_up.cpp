@@ -4,6 +4,7 @@
 #include "game/hand_over/settings.hpp"
 #include "game/types/heap_blocks.hpp"
 #include "rerun/patch/assets.hpp"
+#include "rerun/patch/rehearsal.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -39,8 +40,11 @@ std::optional<std::string> first_of(const types::Differences& found) {
 // A hand-over has all of the patch's set-up if it makes the original's new world into the patch's.
 std::optional<std::string> left_out_by_hand_over(const Replay& original, const Replay& patched,
                                                  const format::SessionInfo& session,
+                                                 const types::FirstValues& first_values,
                                                  const Trial& trial) {
-  Replay start(session, original.snapshot(Step(0)), Step(0),
+  Snapshot created = original.snapshot(Step(0));
+  created.first_values = first_values;
+  Replay start(session, std::move(created), Step(0),
                {.player = trial.player.silent(),
                 .watch = true,
                 .wait_at_first_step = true,
@@ -124,7 +128,10 @@ SetUpTest::NewRooms SetUpTest::open_new_rooms(Tape tape, Step last) const {
       change ? found.values.empty()
              : !both.not_compared().empty() ||
                    !changed_assets(original->program(), patched->program()).empty();
-  if (may_be_applied) change = left_out_by_hand_over(*original, *patched, session_, trial_);
+  if (may_be_applied) {
+    change =
+        left_out_by_hand_over(*original, *patched, session_, handed_over_.first_values, trial_);
+  }
   if (change) {
     rooms.doubt = doubt_of("how a room is set up: " + *change);
   } else {
@@ -133,7 +140,7 @@ SetUpTest::NewRooms SetUpTest::open_new_rooms(Tape tape, Step last) const {
   return rooms;
 }
 
-void SetUpTest::vouch_for(Report& report) {
+void SetUpTest::vouch_for(Report& report, bool needs_rehearsal) {
   if (report.verdict() == Verdict::kDiverged) return;
   const NewRooms rooms = new_rooms_.get();
   if (rooms.stop) {
@@ -153,7 +160,8 @@ void SetUpTest::vouch_for(Report& report) {
     report.doubt =
         doubt_of("a static's initialiser: with statics built again, it " + departure->what);
   } else if (departs) {
-    return;  // What it changes earlier is most likely the same rule.
+    // What it changes earlier is most likely the same rule.
+    if (needs_rehearsal) report.doubt = rehearse_hand_over(recording_, handed_over_, trial_);
   } else if (const auto earlier =
                  rooms.departure ? rooms.departure : departure_before_the_window()) {
     report.doubt = doubt_of(fmt::format("nothing in {}, but it does change the room's start: it {}",

@@ -18,7 +18,7 @@ class SetUpTest {
 
   // Gives the report a doubt, unless all of the patch has had its effect on what the report says.
   // If the patch cannot open a room, it becomes a report of that.
-  void vouch_for(Report& report);
+  void vouch_for(Report& report, bool needs_rehearsal);
 
  private:
   struct NewRooms {

@@ -1,0 +1,93 @@
+#include "rerun/patch/rehearsal.hpp"
+
+#include "game/hand_over/births.hpp"
+#include "rerun/patch/departure.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+// Long enough for players to join and for most of what they make to be made.
+constexpr uint64_t kRehearsedSeconds = 60;
+
+Bytes joins_of_those_present(const std::deque<StepRecord>& steps) {
+  Bytes joins;
+  std::set<uint32_t> seen{0};
+  for (const StepRecord& step : steps) {
+    for (const Action& action : unpack_actions(step.actions)) {
+      if (seen.insert(action.client).second && action.kind != TICKREC_ACTION_JOIN)
+        append_action(joins, {.kind = TICKREC_ACTION_JOIN, .client = action.client});
+    }
+  }
+  return joins;
+}
+
+}  // namespace
+
+std::deque<StepRecord> steps_to_rehearse(Recording& recording, Step last) {
+  const uint64_t count = kRehearsedSeconds * recording.session().steps_per_second();
+  if (auto first = read_first_steps(recording, std::min(last, Step(count))))
+    return *std::move(first);
+  const StepRange kept = recording.runnable_end_of({last - count, last});
+  const std::deque<StepRecord> late = Tape(recording, recording.plan(kept)).take(kept);
+  std::deque<StepRecord> steps{{Step(0)}, {Step(1), joins_of_those_present(late)}};
+  for (const StepRecord& step : late) steps.push_back({Step(steps.size()), step.actions});
+  return steps;
+}
+
+types::FirstValues learn_first_values(const Replay& original, const Replay& patched,
+                                      std::deque<StepRecord> steps, std::set<std::string> wanted,
+                                      const PlayerOptions& player) {
+  types::Births births(original.program(), patched.program(), std::move(wanted));
+  const Step last = steps.back().step;
+  try {
+    Replay room(original.session(),
+                NewRoom{original.session().seed(), patched.library(), Tape(std::move(steps)),
+                        patched.shared_program()},
+                last, {.player = player.silent(), .watch = true, .verify = false}, nullptr);
+    births.look(room.world().world());
+    while (!room.at_end() && !births.has_seen_enough()) {
+      room.advance();
+      births.look(room.world().world());
+    }
+  } catch (const Stopped&) {
+    return births.first_values();  // What it made until then still counts.
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kRefused) throw;
+  }
+  return births.first_values();
+}
+
+std::optional<Doubt> rehearse_hand_over(Recording& recording, const Snapshot& handed_over,
+                                        const Trial& trial) {
+  const format::SessionInfo session = recording.session();
+  const std::deque<StepRecord> steps = steps_to_rehearse(recording, trial.steps.last);
+  const ReplayOptions options{
+      .player = trial.player.silent(), .watch = true, .wait_at_first_step = true, .verify = false};
+  const auto open_room = [&](Step last) {
+    NewRoom room{session.seed(), handed_over.library, Tape(steps), handed_over.program};
+    return std::make_unique<Replay>(session, std::move(room), last, options, &*trial.patched);
+  };
+  const auto departure_in = [&](Replay& original) {
+    return first_departure(original, *trial.patched, trial.ignored_paths);
+  };
+  const std::unique_ptr<Replay> whole = open_room(steps.back().step);
+  if (const auto departure = departure_in(*whole); departure && departure->is_unsettled)
+    return Doubt{fmt::format("the patch changes types, and in a new room it {}.", departure->what)};
+  const Step agreed = whole->step() - 1;
+  const Step middle(agreed.number() / 2);
+  if (middle == Step(0)) return std::nullopt;
+
+  const std::unique_ptr<Replay> first_half = open_room(middle);
+  departure_in(*first_half);
+  Snapshot start = first_half->snapshot(middle);
+  start.first_values = handed_over.first_values;
+  Replay second_half(session, std::move(start), agreed, options, &*trial.patched);
+  const std::optional<Departure> departure = departure_in(second_half);
+  if (!departure) return std::nullopt;
+  return Doubt{fmt::format(
+      "the patch needs what its new fields would have held by now. In a new room it plays as the "
+      "original does, but if it takes that room over it {}.",
+      departure->what)};
+}
+
+}  // namespace tickrec::rerun
