@@ -102,7 +102,13 @@ void Holds::set_state(Copy& copy, Copy::State state) {
   reserved_.erase(copy.id);
   mended_ += damaged_.erase(copy.id);
   if (state == Copy::State::kDamaged) damaged_.insert(copy.id);
-  if (state == Copy::State::kComplete) completed_.notify();
+  if (state == Copy::State::kComplete) {
+    if (const auto sum = coverages_.find(copy.session); sum != coverages_.end())
+      sum->second.add(copy.coverage);
+    completed_.notify();
+  } else {
+    coverages_.erase(copy.session);
+  }
   // Whoever looks for a mark learns of its follow-ups from its holders.
   const bool is_new_follow_up = was_reserved && copy.within_share && copy.follows_up;
   changes_.hold_changed(copy.id, !is_new_follow_up);
@@ -121,6 +127,7 @@ void Holds::end(Copy& copy) {
     changes_.mark_changed(copy.mark);
     changes_.session_changed(copy.session);
   }
+  coverages_.erase(copy.session);
   unlist(by_mark_, copy.mark, id);
   unlist(by_session_, copy.session, id);
   reserved_.erase(id);
@@ -201,6 +208,17 @@ std::vector<const Copy*> Holds::of_session(const SessionId& session) const {
     if (!copy.reserved()) copies.push_back(&copy);
   }
   return copies;
+}
+
+const Coverage& Holds::coverage_of(const SessionId& session) const {
+  static const Coverage none;
+  if (!by_session_.contains(session)) return none;
+  const auto [sum, is_new] = coverages_.try_emplace(session);
+  if (!is_new) return sum->second;
+  for (const Copy* copy : of_session(session)) {
+    if (copy->state == Copy::State::kComplete) sum->second.add(copy->coverage);
+  }
+  return sum->second;
 }
 
 std::vector<HoldId> Holds::ids() const {

@@ -98,6 +98,8 @@ class Holds {
   const std::map<MarkId, os::Time>& lately_moved() const { return lately_moved_; }
   // Reservations left out.
   std::vector<const Copy*> of_session(const SessionId& session) const;
+  // Of the session's complete copies together.
+  const Coverage& coverage_of(const SessionId& session) const;
   std::vector<HoldId> ids() const;
   std::vector<SessionId> sessions() const;
   const std::set<HoldId>& damaged() const { return damaged_; }
@@ -125,6 +127,9 @@ class Holds {
   std::unordered_map<HoldId, Copy> copies_;
   std::map<MarkId, std::set<HoldId>> by_mark_;
   std::map<SessionId, std::set<HoldId>> by_session_;
+  // Every report describes each live session, which may have thousands of holds. A sum is made when
+  // it is first wanted, grows with new copies, and is dropped when it loses one.
+  mutable std::map<SessionId, Coverage> coverages_;
   std::map<MarkId, os::Time> lately_moved_;
   std::set<HoldId> reserved_;
   std::set<HoldId> damaged_;

@@ -43,9 +43,7 @@ Pieces gather(const Store& store, const SessionId& id, StepRange steps) {
 Coverage coverage_of(const Store& store, const SessionId& id) {
   Coverage coverage;
   if (const StoredSession* session = store.history.find(id)) coverage = session->coverage();
-  for (const Copy* copy : store.holds.of_session(id)) {
-    if (copy->state == Copy::State::kComplete) coverage.add(copy->coverage);
-  }
+  coverage.add(store.holds.coverage_of(id));
   return coverage;
 }
 
