@@ -137,7 +137,7 @@ TEST_F(GatewayTest, AReleaseOutlivesItsHoldersSilence) {
   EXPECT_EQ(ask(about<ListHolds>(from_hex(mark)), "a")->holds_size(), 0);
 }
 
-TEST_F(GatewayTest, AReleaseIsNotUndoneByNewGatewaysThatHearOnlyThoseWhoMissedIt) {
+TEST_F(GatewayTest, AReleaseThatOnlySilentMachinesKnowOfLeavesItsMarkInDoubt) {
   const std::string released = save_mark({"a", "b", "c"});
   const std::string kept = save_mark({"a", "b", "c"});
   universe.run_for(1s);

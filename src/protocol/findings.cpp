@@ -1,6 +1,7 @@
 #include "protocol/findings.hpp"
 
 #include <algorithm>
+#include <set>
 
 namespace tickrec::protocol {
 namespace {
@@ -28,6 +29,7 @@ Subject subject_of(std::string prefix, Subject::Kind kind) {
 void merge(Findings& findings, const Findings& more) {
   findings.set_answered(findings.answered() + more.answered());
   findings.set_silent(findings.silent() + more.silent());
+  findings.mutable_silent_machines()->MergeFrom(more.silent_machines());
   findings.set_members(std::max(findings.members(), more.members()));
   auto& matches = *findings.mutable_matches();
   for (const Match& match : more.matches()) {
@@ -43,6 +45,12 @@ void merge(Findings& findings, const Findings& more) {
 unsigned silent_in(const Findings& findings, unsigned copies) {
   const unsigned asked = findings.answered() + findings.silent();
   return std::max({asked, findings.members(), copies}) - findings.answered();
+}
+
+bool could_hide_release(const Findings& findings, unsigned copies) {
+  const auto& named = findings.silent_machines();
+  const size_t machines = std::set<std::string_view>(named.begin(), named.end()).size();
+  return silent_in(findings, copies) + machines >= copies + named.size();
 }
 
 const format::Tombstone* release_of(const Match& match) {

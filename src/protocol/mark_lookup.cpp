@@ -34,7 +34,7 @@ class MarkLookup {
         changed_(host_.loop),
         tasks_(host_.loop) {
     TICKREC_ASSERT(found_.matches_size() == 1);
-    if (is_survey(found_) && silent_in(found_, seeds.copies()) == 0) silent_ = 0;
+    if (is_survey(found_) && silent_in(found_, seeds.copies()) == 0) count_silence(found_);
   }
 
   os::Task<LocateMark::Reply> run() {
@@ -99,8 +99,13 @@ class MarkLookup {
     auto surveyed =
         co_await os::attempt(seeds_.survey(subject_of(mark_.hex(), Subject::MARK), time));
     if (surveyed) merge(found_, *surveyed);
-    silent_ = surveyed ? silent_in(*surveyed, seeds_.copies()) : seeds_.copies();
+    count_silence(surveyed ? *surveyed : Findings());
     changed_.notify();
+  }
+
+  void count_silence(const Findings& survey) {
+    silent_ = silent_in(survey, seeds_.copies());
+    could_miss_release_ = could_hide_release(survey, seeds_.copies());
   }
 
   bool is_new() const { return !std::ranges::all_of(answers_, &ListHolds::Reply::settled); }
@@ -113,12 +118,10 @@ class MarkLookup {
     return !doubted_ && witnesses_.size() >= (most_will_do ? copies / 2 + 1 : copies);
   }
 
-  // A release is on `copies` machines, so fewer silent ones than that hide none.
-  bool could_miss_release() const { return !silent_ || *silent_ >= seeds_.copies(); }
-
-  // With that many silent, one witness is all that a kept mark may have left (rule 17).
+  // With enough silent to hide a release, one witness is all that a kept mark may have left (rule
+  // 17).
   bool may_open() const {
-    return is_vouched_for() || !could_miss_release() || (silent_ && !witnesses_.empty());
+    return is_vouched_for() || !could_miss_release_ || (silent_ && !witnesses_.empty());
   }
 
   // It leaves out holds that were withdrawn, which a holder may not know. Without a window it has
@@ -142,7 +145,7 @@ class MarkLookup {
         reply.add_holders()->set_address(holder);
     }
     reply.set_settled(!is_new());
-    if (silent_ && !is_vouched_for() && could_miss_release()) reply.set_silent_recorders(*silent_);
+    if (silent_ && !is_vouched_for() && could_miss_release_) reply.set_silent_recorders(*silent_);
     return reply;
   }
 
@@ -174,6 +177,7 @@ class MarkLookup {
   bool doubted_;
   bool surveying_ = false;
   std::optional<unsigned> silent_;  // Set once everybody has been asked.
+  bool could_miss_release_ = true;
   std::set<os::Address> asked_;
   size_t pending_ = 0;
   os::Time first_answer_ = os::kNever;

@@ -23,9 +23,9 @@ class WithoutGateways : public testing::Test {
     std::vector<os::Address> holders;
   };
 
-  void start(Shape shape) {
+  void start(Shape shape, unsigned doubled_machines = 0) {
     log::set_level(log::Level::kOff);
-    shape.doubled_machines = 0;
+    shape.doubled_machines = doubled_machines;
     shape.gateways = 1;
     shape.budget_bytes = 10'000'000;
     studio.emplace(universe, shape);
@@ -117,12 +117,12 @@ TEST_F(WithoutGateways, AThousandRecordersFindEachNewMarkInAFewHopsOverAFewConne
   }
   EXPECT_EQ(surveys(), 0U);
   EXPECT_LE(calls["tickrec.protocol.AskRegistrar"], 3 * 4 * kMarks);
-  EXPECT_LE(most_peers(), 40U);
+  EXPECT_LE(most_peers(), 33U);
 
   calls.clear();
   EXPECT_THAT(refusal(MarkId().hex()), HasSubstr("there is no mark"));
   EXPECT_EQ(calls["tickrec.protocol.SurveyArc"], 999U);
-  EXPECT_LE(most_peers(), 40U);
+  EXPECT_LE(most_peers(), 33U);
 }
 
 TEST_F(WithoutGateways, WithATenthCutOffEveryMarkInReachIsFoundAndNoneIsSaidNotToExist) {
@@ -193,6 +193,23 @@ TEST_P(InAnyFleet, AfterAllHaveRestartedAMarkOpensOnceTooFewAreSilentToHideARele
   universe.run_for(1s);
   EXPECT_THAT(refusal(mark.id.hex()), HasSubstr("can be re-run meanwhile: tickrec rerun"));
   studio->start(studio->node_at(addresses[0]));
+  universe.run_for(5s);
+  EXPECT_EQ(locate(mark.id.hex())->silent_recorders(), 0U);
+}
+
+TEST_F(WithoutGateways, TwoSilentMachinesHideNoReleaseHoweverManyRecordersTheyHave) {
+  start({.recorder_machines = 10}, 10);
+  const Saved mark = save(0);
+  gateway().process.reset();
+  const auto machine_is_down = [&](const os::Address& recorder) {
+    return machine_of(recorder) == machine_of(addresses[0]) ||
+           machine_of(recorder) == machine_of(addresses[5]);
+  };
+  ASSERT_EQ(std::ranges::count_if(addresses, machine_is_down), 4);
+  for (Node& node : studio->recorders) node.process.reset();
+  for (const os::Address& recorder : addresses) {
+    if (!machine_is_down(recorder)) studio->start(studio->node_at(recorder));
+  }
   universe.run_for(5s);
   EXPECT_EQ(locate(mark.id.hex())->silent_recorders(), 0U);
 }

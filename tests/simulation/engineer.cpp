@@ -94,7 +94,7 @@ os::Task<> Engineer::rerun_without_gateways(MarkId mark) {
 // tombstone has since been destroyed.
 void Engineer::check_opened_after_release(const MarkId& mark,
                                           const protocol::LocateMark::Reply& located) {
-  if (located.silent_recorders() >= kCopies) return referee_.reach("a mark was opened in doubt");
+  if (referee_.excuses_doubt(mark, located)) return referee_.reach("a mark was opened in doubt");
   const std::set<os::Address>& told = referee_.promises.at(mark).confirmed_release;
   std::set<std::string> untold;
   for (const protocol::RecorderInfo& holder : located.holders()) {

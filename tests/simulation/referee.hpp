@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/gateway.pb.h"
 #include "simulation/studio.hpp"
 
 namespace tickrec::simulation {
@@ -57,6 +58,9 @@ class Referee {
   // Whether these are on `kCopies` machines, in as many of `zones` as the studio has.
   bool spread_enough(const std::set<os::Address>& recorders, unsigned zones = 2) const;
   bool is_released(const MarkId& mark) const;
+  // Whether the reply admits a doubt, and has a holder to open the mark on all the same: one that
+  // was not told of a release, and that a gateway has vouched for since it started.
+  bool excuses_doubt(const MarkId& mark, const protocol::LocateMark::Reply& reply) const;
 
   template <typename... Args>
   void require(bool holds, fmt::format_string<Args...> text, Args&&... args) {
@@ -66,7 +70,8 @@ class Referee {
 
   std::map<MarkId, Promise> promises;
   std::map<HoldId, SeenHold> holds;
-  os::Time repair_refused = os::Time::min();  // When a recorder last had no room for one.
+  std::map<os::Address, os::Time> vouched_at;  // When a gateway last did, for each recorder.
+  os::Time repair_refused = os::Time::min();   // When a recorder last had no room for one.
   Verdict verdict;
 
  private:

@@ -179,6 +179,8 @@ void Wiretap::on(const Call& /*call*/, const Inventory& inventory, const Invento
   }
   const auto& counters = inventory.usage().counters();
   evicted_bytes_[inventory.recorder().address()] = counters.at("evicted_bytes");
+  if (reply.caught_up() && reply.vouched())
+    referee_.vouched_at[inventory.recorder().address()] = studio_.universe.now();
   if (reply.caught_up()) caught_up_at_[inventory.recorder().address()] = studio_.universe.now();
 }
 
@@ -194,7 +196,8 @@ void Wiretap::on(const Call& call, const ConfirmHolds& question, const ConfirmHo
 }
 
 void Wiretap::on(const Call& call, const LocateMark& locate, const LocateMark::Reply& reply) {
-  if (reply.silent_recorders() < kCopies) check_not_released(call.to, MarkId::parse(locate.mark()));
+  const MarkId mark = MarkId::parse(locate.mark());
+  if (!referee_.excuses_doubt(mark, reply)) check_not_released(call.to, mark);
 }
 
 void Wiretap::on(const Call& call, const SearchMarks& /*search*/, const SearchMarks::Reply& reply) {

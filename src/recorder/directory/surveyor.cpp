@@ -22,10 +22,11 @@ Findings silence_of(unsigned recorders) {
   return findings;
 }
 
-os::Task<Findings> sum_of(Parts& parts) {
+// A part that fails may have had any number of recorders.
+os::Task<Findings> sum_of(Parts& parts, unsigned copies) {
   Findings sum;
   while (auto part = co_await parts.next())
-    protocol::merge(sum, part->outcome ? *part->outcome : silence_of(1));
+    protocol::merge(sum, part->outcome ? *part->outcome : silence_of(copies));
   co_return sum;
 }
 
@@ -79,22 +80,22 @@ os::Task<Findings> Surveyor::divide(Arc arc) {
     });
     const Arc part{arc.subject, head->first, next == end ? arc.last : next->first - 1,
                    arc.deadline};
-    parts.add(true, cover(part, head->second.recorder().address()));
+    parts.add(true, cover(part, head->second.recorder()));
     head = next;
   }
-  Findings sum = co_await sum_of(parts);
+  Findings sum = co_await sum_of(parts, copies_);
   sum.set_members(std::max<size_t>(sum.members(), roster_.size()));
   co_return sum;
 }
 
 // If its head does not take the arc, that one answers for itself and the rest is asked without it.
-os::Task<Findings> Surveyor::cover(Arc arc, os::Address head) {
-  const bool silent = overlay_.is_silent(head);
+os::Task<Findings> Surveyor::cover(Arc arc, protocol::RecorderInfo head) {
+  const bool silent = overlay_.is_silent(head.address());
   const auto next = roster_.ring().upper_bound(arc.first);
   const bool is_alone = arc.last <= roster_.known_distance() &&
                         (next == roster_.ring().end() || next->first > arc.last);
   if (!silent && !is_alone) {
-    std::optional<SurveyArc::Reply> reply = co_await hand_over(arc, head);
+    std::optional<SurveyArc::Reply> reply = co_await hand_over(arc, head.address());
     if (reply && reply->covered()) co_return std::move(*reply->mutable_findings());
   }
   const os::Time now = host_.loop.now();
@@ -103,7 +104,7 @@ os::Task<Findings> Surveyor::cover(Arc arc, os::Address head) {
                   silent ? now + (arc.deadline - now) / kPartForSilent : arc.deadline};
   parts.add(true, ask_alone(alone, head));
   if (!is_alone) parts.add(true, cover_rest({arc.subject, arc.first + 1, arc.last, arc.deadline}));
-  co_return co_await sum_of(parts);
+  co_return co_await sum_of(parts, copies_);
 }
 
 // The recorder before the head knows who follows.
@@ -131,9 +132,12 @@ os::Task<std::optional<SurveyArc::Reply>> Surveyor::hand_over(Arc arc, os::Addre
   co_return std::nullopt;
 }
 
-os::Task<Findings> Surveyor::ask_alone(Arc arc, os::Address head) {
-  SurveyArc::Reply reply = co_await ask(arc, std::move(head));
-  co_return reply.has_findings() ? std::move(*reply.mutable_findings()) : silence_of(1);
+os::Task<Findings> Surveyor::ask_alone(Arc arc, protocol::RecorderInfo head) {
+  auto reply = co_await os::attempt(ask(arc, head.address()));
+  if (reply && reply->has_findings()) co_return std::move(*reply->mutable_findings());
+  Findings silence = silence_of(1);
+  if (!head.machine().empty()) silence.add_silent_machines(head.machine());
+  co_return silence;
 }
 
 os::Task<SurveyArc::Reply> Surveyor::ask(Arc arc, os::Address head) {

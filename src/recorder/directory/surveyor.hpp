@@ -32,10 +32,10 @@ class Surveyor {
 
   os::Task<protocol::SurveyArc::Reply> take_arc(protocol::SurveyArc request);
   os::Task<protocol::Findings> divide(Arc arc);
-  os::Task<protocol::Findings> cover(Arc arc, os::Address head);
+  os::Task<protocol::Findings> cover(Arc arc, protocol::RecorderInfo head);
   os::Task<protocol::Findings> cover_rest(Arc arc);
   os::Task<std::optional<protocol::SurveyArc::Reply>> hand_over(Arc arc, os::Address head);
-  os::Task<protocol::Findings> ask_alone(Arc arc, os::Address head);
+  os::Task<protocol::Findings> ask_alone(Arc arc, protocol::RecorderInfo head);
   os::Task<protocol::SurveyArc::Reply> ask(Arc arc, os::Address head);
   protocol::SurveyArc request_for(const Arc& arc) const;
 
