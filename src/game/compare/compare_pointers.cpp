@@ -103,7 +103,10 @@ class TargetComparer {
     if (known.typed != PartGraph::kNone) return walk_.graph.leads_to(known.typed);
     if (known.rival != PartGraph::kNone && !known.agrees) return report_rival(known);
     const bool is_in_values = known.agrees && !known.is_in_storage;
-    if (match_ == nullptr && (is_in_values || known.is_owned)) return check_offsets(known);
+    // Pairing a block anew for each stale pointer would end by pairing it with every other.
+    const bool is_paired_otherwise = known.is_in_storage && !known.agrees;
+    if (match_ == nullptr && (is_in_values || known.is_owned || is_paired_otherwise))
+      return check_offsets(known);
 
     const auto blocks =
         for_both([&](Side side) { return walk_.worlds[side].blocks().target_of(at_[side]); });
