@@ -3,7 +3,7 @@ import collections
 from collections.abc import Iterable
 from typing import Any
 
-from plan import COPIES, Fault, Plan
+from plan import COPIES, RECORDERS, Fault, Plan
 from record import Event, unpack_hashes
 
 FULL = 0.8  # Of all shares together. From here on, a mark may be refused.
@@ -109,6 +109,13 @@ class Evidence:
         """The most of the reachable recorders' shares that a gateway saw used, or None."""
         return max((status["held_bytes"] / status["share_bytes"] for status in self["status"]
                     if first_s <= status["t"] <= last_s), default=None)
+
+    def part_of_the_shares(self, at_s: float) -> float:
+        """The outage run's wiped recorders come back with its gateways, so the first status has
+        more shares than there were. This is the part that there were, or 1 at any other time."""
+        wiped = [fault.machines for fault in self.faults if self.plan.is_outage
+                 and fault.kind == "wipe" and 0 < at_s - fault.at_s < fault.for_s]
+        return 1 - len(wiped[0]) / RECORDERS if self.plan.gateways in wiped[1:] else 1
 
     def shares_were_full(self, first_s: float, last_s: float) -> bool:
         return (self.fullest_share(first_s, last_s) or 0) >= FULL

@@ -263,6 +263,8 @@ HONEST_OUTAGE = {
     "status": {**STATUS, "copied_holds": 0},
     "calm again": {**STATUS, "copied_holds": 0, "t": 90},
     "alone": ALONE,
+    "full alone": {**HONEST["full"], "press": 2, "t": 171},
+    "all back": {**STATUS, "held_bytes": 54, "share_bytes": 100, "t": 173},
     "born alone": {**HONEST["later"], "mark": "new", "t": 133},
     "its release": {"kind": "releasing", "mark": "new", "t": 179},
     "repaired": {**HONEST["repaired"], "marks": "kept later new"},
@@ -294,6 +296,7 @@ HONEST_OUTAGE = {
 OUTAGE_LIES = [
     *((name, "alone", {"code": 2}) for name in ("marks_rerun_with_every_gateway_down",
                                                 "a_mark_that_repair_moved_reruns_with_no_gateway")),
+    ("a_share_with_room_refuses_nothing", "all back", {"held_bytes": 53}),
     ("a_rerun_waits_for_no_gateway", "alone", {"t": 140}),
     ("a_mark_saved_with_no_gateway_reruns_before_one_is_back", "new alone", {"code": 2}),
     ("a_released_mark_is_called_that_with_no_gateway", "reopen alone", {"error": "there is no"}),
