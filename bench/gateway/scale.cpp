@@ -8,6 +8,7 @@
 #include "load/isolation.hpp"
 #include "os/signing.hpp"
 #include "os/tcp_network.hpp"
+#include "protocol/heartbeat.hpp"
 #include "threads.hpp"
 
 namespace tickrec::gateway {
@@ -158,13 +159,14 @@ class Bench {
     }
   }
 
-  // A listing goes a thousand holds at a time, as a real one does.
+  // A listing goes a thousand holds at a time, and reports keep the pace that the gateway sets.
   os::Task<> report(size_t index) {
     FakeRecorder& recorder = recorders_[index];
     co_await pause(host_.random.up_to(1s));
     Machine machine(real_, credentials_);
     bool listing = false;
-    for (uint64_t second = 1; !recorder.silent; ++second) {
+    os::Duration period = protocol::kHeartbeat;
+    for (uint64_t reports = 1; !recorder.silent; ++reports) {
       Inventory inventory = recorder.take_inventory();
       listing = listing || inventory.first();
       if (inventory.holds_size() > 1000) {
@@ -174,12 +176,16 @@ class Bench {
         }
         inventory.set_more(true);
       }
-      co_await ask(inventory, machine.host);
+      inventory.set_heartbeat_ms(period / 1ms);
+      const Inventory::Reply reply = co_await ask(inventory, machine.host);
+      period = heartbeat_of(reply);
       if (inventory.more()) continue;
       if (std::exchange(listing, false)) ++listed_;
-      co_await os::sleep(host_.loop, 1s);
+      const os::Time due = host_.loop.now() + period;
+      co_await pause(std::chrono::milliseconds(reply.news_gap_ms()));
+      while (recorder.next.holds().empty() && host_.loop.now() < due) co_await pause(100ms);
       for (const auto* session : streams_[index]) {
-        recorder.add(*session, {Step(0), Step(900 + 30 * second)}, true);
+        recorder.add(*session, {Step(0), Step(900 + 30 * reports)}, true);
       }
     }
   }
