@@ -40,7 +40,20 @@ of the ring as empty, so it takes no part until its follower has confirmed its p
 ## Releases
 
 A holder that missed a release, with the three tombstones on silent machines, looks exactly like a holder of a live mark with three machines down.
-a95e6c1 refused both. Rule 17 wants the second re-run, so both now re-run, with a warning. Lists still leave such marks out.
+a95e6c1 refused both. Rule 17 wants the second re-run, so at first both re-ran, with a warning. Lists still leave such marks out.
+
+That went too far, and the audit re-ran a released mark 5 times in 1,355. Its holder had been down during the release, and had
+restarted. Such a holder knows that it may have missed something, so the two cases do differ. A holder is now *unsure* until a gateway vouches for it.
+
+| Tried | Result |
+|---|---|
+| Unsure until a gateway says "caught up" | Ruled out by reading: a new gateway says so after 6 s, whoever is silent. And repair would copy the mark to recorders that had run throughout, which would then vouch for it. So a copy by repair is unsure too |
+| Until a gateway that hears all but two machines has answered | A mark that repair had moved off three dead machines opened only with a warning, though the gateway had run throughout |
+| Until a gateway would list its marks | Chosen. The audit then had 0 in 1,376 |
+| Comparing silent *recorders* with `copies` (0f78d93) | With four recorders on a machine and two machines down, the audit had 798 of 2,706 held marks refused. Surveys now name the silent machines |
+
+One case is left, and no design closes it while three tombstones acknowledge a release and three machines may be down: a holder that ran throughout but was cut
+off from the release, with every tombstone silent. It opens with the warning. A lease would only turn it into a refusal of live marks whenever gateways are down.
 
 Holders vouch for a mark in numbers: three, or two in its first 15 s, when a burst makes the slowest of three slow. Fewer lead to a survey.
 Storing tombstones at the registrars would be simpler to read, but the ring changes and old tombstones are not there.
@@ -68,5 +81,5 @@ The last row stores less, but would put 20 rooms on three recorders of an idle f
 ## What breaks next
 
 - Each call in a survey waits for its slowest part, so a doubt costs about half a second while any machine is silent without refusing.
-- After every recorder has restarted with no gateway up, the first look-up of each mark costs four surveys.
+- After every recorder has restarted with no gateway up, each look-up costs a survey.
 - Every command starts at one of the recorders that the settings name. The load driver names 32.

@@ -67,6 +67,18 @@ On real processes, with a load average of 30 to 130 from other work, one run eac
 
 The idle cost hardly fell with the number of reports. Each now wakes a colder process.
 
+## After a storm
+
+`mark-storm.toml` failed the Recovers gate twice on 100 machines, for different reasons. Neither was a queue.
+
+| Slower afterwards | Cause | Cure |
+|---|---|---|
+| A search, 44 to 197 ms | The newest marks were found by reading all of them | An index by age: 38 ms before, and 35 after |
+| An acknowledgement, 26 to 34 ms | Every report summed all holds of each live session, for each gateway. That was about a third of a recorder's profile | The sum is kept (ba06607) |
+
+On one shared computer the workload measures the driver. It called 21% and 60% of the presses unanswered in two runs with the cores full,
+while no uplink logged a hold of over a second. We infer that its one thread, which also starts 83 re-runs a second, fell 10 s behind.
+
 ## Choices
 
 **How a deadline travels.** Clocks need not agree, so a call carries its timeout, and the server adds how long the bytes lay in its

@@ -39,10 +39,13 @@ bool is_tombstone(const Place& place) {
 // A restart reads every record, dead or not, so these do not wait until the disk is full.
 // Tombstones are left where they are: they are about to be archived, and would then lie dead
 // somewhere else.
-bool has_mostly_dead_records(const Segment& segment) {
+bool slows_a_restart(const Segment& segment) {
   const uint64_t least_gain_bytes = segment.closed() ? kLeastGainBytes : kLeastOpenGainBytes;
+  // A dead hold costs a restart as much as a live one, and holds are few beside pieces.
+  const uint64_t live_bytes = segment.live_bytes();
+  const uint64_t most_dead_bytes = segment.lane() == Lane::kHolds ? live_bytes / 8 : 3 * live_bytes;
   if (segment.has_objects() || is_reserve(segment) ||
-      4 * segment.live_bytes() + least_gain_bytes > segment.size())
+      live_bytes + most_dead_bytes + least_gain_bytes > segment.size())
     return false;
   return segment.lane() != Lane::kLedger ||
          std::ranges::none_of(segment.live_places(), is_tombstone);
@@ -169,7 +172,7 @@ std::shared_ptr<Segment> Reclaimer::segment_to_compact() const {
   const uint64_t segment_bytes = Budget(volume_.budget_bytes()).segment_bytes();
   std::shared_ptr<Segment> best;
   for (const auto& [id, segment] : volume_.segments()) {
-    if (segment->suspect() || has_mostly_dead_records(*segment)) return segment;
+    if (segment->suspect() || slows_a_restart(*segment)) return segment;
     if (!short_of_room || !gains_from_compaction(*segment, segment_bytes)) continue;
     if (!best || live_fraction(*segment) < live_fraction(*best)) best = segment;
   }
