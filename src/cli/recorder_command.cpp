@@ -2,6 +2,7 @@
 #include "cli/command.hpp"
 #include "http/site.hpp"
 #include "http/usage_metrics.hpp"
+#include "protocol/press_lock.hpp"
 #include "recorder/recorder.hpp"
 
 namespace tickrec::cli {
@@ -31,6 +32,7 @@ struct RunRecorder {
          .gateways = settings.gateways,
          .seeds = settings.recorders,
          .data = settings.data,
+         .uplinks_cache = protocol::uplinks_cache(settings.cache),
          .budget_bytes = settings.budget_bytes,
          .mark_share = settings.mark_share,
          .copies = settings.copies},

@@ -8,6 +8,7 @@
 #include "base/process.hpp"
 #include "cli/command.hpp"
 #include "os/scope.hpp"
+#include "protocol/press_lock.hpp"
 #include "sdk/capture/mapping.hpp"
 #include "sdk/shared_memory/shared.hpp"
 #include "sdk/shared_memory/shared_feed.hpp"
@@ -46,7 +47,7 @@ uplink::UplinkOptions cluster_options(const protocol::Settings& settings) {
           .recorders = settings.recorders,
           .copies = settings.copies,
           .machine = settings.machine,
-          .cache = settings.cache.empty() ? os::Path() : settings.cache / "uplinks",
+          .cache = protocol::uplinks_cache(settings.cache),
           .unsent = settings.unsent,
           .writer = short_digest(settings.credentials.authority + name)};
 }

@@ -21,6 +21,14 @@ constexpr size_t kBytesWorthProbing = 4 * limits::kMiB;
 // A recorder that keeps losing what it is sent (it evicts at once, or its disk is failing) must not
 // be fed for ever.
 constexpr int kMaxSetbacks = 8;
+// In all, for one delivery. A recorder may serve presses all the time, and this room's history has
+// no copy there meanwhile.
+constexpr os::Duration kLongestPause = std::chrono::seconds(3);
+
+os::Duration pause_in(const Store::Reply& reply) {
+  return std::chrono::milliseconds(reply.pause_ms());
+}
+os::Duration pause_in(const Keep::Reply& /*reply*/) { return {}; }
 
 template <typename Request>
 size_t object_bytes(const Request& request) {
@@ -119,6 +127,26 @@ std::shared_ptr<Courier::Traffic> Courier::traffic_to(const os::Address& recorde
   return traffic;
 }
 
+bool Courier::has_gone_anywhere(const ObjectId& id) const {
+  return std::ranges::any_of(traffic_ | std::views::values, [&](const auto& known) {
+    const std::shared_ptr<Traffic> traffic = known.lock();
+    return traffic && (traffic->in_flight.contains(id) || traffic->landed_at.contains(id));
+  });
+}
+
+// A re-run fetches a shortcut in order and from any holder, so it has it all after one copy's time
+// if each object first goes to just one of them. The rest is shuffled: rooms that start together on
+// one map then each send a different part of what they share.
+void Courier::put_in_order(google::protobuf::RepeatedPtrField<Bytes>& missing,
+                           Urgency urgency) const {
+  if (urgency == Urgency::kShortcut) {
+    std::stable_partition(missing.pointer_begin(), missing.pointer_end(),
+                          [&](const Bytes* id) { return !has_gone_anywhere(ObjectId(*id)); });
+  } else {
+    std::shuffle(missing.pointer_begin(), missing.pointer_end(), host_.random);
+  }
+}
+
 template <typename Request>
 os::Task<typename Request::Reply> Courier::send(os::Address to, Request& request) {
   const size_t bytes = object_bytes(request);
@@ -150,14 +178,21 @@ os::Task<typename Request::Reply> Courier::converse(os::Address to, Request requ
   std::map<ObjectId, size_t> sendable = guess_sizes(request);
   if (may_borrow && total_of(reply.missing(), sendable) >= kBytesWorthProbing) pacer_.probe();
   const auto can_send = [&](const Bytes& id) { return sendable.contains(ObjectId(id)); };
+  os::Duration pause_left = urgency == Urgency::kAwaited ? os::Duration() : kLongestPause;
   for (int setbacks = 0; setbacks < kMaxSetbacks;) {
     if (std::ranges::none_of(reply.missing(), can_send)) co_return reply;
+    const os::Duration pause = std::min(pause_in(reply), pause_left);
+    if (pacer_.spreading() && pause > os::Duration()) {
+      pause_left -= pause;
+      co_await os::sleep(host_.loop, pause);
+      asked_at = traffic->landings;
+      reply = co_await send(to, request);
+      continue;
+    }
     std::optional<Pacer::Turn> turn(std::in_place, pacer_, urgency, to);
     co_await turn->wait();
     Claim claim(*traffic, asked_at);
-    // Rooms that start together on one map then each send a different part of what they share.
-    std::shuffle(reply.mutable_missing()->pointer_begin(), reply.mutable_missing()->pointer_end(),
-                 host_.random);
+    put_in_order(*reply.mutable_missing(), urgency);
     for (const Bytes& id : reply.missing() | std::views::filter(can_send)) {
       if (!claim.fills(pacer_.turn_bytes(urgency)))
         claim.offer(ObjectId(id), sendable[ObjectId(id)]);

@@ -38,6 +38,8 @@ class Courier {
   struct Traffic;
   class Claim;
   std::shared_ptr<Traffic> traffic_to(const os::Address& recorder);
+  bool has_gone_anywhere(const ObjectId& id) const;
+  void put_in_order(google::protobuf::RepeatedPtrField<Bytes>& missing, Urgency urgency) const;
   template <typename Request>
   os::Task<typename Request::Reply> converse(os::Address to, Request request, Urgency urgency);
   template <typename Request>

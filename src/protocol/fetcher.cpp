@@ -27,6 +27,8 @@ constexpr os::Duration kPauseAfterFailure = 100ms;
 // A request is overdue at three times the slowest reply so far, within these two bounds.
 constexpr os::Duration kAskAnotherAfter = 50ms;
 constexpr os::Duration kAskAgainAfter = 10ms;
+// While objects that were on their way keep arriving, the rest are worth waiting for.
+constexpr os::Duration kLongestLull = 500ms;
 
 std::vector<Wanted> want_each(const std::vector<ObjectId>& ids) {
   std::vector<Wanted> wanted;
@@ -184,8 +186,10 @@ class Transfer {
       if (!reply) continue;
       format::Object object(i < reply->objects_size() ? std::move(*reply->mutable_objects(i)) : "");
       if (object.id() == item.wanted.id) {
+        const bool came_late = !item.lacked_at.empty();
         remaining_.erase(found);
         last_object_ = host_.loop.now();
+        if (came_late) patient_until_ = std::max(patient_until_, last_object_ + kLongestLull);
         take(std::move(object));
       } else {
         item.lacked_at[request.holder] = host_.loop.now();

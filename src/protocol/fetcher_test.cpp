@@ -125,6 +125,17 @@ TEST_F(FetcherTest, PatienceWaitsForAnObjectOnItsWayAndThenEnds) {
   EXPECT_LT(took_, 2s);
 }
 
+TEST_F(FetcherTest, PatienceLastsWhileLateObjectsKeepArriving) {
+  std::vector<os::Timer> arrivals;
+  for (int i = 0; i < 8; ++i) {
+    const ObjectId id = wanted_[i].id;
+    for (Holder& holder : holders_) holder.objects.erase(id);
+    arrivals.push_back(holders_[0].process.host().loop.after(
+        (i + 1) * 300ms, [this, id, i] { holders_[0].objects[id] = fmt::format("object {}", i); }));
+  }
+  EXPECT_THAT(fetch(500ms), IsEmpty());
+}
+
 TEST_F(FetcherTest, ItGivesUpWhenEveryHolderIsSilent) {
   for (const char* name : {"a", "b", "c"}) universe_.wires.isolate(name);
   EXPECT_EQ(fetch().size(), kObjects);

@@ -13,6 +13,8 @@ constexpr os::Duration kLongestTurn = 200ms;
 constexpr size_t kFewestBytes = 64 * limits::kKiB;
 constexpr size_t kNarrowBytes = 256 * limits::kKiB;  // In a turn: about 40 Mbit/s.
 constexpr size_t kMostBytes = 2 * limits::kMiB;
+// A press that comes to a recorder finds a turn of each of its other rooms ahead of it.
+constexpr size_t kMostSpreadBytes = 512 * limits::kKiB;
 constexpr size_t kSlowTurns = 4;
 constexpr int kRestPerTurn = 7;
 
@@ -28,7 +30,7 @@ Pacer::Turn::~Turn() {
 
 os::Task<> Pacer::Turn::wait() {
   while (place_->urgency != Urgency::kAwaited) {
-    const os::Time free_at = pacer_.link_free_at();
+    const os::Time free_at = pacer_.link_free_at(place_->urgency);
     const bool is_free = free_at <= pacer_.loop_.now();
     if (is_free && pacer_.next_in_line() == &*place_) break;
     co_await pacer_.changed_.wait_until(is_free ? os::kNever : free_at);
@@ -51,9 +53,12 @@ void Pacer::rest_after(size_t bytes, os::Duration took) {
   rests_until_ = loop_.now() + std::min(kRestPerTurn * took, slowest - took);
 }
 
-os::Time Pacer::link_free_at() const {
+// A re-run is waiting for a shortcut, so its turns to different recorders go side by side. The link
+// is then not idle while one recorder answers, and each turn shrinks to its share.
+os::Time Pacer::link_free_at(Urgency urgency) const {
   os::Time free_at = std::max(rests_until_, stands_aside_until_);
   for (const Place& place : places_) {
+    if (urgency == Urgency::kShortcut && place.urgency == urgency) continue;
     if (place.started != os::kNever) free_at = std::max(free_at, place.started + kLongestTurn);
   }
   return free_at;
@@ -75,7 +80,9 @@ const Pacer::Place* Pacer::next_in_line() const {
 // While many upload at once, turns are slow because of busy cores and disks. Short ones then leave
 // room for others, but only delay an awaited upload, unless the link itself may be narrow.
 size_t Pacer::turn_bytes(Urgency urgency) const {
-  return urgency == Urgency::kAwaited && spreading() && has_been_wide_ ? kMostBytes : turn_bytes_;
+  if (!spreading()) return turn_bytes_;
+  if (urgency != Urgency::kAwaited) return std::min(turn_bytes_, kMostSpreadBytes);
+  return has_been_wide_ ? kMostBytes : turn_bytes_;
 }
 
 void Pacer::probe() { turn_bytes_ = std::min(turn_bytes_, kNarrowBytes); }

@@ -68,7 +68,7 @@ class Pacer {
 
  private:
   void rest_after(size_t bytes, os::Duration took);
-  os::Time link_free_at() const;
+  os::Time link_free_at(Urgency urgency) const;
   const Place* next_in_line() const;
 
   os::Loop& loop_;

@@ -87,6 +87,7 @@ Copy& Holds::reserve(const format::Hold& hold, const Bytes& payload) {
   Copy* copy = find(HoldId(hold.id()));
   if (copy == nullptr) {
     copy = &add(hold);
+    progressed_.notify();
   } else if (copy->record.encode() != payload) {
     fail(Cause::kInvalid, "hold {} is already here with other content; use a new id", copy->id);
   }
@@ -105,7 +106,7 @@ void Holds::set_state(Copy& copy, Copy::State state) {
   if (state == Copy::State::kComplete) {
     if (const auto sum = coverages_.find(copy.session); sum != coverages_.end())
       sum->second.add(copy.coverage);
-    completed_.notify();
+    progressed_.notify();
   } else {
     coverages_.erase(copy.session);
   }

@@ -69,7 +69,7 @@ struct Copy {
 class Holds {
  public:
   Holds(os::Loop& loop, Volume& volume, ObjectTable& objects, Changes& changes)
-      : loop_(loop), volume_(volume), objects_(objects), changes_(changes), completed_(loop) {}
+      : loop_(loop), volume_(volume), objects_(objects), changes_(changes), progressed_(loop) {}
 
   // Finds the copy or reserves one, renews its reservation, and cancels its leaving. `payload` is
   // the serialised `hold`, which must be valid.
@@ -106,7 +106,8 @@ class Holds {
   // How many damaged copies have become complete again, by mending or by repair.
   uint64_t mended() const { return mended_; }
   size_t size() const { return copies_.size(); }
-  os::Signal& completed() { return completed_; }
+  // Notified when a copy is reserved, and when one becomes complete.
+  os::Signal& progressed() { return progressed_; }
 
   // What counts against the share.
   uint64_t held_bytes() const { return objects_.held_bytes() + record_bytes_; }
@@ -136,7 +137,7 @@ class Holds {
   std::map<Erased, Record> erasures_;
   uint64_t record_bytes_ = 0;
   uint64_t mended_ = 0;
-  os::Signal completed_;
+  os::Signal progressed_;
 };
 
 }  // namespace tickrec::recorder

@@ -35,6 +35,29 @@ TEST_F(Holding, AListOfHoldsCanWaitForTheShortcut) {
   EXPECT_EQ(listed->outcome->holds_size(), 2);
 }
 
+TEST_F(Holding, AShortcutIsNamedWhileItArrivesButIsNoHold) {
+  const Keep window = held_on(machine);
+  protocol::ListHolds question;
+  question.set_mark(window.hold().mark().id());
+  question.set_shortcut_wait_ms(900);
+  question.set_arriving_will_do(true);
+  os::Group<int, protocol::ListHolds::Reply> waiting(client.host().loop);
+  waiting.add(0, protocol::call(client.host(), machine.address(), question, 1min));
+  universe.run_for(300ms);
+
+  Keep shortcut = window;
+  format::Hold& hold = *shortcut.mutable_hold();
+  hold.set_id(client.host().random.id<HoldId>().bytes());
+  hold.set_purpose(format::Hold::SHORTCUT);
+  hold.clear_pieces();
+  *hold.add_pieces() = piece(Piece::SHORTCUT, 5, 5, 10'000, 4);
+  ASSERT_EQ(ask(machine, shortcut).answer(), Keep::Reply::MISSING);
+  auto listed = client.run(waiting.next(client.host().loop.now() + 100ms));
+  ASSERT_TRUE(listed);
+  EXPECT_EQ(listed->outcome->holds_size(), 1);
+  EXPECT_EQ(listed->outcome->arriving().SerializeAsString(), hold.pieces(0).SerializeAsString());
+}
+
 TEST_F(Holding, NamesExactlyWhatItLacks) {
   Room room = new_room();
   std::vector<Piece> pieces = play(room, 30);

@@ -82,7 +82,12 @@ protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os
   reply.set_settled(true);
   for (const HoldId& id : store.holds.of_mark(mark)) {
     const Copy& copy = *store.holds.find(id);
-    if (copy.reserved()) continue;
+    if (copy.reserved()) {
+      const format::Hold hold = copy.hold();
+      if (hold.purpose() == format::Hold::SHORTCUT && !hold.pieces().empty())
+        *reply.mutable_arriving() = hold.pieces(0);
+      continue;
+    }
     *(copy.pins.present() ? reply.add_holds() : reply.add_damaged()) = copy.hold();
     if (copy.made > now - kShortcutTime) reply.set_settled(false);
     vouched_since = vouched_since || copy.arrived <= vouched_at;

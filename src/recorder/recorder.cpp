@@ -7,6 +7,7 @@
 #include "os/turnstile.hpp"
 #include "protocol/calendar_note.hpp"
 #include "protocol/rpc.hpp"
+#include "recorder/awaited_transfers.hpp"
 #include "recorder/borrower.hpp"
 #include "recorder/crowd.hpp"
 #include "recorder/directory/directory.hpp"
@@ -36,6 +37,8 @@ constexpr size_t kFetchesWaiting = 1024;
 constexpr size_t kFollowUpsAtOnce = 4;
 constexpr size_t kFollowUpsWaiting = 256;
 constexpr std::chrono::milliseconds kLongestShortcutWait = 1s;
+// Those of the last quarter of a minute (protocol::deference_of_mark).
+constexpr os::Duration kDeferenceOfNewMarks = 400ms;
 constexpr size_t kBulkyBytes = 64 * limits::kKiB;
 
 template <typename Request>
@@ -220,6 +223,7 @@ class Recorder::Service {
     }
     const std::set<ObjectId> missing = co_await store_->store(std::move(request));
     for (const ObjectId& id : missing) reply.add_missing(id.bytes());
+    if (!missing.empty()) reply.set_pause_ms(awaited_.time_left() / 1ms);
     if (borrow) borrower_->borrow(session, {missing.begin(), missing.end()});
     co_return reply;
   }
@@ -231,9 +235,11 @@ class Recorder::Service {
     const SessionId session(request.hold().session().id());
     const bool borrow = request.borrow();
     const bool gives_way = request.hold().purpose() >= format::Hold::SHORTCUT && is_bulky(request);
+    const bool is_awaited = request.hold().purpose() <= format::Hold::SHORTCUT && !request.repair();
     Answer<protocol::Keep> keeping = store_->keep(std::move(request));
     if (gives_way) keeping = follow_ups_.pass(std::move(keeping));
     protocol::Keep::Reply reply = co_await keeping;
+    if (is_awaited && !reply.missing().empty()) awaited_.note();
     if (borrow) borrower_->borrow(session, to_ids<ObjectId>(reply.missing()));
     co_return reply;
   }
@@ -272,6 +278,7 @@ class Recorder::Service {
   // Rooms may fetch too: an id cannot be guessed, and they can list only their own.
   Answer<protocol::Fetch> fetch(Caller caller, protocol::Fetch request) {
     const std::chrono::milliseconds deference(request.deference_ms());
+    if (protocol::kPeople.has(caller.role) && deference <= kDeferenceOfNewMarks) awaited_.note();
     std::vector<Bytes> contents = co_await fetches_.pass(
         store_->objects.read(to_ids<ObjectId>(request.ids())), deference, caller.gives_up);
     protocol::Fetch::Reply reply;
@@ -301,10 +308,10 @@ class Recorder::Service {
       co_await store_->verify(store_->holds.of_mark(mark));
       protocol::ListHolds::Reply reply =
           list_holds(*store_, mark, host_.loop.now(), reporters_->vouched_at());
-      if (reply.settled() || format::find_shortcut_hold(reply.holds()) != nullptr ||
-          host_.loop.now() >= deadline)
+      if (reply.settled() || (request.arriving_will_do() && reply.has_arriving()) ||
+          format::find_shortcut_hold(reply.holds()) != nullptr || host_.loop.now() >= deadline)
         co_return reply;
-      co_await store_->holds.completed().wait_until(deadline);
+      co_await store_->holds.progressed().wait_until(deadline);
     }
   }
 
@@ -389,6 +396,7 @@ class Recorder::Service {
   os::Turnstile fetches_;
   os::Turnstile follow_ups_;
   Crowd crowd_{host_.loop};
+  AwaitedTransfers awaited_{host_, options_.uplinks_cache};
   NamesakeCheck namesake_check_{host_, identity_, info_};
 
   std::optional<Store> store_;

@@ -20,6 +20,7 @@ struct RecorderOptions {
   std::vector<os::Address> gateways;  // Any one will do: each names the others.
   std::vector<os::Address> seeds;     // Other recorders, to be met even if no gateway answers.
   os::Path data;
+  os::Path uplinks_cache;  // As this machine's uplinks have it. May be empty.
   uint64_t budget_bytes = 0;
   double mark_share = 0.5;
   unsigned copies = 3;

@@ -267,7 +267,6 @@ class World {
   std::map<ObjectId, Bytes> contents;  // What the courier can send.
   protocol::Courier courier;
 
- private:
   os::Task<std::vector<Bytes>> source(std::vector<ObjectId> ids) {
     std::vector<Bytes> found;
     found.reserve(ids.size());
@@ -275,6 +274,7 @@ class World {
     co_return found;
   }
 
+ private:
   std::deque<Machine> machines_;
 };
 

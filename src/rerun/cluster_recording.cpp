@@ -10,25 +10,28 @@ namespace {
 
 constexpr os::Duration kDirectoryEvery = std::chrono::milliseconds(400);
 
-// Nothing, once `wait` has passed. It uses the fetcher's connections, which are then open in time.
-os::Task<std::optional<format::Hold>> await_shortcut_hold(os::Host& host,
-                                                          std::vector<os::Address> holders,
-                                                          MarkId mark, os::Duration wait) {
+// The first reply that has the shortcut, held or arriving, or an empty one once `wait` has passed.
+// It uses the fetcher's connections, which are then open in time.
+os::Task<protocol::ListHolds::Reply> await_shortcut(os::Host& host,
+                                                    std::vector<os::Address> holders, MarkId mark,
+                                                    os::Duration wait) {
   const os::Time deadline = host.loop.now() + wait;
   protocol::ListHolds question;
   question.set_mark(mark.bytes());
   question.set_even_if_unsure(true);
+  question.set_arriving_will_do(true);
   question.set_shortcut_wait_ms(std::chrono::ceil<std::chrono::milliseconds>(wait).count());
   os::Group<os::Address, protocol::ListHolds::Reply> calls(host.loop);
   for (const os::Address& to : holders)
     calls.add(to, protocol::call(host, to, question, 2 * kDirectoryEvery, os::Lane::kBulk));
   while (auto listed = co_await calls.next(deadline)) {
     if (!listed->outcome) continue;
-    if (const format::Hold* hold = format::find_shortcut_hold(listed->outcome->holds()))
-      co_return *hold;
+    const protocol::ListHolds::Reply& reply = *listed->outcome;
+    if (reply.has_arriving() || format::find_shortcut_hold(reply.holds()) != nullptr)
+      co_return reply;
   }
   co_await os::sleep_until(host.loop, deadline);
-  co_return std::nullopt;
+  co_return protocol::ListHolds::Reply();
 }
 
 }  // namespace
@@ -67,9 +70,11 @@ void ClusterRecording::await_late_shortcut(os::Duration patience) {
   const os::Time deadline = loop.now() + patience;
   while (late_shortcut() && loop.now() < deadline) {
     const os::Duration wait = std::min(kDirectoryEvery, deadline - loop.now());
-    auto shortcut = cluster_.real.run(
-        await_shortcut_hold(cluster_.real.host(), holders_, MarkId(mark()->id()), wait));
-    if (shortcut) return add_hold(*std::move(shortcut));
+    const auto listed = cluster_.real.run(
+        await_shortcut(cluster_.real.host(), holders_, MarkId(mark()->id()), wait));
+    if (const format::Hold* held = format::find_shortcut_hold(listed.holds()))
+      return add_hold(*held);
+    if (listed.has_arriving()) return add_arriving_shortcut(listed.arriving());
     try {
       locate_mark(to_hex(mark()->id()));
     } catch (const Error&) {

@@ -31,6 +31,14 @@ void Recording::add_hold(format::Hold hold) {
   holds_.push_back(std::move(hold));
 }
 
+void Recording::add_arriving_shortcut(const format::Piece& shortcut) {
+  pieces_.push_back(shortcut);
+  for (format::Hold& hold : holds_) {
+    if (hold.has_late_shortcut()) *hold.add_hints() = shortcut;
+    hold.clear_late_shortcut();
+  }
+}
+
 StepRange Recording::window() const {
   TICKREC_ASSERT(mark() != nullptr);
   std::optional<StepRange> widest;

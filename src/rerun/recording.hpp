@@ -83,6 +83,8 @@ class Recording {
   virtual Found look_for(StepRange steps) = 0;
   void choose_mark(std::vector<format::Hold> holds, std::vector<format::Fact> facts);
   void add_hold(format::Hold hold);
+  // The late shortcut, which its holders have begun to receive.
+  void add_arriving_shortcut(const format::Piece& shortcut);
 
   format::SessionInfo session_;
   format::LogAccount log_account_;  // look_for() keeps it up to date.

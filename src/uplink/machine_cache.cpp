@@ -42,16 +42,4 @@ void write_cached(const LiveSession& session, std::string_view name, BytesView c
   }
 }
 
-std::optional<MachineLock> lock_machine_wide(const LiveSession& session, std::string_view name) {
-  if (session.options.cache.empty()) return MachineLock();
-  try {
-    os::Disk& disk = session.host.disk;
-    disk.make_folder(session.options.cache);
-    MachineLock file = disk.open(session.options.cache / name, os::Disk::IfMissing::kCreate);
-    return file->try_lock() ? std::optional(file) : std::nullopt;
-  } catch (const Error&) {
-    return MachineLock();
-  }
-}
-
 }  // namespace tickrec::uplink

@@ -12,9 +12,4 @@ Bytes read_cached(const LiveSession& session, std::string_view name, os::Duratio
 // Readers see the old content or the new.
 void write_cached(const LiveSession& session, std::string_view name, BytesView content);
 
-// Held until it is destroyed.
-using MachineLock = std::shared_ptr<os::File>;
-// Nothing if another uplink has it. Where the folder cannot be used, everyone has it.
-std::optional<MachineLock> lock_machine_wide(const LiveSession& session, std::string_view name);
-
 }  // namespace tickrec::uplink

@@ -88,8 +88,9 @@ os::Task<> MarkJob::acknowledge() {
              (session_.now() - started_) / 1ms, "holders",
              fmt::to_string(fmt::join(answer.holders, ",")));
   if (session_.now() - started_ >= kSlowAnswer) {
-    log::info("mark was slow", "mark", id(), "preparing_ms", (prepared - started_) / 1ms,
-              "holding_ms", (session_.now() - prepared) / 1ms, "asked",
+    log::info("mark was slow", "mark", id(), "packing_ms", (packed_ - started_) / 1ms,
+              "preparing_ms", (prepared - packed_) / 1ms, "holding_ms",
+              (session_.now() - prepared) / 1ms, "asked",
               result ? fmt::to_string(fmt::join(result->asked, ",")) : "");
   }
   if (!answer.reason.empty())
@@ -104,6 +105,7 @@ os::Task<> MarkJob::wait_for_history() {
   context_.checkpointer.poll();
   if (context_.checkpointer.restarting_log()) session_.room.hurry_base();
   while (context_.checkpointer.restarting_log()) co_await context_.history.grew().wait();
+  packed_ = session_.now();
   context_.pool.hurry();
   while (!context_.pool.ready()) co_await context_.pool.changed().wait();
 }

@@ -1,32 +1,31 @@
 #include "uplink/right_of_way.hpp"
 
-#include "uplink/machine_cache.hpp"
+#include "protocol/press_lock.hpp"
 
 namespace tickrec::uplink {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr os::Duration kLookEvery = 25ms;
+constexpr os::Duration kLookEvery = protocol::PressLock::kPollInterval;
 // In all. The other room may be cut off, and this one's history has no copy meanwhile.
 constexpr os::Duration kLongestStandingAside = 3s;
-constexpr std::string_view kLock = "first-base-awaited";
 
 }  // namespace
 
 os::Task<> share_the_way(LiveSession& session, const Streams& streams, protocol::Pacer& pacer,
                          std::function<bool()> is_awaited) {
-  std::optional<MachineLock> claim;
+  protocol::PressLock lock(session.host.disk, session.options.cache);
   os::Duration stood_aside{};
   // One that is cut off has nothing to give way with, and stops looking.
   const os::Time end = session.now() + 10 * kLongestStandingAside;
   while (!streams.established() && !session.ended && session.now() < end) {
-    if (!claim) claim = lock_machine_wide(session, kLock);
-    if (!claim && !is_awaited() && stood_aside < kLongestStandingAside) {
+    if (!lock.take() && !is_awaited() && stood_aside < kLongestStandingAside) {
       pacer.stand_aside_for(2 * kLookEvery);
+      session.room.pause_base(2 * kLookEvery);
       stood_aside += kLookEvery;
     }
-    if (!is_awaited()) claim.reset();
+    if (!is_awaited()) lock.release();
     co_await os::sleep(session.loop(), kLookEvery);
   }
 }

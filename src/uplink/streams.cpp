@@ -13,9 +13,10 @@ constexpr os::Duration kCheckInterval = 500ms;
 // While every stream fails, the trouble is probably this machine's, so others are tried slowly.
 constexpr os::Duration kRotationInterval = 250ms;
 constexpr os::Duration kSearchInterval = 2s;
-// Three copies of a world that compresses 2:1 then take at most 6 s.
-constexpr uint64_t kSlowestSecondsPerWorld = 4;
-constexpr uint64_t kSlowestBytesPerSecond = 10'000'000;
+// Three copies of a world that compresses 2:1 then take at most 15 s, or about 6 if the recorders
+// get its map from other rooms. Any faster, four new rooms fill a core (journal/young-rooms.md).
+constexpr uint64_t kSlowestSecondsPerWorld = 10;
+constexpr uint64_t kSlowestBytesPerSecond = 4'000'000;
 
 bool is_sound(const Stream& stream) { return !stream.troubled(); }
 

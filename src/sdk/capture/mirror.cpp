@@ -21,7 +21,9 @@ bool is_zeroes(const char* page) {
   return std::memcmp(page, zeroes.data(), kPageBytes) == 0;
 }
 
-void append_undo(Bytes& undo, size_t page, const char* before, const char* after) {
+// Makes `before` equal to `after`. Only the lines that differ are written, since a heavy room
+// changes a few in nearly every page.
+void update_page(Bytes& undo, size_t page, char* before, const char* after) {
   std::array<char, kPageLines * (3 + sizeof(Line))> buffer;
   char* out = buffer.data();
   for (size_t line = 0; line < kPageLines; ++line) {
@@ -32,6 +34,7 @@ void append_undo(Bytes& undo, size_t page, const char* before, const char* after
     for (size_t word = 0; word < 8; ++word) any |= old_words[word] ^ new_words[word];
     if (any == 0) continue;
 
+    std::memcpy(before + line * sizeof(Line), &new_words, sizeof(Line));
     const auto number = static_cast<uint16_t>(page % kBlockPages * kPageLines + line);
     std::memcpy(out, &number, 2);
     char& changed = out[2] = 0;
@@ -130,7 +133,7 @@ void Mirror::take_block(size_t block) {
     if (borrows_transfer_) return;
 
     char* const kept = &copy_.bytes()[page * kPageBytes];
-    if (!checkpoints_.empty() && !arrives) append_undo(undo.words, page, kept, bytes);
+    if (!checkpoints_.empty() && !arrives) return update_page(undo.words, page, kept, bytes);
     // A page that has only ever held zeroes takes no memory.
     if (!arrives || !is_zeroes(bytes)) std::memcpy(kept, bytes, kPageBytes);
   });
@@ -140,7 +143,9 @@ void Mirror::take_block(size_t block) {
   undo.words.shrink_to_fit();
   undo_bytes_ += undo.words.size();
   checkpoints_.back().undo.push_back(std::move(undo));
-  for (; undo_bytes_ > limits_.undo_bytes; ++dropped_) drop_oldest();
+  const uint64_t world_bytes = page_hashes_.size() * kPageBytes;
+  for (; undo_bytes_ > limits_.undo_bytes + limits_.undo_worlds * world_bytes; ++dropped_)
+    drop_oldest();
 }
 
 void Mirror::let_go_of_stored_pages() {
@@ -206,20 +211,34 @@ std::span<const uint64_t> Mirror::block_hashes(Step step) const { return find(st
 
 uint64_t Mirror::world_bytes(Step step) const { return find(step)->pages * kPageBytes; }
 
-bool Mirror::read_block(Step step, size_t block, std::span<char> out) const {
-  const auto for_each_later_undo = [&](auto visit) {
-    for (auto checkpoint = find(step); checkpoint != checkpoints_.end(); ++checkpoint) {
-      for (const Undo& undo : checkpoint->undo) {
-        if (undo.block == block) visit(undo);
-      }
+std::vector<const Mirror::Undo*> Mirror::undos_since(Step step, size_t block) const {
+  std::vector<const Undo*> undos;
+  for (auto checkpoint = find(step); checkpoint != checkpoints_.end(); ++checkpoint) {
+    for (const Undo& undo : checkpoint->undo) {
+      if (undo.block == block) undos.push_back(&undo);
     }
-  };
+  }
+  return undos;
+}
+
+PageSet Mirror::pages_kept_since(std::span<const Undo* const> undos, size_t block) const {
   PageSet pages = kept_[block];
-  for_each_later_undo([&](const Undo& undo) { pages &= ~undo.arrived; });
+  for (const Undo* undo : undos) pages &= ~undo->arrived;
+  return pages;
+}
+
+bool Mirror::has_whole_block(Step step, size_t block) const {
+  const PageSet all = first_pages(find(step)->pages - block * kBlockPages);
+  return (pages_kept_since(undos_since(step, block), block) & all) == all;
+}
+
+bool Mirror::read_block(Step step, size_t block, std::span<char> out) const {
+  const std::vector<const Undo*> undos = undos_since(step, block);
+  const PageSet pages = pages_kept_since(undos, block);
   for_each_page(block, pages, [&](size_t page) {
     std::memcpy(&out[page % kBlockPages * kPageBytes], kept_page(page), kPageBytes);
   });
-  for_each_later_undo([&](const Undo& undo) { apply_undo(undo.words, pages, out); });
+  for (const Undo* undo : undos) apply_undo(undo->words, pages, out);
 
   uint64_t hash = 0;
   for_each_page(block, first_pages(out.size() / kPageBytes), [&](size_t page) {

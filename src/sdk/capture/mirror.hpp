@@ -16,8 +16,9 @@ namespace tickrec::capture {
 class Mirror {
  public:
   struct Limits {
-    uint64_t steps;       // How far back checkpoints reach,
-    uint64_t undo_bytes;  // unless that would take more memory than this.
+    uint64_t steps;            // How far back checkpoints reach,
+    uint64_t undo_bytes;       // unless that would take more memory than this,
+    uint64_t undo_worlds = 0;  // and this many times the world's size.
   };
 
   // `space` is the transfer's.
@@ -36,6 +37,8 @@ class Mirror {
   // Each block's part of a checkpoint's hash. Both throw kUnavailable if `step` is not in steps().
   std::span<const uint64_t> block_hashes(Step step) const;
   uint64_t world_bytes(Step step) const;
+  // Whether read_block() writes all of the block, so that no base need be read for it.
+  bool has_whole_block(Step step, size_t block) const;
   // Writes the pages that it keeps of that block over `out`, which is the block's size and should
   // be the block as a base shows it. Returns whether the result has the checkpoint's hash.
   bool read_block(Step step, size_t block, std::span<char> out) const;
@@ -62,6 +65,8 @@ class Mirror {
 
   std::deque<Checkpoint>::const_iterator find(Step step) const;
   void grow(size_t pages);
+  std::vector<const Undo*> undos_since(Step step, size_t block) const;
+  PageSet pages_kept_since(std::span<const Undo* const> undos, size_t block) const;
   bool take_transfer();
   void take_block(size_t block);
   void drop_oldest();

@@ -20,10 +20,15 @@ constexpr uint64_t kMostStretch = 4;
 constexpr int kRestPerCopyTime = 100;
 constexpr size_t kMostUrgentChunks = 32;
 constexpr size_t kChunksWorthTrimming = 64;
+// A press in this room ends the pause, and should not wait long for that to be seen.
+constexpr capture::Duration kPausedLookInterval = 10ms;
 
+// A room uses only what it writes. At the limit, one that rewrites all of 100 MB every 7 s has
+// shortcuts for its last 15 s.
 capture::Mirror::Limits mirror_limits(const SessionStart& start) {
   return {.steps = uint64_t{kWindowWithMarginSeconds} * start.steps_per_second,
-          .undo_bytes = start.world_bytes / 4 + 24 * limits::kMiB};
+          .undo_bytes = 32 * limits::kMiB,
+          .undo_worlds = 1};
 }
 
 }  // namespace
@@ -193,8 +198,10 @@ format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const E
     bytes.resize(std::min(format::kChunkBytes, world_bytes - index * format::kChunkBytes));
     const auto key = earlier.keys.find(index);
     const auto delta = earlier.deltas.find(index);
-    format::restore_chunk(key == earlier.keys.end() ? BytesView() : key->second.content,
-                          delta == earlier.deltas.end() ? BytesView() : delta->second, bytes);
+    if (!mirror_.has_whole_block(step, index)) {
+      format::restore_chunk(key == earlier.keys.end() ? BytesView() : key->second.content,
+                            delta == earlier.deltas.end() ? BytesView() : delta->second, bytes);
+    }
     if (!mirror_.read_block(step, index, bytes)) {
       lacks_pages_ = true;
       want_checkpoint();
@@ -214,7 +221,11 @@ format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const E
   // A thread cannot raise its own priority, so it hands the rest over, and keeps the mirror still.
   while (kind == format::Piece::BASE && next < hashes.size()) {
     if (base_hurried_.exchange(false)) return submit(Job(finish), true).get();
-    add_chunk(next++);
+    if (capture::Clock::now() < base_paused_until_.load()) {
+      std::this_thread::sleep_for(kPausedLookInterval);
+    } else {
+      add_chunk(next++);
+    }
   }
   return finish();
 }

@@ -24,6 +24,7 @@ class Checkpointer {
   void confirm_base();
   void want_checkpoint();
   void hurry_base() { base_hurried_ = true; }
+  void pause_base(capture::Duration time) { base_paused_until_ = capture::Clock::now() + time; }
 
   // As RoomFeed::pack. `read` is called before this returns.
   std::future<format::Packed> pack(format::Piece::Kind kind, Step step,
@@ -63,6 +64,7 @@ class Checkpointer {
   std::atomic<bool> base_confirmed_ = false;
   std::atomic<bool> lacks_pages_ = false;  // A job needed some that the mirror had let go.
   std::atomic<bool> base_hurried_ = false;
+  std::atomic<capture::Clock::time_point> base_paused_until_;
 
   mutable std::mutex mutex_;  // Held only to read or change the four below.
   std::map<Step, std::vector<uint64_t>> chunk_hashes_;

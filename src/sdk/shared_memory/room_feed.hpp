@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -60,6 +61,8 @@ class RoomFeed {
                                         std::optional<format::Piece> earlier, ReadObject read) = 0;
   // A press waits for the base that is being packed, so the rest of that is no background work.
   virtual void hurry_base() = 0;
+  // A press elsewhere needs the processor, so a base that is not hurried rests for this long.
+  virtual void pause_base(std::chrono::nanoseconds /*time*/) {}
 
   // ---- Clients ----
 

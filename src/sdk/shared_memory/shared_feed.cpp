@@ -120,6 +120,7 @@ class Feed final : public SharedFeed {
     co_return co_await os::offload(loop_, std::move(wait));
   }
   void hurry_base() override { checkpointer_.hurry_base(); }
+  void pause_base(std::chrono::nanoseconds time) override { checkpointer_.pause_base(time); }
 
   std::string intake_address() const override { return Bytes(shared_.intake_address.get()); }
   void set_intake_address(std::string_view address) override {

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "os/disk.hpp"
+#include "os/loop.hpp"
+
+namespace tickrec::protocol {
+
+// The part of the setting `cache` that a machine's uplinks share. Empty if that is.
+inline os::Path uplinks_cache(const os::Path& cache) {
+  return cache.empty() ? cache : cache / "uplinks";
+}
+
+// A lock file that says "a tester is waiting for bytes that pass through this machine". An uplink
+// or a recorder holds it, and the machine's other uplinks then pause their first bases. It is only
+// a hint: where `cache` is empty or cannot be used, nobody pauses.
+class PressLock {
+ public:
+  // How often to call take(). A press loses about this much to the others.
+  static constexpr os::Duration kPollInterval = std::chrono::milliseconds(25);
+
+  PressLock(os::Disk& disk, os::Path cache) : disk_(disk), cache_(std::move(cache)) {}
+
+  // False if another process has it.
+  bool take();
+  void release() { held_.reset(); }
+
+ private:
+  os::Disk& disk_;
+  const os::Path cache_;
+  std::shared_ptr<os::File> held_;
+};
+
+}  // namespace tickrec::protocol

@@ -1,0 +1,92 @@
+#include "protocol/press_lock.hpp"
+#include "recorder/testing.hpp"
+
+namespace tickrec::recorder::testing {
+namespace {
+
+class AwaitedTransfer : public OneRecorder {
+ protected:
+  AwaitedTransfer() {
+    machine.options.uplinks_cache = "/cache";
+    machine.restart();
+    courier.pacer().spread(1'000'000'000);
+  }
+
+  os::Task<> keep_asking(Keep request) {
+    for (;; co_await os::sleep(loop, 50ms))
+      co_await protocol::call(client.host(), machine.address(), request, 1s);
+  }
+
+  os::Duration time_to_send_a_first_base() {
+    const os::Time began = loop.now();
+    const protocol::Store base = store_of(new_room(), {piece(Piece::BASE, 0, 0, 100'000, 4)});
+    const auto reply =
+        client.run(courier.deliver(machine.address(), base, protocol::Urgency::kHistory));
+    EXPECT_EQ(reply.missing_size(), 0);
+    return loop.now() - began;
+  }
+
+  bool machine_is_claimed() {
+    sim::Process uplink(universe, machine.options.machine);
+    return !protocol::PressLock(uplink.host().disk, "/cache").take();
+  }
+
+  os::Loop& loop = client.host().loop;
+  os::Scope press{loop};
+};
+
+TEST_F(AwaitedTransfer, PausesFirstBasesHereAndOnItsMachineButNotForEver) {
+  EXPECT_LT(time_to_send_a_first_base(), 500ms);
+  EXPECT_FALSE(machine_is_claimed());
+
+  press.spawn(keep_asking(new_keep()));
+  universe.run_for(100ms);
+  EXPECT_TRUE(machine_is_claimed());
+  const os::Duration took = time_to_send_a_first_base();
+  EXPECT_GE(took, 3s);
+  EXPECT_LT(took, 4s);
+
+  press.cancel();
+  universe.run_for(300ms);
+  EXPECT_FALSE(machine_is_claimed());
+  EXPECT_LT(time_to_send_a_first_base(), 500ms);
+}
+
+TEST_F(AwaitedTransfer, IsNeverARepair) {
+  Keep repair = new_keep();
+  repair.set_repair(true);
+  press.spawn(keep_asking(repair));
+  universe.run_for(100ms);
+  EXPECT_LT(time_to_send_a_first_base(), 500ms);
+}
+
+TEST_F(AwaitedTransfer, DoesNotHoldUpARoomThatHasItsFirstBase) {
+  courier.pacer().hurry();
+  press.spawn(keep_asking(new_keep()));
+  universe.run_for(100ms);
+  EXPECT_LT(time_to_send_a_first_base(), 500ms);
+}
+
+TEST_F(AwaitedTransfer, OfAShortcutReachesSomeHolderWholeBeforeAnyObjectGoesTwice) {
+  constexpr int kObjects = 24;
+  Room room = new_room();
+  Keep shortcut = keep_of(room, {piece(Piece::SHORTCUT, 5, 5, 3 * kMB, kObjects)});
+  shortcut.mutable_hold()->set_purpose(format::Hold::SHORTCUT);
+  std::vector<ObjectId> sent;
+  protocol::Courier watched(client.host(), [&](std::vector<ObjectId> ids) {
+    sent.insert(sent.end(), ids.begin(), ids.end());
+    return source(std::move(ids));
+  });
+  os::Group<int, Keep::Reply> holds(loop);
+  for (const Machine* to : {&machine, &add_machine(), &add_machine()})
+    holds.add(0, watched.deliver(to->address(), shortcut, protocol::Urgency::kShortcut));
+  while (auto held = client.run(holds.next()))
+    EXPECT_EQ(held->outcome->answer(), Keep::Reply::HELD);
+
+  ASSERT_EQ(sent.size(), 3 * kObjects);
+  for (int i = 0; i < kObjects; ++i)
+    EXPECT_EQ(sent[i].view(), shortcut.hold().pieces(0).objects(i));
+}
+
+}  // namespace
+}  // namespace tickrec::recorder::testing
