@@ -77,7 +77,8 @@ os::Task<> MarkJob::acknowledge() {
   }
   const os::Time prepared = session_.now();
   const Attempts::Draft draft = [this] { return draft_window(); };
-  const std::optional<Result> result = co_await attempts_.settle(Hold::WINDOW, draft);
+  const std::optional<Result> result =
+      co_await context_.holds.pass(Hold::WINDOW, attempts_.settle(Hold::WINDOW, draft));
   const shared_memory::Answer answer = answer_for(result);
   record_.set_answer(shared_memory::encode(answer));
   for (const os::Address& holder : answer.holders) record_.add_holders(holder);
@@ -226,7 +227,8 @@ os::Task<> MarkJob::settle_follow_up(Hold::Purpose purpose) {
   const Attempts::Draft draft = [this, purpose] {
     return draft_follow_up(purpose, session_, record_, surviving_pieces());
   };
-  const std::optional<Result> result = co_await attempts_.settle(purpose, draft);
+  const std::optional<Result> result =
+      co_await context_.holds.pass(purpose, attempts_.settle(purpose, draft));
   if (result && result->answer == Result::Answer::kEnded) record_.clear_holders();
 }
 

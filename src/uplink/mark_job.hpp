@@ -6,6 +6,7 @@
 #include "format/window.hpp"
 #include "uplink/attempts.hpp"
 #include "uplink/checkpointer.hpp"
+#include "uplink/hold_queue.hpp"
 #include "uplink/log_writer.hpp"
 #include "uplink/retention.hpp"
 
@@ -22,6 +23,7 @@ struct MarkContext {
   Streams& streams;
   protocol::Courier& courier;
   os::Signal polled{session.loop()};  // The room was looked at.
+  HoldQueue holds{session.loop()};
   // Holds of clients' pieces go one at a time. They are large, and each has most of the next one's.
   std::deque<MarkId> clients_queue;
   os::Signal clients_queue_moved{session.loop()};

@@ -174,6 +174,37 @@ TEST_F(Marks, ManyPressesAtOnceAreAllSaved) {
   for (const auto& [mark, answer] : answers) expect_saved(mark);
 }
 
+TEST_F(Marks, ABacklogIsAnsweredAFewAtATimeAndBeforeAnyFollowUp) {
+  constexpr size_t kPresses = 1000;
+  start_all();
+  play(45s);
+  universe.wires.isolate("room");
+  for (size_t i = 0; i < kPresses; ++i) {
+    press(10);
+    if (i % 10 == 0) play(100ms);
+  }
+  play(12s);
+  size_t most_unanswered_holds = 0;
+  size_t answers_before_follow_ups = kPresses;
+  std::set<Bytes> begun;
+  universe.wires.meddle = [&](const sim::Wires::Request& call, Bytes& /*reply*/) {
+    const auto keep = protocol::request_in<protocol::Keep>(call.payload);
+    if (!keep) return;
+    if (keep->hold().purpose() == Hold::WINDOW) begun.insert(keep->hold().id());
+    if (keep->hold().purpose() > Hold::SHORTCUT)
+      answers_before_follow_ups = std::min(answers_before_follow_ups, answers.size());
+    most_unanswered_holds = std::max(most_unanswered_holds, begun.size() - answers.size());
+  };
+  universe.wires.rejoin("room");
+  play(20s);
+
+  ASSERT_EQ(answers.size(), kPresses);
+  for (const auto& [mark, answer] : answers) EXPECT_EQ(answer.outcome, Outcome::kSaved);
+  EXPECT_LE(most_unanswered_holds, 32);
+  EXPECT_GE(answers_before_follow_ups, kPresses - 32);
+  EXPECT_EQ(holds(Hold::AFTERMATH).size(), kPresses);
+}
+
 TEST_F(Marks, AWindowOlderThanTheUplinkRemembersComesFromTheRecorders) {
   options.lead_up_s = 60;
   start_all();
