@@ -229,7 +229,7 @@ def a_share_with_room_refuses_nothing(evidence: Evidence) -> Cases:
             asked_s = answer["t"] - answer["ack_us"] / 1e6
             fullest = evidence.fullest_share(asked_s - 2, answer["t"] + 2)
             if fullest is not None:
-                fullest /= evidence.part_of_the_shares(answer["t"])
+                fullest /= evidence.part_of_the_shares(asked_s)
                 yield answer, unless(fullest >= least, f"marks filled {fullest:.0%} of the shares")
         if answer.get("refused") == "flooding":
             yield answer, unless(answer["press"] > BURST, "it had hardly pressed")
