@@ -61,7 +61,9 @@ EscapedPointers escaped_pointers(const types::WorldView& world, pid_t pid) {
         const Region& region =
             *std::prev(std::ranges::upper_bound(regions, value, {}, &Region::begin));
         if (value >= region.end) return;
-        const bool may_be_unused = &region == &regions.front() && !places.type_at(address);
+        // A buffer of bytes, such as a fibre's stack, declares no more than memory of no type does.
+        const types::Type* const type = places.type_at(address);
+        const bool may_be_unused = &region == &regions.front() && (!type || type->is_byte());
         if (may_be_unused) found.words_to_actions.push_back(address);
         std::vector<std::string>& list = may_be_unused ? found.to_actions : found.certain;
         if (list.size() == kMostPlaces) return;
