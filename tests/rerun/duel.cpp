@@ -26,7 +26,7 @@ struct Hit {
 };
 TICKREC_DESCRIBE(Hit, fighter, damage);
 
-thread_local int steps_outside_the_world = 0;
+TICKREC_OUTSIDE int steps_outside_the_world = 0;
 
 struct World {
   static uint64_t heap_bytes(std::string_view) { return 1 << 20; }

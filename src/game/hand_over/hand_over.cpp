@@ -8,6 +8,7 @@
 #include "game/hand_over/refusal.hpp"
 #include "game/hand_over/settings.hpp"
 #include "game/hand_over/survey.hpp"
+#include "game/hand_over/thread_locals.hpp"
 #include "game/hand_over/transplant.hpp"
 #include "game/hand_over/untyped_memory.hpp"
 #include "game/runtime/exchange.hpp"
@@ -102,6 +103,7 @@ class HandOver::Plan {
       : builds_(original, patched, std::move(moved)), is_control_(is_control) {
     if (original.definition().owns_its_memory != patched.definition().owns_its_memory)
       refuse_hand_over("only one of the builds has save and load callbacks");
+    check_thread_locals(builds_);
     for (const Side side : kSides) {
       if (!builds_.types(side).has_debug_information())
         refuse_hand_over(fmt::format(

@@ -17,7 +17,8 @@ struct Definition {
   bool draws = false;
   bool reloads = false;
   bool owns_its_memory = false;
-  uint64_t globals_bytes = 0;  // In the world, from ingame::kGlobalsAddress.
+  bool keeps_thread_locals = false;  // In its world, which an older build does not.
+  uint64_t globals_bytes = 0;        // In the world, from ingame::kGlobalsAddress.
   uint64_t initialised_globals_bytes = 0;
 };
 

@@ -100,6 +100,8 @@ const std::string& Game::name() const { return library_->definition().name; }
 uint32_t Game::steps_per_second() const { return library_->definition().steps_per_second; }
 const std::optional<std::string>& Game::why_unmarked() const { return library_->why_unmarked(); }
 
+void Game::use_job_threads() { library_->jobs().use_threads(); }
+
 bool Game::grows() const { return library_->definition().grows; }
 uint64_t Game::world_bytes_now() { return world_header().world_bytes(); }
 

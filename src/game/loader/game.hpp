@@ -65,6 +65,9 @@ class Game {
   // Nothing if it marks its writes.
   const std::optional<std::string>& why_unmarked() const;
 
+  // Lets its parallel loops use several of this machine's cores, which changes no result.
+  void use_job_threads();
+
   // The size to start with, a multiple of ingame::kWorldGrainBytes. Call it before mapping the
   // world.
   uint64_t world_bytes(BytesView config);

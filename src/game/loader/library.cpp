@@ -114,7 +114,8 @@ Library::Library(const std::filesystem::path& path, const elf::File& file, Marks
   initial_globals_.assign(static_cast<char*>(at(kGlobalsAddress)),
                           definition_.initialised_globals_bytes);
   exchange().step = 0;
-  call(Call::kLoad, reinterpret_cast<uint64_t>(static_cast<AnswerRequest*>(answer_request)));
+  call(Call::kLoad, reinterpret_cast<uint64_t>(static_cast<AnswerRequest*>(answer_request)),
+       reinterpret_cast<uint64_t>(&JobRunner::schedule));
   unmap_world();
 
   try {
@@ -145,6 +146,7 @@ uint64_t Library::call(Call call, uint64_t first, uint64_t second, uint64_t thir
   shared.output_bytes = 0;
   shared.failure[0] = '\0';
   wipe_stack();
+  jobs_.begin_call();
   enter_(kStackTopAddress);
   if (shared.failure[0] != '\0') {
     fail(Cause::kRefused, "the game failed {}: {}", occasion_of(call), printable(shared.failure));

@@ -5,6 +5,7 @@
 
 #include "game/loader/definition.hpp"
 #include "game/loader/game.hpp"
+#include "game/loader/job_runner.hpp"
 #include "game/loader/marked_code.hpp"
 #include "game/runtime/exchange.hpp"
 
@@ -34,6 +35,7 @@ class Library {
 
   const Definition& definition() const { return definition_; }
   const std::optional<std::string>& why_unmarked() const { return why_unmarked_; }
+  JobRunner& jobs() { return jobs_; }
   // Gives the globals in the world the values that they had before any constructor ran.
   void reset_globals() const;
   // The call's step and input are in ingame::exchange() already. Throws kRefused if the game fails.
@@ -45,6 +47,7 @@ class Library {
   Definition definition_;
   FixedMapping stack_and_exchange_;
   std::unique_ptr<void, void (*)(void*)> handle_;
+  JobRunner jobs_;
   std::optional<MarkedCode> marked_code_;
   std::optional<std::string> why_unmarked_;
   void (*enter_)(uint64_t stack_top) = nullptr;

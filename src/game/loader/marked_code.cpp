@@ -13,6 +13,7 @@
 #include "game/loader/code_map.hpp"
 #include "game/loader/debugger.hpp"
 #include "game/loader/import_marks.hpp"
+#include "game/loader/job_scheduler.hpp"
 #include "game/loader/marks_header.hpp"
 
 namespace tickrec::game {
@@ -23,6 +24,7 @@ enum class State { kAbsent, kMarking, kSuspended };
 std::atomic<State> state = State::kAbsent;
 MarksHeader installed;  // Its sizes are zero if nothing has been.
 CodeMap code_map;
+std::atomic<bool> is_removal_due = false;  // It was asked for while other threads were in the code.
 std::atomic<void (*)()> removal_callback;
 
 char* at(uint64_t address) { return reinterpret_cast<char*>(address); }
@@ -143,6 +145,7 @@ unsigned MarkedCode::added_percent(uint64_t address) {
 
 bool MarkedCode::suspend(ucontext_t& interrupted) {
   if (state != State::kMarking) return true;
+  if (job_threads_are_busy()) return false;  // They may be in a detour.
   // It may be in another signal's handler, which may have stopped the game anywhere.
   const auto handlers_stack = reinterpret_cast<uint64_t>(interrupted.uc_stack.ss_sp);
   if (interrupted.uc_mcontext.gregs[REG_RSP] - handlers_stack < interrupted.uc_stack.ss_size)
@@ -165,6 +168,7 @@ bool MarkedCode::suspend() {
 }
 
 bool MarkedCode::resume() {
+  if (is_removal_due) remove();
   if (state == State::kSuspended) {
     state = State::kMarking;
     if (!move_detours(aside_address(installed), installed.code_address, 0)) remove();
@@ -174,6 +178,12 @@ bool MarkedCode::resume() {
 
 // The pages are a private mapping of the library's file, so dropping them undoes their changes.
 bool MarkedCode::remove() {
+  if (state != State::kAbsent && job_threads_are_busy()) {
+    cards::mark_unseen_for_good();
+    is_removal_due = true;
+    return false;
+  }
+  is_removal_due = false;
   if (state.exchange(State::kAbsent) == State::kAbsent) return false;
   cards::mark_unseen_for_good();
   if (const auto callback = removal_callback.load()) callback();

@@ -52,6 +52,7 @@ void* map_arena(uint64_t bytes) {
 // Gives zeros to the pages of that range that are in an arena, and maps or unmaps them. Returns how
 // many bytes those were.
 uint64_t reset_pages(char* begin, uint64_t bytes, bool is_mapped) {
+  take_turn();
   uint64_t found = 0;
   for (Arena** link = &world_header().arenas; Arena* const arena = *link;) {
     char* const end = std::min(begin + bytes, arena->first_page + arena->bytes);

@@ -11,8 +11,6 @@ extern "C" {
 // From cmake/game_sections.ld.
 extern void (*const tickrec_constructors_begin[])();
 extern void (*const tickrec_constructors_end[])();
-// From enter.S.
-[[noreturn]] void tickrec_leave();
 // std::ios_base::Init::Init() and std::locale::classic(), if the game uses them.
 [[gnu::weak]] void _ZNSt8ios_base4InitC1Ev(void* object);
 [[gnu::weak]] const void* _ZNSt6locale7classicEv();
@@ -62,7 +60,8 @@ void fill_character_caches(const void* locale) {
 }
 
 // A restored world skips the constructors that would start the C++ runtime, so this does it.
-void load(uint64_t answer_request) {
+void load(uint64_t answer_request, uint64_t schedule_jobs) {
+  meet_scheduler(schedule_jobs);
   meet_loader(answer_request);
   if (gate_failure != nullptr) fail_call("%s", gate_failure);
   char unused = 0;
@@ -167,7 +166,7 @@ void carry_out(Exchange& call) {
   const auto [first, second, third] = call.arguments;
   switch (call.call) {
     case Call::kLoad:
-      return load(first);
+      return load(first, second);
     case Call::kUnload:
       replace_own_state(nullptr);
       return _ZN9__gnu_cxx9__freeresEv();
@@ -202,13 +201,18 @@ void carry_out(Exchange& call) {
 }  // namespace
 
 void fail_call(const char* format, ...) {
+  take_turn();  // So that of several jobs that fail, the first gives the reason.
   va_list arguments;
   va_start(arguments, format);
   std::vsnprintf(exchange().failure, sizeof exchange().failure, format, arguments);
   va_end(arguments);
   if (exchange().failure[0] == '\0') std::strcpy(exchange().failure, "it gave no reason");
-  process.may_use_heap = process.is_playing = false;
-  tickrec_leave();
+  abandon_call();
+}
+
+void abandon_call() {
+  if (!is_in_job()) process.may_use_heap = process.is_playing = false;
+  tickrec_leave(&lane());
 }
 
 extern "C" void tickrec_carry_out_call() {
@@ -218,7 +222,7 @@ extern "C" void tickrec_carry_out_call() {
   process.may_use_heap = !owns_its_memory() && !leaves_world_alone;
   process.is_playing = call.call != Call::kLoad && call.call != Call::kUnload;
   process.may_grow = game.heap_bytes == nullptr && !leaves_world_alone;
-  process.outside_depth = 0;
+  lane().outside_depth = 0;
   process.rest_of_tokens = nullptr;
   try {
     carry_out(call);

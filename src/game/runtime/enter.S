@@ -1,6 +1,7 @@
 // void tickrec_enter(void* stack_top) runs tickrec_carry_out_call() on that stack, with cleared
 // registers and default floating-point modes: a game that reads an uninitialised value then reads
-// the same one in every process. tickrec_leave() returns from it at once.
+// the same one in every process. tickrec_enter_lane(stack_top, lane) runs tickrec_run_job() so.
+// tickrec_leave(Lane*) returns from either at once.
 #include "game/runtime/assembly.h"
 
 // Where the x86-64 ABI keeps a thread's stack protector's canary.
@@ -13,55 +14,78 @@
 // libstdc++ would ask for them too late, and a game that links libm first would get glibc's maths.
   .globl __wrap_fma, __wrap_strftime, tickrec_complex_inverses
 
-  .text
-  .globl tickrec_enter
-  .type tickrec_enter, @function
-  .globl tickrec_leave
-  .hidden tickrec_leave
-tickrec_enter:
-  .cfi_startproc
-  .cfi_undefined %rip  // Backtraces end here.
-  .irp saved, rbp, rbx, r12, r13, r14, r15
-  push %\saved
-  .endr
-  sub $8, %rsp
-  stmxcsr (%rsp)
-  fnstcw 4(%rsp)
-  mov %rsp, host_stack(%rip)
+// On the host's stack, after its floating-point modes.
+#define HOST_CANARY 8(%rsp)
+#define HOST_LOCALE 16(%rsp)
 
-  mov %rdi, %rbx
-  call __real___errno_location@PLT
-  mov %rax, tickrec_libc_errno(%rip)
-  movl $0, tickrec_errno(%rip)
-  lea tickrec_c_locale(%rip), %rdi  // The server may have chosen another.
-  call __real_uselocale@PLT
-  mov %rax, host_locale(%rip)
-
-  mov CANARY, %rax
-  mov %rax, host_canary(%rip)
-  movabs $GAME_CANARY, %rax
-  mov %rax, CANARY
-
-  mov %rbx, %rsp
-  ldmxcsr default_mxcsr(%rip)
-  fldcw default_x87_control(%rip)
+  .macro clear_registers
   .irp cleared, rax, rbx, rcx, rdx, rsi, rdi, rbp, r8, r9, r10, r11, r12, r13, r14, r15
   xor %\cleared, %\cleared
   .endr
   .irp number, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
   pxor %xmm\number, %xmm\number
   .endr
+  .endm
+
+  .text
+  .globl tickrec_enter
+  .type tickrec_enter, @function
+  .type tickrec_enter_lane, @function
+  .irp name, tickrec_enter_lane, tickrec_leave
+  .globl \name
+  .hidden \name
+  .endr
+tickrec_enter:
+  .cfi_startproc
+  .cfi_undefined %rip  // Backtraces end here.
+  xor %esi, %esi
+tickrec_enter_lane:
+  .irp saved, rbp, rbx, r12, r13, r14, r15
+  push %\saved
+  .endr
+  sub $24, %rsp
+  stmxcsr (%rsp)
+  fnstcw 4(%rsp)
+  mov %esi, %r12d
+  shl $LANE_BITS, %r12
+  lea tickrec_lanes(%rip), %rbp
+  add %r12, %rbp
+  mov %rsp, LANE_HOST_STACK(%rbp)
+
+  mov %rdi, %rbx
+  call __real___errno_location@PLT
+  mov %rax, LANE_LIBC_ERROR(%rbp)
+  movl $0, LANE_ERROR(%rbp)
+  lea tickrec_c_locale(%rip), %rdi  // The server may have chosen another.
+  call __real_uselocale@PLT
+  mov %rax, HOST_LOCALE
+
+  mov CANARY, %rax
+  mov %rax, HOST_CANARY
+  movabs $GAME_CANARY, %rax
+  mov %rax, CANARY
+
+  mov %rbx, %rsp
+  ldmxcsr default_mxcsr(%rip)
+  fldcw default_x87_control(%rip)
+  test %r12, %r12
+  jz 1f
+  clear_registers
+  call tickrec_run_job
+1:
+  clear_registers
   call tickrec_carry_out_call
+  lea tickrec_lanes(%rip), %rdi
 
 tickrec_leave:
-  mov host_stack(%rip), %rsp
-  mov host_canary(%rip), %rax
+  mov LANE_HOST_STACK(%rdi), %rsp
+  mov HOST_CANARY, %rax
   mov %rax, CANARY
-  mov host_locale(%rip), %rdi
+  mov HOST_LOCALE, %rdi
   call __real_uselocale@PLT
   ldmxcsr (%rsp)
   fldcw 4(%rsp)
-  add $8, %rsp
+  add $24, %rsp
   .irp saved, r15, r14, r13, r12, rbx, rbp
   pop %\saved
   .endr
@@ -93,13 +117,6 @@ default_mxcsr:
   .long 0x1f80
 default_x87_control:
   .word 0x037f
-
-  .bss
-  .balign 8
-  .irp name, host_stack, host_canary, host_locale
-\name:
-  .zero 8
-  .endr
 
 // The linker gives the globals their fixed address only if there is at least one.
   .section .gnu.linkonce.d.tickrec, "awR", @progbits

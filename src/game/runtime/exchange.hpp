@@ -10,7 +10,7 @@ namespace tickrec::ingame {
 // Recorded builds are run by later versions of tickrec, so add only at the end. Any other
 // change to this file needs a new TICKREC_GAME_INTERFACE.
 enum class Call : uint32_t {
-  kLoad,       // Once in each process. Arguments: an AnswerRequest, or 0 from an older loader.
+  kLoad,       // Once in each process. Arguments: an AnswerRequest and a ScheduleJobs, or 0.
   kHeapBytes,  // On a scratch world. The input is the config.
   kCreate,     // Arguments: the seed. The input is the config.
   kResume,
@@ -66,6 +66,8 @@ struct Exchange {
   tickrec_action actions[kMostActions];
   alignas(16) char input[kInputBytes];
   char output[kOutputBytes];
+
+  uint64_t race_address;  // The loader's own, for the doctor to read.
 };
 
 inline Exchange& exchange() { return *reinterpret_cast<Exchange*>(kExchangeAddress); }

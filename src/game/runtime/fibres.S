@@ -44,6 +44,14 @@
 
   function __wrap_setcontext
   .cfi_undefined %rip
+  // A job is known by its stack.
+  movabs $-LANE_STACKS, %rax
+  add %rsp, %rax
+  shr $LANE_SPAN_BITS, %rax
+  jnz 1f
+  lea in_job(%rip), %rdi
+  jmp tickrec_fail
+1:
   each_kept_register load
   fldcw X87_CONTROL(%rdi)
   ldmxcsr MXCSR(%rdi)
@@ -97,5 +105,7 @@
   .section .rodata.no_link, "a", @progbits
 no_link:
   .asciz "a fibre returned, and its context has no uc_link"
+in_job:
+  .asciz "a job of a parallel loop switched to a fibre"
 
   .section .note.GNU-stack, "", @progbits

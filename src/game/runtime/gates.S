@@ -9,9 +9,41 @@
 #define ARGUMENT_BYTES 1024
 
 // Above the arguments on the import's stack.
-#define FRAME_BYTES (ARGUMENT_BYTES + 16)
+#define FRAME_BYTES (ARGUMENT_BYTES + 32)
 #define GAME_STACK ARGUMENT_BYTES(%rsp)
 #define TRAITS ARGUMENT_BYTES + 8(%rsp)
+#define LANE ARGUMENT_BYTES + 16(%rsp)
+
+// Leaves the game's stack pointer in %r10, and that many bytes on the stack for its lane's imports.
+  .macro switch_stacks frame_bytes
+  movabs $-LANE_STACKS, %r10
+  add %rsp, %r10
+  shr $LANE_SPAN_BITS, %r10
+  mov %rsp, %r10
+  .cfi_def_cfa_register %r10
+  jnz 1f
+  or $(1 << LANE_STACK_BITS) - 1, %rsp
+  sub $LANE_IMPORTS_DISTANCE + \frame_bytes - 1, %rsp
+  jmp 2f
+1:
+  movabs $IMPORT_STACK_TOP - \frame_bytes, %rsp
+2:
+  .endm
+
+// Of the game's stack pointer in %r10.
+  .macro note_lane
+  movabs $-LANE_STACKS, %rax
+  add %r10, %rax
+  shr $LANE_STACK_BITS, %rax
+  cmp $1 << (LANE_SPAN_BITS - LANE_STACK_BITS), %rax
+  jb 1f
+  xor %eax, %eax
+1:
+  shl $LANE_BITS, %rax
+  mov %rax, LANE
+  lea tickrec_lanes(%rip), %rax
+  add %rax, LANE
+  .endm
 
   function tickrec_gates, GATE_BYTES
   .set index, 0
@@ -28,9 +60,7 @@
   testb $QUICK, 8(%r11)
   jz tickrec_pass_full_gate
   jump_unless_on_game_stack .Lstay, %r10
-  mov %rsp, %r10
-  .cfi_def_cfa_register %r10
-  movabs $IMPORT_STACK_TOP - 16, %rsp
+  switch_stacks 16
   mov %r10, (%rsp)
   .cfi_escape 0x0f, 5, 0x77, 0, 0x06, 0x23, 8  // The caller's frame is at [%rsp] + 8.
   mov %r11, 8(%rsp)
@@ -58,27 +88,34 @@
   jz .Lfind_streams
 .Lchoose_stack:
   jump_unless_on_game_stack .Lstay, %r10
-  mov %rsp, %r10
   .cfi_remember_state
-  .cfi_def_cfa_register %r10
-  movabs $IMPORT_STACK_TOP - FRAME_BYTES, %rsp
+  switch_stacks FRAME_BYTES
   mov %r10, GAME_STACK
   // The caller's frame is at [%rsp + 1024] + 8.
   .cfi_escape 0x0f, 6, 0x77, 0x80, 0x08, 0x06, 0x23, 8
   movq %rax, %xmm8
+  note_lane
   mov 8(%r11), %rax
   mov %rax, TRAITS
   test $FEW_ARGUMENTS, %al
   jz .Lcopy_arguments
 .Lcall:
-  mov tickrec_libc_errno(%rip), %r10
-  mov tickrec_errno(%rip), %eax
+  mov LANE, %rax
+  cmpb $0, LANE_LACKS_TURN(%rax)
+  je 1f
+  testb $PURE, TRAITS
+  jnz 1f
+  call tickrec_wait_at_gate
+1:
+  mov LANE_LIBC_ERROR(%rax), %r10
+  mov LANE_ERROR(%rax), %eax
   mov %eax, (%r10)
   movq %xmm8, %rax
   call *(%r11)
-  mov tickrec_libc_errno(%rip), %r10
-  mov (%r10), %ecx
-  mov %ecx, tickrec_errno(%rip)
+  mov LANE, %r10
+  mov LANE_LIBC_ERROR(%r10), %rcx
+  mov (%rcx), %ecx
+  mov %ecx, LANE_ERROR(%r10)
 
   mov TRAITS, %ecx
   xor %esi, %esi
@@ -144,6 +181,35 @@
   movq %xmm8, %rax
   jmp .Lchoose_stack
   end tickrec_pass_full_gate
+
+// Takes a job's turn, and keeps every register that the gate still needs.
+  function tickrec_wait_at_gate
+  .irp kept, rax, rcx, rdx, rsi, rdi, r8, r9, r11
+  push %\kept
+  .cfi_adjust_cfa_offset 8
+  .endr
+  sub $9 * 16 + 8, %rsp
+  .cfi_adjust_cfa_offset 9 * 16 + 8
+  .irp number, 0, 1, 2, 3, 4, 5, 6, 7, 8
+  movups %xmm\number, 16 * \number(%rsp)
+  .endr
+  call tickrec_wait_for_turn
+  .irp number, 0, 1, 2, 3, 4, 5, 6, 7, 8
+  movups 16 * \number(%rsp), %xmm\number
+  .endr
+  add $9 * 16 + 8, %rsp
+  .cfi_adjust_cfa_offset -(9 * 16 + 8)
+  .irp kept, r11, r9, r8, rdi, rsi, rdx, rcx, rax
+  pop %\kept
+  .cfi_adjust_cfa_offset -8
+  .endr
+  ret
+  end tickrec_wait_at_gate
+
+  function tickrec_ask_scheduler
+  lea tickrec_scheduler(%rip), %r11
+  jmp tickrec_pass_gate
+  end tickrec_ask_scheduler
 
   function tickrec_ask_loader
   lea tickrec_loader(%rip), %r11

@@ -11,23 +11,13 @@
 
 #include "game/runtime/import_traits.hpp"
 #include "game/runtime/process.hpp"
+#include "game/runtime/thread_locals.hpp"
 
 namespace tickrec::ingame {
 
 static_assert(GAME_STACK_BOTTOM == kStackTopAddress - kStackBytes);
 static_assert((kWorldLimitAddress - GAME_STACK_BOTTOM) >> GAME_SPAN_BITS == 0);
 static_assert(WORLD_ADDRESS == kWorldAddress && HEAP_END_OFFSET == offsetof(WorldHeader, heap_end));
-
-struct Import {
-  uint64_t function;
-  uint64_t traits;
-};
-
-// What __tls_get_addr() is given.
-struct ThreadLocal {
-  uint64_t library;
-  uint64_t offset;
-};
 
 extern "C" {
 Import tickrec_imports[GATE_COUNT];
@@ -44,7 +34,6 @@ constexpr uint64_t kThreadLocalsAddress = IMPORT_STACK_TOP;
 
 dl_phdr_info library;
 uint64_t mapped_bytes = 0;
-void* (*find_thread_local)(const ThreadLocal*) = nullptr;
 
 template <typename T = char>
 T* at(uint64_t address) {
@@ -76,17 +65,8 @@ uint64_t dynamic_entry(int64_t tag) {
   return entry->d_un.d_val;
 }
 
-// The exceptions in flight are among these, so unwinding would leave their address in every frame.
-// Older compilers call this with any alignment.
-[[gnu::force_align_arg_pointer]] void* find_fixed_thread_local(const ThreadLocal* variable) {
-  if (!is_in_call() || variable->library != library.dlpi_tls_modid)
-    return find_thread_local(variable);
-  return at(kThreadLocalsAddress + variable->offset);
-}
-
 bool map_stack_and_thread_locals() {
-  const Elf64_Phdr thread_locals = segment(PT_TLS);
-  const uint64_t bytes = IMPORT_STACK_BYTES + thread_locals.p_memsz;
+  const uint64_t bytes = IMPORT_STACK_BYTES + (1 + kJobLanes) * spare_set_bytes(segment(PT_TLS));
   if (mmap(at(kImportStackAddress), bytes, PROT_READ | PROT_WRITE,
            MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE, -1,
            0) != at(kImportStackAddress)) {
@@ -94,7 +74,6 @@ bool map_stack_and_thread_locals() {
   }
   mapped_bytes = bytes;
   madvise(at(kImportStackAddress), bytes, MADV_NOHUGEPAGE);
-  std::memcpy(at(kThreadLocalsAddress), at(thread_locals.p_vaddr), thread_locals.p_filesz);
   return true;
 }
 
@@ -127,9 +106,8 @@ void close_gate(const Elf64_Rela& relocation) {
   if (word == 0 || relocation.r_addend != 0 || !can_pass_gate(name)) return;
   if (std::strcmp(name, "__tls_get_addr") == 0) {
     if (owns_its_memory()) return;  // It may step on stacks that cannot be told from a thread's.
-    find_thread_local = reinterpret_cast<decltype(find_thread_local)>(word);
-    word = reinterpret_cast<uint64_t>(&find_fixed_thread_local);
-    return;
+    return stand_in_for_thread_locals(word, library.dlpi_tls_modid, segment(PT_TLS),
+                                      at(kThreadLocalsAddress));
   }
   tickrec_imports[index] = {word, traits_of(name, library_of(word))};
   word = reinterpret_cast<uint64_t>(tickrec_gates[index]);

@@ -13,6 +13,20 @@
 #define IMPORT_STACK_TOP 0x2a5df0000000
 #define IMPORT_STACK_BYTES 0x800000
 
+// Each lane of a parallel loop has a stack in a span from LANE_STACKS, and one for its imports this
+// far below. So the first is one of the game's, and the second is not.
+#define LANE_STACKS 0x2a5e28000000
+#define LANE_SPAN_BITS 26
+#define LANE_STACK_BITS 21
+#define LANE_IMPORTS_DISTANCE 0x40000000
+
+// The size of a Lane (lanes.hpp), and where its members are.
+#define LANE_BITS 6
+#define LANE_ERROR 0
+#define LANE_LACKS_TURN 4
+#define LANE_LIBC_ERROR 8
+#define LANE_HOST_STACK 16
+
 // One gate for each entry of the dynamic symbol table, as far as these go.
 #define GATE_COUNT 2048
 #define GATE_BYTES 16
@@ -25,6 +39,7 @@
 #define NO_XMM1 16
 #define QUICK 32      // It has few arguments, returns an integer and leaves errno alone.
 #define SIGN_ONLY 64  // With QUICK. The size of its result may depend on the processor.
+#define PURE 128      // It touches nothing but its arguments, so a job need not wait for its turn.
 
 // The size of each stand-in for a standard stream.
 #define STREAM_BITS 8

@@ -23,6 +23,7 @@ void fail_as_full(const char* need) {
 }
 
 void* try_to_allocate_in_world(uint64_t size, uint64_t alignment) {
+  take_turn();
   if (void* payload = heap().allocate(size, alignment)) return payload;
   const uint64_t end = world_header().heap_end;
   if (!grow_world(Heap::shortfall(end, size, alignment))) return nullptr;

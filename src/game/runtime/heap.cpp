@@ -156,6 +156,32 @@ bool Heap::resize(void* payload, uint64_t size) {
   return true;
 }
 
+Heap::Part Heap::borrow(void* payload) {
+  Block* const first = block_of(payload);
+  Block* const space = split(first, kSmallestBytes);
+  Block* const last = split(space, space->bytes() - kSmallestBytes);
+  last->bytes_and_flag |= Block::kInUse;
+  link(space);
+  return {first, last};
+}
+
+void Heap::take_back(Heap borrower, Part part) {
+  if (part.first == nullptr) return;
+  for (FreeBlock* const& first : borrower.lists_.first) {
+    while (FreeBlock* block = first) {
+      borrower.unlink(block);
+      link(block);
+    }
+  }
+  release(part.first + 1);
+  release(part.last + 1);
+}
+
+uint64_t Heap::usable_bytes_found_for(uint64_t size) const {
+  const Block* const block = find(block_bytes_for(size));
+  return block != nullptr ? usable_bytes(block + 1) : 0;
+}
+
 bool Heap::is_allocated(const void* payload) {
   if (address_of(payload) % kAlignment != 0) return false;
   const Block* block = block_of(payload);

@@ -31,6 +31,20 @@ class Heap {
   // Returns false if the block cannot reach `size` where it is.
   bool resize(void* payload, uint64_t size);
 
+  // A stretch of one heap that another uses for a while. The two may then be used at once, since a
+  // block at each of its ends stays in use.
+  struct Part {
+    Block* first = nullptr;
+    Block* last = nullptr;
+
+    bool contains(const void* payload) const { return payload > first && payload < last; }
+  };
+  // Makes this heap's free space out of a block of zeros from another.
+  Part borrow(void* payload);
+  void take_back(Heap borrower, Part part);
+  // The size of the free block that an allocation would be cut from, or 0.
+  uint64_t usable_bytes_found_for(uint64_t size) const;
+
   static bool is_allocated(const void* payload);
   static uint64_t usable_bytes(const void* payload);
   uint64_t free_bytes() const;

@@ -45,6 +45,13 @@ uint64_t traits_in_glibc(const char* name) {
   return (is({"*div"}) ? 0 : NO_RDX) | (is({"c*"}) ? 0 : NO_XMM1);
 }
 
+// Those that jobs call often. Leaving one out costs only their waiting for each other.
+bool is_pure(const char* name, uint64_t traits) {
+  return traits == (FEW_ARGUMENTS | kFloat) ||
+         matches(name, {"?(w)mem*", "str@(?(n)@(cpy|cat|casecmp)|str|?(c)spn|pbrk|to?(u)l*)?(_chk)",
+                        "ato[il]*", "?(l)l@(round|rint)?(f)", "?(v)snprintf*", "dl_find_object"});
+}
+
 }  // namespace
 
 bool can_pass_gate(const char* name) {
@@ -55,7 +62,8 @@ bool can_pass_gate(const char* name) {
 uint64_t traits_of(const char* name, const char* library_path) {
   if (!matches(library_path, {"*/lib[cm].so.6", "*/ld-linux-x86-64.so.2"})) return 0;
   while (*name == '_') ++name;
-  return traits_in_glibc(name);
+  const uint64_t traits = traits_in_glibc(name);
+  return is_pure(name, traits) ? traits | PURE : traits;
 }
 
 }  // namespace tickrec::ingame

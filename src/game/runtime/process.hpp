@@ -4,15 +4,15 @@
 #include "game/runtime/exchange.hpp"
 #include "game/runtime/gates.h"
 #include "game/runtime/heap.hpp"
+#include "game/runtime/lanes.hpp"
 
 namespace tickrec::ingame {
 
 struct Process {
   // False while the dynamic loader runs the C++ runtime's constructors, and between calls.
   bool may_use_heap = false;
-  bool is_playing = false;  // In any call that makes, steps or draws a world.
-  bool may_grow = false;    // Whether the world may, in this part of the call.
-  int outside_depth = 0;
+  bool is_playing = false;         // In any call that makes, steps or draws a world.
+  bool may_grow = false;           // Whether the world may, in this part of the call.
   char* rest_of_tokens = nullptr;  // Where strtok() goes on. Each call starts with none.
   void* own_state = nullptr;       // Of a game that owns its memory.
   uint64_t saved_bytes = 0;        // By the save that is running.
@@ -22,7 +22,7 @@ extern Process process;
 inline bool owns_its_memory() { return tickrec_game_definition.save != nullptr; }
 inline Heap heap() { return Heap(world_header().free_lists); }
 
-inline bool allocates_in_world() { return process.may_use_heap && process.outside_depth == 0; }
+inline bool allocates_in_world() { return process.may_use_heap && lane().outside_depth == 0; }
 inline bool is_in_world(const void* pointer) {
   const auto address = reinterpret_cast<uint64_t>(pointer);
   return address >= kWorldAddress && address < kWorldLimitAddress;
@@ -34,8 +34,9 @@ bool grow_world(uint64_t bytes);
 [[noreturn]] void fail_as_full(const char* need);
 // Grows the world if it must. Null if that is not enough.
 void* try_to_allocate_in_world(uint64_t size, uint64_t alignment);
-// These two end the call if the world is full, or the pointer was not allocated.
+// These end the call if the world is full, or the pointer was not allocated.
 void* allocate_in_world(uint64_t size, uint64_t alignment);
+void check_allocated(const void* payload);
 void release_in_world(void* payload);
 
 void meet_loader(uint64_t answer_request);
@@ -43,26 +44,34 @@ void meet_loader(uint64_t answer_request);
 int64_t ask_loader(Request request, const char* path, uint64_t number, void* data = nullptr,
                    uint64_t size = 0);
 
+// What a gate leads to.
+struct Import {
+  uint64_t function;
+  uint64_t traits;
+};
+
 // Puts a gate in the way of each import. Returns why it could not, or null.
 const char* close_gates();
 void prepare_stand_ins();
 // The doctor knows by this name that a build has this runtime's wraps.
 extern "C" void tickrec_prepare_streams();
 
-inline uint64_t stack_address() { return reinterpret_cast<uint64_t>(__builtin_frame_address(0)); }
 inline bool is_on_game_stack() {
   return (stack_address() - GAME_STACK_BOTTOM) >> GAME_SPAN_BITS == 0;
 }
 // Also true in a callback from an import. False on the game's other threads, and for the server.
 inline bool is_in_call() {
-  return is_on_game_stack() || IMPORT_STACK_TOP - stack_address() < IMPORT_STACK_BYTES;
+  return is_on_game_stack() || IMPORT_STACK_TOP - stack_address() < IMPORT_STACK_BYTES ||
+         is_in_job();
 }
 // Whether what libc answers now can reach the world.
 inline bool must_be_reproducible() {
-  return process.is_playing && process.outside_depth == 0 && (owns_its_memory() || is_in_call());
+  return process.is_playing && lane().outside_depth == 0 && (owns_its_memory() || is_in_call());
 }
 
 // Abandons the game's stack, and makes the loader throw.
 [[noreturn, gnu::format(printf, 1, 2)]] void fail_call(const char* format, ...);
+// The same, once the failure has its text.
+[[noreturn]] void abandon_call();
 
 }  // namespace tickrec::ingame

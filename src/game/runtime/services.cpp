@@ -15,6 +15,7 @@ struct Asset {
 };
 
 void output(const void* data, size_t size) {
+  take_turn();
   Exchange& call = exchange();
   if (size > Exchange::kOutputBytes - call.output_bytes) {
     fail_call("it sent or drew more than %zu bytes in one step", Exchange::kOutputBytes);
@@ -81,10 +82,10 @@ void tickrec_save(const void* data, size_t size) {
   process.saved_bytes += size;
 }
 
-void tickrec_outside_begin() { ++process.outside_depth; }
+void tickrec_outside_begin() { ++lane().outside_depth; }
 
 void tickrec_outside_end() {
-  --process.outside_depth;
+  --lane().outside_depth;
   tickrec_wipe_traces();
 }
 

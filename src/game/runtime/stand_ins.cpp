@@ -24,10 +24,6 @@ char* __real_strerror(int number);
 tm* __real_gmtime_r(const time_t* time, tm* parts);
 int __real__dl_find_object(void* address, dl_find_object* found);
 
-// A gate copies the game's errno to libc's before each call, and back after it.
-int tickrec_errno;
-int* tickrec_libc_errno;
-
 __locale_struct tickrec_c_locale;
 }
 
@@ -92,7 +88,7 @@ void prepare_stand_ins() {
 extern "C" {
 
 int* __wrap___errno_location() {
-  return is_on_game_stack() ? &tickrec_errno : __real___errno_location();
+  return is_on_game_stack() ? &lane().error : __real___errno_location();
 }
 
 // libstdc++ calls this from its constructors on.
@@ -133,6 +129,7 @@ const lconv* __wrap_localeconv() { return &conventions; }
 
 char* __wrap_strerror(int number) {
   if (!is_in_call()) return __real_strerror(number);
+  take_turn();
   constexpr unsigned kKnown = 255;
   static std::array<std::array<char, 64>, kKnown + 1> texts;
   auto& text = texts[std::min<unsigned>(number, kKnown)];

@@ -11,6 +11,7 @@
 #include <cstring>
 #include <ctime>
 
+#include "game/runtime/job_heaps.hpp"
 #include "game/runtime/process.hpp"
 
 extern "C" {
@@ -30,12 +31,6 @@ char __wrap___libc_single_threaded = 0;
 namespace tickrec::ingame {
 namespace {
 
-void check_allocated(const void* payload) {
-  if (!Heap::is_allocated(payload)) {
-    fail_call("it freed %p, which is not allocated or whose neighbour was overrun", payload);
-  }
-}
-
 size_t product(size_t count, size_t size) {
   size_t total = 0;
   return __builtin_mul_overflow(count, size, &total) ? SIZE_MAX : total;
@@ -44,7 +39,8 @@ size_t product(size_t count, size_t size) {
 }  // namespace
 
 void* allocate_in_world(uint64_t size, uint64_t alignment) {
-  void* payload = try_to_allocate_in_world(size, alignment);
+  void* payload = is_in_job() ? allocate_in_job(size, alignment) : nullptr;
+  if (payload == nullptr) payload = try_to_allocate_in_world(size, alignment);
   if (payload == nullptr) {
     char need[128];
     std::snprintf(need, sizeof need, "it asked for %lu bytes, with %lu of its heap's %lu free",
@@ -54,9 +50,15 @@ void* allocate_in_world(uint64_t size, uint64_t alignment) {
   return payload;
 }
 
+void check_allocated(const void* payload) {
+  if (!Heap::is_allocated(payload)) {
+    fail_call("it freed %p, which is not allocated or whose neighbour was overrun", payload);
+  }
+}
+
 void release_in_world(void* payload) {
   check_allocated(payload);
-  heap().release(payload);
+  is_in_job() ? release_in_job(payload) : heap().release(payload);
 }
 
 extern "C" {
@@ -77,10 +79,10 @@ void* __wrap_realloc(void* payload, size_t size) {
   if (payload == nullptr) return __wrap_malloc(size);
   if (!is_in_world(payload)) return __real_realloc(payload, size);
   check_allocated(payload);
-  if (heap().resize(payload, size)) return payload;
+  if (is_in_job() ? resize_in_job(payload, size) : heap().resize(payload, size)) return payload;
   void* moved = allocate_in_world(size, Heap::kAlignment);
   std::memcpy(moved, payload, std::min(size, Heap::usable_bytes(payload)));
-  heap().release(payload);
+  release_in_world(payload);
   return moved;
 }
 
@@ -136,6 +138,7 @@ int __wrap_asprintf(char** text, const char* format, ...) {
 
 // libc's own keeps its place from step to step, which a restored process would not.
 char* __wrap_strtok(char* text, const char* separators) {
+  take_turn();
   if (text == nullptr && process.rest_of_tokens == nullptr) return nullptr;
   return strtok_r(text, separators, &process.rest_of_tokens);
 }
@@ -165,6 +168,7 @@ int __wrap___cxa_thread_atexit(void (*destroy)(void*), void* object, void* libra
 int __wrap_pthread_once(pthread_once_t* once, void (*routine)()) {
   constexpr pthread_once_t kDone = 2;  // As glibc has it.
   if (!is_in_world(once) || !is_in_call()) return __real_pthread_once(once, routine);
+  take_turn();
   if (*once != kDone) routine();
   *once = kDone;
   return 0;

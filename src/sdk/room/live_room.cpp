@@ -108,6 +108,7 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
       game_(game_path(resume_ ? resume_->options() : asked),
             asked.recording == TICKREC_OFF ? game::Marks::kNone : game::Marks::kIfPossible) {
   const tickrec_room_options& options = resume_ ? resume_->options() : asked;
+  game_.use_job_threads();
   StepRecording::Options recording{.start = describe_session(options, game_),
                                    .unpaced = options.unpaced,
                                    .uplink_command = uplink_command(options)};

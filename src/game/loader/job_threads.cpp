@@ -1,0 +1,123 @@
+#include <pthread.h>
+
+#include <atomic>
+#include <csignal>
+#include <system_error>
+#include <thread>
+#include <vector>
+
+#include "game/loader/job_scheduler.hpp"
+
+namespace tickrec::game {
+namespace {
+
+// As much as the crash report's handler needs, several times over.
+constexpr size_t kSignalStackBytes = 256 << 10;
+
+std::atomic<bool> are_busy = false;
+
+// A new thread inherits this, and so takes only the signals of its own faults.
+class OnlyFaultsUnblocked {
+ public:
+  OnlyFaultsUnblocked() {
+    sigset_t blocked;
+    sigfillset(&blocked);
+    for (const int fault : {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGSYS, SIGTRAP})
+      sigdelset(&blocked, fault);
+    pthread_sigmask(SIG_SETMASK, &blocked, &before_);
+  }
+  ~OnlyFaultsUnblocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+
+ private:
+  sigset_t before_{};
+};
+
+// Lanes are claimed in order, so the first that is not done always has a thread, and never waits.
+class JobThreads final : public JobScheduler {
+ public:
+  explicit JobThreads(unsigned threads) : helpers_wanted_(threads - 1) {}
+
+  ~JobThreads() override {
+    is_ending_ = true;
+    wake_helpers();
+  }
+
+  void run(uint32_t lanes, Enter enter) override {
+    start_helpers();
+    are_busy = !helpers_.empty();
+    enter_ = enter;
+    done_ = 0;
+    unclaimed_ = up_to(lanes);
+    wake_helpers();
+    work();
+    wait_until_done(up_to(lanes));
+    are_busy = false;
+  }
+
+  void wait_for_turn(uint32_t lane) override { wait_until_done(up_to(lane - 1)); }
+
+ private:
+  using Lanes = uint32_t;  // A bit for each, from lane 1.
+
+  static Lanes up_to(uint32_t lane) { return (1U << lane) - 1; }
+
+  void start_helpers() {
+    if (helpers_.size() == helpers_wanted_) return;
+    const OnlyFaultsUnblocked signals;
+    try {
+      while (helpers_.size() < helpers_wanted_) helpers_.emplace_back([this] { help(); });
+    } catch (const std::system_error&) {
+      helpers_wanted_ = helpers_.size();  // Fewer give the same result.
+    }
+  }
+
+  void wake_helpers() {
+    ++calls_;
+    calls_.notify_all();
+  }
+
+  void help() {
+    pthread_setname_np(pthread_self(), "tickrec-jobs");
+    std::vector<char> signal_stack(kSignalStackBytes);
+    stack_t stack{.ss_sp = signal_stack.data(), .ss_size = signal_stack.size()};
+    sigaltstack(&stack, nullptr);
+    for (uint32_t heard = calls_; !is_ending_; heard = calls_) {
+      work();
+      calls_.wait(heard);
+    }
+    stack.ss_flags = SS_DISABLE;
+    sigaltstack(&stack, nullptr);
+  }
+
+  void work() {
+    for (Lanes left = unclaimed_; left != 0; left = unclaimed_) {
+      const Lanes first = left & -left;
+      if (!unclaimed_.compare_exchange_weak(left, left - first)) continue;
+      enter_(std::countr_zero(first) + 1);
+      done_ |= first;
+      done_.notify_all();
+    }
+  }
+
+  void wait_until_done(Lanes lanes) const {
+    for (Lanes done = done_; (done & lanes) != lanes; done = done_) done_.wait(done);
+  }
+
+  size_t helpers_wanted_;
+  Enter enter_ = nullptr;
+  std::atomic<Lanes> unclaimed_ = 0;
+  std::atomic<Lanes> done_ = 0;
+  std::atomic<uint32_t> calls_ = 0;
+  std::atomic<bool> is_ending_ = false;
+  std::vector<std::jthread> helpers_;
+};
+
+}  // namespace
+
+std::unique_ptr<JobScheduler> make_job_threads(unsigned threads) {
+  return std::make_unique<JobThreads>(threads);
+}
+
+bool job_threads_are_busy() { return are_busy; }
+
+}  // namespace tickrec::game

@@ -1,0 +1,88 @@
+// tickrec_parallel_for(). See job_requests.hpp.
+#include "tickrec/jobs.h"
+
+#include <algorithm>
+#include <exception>
+
+#include "game/runtime/job_heaps.hpp"
+#include "game/runtime/process.hpp"
+
+namespace tickrec::ingame {
+
+extern "C" {
+constinit std::array<Lane, 1 + kJobLanes> tickrec_lanes;
+Import tickrec_scheduler{0, FEW_ARGUMENTS | PURE | NO_RDX | NO_XMM0 | NO_XMM1};
+ScheduleJobs tickrec_ask_scheduler;  // In gates.S.
+EnterLane tickrec_enter_lane;        // In enter.S.
+int __real___cxa_guard_acquire(void* guard);
+}
+
+namespace {
+
+// The one that is running.
+struct Loop {
+  size_t count;
+  uint32_t lanes;
+  void (*job)(void* context, size_t begin, size_t end);
+  void* context;
+
+  // Where the numbers of the first `lane` lanes end.
+  size_t end_of(uint32_t lane) const {
+    return count / lanes * lane + std::min<size_t>(lane, count % lanes);
+  }
+} loop;
+
+bool has_failed() { return exchange().failure[0] != '\0'; }
+
+// Elsewhere a plain loop does: within a job, in an OutsideWorld scope, while drawing, in a callback
+// from libc, and in a game that owns its memory.
+bool can_use_lanes() { return allocates_in_world() && is_on_game_stack() && !is_in_job(); }
+
+}  // namespace
+
+void meet_scheduler(uint64_t schedule_jobs) { tickrec_scheduler.function = schedule_jobs; }
+
+extern "C" {
+
+void tickrec_wait_for_turn() {
+  lane().lacks_turn = false;
+  tickrec_ask_scheduler(JobRequest::kTurn, lane_number(), nullptr);
+  // The job that failed may have left anything locked or half done.
+  if (has_failed()) tickrec_leave(&lane());
+}
+
+// Called by enter.S, on the lane's stack.
+[[noreturn]] void tickrec_run_job() {
+  const uint32_t number = lane_number();
+  lane().lacks_turn = number > 1;
+  lane().outside_depth = 0;
+  try {
+    loop.job(loop.context, loop.end_of(number - 1), loop.end_of(number));
+  } catch (const std::exception& exception) {
+    fail_call("a job threw an exception: %s", exception.what());
+  } catch (...) {
+    fail_call("a job threw something that is not a std::exception");
+  }
+  tickrec_leave(&lane());
+}
+
+void tickrec_parallel_for(size_t count, void (*job)(void*, size_t, size_t), void* context) {
+  if (count == 0) return;
+  if (!can_use_lanes()) return job(context, 0, count);
+  if (tickrec_scheduler.function == 0) fail_call("its parallel loops need a newer tickrec");
+  loop = {count, static_cast<uint32_t>(std::min<size_t>(count, kJobLanes)), job, context};
+  lend_job_heaps(loop.lanes);
+  if (tickrec_ask_scheduler(JobRequest::kRun, loop.lanes, tickrec_enter_lane) < 0)
+    fail_call("the machine has no memory for its jobs' stacks");
+  if (has_failed()) abandon_call();
+  take_back_job_heaps(loop.lanes);
+}
+
+// So that a function's static is always made by the first job that needs it.
+int __wrap___cxa_guard_acquire(void* guard) {
+  take_turn();
+  return __real___cxa_guard_acquire(guard);
+}
+
+}  // extern "C"
+}  // namespace tickrec::ingame
