@@ -132,6 +132,7 @@ void start_process(const Scenario& scenario, const Course& course,
   if (pid > 0) return;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   dup2(open("/dev/null", O_WRONLY | O_CLOEXEC), STDOUT_FILENO);  // Chipmunk prints a greeting.
+  setenv("TICKREC_JOB_THREADS", "1", 1);  // So that what recording costs a job is timed too.
   pin(course.first_core, scenario.cores);
   try {
     work();

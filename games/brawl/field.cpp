@@ -1,5 +1,7 @@
 #include "brawl/field.hpp"
 
+#include <tickrec/jobs.hpp>
+
 #include <array>
 
 namespace brawl {
@@ -23,6 +25,13 @@ constexpr std::array<Build, 4> kBuilds{{
 constexpr int kSubsteps = 4;  // So that no shot jumps over a drone, or a wall.
 constexpr double kWallMetres = 1;
 constexpr cpCollisionType kShotCollision = 1;
+
+// What the ground does to an entity in one step.
+struct Slowing {
+  Entity* entity;
+  Tile* tile = nullptr;
+  double kept = 1;  // Of its speed.
+};
 
 const Build& build_of(Kind kind) { return kBuilds.at(static_cast<size_t>(kind)); }
 
@@ -89,16 +98,22 @@ void Field::remove(uint32_t id) {
 void Field::advance(double seconds) {
   hits.clear();
   for (int i = 0; i < kSubsteps; ++i) cpSpaceStep(space, seconds / kSubsteps);
-  for (auto& [id, entity] : entities) {
-    const cpVect position = cpBodyGetPosition(entity.body);
-    entity.x = position.x;
-    entity.y = position.y;
-
-    Tile& tile = ground.at(entity.x, entity.y);
-    if (entity.kind == Kind::kTank) ++tile.wear;
-    const double kept = 1 - build_of(entity.kind).drag * (1 + tile.mud / 8.0) * seconds;
-    cpBodySetVelocity(entity.body, cpBodyGetVelocity(entity.body) * kept);
-    cpBodySetAngularVelocity(entity.body, cpBodyGetAngularVelocity(entity.body) * kept);
+  std::vector<Slowing> slowings;
+  slowings.reserve(entities.size());
+  for (auto& [id, entity] : entities) slowings.push_back({&entity});
+  tickrec::parallel_for(slowings.size(), [&](size_t index) {
+    auto& [entity, tile, kept] = slowings[index];
+    const cpVect position = cpBodyGetPosition(entity->body);
+    entity->x = position.x;
+    entity->y = position.y;
+    tile = &ground.at(entity->x, entity->y);
+    kept = 1 - build_of(entity->kind).drag * (1 + tile->mud / 8.0) * seconds;
+  });
+  // Two tanks may be on one tile, and setting a body's speed wakes those that it touches.
+  for (const auto& [entity, tile, kept] : slowings) {
+    if (entity->kind == Kind::kTank) ++tile->wear;
+    cpBodySetVelocity(entity->body, cpBodyGetVelocity(entity->body) * kept);
+    cpBodySetAngularVelocity(entity->body, cpBodyGetAngularVelocity(entity->body) * kept);
   }
 }
 

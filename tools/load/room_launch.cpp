@@ -16,6 +16,9 @@ Launch server_launch(const Run& run, const RoomPlan& plan) {
   Launch server = run.launch(program, plan.machine, "room");
   server.variables["TICKREC_RECORDERS"] =
       run.addresses(run.layout.recorders_from(plan.machine, kSeedRecorders), Port::kRecorder);
+  // The machines that it stands for have one core. All that recording costs a job is then timed
+  // too.
+  if (std::getenv("TICKREC_JOB_THREADS") == nullptr) server.variables["TICKREC_JOB_THREADS"] = "1";
   server.arguments.emplace_back("--json");
   if (!plan.recorded) server.arguments.emplace_back("--unrecorded");
   if (plan.twins.plain > 0) server.option("--twins", plan.twins.plain);
