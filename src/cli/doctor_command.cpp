@@ -118,12 +118,13 @@ struct Doctor {
     std::vector<Finding> findings = doctor::check_library(program, allowed);
     std::ranges::move(doctor::examine(program, exercise), std::back_inserter(findings));
     Context::progress("");
-    std::ranges::stable_partition(findings, &Finding::is_fault);
-
     for (Finding& finding : findings) {
-      if (finding.risk == Finding::Risk::kOpen && std::ranges::count(allowed, finding.kind) > 0)
+      if (finding.risk == Finding::Risk::kOpen && std::ranges::count(allowed, finding.kind) > 0) {
         finding.risk = Finding::Risk::kAllowed;
+        finding.is_fault = false;
+      }
     }
+    std::ranges::stable_partition(findings, &Finding::is_fault);
     const Conclusion conclusion = conclude(findings);
     const std::optional<std::string> no_tracking = capture::why_tracking_is_unavailable();
     const bool has_marks = program.file().section(game::kMarksSection) != nullptr;

@@ -6,6 +6,7 @@
 #include "game/compare/comparison.hpp"
 #include "rerun/doctor/escaped_pointers.hpp"
 #include "rerun/doctor/library_checks.hpp"
+#include "rerun/doctor/races.hpp"
 #include "rerun/doctor/specimen.hpp"
 #include "rerun/doctor/stacks.hpp"
 #include "rerun/stop.hpp"
@@ -34,13 +35,17 @@ class Examination {
       : program_(program),
         exercise_(exercise),
         live_(program, Specimen::Setting::kLive, exercise.step_timeout),
-        twin_(program, Specimen::Setting::kElsewhere, exercise.step_timeout) {}
+        twin_(program, Specimen::Setting::kElsewhere, exercise.step_timeout) {
+    if (has_parallel_loops(program))
+      backwards_.emplace(program, Specimen::Setting::kJobsBackwards, exercise.step_timeout);
+  }
 
   std::vector<Finding> run() {
     const StepRecord first = exercise_.record(step_);
     live_.create(exercise_.seed, exercise_.config);
     try {
       twin_.create(exercise_.seed, exercise_.config);
+      if (backwards_) backwards_->create(exercise_.seed, exercise_.config);
       check_step(first);
       while (findings_.empty() && step_ < exercise_.last_step) advance();
     } catch (const Error& error) {
@@ -61,6 +66,7 @@ class Examination {
            Finding::Risk::kOpen});
     }
     if (findings_.empty() && stack_warning_) findings_.push_back(*stack_warning_);
+    if (shared_write_) findings_.push_back(*shared_write_);
     if (build_warning_) findings_.push_back(*build_warning_);
     return findings_;
   }
@@ -79,6 +85,8 @@ class Examination {
     live_.step(step_, actions, false);
     occasion_ = "In a second process";
     twin_.step(step_, actions, draws);
+    occasion_ = "With its jobs in another order";
+    if (backwards_) backwards_->step(step_, actions, false);
     occasion_ = "After a restore";
     if (restored_) restored_->step(step_, actions, false);
 
@@ -97,6 +105,7 @@ class Examination {
 
   void check_step(const StepRecord& record) {
     if (check_threads()) return;
+    if (backwards_ && !shared_write_) shared_write_ = shared_write(*backwards_, step_);
     if (!twin_.agrees_with(live_)) {
       add_divergence(
           twin_, "nondeterministic",
@@ -105,6 +114,8 @@ class Examination {
           "variable, an uninitialised value, or the address or order of something outside the "
           "world. If they are bytes that a temporary left unset, construct it in place instead, as "
           "with emplace_back.");
+    } else if (backwards_ && !backwards_->agrees_with(live_)) {
+      findings_.push_back(order_matters(step_, differences_from(*backwards_)));
     } else if (restored_ && !restored_->agrees_with(live_)) {
       const bool saves = program_.definition().owns_its_memory;
       add_divergence(
@@ -147,12 +158,16 @@ class Examination {
     }
   }
 
-  void add_divergence(const Specimen& other, std::string kind, std::string what,
-                      std::string remedy) {
+  std::vector<std::string> differences_from(const Specimen& other) const {
     std::vector<std::string> places = differences(live_.world(), other.world());
     if (!other.sent_the_same_as(live_)) places.emplace_back("its outgoing messages");
+    return places;
+  }
+
+  void add_divergence(const Specimen& other, std::string kind, std::string what,
+                      std::string remedy) {
     findings_.push_back(
-        {true, std::move(kind), std::move(what), std::move(places), std::move(remedy)});
+        {true, std::move(kind), std::move(what), differences_from(other), std::move(remedy)});
   }
 
   // Returns whether it found a fault. Each new thread is watched once.
@@ -242,11 +257,13 @@ class Examination {
   const Exercise& exercise_;
   Specimen live_;
   Specimen twin_;
+  std::optional<Specimen> backwards_;
   std::optional<Specimen> restored_;
   std::optional<Specimen> trapped_;
   std::vector<std::string> pointers_to_actions_;
   std::optional<Finding> stack_warning_;
   std::optional<Finding> build_warning_;
+  std::optional<Finding> shared_write_;
   Step step_;
   Step restored_step_;
   std::string_view occasion_ = "In a second process";

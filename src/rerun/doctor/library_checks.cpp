@@ -92,7 +92,8 @@ std::vector<std::string> globals_outside_world(const types::Program& program) {
   std::vector<std::string> names;
   for (const elf::Symbol& symbol : program.file().symbols()) {
     if (symbol.kind == elf::Symbol::Kind::kThreadLocal && !is_runtime(symbol)) {
-      names.push_back("thread_local " + printable(elf::demangle(symbol.name)));
+      if (!program.definition().keeps_thread_locals)
+        names.push_back("thread_local " + printable(elf::demangle(symbol.name)));
     } else if (marked != nullptr && symbol.address - marked->address < marked->data.size()) {
       names.push_back("global " + printable(elf::demangle(symbol.name)));
     }

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "base/limits.hpp"
+#include "game/runtime/exchange.hpp"
 
 namespace tickrec::doctor {
 namespace {
@@ -23,6 +24,8 @@ rerun::PlayerOptions options_for(Specimen::Setting setting, os::Duration step_ti
   } else {
     options.environment = {{"GLIBC_TUNABLES", kOtherMachine}};
   }
+  options.environment["TICKREC_JOB_THREADS"] =
+      setting == Specimen::Setting::kJobsBackwards ? "find-races" : "1";
   return options;
 }
 
@@ -84,6 +87,11 @@ Bytes Specimen::world_now() const {
 Bytes Specimen::stack() const {
   constexpr size_t kBytes = 128 << 10;
   return read_memory(ingame::kStackTopAddress - kBytes, kBytes);
+}
+
+uint64_t Specimen::race_address() const {
+  const uint64_t place = ingame::kExchangeAddress + offsetof(ingame::Exchange, race_address);
+  return ByteReader(read_memory(place, sizeof(uint64_t))).fixed<uint64_t>();
 }
 
 Bytes Specimen::read_memory(uint64_t address, size_t size) const {

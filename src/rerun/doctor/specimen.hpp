@@ -12,6 +12,7 @@ class Specimen {
   enum class Setting : uint8_t {
     kLive,       // As in a room.
     kElsewhere,  // As in a re-run, on an older processor, with the outside heap in another order.
+    kJobsBackwards,  // The same, and with the jobs of its parallel loops in another order.
   };
 
   Specimen(const types::Program& program, Setting setting, os::Duration step_timeout);
@@ -30,6 +31,8 @@ class Specimen {
   Bytes world_now() const;
   // The top of the game's stack, as its last call left it.
   Bytes stack() const;
+  // With kJobsBackwards, the first byte that two of its jobs have written. Otherwise 0.
+  uint64_t race_address() const;
   pid_t pid() const { return player_.pid(); }
   uint64_t threads() const;
 
