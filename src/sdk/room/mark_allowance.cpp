@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.hpp"
 #include "game/loader/marked_code.hpp"
@@ -23,15 +24,17 @@ constexpr Duration kCostOfLook = 35us;
 // sure.
 struct Rule {
   Duration allowance;
-  int64_t least_looks;
+  double least_looks;
   Duration least_between_looks;
 };
 // Where marks are much of the code, the estimate grows fast and is soon sure.
-constexpr int64_t kDensePercent = 45;
-constexpr int64_t kLooksInDenseCode = 3;
+constexpr double kDenseShare = 0.45;
+constexpr double kLooksInDenseCode = 3;
 constexpr Duration kBetweenLooksInDenseCode = 100us;
 // In ordinary code it grows slowly, and one look says little.
 constexpr Rule kOrdinaryRule{1900us, 10, 500us};
+// A look that is later than this was held up by a stall of the machine, in which no marks ran.
+constexpr Duration kMostLate = 200us;
 // For a step that is to escape, but was in the middle of a mark.
 constexpr Duration kRetry = 20us;
 
@@ -43,6 +46,10 @@ void set_timer(Duration from_now) {
 }
 
 Duration time_to_spend(Duration allowance) { return allowance * 100 / kMostPercent; }
+
+Duration part_of(Duration time, double share) {
+  return std::chrono::duration_cast<Duration>(time * share);
+}
 
 void stop_timer() { set_timer(0s); }
 
@@ -66,12 +73,12 @@ MarkAllowance::~MarkAllowance() {
 
 void MarkAllowance::begin_step(Duration spent) {
   dense_allowance_ = kMost - spent;
-  looks_ = sum_of_percents_ = 0;
-  added_ = Duration();
-  began_ = capture::thread_cpu_time();
+  share_.begin_step();
+  added_ = step_time_ = Duration();
+  looked_at_ = capture::thread_cpu_time();
   stepping_ = MarkedCode::resume();
   if (!stepping_) return;
-  set_timer(time_to_spend(kMost));
+  look_in(time_to_spend(kMost));
   give_way_to_any_debugger(nullptr);
 }
 
@@ -87,23 +94,33 @@ bool MarkAllowance::give_way_to_any_debugger(ucontext_t* interrupted) {
   return true;
 }
 
+void MarkAllowance::look_in(Duration time) { set_timer(next_look_ = time); }
+
 // The timer runs out while a debugger has a step stopped, so this comes before the game goes on.
 void MarkAllowance::look(ucontext_t& interrupted) {
   if (!stepping_ || give_way_to_any_debugger(&interrupted)) return;
-  sum_of_percents_ += MarkedCode::added_percent(interrupted.uc_mcontext.gregs[REG_RIP]);
-  const int64_t looks = ++looks_;
-  const int64_t percent = sum_of_percents_ / looks;
-  const Duration added =
-      (capture::thread_cpu_time() - began_.load()) * percent / 100 + looks * kCostOfLook;
-  added_ = added;
-  const Rule rule = percent < kDensePercent
-                        ? kOrdinaryRule
-                        : Rule{dense_allowance_, kLooksInDenseCode, kBetweenLooksInDenseCode};
-  // Looks are dear, so the next one comes no sooner than the allowance could be spent.
-  if (looks < rule.least_looks || added <= rule.allowance)
-    return set_timer(std::max(time_to_spend(rule.allowance - added), rule.least_between_looks));
+  const Duration now = capture::thread_cpu_time();
+  step_time_ += std::min(now - std::exchange(looked_at_, now), next_look_ + kMostLate);
+  share_.add_look(MarkedCode::added_percent(interrupted.uc_mcontext.gregs[REG_RIP]) / 100.0);
+  const auto added_at = [&](double share) {
+    return part_of(step_time_, share) + part_of(kCostOfLook, share_.looks());
+  };
+  const auto rule_for = [&](double share) {
+    return share < kDenseShare
+               ? kOrdinaryRule
+               : Rule{dense_allowance_, kLooksInDenseCode, kBetweenLooksInDenseCode};
+  };
+  added_ = added_at(share_.likely());
+  if (const Rule rule = rule_for(share_.likely());
+      share_.looks() < rule.least_looks || added_.load() <= rule.allowance) {
+    // Looks are dear, so the next one comes no sooner than the allowance could be spent.
+    const double worst = std::max(share_.suspected(), share_.likely());
+    const Rule strictest = rule_for(worst);
+    return look_in(std::max(time_to_spend(strictest.allowance - added_at(worst)),
+                            strictest.least_between_looks));
+  }
 
-  if (!MarkedCode::suspend(interrupted)) return set_timer(kRetry);
+  if (!MarkedCode::suspend(interrupted)) return look_in(kRetry);
   stepping_ = false;
   ++escapes_;
 }

@@ -6,6 +6,7 @@
 #include "game/loader/debugger.hpp"
 #include "sdk/capture/alarm_signal.hpp"
 #include "sdk/capture/threads.hpp"
+#include "sdk/room/mark_share.hpp"
 
 namespace tickrec::room {
 
@@ -34,6 +35,7 @@ class MarkAllowance {
 
  private:
   bool give_way_to_any_debugger(ucontext_t* interrupted);
+  void look_in(capture::Duration time);
   void look(ucontext_t& interrupted);
 
   capture::AlarmListener listener_;
@@ -42,10 +44,11 @@ class MarkAllowance {
   game::DebuggerWatch debugger_;
   std::atomic<capture::Duration> dense_allowance_;
   std::atomic<bool> stepping_ = false;
-  std::atomic<capture::Duration> began_;  // In the thread's processor time.
+  MarkShare share_;
+  capture::Duration looked_at_{};         // In the thread's processor time.
+  capture::Duration next_look_{};         // How long after that the timer is set for.
+  capture::Duration step_time_{};         // Until the last look, less any stalls.
   std::atomic<capture::Duration> added_;  // By the time of the last look.
-  std::atomic<int64_t> looks_ = 0;
-  std::atomic<int64_t> sum_of_percents_ = 0;
   std::atomic<uint64_t> escapes_ = 0;
 };
 

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+
+namespace tickrec::room {
+
+// Estimates what share of a step's time goes on write marks, from a few looks at where it is.
+//
+// One look says little: in a real game two in three find no marks, and one in twenty finds mostly
+// marks. So a step is taken to be like the room's earlier ones, until its own looks agree that it
+// is denser.
+class MarkShare {
+ public:
+  void begin_step() { looks_ = sum_ = sum_of_squares_ = 0; }
+  void add_look(double share) {
+    ++looks_;
+    sum_ += share;
+    sum_of_squares_ += share * share;
+    usual_ = std::min(usual_ + (share - usual_) / kLooksRemembered, kMostUsual);
+  }
+
+  double looks() const { return looks_; }
+  // What this step's looks suggest, however few they are.
+  double suspected() const { return sum_ / looks_; }
+  // What it is safe to act on.
+  double likely() const {
+    if (looks_ < kLeastLooks) return usual_;
+    const double variance = std::max(0.0, sum_of_squares_ / looks_ - suspected() * suspected());
+    return std::max(usual_, suspected() - kStandardErrors * std::sqrt(variance / (looks_ - 1)));
+  }
+
+ private:
+  static constexpr double kLooksRemembered = 256;  // A few seconds of a heavy room.
+  // Above this a step must show it by itself, so that one flood does not make later steps escape.
+  static constexpr double kMostUsual = 0.2;
+  static constexpr double kLeastLooks = 3;  // Fewer have no spread to speak of.
+  static constexpr double kStandardErrors = 2;
+
+  double looks_ = 0;
+  double sum_ = 0;
+  double sum_of_squares_ = 0;
+  double usual_ = 0;
+};
+
+}  // namespace tickrec::room

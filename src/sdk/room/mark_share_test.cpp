@@ -1,0 +1,33 @@
+#include "sdk/room/mark_share.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tickrec::room {
+namespace {
+
+double likely_after(MarkShare& share, std::initializer_list<double> looks) {
+  share.begin_step();
+  for (const double look : looks) share.add_look(look);
+  return share.likely();
+}
+
+TEST(MarkShare, LooksThatDisagreeLeaveAStepLikeTheEarlierOnes) {
+  MarkShare share;
+  for (int step = 0; step < 1000; ++step) likely_after(share, {0, 0.3, 0});
+  EXPECT_NEAR(likely_after(share, {0.7}), 0.1, 0.01);
+  EXPECT_NEAR(likely_after(share, {0.7, 0, 0.7}), 0.1, 0.01);
+}
+
+TEST(MarkShare, ThreeLooksAtOneDenseLoopAreEnough) {
+  MarkShare share;
+  EXPECT_NEAR(likely_after(share, {0.6, 0.6, 0.6}), 0.6, 0.01);
+}
+
+TEST(MarkShare, DenseStepsDoNotMakeTheNextOneDense) {
+  MarkShare share;
+  for (int step = 0; step < 1000; ++step) likely_after(share, {0.7, 0.7, 0.7});
+  EXPECT_LE(likely_after(share, {0, 0, 0}), 0.2);
+}
+
+}  // namespace
+}  // namespace tickrec::room
