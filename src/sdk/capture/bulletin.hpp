@@ -59,6 +59,11 @@ class Bulletin {
     return changed_[block] == 0 ? 0 : changed_[block].exchange(0);
   }
 
+  // A check of the whole world has found a change that was never posted.
+  void post_missed_write() { has_missed_write_ = true; }
+  bool has_missed_write() const { return has_missed_write_; }
+  void clear_missed_write() { has_missed_write_ = false; }
+
  private:
   // The step is stored XORed with its hash, so that halves of two posts name no real step.
   struct Post {
@@ -68,6 +73,7 @@ class Bulletin {
 
   std::atomic<uint64_t> begun_;
   std::atomic<size_t> pages_;
+  std::atomic<bool> has_missed_write_;
   std::array<Post, 2> posts_;
   std::array<std::atomic<PageSet>, limits::kWorldBytes / kBlockBytes> changed_;
 };

@@ -75,6 +75,7 @@ std::optional<StateHash> Capture::end_step(Duration added_by_marks) {
   const Deadline deadline(marks_ ? std::min(left, kMostHashingAfterMarks) : left);
 
   marks_ ? collect_marks() : collect_faults(deadline);
+  if (bulletin_.has_missed_write()) on_missed_write("the world");
   hashes_.next_step();
 
   const size_t unmarked_pages = short_of_idle_time_ ? 16 * kLightStepPages : kLightStepPages;
@@ -124,14 +125,18 @@ std::optional<StateHash> Capture::refresh(Deadline deadline) {
 void Capture::audit(size_t pages) {
   for (size_t count = 0; count < kPagesAuditedPerStep; ++count) {
     const size_t page = next_audited_++ % pages;
-    if (hashes_.audit(page)) continue;
-    stop_tracking(fmt::format(
-        "by step {}, page {} of the world had changed unseen, so recent hashes may not re-run; "
-        "find what writes the world from outside the game",
-        step_, page));
-    hashes_.mark_stale(0, pages_);
-    return;
+    if (!hashes_.audit(page)) return on_missed_write(fmt::format("page {} of the world", page));
   }
+}
+
+void Capture::on_missed_write(std::string_view where) {
+  bulletin_.clear_missed_write();
+  hashes_.mark_stale(0, pages_);
+  if (!tracks_writes()) return;
+  stop_tracking(
+      fmt::format("by step {}, {} had changed unseen, so recent hashes may not re-run; "
+                  "find what writes the world from outside the game",
+                  step_, where));
 }
 
 void Capture::stop_tracking(std::string_view why) {

@@ -52,6 +52,7 @@ class Capture {
   void collect_marks();
   void collect_faults(Deadline deadline);
   void audit(size_t pages);
+  void on_missed_write(std::string_view where);
   void give_up_marks();
   void stop_tracking(std::string_view why);
   std::optional<StateHash> refresh(Deadline deadline);

@@ -63,7 +63,7 @@ void PageSender::work() {
 bool PageSender::catch_up() {
   const Step step = bulletin_.begun();
   const std::optional<StateHash> hash = bulletin_.hash_of(step);
-  if (!hash) return false;
+  if (!hash || bulletin_.has_missed_write()) return false;
   world_ = {world_.data(), std::max(world_.size(), bulletin_.pages() * kPageBytes)};
   suspect_.resize(block_count(world_.size() / kPageBytes));
   if (transfer_.wants_every_page.exchange(false)) {
@@ -71,14 +71,21 @@ bool PageSender::catch_up() {
       suspect_[block] = first_pages(world_.size() / kPageBytes - block * kBlockPages);
     }
   }
+  check_.begin_if_due(step, world_.size() / kPageBytes);
   for (size_t count = 0; count < suspect_.size(); ++count) {
     PageSet& pages = suspect_[next_block_];
     pages |= bulletin_.take_changed(next_block_);
     copy(next_block_, pages);
+    check_.read(world_, next_block_, pages);
     // What was copied while a step ran may be of no step at all, so it stays suspect.
     if (bulletin_.begun() != step) return false;
     pages = 0;
+    check_.confirm(next_block_);
     next_block_ = (next_block_ + 1) % suspect_.size();
+  }
+  if (!check_.finish(step, *hash)) {
+    bulletin_.post_missed_write();
+    return false;
   }
   transfer_.step = step;
   transfer_.hash = *hash;

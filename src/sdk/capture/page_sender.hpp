@@ -4,12 +4,13 @@
 #include <vector>
 
 #include "sdk/capture/page_transfer.hpp"
+#include "sdk/capture/world_check.hpp"
 
 namespace tickrec::capture {
 
 // The room's end of a PageTransfer: a thread that gives way to hashing, and never holds up a step.
 // When asked, it copies changed pages while the room is idle, over as many steps as it takes to
-// catch up.
+// catch up. Now and then it checks the whole world as well, and sends none that fails.
 class PageSender {
  public:
   // `space` is the transfer's. It rings `filled` whenever the transfer has become full.
@@ -35,6 +36,7 @@ class PageSender {
 
   std::mutex mutex_;  // fill_unasked() works on its caller's thread. No step takes this.
   std::vector<PageSet> suspect_;  // May differ from the transfer, whatever the bulletin says.
+  WorldCheck check_;
   size_t next_block_ = 0;
   bool is_filling_ = false;
   size_t slots_used_ = 0;

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <vector>
+
+#include "sdk/capture/bulletin.hpp"
+
+namespace tickrec::capture {
+
+// Hashes a whole live world from its bytes, trusting no tracker, so that a checkpoint can prove
+// that no write was missed. It goes block by block, over as many steps as it takes.
+class WorldCheck {
+ public:
+  // Starts a check of a world of `pages`, if the last one was long enough ago.
+  void begin_if_due(Step step, size_t pages);
+
+  // These do nothing unless a check is under way.
+  // Hashes what it has not seen of a block yet, and the pages that have `changed` since it did.
+  void read(std::span<const char> world, size_t block, PageSet changed);
+  // Call it if no step ran during the last read().
+  void confirm(size_t block);
+  // Once every block is confirmed, says whether the world has `hash`. If not, it starts again.
+  bool finish(Step step, StateHash hash);
+
+ private:
+  std::optional<Step> last_;
+  bool is_under_way_ = false;
+  std::vector<PageSet> unread_;
+  std::vector<uint64_t> hashes_;
+};
+
+}  // namespace tickrec::capture

@@ -1,0 +1,72 @@
+#include "sdk/capture/world_check.hpp"
+
+#include <gtest/gtest.h>
+
+#include "sdk/capture/capture.hpp"
+#include "sdk/capture/mirror.hpp"
+#include "sdk/capture/page_sender.hpp"
+#include "sdk/capture/scratch_world.hpp"
+#include "sdk/capture/test_writer.hpp"
+
+namespace tickrec::capture {
+namespace {
+
+using namespace std::chrono_literals;
+
+class WorldCheckTest : public testing::Test {
+ protected:
+  static constexpr size_t kPages = 3000;
+
+  void step(size_t writes) {
+    capture_.begin_step();
+    writer_.scatter(writes);
+    capture_.end_step();
+    capture_.settle();
+  }
+  bool is_full() const { return transfer_->state == PageTransfer::State::kFull; }
+  // Returns whether the room has sent a world, and not refused to.
+  bool ask_for_checkpoint() {
+    mirror_.catch_up();
+    while (!is_full() && !bulletin_->has_missed_write()) std::this_thread::sleep_for(1ms);
+    return is_full();
+  }
+
+  std::unique_ptr<Bulletin> bulletin_ = std::make_unique<Bulletin>();
+  ScratchWorld world_{kPages * kPageBytes};
+  std::unique_ptr<PageTransfer> transfer_ = std::make_unique<PageTransfer>();
+  Mapping space_{MemoryFile("transfer", kPages* kPageBytes), Mapping::Access::kReadWrite};
+  Bell filled_;
+  PageSender sender_{world_.bytes(), *bulletin_, *transfer_, space_.bytes(), filled_};
+  Capture capture_{world_.memory(), Step(), *bulletin_, Tracking::kMarks};
+  Mirror mirror_{*transfer_, space_.bytes(), {.steps = 20, .undo_bytes = limits::kWorldBytes}};
+  TestWriter writer_{world_.bytes(), 5};
+};
+
+TEST_F(WorldCheckTest, AWorldWithAMissedWriteIsNoCheckpointAndEndsTracking) {
+  ASSERT_TRUE(ask_for_checkpoint());
+  ASSERT_EQ(mirror_.catch_up(), Step());
+  for (int count = 0; count < 299; ++count) step(0);
+  world_.bytes()[5000] = 1;  // Where the rolling audit has just been.
+  step(0);
+  ASSERT_TRUE(capture_.tracks_writes());
+
+  EXPECT_FALSE(ask_for_checkpoint());
+  step(0);
+  EXPECT_FALSE(capture_.tracks_writes());
+  ASSERT_TRUE(ask_for_checkpoint());
+  EXPECT_EQ(transfer_->hash, hash_from_scratch(world_.bytes()));
+  EXPECT_EQ(mirror_.catch_up(), Step(301));
+}
+
+TEST_F(WorldCheckTest, ChecksThatStepsInterruptRaiseNoFalseAlarm) {
+  int checkpoints = 0;
+  for (int count = 0; count < 5000 || checkpoints < 20; ++count) {
+    step(writer_.below(40));
+    if (mirror_.catch_up()) ++checkpoints;
+    std::this_thread::sleep_for(writer_.below(200) * 1us);
+    ASSERT_TRUE(capture_.tracks_writes()) << "step " << count;
+  }
+}
+
+}  // namespace
+}  // namespace tickrec::capture
