@@ -56,20 +56,23 @@ They are now marked as old.
 
 ## Measured
 
-`age-bench`, one run on a shared machine: one gateway and three recorders after five million releases, refusals and ended sessions, beside a
-young cluster with as many marks. A run of ten million was not finished.
+`age-bench` on a shared machine: one gateway and three recorders after ten million releases, refusals and ended sessions, beside a
+young cluster with as many marks. Each cell is old over young, from one run. The figures in bold miss the target of a tenth.
 
-| | Young | Old | Ratio |
-|---|--:|--:|--:|
-| Gateway: heap in use, MB | 66.6 | 66.3 | 1.00 |
-| Its search of all marks, ms | 20.4 | 19.1 | 0.93 |
-| Its restart, s | 3.54 | 3.52 | 0.99 |
-| Its resident memory after that, MB | 76 | 90 | **1.19** |
-| Recorder: heap in use, MB | 31.0 | 30.6 | 0.99 |
-| Its restart, s | 1.33 | 1.78 | **1.33** |
-| Its resident memory after that, MB | 38 | 70 | **1.86** |
+| | Holds compacted at three quarters dead | At a ninth (4770780) |
+|---|--:|--:|
+| Gateway: heap in use | **1.12** | 1.09 |
+| Its search of all marks; its restart | 0.95; 0.87 | 1.05; 1.00 |
+| Its resident memory: under load; after a restart | **2.00**; 1.01 | **1.56; 1.11** |
+| Recorder: heap in use | 0.98 | 1.00 |
+| Its restart | **4.08** | **1.19**: 705 ms for 592 |
+| Its resident memory: under load; after a restart | **1.56; 2.65** | **1.64; 1.59** |
 
-The figures in bold miss the target of a tenth.
+We blamed the restart on the tombstones' files. A profile showed dead holds instead: each was rebuilt in full, and then ended. Compacting them sooner
+writes a hold's record up to eight more times, which is small beside its objects.
+
+What is left of the restart is probably one look in the files for each held mark, and the tables of dead objects, which stay until the disk is full.
+Resident memory is the allocator's high-water mark, since the heaps in use are equal.
 
 ## Also unbounded, and now not
 
@@ -77,6 +80,6 @@ The figures in bold miss the target of a tenth.
 |---|---|---|
 | Offers of 5,000 marks to 300 workers | 7.5 s of CPU each second: every call ranked all workers for 2,000 marks | 0.5 ms, and 39 ms once as they all arrive. A mark is dealt to its worker once |
 | Gateways that are gone | Called for ever, and the 65th was ignored | Forgotten ten minutes after any gateway last named them |
-| Dead records | Read at every restart until the disk filled | Compacted once they are three quarters of a segment |
+| Dead records | Read at every restart until the disk filled | Compacted once they are three quarters of a segment, or a ninth for holds |
 
 Ended sessions needed nothing. They are evicted, so a budget bounds them, and a gateway's share of them.

@@ -21,6 +21,7 @@ namespace fs = std::filesystem;
 using rerun::Case;
 using enum Case::Outcome;
 
+// A case may replay a long session from step 0, behind others in the worker's queue.
 constexpr auto kWorkerTimeout = std::chrono::minutes(15);
 
 void add_exports_in(const fs::path& folder, std::vector<Case>& cases) {

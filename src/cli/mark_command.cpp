@@ -5,7 +5,7 @@
 #include "cli/mark_choice.hpp"
 #include "cli/table.hpp"
 #include "gateway/api/json.hpp"
-#include "gateway/marker.hpp"
+#include "gateway/mark_maker.hpp"
 
 namespace tickrec::cli {
 namespace {
@@ -29,7 +29,7 @@ struct Mark {
 
   Exit run(Context& context) const {
     const gateway::Window window{parse_duration(before), parse_duration(after)};
-    gateway::Marker marker(context.host(), context.gateways(), context.settings().copies);
+    gateway::MarkMaker marker(context.host(), context.gateways(), context.settings().copies);
     const bool is_new = step || names_session(context, id);
     if (!is_new && (note || !tags.empty())) {
       fail(Cause::kInvalid, "a mark's note and tags never change; see 'tickrec edit'");

@@ -33,14 +33,14 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
     : host_(host),
       gatekeeper_(gatekeeper),
       index_(host.loop, options.copies, options.tombstone_recency),
-      roll_call_(host.loop, index_, [this] { return server_.is_behind(); }),
+      readiness_(host.loop, index_, [this] { return server_.is_behind(); }),
       peers_(host, index_, options.advertise.empty() ? options.listen : options.advertise,
              options.peers),
       placement_(host, index_),
-      old_releases_(host, index_, roll_call_),
-      tombstone_sweeper_(host, index_, roll_call_),
-      locator_(host, index_, roll_call_),
-      repairer_(host, index_, roll_call_),
+      old_releases_(host, index_, readiness_),
+      tombstone_sweeper_(host, index_, readiness_),
+      locator_(host, index_, readiness_),
+      repairer_(host, index_, readiness_),
       editor_(host, index_, locator_, repairer_.history(), tombstone_sweeper_),
       workers_(host.loop, index_),
       rate_limit_(host.loop, kRequestsPerSecond, kRequestsInBurst),
@@ -74,7 +74,7 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
 }
 
 Inventory::Reply Gateway::hear(const Inventory& inventory) {
-  const os::Address namesake = namesakes_.hear(inventory);
+  const os::Address namesake = duplicate_ids_.hear(inventory);
   Inventory::Reply reply = index_.hear(inventory, caught_up());
   reply.set_namesake(namesake);
   if (server_.is_behind()) reply.set_news_gap_ms(kGapWhenBehind * reply.news_gap_ms());
@@ -86,7 +86,7 @@ Inventory::Reply Gateway::hear(const Inventory& inventory) {
 // Neighbours chain all recorders together, so a gateway that hears all it knows of knows all.
 ListForgotten::Reply Gateway::list_forgotten(const ListForgotten& request) const {
   ListForgotten::Reply reply;
-  if (!roll_call_.trusts_view() || index_.fleet().silent() > 0) return reply;
+  if (!readiness_.trusts_view() || index_.fleet().silent() > 0) return reply;
   for (const RecorderInfo& recorder : request.recorders()) {
     const auto is_there = [&](const auto& known) {
       return known.second.info.address() == recorder.address();
@@ -98,13 +98,13 @@ ListForgotten::Reply Gateway::list_forgotten(const ListForgotten& request) const
 }
 
 os::Task<Place::Reply> Gateway::place(Caller caller, Place request) {
-  co_await roll_call_.wait_for_zones();
+  co_await readiness_.wait_for_zones();
   gatekeeper_.require_unrevoked(caller.token_id);
   co_return placement_.place(request);
 }
 
 os::Task<ListWorkers::Reply> Gateway::list_workers(Caller caller) {
-  co_await roll_call_.warm_up();
+  co_await readiness_.warm_up();
   gatekeeper_.require_unrevoked(caller.token_id);
   co_return workers_.list();
 }
@@ -113,7 +113,7 @@ os::Task<ListWorkers::Reply> Gateway::list_workers(Caller caller) {
 os::Task<> Gateway::admit(const Caller& caller, Roles roles, std::string_view action,
                           unsigned cost) {
   screen(caller, roles, action, cost);
-  co_await roll_call_.catch_up();
+  co_await readiness_.catch_up();
   gatekeeper_.require_unrevoked(caller.token_id);
 }
 
@@ -181,7 +181,7 @@ os::Task<EditMark::Reply> Gateway::ask(Caller caller, EditMark request) {
 
 os::Task<GetStatus::Reply> Gateway::ask(Caller caller, GetStatus /*request*/) {
   caller.require(kReaders, "read the cluster's status");
-  co_await roll_call_.warm_up();
+  co_await readiness_.warm_up();
   // With no recorder to catch up with, that is the status to report.
   if (!index_.fleet().all().empty()) co_await admit(caller, kReaders, "read the cluster's status");
   co_return status();
@@ -204,7 +204,7 @@ GetStatus::Reply Gateway::status() const {
   peers_.name_gateways(status);
   warn_of_tokens(status, index_, gatekeeper_, host_.loop.unix_ms());
   warn_of_calendars(status, index_, host_.loop);
-  namesakes_.warn(status);
+  duplicate_ids_.warn(status);
   if (server_.is_behind())
     status.add_warnings("this gateway is overloaded: its news is late, and it orders no repairs");
   const ListWorkers::Reply workers = workers_.list();

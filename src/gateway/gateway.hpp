@@ -2,15 +2,15 @@
 
 #include <vector>
 
+#include "gateway/duplicate_ids.hpp"
 #include "gateway/editor.hpp"
 #include "gateway/index.hpp"
 #include "gateway/locator.hpp"
-#include "gateway/namesakes.hpp"
 #include "gateway/old_releases.hpp"
 #include "gateway/peers.hpp"
 #include "gateway/placement.hpp"
+#include "gateway/readiness.hpp"
 #include "gateway/repairer.hpp"
-#include "gateway/roll_call.hpp"
 #include "gateway/tombstone_sweeper.hpp"
 #include "gateway/workers.hpp"
 #include "protocol/directory.pb.h"
@@ -34,7 +34,7 @@ class Gateway {
   Gateway(os::Host& host, const GatewayOptions& options, protocol::Gatekeeper& gatekeeper);
 
   os::Address address() const { return server_.address(); }
-  bool caught_up() const { return roll_call_.caught_up(); }
+  bool caught_up() const { return readiness_.caught_up(); }
   bool knows_revocations() const { return caught_up() || !peers_.caught_up().empty(); }
   const Index& index() const { return index_; }
   const Workers& workers() const { return workers_; }
@@ -80,8 +80,8 @@ class Gateway {
   os::Host& host_;
   const protocol::Gatekeeper& gatekeeper_;
   Index index_;
-  Namesakes namesakes_{host_.loop, index_.fleet()};
-  RollCall roll_call_;
+  DuplicateIds duplicate_ids_{host_.loop, index_.fleet()};
+  Readiness readiness_;
   Peers peers_;
   Placement placement_;
   OldReleases old_releases_;

@@ -208,7 +208,7 @@ os::Task<LocateSteps::Reply> Locator::locate(LocateSteps request) {
     return entry.second.sessions.contains(id) ? !entry.second.up() : !entry.second.listed;
   });
   reply.set_silent_holders(
-      std::max({reply.silent_holders(), unheard, roll_call_.could_hide_steps()}));
+      std::max({reply.silent_holders(), unheard, readiness_.could_hide_steps()}));
   // The room's report may have been evicted, and an older recorder does not send it.
   const KnownSession* session = index_.sessions().find(id);
   if (session != nullptr && session->report.has_log() &&

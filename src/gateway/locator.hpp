@@ -3,7 +3,7 @@
 #include <string>
 
 #include "gateway/index.hpp"
-#include "gateway/roll_call.hpp"
+#include "gateway/readiness.hpp"
 #include "os/host.hpp"
 #include "protocol/seeds.hpp"
 
@@ -14,8 +14,8 @@ namespace tickrec::gateway {
 // It says kNotFound only when every recorder has just said so, and otherwise kUnavailable.
 class Locator {
  public:
-  Locator(os::Host& host, Index& index, const RollCall& roll_call)
-      : host_(host), index_(index), roll_call_(roll_call) {}
+  Locator(os::Host& host, Index& index, const Readiness& readiness)
+      : host_(host), index_(index), readiness_(readiness) {}
 
   // The mark may be in any state.
   os::Task<MarkRef> find_mark(std::string hex);
@@ -39,7 +39,7 @@ class Locator {
 
   os::Host& host_;
   Index& index_;
-  const RollCall& roll_call_;
+  const Readiness& readiness_;
 };
 
 }  // namespace tickrec::gateway

@@ -31,10 +31,10 @@ bool wants_old_releases(protocol::MarkFilter filter) {
 
 }  // namespace
 
-OldReleases::OldReleases(os::Host& host, Index& index, const RollCall& roll_call)
+OldReleases::OldReleases(os::Host& host, Index& index, const Readiness& readiness)
     : host_(host),
       index_(index),
-      roll_call_(roll_call),
+      readiness_(readiness),
       scans_(host.loop, "the gateway is too busy looking for old releases; try again", kScansAtOnce,
              kScansWaiting),
       tasks_(host.loop) {
@@ -52,7 +52,7 @@ os::Task<> OldReleases::settle_doubts() {
   const Marks::Log& doubts = index_.marks().doubts();
   for (;;) {
     co_await os::sleep(host_.loop, kRoundPause);
-    if (!roll_call_.caught_up() || (index_.marks().heard_enough() && doubts.ids.empty())) continue;
+    if (!readiness_.caught_up() || (index_.marks().heard_enough() && doubts.ids.empty())) continue;
     co_await ask_all();
     if (index_.fleet().silent() <= most_unheard()) index_.set_heard_enough();
     index_.settle_doubts(std::min(answered_by_enough(), asked_));

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "gateway/calendars.hpp"
-#include "gateway/roll_call.hpp"
+#include "gateway/readiness.hpp"
 #include "gateway/tombstone_scan.hpp"
 #include "os/scope.hpp"
 #include "os/turnstile.hpp"
@@ -14,7 +14,7 @@ namespace tickrec::gateway {
 // the marks that it doubts, and for people.
 class OldReleases {
  public:
-  OldReleases(os::Host& host, Index& index, const RollCall& roll_call);
+  OldReleases(os::Host& host, Index& index, const Readiness& readiness);
 
   // Takes `caught_up` from a reply while that may be untrue, and sets `in_touch`.
   void qualify(protocol::Inventory::Reply& reply) const;
@@ -35,7 +35,7 @@ class OldReleases {
 
   os::Host& host_;
   Index& index_;
-  const RollCall& roll_call_;
+  const Readiness& readiness_;
   std::map<RecorderId, uint64_t> answered_;  // Positions in the index's doubts.
   uint64_t asked_ = 0;                       // Of all recorders that are up.
   os::Turnstile scans_;

@@ -7,7 +7,9 @@
 namespace tickrec::gateway {
 namespace {
 
+// Gateways come and go seldom, and recorders bring nearly all news.
 constexpr auto kPeriod = 5s;
+// While silent recorders could hide a release, a peer may be the only one to know of it.
 constexpr auto kPeriodInDoubt = 1s;
 constexpr int kReleasesInReply = 5000;
 

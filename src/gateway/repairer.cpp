@@ -13,10 +13,10 @@ constexpr auto kReportTime = 250ms;
 
 }  // namespace
 
-Repairer::Repairer(os::Host& host, const Index& index, const RollCall& roll_call)
+Repairer::Repairer(os::Host& host, const Index& index, const Readiness& readiness)
     : host_(host),
       index_(index),
-      roll_call_(roll_call),
+      readiness_(readiness),
       dispatcher_(host),
       history_(host, index, dispatcher_),
       lot_factor_(host.random() | 1),
@@ -27,9 +27,9 @@ Repairer::Repairer(os::Host& host, const Index& index, const RollCall& roll_call
 os::Task<> Repairer::run() {
   for (;;) {
     const bool due = !agenda_.empty() && agenda_.begin()->first <= host_.loop.now();
-    const bool busy = roll_call_.trusts_view() && (due || !queues_.empty());
+    const bool busy = readiness_.trusts_view() && (due || !queues_.empty());
     co_await os::sleep(host_.loop, busy ? 2ms : 200ms);
-    if (!roll_call_.trusts_view()) continue;
+    if (!readiness_.trusts_view()) continue;
     // Marks that were saved while a zone was out of reach can now be spread over it.
     if (std::exchange(zones_, index_.goal().zones) < index_.goal().zones) {
       for (const auto& [id, mark] : index_.marks().all()) review(id);

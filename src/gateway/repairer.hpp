@@ -6,7 +6,7 @@
 
 #include "gateway/balance.hpp"
 #include "gateway/history_repairer.hpp"
-#include "gateway/roll_call.hpp"
+#include "gateway/readiness.hpp"
 
 namespace tickrec::gateway {
 
@@ -14,7 +14,7 @@ namespace tickrec::gateway {
 // holds before unmarked log. It looks only at what has changed.
 class Repairer {
  public:
-  Repairer(os::Host& host, const Index& index, const RollCall& roll_call);
+  Repairer(os::Host& host, const Index& index, const Readiness& readiness);
 
   void review(const MarkId& mark) { review_at(mark, host_.loop.now()); }
   HistoryRepairer& history() { return history_; }
@@ -47,7 +47,7 @@ class Repairer {
 
   os::Host& host_;
   const Index& index_;
-  const RollCall& roll_call_;
+  const Readiness& readiness_;
   Dispatcher dispatcher_;
   HistoryRepairer history_;
 

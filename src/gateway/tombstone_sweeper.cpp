@@ -30,8 +30,8 @@ bool is_recent(const Mark& mark, const format::Tombstone& tombstone) {
 
 }  // namespace
 
-TombstoneSweeper::TombstoneSweeper(os::Host& host, Index& index, const RollCall& roll_call)
-    : host_(host), index_(index), roll_call_(roll_call), tasks_(host.loop) {
+TombstoneSweeper::TombstoneSweeper(os::Host& host, Index& index, const Readiness& readiness)
+    : host_(host), index_(index), readiness_(readiness), tasks_(host.loop) {
   tasks_.spawn(run());
 }
 
@@ -45,7 +45,7 @@ os::Task<> TombstoneSweeper::run() {
   std::optional<uint64_t> swept_digest;
   for (os::Time due;;) {
     co_await os::sleep(host_.loop, kSettle);
-    if (!roll_call_.trusts_view() || !index_.has_old_tombstones()) continue;
+    if (!readiness_.trusts_view() || !index_.has_old_tombstones()) continue;
     std::set<RecorderId> draining;
     for (const auto& [id, recorder] : index_.fleet().all()) {
       if (recorder.draining) draining.insert(id);
@@ -88,7 +88,7 @@ os::Task<bool> TombstoneSweeper::sweep() {
   uint64_t forgotten = 0;
   uint64_t copied = 0;
   while (scan.position()) {
-    while (!roll_call_.trusts_view()) co_await os::sleep(host_.loop, kSettle);
+    while (!readiness_.trusts_view()) co_await os::sleep(host_.loop, kSettle);
     const std::vector<TombstoneScan::Entry> entries = co_await scan.next();
     Copies copies;
     std::vector<format::Tombstone> news;

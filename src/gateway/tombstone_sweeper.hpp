@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "gateway/roll_call.hpp"
+#include "gateway/readiness.hpp"
 #include "gateway/tombstone_scan.hpp"
 #include "os/scope.hpp"
 
@@ -14,7 +14,7 @@ namespace tickrec::gateway {
 // that ends a hold which is still there.
 class TombstoneSweeper {
  public:
-  TombstoneSweeper(os::Host& host, Index& index, const RollCall& roll_call);
+  TombstoneSweeper(os::Host& host, Index& index, const Readiness& readiness);
 
   // Whether some of a draining recorder's old tombstones may still lack their copies elsewhere.
   bool needs(const RecorderId& recorder) const;
@@ -31,7 +31,7 @@ class TombstoneSweeper {
 
   os::Host& host_;
   Index& index_;
-  const RollCall& roll_call_;
+  const Readiness& readiness_;
   std::set<RecorderId> emptied_;  // They were draining all through a sweep that left none short.
   os::Scope tasks_;
 };

@@ -12,6 +12,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// A recorder lists pieces from memory, so one that takes longer counts as silent.
 constexpr os::Duration kAnswerTime = 2s;
 // Once all the steps are there, the other recorders have this long to add to them.
 constexpr os::Duration kStragglerTime = 15ms;

@@ -7,6 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// Each call renews it, so this only bounds how long a vanished maker ties up the share.
 constexpr os::Duration kReservationLife = 30s;
 // Longer than a look-up asks around.
 constexpr os::Duration kMoveMemory = 10s;

@@ -9,6 +9,7 @@ namespace {
 
 using protocol::RecorderInfo;
 
+// Gateways may name different neighbours, and each change is a write to the disk.
 constexpr os::Duration kLeastTimeBetweenOffers = std::chrono::milliseconds(500);
 
 }  // namespace

@@ -8,8 +8,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// Between rounds with nothing to do. A writer that needs room ends it.
 constexpr os::Duration kRest = 250ms;
+// By then the caller has gone to another recorder.
 constexpr os::Duration kWriterPatience = 5s;
+// A refusal shows for a few reports, so that placement hears of it.
 constexpr os::Duration kTroubleMemory = 3s;
 // Rounding to blocks alone wastes up to half of this, and compaction cannot win that back.
 constexpr uint64_t kLeastGainBytes = 9 * limits::kKiB;

@@ -11,8 +11,8 @@
 #include "recorder/borrower.hpp"
 #include "recorder/crowd.hpp"
 #include "recorder/directory/directory.hpp"
+#include "recorder/duplicate_id_check.hpp"
 #include "recorder/listing.hpp"
-#include "recorder/namesake_check.hpp"
 #include "recorder/repairer.hpp"
 #include "recorder/reporters.hpp"
 #include "recorder/requests.hpp"
@@ -123,7 +123,7 @@ class Recorder::Service {
         host_, *store_, [this] { return blank_inventory(); },
         [this](const protocol::Inventory::Reply& reply) {
           revocations_->hear_from_gateway(reply);
-          namesake_check_.start(reply.namesake());
+          duplicate_id_check_.start(reply.namesake());
         });
     scrubber_.emplace(host_.loop, *store_, identity_);
     directory_.emplace(
@@ -203,7 +203,7 @@ class Recorder::Service {
 
   Answer<protocol::Ping> ping(Caller, protocol::Ping) {
     protocol::Ping::Reply reply;
-    reply.set_uptime_ms(namesake_check_.uptime() / 1ms);
+    reply.set_uptime_ms(duplicate_id_check_.uptime() / 1ms);
     co_return reply;
   }
 
@@ -397,7 +397,7 @@ class Recorder::Service {
   os::Turnstile follow_ups_;
   Crowd crowd_{host_.loop};
   AwaitedTransfers awaited_{host_, options_.uplinks_cache};
-  NamesakeCheck namesake_check_{host_, identity_, info_};
+  DuplicateIdCheck duplicate_id_check_{host_, identity_, info_};
 
   std::optional<Store> store_;
   std::optional<Scrubber> scrubber_;

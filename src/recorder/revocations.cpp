@@ -10,8 +10,10 @@ namespace {
 using namespace std::chrono_literals;
 using protocol::ListRevocations;
 
+// Gateways bring revocations. Neighbours are asked only once they are this late.
 constexpr os::Duration kGatewayOverdue = 2s;
 constexpr os::Duration kTimeout = 3s;
+// As often as a gateway would have told.
 constexpr os::Duration kAskingPeriod = 1s;
 
 }  // namespace

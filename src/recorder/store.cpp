@@ -10,6 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 using protocol::Keep;
 
+// What the chores expire lives for ten seconds or more.
 constexpr os::Duration kChorePeriod = 1s;
 // Longer than gateways leave a new recorder alone, or pause between rounds of balancing.
 constexpr os::Duration kSettlingTime = 5s;

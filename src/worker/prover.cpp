@@ -2,7 +2,7 @@
 
 #include "base/limits.hpp"
 #include "base/log.hpp"
-#include "gateway/marker.hpp"
+#include "gateway/mark_maker.hpp"
 
 namespace tickrec::worker {
 namespace {
@@ -161,7 +161,7 @@ os::Task<> Prover::sample(protocol::Enlist::Sample sample) {
   info.add_tags("nondeterministic");
   const std::optional<Step> step = report.original.stop->step;
   const gateway::Window window{1s, 0s};
-  gateway::Marker marker(host_, gateways_, copies_);
+  gateway::MarkMaker marker(host_, gateways_, copies_);
   co_await marker.mark(session, step, info, window);
 }
 

@@ -9,7 +9,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr const char* kDefaultAddress = "127.0.0.1:7420";
+// A new mark waits at most this long for an idle worker.
 constexpr os::Duration kEnlistInterval = 1s;
+// Two of these without an answer, and the worker reports itself unhealthy.
 constexpr os::Duration kEnlistTimeout = 5s;
 
 }  // namespace

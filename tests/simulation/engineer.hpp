@@ -1,7 +1,7 @@
 #pragma once
 
 #include "format/window.hpp"
-#include "gateway/marker.hpp"
+#include "gateway/mark_maker.hpp"
 #include "os/scope.hpp"
 #include "protocol/rpc.hpp"
 #include "simulation/referee.hpp"
@@ -62,7 +62,7 @@ class Engineer {
   sim::Process process_;
   os::Host& host_;
   protocol::Gateways gateways_;
-  gateway::Marker marker_;
+  gateway::MarkMaker marker_;
   os::Scope tasks_;
 };
 

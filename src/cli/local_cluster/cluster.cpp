@@ -19,8 +19,11 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
+// Recorders first read their folders, which may be large and cold.
 constexpr auto kStartTimeout = 60s;
+// For servers to sync and exit, before they are killed.
 constexpr auto kStopTimeout = 15s;
+// Too short for a person to notice.
 constexpr auto kPollInterval = 20ms;
 constexpr int kInheritedLockFd = 3;
 

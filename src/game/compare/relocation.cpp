@@ -127,8 +127,8 @@ const elf::Symbol* Relocation::counterpart(const elf::Symbol& original) const {
   if (std::next(first) == last && original_symbols_.count(stem) == 1)
     return first->second;  // Even if it has moved to another file.
 
-  const auto ours = namesakes(original_symbols_, original);
-  const auto theirs = namesakes(patched_symbols_, original);
+  const auto ours = duplicate_ids(original_symbols_, original);
+  const auto theirs = duplicate_ids(patched_symbols_, original);
   if (ours.size() == theirs.size())
     return theirs[std::ranges::find(ours, original.number, &elf::Symbol::number) - ours.begin()];
   if (original.address >= ingame::kGlobalsAddress) return nullptr;
@@ -140,7 +140,7 @@ const elf::Symbol* Relocation::counterpart(const elf::Symbol& original) const {
 }
 
 bool Relocation::has_namesakes(const elf::Symbol& original) const {
-  return !namesakes(patched_symbols_, original).empty();
+  return !duplicate_ids(patched_symbols_, original).empty();
 }
 
 bool Relocation::is_new(const elf::Symbol& patched) const {
@@ -148,8 +148,8 @@ bool Relocation::is_new(const elf::Symbol& patched) const {
          std::ranges::none_of(rescoped_, [&](const auto& pair) { return pair.second == &patched; });
 }
 
-std::vector<const elf::Symbol*> Relocation::namesakes(const ByStem& symbols,
-                                                      const elf::Symbol& original) {
+std::vector<const elf::Symbol*> Relocation::duplicate_ids(const ByStem& symbols,
+                                                          const elf::Symbol& original) {
   std::vector<const elf::Symbol*> found;
   const auto [first, last] = symbols.equal_range(stem_of(original));
   for (auto entry = first; entry != last; ++entry) {

@@ -35,8 +35,8 @@ class Relocation {
   using ByStem = std::unordered_multimap<std::string_view, const elf::Symbol*>;
 
   void pair_rescoped_globals();
-  static std::vector<const elf::Symbol*> namesakes(const ByStem& symbols,
-                                                   const elf::Symbol& original);
+  static std::vector<const elf::Symbol*> duplicate_ids(const ByStem& symbols,
+                                                       const elf::Symbol& original);
   const std::vector<uint64_t>& candidates(uint64_t address);
   std::vector<uint64_t> search(uint64_t address) const;
 

@@ -27,9 +27,9 @@ gateway::Window take_window(Body& body) {
 }
 
 // It acts with the gateway's own token, so the caller's is checked first.
-os::Task<gateway::Marker> marker_for(Backend backend, Caller caller) {
+os::Task<gateway::MarkMaker> marker_for(Backend backend, Caller caller) {
   co_await backend.gateway.admit(caller, protocol::kPeople, "make marks");
-  co_return gateway::Marker(backend.host, backend.itself, backend.gateway.index().copies());
+  co_return gateway::MarkMaker(backend.host, backend.itself, backend.gateway.index().copies());
 }
 
 Answer get_caller(Backend /*backend*/, Request request) {
@@ -118,8 +118,8 @@ Answer widen_mark(Backend backend, Request request) {
   Body body(request);
   const gateway::Window window = take_window(body);
   body.require_all_taken();
-  gateway::Marker marker = co_await marker_for(backend, request.caller);
-  co_return reply(to_json(co_await marker.widen(request.wildcards[0], window)));
+  gateway::MarkMaker mark_maker = co_await marker_for(backend, request.caller);
+  co_return reply(to_json(co_await mark_maker.widen(request.wildcards[0], window)));
 }
 
 Answer make_mark(Backend backend, Request request) {
@@ -134,8 +134,8 @@ Answer make_mark(Backend backend, Request request) {
   if (const auto number = body.take<uint64_t>("step")) step = Step(*number);
   const gateway::Window window = take_window(body);
   body.require_all_taken();
-  gateway::Marker marker = co_await marker_for(backend, request.caller);
-  co_return reply(to_json(co_await marker.mark(request.wildcards[0], step, mark, window)), 201);
+  gateway::MarkMaker mark_maker = co_await marker_for(backend, request.caller);
+  co_return reply(to_json(co_await mark_maker.mark(request.wildcards[0], step, mark, window)), 201);
 }
 
 Answer get_sessions(Backend backend, Request request) {

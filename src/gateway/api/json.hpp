@@ -3,7 +3,7 @@
 #include <string_view>
 
 #include "base/json.hpp"
-#include "gateway/marker.hpp"
+#include "gateway/mark_maker.hpp"
 #include "protocol/gateway.pb.h"
 
 // The gateway's answers as JSON. Commands and the HTTP API print the same, and docs/api.md has it.

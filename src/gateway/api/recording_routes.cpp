@@ -17,6 +17,7 @@ using format::Piece;
 using http::Request;
 using Answer = os::Task<http::Response>;
 
+// As long as anyone waits at a web page.
 constexpr auto kRerunTime = 2min;
 constexpr uint64_t kLongestTimelineSteps = 108'000;  // An hour, at 30 steps a second.
 

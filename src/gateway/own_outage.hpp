@@ -6,9 +6,9 @@ namespace tickrec::gateway {
 
 // Says when the recorders that a gateway misses may be its own fault: it was paused, overloaded or
 // cut off. Copies made on that view would be needless, and would overload it further (rule 18).
-class SelfDoubt {
+class OwnOutage {
  public:
-  explicit SelfDoubt(const os::Loop& clock) : clock_(clock), reviewed_(clock.now()) {}
+  explicit OwnOutage(const os::Loop& clock) : clock_(clock), reviewed_(clock.now()) {}
 
   // Call it at least once a second.
   void review(const Fleet& fleet, bool behind);

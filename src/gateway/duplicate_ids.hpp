@@ -10,9 +10,9 @@ namespace tickrec::gateway {
 
 // Notices two running recorders with one id, which is what a copied data folder gives. Each is told
 // where the other is, and the newer takes a new id. If they cannot meet, the status says so.
-class Namesakes {
+class DuplicateIds {
  public:
-  Namesakes(const os::Loop& clock, const Fleet& fleet) : clock_(clock), fleet_(fleet) {}
+  DuplicateIds(const os::Loop& clock, const Fleet& fleet) : clock_(clock), fleet_(fleet) {}
 
   // Call it before the index hears the inventory. Returns the other address, or an empty one.
   os::Address hear(const protocol::Inventory& inventory);

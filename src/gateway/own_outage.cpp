@@ -1,4 +1,4 @@
-#include "gateway/self_doubt.hpp"
+#include "gateway/own_outage.hpp"
 
 #include <algorithm>
 
@@ -12,9 +12,9 @@ constexpr auto kStall = 2s;
 
 }  // namespace
 
-bool SelfDoubt::has_stalled() const { return clock_.now() - reviewed_ > kStall; }
+bool OwnOutage::has_stalled() const { return clock_.now() - reviewed_ > kStall; }
 
-void SelfDoubt::review(const Fleet& fleet, bool behind) {
+void OwnOutage::review(const Fleet& fleet, bool behind) {
   const os::Time now = clock_.now();
   const bool hears_nobody = std::ranges::none_of(
       fleet.all(), [&](const auto& entry) { return now - entry.second.last_heard < kStall; });

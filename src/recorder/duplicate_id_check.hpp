@@ -8,10 +8,10 @@ namespace tickrec::recorder {
 
 // A recorder that starts on a copy of a live one's folder has that one's id, and gateways would
 // take each one's listing for the other's. Its data is a true copy, so it only needs a new id.
-class NamesakeCheck {
+class DuplicateIdCheck {
  public:
   // A new id goes into both `identity` and `self`.
-  NamesakeCheck(os::Host& host, Identity& identity, protocol::RecorderInfo& self)
+  DuplicateIdCheck(os::Host& host, Identity& identity, protocol::RecorderInfo& self)
       : host_(host),
         identity_(identity),
         self_(self),

@@ -1,4 +1,4 @@
-#include "gateway/namesakes.hpp"
+#include "gateway/duplicate_ids.hpp"
 
 #include "gateway/timing.hpp"
 
@@ -10,7 +10,7 @@ constexpr unsigned kReturnsToWarn = 3;
 
 }  // namespace
 
-os::Address Namesakes::hear(const protocol::Inventory& inventory) {
+os::Address DuplicateIds::hear(const protocol::Inventory& inventory) {
   if (!inventory.first()) return "";
   const Recorder* known = fleet_.find(RecorderId(inventory.recorder().id()));
   if (known == nullptr || known->listing == 0 || known->boot == inventory.boot()) return "";
@@ -22,7 +22,7 @@ os::Address Namesakes::hear(const protocol::Inventory& inventory) {
   return displaced.address != inventory.recorder().address() ? displaced.address : "";
 }
 
-void Namesakes::warn(protocol::GetStatus::Reply& status) const {
+void DuplicateIds::warn(protocol::GetStatus::Reply& status) const {
   for (const auto& [id, displaced] : displaced_) {
     const Recorder* recorder = fleet_.find(id);
     if (recorder == nullptr || displaced.returns < kReturnsToWarn ||

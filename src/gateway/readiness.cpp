@@ -1,4 +1,4 @@
-#include "gateway/roll_call.hpp"
+#include "gateway/readiness.hpp"
 
 #include <algorithm>
 
@@ -14,7 +14,7 @@ constexpr size_t kMachinesForEachUnheard = 10;
 
 }  // namespace
 
-RollCall::RollCall(os::Loop& loop, Index& index, std::function<bool()> is_behind)
+Readiness::Readiness(os::Loop& loop, Index& index, std::function<bool()> is_behind)
     : loop_(loop),
       index_(index),
       is_behind_(std::move(is_behind)),
@@ -25,7 +25,7 @@ RollCall::RollCall(os::Loop& loop, Index& index, std::function<bool()> is_behind
   tasks_.spawn(watch());
 }
 
-os::Task<> RollCall::watch() {
+os::Task<> Readiness::watch() {
   for (;;) {
     co_await os::sleep(loop_, caught_up_ ? 500ms : 50ms);
     index_.check_presence(is_behind_());
@@ -43,7 +43,7 @@ os::Task<> RollCall::watch() {
 }
 
 // Whatever was acknowledged is on `copies` machines, so fewer silent ones than that hide nothing.
-bool RollCall::enough_reported() const {
+bool Readiness::enough_reported() const {
   const os::Time now = loop_.now();
   size_t up = 0;
   bool still_arriving = false;
@@ -61,7 +61,7 @@ bool RollCall::enough_reported() const {
 }
 
 // A release is on `copies` machines, so it has been heard of once fewer than that never reported.
-void RollCall::check_releases() {
+void Readiness::check_releases() {
   if (!caught_up_ || index_.knows_releases()) return;
   // A disk with marks has named its neighbours. If they are few, the cluster has shrunk.
   if (unmet() > 0 && index_.marks().all().empty()) return;
@@ -75,18 +75,18 @@ void RollCall::check_releases() {
     index_.set_knows_releases();
 }
 
-void RollCall::check_contact() {
+void Readiness::check_contact() {
   const bool hears_any = index_.fleet().silent() < index_.fleet().all().size();
   in_contact_since_ = hears_any ? std::min(in_contact_since_, loop_.now()) : os::kNever;
 }
 
-bool RollCall::is_regaining_contact() {
+bool Readiness::is_regaining_contact() {
   check_contact();
   return in_contact_since_ != os::kNever && loop_.now() < in_contact_since_ + kSettle &&
          could_hide_steps() > 0;
 }
 
-os::Task<> RollCall::catch_up() {
+os::Task<> Readiness::catch_up() {
   if (caught_up_) {
     while (is_regaining_contact()) co_await os::sleep(loop_, 25ms);
   } else {
@@ -98,11 +98,11 @@ os::Task<> RollCall::catch_up() {
        index_.fleet().all().size() - index_.fleet().silent(), index_.fleet().all().size());
 }
 
-os::Task<> RollCall::warm_up() {
+os::Task<> Readiness::warm_up() {
   if (!caught_up_) co_await os::sleep_until(loop_, started_ + kWarmUp);
 }
 
-os::Task<> RollCall::wait_for_zones() {
+os::Task<> Readiness::wait_for_zones() {
   co_await warm_up();
   const Fleet::ByZone& zones = index_.fleet().known_zones();
   while (zones.size() == 1 && !zones.begin()->first.empty() && !index_.fleet().ring().empty() &&
@@ -111,7 +111,7 @@ os::Task<> RollCall::wait_for_zones() {
   }
 }
 
-unsigned RollCall::could_hide_steps() const {
+unsigned Readiness::could_hide_steps() const {
   std::set<std::string_view> machines;
   for (const auto& [id, recorder] : index_.fleet().all()) {
     if (!recorder.up()) machines.insert(recorder.info.machine());
@@ -121,7 +121,7 @@ unsigned RollCall::could_hide_steps() const {
 
 // A recorder with an empty disk names no neighbours, so its report is no sign that there are no
 // more. Among `copies` machines, one has kept its disk.
-unsigned RollCall::unmet() const {
+unsigned Readiness::unmet() const {
   std::set<std::string_view> machines;
   for (const auto& [id, recorder] : index_.fleet().all()) {
     machines.insert(recorder.info.machine());

@@ -1,4 +1,4 @@
-#include "gateway/marker.hpp"
+#include "gateway/mark_maker.hpp"
 
 #include <algorithm>
 
@@ -116,8 +116,8 @@ Hold clients_hold(const Hold& window, const std::vector<Piece>& pieces) {
 
 }  // namespace
 
-os::Task<Marked> Marker::mark(std::string session, std::optional<Step> step, format::MarkInfo mark,
-                              Window window) {
+os::Task<Marked> MarkMaker::mark(std::string session, std::optional<Step> step,
+                                 format::MarkInfo mark, Window window) {
   check_limits(mark);
   protocol::DescribeSession request;
   request.set_session(session);
@@ -135,7 +135,7 @@ os::Task<Marked> Marker::mark(std::string session, std::optional<Step> step, for
   co_return co_await hold(Hold::WINDOW, std::move(mark), asked, last);
 }
 
-os::Task<Marked> Marker::widen(std::string mark, Window window) {
+os::Task<Marked> MarkMaker::widen(std::string mark, Window window) {
   protocol::LocateMark locate;
   locate.set_mark(mark);
   const protocol::LocateMark::Reply located = co_await gateways_.call(locate);
@@ -155,8 +155,8 @@ os::Task<Marked> Marker::widen(std::string mark, Window window) {
   co_return co_await hold(Hold::WIDENED, info, asked, last);
 }
 
-os::Task<Marked> Marker::hold(Hold::Purpose purpose, format::MarkInfo mark, StepRange asked,
-                              Step last) {
+os::Task<Marked> MarkMaker::hold(Hold::Purpose purpose, format::MarkInfo mark, StepRange asked,
+                                 Step last) {
   const StepRange in_reach{asked.first, last};
   LocateSteps request;
   request.set_session(to_hex(mark.session()));

@@ -3,16 +3,16 @@
 #include <functional>
 
 #include "gateway/index.hpp"
-#include "gateway/self_doubt.hpp"
+#include "gateway/own_outage.hpp"
 #include "os/scope.hpp"
 
 namespace tickrec::gateway {
 
 // Decides when the index is complete enough to answer from, and when its silence about an id
 // means that there is no such thing (rule 15).
-class RollCall {
+class Readiness {
  public:
-  RollCall(os::Loop& loop, Index& index, std::function<bool()> is_behind);
+  Readiness(os::Loop& loop, Index& index, std::function<bool()> is_behind);
 
   // True once the recorders have reported, or been waited for long enough. It then stays true.
   bool caught_up() const { return caught_up_; }
@@ -42,7 +42,7 @@ class RollCall {
   os::Loop& loop_;
   Index& index_;
   std::function<bool()> is_behind_;
-  SelfDoubt doubt_;
+  OwnOutage doubt_;
   os::Time started_;
   os::Time first_heard_ = os::kNever;
   os::Time in_contact_since_ = os::kNever;  // With any recorder.

@@ -22,9 +22,9 @@ struct Marked {
   std::vector<protocol::RecorderInfo> holders;
 };
 
-class Marker {
+class MarkMaker {
  public:
-  Marker(os::Host& host, protocol::Gateways& gateways, unsigned copies)
+  MarkMaker(os::Host& host, protocol::Gateways& gateways, unsigned copies)
       : host_(host), gateways_(gateways), copies_(copies) {}
 
   // `mark` gives the note, tester and tags. Without a step, the newest that is kept is marked.

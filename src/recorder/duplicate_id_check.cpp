@@ -1,4 +1,4 @@
-#include "recorder/namesake_check.hpp"
+#include "recorder/duplicate_id_check.hpp"
 
 #include "base/log.hpp"
 #include "protocol/rpc.hpp"
@@ -8,15 +8,16 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// It also bounds the error in comparing the two uptimes.
 constexpr os::Duration kTimeout = 1s;
 
 }  // namespace
 
-void NamesakeCheck::start(const os::Address& address) {
+void DuplicateIdCheck::start(const os::Address& address) {
   if (!address.empty() && tasks_.size() == 0) tasks_.spawn(check(address));
 }
 
-os::Task<> NamesakeCheck::check(os::Address address) {
+os::Task<> DuplicateIdCheck::check(os::Address address) {
   auto other = co_await os::attempt(protocol::call(host_, address, protocol::Ping(), kTimeout));
   if (!other || other->recorder().id() != self_.id()) co_return;
   // An address that this recorder once had may still lead to it.
