@@ -13,6 +13,7 @@
 #include "rerun/changed_lines.hpp"
 #include "rerun/channel.hpp"
 #include "rerun/patch/assets.hpp"
+#include "rerun/patch/live_match.hpp"
 #include "rerun/player.pb.h"
 #include "rerun/sandbox.hpp"
 #include "rerun/watched_world.hpp"
@@ -22,6 +23,11 @@ namespace tickrec::rerun {
 namespace {
 
 constexpr size_t kFlushBytes = 256 << 10;
+// A heavy room writes much the same pages in each step, so sending them less often saves most of
+// the cost. But at a difference the original must play the withheld steps, and so must a control.
+constexpr unsigned kMostStepsWithheld = 24;
+// Fewer cost less to send than a step takes to play.
+constexpr size_t kPagesWorthWithholding = 128;
 // The sandbox limits addresses, so these cannot reserve room to grow. They lie where nothing is.
 constexpr uint64_t kSentWorldAddress = game::kWorldAddress + 4 * limits::kWorldBytes;
 constexpr uint64_t kOriginalWorldAddress = kSentWorldAddress + 2 * limits::kWorldBytes;
@@ -94,6 +100,7 @@ class Child {
         break;
       case Order::HAND_OVER:
         take_over(order);
+        if (order.has_live()) start_matching(StateHash{order.live().hash()});
         break;
       default:
         resume(order);
@@ -166,6 +173,25 @@ class Child {
     hasher_->change_tracking(tracking());
   }
 
+  void start_matching(StateHash original_hash) {
+    match_.emplace(types::WorldView(*original_, original_world_->view()), original_world_->bytes(),
+                   original_hash, types::WorldView(*patched_, world_->view()), changed_);
+    hasher_->on_change = [this](auto page, uint64_t hash) { match_->note_change(page, hash); };
+  }
+
+  // True if this step and all before it were as the live room's.
+  bool repeats_live_room(const Order& order) {
+    try {
+      if (match_ && order.has_live() && order.live().digest() == answer_.digest() &&
+          answer_.grown_bytes() == 0 && match_->has_hash(StateHash{order.live().hash()}))
+        return true;
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the re-run finds the damage too.
+    }
+    hasher_->on_change = nullptr;
+    match_.reset();
+    return false;
+  }
+
   // The world may have been made from an asset, and only the game knows what to do about that.
   void reload_assets() {
     for (const ChangedAsset& asset : changed_assets(*original_, *patched_)) {
@@ -235,6 +261,12 @@ class Child {
       find_changes();
       answer_.set_hash(static_cast<uint64_t>(hasher_->hash()));
     }
+    if (order.kind() == Order::STEP && repeats_live_room(order) &&
+        hasher_->changed_pages().size() >= kPagesWorthWithholding &&
+        steps_withheld_++ < kMostStepsWithheld) {
+      return answer_.set_withholds_world(true);
+    }
+    steps_withheld_ = 0;
     for (const uint64_t page : std::exchange(changed_, {})) {
       if (!order.with_world()) break;
       const uint64_t offset = page * capture::kPageBytes;
@@ -273,6 +305,8 @@ class Child {
   std::optional<types::Program> original_, patched_;
   std::optional<types::HandOver> hand_over_;
   std::optional<WorldCopy> original_world_;
+  std::optional<LiveMatch> match_;
+  unsigned steps_withheld_ = 0;
 };
 
 }  // namespace

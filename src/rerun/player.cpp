@@ -36,8 +36,18 @@ std::string text_of(os::Duration duration) {
 Player::Player(const PlayerOptions& options, uint64_t world_bytes,
                const std::shared_ptr<WorldFile>& file, const Player* original)
     : options_(options),
+      memory_bytes_(memory_limit(world_bytes)),
       library_(memfd_create("tickrec-game", MFD_CLOEXEC), "make a memory file"),
       world_(file ? file : std::make_shared<WorldFile>()) {
+  start(file ? read_only(file->fd()).get() : world_.file()->fd(), original);
+}
+
+void Player::restart(const WorldFile& file) {
+  start(read_only(file.fd()).get(), nullptr);
+  order_load();
+}
+
+void Player::start(int world_fd, const Player* original) {
   int ends[2];
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) fail_errno("make a socket");
   channel_.emplace(Fd(ends[0]));
@@ -52,32 +62,34 @@ Player::Player(const PlayerOptions& options, uint64_t world_bytes,
   fcntl(supplied_.get(), F_SETFL, O_NONBLOCK);
 
   const Fd nothing(open("/dev/null", O_RDWR | O_CLOEXEC), "open /dev/null");
-  const int output = options.show_output ? STDERR_FILENO : nothing.get();
-  const Fd shared_file = file ? read_only(file->fd()) : Fd();
+  const int output = options_.show_output ? STDERR_FILENO : nothing.get();
   ProcessOptions child{.arguments = {"/proc/self/exe", "player"},
-                       .environment = options.environment,
-                       .inherit_environment = !options.sandboxed,
+                       .environment = options_.environment,
+                       .inherit_environment = !options_.sandboxed,
                        .fds = {{STDIN_FILENO, nothing.get()},
                                {STDOUT_FILENO, output},
                                {STDERR_FILENO, output},
                                {kChannelFd, child_end.get()},
                                {kLibraryFd, library_.get()},
                                {kSuppliedFd, child_supplied.get()},
-                               {kWorldFd, file ? shared_file.get() : world_.file()->fd()}},
-                       .own_session = options.debuggable};
-  if (options.sandboxed)
-    child.arguments.push_back(fmt::format("--sandbox={}", memory_limit(world_bytes)));
-  if (options.debuggable) child.arguments.emplace_back("--debuggable");
+                               {kWorldFd, world_fd}},
+                       .own_session = options_.debuggable};
+  if (options_.sandboxed) child.arguments.push_back(fmt::format("--sandbox={}", memory_bytes_));
+  if (options_.debuggable) child.arguments.emplace_back("--debuggable");
   const Fd original_library = original != nullptr ? read_only(original->library_.get()) : Fd();
   if (original_library) child.fds[kOriginalLibraryFd] = original_library.get();
   process_.emplace(child);
-  if (options.in_background) setpriority(PRIO_PROCESS, pid(), kBackgroundNiceness);
+  if (options_.in_background) setpriority(PRIO_PROCESS, pid(), kBackgroundNiceness);
 }
 
 void Player::kill() const { process_->signal(SIGKILL); }
 
 void Player::load(BytesView library) {
   write_all(library_.get(), library);
+  order_load();
+}
+
+void Player::order_load() {
   Order order;
   order.set_kind(Order::LOAD);
   send(order);

@@ -49,6 +49,8 @@ class Player {
 
   // None of these waits for the child.
   void load(BytesView library);
+  // In a new process, which loads the same library and can read `file`. world() stays as it is.
+  void restart(const WorldFile& file);
   void send(const Order& order) { channel_->queue(order); }
   void flush() { channel_->send_some(); }
 
@@ -58,10 +60,13 @@ class Player {
   Answer receive_step(Step step);
 
  private:
+  void start(int world_fd, const Player* original);
+  void order_load();
   Answer receive_within(os::Duration timeout);
   std::string how_it_ended();
 
   const PlayerOptions options_;
+  const uint64_t memory_bytes_;
   Fd library_;
   WatchedWorld world_;
   std::optional<Channel> channel_;

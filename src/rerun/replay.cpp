@@ -153,7 +153,9 @@ types::HandOver::Outcome Replay::take_over(Replay& original) {
   player_->send(order_for(Order::MEASURE_HAND_OVER, step_));
   const Answer measured = player_->receive(kOccasion);
   player_->world().leave_file(measured.world_bytes());
-  player_->send(order_to_take_over(original, measured));
+  Order hand_over = order_to_take_over(original, measured);
+  if (options_.worlds_may_lag) hand_over.mutable_live()->set_hash(original.answer_.hash());
+  player_->send(hand_over);
   run_ahead();
   answer_ = player_->receive(kOccasion);
   was_played_ = original.was_played_;
@@ -186,12 +188,18 @@ Order Replay::order_to_take_over(Replay& original, const Answer& measured) const
 
 Snapshot Replay::snapshot(Step step) const {
   TICKREC_ASSERT(step == step_ || step + 1 == step_);
+  const bool undoes = step < shown_.step;
+  const Shown at = undoes ? shown_before_ : shown();
+  Snapshot snapshot{at.step, at.hash, {}, opening_.library, opening_.tape, program_, first_values_};
+  if (last_mimicked_ && last_mimicked_->first == at.step) {
+    snapshot.world = last_mimicked_->second;
+    return snapshot;
+  }
   WatchedWorld& world = player_->world();
-  if (step != step_) world.undo_step();
-  SavedWorld saved = world.save();
-  if (step != step_) world.undo_step();
-  const StateHash hash = step == step_ ? StateHash{answer_.hash()} : previous_hash_;
-  return {step, hash, std::move(saved), opening_.library, opening_.tape, program_, first_values_};
+  if (undoes) world.undo_step();
+  snapshot.world = world.save();
+  if (undoes) world.undo_step();
+  return snapshot;
 }
 
 Order Replay::order_for(Order::Kind kind, Step step) const {
@@ -202,7 +210,7 @@ Order Replay::order_for(Order::Kind kind, Step step) const {
     order.set_seed(seed_);
     order.set_config(session_.config());
   }
-  if (step >= steps_.first) {
+  if (step >= steps_.first && (kind != Order::STEP || step > unseen_until_)) {
     order.set_with_hash(options_.verify || options_.watch);
     order.set_with_world(options_.watch);
     order.set_with_shapes(options_.draw);
@@ -218,7 +226,12 @@ void Replay::order_steps() {
   const Step last = options_.wait_at_first_step ? steps_.first : steps_.last;
   while (ordered_ < std::min(last, step_ + kStepsAhead)) {
     Order order = order_for(Order::STEP, ++ordered_);
-    order.set_actions(opening_.tape.at(ordered_).actions);
+    const StepRecord& live = opening_.tape.at(ordered_);
+    order.set_actions(live.actions);
+    if (options_.worlds_may_lag && live.hash && live.messages) {
+      order.mutable_live()->set_hash(static_cast<uint64_t>(*live.hash));
+      order.mutable_live()->set_digest(static_cast<uint64_t>(*live.messages));
+    }
     player_->send(order);
   }
   player_->flush();
@@ -230,17 +243,32 @@ void Replay::catch_up() {
 
 void Replay::advance() {
   TICKREC_ASSERT(!at_end());
+  if (ordered_ < step_) play_withheld_steps();
   run_ahead();
   arrive(player_->receive_step(step_ + 1));
   if (options_.verify) verify();
   check_the_rest_in_time();
 }
 
+// Their changes come with the next step's, and that step's hash vouches for them.
+void Replay::play_withheld_steps() {
+  const Step first = ordered_ + 1;
+  unseen_until_ = step_;
+  order_steps();
+  for (Step step = first; step <= step_; ++step) player_->receive_step(step);
+}
+
+Replay::Shown Replay::shown() const {
+  return shown_.step == step_ ? Shown{step_, StateHash{answer_.hash()}} : shown_;
+}
+
 void Replay::arrive(Answer answer) {
-  previous_hash_ = StateHash{std::exchange(answer_, std::move(answer)).hash()};
+  shown_ = shown();
+  answer_ = std::move(answer);
   was_played_ = true;
-  opening_.tape.forget_before(step_);
+  opening_.tape.forget_before(shown_.step);
   ++step_;
+  if (!answer_.withholds_world()) shown_before_ = std::exchange(shown_, {step_});
 }
 
 bool Replay::advance_like(const Replay* patched) {
@@ -249,23 +277,42 @@ bool Replay::advance_like(const Replay* patched) {
     Answer answer;
     answer.set_messages(patched->answer_.messages());
     answer.set_hash(static_cast<uint64_t>(*next_record().hash));
+    answer.set_withholds_world(patched->answer_.withholds_world());
     arrive(std::move(answer));
-    ordered_ = step_;
+    ordered_ = shown_.step;
     return true;
   }
-  mimic_.reset();
-  for (const Order& pages : player_->world().overwrites()) player_->send(pages);
-  go_on();
+  stop_mimicking();
   return false;
+}
+
+// If much has changed, one file is far cheaper than pages in messages, and serves a control too.
+void Replay::stop_mimicking() {
+  mimic_.reset();
+  const SavedWorld& saved = last_mimicked_.emplace(shown_.step, player_->world().save()).second;
+  if (saved.file != player_->world().file()) {
+    player_->restart(*saved.file);
+    Order resume = order_for(Order::RESUME, step_);
+    resume.set_file_hash(static_cast<uint64_t>(saved.file_hash));
+    player_->send(resume);
+    player_->receive("while loading");
+  }
+  for (const Order& pages : saved.overwrites) player_->send(pages);
+  go_on();
 }
 
 bool Replay::mimic(const Replay& patched) {
   const StepRecord& live = next_record();
   if (!live.hash || live.messages != MessageDigest{patched.answer_.digest()}) return false;
-  if (!mimic_)
-    mimic_.emplace(player_->world(), StateHash{answer_.hash()}, world(), patched.world());
+  WatchedWorld& ours = player_->world();
+  ours.begin_step();
+  if (patched.answer_.withholds_world()) return options_.worlds_may_lag;
+  if (!mimic_) {
+    mimic_.emplace([&ours](uint64_t offset, uint64_t size) { return ours.edit(offset, size); },
+                   shown().hash, world(), patched.world());
+  }
   if (mimic_->repeat(patched.player_->world().edits()) == *live.hash) return true;
-  player_->world().undo_step();
+  ours.undo_step();
   return false;
 }
 

@@ -17,6 +17,9 @@ struct ReplayOptions {
   bool play_first_step =
       false;  // Starts a step early if it can, so as to have that one's messages.
   bool wait_at_first_step = false;  // The game runs no further until go_on().
+  // With that, for a patch that is only compared with the original: both worlds may lag behind
+  // their step, as long as the patch repeats the live room.
+  bool worlds_may_lag = false;
   bool verify = true;               // Compares every step with the log. Never for a patched build.
   bool hands_over_step_0 = false;   // Otherwise a patched build that starts there makes its world.
   format::DebugInfo debug_info = format::DebugInfo::kWithout;  // A watched world always has it.
@@ -69,6 +72,7 @@ class Replay {
   // its own. Throws kRefused if that cannot be done.
   types::HandOver::Outcome take_over(Replay& original);
   // Of an original that has been taken over from: at this step, or the one before if it was played.
+  // If its world was lagging then, the snapshot is of an earlier step.
   Snapshot snapshot(Step step) const;
 
   void go_on() { options_.wait_at_first_step = false; }
@@ -105,6 +109,12 @@ class Replay {
   const Bytes& library() const { return opening_.library; }
 
  private:
+  struct Shown {
+    Step step;
+    StateHash hash{};
+  };
+
+  Shown shown() const;
   std::unique_ptr<Player> start_patched(const Bytes& library) const;
   void start();
   void create();
@@ -114,6 +124,8 @@ class Replay {
   void run_ahead();
   void order_steps();
   bool mimic(const Replay& patched);
+  void stop_mimicking();
+  void play_withheld_steps();
   void arrive(Answer answer);
   void verify();
   void check_the_rest_in_time();
@@ -130,8 +142,11 @@ class Replay {
   Step step_;
   Step ordered_;  // The last step that the game was told to run.
   Answer answer_;
-  StateHash previous_hash_{};
+  Shown shown_{step_};  // The step that the world is at. Only shown() has its hash.
+  Shown shown_before_;  // What undoing its last edits makes it.
+  Step unseen_until_;  // The game plays this far only to catch up with `step_`.
   std::optional<Mimic> mimic_;
+  std::optional<std::pair<Step, SavedWorld>> last_mimicked_;
   Recording* recording_ = nullptr;  // If it started from one.
   types::FirstValues first_values_;
   bool was_played_ = false;

@@ -85,6 +85,7 @@ class TrialRun {
         .watch = watch,
         .play_first_step = trial_.check.has_value(),
         .wait_at_first_step = mimics,
+        .worlds_may_lag = mimics && !trial_.check,
         .restoring = way_ == Way::kQuick && !watch ? Restoring::kOnDemand : Restoring::kWhole};
     original_.replay.emplace(recording_, trial_.steps, options,
                              trial_.patched ? &*trial_.patched : nullptr);

@@ -16,7 +16,7 @@ class Mirror {
 
   // Both are for as long as the worlds have been alike.
   bool are_alike();
-  // `changes` are in order and apart, and the worlds were alike before them.
+  // The worlds were alike before `changes`.
   bool are_alike(const Changes& changes);
 
  private:

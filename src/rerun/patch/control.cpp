@@ -34,6 +34,7 @@ ControlRun::ControlRun(const Replay& original, Step start, const types::Program&
       options_{.player = trial.player.silent(),
                .watch = true,
                .wait_at_first_step = true,
+               .worlds_may_lag = true,
                .control = Control()},
       cleared_(start) {
   for (const std::string& name : types::moved_structs(original.program(), patched)) {

@@ -14,9 +14,9 @@ constexpr uint64_t kHeapEndAddress = kWorldAddress + offsetof(ingame::WorldHeade
 
 }  // namespace
 
-Mimic::Mimic(WatchedWorld& world, StateHash hash, const types::WorldView& original,
+Mimic::Mimic(Edit edit, StateHash hash, const types::WorldView& original,
              const types::WorldView& patched)
-    : world_(world),
+    : edit_(std::move(edit)),
       original_(original),
       patched_(patched),
       header_(original.header()),
@@ -35,7 +35,7 @@ Mimic::Mimic(WatchedWorld& world, StateHash hash, const types::WorldView& origin
 }
 
 StateHash Mimic::repeat(const std::vector<std::span<char>>& patched_edits) {
-  world_.begin_step();
+  changes_.clear();
   for (const std::span<char> edit : patched_edits) {
     const uint64_t address = kWorldAddress + (edit.data() - patched_.world().data());
     const uint64_t end = address + edit.size();
@@ -46,10 +46,8 @@ StateHash Mimic::repeat(const std::vector<std::span<char>>& patched_edits) {
     }
   }
   uint64_t done_page = UINT64_MAX;
-  for (const std::span<char> edit : world_.edits()) {
-    const uint64_t offset = edit.data() - original_.world().data();
-    const uint64_t last_page = (offset + edit.size() - 1) / kPageBytes;
-    for (uint64_t page = offset / kPageBytes; page <= last_page; ++page) {
+  for (const types::Change& change : changes_) {
+    for (uint64_t page = change.begin / kPageBytes; page * kPageBytes < change.end; ++page) {
       if (page == std::exchange(done_page, page)) continue;
       const uint64_t hash = hash_of(page);
       sum_ += hash - *std::exchange(page_hashes_[page], hash);
@@ -73,7 +71,8 @@ void Mimic::copy(uint64_t from, uint64_t to, uint64_t size) {
     if (!page_hashes_[page]) page_hashes_[page] = hash_of(page);
   }
   const char* const source = patched_.bytes(from, size).data();
-  char* const target = world_.edit(offset, size).data();
+  char* const target = edit_(offset, size).data();
+  changes_.push_back({offset, offset + size});
   uint64_t at = 0;
   for (uint64_t ours = 0, theirs = 0; at + sizeof ours <= size; at += sizeof ours) {
     std::memcpy(&ours, target + at, sizeof ours);
@@ -84,7 +83,6 @@ void Mimic::copy(uint64_t from, uint64_t to, uint64_t size) {
   std::memcpy(target + at, source + at, size - at);
 }
 
-// What the original writes over `ours`, where the patch has `theirs`.
 uint64_t Mimic::guess(uint64_t ours, uint64_t theirs) {
   const bool is_in_library = theirs - kLibraryAddress < header_.heap_begin - kLibraryAddress;
   if (!is_in_library || ours == theirs) [[likely]]

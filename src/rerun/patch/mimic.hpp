@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
+#include "base/step_record.hpp"
+#include "game/compare/changes.hpp"
 #include "game/compare/relocation.hpp"
-#include "rerun/watched_world.hpp"
 
 namespace tickrec::rerun {
 
@@ -12,12 +14,19 @@ namespace tickrec::rerun {
 // is the live room's world, so the original need not play that step.
 class Mimic {
  public:
-  // `original` is a view of `world`, whose hash is `hash`.
-  Mimic(WatchedWorld& world, StateHash hash, const types::WorldView& original,
+  // Gives those bytes of the original's world, to be written.
+  using Edit = std::function<std::span<char>(uint64_t offset, uint64_t size)>;
+
+  // `hash` is the original's.
+  Mimic(Edit edit, StateHash hash, const types::WorldView& original,
         const types::WorldView& patched);
 
   // Makes one step of the world from the patched world's edits, and returns its hash.
   StateHash repeat(const std::vector<std::span<char>>& patched_edits);
+  // What that step wrote.
+  const types::Changes& changes() const { return changes_; }
+  // What the original writes over the word `ours`, where the patch has `theirs`.
+  uint64_t guess(uint64_t ours, uint64_t theirs);
 
  private:
   struct Global {
@@ -27,10 +36,9 @@ class Mimic {
 
   void copy_globals(uint64_t begin, uint64_t end);
   void copy(uint64_t from, uint64_t to, uint64_t size);
-  uint64_t guess(uint64_t ours, uint64_t theirs);
   uint64_t hash_of(uint64_t page) const;
 
-  WatchedWorld& world_;
+  const Edit edit_;
   const types::WorldView original_;
   const types::WorldView patched_;
   const ingame::WorldHeader header_;
@@ -38,6 +46,7 @@ class Mimic {
   types::Relocation backwards_;
   std::map<uint64_t, Global> globals_;  // That both have, by where the patch's ends.
   std::vector<std::optional<uint64_t>> page_hashes_;
+  types::Changes changes_;
   uint64_t sum_;
 };
 

@@ -5,6 +5,7 @@
 #include "game/hand_over/hand_over.hpp"
 #include "game/types/zoo_fixture.hpp"
 #include "rerun/changed_lines.hpp"
+#include "rerun/watched_world.hpp"
 #include "sdk/capture/page_hash.hpp"
 
 namespace tickrec::rerun {
@@ -31,7 +32,8 @@ std::optional<uint64_t> first_wrong_guess(const std::string& variant) {
   room.map(hand_over.world_bytes(start), start);
   hand_over.carry_out(start, room.game());
   Bytes patched(room.world());
-  Mimic mimic(guessed, capture::hash_from_scratch(start),
+  Mimic mimic([&](uint64_t offset, uint64_t size) { return guessed.edit(offset, size); },
+              capture::hash_from_scratch(start),
               {zoo::program("original"), guessed.view()}, {zoo::program(variant), patched});
   for (uint64_t step = kFirstStep + 1; step <= kLastStep; ++step) {
     zoo::step(room.game(), step);
@@ -40,6 +42,7 @@ std::optional<uint64_t> first_wrong_guess(const std::string& variant) {
       for_each_run(&patched[at], copy_changed_lines(&room.world()[at], &patched[at]),
                    [&](std::span<char> run) { edits.push_back(run); });
     }
+    guessed.begin_step();
     const StateHash hash = mimic.repeat(edits);
     EXPECT_EQ(hash, capture::hash_from_scratch(guessed.view())) << step;
     if (guessed.view() == originals[step]) continue;

@@ -17,9 +17,10 @@ void add_changes(const Replay& replay, types::Changes& changes) {
 
 types::Differences SideBySide::compare_worlds() {
   if (original_.step() == Step(0)) return worlds_.compare();
-  types::Changes changes;
-  add_changes(original_, changes);
-  add_changes(patched_, changes);
+  add_changes(original_, changes_);
+  add_changes(patched_, changes_);
+  if (patched_.answer().withholds_world()) return {.are_alike = true};
+  types::Changes changes = std::exchange(changes_, {});
   const bool was_handed_over = original_.step() == original_.steps().first;
   return was_handed_over ? worlds_.compare_copies(std::move(changes))
                          : worlds_.compare(std::move(changes));

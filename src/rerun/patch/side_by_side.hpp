@@ -28,6 +28,7 @@ class SideBySide {
   Replay& original_;
   const Replay& patched_;
   types::Comparison worlds_;
+  types::Changes changes_;  // Since the worlds were last compared.
 };
 
 }  // namespace tickrec::rerun

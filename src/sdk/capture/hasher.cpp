@@ -58,7 +58,7 @@ void Hasher::rehash_marked(std::span<const WrittenPage> pages,
       sums_.prefetch(&world_[pages[ahead].page * kPageBytes], pages[ahead].page);
     while (part != parts.end() && part->end <= page) ++part;
     if (part != parts.end() && part->first <= page)
-      accept(page, sums_.hash(&world_[page * kPageBytes], page));
+      accept(pages[index], sums_.hash(&world_[page * kPageBytes], page));
   }
 }
 
@@ -90,10 +90,11 @@ StateHash Hasher::reset() {
 
 void Hasher::rehash(size_t page) {
   sums_.forget(page, page + 1);
-  accept(page, hash_page(&world_[page * kPageBytes], page));
+  accept({static_cast<uint32_t>(page), kAllQuarters}, hash_page(&world_[page * kPageBytes], page));
 }
 
-void Hasher::accept(size_t page, uint64_t hash) {
+void Hasher::accept(WrittenPage written, uint64_t hash) {
+  const size_t page = written.page;
   if (!is_known_[page]) page_hashes_[page] = hash_page(&before_[page * kPageBytes], page);
   is_known_[page] = true;
   const uint64_t difference = hash - page_hashes_[page];
@@ -101,6 +102,7 @@ void Hasher::accept(size_t page, uint64_t hash) {
   page_hashes_[page] += difference;
   sum_ += difference;
   changed_.push_back(page);
+  if (on_change) on_change(written, hash);
 }
 
 }  // namespace tickrec::capture

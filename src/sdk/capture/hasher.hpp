@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -39,6 +40,9 @@ class Hasher {
   // Call it only when nothing has been written since the last update.
   void change_tracking(Tracking tracking);
 
+  // Called with each changed page and its new hash, while what was written is in the cache.
+  std::function<void(WrittenPage, uint64_t hash)> on_change;
+
   StateHash hash() const { return StateHash{sum_}; }
   // The pages whose bytes the last update() or reset() found changed, in order.
   std::span<const uint32_t> changed_pages() const { return changed_; }
@@ -49,7 +53,7 @@ class Hasher {
   void rehash_written(std::span<const WriteTracker::Run> parts, WriteTracker::Then then);
   // Reads all of the page.
   void rehash(size_t page);
-  void accept(size_t page, uint64_t hash);
+  void accept(WrittenPage written, uint64_t hash);
 
   std::span<char> world_;
   std::span<const char> before_;
