@@ -17,7 +17,8 @@ struct History {
   Exit run(Context& context) const {
     const auto recording = target.open(context);
     const StepRange steps = recording->finished_steps(target.choice);
-    rerun::Replay replay(*recording, steps, {.player = target.player(), .watch = true});
+    rerun::Replay replay(*recording, steps,
+                         {.player = target.player(), .watch = true, .uses_spare_cores = true});
     Json changes = Json::array();
     rerun::Follower follower(path);
     const rerun::Progress progress = progress_line();

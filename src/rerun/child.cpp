@@ -126,12 +126,16 @@ class Child {
     const size_t size = capture::map_populated(inherited(kWorldFd), game::kWorldAddress).size();
     note(order, game_->create(size, order.seed(), order.config()));
     const size_t grown = game_->grows() ? game::Game::world_bytes_now() : size;
+    const BytesView world(reinterpret_cast<char*>(game::kWorldAddress), grown);
     if (grown > size) {
       lseek(kWorldFd, 0, SEEK_END);
-      write_all(kWorldFd, {reinterpret_cast<char*>(game::kWorldAddress) + size, grown - size});
+      write_all(kWorldFd, world.substr(size));
       answer_.set_grown_bytes(grown);
     }
-    start_from_file(grown, std::nullopt, tracking());
+    // Now, while its pages are mapped.
+    const StateHash hash =
+        order.has_file_hash() ? StateHash{order.file_hash()} : capture::hash_from_scratch(world);
+    start_from_file(grown, hash, tracking());
   }
 
   void resume(const Order& order) {

@@ -1,6 +1,7 @@
 #include "rerun/replay.hpp"
 
 #include "base/text.hpp"
+#include "rerun/later_segments.hpp"
 #include "rerun/patch/rehearsal.hpp"
 
 namespace tickrec::rerun {
@@ -33,8 +34,11 @@ Replay::Replay(Recording& recording, StepRange steps, const ReplayOptions& optio
   if (record().hash && *record().hash != StateHash{answer_.hash()}) {
     fail(Cause::kDamaged, "the checkpoint of step {} does not have that step's hash", step_);
   }
+  if (options.uses_spare_cores) later_ = LaterSegments::of(recording, *this, options);
   check_the_rest_in_time();
 }
+
+Replay::~Replay() = default;
 
 Replay::Replay(const format::SessionInfo& session, Snapshot snapshot, Step last,
                const ReplayOptions& options, const Bytes* patched)
@@ -71,14 +75,16 @@ Replay::Replay(const format::SessionInfo& session, NewRoom room, Step last,
       opening_{Step(0), {}, std::move(room.library), std::move(room.tape)},
       program_(std::move(room.program)) {
   player_->load(opening_.library);
-  create();
+  create(false);
 }
 
-void Replay::create() {
+void Replay::create(bool is_patched) {
   constexpr std::string_view kOccasion = "while creating its world";
   player_->send(order_for(Order::MEASURE, step_));
   player_->file().clear(player_->receive(kOccasion).world_bytes());
-  player_->send(order_for(Order::CREATE, step_));
+  Order order = order_for(Order::CREATE, step_);
+  if (is_patched) order.set_file_hash(0);  // Only the changes in its hash mean anything.
+  player_->send(order);
   run_ahead();
   answer_ = player_->receive(kOccasion);
   was_played_ = true;
@@ -144,7 +150,7 @@ types::HandOver::Outcome Replay::take_over(Replay& original) {
   original.player_->world().leave_file(original.player_->file().view().size(),
                                        StateHash{original.answer_.hash()});
   if (!takes_over()) {
-    create();
+    create(true);
     return {};
   }
 
@@ -223,7 +229,9 @@ void Replay::run_ahead() {
 }
 
 void Replay::order_steps() {
-  const Step last = options_.wait_at_first_step ? steps_.first : steps_.last;
+  const Step last = options_.wait_at_first_step ? steps_.first
+                    : later_                    ? later_->start()
+                                                : steps_.last;
   while (ordered_ < std::min(last, step_ + kStepsAhead)) {
     Order order = order_for(Order::STEP, ++ordered_);
     const StepRecord& live = opening_.tape.at(ordered_);
@@ -243,11 +251,19 @@ void Replay::catch_up() {
 
 void Replay::advance() {
   TICKREC_ASSERT(!at_end());
-  if (ordered_ < step_) play_withheld_steps();
-  run_ahead();
-  arrive(player_->receive_step(step_ + 1));
+  arrive(receive_next_step());
   if (options_.verify) verify();
   check_the_rest_in_time();
+}
+
+Answer Replay::receive_next_step() {
+  if (later_ && step_ >= later_->start()) {
+    if (step_ == later_->start()) player_->kill();  // It may have been ordered further at first.
+    return later_->take_step(step_ + 1, player_->world());
+  }
+  if (ordered_ < step_) play_withheld_steps();
+  run_ahead();
+  return player_->receive_step(step_ + 1);
 }
 
 // Their changes come with the next step's, and that step's hash vouches for them.

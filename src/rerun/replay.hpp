@@ -10,6 +10,8 @@
 
 namespace tickrec::rerun {
 
+class LaterSegments;
+
 struct ReplayOptions {
   PlayerOptions player;
   bool watch = false;  // Keeps world() and the messages up to date.
@@ -20,8 +22,9 @@ struct ReplayOptions {
   // With that, for a patch that is only compared with the original: both worlds may lag behind
   // their step, as long as the patch repeats the live room.
   bool worlds_may_lag = false;
-  bool verify = true;               // Compares every step with the log. Never for a patched build.
-  bool hands_over_step_0 = false;   // Otherwise a patched build that starts there makes its world.
+  bool verify = true;              // Compares every step with the log. Never for a patched build.
+  bool uses_spare_cores = false;   // For the later steps of a long replay with no patch.
+  bool hands_over_step_0 = false;  // Otherwise a patched build that starts there makes its world.
   format::DebugInfo debug_info = format::DebugInfo::kWithout;  // A watched world always has it.
   // On demand only if nothing is watched. Any call may then throw Pager::Failed, and a game that
   // gives an absent chunk to the system, or handles SIGSEGV itself, may diverge.
@@ -67,6 +70,7 @@ class Replay {
          const Bytes* patched);
   // The patched build that `original` was given. Call take_over() next.
   Replay(Replay& original, Bytes library);
+  ~Replay();
 
   // Starts from the world of `original`, which is watched and has caught up; from step 0 it makes
   // its own. Throws kRefused if that cannot be done.
@@ -87,6 +91,7 @@ class Replay {
   bool at_end() const { return step_ == steps_.last; }
 
   bool is_paged() const { return opening_.pager != nullptr; }
+  bool is_segmented() const { return later_ != nullptr; }
   Step checkpoint_step() const { return opening_.step; }
   Step step() const { return step_; }
   StepRange steps() const { return steps_; }
@@ -117,7 +122,7 @@ class Replay {
   Shown shown() const;
   std::unique_ptr<Player> start_patched(const Bytes& library) const;
   void start();
-  void create();
+  void create(bool is_patched);
   Order order_to_take_over(Replay& original, const Answer& measured) const;
   bool takes_over() const { return steps_.first != Step(0) || options_.hands_over_step_0; }
   Order order_for(Order::Kind kind, Step step) const;
@@ -126,6 +131,7 @@ class Replay {
   bool mimic(const Replay& patched);
   void stop_mimicking();
   void play_withheld_steps();
+  Answer receive_next_step();
   void arrive(Answer answer);
   void verify();
   void check_the_rest_in_time();
@@ -144,12 +150,13 @@ class Replay {
   Answer answer_;
   Shown shown_{step_};  // The step that the world is at. Only shown() has its hash.
   Shown shown_before_;  // What undoing its last edits makes it.
-  Step unseen_until_;  // The game plays this far only to catch up with `step_`.
+  Step unseen_until_;   // The game plays this far only to catch up with `step_`.
   std::optional<Mimic> mimic_;
   std::optional<std::pair<Step, SavedWorld>> last_mimicked_;
   Recording* recording_ = nullptr;  // If it started from one.
   types::FirstValues first_values_;
   bool was_played_ = false;
+  std::unique_ptr<LaterSegments> later_;
 };
 
 }  // namespace tickrec::rerun

@@ -11,7 +11,9 @@ namespace tickrec::rerun {
 namespace {
 
 enum class Way : uint8_t {
-  kQuick,  // A world that is not watched is restored on demand, and a patch's original is mimicked.
+  // A world that is not watched is restored on demand, a patch's original is mimicked, and a long
+  // replay is played in segments.
+  kQuick,
   kPlain,
 };
 
@@ -86,11 +88,12 @@ class TrialRun {
         .play_first_step = trial_.check.has_value(),
         .wait_at_first_step = mimics,
         .worlds_may_lag = mimics && !trial_.check,
+        .uses_spare_cores = way_ == Way::kQuick && !trial_.patched && trial_.jobs > 1,
         .restoring = way_ == Way::kQuick && !watch ? Restoring::kOnDemand : Restoring::kWhole};
     original_.replay.emplace(recording_, trial_.steps, options,
                              trial_.patched ? &*trial_.patched : nullptr);
     report_.checkpoint_step = original_.replay->checkpoint_step();
-    took_short_cut_ = mimics || original_.replay->is_paged();
+    took_short_cut_ = mimics || original_.replay->is_paged() || original_.replay->is_segmented();
     if (!trial_.patched) return;
     if (!is_handed_over()) original_library_ = original_.replay->library();
     patched_.replay.emplace(*original_.replay, *trial_.patched).go_on();

@@ -12,8 +12,8 @@ ROOMS = {"synthetic": ["--world-mb=4", "--dirty-kb-per-step=64", "--dirty-patter
 
 
 def record(folder, game, *more):
-    run(BIN / "synthetic-room", f"--game={BUILD}/games/{game}/{game}.so", f"--folder={folder}",
-        "--unpaced", "--players=64", f"--steps={LAST}", f"--mark={LAST}",
+    run(BIN / "synthetic-room-hooks", f"--game={BUILD}/games/{game}/{game}.so",
+        f"--folder={folder}", "--unpaced", "--players=64", f"--steps={LAST}", f"--mark={LAST}",
         f"--lead-steps={LAST - FIRST}", *ROOMS[game], *more, env=clean_environment(folder))
     return next(folder.glob("*.tickrec"))
 

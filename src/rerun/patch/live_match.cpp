@@ -83,8 +83,8 @@ uint64_t LiveMatch::counterpart(uint64_t word, uint64_t offset) {
   }
   are_alike_ = are_alike_ && (known.moved || known.may_be_unmoved);
   // The original's heap is as it was handed over. Reading it is slow, since nothing else does.
-  const bool is_unmoved = known.may_be_unmoved && known.moved &&
-                          word_at(&original_.world()[offset]) == word;
+  const bool is_unmoved =
+      known.may_be_unmoved && known.moved && word_at(&original_.world()[offset]) == word;
   return is_unmoved ? word : known.moved.value_or(word);
 }
 

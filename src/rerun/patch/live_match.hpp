@@ -23,7 +23,7 @@ class LiveMatch {
 
  private:
   struct HeapPage {
-    std::optional<uint64_t> hash;                       // The original's, once it has changed.
+    std::optional<uint64_t> hash;                        // The original's, once it has changed.
     capture::Quarters pointing = capture::kAllQuarters;  // Those that may point into the library.
   };
   // What the original may have where the patch has `word`.
@@ -45,7 +45,7 @@ class LiveMatch {
   Bytes patched_start_;  // Those, as they were after the last step.
   std::vector<std::span<char>> start_edits_;
   std::vector<HeapPage> heap_;
-  uint64_t heap_change_ = 0;                      // To the sum of its hashes.
+  uint64_t heap_change_ = 0;                     // To the sum of its hashes.
   std::array<Counterparts, 1021> recent_words_;  // A prime, since addresses share their low bits.
   bool are_alike_;
 };

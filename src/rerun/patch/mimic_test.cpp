@@ -33,8 +33,8 @@ std::optional<uint64_t> first_wrong_guess(const std::string& variant) {
   hand_over.carry_out(start, room.game());
   Bytes patched(room.world());
   Mimic mimic([&](uint64_t offset, uint64_t size) { return guessed.edit(offset, size); },
-              capture::hash_from_scratch(start),
-              {zoo::program("original"), guessed.view()}, {zoo::program(variant), patched});
+              capture::hash_from_scratch(start), {zoo::program("original"), guessed.view()},
+              {zoo::program(variant), patched});
   for (uint64_t step = kFirstStep + 1; step <= kLastStep; ++step) {
     zoo::step(room.game(), step);
     std::vector<std::span<char>> edits;
