@@ -327,6 +327,20 @@ TEST_F(Placing, FourThousandRoomsMeetByMapAndMakeNoHotSpot) {
   EXPECT_LE(stored, 2500U);
 }
 
+TEST_F(Placing, ARestartedRoomFindsItsMapThoughThoseRecordersAreALittleBusier) {
+  start({.recorder_machines = 10});
+  open_rooms(1, 1);
+  universe.run_for(20s);
+  protocol::Store other;
+  for (int room = 0; room < 4; ++room) {
+    *other.mutable_session() = gateway::testing::fake_session(random());
+    other.mutable_session()->set_id(protocol::new_session_id("desk", random()).bytes());
+    for (const auto& [recorder, by_map] : streams) ask(recorder, other);
+  }
+  open_rooms(1, 1);
+  EXPECT_EQ(streams.size(), 3U);
+}
+
 TEST_F(Placing, OneMapSpreadsOverTheFleet) {
   start({.recorder_machines = 300});
   open_rooms(1200, 1);

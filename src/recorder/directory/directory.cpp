@@ -20,6 +20,9 @@ constexpr std::chrono::milliseconds kFindTime = 500ms;
 constexpr std::chrono::milliseconds kSmallFindTime = 150ms;
 // A room sends its log every second.
 constexpr os::Duration kStreamIdle = 5s;
+// A room that is restarted should find its map where it left it. This many fill half of a small
+// recorder, so older ones have probably been evicted.
+constexpr size_t kRecentMaps = 32;
 constexpr os::Duration kRosterPeriod = 1s;
 constexpr os::Duration kFirstForgetPause = 2s;
 constexpr os::Duration kLongestForgetPause = 1min;
@@ -155,7 +158,12 @@ void Directory::note_releases(const protocol::Append& records) {
 void Directory::note_stream(const protocol::Store& request) {
   if (request.repair()) return;
   const SessionId session(request.session().id());
-  streams_[session] = {key_of(request.session().map()), host_.loop.now()};
+  const uint64_t map = key_of(request.session().map());
+  if (streams_.insert_or_assign(session, Stream{map, host_.loop.now()}).second) {
+    std::erase(recent_maps_, map);
+    if (recent_maps_.size() == kRecentMaps) recent_maps_.erase(recent_maps_.begin());
+    recent_maps_.push_back(map);
+  }
   if (request.ended()) streams_.erase(session);
 }
 
@@ -172,6 +180,7 @@ protocol::GetLoad::Reply Directory::load() {
     listed.set_session(key_of(session.view()));
     listed.set_map(stream.map);
   }
+  load.mutable_recent_maps()->Add(recent_maps_.begin(), recent_maps_.end());
   const auto share_bytes = static_cast<double>(store_.share_bytes());
   load.set_share_used(share_bytes > 0 ? store_.holds.held_bytes() / share_bytes : 1);
   load.set_closed(owner_.draining() || !store_.reclaimer.trouble().empty());

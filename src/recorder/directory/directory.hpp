@@ -59,6 +59,7 @@ class Directory {
   const unsigned copies_;
   Owner owner_;
   std::map<SessionId, Stream> streams_;
+  std::vector<uint64_t> recent_maps_;  // The latest to begin a stream is last.
   Roster roster_;
   Registry registry_;
   Overlay overlay_;
