@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <malloc.h>
 #include <sys/file.h>
 
 #include <nlohmann/json.hpp>
@@ -27,6 +28,8 @@ using namespace std::chrono_literals;
 constexpr os::Duration kLastUploadsWait = 3s;
 constexpr os::Duration kStopGrace = 5s;
 constexpr os::Duration kUnsentCheckInterval = 10s;
+// Longer than it takes to pack and send a shortcut, and short beside the time between two.
+constexpr os::Duration kTrimInterval = 2s;
 
 // For a file's name.
 std::string short_digest(BytesView text) { return format::object_id(text).hex().substr(0, 16); }
@@ -98,6 +101,13 @@ class UnsentWatch {
   uplink::UnsentFolder folder_;
   std::optional<Process> sender_;
 };
+
+// Fresh memory costs more than the copying that it is for, so a burst uses its buffers again. But
+// there are thousands of uplinks, and none may keep them for good.
+os::Task<> keep_buffers_briefly(os::Loop& loop) {
+  keep_freed_buffers();
+  for (;; malloc_trim(0)) co_await os::sleep(loop, kTrimInterval);
+}
 
 os::Task<> answer_doorbell(os::RealHost& real, shared_memory::SharedFeed& room,
                            uplink::Uplink& uplink) {
@@ -177,6 +187,7 @@ struct Uplink {
     uplink::restart_on_crash();
     std::optional<UnsentWatch> unsent;
     os::Scope watching(host.loop);
+    watching.spawn(keep_buffers_briefly(host.loop));
     if (folder.empty()) watching.spawn(unsent.emplace(context).run());
 
     auto ending = Ending::kStopped;

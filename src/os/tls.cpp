@@ -11,6 +11,8 @@ namespace {
 
 using openssl::check;
 
+constexpr size_t kRecordOverheadBytes = 22;  // A header, a type and a tag.
+
 void trust_cluster(SSL_CTX* context, const Credentials& credentials) {
   if (credentials.authority.empty()) {
     fail(Cause::kInvalid,
@@ -40,19 +42,50 @@ void present_certificate(SSL_CTX* context, const Credentials& credentials) {
 
 }  // namespace
 
+// OpenSSL's own memory BIO would copy and clear every byte twice more, and each idle connection
+// would keep the largest buffers that it had ever needed.
+const BIO_METHOD* TlsSession::buffer_method() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* const method = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "tickrec");
+    check(method != nullptr, "set up TLS");
+    BIO_meth_set_write(method, [](BIO* bio, const char* bytes, int size) {
+      static_cast<TlsSession*>(BIO_get_data(bio))->output_.append(bytes, size);
+      return size;
+    });
+    BIO_meth_set_read(method, [](BIO* bio, char* bytes, int size) {
+      BytesView& input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
+      const size_t count = input.copy(bytes, size);
+      input.remove_prefix(count);
+      BIO_clear_retry_flags(bio);
+      if (count == 0) BIO_set_retry_read(bio);
+      return count == 0 ? -1 : static_cast<int>(count);
+    });
+    BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) -> long {
+      return command == BIO_CTRL_FLUSH ? 1 : 0;
+    });
+    return method;
+  }();
+  return kMethod;
+}
+
 TlsSession::TlsSession(openssl::Owned<SSL> session) : session_(std::move(session)) {
-  SSL_set_bio(session_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  BIO* const buffers = BIO_new(buffer_method());
+  check(buffers != nullptr, "start TLS");
+  BIO_set_data(buffers, this);
+  BIO_set_init(buffers, 1);
+  SSL_set_bio(session_.get(), buffers, buffers);
   SSL_do_handshake(session_.get());  // A client writes its first message.
 }
 
 void TlsSession::receive(BytesView encrypted, Bytes& plain) {
-  BIO_write(SSL_get_rbio(session_.get()), encrypted.data(), static_cast<int>(encrypted.size()));
+  input_ = encrypted;
   ERR_clear_error();  // SSL_get_error would blame this session for an older failure.
   std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
   int count = 0;
   while ((count = SSL_read(session_.get(), record.data(), record.size())) > 0) {
     plain.append(record.data(), count);
   }
+  input_ = {};  // OpenSSL has taken it all, unless the session is over.
   if (SSL_get_error(session_.get(), count) == SSL_ERROR_WANT_READ) return;
   if (SSL_get_verify_result(session_.get()) != X509_V_OK) {
     fail(Cause::kUnavailable, "its certificate is not from this cluster");
@@ -61,17 +94,12 @@ void TlsSession::receive(BytesView encrypted, Bytes& plain) {
 }
 
 void TlsSession::send(BytesView plain) {
+  const size_t records = plain.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1;
+  output_.reserve(output_.size() + plain.size() + records * kRecordOverheadBytes);
   size_t written = 0;
   if (!plain.empty() && SSL_write_ex(session_.get(), plain.data(), plain.size(), &written) != 1) {
     fail(Cause::kUnavailable, "TLS failed: {}", openssl::last_error());
   }
-}
-
-Bytes TlsSession::take_output() {
-  BIO* const output = SSL_get_wbio(session_.get());
-  Bytes bytes(BIO_ctrl_pending(output), '\0');
-  BIO_read(output, bytes.data(), static_cast<int>(bytes.size()));
-  return bytes;
 }
 
 TlsContext::TlsContext(Side side, const Credentials& credentials)

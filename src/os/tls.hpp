@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <utility>
 
 #include "base/bytes.hpp"
 #include "os/credentials.hpp"
@@ -13,6 +14,7 @@ namespace tickrec::os {
 class TlsSession {
  public:
   explicit TlsSession(openssl::Owned<SSL> session);
+  TlsSession(const TlsSession&) = delete;
 
   // Takes bytes from the peer and appends what they decrypt to. Throws kUnavailable if the peer is
   // not trusted or breaks the protocol.
@@ -21,9 +23,13 @@ class TlsSession {
   bool ready() const { return SSL_is_init_finished(session_.get()) == 1; }
   void send(BytesView plain);
   // What there is to write to the peer.
-  Bytes take_output();
+  Bytes take_output() { return std::exchange(output_, {}); }
 
  private:
+  static const BIO_METHOD* buffer_method();
+
+  BytesView input_;  // What is left of receive()'s argument.
+  Bytes output_;
   openssl::Owned<SSL> session_;
 };
 

@@ -11,8 +11,9 @@ namespace {
 
 constexpr uint64_t kBlockBytes = 4096;
 constexpr uint64_t kDirectoryEntryBytes = 256;
-// Larger entries go to the device at once, so that no sync has megabytes to write.
-constexpr uint32_t kEagerWritebackBytes = 64 * 1024;
+// This much goes to the device at once, so that no sync has megabytes to write. Each request costs
+// a virtual machine 80 microseconds, so they are no smaller.
+constexpr uint32_t kEagerWritebackBytes = 512 * 1024;
 
 constexpr std::array<std::string_view, kLanes> kLaneNames{
     "log", "checkpoints", "extras", "kept-objects", "pieces", "holds", "ledger", "kept-records"};
@@ -127,11 +128,15 @@ Place Segment::append(EntryKind kind, Parts parts) {
     file_->truncate(std::max<uint64_t>(size_, allocated_));
     throw;
   }
-  if (entry.size() >= kEagerWritebackBytes) file_->start_writeback(size_, entry.size());
 
   Place place = add_slot(size_, entry.size());
   if (has_objects()) table_.push_back({id_of_object(entry), place.offset, place.bytes});
   size_ = place.end();
+  if (const uint32_t from = std::max(synced_, written_back_);
+      size_ - from >= kEagerWritebackBytes) {
+    file_->start_writeback(from, size_ - from);
+    written_back_ = size_;
+  }
   recount();
   return place;
 }

@@ -158,6 +158,7 @@ class Segment : public std::enable_shared_from_this<Segment> {
   std::vector<TableRow> table_;     // Until it is written.
   uint32_t size_ = 0;
   uint32_t synced_ = 0;
+  uint32_t written_back_ = 0;  // The device has been asked to take all before this.
   uint32_t sync_wanted_ = 0;
   uint64_t allocated_ = 0;
   uint64_t disk_bytes_ = 0;

@@ -1,7 +1,5 @@
 #include "sdk/shared_memory/checkpointer.hpp"
 
-#include <malloc.h>
-
 #include <algorithm>
 
 #include "base/window_times.hpp"
@@ -19,7 +17,6 @@ constexpr int kNiceness = 7;
 constexpr uint64_t kMostStretch = 4;
 constexpr int kRestPerCopyTime = 100;
 constexpr size_t kMostUrgentChunks = 32;
-constexpr size_t kChunksWorthTrimming = 64;
 // A press in this room ends the pause, and should not wait long for that to be seen.
 constexpr capture::Duration kPausedLookInterval = 10ms;
 
@@ -174,8 +171,6 @@ void Checkpointer::copy() {
   due_ = Step((step->number() / interval + stretch) * interval);
   shared_.newest_checkpoint = *step;
   shared_.checkpoint_made.ring();
-  // What was encoded has been stored by now, and malloc would keep its space for good.
-  if (chunks_encoded_.exchange(0) >= kChunksWorthTrimming) malloc_trim(0);
 }
 
 // The first base is in the spool only once that is confirmed.
@@ -194,7 +189,6 @@ format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const E
     if (index < earlier.chunks.size() && earlier.chunks[index].hash == hashes[index]) {
       return writer.reuse(earlier.chunks[index]);
     }
-    ++chunks_encoded_;
     bytes.resize(std::min(format::kChunkBytes, world_bytes - index * format::kChunkBytes));
     const auto key = earlier.keys.find(index);
     const auto delta = earlier.deltas.find(index);

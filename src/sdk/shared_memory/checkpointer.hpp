@@ -59,7 +59,6 @@ class Checkpointer {
   capture::Mirror mirror_;
   Step due_;
   capture::Duration spent_copying_{};
-  std::atomic<size_t> chunks_encoded_ = 0;  // Since the last checkpoint.
   std::atomic<bool> wanted_ = true;
   std::atomic<bool> base_confirmed_ = false;
   std::atomic<bool> lacks_pages_ = false;  // A job needed some that the mirror had let go.
