@@ -1,3 +1,6 @@
+#include <unistd.h>
+
+#include "base/priority.hpp"
 #include "cli/command.hpp"
 #include "rerun/child.hpp"
 
@@ -13,7 +16,11 @@ struct Player {
     arguments.flag("--debuggable", debuggable, "Let the parent's debugger attach");
   }
 
-  Exit run(Context& /*context*/) const { rerun::run_child(memory_bytes, debuggable); }
+  Exit run(Context& /*context*/) const {
+    // A worker has seen to it already, and chosen which of its players come first.
+    if (!debuggable && nice(0) < kNicenessBesideSteps) give_way_to_steps();
+    rerun::run_child(memory_bytes, debuggable);
+  }
 };
 
 const Registered<Player> kPlayer(Topic::kReruns, "player", "",

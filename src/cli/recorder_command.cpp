@@ -1,3 +1,4 @@
+#include "base/priority.hpp"
 #include "base/process.hpp"
 #include "cli/command.hpp"
 #include "http/site.hpp"
@@ -21,6 +22,7 @@ struct RunRecorder {
 
   Exit run(Context& context) const {
     keep_freed_buffers();
+    give_way_to_steps();
     const protocol::Settings& settings = context.settings();
     protocol::Gatekeeper gatekeeper(context.host().loop, settings.credentials.authority);
     recorder::Recorder recorder(

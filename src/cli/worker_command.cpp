@@ -1,4 +1,5 @@
 #include "base/log.hpp"
+#include "base/priority.hpp"
 #include "cli/target.hpp"
 #include "worker/worker.hpp"
 
@@ -13,6 +14,7 @@ struct Worker {
   }
 
   Exit run(Context& context) const {
+    give_way_to_steps();
     const worker::Worker worker(context.real(), context.settings(), job_count(jobs));
     log::info("worker started", "address", worker.address());
     context.run(context.real().stop_requested());

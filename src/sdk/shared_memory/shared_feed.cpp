@@ -1,8 +1,8 @@
 #include "sdk/shared_memory/shared_feed.hpp"
 
 #include <fcntl.h>
-#include <sys/resource.h>
 
+#include "base/priority.hpp"
 #include "os/offload.hpp"
 #include "sdk/shared_memory/checkpointer.hpp"
 
@@ -12,8 +12,8 @@ namespace {
 using namespace std::chrono_literals;
 using Phase = RoomState::Phase;
 
-// Hashing outranks uploads. Against one scanner, this gets a third of a processor.
-constexpr int kUplinkNiceness = 3;
+// Uploads also give way to a recorder, which may be answering a press.
+constexpr int kUplinkNiceness = kNicenessBesideSteps + 3;
 constexpr capture::Duration kHangAfter = 10s;
 constexpr capture::Duration kBacktracePatience = 200ms;
 
@@ -184,7 +184,7 @@ std::unique_ptr<SharedFeed> SharedFeed::inherit(os::Loop& loop) {
   // A Ctrl-C that ends the room must leave its uplink to save the rest. A session of its own would
   // do that too, but could give its compression an equal share with the room's hashing.
   setpgid(0, 0);
-  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kUplinkNiceness);
+  give_way_to_steps(kUplinkNiceness);
   // Duplicates, since these numbers may belong to something else if no room started this process.
   const auto copy = [](int fd) { return Fd(fcntl(fd, F_DUPFD_CLOEXEC, 0)); };
   return open(loop, {copy(kSharedFd), copy(kSpoolFd), copy(kDoorbellFd)});

@@ -1,0 +1,13 @@
+#pragma once
+
+namespace tickrec {
+
+// A step then gets three quarters of a core that it shares with one such process. More than this
+// made acknowledgements slower, and steps no more punctual (journal/giving-way.md).
+constexpr int kNicenessBesideSteps = 5;
+
+// Makes this process give way to rooms' steps on a shared core. Call it before starting threads.
+// It costs nothing on a core with time to spare, and a failure only loses the preference.
+void give_way_to_steps(int niceness = kNicenessBesideSteps);
+
+}  // namespace tickrec
