@@ -74,6 +74,12 @@ void tickrec_room_close(tickrec_room* room);
 // The session's id in hex, or "" if nothing is recorded. Any thread.
 const char* tickrec_room_session(const tickrec_room* room);
 
+// NULL, or why this room's marks cannot be re-run, such as that the game needs a shared library or
+// keeps a thread. The room also logs it as it opens, and every answer says so. It may appear in a
+// later step, and lasts as long as the room. NULL is no proof: `tickrec doctor` looks harder. Any
+// thread.
+const char* tickrec_room_obstacle(const tickrec_room* room);
+
 // ---- Stepping ----
 
 // Queues an action for the next step. `kind` is a tickrec_action_kind or the game's own, `client`

@@ -112,6 +112,7 @@ class Room {
     Answer answer;
     return tickrec_room_next_answer(get(), &answer) ? std::optional(answer) : std::nullopt;
   }
+  const char* obstacle() const { return tickrec_room_obstacle(get()); }
   int answer_fd() const { return tickrec_room_answer_fd(get()); }
 
   // Empty if the uplink takes no uploads.

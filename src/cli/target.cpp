@@ -12,6 +12,17 @@
 #include "rerun/file_recording.hpp"
 
 namespace tickrec::cli {
+namespace {
+
+// It is tried all the same, since its checkpoints may still be of use.
+void warn_of_obstacle(const rerun::Recording& recording) {
+  const format::MarkInfo* const mark = recording.mark();
+  if (mark == nullptr || mark->obstacle().empty()) return;
+  fmt::print(stderr, "Its room said that this mark cannot be re-run: {}.\n",
+             printable(mark->obstacle()));
+}
+
+}  // namespace
 
 void Target::declare_with_step(Arguments& arguments) {
   arguments.required("TARGET", name, "A mark's id, a session's id, or a .tickrec file");
@@ -32,7 +43,11 @@ std::unique_ptr<rerun::Recording> Target::open(Context& context) const {
   if (!is_hex(name) && std::filesystem::is_directory(name))
     fail(Cause::kInvalid, "{} is a folder; name one file in it, or use 'tickrec batch'",
          printable(name));
-  if (names_a_file(name)) return std::make_unique<rerun::FileRecording>(name, mark_in_file);
+  if (names_a_file(name)) {
+    auto recording = std::make_unique<rerun::FileRecording>(name, mark_in_file);
+    warn_of_obstacle(*recording);
+    return recording;
+  }
   if (!mark_in_file.empty())
     fail(Cause::kInvalid, "--mark is only for a file; give the mark's id alone");
   const rerun::Cluster cluster = cluster_of(context);
@@ -42,6 +57,7 @@ std::unique_ptr<rerun::Recording> Target::open(Context& context) const {
       fmt::print(stderr, "This mark may have been released: {} of the recorders cannot be heard.\n",
                  silent);
     }
+    warn_of_obstacle(*recording);
     return recording;
   }
   const std::optional<uint64_t> last = choice.step ? choice.step : choice.to;

@@ -223,6 +223,12 @@ Hold hold_for(const WindowPlan& plan) {
   return hold;
 }
 
+void withhold_guarantee(Hold& hold, const MarkInfo& mark) {
+  if (mark.obstacle().empty()) return;
+  hold.mutable_steps()->set_first(hold.steps().last() + 1);
+  hold.set_shortened("it is kept, but cannot be re-run: " + mark.obstacle());
+}
+
 StepRange window_of(const Hold& hold) {
   if (hold.has_window()) return to_range(hold.window());
   // An older hold names only the steps that it guarantees, though it keeps the unhashed ones too.

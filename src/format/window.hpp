@@ -53,6 +53,8 @@ WindowPlan plan_window(const std::vector<Piece>& pieces, StepRange asked,
 // A hold of the plan's pieces, with its steps and shortfall. The caller adds the id, purpose, mark
 // and session. Throws kRefused with the shortfall if the plan is not runnable.
 Hold hold_for(const WindowPlan& plan);
+// Has it guarantee no step, if the room said that its build cannot be re-run.
+void withhold_guarantee(Hold& hold, const MarkInfo& mark);
 
 // The steps that a hold lets an engineer open, hashed or not (rule 9).
 StepRange window_of(const Hold& hold);

@@ -180,6 +180,7 @@ os::Task<Marked> MarkMaker::hold(Hold::Purpose purpose, format::MarkInfo mark, S
       fail(Cause::kRefused, "the mark cannot be widened that far: {}", plan.shortfall);
     }
     note_missing_end(hold, asked, last);
+    format::withhold_guarantee(hold, mark);
     hold.set_purpose(purpose);
     *hold.mutable_mark() = mark;
     *hold.mutable_session() = located.session();

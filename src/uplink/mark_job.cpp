@@ -159,7 +159,8 @@ std::optional<Hold> MarkJob::draft_window() {
   record_.set_window_base(window.checkpoint().steps().first());
   record_.mutable_window_log()->set_first(window.log.front().steps().first());
   record_.mutable_window_log()->set_last(window.log.back().steps().last());
-  record_.set_shortened_by(reason_for(window));
+  record_.set_shortened_by(record_.mark().obstacle().empty() ? reason_for(window) : "cannot_rerun");
+  format::withhold_guarantee(hold, record_.mark());
   return hold;
 }
 

@@ -46,6 +46,7 @@ void Marker::press(const shared_memory::Press& press) {
   mark.set_note(valid_utf8(press.note));
   mark.set_tester(valid_utf8(press.tester));
   for (const std::string& tag : press.tags) mark.add_tags(valid_utf8(tag));
+  mark.set_obstacle(valid_utf8(press.obstacle));
   record.set_share_percent(press_rates_.count(press, session_.now()));
   start(std::move(record));
 }

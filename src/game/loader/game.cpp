@@ -100,6 +100,7 @@ const std::string& Game::name() const { return library_->definition().name; }
 uint32_t Game::steps_per_second() const { return library_->definition().steps_per_second; }
 const std::optional<std::string>& Game::why_unmarked() const { return library_->why_unmarked(); }
 
+const char* Game::obstacle() const { return library_->obstacle(); }
 void Game::use_job_threads() { library_->jobs().use_threads(); }
 
 bool Game::grows() const { return library_->definition().grows; }

@@ -65,6 +65,8 @@ class Game {
   // Nothing if it marks its writes.
   const std::optional<std::string>& why_unmarked() const;
 
+  // Why it cannot be re-run, if that has shown so far. Otherwise null. Any thread.
+  const char* obstacle() const;
   // Lets its parallel loops use several of this machine's cores, which changes no result.
   void use_job_threads();
 

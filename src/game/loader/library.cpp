@@ -101,7 +101,9 @@ Library::Library(const std::filesystem::path& path, Marks marks)
 Library::Library(const std::filesystem::path& path, const elf::File& file, Marks marks)
     : definition_(about(path, [&] { return Definition(file); })),
       stack_and_exchange_(kStackAddress, kStackBytes + sizeof(Exchange)),
-      handle_(open_library(path), close_library) {
+      handle_(open_library(path), close_library),
+      obstacles_(file, definition_,
+                 static_cast<Leftovers*>(dlsym(handle_.get(), kLeftoversSymbol))) {
   // The dynamic loader moves a library, silently, if its address is taken.
   link_map* loaded = nullptr;
   if (dlinfo(handle_.get(), RTLD_DI_LINKMAP, &loaded) != 0 || loaded->l_addr != 0) {
@@ -148,6 +150,7 @@ uint64_t Library::call(Call call, uint64_t first, uint64_t second, uint64_t thir
   wipe_stack();
   jobs_.begin_call();
   enter_(kStackTopAddress);
+  obstacles_.look();
   if (shared.failure[0] != '\0') {
     fail(Cause::kRefused, "the game failed {}: {}", occasion_of(call), printable(shared.failure));
   }

@@ -7,6 +7,7 @@
 #include "game/loader/game.hpp"
 #include "game/loader/job_runner.hpp"
 #include "game/loader/marked_code.hpp"
+#include "game/loader/obstacles.hpp"
 #include "game/runtime/exchange.hpp"
 
 namespace tickrec::game {
@@ -35,6 +36,7 @@ class Library {
 
   const Definition& definition() const { return definition_; }
   const std::optional<std::string>& why_unmarked() const { return why_unmarked_; }
+  const char* obstacle() const { return obstacles_.first(); }
   JobRunner& jobs() { return jobs_; }
   // Gives the globals in the world the values that they had before any constructor ran.
   void reset_globals() const;
@@ -48,6 +50,7 @@ class Library {
   FixedMapping stack_and_exchange_;
   std::unique_ptr<void, void (*)(void*)> handle_;
   JobRunner jobs_;
+  Obstacles obstacles_;
   std::optional<MarkedCode> marked_code_;
   std::optional<std::string> why_unmarked_;
   void (*enter_)(uint64_t stack_top) = nullptr;

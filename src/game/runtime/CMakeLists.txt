@@ -39,7 +39,7 @@ add_custom_command(OUTPUT ${maths} DEPENDS ${TICKREC_MUSL} VERBATIM
   COMMAND ${CMAKE_OBJCOPY} --strip-debug ${renamed} ${maths})
 
 add_library(tickrec-ingame STATIC arenas.cpp calls.cpp complex_inverses.cpp enter.S fibres.S
-  gates.cpp gates.S growth.cpp heap.cpp import_traits.cpp job_heaps.cpp jobs.cpp jumps.S thread_locals.cpp lua_random.cpp lua_strings.cpp maths_errors.cpp services.cpp sort.cpp
+  gates.cpp gates.S growth.cpp heap.cpp import_traits.cpp job_heaps.cpp jobs.cpp jumps.S leftovers.cpp thread_locals.cpp lua_random.cpp lua_strings.cpp maths_errors.cpp services.cpp sort.cpp
   stand_ins.cpp streams.cpp time_formats.cpp wraps.cpp ${maths})
 add_library(tickrec::ingame ALIAS tickrec-ingame)
 set_target_properties(tickrec-ingame PROPERTIES OUTPUT_NAME tickrec_ingame EXPORT_NAME ingame

@@ -1,22 +1,16 @@
 #include "rerun/doctor/library_checks.hpp"
 
 #include <algorithm>
-#include <array>
 #include <map>
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "game/loader/obstacles.hpp"
 #include "rerun/doctor/call_graph.hpp"
 #include "rerun/doctor/import_rules.hpp"
 
 namespace tickrec::doctor {
 namespace {
-
-bool is_part_of_libc(std::string_view library) {
-  constexpr std::array kPrefixes{"libc.so", "libm.so", "ld-linux", "libpthread.so", "libdl.so"};
-  return std::ranges::any_of(kPrefixes,
-                             [&](const char* prefix) { return library.starts_with(prefix); });
-}
 
 // Says who uses an import. Empty if only the runtime does, for itself.
 std::vector<std::string> uses_of(const elf::Import& import, const elf::File& file,
@@ -79,8 +73,8 @@ void check_needed_libraries(const elf::File& file, std::vector<Finding>& finding
   Finding finding{.kind = "shared_library",
                   .what = "It needs shared libraries, whose code and state are not recorded.",
                   .remedy = "Give their static archives to LINKS in tickrec_add_game()."};
-  for (const std::string_view library : file.needed_libraries()) {
-    if (!is_part_of_libc(library)) finding.places.push_back(printable(library));
+  for (const std::string_view library : game::foreign_libraries(file)) {
+    finding.places.push_back(printable(library));
   }
   if (!finding.places.empty()) findings.push_back(std::move(finding));
 }
@@ -108,6 +102,12 @@ std::vector<Finding> check_library(const types::Program& program,
   check_imports(program.file(), graph, allowed, findings);
   check_replaced_clocks(program.file(), graph, findings);
   check_needed_libraries(program.file(), findings);
+  if (game::has_stray_thread_locals(program.file(), program.definition())) {
+    findings.push_back(
+        {.kind = "thread_local",
+         .what = "Some of its thread_local variables stay outside the world.",
+         .remedy = "Compile them without -ftls-model=initial-exec and -mtls-dialect=gnu2."});
+  }
   if (!program.types().has_debug_information()) {
     findings.push_back({.is_fault = false,
                         .kind = "no_debug_information",

@@ -108,6 +108,8 @@ size_t tickrec_room_ticket(tickrec_room* room, uint32_t client, char ticket[TICK
   return encoded.copy(ticket, TICKREC_TICKET_BYTES);
 }
 
+const char* tickrec_room_obstacle(const tickrec_room* room) { return room->obstacle(); }
+
 uint64_t tickrec_room_bytes_processed() { return capture::bytes_processed; }
 
 void tickrec_room_read_stats(const tickrec_room* room, tickrec_room_stats* stats) {

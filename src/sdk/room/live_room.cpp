@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <xxhash.h>
 
+#include "base/log.hpp"
 #include "base/mark_id.hpp"
 #include "base/text.hpp"
 #include "game/loader/marked_code.hpp"
@@ -130,6 +131,7 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
   prepare_buffers();
   start.world_bytes = memory_->bytes().size();
   if (options.recording == TICKREC_OFF) return;
+  if (obstacle() != nullptr) log::error("this room cannot be re-run", "why", obstacle());
 
   if (options.on_hash != nullptr) {
     recording.on_hash = [options](Step step, std::optional<StateHash> hash) {
@@ -230,6 +232,7 @@ void LiveRoom::mark(const tickrec_press& press) {
   // A tester with a name is known through a reconnection, after which a press may come again.
   checked.salt = salt_of(checked, checked.tester.empty() ? joins_of(press.client).load() : 0);
   checked.mark = derive_mark_id(link()->shared().session, checked.salt);
+  checked.obstacle = text_of(obstacle());
   if (ended_) {
     fail(Cause::kRefused, "the room has ended; use: tickrec mark {} --step {}", session_,
          press.step);

@@ -24,6 +24,7 @@ class LiveRoom {
   // ---- Any thread ----
   Step step_number() const { return step_; }
   const std::string& session() const { return session_; }
+  const char* obstacle() const { return game_.obstacle(); }
   void mark(const tickrec_press& press);
   // A forked child has this object, but neither the world nor the threads. What it shares with the
   // uplink is still its parent's, so it must neither use the room nor destroy it.

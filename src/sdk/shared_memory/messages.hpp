@@ -38,6 +38,7 @@ struct Press {
   std::string note;
   std::string tester;
   std::vector<std::string> tags;
+  std::string obstacle;  // Why the room's build cannot be re-run, if it knows.
 };
 
 struct Answer {

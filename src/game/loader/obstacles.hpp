@@ -1,0 +1,36 @@
+#pragma once
+
+#include <atomic>
+#include <string>
+#include <vector>
+
+#include "game/loader/definition.hpp"
+#include "game/runtime/leftovers.hpp"
+
+namespace tickrec::game {
+
+// Those that it needs besides libc. A recording does not have them, and a re-run cannot load them.
+std::vector<std::string_view> foreign_libraries(const elf::File& library);
+// Whether some of its code finds a thread_local variable without asking the runtime, and so gets
+// that of the thread, outside the world.
+bool has_stray_thread_locals(const elf::File& library, const Definition& game);
+
+// What keeps a loaded game from being re-run, as far as can be told at no cost to its steps. It is
+// no proof that nothing does: that takes the doctor, or a re-run.
+class Obstacles {
+ public:
+  // `leftovers` is null for an older build.
+  Obstacles(const elf::File& library, const Definition& game, const ingame::Leftovers* leftovers);
+
+  // Call it after each call into the game.
+  void look();
+  // The first that was found, as a sentence that says what to do, or null. Any thread.
+  const char* first() const { return first_; }
+
+ private:
+  const ingame::Leftovers* leftovers_;
+  std::string in_build_;
+  std::atomic<const char*> first_ = nullptr;
+};
+
+}  // namespace tickrec::game

@@ -1,0 +1,57 @@
+#include "game/runtime/leftovers.hpp"
+
+#include <dlfcn.h>
+#include <pthread.h>
+#include <threads.h>
+
+#include "game/runtime/process.hpp"
+
+extern "C" {
+[[gnu::visibility("default")]] tickrec::ingame::Leftovers exported_tickrec_leftovers;
+
+decltype(pthread_create) __real_pthread_create;
+decltype(pthread_join) __real_pthread_join;
+decltype(thrd_create) __real_thrd_create;
+decltype(thrd_join) __real_thrd_join;
+decltype(dlopen) __real_dlopen;
+}
+
+namespace tickrec::ingame {
+namespace {
+
+// An engine that owns its memory starts its threads again as it loads.
+int count_threads(int failure, int more) {
+  if (failure == 0 && must_be_reproducible() && !owns_its_memory())
+    exported_tickrec_leftovers.threads += more;
+  return failure;
+}
+
+}  // namespace
+
+extern "C" {
+
+int __wrap_pthread_create(pthread_t* thread, const pthread_attr_t* options, void* (*work)(void*),
+                          void* argument) {
+  return count_threads(__real_pthread_create(thread, options, work, argument), 1);
+}
+
+int __wrap_pthread_join(pthread_t thread, void** result) {
+  return count_threads(__real_pthread_join(thread, result), -1);
+}
+
+int __wrap_thrd_create(thrd_t* thread, thrd_start_t work, void* argument) {
+  return count_threads(__real_thrd_create(thread, work, argument), 1);
+}
+
+int __wrap_thrd_join(thrd_t thread, int* result) {
+  return count_threads(__real_thrd_join(thread, result), -1);
+}
+
+void* __wrap_dlopen(const char* path, int flags) {
+  void* const library = __real_dlopen(path, flags);
+  if (library != nullptr && must_be_reproducible()) ++exported_tickrec_leftovers.libraries;
+  return library;
+}
+
+}  // extern "C"
+}  // namespace tickrec::ingame

@@ -1,0 +1,61 @@
+"""A room whose build cannot be re-run says so as it opens, and in its answer to F8."""
+import pytest
+
+from duel import Desk
+from harness import BIN, BUILD, CHECK_FAILED, run, wait_until
+
+AT_START = 'event="this room cannot be re-run"'
+
+
+def misfit(variant):
+    return BUILD / "tests/obstacles" / f"misfit_{variant}.so"
+
+
+@pytest.fixture
+def desk(tmp_path):
+    return Desk(tmp_path)
+
+
+def press_in(desk, variant, quirk):
+    """What the room printed. duel-server fails with the answer's text unless that is "saved"."""
+    done = run(BIN / "duel-server", misfit(variant), quirk, desk.folder / "room", env=desk.env,
+               code=2)
+    *earlier, answer = [line for line in done.stderr.splitlines()
+                        if AT_START in line or line.startswith("duel-server: ")]
+    return "\n".join(earlier), answer
+
+
+@pytest.mark.parametrize("variant, quirk, why", [
+    ("shared_library", "", "the shared library libmisfit_helper.so"),
+    ("original", "thread", "leaves a thread of its own running"),
+    ("original", "dlopen", "loads a library with dlopen"),
+    ("initial_exec", "", "thread_local variables that stay outside"),
+    ("descriptors", "", "thread_local variables that stay outside")])
+def test_the_room_and_its_answer_say_why(desk, variant, quirk, why):
+    at_start, answer = press_in(desk, variant, quirk)
+    assert why in at_start
+    assert "cannot be re-run" in answer and why in answer
+
+
+def test_an_obstacle_that_a_later_step_makes_is_in_the_answer(desk):
+    at_start, answer = press_in(desk, "original", "late_thread")
+    assert not at_start and "leaves a thread" in answer
+
+
+@pytest.mark.parametrize("quirk", ["", "joined_thread", "outside_thread"])
+def test_a_game_that_does_rerun_is_not_accused(desk, quirk):
+    room = desk.record(quirk, misfit("original"))
+    assert desk.json("rerun", room.file)["verdict"] == "identical"
+
+
+def test_the_mark_is_kept_guarantees_no_step_and_tells_whoever_opens_it(cluster):
+    assert cluster.spawn("duel-server", misfit("shared_library"), "", "").wait() == 2
+    mark, = wait_until(lambda: cluster.json("marks")["marks"], "the mark is listed")
+    assert mark["first_step"] > mark["last_step"] and "libmisfit_helper" in mark["shortened"]
+    done = cluster.tickrec("rerun", mark["id"], code=None)
+    assert done.returncode != 0 and "Its room said that this mark cannot be re-run" in done.stderr
+
+
+def test_the_doctor_refuses_thread_locals_that_stay_outside(desk):
+    report = desk.json("doctor", misfit("initial_exec"), code=CHECK_FAILED)
+    assert "thread_local" in [finding["kind"] for finding in report["findings"]]

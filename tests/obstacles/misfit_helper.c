@@ -1,0 +1,1 @@
+int misfit_helper(void) { return 1; }
