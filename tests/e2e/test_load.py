@@ -143,9 +143,10 @@ def test_ashfall_rooms_are_driven_too(driver):
 
 def test_brawl_rooms_are_driven_too_and_held_to_targets_of_their_own(driver):
     light = "[[rooms]]\nworld_mb = 0.2\nplayers = 4"
-    report = driver.run(tiny(rooms='game = "brawl"', marks="zipf = 5", more=light))
+    report = driver.run(tiny(rooms='game = "brawl"', marks="patched_percent = 100\nzipf = 5",
+                             more=light))
     assert [group["heavy"] for group in report["run"]["groups"]] == [True, False]
-    assert report["heavy"]["reruns"] > 0 and report["heavy"]["g_ms"] > 0
+    assert report["heavy"]["patched_reruns"] > 0 and report["heavy"]["g_ms"] > 0
     assert report["heavy"]["steps"] + report["light"]["steps"] == report["steps"]
 
 
