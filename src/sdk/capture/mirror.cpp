@@ -1,5 +1,6 @@
 #include "sdk/capture/mirror.hpp"
 
+#include <emmintrin.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -21,31 +22,42 @@ bool is_zeroes(const char* page) {
   return std::memcmp(page, zeroes.data(), kPageBytes) == 0;
 }
 
+bool are_equal_lines(const char* first, const char* second) {
+  const auto same = [&](size_t part) {
+    return _mm_cmpeq_epi8(_mm_loadu_si128(reinterpret_cast<const __m128i*>(first) + part),
+                          _mm_loadu_si128(reinterpret_cast<const __m128i*>(second) + part));
+  };
+  return _mm_movemask_epi8(same(0) & same(1) & same(2) & same(3)) == 0xffff;
+}
+
 // Makes `before` equal to `after`. Only the lines that differ are written, since a heavy room
 // changes a few in nearly every page.
 void update_page(Bytes& undo, size_t page, char* before, const char* after) {
   std::array<char, kPageLines * (3 + sizeof(Line))> buffer;
   char* out = buffer.data();
   for (size_t line = 0; line < kPageLines; ++line) {
+    // The processor's own prefetching stops at the end of a page.
+    __builtin_prefetch(before + kPageBytes + line * sizeof(Line));
+    __builtin_prefetch(after + kPageBytes + line * sizeof(Line));
+    if (are_equal_lines(before + line * sizeof(Line), after + line * sizeof(Line))) continue;
+
     Line old_words, new_words;
     std::memcpy(&old_words, before + line * sizeof(Line), sizeof(Line));
     std::memcpy(&new_words, after + line * sizeof(Line), sizeof(Line));
-    uint64_t any = 0;
-    for (size_t word = 0; word < 8; ++word) any |= old_words[word] ^ new_words[word];
-    if (any == 0) continue;
-
     std::memcpy(before + line * sizeof(Line), &new_words, sizeof(Line));
     const auto number = static_cast<uint16_t>(page % kBlockPages * kPageLines + line);
     std::memcpy(out, &number, 2);
-    char& changed = out[2] = 0;
+    char& changed = out[2];
     out += 3;
-    for (size_t word = 0; word < 8; ++word) {
+    unsigned words = 0;
+    for (size_t word = 0; word < 8; ++word) {  // With no branch, since none could be predicted.
       const uint64_t difference = old_words[word] ^ new_words[word];
-      if (difference == 0) continue;
+      const unsigned differs = static_cast<unsigned>(difference != 0);
       std::memcpy(out, &difference, 8);
-      out += 8;
-      changed = static_cast<char>(changed | 1 << word);
+      out += size_t{8} * differs;
+      words |= differs << word;
     }
+    changed = static_cast<char>(words);
   }
   undo.append(buffer.data(), out);
 }

@@ -103,6 +103,7 @@ void PageHashes::refresh_block(size_t block, size_t& ahead) {
   for_each_page(block, stale(block), [&](size_t page) {
     if (ahead < hashes_.size()) {
       if (ahead != page + kPagesToPrefetchAhead) sums_.prefetch(&world_[ahead * kPageBytes], ahead);
+      __builtin_prefetch(&hashes_[ahead]);
       ahead = next_stale(ahead + 1);
     }
     const uint64_t hash = sums_.hash(&world_[page * kPageBytes], page);

@@ -28,6 +28,19 @@ constexpr size_t kHeavyStepPages = 256;
 // A few in a row, as when a level loads, are forgiven.
 constexpr size_t kMostUnseenDebt = 8 * kCostOfUnseenStep;
 
+uint8_t* cards_of(uint64_t world_address, size_t page) {
+  return &byte_at(card_address(world_address + page * kPageBytes));
+}
+
+// Whether a line of the table starts here and has no mark, which is true of most.
+bool starts_clear_line(const uint8_t* cards) {
+  if (reinterpret_cast<uint64_t>(cards) % kLineBytes != 0) return false;
+  __builtin_prefetch(cards + kTableBytesAhead);
+  const auto* const parts = reinterpret_cast<const __m128i*>(cards);
+  const __m128i any = parts[0] | parts[1] | parts[2] | parts[3];
+  return _mm_movemask_epi8(_mm_cmpgt_epi8(any, _mm_setzero_si128())) == 0;
+}
+
 // A bit for each of a page's cards that has a mark.
 unsigned marked_cards(const uint8_t* cards) {
   const __m128i bytes = _mm_load_si128(reinterpret_cast<const __m128i*>(cards));
@@ -55,7 +68,7 @@ WriteMarks::WriteMarks(std::span<const char> world)
       pages_(world.size() / kPageBytes, kMostPages) {
   TICKREC_ASSERT(map_table() && can_cover(world.size()) && address_ % kPageBytes == 0);
   for (size_t page = 0; page < pages_.size(); ++page) {
-    uint8_t* const cards = cards_of(page);
+    uint8_t* const cards = cards_of(address_, page);
     if (marked_cards(cards) != 0) std::memset(cards, 0, kCardsInPage);
   }
   byte_at(kUnseenAddress) = 0;
@@ -65,16 +78,12 @@ WriteMarks::WriteMarks(std::span<const char> world)
 void WriteMarks::prepare_for(std::span<const char> world) {
   for (size_t page = 0; page < pages_.size(); ++page) {
     pages_[page] = {};
-    if (!is_zeroes(world.subspan(page * kPageBytes, kPageBytes))) *cards_of(page) = 0;
+    if (!is_zeroes(world.subspan(page * kPageBytes, kPageBytes))) *cards_of(address_, page) = 0;
   }
 }
 
 void WriteMarks::grow(size_t pages) {
   can_cover(pages * kPageBytes) ? pages_.grow(pages) : mark_unseen_for_good();
-}
-
-uint8_t* WriteMarks::cards_of(size_t page) const {
-  return &byte_at(card_address(address_ + page * kPageBytes));
 }
 
 std::optional<std::span<const WrittenPage>> WriteMarks::take() {
@@ -83,11 +92,13 @@ std::optional<std::span<const WrittenPage>> WriteMarks::take() {
   size_t count = 0;
   unsigned reached = 1;  // The first card, by a mark in the one before. The world's may always be.
   for (uint32_t page = 0; page < pages; ++page) {
-    uint8_t* const cards = cards_of(page);
-    __builtin_prefetch(cards + kTableBytesAhead);
-    const unsigned marked = marked_cards(cards);
-    if ((marked | reached) == 0) [[likely]]
+    uint8_t* const cards = cards_of(address_, page);
+    if (starts_clear_line(cards) && reached == 0) {
+      page += kLineBytes / kCardsInPage - 1;
       continue;
+    }
+    const unsigned marked = marked_cards(cards);
+    if ((marked | reached) == 0) continue;
     pages_[count++] = {page, quarters_of(marked | marked << 1 | reached)};
     reached = marked >> (kCardsInPage - 1);
     if (marked != 0) std::memset(cards, 0, kCardsInPage);

@@ -30,8 +30,6 @@ class WriteMarks {
   bool are_useless() const;
 
  private:
-  uint8_t* cards_of(size_t page) const;
-
   const uint64_t address_;
   GrowingArray<WrittenPage> pages_;  // As many as the world has.
   size_t unseen_debt_ = 0;
