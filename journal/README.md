@@ -26,6 +26,9 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [What a game may import from libc](imports-from-libc.md)
 - [Hashing every step within 2 ms](capture.md)
 - [Hashing a heavy step inside the step](write-marks.md)
+- [Small leaves without a new hash, and fewer escapes](quarter-pages.md)
+- [Attaching a debugger to a room that has write marks](attaching-a-debugger.md)
+- [Giving way to a step](giving-way.md)
 - [Tracking part of a world](tracking-a-part.md)
 - [A world that no kernel thread can lock](private-world.md)
 - [What splitting a huge page costs](split-huge-pages.md)
