@@ -69,6 +69,7 @@ struct World {
     if (number == 170) ++houses.back()->rent;
 #endif
     if (number % 75 == 0) land = std::vector<char>(land.size() * 2, static_cast<char>(number));
+    expect(reinterpret_cast<uintptr_t>(land.data()) % (256 << 10) == 0, "land is not on a chunk");
     if (number % 10 == 1) change_arena();
     total += static_cast<uint64_t>(++arena[number * 4001 % kArenaBytes] + land[number]);
     if (quirk == "addresses") total = total * 31 + reinterpret_cast<uintptr_t>(houses.back().get());

@@ -1,8 +1,18 @@
 // The world of a game that has no heap_bytes() grows at its end, by as little as it must. It never
 // shrinks.
+#include <algorithm>
+
 #include "game/runtime/process.hpp"
 
 namespace tickrec::ingame {
+namespace {
+
+// A block this large starts where a checkpoint's chunk does. A new build that moves or lengthens it
+// then leaves its chunks as they were, and recorders have them already. The gap that this leaves is
+// at most a quarter of the block, and serves smaller ones. A fixed heap may have no room for it.
+constexpr uint64_t kChunkAlignedBytes = 4 * kWorldGrainBytes;
+
+}  // namespace
 
 bool grow_world(uint64_t bytes) {
   WorldHeader& world = world_header();
@@ -24,6 +34,8 @@ void fail_as_full(const char* need) {
 
 void* try_to_allocate_in_world(uint64_t size, uint64_t alignment) {
   take_turn();
+  if (process.may_grow && size >= kChunkAlignedBytes)
+    alignment = std::max(alignment, kWorldGrainBytes);
   if (void* payload = heap().allocate(size, alignment)) return payload;
   const uint64_t end = world_header().heap_end;
   if (!grow_world(Heap::shortfall(end, size, alignment))) return nullptr;
