@@ -192,14 +192,18 @@ class Attempt {
   }
 
   // After disks are emptied or added, a few recorders are full and the rest are being filled. Only
-  // when that is over is it known whether there is room. A holder's machine may have other
-  // recorders, which are not asked, and may be empty.
+  // when that is over is it known whether there is room. A tester who floods is owed less of it.
   bool is_full_until_repair_is_done() const {
-    if (full_share_bytes_ == 0 || !settling_) return false;
+    const uint64_t limit = order_.up_to_percent > 0 ? order_.up_to_percent : kFullPercent;
+    return full_share_bytes_ > 0 && settling_ && shares_are_under(std::min(limit, kFullPercent));
+  }
+
+  // In all. A holder's machine may have other recorders, which are not asked, and may be empty.
+  bool shares_are_under(uint64_t percent) const {
     const uint64_t untried =
         std::ranges::count(candidates_.all(), State::kUntried, &Candidate::state);
     const uint64_t untried_share_bytes = untried * (all_share_bytes_ / result_.asked.size());
-    return 100 * all_held_bytes_ < kFullPercent * (all_share_bytes_ + untried_share_bytes);
+    return 100 * all_held_bytes_ < percent * (all_share_bytes_ + untried_share_bytes);
   }
 
   // One recorder's word is not enough, since its clock may be wrong.
@@ -221,8 +225,9 @@ class Attempt {
     // Recorders that are down are no reason to say "full": the rest must suffice but for their
     // shares.
     if (full_share_bytes_ > 0 && candidates_.suffice({State::kHeld, State::kFull})) {
+      const bool refusers_have_room = 100 * full_held_bytes_ < kFullPercent * full_share_bytes_;
       result_.only_past_limit =
-          order_.up_to_percent > 0 && 100 * full_held_bytes_ < kFullPercent * full_share_bytes_;
+          order_.up_to_percent > 0 && (refusers_have_room || shares_are_under(kFullPercent));
       return decide(Answer::kShareFull,
                     fmt::format("the share of storage for marks is full: {} recorders are needed "
                                 "and {} had room; the others hold {} of their {}. List marks with "

@@ -58,7 +58,7 @@ struct HoldResult {
   std::vector<os::Address> asked;  // Any of these may have the hold.
   std::set<ObjectId> gone;
   double share_used = 0;  // Of the fullest holder, from 0 to 1.
-  // Of kShareFull: those that refused would not be called full, but are past `up_to_percent`.
+  // Of kShareFull: the shares would not be called full, but are past `up_to_percent`.
   bool only_past_limit = false;
 
   bool held() const { return answer == Answer::kHeld; }

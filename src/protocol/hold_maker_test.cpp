@@ -249,6 +249,21 @@ TEST_F(HoldMaker, DoesNotSayFullWhileRepairIsFillingRecordersThatHaveMuchRoom) {
   EXPECT_EQ(make().answer, Answer::kShareFull);
 }
 
+TEST_F(HoldMaker, AHoldPastItsOwnLimitDoesNotWaitForRepairAndIsToldWhy) {
+  add("a");
+  add("full").answer = Keep::Reply::SHARE_FULL;
+  ScriptedRecorder& emptied = add("emptied");
+  emptied.settling = true;
+  emptied.held_bytes = 400;
+  EXPECT_EQ(make().answer, Answer::kUnreachable);
+  order.up_to_percent = 65;
+  const HoldResult result = make();
+  EXPECT_EQ(result.answer, Answer::kShareFull);
+  EXPECT_TRUE(result.only_past_limit);
+  emptied.held_bytes = 100;
+  EXPECT_EQ(make().answer, Answer::kUnreachable);
+}
+
 TEST_F(HoldMaker, CountsTheShareOfAHoldersMachineThatItHadNoReasonToAsk) {
   add("a");
   add("full").answer = Keep::Reply::SHARE_FULL;

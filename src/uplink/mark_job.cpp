@@ -178,12 +178,13 @@ shared_memory::Answer MarkJob::answer_for(const std::optional<Result>& result) c
                                 window.shortfall)};
   }
   if (result->answer == Result::Answer::kShareFull && record_.share_percent() > 0) {
-    return {.reason = result->only_past_limit ? "flooding" : word_for(result->answer),
-            .text = fmt::format(
-                "you have pressed very often, and the share of storage for marks is {}% full, so "
-                "the rest is kept for other testers. List marks with `tickrec marks`, free some of "
-                "yours with `tickrec release`, and try again",
-                record_.share_percent())};
+    return {
+        .reason = result->only_past_limit ? "flooding" : word_for(result->answer),
+        .text = fmt::format(
+            "you have pressed very often, and the share of storage for marks is over {}% full, so "
+            "the rest is kept for other testers. List marks with `tickrec marks`, free some of "
+            "yours with `tickrec release`, and try again",
+            record_.share_percent())};
   }
   if (!result->held()) return {.reason = word_for(result->answer), .text = result->problem};
   TICKREC_ASSERT(record_.has_attempt() && !result->holders.empty());
