@@ -104,8 +104,12 @@ class UnsentWatch {
 
 // Fresh memory costs more than the copying that it is for, so a burst uses its buffers again. But
 // there are thousands of uplinks, and none may keep them for good.
-os::Task<> keep_buffers_briefly(os::Loop& loop) {
+void reuse_buffers() {
   keep_freed_buffers();
+  mallopt(M_ARENA_MAX, 1);  // malloc_trim() leaves the end of any other thread's arena alone.
+}
+
+os::Task<> trim_heap_regularly(os::Loop& loop) {
   for (;; malloc_trim(0)) co_await os::sleep(loop, kTrimInterval);
 }
 
@@ -181,13 +185,14 @@ struct Uplink {
   }
 
   bool run_for_room(Context& context) const {
+    reuse_buffers();
     os::Host& host = context.host();
     const std::unique_ptr<shared_memory::SharedFeed> room =
         shared_memory::SharedFeed::inherit(host.loop);
     uplink::restart_on_crash();
     std::optional<UnsentWatch> unsent;
     os::Scope watching(host.loop);
-    watching.spawn(keep_buffers_briefly(host.loop));
+    watching.spawn(trim_heap_regularly(host.loop));
     if (folder.empty()) watching.spawn(unsent.emplace(context).run());
 
     auto ending = Ending::kStopped;

@@ -128,10 +128,15 @@ class Transfer {
     return std::clamp<os::Duration>(3 * slowest_reply_, kAskAgainAfter, kAskAnotherAfter);
   }
 
+  // The longer nothing comes, the likelier it is that the holders are overloaded.
+  os::Duration ask_again_after(os::Time now) const {
+    return std::clamp<os::Duration>((now - last_object_) / 4, kAskAgainAfter, kAskAnotherAfter);
+  }
+
   bool should_ask(size_t holder, const Item& item, os::Time now) const {
     if (!may_have(holder, item)) return false;
     const auto lacked = item.lacked_at.find(holder);
-    if (lacked != item.lacked_at.end() && now < lacked->second + kAskAgainAfter) return false;
+    if (lacked != item.lacked_at.end() && now < lacked->second + ask_again_after(now)) return false;
     return item.asking.empty() ||
            (holders_[holder].requests == 0 && now >= item.asked_at + ask_another_after());
   }

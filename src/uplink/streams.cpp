@@ -17,6 +17,8 @@ constexpr os::Duration kSearchInterval = 2s;
 // get its map from other rooms. Any faster, four new rooms fill a core (journal/young-rooms.md).
 constexpr uint64_t kSlowestSecondsPerWorld = 10;
 constexpr uint64_t kSlowestBytesPerSecond = 4'000'000;
+// With its rests and pauses, it may take this many times as long as any other before it is late.
+constexpr int kToleranceOfFirstBase = 3;
 
 bool is_sound(const Stream& stream) { return !stream.troubled(); }
 
@@ -115,7 +117,8 @@ os::Task<> Streams::manage() {
 // likely cause, and one more upload would make it worse.
 void Streams::suspect_laggards() {
   const int surplus = static_cast<int>(streams_.size()) - static_cast<int>(session_.options.copies);
-  const int tolerance = (courier_.pacer().spreading() ? 2 : 1) + std::max(0, surplus);
+  const int tolerance =
+      (courier_.pacer().spreading() ? kToleranceOfFirstBase : 1) + std::max(0, surplus);
   const auto late = [&](const Stream& stream) { return session_.now() >= stream.due(tolerance); };
   const bool one_keeps_up = std::ranges::any_of(
       streams_, [&](const Stream& stream) { return stream.current() && !late(stream); });
