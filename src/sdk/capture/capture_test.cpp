@@ -110,6 +110,18 @@ TEST(Capture, ScatteredWritesSoonCostLessThanHalfOfTheirPages) {
   EXPECT_LE(least, kWrites * kPageBytes / 2);
 }
 
+TEST(PageHashes, PagesThatEveryStepWritesDoNotStarveTheRest) {
+  constexpr size_t kPages = 80 * kBlockPages;
+  const ScratchWorld world(kPages * kPageBytes);
+  const auto bulletin = std::make_unique<Bulletin>();
+  PageHashes hashes(world.bytes(), *bulletin, [](Step) {});
+  for (int count = 0; count < 100'000 && hashes.stale(hashes.blocks() - 1) != 0; ++count) {
+    hashes.mark_stale(0, kPages / 2);
+    hashes.refresh(Deadline(50us));
+  }
+  EXPECT_EQ(hashes.stale(hashes.blocks() - 1), 0U);
+}
+
 // Each step begins at about the time when the last one's pages are being protected again.
 TEST(Capture, NoWriteIsHiddenByProtectionThatRunsIntoTheStep) {
   Captured room(256);

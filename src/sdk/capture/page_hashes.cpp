@@ -86,13 +86,22 @@ size_t PageHashes::next_stale(size_t first) const {
 }
 
 void PageHashes::refresh(Deadline deadline) {
-  size_t ahead = next_stale(0);
-  for (size_t count = 0; count < kPagesToPrefetchAhead; ++count) ahead = next_stale(ahead + 1);
   Duration left = deadline.left();
+  const size_t first = first_block_;
+  refresh_blocks(first, blocks_.size(), left);
+  refresh_blocks(0, first, left);
+  if (stale_pages_ == 0) first_block_ = 0;
+}
+
+void PageHashes::refresh_blocks(size_t first, size_t end, Duration& left) {
+  if (first == end) return;
+  size_t ahead = next_stale(first * kBlockPages);
+  for (size_t count = 0; count < kPagesToPrefetchAhead; ++count) ahead = next_stale(ahead + 1);
   Clock::time_point last = Clock::now();
-  for (size_t block = 0; block < blocks_.size() && stale_pages_ > 0 && left > Duration(); ++block) {
+  for (size_t block = first; block < end && stale_pages_ > 0 && left > Duration(); ++block) {
     if (stale(block) == 0) continue;
     refresh_block(block, ahead);
+    first_block_.store(block + 1, kRelaxed);
     const Clock::time_point now = Clock::now();
     left -= std::min(now - std::exchange(last, now), kLongestBlock);
   }
@@ -154,7 +163,7 @@ void PageHashes::mark_fresh(size_t block) {
 }
 
 // A scanning thread takes no lock and changes no mapping, so its being starved delays nobody.
-void PageHashes::serve_scans(size_t first_block, size_t stride, const std::stop_token& stop) {
+void PageHashes::serve_scans(size_t first_index, size_t stride, const std::stop_token& stop) {
   for (uint32_t served = 0;;) {
     const uint32_t rung = bell_.count();
     if (stop.stop_requested()) return;
@@ -166,8 +175,10 @@ void PageHashes::serve_scans(size_t first_block, size_t stride, const std::stop_
     served = scan;
     if (yield_request_.is_owed(Whereabouts::now()))
       std::this_thread::sleep_for(YieldRequest::kLength);
-    for (size_t block = first_block; block < blocks_.size() && scan_ == scan; block += stride) {
-      offer(block, scan);
+    const size_t count = blocks_.size();
+    const size_t first = first_block_;
+    for (size_t index = first_index; index < count && scan_ == scan; index += stride) {
+      offer((first + index) % count, scan);
     }
     post_if_complete(scan);
   }

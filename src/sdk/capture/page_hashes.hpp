@@ -65,10 +65,11 @@ class PageHashes {
 
   // From `first` on, or else the number of pages.
   size_t next_stale(size_t first) const;
+  void refresh_blocks(size_t first, size_t end, Duration& left);
   void refresh_block(size_t block, size_t& ahead);
   void accept(size_t block, size_t page, uint64_t hash);
   void mark_fresh(size_t block);
-  void serve_scans(size_t first_block, size_t stride, const std::stop_token& stop);
+  void serve_scans(size_t first_index, size_t stride, const std::stop_token& stop);
   void offer(size_t block, uint32_t scan);
   void post_if_complete(uint32_t scan);
 
@@ -81,6 +82,9 @@ class PageHashes {
   GrowingArray<uint64_t> offered_;
   std::atomic<uint64_t> sum_ = 0;
   size_t stale_pages_ = 0;
+  // Hashing goes on from where it was cut short. From the start, it would spend each step's time on
+  // the pages that every step writes, and never reach the rest.
+  std::atomic<size_t> first_block_ = 0;
 
   std::atomic<uint32_t> scan_ = 0;  // Odd while a scan is open.
   std::atomic<Step> scanned_step_;
