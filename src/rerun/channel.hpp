@@ -27,6 +27,8 @@ class Channel {
   // Waits until all is sent. Throws Closed.
   void flush();
 
+  // Whether some of what is next has been read from the socket already.
+  bool has_unread() const { return !unread_.empty(); }
   // Both use up `patience` as they wait, and throw Closed or TimedOut. A message that makes no
   // sense counts as Closed.
   void receive(google::protobuf::MessageLite& message, os::Duration& patience);

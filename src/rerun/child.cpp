@@ -1,6 +1,7 @@
 #include "rerun/child.hpp"
 
 #include <sys/prctl.h>
+#include <sys/socket.h>
 
 #include <csignal>
 
@@ -44,6 +45,8 @@ Bytes read_inherited(int fd) {
   return {mapping.bytes().data(), mapping.bytes().size()};
 }
 
+void end_parents_nap() { send(kSignalFd, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL); }
+
 class Child {
  public:
   explicit Child(game::Marks marks) : marks_(marks) {}
@@ -51,6 +54,7 @@ class Child {
   void serve() {
     for (Order order;;) {
       os::Duration for_ever = os::Duration::max();
+      if (!channel_.has_unread()) end_parents_nap();
       channel_.receive(order, for_ever);
       answer_.Clear();
       if (carry_out(order)) send_answer();
@@ -155,8 +159,9 @@ class Child {
     request.set_wanted_chunk(chunk);
     channel_.queue(request);
     channel_.flush();
+    end_parents_nap();
     bool has_all = false;
-    if (TEMP_FAILURE_RETRY(read(kSuppliedFd, &has_all, 1)) != 1) _exit(0);
+    if (TEMP_FAILURE_RETRY(read(kSignalFd, &has_all, 1)) != 1) _exit(0);
     return has_all;
   }
 

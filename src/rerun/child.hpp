@@ -11,7 +11,7 @@ enum ChildFd : int {
   kChannelFd = 3,
   kLibraryFd,
   kWorldFd,
-  kSuppliedFd,
+  kSignalFd,  // The child writes a byte when it may have to wait, and reads one for each chunk.
   kOriginalLibraryFd,
 };
 

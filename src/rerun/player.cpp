@@ -1,6 +1,7 @@
 #include "rerun/player.hpp"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -17,6 +18,8 @@ namespace {
 
 constexpr int kBackgroundNiceness = 10;
 constexpr os::Duration kStartTimeout = std::chrono::minutes(2);
+// Too short to be seen in a line of progress.
+constexpr int kNapMs = 40;
 
 // Of addresses: the loader reserves room for the largest world, and a hand-over maps several.
 uint64_t memory_limit(uint64_t world_bytes) {
@@ -56,10 +59,9 @@ void Player::start(int world_fd, const Player* original) {
   for (const int end : ends)
     setsockopt(end, SOL_SOCKET, SO_SNDBUF, &ahead_bytes, sizeof ahead_bytes);
 
-  if (pipe2(ends, O_CLOEXEC) != 0) fail_errno("make a pipe");
-  const Fd child_supplied(ends[0]);
-  supplied_ = Fd(ends[1]);
-  fcntl(supplied_.get(), F_SETFL, O_NONBLOCK);
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) fail_errno("make a socket");
+  const Fd child_signals(ends[0]);
+  signals_ = Fd(ends[1]);
 
   const Fd nothing(open("/dev/null", O_RDWR | O_CLOEXEC), "open /dev/null");
   const int output = options_.show_output ? STDERR_FILENO : nothing.get();
@@ -71,7 +73,7 @@ void Player::start(int world_fd, const Player* original) {
                                {STDERR_FILENO, output},
                                {kChannelFd, child_end.get()},
                                {kLibraryFd, library_.get()},
-                               {kSuppliedFd, child_supplied.get()},
+                               {kSignalFd, child_signals.get()},
                                {kWorldFd, world_fd}},
                        .own_session = options_.debuggable};
   if (options_.sandboxed) child.arguments.push_back(fmt::format("--sandbox={}", memory_bytes_));
@@ -95,13 +97,22 @@ void Player::order_load() {
   send(order);
 }
 
+void Player::nap() {
+  if (channel_->has_unread() || channel_->queued_bytes() > 0) return;
+  pollfd signalled{signals_.get(), POLLIN};
+  std::array<char, 256> ignored;
+  if (poll(&signalled, 1, kNapMs) == 1)
+    recv(signals_.get(), ignored.data(), ignored.size(), MSG_DONTWAIT);
+}
+
 Answer Player::receive_within(os::Duration timeout) {
   os::Duration patience = options_.debuggable ? os::Duration::max() : timeout;
   Answer answer;
   while (channel_->receive(answer, patience), answer.has_wanted_chunk()) {
     if (!supply_) throw Channel::Closed();
     const bool has_all = supply_(answer.wanted_chunk());
-    if (write(supplied_.get(), &has_all, 1) != 1) throw Channel::Closed();
+    if (::send(signals_.get(), &has_all, 1, MSG_DONTWAIT | MSG_NOSIGNAL) != 1)
+      throw Channel::Closed();
   }
   world_.take(answer, [&](std::span<char> run) { channel_->receive(run, patience); });
   return answer;

@@ -54,6 +54,9 @@ class Player {
   void send(const Order& order) { channel_->queue(order); }
   void flush() { channel_->send_some(); }
 
+  // Lets answers gather, until the child has to wait or a moment has passed. On one core, waking
+  // for each of them takes time from the game. Only for answers that are small.
+  void nap();
   // Throws what the child reports, or kRefused if it dies. `occasion` is like "while loading".
   Answer receive(std::string_view occasion);
   // Throws Stopped.
@@ -71,7 +74,7 @@ class Player {
   WatchedWorld world_;
   std::optional<Channel> channel_;
   std::function<bool(size_t)> supply_;
-  Fd supplied_;
+  Fd signals_;
   std::optional<Process> process_;
 };
 

@@ -263,6 +263,7 @@ Answer Replay::receive_next_step() {
   }
   if (ordered_ < step_) play_withheld_steps();
   run_ahead();
+  if (!options_.watch && !options_.draw) player_->nap();
   return player_->receive_step(step_ + 1);
 }
 

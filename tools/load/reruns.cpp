@@ -129,6 +129,8 @@ os::Task<> Reruns::verify_patched(Mark mark, const Scratch& scratch) {
   if (patch.change != planted::Change::kNothing) differs_at = patch.step;
   if (const std::optional<Breach> breach = judge_patched(finished, differs_at))
     run_.findings.fault(tally, breach->count, mark.id + ": " + breach->what);
+  const Json parts = finished.json().value("times_ms", Json::object());
+  for (const auto& [part, ms] : parts.items()) tally.sample("patched_parts_ms." + part, ms);
   tally.sample("patched_rerun_ms",
                played(finished) ? in_ms(run_.loop().now() - began) : kInfinitelySlow);
 }
