@@ -71,6 +71,8 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [The re-run's hot path](re-run-pipeline.md)
 - [Starting a re-run before its world is whole](restoring-on-demand.md)
 - [Not playing the original in a patched re-run](mimicking-the-original.md)
+- [A heavy room's patched re-run](withheld-worlds.md)
+- [Beating the game's own time](segments.md)
 - [Handing a world to a patched build](hand-over.md)
 - [Refusing a hand-over that is in doubt](doubtful-hand-overs.md)
 - [A control for each hand-over](control.md)
