@@ -29,6 +29,14 @@ def test_a_patch_that_changes_only_a_thread_local_differs_in_that_step(desk):
     room = desk.record(game=crew("original"))
     report = desk.json("rerun", room.file, "--build", crew("tuned"), code=DIFFERS)
     assert report["first_step"] == 100 and report["first_difference"]["step"] == 140
+    assert "blips" in str(report["first_difference"])
+    desk.json("rerun", room.file, "--build", crew("tuned"), "--ignore", "thread_local_sets")
+
+
+def test_a_patch_may_add_a_field_to_a_game_that_has_thread_locals(desk):
+    room = desk.record(game=crew("original"))
+    report = desk.json("rerun", room.file, "--build", crew("new_field"))
+    assert report["first_step"] == 100 and report["first_difference"] is None
 
 
 def test_a_patch_that_adds_a_thread_local_is_not_handed_the_world(desk):

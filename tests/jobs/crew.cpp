@@ -5,6 +5,7 @@
 #include <ucontext.h>
 
 #include <atomic>
+#include <cfenv>
 #include <cmath>
 #include <cstdio>
 #include <list>
@@ -18,6 +19,7 @@ namespace crew {
 thread_local uint64_t naps = 7;
 #endif
 thread_local uint64_t shifts = 100;
+[[gnu::used]] thread_local uint64_t blips = 0;  // Nothing reads it.
 thread_local std::vector<uint32_t> scratch;
 TICKREC_OUTSIDE std::atomic<int> arrived;
 
@@ -28,6 +30,9 @@ struct Loose {
 };
 
 struct Worker {
+#ifdef NEW_FIELD
+  uint32_t bonus = 0;
+#endif
   uint64_t value = 1;
   std::list<std::string> notes;
   std::vector<Loose> loose;
@@ -53,6 +58,12 @@ struct World {
 
   void step(uint64_t number, tickrec::Actions) {
     if (quirk == "meeting" && number == 1) tickrec::parallel_for(2, meet);
+    if (quirk == "rounding") {
+      std::fesetround(FE_UPWARD);
+      tickrec::parallel_for(20, [](size_t) {
+        if (std::fegetround() != FE_UPWARD) tickrec_fail("a job rounds otherwise");
+      });
+    }
     total += ++shifts;
     uint64_t local_total = 0;
     tickrec::parallel_for(workers.size(), [&](size_t index) {
@@ -72,8 +83,9 @@ struct World {
 #ifdef NEW_THREAD_LOCAL
     ++naps;
 #endif
+    blips += index;
 #ifdef TUNED
-    if (number == 140 && index == 70) ++shifts;
+    if (number == 140 && index == 70) ++blips;
 #endif
     char text[64];
     std::snprintf(text, sizeof text, "%lu makes %f, or so", worker.value, std::floor(index / 3.0));

@@ -119,6 +119,10 @@ TEST_F(Jobs, AJobMayCostTheRoomItsMarks) {
 
 TEST_F(Jobs, RunAtOnce) { EXPECT_EQ(play(crew("original"), "2", "meeting").size(), kSteps); }
 
+TEST_F(Jobs, HaveTheStepsFloatingPointModes) {
+  EXPECT_EQ(play(crew("original"), "4", "rounding").size(), kSteps);
+}
+
 TEST_F(Jobs, WhatTheyKeepDoesNotWasteTheHeap) {
   PrivateRoom room(crew("growing"));
   room.create(1, "");

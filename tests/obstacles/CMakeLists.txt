@@ -1,9 +1,13 @@
 add_library(misfit_helper SHARED misfit_helper.c)
 tickrec_add_game(misfit_shared_library SOURCES misfit.cpp LINKS misfit_helper)
-target_compile_definitions(misfit_shared_library PRIVATE SHARED_LIBRARY)
+target_compile_definitions(misfit_shared_library PRIVATE HELPED)
 
 foreach(variant original initial_exec descriptors)
   tickrec_add_game(misfit_${variant} SOURCES misfit.cpp)
 endforeach()
-target_compile_options(misfit_initial_exec PRIVATE -ftls-model=initial-exec)
-target_compile_options(misfit_descriptors PRIVATE -mtls-dialect=gnu2)
+target_compile_definitions(misfit_initial_exec PRIVATE INITIAL_EXEC)
+# As in a library that was built elsewhere.
+add_library(misfit_archive STATIC misfit_helper.c)
+target_compile_options(misfit_archive PRIVATE -mtls-dialect=gnu2)
+target_link_libraries(misfit_descriptors PRIVATE misfit_archive)
+target_compile_definitions(misfit_descriptors PRIVATE HELPED)

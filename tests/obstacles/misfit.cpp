@@ -10,6 +10,9 @@ extern "C" int misfit_helper();
 
 namespace misfit {
 
+#ifdef INITIAL_EXEC
+[[gnu::tls_model("initial-exec")]]
+#endif
 thread_local int steps = 0;
 
 void idle() {
@@ -30,7 +33,7 @@ struct World {
   void step(uint64_t number, tickrec::Actions) {
     if (quirk == "late_thread" && number == 150) std::thread(idle).detach();
     total += ++steps;
-#ifdef SHARED_LIBRARY
+#ifdef HELPED
     total += misfit_helper();
 #endif
   }

@@ -1,1 +1,3 @@
-int misfit_helper(void) { return 1; }
+static _Thread_local int calls;
+
+int misfit_helper(void) { return ++calls; }

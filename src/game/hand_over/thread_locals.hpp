@@ -4,8 +4,8 @@
 
 namespace tickrec::types {
 
-// A world's thread_local variables are blocks of no known type, which are handed over as they are.
-// Refuses the hand-over if the patch would read them otherwise, or start them with other values.
+// Refuses the hand-over if the patch adds, moves or resizes a thread_local variable, or starts one
+// with another value. The sets in the world count as constructed, so a new one would never be.
 void check_thread_locals(const BuildPair& builds);
 
 }  // namespace tickrec::types

@@ -45,7 +45,8 @@ Definition::Definition(const elf::File& file) {
   draws = game.draw != nullptr;
   reloads = game.reload != nullptr;
   owns_its_memory = game.save != nullptr;
-  keeps_thread_locals = !owns_its_memory && file.symbol_named("thread_local_sets") != nullptr;
+  keeps_thread_locals =
+      !owns_its_memory && file.symbol_named(ingame::kThreadLocalsSymbol) != nullptr;
 
   const elf::Segment& last = file.segments().back();
   const bool has_globals_in_world = last.address == ingame::kGlobalsAddress;

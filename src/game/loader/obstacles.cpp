@@ -21,8 +21,8 @@ constexpr const char* kThread =
 constexpr const char* kLoadedLibrary =
     "the game loads a library with dlopen, which a re-run cannot. Link it statically";
 constexpr const char* kStrayThreadLocals =
-    "the game has thread_local variables that stay outside its world. Compile them without "
-    "-ftls-model=initial-exec and -mtls-dialect=gnu2";
+    "the game has thread_local variables that stay outside its world. Compile them through "
+    "tickrec-cc, with no tls_model attribute";
 
 }  // namespace
 

@@ -25,6 +25,9 @@ struct Loop {
   uint32_t lanes;
   void (*job)(void* context, size_t begin, size_t end);
   void* context;
+  // The step's floating-point modes, which its jobs have as they would in a plain loop.
+  uint32_t mxcsr = 0;
+  uint16_t x87_control = 0;
 
   // Where the numbers of the first `lane` lanes end.
   size_t end_of(uint32_t lane) const {
@@ -56,6 +59,7 @@ void tickrec_wait_for_turn() {
   const uint32_t number = lane_number();
   lane().lacks_turn = number > 1;
   lane().outside_depth = 0;
+  asm volatile("ldmxcsr %0; fldcw %1" ::"m"(loop.mxcsr), "m"(loop.x87_control) : "memory");
   try {
     loop.job(loop.context, loop.end_of(number - 1), loop.end_of(number));
   } catch (const std::exception& exception) {
@@ -71,6 +75,7 @@ void tickrec_parallel_for(size_t count, void (*job)(void*, size_t, size_t), void
   if (!can_use_lanes()) return job(context, 0, count);
   if (tickrec_scheduler.function == 0) fail_call("its parallel loops need a newer tickrec");
   loop = {count, static_cast<uint32_t>(std::min<size_t>(count, kJobLanes)), job, context};
+  asm volatile("stmxcsr %0; fnstcw %1" : "=m"(loop.mxcsr), "=m"(loop.x87_control));
   lend_job_heaps(loop.lanes);
   if (tickrec_ask_scheduler(JobRequest::kRun, loop.lanes, tickrec_enter_lane) < 0)
     fail_call("the machine has no memory for its jobs' stacks");

@@ -27,6 +27,8 @@ constexpr uint64_t kStackTopAddress = kExchangeAddress;
 
 // An asset's symbol is this, then its name in hex.
 constexpr std::string_view kAssetSymbolPrefix = "tickrec_asset_";
+// A global that points to the sets of thread_local variables.
+constexpr std::string_view kThreadLocalsSymbol = "thread_local_sets";
 
 constexpr uint64_t round_up(uint64_t value, uint64_t unit) {
   return (value + unit - 1) / unit * unit;

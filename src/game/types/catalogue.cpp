@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cctype>
 
+#include "game/runtime/layout.hpp"
 #include "game/types/descriptions.hpp"
+#include "game/types/thread_locals.hpp"
 #include "game/types/type_reader.hpp"
 #include "tickrec/game.h"
 
@@ -127,6 +129,8 @@ void Catalogue::read_symbols(const elf::File& library, const DebugIndex& index,
       behind = classes.find(name_within(symbol, "vtable for ", ""), symbol);
     } else if (symbol.name.starts_with("_ZN7tickrec8describe6TypeOf")) {
       behind = classes.find(name_within(symbol, "tickrec::describe::TypeOf<", ">::value"), symbol);
+    } else if (symbol.name == ingame::kThreadLocalsSymbol) {
+      globals_[key_of(symbol)] = {&read_thread_local_sets(library, symbol, index, reader, types_)};
     } else if (const auto found = index.variables.find(symbol.address);
                found != index.variables.end()) {
       const auto& [entry, function] = found->second;

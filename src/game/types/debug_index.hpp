@@ -32,9 +32,10 @@ class DebugIndex {
   std::multimap<std::string, Dwarf_Die, std::less<>> definitions;
   std::vector<Dwarf_Die> unnamed_enums;
   std::vector<Closure> closures;
-  std::map<uint64_t, Variable> variables;   // By address.
-  std::vector<Dwarf_Die> unplaced_tables;   // gcc gives some constants a value and no address.
-  std::map<uint64_t, Dwarf_Die> functions;  // By address.
+  std::map<uint64_t, Variable> variables;       // By address.
+  std::vector<Dwarf_Die> unplaced_tables;       // gcc gives some constants a value and no address.
+  std::map<uint64_t, Dwarf_Die> functions;      // By address.
+  std::map<uint64_t, Dwarf_Die> thread_locals;  // By offset.
   // The callable that a std::function holds, by the declaration of its invoker or its manager.
   std::unordered_map<Dwarf_Off, Dwarf_Die> callables;
 

@@ -76,6 +76,21 @@ Dwarf_Addr address_of(Dwarf_Die die) {
   return address;
 }
 
+std::optional<uint64_t> thread_local_offset_of(Dwarf_Die variable) {
+  Dwarf_Attribute location;
+  Dwarf_Op* operations = nullptr;
+  size_t count = 0;
+  if (dwarf_attr(&variable, DW_AT_location, &location) == nullptr ||
+      dwarf_whatform(&location) != DW_FORM_exprloc ||
+      dwarf_getlocation(&location, &operations, &count) != 0 || count != 2 ||
+      (operations[0].atom != DW_OP_const8u && operations[0].atom != DW_OP_const4u) ||
+      (operations[1].atom != DW_OP_form_tls_address &&
+       operations[1].atom != DW_OP_GNU_push_tls_address)) {
+    return std::nullopt;
+  }
+  return operations[0].number;
+}
+
 Dwarf_Die origin_of(Dwarf_Die die) {
   const Dwarf_Die abstract = follow(die, DW_AT_abstract_origin).value_or(die);
   return follow(abstract, DW_AT_specification).value_or(abstract);

@@ -30,6 +30,8 @@ bool has_const_type(Dwarf_Die die);
 bool is_record(int tag);
 // Of a variable or a function. Zero if it has no fixed address.
 Dwarf_Addr address_of(Dwarf_Die die);
+// Its place among the thread_local variables, if it is one.
+std::optional<uint64_t> thread_local_offset_of(Dwarf_Die variable);
 // The declaration that a function's or a class's definition completes, or else the entry itself.
 Dwarf_Die origin_of(Dwarf_Die die);
 

@@ -103,10 +103,9 @@ std::vector<Finding> check_library(const types::Program& program,
   check_replaced_clocks(program.file(), graph, findings);
   check_needed_libraries(program.file(), findings);
   if (game::has_stray_thread_locals(program.file(), program.definition())) {
-    findings.push_back(
-        {.kind = "thread_local",
-         .what = "Some of its thread_local variables stay outside the world.",
-         .remedy = "Compile them without -ftls-model=initial-exec and -mtls-dialect=gnu2."});
+    findings.push_back({.kind = "thread_local",
+                        .what = "Some of its thread_local variables stay outside the world.",
+                        .remedy = "Compile them through tickrec-cc, with no tls_model attribute."});
   }
   if (!program.types().has_debug_information()) {
     findings.push_back({.is_fault = false,
