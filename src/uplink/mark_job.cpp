@@ -79,7 +79,9 @@ os::Task<> MarkJob::acknowledge() {
   const Attempts::Draft draft = [this] { return draft_window(); };
   const std::optional<Result> result =
       co_await context_.holds.pass(Hold::WINDOW, attempts_.settle(Hold::WINDOW, draft));
-  const shared_memory::Answer answer = answer_for(result);
+  shared_memory::Answer answer = answer_for(result);
+  if (const std::string& why = record_.mark().obstacle(); !why.empty() && answer.holders.empty())
+    answer.text = fmt::format("this room cannot be re-run: {}. Besides, {}", why, answer.text);
   record_.set_answer(shared_memory::encode(answer));
   for (const os::Address& holder : answer.holders) record_.add_holders(holder);
   if (result) record_.set_share_used(result->share_used);

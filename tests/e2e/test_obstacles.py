@@ -56,6 +56,14 @@ def test_the_mark_is_kept_guarantees_no_step_and_tells_whoever_opens_it(cluster)
     assert done.returncode != 0 and "Its room said that this mark cannot be re-run" in done.stderr
 
 
+def test_a_refusal_for_another_reason_says_so_too(make_cluster):
+    cluster = make_cluster(budget="50MB", mark_share=0.0001)
+    server = cluster.spawn("duel-server", misfit("shared_library"), "", "")
+    assert server.wait() == 2
+    answer = server.log.read_text().partition("duel-server: ")[2]
+    assert "libmisfit_helper" in answer and "tickrec release" in answer
+
+
 def test_the_doctor_refuses_thread_locals_that_stay_outside(desk):
     report = desk.json("doctor", misfit("initial_exec"), code=CHECK_FAILED)
     assert "thread_local" in [finding["kind"] for finding in report["findings"]]
