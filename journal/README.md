@@ -24,6 +24,8 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 
 - [Real C++ in a restored world](real-cpp-in-a-world.md)
 - [What a game may import from libc](imports-from-libc.md)
+- [A parallel loop that re-runs exactly](jobs.md)
+- [Saying at once that a build cannot be re-run](obstacles.md)
 - [Hashing every step within 2 ms](capture.md)
 - [Hashing a heavy step inside the step](write-marks.md)
 - [Small leaves without a new hash, and fewer escapes](quarter-pages.md)
@@ -86,6 +88,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 
 - [What the simulation found](simulation.md)
 - [A load driver that cannot flatter](load-driver.md)
+- [Telling recording's cost from a machine's stalls](tick-gate.md)
 - [The fleet on one-core machines](fleet.md)
 - [The audit](audit.md)
 - [The code against the manuals](reading-the-manuals.md)
