@@ -31,6 +31,6 @@ so its handler runs before the game does. Marks are off while the world is creat
 ## Still open
 
 - A debugger that attaches within a step first shows an address without symbols. It is right from the first breakpoint on.
-- A job thread that was stopped in the game may run for an instant before the swap, and could meet a breakpoint inside a jump.
+- A job thread that was stopped in the game runs for an instant before the swap, and could meet a breakpoint inside a jump, or be between two jumps of a detour.
 - In unoptimised code, gdb may not find the end of a function's prologue for breakpoints that are set before the first `continue`.
 - Only gdb 13 was tried. Profilers do not attach in this way, and still see a copy without symbols.

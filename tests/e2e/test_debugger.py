@@ -49,3 +49,14 @@ def test_breakpoints_are_hit_and_the_room_reruns_exactly(shared_cluster, tmp_pat
     answer = wait_until(lambda: room.events("answer"), "the press is answered")[0]
     assert room.stop() == 0
     expect_exact(shared_cluster, room, answer["mark"])
+
+
+def test_a_breakpoint_is_hit_in_the_step_whose_parallel_loop_was_stopped(shared_cluster, tmp_path):
+    room = shared_cluster.spawn("scripted-server", BUILD / "tests/jobs/crew_waiting.so", "play", 20,
+                                "press", "ann", "note", TICKREC_JOB_THREADS="2")
+    room.wait_for("waiting")
+    assert has_marks(room)
+    printed = debug(room, tmp_path, "break crew::after_waiting", "set var crew::is_released = 1",
+                    "continue", "delete", "next", "detach")
+    assert "hit Breakpoint 1" in printed
+    room.wait_for("answer")

@@ -47,6 +47,18 @@ void meet(size_t) {
   for (++arrived; arrived < 2;) continue;
 }
 
+#ifdef WAITING
+TICKREC_OUTSIDE volatile bool is_released;  // By a debugger.
+
+void wait_for_release(size_t index) {
+  if (index == 0) std::puts(R"({"event": "waiting"})");
+  std::fflush(stdout);
+  while (!is_released) continue;
+}
+
+[[gnu::noipa]] void after_waiting(uint64_t& total) { ++total; }
+#endif
+
 struct World {
 #ifndef GROWING
   static uint64_t heap_bytes(std::string_view) { return 3 << 20; }
@@ -64,6 +76,12 @@ struct World {
         if (std::fegetround() != FE_UPWARD) tickrec_fail("a job rounds otherwise");
       });
     }
+#ifdef WAITING
+    if (number == 3) {
+      tickrec::parallel_for(2, wait_for_release);
+      after_waiting(total);
+    }
+#endif
     total += ++shifts;
     uint64_t local_total = 0;
     tickrec::parallel_for(workers.size(), [&](size_t index) {

@@ -101,6 +101,15 @@ bool move_detours(uint64_t from, uint64_t to, int flags) {
                 MREMAP_MAYMOVE | MREMAP_FIXED | flags, at(to)) == at(to);
 }
 
+// The pages are a private mapping of the library's file, so dropping them undoes their changes.
+bool drop_detours() {
+  is_removal_due = false;
+  if (state.exchange(State::kAbsent) == State::kAbsent) return false;
+  cards::mark_unseen_for_good();
+  if (const auto callback = removal_callback.load()) callback();
+  return madvise(at(installed.code_address), installed.code_bytes, MADV_DONTNEED) == 0;
+}
+
 }  // namespace
 
 MarkedCode::MarkedCode(const elf::File& library) {
@@ -168,6 +177,7 @@ bool MarkedCode::suspend() {
 }
 
 bool MarkedCode::resume() {
+  if (is_removal_due && has_debugger()) give_way_to_debugger(nullptr);
   if (is_removal_due) remove();
   if (state == State::kSuspended) {
     state = State::kMarking;
@@ -176,27 +186,22 @@ bool MarkedCode::resume() {
   return state == State::kMarking;
 }
 
-// The pages are a private mapping of the library's file, so dropping them undoes their changes.
 bool MarkedCode::remove() {
-  if (state != State::kAbsent && job_threads_are_busy()) {
-    cards::mark_unseen_for_good();
-    is_removal_due = true;
-    return false;
-  }
-  is_removal_due = false;
-  if (state.exchange(State::kAbsent) == State::kAbsent) return false;
+  if (state == State::kAbsent || !job_threads_are_busy()) return drop_detours();
   cards::mark_unseen_for_good();
-  if (const auto callback = removal_callback.load()) callback();
-  return madvise(at(installed.code_address), installed.code_bytes, MADV_DONTNEED) == 0;
+  is_removal_due = true;
+  return false;
 }
 
+// It does not wait for job threads. One is far less likely to be between the two jumps of a detour
+// now, than to run into a breakpoint inside a jump before the step ends.
 void MarkedCode::give_way_to_debugger(ucontext_t* interrupted) {
   const auto leave = [](void* context) {
     greg_t none = 0;
     greg_t& next =
         context != nullptr ? static_cast<ucontext_t*>(context)->uc_mcontext.gregs[REG_RIP] : none;
     const greg_t original = place_in_original(next).value_or(next);
-    if (remove()) next = original;
+    if (drop_detours()) next = original;
   };
   with_breakpoints_lifted(leave, interrupted);
 }
