@@ -68,8 +68,8 @@ did not repeat it. A fetch times out after 15 s, so three recorders stalled by t
 
 ## What is left on one core
 
-Outside the game, a re-run of the reference room takes 12% of the game's time. Of that, SHA-256, AES, zstd, receiving and the chunks' hashes are a third, and cannot
-go while every byte is verified. Starting two processes and three connections is about as much.
+Outside the game, a re-run of the reference room takes 12% of the game's time. Of that, SHA-256, AES, zstd, receiving and the chunks' hashes are a quarter, and cannot
+go while every byte is verified. The kernel has two fifths, and no other single part has a twentieth.
 
 The re-run used to wake for each step's answer. It now sleeps until the game has to wait, or for 40 ms. That took 744 context switches to 333, and under 1% off the
 time: in five runs each, all samples over the game's were 1.13 before and 1.13 after at the median, which is inside the noise.

@@ -34,9 +34,9 @@ Light rooms send every step, as before.
 
 ## The roofline
 
-Copying 40 MB on write costs 55 ms with its release. A patched heavy room makes four such copies for the window, three for the set-up test and three after a difference.
+Copying 40 MB on write costs 55 ms with its release. A patched heavy room makes four such copies for the window, three for the set-up test and at least three after a difference.
 
-| Part of a patched Brawl | Of the patched game's time |
+| Part of a patched Brawl, in one run that also sampled page faults | Of the patched game's time |
 |---|--:|
 | Hashing, matching and sending, with their page faults | 0.5 |
 | The two views, restoring, and the typed walk that names the difference | 0.8 |

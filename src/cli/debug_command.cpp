@@ -29,7 +29,7 @@ struct Debug {
                          {.player = {.show_output = true, .debuggable = true},
                           .wait_at_first_step = true,
                           .debug_info = format::DebugInfo::kWith});
-    replay.catch_up();
+    catch_up(replay);
 
     const std::string& revision = recording->session().revision();
     const StepSet unverified = recording->unhashed(replay.steps());

@@ -22,7 +22,7 @@ struct History {
     Json changes = Json::array();
     rerun::Follower follower(path);
     const rerun::Progress progress = progress_line();
-    for (replay.catch_up();; replay.advance()) {
+    for (catch_up(replay);; replay.advance()) {
       const bool has_changed = follower.has_changed(replay.world(), replay.record());
       if (has_changed && context.json()) {
         changes.push_back(follower.json(replay.record()));

@@ -59,7 +59,7 @@ struct Inspect {
         recording->one_step_of(recording->finished_steps(target.choice), target.choice);
     rerun::Replay replay(*recording, {step, step},
                          {.player = target.player(), .watch = true, .play_first_step = true});
-    replay.catch_up();
+    catch_up(replay);
     rerun::Sight sight = replay.sight();
     sight.unfinished = recording->unfinished_step_after(step);
     if (context.json()) {

@@ -137,6 +137,13 @@ rerun::Progress progress_line() {
   };
 }
 
+void catch_up(rerun::Replay& replay) {
+  const rerun::Progress progress = progress_line();
+  for (; replay.step() < replay.steps().first; replay.advance())
+    progress(replay.step(), replay.steps());
+  Context::progress("");
+}
+
 void print(const Context& context, const rerun::Report& report) {
   Context::progress("");
   if (context.json()) {

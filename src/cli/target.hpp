@@ -43,6 +43,8 @@ unsigned job_count(std::optional<uint64_t> asked);
 
 // Shows progress on a terminal. Clear it with Context::progress("").
 rerun::Progress progress_line();
+// As Replay::catch_up(), with that line.
+void catch_up(rerun::Replay& replay);
 // The report, as text or as JSON.
 void print(const Context& context, const rerun::Report& report);
 

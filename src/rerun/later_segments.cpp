@@ -14,6 +14,8 @@ constexpr uint64_t kFewestSteps = 600;
 constexpr uint64_t kShortestSegment = 150;
 // A world's file, and the copies of written pages that the game and its watcher make.
 constexpr uint64_t kWorldsInSegment = 4;
+// Each has about eight descriptors, and a process is usually allowed 1,024.
+constexpr uint64_t kMostAtOnce = 48;
 
 // For the segments' worlds, and as much again for the steps that they have played.
 uint64_t spare_memory() {
@@ -26,7 +28,7 @@ size_t segments_at_once(const Replay& replay) {
   const unsigned cores = capture::usable_processors();
   const uint64_t fitting =
       spare_memory() / (kWorldsInSegment * replay.player().world().view().size());
-  return cores < 2 ? 0 : std::min<uint64_t>(cores + cores / 2, fitting);
+  return cores < 2 ? 0 : std::min<uint64_t>({cores + cores / 2, fitting, kMostAtOnce});
 }
 
 std::deque<format::Piece> checkpoints_among(Recording& recording, StepRange steps) {
