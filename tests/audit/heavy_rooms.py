@@ -1,4 +1,4 @@
-"""Rooms of 40 MB or more. Each that writes much is followed by the same room unrecorded."""
+"""Rooms of 40 MB or more. Each that writes much is played unrecorded too."""
 import itertools
 import signal
 import subprocess
@@ -114,9 +114,13 @@ def keep_playtesting(machine: Machine, desk: Desk) -> None:
                     "--mark", *steps, is_light=False)
         if room.session:
             room.note("fate", fate="playtest")
-            note_presses(room, steps, PLAYTEST_LEAD_STEPS)
+            presses = machine.thread(note_presses, room, steps, PLAYTEST_LEAD_STEPS)
+            # Side by side, since a real game's own time follows the load on its machine.
+            twin_us = unrecorded_costs_us(machine, [*flags, "--steps", PLAYTEST_STEPS], game)
+            presses.join()
         room.wait()
         if room.session:
-            twin_us = unrecorded_costs_us(machine, [*flags, "--steps", PLAYTEST_STEPS], game)
             room.note("playtest", game=game, shape=shape,
                       added_us=[own - twin for own, twin in zip(room.costs_us, twin_us)])
+        rest_s = PLAYTEST_STEPS / STEPS_PER_S  # Or their marks would fill the shares.
+        machine.sleep_until(min(machine.now() + rest_s, machine.plan.size.seconds))
