@@ -7,8 +7,8 @@ namespace tickrec::protocol {
 bool PressLock::take() {
   if (held_ || cache_.empty()) return true;
   try {
-    disk_.make_folder(cache_);
-    auto file = disk_.open(cache_ / "first-base-awaited", os::Disk::IfMissing::kCreate);
+    if (if_missing_ == os::Disk::IfMissing::kCreate) disk_.make_folder(cache_);
+    auto file = disk_.open(cache_ / "first-base-awaited", if_missing_);
     if (!file->try_lock()) return false;
     held_ = std::move(file);
   } catch (const Error&) {

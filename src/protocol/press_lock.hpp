@@ -18,7 +18,10 @@ class PressLock {
   // How often to call take(). A press loses about this much to the others.
   static constexpr os::Duration kPollInterval = std::chrono::milliseconds(25);
 
-  PressLock(os::Disk& disk, os::Path cache) : disk_(disk), cache_(std::move(cache)) {}
+  // Only uplinks create the file. That waits for the disk, and without them nobody would pause.
+  PressLock(os::Disk& disk, os::Path cache,
+            os::Disk::IfMissing if_missing = os::Disk::IfMissing::kCreate)
+      : disk_(disk), cache_(std::move(cache)), if_missing_(if_missing) {}
 
   // False if another process has it.
   bool take();
@@ -27,6 +30,7 @@ class PressLock {
  private:
   os::Disk& disk_;
   const os::Path cache_;
+  const os::Disk::IfMissing if_missing_;
   std::shared_ptr<os::File> held_;
 };
 

@@ -14,7 +14,10 @@ class AwaitedTransfers {
  public:
   // `cache` is the folder that this machine's uplinks share.
   AwaitedTransfers(os::Host& host, os::Path cache)
-      : loop_(host.loop), lock_(host.disk, std::move(cache)), began_(loop_), task_(loop_) {
+      : loop_(host.loop),
+        lock_(host.disk, std::move(cache), os::Disk::IfMissing::kFail),
+        began_(loop_),
+        task_(loop_) {
     task_.spawn(hold_lock_meanwhile());
   }
 
