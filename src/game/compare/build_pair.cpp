@@ -70,8 +70,17 @@ std::vector<Both<const Type*>> find_renumbered_enums(Both<const Catalogue*> type
   for (const Type* type : enums[kPatched]) {
     for (const auto& [name, value] : type->enumerators) by_enumerator.emplace(name, type);
   }
+  const auto has_twin = [&](const Type& type) {
+    if (type.enumerators.empty()) return true;
+    const auto [first, last] = by_enumerator.equal_range(type.enumerators.front().first);
+    return std::any_of(first, last, [&](const auto& other) {
+      return other.second->enumerators == type.enumerators;
+    });
+  };
   std::vector<Both<const Type*>> found;
   for (const Type* original : enums[kOriginal]) {
+    // Unnamed enums of different classes may share enumerators' names.
+    if (original->name.empty() && has_twin(*original)) continue;
     const Type* patched = closest(*original, types[kPatched]->records(), original->name);
     if (patched == nullptr && !original->enumerators.empty()) {
       for (const auto* end : {&original->enumerators.front(), &original->enumerators.back()}) {

@@ -43,6 +43,20 @@ std::string plain_name_of(const elf::Symbol& symbol) {
   return name.substr(name.rfind(':') + 1);
 }
 
+// A template's `<42>` is mangled as "Li42E". Nothing if it has none.
+std::optional<std::string> without_int_arguments(std::string_view name) {
+  std::string rest;
+  for (size_t at = name.find("Li"); at != std::string_view::npos; at = name.find("Li", at + 1)) {
+    const size_t end = name.find_first_not_of("0123456789", at + 2);
+    if (end == at + 2 || end == std::string_view::npos || name[end] != 'E') continue;
+    rest += name.substr(0, at + 2);
+    name.remove_prefix(end);
+    at = 0;
+  }
+  if (rest.empty()) return std::nullopt;
+  return rest + std::string(name);
+}
+
 // Not the compiler's, the standard library's or tickrec's, and not outside the world.
 bool is_own_data(const elf::Symbol& symbol) {
   const bool is_outside =
@@ -94,6 +108,24 @@ Relocation::Relocation(const Program& original, const Program& patched)
   for (const elf::Symbol& symbol : original.file().symbols())
     original_symbols_.emplace(stem_of(symbol), &symbol);
   pair_rescoped_globals();
+  pair_renumbered_instances();
+}
+
+// A macro may give a template __LINE__ for its argument, which any patch above it changes. If each
+// build has one instance of it, and they are of one size, they are the same. A class whose argument
+// changes may have changed with it, so its vtable is left out.
+void Relocation::pair_renumbered_instances() {
+  std::unordered_map<std::string, std::array<std::vector<const elf::Symbol*>, 2>> instances;
+  for (const size_t side : {0, 1}) {
+    for (const elf::Symbol& symbol : (side == 0 ? original_ : patched_).file().symbols()) {
+      if (const auto name = without_int_arguments(symbol.name); name && !is_vtable(symbol))
+        instances[*name][side].push_back(&symbol);
+    }
+  }
+  for (const auto& [name, both] : instances) {
+    if (both[0].size() == 1 && both[1].size() == 1 && both[0][0]->size == both[1][0]->size)
+      rescoped_[both[0][0]] = both[1][0];
+  }
 }
 
 // A global keeps its plain name when it is made static, moves to another namespace, or its function

@@ -35,6 +35,7 @@ class Relocation {
   using ByStem = std::unordered_multimap<std::string_view, const elf::Symbol*>;
 
   void pair_rescoped_globals();
+  void pair_renumbered_instances();
   static std::vector<const elf::Symbol*> duplicate_ids(const ByStem& symbols,
                                                        const elf::Symbol& original);
   const std::vector<uint64_t>& candidates(uint64_t address);
