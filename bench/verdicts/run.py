@@ -67,7 +67,10 @@ def build_with_tickrec(prefix: Path, work: Path, patches: list[Patch], jobs: int
     top = ["cmake_minimum_required(VERSION 3.25)", "project(verdicts C CXX)",
            "find_package(tickrec REQUIRED)", "find_library(LUA liblua5.4.a REQUIRED)",
            f"add_executable(server {HERE}/server.cpp)",
-           "target_link_libraries(server PRIVATE tickrec::room)"]
+           "target_link_libraries(server PRIVATE tickrec::room)",
+           f"add_library(abseil STATIC {HERE}/../../tests/games/abseil_tables.cpp)",
+           "target_link_libraries(abseil PRIVATE tickrec::ingame PUBLIC "
+           f"{' '.join(f'absl_{part}' for part in truth.ABSEIL)})"]
     for patch in GAMES + patches:
         files = {name: text for name, text in sources(patch, "new").items() if ".inc" not in name}
         code = " ".join(name for name in files if name.endswith((".c", ".cpp")))
@@ -75,6 +78,7 @@ def build_with_tickrec(prefix: Path, work: Path, patches: list[Patch], jobs: int
         flags = " ".join(line[6:] for line in patch.lines if line.startswith("flags "))
         files["CMakeLists.txt"] = (
             f"tickrec_add_game({patch.name} SOURCES {code}"
+            f"{' LINKS abseil' * (patch.game == 'harbour')}"
             f"{scripts and ' LINKS ${LUA} ASSETS '}{scripts})\n"
             # Every build seems to come from one checkout.
             f"target_compile_options({patch.name} PRIVATE -O2 {flags}"

@@ -12,6 +12,8 @@ OTHER_SEEDS = range(101, 113)
 OTHER_STEPS = 6000
 NEVER = 10**9
 FLAGS = ["-O0", "-w", "-ffp-contract=off", f"-I{HERE}/plain"]
+ABSEIL = ["hash", "city", "low_level_hash", "throw_delegate", "raw_logging_internal"]
+LIBRARIES = ["-llua5.4", "-lm", "-labsl_raw_hash_set", *(f"-labsl_{part}" for part in ABSEIL)]
 CXX = ["g++", "-std=c++20"]
 # A global whose initialiser the patch changes.
 SWITCHED_GLOBAL = re.compile(r"^(?:static )?(const |constexpr )?([\w:][\w:<>, *]*?[ *])(\w+)"
@@ -28,6 +30,7 @@ SESSIONS = {
     ("convoy", "debt"): Session(4, 1640),
     ("convoy", "oversold"): Session(3, 1270),
     ("convoy", "crash"): Session(6, 1512),
+    ("harbour", "ruin"): Session(2, 1500),
     ("siege", "overheal"): Session(4, 1120),
     ("siege", "overdraft"): Session(9, 1420),
     ("siege", "gate"): Session(11, 1480),
@@ -99,7 +102,7 @@ def build(work: Path, patch: Patch, form: Form) -> Path:
     if not program.exists() or program.stat().st_mtime < (folder / source).stat().st_mtime:
         header = work / "hashes.h" if cpp else HERE / "plain/hashes.h"
         done = subprocess.run([*(CXX if cpp else ["gcc"]), *FLAGS, "-include", header, source, "-s",
-                               "-o", program, "-llua5.4", "-lm"], cwd=folder, text=True,
+                               "-o", program, *LIBRARIES], cwd=folder, text=True,
                               capture_output=True)
         if done.returncode:
             raise ValueError(f"{form}: " + "\n".join(re.findall(r".*error.*", done.stderr)[:2]))
