@@ -123,6 +123,8 @@ class Child {
                          types::HandOver::Pages(pages.begin(), pages.end()));
     } else {
       hand_over_.emplace(*original_, *patched_);
+      // Step 0 is handed over only to be compared with the patch's own.
+      if (order.step() == 0) hand_over_->trust_untyped_memory();
     }
   }
 

@@ -176,7 +176,7 @@ types::HandOver::Outcome Replay::take_over(Replay& original) {
 
 Order Replay::order_to_take_over(Replay& original, const Answer& measured) const {
   const auto& wanted = measured.wanted_first_values();
-  if (!wanted.empty() && original.recording_ != nullptr) {
+  if (!wanted.empty() && original.recording_ != nullptr && options_.learns_first_values) {
     original.first_values_ =
         learn_first_values(original, *this, steps_to_rehearse(*original.recording_, steps_.last),
                            {wanted.begin(), wanted.end()}, options_.player);

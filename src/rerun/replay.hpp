@@ -22,9 +22,10 @@ struct ReplayOptions {
   // With that, for a patch that is only compared with the original: both worlds may lag behind
   // their step, as long as the patch repeats the live room.
   bool worlds_may_lag = false;
-  bool verify = true;              // Compares every step with the log. Never for a patched build.
-  bool uses_spare_cores = false;   // For the later steps of a long replay with no patch.
-  bool hands_over_step_0 = false;  // Otherwise a patched build that starts there makes its world.
+  bool verify = true;               // Compares every step with the log. Never for a patched build.
+  bool uses_spare_cores = false;    // For the later steps of a long replay with no patch.
+  bool hands_over_step_0 = false;   // Otherwise a patched build that starts there makes its world.
+  bool learns_first_values = true;  // Otherwise a new field that has no default is refused.
   format::DebugInfo debug_info = format::DebugInfo::kWithout;  // A watched world always has it.
   // On demand only if nothing is watched. Any call may then throw Pager::Failed, and a game that
   // gives an absent chunk to the system, or handles SIGSEGV itself, may diverge.

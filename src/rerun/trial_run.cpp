@@ -82,7 +82,7 @@ class TrialRun {
   void start() {
     const bool watch = trial_.patched || trial_.check;
     const bool mimics = way_ == Way::kQuick && trial_.patched;
-    const ReplayOptions options{
+    ReplayOptions options{
         .player = trial_.player,
         .watch = watch,
         .play_first_step = trial_.check.has_value(),
@@ -90,6 +90,10 @@ class TrialRun {
         .worlds_may_lag = mimics && !trial_.check,
         .uses_spare_cores = way_ == Way::kQuick && !trial_.patched && trial_.jobs > 1,
         .restoring = way_ == Way::kQuick && !watch ? Restoring::kOnDemand : Restoring::kWhole};
+    // Only a replay from step 0 gives a new field its past, so that is preferred.
+    options.learns_first_values =
+        trial_.patched &&
+        (trial_.first_step_is_chosen || !can_replay_from_step_0(recording_, trial_.steps.last));
     original_.replay.emplace(recording_, trial_.steps, options,
                              trial_.patched ? &*trial_.patched : nullptr);
     report_.checkpoint_step = original_.replay->checkpoint_step();

@@ -19,11 +19,21 @@ def rerun(tmp_path_factory):
     return run
 
 
-@pytest.mark.parametrize("patch", ["wider", "ranked"])
+@pytest.mark.parametrize("patch", ["wider", "ranked", "barbed", "signed"])
 def test_a_new_field_starts_as_the_patch_starts_it(rerun, patch):
     assert rerun(patch, "--from", 0)["verdict"] == "identical"
     report = rerun(patch, "--from", 800)
     assert (report["verdict"], report["from_step_0"]) == ("identical", None), report
+
+
+def test_a_counter_that_starts_afresh_does_not_hide_a_difference(rerun):
+    for flags in [], ["--from", STRIKE - 5]:
+        report = rerun("worn", *flags)
+        assert report["from_step_0"] and report["first_difference"]["step"] == STRIKE, report
+
+
+def test_a_young_room_gives_a_new_field_its_whole_past(rerun):
+    assert "Blade::temper is new" in rerun("wider")["from_step_0"]
 
 
 def test_the_elements_of_every_container_get_it(rerun):
@@ -37,6 +47,7 @@ def test_the_elements_of_every_container_get_it(rerun):
 @pytest.mark.parametrize("patch, words", [
     ("dated", "does not always start it with the same value"),
     ("aged", "Blade::age is new"),
+    ("promoted", "if they had other values by now it has watched as"),
     ("cached", "needs what its new fields would have held by now")])
 def test_a_field_that_depends_on_the_past_is_played_from_step_0(rerun, patch, words):
     report = rerun(patch, "--from", 800)

@@ -23,6 +23,8 @@ struct Blade {
   uint64_t dated = made;
 #elif defined(AGED)
   int age = 0;
+#elif defined(WORN)
+  int wear = 0;
 #endif
 };
 
@@ -43,6 +45,14 @@ class Pool {
   void* free_ = nullptr;
 };
 
+// Every other link between its slots is unaligned.
+struct Arrow {
+  int head = 0, shaft = 0, fletching = 0;
+#if defined(BARBED)
+  int barbs = 2;
+#endif
+};
+
 struct Guard {
   virtual ~Guard() = default;
   virtual int watch() { return 1; }
@@ -50,6 +60,9 @@ struct Guard {
 
 struct Captain : Guard {
 #if defined(RANKED)
+  int watch() override { return 3; }
+  long rank = 3;
+#elif defined(PROMOTED)
   int watch() override { return rank; }
   long rank = 3;
 #else
@@ -71,6 +84,9 @@ struct Armoury {
   int use(Blade& blade) const {
 #if defined(AGED)
     ++blade.age;
+#elif defined(WORN)
+    blade.wear += now % 10 == 5 ? 1 : 0;
+    if (now == kStrike && blade.wear > 25) return 0;
 #elif defined(STRIKES)
     if (now == kStrike) return blade.temper * 1000 + static_cast<int>(blade.motto.size());
 #endif
@@ -88,6 +104,8 @@ struct Armoury {
     pooled = id % 3 != 0 ? pool.make(blade) : nullptr;
     guards[id % guards.size()] = std::make_unique<Captain>();
     newest = &queue.back();
+    if (nocked != nullptr) quiver.unmake(nocked);
+    nocked = quiver.make({.head = id});
   }
 
   int weigh(Rack& rack) const {
@@ -116,6 +134,11 @@ struct Armoury {
   }
 
   uint64_t now = 0;
+#if defined(SIGNED)
+  std::string sign = "open";
+#endif
+  Pool<Arrow, 8> quiver;
+  Arrow* nocked = nullptr;
   int from_queue = 0, from_flat = 0, from_noded = 0, from_pool = 0, watched = 0, weight = 0;
   std::deque<Blade> queue, late;
   Blade* newest = nullptr;

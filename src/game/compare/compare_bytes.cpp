@@ -104,6 +104,26 @@ class ByteComparer {
     return found;
   }
 
+  // If both worlds have a pointer over the byte at `offset`, other than its own whole word. A
+  // pool of 12-byte slots has such links. Returns the offset of its end.
+  std::optional<uint64_t> compare_pointer_over(uint64_t offset, bool is_whole) {
+    for (uint64_t back = 0; back < kAddressBytes; ++back) {
+      const auto at = for_both([&](Side side) { return part_.at[side] + offset - back; });
+      if (!walk_.worlds[kOriginal].has(at[kOriginal], 8) ||
+          !walk_.worlds[kPatched].has(at[kPatched], 8) || (is_whole && at[kOriginal] % 8 == 0))
+        continue;
+      const auto words = for_both([&](Side side) { return walk_.worlds[side].read(at[side]); });
+      const Walk::Within pointer(walk_, std::max(walk_.standing(), Standing::kDoubtful));
+      if (!is_address(walk_.worlds[kOriginal], words[kOriginal]) ||
+          !is_address(walk_.worlds[kPatched], words[kPatched]))
+        continue;
+      walk_.reads(at, {8, 8});
+      compare_pointers(walk_, nullptr, at[kOriginal], words);
+      return offset - back + 8;
+    }
+    return std::nullopt;
+  }
+
   void compare_word(uint64_t offset, Both<uint64_t> words, bool is_whole) {
     const uint64_t address = part_.at[kOriginal] + offset;
     const uint64_t first_byte = words[kOriginal] == words[kPatched]
@@ -116,6 +136,11 @@ class ByteComparer {
       if (is_whole && compare_as_addresses(walk_, address, words)) return;
     }
     if (words[kOriginal] == words[kPatched]) return;
+    if (const std::optional<uint64_t> end = compare_pointer_over(offset + first_byte, is_whole)) {
+      if (*end - offset >= 8) return;
+      const uint64_t rest = ~uint64_t{0} << 8 * (*end - offset);
+      return compare_word(offset, {words[kOriginal] & rest, words[kPatched] & rest}, false);
+    }
 
     const Walk::Within byte(
         walk_, PathPart{.index = first_index + static_cast<int64_t>(offset + first_byte)});

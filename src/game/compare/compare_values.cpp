@@ -127,13 +127,20 @@ bool hides_changed_type(Walk& walk, const Match& match, uint64_t address) {
          });
 }
 
-// If it `may_be_destroyed`, the memory that its members owned may have been freed.
-void compare_struct(Walk& walk, const Match& match, Both<uint64_t> at,
-                    bool may_be_destroyed = false) {
+// A slot may be free though nothing shows it. What its members owned may then have been freed, and
+// its first word may be a link.
+bool may_be_left_over(const Match& slot, const Match::Member& member) {
+  const uint64_t offset =
+      std::min(member.fields[kOriginal]->offset, member.fields[kPatched]->offset);
+  return !is_trivial(member.match->original()) ||
+         (offset < sizeof(uint64_t) && !slot.keeps_first_word());
+}
+
+void compare_struct(Walk& walk, const Match& match, Both<uint64_t> at, bool is_slot = false) {
   const bool hides_change = hides_changed_type(walk, match, at[kOriginal]);
   for (const Match::Member& member : match.members) {
     const std::string& name = member.fields[kOriginal]->name;
-    const bool may_dangle = may_be_destroyed && !is_trivial(member.match->original());
+    const bool may_dangle = is_slot && may_be_left_over(match, member);
     const Walk::Within renamed(walk, member.is_renamed || hides_change || may_dangle
                                          ? std::max(walk.standing(), Standing::kDoubtful)
                                          : walk.standing());

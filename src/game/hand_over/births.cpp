@@ -25,17 +25,30 @@ struct Life {
   uint64_t born = 0;
   uint64_t seen = 0;
   uint64_t old_numbers = 0;  // A hash of them, at its birth.
-  bool is_watched = true;
+  bool is_young = true;      // Its other numbers have yet to change.
 };
 
 struct Evidence {
+  const Type* type = nullptr;
   FirstValue value;
   uint64_t steps_with_births = 0;
   uint64_t last_birth = 0;
   // In the step after a birth. If it always changes then, it was first seen already changed.
   bool has_stayed = false;
   bool has_changed = false;
+  // With the first change to its slot. That may be the real birth, unless spare slots are blank.
+  bool has_changed_with_slot = false;
 };
+
+// One that is near, and one that is far.
+std::vector<Bytes> other_numbers(const Type& type, const Bytes& number) {
+  std::vector<Bytes> others{number};
+  others.back().front() = static_cast<char>(number.front() ^ 1 << type.first_bit);
+  if (type.kind == Kind::kBool || type.bit_count > 0) return others;
+  others.push_back(number);
+  others.back().back() ^= 0x40;
+  return others;
+}
 
 bool has_own_fields(const Match& match) {
   if (match.same_bytes || !match.is_compatible) return false;
@@ -79,12 +92,10 @@ class Births::Watcher {
   bool has_seen_enough() const {
     return looks_ > kMostLooks || std::ranges::all_of(wanted_, [&](const std::string& key) {
              const auto found = evidence_.find(key);
-             const bool is_born_once = root_ != nullptr && key.starts_with(root_->name + "::") &&
-                                       key.rfind("::") == root_->name.size();
-             return is_born_once || (found != evidence_.end() &&
-                                     (!found->second.value.unknown.empty() ||
-                                      (found->second.steps_with_births >= kStepsWithBirths &&
-                                       found->second.has_stayed)));
+             return is_of_root(key) || (found != evidence_.end() &&
+                                        (!found->second.value.unknown.empty() ||
+                                         (found->second.steps_with_births >= kStepsWithBirths &&
+                                          found->second.has_stayed)));
            });
   }
 
@@ -93,13 +104,26 @@ class Births::Watcher {
     for (const auto& [key, evidence] : evidence_) {
       if (evidence.steps_with_births == 0) continue;
       FirstValue& value = values[key] = evidence.value;
+      if (!wanted_.contains(key) || is_of_root(key)) {
+        value.is_changed_by_play = false;
+      } else if (evidence.type->is_number() && !value.bytes.empty()) {
+        value.other_values = other_numbers(*evidence.type, value.bytes);
+      }
       if (value.unknown.empty() && evidence.has_changed && !evidence.has_stayed)
         value.unknown = "the patch changes it from a value's very first step";
+      if (value.unknown.empty() && evidence.has_changed_with_slot && !value.has_unused_zeros)
+        value.unknown = "the patch may set it as a slot comes into use";
     }
     return values;
   }
 
  private:
+  // The root is made once, and its new fields start afresh as a new global does.
+  bool is_of_root(const std::string& key) const {
+    return root_ != nullptr && key.starts_with(root_->name + "::") &&
+           key.rfind("::") == root_->name.size();
+  }
+
   // An element is known by its container and its key or index, and any other value by its address.
   uint64_t identity_of(const Region& region) {
     const Type* holder = region.holder != nullptr ? &region.holder->original() : nullptr;
@@ -124,10 +148,13 @@ class Births::Watcher {
     if (type.kind == Kind::kArray || type.kind == Kind::kOptional) {
       const Elements elements = elements_of(*world_, type, address);
       for (uint64_t i = 0; i < elements.count; ++i) {
-        if (!type.is_pool ||
-            state_of_slot(*world_, type, address, elements.address(i)) == Slot::kValue)
+        if (type.is_pool &&
+            state_of_slot(*world_, type, address, elements.address(i)) != Slot::kValue) {
+          note_spare_slot(*match.element);
+        } else {
           visit(*match.element, elements.address(i), mix(identity, i),
                 is_slot || type.kind == Kind::kArray);
+        }
       }
       return;
     }
@@ -151,26 +178,27 @@ class Births::Watcher {
     };
     if (is_slot && !lives_.contains(identity) &&
         is_blank(match.original(), world_->bytes(address, match.size(kOurs)).data())) {
-      return for_each_new_field([](Evidence& evidence, const Type& /*type*/, uint64_t /*at*/) {
-        evidence.value.has_unused_zeros = true;
-      });
+      return note_spare_slot(match);
     }
     const auto [known, is_born] = lives_.try_emplace(identity, Life{.born = step_});
     Life& life = known->second;
     life.seen = step_;
-    if (!life.is_watched) return;
-    const uint64_t old_numbers = is_slot ? hash_of_numbers(match, address) : 0;
+    const uint64_t old_numbers = is_slot && life.is_young ? hash_of_numbers(match, address) : 0;
     if (is_born) life.old_numbers = old_numbers;
     for_each_new_field([&](Evidence& evidence, const Type& type, uint64_t at) {
       const std::optional<Bytes> copy = portable_copy(*world_, type, at);
       if (is_born) return note_birth(evidence, copy);
       const bool is_same = copy == evidence.value.bytes;
       if (step_ == life.born + 1) (is_same ? evidence.has_stayed : evidence.has_changed) = true;
-      // Its first change may be its real birth.
-      if (is_slot && !is_same && evidence.value.unknown.empty())
-        evidence.value.unknown = "the patch sets it as a slot comes into use";
+      if (!is_same) evidence.value.is_changed_by_play = true;
+      if (is_slot && life.is_young && !is_same) evidence.has_changed_with_slot = true;
     });
-    life.is_watched = is_born || (is_slot && old_numbers == life.old_numbers);
+    life.is_young = life.is_young && old_numbers == life.old_numbers;
+  }
+
+  void note_spare_slot(const Match& match) {
+    for (const auto& [field, evidence] : new_fields_of(match))
+      evidence->value.has_unused_zeros = true;
   }
 
   void note_birth(Evidence& evidence, const std::optional<Bytes>& copy) const {
@@ -200,8 +228,10 @@ class Births::Watcher {
   const NewFields& new_fields_of(const Match& match) {
     const auto [known, is_new] = new_fields_.try_emplace(&match);
     for (const Field& field : is_new ? match.original().fields : kNoFields) {
-      if (match.is_new(field, kOurs))
-        known->second.emplace_back(&field, &evidence_[key_of_field(match.original(), field)]);
+      if (!match.is_new(field, kOurs)) continue;
+      Evidence& evidence = evidence_[key_of_field(match.original(), field)];
+      evidence.type = field.type;
+      known->second.emplace_back(&field, &evidence);
     }
     return known->second;
   }

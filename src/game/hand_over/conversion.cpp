@@ -139,14 +139,17 @@ class Converter {
     } else if (may_be_zeros && type.construct != 0) {
       game_.construct(type.construct, to, 1);
     } else if (!may_be_zeros || !can_be_zeros(type)) {
-      refuse_hand_over(
-          fmt::format("{} is new, and nothing says what value it would have by now: {}", key,
-                      first != nullptr ? first->unknown : "the patch was not seen to make one"));
+      refuse_hand_over(fmt::format("{} is new, and nothing says what value it would have by now{}",
+                                   key, first != nullptr ? ": " + first->unknown : ""));
     }
   }
 
   void convert_pool(const Match& match, const char* from, uint64_t to) {
     const Match& value = *match.element;
+    if (!value.keeps_first_word()) {
+      refuse_hand_over(fmt::format("the patch changes how {} starts, where a pool may keep a link",
+                                   value.original().name));
+    }
     const uint64_t common = std::min(value.size(kOriginal), value.size(kPatched));
     for (uint64_t i = 0; i < match.original().length(); ++i) {
       const char* const source = from + i * value.size(kOriginal);

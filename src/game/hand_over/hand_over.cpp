@@ -35,15 +35,15 @@ uint64_t constructor_bytes(const WorldView& original) {
 // The original world's types, each with what the patch makes of it, and what must be rebuilt.
 struct Survey {
   Survey(BuildPair& builds, BytesView bytes, const std::set<const elf::Symbol*>& left_behind,
-         bool is_control)
+         bool is_control, bool trusts_untyped)
       : world({builds.program(kOriginal), bytes}),
         census(survey(builds, world, left_behind)),
-        migration(world, checked_census(builds, is_control), is_control) {}
+        migration(world, checked_census(builds, is_control || trusts_untyped), is_control) {}
 
   // A control changes no type, so what memory has none does not matter to it.
-  const Census& checked_census(const BuildPair& builds, bool is_control) {
+  const Census& checked_census(const BuildPair& builds, bool trusts_untyped) {
     if (!builds.changes().empty()) census.follow_untyped();
-    passed_over_bytes = !is_control && check_untyped_memory(builds, world, census);
+    passed_over_bytes = !trusts_untyped && check_untyped_memory(builds, world, census);
     return census;
   }
 
@@ -64,13 +64,17 @@ std::set<std::string> fields_without_defaults(const Census& census) {
   return keys;
 }
 
-void note_fields(const BuildPair& builds, std::vector<std::string>& notes) {
+void note_fields(const BuildPair& builds, const FirstValues& first_values,
+                 std::vector<std::string>& notes) {
   for (const BuildPair::Change& change : builds.changes()) {
     for (const Side side : change.is_closure ? std::span<const Side>() : kSides) {
       for (const Field& field : change.match->types[side]->fields) {
-        if (change.match->is_new(field, side))
-          notes.push_back(fmt::format("{}::{} is {}", change.scope, field.name,
-                                      side == kOriginal ? "gone" : "new"));
+        if (!change.match->is_new(field, side)) continue;
+        const bool is_learnt = first_values.contains(key_of_field(change.match->patched(), field));
+        notes.push_back(fmt::format("{}::{} is {}", change.scope, field.name,
+                                    side == kOriginal ? "gone"
+                                    : is_learnt       ? "new, and starts afresh in each that exists"
+                                                      : "new"));
       }
     }
   }
@@ -132,7 +136,7 @@ class HandOver::Plan {
                                    definition.globals_bytes));
     }
     Outcome outcome;
-    note_fields(builds_, outcome.notes);
+    note_fields(builds_, first_values, outcome.notes);
     check_lone_globals(builds_, original, outcome.notes);
     std::memset(at(kGlobalsAddress), 0, header.heap_begin - kGlobalsAddress);
     game.adopt(constructor_bytes(original), spare_bytes(bytes));
@@ -143,7 +147,7 @@ class HandOver::Plan {
         outcome.notes.push_back(fmt::format("the constant {} has the patch's value",
                                             display_name(*global.symbols[kOriginal])));
     }
-    Survey survey(builds_, bytes, replaced, is_control_);
+    Survey survey(builds_, bytes, replaced, is_control_, trusts_untyped);
     outcome.needs_rehearsal = survey.passed_over_bytes || !first_values.empty();
     survey.migration.allocate(game);
     Transplant transplant(builds_, survey.world, survey.census, survey.migration, is_control_);
@@ -169,6 +173,7 @@ class HandOver::Plan {
 
   std::optional<Pages> pages_to_search;
   Pages pointing_pages;
+  bool trusts_untyped = false;
   std::set<std::string> wanted_first_values;
 
  private:
@@ -181,7 +186,7 @@ class HandOver::Plan {
       if (global.is_const && !is_function_static(*global.symbols[kOriginal]) && !is_control_)
         constants.insert(global.symbols[kOriginal]);
     }
-    const Survey survey(builds_, bytes, constants, is_control_);
+    const Survey survey(builds_, bytes, constants, is_control_, trusts_untyped);
     wanted_first_values = fields_without_defaults(survey.census);
     spare_bytes_ =
         survey.migration.spare_bytes() + room_for_constructors({builds_.program(kOriginal), bytes});
@@ -235,6 +240,8 @@ HandOver::HandOver(const Program& original, const Program& displaced, TypeNames 
   plan_->pages_to_search = std::move(pointing_pages);
 }
 HandOver::~HandOver() = default;
+
+void HandOver::trust_untyped_memory() { plan_->trusts_untyped = true; }
 
 const HandOver::Pages& HandOver::pointing_pages() const { return plan_->pointing_pages; }
 

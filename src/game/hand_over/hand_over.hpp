@@ -38,6 +38,10 @@ class HandOver {
            std::optional<Pages> pointing_pages = {});
   ~HandOver();
 
+  // For a caller that compares the result with a world that the patch has made by itself. Memory of
+  // no known type is then no reason to refuse.
+  void trust_untyped_memory();
+
   // The size of the patched world, which is larger than the original. Throws kRefused.
   uint64_t world_bytes(BytesView original_world) const;
   // Afterwards, the keys of that world's new fields that no description gives a default.

@@ -39,7 +39,7 @@ bool is_root(const Region& region) { return region.from == nullptr; }
 Migration::Migration(TypedWorld& original, const Census& census, bool is_control)
     : original_(original), census_(census) {
   for (const Census::Leaf& container : census.packed_containers()) {
-    if (!container.match->element->must_move) continue;
+    if (container.match->element->same_bytes) continue;
     if (container.match->original().kind != container.match->patched().kind) continue;
     containers_.emplace(container.address, container);
   }
@@ -86,14 +86,14 @@ void Migration::plan(const Region& region) {
   if (holder_kind(region) == Kind::kFunction &&
       is_kept_in_function(match.original()) != is_kept_in_function(match.patched()))
     refuse(region, "the patch changes what its lambda captures");
-  if (!match.must_move && census_.leaf_at(region.address).region == &region && !is_in_function)
-    return moves_.push_back({&region, region.address, region.address, region.address});
-  if (is_in_function) refuse(region, "the patch changes what its lambda captures");
   if (holder_kind(region) == Kind::kDeque || holder_kind(region) == Kind::kFlatTable) {
     if (!containers_.contains(region.holder_address))
       refuse(region, "the patch changes its container");
     return moves_.push_back({.region = &region, .from = region.address, .is_repacked = true});
   }
+  if (!match.must_move && census_.leaf_at(region.address).region == &region && !is_in_function)
+    return moves_.push_back({&region, region.address, region.address, region.address});
+  if (is_in_function) refuse(region, "the patch changes what its lambda captures");
   moves_.push_back(
       {.region = &region, .from = region.address - header_bytes_of(region), .has_new_block = true});
 }

@@ -48,7 +48,8 @@ bool Transplant::correct(uint64_t from, char* to, uint64_t size) {
 
     points_into_library = points_into_library || pointer < header.heap_begin;
     const std::optional<uint64_t> moved = corrected(address, pointer, use);
-    if (!moved || *moved == pointer || offset + sizeof word > size) return;
+    const bool is_past_a_global = from < header.heap_begin && offset + sizeof word > size;
+    if (!moved || *moved == pointer || is_past_a_global) return;
     if (use.is_key && !is_control_)
       refuse(address, pointer, "is a key of a table, and points to", "which the patch moves");
     std::memcpy(to + offset, &*moved, sizeof word);
@@ -59,9 +60,19 @@ bool Transplant::correct(uint64_t from, char* to, uint64_t size) {
 
 // A pool may link its free slots through their first words, whatever their type has there.
 bool Transplant::is_link_between_slots(uint64_t address, uint64_t pointer) const {
-  if (builds_.changes().empty() || address % sizeof pointer != 0) return false;
+  if (builds_.changes().empty()) return false;
   const Match* slot = census_.slot_at(address);
-  if (slot == nullptr || slot != census_.slot_at(pointer)) return false;
+  if (slot == nullptr) {
+    // The slots of an unchanged type are only bytes, and need not be aligned as a pointer is.
+    const Census::Leaf bytes = census_.leaf_at(address);
+    if (address % sizeof pointer == 0 || bytes.region == nullptr) return false;
+    const uint64_t size = bytes.region->match == nullptr ? bytes.region->count
+                          : bytes.match != nullptr && bytes.match->original().is_storage()
+                              ? bytes.match->size(kOriginal)
+                              : 0;
+    return pointer - bytes.address < size;
+  }
+  if (slot != census_.slot_at(pointer)) return false;
   if (!is_control_ && !slot->keeps_first_word())
     refuse(address, pointer, "may link a free slot to", "and the patch changes how a slot starts");
   return true;

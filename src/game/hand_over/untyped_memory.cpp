@@ -15,7 +15,7 @@ std::string name_of(const Change& change) {
 }
 
 // The types that globals, the root and containers declare that they hold. A pointer is no holder,
-// since its target may be anywhere.
+// since its target may be anywhere, but one to const is taken to lead to a constant table.
 std::set<const Type*> held_types(const Census& census) {
   std::set<const Match*> seen;
   std::vector<const Match*> pending;
@@ -29,7 +29,8 @@ std::set<const Type*> held_types(const Census& census) {
     pending.pop_back();
     held.insert(&match.original());
     for (const Field& base : match.original().bases) held.insert(base.type);
-    if (match.original().kind != Kind::kPointer) add(match.element);
+    if (match.original().kind != Kind::kPointer || match.original().points_to_const)
+      add(match.element);
     for (const Match::Member& member : match.members) add(member.match);
   }
   return held;

@@ -202,9 +202,7 @@ const Match* Matches::match_pool(Both<const Type*> storage, std::string_view hol
     if (is_named || (count > 1 && value[kOriginal]->size != value[kPatched]->size))
       fitting.push_back(value);
   }
-  if (fitting.size() != 1 ||
-      !match(*fitting.front()[kOriginal], *fitting.front()[kPatched]).keeps_first_word())
-    return nullptr;
+  if (fitting.size() != 1) return nullptr;
   const auto pools = for_both([&](Side side) {
     return &pools_.emplace_back(Type{.kind = Kind::kArray,
                                      .size = storage[side]->size,

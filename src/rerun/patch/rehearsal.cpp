@@ -1,5 +1,6 @@
 #include "rerun/patch/rehearsal.hpp"
 
+#include "base/text.hpp"
 #include "game/hand_over/births.hpp"
 #include "rerun/patch/departure.hpp"
 
@@ -8,6 +9,11 @@ namespace {
 
 // Long enough for players to join and for most of what they make to be made.
 constexpr uint64_t kRehearsedSeconds = 60;
+
+ReplayOptions options_for(const Trial& trial) {
+  return {
+      .player = trial.player.silent(), .watch = true, .wait_at_first_step = true, .verify = false};
+}
 
 Bytes joins_of_those_present(const std::deque<StepRecord>& steps) {
   Bytes joins;
@@ -61,8 +67,7 @@ std::optional<Doubt> rehearse_hand_over(Recording& recording, const Snapshot& ha
                                         const Trial& trial) {
   const format::SessionInfo session = recording.session();
   const std::deque<StepRecord> steps = steps_to_rehearse(recording, trial.steps.last);
-  const ReplayOptions options{
-      .player = trial.player.silent(), .watch = true, .wait_at_first_step = true, .verify = false};
+  const ReplayOptions options = options_for(trial);
   const auto open_room = [&](Step last) {
     NewRoom room{session.seed(), handed_over.library, Tape(steps), handed_over.program};
     return std::make_unique<Replay>(session, std::move(room), last, options, &*trial.patched);
@@ -88,6 +93,30 @@ std::optional<Doubt> rehearse_hand_over(Recording& recording, const Snapshot& ha
       "the patch needs what its new fields would have held by now. In a new room it plays as the "
       "original does, but if it takes that room over it {}.",
       departure->what)};
+}
+
+std::optional<Doubt> doubt_about_no_difference(const format::SessionInfo& session,
+                                               const Snapshot& handed_over, const Trial& trial) {
+  const auto doubt = [](std::string_view why) {
+    return Doubt{
+        fmt::format("the patch makes no difference if its new fields start afresh, but {}.", why)};
+  };
+  size_t most_others = 0;
+  for (const auto& [key, first] : handed_over.first_values) {
+    if (first.is_changed_by_play) return doubt(fmt::format("play changes {}", printable(key)));
+    most_others = std::max(most_others, first.other_values.size());
+  }
+  for (size_t i = 0; i < most_others; ++i) {
+    Snapshot start = handed_over;
+    for (auto& [key, first] : start.first_values) {
+      if (i < first.other_values.size()) first.bytes = first.other_values[i];
+    }
+    Replay original(session, std::move(start), trial.steps.last, options_for(trial),
+                    &*trial.patched);
+    if (const auto departure = first_departure(original, *trial.patched, trial.ignored_paths))
+      return doubt("if they had other values by now it " + departure->what);
+  }
+  return std::nullopt;
 }
 
 }  // namespace tickrec::rerun

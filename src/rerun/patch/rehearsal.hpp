@@ -20,4 +20,9 @@ types::FirstValues learn_first_values(const Replay& original, const Replay& patc
 std::optional<Doubt> rehearse_hand_over(Recording& recording, const Snapshot& handed_over,
                                         const Trial& trial);
 
+// For a patch that took `handed_over` over and made no difference. That stands only if its new
+// fields' past cannot matter: play was not seen to change them, and other values change nothing.
+std::optional<Doubt> doubt_about_no_difference(const format::SessionInfo& session,
+                                               const Snapshot& handed_over, const Trial& trial);
+
 }  // namespace tickrec::rerun

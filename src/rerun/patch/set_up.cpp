@@ -166,6 +166,8 @@ void SetUpTest::vouch_for(Report& report, bool needs_rehearsal) {
                  rooms.departure ? rooms.departure : departure_before_the_window()) {
     report.doubt = doubt_of(fmt::format("nothing in {}, but it does change the room's start: it {}",
                                         report.steps, earlier->what));
+  } else {
+    report.doubt = doubt_about_no_difference(session_, handed_over_, trial_);
   }
 }
 
