@@ -77,6 +77,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Beating the game's own time](segments.md)
 - [Handing a world to a patched build](hand-over.md)
 - [Refusing a hand-over that is in doubt](doubtful-hand-overs.md)
+- [Handing over everyday changes of type](new-fields.md)
 - [A control for each hand-over](control.md)
 - [Letting all of the state decide](whole-state.md)
 - [Running all of a patch](whole-patch.md)

@@ -211,8 +211,11 @@ class TrialRun {
     end_comparison();
 
     if (found.values.empty()) {
-      report_.doubt = {fmt::format("the state may differ in step {}: {}.", step, *found.unsettled),
-                       "Build both with debug information, or leave that value out with --ignore."};
+      report_.doubt = {
+          fmt::format("the state may differ in step {}: {}.", step, *found.unsettled),
+          found.is_unsettled_by_renumbering
+              ? "Add new enumerators and rows last, or in a patch of their own."
+              : "Build both with debug information, or leave that value out with --ignore."};
     } else if (step == trial_.steps.first && is_handed_over()) {
       const types::Difference& first = found.values.front();
       report_.doubt = {fmt::format("taking the world of step {} over changes {} from {} to {}.",

@@ -32,6 +32,11 @@ def test_a_counter_that_starts_afresh_does_not_hide_a_difference(rerun):
         assert report["from_step_0"] and report["first_difference"]["step"] == STRIKE, report
 
 
+def test_a_time_that_starts_afresh_is_not_blamed_on_the_patch(rerun):
+    report = rerun("oiled", "--from", STRIKE - 3)
+    assert report["from_step_0"] and report["verdict"] == "identical", report
+
+
 def test_a_young_room_gives_a_new_field_its_whole_past(rerun):
     assert "Blade::temper is new" in rerun("wider")["from_step_0"]
 
@@ -48,7 +53,8 @@ def test_the_elements_of_every_container_get_it(rerun):
     ("dated", "does not always start it with the same value"),
     ("aged", "Blade::age is new"),
     ("promoted", "if they had other values by now it has watched as"),
+    ("tipped", "changes how a slot starts"),
     ("cached", "needs what its new fields would have held by now")])
-def test_a_field_that_depends_on_the_past_is_played_from_step_0(rerun, patch, words):
+def test_a_field_that_is_in_doubt_is_played_from_step_0(rerun, patch, words):
     report = rerun(patch, "--from", 800)
     assert words in report["from_step_0"] and report["verdict"] == "identical", report

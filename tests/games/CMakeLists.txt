@@ -50,7 +50,7 @@ foreach(part hash city low_level_hash throw_delegate raw_logging_internal)
   find_library(ABSEIL_${part} libabsl_${part}.a REQUIRED)
   target_link_libraries(abseil-tables PUBLIC ${ABSEIL_${part}})
 endforeach()
-foreach(variant original wider strikes ranked promoted worn barbed signed dated aged cached)
+foreach(variant original wider strikes ranked promoted worn oiled tipped barbed signed dated aged cached)
   tickrec_add_variant(armoury ${variant} LINKS abseil-tables)
 endforeach()
 

@@ -25,6 +25,8 @@ struct Blade {
   int age = 0;
 #elif defined(WORN)
   int wear = 0;
+#elif defined(OILED)
+  uint64_t oiled = 0;
 #endif
 };
 
@@ -47,6 +49,9 @@ class Pool {
 
 // Every other link between its slots is unaligned.
 struct Arrow {
+#if defined(TIPPED)
+  int tip = 1;
+#endif
   int head = 0, shaft = 0, fletching = 0;
 #if defined(BARBED)
   int barbs = 2;
@@ -87,6 +92,9 @@ struct Armoury {
 #elif defined(WORN)
     blade.wear += now % 10 == 5 ? 1 : 0;
     if (now == kStrike && blade.wear > 25) return 0;
+#elif defined(OILED)
+    if (now % 10 == 5) blade.oiled = now;
+    if (now == kStrike && blade.edge > 50 && blade.oiled == 0) return 0;
 #elif defined(STRIKES)
     if (now == kStrike) return blade.temper * 1000 + static_cast<int>(blade.motto.size());
 #endif

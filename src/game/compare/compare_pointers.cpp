@@ -235,7 +235,7 @@ class TargetComparer {
     const bool is_storage =
         is_in_slot || (place && !place->is_wanted && place->match->original().is_storage());
     const bool agrees = (place && start + place->patched_offset == at_[kPatched]) ||
-                        (match_ == nullptr && within == 0 && start == at_[kPatched]);
+                        (match_ == nullptr && match.has_part_at({within, at_[kPatched] - start}));
     known.is_in_storage = known.is_in_storage || is_storage;
     known.is_in_union =
         known.is_in_union || (place && place->match->original().kind == Kind::kUnion);

@@ -159,6 +159,7 @@ class WorldComparer {
         found.redefined.push_back(finding.path);
       } else if (!differs) {
         if (found.unsettled) continue;
+        found.is_unsettled_by_renumbering = finding.weight != Weight::kUnsettled;
         found.unsettled =
             explain(finding, finding.weight == Weight::kUnsettled
                                  ? printable(finding.reason)

@@ -28,6 +28,7 @@ struct Differences {
   bool since_first_step = false;
   // If there are no `values`: why the state may differ all the same, as a clause.
   std::optional<std::string> unsettled;
+  bool is_unsettled_by_renumbering = false;
   // The paths of code and constants in the worlds that differ, such as a script's. They are no
   // state, and only the first call lists them.
   std::vector<std::string> redefined;

@@ -96,6 +96,24 @@ std::optional<uint64_t> Match::new_index(uint64_t index) const {
   return index < patched().length() ? std::optional(index) : std::nullopt;
 }
 
+bool Match::has_part_at(Both<uint64_t> offsets) const {
+  if (offsets == Both<uint64_t>{0, 0}) return true;
+  const auto is_in = [&](const Match& part, uint64_t from, uint64_t to) {
+    return offsets[kOriginal] - from < part.size(kOriginal) &&
+           part.has_part_at({offsets[kOriginal] - from, offsets[kPatched] - to});
+  };
+  if (!is_compatible || original().is_storage()) return false;
+  if (original().kind == Kind::kArray) {
+    const uint64_t index = offsets[kOriginal] / element->size(kOriginal);
+    const std::optional<uint64_t> moved = new_index(index);
+    return moved &&
+           is_in(*element, index * element->size(kOriginal), *moved * element->size(kPatched));
+  }
+  return std::ranges::any_of(members, [&](const Member& member) {
+    return is_in(*member.match, member.fields[kOriginal]->offset, member.fields[kPatched]->offset);
+  });
+}
+
 std::optional<Match::Place> Match::place_of(uint64_t offset, const Type* wanted) const {
   const Type& type = original();
   if (wanted != nullptr && offset == 0 && is_same_type(type, *wanted))

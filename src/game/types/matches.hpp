@@ -46,6 +46,8 @@ struct Match {
   // Of an array's element. Nothing if the patch has no such element.
   std::optional<uint64_t> new_index(uint64_t index) const;
 
+  // Whether some part of it, at any depth, starts at these offsets in the two builds.
+  bool has_part_at(Both<uint64_t> offsets) const;
   // Descends to the byte at `offset`, and stops early at a value of type `wanted` that starts
   // there. Nothing if the patch has no such part.
   std::optional<Place> place_of(uint64_t offset, const Type* wanted = nullptr) const;

@@ -162,12 +162,16 @@ void SetUpTest::vouch_for(Report& report, bool needs_rehearsal) {
   } else if (departs) {
     // What it changes earlier is most likely the same rule.
     if (needs_rehearsal) report.doubt = rehearse_hand_over(recording_, handed_over_, trial_);
+    // A proof, a check or a picture is of the patch as it takes over, whichever step it first
+    // changes.
+    if (!report.doubt && !trial_.prove && !trial_.check && !trial_.shown)
+      report.doubt = doubt_about_fresh_fields(session_, handed_over_, departs, trial_);
   } else if (const auto earlier =
                  rooms.departure ? rooms.departure : departure_before_the_window()) {
     report.doubt = doubt_of(fmt::format("nothing in {}, but it does change the room's start: it {}",
                                         report.steps, earlier->what));
   } else {
-    report.doubt = doubt_about_no_difference(session_, handed_over_, trial_);
+    report.doubt = doubt_about_fresh_fields(session_, handed_over_, departs, trial_);
   }
 }
 
