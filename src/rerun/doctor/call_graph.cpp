@@ -16,6 +16,15 @@ bool takes_relative_address(uint8_t byte_before) {
   return byte_before == 0xe8 || byte_before == 0xe9 || (byte_before & 0xc7) == 0x05;
 }
 
+// The code is not disassembled, and a call's opcode also names two registers: `add %rbp, %rax` is
+// 48 01 e8. In the runtime, such a false call would be blamed on every function that allocates. In
+// a game's own code it is believed, since a true one can follow those bytes too.
+bool is_false_call(BytesView before, const elf::Symbol* function) {
+  constexpr BytesView kOnTwoRegisters = "\x01\x09\x21\x29\x31\x39\x85\x89";
+  return (before[0] & 0xf8) == 0x48 && kOnTwoRegisters.find(before[1]) != BytesView::npos &&
+         (before[2] & 0xfe) == 0xe8 && function != nullptr && is_runtime(*function);
+}
+
 // The parts of libstdc++ that call libc only to wait for another thread, for a locale that is not
 // the C one, or for a file that they opened. A step has none of those.
 bool is_idle_in_a_step(const elf::Symbol& function) {
@@ -61,12 +70,13 @@ CallGraph::CallGraph(const elf::File& library) : library_(library) {
 void CallGraph::find_mentions(const std::set<uint64_t>& targets) {
   if (targets.empty()) return;
   for (const elf::Segment& segment : library_.segments()) {
-    for (size_t offset = 1; segment.is_code && offset + 4 <= segment.data.size(); ++offset) {
+    for (size_t offset = 3; segment.is_code && offset + 4 <= segment.data.size(); ++offset) {
       int32_t distance = 0;
       std::memcpy(&distance, segment.data.data() + offset, sizeof distance);
       const uint64_t place = segment.address + offset;
       const uint64_t target = place + sizeof distance + distance;
-      if (takes_relative_address(segment.data[offset - 1]) && targets.contains(target)) {
+      if (takes_relative_address(segment.data[offset - 1]) && targets.contains(target) &&
+          !is_false_call(segment.data.substr(offset - 3, 3), library_.symbol_at(place))) {
         mentions_.emplace(target, place);
       }
     }
