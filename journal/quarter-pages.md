@@ -33,7 +33,7 @@ Copying marked quarters aside costs as much as hashing them, since both wait for
 
 ## Escapes by chance
 
-Marks slow Brawl by 8.5% with cold caches and 13% with warm ones. The bound's looks gave 8.4% on average, but two in three saw 0% and one in twenty over 45%. So steps
+Marks slow Brawl by 8.5% with cold caches, and by 12 or 13% with warm ones or on a shared core. The bound's looks gave 8.4% on average, but two in three saw 0% and one in twenty over 45%. So steps
 of ordinary length escaped by chance. A step is now taken to be like the room's earlier ones, until its own looks say otherwise by two standard errors.
 
 Five Brawls of 900 steps each, beside five of the other kind, while the median step took 5.6 ms:
@@ -44,6 +44,10 @@ Five Brawls of 900 steps each, beside five of the other kind, while the median s
 | With the room's history, and without stalls | 31, of which 4 in steps under 14 ms | 0.9 |
 
 The rest are real: a step of 15 ms has spent its allowance on marks.
+
+With no idle time, one escape then cost up to twenty hashes, since each step started again at the first page and spent its allowance on the hot ones. Hashing now goes
+on from where it stopped. With four Brawls on a core that they all but filled, 16, 40, 148 and 439 of 3,600 steps were unhashed before that, and 0, 3, 23 and 31 after.
+The machine's speed differed between the runs, to the advantage of the later ones.
 
 ## No mix with an open working set
 
@@ -59,6 +63,23 @@ With four times the heap, Brawl's reading of it went up from 0.06 to 0.10% of a 
 
 A pass over 40 MB takes 2 to 4 ms. At each checkpoint that would be 0.5% of a core, more than all the rest of a light room's recording. So the thread that copies
 checkpoints checks one every 10 s, and less often in a larger world. That is 0.03%. A write that is missed, and whose quarter is rewritten before a check, still goes unseen.
+
+## All together
+
+`capture-bench` at b976272 and 6eadec4, side by side, three runs. The machine had two to six times as much work as cores. Brawl's unrecorded control was itself
+5 to 13 ms over at p99.9 and its CPU varied by several points, so only Brawl's unhashed steps say much.
+
+| Scenario | Unhashed before | After | CPU before, % | After | p99.9 before, worst, µs | After |
+|---|--:|--:|--:|--:|--:|--:|
+| `reference` | 0, 0, 0 | 0, 0, 0 | 0.5, 0.6, 0.4 | 0.4, 0.5, 0.4 | 592 | 389 |
+| `scattered-1500` | 1, 11, 0 | 0, 0, 0 | 3.9, 5.3, 3.4 | 2.5, 3.0, 2.6 | 1,570 | 1,214 |
+| `4x-scattered-1500` | 4, 0, 1 | 0, 0, 0 | 3.9, 4.4, 3.6 | 2.6, 2.5, 2.6 | 1,524 | 1,403 |
+| `brawl`, of 900 | 4, 14, 99 | 2, 3, 6 | 6.2, 7.1, 4.4 | 6.2, 3.8, 3.9 | | |
+| `brawl-unused-heap`, of 900 | 15, 40, 38 | 0, 3, 6 | 9.0, 4.3, 5.5 | 9.0, 6.2, 4.8 | | |
+| `4x-brawl`, of 3,600 | 87, 910, 167 | 0, 20, 31 | 6.5, 10.9, 5.7 | 5.5, 2.7, 7.3 | | |
+
+Brawl still misses. By a profile, its CPU is about 1.5% marks, 1.4% hashing at the speed of memory, 1.3% checkpoints and 0.3% the log. A step of about 14 ms or more
+must escape to keep the 2 ms, and its scan of 2 to 4 ms or more fits only in idle time. So on a slow and full core, one promise or the other gives way.
 
 ## What did not help
 
