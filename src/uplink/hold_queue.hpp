@@ -16,6 +16,8 @@ class HoldQueue {
         extras_(loop, "", kFollowUpsAtOnce, SIZE_MAX),
         backlog_ended_(loop) {}
 
+  bool has_backlog() const { return windows_wanted_ > kWindowsAtOnce; }
+
   template <typename T>
   os::Task<T> pass(format::Hold::Purpose purpose, os::Task<T> making) {
     if (purpose == format::Hold::WINDOW) {
@@ -24,7 +26,7 @@ class HoldQueue {
       if (--windows_wanted_ == kWindowsAtOnce) backlog_ended_.notify();
       co_return result;
     }
-    if (windows_wanted_ > kWindowsAtOnce) co_await backlog_ended_.wait_for(kLongestGivingWay);
+    if (has_backlog()) co_await backlog_ended_.wait_for(kLongestGivingWay);
     os::Turnstile& line = purpose == format::Hold::SHORTCUT ? shortcuts_ : extras_;
     co_return co_await line.pass(std::move(making));
   }
@@ -34,7 +36,7 @@ class HoldQueue {
   static constexpr size_t kWindowsAtOnce = 32;
   static constexpr size_t kFollowUpsAtOnce = 8;
   // A flood may never end, and its marks stay in the spool until their last hold.
-  static constexpr os::Duration kLongestGivingWay = std::chrono::seconds(5);
+  static constexpr os::Duration kLongestGivingWay = std::chrono::seconds(30);
 
   os::Turnstile windows_;
   os::Turnstile shortcuts_;  // A re-run may be waiting, so these never stand behind the rest.

@@ -20,6 +20,8 @@ constexpr os::Duration kSlowAnswer = 500ms;
 constexpr os::Duration kRecallWait = 1s;
 // Nobody waits for this: the press has its answer, and a re-run can do without the shortcut.
 constexpr os::Duration kLateShortcutWait = 10s;
+// The log ends a run this often by itself.
+constexpr os::Duration kRunInterval = 1s;
 // Clients upload their frames every two seconds.
 constexpr os::Duration kClientDelay = 4s;
 // As many as a room can have presses pending.
@@ -104,6 +106,11 @@ os::Task<> MarkJob::wait_for_history() {
   const bool is_running = !record_.unfinished_run().empty();
   while (!is_running && !context_.log.has_passed(step()) && !session_.ended)
     co_await context_.polled.wait();
+  // A run for each press of a backlog would make each hold name hundreds, and answer none sooner.
+  const os::Time regular_run_due = session_.now() + kRunInterval;
+  while (context_.holds.has_backlog() && !is_running && !context_.history.has_logged(step()) &&
+         session_.now() < regular_run_due)
+    co_await context_.history.grew().wait_until(regular_run_due);
   if (!context_.history.has_logged(step())) context_.log.flush();
   context_.checkpointer.poll();
   if (context_.checkpointer.restarting_log()) session_.room.hurry_base();
