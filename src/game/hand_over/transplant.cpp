@@ -120,9 +120,12 @@ std::optional<uint64_t> Transplant::corrected(uint64_t address, uint64_t pointer
   if (pointer < original_.header().heap_begin)
     return original_.program().holds(pointer) ? relocated(address, pointer, use) : std::nullopt;
   const std::optional<uint64_t> moved = migration_.translate(pointer, use.target);
-  if (moved || (use.kind == Use::kUnknown && address >= original_.header().heap_begin &&
-                !original_.blocks().target_of(address)))
-    return moved;
+  if (moved == pointer) return moved;
+  // The heap's link to a free block has the same value as the end of an array just below that.
+  if (use.kind == Use::kUnknown && address >= original_.header().heap_begin &&
+      !original_.blocks().target_of(address))
+    return std::nullopt;
+  if (moved) return moved;
   refuse(address, pointer, "points to", "and nothing says where that is in the patch's type");
 }
 
