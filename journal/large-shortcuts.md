@@ -1,0 +1,45 @@
+# A heavy room's shortcut, in time
+
+## The problem
+
+In `playtest.toml` on one-core machines, a heavy room's F8-to-rerun took 5 s at the median, of which playing was 1.6. Timing each press showed two causes.
+
+- **Scattered writes.** After 20 s most records differ from the base, so a shortcut is a whole world of 21 MB. All three copies were sent, in turns, and
+  synced. Only then did the re-run learn of it, and fetch it.
+- **A sweep** of 500 kB a step fills 8 MB of the mirror's undo a second. Its limit held 6 s, so a window of 10 s never had a shortcut, and the re-run played up to 30 s first.
+
+## The roofline
+
+Compressing and hashing 42 MB takes 0.13 s. One copy through the fleet's tunnel takes 0.15 s of the sender's core, and the fetch can run beside it. So about
+0.3 s is the least, or 0.5 s on a core whose games take 40%. The old path moved four copies, one after another.
+
+## What was built
+
+1. **Each object goes to one holder first,** in the manifest's order, and the three uploads run side by side. After one copy's time, every object is somewhere.
+2. **A recorder names a shortcut while it arrives** (`ListHolds.Reply.arriving`). The re-run fetches each object from whoever has it, and stays patient while they keep coming.
+   Nothing is promised by this: objects are checked by their hashes, and if some never come the re-run starts from an earlier checkpoint, as before.
+3. **The undo may take a world and 32 MiB,** where it had a quarter of one and 24. A room uses only what it writes.
+4. Packing no longer reads the base's chunk where the mirror has all its pages.
+
+They were measured together, on eight one-core machines made of one shared computer, with a relay that spends 5 ns on each byte at each end, like the fleet's tunnel.
+The figure is the time from finding the mark to the window's first step, for presses after the first 20 s.
+
+| Seconds: median, worst | Seed 21 | Seed 22 | Seed 23 | Seed 24 |
+|---|--:|--:|--:|--:|
+| Before | 1.5, 5.9 | 8.0, 12.9 | 1.8, 6.5 | 6.4, 12.5 |
+| After | 0.6, 2.4 | 0.6, 0.9 | 1.1, 1.7 | 0.6, 1.5 |
+
+The load average was 31 to 190, and re-runs have a low priority, so catching up was up to five times slower than it would be alone. Seed 21's first run was the quietest.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| Stream a heavy room's changes all the time | 1.1 MB/s for scattered writes and 8 for a sweep. In the tunnel that alone is over the 4% of a core that all recording may take |
+| Fetch the shortcut from the uplink | It saves only the recorder's hop, which is now hidden, and rooms' machines would need an open port |
+| Merge a sweep's old checkpoints | Each is a whole world once the sweep has gone round, so merging saves nothing |
+
+## What is left
+
+The sweep has shortcuts for its last 15 s, so the default window of 30 s still starts from a waypoint. The manifest names every object, so sending cannot begin until
+packing ends. And scattered writes touch nearly every page between two checkpoints, so the mirror's work follows the writes only as closely as a page does.
