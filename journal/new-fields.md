@@ -34,12 +34,17 @@ hashes, and the linker pins the constant that seeds them. A pool is raw memory w
 
 ## Set 4
 
-200 patches, of which 191 change a type. The truth was made before any run, but by the author of this code, and 104 of the
+200 patches, of which nine in ten change a type or a table. The truth was made before any run, but by the author of this code, and 104 of the
 patches are a grid of 13 structs and common uses of a new field.
 
 | Run | Right | Wrong | No answer | Of the answers, handed over | Fixes proved, of 8 |
 |---|--:|--:|--:|--:|--:|
 | **First**, at 0251f36 with the fixes for Cube 2 | 189 | **3** | 8 | 100 | 7 |
+| At 4afc231 | 194 | 0 | 6 | 62 | 8 |
+| The same with `--late`, as in an old room | 194 | 0 | 6 | 89 | 8 |
+
+The last two are not first runs. An old room has no step 0 to fall back on, so `rerun` would answer only those 89. None of 100
+unrelated patches was proved, in the first run or the second row. Set 3 keeps its 198 answers, with 135 handed over.
 
 Two of the first run's three were one fault: links between a pool's 12-byte slots are unaligned, and were compared as bytes.
 The third was the judge's, which passed over a reload whose only effect was debatable state. A second run had two more, from
@@ -62,6 +67,6 @@ And a block of 64 entries of 56 bytes was inferred to be 75 of 48, so that one b
 
 ## A library with no debug information
 
-Once Brawl's heaps parted, stale pointers in Chipmunk's pools paired unrelated blocks, and each pair led to more: over 400,000
+Once Brawl's heaps parted, stale pointers in Chipmunk's pools paired unrelated blocks, and each pair led to more: over a million
 unsettled findings, and minutes for a step. An untyped block now has one partner, and the same re-run ends in 7 s, as inconclusive.
 Following doubtful pointers last, and forgiving those that had not changed, left 109 of 333 unequal parts, and was dropped.
