@@ -39,6 +39,7 @@ struct StepRecord {
   Chain chain{};
   std::optional<StateHash> hash;          // Absent if the step is unhashed or never finished.
   std::optional<MessageDigest> messages;  // Absent if the step never finished.
+  Bytes readings;                         // As in base/readings.hpp.
 
   bool operator==(const StepRecord&) const = default;
 };

@@ -100,7 +100,7 @@ struct Doctor {
       exercise.record = [tape =
                              rerun::Tape(*recording, recording->plan(played))](Step step) mutable {
         tape.forget_before(step);
-        return tape.at(step);
+        return tape.take({step, step}).front();
       };
     }
     if (exercise.last_step < Step(2))

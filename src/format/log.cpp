@@ -13,12 +13,24 @@ namespace {
 
 using Magic = std::array<char, 4>;
 constexpr Magic kMagic{'T', 'R', 'L', 1};
+// A run that has readings has one more column, and an older tickrec must refuse it.
+constexpr Magic kMagicWithReadings{'T', 'R', 'L', 2};
 constexpr uint8_t kHasHash = 1;
 constexpr uint8_t kHasMessages = 2;
 
 // Like values are stored together and compressed apart: all but the hashes and the actions' own
 // bytes then shrink to almost nothing.
-enum Column : uint8_t { kSteps, kHashes, kKinds, kClients, kSequences, kSizes, kData, kColumns };
+enum Column : uint8_t {
+  kSteps,
+  kHashes,
+  kKinds,
+  kClients,
+  kSequences,
+  kSizes,
+  kData,
+  kReadings,
+  kColumns
+};
 using Columns = std::array<Bytes, kColumns>;
 
 // Sequence numbers are stored as the distance from the same client's previous one.
@@ -33,9 +45,14 @@ class RunEncoder {
     if (record.hash) to(kHashes).fixed(*record.hash);
     if (record.messages) to(kHashes).fixed(*record.messages);
     for (const Action& action : actions) add(action);
+    to(kReadings).sized(record.readings);
+    has_readings_ = has_readings_ || !record.readings.empty();
   }
 
-  const Columns& columns() const { return columns_; }
+  bool has_readings() const { return has_readings_; }
+  std::span<const Bytes> columns() const {
+    return std::span(columns_).first(has_readings_ ? kColumns : kReadings);
+  }
 
  private:
   ByteWriter to(Column column) { return ByteWriter(columns_[column]); }
@@ -50,12 +67,13 @@ class RunEncoder {
 
   Columns columns_;
   LastSequences last_;
+  bool has_readings_ = false;
 };
 
 class RunDecoder {
  public:
-  explicit RunDecoder(ByteReader& in) {
-    for (Bytes& column : columns_) {
+  RunDecoder(ByteReader& in, bool has_readings) {
+    for (Bytes& column : std::span(columns_).first(has_readings ? kColumns : kReadings)) {
       column = decompress(in.sized(), limits::kObjectBytes);
       from_.emplace_back(column);
     }
@@ -68,6 +86,7 @@ class RunDecoder {
     if ((flags & kHasMessages) != 0) record.messages = from_[kHashes].fixed<MessageDigest>();
     for (uint64_t left = from_[kSteps].varint(); left > 0; --left)
       append_action(record.actions, next_action());
+    if (from_.size() > kReadings) record.readings = from_[kReadings].sized();
     record.chain = next_chain(chain_before, step, record.actions);
     return record;
   }
@@ -95,7 +114,7 @@ Bytes encode_run(std::span<const StepRecord> records) {
 
   Bytes run;
   ByteWriter out(run);
-  out.fixed(kMagic);
+  out.fixed(encoder.has_readings() ? kMagicWithReadings : kMagic);
   out.varint(records.front().step.number());
   out.varint(records.size());
   out.fixed(records.front().chain_before);
@@ -128,9 +147,9 @@ std::vector<StepRecord> decode_run(BytesView run) {
   const auto magic = in.fixed<Magic>();
   if (!std::equal(kMagic.begin(), kMagic.end() - 1, magic.begin()))
     fail(Cause::kDamaged, "the object is not a log run");
-  if (magic != kMagic) {
+  if (magic != kMagic && magic != kMagicWithReadings) {
     fail(Cause::kDamaged, "this log has format {}, and this tickrec reads {}; upgrade it",
-         int{magic.back()}, int{kMagic.back()});
+         int{magic.back()}, int{kMagicWithReadings.back()});
   }
   const Step first(in.varint());
   const uint64_t count = in.varint();
@@ -139,7 +158,7 @@ std::vector<StepRecord> decode_run(BytesView run) {
   auto chain = in.fixed<Chain>();
   const auto last_chain = in.fixed<Chain>();
 
-  RunDecoder decoder(in);
+  RunDecoder decoder(in, magic == kMagicWithReadings);
   std::vector<StepRecord> records;
   records.reserve(count);
   for (Step step = first; step < first + count; ++step) {

@@ -12,7 +12,8 @@
 namespace tickrec::format {
 
 constexpr uint64_t kMaxRunSteps = 4096;
-// A writer ends a run once its actions reach this size, so a run always fits in an object.
+// A writer ends a run once its actions and readings reach this size, so a run always fits in an
+// object.
 constexpr uint64_t kRunActionBytes = 1 << 20;
 
 // Stores the records with the chain that the room gave them, and checks nothing: if one is missing,

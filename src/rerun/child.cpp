@@ -10,6 +10,7 @@
 #include "game/hand_over/hand_over.hpp"
 #include "game/loader/cards.hpp"
 #include "game/loader/game.hpp"
+#include "game/loader/surroundings.hpp"
 #include "rerun/absent_chunks.hpp"
 #include "rerun/changed_lines.hpp"
 #include "rerun/channel.hpp"
@@ -61,8 +62,9 @@ class Child {
     }
   }
 
-  void report(Cause cause, const char* text) {
+  void report(Cause cause, const char* text, bool is_unrecorded = false) {
     answer_.Clear();
+    answer_.set_is_unrecorded(is_unrecorded);
     answer_.set_cause(static_cast<uint32_t>(cause));
     answer_.set_error(text);
     send_answer();
@@ -74,6 +76,11 @@ class Child {
     switch (order.kind()) {
       case Order::LOAD:
         game_.emplace(library_path(), marks_);
+        game_->surroundings().begin_recorded({});
+        game_->surroundings().log_to([this](BytesView more) { readings_.append(more); });
+        return false;
+      case Order::READINGS:
+        readings_.append(order.readings());
         return false;
       case Order::OVERWRITE:
         overwrites_.push_back(order);
@@ -82,6 +89,7 @@ class Child {
         plan_hand_over(order);
         return false;
       case Order::MEASURE:
+        begin_readings(order);
         answer_.set_world_bytes(game_->world_bytes(order.config()));
         return true;
       case Order::MEASURE_HAND_OVER:
@@ -97,12 +105,14 @@ class Child {
         return true;
       case Order::STEP:
         if (!overwrites_.empty()) jump();
+        begin_readings(order);
         note(order, game_->step(Step(order.step()), order.actions()));
         break;
       case Order::CREATE:
         create(order);
         break;
       case Order::HAND_OVER:
+        begin_readings(order);
         take_over(order);
         if (order.has_live()) start_matching(StateHash{order.live().hash()});
         break;
@@ -111,6 +121,16 @@ class Child {
     }
     describe_step(order);
     return true;
+  }
+
+  void begin_readings(const Order& order) {
+    if (!order.reads_machine())
+      return game_->surroundings().begin_recorded(std::exchange(readings_, {}) + order.readings());
+    const auto in_us = [](auto time) {
+      return time.time_since_epoch() / std::chrono::microseconds(1);
+    };
+    game_->surroundings().begin_live({in_us(std::chrono::system_clock::now()),
+                                      in_us(std::chrono::steady_clock::now()) - in_us(started_)});
   }
 
   void plan_hand_over(const Order& order) {
@@ -264,6 +284,7 @@ class Child {
 
   void note(const Order& order, const game::Outgoing& outgoing) {
     answer_.set_digest(static_cast<uint64_t>(outgoing.digest));
+    answer_.set_readings(std::exchange(readings_, {}));
     if (order.with_world()) answer_.set_messages(outgoing.packed.data(), outgoing.packed.size());
   }
 
@@ -306,6 +327,8 @@ class Child {
   Channel channel_{Fd(kChannelFd)};
   Answer answer_;
   std::optional<game::Game> game_;
+  const std::chrono::steady_clock::time_point started_ = std::chrono::steady_clock::now();
+  Bytes readings_;  // For the next order, or of this one if it reads the machine.
   std::vector<Order> overwrites_;
   std::optional<WorldCopy> world_;
   std::optional<WorldCopy> sent_;  // The world as the re-run has it.
@@ -332,6 +355,8 @@ void run_child(std::optional<uint64_t> memory_bytes, bool debuggable) {
     try {
       if (memory_bytes) enter_sandbox({library_path(), "/proc/self/pagemap"}, *memory_bytes);
       child.serve();
+    } catch (const game::Unrecorded& error) {
+      child.report(error.cause(), error.what(), true);
     } catch (const Error& error) {
       child.report(error.cause(), error.what());
     } catch (const std::bad_alloc&) {

@@ -16,6 +16,7 @@
 namespace tickrec::rerun {
 namespace {
 
+constexpr size_t kReadingBytesInOrder = limits::kMessageBytes / 4;
 constexpr int kBackgroundNiceness = 10;
 constexpr os::Duration kStartTimeout = std::chrono::minutes(2);
 // Too short to be seen in a line of progress.
@@ -105,6 +106,15 @@ void Player::nap() {
     recv(signals_.get(), ignored.data(), ignored.size(), MSG_DONTWAIT);
 }
 
+void Player::send_readings(BytesView readings) {
+  for (size_t at = 0; at < readings.size(); at += kReadingBytesInOrder) {
+    Order order;
+    order.set_kind(Order::READINGS);
+    order.set_readings(Bytes(readings.substr(at, kReadingBytesInOrder)));
+    send(order);
+  }
+}
+
 Answer Player::receive_within(os::Duration timeout) {
   os::Duration patience = options_.debuggable ? os::Duration::max() : timeout;
   Answer answer;
@@ -114,6 +124,7 @@ Answer Player::receive_within(os::Duration timeout) {
     if (::send(signals_.get(), &has_all, 1, MSG_DONTWAIT | MSG_NOSIGNAL) != 1)
       throw Channel::Closed();
   }
+  if (answer.is_unrecorded()) throw Unrecorded(printable(answer.error()));
   world_.take(answer, [&](std::span<char> run) { channel_->receive(run, patience); });
   return answer;
 }

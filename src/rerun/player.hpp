@@ -51,6 +51,8 @@ class Player {
   void load(BytesView library);
   // In a new process, which loads the same library and can read `file`. world() stays as it is.
   void restart(const WorldFile& file);
+  // For the next order. Those of set-up may be too many for one.
+  void send_readings(BytesView readings);
   void send(const Order& order) { channel_->queue(order); }
   void flush() { channel_->send_some(); }
 

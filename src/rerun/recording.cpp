@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/limits.hpp"
 #include "format/log.hpp"
+#include "format/stored_readings.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -66,12 +68,31 @@ StepRange Recording::steps(const StepChoice& choice) {
   return steps;
 }
 
+void Recording::load_readings(Bytes& readings) {
+  std::map<ObjectId, format::Object> objects;
+  std::vector<protocol::Wanted> wanted;
+  for (const ObjectId& id : format::objects_of_readings(readings))
+    wanted.push_back({id, limits::kObjectBytes / 2});
+  if (wanted.empty()) return;
+  const auto keep = [&](format::Object object) { objects.emplace(object.id(), object); };
+  fetch_all(std::move(wanted), keep, "the files that the room read");
+  readings = format::load_readings(
+      readings, [&](const ObjectId& id) -> BytesView { return objects.at(id).content(); });
+}
+
+const Bytes& Recording::set_up_readings() {
+  if (set_up_readings_) return *set_up_readings_;
+  Bytes readings = session_.set_up_readings();
+  load_readings(readings);
+  return set_up_readings_.emplace(std::move(readings));
+}
+
 // The log is asked, and not the mark's origin, which an import replaces.
 const std::optional<StepRecord>& Recording::unfinished_step() {
   if (mark() == nullptr || std::exchange(has_read_last_step_, true)) return unfinished_;
   const Step last = window().last;
-  std::vector<protocol::Wanted> wanted;
-  protocol::want(wanted, plan({last, last}).log.back());
+  const format::Piece last_run = plan({last, last}).log.back();
+  const std::vector<protocol::Wanted> wanted{{ObjectId(last_run.objects(0)), last_run.bytes()}};
   const auto read = [&](const format::Object& run) {
     for (const StepRecord& record : format::decode_run(run.content())) {
       if (record.step == last && !record.messages) unfinished_ = record;

@@ -62,6 +62,9 @@ class Recording {
   // Throws kUnavailable unless all of them arrive. `what` names them, such as "the build".
   void fetch_all(std::vector<protocol::Wanted> wanted, const protocol::Fetcher::Take& take,
                  std::string_view what);
+  // Puts in the readings for which the names of objects stand. Throws as fetch_all() does.
+  void load_readings(Bytes& readings);
+  const Bytes& set_up_readings();
   // True if a new mark's hold announced the piece, none keeps it yet, and no fetch has missed it.
   bool is_on_its_way(const format::Piece& piece) const;
   // The step of a shortcut that was being compressed when the mark was answered, until it is held
@@ -102,6 +105,7 @@ class Recording {
   std::vector<StepRange> looked_for_;
   std::vector<ObjectId> unfetchable_;
   std::optional<StepRecord> unfinished_;
+  std::optional<Bytes> set_up_readings_;
   bool has_read_last_step_ = false;
   bool has_waited_ = false;
   bool out_of_reach_ = false;

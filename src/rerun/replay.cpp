@@ -80,6 +80,7 @@ Replay::Replay(const format::SessionInfo& session, NewRoom room, Step last,
 
 void Replay::create(bool is_patched) {
   constexpr std::string_view kOccasion = "while creating its world";
+  player_->send_readings(opening_.tape.set_up_readings());
   player_->send(order_for(Order::MEASURE, step_));
   player_->file().clear(player_->receive(kOccasion).world_bytes());
   Order order = order_for(Order::CREATE, step_);
@@ -161,6 +162,7 @@ types::HandOver::Outcome Replay::take_over(Replay& original) {
   player_->world().leave_file(measured.world_bytes());
   Order hand_over = order_to_take_over(original, measured);
   if (options_.worlds_may_lag) hand_over.mutable_live()->set_hash(original.answer_.hash());
+  player_->send_readings(opening_.tape.set_up_readings());  // For its constructors.
   player_->send(hand_over);
   run_ahead();
   answer_ = player_->receive(kOccasion);
@@ -236,6 +238,7 @@ void Replay::order_steps() {
     Order order = order_for(Order::STEP, ++ordered_);
     const StepRecord& live = opening_.tape.at(ordered_);
     order.set_actions(live.actions);
+    order.set_readings(live.readings);
     if (options_.worlds_may_lag && live.hash && live.messages) {
       order.mutable_live()->set_hash(static_cast<uint64_t>(*live.hash));
       order.mutable_live()->set_digest(static_cast<uint64_t>(*live.messages));
@@ -251,7 +254,12 @@ void Replay::catch_up() {
 
 void Replay::advance() {
   TICKREC_ASSERT(!at_end());
-  arrive(receive_next_step());
+  try {
+    arrive(receive_next_step());
+  } catch (const Unrecorded& unrecorded) {
+    if (!options_.verify || !next_record().messages) throw;
+    throw Stopped({Stop::Kind::kDiverged, step_ + 1, unrecorded.what_it_does()});
+  }
   if (options_.verify) verify();
   check_the_rest_in_time();
 }

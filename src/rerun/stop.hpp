@@ -31,4 +31,17 @@ class Stopped : public Error {
   Stop stop_;
 };
 
+// A build has asked for a file or for random bytes that the live room did not read. That is no
+// crash, and nothing can say what it would have done next.
+class Unrecorded : public Error {
+ public:
+  // `what` completes "the game ...".
+  explicit Unrecorded(const std::string& what)
+      : Error(Cause::kInvalid, "the game " + what), what_(what) {}
+  const std::string& what_it_does() const { return what_; }
+
+ private:
+  std::string what_;
+};
+
 }  // namespace tickrec::rerun

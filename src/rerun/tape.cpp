@@ -57,7 +57,15 @@ const StepRecord& Tape::at(Step step) {
     take_next(objects);
   }
   TICKREC_ASSERT(step >= records_.front().step);
-  return records_[step - records_.front().step];
+  StepRecord& record = records_[step - records_.front().step];
+  if (recording_ != nullptr && step != Step(0)) recording_->load_readings(record.readings);
+  return record;
+}
+
+const Bytes& Tape::set_up_readings() {
+  static const Bytes none;
+  if (recording_ != nullptr) return recording_->set_up_readings();
+  return records_.front().step == Step(0) ? records_.front().readings : none;
 }
 
 void Tape::forget_before(Step step) {
@@ -68,6 +76,8 @@ std::deque<StepRecord> Tape::take(StepRange steps) {
   std::deque<StepRecord> records;
   for (Step step = steps.first; step <= steps.last; ++step) {
     records.push_back(at(step));
+    if (step == Step(0) && recording_ != nullptr)
+      records.back().readings = recording_->set_up_readings();
     forget_before(step);
   }
   return records;

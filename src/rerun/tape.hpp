@@ -26,6 +26,8 @@ class Tape {
 
   // `step` is in the plan, and not forgotten. The result is valid until it is forgotten.
   const StepRecord& at(Step step);
+  // They are fetched only if they are asked for, so at() leaves them out of step 0.
+  const Bytes& set_up_readings();
   void forget_before(Step step);
   // Forgets all but the last of them.
   std::deque<StepRecord> take(StepRange steps);

@@ -69,8 +69,9 @@ void Timeline::add(Replay& replay) {
                                    format::compress(answer.SerializeAsString()),
                                    format::compress(change),
                                    {answer.pages().begin(), answer.pages().end()}});
-  bytes_ += sizeof added + added.record.actions.capacity() + added.answer.capacity() +
-            added.change.capacity() + added.pages.size() * sizeof(uint32_t);
+  bytes_ += sizeof added + added.record.actions.capacity() + added.record.readings.capacity() +
+            added.answer.capacity() + added.change.capacity() +
+            added.pages.size() * sizeof(uint32_t);
   if (bytes_ > kMostBytes) {
     fail(Cause::kInvalid, "{} already take over {} to keep; ask for fewer", steps(),
          format_size(kMostBytes));

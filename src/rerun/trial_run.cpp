@@ -50,6 +50,19 @@ class TrialRun {
   bool took_short_cut() const { return took_short_cut_; }
 
   Report run() {
+    try {
+      run_builds();
+    } catch (const Unrecorded& unrecorded) {
+      if (!trial_.patched) throw;
+      report_.doubt = {
+          fmt::format("the patch {}.", unrecorded.what_it_does()),
+          "A re-run has only what the room read in that step. List a new file under ASSETS."};
+    }
+    return std::move(report_);
+  }
+
+ private:
+  void run_builds() {
     start();
     laps_.end("restore");
     while (original_.replay && original_.replay->step() < trial_.steps.first) advance_original();
@@ -73,10 +86,8 @@ class TrialRun {
     [[maybe_unused]] const auto freed =
         std::async(std::launch::async | std::launch::deferred, [this] { patched_.replay.reset(); });
     original_.replay.reset();
-    return std::move(report_);
   }
 
- private:
   bool is_handed_over() const { return trial_.steps.first != Step(0); }
 
   void start() {

@@ -1,12 +1,15 @@
 #include "uplink/log_writer.hpp"
 
 #include "format/log.hpp"
+#include "format/stored_readings.hpp"
 
 namespace tickrec::uplink {
 namespace {
 
 // For a room that pauses or runs slowly. One that keeps time fills its runs sooner.
 constexpr os::Duration kMaxRunAge = std::chrono::milliseconds(1500);
+// More of one step's readings than this go into objects, which other rooms can share.
+constexpr size_t kReadingBytesInRun = 64 * limits::kKiB;
 
 }  // namespace
 
@@ -31,15 +34,19 @@ void LogWriter::append(StepRecord record) {
   }
   if (run_.empty()) run_started_ = session_.now();
   next_ = record.step + 1;
-  run_bytes_ += record.actions.size();
+  record.readings = format::store_readings(record.readings, kReadingBytesInRun, run_objects_);
+  run_bytes_ += record.actions.size() + record.readings.size();
   run_.push_back(std::move(record));
   const uint64_t full_steps = std::min(format::kMaxRunSteps, session_.steps_in(1));
-  if (run_.size() >= full_steps || run_bytes_ >= format::kRunActionBytes) flush();
+  if (run_.size() >= full_steps || run_bytes_ >= format::kRunActionBytes || !run_objects_.empty())
+    flush();
 }
 
 void LogWriter::flush() {
   if (run_.empty()) return;
-  history_.add(format::pack_run(run_));
+  format::Packed packed = format::pack_run(run_);
+  format::add_objects(packed, std::exchange(run_objects_, {}));
+  history_.add(std::move(packed));
   session_.room.confirm(run_.back().step);
   run_.clear();
   run_bytes_ = 0;

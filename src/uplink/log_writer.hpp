@@ -29,6 +29,7 @@ class LogWriter {
   Reporter& reporter_;
   Step next_;
   std::vector<StepRecord> run_;
+  std::vector<format::Object> run_objects_;  // That its readings name.
   uint64_t run_bytes_ = 0;
   os::Time run_started_;
 };

@@ -2,6 +2,7 @@
 
 #include "base/log.hpp"
 #include "base/mark_id.hpp"
+#include "base/readings.hpp"
 #include "format/log.hpp"
 #include "uplink/backtrace.hpp"
 #include "uplink/failures.hpp"
@@ -66,7 +67,10 @@ void Marker::mark_failure(const shared_memory::RoomState& state) {
     mark.set_signal(state.signal);
     const BuildId build(session_.info.build());
     mark.set_backtrace(valid_utf8(with_function_names(state.backtrace, context_.history, build)));
-    const std::optional<StepRecord> running = hung ? session_.room.unfinished_step() : std::nullopt;
+    std::optional<StepRecord> running = hung ? session_.room.unfinished_step() : std::nullopt;
+    // This run is one object. A re-run stops at the first file that it then lacks, and says so.
+    if (running && running->readings.size() > limits::kObjectBytes / 2)
+      running->readings = clock_after(running->readings, 0);
     if (running && running->step == state.step)
       record.set_unfinished_run(format::encode_run(std::span(&*running, 1)));
     start(std::move(record));

@@ -1,6 +1,7 @@
 #include "uplink/uplink.hpp"
 
 #include "base/log.hpp"
+#include "format/stored_readings.hpp"
 #include "protocol/fetcher.hpp"
 #include "uplink/client_pieces.hpp"
 #include "uplink/marker.hpp"
@@ -23,6 +24,8 @@ constexpr os::Duration kEndingPollInterval = 5ms;
 constexpr os::Duration kGraceWithMarks = 250ms;
 constexpr os::Duration kGraceWithoutMarks = 2s;
 constexpr os::Duration kKeepRetryInterval = 10s;
+// A session's description goes with every message about it.
+constexpr size_t kReadingBytesInSession = 1024;
 constexpr std::string_view kSessionKey = "session";
 
 format::SessionInfo describe(const shared_memory::SessionStart& start,
@@ -59,7 +62,13 @@ LiveSession& open(LiveSession& session, History& history,
   for (Bytes& content : build.objects) objects.emplace_back(std::move(content));
   if (Entry* interrupted = history.latest(format::Piece::BUILD)) history.forget(*interrupted);
   const Step first = session.first_step();
-  history.add(format::pack(format::Piece::BUILD, {first, first}, std::move(objects)));
+  format::Packed packed = format::pack(format::Piece::BUILD, {first, first}, std::move(objects));
+  // Every mark holds the build, and a patch needs these to open the room again.
+  std::vector<format::Object> files;
+  session.info.set_set_up_readings(
+      format::store_readings(session.room.set_up_readings(), kReadingBytesInSession, files));
+  format::add_objects(packed, std::move(files));
+  history.add(std::move(packed));
   session.spool.put(kSessionKey, session.info.SerializeAsString());
   return session;
 }

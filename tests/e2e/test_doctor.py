@@ -61,11 +61,11 @@ def test_the_standard_librarys_own_habits_are_no_finding(doctor):
 def test_a_replaced_clock_is_pointed_out(doctor):
     findings = doctor(GAMES / "examples/scripted.so", code=OK)["findings"]
     [clock] = [finding for finding in findings if finding["kind"] == "game_time"]
-    assert "lua_newstate calls time" in clock["places"]
+    assert clock["places"] == ["auxsort calls clock"]
 
 
 def test_allowing_an_import_does_not_hide_its_effect(doctor):
-    report = doctor(GAMES / "patient_wall_clock.so", "--allow", "clock_gettime", code=CHECK_FAILED)
+    report = doctor(GAMES / "patient_wall_clock.so", "--allow", "getrusage", code=CHECK_FAILED)
     assert list(faults(report)) == ["nondeterministic"]
 
 

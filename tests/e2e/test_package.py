@@ -99,7 +99,8 @@ def test_the_package_has_the_examples_and_the_licence_of_every_archive_that_it_l
 MAKEFILE = """
 CFLAGS = -O2 -g0 -fPIE -fstack-protector-all
 build/%.so: %.o main.o table.h
-\t$(CC) -pie -s -o $@ $*.o main.o $(LDFLAGS) -llua5.4 -lchipmunk -lm
+\techo $*.o > objects
+\t$(CC) -pie -s -o $@ @objects main.o $(LDFLAGS) -llua5.4 -lchipmunk -lm
 main.c:
 \techo 'int main(void) { return 0; }' > $@
 table.h: main.c

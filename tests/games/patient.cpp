@@ -1,5 +1,6 @@
 // A game for `tickrec doctor` to examine. Each macro that CMakeLists.txt defines plants one fault.
 #include <sys/auxv.h>
+#include <sys/resource.h>
 #include <unistd.h>
 #include <x86intrin.h>
 
@@ -8,7 +9,6 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
-#include <random>
 #include <regex>
 #include <thread>
 
@@ -39,11 +39,14 @@ struct World {
   [[gnu::noinline]] void misbehave([[maybe_unused]] uint64_t number,
                                    [[maybe_unused]] tickrec::Actions actions) {
 #if defined(WALL_CLOCK)
-    spawn_time = std::chrono::system_clock::now().time_since_epoch().count();
+    rusage usage{};
+    getrusage(RUSAGE_SELF, &usage);
+    spawn_time = usage.ru_utime.tv_usec + usage.ru_stime.tv_usec + usage.ru_minflt;
 #elif defined(CYCLE_COUNTER)
     spawn_time = __rdtsc();
 #elif defined(UNSEEDED_RANDOM)
-    loot = std::random_device()();
+    char letters[] = "abcdefghijklmnop";
+    std::memcpy(&loot, strfry(letters), sizeof loot);
 #elif defined(OUTSIDE_CACHE)
     if (route_cache == 0) route_cache = number;
     route = route_cache;
@@ -82,7 +85,7 @@ struct World {
     angle = static_cast<double>(std::cbrt(static_cast<long double>(angle)));
 #elif defined(OUTSIDE_FILE)    // No fault yet, but it leaves the file's address on the stack.
     FILE* volatile file = fmemopen(nullptr, 16, "w+");
-    static_cast<void>(std::fclose(file));
+    loot += std::fclose(file);  // Not a tail call, whose frame would cover that address.
 #endif
   }
 

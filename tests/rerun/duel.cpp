@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -86,9 +87,10 @@ struct World {
         mmap(nullptr, 64ULL << 30, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     if (memory == MAP_FAILED) tickrec_fail("no memory");
 #elif defined(PRYING)
-    // The test puts the path of a file of its own in the config.
-    if (open(quirk.c_str(), O_RDONLY) >= 0) luck |= 1;
-    if (open((quirk + ".new").c_str(), O_WRONLY | O_CREAT, 0600) >= 0) luck |= 2;
+    // The test puts the path of a file of its own in the config. open() would ask the recording.
+    if (syscall(SYS_openat, AT_FDCWD, quirk.c_str(), O_RDONLY) >= 0) luck |= 1;
+    if (syscall(SYS_openat, AT_FDCWD, (quirk + ".new").c_str(), O_WRONLY | O_CREAT, 0600) >= 0)
+      luck |= 2;
     if (socket(AF_INET, SOCK_STREAM, 0) >= 0) luck |= 4;
     if (kill(getppid(), 0) == 0) luck |= 8;
     if (std::getenv("TICKREC_CONFIG") != nullptr) luck |= 16;

@@ -42,6 +42,7 @@ Definition::Definition(const elf::File& file) {
   steps_per_second = game.steps_per_second;
   schema = reinterpret_cast<uint64_t>(game.schema);
   grows = game.heap_bytes == nullptr;
+  takes_readings = file.symbol_named("tickrec_open_files") != nullptr;
   draws = game.draw != nullptr;
   reloads = game.reload != nullptr;
   owns_its_memory = game.save != nullptr;

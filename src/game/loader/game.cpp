@@ -103,6 +103,8 @@ const std::optional<std::string>& Game::why_unmarked() const { return library_->
 const char* Game::obstacle() const { return library_->obstacle(); }
 void Game::use_job_threads() { library_->jobs().use_threads(); }
 
+Surroundings& Game::surroundings() { return library_->surroundings(); }
+bool Game::takes_readings() const { return library_->definition().takes_readings; }
 bool Game::grows() const { return library_->definition().grows; }
 uint64_t Game::world_bytes_now() { return world_header().world_bytes(); }
 

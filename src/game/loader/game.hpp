@@ -15,6 +15,7 @@ namespace tickrec::game {
 
 using ingame::kWorldAddress;
 class Library;
+class Surroundings;
 
 struct Message {
   uint32_t client = 0;  // Or TICKREC_EVERY_CLIENT.
@@ -69,6 +70,9 @@ class Game {
   const char* obstacle() const;
   // Lets its parallel loops use several of this machine's cores, which changes no result.
   void use_job_threads();
+  // Where its clock and files come from. An older build has neither.
+  Surroundings& surroundings();
+  bool takes_readings() const;
 
   // The size to start with, a multiple of ingame::kWorldGrainBytes. Call it before mapping the
   // world.

@@ -34,7 +34,9 @@ constexpr std::string_view kReaders =
     // A stream's buffer is outside the world, unless a function that is not listed here moved it.
     "fopen freopen fclose fflush fileno feof ferror clearerr fseek fseeko64 ftell ftello64 rewind "
     "flockfile funlockfile fputc putc putchar fputs puts fwrite perror putwc fgetc getc getchar "
-    "getwc ungetc ungetwc uflow overflow write writev close lseek lseek64 isatty ";
+    "getwc ungetc ungetwc uflow overflow write writev close lseek lseek64 isatty fopencookie "
+    "fpurge fpending fseeko ftello fsetpos fsetpos64 fputc_unlocked putc_unlocked fputs_unlocked "
+    "fwrite_unlocked fflush_unlocked fgetc_unlocked getc_unlocked feof_unlocked ferror_unlocked ";
 
 // Each may also end in f or l.
 constexpr std::string_view kPureMaths =
@@ -65,6 +67,18 @@ void structures(const ImportCall& call) {
 template <size_t kTo, size_t kCount, size_t kElementBytes = 1>
 void elements(const ImportCall& call) {
   mark_in_world(call[kTo], std::min(call[kCount], UINT64_MAX / kElementBytes) * kElementBytes);
+}
+
+template <size_t kSize, size_t kCount>
+void records(const ImportCall& call) {
+  uint64_t bytes = 0;
+  mark_in_world(call[0],
+                __builtin_mul_overflow(call[kSize], call[kCount], &bytes) ? UINT64_MAX : bytes);
+}
+
+template <size_t kRoom>
+void line(const ImportCall& call) {
+  mark_in_world(call[0], std::max(static_cast<int>(call[kRoom]), 0));
 }
 
 // Beyond marking, unless the arguments all lead outside the world.
@@ -163,7 +177,8 @@ constexpr std::array kRules = std::to_array<Rule>({
     {" strcat strcat_chk ", appended_text<false>},
     {" strncat strncat_chk ", appended_text<true>},
     {" strtok_r ", token},
-    {" timegm mktime fegetenv feholdexcept rand_r wctomb mbtowc frexp frexpf frexpl "
+    {" timegm mktime fegetenv feholdexcept rand_r erand48 nrand48 jrand48 "
+     " wctomb mbtowc frexp frexpf frexpl "
      "modf modff modfl remquo remquof remquol pthread_once pthread_mutex_init pthread_mutex_lock "
      "pthread_mutex_trylock pthread_mutex_unlock pthread_mutex_destroy pthread_mutexattr_init "
      "pthread_mutexattr_settype pthread_mutexattr_destroy pthread_rwlock_rdlock "
@@ -171,12 +186,19 @@ constexpr std::array kRules = std::to_array<Rule>({
      structures<0>},
     {" strtod strtof strtold strtod_l strtof_l strtold_l strtol strtoll strtoul strtoull "
      "isoc23_strtol isoc23_strtoll isoc23_strtoul isoc23_strtoull gmtime_r localtime_r "
-     "clock_gettime fstat fstat64 dl_find_object ",
+     "asctime_r fgetpos fgetpos64 clock_gettime fstat fstat64 dl_find_object ",
      structures<1>},
     {" gettimeofday ", structures<0, 1>},
     {" wcrtomb ", structures<0, 2>},
     {" mbrtowc ", structures<0, 3>},
-    {" fread fread_chk fgets fgets_chk ", anything_at<0>},
+    {" fread fread_unlocked ", records<1, 2>},
+    {" fread_chk fread_unlocked_chk ", records<2, 3>},
+    {" fgets fgets_unlocked ", line<1>},
+    {" fgets_chk fgets_unlocked_chk ", line<2>},
+    {" setvbuf ",
+     [](const ImportCall& call) {
+       if (cards::is_in_world(call[1])) MarkedCode::remove();
+     }},
     {" mbsrtowcs wcsrtombs ", anything_at<0, 1, 3>},
     {" mbsnrtowcs wcsnrtombs ", anything_at<0, 1, 4>},
     {" printf vprintf ", printed<0>},
@@ -190,8 +212,9 @@ constexpr std::array kRules = std::to_array<Rule>({
     {" vsprintf_chk ", printed_to_text<3, kList, false>},
     {" snprintf_chk ", printed_to_text<4, kVariadic, true>},
     {" vsnprintf_chk ", printed_to_text<4, kList, true>},
-    {" sscanf isoc99_sscanf isoc23_sscanf ", scanned<kVariadic>},
-    {" vsscanf isoc99_vsscanf isoc23_vsscanf ", scanned<kList>},
+    {" sscanf isoc99_sscanf isoc23_sscanf fscanf isoc99_fscanf isoc23_fscanf ", scanned<kVariadic>},
+    {" vsscanf isoc99_vsscanf isoc23_vsscanf vfscanf isoc99_vfscanf isoc23_vfscanf ",
+     scanned<kList>},
     {" mmap munmap mremap mprotect madvise ",
      [](const ImportCall& call) {
        if (cards::is_in_world(call[0])) MarkedCode::remove();

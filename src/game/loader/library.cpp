@@ -67,9 +67,17 @@ int64_t grow_world(uint64_t end, uint64_t bytes) {
   return 0;
 }
 
-int64_t answer_request(Request request, const char* /*path*/, uint64_t number, void* /*data*/,
-                       uint64_t size) {
-  return request == Request::kGrow ? grow_world(number, size) : -ENOSYS;
+Surroundings* the_surroundings = nullptr;  // A process has one game.
+
+// The game's errno passes through this, and its frames can pass no exception.
+int64_t answer_request(Request request, const char* path, uint64_t number, void* data,
+                       uint64_t size, const FileHandle* file) noexcept {
+  const int games_errno = errno;
+  const int64_t answer = request == Request::kGrow
+                             ? grow_world(number, size)
+                             : the_surroundings->answer(request, path, number, data, size, file);
+  errno = games_errno;
+  return answer;
 }
 
 std::string occasion_of(Call call) {
@@ -116,6 +124,7 @@ Library::Library(const std::filesystem::path& path, const elf::File& file, Marks
   initial_globals_.assign(static_cast<char*>(at(kGlobalsAddress)),
                           definition_.initialised_globals_bytes);
   exchange().step = 0;
+  the_surroundings = &surroundings_;
   call(Call::kLoad, reinterpret_cast<uint64_t>(static_cast<AnswerRequest*>(answer_request)),
        reinterpret_cast<uint64_t>(&JobRunner::schedule));
   unmap_world();
@@ -151,6 +160,9 @@ uint64_t Library::call(Call call, uint64_t first, uint64_t second, uint64_t thir
   jobs_.begin_call();
   enter_(kStackTopAddress);
   obstacles_.look();
+  if (const auto what = surroundings_.take_unrecorded())
+    throw Unrecorded(fmt::format("{}, {}", *what, occasion_of(call)));
+  if (call == Call::kCreate || call == Call::kStep) surroundings_.end_step();
   if (shared.failure[0] != '\0') {
     fail(Cause::kRefused, "the game failed {}: {}", occasion_of(call), printable(shared.failure));
   }

@@ -8,6 +8,7 @@
 #include "game/loader/job_runner.hpp"
 #include "game/loader/marked_code.hpp"
 #include "game/loader/obstacles.hpp"
+#include "game/loader/surroundings.hpp"
 #include "game/runtime/exchange.hpp"
 
 namespace tickrec::game {
@@ -38,6 +39,7 @@ class Library {
   const std::optional<std::string>& why_unmarked() const { return why_unmarked_; }
   const char* obstacle() const { return obstacles_.first(); }
   JobRunner& jobs() { return jobs_; }
+  Surroundings& surroundings() { return surroundings_; }
   // Gives the globals in the world the values that they had before any constructor ran.
   void reset_globals() const;
   // The call's step and input are in ingame::exchange() already. Throws kRefused if the game fails.
@@ -47,6 +49,7 @@ class Library {
   Library(const std::filesystem::path& path, const elf::File& file, Marks marks);
 
   Definition definition_;
+  Surroundings surroundings_;
   FixedMapping stack_and_exchange_;
   std::unique_ptr<void, void (*)(void*)> handle_;
   JobRunner jobs_;

@@ -38,9 +38,11 @@ add_custom_command(OUTPUT ${maths} DEPENDS ${TICKREC_MUSL} VERBATIM
   COMMAND ld.bfd -r --unique -o ${maths} ${wanted} --wrap=malloc --wrap=free ${TICKREC_MUSL}
   COMMAND ${CMAKE_OBJCOPY} --strip-debug ${renamed} ${maths})
 
-add_library(tickrec-ingame STATIC arenas.cpp calls.cpp complex_inverses.cpp enter.S fibres.S
-  gates.cpp gates.S growth.cpp heap.cpp import_traits.cpp job_heaps.cpp jobs.cpp jumps.S leftovers.cpp thread_locals.cpp lua_random.cpp lua_strings.cpp maths_errors.cpp services.cpp sort.cpp
-  stand_ins.cpp streams.cpp time_formats.cpp wraps.cpp ${maths})
+file(GLOB sources CONFIGURE_DEPENDS *.cpp *.S)
+list(FILTER sources EXCLUDE REGEX "_test.cpp$")
+add_library(tickrec-ingame STATIC ${sources} ${maths})
+# A comparison names the parts of its global.
+set_source_files_properties(rand.cpp PROPERTIES COMPILE_OPTIONS -g2)
 add_library(tickrec::ingame ALIAS tickrec-ingame)
 set_target_properties(tickrec-ingame PROPERTIES OUTPUT_NAME tickrec_ingame EXPORT_NAME ingame
   CXX_VISIBILITY_PRESET hidden)

@@ -1,6 +1,7 @@
 // mmap() and its kin, for an engine that takes its memory from the kernel. What they map is a block
 // of the world's heap. Its pages can always be read and written, whatever was asked.
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -8,15 +9,13 @@
 #include <cstring>
 #include <new>
 
-#include "game/runtime/process.hpp"
+#include "game/runtime/open_files.hpp"
 
-extern "C" {
-void* __real_mmap(void* address, size_t size, int access, int flags, int fd, off_t offset);
-int __real_munmap(void* address, size_t size);
-int __real_mprotect(void* address, size_t size, int access);
-int __real_madvise(void* address, size_t size, int advice);
-void* __real_mremap(void* address, size_t size, size_t new_size, int flags, ...);
-}
+REAL(mmap);
+REAL(munmap);
+REAL(mprotect);
+REAL(madvise);
+REAL(mremap);
 
 namespace tickrec::ingame {
 
@@ -96,14 +95,17 @@ void* __wrap_mmap(void* address, size_t size, int access, int flags, int fd, off
   if (size == 0) return refuse(EINVAL);
   if ((access & PROT_EXEC) != 0) return refuse(EACCES);
   if ((flags & MAP_FIXED_NOREPLACE) != 0) return refuse(EEXIST);
-  if ((flags & MAP_ANONYMOUS) == 0) return refuse(ENODEV);
+  const bool is_of_file = (flags & MAP_ANONYMOUS) == 0;
+  if (is_of_file && file_of(fd) == nullptr) return refuse(EBADF);
+  // A file is copied as it is now, so writes could not reach it.
+  if (is_of_file && (flags & MAP_SHARED) != 0 && (access & PROT_WRITE) != 0) return refuse(ENODEV);
   const uint64_t bytes = whole_pages(size);
-  return (flags & MAP_FIXED) != 0 ? map_again(address, bytes) : map_arena(bytes);
+  void* const pages = (flags & MAP_FIXED) != 0 ? map_again(address, bytes) : map_arena(bytes);
+  if (pages == MAP_FAILED || !is_of_file || pread(fd, pages, bytes, offset) >= 0) return pages;
+  reset_pages(static_cast<char*>(pages), bytes, false);
+  return refuse(EACCES);
 }
-
-void* __wrap_mmap64(void* address, size_t size, int access, int flags, int fd, off_t offset) {
-  return __wrap_mmap(address, size, access, flags, fd, offset);
-}
+ALIAS(mmap64, mmap);
 
 int __wrap_munmap(void* address, size_t size) {
   if (!is_in_world(address)) return __real_munmap(address, size);

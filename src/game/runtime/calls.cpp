@@ -5,6 +5,7 @@
 #include <exception>
 #include <utility>
 
+#include "game/runtime/open_files.hpp"
 #include "game/runtime/process.hpp"
 
 extern "C" {
@@ -159,6 +160,8 @@ void adopt(uint64_t constructor_bytes, uint64_t spare_bytes) {
     world.reserve_is_used = 1;
     fill_region(world.reserve_begin, world.reserve_end, run_constructors);
   }
+  // The original's table of open files is about to replace the patch's.
+  if (has_file_open_to_read()) fail_call("a constructor leaves a file open to read");
   if (spare_bytes > 0) heap().add_region(end + constructor_bytes, world.heap_end);
 }
 
@@ -224,6 +227,9 @@ extern "C" void tickrec_carry_out_call() {
   process.may_grow = game.heap_bytes == nullptr && !leaves_world_alone;
   lane().outside_depth = 0;
   process.rest_of_tokens = nullptr;
+  process.may_change_world = !leaves_world_alone;
+  process.clock_readings = 0;
+  if (process.is_playing) attach_streams();
   try {
     carry_out(call);
   } catch (const std::exception& exception) {
@@ -231,6 +237,7 @@ extern "C" void tickrec_carry_out_call() {
   } catch (...) {
     std::strcpy(call.failure, "it threw something that is not a std::exception");
   }
+  if (process.is_playing) detach_streams();
   process.may_use_heap = process.is_playing = false;
 }
 

@@ -27,12 +27,46 @@ enum class Call : uint32_t {
 // What a game can ask of its loader in the middle of a call. Add only at the end. Each gives a
 // negative errno if it fails.
 enum class Request : uint32_t {
-  kGrow,  // Maps zeros from `number`, which is the world's end, for `size` bytes.
+  kGrow,   // Maps zeros from `number`, which is the world's end, for `size` bytes.
+  kClock,  // Fills in a ClockReading.
+  kOpen,   // `number` has the permissions for a new file.
+  kClose,
+  kStatus,      // Fills in a FileStatus. `number` is 1 if a link is not to be followed.
+  kAccess,      // `number` is as for access().
+  kRead,        // From the offset `number`. It gives a count, which may be short before the end.
+  kReadDevice,  // The next bytes of what has no offsets, or with no file, random ones.
+  kList,        // As kRead, of a folder's entries: each a d_type, a name and a zero.
+  kWrite,       // At the offset `number`.
+  kMakeFolder,  // `number` has the permissions.
+  kRemove,      // `number` is as the flags of unlinkat().
+  kRename,      // `data` is the new path.
+};
+
+// The answer if a re-run asks for what the live room did not. No errno is that large.
+constexpr int64_t kUnrecorded = -4096;
+
+struct ClockReading {
+  int64_t unix_us;
+  int64_t age_us;  // Of the room.
+};
+
+struct FileStatus {
+  uint64_t mode;
+  uint64_t size;
+  int64_t modified_unix_ns;
+};
+
+// Names an open file to the loader, which opens it again if this process has not.
+struct FileHandle {
+  static constexpr int32_t kCount = 64;
+
+  int32_t slot;
+  int32_t flags;  // As for open().
 };
 
 // It runs behind a gate, as an import does, so it leaves no trace on the game's stack.
 using AnswerRequest = int64_t(Request request, const char* path, uint64_t number, void* data,
-                              uint64_t size);
+                              uint64_t size, const FileHandle* file);
 
 // Precedes each outgoing message in the output.
 struct MessageHeader {

@@ -164,7 +164,7 @@
 .Lstay:
   jmp *(%r11)
 
-// The game knows the standard streams only by stand-ins.
+// The game knows its streams only by stand-ins.
 .Lfind_streams:
   movq %rax, %xmm8
   .irp argument, rdi, rsi, rdx, rcx, r8, r9
@@ -172,7 +172,7 @@
   neg %r10
   add %\argument, %r10
   ror $STREAM_BITS, %r10
-  cmp $3, %r10
+  cmp $STREAM_COUNT, %r10
   jae 1f
   lea tickrec_streams(%rip), %rax
   mov (%rax, %r10, 8), %\argument
@@ -215,5 +215,10 @@
   lea tickrec_loader(%rip), %r11
   jmp tickrec_pass_gate
   end tickrec_ask_loader
+
+  function tickrec_call_import
+  mov %rsi, %r11
+  jmp tickrec_pass_gate
+  end tickrec_call_import
 
   .section .note.GNU-stack, "", @progbits

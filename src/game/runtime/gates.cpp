@@ -22,7 +22,9 @@ static_assert(WORLD_ADDRESS == kWorldAddress && HEAP_END_OFFSET == offsetof(Worl
 extern "C" {
 Import tickrec_imports[GATE_COUNT];
 Import tickrec_loader{0, FEW_ARGUMENTS | NO_RDX | NO_XMM0 | NO_XMM1};
-AnswerRequest tickrec_ask_loader;  // In gates.S.
+// In gates.S.
+AnswerRequest tickrec_ask_loader;
+void tickrec_call_import(int argument, const Import* import);
 extern const char tickrec_gates[GATE_COUNT][GATE_BYTES];
 int __real__dl_find_object(void* address, dl_find_object* found);
 }
@@ -117,9 +119,20 @@ void close_gate(const Elf64_Rela& relocation) {
 
 void meet_loader(uint64_t answer_request) { tickrec_loader.function = answer_request; }
 
-int64_t ask_loader(Request request, const char* path, uint64_t number, void* data, uint64_t size) {
+int64_t ask_loader(Request request, const char* path, uint64_t number, void* data, uint64_t size,
+                   const FileHandle* file) {
   if (tickrec_loader.function == 0) return -EACCES;
-  return tickrec_ask_loader(request, path, number, data, size);
+  const int64_t answer = tickrec_ask_loader(request, path, number, data, size, file);
+  if (answer == kUnrecorded) fail_call("it read what was not recorded");
+  return answer;
+}
+
+void run_aside(void (*work)(int), int argument) {
+  // Not on the stack, where it would cover the traces of the step that the doctor looks for.
+  static Import aside{0, FEW_ARGUMENTS | NO_RAX | NO_RDX | NO_XMM0 | NO_XMM1};
+  take_turn();
+  aside.function = reinterpret_cast<uint64_t>(work);
+  tickrec_call_import(argument, &aside);
 }
 
 const char* close_gates() {

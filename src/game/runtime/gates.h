@@ -41,5 +41,6 @@
 #define SIGN_ONLY 64  // With QUICK. The size of its result may depend on the processor.
 #define PURE 128      // It touches nothing but its arguments, so a job need not wait for its turn.
 
-// The size of each stand-in for a standard stream.
+// The size of each stand-in for a stream. There are the standard three, and one for each file.
 #define STREAM_BITS 8
+#define STREAM_COUNT 67

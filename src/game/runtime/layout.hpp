@@ -59,6 +59,16 @@ struct FreeLists {
   struct FreeBlock* first[kCount];
 };
 
+// What rand() and drand48() remember.
+struct RandState {
+  static constexpr uint32_t kWords = 31;
+
+  uint32_t words[kWords];
+  uint32_t next;
+  uint16_t rand48[3];
+  bool is_seeded;
+};
+
 // The first page of every world.
 struct WorldHeader {
   static constexpr uint64_t kMagic = 0x3130'646c'726f'7774;  // "tworld01"
@@ -78,6 +88,7 @@ struct WorldHeader {
   // By how much the steady clock is ahead of the room's age, and what it last said.
   uint64_t clock_lead_ns;
   uint64_t clock_latest_ns;
+  RandState rand;  // Of a game that owns its memory. Any other has it among its globals.
 
   uint64_t world_bytes() const { return heap_end - kWorldAddress; }
   bool has_unused_reserve() const { return reserve_end != 0 && reserve_is_used == 0; }

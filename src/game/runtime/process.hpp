@@ -6,13 +6,23 @@
 #include "game/runtime/heap.hpp"
 #include "game/runtime/lanes.hpp"
 
+// The linker puts the runtime's globals outside the world, but for those that are marked so.
+#define IN_WORLD(name) __attribute__((section(".gnu.linkonce.b." #name)))
+// Declares libc's own version of a function that the runtime stands in front of.
+#define REAL(name) extern "C" decltype(name) __real_##name
+// Stands in front of `name` with what stands in front of `target`.
+#define ALIAS(name, target) \
+  [[gnu::alias("__wrap_" #target)]] decltype(__wrap_##target) __wrap_##name
+
 namespace tickrec::ingame {
 
 struct Process {
   // False while the dynamic loader runs the C++ runtime's constructors, and between calls.
   bool may_use_heap = false;
-  bool is_playing = false;         // In any call that makes, steps or draws a world.
-  bool may_grow = false;           // Whether the world may, in this part of the call.
+  bool is_playing = false;  // In any call that makes, steps or draws a world.
+  bool may_grow = false;    // Whether the world may, in this part of the call.
+  bool may_change_world = false;
+  uint64_t clock_readings = 0;     // In this call.
   char* rest_of_tokens = nullptr;  // Where strtok() goes on. Each call starts with none.
   void* own_state = nullptr;       // Of a game that owns its memory.
   uint64_t saved_bytes = 0;        // By the save that is running.
@@ -42,7 +52,9 @@ void release_in_world(void* payload);
 void meet_loader(uint64_t answer_request);
 // The only way in which anything but its actions reaches a game.
 int64_t ask_loader(Request request, const char* path, uint64_t number, void* data = nullptr,
-                   uint64_t size = 0);
+                   uint64_t size = 0, const FileHandle* file = nullptr);
+// Calls it as an import is called, so that it may handle libc's addresses and leave no trace.
+void run_aside(void (*work)(int), int argument = 0);
 
 // What a gate leads to.
 struct Import {
@@ -53,6 +65,9 @@ struct Import {
 // Puts a gate in the way of each import. Returns why it could not, or null.
 const char* close_gates();
 void prepare_stand_ins();
+// libc's side of the game's open streams lasts for one call.
+void attach_streams();
+void detach_streams();
 // The doctor knows by this name that a build has this runtime's wraps.
 extern "C" void tickrec_prepare_streams();
 

@@ -1,21 +1,35 @@
-// The streams that a game can have: the same ones in a live room as in a re-run's sandbox.
-#include <cerrno>
+// A game's FILE* is a stand-in at a fixed address, which a gate swaps for one of libc's streams. So
+// all of <stdio.h> works, and the world holds nothing of libc's.
+//
+// A file's stream reads and writes through open_files.hpp. It is made anew for each call from what
+// the world says, so a restored process cannot differ, and its buffer is no part of the world.
+#include <fcntl.h>
+#include <stdio_ext.h>
+
+#include <algorithm>
 #include <cstdio>
+#include <cstdlib>
+#include <cstring>
 #include <utility>
 
-#include "game/runtime/process.hpp"
+#include "game/runtime/open_files.hpp"
+
+REAL(fopen);
+REAL(freopen);
+REAL(fdopen);
+REAL(fclose);
+REAL(fileno);
+REAL(setvbuf);
+REAL(getdelim);
 
 extern "C" {
 extern FILE *__real_stdout, *__real_stderr;
-FILE* __real_fopen(const char* path, const char* mode);
-FILE* __real_freopen(const char* path, const char* mode, FILE* stream);
 
-// A gate swaps each of these for the real stream. To libc's inline functions, their buffers are
-// full.
+// To libc's inline functions, their buffers are full.
 struct alignas(1 << STREAM_BITS) {
   FILE file;
-} tickrec_stream_stand_ins[3];
-FILE* tickrec_streams[3];
+} tickrec_stream_stand_ins[STREAM_COUNT];
+FILE* tickrec_streams[STREAM_COUNT];
 FILE* __wrap_stdin = &tickrec_stream_stand_ins[0].file;
 FILE* __wrap_stdout = &tickrec_stream_stand_ins[1].file;
 FILE* __wrap_stderr = &tickrec_stream_stand_ins[2].file;
@@ -24,45 +38,227 @@ FILE* __wrap_stderr = &tickrec_stream_stand_ins[2].file;
 namespace tickrec::ingame {
 namespace {
 
-FILE*& input = tickrec_streams[0];
+constexpr int kStandardStreams = 3;
+static_assert(STREAM_COUNT == kStandardStreams + FileHandle::kCount);
+constexpr int kKeptFlags = _IO_EOF_SEEN | _IO_ERR_SEEN;
+constexpr int kHasPushedBack = 0x100;  // glibc's _IO_IN_BACKUP.
+constexpr unsigned kNewFilePermissions = 0666;
 
-[[gnu::destructor(101)]] void close_input() {
-  if (!is_in_call()) std::fclose(input);
+// It is always at its end. It also stands for every file that is closed.
+FILE*& input = tickrec_streams[0];
+char buffers[FileHandle::kCount][kPageBytes];
+
+FILE*& stream_in(int slot) { return tickrec_streams[kStandardStreams + slot]; }
+FILE* stand_in_for(int slot) { return &tickrec_stream_stand_ins[kStandardStreams + slot].file; }
+
+// Negative for a standard stream, and FileHandle::kCount for one of libc's own.
+int slot_of(const FILE* stream) {
+  const uint64_t offset =
+      reinterpret_cast<uint64_t>(stream) - reinterpret_cast<uint64_t>(tickrec_stream_stand_ins);
+  return static_cast<int>(std::min<uint64_t>(offset >> STREAM_BITS, STREAM_COUNT)) -
+         kStandardStreams;
 }
 
-FILE* refuse_to_open(const char* path) {
-  static const char* complaint =
-      "tickrec: a game cannot open %s, since a re-run could not. List it under ASSETS, or open it "
-      "in an OutsideWorld scope.\n";
-  // It is said once, but always by the same calls, which leave the same stack.
-  std::fprintf(stderr, std::exchange(complaint, "%.0s"), path);
-  errno = EACCES;
+bool is_files(const FILE* stream) {
+  return slot_of(stream) >= 0 && slot_of(stream) < FileHandle::kCount;
+}
+
+// A server's fflush(NULL) reaches these from its own thread.
+constexpr cookie_io_functions_t kFileFunctions{
+    .read = [](void* cookie, char* to, size_t size) -> ssize_t {
+      if (!is_playing_here()) return -1;
+      auto& file = *static_cast<OpenFile*>(cookie);
+      const int64_t count = or_errno(read_some(file, to, size));
+      if (count == 0) stand_in_for(file.handle.slot)->_flags = _IO_EOF_SEEN;  // feof_unlocked()
+      return count;
+    },
+    .write = [](void* cookie, const char* from, size_t size) -> ssize_t {
+      if (!is_playing_here()) return static_cast<ssize_t>(size);
+      return std::max<int64_t>(or_errno(write_file(*static_cast<OpenFile*>(cookie), from, size)),
+                               0);
+    },
+    .seek = [](void* cookie, off64_t* offset, int whence) -> int {
+      if (!is_playing_here()) return -1;
+      auto& file = *static_cast<OpenFile*>(cookie);
+      stand_in_for(file.handle.slot)->_flags = 0;
+      *offset = or_errno(seek_file(file, *offset, whence));
+      return *offset < 0 ? -1 : 0;
+    },
+    .close = nullptr};
+
+// The functions from here to detach_all() run aside.
+
+void discard(int slot) {
+  FILE* const stream = std::exchange(stream_in(slot), input);
+  if (stream == input) return;
+  __fpurge(stream);
+  __real_fclose(stream);
+}
+
+void attach(int slot) {
+  discard(slot);  // A call that failed has left its own.
+  OpenFile& file = file_in(slot);
+  if (!file.has_stream) return;
+  const int games_errno = errno;
+  const char* const mode = !file.can_write() ? "r" : file.can_read() ? "r+" : "w";
+  FILE* const stream = fopencookie(&file, mode, kFileFunctions);
+  if (stream == nullptr) fail_call("the machine has no memory for a stream");
+  // What was read ahead from a device could not be given back.
+  const bool is_direct = file.kind == OpenFile::Kind::kDevice;
+  const int buffering = is_direct ? _IONBF : file.is_unbuffered ? _IOLBF : _IOFBF;
+  __real_setvbuf(stream, is_direct ? nullptr : buffers[slot], buffering, sizeof buffers[slot]);
+  if (file.pushed_back != 0) std::ungetc(file.pushed_back - 1, stream);
+  stream->_flags |= stand_in_for(slot)->_flags = file.stream_flags;
+  stream_in(slot) = stream;
+  errno = games_errno;
+}
+
+// Where libc has read ahead, the file's offset goes back to what the game has had.
+void detach(int slot) {
+  FILE* const stream = stream_in(slot);
+  if (stream != input && process.may_change_world) {
+    const int games_errno = errno;
+    OpenFile& file = file_in(slot);
+    if (__fpending(stream) > 0) std::fflush(stream);
+    const bool has_backup = (stream->_flags & kHasPushedBack) != 0;
+    const bool has_pushed_back = has_backup && stream->_IO_read_ptr < stream->_IO_read_end;
+    file.pushed_back = has_pushed_back ? static_cast<unsigned char>(*stream->_IO_read_ptr) + 1 : 0;
+    file.offset -= has_backup ? stream->_IO_save_end - stream->_IO_save_base
+                              : stream->_IO_read_end - stream->_IO_read_ptr;
+    file.stream_flags = stream->_flags & kKeptFlags;
+    errno = games_errno;
+  }
+  discard(slot);
+}
+
+void attach_all(int) {
+  for (int slot = 0; slot < FileHandle::kCount; ++slot) attach(slot);
+}
+
+void detach_all(int) {
+  for (int slot = 0; slot < FileHandle::kCount; ++slot) detach(slot);
+}
+
+[[gnu::destructor(101)]] void close_streams() {
+  if (is_in_call()) return;
+  for (int slot = 0; slot < FileHandle::kCount; ++slot) discard(slot);
+  __real_fclose(input);
+}
+
+// Negative if it makes no sense.
+int flags_of(const char* mode) {
+  const auto has = [mode](char letter) { return std::strchr(mode, letter) != nullptr; };
+  const int writing = (has('+') ? O_RDWR : O_WRONLY) | O_CREAT | (has('x') ? O_EXCL : 0);
+  if (*mode == 'r') return has('+') ? O_RDWR : O_RDONLY;
+  if (*mode == 'w') return writing | O_TRUNC;
+  return *mode == 'a' ? writing | O_APPEND : -1;
+}
+
+FILE* give_stream(OpenFile& file) {
+  file.has_stream = true;
+  run_aside(attach, file.handle.slot);
+  return stand_in_for(file.handle.slot);
+}
+
+FILE* open_stream(const char* path, const char* mode, int slot = -1) {
+  const int flags = flags_of(mode);
+  const int64_t opened =
+      or_errno(flags < 0 ? -EINVAL : open_file(path, flags, kNewFilePermissions, slot));
+  return opened < 0 ? nullptr : give_stream(file_in(static_cast<int>(opened)));
+}
+
+FILE* refuse(int reason) {
+  errno = reason;
   return nullptr;
 }
 
 }  // namespace
 
 void tickrec_prepare_streams() {
-  input = fopencookie(nullptr, "r", {});  // It is always at its end.
+  std::ranges::fill(tickrec_streams, fopencookie(nullptr, "r", {}));
   tickrec_streams[1] = __real_stdout;
   tickrec_streams[2] = __real_stderr;
 }
 
-// Lua imports these for dofile(), and libstdc++ for its file streams.
+void attach_streams() { run_aside(attach_all); }
+void detach_streams() { run_aside(detach_all); }
+
 extern "C" {
 
 FILE* __wrap_fopen(const char* path, const char* mode) {
-  return must_be_reproducible() ? refuse_to_open(path) : __real_fopen(path, mode);
+  return must_be_reproducible() ? open_stream(path, mode) : __real_fopen(path, mode);
+}
+ALIAS(fopen64, fopen);
+
+FILE* __wrap_fdopen(int descriptor, const char* mode) {
+  OpenFile* const file = file_of(descriptor);
+  if (file != nullptr && process.may_change_world) return give_stream(*file);
+  return must_be_reproducible() ? refuse(EBADF) : __real_fdopen(descriptor, mode);
+}
+
+// The standard streams are the server's too, so they stay open.
+int __wrap_fclose(FILE* stream) {
+  const int slot = slot_of(stream);
+  if (slot == FileHandle::kCount) return __real_fclose(stream);
+  if (slot < 0 || !is_playing_here()) return 0;
+  run_aside(detach, slot);
+  close_file(file_in(slot));
+  return 0;
 }
 
 FILE* __wrap_freopen(const char* path, const char* mode, FILE* stream) {
-  return must_be_reproducible() ? refuse_to_open(path) : __real_freopen(path, mode, stream);
+  if (!is_files(stream) && !must_be_reproducible()) return __real_freopen(path, mode, stream);
+  if (!is_files(stream) || path == nullptr || !is_playing_here()) return refuse(EACCES);
+  __wrap_fclose(stream);
+  return open_stream(path, mode, slot_of(stream));
+}
+ALIAS(freopen64, freopen);
+
+int __wrap_fileno(FILE* stream) {
+  if (!is_files(stream))
+    return slot_of(stream) < 0 ? slot_of(stream) + kStandardStreams : __real_fileno(stream);
+  return is_playing_here() ? file_in(slot_of(stream)).descriptor() : -1;
+}
+ALIAS(fileno_unlocked, fileno);
+
+// libc is never given the game's buffer, which a restored process would not know of.
+int __wrap_setvbuf(FILE* stream, char* buffer, int mode, size_t size) {
+  const int slot = slot_of(stream);
+  if (slot == FileHandle::kCount) return __real_setvbuf(stream, buffer, mode, size);
+  if (slot < 0) __real_setvbuf(stream, nullptr, mode, size);
+  if (slot < 0 || !is_playing_here() || !process.may_change_world) return 0;
+  run_aside(detach, slot);
+  file_in(slot).is_unbuffered = mode != _IOFBF;
+  run_aside(attach, slot);
+  return 0;
 }
 
-FILE* __wrap_fopen64(const char* path, const char* mode) { return __wrap_fopen(path, mode); }
+void __wrap_setbuf(FILE* stream, char* buffer) {
+  __wrap_setvbuf(stream, buffer, buffer != nullptr ? _IOFBF : _IONBF, BUFSIZ);
+}
 
-FILE* __wrap_freopen64(const char* path, const char* mode, FILE* stream) {
-  return __wrap_freopen(path, mode, stream);
+void __wrap_setlinebuf(FILE* stream) { __wrap_setvbuf(stream, nullptr, _IOLBF, 0); }
+
+// libc's would allocate the line outside the world.
+ssize_t __wrap_getdelim(char** line, size_t* room, int delimiter, FILE* stream) {
+  if (!allocates_in_world() && !is_in_world(*line))
+    return __real_getdelim(line, room, delimiter, stream);
+  constexpr size_t kFirstBytes = 120;  // As glibc has it.
+  size_t length = 0;
+  for (int next = 0; (length == 0 || next != delimiter) && (next = std::getc(stream)) != EOF;) {
+    if (*line == nullptr || length + 2 > *room) {
+      *room = std::max(kFirstBytes, 2 * length + 2);
+      *line = static_cast<char*>(std::realloc(*line, *room));
+    }
+    (*line)[length++] = static_cast<char>(next);
+    (*line)[length] = '\0';
+  }
+  return length > 0 ? static_cast<ssize_t>(length) : -1;
+}
+ALIAS(__getdelim, getdelim);
+
+ssize_t __wrap_getline(char** line, size_t* room, FILE* stream) {
+  return __wrap_getdelim(line, room, '\n', stream);
 }
 
 }  // extern "C"

@@ -9,7 +9,6 @@
 #include <cstdarg>
 #include <cstdio>
 #include <cstring>
-#include <ctime>
 
 #include "game/runtime/job_heaps.hpp"
 #include "game/runtime/process.hpp"
@@ -141,19 +140,6 @@ char* __wrap_strtok(char* text, const char* separators) {
   take_turn();
   if (text == nullptr && process.rest_of_tokens == nullptr) return nullptr;
   return strtok_r(text, separators, &process.rest_of_tokens);
-}
-
-// Lua seeds itself from these two, so they give the room's age in game time.
-time_t __wrap_time(time_t* out) {
-  const auto age_s =
-      static_cast<time_t>(exchange().step / tickrec_game_definition.steps_per_second);
-  if (out != nullptr) *out = age_s;
-  return age_s;
-}
-
-clock_t __wrap_clock() {
-  return static_cast<clock_t>(exchange().step * CLOCKS_PER_SEC /
-                              tickrec_game_definition.steps_per_second);
 }
 
 // A world outlives any one process, so its globals are never destroyed.

@@ -29,7 +29,11 @@ std::vector<Piece> pieces_of(rerun::Recording& recording, Piece::Kind kind, Step
 void read_each(rerun::Recording& recording, Piece::Kind kind, StepRange steps,
                const std::function<void(BytesView)>& read) {
   std::vector<protocol::Wanted> wanted;
-  for (const Piece& piece : pieces_of(recording, kind, steps)) protocol::want(wanted, piece);
+  for (Piece& piece : pieces_of(recording, kind, steps)) {
+    // A run's other objects are files that its steps read.
+    if (kind == Piece::LOG) piece.mutable_objects()->DeleteSubrange(1, piece.objects_size() - 1);
+    protocol::want(wanted, piece);
+  }
   recording.fetch(std::move(wanted), [&](const format::Object& got) { read(got.content()); }, {});
 }
 

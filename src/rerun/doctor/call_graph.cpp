@@ -26,10 +26,11 @@ bool is_false_call(BytesView before, const elf::Symbol* function) {
 }
 
 // The parts of libstdc++ that call libc only to wait for another thread, for a locale that is not
-// the C one, or for a file that they opened. A step has none of those.
+// the C one, or for a file that they opened. A step has none of those. Nor does it load the
+// runtime, which any four bytes of code may by chance seem to call.
 bool is_idle_in_a_step(const elf::Symbol& function) {
   constexpr std::array kPrefixes{"__cxa_guard_", "_ZSt24__narrow_multibyte_chars",
-                                 "_ZNSt12__basic_fileIcE"};
+                                 "_ZNSt12__basic_fileIcE", "_ZN7tickrec6ingame11close_gates"};
   return std::ranges::any_of(kPrefixes,
                              [&](const char* prefix) { return function.name.starts_with(prefix); });
 }

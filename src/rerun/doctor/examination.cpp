@@ -42,10 +42,10 @@ class Examination {
 
   std::vector<Finding> run() {
     const StepRecord first = exercise_.record(step_);
-    live_.create(exercise_.seed, exercise_.config);
+    live_.create(exercise_.seed, exercise_.config, readings_for_room(first));
     try {
-      twin_.create(exercise_.seed, exercise_.config);
-      if (backwards_) backwards_->create(exercise_.seed, exercise_.config);
+      twin_.create(exercise_.seed, exercise_.config, live_.readings());
+      if (backwards_) backwards_->create(exercise_.seed, exercise_.config, live_.readings());
       check_step(first);
       while (findings_.empty() && step_ < exercise_.last_step) advance();
     } catch (const Error& error) {
@@ -74,6 +74,11 @@ class Examination {
  private:
   static constexpr std::string_view kInRoom = "In a room";
 
+  // Another build may read other files than the recorded one.
+  Specimen::Readings readings_for_room(const StepRecord& record) const {
+    return exercise_.is_recorded_build ? Specimen::Readings(record.readings) : std::nullopt;
+  }
+
   void advance() {
     const uint64_t interval = std::max<uint64_t>(exercise_.last_step.number() / (kRestores + 1), 1);
     if (step_.number() > 0 && step_.number() % interval == 0) restore();
@@ -82,13 +87,13 @@ class Examination {
     const Bytes& actions = record.actions;
     const bool draws = step_.number() % kStepsBetweenDrawings == 0;
     occasion_ = kInRoom;
-    live_.step(step_, actions, false);
+    live_.step(step_, actions, readings_for_room(record), false);
     occasion_ = "In a second process";
-    twin_.step(step_, actions, draws);
+    twin_.step(step_, actions, live_.readings(), draws);
     occasion_ = "With its jobs in another order";
-    if (backwards_) backwards_->step(step_, actions, false);
+    if (backwards_) backwards_->step(step_, actions, live_.readings(), false);
     occasion_ = "After a restore";
-    if (restored_) restored_->step(step_, actions, false);
+    if (restored_) restored_->step(step_, actions, live_.readings(), false);
 
     check_step(record);
     if (findings_.empty()) draws ? check_drawing() : check_stacks();
@@ -229,7 +234,7 @@ class Examination {
 
   void check_traps(BytesView actions) {
     try {
-      if (trapped_) trapped_->step(step_, actions, false);
+      if (trapped_) trapped_->step(step_, actions, live_.readings(), false);
     } catch (const rerun::Stopped&) {
       add_escaped_pointers(restored_step_, pointers_to_actions_);
     }

@@ -28,7 +28,7 @@ constexpr std::string_view kReproducible =
     "@(fabs|copysign|fmod|remainder|drem|remquo|modf|frexp|ldexp|scalb?(l)n|?(i)logb)?(f|l) "
     "@(fmin|fmax|fdim|next@(after|toward|up|down)|nan|creal|cimag|conj|cproj)?(f|l) sqrtl fmal "
     "@(isnan|isinf|finite|fpclassify|signbit|issignaling)?(f|l) fe@(get|set)round "
-    // Streams. A game's standard input is empty, and it can open no file.
+    // Streams. A game's standard input is empty, and what it reads from a file is recorded.
     "?(v)?(f)?(w)printf perror put?(w)char?(_unlocked) puts f@(write|read|flush)?(_unlocked) "
     "?(f)@(put|get)?(w)c?(_unlocked) f@(put|get)?(w)s?(_unlocked) unget?(w)c ?(v)f?(w)scanf "
     "overflow uflow @(feof|ferror|clearerr|fileno)?(_unlocked) f?(un)lockfile fclose "
@@ -65,6 +65,12 @@ struct WrappedLately {
 constexpr std::array kWrappedLately{
     WrappedLately{"tickrec_prepare_streams", "uselocale fma?(f) @(str|wcs)ftime f?(re)open?(64)"},
     WrappedLately{"tickrec_ask_loader", "m@(map?(64)|unmap|remap|protect|advise)"},
+    WrappedLately{
+        "tickrec_open_files",
+        "openat close ?(p)@(read|write) writev lseek fsync ?(f|l)stat access mkdir unlink "
+        "rmdir rename ?(fd)opendir @(read|rewind|close)dir dirfd fdopen getdelim "
+        "fopencookie fpurge fpending f@(seek|tell)?(o|o64) f@(get|set)pos?(64) rewind "
+        "clock_gettime localtime_r mktime tzset getrandom"},
 };
 
 constexpr std::string_view kRuntimesOwn =
@@ -90,7 +96,7 @@ constexpr std::array kHazards{
         "?(c)@(?(a)@(sin|cos|tan)?(h)|exp*|log*|pow|sqrt)?(f|l|f128) @(atan2|sincos|cbrt|hypot)l "
         "@(erf?(c)|?(l|t)gamma|[jy][01n]|fma|cabs|carg)?(f|l)?(_r) fe@(get|set|test|hold)* ZGV*"},
     Hazard{"input", "uses files or sockets",
-           "List fixed files under ASSETS, and pass all other input in as actions.",
+           "Read files with fopen() or open(), and pass all other input in as actions.",
            "?(f|fd|fre)open* ?(f|l)stat?(64) access ?(p)@(read|write)* close recv* send* socket "
            "dlopen ?(v)scanf getchar"},
     Hazard{

@@ -58,8 +58,11 @@ void check_replaced_clocks(const elf::File& file, const CallGraph& graph,
   Finding finding{.is_fault = false,
                   .kind = "game_time",
                   .what = "It tries to read a clock, and gets the room's age in game time instead.",
-                  .remedy = "That re-runs exactly. For the time of day, pass it in as an action."};
+                  .remedy =
+                      "That re-runs exactly. For real time, build with this SDK and call time() or "
+                      "clock_gettime()."};
   for (const std::string name : {"time", "clock"}) {
+    if (name == "time" && file.symbol_named("tickrec_open_files") != nullptr) continue;
     const elf::Symbol* replacement = file.symbol_named("__wrap_" + name);
     if (replacement == nullptr) continue;
     for (const std::string& user : graph.users_of(replacement->address)) {

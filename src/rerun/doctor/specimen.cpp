@@ -36,8 +36,9 @@ Specimen::Specimen(const types::Program& program, Setting setting, os::Duration 
   player_.load(program.file().bytes());
 }
 
-void Specimen::create(uint64_t seed, BytesView config) {
+void Specimen::create(uint64_t seed, BytesView config, Readings readings) {
   Order order;
+  give(readings, order);
   order.set_kind(Order::MEASURE);
   order.set_seed(seed);
   order.set_config(Bytes(config));
@@ -57,13 +58,24 @@ void Specimen::restore(BytesView world) {
 
 void Specimen::start(const Order& order) {
   player_.send(order);
-  const rerun::Answer answer = player_.receive("while starting");
+  take(player_.receive("while starting"));
+}
+
+void Specimen::give(Readings readings, Order& order) {
+  readings_ = readings.value_or("");
+  order.set_reads_machine(!readings);
+  player_.send_readings(readings_);
+}
+
+void Specimen::take(const rerun::Answer& answer) {
+  readings_.append(answer.readings());
   hash_ = answer.hash();
   digest_ = answer.digest();
 }
 
-void Specimen::step(Step step, BytesView actions, bool then_draw) {
+void Specimen::step(Step step, BytesView actions, Readings readings, bool then_draw) {
   Order order;
+  give(readings, order);
   order.set_kind(Order::STEP);
   order.set_step(step.number());
   order.set_actions(Bytes(actions));
@@ -71,9 +83,7 @@ void Specimen::step(Step step, BytesView actions, bool then_draw) {
   order.set_with_world(true);
   order.set_with_shapes(then_draw);
   player_.send(order);
-  const rerun::Answer answer = player_.receive_step(step);
-  hash_ = answer.hash();
-  digest_ = answer.digest();
+  take(player_.receive_step(step));
 }
 
 bool Specimen::agrees_with(const Specimen& other) const {

@@ -17,12 +17,16 @@ class Specimen {
 
   Specimen(const types::Program& program, Setting setting, os::Duration step_timeout);
 
-  void create(uint64_t seed, BytesView config);
+  // With no readings, it reads the machine.
+  using Readings = std::optional<BytesView>;
+  void create(uint64_t seed, BytesView config, Readings readings);
   void restore(BytesView world);
   // Throws rerun::Stopped. Drawing follows the step's hash, so what it changes shows only later.
-  void step(Step step, BytesView actions, bool then_draw);
+  void step(Step step, BytesView actions, Readings readings, bool then_draw);
 
   types::WorldView world() const { return {program_, player_.world().view()}; }
+  // Those of its last step, or of its set-up.
+  BytesView readings() const { return readings_; }
   bool agrees_with(const Specimen& other) const;
   StateHash hash() const { return StateHash{hash_}; }
   MessageDigest digest() const { return MessageDigest{digest_}; }
@@ -37,11 +41,14 @@ class Specimen {
   uint64_t threads() const;
 
  private:
+  void give(Readings readings, rerun::Order& order);
+  void take(const rerun::Answer& answer);
   void start(const rerun::Order& order);
   Bytes read_memory(uint64_t address, size_t size) const;
 
   const types::Program& program_;
   rerun::Player player_;
+  Bytes readings_;
   uint64_t hash_ = 0;
   uint64_t digest_ = 0;
 };

@@ -11,6 +11,8 @@ std::optional<Stop> advance(Replay& replay) {
     return std::nullopt;
   } catch (const Stopped& stopped) {
     return stopped.stop();
+  } catch (const Unrecorded& unrecorded) {
+    return Stop{Stop::Kind::kCrashed, replay.step() + 1, unrecorded.what_it_does()};
   }
 }
 

@@ -58,6 +58,16 @@ Build copy_of(const Replay& replay) {
   return {replay.library(), file};
 }
 
+// A play ends where it wants a file that the live room did not read in that step.
+bool advances(Replay& replay) {
+  try {
+    replay.advance();
+    return true;
+  } catch (const Unrecorded&) {
+    return false;
+  }
+}
+
 class Plays {
  public:
   Plays(Recording& recording, const Trial& trial, const Report& report, Step failure, Search search)
@@ -152,13 +162,13 @@ class Plays {
   Result play_out(Replay& replay, std::string_view where) const {
     std::optional<Check> check;
     if (trial_.check) check.emplace(*trial_.check);
-    for (;; replay.advance()) {
+    for (;;) {
       if (check) check->look_at(replay.sight());
       if (check && check->result().first_failure) {
         return {replay.step(), fmt::format("fails the check in step {} {} ({})", replay.step(),
                                            where, check->result().message)};
       }
-      if (!replay.at_end()) continue;
+      if (!replay.at_end() && advances(replay)) continue;
       if (!check) return {.passed_until = replay.step()};
       if (check->result().exercised == 0) return {};
       return {.passed_until = check->result().last_exercised};

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/error.hpp"
+#include "base/readings.hpp"
 #include "tickrec/game.h"
 
 namespace tickrec::rerun {
@@ -101,15 +102,32 @@ class Nudger {
   std::map<size_t, std::vector<Action>> events_;
 };
 
+int64_t mean_step_us(const std::deque<StepRecord>& recorded) {
+  const auto age_us = [](const StepRecord& record) {
+    const std::vector<Reading> readings = unpack_readings(record.readings);
+    const auto clock = std::ranges::find(readings, ReadingKind::kClock, &Reading::kind);
+    return clock != readings.end() ? times_of(*clock).age_us : 0;
+  };
+  return (age_us(recorded.back()) - age_us(recorded.front())) / std::ssize(recorded);
+}
+
 }  // namespace
 
 std::deque<StepRecord> nudge(const std::deque<StepRecord>& recorded, uint64_t steps,
                              uint64_t number) {
   TICKREC_ASSERT(!recorded.empty());
   Nudger nudger(recorded, number);
-  std::deque<StepRecord> records{{recorded.front().step, recorded.front().actions}};
-  for (size_t index = 1; index <= steps; ++index)
-    records.push_back({recorded.front().step + index, nudger.actions_at(index)});
+  const int64_t step_us = mean_step_us(recorded);
+  const StepRecord& first = recorded.front();
+  std::deque<StepRecord> records{
+      {.step = first.step, .actions = first.actions, .readings = first.readings}};
+  for (size_t index = 1; index <= steps; ++index) {
+    records.push_back({.step = first.step + index,
+                       .actions = nudger.actions_at(index),
+                       .readings = index < recorded.size()
+                                       ? recorded[index].readings
+                                       : clock_after(records.back().readings, step_us)});
+  }
   return records;
 }
 

@@ -1,5 +1,6 @@
 #include "rerun/patch/set_up.hpp"
 
+#include "base/readings.hpp"
 #include "base/text.hpp"
 #include "game/hand_over/settings.hpp"
 #include "game/types/heap_blocks.hpp"
@@ -66,7 +67,11 @@ std::optional<std::string> left_out_by_hand_over(const Replay& original, const R
 Tape first_steps(Recording& recording, Step last) {
   if (auto logged = read_first_steps(recording, last)) return Tape(*std::move(logged));
   std::deque<StepRecord> idle;
-  for (Step step; step <= last; ++step) idle.push_back({step});
+  idle.push_back({.step = Step(0), .readings = recording.set_up_readings()});
+  const Bytes clock = clock_after(idle.front().readings, 0);
+  const int64_t step_us = 1'000'000 / std::max(recording.session().steps_per_second(), 1U);
+  for (Step step(1); step <= last; ++step)
+    idle.push_back({.step = step, .readings = clock_after(clock, step_us * std::ssize(idle))});
   return Tape(std::move(idle));
 }
 

@@ -7,6 +7,7 @@
 #include "base/mark_id.hpp"
 #include "base/text.hpp"
 #include "game/loader/marked_code.hpp"
+#include "game/loader/surroundings.hpp"
 #include "game/runtime/exchange.hpp"
 #include "tickrec/game.h"
 
@@ -118,14 +119,15 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
   shared_memory::SessionStart& start = recording.start;
   step_ = start.first_step;
 
+  opened_ = {start.started_unix_ms * 1000,
+             static_cast<int64_t>(start.first_step.number() * 1'000'000 / start.steps_per_second)};
   game::Outgoing outgoing;
   if (const std::string world_file = text_of(options.world_file); !world_file.empty()) {
     memory_.emplace(restored_world(world_file, game_));
     game_.resume();
   } else {
-    memory_.emplace(memory_for(game_, game_.world_bytes(start.config)));
-    outgoing = game_.create(memory_->bytes().size(), start.seed, start.config);
-    if (follow_growth()) memory_->collapse();
+    outgoing =
+        create(start, options.recording == TICKREC_RECORD ? &recording.set_up_readings : nullptr);
   }
   take_messages(outgoing);
   prepare_buffers();
@@ -141,6 +143,27 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
   }
   recording_ = std::make_unique<StepRecording>(std::move(recording), *memory_, outgoing.digest);
   if (link() != nullptr) session_ = link()->shared().session.hex();
+  game_.surroundings().log_to([this](BytesView readings) { recording_->log_readings(readings); });
+}
+
+// Past their limit the rest are left out, and a patch's verdict is then inconclusive.
+game::Outgoing LiveRoom::create(const shared_memory::SessionStart& start, Bytes* readings) {
+  game_.surroundings().log_to([readings](BytesView more) {
+    if (readings != nullptr && readings->size() + more.size() <= limits::kSetUpReadingBytes)
+      readings->append(more);
+  });
+  if (game_.takes_readings()) game_.surroundings().begin_live(opened_);
+  memory_.emplace(memory_for(game_, game_.world_bytes(start.config)));
+  const game::Outgoing outgoing = game_.create(memory_->bytes().size(), start.seed, start.config);
+  game_.surroundings().log_to({});
+  if (follow_growth()) memory_->collapse();
+  return outgoing;
+}
+
+// The time of day follows the steady clock, so that neither goes back.
+ClockTimes LiveRoom::now() const {
+  const int64_t since_us = (capture::Clock::now() - opened_at_) / std::chrono::microseconds(1);
+  return {opened_.unix_us + since_us, opened_.age_us + since_us};
 }
 
 void LiveRoom::require_own() const {
@@ -170,12 +193,18 @@ void LiveRoom::add(const Action& action) {
 void LiveRoom::step() {
   require_own();
   if (ended_) fail(Cause::kRefused, "the room has ended, and cannot step; open a new one");
-  if (replay() != nullptr) actions_ = replay()->next_actions();
+  const StepRecord* const recorded = replay() != nullptr ? &replay()->next_record() : nullptr;
+  if (recorded != nullptr) actions_ = recorded->actions;
   const Step step = step_.load() + 1;
   if (recording_) recording_->before_step(step, actions_);
   step_ = step;
   game::Outgoing outgoing;
   try {
+    if (recorded != nullptr) {
+      game_.surroundings().begin_recorded(recorded->readings);
+    } else if (game_.takes_readings()) {
+      game_.surroundings().begin_live(now());
+    }
     outgoing = game_.step(step, actions_);
   } catch (const Error& error) {
     ended_ = true;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/readings.hpp"
 #include "game/loader/game.hpp"
 #include "sdk/room/resume.hpp"
 #include "sdk/room/step_recording.hpp"
@@ -37,6 +38,9 @@ class LiveRoom {
  private:
   void require_own() const;
   std::atomic<uint32_t>& joins_of(uint32_t client) { return joins_[client % joins_.size()]; }
+  // `readings` may be null.
+  game::Outgoing create(const shared_memory::SessionStart& start, Bytes* readings);
+  ClockTimes now() const;
   void prepare_buffers();
   // Returns whether the game has made its world larger.
   bool follow_growth();
@@ -48,6 +52,8 @@ class LiveRoom {
   std::optional<capture::Memory> memory_;
   std::unique_ptr<StepRecording> recording_;
   std::string session_;
+  const capture::Clock::time_point opened_at_ = capture::Clock::now();
+  ClockTimes opened_;  // What the game's clocks said then.
 
   std::atomic<Step> step_;
   std::atomic<bool> ended_ = false;

@@ -8,7 +8,7 @@
 namespace tickrec::room {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kVersion = 2;
 
 }  // namespace
 
@@ -26,6 +26,7 @@ Bytes encode(const ResumePoint& point) {
   out.varint(point.take_over ? 1 : 0);
   for (const StepRecord& record : point.replay) {
     out.sized(record.actions);
+    out.sized(record.readings);
     out.varint(record.hash ? 1 : 0);
     if (record.hash) out.fixed(*record.hash);
   }
@@ -48,6 +49,7 @@ ResumePoint decode_resume_point(BytesView bytes) {
                     .take_over = in.varint() != 0};
   for (Step step = point.step; !in.done();) {
     StepRecord& record = point.replay.emplace_back(StepRecord{++step, Bytes(in.sized())});
+    record.readings = in.sized();
     if (in.varint() != 0) record.hash = in.fixed<StateHash>();
   }
   return point;
@@ -75,7 +77,7 @@ Resume::Resume(ResumePoint point, const tickrec_room_options& asked)
   options_.context = this;
 }
 
-const Bytes& Resume::next_actions() {
+const StepRecord& Resume::next_record() {
   if (diverged_at_) {
     fail(Cause::kRefused, "this build is not deterministic: step {} is unlike the live room's",
          *diverged_at_);
@@ -83,7 +85,7 @@ const Bytes& Resume::next_actions() {
   if (steps_left() == 0) {
     fail(Cause::kRefused, "the recording ends at step {}", point_.step + played_);
   }
-  return point_.replay[played_++].actions;
+  return point_.replay[played_++];
 }
 
 void Resume::check_hash(void* resume, uint64_t step, const uint64_t* hash) {

@@ -43,7 +43,7 @@ class Resume {
   bool is_replay() const { return !point_.take_over; }
   uint64_t steps_left() const { return point_.replay.size() - played_; }
   // Throws kRefused after the last step, and once a step has come out unlike the live one.
-  const Bytes& next_actions();
+  const StepRecord& next_record();
 
  private:
   static void check_hash(void* resume, uint64_t step, const uint64_t* hash);

@@ -11,6 +11,9 @@ using Phase = shared_memory::RoomState::Phase;
 // An unpaced room waits this long for an uplink that does not respond, and then sheds after all.
 constexpr capture::Duration kUnpacedPatience = 5s;
 
+// A smaller one is copied in less time than it takes to ask for the time.
+constexpr size_t kReadingWorthTiming = 4096;
+
 }  // namespace
 
 StepRecording::StepRecording(Options options, const capture::Memory& memory, MessageDigest messages)
@@ -33,6 +36,7 @@ StepRecording::StepRecording(Options options, const capture::Memory& memory, Mes
   writer_.finish(messages);
   settle(capture_.settle());
   if (options_.uplink_command.empty()) return;
+  link_.leave_set_up_readings(std::exchange(options_.set_up_readings, {}));
   link_.offer_first_checkpoint();
   crash_report_.emplace(shared_, link_.answer_fd());
   keeper_.emplace(options_.uplink_command, link_.descriptors(), shared_);
@@ -48,6 +52,13 @@ void StepRecording::before_step(Step step, BytesView actions) {
   added_ = capture::thread_cpu_time() - began;
   capture_.begin_step(added_);
   if (mark_allowance_) mark_allowance_->begin_step(added_);
+}
+
+void StepRecording::log_readings(BytesView readings) {
+  const bool is_timed = readings.size() >= kReadingWorthTiming;
+  const capture::Duration began = is_timed ? capture::thread_cpu_time() : 0s;
+  if (!writer_.add_readings(readings)) ++shared_.counters.unlogged_steps;
+  if (is_timed) added_ += capture::thread_cpu_time() - began;
 }
 
 void StepRecording::after_step(MessageDigest messages) {

@@ -15,6 +15,7 @@ class StepRecording {
  public:
   struct Options {
     shared_memory::SessionStart start;
+    Bytes set_up_readings;
     bool unpaced = false;
     capture::Tracking tracking = capture::Tracking::kAutomatic;
     std::vector<std::string> uplink_command;  // If empty, steps are hashed but nothing is kept.
@@ -25,6 +26,8 @@ class StepRecording {
   StepRecording(Options options, const capture::Memory& memory, MessageDigest messages);
 
   void before_step(Step step, BytesView actions);
+  // These two come between the others.
+  void log_readings(BytesView readings);
   void grow(size_t pages) { capture_.grow(pages); }
   void after_step(MessageDigest messages);
   // Returns whether the last step has its hash within `patience`.
@@ -51,7 +54,7 @@ class StepRecording {
   void do_without_marks();
   void wait_for_checkpoint();
 
-  const Options options_;
+  Options options_;
   shared_memory::RoomEnd link_;
   shared_memory::Shared& shared_;
   shared_memory::StepWriter writer_;

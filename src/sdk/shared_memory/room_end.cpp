@@ -5,7 +5,7 @@
 namespace tickrec::shared_memory {
 
 RoomEnd::RoomEnd(const SessionStart& start, std::span<const char> world, bool unpaced)
-    : file_("tickrec-link", sizeof(Shared) + limits::kWorldBytes),
+    : file_("tickrec-link", sizeof(Shared) + limits::kWorldBytes + limits::kSetUpReadingBytes),
       filler_(world, shared().bulletin, shared().transfer, shared().transfer_space(),
               shared().checkpoint_wanted) {
   std::array<int, 2> sockets{};
@@ -24,6 +24,11 @@ RoomEnd::RoomEnd(const SessionStart& start, std::span<const char> world, bool un
 
 std::map<int, int> RoomEnd::descriptors() const {
   return {{kSharedFd, file_.fd()}, {kSpoolFd, spool_.fd()}, {kDoorbellFd, uplink_socket_.get()}};
+}
+
+void RoomEnd::leave_set_up_readings(BytesView readings) const {
+  TICKREC_ASSERT(readings.size() <= shared().set_up_space().size());
+  shared().set_up_bytes = readings.copy(shared().set_up_space().data(), readings.size());
 }
 
 void RoomEnd::press(const Press& press) {

@@ -16,6 +16,8 @@ class RoomEnd {
   Shared& shared() const { return *reinterpret_cast<Shared*>(mapping_.bytes().data()); }
   // For each of Inherited, the descriptor here that an uplink gets a copy of.
   std::map<int, int> descriptors() const;
+  // Before an uplink starts. They are within the limit.
+  void leave_set_up_readings(BytesView readings) const;
   // Call it once the first step has its hash, and before an uplink starts.
   void offer_first_checkpoint() { filler_.fill_unasked(); }
 

@@ -18,6 +18,8 @@ class RoomFeed {
   virtual ~RoomFeed() = default;
 
   virtual const SessionStart& start() const = 0;
+  // What the game read as it made its world. It is gone once a base is confirmed.
+  virtual BytesView set_up_readings() const { return {}; }
   // Once this says exited or crashed, read_steps() and read_presses() have all there will be.
   virtual RoomState state() = 0;
   virtual RoomStats stats() const = 0;

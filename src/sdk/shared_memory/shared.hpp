@@ -35,6 +35,7 @@ struct Shared {
 
   // ---- Written by the room ----
   Blob<96 * 1024> start;
+  uint64_t set_up_bytes;
   pid_t room_pid;
   std::atomic<pid_t> tick_thread;
   bool unpaced;
@@ -63,6 +64,10 @@ struct Shared {
   // The transfer's space follows in the same file. Only what is used of it takes memory.
   std::span<char> transfer_space() {
     return {reinterpret_cast<char*>(this + 1), limits::kWorldBytes};
+  }
+  // And then what the game read as it made its world.
+  std::span<char> set_up_space() {
+    return {transfer_space().data() + limits::kWorldBytes, limits::kSetUpReadingBytes};
   }
 };
 

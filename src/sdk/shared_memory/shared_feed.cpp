@@ -1,6 +1,7 @@
 #include "sdk/shared_memory/shared_feed.hpp"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 
 #include "base/priority.hpp"
 #include "os/offload.hpp"
@@ -52,6 +53,10 @@ class Feed final : public SharedFeed {
   void clear_doorbell() override { shared_memory::clear_doorbell(doorbell_.get()); }
 
   const SessionStart& start() const override { return start_; }
+  BytesView set_up_readings() const override {
+    return {shared_.set_up_space().data(),
+            std::min(shared_.set_up_bytes, limits::kSetUpReadingBytes)};
+  }
   RoomStats stats() const override { return shared_.counters.read(); }
 
   RoomState state() override {
@@ -77,7 +82,7 @@ class Feed final : public SharedFeed {
         if (!ended) break;
         record.messages.reset();  // The room ended in this step, if only while hashing it.
       }
-      records.push_back(std::move(record));
+      if (!next->is_dropped) records.push_back(std::move(record));
       steps_.advance();
     }
     return records;
@@ -109,7 +114,11 @@ class Feed final : public SharedFeed {
   }
 
   std::vector<Step> checkpoints() const override { return checkpointer_.steps(); }
-  void confirm_base() override { checkpointer_.confirm_base(); }
+  void confirm_base() override {
+    checkpointer_.confirm_base();
+    // The session is in the spool by now, with these.
+    madvise(shared_.set_up_space().data(), shared_.set_up_bytes, MADV_REMOVE);
+  }
   void want_checkpoint() override { checkpointer_.want_checkpoint(); }
 
   os::Task<format::Packed> pack(format::Piece::Kind kind, Step step,

@@ -16,7 +16,7 @@ constexpr uint64_t kPreparedBytes = limits::kStepBytes + 2 * kSegmentBytes;
 
 enum class Progress : uint32_t { kBegun, kFinished, kHashed, kUnhashed };
 
-// The step's actions follow it, and may wrap around the end of the ring.
+// The step's actions follow it, and then its readings. They may wrap around the end of the ring.
 struct alignas(64) Entry {
   Step step;
   Chain chain_before;
@@ -25,19 +25,27 @@ struct alignas(64) Entry {
   StateHash hash;
   uint32_t action_bytes;
   std::atomic<Progress> progress;
+  std::atomic<uint32_t> reading_bytes;
+  std::atomic<bool> lacks_readings;
 };
 
-uint64_t entry_bytes(uint64_t action_bytes) {
-  return (action_bytes + 2 * sizeof(Entry) - 1) / sizeof(Entry) * sizeof(Entry);
+uint64_t entry_bytes(uint64_t data_bytes) {
+  return (data_bytes + 2 * sizeof(Entry) - 1) / sizeof(Entry) * sizeof(Entry);
 }
 
 Entry& entry_at(StepRing& ring, uint64_t position) {
   return *reinterpret_cast<Entry*>(&ring.bytes[position % StepRing::kBytes]);
 }
 
-std::array<std::span<char>, 2> actions_at(StepRing& ring, uint64_t position, size_t size) {
+uint64_t bytes_of(const Entry& entry) {
+  return entry_bytes(uint64_t{entry.action_bytes} + entry.reading_bytes);
+}
+
+// What follows the entry at `position`, from `offset` on.
+std::array<std::span<char>, 2> data_at(StepRing& ring, uint64_t position, size_t offset,
+                                       size_t size) {
   const std::span<char> rest =
-      std::span(ring.bytes).subspan((position + sizeof(Entry)) % StepRing::kBytes);
+      std::span(ring.bytes).subspan((position + sizeof(Entry) + offset) % StepRing::kBytes);
   const size_t before_wrap = std::min(size, rest.size());
   return {rest.first(before_wrap), std::span(ring.bytes).first(size - before_wrap)};
 }
@@ -69,12 +77,32 @@ bool StepWriter::begin(Step step, BytesView actions, Chain before, Chain after) 
                                    .chain_before = before,
                                    .chain = after,
                                    .action_bytes = static_cast<uint32_t>(actions.size())};
-  for (const std::span<char> part : actions_at(ring_, at, actions.size())) {
+  for (const std::span<char> part : data_at(ring_, at, 0, actions.size())) {
     actions.remove_prefix(actions.copy(part.data(), part.size()));
   }
   ring_.written = end;
   open_at_ = at;
   if (end / kSegmentBytes != at / kSegmentBytes) preparing_.ask();
+  return true;
+}
+
+bool StepWriter::add_readings(BytesView readings) {
+  if (!open_at_) return true;
+  Entry& entry = entry_at(ring_, *open_at_);
+  if (entry.lacks_readings) return true;
+  capture::bytes_processed += readings.size();
+  const uint64_t offset = entry.action_bytes + entry.reading_bytes;
+  const uint64_t total = entry.reading_bytes + readings.size();
+  const uint64_t end = *open_at_ + entry_bytes(entry.action_bytes + total);
+  if (total > limits::kStepReadingBytes || end > ring_.freed + StepRing::kBytes) {
+    entry.lacks_readings = true;
+    return false;
+  }
+  for (const std::span<char> part : data_at(ring_, *open_at_, offset, readings.size())) {
+    readings.remove_prefix(readings.copy(part.data(), part.size()));
+  }
+  entry.reading_bytes = static_cast<uint32_t>(total);
+  if (end / kSegmentBytes != ring_.written.exchange(end) / kSegmentBytes) preparing_.ask();
   return true;
 }
 
@@ -95,27 +123,33 @@ void StepWriter::settle(std::optional<StateHash> hash) {
 StepReader::StepReader(StepRing& ring) : ring_(ring), next_at_(ring.confirmed) {}
 
 std::optional<StepReader::Peeked> StepReader::peek() const {
-  if (next_at_ == ring_.written) return std::nullopt;
+  // A room that died as it added readings has left `written` short of its last record's end.
+  if (next_at_ >= ring_.written) return std::nullopt;
   const Entry& entry = entry_at(ring_, next_at_);
   const Progress progress = entry.progress;
   limits::check_bytes("a record in the room's shared memory", entry.action_bytes,
                       limits::kStepBytes);
 
   StepRecord record{.step = entry.step, .chain_before = entry.chain_before, .chain = entry.chain};
-  for (const std::span<char> part : actions_at(ring_, next_at_, entry.action_bytes)) {
+  for (const std::span<char> part : data_at(ring_, next_at_, 0, entry.action_bytes)) {
     record.actions.append(part.data(), part.size());
+  }
+  const uint32_t reading_bytes = entry.reading_bytes;
+  limits::check_bytes("a record's readings", reading_bytes, limits::kStepReadingBytes);
+  for (const std::span<char> part : data_at(ring_, next_at_, entry.action_bytes, reading_bytes)) {
+    record.readings.append(part.data(), part.size());
   }
   if (progress != Progress::kBegun) record.messages = entry.messages;
   if (progress == Progress::kHashed) record.hash = entry.hash;
-  return Peeked{std::move(record), progress >= Progress::kHashed};
+  return Peeked{std::move(record), progress >= Progress::kHashed, entry.lacks_readings};
 }
 
-void StepReader::advance() { next_at_ += entry_bytes(entry_at(ring_, next_at_).action_bytes); }
+void StepReader::advance() { next_at_ += bytes_of(entry_at(ring_, next_at_)); }
 
 void StepReader::confirm(Step step) {
   uint64_t to = ring_.confirmed;
   while (to != next_at_ && entry_at(ring_, to).step <= step) {
-    to += entry_bytes(entry_at(ring_, to).action_bytes);
+    to += bytes_of(entry_at(ring_, to));
   }
   // In this order, a crash in between can neither lose a record nor wipe a new one.
   ring_.confirmed = to;

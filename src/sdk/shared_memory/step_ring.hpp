@@ -31,6 +31,8 @@ class StepWriter {
 
   // Before the step runs. Returns false, and drops the record, if the ring is full.
   bool begin(Step step, BytesView actions, Chain before, Chain after);
+  // As the step runs. Returns false, once, if they do not fit: the record then counts as dropped.
+  bool add_readings(BytesView readings);
   // These two do nothing for a record that was dropped, or never begun.
   void finish(MessageDigest messages);
   void settle(std::optional<StateHash> hash);
@@ -50,6 +52,7 @@ class StepReader {
   struct Peeked {
     StepRecord record;
     bool settled = false;  // Otherwise its hash, and perhaps its messages, are yet to come.
+    bool is_dropped = false;
   };
   std::optional<Peeked> peek() const;
   void advance();

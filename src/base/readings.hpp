@@ -1,0 +1,51 @@
+#pragma once
+
+#include <vector>
+
+#include "base/bytes.hpp"
+
+// What a step learnt from its machine: the time, files and random bytes. Each is filed under what
+// was asked, so a patch finds it whatever the order in which it asks. See docs/formats/readings.md.
+namespace tickrec {
+
+// The values are stored, so they never change.
+enum class ReadingKind : uint8_t {
+  kClock = 1,
+  kOpen = 2,
+  kStatus = 3,
+  kAccess = 4,
+  kBytes = 5,
+  kDevice = 6,
+  kFolder = 7,
+  kMakeFolder = 8,
+  kRemove = 9,
+  kRename = 10,
+  kWritten = 11,  // Not asked: a digest of what the step did to the files of one name.
+  kStored = 12,   // Stands for the readings in an object, whose id is the answer.
+};
+
+struct Reading {
+  ReadingKind kind{};
+  BytesView path;
+  uint64_t number = 0;
+  uint64_t version = 0;  // Tells the answers apart if the step itself changed the file.
+  int32_t error = 0;     // An errno.
+  BytesView answer;
+};
+
+// A step's readings are packed one after another.
+void append_reading(Bytes& packed, const Reading& reading);
+// The result borrows from `packed`. Throws kDamaged.
+std::vector<Reading> unpack_readings(BytesView packed);
+
+struct ClockTimes {
+  int64_t unix_us = 0;
+  int64_t age_us = 0;  // Of the room.
+};
+void append_clock(Bytes& packed, ClockTimes times);
+ClockTimes times_of(const Reading& clock);
+
+// For a step that no room has played: only the clock of `packed`, if it has one, that much later.
+Bytes clock_after(BytesView packed, int64_t later_us);
+
+}  // namespace tickrec

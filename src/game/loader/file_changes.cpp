@@ -1,0 +1,119 @@
+#include "game/loader/file_changes.hpp"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+namespace tickrec::game {
+namespace {
+
+// Never none.
+std::vector<std::string_view> parts_of(std::string_view path) {
+  std::vector<std::string_view> parts;
+  for (std::string_view rest = path; !rest.empty();) {
+    const std::string_view part = rest.substr(0, rest.find('/'));
+    if (!part.empty()) parts.push_back(part);
+    rest.remove_prefix(std::min(part.size() + 1, rest.size()));
+  }
+  if (parts.empty()) parts.push_back(path);
+  return parts;
+}
+
+// A folder's listing goes by a slash and the folder's name, which no file has. The names of the
+// working folder and of those above it are not known.
+constexpr const char* kAnyListing = "/";
+constexpr const char* kUnnamedListing = "/.";
+
+std::string listing_named(std::string_view name) {
+  return name == "." || name == ".." ? kUnnamedListing : '/' + std::string(name);
+}
+
+// All that may be the folder's.
+std::vector<std::string> listings_of(std::string_view folder) {
+  const std::string own = listing_named(parts_of(folder).back());
+  if (own == kUnnamedListing) return {kAnyListing};
+  if (folder.starts_with('/') || folder.find("..") != folder.npos) return {own, kUnnamedListing};
+  return {own};
+}
+
+void add(XXH64_state_t& digest, BytesView bytes) {
+  XXH64_update(&digest, bytes.data(), bytes.size());
+}
+
+}  // namespace
+
+FileChanges::Change& FileChanges::change_of(std::string_view path) {
+  return changes_[std::string(parts_of(path).back())];
+}
+
+// However libc has cut the bytes up, they give one digest.
+void FileChanges::note_write(std::string_view path, std::optional<uint64_t> offset,
+                             BytesView bytes) {
+  Change& change = change_of(path);
+  if (offset != change.next_offset) add(change.digest, offset ? std::to_string(*offset) : "end");
+  add(change.digest, bytes);
+  change.next_offset = offset ? std::optional(*offset + bytes.size()) : std::nullopt;
+}
+
+void FileChanges::note_name(std::string_view path) {
+  if (!std::exchange(change_of(path).is_named, true)) note_in_folder(path, {});
+}
+
+void FileChanges::note_change(std::string_view path, BytesView what) {
+  Change& change = change_of(path);
+  add(change.digest, what);
+  change.is_named = false;
+  note_in_folder(path, what);
+}
+
+void FileChanges::note_in_folder(std::string_view path, BytesView what) {
+  const std::vector<std::string_view> parts = parts_of(path);
+  const std::string own = listing_named(parts.size() > 1 ? parts[parts.size() - 2] : ".");
+  for (const std::string& listing : {own, std::string(kAnyListing)})
+    add(changes_[listing].digest, Bytes(what).append(path));
+}
+
+uint64_t FileChanges::version_by_name(std::string_view name) const {
+  const auto found = changes_.find(name);
+  if (found == changes_.end()) return 0;
+  return XXH64_digest(&found->second.digest) + (found->second.is_named ? 1 : 0);
+}
+
+uint64_t FileChanges::version_of_listing(std::string_view folder) const {
+  uint64_t version = version_of(folder);
+  for (const std::string& listing : listings_of(folder)) version += version_by_name(listing);
+  return version;
+}
+
+bool FileChanges::has_listing_departed(std::string_view folder) const {
+  return std::ranges::any_of(
+      listings_of(folder), [&](const std::string& listing) { return departed_.contains(listing); });
+}
+
+uint64_t FileChanges::version_of(std::string_view path) const {
+  if (changes_.empty()) return 0;
+  uint64_t version = 0;
+  for (const std::string_view part : parts_of(path)) version += version_by_name(part);
+  return version;
+}
+
+bool FileChanges::has_departed(std::string_view path) const {
+  return !departed_.empty() && std::ranges::any_of(parts_of(path), [&](std::string_view part) {
+    return departed_.contains(part);
+  });
+}
+
+FileChanges::Digests FileChanges::take() {
+  Digests digests;
+  for (const auto& [name, change] : changes_) digests[name] = XXH64_digest(&change.digest);
+  changes_.clear();
+  return digests;
+}
+
+void FileChanges::note_departures(const Digests& ours, const Digests& live) {
+  std::vector<std::pair<std::string, uint64_t>> others;
+  std::ranges::set_symmetric_difference(ours, live, std::back_inserter(others));
+  for (const auto& [name, digest] : others) departed_.insert(name);
+}
+
+}  // namespace tickrec::game

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <xxhash.h>
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/bytes.hpp"
+
+namespace tickrec::game {
+
+// What a game has done to its files. A re-run writes nothing, so a recorded reading of a file is
+// true only for a build that has done to that file just what the live room did.
+//
+// Files go by the last part of their path, since one file can have many paths. Namesakes can only
+// make a reading seem less certain than it is.
+class FileChanges {
+ public:
+  using Digests = std::map<std::string, uint64_t, std::less<>>;
+
+  // With no offset, it appends.
+  void note_write(std::string_view path, std::optional<uint64_t> offset, BytesView bytes);
+  // That it may have been made. Once in a step is the same as many times.
+  void note_name(std::string_view path);
+  // Anything else. `what` tells it from other changes.
+  void note_change(std::string_view path, BytesView what);
+
+  // Of what this step has done so far to each part of the path. 0 if that is nothing.
+  uint64_t version_of(std::string_view path) const;
+  // Whether, in an earlier step, it did other things to a part of the path than the live room.
+  bool has_departed(std::string_view path) const;
+  // The same two, of the names that a folder has.
+  uint64_t version_of_listing(std::string_view folder) const;
+  bool has_listing_departed(std::string_view folder) const;
+
+  // Ends a step, and returns what it did.
+  Digests take();
+  void note_departures(const Digests& ours, const Digests& live);
+
+ private:
+  struct Change {
+    Change() { XXH64_reset(&digest, 0); }
+
+    XXH64_state_t digest{};
+    std::optional<uint64_t> next_offset;
+    bool is_named = false;
+  };
+
+  Change& change_of(std::string_view path);
+  void note_in_folder(std::string_view path, BytesView what);
+  uint64_t version_by_name(std::string_view name) const;
+
+  std::map<std::string, Change, std::less<>> changes_;
+  std::set<std::string, std::less<>> departed_;
+};
+
+}  // namespace tickrec::game

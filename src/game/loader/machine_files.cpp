@@ -1,0 +1,103 @@
+#include "game/loader/machine_files.hpp"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/random.h>
+#include <sys/stat.h>
+
+#include <map>
+#include <memory>
+
+namespace tickrec::game {
+namespace {
+
+MachineFiles::Result take(uint64_t size, const auto& read) {
+  Bytes bytes(size, '\0');
+  const ssize_t count = TEMP_FAILURE_RETRY(read(bytes.data()));
+  if (count < 0) return {errno};
+  bytes.resize(count);
+  return {0, std::move(bytes)};
+}
+
+}  // namespace
+
+MachineFiles::Result MachineFiles::outcome(int64_t returned) { return {returned < 0 ? errno : 0}; }
+
+MachineFiles::Result MachineFiles::open(const char* path, const Handle& file,
+                                        unsigned permissions) {
+  const auto fd =
+      static_cast<int>(TEMP_FAILURE_RETRY(::open(path, file.flags | O_CLOEXEC, permissions)));
+  Result result = outcome(fd);
+  opened_.at(file.slot) = {path, Fd(fd)};
+  return result;
+}
+
+int MachineFiles::descriptor(const char* path, const Handle& file) {
+  constexpr unsigned kUsualPermissions = 0666;
+  if (opened_.at(file.slot).path != path)
+    open(path, {file.slot, file.flags & ~(O_TRUNC | O_EXCL)}, kUsualPermissions);
+  return opened_[file.slot].fd.get();
+}
+
+void MachineFiles::write(const char* path, const Handle& file, uint64_t offset, BytesView bytes) {
+  const int fd = descriptor(path, file);
+  while (!bytes.empty()) {
+    ssize_t count =
+        TEMP_FAILURE_RETRY(pwrite(fd, bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+    if (count < 0 && errno == ESPIPE)
+      count = TEMP_FAILURE_RETRY(::write(fd, bytes.data(), bytes.size()));
+    if (count <= 0) return;
+    bytes.remove_prefix(count);
+    offset += count;
+  }
+}
+
+MachineFiles::Result MachineFiles::read(const char* path, const Handle& file, uint64_t offset,
+                                        uint64_t size) {
+  const int fd = descriptor(path, file);
+  return take(size, [&](char* to) -> ssize_t {
+    // The kernel's own files come a page at a time.
+    uint64_t done = 0;
+    for (ssize_t count = 1; count > 0 && done < size; done += count) {
+      count = pread(fd, to + done, size - done, static_cast<off_t>(offset + done));
+      if (count < 0) return count;
+    }
+    return static_cast<ssize_t>(done);
+  });
+}
+
+MachineFiles::Result MachineFiles::read_device(const char* path, const Handle* file,
+                                               uint64_t size) {
+  if (file == nullptr) return take(size, [&](char* to) { return getrandom(to, size, 0); });
+  const int fd = descriptor(path, *file);
+  return take(size, [&](char* to) { return ::read(fd, to, size); });
+}
+
+MachineFiles::Result MachineFiles::list(const char* path, const Handle& folder) {
+  Fd again(openat(descriptor(path, folder), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const std::unique_ptr<DIR, int (*)(DIR*)> stream(again ? fdopendir(again.get()) : nullptr,
+                                                   closedir);
+  if (!stream) return {errno};
+  again.release();
+  std::map<std::string, unsigned char> types;
+  while (const dirent* entry = readdir(stream.get())) types[entry->d_name] = entry->d_type;
+  Result result;
+  for (const auto& [name, type] : types) result.bytes += static_cast<char>(type) + name + '\0';
+  return result;
+}
+
+MachineFiles::Result MachineFiles::status(const char* path, const Handle* file,
+                                          bool follows_links) {
+  constexpr int64_t kSecondNs = 1'000'000'000;
+  struct stat found{};
+  Result result = outcome(
+      file != nullptr ? fstat(descriptor(path, *file), &found)
+                      : fstatat(AT_FDCWD, path, &found, follows_links ? 0 : AT_SYMLINK_NOFOLLOW));
+  if (result.error != 0) return result;
+  ByteWriter(result.bytes)
+      .fixed(ingame::FileStatus{found.st_mode, static_cast<uint64_t>(found.st_size),
+                                found.st_mtim.tv_sec * kSecondNs + found.st_mtim.tv_nsec});
+  return result;
+}
+
+}  // namespace tickrec::game

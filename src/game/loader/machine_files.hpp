@@ -1,0 +1,46 @@
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "base/bytes.hpp"
+#include "base/fd.hpp"
+#include "game/runtime/exchange.hpp"
+
+namespace tickrec::game {
+
+// Does to this machine's files what a live game asks. It never throws for the disk's sake.
+class MachineFiles {
+ public:
+  using Handle = ingame::FileHandle;
+  struct Result {
+    int error = 0;
+    Bytes bytes;
+  };
+
+  Result open(const char* path, const Handle& file, unsigned permissions);
+  void close(const Handle& file) { opened_.at(file.slot) = {}; }
+  void write(const char* path, const Handle& file, uint64_t offset, BytesView bytes);
+  Result read(const char* path, const Handle& file, uint64_t offset, uint64_t size);
+  // With no file, it gives random bytes.
+  Result read_device(const char* path, const Handle* file, uint64_t size);
+  // As Request::kList has it, in the order of the names.
+  Result list(const char* path, const Handle& folder);
+  // The bytes are a FileStatus.
+  Result status(const char* path, const Handle* file, bool follows_links);
+  // Of a system call that gives nothing else.
+  static Result outcome(int64_t returned);
+
+ private:
+  struct Opened {
+    std::string path;
+    Fd fd;
+  };
+
+  // A room that took a world over has files open that this process has not.
+  int descriptor(const char* path, const Handle& file);
+
+  std::array<Opened, Handle::kCount> opened_;
+};
+
+}  // namespace tickrec::game

@@ -1,0 +1,271 @@
+#include "game/loader/surroundings.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "base/text.hpp"
+#include "game/loader/cards.hpp"
+#include "game/loader/file_changes.hpp"
+#include "game/loader/import_writes.hpp"
+#include "game/loader/machine_files.hpp"
+
+namespace tickrec::game {
+namespace {
+
+using ingame::FileHandle;
+using ingame::Request;
+
+// A file is recorded in runs of bytes. Each is twice as long as the one that it continues, so the
+// log has little that the game never reads, and a large file costs few system calls.
+constexpr uint64_t kShortestRunBytes = 512;
+constexpr uint64_t kLongestRunBytes = 256 << 10;
+
+int64_t give(BytesView bytes, void* to, uint64_t size) {
+  size = std::min<uint64_t>(size, bytes.size());
+  if (cards::map_table()) mark_in_world(reinterpret_cast<uint64_t>(to), size);
+  return static_cast<int64_t>(bytes.copy(static_cast<char*>(to), size));
+}
+
+BytesView from(BytesView bytes, uint64_t offset) {
+  return bytes.substr(std::min<uint64_t>(offset, bytes.size()));
+}
+
+std::string describe(ReadingKind kind, std::string_view path, bool was_changed) {
+  if (kind == ReadingKind::kDevice)
+    return fmt::format("takes bytes from {} that the live room did not", printable(path));
+  if (was_changed)
+    return fmt::format("reads {} after changing it otherwise than the live room", printable(path));
+  return fmt::format("reads from {} what the live room did not", printable(path));
+}
+
+}  // namespace
+
+Surroundings::Surroundings()
+    : machine_(std::make_unique<MachineFiles>()), changes_(std::make_unique<FileChanges>()) {}
+Surroundings::~Surroundings() = default;
+
+void Surroundings::begin_live(ClockTimes now) {
+  is_live_ = true;
+  clock_ = now;
+  packed_.clear();
+  append_clock(packed_, now);
+  if (log_) log_(packed_);
+}
+
+void Surroundings::begin_recorded(Bytes readings) {
+  forget_step();
+  is_live_ = false;
+  recorded_ = std::move(readings);
+  for (const Reading& reading : unpack_readings(recorded_)) {
+    if (reading.kind == ReadingKind::kClock) {
+      clock_ = times_of(reading);
+    } else if (reading.kind == ReadingKind::kWritten) {
+      live_changes_.emplace(reading.path, reading.version);
+    } else {
+      answers_[{reading.kind, std::string(reading.path), reading.version, reading.number}] = {
+          -reading.error, reading.answer};
+    }
+  }
+}
+
+void Surroundings::end_step() {
+  const FileChanges::Digests changes = changes_->take();
+  if (is_live_) {
+    for (const auto& [name, digest] : changes)
+      log({.kind = ReadingKind::kWritten, .path = name, .version = digest});
+  } else {
+    changes_->note_departures(changes, live_changes_);
+  }
+  forget_step();
+}
+
+void Surroundings::forget_step() {
+  changes_->take();
+  clock_.reset();
+  answers_.clear();
+  device_reads_.clear();
+  listed_versions_.clear();
+  live_changes_.clear();
+  Bytes().swap(recorded_);
+}
+
+void Surroundings::log(const Reading& reading) {
+  if (!log_) return;
+  packed_.clear();
+  append_reading(packed_, reading);
+  log_(packed_);
+}
+
+const Surroundings::Answer& Surroundings::find(const Question& question, const auto& ask_machine,
+                                               IfUnrecorded otherwise) {
+  static const Answer success, unrecorded{ingame::kUnrecorded};
+  const auto& [kind, path, version, number] = question;
+  const bool has_departed =
+      otherwise == IfUnrecorded::kStop &&
+      (changes_->has_departed(path) ||
+       (kind == ReadingKind::kFolder && changes_->has_listing_departed(path)));
+  if (const auto found = answers_.find(question); found != answers_.end() && !has_departed)
+    return found->second;
+  if (!is_live_ && otherwise == IfUnrecorded::kSucceed) return success;
+  if (!is_live_) {
+    unrecorded_ = describe(kind, path, has_departed || version != 0);
+    return unrecorded;
+  }
+  MachineFiles::Result result = ask_machine();
+  log({kind, path, number, version, result.error, result.bytes});
+  Answer& answer = answers_[question] = {-result.error, {}, std::move(result.bytes)};
+  answer.bytes = answer.kept;
+  return answer;
+}
+
+const Surroundings::Answer& Surroundings::look_up(ReadingKind kind, const char* path,
+                                                  uint64_t number, const auto& ask_machine) {
+  return find({kind, path, changes_->version_of(path), number}, ask_machine, IfUnrecorded::kStop);
+}
+
+// A patch may open a log that the live room did not, and that is taken to work.
+int64_t Surroundings::open(const char* path, const FileHandle& file, unsigned permissions) {
+  const MachineFiles::Result result =
+      is_live_ ? machine_->open(path, file, permissions) : MachineFiles::Result();
+  const auto opened = [&] { return result; };
+  if ((file.flags & O_CREAT) == 0) {
+    return look_up(ReadingKind::kOpen, path, file.flags, opened).error;
+  }
+  // Only its folder matters, or a log that is opened for each line would be recorded as often.
+  const std::string_view whole(path);
+  const bool is_exclusive = (file.flags & O_EXCL) != 0;
+  const uint64_t version =
+      changes_->version_of(is_exclusive ? whole : whole.substr(0, whole.rfind('/') + 1));
+  const int64_t error = find({ReadingKind::kOpen, path, version, static_cast<uint64_t>(file.flags)},
+                             opened, is_exclusive ? IfUnrecorded::kStop : IfUnrecorded::kSucceed)
+                            .error;
+  if (error == 0) changes_->note_name(path);
+  return error;
+}
+
+// Runs never overlap, and an empty one is the file's end.
+int64_t Surroundings::read(const char* path, const FileHandle& file, uint64_t offset, void* to,
+                           uint64_t size) {
+  Question wanted{ReadingKind::kBytes, path, changes_->version_of(path), offset};
+  const auto is_of_file = [&](const Question& other) {
+    return other.kind == wanted.kind && other.version == wanted.version &&
+           other.path == wanted.path;
+  };
+  uint64_t length = kShortestRunBytes;
+  const auto next = answers_.upper_bound(wanted);
+  if (next != answers_.begin() && is_of_file(std::prev(next)->first)) {
+    const auto& [question, run] = *std::prev(next);
+    const uint64_t end = question.number + run.bytes.size();
+    if (offset < end || (run.bytes.empty() && run.error == 0)) wanted.number = question.number;
+    if (offset == end) length = std::clamp(2 * run.bytes.size(), length, kLongestRunBytes);
+  }
+  if (next != answers_.end() && is_of_file(next->first))
+    length = std::min(length, next->first.number - offset);
+
+  bool has_met_end = false;
+  const auto read_run = [&] {
+    MachineFiles::Result run = machine_->read(path, file, offset, length);
+    has_met_end = !run.bytes.empty() && run.bytes.size() < length;
+    return run;
+  };
+  const Answer& run = find(wanted, read_run, IfUnrecorded::kStop);
+  if (has_met_end) {
+    find(
+        {wanted.kind, path, wanted.version, offset + run.bytes.size()},
+        [] { return MachineFiles::Result(); }, IfUnrecorded::kStop);
+  }
+  return run.error < 0 ? run.error : give(from(run.bytes, offset - wanted.number), to, size);
+}
+
+// They go by their order in the step, and by their size.
+int64_t Surroundings::read_device(const char* path, const FileHandle* file, void* to,
+                                  uint64_t size) {
+  size = std::min(size, kLongestRunBytes);
+  const Answer& bytes = find(
+      {ReadingKind::kDevice, path, size, device_reads_[path]++},
+      [&] { return machine_->read_device(path, file, size); }, IfUnrecorded::kStop);
+  return bytes.error < 0 ? bytes.error : give(bytes.bytes, to, size);
+}
+
+int64_t Surroundings::list(const char* path, const FileHandle& folder, uint64_t offset, void* to,
+                           uint64_t size) {
+  // One pass has one listing, so that a game may remove what it is given.
+  uint64_t& version = listed_versions_[folder.slot];
+  if (offset == 0) version = changes_->version_of_listing(path);
+  const Answer& entries = find(
+      {ReadingKind::kFolder, path, version, 0}, [&] { return machine_->list(path, folder); },
+      IfUnrecorded::kStop);
+  const BytesView rest = from(entries.bytes, offset);
+  return entries.error < 0 ? entries.error : give(rest.substr(0, rest.find('\0', 1)), to, size);
+}
+
+int64_t Surroundings::change_names(Request request, const char* path, uint64_t number,
+                                   const char* new_path) {
+  const bool makes = request == Request::kMakeFolder, renames = request == Request::kRename;
+  const auto change = [&] {
+    return MachineFiles::outcome(makes     ? mkdir(path, number)
+                                 : renames ? rename(path, new_path)
+                                           : unlinkat(AT_FDCWD, path, static_cast<int>(number)));
+  };
+  const ReadingKind kind = makes     ? ReadingKind::kMakeFolder
+                           : renames ? ReadingKind::kRename
+                                     : ReadingKind::kRemove;
+  const std::string paths = renames ? fmt::format("{}/{}", path, new_path) : path;
+  const uint64_t version = changes_->version_of(paths);
+  const int64_t error = find({kind, paths, version, number}, change,
+                             makes ? IfUnrecorded::kSucceed : IfUnrecorded::kStop)
+                            .error;
+  if (error < 0) return error;
+  const std::string what = fmt::format("{} {}", static_cast<int>(kind), version);
+  changes_->note_change(path, what);
+  if (renames) changes_->note_change(new_path, what + path);
+  return 0;
+}
+
+int64_t Surroundings::answer(Request request, const char* path, uint64_t number, void* data,
+                             uint64_t size, const FileHandle* file) {
+  switch (request) {
+    case Request::kClock:
+      if (clock_) *static_cast<ingame::ClockReading*>(data) = {clock_->unix_us, clock_->age_us};
+      return clock_ ? 0 : -ENODATA;
+    case Request::kOpen: {
+      const int64_t error = open(path, *file, number);
+      if (error == 0 && (file->flags & O_TRUNC) != 0) changes_->note_write(path, UINT64_MAX, {});
+      return error;
+    }
+    case Request::kClose:
+      machine_->close(*file);
+      return 0;
+    case Request::kStatus: {
+      const Answer& status = look_up(ReadingKind::kStatus, path, number,
+                                     [&] { return machine_->status(path, file, number == 0); });
+      give(status.bytes, data, size);
+      return status.error;
+    }
+    case Request::kAccess:
+      return look_up(ReadingKind::kAccess, path, number,
+                     [&] { return MachineFiles::outcome(access(path, static_cast<int>(number))); })
+          .error;
+    case Request::kRead:
+      return read(path, *file, number, data, size);
+    case Request::kReadDevice:
+      return read_device(path, file, data, size);
+    case Request::kList:
+      return list(path, *file, number, data, size);
+    case Request::kWrite: {
+      const BytesView bytes(static_cast<const char*>(data), size);
+      if (is_live_) machine_->write(path, *file, number, bytes);
+      changes_->note_write(
+          path, (file->flags & O_APPEND) != 0 ? std::nullopt : std::optional(number), bytes);
+      return 0;
+    }
+    case Request::kMakeFolder:
+    case Request::kRemove:
+    case Request::kRename:
+      return change_names(request, path, number, static_cast<const char*>(data));
+    default:
+      return -ENOSYS;
+  }
+}
+
+}  // namespace tickrec::game

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "base/error.hpp"
+#include "base/readings.hpp"
+#include "game/runtime/exchange.hpp"
+
+namespace tickrec::game {
+
+class FileChanges;
+class MachineFiles;
+
+// A game that is given a recording has asked for something that the live room did not. The text
+// completes "the game ...".
+class Unrecorded : public Error {
+ public:
+  explicit Unrecorded(const std::string& what) : Error(Cause::kRefused, what) {}
+};
+
+// The clock, files and random bytes, as a game finds them. In a live room they are the machine's,
+// and each answer is logged before the game has it. In a re-run the log is all there is. Within one
+// step, or one set-up, the same question has the same answer.
+//
+// Until it is told otherwise, it is the machine's files with no clock and no log.
+class Surroundings {
+ public:
+  // Takes one or more packed readings.
+  using Log = std::function<void(BytesView)>;
+
+  Surroundings();
+  ~Surroundings();
+
+  void log_to(Log log) { log_ = std::move(log); }
+  // One of these two comes before each step, and before Game::world_bytes().
+  void begin_live(ClockTimes now);
+  void begin_recorded(Bytes readings);
+
+  // ---- For the Game ----
+  int64_t answer(ingame::Request request, const char* path, uint64_t number, void* data,
+                 uint64_t size, const ingame::FileHandle* file);
+  // What it last gave ingame::kUnrecorded for.
+  std::optional<std::string> take_unrecorded() { return std::exchange(unrecorded_, std::nullopt); }
+  void end_step();
+
+ private:
+  struct Question {  // As in a Reading.
+    ReadingKind kind;
+    std::string path;
+    uint64_t version;
+    uint64_t number;
+
+    std::strong_ordering operator<=>(const Question&) const = default;
+  };
+  struct Answer {
+    int64_t error = 0;  // Negative, as the game gets it.
+    BytesView bytes;
+    Bytes kept;  // In a live room, `bytes` is this.
+  };
+
+  // What a re-run does if the log has no answer.
+  enum class IfUnrecorded : uint8_t { kStop, kSucceed };
+  const Answer& find(const Question& question, const auto& ask_machine, IfUnrecorded otherwise);
+  const Answer& look_up(ReadingKind kind, const char* path, uint64_t number,
+                        const auto& ask_machine);
+  int64_t open(const char* path, const ingame::FileHandle& file, unsigned permissions);
+  int64_t read(const char* path, const ingame::FileHandle& file, uint64_t offset, void* to,
+               uint64_t size);
+  int64_t read_device(const char* path, const ingame::FileHandle* file, void* to, uint64_t size);
+  int64_t list(const char* path, const ingame::FileHandle& folder, uint64_t offset, void* to,
+               uint64_t size);
+  int64_t change_names(ingame::Request request, const char* path, uint64_t number,
+                       const char* new_path);
+  void forget_step();
+  void log(const Reading& reading);
+
+  const std::unique_ptr<MachineFiles> machine_;
+  const std::unique_ptr<FileChanges> changes_;
+  Log log_;
+  bool is_live_ = true;
+  std::optional<ClockTimes> clock_;
+  Bytes recorded_;
+  Bytes packed_;  // The reading that is being logged.
+  std::map<Question, Answer> answers_;
+  std::map<std::string, uint64_t> device_reads_;
+  std::map<int, uint64_t> listed_versions_;  // By slot.
+  std::map<std::string, uint64_t, std::less<>> live_changes_;
+  std::optional<std::string> unrecorded_;
+};
+
+}  // namespace tickrec::game

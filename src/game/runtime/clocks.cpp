@@ -1,0 +1,128 @@
+// The clocks. A room reads the machine's once for each step and logs that, so time stands still
+// within a step, and a patch may look at it more or less often. Local time is UTC.
+#include <sys/time.h>
+
+#include <ctime>
+
+#include "game/runtime/process.hpp"
+
+REAL(clock_gettime);
+REAL(localtime_r);
+REAL(mktime);
+REAL(tzset);
+
+namespace tickrec::ingame {
+namespace {
+
+constexpr int64_t kSecondNs = 1'000'000'000;
+constexpr int64_t kMicrosecondNs = 1000;
+// Engines take a steady clock's zero for "never".
+constexpr int64_t kSteadyStartNs = 1000 * kSecondNs;
+// A step that looks this often is waiting for time to pass, so each further look lets some.
+constexpr uint64_t kMostStillReadings = 100'000;
+constexpr int64_t kWaitNs = 10'000;
+
+// The constructors of a game that owns its memory run in each process, before it plays.
+bool has_rooms_clock() {
+  return must_be_reproducible() || (is_in_call() && lane().outside_depth == 0);
+}
+
+int64_t game_time_ns() {
+  const uint64_t step = exchange().step, rate = tickrec_game_definition.steps_per_second;
+  return static_cast<int64_t>(step / rate * kSecondNs + step % rate * kSecondNs / rate);
+}
+
+// Drawing, and the log of an older build, have no reading, and get the room's age in game time.
+int64_t read_ns(int64_t ClockReading::* which) {
+  ClockReading reading{};
+  const bool is_read = ask_loader(Request::kClock, nullptr, 0, &reading, sizeof reading) == 0;
+  take_turn();
+  const uint64_t count = ++process.clock_readings;
+  const auto waits =
+      static_cast<int64_t>(count > kMostStillReadings ? count - kMostStillReadings : 0);
+  return (is_read ? reading.*which * kMicrosecondNs : game_time_ns()) + waits * kWaitNs;
+}
+
+// It must not go back after a step that waited, or in a room that has taken a world over.
+int64_t steady_ns() {
+  const int64_t age = kSteadyStartNs + read_ns(&ClockReading::age_us);
+  if (!process.may_change_world) return age;
+  WorldHeader& world = world_header();
+  if (age + world.clock_lead_ns < world.clock_latest_ns)
+    world.clock_lead_ns = world.clock_latest_ns - age;
+  return static_cast<int64_t>(world.clock_latest_ns = age + world.clock_lead_ns);
+}
+
+int64_t ns_by(clockid_t clock) {
+  if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE || clock == CLOCK_TAI)
+    return read_ns(&ClockReading::unix_us);
+  const bool counts_work = clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID;
+  return counts_work ? game_time_ns() : steady_ns();
+}
+
+}  // namespace
+
+extern "C" {
+
+int __wrap_clock_gettime(clockid_t clock, timespec* out) {
+  if (!has_rooms_clock()) return __real_clock_gettime(clock, out);
+  const int64_t ns = ns_by(clock);
+  *out = {ns / kSecondNs, ns % kSecondNs};
+  return 0;
+}
+
+int __wrap_timespec_get(timespec* out, int base) {
+  return __wrap_clock_gettime(CLOCK_REALTIME, out) == 0 ? base : 0;
+}
+
+int __wrap_gettimeofday(timeval* out, struct timezone* zone) {
+  timespec now{};
+  __wrap_clock_gettime(CLOCK_REALTIME, &now);
+  if (out != nullptr) *out = {now.tv_sec, now.tv_nsec / kMicrosecondNs};
+  if (zone != nullptr) *zone = {};
+  return 0;
+}
+
+time_t __wrap_time(time_t* out) {
+  timespec now{};
+  __wrap_clock_gettime(CLOCK_REALTIME, &now);
+  if (out != nullptr) *out = now.tv_sec;
+  return now.tv_sec;
+}
+
+clock_t __wrap_clock() { return game_time_ns() / (kSecondNs / CLOCKS_PER_SEC); }
+
+tm* __wrap_localtime_r(const time_t* time, tm* parts) {
+  return has_rooms_clock() ? gmtime_r(time, parts) : __real_localtime_r(time, parts);
+}
+
+tm* __wrap_localtime(const time_t* time) {
+  static tm parts;
+  take_turn();
+  return __wrap_localtime_r(time, &parts);
+}
+
+time_t __wrap_mktime(tm* parts) { return has_rooms_clock() ? timegm(parts) : __real_mktime(parts); }
+
+char* __wrap_asctime(const tm* parts) {
+  static char text[26];  // As asctime_r() asks.
+  take_turn();
+  return asctime_r(parts, text);
+}
+
+char* __wrap_ctime_r(const time_t* time, char* text) {
+  tm parts{};
+  return __wrap_localtime_r(time, &parts) != nullptr ? asctime_r(&parts, text) : nullptr;
+}
+
+char* __wrap_ctime(const time_t* time) {
+  const tm* const parts = __wrap_localtime(time);
+  return parts != nullptr ? __wrap_asctime(parts) : nullptr;
+}
+
+void __wrap_tzset() {
+  if (!has_rooms_clock()) __real_tzset();
+}
+
+}  // extern "C"
+}  // namespace tickrec::ingame

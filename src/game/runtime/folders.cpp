@@ -1,0 +1,85 @@
+// opendir() and its kin. A DIR* is the address of the buffer that holds its latest entry.
+#include <dirent.h>
+#include <fcntl.h>
+
+#include <cstring>
+
+#include "game/runtime/open_files.hpp"
+
+REAL(opendir);
+REAL(fdopendir);
+REAL(readdir);
+REAL(rewinddir);
+REAL(dirfd);
+REAL(closedir);
+
+namespace tickrec::ingame {
+namespace {
+
+dirent entries[FileHandle::kCount];
+
+DIR* handle_of(const OpenFile& folder) {
+  return reinterpret_cast<DIR*>(&entries[folder.handle.slot]);
+}
+
+OpenFile* folder_of(DIR* handle) {
+  const uint64_t offset = reinterpret_cast<uint64_t>(handle) - reinterpret_cast<uint64_t>(entries);
+  return offset < sizeof entries ? &file_in(static_cast<int>(offset / sizeof(dirent))) : nullptr;
+}
+
+}  // namespace
+
+extern "C" {
+
+DIR* __wrap_opendir(const char* path) {
+  if (!must_be_reproducible()) return __real_opendir(path);
+  const int64_t slot = or_errno(open_file(path, O_RDONLY | O_DIRECTORY, 0));
+  return slot < 0 ? nullptr : handle_of(file_in(static_cast<int>(slot)));
+}
+
+DIR* __wrap_fdopendir(int descriptor) {
+  if (const OpenFile* const folder = file_of(descriptor)) return handle_of(*folder);
+  if (!must_be_reproducible()) return __real_fdopendir(descriptor);
+  errno = EBADF;
+  return nullptr;
+}
+
+dirent* __wrap_readdir(DIR* handle) {
+  OpenFile* const folder = folder_of(handle);
+  if (folder == nullptr) return __real_readdir(handle);
+  if (!process.may_change_world) return nullptr;
+  static_assert(offsetof(dirent, d_name) == offsetof(dirent, d_type) + 1);
+  auto* const entry = reinterpret_cast<dirent*>(handle);
+  std::memset(entry, 0, sizeof *entry);
+  char* const type_and_name = reinterpret_cast<char*>(entry) + offsetof(dirent, d_type);
+  if (or_errno(ask_loader(Request::kList, folder->path, folder->offset, type_and_name,
+                          sizeof entry->d_name, &folder->handle)) <= 0) {
+    return nullptr;
+  }
+  folder->offset += static_cast<int64_t>(std::strlen(entry->d_name)) + 2;
+  entry->d_ino = entry->d_off = folder->offset;
+  entry->d_reclen = sizeof *entry;
+  return entry;
+}
+ALIAS(readdir64, readdir);
+
+void __wrap_rewinddir(DIR* handle) {
+  OpenFile* const folder = folder_of(handle);
+  if (folder == nullptr) return __real_rewinddir(handle);
+  seek_file(*folder, 0, SEEK_SET);
+}
+
+int __wrap_dirfd(DIR* handle) {
+  const OpenFile* const folder = folder_of(handle);
+  return folder != nullptr ? folder->descriptor() : __real_dirfd(handle);
+}
+
+int __wrap_closedir(DIR* handle) {
+  OpenFile* const folder = folder_of(handle);
+  if (folder == nullptr) return __real_closedir(handle);
+  close_file(*folder);
+  return 0;
+}
+
+}  // extern "C"
+}  // namespace tickrec::ingame

@@ -1,0 +1,195 @@
+#include "game/runtime/open_files.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+
+// Its name tells a comparison that it is no state of the game's: a longer log is no difference.
+extern "C" {
+IN_WORLD(files) tickrec::ingame::OpenFile tickrec_open_files[tickrec::ingame::FileHandle::kCount];
+}
+
+namespace tickrec::ingame {
+namespace {
+
+using Kind = OpenFile::Kind;
+
+// Above those that a server is likely to have, and within a short.
+constexpr int kFirstDescriptor = 30000;
+constexpr int kFlagsThatMatter =
+    O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_APPEND | O_DIRECTORY | O_NOFOLLOW | O_NONBLOCK;
+
+const char* asset_at(const char* path, size_t& size) {
+  while (std::strncmp(path, "./", 2) == 0) path += 2;
+  return static_cast<const char*>(tickrec_asset(path, &size));
+}
+
+bool is_asset(const char* path) {
+  size_t size = 0;
+  return asset_at(path, size) != nullptr;
+}
+
+// Logs take the last slots, so that a patch which opens one more renumbers no other file.
+int free_slot(bool is_log) {
+  for (int count = 0; count < FileHandle::kCount; ++count) {
+    const int slot = is_log ? FileHandle::kCount - 1 - count : count;
+    if (!file_in(slot).is_open()) return slot;
+  }
+  return -1;
+}
+
+// Drawing has no readings, since no live room does it.
+int64_t ask(Request request, const OpenFile& file, uint64_t number, void* data = nullptr,
+            uint64_t size = 0) {
+  if (!process.may_change_world) return -EACCES;
+  return ask_loader(request, file.path, number, data, size, &file.handle);
+}
+
+int64_t open_on_disk(OpenFile& file, unsigned permissions) {
+  if (const int64_t opened = ask(Request::kOpen, file, permissions); opened < 0) return opened;
+  FileStatus status{};
+  status.mode = S_IFREG;
+  if (file.can_read() && (file.handle.flags & O_CREAT) == 0)
+    ask(Request::kStatus, file, 0, &status, sizeof status);
+  file.kind = S_ISREG(status.mode)   ? Kind::kFile
+              : S_ISDIR(status.mode) ? Kind::kFolder
+                                     : Kind::kDevice;
+  return 0;
+}
+
+int64_t read_asset(const OpenFile& file, void* to, uint64_t size) {
+  size_t total = 0;
+  const char* const asset = asset_at(file.path, total);
+  const uint64_t offset = std::min<uint64_t>(file.offset, total);
+  size = std::min(size, total - offset);
+  std::copy_n(asset + offset, size, static_cast<char*>(to));
+  return static_cast<int64_t>(size);
+}
+
+}  // namespace
+
+bool OpenFile::can_read() const { return (handle.flags & O_ACCMODE) != O_WRONLY; }
+bool OpenFile::can_write() const { return (handle.flags & O_ACCMODE) != O_RDONLY; }
+int OpenFile::descriptor() const { return kFirstDescriptor + handle.slot; }
+
+bool is_playing_here() { return process.is_playing && (owns_its_memory() || is_in_call()); }
+
+OpenFile& file_in(int slot) {
+  take_turn();
+  return tickrec_open_files[slot];
+}
+
+OpenFile* file_of(int descriptor) {
+  const unsigned slot = static_cast<unsigned>(descriptor) - kFirstDescriptor;
+  if (slot >= FileHandle::kCount || !is_playing_here()) return nullptr;
+  OpenFile& file = file_in(static_cast<int>(slot));
+  return file.is_open() ? &file : nullptr;
+}
+
+bool has_file_open_to_read() {
+  return std::ranges::any_of(
+      tickrec_open_files, [](const OpenFile& file) { return file.is_open() && file.can_read(); });
+}
+
+int64_t open_file(const char* path, int flags, unsigned permissions, int slot) {
+  if (!process.may_change_world) return -EACCES;
+  if ((flags & O_TMPFILE) == O_TMPFILE) return -EOPNOTSUPP;
+  if (std::strlen(path) >= OpenFile::kPathBytes) return -ENAMETOOLONG;
+  if (slot < 0) slot = free_slot((flags & O_ACCMODE) == O_WRONLY);
+  if (slot < 0) return -EMFILE;
+
+  OpenFile& file = file_in(slot);
+  file.handle = {slot, flags & kFlagsThatMatter};
+  std::strcpy(file.path, path);
+  if (!file.can_write() && is_asset(path)) {
+    file.kind = Kind::kAsset;
+  } else if (const int64_t opened = open_on_disk(file, permissions); opened < 0) {
+    std::memset(&file, 0, sizeof file);
+    return opened;
+  }
+  return slot;
+}
+
+void close_file(OpenFile& file) {
+  if (!process.may_change_world) return;
+  ask(Request::kClose, file, 0);
+  std::memset(&file, 0, sizeof file);
+}
+
+int64_t read_some(OpenFile& file, void* to, uint64_t size) {
+  if (!file.can_read() || !process.may_change_world) return -EBADF;
+  if (file.kind == Kind::kFolder) return -EISDIR;
+  if (size == 0) return 0;
+  const Request request = file.kind == Kind::kDevice ? Request::kReadDevice : Request::kRead;
+  const int64_t count = file.kind == Kind::kAsset ? read_asset(file, to, size)
+                                                  : ask(request, file, file.offset, to, size);
+  if (count > 0) file.offset += count;
+  return count;
+}
+
+int64_t read_file(OpenFile& file, void* to, uint64_t size) {
+  uint64_t done = 0;
+  do {
+    const int64_t count = read_some(file, static_cast<char*>(to) + done, size - done);
+    if (count < 0 && done == 0) return count;
+    if (count <= 0) break;
+    done += count;
+  } while (done < size && file.kind != Kind::kDevice);
+  return static_cast<int64_t>(done);
+}
+
+// It always seems to succeed, so that a full disk changes nothing in the world.
+int64_t write_file(OpenFile& file, const void* from, uint64_t size) {
+  if (!file.can_write()) return -EBADF;
+  if (!process.may_change_world) return static_cast<int64_t>(size);
+  ask(Request::kWrite, file, file.offset, const_cast<void*>(from), size);
+  if ((file.handle.flags & O_APPEND) == 0) file.offset += static_cast<int64_t>(size);
+  return static_cast<int64_t>(size);
+}
+
+int64_t seek_file(OpenFile& file, int64_t offset, int whence) {
+  if (file.kind == Kind::kDevice || !process.may_change_world) return -ESPIPE;
+  // Where a log ends is the disk's to say, since others may append to it too.
+  const bool is_at_end = (file.handle.flags & O_APPEND) != 0 && !file.can_read();
+  int64_t base = whence == SEEK_CUR ? file.offset : 0;
+  if (whence == SEEK_END || (whence == SEEK_CUR && is_at_end)) {
+    FileStatus status{};
+    if (const int64_t known = status_of(file, status); known < 0) return known;
+    base = static_cast<int64_t>(status.size);
+  }
+  int64_t place = 0;
+  if (whence < SEEK_SET || whence > SEEK_END || __builtin_add_overflow(base, offset, &place) ||
+      place < 0) {
+    return -EINVAL;
+  }
+  return file.offset = place;
+}
+
+int64_t status_of(const OpenFile& file, FileStatus& status) {
+  if (file.kind == Kind::kAsset) return status_of(file.path, true, status);
+  return ask(Request::kStatus, file, 0, &status, sizeof status);
+}
+
+int64_t status_of(const char* path, bool follows_links, FileStatus& status) {
+  if (size_t size = 0; asset_at(path, size) != nullptr) {
+    status = {.mode = S_IFREG | S_IRUSR | S_IRGRP | S_IROTH, .size = size, .modified_unix_ns = 0};
+    return 0;
+  }
+  if (!process.may_change_world) return -EACCES;
+  return ask_loader(Request::kStatus, path, follows_links ? 0 : 1, &status, sizeof status);
+}
+
+int64_t check_access(const char* path, int access) {
+  if ((access & ~R_OK) == 0 && is_asset(path)) return 0;
+  return ask_about(Request::kAccess, path, access);
+}
+
+int64_t ask_about(Request request, const char* path, uint64_t number, const char* other) {
+  if (!process.may_change_world) return -EACCES;
+  return ask_loader(request, path, number, const_cast<char*>(other));
+}
+
+}  // namespace tickrec::ingame

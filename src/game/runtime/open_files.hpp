@@ -1,0 +1,61 @@
+// The files that a game has open. All that a later step needs of them is in the world, and every
+// byte comes from the loader, which records it in a live room and has it from the log in a re-run.
+// Functions that can fail give a negative errno.
+#pragma once
+
+#include <cerrno>
+
+#include "game/runtime/process.hpp"
+
+namespace tickrec::ingame {
+
+struct OpenFile {
+  static constexpr size_t kPathBytes = 472;  // So that it takes 512.
+  enum class Kind : uint8_t { kClosed, kFile, kDevice, kFolder, kAsset };
+
+  FileHandle handle;
+  int64_t offset;
+  Kind kind;
+
+  // As a stream, between calls.
+  bool has_stream;
+  bool is_unbuffered;
+  int stream_flags;  // End of file and error, as glibc has them.
+  int pushed_back;   // One more than the character, or 0.
+
+  char path[kPathBytes];
+
+  bool is_open() const { return kind != Kind::kClosed; }
+  bool can_read() const;
+  bool can_write() const;
+  int descriptor() const;
+};
+
+OpenFile& file_in(int slot);
+// Null unless it is open, and this thread is playing.
+OpenFile* file_of(int descriptor);
+bool has_file_open_to_read();
+bool is_playing_here();
+
+// Gives a slot: `slot` itself, if one is named. An asset of that name comes before the disk's file.
+int64_t open_file(const char* path, int flags, unsigned permissions, int slot = -1);
+void close_file(OpenFile& file);
+// It may give fewer than there are.
+int64_t read_some(OpenFile& file, void* to, uint64_t size);
+int64_t read_file(OpenFile& file, void* to, uint64_t size);
+int64_t write_file(OpenFile& file, const void* from, uint64_t size);
+int64_t seek_file(OpenFile& file, int64_t offset, int whence);
+int64_t status_of(const OpenFile& file, FileStatus& status);
+int64_t status_of(const char* path, bool follows_links, FileStatus& status);
+int64_t check_access(const char* path, int access);
+// For a request that names a path and no open file.
+int64_t ask_about(Request request, const char* path, uint64_t number, const char* other = nullptr);
+
+// As libc reports it.
+inline int64_t or_errno(int64_t result) {
+  if (result >= 0) return result;
+  errno = static_cast<int>(-result);
+  return -1;
+}
+
+}  // namespace tickrec::ingame

@@ -1,0 +1,151 @@
+"""A game reads files, rand() and the clocks unchanged, and its re-runs need none of them."""
+import random
+import shutil
+
+import pytest
+
+from duel import Desk, read_output, record_in
+from harness import BIN, BUILD, DIFFERS, INCONCLUSIVE, run, wait_until
+
+MB = 1_000_000
+
+
+def archivist(variant):
+    return BUILD / "tests" / "rerun" / f"archivist_{variant}.so"
+
+
+def make_files(folder, second_map_bytes=12 * MB):
+    """Both maps are too large for one stored object."""
+    (folder / "mods").mkdir(parents=True)
+    (folder / "mods/a").write_text("1")
+    (folder / "mods/b").write_text("22")
+    (folder / "settings.txt").write_text("speed 7\n")
+    (folder / "story.txt").write_text("".join(f"{number} line\n" for number in range(1, 171)))
+    for name, size in [("first.map", 12 * MB), ("second.map", second_map_bytes)]:
+        (folder / name).write_bytes(random.Random(name).randbytes(size) + b"the end")
+    return folder
+
+
+@pytest.fixture(scope="module")
+def desk(tmp_path_factory):
+    return Desk(tmp_path_factory.mktemp("desk"))
+
+
+@pytest.fixture(scope="module")
+def recorded(desk):
+    files = make_files(desk.folder / "files")
+    recording = desk.record(files, archivist("original"))
+    recording.log = (files / "game.log").read_text()
+    shutil.rmtree(files)
+    files.mkdir()
+    recording.files = files
+    return recording
+
+
+def expect_live_hashes(report, recording):
+    assert report["verdict"] == "identical"
+    steps = range(report["first_step"], report["last_step"] + 1)
+    assert report["hashes"] == [recording.hashes[step] for step in steps]
+    assert report["full_hash"] == recording.hashes[steps[-1]]
+
+
+@pytest.mark.parametrize("first", [0, 100, 150, 181])
+def test_it_reruns_exactly_with_the_files_gone(desk, recorded, first):
+    expect_live_hashes(
+        desk.json("rerun", recorded.file, "--from", first, "--hashes", "--full-hash"), recorded)
+
+
+def test_the_live_room_writes_its_log_and_no_rerun_writes_anything(desk, recorded):
+    assert recorded.log == "".join(f"step {number}\n" for number in range(1, 201))
+    desk.json("rerun", recorded.file, "--from", 0, "--build", archivist("new_logs"))
+    assert list(recorded.files.iterdir()) == []
+
+
+@pytest.mark.parametrize("first", [0, 100])
+@pytest.mark.parametrize("variant", ["original", "new_logs", "other_reads", "fortified"])
+def test_a_patch_may_log_more_and_read_in_another_way(desk, recorded, variant, first):
+    report = desk.json("rerun", recorded.file, "--from", first, "--build", archivist(variant))
+    assert (report["first_step"], report["first_difference"]) == (first, None)
+
+
+@pytest.mark.parametrize("variant, step, path", [
+    ("new_rule", 155, "speed"), ("new_set_up", 0, "lives"), ("new_asset", 130, "speed"),
+    ("one_more_rand", 200, "libc_rand.")])
+def test_a_patch_that_changes_the_game_is_seen_to(desk, recorded, variant, step, path):
+    report = desk.json("rerun", recorded.file, "--build", archivist(variant), code=DIFFERS)
+    assert report["first_difference"]["step"] == step
+    assert report["first_difference"]["fields"][0]["path"].startswith(path)
+
+
+@pytest.mark.parametrize("variant, reason", [
+    ("new_file", "mods/a what the live room did not, in step 130"),
+    ("new_save", "save.dat after changing it otherwise than the live room, in step 180")])
+def test_a_patch_that_reads_what_was_not_recorded_gets_no_verdict(desk, recorded, variant, reason):
+    patch = [recorded.file, "--build", archivist(variant)]
+    assert reason in desk.json("rerun", *patch, code=INCONCLUSIVE)["reason"]
+    check = desk.write("check.lua", "function check(world) expect(world.speed == 7) end")
+    desk.tickrec("rerun", *patch, "--check", check, code=INCONCLUSIVE)
+    assert desk.json("batch", *patch, code=None)["passed"] == 0
+
+
+def test_a_mark_that_is_exported_alone_has_what_set_up_read(cluster, tmp_path):
+    files = make_files(tmp_path / "files")
+    server = cluster.spawn("duel-server", archivist("original"), files, "", 20 * 60 * 30 + 200)
+    assert server.wait() == 0, server.log.read_text()
+    shutil.rmtree(files)
+    cluster.tickrec("export", read_output(server.output.read_text()).mark, "-o", tmp_path / "mark")
+    desk = Desk(tmp_path)
+    assert desk.json("rerun", tmp_path / "mark", "--build", archivist("original"))["first_step"] > 0
+    report = desk.json("rerun", tmp_path / "mark", "--build", archivist("new_set_up"),
+                       code=INCONCLUSIVE)
+    assert "lives is 4 and not 3" in report["reason"]
+
+
+def test_a_mark_in_a_cluster_holds_the_map_that_its_steps_read(cluster, tmp_path):
+    files = make_files(tmp_path / "files")
+    recording = record_in(cluster, files, archivist("original"))
+    shutil.rmtree(files)
+    expect_live_hashes(cluster.json("rerun", recording.mark, "--hashes", "--full-hash"), recording)
+    cluster.tickrec("export", recording.mark, "-o", tmp_path / "mark")
+    Desk(tmp_path).json("rerun", tmp_path / "mark", "--build", archivist("new_rule"), code=DIFFERS)
+
+
+def play(desk, files):
+    done = run(BIN / "duel-server", archivist("original"), files, desk.folder / "room",
+               env=desk.env, code=None)
+    [file] = wait_until(lambda: list(desk.folder.glob("room/*.tickrec")), "the file is there")
+    return done, file
+
+
+def test_a_step_that_crashes_on_what_it_read_crashes_again(tmp_path):
+    desk, files = Desk(tmp_path), make_files(tmp_path / "files")
+    (files / "crash").write_text("now")
+    _, file = play(desk, files)
+    shutil.rmtree(files)
+    wait_until(lambda: desk.tickrec("export", file, "-o", tmp_path / "probe",
+                                    code=None).returncode == 0, "the file has a mark")
+    stop = desk.json("rerun", file, code=None)["original"]["stop"]
+    assert (stop["kind"], stop["step"]) == ("crashed", 190) and "signal 6" in stop["how"]
+
+
+def test_a_step_that_reads_more_than_the_limit_is_a_gap_and_the_room_plays_on(tmp_path):
+    desk = Desk(tmp_path)
+    done, file = play(desk, make_files(tmp_path / "files", second_map_bytes=51 * MB))
+    assert 200 in read_output(done.stdout).hashes
+    refused = desk.tickrec("rerun", file, "--from", 140, "--to", 160, code=None)
+    assert refused.returncode != 0 and "150" in refused.stderr and "gap" in refused.stderr
+    assert desk.json("rerun", file, "--from", 100, "--to", 149)["verdict"] == "identical"
+
+
+def test_a_studios_server_replays_the_steps_with_the_files_gone(desk, recorded):
+    done = desk.tickrec("rerun", recorded.file, "--serve", "--trust", "--",
+                        BIN / "duel-server", archivist("original"), "", desk.folder / "served")
+    assert read_output(done.stdout).hashes[200] == recorded.hashes[200]
+
+
+def test_the_doctor_finds_no_fault(desk, recorded, tmp_path):
+    game, unset_bytes = archivist("original"), ["--allow", "kept_action"]
+    report = desk.json("doctor", game, "--game-config", make_files(tmp_path / "files"),
+                       "--steps", 200, *unset_bytes)
+    assert {finding["kind"] for finding in report["findings"]} <= {"kept_action"}
+    desk.json("doctor", game, "--like", recorded.file, *unset_bytes)
