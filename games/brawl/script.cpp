@@ -60,7 +60,6 @@ int send(lua_State* lua) {
 
 Script::Script(Field& field, uint64_t seed) {
   field_of(lua) = &field;
-  // Not io or os: they hold a FILE* and read the machine's state.
   luaL_requiref(lua, LUA_GNAME, luaopen_base, 1);
   luaL_requiref(lua, LUA_COLIBNAME, luaopen_coroutine, 1);
   luaL_requiref(lua, LUA_MATHLIBNAME, luaopen_math, 1);
@@ -73,8 +72,7 @@ Script::Script(Field& field, uint64_t seed) {
   lua_register(lua, "hurt", hurt);
   lua_register(lua, "send", send);
 
-  const std::string_view rules = tickrec::asset("rules.lua");
-  check(luaL_loadbuffer(lua, rules.data(), rules.size(), "@rules.lua"));
+  check(luaL_loadfile(lua, "rules.lua"));
   check(lua_pcall(lua, 0, 0, 0));
   call("on_start", seed, static_cast<uint64_t>(kFieldMetres));
 }

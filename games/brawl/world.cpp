@@ -2,6 +2,12 @@
 // heavy room that capture is measured on, so its rules are frozen (docs/internals/workloads.md).
 //
 // It takes the synthetic game's config and sends its Progress, so synthetic-room can serve it.
+#include <sys/mman.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <ctime>
+
 #include "brawl/script.hpp"
 #include "synthetic/planted_patch.hpp"
 #include "synthetic/rules.hpp"
@@ -10,17 +16,24 @@ namespace brawl {
 
 namespace synthetic = tickrec::synthetic;
 
-// The ground takes 32 MB, and the rest peaks near 5 between two of Lua's collections.
-constexpr uint64_t kLeastHeapBytes = 40'000'000;
+// A room is given this much memory, or more if its config says so. The ground, the first entities
+// and the rules take the second figure, and the rest is an arena that nothing uses. Play then needs
+// a few megabytes more, between two of Lua's collections.
+constexpr uint64_t kLeastRoomBytes = 40'000'000;
+constexpr uint64_t kStartingBytes = 35'000'000;
+constexpr uint64_t kStepsBetweenTips = uint64_t{10} * synthetic::kStepsPerSecond;
 
 struct World {
-  static uint64_t heap_bytes(std::string_view config) {
-    return std::max(kLeastHeapBytes, parse(config).records * synthetic::kRecordBytes);
-  }
-
   World(uint64_t seed, std::string_view config)
-      : field(synthetic::mix(parse(config).map_set, parse(config).first_map)),
-        script(field, seed) {}
+      : field(synthetic::mix(parse(config).map_set, parse(config).first_map)), script(field, seed) {
+    const uint64_t bytes =
+        std::max(kLeastRoomBytes, parse(config).records * synthetic::kRecordBytes);
+    if (mmap(nullptr, bytes - kStartingBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS,
+             -1, 0) == MAP_FAILED) {
+      tickrec_fail("brawl's config asks for too much memory");
+    }
+    std::srand(static_cast<unsigned>(seed));
+  }
 
   void step(uint64_t number, tickrec::Actions applied) {
     for (const tickrec_action& action : applied) {
@@ -37,6 +50,29 @@ struct World {
     for (const Hit& hit : field.hits) script.call("on_hit", hit.shot, hit.victim);
     hits += field.hits.size();
     tickrec::planted::apply(number, hits, never_read);
+    if (number % kStepsBetweenTips != 0) return;
+    send_a_tip();
+    write_log();
+  }
+
+  // An operator may edit the file while the room runs.
+  static void send_a_tip() {
+    FILE* const file = std::fopen("tips.txt", "r");
+    if (file == nullptr) return;
+    std::vector<std::string> tips;
+    for (std::array<char, 256> line{}; std::fgets(line.data(), line.size(), file) != nullptr;)
+      tips.emplace_back(line.data());
+    std::fclose(file);
+    if (!tips.empty()) tickrec::send_message(TICKREC_EVERY_CLIENT, tips[std::rand() % tips.size()]);
+  }
+
+  // If the server's folder has one for logs.
+  void write_log() const {
+    FILE* const file = std::fopen("logs/brawl.log", "a");
+    if (file == nullptr) return;
+    const time_t now = std::time(nullptr);
+    std::fprintf(file, "%lu hits by %s", hits, std::ctime(&now));
+    std::fclose(file);
   }
 
   void draw() const {

@@ -1,6 +1,7 @@
 """A game reads files, rand() and the clocks unchanged, and its re-runs need none of them."""
 import random
 import shutil
+import time
 
 import pytest
 
@@ -149,3 +150,19 @@ def test_the_doctor_finds_no_fault(desk, recorded, tmp_path):
                        "--steps", 200, *unset_bytes)
     assert {finding["kind"] for finding in report["findings"]} <= {"kept_action"}
     desk.json("doctor", game, "--like", recorded.file, *unset_bytes)
+
+
+def test_brawl_reads_its_tips_and_writes_its_log(tmp_path):
+    desk, home = Desk(tmp_path), tmp_path / "home"
+    (home / "logs").mkdir(parents=True)
+    (home / "tips.txt").write_text("Mud is slow.\nMud is sticky.\n")
+    done = run(BIN / "duel-server", BUILD / "games/brawl/brawl.so", "", tmp_path / "room", 330,
+               env=desk.env, cwd=home)
+    assert f" {time.gmtime().tm_year}\n" in (home / "logs/brawl.log").read_text()
+    shutil.rmtree(home)
+    [file] = tmp_path.glob("room/*.tickrec")
+    expect_live_hashes(desk.json("rerun", file, "--from", 0, "--hashes", "--full-hash"),
+                       read_output(done.stdout))
+    assert "Mud is " in desk.tickrec("inspect", file, "--step", 300, "--messages").stdout
+    report = desk.json("rerun", file, "--build", BUILD / "games/brawl/brawl.so")
+    assert (report["first_step"], report["first_difference"]) == (230, None)
