@@ -46,7 +46,7 @@ void LogWriter::flush() {
   if (run_.empty()) return;
   format::Packed packed = format::pack_run(run_);
   format::add_objects(packed, std::exchange(run_objects_, {}));
-  history_.add(std::move(packed));
+  history_.add(packed);
   session_.room.confirm(run_.back().step);
   run_.clear();
   run_bytes_ = 0;

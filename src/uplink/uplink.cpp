@@ -68,7 +68,7 @@ LiveSession& open(LiveSession& session, History& history,
   session.info.set_set_up_readings(
       format::store_readings(session.room.set_up_readings(), kReadingBytesInSession, files));
   format::add_objects(packed, std::move(files));
-  history.add(std::move(packed));
+  history.add(packed);
   session.spool.put(kSessionKey, session.info.SerializeAsString());
   return session;
 }

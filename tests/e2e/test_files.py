@@ -163,6 +163,6 @@ def test_brawl_reads_its_tips_and_writes_its_log(tmp_path):
     [file] = tmp_path.glob("room/*.tickrec")
     expect_live_hashes(desk.json("rerun", file, "--from", 0, "--hashes", "--full-hash"),
                        read_output(done.stdout))
-    assert "Mud is " in desk.tickrec("inspect", file, "--step", 300, "--messages").stdout
+    assert b"Mud is ".hex() in desk.tickrec("inspect", file, "--step", 300, "--messages").stdout
     report = desk.json("rerun", file, "--build", BUILD / "games/brawl/brawl.so")
     assert (report["first_step"], report["first_difference"]) == (230, None)

@@ -37,9 +37,13 @@ std::vector<StateHash> play(const std::string& library, Marks marks, BytesView a
   EXPECT_EQ(hasher.has_value(), marks == Marks::kIfPossible);
   std::vector<StateHash> hashes;
   for (int step = 1; step <= steps; ++step) {
+    const size_t size_before = room.world().size();
     room.game().step(Step(step), order(action));
     hashes.push_back(capture::hash_from_scratch(bytes_of(room)));
-    if (hasher && hasher->update() != hashes.back()) {
+    if (!hasher) continue;
+    hasher->update();
+    if (room.world().size() > size_before) hasher->grow(room.world().size());
+    if (hasher->hash() != hashes.back()) {
       ADD_FAILURE() << "a write was missed in step " << step;
       break;
     }

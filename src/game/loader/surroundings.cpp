@@ -125,9 +125,8 @@ const Surroundings::Answer& Surroundings::look_up(ReadingKind kind, const char* 
 
 // A patch may open a log that the live room did not, and that is taken to work.
 int64_t Surroundings::open(const char* path, const FileHandle& file, unsigned permissions) {
-  const MachineFiles::Result result =
-      is_live_ ? machine_->open(path, file, permissions) : MachineFiles::Result();
-  const auto opened = [&] { return result; };
+  const int live_error = is_live_ ? machine_->open(path, file, permissions).error : 0;
+  const auto opened = [&] { return MachineFiles::Result{live_error}; };
   if ((file.flags & O_CREAT) == 0) {
     return look_up(ReadingKind::kOpen, path, file.flags, opened).error;
   }

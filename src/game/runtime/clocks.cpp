@@ -104,6 +104,7 @@ tm* __wrap_localtime(const time_t* time) {
 
 time_t __wrap_mktime(tm* parts) { return has_rooms_clock() ? timegm(parts) : __real_mktime(parts); }
 
+// NOLINTBEGIN(bugprone-unsafe-functions): they stand in front of just those.
 char* __wrap_asctime(const tm* parts) {
   static char text[26];  // As asctime_r() asks.
   take_turn();
@@ -114,6 +115,8 @@ char* __wrap_ctime_r(const time_t* time, char* text) {
   tm parts{};
   return __wrap_localtime_r(time, &parts) != nullptr ? asctime_r(&parts, text) : nullptr;
 }
+
+// NOLINTEND(bugprone-unsafe-functions)
 
 char* __wrap_ctime(const time_t* time) {
   const tm* const parts = __wrap_localtime(time);

@@ -26,11 +26,10 @@ bool is_false_call(BytesView before, const elf::Symbol* function) {
 }
 
 // The parts of libstdc++ that call libc only to wait for another thread, for a locale that is not
-// the C one, or for a file that they opened. A step has none of those. Nor does it load the
-// runtime, which any four bytes of code may by chance seem to call.
+// the C one, or for a file that they opened. A step has none of those.
 bool is_idle_in_a_step(const elf::Symbol& function) {
   constexpr std::array kPrefixes{"__cxa_guard_", "_ZSt24__narrow_multibyte_chars",
-                                 "_ZNSt12__basic_fileIcE", "_ZN7tickrec6ingame11close_gates"};
+                                 "_ZNSt12__basic_fileIcE"};
   return std::ranges::any_of(kPrefixes,
                              [&](const char* prefix) { return function.name.starts_with(prefix); });
 }
@@ -84,7 +83,7 @@ void CallGraph::find_mentions(const std::set<uint64_t>& targets) {
   }
 }
 
-std::vector<std::string> CallGraph::users_of(uint64_t address) const {
+std::vector<std::string> CallGraph::users_of(uint64_t address, bool through_runtime) const {
   std::set<std::string> users;
   std::set<uint64_t> seen{address};
   std::vector<uint64_t> pending{address};
@@ -99,7 +98,7 @@ std::vector<std::string> CallGraph::users_of(uint64_t address) const {
       const elf::Symbol* user = library_.symbol_at(mention->second);
       if (user != nullptr && is_idle_in_a_step(*user)) continue;
       if (user != nullptr && is_runtime(*user)) {
-        follow(user->address);
+        if (through_runtime) follow(user->address);
       } else if (user != nullptr) {
         users.insert(source_name(*user));
       } else if (target == address) {

@@ -17,7 +17,7 @@ class CallGraph {
 
   // The game's own functions that use an import's slot or a function of the runtime, directly or
   // through the runtime.
-  std::vector<std::string> users_of(uint64_t address) const;
+  std::vector<std::string> users_of(uint64_t address, bool through_runtime = true) const;
 
  private:
   void find_mentions(const std::set<uint64_t>& targets);
