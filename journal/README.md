@@ -24,6 +24,9 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 
 - [Real C++ in a restored world](real-cpp-in-a-world.md)
 - [What a game may import from libc](imports-from-libc.md)
+- [Files, rand and the clock](recorded-readings.md)
+- [A world that grows](growing-worlds.md)
+- [Building a game with any build system](any-build-system.md)
 - [A parallel loop that re-runs exactly](jobs.md)
 - [Saying at once that a build cannot be re-run](obstacles.md)
 - [Hashing every step within 2 ms](capture.md)

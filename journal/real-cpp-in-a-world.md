@@ -151,8 +151,8 @@ Each measure, and what goes wrong without it:
 | Gives fixed addresses to libc's functions, `errno`, the standard streams, the C locale, `<ctype.h>`'s tables, `strerror`'s texts and exceptions in flight. Fixes the stack canary | The game's own frames hold them, and the world cannot keep a pointer to `fmod` or `stderr` |
 | Links its own `qsort`, `bsearch`, `tsearch`, `call_once`, `setjmp` and `<ucontext.h>` | libc's call the game back among their traces, or scramble addresses with a secret |
 | Runs each step in the C locale, and offers no other. `strftime` takes every time for UTC | The server's locale and time zone change what is printed |
-| Lets `fopen` work only in an `OutsideWorld` scope, and makes `stdin` empty | The room reads what a re-run cannot |
+| [Records](recorded-readings.md) files and random bytes, and makes `stdin` empty | The room reads what a re-run cannot |
 | Starts `strtok` afresh in each step | A restored room loses its place |
-| Makes `time()` and `clock()` give the room's age in game time | Lua seeds itself differently in each run |
+| Records the clock, and keeps `rand()` in the world | Each run has its own |
 | Gives Lua's string hash and `math.random` fixed seeds. Call `math.randomseed` with the room's | Both change with any patch that moves code or data |
 | Adds debug information and the source's git revision | A hand-over cannot see which types changed |

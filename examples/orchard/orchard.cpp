@@ -16,7 +16,6 @@ struct Player {
 TICKREC_DESCRIBE(Player, tree, score);
 
 struct Orchard {
-  static uint64_t heap_bytes(std::string_view /*config*/) { return 1 << 20; }
   Orchard(uint64_t seed, std::string_view /*config*/) : random(seed), trees(20) {}
 
   void step(uint64_t /*number*/, tickrec::Actions actions) {

@@ -1,0 +1,52 @@
+# Files, rand and the clock
+
+## The problem
+
+Every engine that was tried read a config and a map, wrote a log, and called `rand()` and `time()`. Each call had to be rewritten.
+
+## Where a file's content goes
+
+| Option | Result |
+|---|---|
+| Into the world, when it is opened | A re-run from before that step still needs it, and a large archive would be copied whole. Not built |
+| Into the build, as assets | The build's id would change with a config file, and a step's reads come too late. Not built |
+| The bytes that were read, in the step's record | Chosen |
+
+A reading is in shared memory before the game has it, so a step that crashes on a file crashes again. Large ones become objects of the log's piece,
+which holds, repair and export already carry. Those of set-up join the build's piece, because every patched re-run opens the room again
+and a late mark holds no log of step 0.
+
+We first recorded whole blocks of 16 KiB. A game that read a line and 300 bytes in each step, from three open files, then logged 48 KiB a step, and a
+test of 36,000 steps ran out of time. Runs now start at 512 bytes and double.
+
+## A patch
+
+Readings are filed by what was asked, and not by order, so a patch may read in other pieces. Anything else makes the verdict inconclusive. Answering
+"no such file" would have called a patch harmless that reads a new config. Using another step's reading would guess that the file had not changed.
+
+A re-run writes nothing, so a patch that saves something else and loads it later would be given the original's save. Each step therefore logs a digest
+of what it did to each file, and a patch that departs from that may not read the file again. At first any new file also spoilt every folder's listing, so
+a patch that only added a log got no verdict. Listings now go by the folder's name.
+
+One guess remains: a file or folder that only the patch creates is taken to open.
+
+## Streams
+
+Wrapping all of `<stdio.h>` would take about eighty functions. A gate already swapped stand-ins for the three standard streams, so it now does so for 64 more,
+each a `fopencookie` stream. Those are made anew for each call from an offset and two flags in the world. A restored process cannot then differ, and a log's
+text is in no world.
+
+## The clock
+
+A clock that counts steps needs no log, but drifts from the time of day whenever a room pauses. One reading for each call would make a patch that adds a
+timestamp shift all later times. So there is one reading for each step, logged even if the game never looks, so that a patch may. A step that looks 100,000 times is
+taken to be waiting, and time then passes.
+
+`rand()` needs no log. Its state is a global of the world, and is compared like any other.
+
+## Still open
+
+- Copying a reading to shared memory is on the tick thread. A step that loads a map of many megabytes passes the 2 ms.
+- A patch that changes the step in which a map is loaded is inconclusive.
+- A `std::ofstream` that the world keeps has its buffer there, so its text is state.
+- A room that takes a world over has no readings of set-up.
