@@ -85,7 +85,7 @@ struct World {
     angle = static_cast<double>(std::cbrt(static_cast<long double>(angle)));
 #elif defined(OUTSIDE_FILE)    // No fault yet, but it leaves the file's address on the stack.
     FILE* volatile file = fmemopen(nullptr, 16, "w+");
-    loot += std::fclose(file);  // Not a tail call, whose frame would cover that address.
+    static_cast<void>(std::fclose(file));
 #endif
   }
 

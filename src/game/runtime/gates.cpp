@@ -130,7 +130,6 @@ int64_t ask_loader(Request request, const char* path, uint64_t number, void* dat
 void run_aside(void (*work)(int), int argument) {
   // Not on the stack, where it would cover the traces of the step that the doctor looks for.
   static Import aside{0, FEW_ARGUMENTS | NO_RAX | NO_RDX | NO_XMM0 | NO_XMM1};
-  take_turn();
   aside.function = reinterpret_cast<uint64_t>(work);
   tickrec_call_import(argument, &aside);
 }

@@ -54,6 +54,7 @@ void meet_loader(uint64_t answer_request);
 int64_t ask_loader(Request request, const char* path, uint64_t number, void* data = nullptr,
                    uint64_t size = 0, const FileHandle* file = nullptr);
 // Calls it as an import is called, so that it may handle libc's addresses and leave no trace.
+// A job must have taken its turn.
 void run_aside(void (*work)(int), int argument = 0);
 
 // What a gate leads to.

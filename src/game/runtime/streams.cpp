@@ -201,6 +201,7 @@ int __wrap_fclose(FILE* stream) {
   const int slot = slot_of(stream);
   if (slot == FileHandle::kCount) return __real_fclose(stream);
   if (slot < 0 || !is_playing_here()) return 0;
+  take_turn();
   run_aside(detach, slot);
   close_file(file_in(slot));
   return 0;
@@ -227,6 +228,7 @@ int __wrap_setvbuf(FILE* stream, char* buffer, int mode, size_t size) {
   if (slot == FileHandle::kCount) return __real_setvbuf(stream, buffer, mode, size);
   if (slot < 0) __real_setvbuf(stream, nullptr, mode, size);
   if (slot < 0 || !is_playing_here() || !process.may_change_world) return 0;
+  take_turn();
   run_aside(detach, slot);
   file_in(slot).is_unbuffered = mode != _IOFBF;
   run_aside(attach, slot);
