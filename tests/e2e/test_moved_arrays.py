@@ -1,4 +1,4 @@
-"""A hand-over that moves arrays leaves the heap around them whole."""
+"""A patch that resizes and moves arrays is not blamed for what lies beside them."""
 from duel import Desk
 from harness import BUILD
 
@@ -11,3 +11,11 @@ def test_a_link_to_a_free_block_is_not_taken_for_the_end_of_an_array(tmp_path):
     report = desk.json("rerun", recording, "--build", GAMES / "larder_wider.so", "--from", 150,
                        code=None)
     assert (report["verdict"], report["from_step_0"]) == ("identical", None), report
+
+
+def test_what_lies_past_the_end_of_an_array_is_not_compared(tmp_path):
+    desk = Desk(tmp_path)
+    recording = desk.record("end", GAMES / "larder_original.so", steps=300).file
+    report = desk.json("rerun", recording, "--build", GAMES / "larder_wider.so", "--from", 0,
+                       code=None)
+    assert report["verdict"] == "identical", report

@@ -26,8 +26,18 @@ struct Shelf {
 TICKREC_DESCRIBE(Shelf, jars, gap);
 
 struct World {
-  World(uint64_t, std::string_view) {
+  World(uint64_t, std::string_view config) {
+    if (config == "end") fill_a_hole();
     for (Shelf& shelf : shelves) shelf.gap.reset();
+  }
+
+  // The original's jars get a block with room for one more, and the patch's do not.
+  void fill_a_hole() {
+    hole.resize(5 * 2 * sizeof(int64_t));
+    beyond_hole.resize(hole.size());
+    hole = std::vector<char>();
+    crate.resize(4);
+    crate_end = crate.data() + crate.size();
   }
 
   void step(uint64_t number, tickrec::Actions) {
@@ -36,6 +46,10 @@ struct World {
   }
 
   std::vector<Shelf> shelves{40};
+  std::vector<char> hole;
+  std::vector<char> beyond_hole;
+  std::vector<Jar> crate;
+  Jar* crate_end = nullptr;
 };
 TICKREC_DESCRIBE(World, shelves);
 

@@ -251,10 +251,14 @@ class TargetComparer {
   }
 
   // Whether the part that ends at the target is a vector's elements, or has its block to itself.
+  // One world's block may have room for another value by chance.
   bool is_end_of_block(const Part& part) const {
-    const std::optional<Block> block = walk_.worlds[kOriginal].blocks().at(part.at[kOriginal]);
-    return block && !walk_.graph.route(walk_.id()).is_owned && match_ == part.match &&
-           block->end() - at_[kOriginal] < part.match->size(kOriginal);
+    const auto is_full = [&](Side side) {
+      const std::optional<Block> block = walk_.worlds[side].blocks().at(part.at[side]);
+      return block && block->end() - at_[side] < part.match->size(side);
+    };
+    return !walk_.graph.route(walk_.id()).is_owned && match_ == part.match &&
+           std::ranges::any_of(kSides, is_full);
   }
 
   void report_rival(const Acquaintance& known) {
