@@ -44,6 +44,17 @@ taken to be waiting, and time then passes.
 
 `rand()` needs no log. Its state is a global of the world, and is compared like any other.
 
+## What a read costs
+
+The tick thread's CPU for a step that reads one cached file: the median, and the worst, of five such steps on a very busy machine.
+A room with recording off also keeps each answer for the step, so its column is more than a plain `fread` costs.
+
+| Read | Recording off | Recorded |
+|---|--:|--:|
+| 64 KiB | 0.15 ms, 0.27 | 0.23 ms, 0.51 |
+| 1 MiB | 0.63 ms, 1.98 | 0.88 ms, 1.98 |
+| 16 MiB | 18.6 ms, 19.9 | 27.2 ms, 34.6 |
+
 ## Still open
 
 - Copying a reading to shared memory is on the tick thread. A step that loads a map of many megabytes passes the 2 ms.

@@ -18,7 +18,7 @@ endforeach()
 tickrec_add_game(sprawler_saver SOURCES sprawler.cpp OWN_MEMORY)
 target_compile_definitions(sprawler_saver PRIVATE SAVER)
 foreach(variant original fortified new_logs other_reads new_rule new_set_up one_more_rand new_file
-    new_save)
+    new_save new_field)
   tickrec_add_game(archivist_${variant} SOURCES archivist.cpp)
   string(TOUPPER ${variant} macro)
   target_compile_definitions(archivist_${variant} PRIVATE ${macro})

@@ -26,6 +26,13 @@ void expect(bool holds, const char* what) {
   if (!holds) tickrec_fail(what);
 }
 
+struct Visitor {
+  int number = 0;
+#ifdef NEW_FIELD
+  int badge = 5;
+#endif
+};
+
 struct World {
   World(uint64_t, std::string_view config) : folder(config) {
     std::srand(static_cast<unsigned>(std::time(nullptr)));
@@ -136,7 +143,15 @@ struct World {
       expect(std::rename(path("drafts/save").c_str(), path("save.dat").c_str()) == 0, "no rename");
       expect(read_whole("save.dat") == std::to_string(saved), "it reads another save");
     }
+    read_a_replaced_file();
     expect(std::remove(path("drafts").c_str()) == 0, "the folder stays");
+  }
+
+  void read_a_replaced_file() {
+    std::ifstream held(path("save.dat"));
+    std::ofstream(path("drafts/save")) << "new";
+    expect(std::rename(path("drafts/save").c_str(), path("save.dat").c_str()) == 0, "no rename");
+    expect(held.get() == '1' && read_whole("save.dat") == "new", "two files are taken for one");
   }
 
   std::string read_whole(const char* name) {
@@ -172,6 +187,7 @@ struct World {
       std::abort();
   }
 
+  std::vector<Visitor> visitors = std::vector<Visitor>(3);
   std::string folder;
   std::string map;
   FILE* story = nullptr;

@@ -85,6 +85,7 @@ void Surroundings::forget_step() {
   answers_.clear();
   device_reads_.clear();
   listed_versions_.clear();
+  opened_versions_.clear();
   live_changes_.clear();
   Bytes().swap(recorded_);
 }
@@ -108,7 +109,7 @@ const Surroundings::Answer& Surroundings::find(const Question& question, const a
     return found->second;
   if (!is_live_ && otherwise == IfUnrecorded::kSucceed) return success;
   if (!is_live_) {
-    unrecorded_ = describe(kind, path, has_departed || version != 0);
+    unrecorded_ = describe(kind, path, has_departed || changes_->version_of(path) != 0);
     return unrecorded;
   }
   MachineFiles::Result result = ask_machine();
@@ -121,6 +122,17 @@ const Surroundings::Answer& Surroundings::find(const Question& question, const a
 const Surroundings::Answer& Surroundings::look_up(ReadingKind kind, const char* path,
                                                   uint64_t number, const auto& ask_machine) {
   return find({kind, path, changes_->version_of(path), number}, ask_machine, IfUnrecorded::kStop);
+}
+
+// A path may have been given to another file since this one was opened, by the game or between
+// steps. So an open file shares answers with its path only if nothing can have happened since.
+uint64_t Surroundings::version_of(const char* path, const FileHandle* file) const {
+  const uint64_t version = changes_->version_of(path);
+  if (file == nullptr) return version;
+  const auto opened = opened_versions_.find(file->slot);
+  if (opened != opened_versions_.end() && opened->second == version) return version;
+  constexpr uint64_t kApart = 2;  // A file's making adds 1 to its version.
+  return version + kApart * (file->slot + 1);
 }
 
 // A patch may open a log that the live room did not, and that is taken to work.
@@ -145,7 +157,7 @@ int64_t Surroundings::open(const char* path, const FileHandle& file, unsigned pe
 // Runs never overlap, and an empty one is the file's end.
 int64_t Surroundings::read(const char* path, const FileHandle& file, uint64_t offset, void* to,
                            uint64_t size) {
-  Question wanted{ReadingKind::kBytes, path, changes_->version_of(path), offset};
+  Question wanted{ReadingKind::kBytes, path, version_of(path, &file), offset};
   const auto is_of_file = [&](const Question& other) {
     return other.kind == wanted.kind && other.version == wanted.version &&
            other.path == wanted.path;
@@ -230,14 +242,16 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
     case Request::kOpen: {
       const int64_t error = open(path, *file, number);
       if (error == 0 && (file->flags & O_TRUNC) != 0) changes_->note_write(path, UINT64_MAX, {});
+      opened_versions_[file->slot] = changes_->version_of(path);
       return error;
     }
     case Request::kClose:
       machine_->close(*file);
       return 0;
     case Request::kStatus: {
-      const Answer& status = look_up(ReadingKind::kStatus, path, number,
-                                     [&] { return machine_->status(path, file, number == 0); });
+      const Answer& status = find(
+          {ReadingKind::kStatus, path, version_of(path, file), number},
+          [&] { return machine_->status(path, file, number == 0); }, IfUnrecorded::kStop);
       give(status.bytes, data, size);
       return status.error;
     }

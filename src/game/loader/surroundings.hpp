@@ -66,6 +66,7 @@ class Surroundings {
   const Answer& find(const Question& question, const auto& ask_machine, IfUnrecorded otherwise);
   const Answer& look_up(ReadingKind kind, const char* path, uint64_t number,
                         const auto& ask_machine);
+  uint64_t version_of(const char* path, const ingame::FileHandle* file) const;
   int64_t open(const char* path, const ingame::FileHandle& file, unsigned permissions);
   int64_t read(const char* path, const ingame::FileHandle& file, uint64_t offset, void* to,
                uint64_t size);
@@ -87,6 +88,7 @@ class Surroundings {
   std::map<Question, Answer> answers_;
   std::map<std::string, uint64_t> device_reads_;
   std::map<int, uint64_t> listed_versions_;  // By slot.
+  std::map<int, uint64_t> opened_versions_;  // The same, of those that this step opened.
   std::map<std::string, uint64_t, std::less<>> live_changes_;
   std::optional<std::string> unrecorded_;
 };

@@ -1,5 +1,6 @@
 #include "rerun/patch/rehearsal.hpp"
 
+#include "base/readings.hpp"
 #include "base/text.hpp"
 #include "game/hand_over/births.hpp"
 #include "rerun/patch/departure.hpp"
@@ -35,8 +36,13 @@ std::deque<StepRecord> steps_to_rehearse(Recording& recording, Step last) {
     return *std::move(first);
   const StepRange kept = recording.runnable_end_of({last - count, last});
   const std::deque<StepRecord> late = Tape(recording, recording.plan(kept)).take(kept);
-  std::deque<StepRecord> steps{{Step(0)}, {Step(1), joins_of_those_present(late)}};
-  for (const StepRecord& step : late) steps.push_back({Step(steps.size()), step.actions});
+  std::deque<StepRecord> steps{{.step = Step(0), .readings = recording.set_up_readings()},
+                               {.step = Step(1),
+                                .actions = joins_of_those_present(late),
+                                .readings = clock_after(recording.set_up_readings(), 1)}};
+  for (const StepRecord& step : late)
+    steps.push_back(
+        {.step = Step(steps.size()), .actions = step.actions, .readings = step.readings});
   return steps;
 }
 
@@ -57,6 +63,8 @@ types::FirstValues learn_first_values(const Replay& original, const Replay& patc
     }
   } catch (const Stopped&) {
     return births.first_values();  // What it made until then still counts.
+  } catch (const Unrecorded&) {
+    return births.first_values();
   } catch (const Error& error) {
     if (error.cause() != Cause::kRefused) throw;
   }
