@@ -15,7 +15,7 @@ Recorders share equal chunks of 256 KiB. Lengthening one array in a new build mo
 In a world that grows, a block of 1 MiB or more now starts at a multiple of 256 KiB. A chunk's object does not depend on its place, so such a block keeps its objects wherever it moves.
 
 A scratch game had three arrays of 31 MB in all. Its second build lengthened two of them, and a small one, by 800 bytes. The first build's room stored 15.8 MB on each recorder,
-and the second's then stored 0.15 MB.
+and the second's then stored 0.15 MB, where it had stored 11.9.
 
 ## What it does not cure
 

@@ -63,7 +63,7 @@ acknowledgement and the worst F8-to-rerun of the first 10 s, in seconds. The loa
 | All three (3.5 MB/s in the first column) | 1.7, 3.1 | Never | 1.1, 2.3 | 2.1, 3.7 |
 
 The pauses are the gain at the worst. The slower rate showed only in the first column, where it took the presses of seconds 4 to 7 from 2.7 s at worst to 1.5, and late steps from 981 to 194.
-In the run with "never" the computer stalled, drivers were ready up to 20 s late, and the run failed "Ran as written".
+In the run with "never" the computer stalled, drivers were ready up to 20 s late, and the run failed "Ran as written". With more time to get ready, at a load of 150, that seed then took 2.9 and 5.2 s before, and 2.3 and 3.8 with all three.
 
 On a quiet 32-core machine, `reference.toml` was cut to 14 s, with full disks of 900 MB. Three runs of each, in turn:
 
