@@ -4,6 +4,82 @@ The simulation and the load driver were written alongside the product, and could
 [tests/audit](../tests/audit/README.md) was written from the requirements, the docs and `--help` alone. It drives
 only programs that a user has, and judges afterwards, so a record can be judged again by a better check.
 
+## Rules 9 and 16 to 19
+
+**Problem.** The audit knew only the promises of a95e6c1. It excused every failure while the gateways were down, and its six recorders
+were too few to have registrars. So it gained a third run, [the outage run](../tests/audit/README.md#the-outage-run), and 19 checks.
+`forge` catches all 136 forged records. `tests/audit all` took 10 min 9 s to 10 min 48 s.
+
+No run had a wrong hash, a wrong verdict or a lost mark. **No outage run has passed.** The local runs shared 32 cores with
+builds and other tests, so they say little about time. The separate machines were 14 with two cores each, of which two were spares.
+
+| Product | Run | Load average | Re-runs | Marks | Failed |
+|---|---|---|--:|--:|---|
+| 0f78d93 | Upkeep | About 40 | 16,724 | 4,478 | Finding 28 |
+| | Outage | About 40 | 19,676 | 6,043 | Findings 26, 27 and 29 |
+| d3ce2fa | Long | | 15,623 | 3,761 | Nothing |
+| | Upkeep | About 55 | 11,567 | 3,227 | Finding 28 |
+| | Outage | About 55 | 14,984 | 5,846 | Findings 26, 29 and 32 |
+| ee2ecf1 | Long, on separate machines | | 11,132 | 3,213 | Finding 4: 1 step of 83,405 |
+| | Outage, on separate machines | | 14,633 | 5,877 | Finding 29; finding 4: 10 steps of 47,550 |
+| b4ff612 | Long | | 12,114 | 3,190 | Finding 4: 1 step of 84,442 |
+| | Upkeep | About 130 | 6,733 | 2,182 | Three rooms skipped shortcuts; two checks met no case |
+| | Outage | About 130 | 12,338 | 5,368 | Findings 4, 29, 30 and 32; presses were slow in the storm and after it |
+| 7d2d9b0 | Long | 80 to 196 | 10,234 | 2,890 | Finding 4: 2 steps of 82,713 |
+| | Upkeep | 80 to 158 | 10,971 | 3,258 | Nothing |
+| | Outage | 80 to 158 | 14,419 | 5,651 | Findings 29, 31 and 32 |
+
+| | What was seen | State |
+|---|---|---|
+| 25 | A holder that was down during a release let the mark re-run, once all its tombstones were silent: 5 times in 1,355 | Fixed in 0f78d93: 0 in 1,376, and 0 in 1,349. **Open** by design for a holder that ran throughout but was cut off. That mark opens with a warning, where a95e6c1 refused |
+| 26 | That fix counted silent recorders, not machines. With two machines of four recorders down, it refused 798 of 2,706 re-runs of held marks | Fixed in 27224a1: 0 of 1,894 on separate machines |
+| 27 | A patched re-run of Brawl did not end in 120 s | Fixed in cd0b75d, and not seen since |
+| 28 | A frequent presser waited up to 9.9 s, and was told "share full" at 77% | Fixed in 1ea6926, and not seen since |
+| 29 | Brawl breaks the 2 ms and leaves steps unhashed. At 7d2d9b0, 865 of 2,700 steps were 2 ms slower than their twin, and 80 faster. 28 were unhashed, which shortened 7 of 18 presses | **Open**. The two synthetic playtests add 0.8 ms or less at p99 |
+| 30 | A gateway that restarted in the storm ordered 14 needless copies, of 4,181 marks. It gives a new hold 3 s, and presses took 4.4 s | **Open**. Seen once |
+| 31 | With two machines down and no gateway, 5 of 1,002 re-runs were refused, up to 6.5 s after the other recorders restarted. One of those was counted as silent. A survey gives a link that was last silent 160 ms, which may be why | **Open**. Seen once |
+| 32 | After the storm, the median `show` was over 1.25 times as slow, beyond the control's slow-down | **Open**. Seen only on an overloaded computer, where most of the storm's marks were not yet released |
+
+### Age
+
+Three recorders and three gateways of d3ce2fa saved and released 50 marks a second, in 100 to a session. Their heaps level off once tombstones
+leave memory, but then still creep. The cause is not known: sessions accumulated too. A list took 2 to 15 ms throughout.
+
+| Minutes | Releases | Gateway, MB | Recorder, MB |
+|--:|--:|--:|--:|
+| 6 | 18,100 | 49 | 14 |
+| 12 | 36,100 | 84 | 22 |
+| 27 | 81,100 | 84 | 23 |
+| 39 | 117,100 | 98 | 27 |
+
+### What a95e6c1 left
+
+7d2d9b0 opened a stopped cluster's folders, 12 exports and 5 recordings with the same hashes, holds, edits and screenshots. An old server recorded through the new uplink.
+Of 183 end-to-end tests of a95e6c1, with its examples, 175 pass. Seven fail on changes that the changelog lists: `--trust`, starting from step 0, and write marks.
+The eighth is its tutorial. All 21 commands run, two have new words, and a `prove` that advised `--from 0` now does that by itself.
+
+### Tests that their authors had changed
+
+| Test | As strict? |
+|---|---|
+| `AReleaseIsNotUndone…` | **No.** It expects the released mark to open (finding 25). It has been renamed to say so |
+| The wiretap's `LocateMark`, and the engineer's check of a released mark | **Not at first:** a reply's own claim of doubt excused it. Yes since 27224a1 |
+| The limit on peers | **Not at first:** 40, where 32 is measured. Now 33 |
+| The wiretap's rule 15, `AWithheldMark…`, the referee, the engineer's excuse for an unhashed step, `autopsy.cpp` | Yes. The referee and the excuse now demand the whole window |
+| The three mutants of `Spread`, `rule-10-evict`, `rule-15-catch-up` and `rule-12-vouch` | Yes: each was run and caught, the last only at seed 374 |
+| The removed `rule-12-old-restart` | Yes: `AnOldTombstoneStillWinsOverHoldsAndFacts` fails on it |
+| `old_releases_test`'s 2 s, `recovery_test`, the doctor's `--allow`, `patient.cpp`, `duel.cpp`, the page's "high tag", `test_room.py` | Yes, by reading |
+| The truth in aad56c8 | The loop's counter, yes. The renamed row is arguable and favours tickrec, which its journal says |
+| `judge_rerun` in 564e068 | Looser, but only as far as its README already said |
+| The driver's Tick tests | They follow the gate's new definition, and fail two planted faults |
+| The audit's own, in 185b341 | **No:** any press could be refused as "flooding". That is now checked |
+
+### Mistakes in the new checks
+
+- One wanted a label on unhashed steps after a patch's first difference, which are never played.
+- One judged a refusal by a status that counted two machines which were down at the press.
+- Brawl's twin was played after the room, without the load of its re-runs. It now plays beside it, and Brawl still fails.
+
 ## The runs at c5cab4f
 
 The product is that of 694b4c2, the seed and the settings are [d7a19f3's](#the-runs-at-d7a19f3), and `forge` caught all 100 forged records.
@@ -413,13 +489,3 @@ shown to catch only forged records. So have the 17 newer ones, but for those beh
 
 - Until 0ed5362, the upkeep run restarted an old room's uplink as the new version. The two no longer share a link (finding 20).
 - Faults that the released programs are known to have (8, 15 and 17) are judged only on today's.
-
-## After the directory and write marks
-
-The long run at 1f49c40, on one computer that was running the tests too, with the recorders named in every setting: 19,640 re-runs and
-4,101 marks, with no wrong answer and no loss. It failed one check, by one step: a heavy room had a step of 5.2 ms where its unrecorded twin had none.
-Its checks are those of a95e6c1, so none yet demands a re-run with every gateway down, or recovery from overload.
-
-The upkeep run, with its upgrade from a95e6c1, lost nothing in 16,430 re-runs, but **failed `a_released_mark_does_not_open`, 5 times in 1,355.** In the two cases that we read, one
-recorder was down during the release. Then the other five crashed and both gateways were wiped, and the mark re-ran. The look-up [now opens a mark](directory.md)
-whose tombstones may all be on silent machines, where a95e6c1 refused. That is against rule 15 for a recorder that has restarted, and it is not fixed.
