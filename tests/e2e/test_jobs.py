@@ -25,6 +25,13 @@ def test_what_six_threads_played_reruns_on_one(desk, variant):
     assert report["full_hash"] == room.hashes[200]
 
 
+def test_jobs_may_use_files_rand_and_the_clock(desk):
+    read = desk.write("map.txt", "0123456789" * 20)
+    room = desk.record(read, crew("growing"))
+    read.unlink()
+    assert desk.json("rerun", room.file)["verdict"] == "identical"
+
+
 def test_a_patch_that_changes_only_a_thread_local_differs_in_that_step(desk):
     room = desk.record(game=crew("original"))
     report = desk.json("rerun", room.file, "--build", crew("tuned"), code=DIFFERS)

@@ -2,14 +2,18 @@
 #include <tickrec/game.hpp>
 #include <tickrec/jobs.hpp>
 
+#include <sys/mman.h>
 #include <ucontext.h>
 
 #include <atomic>
 #include <cfenv>
+#include <chrono>
 #include <cmath>
 #include <cstdio>
+#include <fstream>
 #include <list>
 #include <mutex>
+#include <random>
 #include <stdexcept>
 #include <vector>
 
@@ -58,6 +62,17 @@ void wait_for_release(size_t index) {
 
 [[gnu::noipa]] void after_waiting(uint64_t& total) { ++total; }
 #endif
+
+// Uses all that a room records or keeps for the whole game.
+uint64_t look_around(const std::string& path, size_t index) {
+  uint64_t sum = std::rand() + std::chrono::steady_clock::now().time_since_epoch().count();
+  std::ifstream file(path);
+  if (!file.seekg(static_cast<int>(index))) tickrec_fail("a job cannot read the file");
+  sum += file.get() + std::random_device()();
+  void* const arena = mmap(nullptr, 1, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  munmap(arena, 1);
+  return sum + reinterpret_cast<uint64_t>(arena);
+}
 
 struct World {
 #ifndef GROWING
@@ -157,6 +172,7 @@ struct World {
       tickrec_fail(("worker " + std::to_string(index)).c_str());
     if (quirk == "throws" && number == 3 && index >= 50) throw std::runtime_error("on strike");
     if (quirk == "crashes" && number == 60 && index == 99) *static_cast<volatile int*>(nullptr) = 1;
+    if (quirk.starts_with('/') && index % 9 == 0) workers[index].value += look_around(quirk, index);
     if (quirk == "fibre") {
       ucontext_t context;
       swapcontext(&context, &context);
