@@ -16,13 +16,15 @@ So 1,000 need about a second, and TCP needs up to another to find that the path 
 2. **No run of the log for a press that must queue.** Each press ended a run, so each hold named up to 500 of them. A profile of the first change showed the uplinks copying those lists,
    at 7 ms a press. Such a press now waits for the next regular run.
 
-Seconds until the last answer, on a shared computer with a load average of 20 to 190:
+Seconds until the last answer, on a shared computer with a load average of 12 to 190:
 
 | | Each run |
 |---|---|
-| Before | 20.9, 14.6, 4.2, 19.8 |
+| Before | 20.9, 14.6, 4.2, 19.8, 25.3, 27.0 |
 | The first change | 3.9, 2.8, 14.7, 10.2; and five runs side by side took 8 to 28 |
-| Both, three runs side by side | 2.2, 3.0, 7.6 |
+| Both, three runs side by side | 2.2, 3.0, 7.6, 2.4, 3.9, 3.5, 5.5 |
+
+**Two of those seven miss the 5 s.** They were not traced, and no run was on a quiet machine.
 
 ## Wrong guess
 
