@@ -168,3 +168,15 @@ def test_brawl_reads_its_tips_and_writes_its_log(tmp_path):
     assert b"Mud is ".hex() in desk.tickrec("inspect", file, "--step", 300, "--messages").stdout
     report = desk.json("rerun", file, "--build", BUILD / "games/brawl/brawl.so")
     assert (report["first_step"], report["first_difference"]) == (230, None)
+
+
+@pytest.mark.parametrize("config, words", [
+    ("", "in 48 other plays"), ("dice", "other plays end early")])
+def test_a_play_that_wants_other_readings_proves_nothing(desk, tmp_path, config, words):
+    games = BUILD / "tests" / "games"
+    check = tmp_path / "solvent.lua"
+    check.write_text("function check(world) expect(not world.is_broke, 'broke') end")
+    recording = desk.record(config, games / "punter_original.so")
+    done = run(BIN / "tickrec", "prove", recording.file, "--build", games / "punter_fixed.so",
+               "--check", check, env=desk.env, code=INCONCLUSIVE if config else 0)
+    assert words in done.stdout

@@ -62,6 +62,8 @@ find_library(LUA_ARCHIVE liblua5.4.a REQUIRED)
 tickrec_add_game(fable SOURCES fable.cpp LINKS ${LUA_ARCHIVE})
 tickrec_add_variant(herald original)
 tickrec_add_variant(herald reworded)
+tickrec_add_variant(punter original)
+tickrec_add_variant(punter fixed)
 tickrec_add_variant(larder original)
 tickrec_add_variant(larder wider)
 

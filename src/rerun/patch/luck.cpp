@@ -43,6 +43,8 @@ struct Result {
   std::string how;
   // The last step in which it was put to the test. Neither is set if the play says nothing.
   std::optional<Step> passed_until;
+  // It wanted what the live room did not read, and so ended before the step of the bug.
+  bool is_cut_short = false;
 };
 
 struct Results {
@@ -73,6 +75,7 @@ class Plays {
   Plays(Recording& recording, const Trial& trial, const Report& report, Step failure, Search search)
       : session_(recording.session()),
         trial_(trial),
+        failure_(failure),
         is_a_crash_(report.original.stop.has_value()),
         count_escapes_(search == Search::kForEscapesToo) {
     const uint64_t second = session_.steps_per_second();
@@ -149,6 +152,8 @@ class Plays {
     } catch (const Stopped& stopped) {
       if (!is_a_crash_) return {};
       return {stopped.stop().step, fmt::format("{} {}", stopped.stop().how, where)};
+    } catch (const Unrecorded&) {
+      return {.is_cut_short = true};
     } catch (const Error& error) {
       // The game may refuse another seed, and a check may read what only the recording has.
       const bool is_this_plays = error.cause() == Cause::kRefused ||
@@ -169,6 +174,7 @@ class Plays {
                                            where, check->result().message)};
       }
       if (!replay.at_end() && advances(replay)) continue;
+      if (!replay.at_end() && replay.step() < failure_) return {.is_cut_short = true};
       if (!check) return {.passed_until = replay.step()};
       if (check->result().exercised == 0) return {};
       return {.passed_until = check->result().last_exercised};
@@ -177,6 +183,7 @@ class Plays {
 
   const format::SessionInfo session_;
   const Trial& trial_;
+  const Step failure_;
   const bool is_a_crash_;
   const bool count_escapes_;
   Build original_;
@@ -188,12 +195,14 @@ class Plays {
 
 // Whether, at the rate so far, the plays that are left could bring the escapes that are lacking.
 bool is_worth_going_on(const OtherPlays& plays) {
-  return !plays.exclude_luck() && plays.count < kMostPlays &&
+  return !plays.exclude_luck() &&
          plays.escaped_steps * 2 * kMostPlays >= kEscapesNeeded * plays.count &&
          plays.escapes < 2 * kFewestPlays;
 }
 
 }  // namespace
+
+bool OtherPlays::are_enough() const { return count >= kFewestPlays; }
 
 bool OtherPlays::exclude_luck() const {
   return !patch_failure && escapes >= kEscapesNeeded && escaped_steps >= kEscapedStepsNeeded;
@@ -204,11 +213,12 @@ OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Re
   Plays plays(recording, trial, report, failure, search);
   OtherPlays found;
   std::set<Step> steps;
-  while (found.count < kFewestPlays || is_worth_going_on(found)) {
-    const uint64_t done = (report.steps.count() - 1) * (found.count % kFewestPlays) / kFewestPlays;
+  while (found.begun() < kMostPlays && (!found.are_enough() || is_worth_going_on(found))) {
+    const uint64_t done =
+        (report.steps.count() - 1) * (found.begun() % kFewestPlays) / kFewestPlays;
     if (trial.progress) trial.progress(report.steps.first + done, report.steps);
-    for (const Results& play : plays.round(found.count)) {
-      ++found.count;
+    for (const Results& play : plays.round(found.begun())) {
+      ++(play.patched.is_cut_short ? found.cut_short : found.count);
       if (play.patched.failure) {
         found.patch_failure = play.patched.how;
         return found;

@@ -8,6 +8,8 @@ namespace tickrec::rerun {
 // What came of playing a bug's steps in other ways, with nudged inputs and in rooms of other seeds.
 struct OtherPlays {
   size_t count = 0;
+  // Further plays, which show nothing: they wanted what the live room did not read.
+  size_t cut_short = 0;
   // The first failure of the patch, which ends the search. It completes "the patch ...".
   std::optional<std::string> patch_failure;
   // The plays in which the original failed and the patch was tested then or later, and at how many
@@ -15,6 +17,9 @@ struct OtherPlays {
   size_t escapes = 0;
   size_t escaped_steps = 0;
 
+  size_t begun() const { return count + cut_short; }
+  // Whether a failure that is at all common would have shown.
+  bool are_enough() const;
   // Whether a patch that left the bug in could hardly have escaped so often.
   bool exclude_luck() const;
 };

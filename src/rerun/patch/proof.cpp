@@ -77,6 +77,15 @@ Proof fails_otherwise(const Report& report, const OtherPlays& plays) {
               : "Fix that case too. If it is another crash, describe this one with --check."};
 }
 
+Proof has_too_few_plays(const OtherPlays& plays) {
+  return {
+      kInconclusive,
+      fmt::format("the patch passes on the recorded inputs, but that may be luck: {} of {} "
+                  "other plays end early, at a file or random bytes that the room did not read.",
+                  plays.cut_short, plays.begun()),
+      "List the game's files under ASSETS, and take its dice from a generator in the world."};
+}
+
 Proof may_have_steered(const Report& report, std::string_view why) {
   return {
       kInconclusive,
@@ -105,6 +114,8 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report, La
                     "the check is never exercised on the patch, which is not a pass."};
   } else if (plays.patch_failure) {
     report.proof = fails_otherwise(report, plays);
+  } else if (!plays.are_enough()) {
+    report.proof = has_too_few_plays(plays);
   } else if (is_direct) {
     report.proof = {kProved, fmt::format("the patch changes nothing before step {}, in which the "
                                          "original fails. It passes there, and in {} other plays.",
