@@ -31,6 +31,10 @@ The figure is the time from finding the mark to the window's first step, for pre
 
 The load average was 31 to 190, and re-runs have a low priority, so catching up was up to five times slower than it would be alone. Seed 21's first run was the quietest.
 
+On 100 real one-core machines, at 11ec31b, the median F8-to-rerun of scattered rooms fell from 5 s to 3.2, **but the worst was 9.7 s, and sweeps took 6.2 at the median.** Many slow re-runs waited, gave up and then caught up.
+The likely cause is that the packing thread had become 15 nice when uplinks were made nicer. So it is back at 10, and every shortcut is packed on the urgent thread. Neither was measured by itself.
+A re-run still waits only 2 ms for each step saved, where a heavy step costs 5. It should learn that cost from the room.
+
 ## Not built
 
 | Option | Why not |

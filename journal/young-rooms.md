@@ -76,6 +76,9 @@ On a quiet 32-core machine, `reference.toml` was cut to 14 s, with full disks of
 
 The worst is the press at time 0. Most of it passes before its room exists, while the kernel clears 128 worlds' huge pages, as it does for unrecorded rooms.
 
+On 100 real one-core machines, at 11ec31b, the nine presses of the first 10 s had a median acknowledgement of 1.6 s and **a worst of 10 s,** of which packing was 3.9. Uplinks had by then been
+made nicer, to give way to steps. Two presses at 10 and 12 s still met first bases, and were answered in 1.6 and 0.8 s. So after 6 s the least rate now triples. That was not measured by itself.
+
 ## The cost of a base
 
 `bench/recorder/first_base.py`, in the same runs, in ms of processor time for the room, its uplink and three recorders:
@@ -92,8 +95,8 @@ Keeping freed buffers first cost 20 MB a room, because `malloc_trim` leaves the 
 
 ## What is at risk
 
-A room that is alone has its first base on three recorders within a second or so. In a crowd, a 40 MB world that compresses 2:1 takes up to 15 s, and pauses add up to 3 s for its machine and 3 for its recorders.
-Until then its log waits too. So a machine that is lost in a room's first 20 s can take all of that room's unmarked history, where it was 9 s. A press, or the room's end, sends everything at once.
+A room that is alone has its first base on three recorders within a second or so. In a crowd, a 40 MB world that compresses 2:1 takes up to 9 s, and pauses add up to 3 s for its machine and 3 for its recorders.
+Until then its log waits too. So a machine that is lost in a room's first 15 s, or 20 if its core is full, can take all of that room's unmarked history, where it was 9 s. A press, or the room's end, sends everything at once.
 
 ## Not done
 

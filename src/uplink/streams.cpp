@@ -13,12 +13,19 @@ constexpr os::Duration kCheckInterval = 500ms;
 // While every stream fails, the trouble is probably this machine's, so others are tried slowly.
 constexpr os::Duration kRotationInterval = 250ms;
 constexpr os::Duration kSearchInterval = 2s;
-// Three copies of a world that compresses 2:1 then take at most 15 s, or about 6 if the recorders
-// get its map from other rooms. Any faster, four new rooms fill a core (journal/young-rooms.md).
+// Three copies of a world that compresses 2:1 then take about 6 s if the recorders get its map from
+// other rooms. Any faster, four new rooms fill a core (journal/young-rooms.md).
 constexpr uint64_t kSlowestSecondsPerWorld = 10;
 constexpr uint64_t kSlowestBytesPerSecond = 4'000'000;
+// By then the rooms have started. What is left goes faster, or ordinary presses would meet it.
+constexpr os::Duration kSlowestTime = 6s;
+constexpr uint64_t kLaterSpeedUp = 3;
 // With its rests and pauses, it may take this many times as long as any other before it is late.
 constexpr int kToleranceOfFirstBase = 3;
+
+uint64_t slowest_rate(const LiveSession& session) {
+  return std::max(kSlowestBytesPerSecond, session.info.world_bytes() / kSlowestSecondsPerWorld);
+}
 
 bool is_sound(const Stream& stream) { return !stream.troubled(); }
 
@@ -33,8 +40,7 @@ Streams::Streams(LiveSession& session, History& history, RecorderPool& pool,
       changed_(session.loop()),
       tasks_(session.loop()) {
   // Rooms often start together, and one with a press must not queue behind every first base.
-  courier_.pacer().spread(
-      std::max(kSlowestBytesPerSecond, session_.info.world_bytes() / kSlowestSecondsPerWorld));
+  courier_.pacer().spread(slowest_rate(session_));
   tasks_.spawn(manage());
 }
 
@@ -97,8 +103,11 @@ Stream* Streams::find(const os::Address& address) {
 }
 
 os::Task<> Streams::manage() {
+  const os::Time speed_up_at = session_.now() + kSlowestTime;
   while (!pool_.ready()) co_await pool_.changed().wait();
   while (true) {
+    if (courier_.pacer().spreading() && session_.now() >= speed_up_at)
+      courier_.pacer().spread(kLaterSpeedUp * slowest_rate(session_));
     if (!established_ && history_.latest(format::Piece::BASE) != nullptr)
       established_ = is_safe(*history_.latest(format::Piece::BASE));
     if (established_ || session_.ended) courier_.pacer().hurry();

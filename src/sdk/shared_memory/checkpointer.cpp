@@ -12,11 +12,10 @@ using namespace std::chrono_literals;
 static_assert(format::kChunkBytes == capture::kBlockBytes);
 
 // On top of the uplink's own. Against one scanner, this gets a tenth of a processor.
-constexpr int kNiceness = 7;
+constexpr int kNiceness = 2;
 // Costly checkpoints come up to this many times less often, to stay near 1% of a processor.
 constexpr uint64_t kMostStretch = 4;
 constexpr int kRestPerCopyTime = 100;
-constexpr size_t kMostUrgentChunks = 32;
 // A press in this room ends the pause, and should not wait long for that to be seen.
 constexpr capture::Duration kPausedLookInterval = 10ms;
 
@@ -84,8 +83,7 @@ std::future<format::Packed> Checkpointer::pack(format::Piece::Kind kind, Step st
     }
   }
   lock.unlock();
-  const bool urgent =
-      kind == format::Piece::SHORTCUT && earlier && basis.keys.size() <= kMostUrgentChunks;
+  const bool urgent = kind == format::Piece::SHORTCUT;
   Job job([this, kind, step, basis = std::move(basis)] { return encode(kind, step, basis); });
   return submit(std::move(job), urgent);
 }

@@ -12,7 +12,7 @@
 namespace tickrec::shared_memory {
 
 // Keeps a Mirror of the room's world up to date, and compresses its checkpoints on request. Both
-// happen on a thread that gives way to hashing. What a press waits for has a second thread: a small
+// happen on a thread that gives way to hashing. What a press waits for has a second thread: a
 // shortcut, or the rest of a base.
 class Checkpointer {
  public:
