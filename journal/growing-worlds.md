@@ -26,6 +26,11 @@ them, so a game that orders things by address would differ under a patch that ch
 At first the reserve simply followed the constructors' own blocks. A patch with one more global then shifted every address of a new room, and
 an aligned arena made the verdict inconclusive. The reserve now ends on a multiple of 2 MiB.
 
+## What unused memory costs
+
+Brawl with 120 MB more of untouched arena took 13.8% and 3.9% of a core to record in two runs of `capture-bench`, against 5.9% and 5.3% without.
+The machine was overloaded and the controls varied as much, so that settles nothing. The first run left 6 steps unhashed.
+
 ## Still open
 
 - A world never shrinks, and an arena that is mapped but untouched is hashed once and counts in its size. A step that maps hundreds of
