@@ -34,3 +34,19 @@ patched re-runs of ordinary games turned from `differs` to `diverged`. A diverge
 
 A heavy room is bound by memory: the child hashes the whole world in each step, and compares each changed page with
 a copy to find its lines. A patch that changes a struct's layout moves its tables, so both builds play throughout.
+
+## The slowest patched re-runs
+
+In `reference.toml` the median was near a plain re-run's, and the p99 was 1.28 s. The driver now keeps the parts of each one's time. In three shortened runs on a quiet machine,
+the control took 47 ms at the median and 630 to 740 at worst, and no other part was far from its median. A press in a room's first 10 s has a window from step 0, whose
+control played all of it again after the patch.
+
+With three cores or more, that control now starts beside the patch, and stops where the patch first differs. What it finds past that step is ignored, so verdicts are the same.
+
+| Steps 0 to 300, four cores of a shared machine: median (worst), s | After the patch | Beside it |
+|---|--:|--:|
+| A difference in step 299 | 1.99 (2.00) | 1.11 (1.14) |
+| No difference | 0.92 (0.95) | 0.99 (1.03) |
+
+With no difference its work is wasted, which takes the processor time from 1.1 s to 2.7. A control that takes over at the last step on which the builds agree would be
+cheaper, but a hand-over can be refused where a new world is not, so it was not tried.

@@ -52,3 +52,7 @@ The game's own time includes its write marks. So the target needs nearly all of 
 | Huge pages for a world's copies, in a probe | 13 ms for 40 MB if the memory was just freed, but 107 to 134 ms after 4 s. Page faults took 44 to 65 |
 | `MADV_POPULATE_WRITE`, in the same probe | 27 to 42 ms. It pays only if most pages will be written, which nothing knows beforehand |
 | Reading the original's old word for each pointer, as a hint | A quarter of the game's time, in cache misses. It is now read only if two words would do |
+
+## On a quiet machine
+
+`bench/reruns/run` at 3f789f5, three runs on one core. Brawl's G is 0.85 s, so its target is 1.6 s. A plain re-run took 1.38 to 1.40 s, and a patched one 3.25 to 3.70, or 3.98 at worst.

@@ -110,7 +110,7 @@ class TrialRun {
     report_.checkpoint_step = original_.replay->checkpoint_step();
     took_short_cut_ = mimics || original_.replay->is_paged() || original_.replay->is_segmented();
     if (!trial_.patched) return;
-    if (!is_handed_over()) original_library_ = original_.replay->library();
+    if (!is_handed_over()) control_from_0_.emplace(recording_, original_.replay->library(), trial_);
     patched_.replay.emplace(*original_.replay, *trial_.patched).go_on();
     // Read the schemas now, while the game is catching up.
     original_.replay->program();
@@ -276,11 +276,11 @@ class TrialRun {
   }
 
   void run_control(Step last) {
-    if (report_.doubt || (!control_ && original_library_.empty())) return;
+    if (report_.doubt || (!control_ && !control_from_0_)) return;
     laps_.end("play");
     report_.doubt = control_ ? control_->doubt_about(report_, last)
-                             : control_from_step_0(recording_, std::exchange(original_library_, {}),
-                                                   report_, last, trial_);
+                             : control_from_0_->doubt_about(report_, last);
+    control_from_0_.reset();
     laps_.end("control");
   }
 
@@ -297,7 +297,7 @@ class TrialRun {
   bool needs_control_ = false;
   bool needs_rehearsal_ = false;
   std::vector<uint32_t> pointing_pages_;
-  Bytes original_library_;  // For a control from step 0.
+  std::optional<ControlFromStep0> control_from_0_;
   std::optional<ControlRun> control_;
 };
 

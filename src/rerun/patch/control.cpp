@@ -8,6 +8,9 @@
 namespace tickrec::rerun {
 namespace {
 
+// One for the patch, and two for the builds of its control.
+constexpr unsigned kCoresForEarlyControl = 3;
+
 bool is_like_the_patch(const std::vector<types::Difference>& fields, const Report& report) {
   if (!report.first_difference) return false;
   return std::ranges::find_first_of(fields, report.first_difference->fields, {},
@@ -64,30 +67,62 @@ std::optional<Departure> ControlRun::try_with(const Bytes& library, Step last) c
   return first_departure(original, library, trial_.ignored_paths);
 }
 
-std::optional<Doubt> control_from_step_0(Recording& recording, const Bytes& original,
-                                         const Report& report, Step last, const Trial& trial) {
-  const auto try_with = [&](const Bytes& moved) {
-    NewRoom room{recording.session().seed(), original,
-                 Tape(recording, recording.plan({Step(0), last}))};
-    Replay replay(recording.session(), std::move(room), last,
-                  {.player = trial.player.silent(), .watch = true}, &moved);
-    if (replay.record().hash && *replay.record().hash != StateHash{replay.answer().hash()})
-      fail(Cause::kRefused, "it makes another world");
-    return first_departure(replay, moved, trial.ignored_paths);
-  };
-  const types::Program program(original);
-  const std::vector<elf::Run> runs =
-      types::Relocation(program, types::Program(*trial.patched)).parted_data();
+ControlFromStep0::ControlFromStep0(Recording& recording, Bytes original, const Trial& trial)
+    : recording_(recording),
+      session_(recording.session()),
+      original_(std::move(original)),
+      trial_(trial),
+      last_needed_(trial.steps.last) {
+  const Step last = trial.steps.last;
+  if (trial.jobs < kCoresForEarlyControl || !can_replay_from_step_0(recording, last)) return;
+  if (auto log = read_first_steps(recording, last)) {
+    early_ = std::async(std::launch::async, &ControlFromStep0::first_attempt, this,
+                        Tape(*std::move(log)), last);
+  }
+}
+
+std::optional<Doubt> ControlFromStep0::doubt_about(const Report& report, Step last) {
+  last_needed_ = last;
+  const auto tape = [&] { return Tape(recording_, recording_.plan({Step(0), last})); };
   try {
-    const std::optional<Departure> parted =
-        runs.empty() ? std::nullopt : try_with(elf::displace(program.file(), runs));
-    if (!runs.empty() && (!parted || is_like_the_patch(parted->fields, report)))
-      return doubt_of(parted);
-    return doubt_of(try_with(elf::displace(program.file())));
+    std::optional<Attempt> first = take_early_attempt(last);
+    if (!first) first = first_attempt(tape(), last);
+    if (!first->is_parted || !first->departure ||
+        is_like_the_patch(first->departure->fields, report))
+      return doubt_of(first->departure);
+    return doubt_of(try_with(elf::displace(elf::File(original_)), tape(), last));
   } catch (const Error& error) {
     if (error.cause() != Cause::kRefused) throw;
     return cannot_open_a_room(error);
   }
+}
+
+// If it has gone past `last`, it agreed as far as that, whatever came after.
+std::optional<ControlFromStep0::Attempt> ControlFromStep0::take_early_attempt(Step last) {
+  if (!early_.valid()) return std::nullopt;
+  early_.wait();
+  return last_played_ > last ? Attempt() : early_.get();
+}
+
+ControlFromStep0::Attempt ControlFromStep0::first_attempt(Tape tape, Step last) {
+  const types::Program program(original_);
+  const std::vector<elf::Run> runs =
+      types::Relocation(program, types::Program(*trial_.patched)).parted_data();
+  const Bytes moved =
+      runs.empty() ? elf::displace(program.file()) : elf::displace(program.file(), runs);
+  return {!runs.empty(), try_with(moved, std::move(tape), last)};
+}
+
+std::optional<Departure> ControlFromStep0::try_with(const Bytes& moved, Tape tape, Step last) {
+  Replay replay(session_, NewRoom{session_.seed(), original_, std::move(tape)}, last,
+                {.player = trial_.player.silent(), .watch = true}, &moved);
+  if (replay.record().hash && *replay.record().hash != StateHash{replay.answer().hash()})
+    fail(Cause::kRefused, "it makes another world");
+  return first_departure(replay, moved, trial_.ignored_paths, [this](Step step) {
+    if (step > last_needed_.load()) return false;
+    last_played_ = step;
+    return true;
+  });
 }
 
 }  // namespace tickrec::rerun

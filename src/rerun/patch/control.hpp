@@ -1,5 +1,8 @@
 #pragma once
 
+#include <atomic>
+#include <future>
+
 #include "rerun/patch/departure.hpp"
 #include "rerun/report.hpp"
 #include "rerun/trial.hpp"
@@ -34,8 +37,33 @@ class ControlRun {
   Step cleared_;
 };
 
-// For a patch that made its own world, and first departed from the `original` library in `last`.
-std::optional<Doubt> control_from_step_0(Recording& recording, const Bytes& original,
-                                         const Report& report, Step last, const Trial& trial);
+// For a patch that makes its own world. It must play all the steps that the patch does, so it
+// starts at once if there are cores to spare.
+class ControlFromStep0 {
+ public:
+  ControlFromStep0(Recording& recording, Bytes original, const Trial& trial);
+  ~ControlFromStep0() { last_needed_ = Step(0); }
+
+  // Once, for a patch that first departed in `last`.
+  std::optional<Doubt> doubt_about(const Report& report, Step last);
+
+ private:
+  struct Attempt {
+    bool is_parted = false;  // Its data lies as the patch's does.
+    std::optional<Departure> departure;
+  };
+
+  Attempt first_attempt(Tape tape, Step last);
+  std::optional<Departure> try_with(const Bytes& moved, Tape tape, Step last);
+  std::optional<Attempt> take_early_attempt(Step last);
+
+  Recording& recording_;
+  const format::SessionInfo session_;
+  const Bytes original_;
+  const Trial& trial_;
+  std::atomic<Step> last_needed_;
+  Step last_played_;
+  std::future<Attempt> early_;
+};
 
 }  // namespace tickrec::rerun

@@ -31,7 +31,8 @@ std::optional<Departure> departure_in(const types::Differences& found, Step step
 }  // namespace
 
 std::optional<Departure> first_departure(Replay& original, const Bytes& other,
-                                         const std::vector<std::string>& ignored_paths) {
+                                         const std::vector<std::string>& ignored_paths,
+                                         const MayPlay& may_play) {
   Replay second(original, other);
   second.go_on();
   try {
@@ -42,11 +43,12 @@ std::optional<Departure> first_departure(Replay& original, const Bytes& other,
   }
   SideBySide both(original, second, ignored_paths);
   if (auto departure = departure_in(both.compare(), original.step())) return departure;
-  return next_departure(original, second, both);
+  return next_departure(original, second, both, may_play);
 }
 
-std::optional<Departure> next_departure(Replay& original, Replay& other, SideBySide& both) {
-  while (!original.at_end()) {
+std::optional<Departure> next_departure(Replay& original, Replay& other, SideBySide& both,
+                                        const MayPlay& may_play) {
+  while (!original.at_end() && (!may_play || may_play(original.step() + 1))) {
     const std::optional<Stop> theirs = advance(other);
     if (!original.advance_like(theirs ? nullptr : &other)) {
       const std::optional<Stop> ours = advance(original);

@@ -12,11 +12,16 @@ struct Departure {
   bool is_unsettled = false;
 };
 
+// Asked before each step. If it says no, the builds count as having agreed to the end.
+using MayPlay = std::function<bool(Step)>;
+
 // Starts `other`, which is the library that `original` was given, from the original's first step,
 // and plays both to their last. Nothing if they agree to the end, or both stop in one step.
 std::optional<Departure> first_departure(Replay& original, const Bytes& other,
-                                         const std::vector<std::string>& ignored_paths);
+                                         const std::vector<std::string>& ignored_paths,
+                                         const MayPlay& may_play = {});
 // The same, for builds that `both` has found to agree so far.
-std::optional<Departure> next_departure(Replay& original, Replay& other, SideBySide& both);
+std::optional<Departure> next_departure(Replay& original, Replay& other, SideBySide& both,
+                                        const MayPlay& may_play = {});
 
 }  // namespace tickrec::rerun
