@@ -95,7 +95,8 @@ class MarkLookup {
   }
 
   os::Task<> survey() {
-    const auto time = answers_.empty() ? kSurveyAfterMiss : kSurveyInDoubt;
+    // With no witness, silence ends in a refusal, so it is worth the longer wait.
+    const auto time = witnesses_.empty() ? kSurveyAfterMiss : kSurveyInDoubt;
     auto surveyed =
         co_await os::attempt(seeds_.survey(subject_of(mark_.hex(), Subject::MARK), time));
     if (surveyed) merge(found_, *surveyed);

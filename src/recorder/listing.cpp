@@ -79,6 +79,7 @@ protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os
   protocol::ListHolds::Reply reply;
   bool vouched_since = false;
   bool all_from_makers = true;
+  bool has_window = false;  // Follow-ups may come even after a release.
   reply.set_settled(true);
   for (const HoldId& id : store.holds.of_mark(mark)) {
     const Copy& copy = *store.holds.find(id);
@@ -92,8 +93,9 @@ protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os
     if (copy.made > now - kShortcutTime) reply.set_settled(false);
     vouched_since = vouched_since || copy.arrived <= vouched_at;
     all_from_makers = all_from_makers && copy.made != os::Time::min();
+    has_window = has_window || !copy.follows_up;
   }
-  reply.set_unsure(!vouched_since && !all_from_makers);
+  reply.set_unsure(!vouched_since && !(all_from_makers && has_window));
   return reply;
 }
 

@@ -41,21 +41,41 @@ def test_a_new_room_is_recorded_and_rerun(cluster, fault):
     assert "there is no mark" in refusal(cluster, "0" * 20)
 
 
-@pytest.mark.parametrize("gateways_restart", [False, True])
-def test_a_mark_reruns_from_its_last_holder_with_three_machines_down(cluster, gateways_restart):
-    room, answer = marked_room(cluster)
+def last_holder_with_three_machines_down(cluster, answer):
     last, *others = holders_of(cluster, answer)
     bystander = next(r for r in cluster.recorders if r.listen not in answer["holders"])
     kill_gateways(cluster)
-    for recorder in [last, *others, bystander]:
+    for recorder in [*others, bystander]:
         recorder.kill()
-    for server in [last, *(cluster.gateways if gateways_restart else [])]:
-        server.start()
-    done = wait_until(lambda: (done := cluster.tickrec("rerun", answer["mark"], code=None))
-                      .returncode == 0 and done, "the last holder is up")
-    assert "may have been released: 3 of the recorders" in done.stderr
+    return last, bystander
+
+
+@pytest.mark.parametrize("gateways_restart", [False, True])
+def test_a_mark_reruns_from_its_last_holder_with_three_machines_down(cluster, gateways_restart):
+    room, answer = marked_room(cluster)
+    last_holder_with_three_machines_down(cluster, answer)
+    for gateway in cluster.gateways if gateways_restart else []:
+        gateway.start()
+    assert "may have been released: 3 of the" in cluster.tickrec("rerun", answer["mark"]).stderr
     expect_exact(cluster, room, answer["mark"])
     assert "3 of the recorders cannot be heard" in refusal(cluster, "0" * 20)
+
+
+@pytest.mark.parametrize("gateways_restart", [False, True])
+def test_a_last_holder_that_has_restarted_opens_only_the_steps(cluster, gateways_restart):
+    room, answer = marked_room(cluster)
+    last, bystander = last_holder_with_three_machines_down(cluster, answer)
+    last.kill()
+    for server in [last, *(cluster.gateways if gateways_restart else [])]:
+        server.start()
+    said = wait_until(lambda: "meanwhile" in (said := refusal(cluster, answer["mark"])) and said,
+                      "the last holder is up")
+    assert "may have been released: 3 of the recorders" in said
+    cluster.tickrec(*said.split("meanwhile: tickrec ")[1].split()[:6])
+    bystander.start()
+    wait_until(lambda: cluster.tickrec("rerun", answer["mark"], code=None).returncode == 0,
+               "too few are silent to hide a release")
+    expect_exact(cluster, room, answer["mark"])
 
 
 def test_a_release_is_told_though_every_holder_missed_it(cluster):
