@@ -30,6 +30,15 @@ a patch that only added a log got no verdict. Listings now go by the folder's na
 
 One guess remains: a file or folder that only the patch creates is taken to open.
 
+## Links, and files from before the window
+
+A tester got three wrong answers. Files went by name, so a link hid a change: a live step got stale bytes, and a patch got "No difference".
+Dropping a step's answers at any write would leave every patch that logs more without a verdict. So a live step looks once at each path that it uses,
+logs those that are links, and takes a link to be any file. The price is that a patch which changes a log and reads through a link is inconclusive.
+
+The third was a patch that saves something else before the window. A late mark has no log of that step, so the step that reads the file logs how long ago
+the game first changed it. If that was before the hand-over and the window shows no difference, the patch starts from step 0, or is inconclusive.
+
 ## Streams
 
 Wrapping all of `<stdio.h>` would take about eighty functions. A gate already swapped stand-ins for the three standard streams, so it now does so for 64 more,

@@ -20,8 +20,10 @@ enum class ReadingKind : uint8_t {
   kMakeFolder = 8,
   kRemove = 9,
   kRename = 10,
-  kWritten = 11,  // Not asked: a digest of what the step did to the files of one name.
-  kStored = 12,   // Stands for the readings in an object, whose id is the answer.
+  kWritten = 11,   // Not asked: a digest of what the step did to the files of one name.
+  kStored = 12,    // Stands for the readings in an object, whose id is the answer.
+  kLink = 13,      // Not asked: the path is a link, so its file has other names.
+  kReadBack = 14,  // Not asked: the step read a file that an earlier one had changed.
 };
 
 struct Reading {

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "base/readings.hpp"
 #include "base/text.hpp"
 #include "rerun/patch/control.hpp"
 #include "rerun/patch/set_up.hpp"
@@ -80,6 +81,7 @@ class TrialRun {
     if (const std::optional<Step> last = last_step_relied_on()) run_control(*last);
     if (set_up_) {
       set_up_->vouch_for(report_, needs_rehearsal_);
+      if (!report_.doubt && !report_.first_departure()) report_.doubt = doubt_about_files_;
       laps_.end("set_up");
     }
     // The kernel is slow to take a world's pages back, and can do two at once.
@@ -192,6 +194,7 @@ class TrialRun {
   void look_at(Step step) {
     if (original_.replay) {
       note_hash(step);
+      if (set_up_ && step > trial_.steps.first) note_files_read_back(step);
       original_.look();
     }
     if (!patched_.replay) return;
@@ -212,6 +215,19 @@ class TrialRun {
     if (original_.replay->record().hash) return;
     if (!original_.replay->record().messages) report_.outlived_live_room = true;
     report_.unverified.add({step, step});
+  }
+
+  // Such a file is the original's work, and the patch might have written something else.
+  void note_files_read_back(Step step) {
+    if (doubt_about_files_) return;
+    for (const Reading& reading : unpack_readings(original_.replay->record().readings)) {
+      if (reading.kind != ReadingKind::kReadBack || reading.number < step - trial_.steps.first)
+        continue;
+      doubt_about_files_ = {fmt::format(
+          "step {} reads {}, which the game may have written before the patch took over.", step,
+          printable(reading.path))};
+      return;
+    }
   }
 
   void compare(Step step) {
@@ -294,6 +310,7 @@ class TrialRun {
   Runner patched_;
   std::optional<SideBySide> comparison_;
   std::optional<SetUpTest> set_up_;
+  std::optional<Doubt> doubt_about_files_;
   bool needs_control_ = false;
   bool needs_rehearsal_ = false;
   std::vector<uint32_t> pointing_pages_;

@@ -89,6 +89,35 @@ def test_a_patch_that_reads_what_was_not_recorded_gets_no_verdict(desk, recorded
     assert desk.json("batch", *patch, code=None)["passed"] == 0
 
 
+SCRIBE, OTHER_SCRIBE = (BUILD / "tests" / "rerun" / f"scribe_{saved}.so" for saved in (1, 2))
+
+
+@pytest.mark.parametrize("step", [20, 100, 101, 180])
+@pytest.mark.parametrize("written, read", [
+    ("save", "save"), ("save", "soft"), ("soft", "save"), ("first", "second")])
+def test_a_file_is_read_back_by_any_name(tmp_path, step, written, read):
+    (tmp_path / "soft").symlink_to("save")
+    (tmp_path / "first").touch()
+    (tmp_path / "second").hardlink_to(tmp_path / "first")
+    desk = Desk(tmp_path)
+    recording = desk.record(f"{step} {tmp_path / written} {tmp_path / read}", SCRIBE)
+    expect_live_hashes(desk.json("rerun", recording.file, "--hashes", "--full-hash"), recording)
+    report = desk.json("rerun", recording.file, "--build", SCRIBE)
+    assert (report["first_step"], report["first_difference"]) == (100 if step > 100 else 0, None)
+    report = desk.json("rerun", recording.file, "--build", OTHER_SCRIBE, code=INCONCLUSIVE)
+    assert f"{read} after changing it otherwise" in report["reason"]
+
+
+def test_a_late_mark_knows_that_the_game_wrote_what_it_reads(tmp_path):
+    save = tmp_path / "save"
+    desk = Desk(tmp_path)
+    run(BIN / "duel-server", SCRIBE, f"200 {save} {save}", tmp_path / "room", 20 * 60 * 30 + 200,
+        env=desk.env)
+    [file] = tmp_path.glob("room/*.tickrec")
+    report = desk.json("rerun", file, "--build", OTHER_SCRIBE, code=INCONCLUSIVE)
+    assert "save, which the game may have written before" in report["reason"]
+
+
 def test_a_mark_that_is_exported_alone_has_what_set_up_read(cluster, tmp_path):
     files = make_files(tmp_path / "files")
     server = cluster.spawn("duel-server", archivist("original"), files, "", 20 * 60 * 30 + 200)

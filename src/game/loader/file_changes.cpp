@@ -24,6 +24,13 @@ std::vector<std::string_view> parts_of(std::string_view path) {
 constexpr const char* kAnyListing = "/";
 constexpr const char* kUnnamedListing = "/.";
 
+// Stands for all that is done through links.
+constexpr const char* kLinks = "//";
+
+uint16_t short_hash(std::string_view name) {
+  return static_cast<uint16_t>(XXH64(name.data(), name.size(), 0));
+}
+
 std::string listing_named(std::string_view name) {
   return name == "." || name == ".." ? kUnnamedListing : '/' + std::string(name);
 }
@@ -79,6 +86,18 @@ uint64_t FileChanges::version_by_name(std::string_view name) const {
   return XXH64_digest(&found->second.digest) + (found->second.is_named ? 1 : 0);
 }
 
+void FileChanges::note_link(std::string_view path) { links_.emplace(parts_of(path).back()); }
+
+bool FileChanges::is_link(std::string_view path) const {
+  return !links_.empty() && links_.contains(parts_of(path).back());
+}
+
+uint64_t FileChanges::version_of_links() const {
+  uint64_t version = 0;
+  for (const std::string& link : links_) version += version_by_name(link);
+  return version;
+}
+
 uint64_t FileChanges::version_of_listing(std::string_view folder) const {
   uint64_t version = version_of(folder);
   for (const std::string& listing : listings_of(folder)) version += version_by_name(listing);
@@ -92,22 +111,49 @@ bool FileChanges::has_listing_departed(std::string_view folder) const {
 
 uint64_t FileChanges::version_of(std::string_view path) const {
   if (changes_.empty()) return 0;
-  uint64_t version = 0;
+  uint64_t version = version_of_links();
   for (const std::string_view part : parts_of(path)) version += version_by_name(part);
+  if (is_link(path)) {
+    for (const auto& [name, change] : changes_) version += version_by_name(name);
+  }
   return version;
 }
 
 bool FileChanges::has_departed(std::string_view path) const {
-  return !departed_.empty() && std::ranges::any_of(parts_of(path), [&](std::string_view part) {
-    return departed_.contains(part);
-  });
+  if (departed_.empty()) return false;
+  return is_link(path) || departed_.contains(kLinks) ||
+         std::ranges::any_of(parts_of(path),
+                             [&](std::string_view part) { return departed_.contains(part); });
+}
+
+uint64_t FileChanges::steps_since_first_change(std::string_view path, bool is_listed) const {
+  uint64_t first = step_;
+  const auto consider = [&](std::string_view name) {
+    const auto found = first_changes_.find(short_hash(name));
+    if (found != first_changes_.end()) first = std::min(first, found->second);
+  };
+  consider(kLinks);
+  std::ranges::for_each(parts_of(path), consider);
+  if (is_listed) std::ranges::for_each(listings_of(path), consider);
+  if (is_link(path)) {
+    for (const auto& [hash, step] : first_changes_) first = std::min(first, step);
+  }
+  return step_ - first;
 }
 
 FileChanges::Digests FileChanges::take() {
   Digests digests;
   for (const auto& [name, change] : changes_) digests[name] = XXH64_digest(&change.digest);
-  changes_.clear();
+  if (const uint64_t version = version_of_links()) digests[kLinks] = version;
+  for (const auto& [name, digest] : digests) first_changes_.try_emplace(short_hash(name), step_);
+  ++step_;
+  forget_step();
   return digests;
+}
+
+void FileChanges::forget_step() {
+  changes_.clear();
+  links_.clear();
 }
 
 void FileChanges::note_departures(const Digests& ours, const Digests& live) {

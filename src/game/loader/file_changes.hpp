@@ -15,7 +15,7 @@ namespace tickrec::game {
 // true only for a build that has done to that file just what the live room did.
 //
 // Files go by the last part of their path, since one file can have many paths. Namesakes can only
-// make a reading seem less certain than it is.
+// make a reading seem less certain than it is. A link is taken to be any file.
 class FileChanges {
  public:
   using Digests = std::map<std::string, uint64_t, std::less<>>;
@@ -27,6 +27,10 @@ class FileChanges {
   // Anything else. `what` tells it from other changes.
   void note_change(std::string_view path, BytesView what);
 
+  // For this step. It comes before anything else that names the path.
+  void note_link(std::string_view path);
+  bool is_link(std::string_view path) const;
+
   // Of what this step has done so far to each part of the path. 0 if that is nothing.
   uint64_t version_of(std::string_view path) const;
   // Whether, in an earlier step, it did other things to a part of the path than the live room.
@@ -35,8 +39,12 @@ class FileChanges {
   uint64_t version_of_listing(std::string_view folder) const;
   bool has_listing_departed(std::string_view folder) const;
 
+  // How many steps ago the file, or the folder's names, may first have been changed. 0 if never.
+  uint64_t steps_since_first_change(std::string_view path, bool is_listed) const;
+
   // Ends a step, and returns what it did.
   Digests take();
+  void forget_step();
   void note_departures(const Digests& ours, const Digests& live);
 
  private:
@@ -51,9 +59,13 @@ class FileChanges {
   Change& change_of(std::string_view path);
   void note_in_folder(std::string_view path, BytesView what);
   uint64_t version_by_name(std::string_view name) const;
+  uint64_t version_of_links() const;
 
   std::map<std::string, Change, std::less<>> changes_;
   std::set<std::string, std::less<>> departed_;
+  std::set<std::string, std::less<>> links_;
+  uint64_t step_ = 0;
+  std::map<uint16_t, uint64_t> first_changes_;  // By a short hash of the name, to bound its size.
 };
 
 }  // namespace tickrec::game

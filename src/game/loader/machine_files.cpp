@@ -23,6 +23,13 @@ MachineFiles::Result take(uint64_t size, const auto& read) {
 
 MachineFiles::Result MachineFiles::outcome(int64_t returned) { return {returned < 0 ? errno : 0}; }
 
+bool MachineFiles::is_link(const char* path) {
+  struct stat found{};
+  if (lstat(path, &found) != 0) return false;
+  if (!S_ISLNK(found.st_mode)) return S_ISREG(found.st_mode) && found.st_nlink > 1;
+  return stat(path, &found) != 0 || S_ISREG(found.st_mode) || S_ISDIR(found.st_mode);
+}
+
 MachineFiles::Result MachineFiles::open(const char* path, const Handle& file,
                                         unsigned permissions) {
   const auto fd =

@@ -28,6 +28,8 @@ class MachineFiles {
   Result list(const char* path, const Handle& folder);
   // The bytes are a FileStatus.
   Result status(const char* path, const Handle* file, bool follows_links);
+  // Whether it is a symbolic or a hard link. One to a device or a pipe does not count.
+  static bool is_link(const char* path);
   // Of a system call that gives nothing else.
   static Result outcome(int64_t returned);
 

@@ -80,7 +80,9 @@ void Surroundings::end_step() {
 }
 
 void Surroundings::forget_step() {
-  changes_->take();
+  changes_->forget_step();
+  seen_paths_.clear();
+  read_back_paths_.clear();
   clock_.reset();
   answers_.clear();
   device_reads_.clear();
@@ -95,6 +97,27 @@ void Surroundings::log(const Reading& reading) {
   packed_.clear();
   append_reading(packed_, reading);
   log_(packed_);
+}
+
+void Surroundings::look_for_link(const char* path) {
+  if (seen_paths_.contains(path)) return;
+  seen_paths_.emplace(path);
+  if (is_live_ ? !MachineFiles::is_link(path)
+               : !answers_.contains({ReadingKind::kLink, path, 0, 0})) {
+    return;
+  }
+  changes_->note_link(path);
+  if (is_live_) log({.kind = ReadingKind::kLink, .path = path});
+}
+
+// A late mark has no log of the step that wrote the file, so the step that reads it must say so.
+void Surroundings::log_if_read_back(const Question& question) {
+  if (question.kind == ReadingKind::kDevice || read_back_paths_.contains(question.path)) return;
+  const uint64_t steps =
+      changes_->steps_since_first_change(question.path, question.kind == ReadingKind::kFolder);
+  if (steps == 0) return;
+  read_back_paths_.insert(question.path);
+  log({.kind = ReadingKind::kReadBack, .path = question.path, .number = steps});
 }
 
 const Surroundings::Answer& Surroundings::find(const Question& question, const auto& ask_machine,
@@ -112,6 +135,7 @@ const Surroundings::Answer& Surroundings::find(const Question& question, const a
     unrecorded_ = describe(kind, path, has_departed || changes_->version_of(path) != 0);
     return unrecorded;
   }
+  if (otherwise == IfUnrecorded::kStop) log_if_read_back(question);
   MachineFiles::Result result = ask_machine();
   log({kind, path, number, version, result.error, result.bytes});
   Answer& answer = answers_[question] = {-result.error, {}, std::move(result.bytes)};
@@ -221,6 +245,8 @@ int64_t Surroundings::change_names(Request request, const char* path, uint64_t n
   const ReadingKind kind = makes     ? ReadingKind::kMakeFolder
                            : renames ? ReadingKind::kRename
                                      : ReadingKind::kRemove;
+  if (renames) look_for_link(new_path);
+  if (renames && changes_->is_link(path)) changes_->note_link(new_path);
   const std::string paths = renames ? fmt::format("{}/{}", path, new_path) : path;
   const uint64_t version = changes_->version_of(paths);
   const int64_t error = find({kind, paths, version, number}, change,
@@ -235,6 +261,8 @@ int64_t Surroundings::change_names(Request request, const char* path, uint64_t n
 
 int64_t Surroundings::answer(Request request, const char* path, uint64_t number, void* data,
                              uint64_t size, const FileHandle* file) {
+  if (request != Request::kClock && request != Request::kReadDevice && request != Request::kClose)
+    look_for_link(path);
   switch (request) {
     case Request::kClock:
       if (clock_) *static_cast<ingame::ClockReading*>(data) = {clock_->unix_us, clock_->age_us};

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "base/error.hpp"
 #include "base/readings.hpp"
@@ -75,6 +76,8 @@ class Surroundings {
                uint64_t size);
   int64_t change_names(ingame::Request request, const char* path, uint64_t number,
                        const char* new_path);
+  void look_for_link(const char* path);
+  void log_if_read_back(const Question& question);
   void forget_step();
   void log(const Reading& reading);
 
@@ -90,6 +93,8 @@ class Surroundings {
   std::map<int, uint64_t> listed_versions_;  // By slot.
   std::map<int, uint64_t> opened_versions_;  // The same, of those that this step opened.
   std::map<std::string, uint64_t, std::less<>> live_changes_;
+  std::set<std::string, std::less<>> seen_paths_;
+  std::set<std::string> read_back_paths_;
   std::optional<std::string> unrecorded_;
 };
 

@@ -1,0 +1,42 @@
+// A game that writes a file and reads it back in step 180, 1180 and so on.
+// Its patch writes something else.
+//
+// Its config is "STEP WRITTEN READ": when it writes, and the two paths.
+#include <fstream>
+#include <sstream>
+
+#include "tickrec/game.hpp"
+
+namespace scribe {
+
+struct World {
+  World(uint64_t, std::string_view config) {
+    std::istringstream(std::string(config)) >> writing_step >> written_path >> read_path;
+  }
+
+  void step(uint64_t number, tickrec::Actions) {
+    if (number == writing_step) save(SAVED);
+    if (number % 1000 == 180) loaded = load();
+    if (number != 190) return;
+    for (const int value : {7, 8}) {
+      save(value);
+      if (load() != value) tickrec_fail("it reads stale bytes");
+    }
+  }
+
+  void save(int value) const { std::ofstream(written_path) << value; }
+  int load() const {
+    int value = 0;
+    std::ifstream(read_path) >> value;
+    return value;
+  }
+
+  uint64_t writing_step = 0;
+  std::string written_path;
+  std::string read_path;
+  int loaded = 0;
+};
+
+}  // namespace scribe
+
+TICKREC_GAME(scribe::World, "scribe", 30);
