@@ -38,6 +38,7 @@ logs those that are links, and takes a link to be any file. The price is that a 
 
 The third was a patch that saves something else before the window. A late mark has no log of that step, so the step that reads the file logs how long ago
 the game first changed it. If that was before the hand-over and the window shows no difference, the patch starts from step 0, or is inconclusive.
+The log cannot know of a file that only the patch writes. So if the window reads files, the trial of a room's early steps goes on through it, where that is cheap.
 
 ## Streams
 

@@ -18,6 +18,11 @@ enum class Way : uint8_t {
   kPlain,
 };
 
+bool may_depend_on_writes(const Reading& reading) {
+  return reading.kind != ReadingKind::kClock && reading.kind != ReadingKind::kDevice &&
+         reading.kind != ReadingKind::kWritten && reading.kind != ReadingKind::kLink;
+}
+
 // One build and its check. It has a replay for as long as it runs.
 struct Runner {
   explicit Runner(const Trial& trial) {
@@ -80,7 +85,7 @@ class TrialRun {
     if (trial_.patched) report_.patched = patched_.side();
     if (const std::optional<Step> last = last_step_relied_on()) run_control(*last);
     if (set_up_) {
-      set_up_->vouch_for(report_, needs_rehearsal_);
+      set_up_->vouch_for(report_, needs_rehearsal_, reads_files_);
       if (!report_.doubt && !report_.first_departure()) report_.doubt = doubt_about_files_;
       laps_.end("set_up");
     }
@@ -221,6 +226,7 @@ class TrialRun {
   void note_files_read_back(Step step) {
     if (doubt_about_files_) return;
     for (const Reading& reading : unpack_readings(original_.replay->record().readings)) {
+      reads_files_ |= may_depend_on_writes(reading);
       if (reading.kind != ReadingKind::kReadBack || reading.number < step - trial_.steps.first)
         continue;
       doubt_about_files_ = {fmt::format(
@@ -311,6 +317,7 @@ class TrialRun {
   std::optional<SideBySide> comparison_;
   std::optional<SetUpTest> set_up_;
   std::optional<Doubt> doubt_about_files_;
+  bool reads_files_ = false;
   bool needs_control_ = false;
   bool needs_rehearsal_ = false;
   std::vector<uint32_t> pointing_pages_;

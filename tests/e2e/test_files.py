@@ -92,18 +92,23 @@ def test_a_patch_that_reads_what_was_not_recorded_gets_no_verdict(desk, recorded
 SCRIBE, OTHER_SCRIBE = (BUILD / "tests" / "rerun" / f"scribe_{saved}.so" for saved in (1, 2))
 
 
-@pytest.mark.parametrize("step", [20, 100, 101, 180])
+@pytest.mark.parametrize("step", [0, 20, 100, 101, 180])
 @pytest.mark.parametrize("written, read", [
-    ("save", "save"), ("save", "soft"), ("soft", "save"), ("first", "second")])
+    ("save", "save"), ("save", "soft"), ("soft", "save"), ("first", "second"),
+    ("here/save", "save"), ("save", "here/save")])
 def test_a_file_is_read_back_by_any_name(tmp_path, step, written, read):
     (tmp_path / "soft").symlink_to("save")
+    (tmp_path / "here").symlink_to(".")
     (tmp_path / "first").touch()
     (tmp_path / "second").hardlink_to(tmp_path / "first")
     desk = Desk(tmp_path)
     recording = desk.record(f"{step} {tmp_path / written} {tmp_path / read}", SCRIBE)
     expect_live_hashes(desk.json("rerun", recording.file, "--hashes", "--full-hash"), recording)
     report = desk.json("rerun", recording.file, "--build", SCRIBE)
-    assert (report["first_step"], report["first_difference"]) == (100 if step > 100 else 0, None)
+    first = 0 if 0 < step <= 100 else 100
+    assert (report["first_step"], report["first_difference"]) == (first, None)
+    if (step, written) == (0, "soft"):
+        return  # The room never used that link, so nothing says where it leads.
     report = desk.json("rerun", recording.file, "--build", OTHER_SCRIBE, code=INCONCLUSIVE)
     assert f"{read} after changing it otherwise" in report["reason"]
 

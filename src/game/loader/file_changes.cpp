@@ -23,6 +23,7 @@ std::vector<std::string_view> parts_of(std::string_view path) {
 // working folder and of those above it are not known.
 constexpr const char* kAnyListing = "/";
 constexpr const char* kUnnamedListing = "/.";
+constexpr const char* kLinkedListing = "/..";  // Of a folder that was reached through a link.
 
 // Stands for all that is done through links.
 constexpr const char* kLinks = "//";
@@ -39,8 +40,9 @@ std::string listing_named(std::string_view name) {
 std::vector<std::string> listings_of(std::string_view folder) {
   const std::string own = listing_named(parts_of(folder).back());
   if (own == kUnnamedListing) return {kAnyListing};
-  if (folder.starts_with('/') || folder.find("..") != folder.npos) return {own, kUnnamedListing};
-  return {own};
+  if (folder.starts_with('/') || folder.find("..") != folder.npos)
+    return {own, kLinkedListing, kUnnamedListing};
+  return {own, kLinkedListing};
 }
 
 void add(XXH64_state_t& digest, BytesView bytes) {
@@ -75,7 +77,8 @@ void FileChanges::note_change(std::string_view path, BytesView what) {
 
 void FileChanges::note_in_folder(std::string_view path, BytesView what) {
   const std::vector<std::string_view> parts = parts_of(path);
-  const std::string own = listing_named(parts.size() > 1 ? parts[parts.size() - 2] : ".");
+  const std::string_view folder = parts.size() > 1 ? parts[parts.size() - 2] : ".";
+  const std::string own = is_link(folder) ? kLinkedListing : listing_named(folder);
   for (const std::string& listing : {own, std::string(kAnyListing)})
     add(changes_[listing].digest, Bytes(what).append(path));
 }

@@ -101,7 +101,9 @@ void Surroundings::log(const Reading& reading) {
 
 void Surroundings::look_for_link(const char* path) {
   if (seen_paths_.contains(path)) return;
-  seen_paths_.emplace(path);
+  const std::string& whole = *seen_paths_.emplace(path).first;
+  if (const size_t slash = whole.rfind('/'); slash != whole.npos && slash > 0)
+    look_for_link(whole.substr(0, slash).c_str());
   if (is_live_ ? !MachineFiles::is_link(path)
                : !answers_.contains({ReadingKind::kLink, path, 0, 0})) {
     return;

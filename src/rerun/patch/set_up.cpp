@@ -145,7 +145,7 @@ SetUpTest::NewRooms SetUpTest::open_new_rooms(Tape tape, Step last) const {
   return rooms;
 }
 
-void SetUpTest::vouch_for(Report& report, bool needs_rehearsal) {
+void SetUpTest::vouch_for(Report& report, bool needs_rehearsal, bool reads_files) {
   if (report.verdict() == Verdict::kDiverged) return;
   const NewRooms rooms = new_rooms_.get();
   if (rooms.stop) {
@@ -172,7 +172,7 @@ void SetUpTest::vouch_for(Report& report, bool needs_rehearsal) {
     if (!report.doubt && !trial_.prove && !trial_.check && !trial_.shown)
       report.doubt = doubt_about_fresh_fields(session_, handed_over_, departs, trial_);
   } else if (const auto earlier =
-                 rooms.departure ? rooms.departure : departure_before_the_window()) {
+                 rooms.departure ? rooms.departure : departure_before_the_window(reads_files)) {
     report.doubt = doubt_of(fmt::format("nothing in {}, but it does change the room's start: it {}",
                                         report.steps, earlier->what));
   } else {
@@ -208,15 +208,16 @@ std::optional<Departure> SetUpTest::departure_with_statics_rebuilt(
   return first_departure(original, *trial_.patched, trial_.ignored_paths);
 }
 
-// Such as the health of a monster of which none is spawned in the window.
-std::optional<Departure> SetUpTest::departure_before_the_window() const {
+// Such as the health of a monster of which none is spawned in the window. A file that only the
+// patch writes shows no sooner than the step that reads it.
+std::optional<Departure> SetUpTest::departure_before_the_window(bool reads_files) const {
   const uint64_t bytes = bytes_in_use({*handed_over_.program, handed_over_.world.file->view()});
   const uint64_t affordable = kEarlierStepsBudget / (bytes + 1);
   if (trial_.first_step_is_chosen || affordable < kFewestEarlierSteps ||
       !can_replay_from_step_0(recording_, trial_.steps.last)) {
     return std::nullopt;
   }
-  const Step last = std::min(handed_over_.step, Step(affordable));
+  const Step last = std::min(reads_files ? trial_.steps.last : handed_over_.step, Step(affordable));
   auto log = read_first_steps(recording_, last);
   if (!log) return std::nullopt;
   NewRoom room{session_.seed(), handed_over_.library, Tape(*std::move(log)), handed_over_.program};
