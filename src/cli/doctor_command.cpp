@@ -6,7 +6,7 @@
 #include "game/loader/marks_header.hpp"
 #include "rerun/doctor/examination.hpp"
 #include "rerun/doctor/library_checks.hpp"
-#include "rerun/tape.hpp"
+#include "rerun/log_cursor.hpp"
 #include "sdk/capture/capture.hpp"
 
 namespace tickrec::cli {
@@ -97,11 +97,11 @@ struct Doctor {
       exercise.last_step = played.last;
       exercise.is_recorded_build =
           format::pack_build(library).id == BuildId(recording->session().build());
-      exercise.record = [tape =
-                             rerun::Tape(*recording, recording->plan(played))](Step step) mutable {
-        tape.forget_before(step);
-        return tape.take({step, step}).front();
-      };
+      exercise.record =
+          [log_cursor = rerun::LogCursor(*recording, recording->plan(played))](Step step) mutable {
+            log_cursor.forget_before(step);
+            return log_cursor.take({step, step}).front();
+          };
     }
     if (exercise.last_step < Step(2))
       fail(Cause::kInvalid, "a restore needs at least 2 steps to show anything");

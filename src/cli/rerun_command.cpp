@@ -144,13 +144,13 @@ struct Rerun {
     if (!server.empty() && (!check.empty() || hashes || full_hash)) {
       fail(Cause::kInvalid, "a server gives no report, so leave out --check and the hashes");
     }
-    const rerun::Laps laps = rerun::Laps::since_process_start();
+    const rerun::StageTimes stage_times = rerun::StageTimes::since_process_start();
     const auto recording = target.open(context);
     rerun::Trial trial = target.trial(*recording, build, check);
     if (!server.empty()) return become_server(context, *recording, std::move(trial));
     trial.finish_original = trial.check || hashes || full_hash;
     trial.prove = trial.check.has_value();
-    trial.laps = laps;
+    trial.stage_times = stage_times;
     trial.list_hashes = hashes;
     trial.hash_from_scratch = full_hash;
     const Report report = rerun::run_trial(*recording, trial);

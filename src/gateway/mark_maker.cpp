@@ -75,7 +75,7 @@ class Holder {
   Holder(os::Host& host, protocol::Gateways& gateways, unsigned copies,
          const LocateSteps::Reply& located)
       : fetcher_(host, addresses_of(located)),
-        courier_(host, std::bind_front(&protocol::Fetcher::fetch_what_is_left, &fetcher_)) {
+        object_sender_(host, std::bind_front(&protocol::Fetcher::fetch_what_is_left, &fetcher_)) {
     order_.candidates.assign(located.holders().begin(), located.holders().end());
     order_.copies = copies;
     order_.more = protocol::placed_by(gateways, located.session());
@@ -84,14 +84,14 @@ class Holder {
   // Gives `hold` its id.
   os::Task<HoldResult> make(Hold& hold) {
     order_.hold = hold;
-    HoldResult result = co_await protocol::hold_or_withdraw(courier_, order_);
+    HoldResult result = co_await protocol::hold_or_withdraw(object_sender_, order_);
     hold.set_id(order_.hold.id());
     co_return result;
   }
 
  private:
   protocol::Fetcher fetcher_;
-  protocol::Courier courier_;
+  protocol::ObjectSender object_sender_;
   protocol::HoldOrder order_;
 };
 

@@ -29,9 +29,9 @@ constexpr int kPlacingPatiences = 8;
 
 class Attempt {
  public:
-  Attempt(Courier& courier, HoldOrder order)
-      : courier_(courier),
-        host_(courier.host()),
+  Attempt(ObjectSender& object_sender, HoldOrder order)
+      : object_sender_(object_sender),
+        host_(object_sender.host()),
         order_(std::move(order)),
         candidates_(order_.copies, order_.zones),
         changed_(host_.loop),
@@ -104,7 +104,7 @@ class Attempt {
       request.set_up_to_percent(order_.up_to_percent);
       for (const Bytes& object : order_.attached) request.add_objects(object);
       auto delivery =
-          courier_.deliver(candidate.info.address(), std::move(request), order_.urgency);
+          object_sender_.deliver(candidate.info.address(), std::move(request), order_.urgency);
       auto reply = co_await os::attempt(std::move(delivery));
       changed_.notify();
       if (reply) co_return take(candidate, *reply);
@@ -172,7 +172,7 @@ class Attempt {
 
   bool another_may_be_faster() const {
     return order_.urgency == Urgency::kAwaited && !result_.holders.empty() &&
-           !courier_.pacer().link_is_narrow();
+           !object_sender_.pacer().link_is_narrow();
   }
 
   void give_up_on(Candidate& candidate, State state) const {
@@ -243,7 +243,7 @@ class Attempt {
                     held.machines(), last_error_));
   }
 
-  Courier& courier_;
+  ObjectSender& object_sender_;
   os::Host& host_;
   HoldOrder order_;
   Candidates candidates_;
@@ -300,9 +300,9 @@ void HoldResult::require_held() const {
   throw Error(answer == Answer::kUnreachable ? Cause::kUnavailable : Cause::kRefused, problem);
 }
 
-os::Task<HoldResult> make_hold(Courier& courier, HoldOrder order) {
+os::Task<HoldResult> make_hold(ObjectSender& object_sender, HoldOrder order) {
   TICKREC_ASSERT(order.copies > 0 && order.hold.id().size() == HoldId::kSize);
-  Attempt attempt(courier, std::move(order));
+  Attempt attempt(object_sender, std::move(order));
   co_return co_await attempt.run();
 }
 
@@ -322,13 +322,13 @@ os::Task<std::vector<os::Address>> withdraw_hold(os::Host& host, const format::H
   return append_everywhere(host, std::move(request), std::move(asked));
 }
 
-os::Task<HoldResult> hold_or_withdraw(Courier& courier, HoldOrder& order) {
-  const Bytes secret = give_fresh_id(order.hold, courier.host().random);
-  HoldResult result = co_await make_hold(courier, order);
+os::Task<HoldResult> hold_or_withdraw(ObjectSender& object_sender, HoldOrder& order) {
+  const Bytes secret = give_fresh_id(order.hold, object_sender.host().random);
+  HoldResult result = co_await make_hold(object_sender, order);
   if (result.held()) {
     order.candidates = result.holders;
   } else {
-    co_await withdraw_hold(courier.host(), order.hold, secret, result.asked);
+    co_await withdraw_hold(object_sender.host(), order.hold, secret, result.asked);
   }
   co_return result;
 }

@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "format/records.hpp"
-#include "protocol/courier.hpp"
 #include "protocol/gateway.pb.h"
 #include "protocol/hold_secret.hpp"
+#include "protocol/object_sender.hpp"
 #include "protocol/rpc.hpp"
 
 // The one way to put a hold on enough recorders to acknowledge it (rules 8 and 11).
@@ -69,7 +69,7 @@ struct HoldResult {
 
 // Asks `copies` recorders at once, and brings in another for each that is full, fails or falls
 // silent. It never withdraws anything.
-os::Task<HoldResult> make_hold(Courier& courier, HoldOrder order);
+os::Task<HoldResult> make_hold(ObjectSender& object_sender, HoldOrder order);
 
 // Ends a hold that was never acknowledged and never will be. Returns the recorders that did not
 // confirm. If any did, the gateways pass the tombstone on to the rest.
@@ -80,6 +80,6 @@ os::Task<std::vector<os::Address>> withdraw_hold(os::Host& host, const format::H
 // One whole attempt: gives the hold a fresh id, makes it, and withdraws it unless it is held. If it
 // is, its holders become the order's candidates, for the holds that build on it. An uplink, which
 // must remember an attempt through its own crash, takes these steps itself.
-os::Task<HoldResult> hold_or_withdraw(Courier& courier, HoldOrder& order);
+os::Task<HoldResult> hold_or_withdraw(ObjectSender& object_sender, HoldOrder& order);
 
 }  // namespace tickrec::protocol

@@ -95,7 +95,7 @@ class HoldMaker : public testing::Test {
     co_return contents;
   }
 
-  HoldResult make() { return maker.run(make_hold(courier, order)); }
+  HoldResult make() { return maker.run(make_hold(object_sender, order)); }
 
   static std::vector<std::string> machines(const HoldResult& result) {
     std::vector<std::string> names;
@@ -108,7 +108,7 @@ class HoldMaker : public testing::Test {
   std::list<ScriptedRecorder> recorders;
   sim::Process maker{universe, "maker"};
   std::map<ObjectId, Bytes> objects;
-  Courier courier{maker.host(), std::bind_front(&HoldMaker::read, this)};
+  ObjectSender object_sender{maker.host(), std::bind_front(&HoldMaker::read, this)};
   HoldOrder order;
 };
 
@@ -312,14 +312,14 @@ TEST_F(HoldMaker, StopsAtATombstone) {
 
 TEST_F(HoldMaker, HoldsMadeTogetherSendEachObjectOnce) {
   for (const char* name : {"a", "b", "c"}) add(name);
-  const auto make_many = [](Courier& through, HoldOrder each) -> os::Task<int> {
+  const auto make_many = [](ObjectSender& through, HoldOrder each) -> os::Task<int> {
     os::Group<int, HoldResult> holds(through.host().loop);
     for (int i = 0; i < 20; ++i) holds.add(i, make_hold(through, each));
     int held = 0;
     while (auto finished = co_await holds.next()) held += finished->outcome->held() ? 1 : 0;
     co_return held;
   };
-  EXPECT_EQ(maker.run(make_many(courier, order)), 20);
+  EXPECT_EQ(maker.run(make_many(object_sender, order)), 20);
   for (const ScriptedRecorder& recorder : recorders) EXPECT_EQ(recorder.received.size(), 100);
 }
 

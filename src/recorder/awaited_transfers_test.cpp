@@ -9,7 +9,7 @@ class AwaitedTransfer : public OneRecorder {
   AwaitedTransfer() {
     machine.options.uplinks_cache = "/cache";
     machine.restart();
-    courier.pacer().spread(1'000'000'000);
+    object_sender.pacer().spread(1'000'000'000);
   }
 
   os::Task<> keep_asking(Keep request) {
@@ -21,7 +21,7 @@ class AwaitedTransfer : public OneRecorder {
     const os::Time began = loop.now();
     const protocol::Store base = store_of(new_room(), {piece(Piece::BASE, 0, 0, 100'000, 4)});
     const auto reply =
-        client.run(courier.deliver(machine.address(), base, protocol::Urgency::kHistory));
+        client.run(object_sender.deliver(machine.address(), base, protocol::Urgency::kHistory));
     EXPECT_EQ(reply.missing_size(), 0);
     return loop.now() - began;
   }
@@ -61,7 +61,7 @@ TEST_F(AwaitedTransfer, IsNeverARepair) {
 }
 
 TEST_F(AwaitedTransfer, DoesNotHoldUpARoomThatHasItsFirstBase) {
-  courier.pacer().hurry();
+  object_sender.pacer().hurry();
   press.spawn(keep_asking(new_keep()));
   universe.run_for(100ms);
   EXPECT_LT(time_to_send_a_first_base(), 500ms);
@@ -73,7 +73,7 @@ TEST_F(AwaitedTransfer, OfAShortcutReachesSomeHolderWholeBeforeAnyObjectGoesTwic
   Keep shortcut = keep_of(room, {piece(Piece::SHORTCUT, 5, 5, 3 * kMB, kObjects)});
   shortcut.mutable_hold()->set_purpose(format::Hold::SHORTCUT);
   std::vector<ObjectId> sent;
-  protocol::Courier watched(client.host(), [&](std::vector<ObjectId> ids) {
+  protocol::ObjectSender watched(client.host(), [&](std::vector<ObjectId> ids) {
     sent.insert(sent.end(), ids.begin(), ids.end());
     return source(std::move(ids));
   });

@@ -118,7 +118,7 @@ TEST_F(DiskFaults, AFailedSyncIsNeverAnsweredWithHeld) {
     const Keep request = new_keep();
     machine.storage.syncs_to_fail = failures;
     const auto held = [&] {
-      auto outcome = client.run(os::attempt(courier.deliver(machine.address(), request)));
+      auto outcome = client.run(os::attempt(object_sender.deliver(machine.address(), request)));
       refusals += outcome ? 0 : 1;
       return outcome && outcome->answer() == Keep::Reply::HELD;
     };
@@ -145,7 +145,7 @@ TEST_F(DiskFaults, SpaceThatFailedSyncsHoldUpIsNotCalledAFullBudget) {
   int out_of_room = 0;
   const Keep request = new_keep(200'000);
   for (int count = 0; count < 100; ++count) {
-    const auto outcome = client.run(os::attempt(courier.deliver(machine.address(), request)));
+    const auto outcome = client.run(os::attempt(object_sender.deliver(machine.address(), request)));
     if (outcome.error().cause() != Cause::kDiskFull) continue;
     ++out_of_room;
     ASSERT_THAT(outcome.error().what(), ::testing::HasSubstr("the disk fails to sync"));
@@ -159,8 +159,9 @@ TEST_F(DiskFaults, SpaceThatFailedSyncsHoldUpIsNotCalledAFullBudget) {
   held_on(machine);
   Room room = new_room();
   const protocol::Store too_much = store_of(room, play(room, 10, 9 * kMB));
-  EXPECT_THAT(client.run(os::attempt(courier.deliver(machine.address(), too_much))).error().what(),
-              ::testing::HasSubstr("fill the recorder's budget"));
+  EXPECT_THAT(
+      client.run(os::attempt(object_sender.deliver(machine.address(), too_much))).error().what(),
+      ::testing::HasSubstr("fill the recorder's budget"));
 }
 
 TEST_F(DiskFaults, ReleasingWorksOnADiskThatSomethingElseHasFilled) {
@@ -169,7 +170,7 @@ TEST_F(DiskFaults, ReleasingWorksOnADiskThatSomethingElseHasFilled) {
   machine.storage.capacity_bytes = machine.storage.used_bytes();
   machine.restart();
   const Keep refused = new_keep(kMB / 2);
-  const auto outcome = client.run(os::attempt(courier.deliver(machine.address(), refused)));
+  const auto outcome = client.run(os::attempt(object_sender.deliver(machine.address(), refused)));
   EXPECT_EQ(outcome.error().cause(), Cause::kDiskFull);
   EXPECT_THAT(machine.usage().trouble(), ::testing::HasSubstr("the disk has room for only"));
 

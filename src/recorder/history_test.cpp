@@ -159,7 +159,7 @@ TEST_F(Evicting, WhenLiveSessionsFillTheDiskItRefusesStreamsAndStillTakesMarks) 
   while (!refused) {
     Room& room = rooms.emplace_back(new_room());
     request = store_of(room, play(room, 10, 200'000));
-    const auto outcome = client.run(os::attempt(courier.deliver(machine.address(), request)));
+    const auto outcome = client.run(os::attempt(object_sender.deliver(machine.address(), request)));
     if (!outcome) refused = outcome.error().cause();
   }
   rooms.pop_back();
@@ -171,7 +171,7 @@ TEST_F(Evicting, WhenLiveSessionsFillTheDiskItRefusesStreamsAndStillTakesMarks) 
 
   // Their uplinks have gone quiet, so they give way to one that has not.
   universe.run_for(35s);
-  EXPECT_EQ(client.run(courier.deliver(machine.address(), request)).missing_size(), 0);
+  EXPECT_EQ(client.run(object_sender.deliver(machine.address(), request)).missing_size(), 0);
 }
 
 TEST_F(Evicting, APowerLossNeverBringsBackSoMuchThatTheBudgetIsExceeded) {

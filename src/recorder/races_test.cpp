@@ -22,7 +22,7 @@ class Race : public World {
     universe.run_for(2s);
     Room large = new_room();
     protocol::Store request = store_of(large, play(large, 10, 600'000));
-    pressure_.spawn(ignore_errors(courier.deliver(machine.address(), request)));
+    pressure_.spawn(ignore_errors(object_sender.deliver(machine.address(), request)));
   }
 
   // False once the disk has made room, and there are no more stages.
@@ -44,7 +44,7 @@ class Race : public World {
 
     os::Host& host = client.host();
     calls_.spawn(note(protocol::call(host, machine.address(), mark_, 1min), marked_));
-    calls_.spawn(note(courier.deliver(machine.address(), repair_), repaired_));
+    calls_.spawn(note(object_sender.deliver(machine.address(), repair_), repaired_));
     calls_.spawn(note(protocol::call(host, machine.address(), rerun, 1min), fetched_));
     calls_.spawn(
         note(protocol::call(host, machine.address(), release_of(held_[2]), 1min), released_));
@@ -178,11 +178,11 @@ class Churn : public World {
     newest_ = play(room_, 30, 1000 + universe.random().below(60'000));
     protocol::Store request = store_of(room_, newest_);
     request.set_ended(room_.next_step > 300 * kSecond);
-    client.run(os::attempt(courier.deliver(machine.address(), request)));
+    client.run(os::attempt(object_sender.deliver(machine.address(), request)));
   }
   void mark() {
     const Keep request = keep_of(room_, newest_);
-    auto outcome = client.run(os::attempt(courier.deliver(machine.address(), request)));
+    auto outcome = client.run(os::attempt(object_sender.deliver(machine.address(), request)));
     if (outcome && outcome->answer() == Keep::Reply::HELD) held_.push_back(request);
   }
   void release() {

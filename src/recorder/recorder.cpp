@@ -9,7 +9,7 @@
 #include "protocol/rpc.hpp"
 #include "recorder/awaited_transfers.hpp"
 #include "recorder/borrower.hpp"
-#include "recorder/crowd.hpp"
+#include "recorder/bulk_senders.hpp"
 #include "recorder/directory/directory.hpp"
 #include "recorder/duplicate_id_check.hpp"
 #include "recorder/listing.hpp"
@@ -218,8 +218,8 @@ class Recorder::Service {
     const bool borrow = request.borrow();
     protocol::Store::Reply reply;
     if (is_bulky(request)) {
-      crowd_.join(session);
-      reply.set_quiet(crowd_.is_small());
+      bulk_senders_.join(session);
+      reply.set_quiet(bulk_senders_.is_small());
     }
     const std::set<ObjectId> missing = co_await store_->store(std::move(request));
     for (const ObjectId& id : missing) reply.add_missing(id.bytes());
@@ -395,7 +395,7 @@ class Recorder::Service {
   os::Signal opened_;
   os::Turnstile fetches_;
   os::Turnstile follow_ups_;
-  Crowd crowd_{host_.loop};
+  BulkSenders bulk_senders_{host_.loop};
   AwaitedTransfers awaited_{host_, options_.uplinks_cache};
   DuplicateIdCheck duplicate_id_check_{host_, identity_, info_};
 

@@ -78,8 +78,8 @@ Repairer::Repairer(os::Host& host, Store& store, const protocol::RecorderInfo& s
       self_(self),
       gateways_(gateways),
       copies_(copies),
-      courier_(host,
-               [&store](std::vector<ObjectId> ids) { return store.objects.read(std::move(ids)); }),
+      object_sender_(
+          host, [&store](std::vector<ObjectId> ids) { return store.objects.read(std::move(ids)); }),
       holds_turnstile_(host.loop, kTooBusy, kHoldsAtOnce, kOrdersWaiting),
       heavy_turnstile_(host.loop, kTooBusy, kHeavyHoldsAtOnce, kHoldsAtOnce),
       sessions_turnstile_(host.loop, kTooBusy, kSessionsAtOnce, kOrdersWaiting),
@@ -112,7 +112,7 @@ os::Task<> Repairer::copy_hold(HoldId id, os::Address to, uint32_t up_to_percent
     reply = co_await heavy_turnstile_.pass(deliver_if_heavy(to, request));
   if (!reply.missing().empty() && is_light(missing_in(reply))) {
     co_await attach(missing_in(reply), request);
-    reply = co_await courier_.deliver(to, std::move(request));
+    reply = co_await object_sender_.deliver(to, std::move(request));
   }
   if (reply.answer() == Keep::Reply::SHARE_FULL) {
     fail(Cause::kDiskFull, "the recorder at {} has no room for repairs; try another", to);
@@ -126,7 +126,7 @@ os::Task<> Repairer::copy_hold(HoldId id, os::Address to, uint32_t up_to_percent
 // While it waited for its turn, another hold may have brought most of its objects.
 os::Task<Keep::Reply> Repairer::deliver_if_heavy(os::Address to, const Keep& request) {
   Keep::Reply reply = co_await protocol::call(host_, to, request, kPeerTimeout);
-  if (!is_light(missing_in(reply))) reply = co_await courier_.deliver(to, request);
+  if (!is_light(missing_in(reply))) reply = co_await object_sender_.deliver(to, request);
   co_return reply;
 }
 
@@ -158,7 +158,7 @@ os::Task<> Repairer::copy_history(protocol::CopySession order) {
     part.set_age_ms(age_ms(session, *part.pieces().rbegin(), host_.loop.unix_ms()));
     part.set_ended(session != nullptr && session->ended());
     // What is still missing afterwards was evicted here meanwhile, and needs no copy.
-    co_await courier_.deliver(order.to().address(), std::move(part));
+    co_await object_sender_.deliver(order.to().address(), std::move(part));
   }
 }
 

@@ -3,8 +3,8 @@
 #include <vector>
 
 #include "os/turnstile.hpp"
-#include "protocol/courier.hpp"
 #include "protocol/inventory.pb.h"
+#include "protocol/object_sender.hpp"
 #include "recorder/store.hpp"
 
 namespace tickrec::recorder {
@@ -38,7 +38,7 @@ class Repairer {
   const protocol::RecorderInfo& self_;
   const std::vector<os::Address>& gateways_;
   unsigned copies_;
-  protocol::Courier courier_;
+  protocol::ObjectSender object_sender_;
   os::Turnstile holds_turnstile_;
   os::Turnstile heavy_turnstile_;
   os::Turnstile sessions_turnstile_;

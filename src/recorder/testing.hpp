@@ -9,7 +9,7 @@
 #include "base/log.hpp"
 #include "base/mark_id.hpp"
 #include "os/scope.hpp"
-#include "protocol/courier.hpp"
+#include "protocol/object_sender.hpp"
 #include "protocol/rpc.hpp"
 #include "recorder/fake_gateway.hpp"
 #include "recorder/recorder.hpp"
@@ -89,7 +89,7 @@ class World {
       : universe(seed),
         gateway(universe, "gateway"),
         client(universe, "client"),
-        courier(client.host(), [this](std::vector<ObjectId> ids) { return source(ids); }) {
+        object_sender(client.host(), [this](std::vector<ObjectId> ids) { return source(ids); }) {
     log::set_level(log::Level::kOff);
   }
   ~World() {
@@ -163,7 +163,7 @@ class World {
              bool ended = false) {
     protocol::Store request = store_of(room, pieces);
     request.set_ended(ended);
-    EXPECT_EQ(client.run(courier.deliver(machine.address(), request)).missing_size(), 0);
+    EXPECT_EQ(client.run(object_sender.deliver(machine.address(), request)).missing_size(), 0);
   }
   // Streams ended sessions until `bytes` have been written.
   void flood(const Machine& machine, uint64_t bytes) {
@@ -191,7 +191,7 @@ class World {
     return keep_of(room, play(room, 10, base_bytes));
   }
   Keep::Reply::Answer keep(const Machine& machine, const Keep& request) {
-    return client.run(courier.deliver(machine.address(), request)).answer();
+    return client.run(object_sender.deliver(machine.address(), request)).answer();
   }
   Keep held_on(const Machine& machine, size_t base_bytes = 40'000) {
     Keep request = new_keep(base_bytes);
@@ -264,8 +264,8 @@ class World {
   sim::Universe universe;
   FakeGateway gateway;
   sim::Process client;
-  std::map<ObjectId, Bytes> contents;  // What the courier can send.
-  protocol::Courier courier;
+  std::map<ObjectId, Bytes> contents;  // What the sender can send.
+  protocol::ObjectSender object_sender;
 
   os::Task<std::vector<Bytes>> source(std::vector<ObjectId> ids) {
     std::vector<Bytes> found;

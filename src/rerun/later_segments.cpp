@@ -65,7 +65,7 @@ LaterSegments::LaterSegments(Recording& recording, const Replay& replay,
       library_(replay.library()),
       options_{.player = options.player, .watch = options.watch, .draw = options.draw},
       most_at_once_(segments_at_once(replay)),
-      tape_(replay.tape()),
+      log_cursor_(replay.log_cursor()),
       checkpoints_(std::move(checkpoints)),
       start_(last_) {
   try {
@@ -91,7 +91,7 @@ void LaterSegments::launch_more() {
     while (next_ && segments_.size() < most_at_once_) {
       Segment::Start start = *std::exchange(next_, std::nullopt);
       next_ = fetch_next_checkpoint();
-      start.records = tape_.take({start.manifest.step, next_ ? next_->manifest.step : last_});
+      start.records = log_cursor_.take({start.manifest.step, next_ ? next_->manifest.step : last_});
       segments_.emplace_back(recording_.session(), std::move(start), options_,
                              spare_memory() / most_at_once_);
     }
@@ -106,7 +106,7 @@ std::optional<Segment::Start> LaterSegments::fetch_next_checkpoint() {
     const format::Piece checkpoint = std::move(checkpoints_.front());
     checkpoints_.pop_front();
     const Step step(checkpoint.steps().first());
-    const std::optional<StateHash> logged = tape_.at(step).hash;
+    const std::optional<StateHash> logged = log_cursor_.at(step).hash;
     if (!logged || !fetch(checkpoint)) continue;
     format::Manifest manifest =
         format::decode_manifest(objects_.at(ObjectId(checkpoint.objects(0))).content());

@@ -33,7 +33,7 @@ class LaterSegments {
   const Bytes library_;
   const ReplayOptions options_;
   const size_t most_at_once_;
-  Tape tape_;
+  LogCursor log_cursor_;
   std::deque<format::Piece> checkpoints_;  // Not yet fetched.
   Objects objects_;                        // Of the last that was. The next shares most.
   std::optional<Segment::Start> next_;     // It lacks its records, until its end is known.

@@ -104,11 +104,12 @@ std::optional<Opening> try_to_open(Recording& recording, StepRange steps,
                                    Restoring restoring) {
   const format::WindowPlan plan = recording.plan(steps);
   const format::Piece& checkpoint = plan.checkpoint();
-  Opening opening{.step = Step(checkpoint.steps().first()), .tape = Tape(recording, plan)};
+  Opening opening{.step = Step(checkpoint.steps().first()),
+                  .log_cursor = LogCursor(recording, plan)};
   std::vector<protocol::Wanted> wanted;
   if (restoring == Restoring::kOnDemand) wanted = wanted_before_paging(plan);
   const bool pages = !wanted.empty();
-  std::ranges::copy(opening.tape.next_wanted(), std::back_inserter(wanted));
+  std::ranges::copy(opening.log_cursor.next_wanted(), std::back_inserter(wanted));
   if (plan.build->bytes() <= kSmallBuildBytes) {
     protocol::want(wanted, *plan.build);
   } else {
@@ -129,7 +130,7 @@ std::optional<Opening> try_to_open(Recording& recording, StepRange steps,
     recording.do_without(missing, steps);
     return std::nullopt;
   }
-  opening.tape.take_next(objects);
+  opening.log_cursor.take_next(objects);
   opening.library = unpack_library(recording, *plan.build, debug_info, objects);
   if (pages) {
     format::Manifest manifest =

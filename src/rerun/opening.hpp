@@ -1,8 +1,8 @@
 #pragma once
 
 #include "format/build.hpp"
+#include "rerun/log_cursor.hpp"
 #include "rerun/pager.hpp"
-#include "rerun/tape.hpp"
 #include "rerun/world_file.hpp"
 
 namespace tickrec::rerun {
@@ -12,7 +12,7 @@ struct Opening {
   Step step;       // Of the checkpoint that is now in the world.
   StateHash hash;  // That the world must have.
   Bytes library;
-  Tape tape;
+  LogCursor log_cursor;
   std::unique_ptr<Pager> pager;  // If some of the world is still absent.
 };
 

@@ -138,7 +138,7 @@ TEST_F(OpeningTest, RestoresTheNearestCheckpointInWhateverOrderItArrives) {
     Opening opening = open(first, 99);
     EXPECT_EQ(opening.step, Step(first < 50 ? 0 : 50));
     EXPECT_TRUE(world_.view() == MadeUpRecording::world_at(opening.step));
-    EXPECT_EQ(opening.tape.at(Step(99)).chain, recording_.records[99].chain);
+    EXPECT_EQ(opening.log_cursor.at(Step(99)).chain, recording_.records[99].chain);
   }
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "format/checkpoint.hpp"
-#include "rerun/tape.hpp"
+#include "rerun/log_cursor.hpp"
 #include "rerun/world_file.hpp"
 
 namespace tickrec::rerun {

@@ -49,7 +49,7 @@ Replay::Replay(const format::SessionInfo& session, Snapshot snapshot, Step last,
           std::make_unique<Player>(options.player, session_.world_bytes(), snapshot.world.file)),
       patched_player_(patched != nullptr ? start_patched(*patched) : nullptr),
       opening_{snapshot.step, snapshot.world.file_hash, std::move(snapshot.library),
-               std::move(snapshot.tape)},
+               std::move(snapshot.log_cursor)},
       overwrites_(std::move(snapshot.world.overwrites)),
       program_(std::move(snapshot.program)),
       step_(opening_.step),
@@ -72,7 +72,7 @@ Replay::Replay(const format::SessionInfo& session, NewRoom room, Step last,
       options_(options),
       player_(std::make_unique<Player>(options.player, session_.world_bytes())),
       patched_player_(patched != nullptr ? start_patched(*patched) : nullptr),
-      opening_{Step(0), {}, std::move(room.library), std::move(room.tape)},
+      opening_{Step(0), {}, std::move(room.library), std::move(room.log_cursor)},
       program_(std::move(room.program)) {
   player_->load(opening_.library);
   create(false);
@@ -80,7 +80,7 @@ Replay::Replay(const format::SessionInfo& session, NewRoom room, Step last,
 
 void Replay::create(bool is_patched) {
   constexpr std::string_view kOccasion = "while creating its world";
-  player_->send_readings(opening_.tape.set_up_readings());
+  player_->send_readings(opening_.log_cursor.set_up_readings());
   player_->send(order_for(Order::MEASURE, step_));
   player_->file().clear(player_->receive(kOccasion).world_bytes());
   Order order = order_for(Order::CREATE, step_);
@@ -125,7 +125,7 @@ Replay::Replay(Replay& original, Bytes library)
       steps_(original.steps_),
       options_(original.options_),
       player_(std::move(original.patched_player_)),
-      opening_{steps_.first, {}, std::move(library), original.opening_.tape},
+      opening_{steps_.first, {}, std::move(library), original.opening_.log_cursor},
       step_(steps_.first),
       ordered_(step_) {
   TICKREC_ASSERT(player_ != nullptr);
@@ -162,7 +162,7 @@ types::HandOver::Outcome Replay::take_over(Replay& original) {
   player_->world().leave_file(measured.world_bytes());
   Order hand_over = order_to_take_over(original, measured);
   if (options_.worlds_may_lag) hand_over.mutable_live()->set_hash(original.answer_.hash());
-  player_->send_readings(opening_.tape.set_up_readings());  // For its constructors.
+  player_->send_readings(opening_.log_cursor.set_up_readings());  // For its constructors.
   player_->send(hand_over);
   run_ahead();
   answer_ = player_->receive(kOccasion);
@@ -198,7 +198,8 @@ Snapshot Replay::snapshot(Step step) const {
   TICKREC_ASSERT(step == step_ || step + 1 == step_);
   const bool undoes = step < shown_.step;
   const Shown at = undoes ? shown_before_ : shown();
-  Snapshot snapshot{at.step, at.hash, {}, opening_.library, opening_.tape, program_, first_values_};
+  Snapshot snapshot{at.step,  at.hash,      {}, opening_.library, opening_.log_cursor,
+                    program_, first_values_};
   if (last_mimicked_ && last_mimicked_->first == at.step) {
     snapshot.world = last_mimicked_->second;
     return snapshot;
@@ -236,7 +237,7 @@ void Replay::order_steps() {
                                                 : steps_.last;
   while (ordered_ < std::min(last, step_ + kStepsAhead)) {
     Order order = order_for(Order::STEP, ++ordered_);
-    const StepRecord& live = opening_.tape.at(ordered_);
+    const StepRecord& live = opening_.log_cursor.at(ordered_);
     order.set_actions(live.actions);
     order.set_readings(live.readings);
     if (options_.worlds_may_lag && live.hash && live.messages) {
@@ -291,14 +292,14 @@ void Replay::arrive(Answer answer) {
   shown_ = shown();
   answer_ = std::move(answer);
   was_played_ = true;
-  opening_.tape.forget_before(shown_.step);
+  opening_.log_cursor.forget_before(shown_.step);
   ++step_;
   if (!answer_.withholds_world()) shown_before_ = std::exchange(shown_, {step_});
 }
 
 bool Replay::advance_like(const Replay* patched) {
   if (!options_.wait_at_first_step) return false;
-  if (patched != nullptr && mimic(*patched)) {
+  if (patched != nullptr && world_guesser(*patched)) {
     Answer answer;
     answer.set_messages(patched->answer_.messages());
     answer.set_hash(static_cast<uint64_t>(*next_record().hash));
@@ -313,7 +314,7 @@ bool Replay::advance_like(const Replay* patched) {
 
 // If much has changed, one file is far cheaper than pages in messages, and serves a control too.
 void Replay::stop_mimicking() {
-  mimic_.reset();
+  world_guesser_.reset();
   const SavedWorld& saved = last_mimicked_.emplace(shown_.step, player_->world().save()).second;
   if (saved.file != player_->world().file()) {
     player_->restart(*saved.file);
@@ -326,17 +327,18 @@ void Replay::stop_mimicking() {
   go_on();
 }
 
-bool Replay::mimic(const Replay& patched) {
+bool Replay::world_guesser(const Replay& patched) {
   const StepRecord& live = next_record();
   if (!live.hash || live.messages != MessageDigest{patched.answer_.digest()}) return false;
   WatchedWorld& ours = player_->world();
   ours.begin_step();
   if (patched.answer_.withholds_world()) return options_.worlds_may_lag;
-  if (!mimic_) {
-    mimic_.emplace([&ours](uint64_t offset, uint64_t size) { return ours.edit(offset, size); },
-                   shown().hash, world(), patched.world());
+  if (!world_guesser_) {
+    world_guesser_.emplace(
+        [&ours](uint64_t offset, uint64_t size) { return ours.edit(offset, size); }, shown().hash,
+        world(), patched.world());
   }
-  if (mimic_->repeat(patched.player_->world().edits()) == *live.hash) return true;
+  if (world_guesser_->repeat(patched.player_->world().edits()) == *live.hash) return true;
   ours.undo_step();
   return false;
 }

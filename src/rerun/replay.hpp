@@ -5,7 +5,7 @@
 #include "game/hand_over/hand_over.hpp"
 #include "rerun/inspection.hpp"
 #include "rerun/opening.hpp"
-#include "rerun/patch/mimic.hpp"
+#include "rerun/patch/world_guesser.hpp"
 #include "rerun/player.hpp"
 
 namespace tickrec::rerun {
@@ -39,7 +39,7 @@ struct Snapshot {
   StateHash hash{};
   SavedWorld world;
   Bytes library;
-  Tape tape;
+  LogCursor log_cursor;
   std::shared_ptr<const types::Program> program;  // Of the library, if it has been read already.
   types::FirstValues first_values;  // Of the new fields of the patch that took over from it.
 };
@@ -48,7 +48,7 @@ struct Snapshot {
 struct NewRoom {
   uint64_t seed = 0;
   Bytes library;
-  Tape tape;  // From step 0.
+  LogCursor log_cursor;  // From step 0.
   std::shared_ptr<const types::Program> program;
 };
 
@@ -96,8 +96,8 @@ class Replay {
   Step checkpoint_step() const { return opening_.step; }
   Step step() const { return step_; }
   StepRange steps() const { return steps_; }
-  const StepRecord& record() { return opening_.tape.at(step_); }
-  const StepRecord& next_record() { return opening_.tape.at(step_ + 1); }
+  const StepRecord& record() { return opening_.log_cursor.at(step_); }
+  const StepRecord& next_record() { return opening_.log_cursor.at(step_ + 1); }
   // The hash, messages, changed pages and shapes of this step.
   const Answer& answer() const { return answer_; }
   // False for a step that was restored, whose messages are therefore not known.
@@ -111,7 +111,7 @@ class Replay {
   StateHash hash_from_scratch();
   const format::SessionInfo& session() const { return session_; }
   Player& player() const { return *player_; }
-  const Tape& tape() const { return opening_.tape; }
+  const LogCursor& log_cursor() const { return opening_.log_cursor; }
   const Bytes& library() const { return opening_.library; }
 
  private:
@@ -129,7 +129,7 @@ class Replay {
   Order order_for(Order::Kind kind, Step step) const;
   void run_ahead();
   void order_steps();
-  bool mimic(const Replay& patched);
+  bool world_guesser(const Replay& patched);
   void stop_mimicking();
   void play_withheld_steps();
   Answer receive_next_step();
@@ -152,7 +152,7 @@ class Replay {
   Shown shown_{step_};  // The step that the world is at. Only shown() has its hash.
   Shown shown_before_;  // What undoing its last edits makes it.
   Step unseen_until_;   // The game plays this far only to catch up with `step_`.
-  std::optional<Mimic> mimic_;
+  std::optional<WorldGuesser> world_guesser_;
   std::optional<std::pair<Step, SavedWorld>> last_mimicked_;
   Recording* recording_ = nullptr;  // If it started from one.
   types::FirstValues first_values_;

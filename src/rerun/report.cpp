@@ -204,7 +204,7 @@ Json to_json(const Report& report) {
             {"proof", report.proof ? to_json(*report.proof) : Json()},
             {"carried_over", report.hand_over_notes},
             {"not_compared", report.not_compared},
-            {"times_ms", report.laps.json()}};
+            {"times_ms", report.stage_times.json()}};
   json["reason"] = report.doubt ? Json(report.doubt->reason) : Json();
   json["advice"] = report.doubt ? Json(report.doubt->advice) : Json();
   for (const StateHash hash : report.hashes) json["hashes"].push_back(hex(hash));

@@ -9,7 +9,7 @@
 #include "base/step_set.hpp"
 #include "game/compare/comparison.hpp"
 #include "rerun/checks/check.hpp"
-#include "rerun/laps.hpp"
+#include "rerun/stage_times.hpp"
 #include "rerun/stop.hpp"
 #include "rerun/verdict.hpp"
 
@@ -60,7 +60,7 @@ struct Report {
   std::optional<std::string> from_step_0;  // Why the patch was replayed from there, unasked.
   std::optional<Proof> proof;
 
-  Laps laps;
+  StageTimes stage_times;
 
   // Of the comparison.
   Verdict verdict() const;

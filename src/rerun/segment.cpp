@@ -45,7 +45,7 @@ void Segment::play(const format::SessionInfo& session, Start start, const Replay
   Replay replay(session,
                 Snapshot{start.manifest.step, start.manifest.hash(),
                          restore(start.manifest, std::exchange(start.objects, {})),
-                         std::move(start.library), Tape(std::move(start.records))},
+                         std::move(start.library), LogCursor(std::move(start.records))},
                 last_, options, nullptr);
   const auto forget_player = [](Segment* segment) { segment->set_player(nullptr); };
   const std::unique_ptr<Segment, decltype(forget_player)> at_exit(this);

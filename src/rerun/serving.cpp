@@ -38,11 +38,11 @@ std::string prepare_resume(Recording& recording, const Trial& trial, Step start,
                           .config = session.config(),
                           .map_name = session.map(),
                           .take_over = serving == Serving::kTakeOver};
-  Tape tape = restored.tape();
+  LogCursor log_cursor = restored.log_cursor();
   for (Step step = point.step + 1; !point.take_over && step <= trial.steps.last; ++step) {
-    point.replay.push_back(tape.at(step));
+    point.replay.push_back(log_cursor.at(step));
     if (patched) point.replay.back().hash.reset();
-    tape.forget_before(step);
+    log_cursor.forget_before(step);
   }
   return leave_in_memory("resume", encode(point));
 }

@@ -93,7 +93,7 @@ uint64_t export_mark(Recording& recording, Extent extent, const std::filesystem:
 
 Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copies) {
   os::Host& host = cluster.real.host();
-  protocol::Courier courier(host, [&](std::vector<ObjectId> ids) {
+  protocol::ObjectSender object_sender(host, [&](std::vector<ObjectId> ids) {
     return read_objects(file.archive(), std::move(ids));
   });
   Imported imported{host.random.id<MarkId>()};
@@ -106,7 +106,7 @@ Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copie
     order.hold = hold;
     const bool is_first = order.candidates.empty();
     const protocol::HoldResult result =
-        cluster.real.run(protocol::hold_or_withdraw(courier, order));
+        cluster.real.run(protocol::hold_or_withdraw(object_sender, order));
     if (result.held()) {
       const StepRange steps = format::window_of(hold);
       if (is_first || (is_window(hold) && steps.count() > imported.window.count()))

@@ -24,13 +24,13 @@ Trial from_the_step_before(Recording& recording, Trial trial) {
 Report run_trial(Recording& recording, const Trial& trial) {
   if (trial.patched && trial.steps.first == trial.steps.last && trial.steps.first != Step(0))
     return run_trial(recording, from_the_step_before(recording, trial));
-  Laps laps = trial.laps.value_or(Laps());
-  laps.end("locate");
+  StageTimes stage_times = trial.stage_times.value_or(StageTimes());
+  stage_times.end("locate");
   const auto run = !trial.patched ? run_steps : trial.prove ? run_proof : run_whole_patch;
-  Report report = run(recording, trial, laps);
+  Report report = run(recording, trial, stage_times);
   if (report.verdict() == Verdict::kDiverged) explain_divergence(recording, trial.player, report);
-  laps.end("finish");
-  report.laps = laps;
+  stage_times.end("finish");
+  report.stage_times = stage_times;
   return report;
 }
 

@@ -27,7 +27,7 @@ struct Trial {
   bool hash_from_scratch = false;
   PlayerOptions player;
   Progress progress;
-  std::optional<Laps> laps;  // If the report is to count time from before the trial.
+  std::optional<StageTimes> stage_times;  // If the report is to count time from before the trial.
 };
 
 // Re-runs the steps with the recorded build and compares each with the live room's. A patched build

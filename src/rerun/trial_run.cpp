@@ -41,10 +41,10 @@ struct Runner {
 
 class TrialRun {
  public:
-  TrialRun(Recording& recording, const Trial& trial, Laps& laps, Way way)
+  TrialRun(Recording& recording, const Trial& trial, StageTimes& stage_times, Way way)
       : recording_(recording),
         trial_(trial),
-        laps_(laps),
+        stage_times_(stage_times),
         way_(way),
         original_(trial),
         patched_(trial) {
@@ -70,15 +70,15 @@ class TrialRun {
  private:
   void run_builds() {
     start();
-    laps_.end("restore");
+    stage_times_.end("restore");
     while (original_.replay && original_.replay->step() < trial_.steps.first) advance_original();
     if (original_.replay && patched_.replay) hand_over();
-    laps_.end("catch_up");
+    stage_times_.end("catch_up");
     if (original_.replay && !report_.doubt) play();
     if (trial_.hash_from_scratch && original_.replay && original_.replay->at_end()) {
       report_.full_hash = original_.replay->hash_from_scratch();
     }
-    laps_.end("play");
+    stage_times_.end("play");
     end_comparison();
     forget_unearned_passes();
     report_.original = original_.side();
@@ -87,7 +87,7 @@ class TrialRun {
     if (set_up_) {
       set_up_->vouch_for(report_, needs_rehearsal_, reads_files_);
       if (!report_.doubt && !report_.first_departure()) report_.doubt = doubt_about_files_;
-      laps_.end("set_up");
+      stage_times_.end("set_up");
     }
     // The kernel is slow to take a world's pages back, and can do two at once.
     [[maybe_unused]] const auto freed =
@@ -299,16 +299,16 @@ class TrialRun {
 
   void run_control(Step last) {
     if (report_.doubt || (!control_ && !control_from_0_)) return;
-    laps_.end("play");
+    stage_times_.end("play");
     report_.doubt = control_ ? control_->doubt_about(report_, last)
                              : control_from_0_->doubt_about(report_, last);
     control_from_0_.reset();
-    laps_.end("control");
+    stage_times_.end("control");
   }
 
   Recording& recording_;
   const Trial& trial_;
-  Laps& laps_;
+  StageTimes& stage_times_;
   const Way way_;
   bool took_short_cut_ = false;
   Report report_;
@@ -329,17 +329,17 @@ class TrialRun {
 
 // A game that keeps state outside its world, or hands the world to the system, can diverge only
 // because of a short cut. So the plain way has the last word.
-Report run_steps(Recording& recording, const Trial& trial, Laps& laps) {
+Report run_steps(Recording& recording, const Trial& trial, StageTimes& stage_times) {
   if (!trial.hash_from_scratch) {
     try {
-      TrialRun quick(recording, trial, laps, Way::kQuick);
+      TrialRun quick(recording, trial, stage_times, Way::kQuick);
       Report report = quick.run();
       if (report.verdict() != Verdict::kDiverged || !quick.took_short_cut()) return report;
     } catch (const Pager::Failed&) {
-      laps.end("restore");
+      stage_times.end("restore");
     }
   }
-  return TrialRun(recording, trial, laps, Way::kPlain).run();
+  return TrialRun(recording, trial, stage_times, Way::kPlain).run();
 }
 
 }  // namespace tickrec::rerun

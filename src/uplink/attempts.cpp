@@ -26,19 +26,19 @@ constexpr uint32_t kShortcutsPercent = 5;
 }  // namespace
 
 Attempts::Attempts(LiveSession& session, History& history, RecorderPool& pool, Streams& streams,
-                   protocol::Courier& courier, SpooledMark& record)
+                   protocol::ObjectSender& object_sender, SpooledMark& record)
     : session_(session),
       history_(history),
       pool_(pool),
       streams_(streams),
-      courier_(courier),
+      object_sender_(object_sender),
       record_(record) {}
 
 os::Task<std::optional<HoldResult>> Attempts::settle(Hold::Purpose purpose, Draft draft) {
   std::set<os::Address> asked;
   protocol::Backoff backoff(kFirstRetry, kLongestRetry);
   while (record_.has_attempt() || start(purpose, draft())) {
-    HoldResult result = co_await protocol::make_hold(courier_, order());
+    HoldResult result = co_await protocol::make_hold(object_sender_, order());
     if (result.held()) {
       for (const RecorderInfo& holder : result.holders) pool_.prefer(holder);
       co_return result;

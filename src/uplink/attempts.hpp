@@ -21,7 +21,7 @@ class Attempts {
   using Draft = std::function<std::optional<format::Hold>()>;
 
   Attempts(LiveSession& session, History& history, RecorderPool& pool, Streams& streams,
-           protocol::Courier& courier, SpooledMark& record);
+           protocol::ObjectSender& object_sender, SpooledMark& record);
 
   // Goes on until the hold is held or refused, however long the recorders are out of reach. Gives
   // nothing if `draft` does. A hold that is held is still the record's attempt: the caller clears
@@ -46,7 +46,7 @@ class Attempts {
   History& history_;
   RecorderPool& pool_;
   Streams& streams_;
-  protocol::Courier& courier_;
+  protocol::ObjectSender& object_sender_;
   SpooledMark& record_;
   std::set<ObjectId> gone_;
 };

@@ -30,19 +30,19 @@ int shedding_rank(const Entry* entry) {
 }  // namespace
 
 ClientPieces::ClientPieces(LiveSession& session, History& history, Reporter& reporter,
-                           Streams& streams, protocol::Courier& courier)
+                           Streams& streams, protocol::ObjectSender& object_sender)
     : session_(session),
       history_(history),
       reporter_(reporter),
       streams_(streams),
-      courier_(courier),
-      fates_(session.spool),
+      object_sender_(object_sender),
+      upload_outcomes_(session.spool),
       task_(session.loop()) {
   task_.spawn(run());
 }
 
 std::map<UploadId, Step> ClientPieces::expected_screenshots() const {
-  std::map<UploadId, Step> expected = fates_.undecided();
+  std::map<UploadId, Step> expected = upload_outcomes_.undecided();
   for (const auto& [number, entry] : history_.resident()) {
     for (const UploadId& offered : entry.uploads) expected.erase(offered);
   }
@@ -67,12 +67,12 @@ void ClientPieces::count_drop(Kind kind, UploadId upload, StepRange steps, uint6
                               std::string_view cause) {
   session_.spool.atomically([&] {
     reporter_.count_drop(kind, upload.client, steps, count, valid_utf8(cause));
-    fates_.note(upload, cause);
+    upload_outcomes_.note(upload, cause);
   });
 }
 
 bool ClientPieces::recall(UploadId upload, Settled settled) {
-  if (const std::optional<std::string> drop_cause = fates_.find(upload)) {
+  if (const std::optional<std::string> drop_cause = upload_outcomes_.find(upload)) {
     settled(*drop_cause);
     return true;
   }
@@ -84,11 +84,11 @@ bool ClientPieces::recall(UploadId upload, Settled settled) {
   return false;
 }
 
-// The piece, the counts and the fates change together, and only then is anyone told.
+// The piece, the counts and the outcomes change together, and only then is anyone told.
 void ClientPieces::settle(Entry& entry, std::string_view drop_cause) {
   const auto listeners = std::exchange(entry.settled, {});
   session_.spool.atomically([&] {
-    for (const UploadId& upload : entry.uploads) fates_.note(upload, drop_cause);
+    for (const UploadId& upload : entry.uploads) upload_outcomes_.note(upload, drop_cause);
     if (drop_cause.empty()) {
       history_.note_stored(entry);
       if (entry.kind() == format::Piece::SCREENSHOT) reporter_.count_stored_screenshot();
@@ -172,7 +172,7 @@ os::Task<> ClientPieces::send(os::Address to, std::vector<Entry*> batch) {
   }
   const auto urgency = sending_rank(batch.front()) < kRoutineScreenshot ? protocol::Urgency::kExtra
                                                                         : protocol::Urgency::kSpare;
-  auto reply = co_await os::attempt(courier_.deliver(to, std::move(request), urgency));
+  auto reply = co_await os::attempt(object_sender_.deliver(to, std::move(request), urgency));
   if (!reply || !reply->missing().empty()) {
     streams_.suspect(to);
     co_await os::sleep(session_.loop(), std::chrono::milliseconds(200));

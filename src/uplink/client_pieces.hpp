@@ -1,9 +1,9 @@
 #pragma once
 
 #include "uplink/client_sink.hpp"
-#include "uplink/fates.hpp"
 #include "uplink/reporter.hpp"
 #include "uplink/streams.hpp"
+#include "uplink/upload_outcomes.hpp"
 
 namespace tickrec::uplink {
 
@@ -12,9 +12,11 @@ namespace tickrec::uplink {
 class ClientPieces : public ClientSink {
  public:
   ClientPieces(LiveSession& session, History& history, Reporter& reporter, Streams& streams,
-               protocol::Courier& courier);
+               protocol::ObjectSender& object_sender);
 
-  void expect_screenshot(UploadId upload, Step step) override { fates_.announce(upload, step); }
+  void expect_screenshot(UploadId upload, Step step) override {
+    upload_outcomes_.announce(upload, step);
+  }
   std::map<UploadId, Step> expected_screenshots() const override;
   void offer(format::Packed packed, std::vector<UploadId> uploads, Importance importance,
              Settled settled) override;
@@ -39,8 +41,8 @@ class ClientPieces : public ClientSink {
   History& history_;
   Reporter& reporter_;
   Streams& streams_;
-  protocol::Courier& courier_;
-  Fates fates_;
+  protocol::ObjectSender& object_sender_;
+  UploadOutcomes upload_outcomes_;
   bool screenshot_buffer_lent_ = false;
   os::Scope task_;
 };

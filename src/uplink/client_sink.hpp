@@ -17,7 +17,7 @@ struct UploadId {
   auto operator<=>(const UploadId&) const = default;
 };
 
-// Where the intake puts what clients upload. Every piece ends as stored, or as a counted drop.
+// Where the receiver puts what clients upload. Every piece ends as stored, or as a counted drop.
 class ClientSink {
  public:
   // Called once: with nothing when a recorder has taken the piece, or with the cause of its drop.
@@ -33,7 +33,7 @@ class ClientSink {
 
   // Takes note of a screenshot whose image is still to come, until it is offered or dropped.
   virtual void expect_screenshot(UploadId upload, Step step) = 0;
-  // Those that this uplink or an earlier one still expects. Only their intake can count them.
+  // Those that this uplink or an earlier one still expects. Only their receiver can count them.
   virtual std::map<UploadId, Step> expected_screenshots() const = 0;
 
   // Takes a FRAMES or SCREENSHOT piece that was made of `uploads`, with its client and steps set.
@@ -41,7 +41,8 @@ class ClientSink {
   virtual void offer(format::Packed packed, std::vector<UploadId> uploads, Importance importance,
                      Settled settled) = 0;
 
-  // Counts pieces that a client or the intake dropped before they were offered. `cause` is a word.
+  // Counts pieces that a client or the receiver dropped before they were offered. `cause` is a
+  // word.
   virtual void count_drop(format::Piece::Kind kind, UploadId upload, StepRange steps,
                           uint64_t count, std::string_view cause) = 0;
 

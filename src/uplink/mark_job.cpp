@@ -38,7 +38,8 @@ MarkJob::MarkJob(MarkContext& context, SpooledMark record)
     : context_(context),
       session_(context.session),
       record_(std::move(record)),
-      attempts_(session_, context.history, context.pool, context.streams, context.courier, record_),
+      attempts_(session_, context.history, context.pool, context.streams, context.object_sender,
+                record_),
       started_(session_.now()) {
   attempts_.save();
 }

@@ -21,7 +21,7 @@ struct MarkContext {
   Checkpointer& checkpointer;
   RecorderPool& pool;
   Streams& streams;
-  protocol::Courier& courier;
+  protocol::ObjectSender& object_sender;
   os::Signal polled{session.loop()};  // The room was looked at.
   HoldQueue holds{session.loop()};
   // Holds of clients' pieces go one at a time. They are large, and each has most of the next one's.

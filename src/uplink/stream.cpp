@@ -25,11 +25,11 @@ constexpr os::Duration kAllowedLagPerByte = 200ns;  // 5 MB/s.
 
 }  // namespace
 
-Stream::Stream(LiveSession& session, History& history, protocol::Courier& courier,
+Stream::Stream(LiveSession& session, History& history, protocol::ObjectSender& object_sender,
                RecorderInfo recorder, bool replacement, os::Signal& changed)
     : session_(session),
       history_(history),
-      courier_(courier),
+      object_sender_(object_sender),
       recorder_(std::move(recorder)),
       replacement_(replacement),
       changed_(changed),
@@ -43,8 +43,8 @@ os::Task<> Stream::run() {
     const bool tells_end = batch.request.ended();
     sent_at_ = session_.now();
     sent_bytes_ = batch.bytes;
-    auto delivery = courier_.deliver(recorder_.address(), std::move(batch.request),
-                                     protocol::Urgency::kHistory);
+    auto delivery = object_sender_.deliver(recorder_.address(), std::move(batch.request),
+                                           protocol::Urgency::kHistory);
     auto reply = co_await os::attempt(std::move(delivery));
     sent_at_ = os::kNever;
     if (!reply) {

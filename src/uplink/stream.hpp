@@ -3,7 +3,7 @@
 #include <set>
 
 #include "os/scope.hpp"
-#include "protocol/courier.hpp"
+#include "protocol/object_sender.hpp"
 #include "uplink/history.hpp"
 #include "uplink/live_session.hpp"
 #include "uplink/recorder_pool.hpp"
@@ -15,8 +15,8 @@ class Stream {
  public:
   // `changed` is notified whenever what the accessors say may have changed. A
   // `replacement` joins other recorders that have the history, and may fetch it from them.
-  Stream(LiveSession& session, History& history, protocol::Courier& courier, RecorderInfo recorder,
-         bool replacement, os::Signal& changed);
+  Stream(LiveSession& session, History& history, protocol::ObjectSender& object_sender,
+         RecorderInfo recorder, bool replacement, os::Signal& changed);
 
   const RecorderInfo& recorder() const { return recorder_; }
   // Until the recorder has answered, its address may be all that is known.
@@ -55,7 +55,7 @@ class Stream {
 
   LiveSession& session_;
   History& history_;
-  protocol::Courier& courier_;
+  protocol::ObjectSender& object_sender_;
   RecorderInfo recorder_;
   bool replacement_;  // Until it has first caught up.
   os::Signal& changed_;

@@ -32,15 +32,15 @@ bool is_sound(const Stream& stream) { return !stream.troubled(); }
 }  // namespace
 
 Streams::Streams(LiveSession& session, History& history, RecorderPool& pool,
-                 protocol::Courier& courier)
+                 protocol::ObjectSender& object_sender)
     : session_(session),
       history_(history),
       pool_(pool),
-      courier_(courier),
+      object_sender_(object_sender),
       changed_(session.loop()),
       tasks_(session.loop()) {
   // Rooms often start together, and one with a press must not queue behind every first base.
-  courier_.pacer().spread(slowest_rate(session_));
+  object_sender_.pacer().spread(slowest_rate(session_));
   tasks_.spawn(manage());
 }
 
@@ -106,11 +106,11 @@ os::Task<> Streams::manage() {
   const os::Time speed_up_at = session_.now() + kSlowestTime;
   while (!pool_.ready()) co_await pool_.changed().wait();
   while (true) {
-    if (courier_.pacer().spreading() && session_.now() >= speed_up_at)
-      courier_.pacer().spread(kLaterSpeedUp * slowest_rate(session_));
+    if (object_sender_.pacer().spreading() && session_.now() >= speed_up_at)
+      object_sender_.pacer().spread(kLaterSpeedUp * slowest_rate(session_));
     if (!established_ && history_.latest(format::Piece::BASE) != nullptr)
       established_ = is_safe(*history_.latest(format::Piece::BASE));
-    if (established_ || session_.ended) courier_.pacer().hurry();
+    if (established_ || session_.ended) object_sender_.pacer().hurry();
     suspect_laggards();
     retire_surplus();
     while (machines_that(is_sound).size() < session_.options.copies) {
@@ -127,12 +127,12 @@ os::Task<> Streams::manage() {
 void Streams::suspect_laggards() {
   const int surplus = static_cast<int>(streams_.size()) - static_cast<int>(session_.options.copies);
   const int tolerance =
-      (courier_.pacer().spreading() ? kToleranceOfFirstBase : 1) + std::max(0, surplus);
+      (object_sender_.pacer().spreading() ? kToleranceOfFirstBase : 1) + std::max(0, surplus);
   const auto late = [&](const Stream& stream) { return session_.now() >= stream.due(tolerance); };
   const bool one_keeps_up = std::ranges::any_of(
       streams_, [&](const Stream& stream) { return stream.current() && !late(stream); });
   for (Stream& stream : streams_) {
-    if (one_keeps_up && !courier_.pacer().link_is_narrow() && late(stream)) stream.suspect();
+    if (one_keeps_up && !object_sender_.pacer().link_is_narrow() && late(stream)) stream.suspect();
     if (stream.troubled()) pool_.note_trouble(stream.recorder().address());
   }
 }
@@ -164,7 +164,7 @@ bool Streams::add_from(const std::vector<RecorderInfo>& recorders) {
       best = &recorder;
   }
   if (best == nullptr || !make_room()) return false;
-  streams_.emplace_back(session_, history_, courier_, *best, established_, changed_);
+  streams_.emplace_back(session_, history_, object_sender_, *best, established_, changed_);
   settled_ = false;
   return true;
 }

@@ -11,7 +11,8 @@ namespace tickrec::uplink {
 // brought in beside it, without waiting to learn why. Whichever catches up first stays.
 class Streams {
  public:
-  Streams(LiveSession& session, History& history, RecorderPool& pool, protocol::Courier& courier);
+  Streams(LiveSession& session, History& history, RecorderPool& pool,
+          protocol::ObjectSender& object_sender);
 
   // Whether `copies` machines have the entry; for a client's piece, whether one has.
   bool is_safe(const Entry& entry) const;
@@ -44,7 +45,7 @@ class Streams {
   LiveSession& session_;
   History& history_;
   RecorderPool& pool_;
-  protocol::Courier& courier_;
+  protocol::ObjectSender& object_sender_;
   os::Signal changed_;
   std::list<Stream> streams_;  // Oldest first.
   os::Time next_rotation_;

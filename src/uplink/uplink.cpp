@@ -84,7 +84,7 @@ class Uplink::Parts {
         history_(host.loop, session_.spool),
         reporter_(open(session_, history_, load_build), history_) {
     task_.spawn(keep_polling());
-    task_.spawn(share_the_way(session_, streams_, courier_.pacer(),
+    task_.spawn(share_the_way(session_, streams_, object_sender_.pacer(),
                               [this] { return !marker_.all_answered(); }));
     if (has_unsent_folder()) task_.spawn(keep_unsent_in_time());
   }
@@ -210,12 +210,13 @@ class Uplink::Parts {
   LogWriter log_{session_, history_, reporter_};
   Checkpointer checkpointer_{session_, history_};
   RecorderPool pool_{session_};
-  protocol::Courier courier_{session_.host, std::bind_front(&Parts::read_objects, this)};
-  Streams streams_{session_, history_, pool_, courier_};
-  ClientPieces clients_{session_, history_, reporter_, streams_, courier_};
-  Waypoints waypoints_{session_, history_, checkpointer_, streams_, courier_};
+  protocol::ObjectSender object_sender_{session_.host, std::bind_front(&Parts::read_objects, this)};
+  Streams streams_{session_, history_, pool_, object_sender_};
+  ClientPieces clients_{session_, history_, reporter_, streams_, object_sender_};
+  Waypoints waypoints_{session_, history_, checkpointer_, streams_, object_sender_};
   Retention retention_{session_, history_, reporter_, streams_, clients_};
-  MarkContext marks_{session_, history_, reporter_, log_, checkpointer_, pool_, streams_, courier_};
+  MarkContext marks_{session_,      history_, reporter_, log_,
+                     checkpointer_, pool_,    streams_,  object_sender_};
   Marker marker_{marks_};
   UnsentFolder unsent_{session_.host.disk, session_.options};
   std::shared_ptr<os::File> unsent_copy_;  // Locked, so that nobody else sends it meanwhile.

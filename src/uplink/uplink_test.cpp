@@ -24,7 +24,7 @@ class Streaming : public testing::Test, public TestRig {
     packed.piece.set_client(7);
     uplink->clients().offer(packed, {{7, uploads++}}, importance,
                             [this, id = image.id()](std::string_view cause) {
-                              EXPECT_TRUE(fates.emplace(id, cause).second);
+                              EXPECT_TRUE(upload_outcomes.emplace(id, cause).second);
                             });
   }
 
@@ -43,7 +43,8 @@ class Streaming : public testing::Test, public TestRig {
     EXPECT_EQ(last.screenshots_stored(), 1);
   }
 
-  std::map<ObjectId, std::string> fates;  // Of screenshots: the cause of the drop, or nothing.
+  std::map<ObjectId, std::string>
+      upload_outcomes;  // Of screenshots: the cause of the drop, or nothing.
   uint64_t uploads = 0;
 };
 
@@ -244,7 +245,8 @@ TEST_F(Streaming, CheckpointsTakeTheScreenshotsBufferBeforeAnyIsShed) {
   universe.wires.isolate("room");
   play(20min);
   offer_screenshot(100);
-  EXPECT_THAT(fates, testing::ElementsAre(testing::Pair(testing::_, "uplink_buffer_full")));
+  EXPECT_THAT(upload_outcomes,
+              testing::ElementsAre(testing::Pair(testing::_, "uplink_buffer_full")));
   universe.wires.heal();
   play(1min);
   offer_screenshot(100);
@@ -276,8 +278,9 @@ TEST_F(Streaming, EveryScreenshotIsStoredOrCountedAsDropped) {
   for (const Piece& piece : pieces_on(options.recorders)) {
     if (piece.kind() == Piece::SCREENSHOT) stored.insert(piece.objects(0));
   }
-  ASSERT_EQ(fates.size(), 300);
-  for (const auto& [id, cause] : fates) EXPECT_EQ(stored.contains(id.bytes()), cause.empty());
+  ASSERT_EQ(upload_outcomes.size(), 300);
+  for (const auto& [id, cause] : upload_outcomes)
+    EXPECT_EQ(stored.contains(id.bytes()), cause.empty());
   const format::Report last = reports().rbegin()->second;
   EXPECT_EQ(last.screenshots_stored(), stored.size());
   EXPECT_EQ(last.screenshots_dropped(), 300 - stored.size());

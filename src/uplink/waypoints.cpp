@@ -11,12 +11,12 @@ constexpr os::Duration kPackingWait = 10s;
 }  // namespace
 
 Waypoints::Waypoints(LiveSession& session, History& history, Checkpointer& checkpointer,
-                     Streams& streams, protocol::Courier& courier)
+                     Streams& streams, protocol::ObjectSender& object_sender)
     : session_(session),
       history_(history),
       checkpointer_(checkpointer),
       streams_(streams),
-      courier_(courier),
+      object_sender_(object_sender),
       spacing_steps_(session.steps_in(session.options.waypoint_interval_s)),
       // Rooms that start together must not all send theirs together.
       earliest_(session.first_step() + spacing_steps_ +
@@ -63,7 +63,7 @@ os::Task<> Waypoints::send(Step step) {
   // A full recorder evicts shortcuts first, but keeps a base for as long as the log around it.
   request.mutable_pieces(0)->set_kind(Piece::BASE);
   const os::Address& to = recorders[turn_++ % recorders.size()];
-  auto delivery = courier_.deliver(to, std::move(request), protocol::Urgency::kExtra);
+  auto delivery = object_sender_.deliver(to, std::move(request), protocol::Urgency::kExtra);
   auto reply = co_await os::attempt(std::move(delivery));
   if (reply && reply->missing().empty()) history_.note_stored(*entry);
 }

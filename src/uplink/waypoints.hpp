@@ -11,7 +11,7 @@ namespace tickrec::uplink {
 class Waypoints {
  public:
   Waypoints(LiveSession& session, History& history, Checkpointer& checkpointer, Streams& streams,
-            protocol::Courier& courier);
+            protocol::ObjectSender& object_sender);
 
  private:
   os::Task<> run();
@@ -22,7 +22,7 @@ class Waypoints {
   History& history_;
   Checkpointer& checkpointer_;
   Streams& streams_;
-  protocol::Courier& courier_;
+  protocol::ObjectSender& object_sender_;
   const uint64_t spacing_steps_;
   Step earliest_;  // For the next.
   uint64_t turn_;

@@ -5,7 +5,7 @@
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "game/compare/lua_comparer.hpp"
-#include "game/compare/mirror.hpp"
+#include "game/compare/word_comparison.hpp"
 #include "game/types/value.hpp"
 
 namespace tickrec::types {
@@ -37,14 +37,15 @@ class WorldComparer {
                 bool is_strict)
       : builds_(worlds[kOriginal].program(), worlds[kPatched].program()),
         ignored_(ignored_paths),
-        mirror_(builds_, worlds),
+        word_comparison_(builds_, worlds),
         walk_(builds_, worlds, ignored_, is_strict),
         lua_(walk_) {}
 
   // Without `changes`, every byte counts as changed.
   Differences compare(std::optional<Changes> changes) {
     if (changes) changes = in_order_and_apart(std::move(*changes));
-    are_alike_ = are_alike_ && (changes ? mirror_.are_alike(*changes) : mirror_.are_alike());
+    are_alike_ = are_alike_ &&
+                 (changes ? word_comparison_.are_alike(*changes) : word_comparison_.are_alike());
     Differences found{.are_alike = are_alike_};
     if (!are_alike_) {
       std::vector<Finding> written = lua_.written_definitions();
@@ -176,7 +177,7 @@ class WorldComparer {
 
   BuildPair builds_;
   IgnoredPaths ignored_;
-  Mirror mirror_;
+  WordComparison word_comparison_;
   Walk walk_;
   LuaComparer lua_;
   bool are_alike_ = true;

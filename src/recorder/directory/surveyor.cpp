@@ -1,6 +1,6 @@
 #include "recorder/directory/surveyor.hpp"
 
-#include "protocol/courier.hpp"
+#include "protocol/object_sender.hpp"
 
 namespace tickrec::recorder {
 namespace {

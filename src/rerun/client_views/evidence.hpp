@@ -10,7 +10,7 @@
 #include "rerun/recording.hpp"
 
 // Fetches what a recording has from its clients. A piece that cannot be fetched is left out, which
-// makes some fates unknown but none wrong.
+// makes some outcomes unknown but none wrong.
 namespace tickrec::client_views {
 
 constexpr Step kLastPossibleStep(uint64_t{1} << 62);

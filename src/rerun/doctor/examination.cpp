@@ -5,9 +5,9 @@
 
 #include "game/compare/comparison.hpp"
 #include "rerun/doctor/escaped_pointers.hpp"
+#include "rerun/doctor/game_process.hpp"
 #include "rerun/doctor/library_checks.hpp"
 #include "rerun/doctor/races.hpp"
-#include "rerun/doctor/specimen.hpp"
 #include "rerun/doctor/stacks.hpp"
 #include "rerun/stop.hpp"
 #include "tickrec/game.h"
@@ -34,10 +34,10 @@ class Examination {
   Examination(const types::Program& program, const Exercise& exercise)
       : program_(program),
         exercise_(exercise),
-        live_(program, Specimen::Setting::kLive, exercise.step_timeout),
-        twin_(program, Specimen::Setting::kElsewhere, exercise.step_timeout) {
+        live_(program, GameProcess::Setting::kLive, exercise.step_timeout),
+        twin_(program, GameProcess::Setting::kElsewhere, exercise.step_timeout) {
     if (has_parallel_loops(program))
-      backwards_.emplace(program, Specimen::Setting::kJobsBackwards, exercise.step_timeout);
+      backwards_.emplace(program, GameProcess::Setting::kJobsBackwards, exercise.step_timeout);
   }
 
   std::vector<Finding> run() {
@@ -75,8 +75,8 @@ class Examination {
   static constexpr std::string_view kInRoom = "In a room";
 
   // Another build may read other files than the recorded one.
-  Specimen::Readings readings_for_room(const StepRecord& record) const {
-    return exercise_.is_recorded_build ? Specimen::Readings(record.readings) : std::nullopt;
+  GameProcess::Readings readings_for_room(const StepRecord& record) const {
+    return exercise_.is_recorded_build ? GameProcess::Readings(record.readings) : std::nullopt;
   }
 
   void advance() {
@@ -103,7 +103,7 @@ class Examination {
   void restore() {
     occasion_ = "After a restore";
     set_traps(check_pointers());
-    restored_.emplace(program_, Specimen::Setting::kElsewhere, exercise_.step_timeout);
+    restored_.emplace(program_, GameProcess::Setting::kElsewhere, exercise_.step_timeout);
     restored_->restore(live_.world().world());
     restored_step_ = step_;
   }
@@ -163,13 +163,13 @@ class Examination {
     }
   }
 
-  std::vector<std::string> differences_from(const Specimen& other) const {
+  std::vector<std::string> differences_from(const GameProcess& other) const {
     std::vector<std::string> places = differences(live_.world(), other.world());
     if (!other.sent_the_same_as(live_)) places.emplace_back("its outgoing messages");
     return places;
   }
 
-  void add_divergence(const Specimen& other, std::string kind, std::string what,
+  void add_divergence(const GameProcess& other, std::string kind, std::string what,
                       std::string remedy) {
     findings_.push_back(
         {true, std::move(kind), std::move(what), differences_from(other), std::move(remedy)});
@@ -192,9 +192,9 @@ class Examination {
                             .remedy = "draw() must only read: a live room never calls it."});
   }
 
-  // The specimen's world was the live one when its step ended.
-  bool check_untouched(const Specimen& specimen, Finding finding) {
-    const Bytes now = specimen.world_now();
+  // The game process's world was the live one when its step ended.
+  bool check_untouched(const GameProcess& game_process, Finding finding) {
+    const Bytes now = game_process.world_now();
     if (now == live_.world().world()) return false;
     finding.places = differences(live_.world(), {program_, now});
     findings_.push_back(std::move(finding));
@@ -228,7 +228,7 @@ class Examination {
       const uint64_t trap = live_.world().read(address) + kTrapDistance;
       std::memcpy(&world[address - ingame::kWorldAddress], &trap, sizeof trap);
     }
-    trapped_.emplace(program_, Specimen::Setting::kElsewhere, exercise_.step_timeout);
+    trapped_.emplace(program_, GameProcess::Setting::kElsewhere, exercise_.step_timeout);
     trapped_->restore(world);
   }
 
@@ -260,11 +260,11 @@ class Examination {
 
   const types::Program& program_;
   const Exercise& exercise_;
-  Specimen live_;
-  Specimen twin_;
-  std::optional<Specimen> backwards_;
-  std::optional<Specimen> restored_;
-  std::optional<Specimen> trapped_;
+  GameProcess live_;
+  GameProcess twin_;
+  std::optional<GameProcess> backwards_;
+  std::optional<GameProcess> restored_;
+  std::optional<GameProcess> trapped_;
   std::vector<std::string> pointers_to_actions_;
   std::optional<Finding> stack_warning_;
   std::optional<Finding> build_warning_;

@@ -16,7 +16,7 @@ Finding order_matters(Step step, std::vector<std::string> places) {
           "and combine them after the loop."};
 }
 
-std::optional<Finding> shared_write(const Specimen& backwards, Step step) {
+std::optional<Finding> shared_write(const GameProcess& backwards, Step step) {
   const uint64_t address = backwards.race_address();
   if (address == 0) return std::nullopt;
   const types::WorldView world = backwards.world();

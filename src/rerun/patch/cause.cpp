@@ -23,10 +23,10 @@ Trial quietly(Trial trial, StepRange steps) {
 
 // Whether the patch passes the failure if it takes over at `start`. Nothing if that cannot be told.
 std::optional<bool> passes_from(Recording& recording, const Trial& trial, Step start, Step failure,
-                                Laps& laps) {
+                                StageTimes& stage_times) {
   if (start == Step(0) || start >= failure) return std::nullopt;
   const StepRange steps{start, std::min(trial.steps.last, failure + kStepsPutOff)};
-  const Report report = run_steps(recording, quietly(trial, steps), laps);
+  const Report report = run_steps(recording, quietly(trial, steps), stage_times);
   if (report.doubt || report.original.first_failure() != failure) return std::nullopt;
   return !report.patched->first_failure();
 }
@@ -34,24 +34,24 @@ std::optional<bool> passes_from(Recording& recording, const Trial& trial, Step s
 }  // namespace
 
 bool first_changes_the_failure(Recording& recording, const Trial& trial, const Report& report,
-                               Step failure, Laps& laps) {
+                               Step failure, StageTimes& stage_times) {
   if (report.first_departure() != failure) return false;
   if (failure - report.steps.first > kStepsOfAgreement) return true;
   Trial earlier =
       quietly(trial, recording.runnable_end_of({failure - (kStepsOfAgreement + 1), failure}));
   earlier.check.reset();
   if (earlier.steps.count() <= 2) return false;  // It would agree in no step that it played.
-  const Report compared = run_whole_patch(recording, earlier, laps);
+  const Report compared = run_whole_patch(recording, earlier, stage_times);
   return !compared.doubt && compared.first_departure() == failure;
 }
 
 bool acts_on_the_cause(Recording& recording, const Trial& trial, const Report& report, Step failure,
-                       Laps& laps) {
+                       StageTimes& stage_times) {
   const std::optional<Step> change = report.first_departure();
   if (!change) return false;
   const Step late = failure - kLateSeconds * recording.session().steps_per_second();
-  return *change > late || passes_from(recording, trial, late, failure, laps) == true ||
-         passes_from(recording, trial, *change, failure, laps) == false;
+  return *change > late || passes_from(recording, trial, late, failure, stage_times) == true ||
+         passes_from(recording, trial, *change, failure, stage_times) == false;
 }
 
 }  // namespace tickrec::rerun

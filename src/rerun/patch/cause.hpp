@@ -9,12 +9,12 @@ namespace tickrec::rerun {
 
 // Whether the patch agrees with the original up to that step, and differs in it.
 bool first_changes_the_failure(Recording& recording, const Trial& trial, const Report& report,
-                               Step failure, Laps& laps);
+                               Step failure, StageTimes& stage_times);
 
 // Whether the patch still passes if it takes over just before the failure, or fails once it has
 // missed its own first change. One that only makes the bug rarer, such as a change of balance, does
 // neither: it needs many steps, and no one of them.
 bool acts_on_the_cause(Recording& recording, const Trial& trial, const Report& report, Step failure,
-                       Laps& laps);
+                       StageTimes& stage_times);
 
 }  // namespace tickrec::rerun

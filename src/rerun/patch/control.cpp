@@ -77,20 +77,20 @@ ControlFromStep0::ControlFromStep0(Recording& recording, Bytes original, const T
   if (trial.jobs < kCoresForEarlyControl || !can_replay_from_step_0(recording, last)) return;
   if (auto log = read_first_steps(recording, last)) {
     early_ = std::async(std::launch::async, &ControlFromStep0::first_attempt, this,
-                        Tape(*std::move(log)), last);
+                        LogCursor(*std::move(log)), last);
   }
 }
 
 std::optional<Doubt> ControlFromStep0::doubt_about(const Report& report, Step last) {
   last_needed_ = last;
-  const auto tape = [&] { return Tape(recording_, recording_.plan({Step(0), last})); };
+  const auto log_cursor = [&] { return LogCursor(recording_, recording_.plan({Step(0), last})); };
   try {
     std::optional<Attempt> first = take_early_attempt(last);
-    if (!first) first = first_attempt(tape(), last);
+    if (!first) first = first_attempt(log_cursor(), last);
     if (!first->is_parted || !first->departure ||
         is_like_the_patch(first->departure->fields, report))
       return doubt_of(first->departure);
-    return doubt_of(try_with(elf::displace(elf::File(original_)), tape(), last));
+    return doubt_of(try_with(elf::displace(elf::File(original_)), log_cursor(), last));
   } catch (const Error& error) {
     if (error.cause() != Cause::kRefused) throw;
     return cannot_open_a_room(error);
@@ -104,17 +104,18 @@ std::optional<ControlFromStep0::Attempt> ControlFromStep0::take_early_attempt(St
   return last_played_ > last ? Attempt() : early_.get();
 }
 
-ControlFromStep0::Attempt ControlFromStep0::first_attempt(Tape tape, Step last) {
+ControlFromStep0::Attempt ControlFromStep0::first_attempt(LogCursor log_cursor, Step last) {
   const types::Program program(original_);
   const std::vector<elf::Run> runs =
       types::Relocation(program, types::Program(*trial_.patched)).parted_data();
   const Bytes moved =
       runs.empty() ? elf::displace(program.file()) : elf::displace(program.file(), runs);
-  return {!runs.empty(), try_with(moved, std::move(tape), last)};
+  return {!runs.empty(), try_with(moved, std::move(log_cursor), last)};
 }
 
-std::optional<Departure> ControlFromStep0::try_with(const Bytes& moved, Tape tape, Step last) {
-  Replay replay(session_, NewRoom{session_.seed(), original_, std::move(tape)}, last,
+std::optional<Departure> ControlFromStep0::try_with(const Bytes& moved, LogCursor log_cursor,
+                                                    Step last) {
+  Replay replay(session_, NewRoom{session_.seed(), original_, std::move(log_cursor)}, last,
                 {.player = trial_.player.silent(), .watch = true}, &moved);
   if (replay.record().hash && *replay.record().hash != StateHash{replay.answer().hash()})
     fail(Cause::kRefused, "it makes another world");

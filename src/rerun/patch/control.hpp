@@ -53,8 +53,8 @@ class ControlFromStep0 {
     std::optional<Departure> departure;
   };
 
-  Attempt first_attempt(Tape tape, Step last);
-  std::optional<Departure> try_with(const Bytes& moved, Tape tape, Step last);
+  Attempt first_attempt(LogCursor log_cursor, Step last);
+  std::optional<Departure> try_with(const Bytes& moved, LogCursor log_cursor, Step last);
   std::optional<Attempt> take_early_attempt(Step last);
 
   Recording& recording_;

@@ -25,13 +25,14 @@ LiveMatch::LiveMatch(const types::WorldView& original, std::span<char> original_
       patched_(patched),
       header_(original.header()),
       builds_(original.program(), patched.program()),
-      mirror_(builds_, {original, patched}),
-      mimic_([=](uint64_t offset, uint64_t size) { return original_bytes.subspan(offset, size); },
-             hash, original, patched),
+      word_comparison_(builds_, {original, patched}),
+      world_guesser_(
+          [=](uint64_t offset, uint64_t size) { return original_bytes.subspan(offset, size); },
+          hash, original, patched),
       patched_start_(patched.bytes(kWorldAddress, header_.heap_begin - kWorldAddress)),
       heap_((header_.heap_end - kWorldAddress) / kPageBytes),
-      are_alike_(mirror_.are_alike({{0, patched_start_.size()}}) &&
-                 mirror_.are_alike(types::whole_pages(changed_pages))) {}
+      are_alike_(word_comparison_.are_alike({{0, patched_start_.size()}}) &&
+                 word_comparison_.are_alike(types::whole_pages(changed_pages))) {}
 
 void LiveMatch::note_change(capture::WrittenPage written, uint64_t patched_hash) {
   const uint64_t offset = written.page * kPageBytes;
@@ -77,7 +78,7 @@ uint64_t LiveMatch::hash_as_original(uint32_t page, capture::Quarters& pointing,
 uint64_t LiveMatch::counterpart(uint64_t word, uint64_t offset) {
   Counterparts& known = recent_words_[word % recent_words_.size()];
   if (known.word != word) {
-    const uint64_t moved = mimic_.guess(0, word);
+    const uint64_t moved = world_guesser_.guess(0, word);
     known = {.word = word, .may_be_unmoved = builds_.are_alike(word, word, patched_)};
     if (moved != word && builds_.are_alike(moved, word, patched_)) known.moved = moved;
   }
@@ -89,13 +90,13 @@ uint64_t LiveMatch::counterpart(uint64_t word, uint64_t offset) {
 }
 
 bool LiveMatch::has_hash(StateHash live) {
-  const uint64_t sum = static_cast<uint64_t>(mimic_.repeat(start_edits_)) + heap_change_;
-  types::Changes changes = mimic_.changes();
+  const uint64_t sum = static_cast<uint64_t>(world_guesser_.repeat(start_edits_)) + heap_change_;
+  types::Changes changes = world_guesser_.changes();
   for (const std::span<char> edit : std::exchange(start_edits_, {})) {
     const auto begin = static_cast<uint64_t>(edit.data() - patched_.world().data());
     changes.push_back({begin, begin + edit.size()});
   }
-  return are_alike_ && StateHash{sum} == live && mirror_.are_alike(changes);
+  return are_alike_ && StateHash{sum} == live && word_comparison_.are_alike(changes);
 }
 
 }  // namespace tickrec::rerun

@@ -1,14 +1,15 @@
 #pragma once
 
-#include "game/compare/mirror.hpp"
-#include "rerun/patch/mimic.hpp"
+#include "game/compare/word_comparison.hpp"
+#include "rerun/patch/world_guesser.hpp"
 #include "sdk/capture/page_hash.hpp"
 
 namespace tickrec::rerun {
 
 // In a patched build's process: tells whether its world is still the live room's, with no copy of
 // either. It hashes each changed page as the original build would have written it. If the sum is
-// the live hash, the worlds are alike word for word, as a Mimic and a Mirror would have found.
+// the live hash, the worlds are alike word for word, as a WorldGuesser and a WordComparison would
+// have found.
 class LiveMatch {
  public:
   // `patched` has just been handed over from `original`, whose hash is `hash`, and differs from it
@@ -40,9 +41,9 @@ class LiveMatch {
   const types::WorldView patched_;
   const ingame::WorldHeader header_;
   types::BuildPair builds_;
-  types::Mirror mirror_;
-  Mimic mimic_;          // Of the header and the globals, which may have moved.
-  Bytes patched_start_;  // Those, as they were after the last step.
+  types::WordComparison word_comparison_;
+  WorldGuesser world_guesser_;  // Of the header and the globals, which may have moved.
+  Bytes patched_start_;         // Those, as they were after the last step.
   std::vector<std::span<char>> start_edits_;
   std::vector<HeapPage> heap_;
   uint64_t heap_change_ = 0;                     // To the sum of its hashes.

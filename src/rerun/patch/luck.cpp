@@ -89,7 +89,8 @@ class Plays {
     while (original.step() < first) original.advance(), patched.advance();
     original_ = copy_of(original);
     patched_ = copy_of(patched);
-    window_ = {Tape(original.tape()).take({first, last}), last - first + kTailSeconds * second};
+    window_ = {LogCursor(original.log_cursor()).take({first, last}),
+               last - first + kTailSeconds * second};
 
     const Step end = std::min(report.steps.last, Step(kNewRoomSeconds * second));
     if (auto log = count_escapes_ ? read_first_steps(recording, end) : std::nullopt)
@@ -134,7 +135,7 @@ class Plays {
     const bool is_new_room = new_room_ && number % kNewRoomInEvery == kNewRoomInEvery - 1;
     const Script& script = is_new_room ? *new_room_ : window_;
     const Step first = script.records.front().step;
-    Tape tape(nudge(script.records, script.steps, number));
+    LogCursor log_cursor(nudge(script.records, script.steps, number));
     const ReplayOptions options{
         .player = trial_.player.silent(), .watch = trial_.check.has_value(), .verify = false};
     const std::string where =
@@ -143,10 +144,11 @@ class Plays {
       Replay replay =
           is_new_room
               ? Replay(session_,
-                       {session_.seed() + number, build.library, std::move(tape), program},
+                       {session_.seed() + number, build.library, std::move(log_cursor), program},
                        first + script.steps, options, nullptr)
               : Replay(session_,
-                       Snapshot{first, {}, {build.world}, build.library, std::move(tape), program},
+                       Snapshot{
+                           first, {}, {build.world}, build.library, std::move(log_cursor), program},
                        first + script.steps, options, nullptr);
       return play_out(replay, where);
     } catch (const Stopped& stopped) {

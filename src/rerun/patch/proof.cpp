@@ -97,14 +97,15 @@ Proof may_have_steered(const Report& report, std::string_view why) {
 }
 
 // The original fails on the recorded inputs, and the patch does not.
-Attempt exclude_luck(Recording& recording, const Trial& trial, Report report, Laps& laps) {
+Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
+                     StageTimes& stage_times) {
   const Step failure = report.original.first_failure().value();
   const bool is_exercised = !report.patched->check || report.patched->check->exercised > 0;
   const bool is_direct =
-      is_exercised && first_changes_the_failure(recording, trial, report, failure, laps);
+      is_exercised && first_changes_the_failure(recording, trial, report, failure, stage_times);
   const OtherPlays plays = play_in_other_ways(
       recording, trial, report, failure, is_direct ? Search::kForFailures : Search::kForEscapesToo);
-  laps.end("other_plays");
+  stage_times.end("other_plays");
 
   const std::string escapes =
       fmt::format("{} other plays, of which the original fails {}, at {} different steps",
@@ -123,7 +124,7 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report, La
   } else if (!plays.exclude_luck()) {
     report.proof = may_have_steered(
         report, fmt::format("It passes {}, which is too few to exclude luck.", escapes));
-  } else if (!acts_on_the_cause(recording, trial, report, failure, laps)) {
+  } else if (!acts_on_the_cause(recording, trial, report, failure, stage_times)) {
     report.proof = may_have_steered(report,
                                     "It passes other plays too, but is not seen to pass if it "
                                     "takes over just before the failure, so it "
@@ -135,10 +136,10 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report, La
   return {std::move(report), plays.patch_failure.has_value()};
 }
 
-Attempt attempt(Recording& recording, const Trial& trial, Laps& laps) {
-  Report report = run_whole_patch(recording, trial, laps);
+Attempt attempt(Recording& recording, const Trial& trial, StageTimes& stage_times) {
+  Report report = run_whole_patch(recording, trial, stage_times);
   report.proof = judge_recorded_inputs(recording, report);
-  if (!report.proof) return exclude_luck(recording, trial, std::move(report), laps);
+  if (!report.proof) return exclude_luck(recording, trial, std::move(report), stage_times);
   const bool patch_failed = report.patched->first_failure().has_value();
   return {std::move(report), patch_failed};
 }
@@ -160,15 +161,15 @@ bool overrules(const Attempt& earlier, const Attempt& first) {
 
 }  // namespace
 
-Report run_proof(Recording& recording, const Trial& trial, Laps& laps) {
-  Attempt first = attempt(recording, trial, laps);
+Report run_proof(Recording& recording, const Trial& trial, StageTimes& stage_times) {
+  Attempt first = attempt(recording, trial, stage_times);
   if (trial.first_step_is_chosen || !may_have_started_too_late(first)) return first.report;
   Trial longer = trial;
   longer.steps.first = earliest_start(recording, trial.steps);
   longer.player = trial.player.silent();
   if (longer.steps.first >= trial.steps.first) return first.report;
   try {
-    Attempt earlier = attempt(recording, longer, laps);
+    Attempt earlier = attempt(recording, longer, stage_times);
     if (!overrules(earlier, first)) {
       if (first.verdict() == kStillFails) first.report.proof = {kStillFails, kFailsAgain};
       return first.report;

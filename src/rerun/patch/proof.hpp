@@ -15,6 +15,6 @@ namespace tickrec::rerun {
 //
 // The world that a patch is handed may be spoilt already. So unless the user chose the first step,
 // a patch that is not proved is tried again from as early as possible.
-Report run_proof(Recording& recording, const Trial& trial, Laps& laps);
+Report run_proof(Recording& recording, const Trial& trial, StageTimes& stage_times);
 
 }  // namespace tickrec::rerun

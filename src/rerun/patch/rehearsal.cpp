@@ -35,7 +35,7 @@ std::deque<StepRecord> steps_to_rehearse(Recording& recording, Step last) {
   if (auto first = read_first_steps(recording, std::min(last, Step(count))))
     return *std::move(first);
   const StepRange kept = recording.runnable_end_of({last - count, last});
-  const std::deque<StepRecord> late = Tape(recording, recording.plan(kept)).take(kept);
+  const std::deque<StepRecord> late = LogCursor(recording, recording.plan(kept)).take(kept);
   std::deque<StepRecord> steps{{.step = Step(0), .readings = recording.set_up_readings()},
                                {.step = Step(1),
                                 .actions = joins_of_those_present(late),
@@ -53,7 +53,7 @@ types::FirstValues learn_first_values(const Replay& original, const Replay& patc
   const Step last = steps.back().step;
   try {
     Replay room(original.session(),
-                NewRoom{original.session().seed(), patched.library(), Tape(std::move(steps)),
+                NewRoom{original.session().seed(), patched.library(), LogCursor(std::move(steps)),
                         patched.shared_program()},
                 last, {.player = player.silent(), .watch = true, .verify = false}, nullptr);
     births.look(room.world().world());
@@ -77,7 +77,7 @@ std::optional<Doubt> rehearse_hand_over(Recording& recording, const Snapshot& ha
   const std::deque<StepRecord> steps = steps_to_rehearse(recording, trial.steps.last);
   const ReplayOptions options = options_for(trial);
   const auto open_room = [&](Step last) {
-    NewRoom room{session.seed(), handed_over.library, Tape(steps), handed_over.program};
+    NewRoom room{session.seed(), handed_over.library, LogCursor(steps), handed_over.program};
     return std::make_unique<Replay>(session, std::move(room), last, options, &*trial.patched);
   };
   const auto departure_in = [&](Replay& original) {

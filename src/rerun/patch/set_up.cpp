@@ -64,15 +64,15 @@ std::optional<std::string> left_out_by_hand_over(const Replay& original, const R
 }
 
 // With no log of them, nobody joins.
-Tape first_steps(Recording& recording, Step last) {
-  if (auto logged = read_first_steps(recording, last)) return Tape(*std::move(logged));
+LogCursor first_steps(Recording& recording, Step last) {
+  if (auto logged = read_first_steps(recording, last)) return LogCursor(*std::move(logged));
   std::deque<StepRecord> idle;
   idle.push_back({.step = Step(0), .readings = recording.set_up_readings()});
   const Bytes clock = clock_after(idle.front().readings, 0);
   const int64_t step_us = 1'000'000 / std::max(recording.session().steps_per_second(), 1U);
   for (Step step(1); step <= last; ++step)
     idle.push_back({.step = step, .readings = clock_after(clock, step_us * std::ssize(idle))});
-  return Tape(std::move(idle));
+  return LogCursor(std::move(idle));
 }
 
 uint64_t bytes_in_use(const types::WorldView& world) {
@@ -108,11 +108,12 @@ SetUpTest::SetUpTest(Recording& recording, const Replay& original, const Trial& 
                           first_steps(recording, last), last);
 }
 
-SetUpTest::NewRooms SetUpTest::open_new_rooms(Tape tape, Step last) const {
+SetUpTest::NewRooms SetUpTest::open_new_rooms(LogCursor log_cursor, Step last) const {
   std::optional<Replay> original, patched;
   try {
-    original.emplace(session_, NewRoom{session_.seed(), handed_over_.library, std::move(tape)},
-                     last, options_for(trial_), &*trial_.patched);
+    original.emplace(session_,
+                     NewRoom{session_.seed(), handed_over_.library, std::move(log_cursor)}, last,
+                     options_for(trial_), &*trial_.patched);
     patched.emplace(*original, *trial_.patched).go_on();
     patched->take_over(*original);
   } catch (const Error& error) {
@@ -220,7 +221,8 @@ std::optional<Departure> SetUpTest::departure_before_the_window(bool reads_files
   const Step last = std::min(reads_files ? trial_.steps.last : handed_over_.step, Step(affordable));
   auto log = read_first_steps(recording_, last);
   if (!log) return std::nullopt;
-  NewRoom room{session_.seed(), handed_over_.library, Tape(*std::move(log)), handed_over_.program};
+  NewRoom room{session_.seed(), handed_over_.library, LogCursor(*std::move(log)),
+               handed_over_.program};
   Replay original(session_, std::move(room), last, options_for(trial_), &*trial_.patched);
   return first_departure(original, *trial_.patched, trial_.ignored_paths);
 }

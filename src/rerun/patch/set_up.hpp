@@ -28,7 +28,7 @@ class SetUpTest {
     std::optional<Departure> departure;     // In their first steps.
   };
 
-  NewRooms open_new_rooms(Tape tape, Step last) const;
+  NewRooms open_new_rooms(LogCursor log_cursor, Step last) const;
   std::optional<Departure> departure_with_statics_rebuilt(const std::vector<uint64_t>& guards,
                                                           Step last) const;
   std::optional<Departure> departure_before_the_window(bool reads_files) const;

@@ -4,8 +4,8 @@
 
 namespace tickrec::rerun {
 
-Report run_whole_patch(Recording& recording, const Trial& trial, Laps& laps) {
-  Report handed_over = run_steps(recording, trial, laps);
+Report run_whole_patch(Recording& recording, const Trial& trial, StageTimes& stage_times) {
+  Report handed_over = run_steps(recording, trial, stage_times);
   if (handed_over.verdict() != Verdict::kInconclusive || trial.steps.first == Step(0))
     return handed_over;
 
@@ -21,7 +21,7 @@ Report run_whole_patch(Recording& recording, const Trial& trial, Laps& laps) {
   }
   Trial whole = trial;
   whole.steps.first = Step(0);
-  Report report = run_steps(recording, whole, laps);
+  Report report = run_steps(recording, whole, stage_times);
   report.from_step_0 = doubt.reason;
   return report;
 }

@@ -8,6 +8,6 @@ namespace tickrec::rerun {
 // Compares a patch with the original so that all of it runs (rule 16). It takes the world over at
 // the first step if that leaves no doubt. Otherwise it is replayed from step 0 if that is in reach,
 // and if not the report is inconclusive.
-Report run_whole_patch(Recording& recording, const Trial& trial, Laps& laps);
+Report run_whole_patch(Recording& recording, const Trial& trial, StageTimes& stage_times);
 
 }  // namespace tickrec::rerun

@@ -57,8 +57,8 @@ class BoundedTrackerTest : public testing::Test {
 
   ScratchWorld world_{kPages * kPageBytes};
   TestWriter writer_{world_.bytes(), 1};
-  std::unique_ptr<Bulletin> bulletin_ = std::make_unique<Bulletin>();
-  PageHashes hashes_{world_.bytes(), *bulletin_, [](Step) {}};
+  std::unique_ptr<CaptureFeed> capture_feed_ = std::make_unique<CaptureFeed>();
+  PageHashes hashes_{world_.bytes(), *capture_feed_, [](Step) {}};
   std::optional<BoundedTracker> tracker_;
 };
 

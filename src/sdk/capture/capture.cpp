@@ -20,12 +20,12 @@ constexpr size_t kPagesAuditedPerStep = 8;
 
 }  // namespace
 
-Capture::Capture(const Memory& memory, Step step, Bulletin& bulletin, Tracking tracking,
+Capture::Capture(const Memory& memory, Step step, CaptureFeed& capture_feed, Tracking tracking,
                  std::function<void(Step)> on_scanned)
     : pages_(memory.pages()),
       step_(step),
-      bulletin_(bulletin),
-      hashes_(memory.bytes(), bulletin, std::move(on_scanned)) {
+      capture_feed_(capture_feed),
+      hashes_(memory.bytes(), capture_feed, std::move(on_scanned)) {
   if (tracking == Tracking::kMarks && WriteMarks::can_cover(memory.bytes().size())) {
     if (marks_.emplace(memory.bytes()).are_useless()) marks_.reset();
     if (marks_) marks_->prepare_for(memory.bytes());
@@ -38,7 +38,7 @@ Capture::Capture(const Memory& memory, Step step, Bulletin& bulletin, Tracking t
     why_no_tracker_ = error.what();
     if (!marks_) stop_tracking(why_no_tracker_);
   }
-  bulletin_.post_begun(step_);
+  capture_feed_.post_begun(step_);
   refresh({});
   hashes_.next_step();
 }
@@ -58,7 +58,7 @@ std::optional<StateHash> Capture::settle(Deadline deadline) {
 
 void Capture::begin_step(Duration spent) {
   hashes_.end_scan();
-  bulletin_.post_begun(++step_);
+  capture_feed_.post_begun(++step_);
   allowance_ = (marks_ ? kAllowanceWithMarks : kAllowance) - spent;
   if (tracker_ && !marks_) tracker_->begin_step(allowance_);
 }
@@ -75,7 +75,7 @@ std::optional<StateHash> Capture::end_step(Duration added_by_marks) {
   const Deadline deadline(marks_ ? std::min(left, kMostHashingAfterMarks) : left);
 
   marks_ ? collect_marks() : collect_faults(deadline);
-  if (bulletin_.has_missed_write()) on_missed_write("the world");
+  if (capture_feed_.has_missed_write()) on_missed_write("the world");
   hashes_.next_step();
 
   const size_t unmarked_pages = short_of_idle_time_ ? 16 * kLightStepPages : kLightStepPages;
@@ -117,7 +117,7 @@ void Capture::give_up_marks() {
 std::optional<StateHash> Capture::refresh(Deadline deadline) {
   hashes_.refresh(deadline);
   const std::optional<StateHash> hash = hashes_.hash();
-  if (hash) bulletin_.post_hash(Bulletin::kTickThread, step_, *hash);
+  if (hash) capture_feed_.post_hash(CaptureFeed::kTickThread, step_, *hash);
   return hash;
 }
 
@@ -130,7 +130,7 @@ void Capture::audit(size_t pages) {
 }
 
 void Capture::on_missed_write(std::string_view where) {
-  bulletin_.clear_missed_write();
+  capture_feed_.clear_missed_write();
   hashes_.mark_stale(0, pages_);
   if (!tracks_writes()) return;
   stop_tracking(

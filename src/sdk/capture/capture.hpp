@@ -24,10 +24,10 @@ class Capture {
   static constexpr Duration kCatchUp = std::chrono::microseconds(500);
 
   // Hashes the world as it is now, at `step`. `on_scanned` is called, on another thread, when a
-  // step's hash has reached the bulletin during idle time.
+  // step's hash has reached the feed during idle time.
   Capture(
-      const Memory& memory, Step step, Bulletin& bulletin, Tracking tracking = Tracking::kAutomatic,
-      std::function<void(Step)> on_scanned = [](Step) {});
+      const Memory& memory, Step step, CaptureFeed& capture_feed,
+      Tracking tracking = Tracking::kAutomatic, std::function<void(Step)> on_scanned = [](Step) {});
 
   // How long settle() should have before the next step.
   Deadline catch_up() const;
@@ -59,7 +59,7 @@ class Capture {
 
   size_t pages_;
   Step step_;
-  Bulletin& bulletin_;
+  CaptureFeed& capture_feed_;
   PageHashes hashes_;
   std::optional<WriteMarks> marks_;
   // It takes too long to make between steps, so it stands by while there are marks.

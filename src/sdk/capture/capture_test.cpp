@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 struct Captured {
   explicit Captured(size_t pages, Tracking tracking = Tracking::kAutomatic)
       : world(pages * kPageBytes),
-        capture(world.memory(), step, *bulletin, tracking, [this](Step) { scanned.ring(); }) {}
+        capture(world.memory(), step, *capture_feed, tracking, [this](Step) { scanned.ring(); }) {}
 
   std::optional<StateHash> run(const std::function<void()>& game) {
     capture.begin_step();
@@ -30,13 +30,13 @@ struct Captured {
     ASSERT_EQ(at_once ? at_once : capture.settle(), truth()) << "step " << step.number();
   }
   void wait_for_idle_scan() {
-    ASSERT_TRUE(scanned.wait_until([&] { return bulletin->hash_of(step).has_value(); }, 10min));
+    ASSERT_TRUE(scanned.wait_until([&] { return capture_feed->hash_of(step).has_value(); }, 10min));
   }
   StateHash truth() const { return hash_from_scratch(world.bytes()); }
 
   Step step;
   Bell scanned;
-  std::unique_ptr<Bulletin> bulletin = std::make_unique<Bulletin>();
+  std::unique_ptr<CaptureFeed> capture_feed = std::make_unique<CaptureFeed>();
   ScratchWorld world;
   Capture capture;
   TestWriter writer{world.bytes(), world.bytes().size()};
@@ -66,7 +66,7 @@ TEST_P(CaptureTest, AnyHashThatItGivesEqualsOneFromScratch) {
       const size_t idle = room.writer.below(4);
       if (idle == 1) std::this_thread::sleep_for(room.writer.below(600) * 1us);
       if (idle == 2) room.wait_for_idle_scan();
-      const std::optional<StateHash> posted = room.bulletin->hash_of(room.step);
+      const std::optional<StateHash> posted = room.capture_feed->hash_of(room.step);
       if (!hash) hash = room.capture.settle(Deadline(room.writer.below(2) * 100us));
 
       const StateHash truth = room.truth();
@@ -113,8 +113,8 @@ TEST(Capture, ScatteredWritesSoonCostLessThanHalfOfTheirPages) {
 TEST(PageHashes, PagesThatEveryStepWritesDoNotStarveTheRest) {
   constexpr size_t kPages = 80 * kBlockPages;
   const ScratchWorld world(kPages * kPageBytes);
-  const auto bulletin = std::make_unique<Bulletin>();
-  PageHashes hashes(world.bytes(), *bulletin, [](Step) {});
+  const auto capture_feed = std::make_unique<CaptureFeed>();
+  PageHashes hashes(world.bytes(), *capture_feed, [](Step) {});
   for (int count = 0; count < 100'000 && hashes.stale(hashes.blocks() - 1) != 0; ++count) {
     hashes.mark_stale(0, kPages / 2);
     hashes.refresh(Deadline(50us));

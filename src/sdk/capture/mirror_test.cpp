@@ -49,14 +49,14 @@ class MirrorTest : public testing::Test {
   }
 
   Step step_;
-  std::unique_ptr<Bulletin> bulletin_ = std::make_unique<Bulletin>();
+  std::unique_ptr<CaptureFeed> capture_feed_ = std::make_unique<CaptureFeed>();
   ScratchWorld world_{kPages * kPageBytes};
   std::unique_ptr<PageTransfer> transfer_ = std::make_unique<PageTransfer>();
   Mapping space_{MemoryFile("transfer", kPages* kPageBytes), Mapping::Access::kReadWrite};
   Bell filled_;
-  PageSender filler_{world_.bytes(), *bulletin_, *transfer_, space_.bytes(), filled_};
+  PageSender filler_{world_.bytes(), *capture_feed_, *transfer_, space_.bytes(), filled_};
   Bell scanned_;
-  Capture capture_{world_.memory(), step_, *bulletin_, Tracking::kAutomatic,
+  Capture capture_{world_.memory(), step_, *capture_feed_, Tracking::kAutomatic,
                    [this](Step) { scanned_.ring(); }};
   TestWriter writer_{world_.bytes(), 5};
   std::map<Step, StateHash> hashes_{{step_, *capture_.settle()}};
@@ -157,9 +157,10 @@ TEST_F(MirrorTest, RecoversWhenItMissesAChange) {
   capture_.end_step();
   ++step_;
   // A scan that was cut off could post the change again, after it has been taken away.
-  ASSERT_TRUE(scanned_.wait_until([&] { return bulletin_->hash_of(step_).has_value(); }, 10min));
+  ASSERT_TRUE(
+      scanned_.wait_until([&] { return capture_feed_->hash_of(step_).has_value(); }, 10min));
   hashes_[step_] = *capture_.settle();
-  bulletin_->take_changed(0);
+  capture_feed_->take_changed(0);
   EXPECT_EQ(catch_up(mirror), std::nullopt);
   EXPECT_EQ(catch_up(mirror), Step(1));
   expect_exact_checkpoints(mirror);

@@ -16,10 +16,10 @@ constexpr Duration kLongestBlock = std::chrono::microseconds(100);
 
 }  // namespace
 
-PageHashes::PageHashes(std::span<const char> world, Bulletin& bulletin,
+PageHashes::PageHashes(std::span<const char> world, CaptureFeed& capture_feed,
                        std::function<void(Step)> on_scanned)
     : world_(world.data()),
-      bulletin_(bulletin),
+      capture_feed_(capture_feed),
       on_scanned_(std::move(on_scanned)),
       blocks_(0, limits::kWorldBytes / kBlockBytes),
       hashes_(0, kMostPages),
@@ -51,7 +51,7 @@ void PageHashes::grow(size_t pages) {
   hashes_.grow(pages);
   offered_.grow(pages);
   mark_stale(before, pages);
-  bulletin_.post_pages(pages);
+  capture_feed_.post_pages(pages);
 }
 
 void PageHashes::mark_stale(size_t first, size_t end) {
@@ -120,7 +120,7 @@ void PageHashes::refresh_block(size_t block, size_t& ahead) {
     changed |= PageSet{1} << page % kBlockPages;
     accept(block, page, hash);
   });
-  if (changed != 0) bulletin_.post_changed(block, changed);
+  if (changed != 0) capture_feed_.post_changed(block, changed);
   mark_fresh(block);
 }
 
@@ -195,7 +195,7 @@ void PageHashes::offer(size_t block, uint32_t scan) {
     changed |= PageSet{1} << page % kBlockPages;
     difference += hash - before;
   });
-  if (changed != 0) bulletin_.post_changed(block, changed);
+  if (changed != 0) capture_feed_.post_changed(block, changed);
   blocks_[block].offered_pages.store(changed, kRelaxed);
   blocks_[block].offered_difference.store(difference, kRelaxed);
   blocks_[block].offered_in = scan;
@@ -211,7 +211,7 @@ void PageHashes::post_if_complete(uint32_t scan) {
     sum += block.offered_difference;
   }
   if (scan_ != scan) return;
-  bulletin_.post_hash(Bulletin::kScanner, step, StateHash{sum});
+  capture_feed_.post_hash(CaptureFeed::kScanner, step, StateHash{sum});
   on_scanned_(step);
 }
 

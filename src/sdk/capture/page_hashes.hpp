@@ -3,7 +3,7 @@
 #include <functional>
 #include <vector>
 
-#include "sdk/capture/bulletin.hpp"
+#include "sdk/capture/capture_feed.hpp"
 #include "sdk/capture/growing_array.hpp"
 #include "sdk/capture/quarter_sums.hpp"
 #include "sdk/capture/threads.hpp"
@@ -21,7 +21,8 @@ class PageHashes {
  public:
   // Every page starts stale. `on_scanned` is called, on a scanning thread, when the threads have
   // finished a step's hash and posted it.
-  PageHashes(std::span<const char> world, Bulletin& bulletin, std::function<void(Step)> on_scanned);
+  PageHashes(std::span<const char> world, CaptureFeed& capture_feed,
+             std::function<void(Step)> on_scanned);
   ~PageHashes();
 
   size_t blocks() const { return blocks_.size(); }
@@ -74,7 +75,7 @@ class PageHashes {
   void post_if_complete(uint32_t scan);
 
   const char* const world_;
-  Bulletin& bulletin_;
+  CaptureFeed& capture_feed_;
   const std::function<void(Step)> on_scanned_;
 
   GrowingArray<Block> blocks_;

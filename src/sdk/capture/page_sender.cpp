@@ -23,10 +23,10 @@ void copy_live_page(char* to, const char* page) {
 
 }  // namespace
 
-PageSender::PageSender(std::span<const char> world, Bulletin& bulletin, PageTransfer& transfer,
-                       std::span<char> space, Bell& filled)
+PageSender::PageSender(std::span<const char> world, CaptureFeed& capture_feed,
+                       PageTransfer& transfer, std::span<char> space, Bell& filled)
     : world_(world),
-      bulletin_(bulletin),
+      capture_feed_(capture_feed),
       transfer_(transfer),
       space_(space),
       filled_(filled),
@@ -61,10 +61,10 @@ void PageSender::work() {
 }
 
 bool PageSender::catch_up() {
-  const Step step = bulletin_.begun();
-  const std::optional<StateHash> hash = bulletin_.hash_of(step);
-  if (!hash || bulletin_.has_missed_write()) return false;
-  world_ = {world_.data(), std::max(world_.size(), bulletin_.pages() * kPageBytes)};
+  const Step step = capture_feed_.begun();
+  const std::optional<StateHash> hash = capture_feed_.hash_of(step);
+  if (!hash || capture_feed_.has_missed_write()) return false;
+  world_ = {world_.data(), std::max(world_.size(), capture_feed_.pages() * kPageBytes)};
   suspect_.resize(block_count(world_.size() / kPageBytes));
   if (transfer_.wants_every_page.exchange(false)) {
     for (size_t block = 0; block < suspect_.size(); ++block) {
@@ -74,17 +74,17 @@ bool PageSender::catch_up() {
   check_.begin_if_due(step, world_.size() / kPageBytes);
   for (size_t count = 0; count < suspect_.size(); ++count) {
     PageSet& pages = suspect_[next_block_];
-    pages |= bulletin_.take_changed(next_block_);
+    pages |= capture_feed_.take_changed(next_block_);
     copy(next_block_, pages);
     check_.read(world_, next_block_, pages);
     // What was copied while a step ran may be of no step at all, so it stays suspect.
-    if (bulletin_.begun() != step) return false;
+    if (capture_feed_.begun() != step) return false;
     pages = 0;
     check_.confirm(next_block_);
     next_block_ = (next_block_ + 1) % suspect_.size();
   }
   if (!check_.finish(step, *hash)) {
-    bulletin_.post_missed_write();
+    capture_feed_.post_missed_write();
     return false;
   }
   transfer_.step = step;

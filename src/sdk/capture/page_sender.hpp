@@ -14,7 +14,7 @@ namespace tickrec::capture {
 class PageSender {
  public:
   // `space` is the transfer's. It rings `filled` whenever the transfer has become full.
-  PageSender(std::span<const char> world, Bulletin& bulletin, PageTransfer& transfer,
+  PageSender(std::span<const char> world, CaptureFeed& capture_feed, PageTransfer& transfer,
              std::span<char> space, Bell& filled);
 
   // Puts the whole world on the transfer, on this thread, before any mirror asks. It must be
@@ -29,13 +29,13 @@ class PageSender {
   void free_spare_slots();
 
   std::span<const char> world_;
-  Bulletin& bulletin_;
+  CaptureFeed& capture_feed_;
   PageTransfer& transfer_;
   const std::span<char> space_;
   Bell& filled_;
 
   std::mutex mutex_;  // fill_unasked() works on its caller's thread. No step takes this.
-  std::vector<PageSet> suspect_;  // May differ from the transfer, whatever the bulletin says.
+  std::vector<PageSet> suspect_;  // May differ from the transfer, whatever the feed says.
   WorldCheck check_;
   size_t next_block_ = 0;
   bool is_filling_ = false;

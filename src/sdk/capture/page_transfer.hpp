@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "sdk/capture/bulletin.hpp"
+#include "sdk/capture/capture_feed.hpp"
 #include "sdk/capture/threads.hpp"
 
 namespace tickrec::capture {

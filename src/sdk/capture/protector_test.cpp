@@ -45,8 +45,8 @@ class ProtectorTest : public testing::Test {
   std::counting_semaphore<> let_go_{0};
 
   Mapping world_{kPages * kPageBytes};
-  std::unique_ptr<Bulletin> bulletin_ = std::make_unique<Bulletin>();
-  PageHashes hashes_{world_.bytes(), *bulletin_, [](Step) {}};
+  std::unique_ptr<CaptureFeed> capture_feed_ = std::make_unique<CaptureFeed>();
+  PageHashes hashes_{world_.bytes(), *capture_feed_, [](Step) {}};
   std::optional<Protector> protector_{std::in_place, kPages,
                                       std::bind_front(&ProtectorTest::protect, this)};
 };

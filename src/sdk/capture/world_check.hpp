@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "sdk/capture/bulletin.hpp"
+#include "sdk/capture/capture_feed.hpp"
 
 namespace tickrec::capture {
 

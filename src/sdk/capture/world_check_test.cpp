@@ -27,17 +27,17 @@ class WorldCheckTest : public testing::Test {
   // Returns whether the room has sent a world, and not refused to.
   bool ask_for_checkpoint() {
     mirror_.catch_up();
-    while (!is_full() && !bulletin_->has_missed_write()) std::this_thread::sleep_for(1ms);
+    while (!is_full() && !capture_feed_->has_missed_write()) std::this_thread::sleep_for(1ms);
     return is_full();
   }
 
-  std::unique_ptr<Bulletin> bulletin_ = std::make_unique<Bulletin>();
+  std::unique_ptr<CaptureFeed> capture_feed_ = std::make_unique<CaptureFeed>();
   ScratchWorld world_{kPages * kPageBytes};
   std::unique_ptr<PageTransfer> transfer_ = std::make_unique<PageTransfer>();
   Mapping space_{MemoryFile("transfer", kPages* kPageBytes), Mapping::Access::kReadWrite};
   Bell filled_;
-  PageSender sender_{world_.bytes(), *bulletin_, *transfer_, space_.bytes(), filled_};
-  Capture capture_{world_.memory(), Step(), *bulletin_, Tracking::kMarks};
+  PageSender sender_{world_.bytes(), *capture_feed_, *transfer_, space_.bytes(), filled_};
+  Capture capture_{world_.memory(), Step(), *capture_feed_, Tracking::kMarks};
   Mirror mirror_{*transfer_, space_.bytes(), {.steps = 20, .undo_bytes = limits::kWorldBytes}};
   TestWriter writer_{world_.bytes(), 5};
 };

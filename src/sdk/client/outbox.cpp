@@ -138,8 +138,8 @@ bool Outbox::too_many_screenshots() const {
   return waiting > kMaxWaitingScreenshots || bytes > kMaxScreenshotBytes;
 }
 
-// The entry turns into a notice. Notices of which the intake knows nothing yet are merged, so that
-// they cannot pile up while it is out of reach.
+// The entry turns into a notice. Notices of which the receiver knows nothing yet are merged, so
+// that they cannot pile up while it is out of reach.
 void Outbox::drop(Place entry, std::string_view cause) {
   tally(*entry, cause);
   Upload::Header header = entry->upload.header;

@@ -54,7 +54,7 @@ class Outbox {
     Stage stage = Stage::kWaiting;  // On this connection.
     uint16_t parts_sent = 0;
     bool maybe_known = false;      // Something with its number has left, on any connection.
-    bool maybe_delivered = false;  // All of it has, so only the intake may drop it.
+    bool maybe_delivered = false;  // All of it has, so only the receiver may drop it.
   };
   using Place = std::list<Entry>::iterator;
 

@@ -62,11 +62,11 @@ Fd SocketAddress::open_socket() const {
           "open a socket"};
 }
 
-SecureStream::SecureStream(SocketAddress intake, const shared_memory::Ticket& ticket)
-    : socket_(intake.open_socket()),
+SecureStream::SecureStream(SocketAddress upload_receiver, const shared_memory::Ticket& ticket)
+    : socket_(upload_receiver.open_socket()),
       find_key_([key = ticket.key](uint32_t) { return key; }),
       client_(ticket.client) {
-  if (::connect(fd(), intake.get(), intake.size) != 0 && errno != EINPROGRESS)
+  if (::connect(fd(), upload_receiver.get(), upload_receiver.size) != 0 && errno != EINPROGRESS)
     fail(Cause::kUnavailable, "could not connect to {}", ticket.address);
   start_tls();
   SSL_set_psk_client_callback(tls_.get(), offer_key);

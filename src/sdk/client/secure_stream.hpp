@@ -32,14 +32,14 @@ class SecureStream {
   using FindKey = std::function<std::optional<shared_memory::ClientKey>(uint32_t client)>;
 
   // The client's end, which starts connecting.
-  SecureStream(SocketAddress intake, const shared_memory::Ticket& ticket);
-  // The intake's end of a socket that it has accepted.
+  SecureStream(SocketAddress upload_receiver, const shared_memory::Ticket& ticket);
+  // The receiver's end of a socket that it has accepted.
   SecureStream(Fd socket, FindKey find_key);
   SecureStream(const SecureStream&) = delete;
 
   int fd() const { return socket_.get(); }
   bool established() const { return SSL_is_init_finished(tls_.get()) != 0; }
-  // Who the client is. At the intake's end, it is proven only once established.
+  // Who the client is. At the receiver's end, it is proven only once established.
   uint32_t client() const { return client_; }
 
   // Reads once from the socket, moves the handshake on, and appends any plain text to `stream`.

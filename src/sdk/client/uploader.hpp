@@ -9,7 +9,7 @@
 
 namespace tickrec::client {
 
-// One client's recording: gathers frames into batches, and keeps a connection to the intake.
+// One client's recording: gathers frames into batches, and keeps a connection to the receiver.
 // tickrec/client.h states each call's contract.
 class Uploader {
  public:
@@ -33,7 +33,7 @@ class Uploader {
   void poll_until(Clock::time_point deadline);
 
   shared_memory::Ticket ticket_;
-  std::vector<SocketAddress> addresses_;  // Of the intake, which may listen at only one of them.
+  std::vector<SocketAddress> addresses_;  // Of the receiver, which may listen at only one of them.
   size_t address_ = 0;                    // The one in use.
   size_t failures_ = 0;                   // Connections in a row that were never established.
   Outbox outbox_;

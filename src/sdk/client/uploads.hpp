@@ -6,7 +6,7 @@
 #include "base/bytes.hpp"
 #include "base/step.hpp"
 
-// What a client and its room's intake say to each other. See docs/formats/frames.md.
+// What a client and its room's receiver say to each other. See docs/formats/frames.md.
 namespace tickrec::client {
 
 // An image travels in parts of this size, so that frames and notices never wait long behind one.
@@ -20,7 +20,7 @@ struct Upload {
   enum class Kind : uint8_t {
     kFrames = 1,
     // These two announce a screenshot as soon as it is taken. If its image never follows, the
-    // intake can then count it as dropped, even if the client has crashed.
+    // receiver can then count it as dropped, even if the client has crashed.
     kScreenshot = 2,
     kMarkScreenshot = 3,
     kImagePart = 4,  // With its screenshot's number. The last part is the one that is not full.

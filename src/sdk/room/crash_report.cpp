@@ -77,8 +77,8 @@ bool is_stepping(const shared_memory::Shared& shared, capture::Duration for_at_l
 // The world dies with the process, and a scanning thread may still be hashing the last step.
 void await_last_hash(const shared_memory::Shared& shared) {
   if (is_stepping(shared)) return;
-  const Step last = shared.bulletin.begun();
-  for (int waited_ms = 0; waited_ms < kHashPatienceMs && !shared.bulletin.hash_of(last);
+  const Step last = shared.capture_feed.begun();
+  for (int waited_ms = 0; waited_ms < kHashPatienceMs && !shared.capture_feed.hash_of(last);
        ++waited_ms) {
     poll(nullptr, 0, 1);
   }

@@ -21,7 +21,7 @@ StepRecording::StepRecording(Options options, const capture::Memory& memory, Mes
       link_(options_.start, memory.bytes(), options_.unpaced),
       shared_(link_.shared()),
       writer_(shared_.steps),
-      capture_(memory, options_.start.first_step, shared_.bulletin, options_.tracking,
+      capture_(memory, options_.start.first_step, shared_.capture_feed, options_.tracking,
                [this](Step step) {
                  link_.on_settled(step);
                  scanned_.ring();
@@ -77,8 +77,8 @@ void StepRecording::after_step(MessageDigest messages) {
 }
 
 bool StepRecording::await_hash(capture::Duration patience) {
-  return settled_ ||
-         scanned_.wait_until([&] { return shared_.bulletin.hash_of(step_).has_value(); }, patience);
+  return settled_ || scanned_.wait_until(
+                         [&] { return shared_.capture_feed.hash_of(step_).has_value(); }, patience);
 }
 
 void StepRecording::on_game_failed(std::string_view reason) {

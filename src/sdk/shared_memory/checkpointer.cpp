@@ -128,13 +128,13 @@ void Checkpointer::run_jobs(Jobs& jobs) {
 // The second checkpoint overwrites the first in the transfer, where an uplink's crash cannot lose
 // it.
 bool Checkpointer::is_due() const {
-  return wanted_ || (base_confirmed_ && shared_.bulletin.begun() >= due_);
+  return wanted_ || (base_confirmed_ && shared_.capture_feed.begun() >= due_);
 }
 
 capture::Duration Checkpointer::time_until_due() const {
   // The bell rings when the room has filled the transfer, and when a base is confirmed.
   if (is_due() || !base_confirmed_) return 1s;
-  return capture::Duration(1s) * (due_ - shared_.bulletin.begun()) / start_.steps_per_second;
+  return capture::Duration(1s) * (due_ - shared_.capture_feed.begun()) / start_.steps_per_second;
 }
 
 void Checkpointer::copy() {

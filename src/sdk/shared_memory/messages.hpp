@@ -95,7 +95,7 @@ struct Ticket {
   SessionId session;
   uint32_t client = 0;
   ClientKey key{};      // Random; known only to the room, its uplink and this client.
-  std::string address;  // Of the uplink's intake.
+  std::string address;  // Of the uplink's receiver.
 };
 
 Bytes encode(const SessionStart& start);

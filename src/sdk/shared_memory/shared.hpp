@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "sdk/capture/bulletin.hpp"
+#include "sdk/capture/capture_feed.hpp"
 #include "sdk/capture/page_transfer.hpp"
 #include "sdk/shared_memory/client_keys.hpp"
 #include "sdk/shared_memory/counters.hpp"
@@ -55,7 +55,7 @@ struct Shared {
   // ---- Written by both ----
   capture::Bell checkpoint_wanted;  // Also rung when the transfer is full.
   Counters counters;
-  capture::Bulletin bulletin;
+  capture::CaptureFeed capture_feed;
   capture::PageTransfer transfer;
   ClientKeys client_keys;
   PressTable presses;

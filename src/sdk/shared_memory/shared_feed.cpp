@@ -60,7 +60,7 @@ class Feed final : public SharedFeed {
   RoomStats stats() const override { return shared_.counters.read(); }
 
   RoomState state() override {
-    RoomState state{.phase = phase(), .step = shared_.bulletin.begun()};
+    RoomState state{.phase = phase(), .step = shared_.capture_feed.begun()};
     if (state.phase == Phase::kCrashed) {
       state.signal = shared_.signal;
       state.death = death();
@@ -77,7 +77,8 @@ class Feed final : public SharedFeed {
     while (std::optional<StepReader::Peeked> next = steps_.peek()) {
       StepRecord& record = next->record;
       // A scanning thread posts its hash before the tick thread logs it.
-      if (!next->settled && record.messages) record.hash = shared_.bulletin.hash_of(record.step);
+      if (!next->settled && record.messages)
+        record.hash = shared_.capture_feed.hash_of(record.step);
       if (!next->settled && !record.hash) {
         if (!ended) break;
         record.messages.reset();  // The room ended in this step, if only while hashing it.

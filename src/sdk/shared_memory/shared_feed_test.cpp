@@ -115,7 +115,7 @@ class SharedFeedTest : public testing::Test {
                                world_.bytes(), false};
   StepWriter log_{room_->shared().steps};
   std::optional<capture::Capture> capture_{std::in_place, world_.memory(), step_,
-                                           room_->shared().bulletin};
+                                           room_->shared().capture_feed};
   std::map<Step, StateHash> hashes_;
   std::map<ObjectId, Bytes> objects_;
   os::RealHost real_;

@@ -62,7 +62,7 @@ Listener::Listener(os::RealHost& real, shared_memory::RoomFeed& room, uplink::Cl
                    const protocol::Settings& settings)
     : real_(real),
       room_(room),
-      intake_(
+      upload_receiver_(
           real.loop(), sink, [&room] { return room.state().step; },
           std::bind_front(&Listener::send_receipt, this)),
       closed_(real.loop()),
@@ -87,7 +87,7 @@ os::Task<> Listener::drain(os::Duration patience) {
   while (!connections_.empty() && real_.loop().now() < deadline)
     co_await closed_.wait_until(deadline);
   scope_.cancel();
-  intake_.close();
+  upload_receiver_.close();
 }
 
 void Listener::Connection::hang_up() {
@@ -127,7 +127,7 @@ os::Task<> Listener::serve(Place connection) {
     log::warning("a client was cut off", "client", connection->stream.client(), "error",
                  ended.error().what());
   }
-  if (connection->welcomed) intake_.connection_ended(connection->stream.client());
+  if (connection->welcomed) upload_receiver_.connection_ended(connection->stream.client());
   connections_.erase(connection);
   closed_.notify();
 }
@@ -143,7 +143,7 @@ os::Task<> Listener::read(Connection& connection) {
     double cost = kReadOverheadBytes + static_cast<double>(stream.receive(connection.unread));
     if (stream.established() && !connection.welcomed) welcome(connection);
     for (; auto upload = client::take_upload(connection.unread); cost += kUploadOverheadBytes)
-      intake_.take(stream.client(), std::move(*upload));
+      upload_receiver_.take(stream.client(), std::move(*upload));
     stream.flush();
 
     if (!stream.established()) {

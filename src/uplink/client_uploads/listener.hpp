@@ -7,7 +7,7 @@
 #include "protocol/settings.hpp"
 #include "sdk/client/secure_stream.hpp"
 #include "sdk/shared_memory/room_feed.hpp"
-#include "uplink/client_uploads/intake.hpp"
+#include "uplink/client_uploads/upload_receiver.hpp"
 
 namespace tickrec::client_uploads {
 
@@ -53,7 +53,7 @@ class Listener {
   os::RealHost& real_;
   shared_memory::RoomFeed& room_;
   Fd socket_;
-  Intake intake_;
+  UploadReceiver upload_receiver_;
   std::list<Connection> connections_;  // Oldest first.
   std::map<uint32_t, os::Allowance> client_bytes_;
   os::Allowance all_bytes_{16e6, 1e6};

@@ -82,9 +82,9 @@ bool settled(tickrec_client_counts counts) {
   return counts.offered == counts.stored + counts.dropped;
 }
 
-class IntakeTest : public testing::Test {
+class UploadReceiverTest : public testing::Test {
  protected:
-  IntakeTest() { restart_listener(); }
+  UploadReceiverTest() { restart_listener(); }
 
   void restart_listener() { listener_.emplace(real_, room_, sink_, protocol::Settings()); }
   shared_memory::Ticket ticket(uint32_t id) const {
@@ -112,7 +112,7 @@ class IntakeTest : public testing::Test {
     run_until([&] { return pump_raw() && raw_->established(); });
     return *raw_;
   }
-  // False once the intake has hung up.
+  // False once the receiver has hung up.
   bool pump_raw() try {
     raw_->receive(raw_unread_);
     raw_->flush();
@@ -145,7 +145,7 @@ Bytes screenshot(uint64_t number, Step step, BytesView image) {
   return uploads;
 }
 
-TEST_F(IntakeTest, AScreenshotArrivesWithItsClientAndStep) {
+TEST_F(UploadReceiverTest, AScreenshotArrivesWithItsClientAndStep) {
   Client& client = connect(ticket(5));
   const Bytes image = real_.host().random.bytes(300'000);
   client.screenshot(77, image, true);
@@ -161,7 +161,7 @@ TEST_F(IntakeTest, AScreenshotArrivesWithItsClientAndStep) {
   EXPECT_EQ(client.status().screenshots.stored, 1);
 }
 
-TEST_F(IntakeTest, EveryClientsFramesArriveOnce) {
+TEST_F(UploadReceiverTest, EveryClientsFramesArriveOnce) {
   for (uint32_t id = 1; id <= 8; ++id) {
     Client& client = connect(ticket(id));
     for (uint32_t step = 0; step < 500; ++step) {
@@ -180,7 +180,7 @@ TEST_F(IntakeTest, EveryClientsFramesArriveOnce) {
   EXPECT_THAT(frames, testing::Each(testing::Pair(testing::_, 500)));
 }
 
-TEST_F(IntakeTest, TheTesterHearsWhyTheUplinkDroppedAScreenshot) {
+TEST_F(UploadReceiverTest, TheTesterHearsWhyTheUplinkDroppedAScreenshot) {
   sink_.stores_at_once = false;
   Client& client = connect(ticket(1));
   client.screenshot(1, "image");
@@ -192,7 +192,7 @@ TEST_F(IntakeTest, TheTesterHearsWhyTheUplinkDroppedAScreenshot) {
   EXPECT_STREQ(client.status().last_drop_cause, "buffer_full");
 }
 
-TEST_F(IntakeTest, WhatADeadUplinkNeverConfirmedEndsAsDropped) {
+TEST_F(UploadReceiverTest, WhatADeadUplinkNeverConfirmedEndsAsDropped) {
   sink_.stores_at_once = false;
   Client& client = connect(ticket(1));
   client.screenshot(1, "image");
@@ -203,7 +203,7 @@ TEST_F(IntakeTest, WhatADeadUplinkNeverConfirmedEndsAsDropped) {
   EXPECT_STREQ(client.status().last_drop_cause, "unconfirmed");
 }
 
-TEST_F(IntakeTest, TheNextUplinkIsOfferedTheSamePiece) {
+TEST_F(UploadReceiverTest, TheNextUplinkIsOfferedTheSamePiece) {
   sink_.stores_at_once = false;
   Client& client = connect(ticket(1));
   client.screenshot(1, "image");
@@ -215,7 +215,7 @@ TEST_F(IntakeTest, TheNextUplinkIsOfferedTheSamePiece) {
   EXPECT_EQ(sink_.offers[0].packed.objects[0].id(), sink_.offers[1].packed.objects[0].id());
 }
 
-TEST_F(IntakeTest, WhatAnEarlierUplinkSettledIsNotTakenOrCountedAgain) {
+TEST_F(UploadReceiverTest, WhatAnEarlierUplinkSettledIsNotTakenOrCountedAgain) {
   sink_.earlier_fate = "uplink_buffer_full";
   Client& client = connect(ticket(1));
   client.screenshot(1, "image");
@@ -225,7 +225,7 @@ TEST_F(IntakeTest, WhatAnEarlierUplinkSettledIsNotTakenOrCountedAgain) {
   EXPECT_TRUE(sink_.drops.empty());
 }
 
-TEST_F(IntakeTest, AFloodLosesOnlyItsOwnScreenshotsAndEveryOneIsCounted) {
+TEST_F(UploadReceiverTest, AFloodLosesOnlyItsOwnScreenshotsAndEveryOneIsCounted) {
   Client& flooder = connect(ticket(1));
   Client& tester = connect(ticket(2));
   for (int i = 0; i < 200; ++i) {
@@ -246,14 +246,14 @@ TEST_F(IntakeTest, AFloodLosesOnlyItsOwnScreenshotsAndEveryOneIsCounted) {
             0);
 }
 
-TEST_F(IntakeTest, OneClientCannotFillTheUplinksBuffer) {
+TEST_F(UploadReceiverTest, OneClientCannotFillTheUplinksBuffer) {
   sink_.stores_at_once = false;
   connect_raw(ticket(1)).send(screenshot(1, Step(1), Bytes(1'100'000, 'x')));
   EXPECT_EQ(raw_receipt(screenshot(2, Step(2), "one too many")), "client_quota");
   EXPECT_EQ(sink_.offers.size(), 1);
 }
 
-TEST_F(IntakeTest, AnUploadSentTwiceCountsOnce) {
+TEST_F(UploadReceiverTest, AnUploadSentTwiceCountsOnce) {
   connect_raw(ticket(1));
   for (int repeat = 0; repeat < 2; ++repeat) {
     EXPECT_EQ(raw_receipt(screenshot(1, Step(1), "image")), "");
@@ -263,7 +263,7 @@ TEST_F(IntakeTest, AnUploadSentTwiceCountsOnce) {
   EXPECT_EQ((sink_.drops[{1, "invalid"}]), 1);
 }
 
-TEST_F(IntakeTest, AScreenshotCutShortIsSentAgainOrCounted) {
+TEST_F(UploadReceiverTest, AScreenshotCutShortIsSentAgainOrCounted) {
   const Bytes first = screenshot(1, Step(1), Bytes(40'000, 'x'));
   const Bytes second = screenshot(2, Step(2), Bytes(40'000, 'y'));
   const Bytes marker = screenshot(3, kNewestStep + 1, "");
@@ -282,7 +282,7 @@ TEST_F(IntakeTest, AScreenshotCutShortIsSentAgainOrCounted) {
   EXPECT_EQ((sink_.drops[{1, "disconnected"}]), 1);
 }
 
-TEST_F(IntakeTest, AScreenshotAnnouncedToADeadUplinkIsSentAgainOrCounted) {
+TEST_F(UploadReceiverTest, AScreenshotAnnouncedToADeadUplinkIsSentAgainOrCounted) {
   const Bytes uploads = screenshot(1, Step(1), "image");
   for (const uint32_t client : {1, 2}) {
     connect_raw(ticket(client)).send(uploads.substr(0, sizeof(Upload::Header)));
@@ -299,7 +299,7 @@ TEST_F(IntakeTest, AScreenshotAnnouncedToADeadUplinkIsSentAgainOrCounted) {
   EXPECT_EQ((sink_.drops[{2, "disconnected"}]), 1);
 }
 
-TEST_F(IntakeTest, MalformedFramesAreDroppedAndAnOversizedUploadEndsTheConnection) {
+TEST_F(UploadReceiverTest, MalformedFramesAreDroppedAndAnOversizedUploadEndsTheConnection) {
   connect_raw(ticket(1));
   const auto frames = [](uint64_t number, Bytes body) {
     return encode(Upload{{.number = number, .kind = Upload::Kind::kFrames}, std::move(body)});
@@ -308,7 +308,7 @@ TEST_F(IntakeTest, MalformedFramesAreDroppedAndAnOversizedUploadEndsTheConnectio
   EXPECT_EQ(raw_receipt(frames(2, Bytes(client::kMaxBodyBytes + 1, 'x'))), "hung up");
 }
 
-TEST_F(IntakeTest, AnotherClientsKeyOrAnUnknownIdIsTurnedAway) {
+TEST_F(UploadReceiverTest, AnotherClientsKeyOrAnUnknownIdIsTurnedAway) {
   shared_memory::Ticket borrowed = ticket(1);
   borrowed.client = 2;
   for (const shared_memory::Ticket& bad : {borrowed, ticket(99)}) {

@@ -28,7 +28,7 @@ void for_each_page(size_t block, PageSet pages, auto&& visit) {
 
 // What a Capture tells a Mirror, which may be in another process. Neither ever waits for the other.
 // All zeroes is a valid start.
-class Bulletin {
+class CaptureFeed {
  public:
   // Comes before the step's first write to the world.
   void post_begun(Step step) { begun_ = step.number(); }

@@ -9,10 +9,10 @@
 namespace tickrec::rerun {
 
 // Where a re-run's time went. Each lap starts as the one before ends, so none of it is left out.
-class Laps {
+class StageTimes {
  public:
   // With a first lap, "start", that began when this process was made.
-  static Laps since_process_start();
+  static StageTimes since_process_start();
 
   // Adds the time since the last lap to `part`.
   void end(const std::string& part);

@@ -12,11 +12,11 @@ namespace tickrec::uplink {
 // What became of the latest uploads. A crash can take their receipts, and when they come again the
 // next uplink must not store one that was counted as dropped, or count one twice. Nor may it forget
 // a screenshot that was announced, and never comes again.
-class Fates {
+class UploadOutcomes {
  public:
   static constexpr uint64_t kRemembered = 8192;
 
-  explicit Fates(Spool& spool);
+  explicit UploadOutcomes(Spool& spool);
 
   // The cause of the upload's drop, which is empty if it was stored.
   std::optional<std::string> find(const UploadId& upload) const;

@@ -7,7 +7,7 @@
 namespace tickrec::doctor {
 
 // The game in a process of its own, stepped by hand.
-class Specimen {
+class GameProcess {
  public:
   enum class Setting : uint8_t {
     kLive,       // As in a room.
@@ -15,7 +15,7 @@ class Specimen {
     kJobsBackwards,  // The same, and with the jobs of its parallel loops in another order.
   };
 
-  Specimen(const types::Program& program, Setting setting, os::Duration step_timeout);
+  GameProcess(const types::Program& program, Setting setting, os::Duration step_timeout);
 
   // With no readings, it reads the machine.
   using Readings = std::optional<BytesView>;
@@ -27,10 +27,10 @@ class Specimen {
   types::WorldView world() const { return {program_, player_.world().view()}; }
   // Those of its last step, or of its set-up.
   BytesView readings() const { return readings_; }
-  bool agrees_with(const Specimen& other) const;
+  bool agrees_with(const GameProcess& other) const;
   StateHash hash() const { return StateHash{hash_}; }
   MessageDigest digest() const { return MessageDigest{digest_}; }
-  bool sent_the_same_as(const Specimen& other) const { return digest_ == other.digest_; }
+  bool sent_the_same_as(const GameProcess& other) const { return digest_ == other.digest_; }
   // The world as it is this instant, which is world() unless something wrote it after the step.
   Bytes world_now() const;
   // The top of the game's stack, as its last call left it.

@@ -1,4 +1,4 @@
-#include "rerun/patch/mimic.hpp"
+#include "rerun/patch/world_guesser.hpp"
 
 #include "sdk/capture/page_hash.hpp"
 
@@ -14,8 +14,8 @@ constexpr uint64_t kHeapEndAddress = kWorldAddress + offsetof(ingame::WorldHeade
 
 }  // namespace
 
-Mimic::Mimic(Edit edit, StateHash hash, const types::WorldView& original,
-             const types::WorldView& patched)
+WorldGuesser::WorldGuesser(Edit edit, StateHash hash, const types::WorldView& original,
+                           const types::WorldView& patched)
     : edit_(std::move(edit)),
       original_(original),
       patched_(patched),
@@ -34,7 +34,7 @@ Mimic::Mimic(Edit edit, StateHash hash, const types::WorldView& original,
   }
 }
 
-StateHash Mimic::repeat(const std::vector<std::span<char>>& patched_edits) {
+StateHash WorldGuesser::repeat(const std::vector<std::span<char>>& patched_edits) {
   changes_.clear();
   for (const std::span<char> edit : patched_edits) {
     const uint64_t address = kWorldAddress + (edit.data() - patched_.world().data());
@@ -56,7 +56,7 @@ StateHash Mimic::repeat(const std::vector<std::span<char>>& patched_edits) {
   return StateHash{sum_};
 }
 
-void Mimic::copy_globals(uint64_t begin, uint64_t end) {
+void WorldGuesser::copy_globals(uint64_t begin, uint64_t end) {
   for (auto next = globals_.upper_bound(begin);
        next != globals_.end() && next->second.patched < end; ++next) {
     const auto& [its_end, global] = *next;
@@ -65,7 +65,7 @@ void Mimic::copy_globals(uint64_t begin, uint64_t end) {
   }
 }
 
-void Mimic::copy(uint64_t from, uint64_t to, uint64_t size) {
+void WorldGuesser::copy(uint64_t from, uint64_t to, uint64_t size) {
   const uint64_t offset = to - kWorldAddress;
   for (uint64_t page = offset / kPageBytes; page * kPageBytes < offset + size; ++page) {
     if (!page_hashes_[page]) page_hashes_[page] = hash_of(page);
@@ -83,7 +83,7 @@ void Mimic::copy(uint64_t from, uint64_t to, uint64_t size) {
   std::memcpy(target + at, source + at, size - at);
 }
 
-uint64_t Mimic::guess(uint64_t ours, uint64_t theirs) {
+uint64_t WorldGuesser::guess(uint64_t ours, uint64_t theirs) {
   const bool is_in_library = theirs - kLibraryAddress < header_.heap_begin - kLibraryAddress;
   if (!is_in_library || ours == theirs) [[likely]]
     return theirs;
@@ -91,7 +91,7 @@ uint64_t Mimic::guess(uint64_t ours, uint64_t theirs) {
   return backwards_.translate(theirs).value_or(theirs);
 }
 
-uint64_t Mimic::hash_of(uint64_t page) const {
+uint64_t WorldGuesser::hash_of(uint64_t page) const {
   return capture::hash_page(&original_.world()[page * kPageBytes], page);
 }
 

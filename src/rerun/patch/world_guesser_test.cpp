@@ -1,4 +1,4 @@
-#include "rerun/patch/mimic.hpp"
+#include "rerun/patch/world_guesser.hpp"
 
 #include <gtest/gtest.h>
 
@@ -32,9 +32,10 @@ std::optional<uint64_t> first_wrong_guess(const std::string& variant) {
   room.map(hand_over.world_bytes(start), start);
   hand_over.carry_out(start, room.game());
   Bytes patched(room.world());
-  Mimic mimic([&](uint64_t offset, uint64_t size) { return guessed.edit(offset, size); },
-              capture::hash_from_scratch(start), {zoo::program("original"), guessed.view()},
-              {zoo::program(variant), patched});
+  WorldGuesser world_guesser(
+      [&](uint64_t offset, uint64_t size) { return guessed.edit(offset, size); },
+      capture::hash_from_scratch(start), {zoo::program("original"), guessed.view()},
+      {zoo::program(variant), patched});
   for (uint64_t step = kFirstStep + 1; step <= kLastStep; ++step) {
     zoo::step(room.game(), step);
     std::vector<std::span<char>> edits;
@@ -43,7 +44,7 @@ std::optional<uint64_t> first_wrong_guess(const std::string& variant) {
                    [&](std::span<char> run) { edits.push_back(run); });
     }
     guessed.begin_step();
-    const StateHash hash = mimic.repeat(edits);
+    const StateHash hash = world_guesser.repeat(edits);
     EXPECT_EQ(hash, capture::hash_from_scratch(guessed.view())) << step;
     if (guessed.view() == originals[step]) continue;
     guessed.undo_step();
@@ -53,11 +54,11 @@ std::optional<uint64_t> first_wrong_guess(const std::string& variant) {
   return std::nullopt;
 }
 
-TEST(Mimic, FollowsAPatchThatMovesCodeAndGlobals) {
+TEST(WorldGuesser, FollowsAPatchThatMovesCodeAndGlobals) {
   EXPECT_EQ(first_wrong_guess("new_global"), std::nullopt);
 }
 
-TEST(Mimic, GoesWrongWhereThePatchDiffersAndCanBeUndone) {
+TEST(WorldGuesser, GoesWrongWhereThePatchDiffersAndCanBeUndone) {
   EXPECT_EQ(first_wrong_guess("blip"), 60);
 }
 

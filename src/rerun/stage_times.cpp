@@ -1,4 +1,4 @@
-#include "rerun/laps.hpp"
+#include "rerun/stage_times.hpp"
 
 #include <unistd.h>
 
@@ -36,18 +36,18 @@ double in_ms(os::Duration time) {
 
 }  // namespace
 
-Laps Laps::since_process_start() {
-  Laps laps;
-  laps.parts_["start"] = process_age();
-  return laps;
+StageTimes StageTimes::since_process_start() {
+  StageTimes stage_times;
+  stage_times.parts_["start"] = process_age();
+  return stage_times;
 }
 
-void Laps::end(const std::string& part) {
+void StageTimes::end(const std::string& part) {
   const os::Time began = std::exchange(lap_began_, std::chrono::steady_clock::now());
   parts_[part] += lap_began_ - began;
 }
 
-Json Laps::json() const {
+Json StageTimes::json() const {
   Json json;
   os::Duration total{};
   for (const auto& [part, time] : parts_) {

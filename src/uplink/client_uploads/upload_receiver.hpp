@@ -15,7 +15,7 @@ namespace tickrec::client_uploads {
 // Turns clients' uploads into pieces for the uplink. Each upload is stored or counted as dropped,
 // once, however often it is sent, and a client that sends too much loses only its own.
 // It must outlive the sink's last call of a `settled` callback.
-class Intake {
+class UploadReceiver {
  public:
   using Notify = std::function<void(uint32_t client, const client::Receipt& receipt)>;
 
@@ -24,8 +24,8 @@ class Intake {
   static constexpr uint64_t kUnsettledBytesPerClient = 1 << 20;
 
   // `newest_step` is the step that the room has reached. `notify` is given each receipt.
-  Intake(os::Loop& loop, uplink::ClientSink& sink, std::function<Step()> newest_step,
-         Notify notify);
+  UploadReceiver(os::Loop& loop, uplink::ClientSink& sink, std::function<Step()> newest_step,
+                 Notify notify);
 
   void take(uint32_t client, client::Upload upload);
   // Unless the client is heard again soon, the screenshots that it announced count as dropped.

@@ -1,4 +1,4 @@
-#include "game/compare/mirror.hpp"
+#include "game/compare/word_comparison.hpp"
 
 #include "game/types/address_search.hpp"
 
@@ -7,19 +7,20 @@ namespace tickrec::types {
 using ingame::kPageBytes;
 using ingame::kWorldAddress;
 
-Mirror::Mirror(BuildPair& builds, Both<WorldView> worlds) : builds_(builds), worlds_(worlds) {
+WordComparison::WordComparison(BuildPair& builds, Both<WorldView> worlds)
+    : builds_(builds), worlds_(worlds) {
   for (const BuildPair::Global& global : builds.globals()) {
     for (const Side side : kSides)
       globals_by_end_[side][global.symbols[side]->address + global.symbols[side]->size] = &global;
   }
 }
 
-bool Mirror::are_alike() {
+bool WordComparison::are_alike() {
   return are_alike(
       {{0, std::max(worlds_[kOriginal].world().size(), worlds_[kPatched].world().size())}});
 }
 
-bool Mirror::are_alike(const Changes& changes) {
+bool WordComparison::are_alike(const Changes& changes) {
   const auto headers = for_both([&](Side side) { return worlds_[side].header(); });
   const uint64_t heap = headers[kOriginal].heap_begin;
   if (!builds_.changes().empty() || heap != headers[kPatched].heap_begin ||
@@ -37,7 +38,7 @@ bool Mirror::are_alike(const Changes& changes) {
   });
 }
 
-bool Mirror::are_alike_in_heap(uint64_t begin, uint64_t end) {
+bool WordComparison::are_alike_in_heap(uint64_t begin, uint64_t end) {
   // Only the patch uses the reserve, so nothing that is alike can point there.
   const ingame::WorldHeader header = worlds_[kOriginal].header();
   const bool skips_reserve =
@@ -50,7 +51,7 @@ bool Mirror::are_alike_in_heap(uint64_t begin, uint64_t end) {
   return true;
 }
 
-bool Mirror::are_alike_in_globals(uint64_t begin, uint64_t end) {
+bool WordComparison::are_alike_in_globals(uint64_t begin, uint64_t end) {
   if (begin >= end) return true;
   for (const Side side : kSides) {
     for (auto next = globals_by_end_[side].upper_bound(begin); next != globals_by_end_[side].end();
@@ -67,7 +68,7 @@ bool Mirror::are_alike_in_globals(uint64_t begin, uint64_t end) {
   return true;
 }
 
-bool Mirror::are_alike(Both<uint64_t> at, uint64_t size) {
+bool WordComparison::are_alike(Both<uint64_t> at, uint64_t size) {
   const auto bytes = for_both([&](Side side) { return worlds_[side].bytes(at[side], size); });
   bool are_alike = true;
   const auto check_word = [&](uint64_t offset) {

@@ -13,11 +13,11 @@ using Objects = std::map<ObjectId, format::Object>;
 // Reads a plan's log forwards, from its checkpoint's step. It fetches a few megabytes at a time, so
 // that hours cost no more memory than minutes, and gives only records whose chain it has checked.
 // A copy goes on by itself from the same place.
-class Tape {
+class LogCursor {
  public:
-  Tape(Recording& recording, const format::WindowPlan& plan);
+  LogCursor(Recording& recording, const format::WindowPlan& plan);
   // Of steps that no room has played. They follow each other.
-  explicit Tape(std::deque<StepRecord> records);
+  explicit LogCursor(std::deque<StepRecord> records);
 
   // The next stretch of the log, for a caller that fetches it along with something else.
   std::vector<protocol::Wanted> next_wanted() const;

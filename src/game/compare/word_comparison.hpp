@@ -10,9 +10,9 @@ namespace tickrec::types {
 // Tells whether two worlds are alike word for word, with pointers into the libraries read as
 // symbols. Most patches leave them so until the first difference. If they change no type, such
 // worlds are equal, and that costs only a look at the bytes that each step wrote.
-class Mirror {
+class WordComparison {
  public:
-  Mirror(BuildPair& builds, Both<WorldView> worlds);
+  WordComparison(BuildPair& builds, Both<WorldView> worlds);
 
   // Both are for as long as the worlds have been alike.
   bool are_alike();

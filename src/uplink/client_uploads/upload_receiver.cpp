@@ -1,4 +1,4 @@
-#include "uplink/client_uploads/intake.hpp"
+#include "uplink/client_uploads/upload_receiver.hpp"
 
 #include "base/limits.hpp"
 
@@ -23,8 +23,8 @@ Piece::Kind piece_kind(const Upload::Header& header) {
 
 }  // namespace
 
-Intake::Intake(os::Loop& loop, uplink::ClientSink& sink, std::function<Step()> newest_step,
-               Notify notify)
+UploadReceiver::UploadReceiver(os::Loop& loop, uplink::ClientSink& sink,
+                               std::function<Step()> newest_step, Notify notify)
     : loop_(loop), sink_(sink), newest_step_(std::move(newest_step)), notify_(std::move(notify)) {
   // The crash of the last uplink ended these clients' connections.
   for (const auto& [upload, step] : sink_.expected_screenshots()) {
@@ -34,7 +34,7 @@ Intake::Intake(os::Loop& loop, uplink::ClientSink& sink, std::function<Step()> n
   }
 }
 
-void Intake::take(uint32_t client, Upload upload) {
+void UploadReceiver::take(uint32_t client, Upload upload) {
   Client& state = hear_from(client);
   const Header header = upload.header;
   if (header.kind == Upload::Kind::kImagePart) return take_image_part(client, upload);
@@ -53,17 +53,17 @@ void Intake::take(uint32_t client, Upload upload) {
   sink_.expect_screenshot({client, header.number}, header.steps.first);
 }
 
-void Intake::connection_ended(uint32_t client) {
+void UploadReceiver::connection_ended(uint32_t client) {
   hear_from(client).give_up =
       loop_.after(kReconnectTime, [this, client] { drop_announced(client); });
 }
 
-void Intake::close() {
+void UploadReceiver::close() {
   for (const auto& [client, state] : clients_) drop_announced(client);
   merge_frames();
 }
 
-Intake::Client& Intake::hear_from(uint32_t client) {
+UploadReceiver::Client& UploadReceiver::hear_from(uint32_t client) {
   if (!clients_.contains(client)) {
     std::erase_if(clients_, [&](const auto& entry) {
       const Client& state = entry.second;
@@ -78,20 +78,21 @@ Intake::Client& Intake::hear_from(uint32_t client) {
 }
 
 // If it was settled before, the client is told again.
-bool Intake::is_repeat(uint32_t client, uint64_t number) {
+bool UploadReceiver::is_repeat(uint32_t client, uint64_t number) {
   Client& state = clients_.at(client);
   const auto receipt = std::ranges::find(state.receipts, number, &client::Receipt::number);
   if (receipt != state.receipts.end()) notify_(client, *receipt);
   if (receipt != state.receipts.end() || !state.offered_bytes.emplace(number, 0).second)
     return true;
-  if (sink_.recall({client, number}, std::bind_front(&Intake::settle, this, client, number)))
+  if (sink_.recall({client, number},
+                   std::bind_front(&UploadReceiver::settle, this, client, number)))
     return true;
   state.offered_bytes.erase(number);
   return false;
 }
 
 // A client is believed about what it saw, but not about steps that have yet to happen.
-bool Intake::plausible(const Upload& upload) const {
+bool UploadReceiver::plausible(const Upload& upload) const {
   const StepRange steps = upload.header.steps;
   if (steps.last > newest_step_()) return false;
   if (upload.header.is_screenshot()) return steps.count() == 1;
@@ -105,7 +106,7 @@ bool Intake::plausible(const Upload& upload) const {
   }
 }
 
-void Intake::take_image_part(uint32_t client, const Upload& part) {
+void UploadReceiver::take_image_part(uint32_t client, const Upload& part) {
   Client& state = clients_.at(client);
   const auto announced = state.announced.find(part.header.number);
   if (announced == state.announced.end()) return;
@@ -124,7 +125,7 @@ void Intake::take_image_part(uint32_t client, const Upload& part) {
   offer_screenshot(client, header, std::exchange(state.image, {}));
 }
 
-void Intake::offer_screenshot(uint32_t client, const Header& header, Bytes image) {
+void UploadReceiver::offer_screenshot(uint32_t client, const Header& header, Bytes image) {
   Client& state = clients_.at(client);
   // A client that calls every screenshot an F8's gains nothing by it.
   const bool for_mark = header.kind == Upload::Kind::kMarkScreenshot;
@@ -143,16 +144,16 @@ void Intake::offer_screenshot(uint32_t client, const Header& header, Bytes image
   packed.piece.set_client(client);
   sink_.offer(std::move(packed), {{client, header.number}},
               important ? Importance::kWithPress : Importance::kRoutine,
-              std::bind_front(&Intake::settle, this, client, header.number));
+              std::bind_front(&UploadReceiver::settle, this, client, header.number));
 }
 
-void Intake::drop_announced(uint32_t client) {
+void UploadReceiver::drop_announced(uint32_t client) {
   Client& state = clients_.at(client);
   while (!state.announced.empty()) drop(client, state.announced.begin()->second, "disconnected");
   Bytes().swap(state.image);
 }
 
-void Intake::take_frames(uint32_t client, Upload upload) {
+void UploadReceiver::take_frames(uint32_t client, Upload upload) {
   clients_.at(client).offered_bytes[upload.header.number] = upload.body.size();
   if (batches_.empty()) merge_timer_ = loop_.after(kMergeTime, [this] { merge_frames(); });
   batches_.push_back({upload.header.number, upload.header.steps, {client, std::move(upload.body)}});
@@ -160,7 +161,7 @@ void Intake::take_frames(uint32_t client, Upload upload) {
 
 // A piece for each client would make a mark's hold 64 times longer. But a piece covers few steps,
 // so that a latecomer's old frames do not pull everyone's into every mark.
-void Intake::merge_frames() {
+void UploadReceiver::merge_frames() {
   std::vector<Batch> batches = std::exchange(batches_, {});
   std::ranges::stable_sort(batches, {}, [](const Batch& batch) { return batch.steps.first; });
   for (auto first = batches.begin(), end = first; first != batches.end(); first = end) {
@@ -171,7 +172,7 @@ void Intake::merge_frames() {
   }
 }
 
-void Intake::offer_frames(std::span<Batch> batches) {
+void UploadReceiver::offer_frames(std::span<Batch> batches) {
   StepRange steps = batches.front().steps;
   std::vector<format::FrameBatch> merged;
   std::vector<uplink::UploadId> uploads;
@@ -186,14 +187,14 @@ void Intake::offer_frames(std::span<Batch> batches) {
               });
 }
 
-void Intake::drop(uint32_t client, Header header, std::string_view cause) {
+void UploadReceiver::drop(uint32_t client, Header header, std::string_view cause) {
   const Step newest = newest_step_();
   const StepRange steps{std::min(header.steps.first, newest), std::min(header.steps.last, newest)};
   sink_.count_drop(piece_kind(header), {client, header.number}, steps, 1, cause);
   settle(client, header.number, cause);
 }
 
-void Intake::settle(uint32_t client, uint64_t number, std::string_view drop_cause) {
+void UploadReceiver::settle(uint32_t client, uint64_t number, std::string_view drop_cause) {
   Client& state = clients_.at(client);
   state.announced.erase(number);
   state.offered_bytes.erase(number);

@@ -1,4 +1,4 @@
-#include "rerun/doctor/specimen.hpp"
+#include "rerun/doctor/game_process.hpp"
 
 #include <sys/uio.h>
 
@@ -17,26 +17,26 @@ constexpr const char* kOtherMachine =
     "glibc.cpu.hwcaps=-AVX512F,-AVX2,-FMA,-FMA4,-AVX:"
     "glibc.malloc.mmap_threshold=0:glibc.malloc.top_pad=0:glibc.malloc.perturb=165";
 
-rerun::PlayerOptions options_for(Specimen::Setting setting, os::Duration step_timeout) {
+rerun::PlayerOptions options_for(GameProcess::Setting setting, os::Duration step_timeout) {
   rerun::PlayerOptions options{.step_timeout = step_timeout};
-  if (setting == Specimen::Setting::kLive) {
+  if (setting == GameProcess::Setting::kLive) {
     options.sandboxed = false;
   } else {
     options.environment = {{"GLIBC_TUNABLES", kOtherMachine}};
   }
   options.environment["TICKREC_JOB_THREADS"] =
-      setting == Specimen::Setting::kJobsBackwards ? "find-races" : "1";
+      setting == GameProcess::Setting::kJobsBackwards ? "find-races" : "1";
   return options;
 }
 
 }  // namespace
 
-Specimen::Specimen(const types::Program& program, Setting setting, os::Duration step_timeout)
+GameProcess::GameProcess(const types::Program& program, Setting setting, os::Duration step_timeout)
     : program_(program), player_(options_for(setting, step_timeout), limits::kWorldBytes) {
   player_.load(program.file().bytes());
 }
 
-void Specimen::create(uint64_t seed, BytesView config, Readings readings) {
+void GameProcess::create(uint64_t seed, BytesView config, Readings readings) {
   Order order;
   give(readings, order);
   order.set_kind(Order::MEASURE);
@@ -48,7 +48,7 @@ void Specimen::create(uint64_t seed, BytesView config, Readings readings) {
   start(order);
 }
 
-void Specimen::restore(BytesView world) {
+void GameProcess::restore(BytesView world) {
   player_.file().clear(world.size());
   player_.file().write(0, world);
   Order order;
@@ -56,24 +56,24 @@ void Specimen::restore(BytesView world) {
   start(order);
 }
 
-void Specimen::start(const Order& order) {
+void GameProcess::start(const Order& order) {
   player_.send(order);
   take(player_.receive("while starting"));
 }
 
-void Specimen::give(Readings readings, Order& order) {
+void GameProcess::give(Readings readings, Order& order) {
   readings_ = readings.value_or("");
   order.set_reads_machine(!readings);
   player_.send_readings(readings_);
 }
 
-void Specimen::take(const rerun::Answer& answer) {
+void GameProcess::take(const rerun::Answer& answer) {
   readings_.append(answer.readings());
   hash_ = answer.hash();
   digest_ = answer.digest();
 }
 
-void Specimen::step(Step step, BytesView actions, Readings readings, bool then_draw) {
+void GameProcess::step(Step step, BytesView actions, Readings readings, bool then_draw) {
   Order order;
   give(readings, order);
   order.set_kind(Order::STEP);
@@ -86,25 +86,25 @@ void Specimen::step(Step step, BytesView actions, Readings readings, bool then_d
   take(player_.receive_step(step));
 }
 
-bool Specimen::agrees_with(const Specimen& other) const {
+bool GameProcess::agrees_with(const GameProcess& other) const {
   return hash_ == other.hash_ && sent_the_same_as(other);
 }
 
-Bytes Specimen::world_now() const {
+Bytes GameProcess::world_now() const {
   return read_memory(ingame::kWorldAddress, player_.world().view().size());
 }
 
-Bytes Specimen::stack() const {
+Bytes GameProcess::stack() const {
   constexpr size_t kBytes = 128 << 10;
   return read_memory(ingame::kStackTopAddress - kBytes, kBytes);
 }
 
-uint64_t Specimen::race_address() const {
+uint64_t GameProcess::race_address() const {
   const uint64_t place = ingame::kExchangeAddress + offsetof(ingame::Exchange, race_address);
   return ByteReader(read_memory(place, sizeof(uint64_t))).fixed<uint64_t>();
 }
 
-Bytes Specimen::read_memory(uint64_t address, size_t size) const {
+Bytes GameProcess::read_memory(uint64_t address, size_t size) const {
   Bytes copy(size, '\0');
   for (size_t done = 0; done < copy.size();) {
     const iovec here{copy.data() + done, copy.size() - done};
@@ -116,7 +116,7 @@ Bytes Specimen::read_memory(uint64_t address, size_t size) const {
   return copy;
 }
 
-uint64_t Specimen::threads() const {
+uint64_t GameProcess::threads() const {
   using Entries = std::filesystem::directory_iterator;
   return std::distance(Entries(fmt::format("/proc/{}/task", pid())), Entries());
 }

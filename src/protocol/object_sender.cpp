@@ -1,4 +1,4 @@
-#include "protocol/courier.hpp"
+#include "protocol/object_sender.hpp"
 
 #include <algorithm>
 #include <optional>
@@ -78,7 +78,7 @@ void attach(std::vector<Bytes> contents, const std::vector<ObjectId>& ids, Reque
 }  // namespace
 
 // What the deliveries in progress to one recorder are sending, and have sent.
-struct Courier::Traffic {
+struct ObjectSender::Traffic {
   explicit Traffic(os::Loop& loop) : landed(loop) {}
 
   std::set<ObjectId> in_flight;
@@ -88,7 +88,7 @@ struct Courier::Traffic {
 };
 
 // Some missing objects that one delivery has undertaken to send, until it is destroyed.
-class Courier::Claim {
+class ObjectSender::Claim {
  public:
   // `asked_at` is the count of landings when the recorder was asked what it lacks.
   Claim(Traffic& traffic, uint64_t asked_at) : traffic_(traffic), asked_at_(asked_at) {}
@@ -120,14 +120,14 @@ class Courier::Claim {
   size_t bytes_ = 0;
 };
 
-std::shared_ptr<Courier::Traffic> Courier::traffic_to(const os::Address& recorder) {
+std::shared_ptr<ObjectSender::Traffic> ObjectSender::traffic_to(const os::Address& recorder) {
   std::erase_if(traffic_, [](const auto& known) { return known.second.expired(); });
   std::shared_ptr<Traffic> traffic = traffic_[recorder].lock();
   if (!traffic) traffic_[recorder] = traffic = std::make_shared<Traffic>(host_.loop);
   return traffic;
 }
 
-bool Courier::has_gone_anywhere(const ObjectId& id) const {
+bool ObjectSender::has_gone_anywhere(const ObjectId& id) const {
   return std::ranges::any_of(traffic_ | std::views::values, [&](const auto& known) {
     const std::shared_ptr<Traffic> traffic = known.lock();
     return traffic && (traffic->in_flight.contains(id) || traffic->landed_at.contains(id));
@@ -137,8 +137,8 @@ bool Courier::has_gone_anywhere(const ObjectId& id) const {
 // A re-run fetches a shortcut in order and from any holder, so it has it all after one copy's time
 // if each object first goes to just one of them. The rest is shuffled: rooms that start together on
 // one map then each send a different part of what they share.
-void Courier::put_in_order(google::protobuf::RepeatedPtrField<Bytes>& missing,
-                           Urgency urgency) const {
+void ObjectSender::put_in_order(google::protobuf::RepeatedPtrField<Bytes>& missing,
+                                Urgency urgency) const {
   if (urgency == Urgency::kShortcut) {
     std::stable_partition(missing.pointer_begin(), missing.pointer_end(),
                           [&](const Bytes* id) { return !has_gone_anywhere(ObjectId(*id)); });
@@ -148,7 +148,7 @@ void Courier::put_in_order(google::protobuf::RepeatedPtrField<Bytes>& missing,
 }
 
 template <typename Request>
-os::Task<typename Request::Reply> Courier::send(os::Address to, Request& request) {
+os::Task<typename Request::Reply> ObjectSender::send(os::Address to, Request& request) {
   const size_t bytes = object_bytes(request);
   const os::Lane lane = bytes > kUrgentBytes ? os::Lane::kBulk : os::Lane::kUrgent;
   const os::Duration timeout = kTimeout + kTimeoutPerByte * static_cast<int64_t>(bytes);
@@ -166,8 +166,8 @@ os::Task<typename Request::Reply> Courier::send(os::Address to, Request& request
 }
 
 template <typename Request>
-os::Task<typename Request::Reply> Courier::converse(os::Address to, Request request,
-                                                    Urgency urgency) {
+os::Task<typename Request::Reply> ObjectSender::converse(os::Address to, Request request,
+                                                         Urgency urgency) {
   const std::shared_ptr<Traffic> traffic = traffic_to(to);
   const bool may_borrow = request.borrow();
   request.clear_borrow();
@@ -215,11 +215,11 @@ os::Task<typename Request::Reply> Courier::converse(os::Address to, Request requ
   fail(Cause::kUnavailable, "the recorder at {} does not keep the objects that it is sent", to);
 }
 
-os::Task<Store::Reply> Courier::deliver(os::Address to, Store request, Urgency urgency) {
+os::Task<Store::Reply> ObjectSender::deliver(os::Address to, Store request, Urgency urgency) {
   return converse(std::move(to), std::move(request), urgency);
 }
 
-os::Task<Keep::Reply> Courier::deliver(os::Address to, Keep request, Urgency urgency) {
+os::Task<Keep::Reply> ObjectSender::deliver(os::Address to, Keep request, Urgency urgency) {
   return converse(std::move(to), std::move(request), urgency);
 }
 

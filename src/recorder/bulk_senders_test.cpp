@@ -8,7 +8,7 @@ class Crowding : public OneRecorder {
   protocol::Store::Reply send_first_base(size_t bytes) {
     const Room room = new_room();
     const protocol::Store request = store_of(room, {piece(Piece::BASE, 0, 0, bytes, 4)});
-    return client.run(courier.deliver(machine.address(), request));
+    return client.run(object_sender.deliver(machine.address(), request));
   }
 };
 
@@ -22,10 +22,11 @@ TEST_F(Crowding, ARecorderIsQuietUntilAThirdSessionSendsInBulk) {
 }
 
 TEST_F(Crowding, ASpreadUploadRestsOnlyInACrowd) {
-  courier.pacer().spread(1);
+  object_sender.pacer().spread(1);
   send_first_base(100'000);
   const auto takes_a_turn_at_once = [&] {
-    protocol::Pacer::Turn turn(courier.pacer(), protocol::Urgency::kHistory, machine.address());
+    protocol::Pacer::Turn turn(object_sender.pacer(), protocol::Urgency::kHistory,
+                               machine.address());
     const os::Time began = client.host().loop.now();
     client.run(turn.wait());
     return client.host().loop.now() - began < 1ms;

@@ -12,14 +12,14 @@ namespace tickrec::rerun {
 // Guesses the original build's next world by writing into it what the patched build wrote, with its
 // pointers and globals put back where the original has them. A guess that has the live room's hash
 // is the live room's world, so the original need not play that step.
-class Mimic {
+class WorldGuesser {
  public:
   // Gives those bytes of the original's world, to be written.
   using Edit = std::function<std::span<char>(uint64_t offset, uint64_t size)>;
 
   // `hash` is the original's.
-  Mimic(Edit edit, StateHash hash, const types::WorldView& original,
-        const types::WorldView& patched);
+  WorldGuesser(Edit edit, StateHash hash, const types::WorldView& original,
+               const types::WorldView& patched);
 
   // Makes one step of the world from the patched world's edits, and returns its hash.
   StateHash repeat(const std::vector<std::span<char>>& patched_edits);

@@ -8,9 +8,9 @@
 namespace tickrec::recorder {
 
 // The sessions that are sending in bulk, as new ones do. Alone, they need not spread it out.
-class Crowd {
+class BulkSenders {
  public:
-  explicit Crowd(os::Loop& loop) : loop_(loop) {}
+  explicit BulkSenders(os::Loop& loop) : loop_(loop) {}
 
   void join(const SessionId& session) {
     const os::Time now = loop_.now();

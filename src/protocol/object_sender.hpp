@@ -19,9 +19,9 @@ using ObjectSource = std::function<os::Task<std::vector<Bytes>>(std::vector<Obje
 
 // Takes pieces or a hold to one recorder, and then the objects that the recorder says it lacks.
 // Deliveries that run side by side never send one object to one recorder twice.
-class Courier {
+class ObjectSender {
  public:
-  Courier(os::Host& host, ObjectSource source)
+  ObjectSender(os::Host& host, ObjectSource source)
       : host_(host), source_(std::move(source)), pacer_(host.loop) {}
 
   // Both return the recorder's last reply. What that still lists as missing is gone from the

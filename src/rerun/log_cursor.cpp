@@ -1,4 +1,4 @@
-#include "rerun/tape.hpp"
+#include "rerun/log_cursor.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -13,7 +13,7 @@ format::LogReader reader_from(Step first, const format::SessionInfo& session) {
 
 }  // namespace
 
-Tape::Tape(Recording& recording, const format::WindowPlan& plan)
+LogCursor::LogCursor(Recording& recording, const format::WindowPlan& plan)
     : recording_(&recording),
       reader_(reader_from(Step(plan.checkpoint().steps().first()), recording.session())) {
   for (const format::Piece& run : plan.log) {
@@ -21,10 +21,10 @@ Tape::Tape(Recording& recording, const format::WindowPlan& plan)
   }
 }
 
-Tape::Tape(std::deque<StepRecord> records)
+LogCursor::LogCursor(std::deque<StepRecord> records)
     : reader_(records.back().step + 1), records_(std::move(records)) {}
 
-std::vector<protocol::Wanted> Tape::next_wanted() const {
+std::vector<protocol::Wanted> LogCursor::next_wanted() const {
   std::vector<protocol::Wanted> wanted;
   uint64_t bytes = 0;
   for (const format::Piece& run : unread_) {
@@ -35,7 +35,7 @@ std::vector<protocol::Wanted> Tape::next_wanted() const {
   return wanted;
 }
 
-void Tape::take_next(const Objects& objects) {
+void LogCursor::take_next(const Objects& objects) {
   for (const protocol::Wanted& run : next_wanted()) {
     try {
       std::ranges::move(reader_.read(objects.at(run.id).content()), std::back_inserter(records_));
@@ -47,7 +47,7 @@ void Tape::take_next(const Objects& objects) {
   }
 }
 
-const StepRecord& Tape::at(Step step) {
+const StepRecord& LogCursor::at(Step step) {
   while (step >= reader_.next()) {
     const std::vector<protocol::Wanted> wanted = next_wanted();
     if (wanted.empty()) fail(Cause::kRefused, "the log has no record of step {}", reader_.next());
@@ -62,17 +62,17 @@ const StepRecord& Tape::at(Step step) {
   return record;
 }
 
-const Bytes& Tape::set_up_readings() {
+const Bytes& LogCursor::set_up_readings() {
   static const Bytes none;
   if (recording_ != nullptr) return recording_->set_up_readings();
   return records_.front().step == Step(0) ? records_.front().readings : none;
 }
 
-void Tape::forget_before(Step step) {
+void LogCursor::forget_before(Step step) {
   while (!records_.empty() && records_.front().step < step) records_.pop_front();
 }
 
-std::deque<StepRecord> Tape::take(StepRange steps) {
+std::deque<StepRecord> LogCursor::take(StepRange steps) {
   std::deque<StepRecord> records;
   for (Step step = steps.first; step <= steps.last; ++step) {
     records.push_back(at(step));
@@ -87,7 +87,7 @@ std::optional<std::deque<StepRecord>> read_first_steps(Recording& recording, Ste
   const StepRange steps{Step(0), last};
   if (!recording.reaches(steps)) return std::nullopt;
   try {
-    return Tape(recording, recording.plan(steps)).take(steps);
+    return LogCursor(recording, recording.plan(steps)).take(steps);
   } catch (const Error& error) {
     if (error.cause() != Cause::kUnavailable) throw;
     return std::nullopt;

@@ -1,4 +1,4 @@
-#include "uplink/fates.hpp"
+#include "uplink/upload_outcomes.hpp"
 
 namespace tickrec::uplink {
 namespace {
@@ -23,7 +23,7 @@ Bytes announcement_key(const UploadId& upload) {
 
 }  // namespace
 
-Fates::Fates(Spool& spool) : spool_(spool) {
+UploadOutcomes::UploadOutcomes(Spool& spool) : spool_(spool) {
   for (const Bytes& key : spool_.keys(kPrefix)) {
     const Bytes saved = spool_.get(key).value();
     ByteReader in(saved);
@@ -32,12 +32,12 @@ Fates::Fates(Spool& spool) : spool_(spool) {
   }
 }
 
-std::optional<std::string> Fates::find(const UploadId& upload) const {
+std::optional<std::string> UploadOutcomes::find(const UploadId& upload) const {
   const auto found = causes_.find(upload);
   return found == causes_.end() ? std::nullopt : std::optional(found->second);
 }
 
-void Fates::note(const UploadId& upload, std::string_view drop_cause) {
+void UploadOutcomes::note(const UploadId& upload, std::string_view drop_cause) {
   const uint64_t place = by_place_.empty() ? 0 : by_place_.rbegin()->first + 1;
   spool_.put(key_of(place), encode(upload).append(drop_cause));
   spool_.erase(announcement_key(upload));
@@ -48,11 +48,11 @@ void Fates::note(const UploadId& upload, std::string_view drop_cause) {
   causes_.erase(oldest.mapped());
 }
 
-void Fates::announce(const UploadId& upload, Step step) {
+void UploadOutcomes::announce(const UploadId& upload, Step step) {
   spool_.put(announcement_key(upload), std::to_string(step.number()));
 }
 
-std::map<UploadId, Step> Fates::undecided() const {
+std::map<UploadId, Step> UploadOutcomes::undecided() const {
   std::map<UploadId, Step> steps;
   for (const Bytes& key : spool_.keys(kAnnouncedPrefix)) {
     ByteReader in(BytesView(key).substr(kAnnouncedPrefix.size()));
@@ -61,7 +61,7 @@ std::map<UploadId, Step> Fates::undecided() const {
   return steps;
 }
 
-void Fates::insert(uint64_t place, const UploadId& upload, std::string_view drop_cause) {
+void UploadOutcomes::insert(uint64_t place, const UploadId& upload, std::string_view drop_cause) {
   by_place_[place] = upload;
   causes_[upload] = drop_cause;
 }
