@@ -8,9 +8,9 @@ only programs that a user has, and judges afterwards, so a record can be judged 
 
 **Problem.** The audit knew only the promises of a95e6c1. It excused every failure while the gateways were down, and its six recorders
 were too few to have registrars. So it gained a third run, [the outage run](../tests/audit/README.md#the-outage-run), and 19 checks.
-`forge` catches all 136 forged records. `tests/audit all` took 10 min 9 s to 10 min 48 s.
+`forge` catches all 136 forged records. `tests/audit all` took 10 min 3 s to 10 min 48 s.
 
-No run had a wrong hash, a wrong verdict or a lost mark. **No outage run has passed.** The local runs shared 32 cores with
+No run had a wrong hash, a wrong verdict or a lost mark. **No outage run has passed.** But for those of 1061b34, the local runs shared 32 cores with
 builds and other tests, so they say little about time. The separate machines were 14 with two cores each, of which two were spares.
 
 | Product | Run | Load average | Re-runs | Marks | Failed |
@@ -28,17 +28,23 @@ builds and other tests, so they say little about time. The separate machines wer
 | 7d2d9b0 | Long | 80 to 196 | 10,234 | 2,890 | Finding 4: 2 steps of 82,713 |
 | | Upkeep | 80 to 158 | 10,971 | 3,258 | Nothing |
 | | Outage | 80 to 158 | 14,419 | 5,651 | Findings 29, 31 and 32 |
+| **1061b34** | Long | 3 to 27 | 18,319 | 3,897 | Finding 4: 1 step of 85,892, at 2.3 ms |
+| | Upkeep | 18 to 61 | 16,693 | 4,651 | Findings 33 to 35 |
+| | Outage | 18 to 61 | 16,919 | 5,948 | Finding 29 |
 
 | | What was seen | State |
 |---|---|---|
 | 25 | A holder that was down during a release let the mark re-run, once all its tombstones were silent: 5 times in 1,355 | Fixed in 0f78d93: 0 in 1,376, and 0 in 1,349. **Open** by design for a holder that ran throughout but was cut off. That mark opens with a warning, where a95e6c1 refused |
 | 26 | That fix counted silent recorders, not machines. With two machines of four recorders down, it refused 798 of 2,706 re-runs of held marks | Fixed in 27224a1: 0 of 1,894 on separate machines |
 | 27 | A patched re-run of Brawl did not end in 120 s | Fixed in cd0b75d, and not seen since |
-| 28 | A frequent presser waited up to 9.9 s, and was told "share full" at 77% | Fixed in 1ea6926, and not seen since |
-| 29 | Brawl breaks the 2 ms and leaves steps unhashed. At 7d2d9b0, 865 of 2,700 steps were 2 ms slower than their twin, and 80 faster. 28 were unhashed, which shortened 7 of 18 presses | **Open**. The two synthetic playtests add 0.8 ms or less at p99 |
-| 30 | A gateway that restarted in the storm ordered 14 needless copies, of 4,181 marks. It gives a new hold 3 s, and presses took 4.4 s | **Open**. Seen once |
-| 31 | With two machines down and no gateway, 5 of 1,002 re-runs were refused, up to 6.5 s after the other recorders restarted. One of those was counted as silent. A survey gives a link that was last silent 160 ms, which may be why | **Open**. Seen once |
-| 32 | After the storm, the median `show` was over 1.25 times as slow, beyond the control's slow-down | **Open**. Seen only on an overloaded computer, where most of the storm's marks were not yet released |
+| 28 | A frequent presser waited up to 9.9 s, and was told "share full" at 77% | Fixed in part in 1ea6926: see finding 34 |
+| 29 | Brawl breaks the 2 ms and leaves steps unhashed. At 1061b34, 832 of 2,700 steps were 2 ms slower than their twin, and 69 faster. 12 were unhashed, which shortened 6 of 18 presses | **Open**. The two synthetic playtests add 0.9 ms or less at p99 |
+| 30 | A gateway that restarted in the storm ordered 14 needless copies, of 4,181 marks. It gives a new hold 3 s, and presses took 4.4 s | **Open**, and seen once. A wait of 20 s lost a mark in `AnOldDiskIsMadeGoodSoon` |
+| 31 | With two machines down and no gateway, 5 of 1,002 re-runs were refused, up to 6.5 s after the other recorders restarted. One of those was counted as silent. A survey gives a link that was last silent 160 ms, which may be why | 680f8ab waits longer. 0 of 1,964 at 1061b34, on a calmer computer |
+| 32 | After the storm, the median `show` was over 1.25 times as slow, beyond the control's slow-down | **Open**. Seen only on an overloaded computer, where most of the storm's marks were not yet released. Not at 1061b34 |
+| 33 | Rebuilt rooms of the synthetic game write log format 2, which a95e6c1 cannot read. During the upgrade, its commands refused 216 re-runs of held marks. Its worker called 5 good marks `failed`, and they stayed so, though they re-run | **Open** at 1061b34. The audit upgrades one rooms' machine first. The changelog puts rooms last, but with the engineers, and does not mention the format |
+| 34 | With one recorder mute, 6 of a frequent presser's refusals took 1.3 to 3.1 s. Two others took 10 s, and said "share full" at 79% | **Open** |
+| 35 | During a drain, one recorder evicted a session 45 s out of order: 1 of 350 | **Open**, cause not shown |
 
 ### Age
 
@@ -54,8 +60,8 @@ leave memory, but then still creep. The cause is not known: sessions accumulated
 
 ### What a95e6c1 left
 
-7d2d9b0 opened a stopped cluster's folders, 12 exports and 5 recordings with the same hashes, holds, edits and screenshots. An old server recorded through the new uplink.
-Of 183 end-to-end tests of a95e6c1, with its examples, 175 pass. Seven fail on changes that the changelog lists: `--trust`, starting from step 0, and write marks.
+1061b34 opened a stopped cluster's folders, 12 exports and 5 recordings with the same hashes, holds, edits and screenshots. An old server recorded through the new uplink.
+Of 183 end-to-end tests of a95e6c1, with its examples, 175 pass on 7d2d9b0. Seven fail on changes that the changelog lists: `--trust`, starting from step 0, and write marks.
 The eighth is its tutorial. All 21 commands run, two have new words, and a `prove` that advised `--from 0` now does that by itself.
 
 ### Tests that their authors had changed
@@ -71,6 +77,7 @@ The eighth is its tutorial. All 21 commands run, two have new words, and a `prov
 | `old_releases_test`'s 2 s, `recovery_test`, the doctor's `--allow`, `patient.cpp`, `duel.cpp`, the page's "high tag", `test_room.py` | Yes, by reading |
 | The truth in aad56c8 | The loop's counter, yes. The renamed row is arguable and favours tickrec, which its journal says |
 | `judge_rerun` in 564e068 | Looser, but only as far as its README already said |
+| The last holder's test, split in 680f8ab | Yes: it wants the refusal, a command that works meanwhile, and the exact re-run afterwards |
 | The driver's Tick tests | They follow the gate's new definition, and fail two planted faults |
 | The audit's own, in 185b341 | **No:** any press could be refused as "flooding". That is now checked |
 
