@@ -153,6 +153,23 @@ machines the burst is 50 presses, and hides in the p99.
 
 In one of three runs of `playtest.toml`, the drivers on two machines that only re-run stopped answering and never reported. We did not find out why.
 
+## 100 machines, after the heavy rooms' work
+
+One run of each, at 11ec31b and at 680f8ab. Between them, shortcuts were packed at a higher priority, and first bases sped up after 6 s.
+
+| | 11ec31b | 680f8ab |
+|---|--:|--:|
+| fleet.toml: F8-to-rerun, p99 of all; of ordinary presses, s | 4.9; 2.1 | 4.4; 2.1 |
+| Ordinary acknowledgements, p99, ms; the worst in the first 10 s | 441; 9,960 | 436; 7,870 |
+| playtest.toml, median F8-to-rerun: scattered; sweeps, s | 3.2; 6.2 | 3.3 to 3.4; 3.8 to 4.9 (three runs) |
+| Its unanswered presses | 0 | 1, 4, 2 |
+
+At a73ec55 the scattered rooms' median was 5 to 5.5 s, with 20 to 336 steps unhashed. Only the sweeps gained from the last step. The Recovers gate's
+"before" takes in the tail of the rooms' start in these workloads, so it is lenient here. It is not in `mark-storm.toml`, whose rooms are tiny.
+
+`brawl.toml` on 20 such machines said nothing of the product. The driver gives each Brawl an unrecorded twin, so eight shared a core, every step was late, and two
+thirds of the presses were shortened or unanswered. Its 167 re-runs were exact.
+
 ## Why 1,000 machines came late
 
 The full run costs hundreds of core-hours, and was to wait until 100 machines were clean. The Tick gate has failed in every run

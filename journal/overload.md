@@ -74,10 +74,13 @@ The idle cost hardly fell with the number of reports. Each now wakes a colder pr
 | Slower afterwards | Cause | Cure |
 |---|---|---|
 | A search, 44 to 197 ms | The newest marks were found by reading all of them | An index by age: 38 ms before, and 35 after |
-| An acknowledgement, 26 to 34 ms | Every report summed all holds of each live session, for each gateway. That was about a third of a recorder's profile | The sum is kept (ba06607) |
+| An acknowledgement, 26 to 34 ms | Every report summed all holds of each live session, for each gateway. That was about a third of a recorder's profile | The sum is kept (ba06607). The next run had 25 ms before, and 29 after |
 
 On one shared computer the workload measures the driver. It called 21% and 60% of the presses unanswered in two runs with the cores full,
 while no uplink logged a hold of over a second. We infer that its one thread, which also starts 83 re-runs a second, fell 10 s behind.
+
+On a machine loaded fourfold, the audit saw a gateway that restarted at the peak order 14 needless copies: it gives a hold 3 s, and presses took 4.4. We tried
+the full 20 s for holds that a recorder had just been given. A test then lost a mark, to an old disk and two destroyed machines, so the spare copies stay.
 
 ## Choices
 
