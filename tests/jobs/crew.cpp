@@ -46,6 +46,9 @@ TICKREC_DESCRIBE(Worker, value, notes);
 
 [[gnu::noinline]] Loose loosen(uint64_t value) { return {static_cast<char>(value), value}; }
 
+// Within one function, Clang looks a thread_local up once, so the scope would get the world's.
+[[gnu::noinline]] void note_outside(size_t index) { scratch.push_back(index); }
+
 // It ends only if two jobs run at once.
 void meet(size_t) {
   for (++arrived; arrived < 2;) continue;
@@ -156,7 +159,7 @@ struct World {
       }
       case 5: {
         const tickrec::OutsideWorld outside;
-        scratch.push_back(index);
+        note_outside(index);
         break;
       }
       default:
