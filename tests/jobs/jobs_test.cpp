@@ -1,5 +1,6 @@
 // A parallel loop gives the same world and messages, whatever runs it.
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include "base/error.hpp"
 #include "game/loader/private_room.hpp"
@@ -148,6 +149,14 @@ TEST_F(Jobs, ANumberOfThreadsOutOfRangeIsRefused) {
     EXPECT_THAT([&] { play(crew("original"), threads); },
                 ThrowsMessage<Error>(HasSubstr("a number from 1 to 16")));
   }
+}
+
+TEST_F(Jobs, AGameThatIsRefusedAfterItWasLoadedLeavesNoMemoryBehind) {
+  constexpr size_t kExceptionPoolBytes = 64 << 10;  // The least that libstdc++ keeps in a game.
+  EXPECT_THROW(play(crew("original"), "0"), Error);
+  const size_t before = mallinfo2().uordblks;
+  for (int count = 0; count < 10; ++count) EXPECT_THROW(play(crew("original"), "0"), Error);
+  EXPECT_LT(mallinfo2().uordblks, before + kExceptionPoolBytes);
 }
 
 }  // namespace

@@ -44,6 +44,11 @@ const char* gate_failure = nullptr;
   gate_failure = close_gates();
 }
 
+// A loader that refuses the game, or whose game has failed, unloads it with no call.
+[[gnu::destructor(101)]] void free_exception_pool() {
+  if (!is_in_call()) _ZN9__gnu_cxx9__freeresEv();
+}
+
 void* state() {
   return owns_its_memory() ? process.own_state : reinterpret_cast<void*>(world_header().root);
 }
@@ -171,8 +176,7 @@ void carry_out(Exchange& call) {
     case Call::kLoad:
       return load(first, second);
     case Call::kUnload:
-      replace_own_state(nullptr);
-      return _ZN9__gnu_cxx9__freeresEv();
+      return replace_own_state(nullptr);
     case Call::kHeapBytes:
       start_world();
       call.result = game.heap_bytes(call.input, call.input_bytes);
