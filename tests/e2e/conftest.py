@@ -1,8 +1,31 @@
 """Fixtures for black-box tests on real processes. harness.py has what they return."""
+import shutil
+
 import pytest
 
 from harness import Cluster
 from lan import Lan
+
+
+def delete_folders_unless_failed(request, tmp_path_factory):
+    """A whole run writes 6 GB, and pytest would keep three runs. Only a failure's are of use."""
+    base = tmp_path_factory.getbasetemp()
+    folders_before = set(base.iterdir())
+    failures_before = request.session.testsfailed
+    yield
+    if request.session.testsfailed == failures_before:
+        for folder in set(base.iterdir()) - folders_before:
+            shutil.rmtree(folder, ignore_errors=True)  # It refuses pytest's own links.
+
+
+@pytest.fixture(autouse=True)
+def tidy_test(request, tmp_path_factory):
+    yield from delete_folders_unless_failed(request, tmp_path_factory)
+
+
+@pytest.fixture(autouse=True, scope="module")
+def tidy_module(request, tmp_path_factory):
+    yield from delete_folders_unless_failed(request, tmp_path_factory)
 
 
 @pytest.fixture
