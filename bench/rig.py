@@ -1,6 +1,7 @@
 """Clusters and recordings for the benchmarks, on the harness of the end-to-end tests."""
 import json
 import os
+import resource
 import subprocess
 import sys
 import tempfile
@@ -31,7 +32,9 @@ def enter_own_network() -> str:
     """Starts this script again in a network namespace. Connections to the result are encrypted."""
     if "IN_OWN_NETWORK" not in os.environ:
         os.environ["IN_OWN_NETWORK"] = "1"
-        os.execvp("unshare", ["unshare", "--user", "--map-root-user", "--net", *sys.argv])
+        # Root needs no namespace of users, and in one it could not give a program another group.
+        become_root = ["--user", "--map-root-user"] if os.geteuid() != 0 else []
+        os.execvp("unshare", ["unshare", *become_root, "--net", *sys.argv])
     ip = "10.99.0.1"
     subprocess.run(f"PATH=$PATH:/usr/sbin; ip link set lo up && ip address add {ip}/32 dev lo",
                    shell=True, check=True)
@@ -49,6 +52,11 @@ def cpu_seconds(programs: list[Program]) -> float:
     """User and system time, of all threads."""
     stats = [Path(f"/proc/{p.process.pid}/stat").read_text().split() for p in programs]
     return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+
+
+def ended_children_cpu_seconds() -> float:
+    used = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return used.ru_utime + used.ru_stime
 
 
 def play(cluster: Cluster, *flags: object) -> Program:

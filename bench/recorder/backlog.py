@@ -7,16 +7,14 @@ network namespace of its own.
 import argparse
 import json
 import os
-import sys
 import time
 
 from cut_off import ROOMS, ROOMS_GROUP, RULES, STEPS_PER_S, nft
 from recordings import expect_exact, wait_for_step  # type: ignore
-from rig import BIN, Cluster, run, temporary_cluster
+from rig import BIN, Cluster, enter_own_network, temporary_cluster
 
 BEFORE_S = 10
 RERUN_ONE_IN = 100
-ENCRYPTED_IP = "10.99.0.1"  # Any but a loopback address.
 
 
 def drain(cluster: Cluster, room_count: int, presses: int) -> dict[str, float]:
@@ -54,13 +52,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--presses", type=int, default=1000, help="in all; default: 1000")
     parser.add_argument("--rooms", type=int, default=2, help="each takes 512 at most; default: 2")
-    parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
-    if not options.inside:
-        os.execvp("unshare", ["unshare", "--net", *sys.argv, "--inside"])
-    run("ip", "link", "set", "lo", "up", env=os.environ)
-    run("ip", "address", "add", f"{ENCRYPTED_IP}/32", "dev", "lo", env=os.environ)
-    with temporary_cluster(recorders=5, gateways=1, ip=ENCRYPTED_IP) as cluster:
+    with temporary_cluster(recorders=5, gateways=1, ip=enter_own_network()) as cluster:
         print(json.dumps(drain(cluster.start(), options.rooms, options.presses)))
 
 

@@ -6,14 +6,13 @@ the room played it. It needs root and nft, and runs in a network namespace of it
 """
 import argparse
 import json
-import os
 import sys
 import time
 from pathlib import Path
 from typing import Any
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
-from rig import BIN, Cluster, Program, run, temporary_cluster  # noqa: E402
+from rig import BIN, Cluster, Program, enter_own_network, run, temporary_cluster  # noqa: E402
 from recordings import expect_exact, newest_step, wait_for_step  # type: ignore  # noqa: E402
 
 STEPS_PER_S = 30
@@ -83,11 +82,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seconds", type=int, default=600, help="default: 600")
     parser.add_argument("--budget-mb", type=int, default=600, help="default: 600")
-    parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
-    if not options.inside:
-        os.execvp("unshare", ["unshare", "--net", *sys.argv, "--inside"])
-    run("ip", "link", "set", "lo", "up", env=os.environ)
+    enter_own_network()
     with temporary_cluster(recorders=3, gateways=1, budget=f"{options.budget_mb}MB") as cluster:
         fill_disks(cluster.start(), options.budget_mb)
         print(json.dumps(cut_off(cluster, options.seconds, options.budget_mb)))

@@ -7,19 +7,19 @@ import argparse
 import ctypes
 import json
 import os
-import resource
 import sys
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
-from rig import Cluster, cpu_seconds, enter_own_network, temporary_cluster  # noqa: E402
+from rig import (Cluster, cpu_seconds, ended_children_cpu_seconds,  # noqa: E402
+                 enter_own_network, temporary_cluster)
 
 PR_SET_CHILD_SUBREAPER = 36
 
 
 def room_seconds(cluster: Cluster, *flags: str) -> float:
     """With its uplink, which outlives it and so becomes this process's child."""
-    before = resource.getrusage(resource.RUSAGE_CHILDREN)
+    before = ended_children_cpu_seconds()
     room = cluster.room("--steps=1", "--world-mb=40", "--unique-percent=25", "--step-cpu-ms=0",
                         "--operations-per-ms=1000", *flags)
     assert room.wait() == 0, room.log.read_text()
@@ -27,8 +27,7 @@ def room_seconds(cluster: Cluster, *flags: str) -> float:
     children = Path(f"/proc/self/task/{os.getpid()}/children").read_text().split()
     for uplink in set(map(int, children)) - servers:
         assert os.waitpid(uplink, 0)[1] == 0, room.log.read_text()
-    after = resource.getrusage(resource.RUSAGE_CHILDREN)
-    return after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime
+    return ended_children_cpu_seconds() - before
 
 
 def measure(cluster: Cluster, maps: list[int], first_seed: int) -> dict[str, int]:
