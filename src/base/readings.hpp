@@ -24,6 +24,8 @@ enum class ReadingKind : uint8_t {
   kStored = 12,    // Stands for the readings in an object, whose id is the answer.
   kLink = 13,      // Not asked: the path is a link, so its file has other names.
   kReadBack = 14,  // Not asked: the step read a file that an earlier one had changed.
+  // Not asked: the game has by now used something that version 1 of the log had no word for.
+  kNewFeature = 15,
 };
 
 struct Reading {

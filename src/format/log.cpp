@@ -1,11 +1,13 @@
 #include "format/log.hpp"
 
+#include <algorithm>
 #include <array>
 #include <unordered_map>
 #include <utility>
 
 #include "base/error.hpp"
 #include "base/limits.hpp"
+#include "base/readings.hpp"
 #include "format/compression.hpp"
 
 namespace tickrec::format {
@@ -13,7 +15,8 @@ namespace {
 
 using Magic = std::array<char, 4>;
 constexpr Magic kMagic{'T', 'R', 'L', 1};
-// A run that has readings has one more column, and an older tickrec must refuse it.
+// Readings are a last column, which a reader of version 1 passes over. It must refuse the run only
+// if the game needs them: the clock is logged in any case, for a patch that starts to look at it.
 constexpr Magic kMagicWithReadings{'T', 'R', 'L', 2};
 constexpr uint8_t kHasHash = 1;
 constexpr uint8_t kHasMessages = 2;
@@ -36,6 +39,12 @@ using Columns = std::array<Bytes, kColumns>;
 // Sequence numbers are stored as the distance from the same client's previous one.
 using LastSequences = std::unordered_map<uint32_t, uint32_t>;
 
+bool is_only_a_clock(BytesView readings) {
+  return std::ranges::all_of(unpack_readings(readings), [](const Reading& reading) {
+    return reading.kind == ReadingKind::kClock;
+  });
+}
+
 class RunEncoder {
  public:
   void add(const StepRecord& record) {
@@ -47,9 +56,10 @@ class RunEncoder {
     for (const Action& action : actions) add(action);
     to(kReadings).sized(record.readings);
     has_readings_ = has_readings_ || !record.readings.empty();
+    needs_readings_ = needs_readings_ || !is_only_a_clock(record.readings);
   }
 
-  bool has_readings() const { return has_readings_; }
+  bool needs_readings() const { return needs_readings_; }
   std::span<const Bytes> columns() const {
     return std::span(columns_).first(has_readings_ ? kColumns : kReadings);
   }
@@ -68,12 +78,14 @@ class RunEncoder {
   Columns columns_;
   LastSequences last_;
   bool has_readings_ = false;
+  bool needs_readings_ = false;
 };
 
 class RunDecoder {
  public:
-  RunDecoder(ByteReader& in, bool has_readings) {
-    for (Bytes& column : std::span(columns_).first(has_readings ? kColumns : kReadings)) {
+  RunDecoder(ByteReader& in, bool needs_readings) {
+    for (Bytes& column : columns_) {
+      if (from_.size() == kReadings && in.done() && !needs_readings) break;
       column = decompress(in.sized(), limits::kObjectBytes);
       from_.emplace_back(column);
     }
@@ -114,7 +126,7 @@ Bytes encode_run(std::span<const StepRecord> records) {
 
   Bytes run;
   ByteWriter out(run);
-  out.fixed(encoder.has_readings() ? kMagicWithReadings : kMagic);
+  out.fixed(encoder.needs_readings() ? kMagicWithReadings : kMagic);
   out.varint(records.front().step.number());
   out.varint(records.size());
   out.fixed(records.front().chain_before);

@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "base/readings.hpp"
+
 namespace tickrec::format {
 namespace {
 
@@ -43,6 +45,18 @@ Error error_of(Work work) {
     return error;
   }
   return {Cause::kInternal, "nothing was thrown"};
+}
+
+TEST(Log, IsOfVersion1UntilTheGameNeedsItsReadings) {
+  std::vector<StepRecord> records = play(3);
+  const Bytes without_readings = encode_run(records);
+  for (StepRecord& record : records) append_clock(record.readings, {.unix_us = 9, .age_us = 2});
+  EXPECT_TRUE(encode_run(records).starts_with(without_readings));
+  EXPECT_EQ(decode_run(encode_run(records)), records);
+
+  append_reading(records.back().readings, {.kind = ReadingKind::kNewFeature});
+  EXPECT_TRUE(encode_run(records).starts_with("TRL\2"));
+  EXPECT_EQ(decode_run(encode_run(records)), records);
 }
 
 TEST(Log, KeepsEveryActionInOrder) {

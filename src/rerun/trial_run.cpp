@@ -20,7 +20,8 @@ enum class Way : uint8_t {
 
 bool may_depend_on_writes(const Reading& reading) {
   return reading.kind != ReadingKind::kClock && reading.kind != ReadingKind::kDevice &&
-         reading.kind != ReadingKind::kWritten && reading.kind != ReadingKind::kLink;
+         reading.kind != ReadingKind::kWritten && reading.kind != ReadingKind::kLink &&
+         reading.kind != ReadingKind::kNewFeature;
 }
 
 // One build and its check. It has a replay for as long as it runs.

@@ -21,6 +21,7 @@ class JobRunner {
   void use_threads();
   // Call it before each call into the game.
   void begin_call() { stacks_are_wiped_ = false; }
+  bool has_run_jobs() const { return !stacks_.empty(); }
 
   // What the game is given to ask with.
   static ingame::ScheduleJobs schedule;

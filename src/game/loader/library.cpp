@@ -125,6 +125,7 @@ Library::Library(const std::filesystem::path& path, const elf::File& file, Marks
                           definition_.initialised_globals_bytes);
   exchange().step = 0;
   the_surroundings = &surroundings_;
+  if (definition_.grows) surroundings_.note_new_feature();
   call(Call::kLoad, reinterpret_cast<uint64_t>(static_cast<AnswerRequest*>(answer_request)),
        reinterpret_cast<uint64_t>(&JobRunner::schedule));
   unmap_world();
@@ -160,6 +161,7 @@ uint64_t Library::call(Call call, uint64_t first, uint64_t second, uint64_t thir
   jobs_.begin_call();
   enter_(kStackTopAddress);
   obstacles_.look();
+  if (jobs_.has_run_jobs()) surroundings_.note_new_feature();
   if (const auto what = surroundings_.take_unrecorded())
     throw Unrecorded(fmt::format("{}, {}", *what, occasion_of(call)));
   if (call == Call::kCreate || call == Call::kStep) surroundings_.end_step();

@@ -49,7 +49,12 @@ void Surroundings::begin_live(ClockTimes now) {
   clock_ = now;
   packed_.clear();
   append_clock(packed_, now);
+  if (uses_new_feature_) append_reading(packed_, {.kind = ReadingKind::kNewFeature});
   if (log_) log_(packed_);
+}
+
+void Surroundings::note_new_feature() {
+  if (!std::exchange(uses_new_feature_, true) && is_live_) log({.kind = ReadingKind::kNewFeature});
 }
 
 void Surroundings::begin_recorded(Bytes readings) {
@@ -263,6 +268,7 @@ int64_t Surroundings::change_names(Request request, const char* path, uint64_t n
 
 int64_t Surroundings::answer(Request request, const char* path, uint64_t number, void* data,
                              uint64_t size, const FileHandle* file) {
+  note_new_feature();
   if (request != Request::kClock && request != Request::kReadDevice && request != Request::kClose)
     look_for_link(path);
   switch (request) {

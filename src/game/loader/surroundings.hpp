@@ -46,6 +46,8 @@ class Surroundings {
   // What it last gave ingame::kUnrecorded for.
   std::optional<std::string> take_unrecorded() { return std::exchange(unrecorded_, std::nullopt); }
   void end_step();
+  // From here on the log says that a tickrec which knows no readings must not re-run the game.
+  void note_new_feature();
 
  private:
   struct Question {  // As in a Reading.
@@ -85,6 +87,7 @@ class Surroundings {
   const std::unique_ptr<FileChanges> changes_;
   Log log_;
   bool is_live_ = true;
+  bool uses_new_feature_ = false;
   std::optional<ClockTimes> clock_;
   Bytes recorded_;
   Bytes packed_;  // The reading that is being logged.
