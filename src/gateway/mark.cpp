@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/newer_format.hpp"
+
 namespace tickrec::gateway {
 namespace {
 
@@ -13,6 +15,10 @@ MarkState reach_of(const KnownHold& hold) {
   if (std::ranges::any_of(hold.copies, &Copy::readable)) return Summary::HELD;
   const auto silent = [](const Copy& copy) { return !copy.recorder->up(); };
   return std::ranges::any_of(hold.copies, silent) ? Summary::UNREACHABLE : Summary::LOST;
+}
+
+std::string_view value_of(const format::Fact* fact) {
+  return fact != nullptr ? std::string_view(fact->value()) : std::string_view();
 }
 
 }  // namespace
@@ -84,8 +90,13 @@ const format::Fact* Mark::winning_fact(std::string_view key) const {
 }
 
 std::string_view Mark::fact(std::string_view key) const {
-  const format::Fact* winner = winning_fact(key);
-  return winner != nullptr ? std::string_view(winner->value()) : std::string_view();
+  if (key.starts_with("proof") && has_void_proof()) return {};
+  return value_of(winning_fact(key));
+}
+
+bool Mark::has_void_proof() const {
+  return value_of(winning_fact("proof")) == "failed" &&
+         protocol::tells_of_newer_format(value_of(winning_fact("proof_detail")));
 }
 
 std::vector<const Recorder*> Mark::holders() const {

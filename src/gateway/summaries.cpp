@@ -60,6 +60,9 @@ MarkSummary summarize(const Mark& mark) {
   for (const KnownFact& fact : mark.facts) {
     if (is_edit(fact)) (*summary.mutable_facts())[fact.record.key()] = fact.record.value();
   }
+  if (mark.has_void_proof()) {
+    for (const char* key : {"proof", "proof_detail"}) summary.mutable_facts()->erase(key);
+  }
   if (mark.release() != nullptr) *summary.mutable_release() = *mark.release();
   return summary;
 }

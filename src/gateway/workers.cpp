@@ -10,8 +10,9 @@ namespace {
 // A mark that is not proved in this time is offered again, since its worker may have died.
 constexpr auto kProofTime = 2min;
 constexpr auto kSamplingPeriod = 5s;
-constexpr uint64_t kSampleSteps = 600;  // A session is worth sampling once it has this many.
-constexpr auto kBuildMemory = 24h;      // A build that no room has run for this long is new again.
+constexpr uint64_t kSampleSteps = 600;   // A session is worth sampling once it has this many.
+constexpr auto kBuildMemory = 24h;       // A build that no room has run for this long is new again.
+constexpr uint64_t kUnfit = UINT64_MAX;  // The weight of a worker that cannot take a mark.
 
 // The worker with the lowest gets the mark, so one that comes or goes moves only its own share.
 uint64_t weight(uint64_t mark_hash, uint64_t worker_hash) {
@@ -24,8 +25,10 @@ uint64_t hash_of(BytesView bytes) { return std::hash<BytesView>()(bytes); }
 }  // namespace
 
 protocol::Enlist::Reply Workers::enlist(const protocol::Enlist& request) {
-  if (!workers_.contains(request.address())) add_worker(request.address());
-  Worker& worker = workers_.at(request.address());
+  const auto [entry, added] = workers_.try_emplace(request.address(), hash_of(request.address()));
+  Worker& worker = entry->second;
+  if (std::exchange(worker.rechecks, request.rechecks()) != request.rechecks() || added)
+    deal_to(worker);
   worker.slots = request.slots();
   worker.heard = clock_.now();
   if (clock_.now() >= next_roll_call_) remove_silent_workers();
@@ -39,13 +42,20 @@ protocol::Enlist::Reply Workers::enlist(const protocol::Enlist& request) {
   return reply;
 }
 
-void Workers::add_worker(const os::Address& address) {
-  Worker& added = workers_[address] = {.hash = hash_of(address)};
+uint64_t Workers::weight_of(const MarkId& id, const Unproved& mark, const Worker& worker) {
+  return mark.is_recheck && !worker.rechecks ? kUnfit : weight(hash_of(id.view()), worker.hash);
+}
+
+// It is new, or is of another version than it was.
+void Workers::deal_to(Worker& worker) {
   for (auto& [id, mark] : unproved_) {
     if (mark.on_offer) continue;
-    const uint64_t hash = hash_of(id.view());
-    if (mark.owner == nullptr || weight(hash, added.hash) < weight(hash, mark.owner->hash))
-      hand_to(&added, id, mark);
+    if (mark.owner == &worker) {
+      deal(id, mark);
+    } else if (weight_of(id, mark, worker) <
+               (mark.owner != nullptr ? weight_of(id, mark, *mark.owner) : kUnfit)) {
+      hand_to(&worker, id, mark);
+    }
   }
 }
 
@@ -65,10 +75,9 @@ void Workers::remove_silent_workers() {
 }
 
 void Workers::deal(const MarkId& id, Unproved& mark) {
-  const uint64_t hash = hash_of(id.view());
-  const auto best = std::ranges::min_element(
-      workers_, {}, [&](const auto& entry) { return weight(hash, entry.second.hash); });
-  hand_to(best == workers_.end() ? nullptr : &best->second, id, mark);
+  const auto weigh = [&](const auto& entry) { return weight_of(id, mark, entry.second); };
+  const auto best = std::ranges::min_element(workers_, {}, weigh);
+  hand_to(best == workers_.end() || weigh(*best) == kUnfit ? nullptr : &best->second, id, mark);
 }
 
 void Workers::hand_to(Worker* worker, const MarkId& id, Unproved& mark) {
@@ -146,7 +155,10 @@ void Workers::review(const Mark& mark) {
       mark.state == protocol::MarkSummary::HELD || mark.state == protocol::MarkSummary::SHORT;
   if (readable && mark.fact("proof").empty()) {
     const auto [entry, added] = unproved_.try_emplace(mark.id, Unproved{mark.info.made_unix_ms()});
-    if (added) deal(mark.id, entry->second);
+    Unproved& unproved = entry->second;
+    const bool turned_down = mark.has_void_proof() && !std::exchange(unproved.is_recheck, true);
+    if (turned_down) unproved.on_offer = false;
+    if (added || turned_down) deal(mark.id, unproved);
   } else if (const auto found = unproved_.find(mark.id); found != unproved_.end()) {
     hand_to(nullptr, mark.id, found->second);
     unproved_.erase(found);

@@ -29,18 +29,21 @@ class Workers {
 
   struct Worker {
     uint64_t hash = 0;  // Of its address.
+    bool rechecks = false;
     unsigned slots = 0;
     os::Time heard;
     Queue unproved;  // Those that are its to prove, and are not on offer.
   };
   struct Unproved {
     int64_t made_unix_ms = 0;
-    Worker* owner = nullptr;  // Null while it is on offer, or there are no workers.
+    bool is_recheck = false;  // An older worker could not read it.
+    Worker* owner = nullptr;  // Null while it is on offer, or no worker can take it.
     bool on_offer = false;
   };
 
   bool is_up(const Worker& worker) const;
-  void add_worker(const os::Address& address);
+  static uint64_t weight_of(const MarkId& id, const Unproved& mark, const Worker& worker);
+  void deal_to(Worker& worker);
   void remove_silent_workers();
   void deal(const MarkId& id, Unproved& mark);
   void hand_to(Worker* worker, const MarkId& id, Unproved& mark);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/fake_fleet.hpp"
+#include "gateway/summaries.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -54,6 +55,39 @@ TEST_F(WorkersTest, AMarkThatIsNotProvedIsOfferedAgain) {
   EXPECT_EQ(enlist(1, kMarks), 0);
   pass(1s);
   EXPECT_EQ(enlist(1, kMarks), kMarks);
+}
+
+TEST_F(WorkersTest, AMarkThatAWorkerWasTooOldForIsNotFailedButGoesToANewerOne) {
+  const auto offer = [&](const char* address, bool rechecks) {
+    protocol::Enlist request;
+    request.set_address(address);
+    request.set_wanted(kMarks);
+    request.set_rechecks(rechecks);
+    return workers.enlist(request).unproved();
+  };
+  const auto fail_proof = [&](const Bytes& mark, const char* why) -> const Mark& {
+    protocol::Append edit;
+    for (const auto& [key, value] : {std::pair("proof", "failed"), {"proof_detail", why}}) {
+      format::Fact& fact = *edit.add_facts();
+      fact.set_id(key);
+      fact.set_mark(mark);
+      fact.set_key(key);
+      fact.set_value(value);
+    }
+    index.learn(edit);
+    return *index.marks().find(MarkId(mark));
+  };
+  const auto offered = offer("w:1", false);
+  const Mark& good =
+      fail_proof(offered[0], "this log has format 2, and this tickrec reads 1; upgrade it");
+  const Mark& bad = fail_proof(offered[1], "the log has a gap at step 7");
+  EXPECT_EQ(good.fact("proof"), "");
+  EXPECT_TRUE(summarize(good).facts().empty());
+  EXPECT_EQ(summarize(bad).facts().at("proof"), "failed");
+
+  EXPECT_TRUE(offer("w:1", false).empty());
+  EXPECT_TRUE(offer("other:1", false).empty());
+  EXPECT_THAT(offer("w:1", true), ::testing::ElementsAre(offered[0]));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include "base/limits.hpp"
 #include "base/log.hpp"
 #include "gateway/mark_maker.hpp"
+#include "protocol/newer_format.hpp"
 
 namespace tickrec::worker {
 namespace {
@@ -32,6 +33,7 @@ std::string as_detail(std::string text) {
 }
 
 bool would_happen_again(const Error& error) {
+  if (protocol::tells_of_newer_format(error.what())) return false;
   return error.cause() == Cause::kRefused || error.cause() == Cause::kDamaged ||
          error.cause() == Cause::kInvalid;
 }
