@@ -8,6 +8,7 @@ import tempfile
 from collections.abc import Iterable
 from pathlib import Path
 
+import engine_rooms
 import heavy_rooms
 import isolation
 import local
@@ -44,7 +45,7 @@ def be_a_machine(options: argparse.Namespace) -> int | None:
     machine = Machine(plan, hosts, options.index, options.start, options.credentials.resolve(),
                       options.programs.resolve(), released(options), options.data.resolve(),
                       options.records)
-    desk = Desk(machine)
+    desk = (engine_rooms.YardDesk if plan.is_engines else Desk)(machine)
     if machine.index in plan.room_machines:
         machine.sleep_until(0)
         threads = [machine.thread(desk.work), machine.thread(desk.reopen_released_marks),
@@ -53,6 +54,8 @@ def be_a_machine(options: argparse.Namespace) -> int | None:
             threads += upkeep_rooms.start(machine, desk)
         if plan.is_outage:
             threads += outage_rooms.start(machine, desk)
+        if plan.is_engines:
+            threads += engine_rooms.start(machine, desk)
         if machine.index in plan.heavy_machines:
             threads.append(machine.thread(heavy_rooms.keep_running, machine, desk))
         if machine.index in plan.marked_heavy_machines:
@@ -69,7 +72,7 @@ def be_a_machine(options: argparse.Namespace) -> int | None:
         servers.start_recorder(machine)
         machine.thread(Reviewer(desk).work)
     else:
-        servers.start_gateway(machine)
+        servers.start_gateway(machine, desk)
         machine.thread(desk.rerun_others_marks)
     machine.sleep_until(plan.size.seconds + 4 * PATIENCE_S)
     os.killpg(os.getpid(), signal.SIGKILL)
@@ -94,7 +97,7 @@ def judge_records(folders: Iterable[Path], timing: bool) -> int:
 def run_locally(options: argparse.Namespace) -> int:
     if options.isolate:
         isolation.enter_own_namespaces()
-    elif options.size in ("upkeep", "outage"):
+    elif options.size in ("upkeep", "outage", "engines"):
         sys.exit(f"The faults of --size {options.size} need --isolate")
     folder = options.folder or Path(tempfile.mkdtemp(prefix="tickrec-audit-"))
     print(f"The records go in {folder / 'records'}", flush=True)
@@ -109,7 +112,7 @@ def run_everything(options: argparse.Namespace) -> int:
     """The long run has the computer to itself, since it judges the 2 ms."""
     folder = options.folder or Path(tempfile.mkdtemp(prefix="tickrec-audit-"))
     codes = {"forge": forge(options)}
-    for sizes in (["long"], ["upkeep", "outage"]):
+    for sizes in (["long"], ["upkeep", "outage"], ["engines"]):
         runs = {size: subprocess.Popen(
             [sys.executable, "-B", Path(__file__).parent, "local", "--isolate", "--size", size,
              "--seed", str(options.seed), "--programs", options.programs, "--folder", folder / size,
@@ -141,7 +144,7 @@ def parse() -> argparse.Namespace:
         "--machines": dict(type=machine_count, default=12),
         "--programs": dict(type=Path, default=Path(__file__).resolve().parents[2] / "build",
                            help="a folder with bin/ and games/"),
-        "--released": dict(type=Path, help="the same of an earlier version, for --size upkeep"),
+        "--released": dict(type=Path, help="the same of an earlier version, to upgrade from"),
         "--folder": dict(type=Path, help="a new folder for the run"),
         "--no-timing": dict(action="store_true", help="only report the promises about time"),
         "--isolate": dict(action="store_true", help="real partitions and power loss; needs root"),

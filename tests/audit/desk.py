@@ -49,7 +49,7 @@ class Desk:
 
     def take(self, game: str, origin: str, answer: Event, keep: bool = False) -> None:
         """Looks after a mark that was just acknowledged."""
-        keep = keep or game == "synthetic" and self.dice.random() < KEPT_FOR_EVER
+        keep = keep or game in ("synthetic", "yard") and self.dice.random() < KEPT_FOR_EVER
         release_s = self.machine.now() + self.dice.expovariate(4 / self.machine.plan.size.life_s)
         mark = self.note("saved", **{field: answer[field] for field in MARK_FIELDS}, game=game,
                          origin=origin, release_s=None if keep else round(release_s, 1))

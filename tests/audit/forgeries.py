@@ -1,4 +1,6 @@
 """Small honest records, and for each check at least one lie that it must catch."""
+from engine_forgeries import ENGINE_LIES, HONEST_ENGINES
+
 HASHES = "".join(f"{step:08x}" for step in range(61))
 HOSTS = ["one", "two", "three", "four"]
 HOLDERS = ["one:1", "two:1", "three:1"]
@@ -326,5 +328,6 @@ OUTAGE_LIES = [
 ]
 
 RECORDS = [(HONEST, LIES), (HONEST_UPKEEP, UPKEEP_LIES), (HONEST_REVIEW, REVIEW_LIES),
-           (HONEST_ACCESS, ACCESS_LIES), (HONEST_OUTAGE, OUTAGE_LIES)]
+           (HONEST_ACCESS, ACCESS_LIES), (HONEST_OUTAGE, OUTAGE_LIES),
+           (HONEST_ENGINES, ENGINE_LIES)]
 FORGERIES = [(honest, *lie) for honest, lies in RECORDS for lie in lies]

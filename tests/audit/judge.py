@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 import checks, upkeep_checks, history_checks, review_checks, access_checks  # noqa: E401, F401
 import doubt_checks
+import engine_checks
 import outage_checks
 from checking import ABOUT_TIME, CHECKS, DIFFERS, OK, ONLY_MET_IN
 from evidence import Evidence
@@ -75,8 +76,11 @@ def shortfalls(evidence: Evidence, cases: dict[str, int]) -> Iterator[str]:
                 yield f"machine {machine} did not lose power at {fault.at_s} s"
     if plan.is_outage and not outage_checks.was_overloaded(evidence):
         yield "the storm overloaded nothing"
-    # A short run need not meet any case, nor an outage run those that others do.
-    owed = {"short": (), "outage": ("outage",)}.get(plan.size_name, (None, plan.size_name))
+    if plan.is_engines:
+        yield from engine_checks.shortfalls(evidence)
+    # A short run need not meet any case, nor an outage or engines run those that others do.
+    owed = {"short": (), "outage": ("outage",), "engines": ("engines",)}.get(
+        plan.size_name, (None, plan.size_name))
     yield from (f"{name} met no case" for name, count in cases.items()
                 if not count and ONLY_MET_IN.get(name) in owed)
 

@@ -83,10 +83,10 @@ class Machine:
         environment = {**self.environment(role, programs), **(variables or {})}
         return subprocess.Popen(words, env=environment, text=True, **options)
 
-    def tickrec(self, *arguments: object) -> tuple[Event, Event]:
+    def tickrec(self, *arguments: object, cwd: Path | None = None) -> tuple[Event, Event]:
         """Runs a command. Gives what it printed, and its `outcome` for the record."""
         began = round(self.now(), 3)
-        process = self.spawn("operator", "tickrec", *arguments, "--json",
+        process = self.spawn("operator", "tickrec", *arguments, "--json", cwd=cwd,
                              stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         try:
             output, errors = process.communicate(timeout=PATIENCE_S)

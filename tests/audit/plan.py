@@ -32,7 +32,8 @@ class Size:
 SIZES = {"short": Size(24, 30, 3, 4, False, 6, 0.4, 0.5, 50),
          "long": Size(240, 250, 3, 20, True, 16, 0.8, 0.04, 10_000),
          "upkeep": Size(240, 400, 2, 20, True, 16, 0.8, 0.2, 5_000),
-         "outage": Size(180, 300, 2, 20, False, 16, 0.5, 0.4, 5_000)}
+         "outage": Size(180, 300, 2, 20, False, 16, 0.5, 0.4, 5_000),
+         "engines": Size(120, 250, 1, 20, False, 16, 0.8, 0.4, 2_000)}
 
 
 @dataclass(frozen=True)
@@ -84,6 +85,10 @@ class Plan:
     @property
     def is_outage(self) -> bool:
         return self.size_name == "outage"
+
+    @property
+    def is_engines(self) -> bool:
+        return self.size_name == "engines"
 
     @property
     def victims(self) -> list[int]:

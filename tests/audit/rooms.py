@@ -69,7 +69,8 @@ class Room:
     """A running game server. `session` is None if it did not start."""
 
     def __init__(self, machine: Machine, desk: Desk, game: str, *flags: object,
-                 keeps_marks: bool = False, is_light: bool = True) -> None:
+                 keeps_marks: bool = False, is_light: bool = True, folder: Path | None = None,
+                 variables: dict[str, str] | None = None) -> None:
         self.machine, self.desk, self.game, self.keeps_marks = machine, desk, game, keeps_marks
         self.answers, self.lost_steps, self.steps, self.last_step = {}, [], [], 0
         self.costs_us, self.is_light = [], is_light and game == "synthetic"
@@ -80,9 +81,10 @@ class Room:
         library = self.programs / "games" / game / f"{game}.so"
         uplink = Path(tempfile.mkdtemp(dir=machine.scratch)) / "tickrec"
         uplink.symlink_to(self.programs / "bin/tickrec")
+        variables = {"TICKREC_PROGRAM": str(uplink), **(variables or {})}
         self.process = machine.spawn("room", program, "--json", "--port", 0, "--game", library,
                                      *flags, programs=self.programs, stdout=subprocess.PIPE,
-                                     variables={"TICKREC_PROGRAM": str(uplink)})
+                                     variables=variables, cwd=folder)
         started = json.loads(self.process.stdout.readline() or "{}")
         if machine.plan.is_upkeep and self.is_todays:
             upgrade_in_place(uplink)
@@ -147,8 +149,9 @@ class Testers:
     def __init__(self, room: Room, dice: Random, screenshot_kb: int) -> None:
         self.room, self.dice, self.presses = room, dice, 0
         own = ["--commands", "--complain", "none", "--stay-s", 0] if room.game == "ashfall" else []
+        bots = "ashfall-bots" if room.game == "ashfall" else "synthetic-bots"
         self.process = room.machine.spawn(
-            "room", f"{room.game}-bots", "--json", "--port", room.port, "--players", 8, *own,
+            "room", bots, "--json", "--port", room.port, "--players", 8, *own,
             "--seed", dice.randrange(1 << 30), "--latency-ms", 20, "--loss-percent", 5,
             "--clock-skew-s", 9000, "--screenshot-clients", 2, "--screenshot-kb", screenshot_kb,
             programs=room.programs, stdin=subprocess.PIPE, stdout=subprocess.PIPE)

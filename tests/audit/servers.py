@@ -10,8 +10,10 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from desk import Desk
 from footprint import footprint
 from machine import Machine
+from page import Reader
 from plan import GATEWAY_PORT, WORKER_PORT
 from scripts import Scripts
 from visitors import Visitors
@@ -206,7 +208,7 @@ def start_recorder(machine: Machine) -> None:
         machine.thread(watch_disk, machine, server.data)
 
 
-def start_gateway(machine: Machine) -> None:
+def start_gateway(machine: Machine, desk: Desk) -> None:
     gateway = Server(machine, "gateway", GATEWAY_PORT)
     machine.thread(gateway.follow_schedule)
     machine.thread(watch_status, machine, gateway.address)
@@ -214,6 +216,8 @@ def start_gateway(machine: Machine) -> None:
     certificate = gateway.data / "web.pem"
     machine.thread(lambda: Visitors(machine, gateway.address, certificate).keep_visiting())
     machine.thread(lambda: Scripts(machine, gateway.address, certificate).keep_running())
+    if machine.plan.is_engines:
+        machine.thread(lambda: Reader(desk, certificate).work())
     if machine.index == machine.plan.gateways[-1]:
         worker = Server(machine, "worker", WORKER_PORT, "--jobs=2")
         machine.thread(worker.follow_schedule, "upgrade")

@@ -34,11 +34,12 @@ class Web:
         """`route` is such as "GET marks". Gives the answer, and its `outcome` for the record."""
         method, path = route.split()
         headers = {**({"Authorization": f"Bearer {token}"} if token else {}), **(headers or {})}
+        sent = body if isinstance(body, bytes | None) else json.dumps(body)
         outcome: Event = {"began": round(self.machine.now(), 3)}
         try:
             self.connection = self.connection or self.connect()
             self.connection.request(method, path if path[0] == "/" else f"/api/v1/{path}",
-                                    None if body is None else json.dumps(body), headers)
+                                    sent, headers)
             response = self.connection.getresponse()
             text = response.read()
         except (OSError, http.client.HTTPException) as error:

@@ -1,0 +1,74 @@
+"""An honest record of the engines run, and its lies."""
+import yard
+
+DIARY = list(yard.play([yard.Row(0, 1 + step // 3, 2 + step // 3, 0, 0, 1, 0, 0)
+                        for step in range(0, 480, 3)], saves=True))
+STALE = list(yard.play([row._replace(price=1, tip=1) for row in DIARY], saves=True))
+ABOUT = {"by": "page", "mark": "kept", "session": "s", "began": 21, "t": 22}
+DIFFERS = {"verdict": "differs", "first_difference": 30, "reason": None}
+IN_DOUBT = {"verdict": "inconclusive", "first_difference": None, "reason": "it reads its save"}
+RERUN = {"code": 0, "verdict": "identical", "hashes": {"1": "aa", "2": "bb"}}
+FIELDS = {"fields": {"id": True, "--from": True}}
+
+
+def totals(*steps: int) -> list[list[int]]:
+    return [[step, DIARY[step - 1].total] for step in steps]
+
+
+def diary_with(**change: int) -> dict[str, list[yard.Row]]:
+    return {"rows": [*DIARY[:99], DIARY[99]._replace(**change), *DIARY[100:]]}
+
+
+HONEST_ENGINES = {
+    "boot": {"plan": {"size_name": "engines", "machines": 12, "seed": 1}, "hosts": ["one"]},
+    "yard": {"session": "s", "saves": True, "threads": 4},
+    "diary": {"session": "s", "rows": DIARY},
+    "saved": {"session": "s", "mark": "kept", "step": 35, "origin": "press", "t": 10},
+    "releasing": {"mark": "kept", "t": 30},
+    "release": {"mark": "kept", "code": 0, "t": 30},
+    "sight": {**ABOUT, "field": "total", "steps": [30], "seen": totals(30)},
+    "history": {**ABOUT, "kind": "sight", "field": "total", "steps": None,
+                "seen": totals(30, 31, 32)},
+    "too late": {**ABOUT, "kind": "sight", "field": "total", "steps": [30], "seen": None,
+                 "began": 35, "t": 36},
+    "comparison": {**ABOUT, "steps": [25, 35], "changed_step": 30, "got": DIFFERS, "code": 1},
+    "doubt": {**ABOUT, "kind": "comparison", "steps": [15, 35], "changed_step": 30,
+              "got": IN_DOUBT},
+    "diagnosis": {"flaw": "race", "like": "mark", "code": 4, "verdict": "unsafe",
+                  "kinds": ["race"]},
+    "healthy": {"kind": "diagnosis", "flaw": "none", "like": None, "code": 0, "verdict": "safe",
+                "kinds": []},
+    "heirloom": {"what": "an export", "then": RERUN, "now": {**RERUN, "more": 1}},
+    "changelog": {"words": ["skipped"]},
+    "old_use": {"what": "batch", "now": {"code": 4, **FIELDS},
+                "then": {"code": 4, "fields": {**FIELDS["fields"], "skipped": True}}},
+}
+ENGINE_LIES = [
+    *(("jobs_and_files_give_what_one_thread_would", "diary", lie)
+      for lie in (diary_with(total=1), diary_with(queue=1), diary_with(loaded=1),
+                  diary_with(map_bytes=1), diary_with(step=99), {"rows": STALE})),
+    *(("state_is_shown_as_the_game_logged_it", "sight", {"seen": seen})
+      for seen in (totals(31), [[30, DIARY[30].total]])),
+    ("state_is_shown_as_the_game_logged_it", "history", {"seen": totals(30, 32)}),
+    *(("patches_of_jobs_and_grown_worlds_name_their_step", "comparison", lie)
+      for lie in ({"changed_step": 29}, {"changed_step": None}, {"code": 0},
+                  {"got": IN_DOUBT, "code": 5})),
+    ("patches_of_jobs_and_grown_worlds_name_their_step", "yard", {"saves": False}),
+    ("patches_of_jobs_and_grown_worlds_name_their_step", "doubt",
+     {"got": {**IN_DOUBT, "reason": ""}}),
+    ("the_page_opens_a_held_mark", "sight", {"seen": None}),
+    ("the_page_never_denies_a_held_mark", "sight", {"seen": None, "error": "There is no mark"}),
+    ("the_page_shows_nothing_of_a_released_mark", "too late", {"seen": totals(30)}),
+    *(("the_doctor_finds_each_flaw_and_no_other", "diagnosis", lie)
+      for lie in ({"code": 0, "verdict": "safe", "kinds": []}, {"kinds": ["crash"]},
+                  {"code": -11})),
+    *(("the_doctor_finds_each_flaw_and_no_other", "healthy", lie)
+      for lie in ({"kinds": ["kept_action"]}, {"code": 2, "verdict": "error"})),
+    *(("the_releases_folders_and_exports_open_whole", "heirloom", lie)
+      for lie in ({"now": {**RERUN, "hashes": {"2": "bb"}}}, {"now": {"code": 2}},
+                  {"now": {**RERUN, "hashes": {"1": "aa", "2": "bc"}}},
+                  {"then": {"code": 2}, "now": {"code": 2}})),
+    *(("what_the_releases_manual_teaches_still_works", "old_use", {"now": now})
+      for now in ({"code": 0, **FIELDS}, {"code": 4, "fields": {"id": True}})),
+    ("what_the_releases_manual_teaches_still_works", "changelog", {"words": []}),
+]
