@@ -107,6 +107,29 @@ def the_page_shows_nothing_of_a_released_mark(evidence: Evidence) -> Cases:
             yield brief(event), unless(not is_answered(event), f"it was released at {release['t']}")
 
 
+@about_time
+@met_only_in("engines")
+def a_search_finds_what_matches_and_nothing_else(evidence: Evidence) -> Cases:
+    saved = evidence.all_by("saved", "session")
+    for search in evidence["search"]:
+        def matches(mark_id: str, session: str) -> bool:
+            return session == search["session"] if search["key"] == "session" else (
+                mark_id == search["mark"])
+        missing = [mark["mark"] for mark in saved[search["session"]]
+                   if matches(mark["mark"], mark["session"]) and mark["mark"] not in search["found"]
+                   and mark["t"] + NEWS_S < search["began"]
+                   and evidence.was_held_throughout({**search, "mark": mark["mark"]})]
+        yield search, (unless(all(matches(*each) for each in search["found"].items()), "too many")
+                       or unless(search["silent"] or not missing, f"it left out {missing}"))
+
+
+@check
+@met_only_in("engines")
+def a_release_by_filter_takes_only_what_matches(evidence: Evidence) -> Cases:
+    for release in evidence["release_by_filter"]:
+        yield release, unless(set(release["released"]) <= {release["mark"]}, "it took another")
+
+
 @check
 @met_only_in("engines")
 def the_doctor_finds_each_flaw_and_no_other(evidence: Evidence) -> Cases:

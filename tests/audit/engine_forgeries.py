@@ -34,6 +34,8 @@ HONEST_ENGINES = {
     "comparison": {**ABOUT, "steps": [25, 35], "changed_step": 30, "got": DIFFERS, "code": 1},
     "doubt": {**ABOUT, "kind": "comparison", "steps": [15, 35], "changed_step": 30,
               "got": IN_DOUBT},
+    "search": {**ABOUT, "key": "session", "silent": 0, "found": {"kept": "s"}},
+    "release_by_filter": {"mark": "kept", "released": ["kept"]},
     "diagnosis": {"flaw": "race", "like": "mark", "code": 4, "verdict": "unsafe",
                   "kinds": ["race"]},
     "healthy": {"kind": "diagnosis", "flaw": "none", "like": None, "code": 0, "verdict": "safe",
@@ -59,6 +61,10 @@ ENGINE_LIES = [
     ("the_page_opens_a_held_mark", "sight", {"seen": None}),
     ("the_page_never_denies_a_held_mark", "sight", {"seen": None, "error": "There is no mark"}),
     ("the_page_shows_nothing_of_a_released_mark", "too late", {"seen": totals(30)}),
+    *(("a_search_finds_what_matches_and_nothing_else", "search", {"found": found})
+      for found in ({}, {"kept": "s", "stray": "t"})),
+    ("a_release_by_filter_takes_only_what_matches", "release_by_filter",
+     {"released": ["kept", "stray"]}),
     *(("the_doctor_finds_each_flaw_and_no_other", "diagnosis", lie)
       for lie in ({"code": 0, "verdict": "safe", "kinds": []}, {"kinds": ["crash"]},
                   {"code": -11})),

@@ -16,6 +16,7 @@ from record import Event
 from rooms import FATES, STEPS_PER_S, Room, play_out
 
 ROOMS = 2  # On each machine.
+BY_FILTER = 0.1  # Of the releases.
 MARKET_S = 0.1
 DOCTORS_STEPS = 120
 FIELDS = ("price", "tip", "total", "queue", "offers", "loaded")
@@ -28,10 +29,29 @@ def verdict_of(report: Event) -> Event:
 
 class YardDesk(Desk):
     """Leaves the yard's patches to `keep_questioning`, since one may rightly be inconclusive."""
+    statuses = itertools.count()
 
     def rerun_patched(self, mark: Event) -> None:
         if mark["game"] != "yard":
             super().rerun_patched(mark)
+
+    def release(self, mark_id: str) -> None:
+        """Some by a filter that only this mark matches. Another's status may start like its own."""
+        if self.dice.random() > BY_FILTER:
+            return super().release(mark_id)
+        status = f"done-{self.machine.index}-{self.machine.boots}-{next(self.statuses)}"
+        if bystanders := [other for other in list(self.held) if other != mark_id]:
+            self.machine.tickrec("edit", bystanders[-1], "--status", f"{status}-not")
+        self.machine.tickrec("edit", mark_id, "--status", status)
+        self.note("releasing", mark=mark_id)
+        self.held.pop(mark_id, None)
+        answer, outcome = self.machine.tickrec("release", "--status", status, "--yes")
+        released = answer.get("released", [])
+        self.note("release_by_filter", mark=mark_id, released=released, **outcome)
+        if outcome["code"] or mark_id not in released:
+            return super().release(mark_id)
+        self.note("release", mark=mark_id, **outcome)
+        self.released.append(mark_id)
 
 
 def newest_marks(desk: Desk) -> list[Event]:

@@ -1,4 +1,5 @@
 """Reads marks of the yard at this machine's gateway: on the web page, and through its routes."""
+import itertools
 import json
 import re
 import subprocess
@@ -15,7 +16,7 @@ from record import Event
 from web import Web
 
 WAIT_S = 10  # For the page to show an answer, which it may never do during an outage.
-OLD_MARKS = 0.15  # Most of those have been released.
+TURNS_FOR_EACH_RELEASED_MARK = 3
 RIGHT_ARROW = "\ue014"
 CHROMIUM = ["--headless", "--no-sandbox", "--disable-gpu", "--disable-background-networking",
             "--disable-component-update", "--disable-dev-shm-usage", "--no-first-run"]
@@ -117,6 +118,18 @@ class Reader:
         self.note("comparison", "api", mark, steps=[first, last], changed_step=changed_step,
                   got=verdict_of(got), **outcome)
 
+    def search(self, mark: Event) -> None:
+        """Each filter here should find the mark's session, or the mark alone."""
+        query, key = self.dice.choice(((f"session={mark['session'][:12]}", "session"),
+                                       (f"room={mark['room']}", "session"),
+                                       (f"text={mark['room'].upper()}", "session"),
+                                       (f"text={mark['id'][:10]}", "id"),
+                                       (f"id={mark['id'][:10]}", "id")))
+        got, outcome = self.web.ask(self.token, f"GET marks?limit=1000&{query}")
+        if outcome["status"] == 200:
+            self.note("search", "api", mark, query=query, key=key, silent=got["silent_recorders"],
+                      found={each["id"]: each["session"] for each in got["marks"]}, **outcome)
+
     def use_the_page(self, browser: Browser, mark: Event, step: int, field: str) -> None:
         def read(part: str, at: int | None, steps: list[int] | None) -> bool:
             screen = browser.wait_for(part, at)
@@ -145,18 +158,24 @@ class Reader:
                   got={"verdict": screen["verdict"], "reason": screen["banner"],
                        "first_difference": said and int(said[1])})
 
+    def choose(self, seen: dict[str, Event], wants_a_released_one: bool) -> Event | None:
+        listing, _ = self.machine.tickrec("marks", "--limit", 20)
+        marks = [mark for mark in listing.get("marks", [])
+                 if (mark["game"], mark["origin"]) == ("yard", "press")
+                 and 0 < mark["first_step"] < mark["last_step"] - 1]
+        seen.update((mark["id"], mark) for mark in marks)
+        if wants_a_released_one:
+            listing, _ = self.machine.tickrec("marks", "--limit", 0, "--state", "released")
+            marks = [seen[mark["id"]] for mark in listing.get("marks", []) if mark["id"] in seen]
+        return self.dice.choice(marks) if marks else None
+
     def work(self) -> None:
-        browser, seen = Browser(self.machine), []
-        while self.machine.under_load():
-            listing, _ = self.machine.tickrec("marks", "--limit", 20)
-            marks = [mark for mark in listing.get("marks", [])
-                     if (mark["game"], mark["origin"]) == ("yard", "press")
-                     and 0 < mark["first_step"] < mark["last_step"] - 1]
-            seen += marks[:1]
-            if marks:
-                mark = self.dice.choice(seen if self.dice.random() < OLD_MARKS else marks[:3])
+        browser, seen = Browser(self.machine), {}
+        for turn in itertools.takewhile(lambda _: self.machine.under_load(), itertools.count()):
+            if mark := self.choose(seen, turn % TURNS_FOR_EACH_RELEASED_MARK == 0):
                 step = self.dice.randrange(mark["first_step"] + 1, mark["last_step"])
                 self.use_the_page(browser, mark, step, self.dice.choice(FIELDS))
+                self.search(mark)
                 self.use_the_routes(mark, step, self.dice.choice(FIELDS))
             time.sleep(0.2)
         browser.quit()
