@@ -29,6 +29,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Building a game with any build system](any-build-system.md)
 - [A parallel loop that re-runs exactly](jobs.md)
 - [Saying at once that a build cannot be re-run](obstacles.md)
+- [No call goes unrecorded in silence](unrecorded-calls.md)
 - [Hashing every step within 2 ms](capture.md)
 - [Hashing a heavy step inside the step](write-marks.md)
 - [Small leaves without a new hash, and fewer escapes](quarter-pages.md)

@@ -21,7 +21,7 @@ wrong side of it, the runtime makes the common cases safe.
 | The six complex inverses | musl's are textbook formulas, which cancel near zero and far from it | Boost.Math's, which call musl's real functions |
 | `fma` | musl's has no hardware path | glibc's, which is exact, with every NaN made the same |
 | `fopen` | As a fault it would fail every game with Lua, whose `dofile` imports it. As a warning it lets a script read a file that a re-run cannot | It fails outside an `OutsideWorld` scope, as in the sandbox, and says why |
-| `getenv` | Returning null would be reproducible, but would silently change a game that reads a setting | A fault |
+| `getenv` | Returning null would be reproducible, but would silently change a game that reads a setting | A fault at first, and [now recorded](unrecorded-calls.md) |
 | `long double` maths | musl's uses the x87's `fpatan` and `f2xm1`, whose last bit is the processor's | A fault |
 
 Only the chosen options were built. All of it is linked into the game, so a stored build re-runs as it did.

@@ -26,6 +26,12 @@ enum class ReadingKind : uint8_t {
   kReadBack = 14,  // Not asked: the step read a file that an earlier one had changed.
   // Not asked: the game has by now used something that version 1 of the log had no word for.
   kNewFeature = 15,
+  kFact = 16,
+  kLock = 17,
+  kChangeMode = 18,
+  kChangeFolder = 19,
+  kSetVariable = 20,
+  kMakeLink = 21,
 };
 
 struct Reading {

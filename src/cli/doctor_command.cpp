@@ -68,7 +68,7 @@ struct Doctor {
   uint64_t seed = 1;
   std::optional<std::string> game_config;
   std::optional<uint64_t> steps;
-  Target like;
+  Target like{.choice = {.from = 0, .to = 0}};  // Where a session is first looked for.
   std::vector<std::string> allowed;
 
   void declare(Arguments& arguments) {
@@ -83,6 +83,15 @@ struct Doctor {
     arguments.optional("--step-timeout", like.step_timeout, "The longest step (default: 10s)");
   }
 
+  // A session in a cluster has no marked step to stop at, so it is played as far as it is stored.
+  StepRange steps_of(rerun::Recording& recording) const {
+    if (steps || recording.mark() != nullptr || names_a_file(like.name))
+      return recording.steps({.from = 0, .to = steps});
+    Step last;
+    for (Step further; (further = recording.log_end_after(last)) > last;) last = further;
+    return {Step(0), last};
+  }
+
   doctor::Exercise exercise_of(rerun::Recording* recording, BytesView library) const {
     doctor::Exercise exercise{.step_timeout = like.player().step_timeout};
     if (recording == nullptr) {
@@ -91,7 +100,7 @@ struct Doctor {
       exercise.last_step = Step(steps.value_or(300));
       exercise.record = doctor::made_up_steps(seed, exercise.last_step);
     } else {
-      const StepRange played = recording->steps({.from = 0, .to = steps});
+      const StepRange played = steps_of(*recording);
       exercise.seed = recording->session().seed();
       exercise.config = recording->session().config();
       exercise.last_step = played.last;

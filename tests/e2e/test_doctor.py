@@ -3,6 +3,7 @@ import json
 
 import pytest
 
+from duel import build, record_in
 from harness import (BIN, BUILD, CHECK_FAILED, COULD_NOT_RUN, INCONCLUSIVE, OK,
                      clean_environment, run)
 
@@ -75,7 +76,7 @@ def kinds(report):
 
 def record(game, folder, **variables):
     run(BIN / "example-server", game, folder / "sessions", errors="replace",
-        env=clean_environment(folder, **variables))
+        env=clean_environment(folder, TICKREC_ALLOW_IMPORTS="environ", **variables))
     [session] = (folder / "sessions").glob("*.tickrec")
     return session
 
@@ -87,10 +88,17 @@ def test_it_can_play_a_recorded_session(doctor, tmp_path, name):
     assert report["steps"] == 300 and "other_build" not in kinds(report)
 
 
+def test_it_can_play_a_session_in_a_cluster(cluster):
+    session = record_in(cluster).session
+    assert cluster.json("doctor", build("original"), "--like", session, "--steps", 50,
+                        code=None)["steps"] == 50
+    assert cluster.json("doctor", build("original"), "--like", session, code=None)["steps"] == 200
+
+
 def test_only_the_live_run_has_the_environment(doctor):
     game = GAMES / "patient_environment.so"
     assert list(faults(doctor(game, code=CHECK_FAILED))) == ["machine"]
-    assert "machine" in kinds(doctor(game, "--allow", "getenv", code=OK))
+    assert "machine" in kinds(doctor(game, "--allow", "environ", code=OK))
     assert "loot: 1 against 0" in faults(
         doctor(game, code=CHECK_FAILED, PATIENT_LOOT="yes"))["nondeterministic"]
 
@@ -100,7 +108,7 @@ def test_only_the_live_run_has_the_environment(doctor):
 def test_a_recording_that_is_not_reproduced_is_a_fault(doctor, tmp_path, variable, place):
     game = GAMES / "patient_environment.so"
     report = doctor(game, "--like", record(game, tmp_path, **{variable: "yes"}),
-                    "--allow", "getenv", code=CHECK_FAILED)
+                    "--allow", "environ", code=CHECK_FAILED)
     assert faults(report) == {"not_reproduced": place}
     assert "at step 20" in report["findings"][0]["what"]
 
@@ -120,7 +128,7 @@ def test_an_outside_address_on_the_stack_is_pointed_out(doctor):
 @pytest.mark.parametrize("game, flags, code, verdict", [
     ("patient_outside_file", ["--allow", "fmemopen"], INCONCLUSIVE, "inconclusive"),
     ("patient_outside_file", ["--allow", "fmemopen", "--allow", "unsteady_stack"], OK, "allowed"),
-    ("patient_environment", ["--allow", "getenv"], OK, "allowed")])
+    ("patient_environment", ["--allow", "environ"], OK, "allowed")])
 def test_a_game_is_not_called_safe_beside_a_warning_that_can_break_a_rerun(doctor, tmp_path, game,
                                                                            flags, code, verdict):
     report = doctor(GAMES / f"{game}.so", *flags, code=code)

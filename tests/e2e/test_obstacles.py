@@ -29,6 +29,9 @@ def press_in(desk, variant, quirk):
     ("shared_library", "", "the shared library libmisfit_helper.so"),
     ("original", "thread", "leaves a thread of its own running"),
     ("original", "dlopen", "loads a library with dlopen"),
+    ("original", "import", "calls getrusage"),
+    ("original", "joined_thread", "calls pthread_create"),
+    ("environ", "", "environ, which"),
     ("initial_exec", "", "thread_local variables that stay outside"),
     ("descriptors", "", "thread_local variables that stay outside")])
 def test_the_room_and_its_answer_say_why(desk, variant, quirk, why):
@@ -37,13 +40,19 @@ def test_the_room_and_its_answer_say_why(desk, variant, quirk, why):
     assert "cannot be re-run" in answer and why in answer
 
 
-def test_an_obstacle_that_a_later_step_makes_is_in_the_answer(desk):
-    at_start, answer = press_in(desk, "original", "late_thread")
-    assert not at_start and "leaves a thread" in answer
+@pytest.mark.parametrize("quirk, why", [
+    ("late_thread", "leaves a thread"), ("late_import", "calls getrusage"),
+    ("import_in_job", "calls getrusage")])
+def test_an_obstacle_that_a_later_step_makes_is_logged_once_and_in_the_answer(desk, quirk, why):
+    logged, answer = press_in(desk, "original", quirk)
+    assert logged.count(why) == 1 and "step=150" in logged and why in answer
 
 
-@pytest.mark.parametrize("quirk", ["", "joined_thread", "outside_thread"])
-def test_a_game_that_does_rerun_is_not_accused(desk, quirk):
+@pytest.mark.parametrize("quirk, allowed", [
+    ("", ""), ("outside_thread", ""), ("outside_import", ""),
+    ("joined_thread", "pthread_create,pthread_join")])
+def test_a_game_that_does_rerun_is_not_accused(desk, quirk, allowed):
+    desk.env["TICKREC_ALLOW_IMPORTS"] = allowed
     room = desk.record(quirk, misfit("original"))
     assert desk.json("rerun", room.file)["verdict"] == "identical"
 

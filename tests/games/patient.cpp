@@ -19,6 +19,20 @@ namespace patient {
 TICKREC_OUTSIDE uint64_t route_cache = 0;
 TICKREC_OUTSIDE std::string* last_log_line = nullptr;
 
+#ifdef ENVIRONMENT
+// A room would record getenv().
+[[gnu::noinline]] bool search_environment(std::string_view prefix) {
+  char** setting = environ;
+  while (*setting != nullptr && !std::string_view(*setting).starts_with(prefix)) ++setting;
+  return *setting != nullptr;
+}
+
+bool has_variable(std::string_view prefix) {
+  const tickrec::OutsideWorld outside;  // Its end wipes the environment's addresses.
+  return search_environment(prefix);
+}
+#endif
+
 struct World {
   static uint64_t heap_bytes(std::string_view) { return 1 << 20; }
   World(uint64_t, std::string_view) {}
@@ -75,8 +89,8 @@ struct World {
     if (!actions.empty()) undescribed = tickrec::data_of(actions.back());
 #elif defined(ENVIRONMENT)
     if (number < 20) return;
-    if (std::getenv("PATIENT_LOOT") != nullptr) ++loot;
-    if (std::getenv("PATIENT_GREETING") != nullptr) tickrec::send_message(1, "hello");
+    if (has_variable("PATIENT_LOOT=")) ++loot;
+    if (has_variable("PATIENT_GREETING=")) tickrec::send_message(1, "hello");
 #elif defined(HIDDEN_IMPORTS)  // It calls none of them in the steps that the doctor plays.
     static void (*volatile const table[])() = {reinterpret_cast<void (*)()>(&sbrk)};
     if (number < 1'000'000) return;

@@ -2,10 +2,11 @@ add_library(misfit_helper SHARED misfit_helper.c)
 tickrec_add_game(misfit_shared_library SOURCES misfit.cpp LINKS misfit_helper)
 target_compile_definitions(misfit_shared_library PRIVATE HELPED)
 
-foreach(variant original initial_exec descriptors)
+foreach(variant original initial_exec descriptors environ)
   tickrec_add_game(misfit_${variant} SOURCES misfit.cpp)
 endforeach()
 target_compile_definitions(misfit_initial_exec PRIVATE INITIAL_EXEC)
+target_compile_definitions(misfit_environ PRIVATE ENVIRON)
 # As in a library that was built elsewhere.
 add_library(misfit_archive STATIC misfit_helper.c)
 target_compile_options(misfit_archive PRIVATE -mtls-dialect=gnu2)

@@ -1,7 +1,9 @@
-// Games that cannot be re-run, and two that only look so. Each variant or config picks one.
+// Games that cannot be re-run, and some that only look so. Each variant or config picks one.
 #include <tickrec/game.hpp>
+#include <tickrec/jobs.hpp>
 
 #include <dlfcn.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <thread>
@@ -19,11 +21,18 @@ void idle() {
   while (true) pause();
 }
 
+uint64_t page_faults() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return usage.ru_minflt;
+}
+
 struct World {
   World(uint64_t, std::string_view config) : quirk(config) {
     if (quirk == "thread") std::thread(idle).detach();
     if (quirk == "dlopen") dlopen("libanl.so.1", RTLD_NOW);
     if (quirk == "joined_thread") std::thread([] {}).join();
+    if (quirk == "import") total = page_faults();
     if (quirk == "outside_thread") {
       const tickrec::OutsideWorld outside;
       std::thread(idle).detach();
@@ -32,10 +41,28 @@ struct World {
 
   void step(uint64_t number, tickrec::Actions) {
     if (quirk == "late_thread" && number == 150) std::thread(idle).detach();
+    if (number == 150) call_late();
+    if (quirk == "import_and_crash" && number == 160) std::abort();
     total += ++steps;
+#ifdef ENVIRON
+    total += environ[0] != nullptr ? 1 : 0;
+#endif
 #ifdef HELPED
     total += misfit_helper();
 #endif
+  }
+
+  void call_late() {
+    if (quirk == "late_import" || quirk == "import_and_crash") total += page_faults();
+    if (quirk == "import_in_job") {
+      tickrec::parallel_for(8, [&](size_t job) {
+        if (job == 5) total += page_faults();
+      });
+    }
+    if (quirk == "outside_import") {
+      const tickrec::OutsideWorld outside;
+      page_faults();
+    }
   }
 
   std::string quirk;

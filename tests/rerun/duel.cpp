@@ -29,6 +29,12 @@ TICKREC_DESCRIBE(Hit, fighter, damage);
 
 TICKREC_OUTSIDE int steps_outside_the_world = 0;
 
+// A room does not record what the game asks in an OutsideWorld scope.
+int unrecorded_number() {
+  const tickrec::OutsideWorld outside;
+  return getpid();
+}
+
 struct World {
   static uint64_t heap_bytes(std::string_view) { return 1 << 20; }
 
@@ -39,7 +45,8 @@ struct World {
     if (number == 105) fighters[2].shield_steps = 20;
     hits.clear();
     for (const tickrec_action& action : actions) strike(tickrec::data_of(action));
-    if ((quirk == "nondeterministic" && number == 120) || quirk == "restless") luck = getpid();
+    if ((quirk == "nondeterministic" && number == 120) || quirk == "restless")
+      luck = unrecorded_number();
     if (quirk == "leaky") luck = ++steps_outside_the_world;
 #ifndef CALM
     if (quirk == "crash" && number == 170 && fighters[2].shield_steps < 0) std::abort();
@@ -92,6 +99,7 @@ struct World {
     if (syscall(SYS_openat, AT_FDCWD, (quirk + ".new").c_str(), O_WRONLY | O_CREAT, 0600) >= 0)
       luck |= 2;
     if (socket(AF_INET, SOCK_STREAM, 0) >= 0) luck |= 4;
+    const tickrec::OutsideWorld outside;  // And so would getppid() and getenv().
     if (kill(getppid(), 0) == 0) luck |= 8;
     if (std::getenv("TICKREC_CONFIG") != nullptr) luck |= 16;
     luck |= 32;

@@ -27,6 +27,10 @@ constexpr const char* kLinkedListing = "/..";  // Of a folder that was reached t
 
 // Stands for all that is done through links.
 constexpr const char* kLinks = "//";
+// Stands for every move to another working folder.
+constexpr const char* kWorkingFolder = "//.";
+
+bool is_relative(std::string_view path) { return !path.starts_with('/'); }
 
 uint16_t short_hash(std::string_view name) {
   return static_cast<uint16_t>(XXH64(name.data(), name.size(), 0));
@@ -75,6 +79,10 @@ void FileChanges::note_change(std::string_view path, BytesView what) {
   note_in_folder(path, what);
 }
 
+void FileChanges::note_working_folder(std::string_view path) {
+  add(changes_[kWorkingFolder].digest, Bytes(path) + '\0');
+}
+
 void FileChanges::note_in_folder(std::string_view path, BytesView what) {
   const std::vector<std::string_view> parts = parts_of(path);
   const std::string_view folder = parts.size() > 1 ? parts[parts.size() - 2] : ".";
@@ -115,6 +123,7 @@ bool FileChanges::has_listing_departed(std::string_view folder) const {
 uint64_t FileChanges::version_of(std::string_view path) const {
   if (changes_.empty()) return 0;
   uint64_t version = version_of_links();
+  if (is_relative(path)) version += version_by_name(kWorkingFolder);
   for (const std::string_view part : parts_of(path)) version += version_by_name(part);
   if (is_link(path)) {
     for (const auto& [name, change] : changes_) version += version_by_name(name);
@@ -125,6 +134,7 @@ uint64_t FileChanges::version_of(std::string_view path) const {
 bool FileChanges::has_departed(std::string_view path) const {
   if (departed_.empty()) return false;
   return is_link(path) || departed_.contains(kLinks) ||
+         (is_relative(path) && departed_.contains(kWorkingFolder)) ||
          std::ranges::any_of(parts_of(path),
                              [&](std::string_view part) { return departed_.contains(part); });
 }
@@ -136,6 +146,7 @@ uint64_t FileChanges::steps_since_first_change(std::string_view path, bool is_li
     if (found != first_changes_.end()) first = std::min(first, found->second);
   };
   consider(kLinks);
+  if (is_relative(path)) consider(kWorkingFolder);
   std::ranges::for_each(parts_of(path), consider);
   if (is_listed) std::ranges::for_each(listings_of(path), consider);
   if (is_link(path)) {

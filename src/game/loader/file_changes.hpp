@@ -27,6 +27,9 @@ class FileChanges {
   // Anything else. `what` tells it from other changes.
   void note_change(std::string_view path, BytesView what);
 
+  // Every relative path may then lead to another file.
+  void note_working_folder(std::string_view path);
+
   // For this step. It comes before anything else that names the path.
   void note_link(std::string_view path);
   bool is_link(std::string_view path) const;

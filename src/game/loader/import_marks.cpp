@@ -8,17 +8,14 @@
 #include "game/loader/import_writes.hpp"
 #include "game/loader/marked_code.hpp"
 #include "game/runtime/gates.h"
+#include "game/runtime/import_traits.hpp"
 
 extern "C" void tickrec_marking_import();
 
 namespace tickrec::game {
 namespace {
 
-// As in src/game/runtime/gates.cpp. A gate calls `function` with its Import's address in %r11.
-struct Import {
-  uint64_t function;
-  uint64_t traits;
-};
+using ingame::Import;  // A gate calls its function with its address in %r11.
 
 struct Wrapped {
   uint64_t function;

@@ -35,6 +35,7 @@ constexpr std::string_view kReaders =
     "fopen freopen fclose fflush fileno feof ferror clearerr fseek fseeko64 ftell ftello64 rewind "
     "flockfile funlockfile fputc putc putchar fputs puts fwrite perror putwc fgetc getc getchar "
     "getwc ungetc ungetwc uflow overflow write writev close lseek lseek64 isatty fopencookie "
+    "alphasort alphasort64 versionsort versionsort64 "
     "fpurge fpending fseeko ftello fsetpos fsetpos64 fputc_unlocked putc_unlocked fputs_unlocked "
     "fwrite_unlocked fflush_unlocked fgetc_unlocked getc_unlocked feof_unlocked ferror_unlocked ";
 
@@ -188,6 +189,8 @@ constexpr std::array kRules = std::to_array<Rule>({
      "isoc23_strtol isoc23_strtoll isoc23_strtoul isoc23_strtoull gmtime_r localtime_r "
      "asctime_r fgetpos fgetpos64 clock_gettime fstat fstat64 dl_find_object ",
      structures<1>},
+    {" fstatat ", structures<2>},
+    {" glob ", structures<3>},
     {" gettimeofday ", structures<0, 1>},
     {" wcrtomb ", structures<0, 2>},
     {" mbrtowc ", structures<0, 3>},

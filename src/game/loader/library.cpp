@@ -129,6 +129,7 @@ Library::Library(const std::filesystem::path& path, const elf::File& file, Marks
   call(Call::kLoad, reinterpret_cast<uint64_t>(static_cast<AnswerRequest*>(answer_request)),
        reinterpret_cast<uint64_t>(&JobRunner::schedule));
   unmap_world();
+  obstacles_.watch_imports(file, definition_);
 
   try {
     if (marks == Marks::kNone) fail(Cause::kRefused, "none were wanted");

@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/random.h>
 #include <sys/stat.h>
 
@@ -35,7 +36,7 @@ MachineFiles::Result MachineFiles::open(const char* path, const Handle& file,
   const auto fd =
       static_cast<int>(TEMP_FAILURE_RETRY(::open(path, file.flags | O_CLOEXEC, permissions)));
   Result result = outcome(fd);
-  opened_.at(file.slot) = {path, Fd(fd)};
+  opened_.at(file.slot) = {path, file.flags, Fd(fd)};
   return result;
 }
 
@@ -43,7 +44,15 @@ int MachineFiles::descriptor(const char* path, const Handle& file) {
   constexpr unsigned kUsualPermissions = 0666;
   if (opened_.at(file.slot).path != path)
     open(path, {file.slot, file.flags & ~(O_TRUNC | O_EXCL)}, kUsualPermissions);
-  return opened_[file.slot].fd.get();
+  Opened& opened = opened_[file.slot];
+  if (std::exchange(opened.flags, file.flags) != file.flags)
+    fcntl(opened.fd.get(), F_SETFL, file.flags);
+  return opened.fd.get();
+}
+
+void MachineFiles::duplicate(const char* path, const Handle& file, int32_t original_slot) {
+  const int original = descriptor(path, {original_slot, file.flags});
+  opened_.at(file.slot) = {path, file.flags, Fd(fcntl(original, F_DUPFD_CLOEXEC, 0))};
 }
 
 void MachineFiles::write(const char* path, const Handle& file, uint64_t offset, BytesView bytes) {
@@ -57,6 +66,42 @@ void MachineFiles::write(const char* path, const Handle& file, uint64_t offset, 
     bytes.remove_prefix(count);
     offset += count;
   }
+}
+
+void MachineFiles::copy(const ingame::CopySource& source, const char* path, const Handle& file,
+                        uint64_t offset, uint64_t size) {
+  constexpr uint64_t kPartBytes = 64 << 10;  // It stays in the processor's cache.
+  for (uint64_t done = 0; done < size; done += kPartBytes) {
+    const uint64_t part = std::min(kPartBytes, size - done);
+    write(path, file, offset + done,
+          read(source.path, source.file, source.offset + done, part).bytes);
+  }
+}
+
+void MachineFiles::resize(const char* path, const Handle& file, uint64_t size) {
+  std::ignore = TEMP_FAILURE_RETRY(ftruncate(descriptor(path, file), static_cast<off_t>(size)));
+}
+
+MachineFiles::Result MachineFiles::change_mode(const char* path, const Handle* file,
+                                               unsigned permissions) {
+  return outcome(file != nullptr ? fchmod(descriptor(path, *file), permissions)
+                                 : chmod(path, permissions));
+}
+
+MachineFiles::Result MachineFiles::lock(const char* path, const Handle& file, int operation) {
+  return outcome(TEMP_FAILURE_RETRY(flock(descriptor(path, file), operation)));
+}
+
+MachineFiles::Result MachineFiles::lock_range(const char* path, const Handle& file, int command,
+                                              ingame::LockedRange range) {
+  struct flock lock{.l_type = static_cast<int16_t>(range.type),
+                    .l_whence = static_cast<int16_t>(range.whence),
+                    .l_start = range.start,
+                    .l_len = range.length};
+  Result result = outcome(TEMP_FAILURE_RETRY(fcntl(descriptor(path, file), command, &lock)));
+  ByteWriter(result.bytes)
+      .fixed(ingame::LockedRange{lock.l_type, lock.l_whence, lock.l_start, lock.l_len, lock.l_pid});
+  return result;
 }
 
 MachineFiles::Result MachineFiles::read(const char* path, const Handle& file, uint64_t offset,

@@ -19,8 +19,16 @@ class MachineFiles {
   };
 
   Result open(const char* path, const Handle& file, unsigned permissions);
+  void duplicate(const char* path, const Handle& file, int32_t original_slot);
   void close(const Handle& file) { opened_.at(file.slot) = {}; }
   void write(const char* path, const Handle& file, uint64_t offset, BytesView bytes);
+  void copy(const ingame::CopySource& source, const char* path, const Handle& file, uint64_t offset,
+            uint64_t size);
+  void resize(const char* path, const Handle& file, uint64_t size);
+  Result change_mode(const char* path, const Handle* file, unsigned permissions);
+  Result lock(const char* path, const Handle& file, int operation);
+  // The bytes are the LockedRange that fcntl() gives back.
+  Result lock_range(const char* path, const Handle& file, int command, ingame::LockedRange range);
   Result read(const char* path, const Handle& file, uint64_t offset, uint64_t size);
   // With no file, it gives random bytes.
   Result read_device(const char* path, const Handle* file, uint64_t size);
@@ -36,6 +44,7 @@ class MachineFiles {
  private:
   struct Opened {
     std::string path;
+    int32_t flags = 0;
     Fd fd;
   };
 

@@ -7,6 +7,9 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "game/loader/import_rules.hpp"
+#include "game/runtime/gates.h"
+#include "game/runtime/import_traits.hpp"
 
 namespace tickrec::game {
 namespace {
@@ -23,6 +26,25 @@ constexpr const char* kLoadedLibrary =
 constexpr const char* kStrayThreadLocals =
     "the game has thread_local variables that stay outside its world. Compile them through "
     "tickrec-cc, with no tls_model attribute";
+
+std::string unrecorded(std::string_view verb, std::string_view import) {
+  return fmt::format(
+      "the game {} {:.{}}, which a room cannot record. If nothing of it reaches the world, use an "
+      "OutsideWorld scope or name it in TICKREC_ALLOW_IMPORTS",
+      verb, printable(import), kMostNameBytes / 2);
+}
+
+bool is_allowed(std::string_view import, const Definition& game) {
+  // Such an engine starts its threads again as it loads, and they wait through syscall().
+  constexpr std::array kThreading{"pthread_", "thrd_", "sem_", "syscall"};
+  if (game.owns_its_memory &&
+      std::ranges::any_of(kThreading, [&](const char* part) { return import.starts_with(part); })) {
+    return true;
+  }
+  const char* const names = std::getenv("TICKREC_ALLOW_IMPORTS");
+  return names != nullptr &&
+         fmt::format(",{},", names).find(fmt::format(",{},", import)) != std::string::npos;
+}
 
 }  // namespace
 
@@ -51,19 +73,42 @@ Obstacles::Obstacles(const elf::File& library, const Definition& game,
                      const ingame::Leftovers* leftovers)
     : leftovers_(leftovers) {
   if (const auto names = foreign_libraries(library); !names.empty()) {
-    in_build_ = fmt::format(
+    report(fmt::format(
         "the game needs the shared library {:.{}}, which is not recorded. Link it statically",
-        printable(names.front()), kMostNameBytes);
-    first_ = in_build_.c_str();
+        printable(names.front()), kMostNameBytes));
   } else if (has_stray_thread_locals(library, game)) {
-    first_ = kStrayThreadLocals;
+    report(kStrayThreadLocals);
+  }
+}
+
+void Obstacles::watch_imports(const elf::File& library, const Definition& game) {
+  const elf::Symbol* const table = library.symbol_named("tickrec_imports");
+  if (table == nullptr || library.symbol_named(ingame::Leftovers::kWatcherSymbol) == nullptr)
+    return;
+  auto* const gates = reinterpret_cast<ingame::Import*>(table->address);
+  for (const elf::Import& import : library.imports()) {
+    if (is_allowed(import.name, game) || hazard_of(import.name, library) == nullptr) continue;
+    if (import.number < GATE_COUNT && gates[import.number].function != 0) {
+      gates[import.number].traits |= WATCHED;
+      watched_.emplace(import.number, import.name);
+    } else if (*reinterpret_cast<const uint64_t*>(import.slot) != 0) {
+      report(unrecorded("uses", import.name));  // A variable's use cannot be seen.
+    }
   }
 }
 
 void Obstacles::look() {
   if (first_ != nullptr || leftovers_ == nullptr) return;
-  if (leftovers_->libraries > 0) first_ = kLoadedLibrary;
-  if (leftovers_->threads > 0) first_ = kThread;
+  if (leftovers_->threads > 0) return report(kThread);
+  if (leftovers_->libraries > 0) return report(kLoadedLibrary);
+  if (!watched_.empty() && leftovers_->watched_import != 0)
+    report(unrecorded("calls", watched_.at(leftovers_->watched_import)));
+}
+
+void Obstacles::report(std::string text) {
+  if (first_ != nullptr) return;
+  text_ = std::move(text);
+  first_ = text_.c_str();
 }
 
 }  // namespace tickrec::game

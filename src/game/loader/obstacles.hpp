@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -22,14 +23,20 @@ class Obstacles {
   // `leftovers` is null for an older build.
   Obstacles(const elf::File& library, const Definition& game, const ingame::Leftovers* leftovers);
 
+  // Has the game's gates note a call to any import that is a hazard (import_rules.hpp), unless
+  // TICKREC_ALLOW_IMPORTS names it. Call it before the game has a world.
+  void watch_imports(const elf::File& library, const Definition& game);
   // Call it after each call into the game.
   void look();
   // The first that was found, as a sentence that says what to do, or null. Any thread.
   const char* first() const { return first_; }
 
  private:
+  void report(std::string text);
+
   const ingame::Leftovers* leftovers_;
-  std::string in_build_;
+  std::map<uint64_t, std::string> watched_;  // Their names, by gate.
+  std::string text_;
   std::atomic<const char*> first_ = nullptr;
 };
 

@@ -7,6 +7,7 @@
 #include "game/loader/cards.hpp"
 #include "game/loader/file_changes.hpp"
 #include "game/loader/import_writes.hpp"
+#include "game/loader/machine_facts.hpp"
 #include "game/loader/machine_files.hpp"
 
 namespace tickrec::game {
@@ -28,6 +29,18 @@ int64_t give(BytesView bytes, void* to, uint64_t size) {
 
 BytesView from(BytesView bytes, uint64_t offset) {
   return bytes.substr(std::min<uint64_t>(offset, bytes.size()));
+}
+
+// A write that appends has none.
+std::optional<uint64_t> place_in(const FileHandle& file, uint64_t offset) {
+  return (file.flags & O_APPEND) != 0 ? std::nullopt : std::optional(offset);
+}
+
+bool names_a_file(Request request, uint64_t number) {
+  if (request == Request::kFact) return number <= static_cast<uint64_t>(ingame::Fact::kDiskSpace);
+  return request != Request::kClock && request != Request::kReadDevice &&
+         request != Request::kClose && request != Request::kSleep &&
+         request != Request::kSetVariable;
 }
 
 std::string describe(ReadingKind kind, std::string_view path, bool was_changed) {
@@ -91,6 +104,7 @@ void Surroundings::forget_step() {
   clock_.reset();
   answers_.clear();
   device_reads_.clear();
+  locks_.clear();
   listed_versions_.clear();
   opened_versions_.clear();
   live_changes_.clear();
@@ -241,36 +255,107 @@ int64_t Surroundings::list(const char* path, const FileHandle& folder, uint64_t 
   return entries.error < 0 ? entries.error : give(rest.substr(0, rest.find('\0', 1)), to, size);
 }
 
-int64_t Surroundings::change_names(Request request, const char* path, uint64_t number,
-                                   const char* new_path) {
-  const bool makes = request == Request::kMakeFolder, renames = request == Request::kRename;
-  const auto change = [&] {
-    return MachineFiles::outcome(makes     ? mkdir(path, number)
-                                 : renames ? rename(path, new_path)
-                                           : unlinkat(AT_FDCWD, path, static_cast<int>(number)));
+int64_t Surroundings::tell(ingame::Fact fact, const char* subject, void* to, uint64_t size) {
+  const auto ask = [&] { return ask_machine(fact, subject); };
+  const auto pass_on = [&](int64_t error, BytesView bytes) {
+    give(bytes, to, size);
+    return error < 0 ? error : static_cast<int64_t>(bytes.size());
   };
-  const ReadingKind kind = makes     ? ReadingKind::kMakeFolder
-                           : renames ? ReadingKind::kRename
-                                     : ReadingKind::kRemove;
-  if (renames) look_for_link(new_path);
-  if (renames && changes_->is_link(path)) changes_->note_link(new_path);
-  const std::string paths = renames ? fmt::format("{}/{}", path, new_path) : path;
+  // As a game loads, and in the log of a build that recorded nothing, there are no readings.
+  if (!clock_) {
+    const MachineFiles::Result result = ask();
+    return pass_on(-result.error, result.bytes);
+  }
+  const Answer& answer = look_up(ReadingKind::kFact, subject, static_cast<uint64_t>(fact), ask);
+  return pass_on(answer.error, answer.bytes);
+}
+
+// Others take and drop locks at any time, so these go by their order in the step.
+int64_t Surroundings::lock(Request request, const char* path, const FileHandle& file,
+                           uint64_t operation, ingame::LockedRange* range) {
+  const auto act = [&] {
+    return request == Request::kLock
+               ? machine_->lock(path, file, static_cast<int>(operation))
+               : machine_->lock_range(path, file, static_cast<int>(operation), *range);
+  };
+  const uint64_t version = range != nullptr ? XXH64(range, sizeof *range, operation) : operation;
+  const Answer& answer =
+      find({ReadingKind::kLock, path, version, locks_[path]++}, act, IfUnrecorded::kStop);
+  if (range != nullptr) give(answer.bytes, range, sizeof *range);
+  return answer.error;
+}
+
+// The game has just asked for the source's status, so a re-run that gets here has the same source.
+void Surroundings::copy(const ingame::CopySource& source, const char* path, const FileHandle& file,
+                        uint64_t offset, uint64_t size) {
+  if (is_live_) machine_->copy(source, path, file, offset, size);
+  changes_->note_write(path, place_in(file, offset),
+                       fmt::format("{} bytes at {} of {} in version {}", size, source.offset,
+                                   source.path, changes_->version_of(source.path)));
+}
+
+// A patch may make a folder for its logs, and that is taken to work.
+int64_t Surroundings::change(ReadingKind kind, const char* path, const std::string& subject,
+                             uint64_t number, const auto& act) {
+  const uint64_t version = changes_->version_of(subject);
+  const auto otherwise =
+      kind == ReadingKind::kMakeFolder ? IfUnrecorded::kSucceed : IfUnrecorded::kStop;
+  const int64_t error = find({kind, subject, version, number}, act, otherwise).error;
+  if (error == 0)
+    changes_->note_change(path, fmt::format("{} {}", static_cast<int>(kind), version));
+  return error;
+}
+
+int64_t Surroundings::rename(const char* path, const char* new_path) {
+  look_for_link(new_path);
+  if (changes_->is_link(path)) changes_->note_link(new_path);
+  const std::string paths = fmt::format("{}/{}", path, new_path);
   const uint64_t version = changes_->version_of(paths);
-  const int64_t error = find({kind, paths, version, number}, change,
-                             makes ? IfUnrecorded::kSucceed : IfUnrecorded::kStop)
-                            .error;
+  const int64_t error = change(ReadingKind::kRename, path, paths, 0,
+                               [&] { return MachineFiles::outcome(::rename(path, new_path)); });
   if (error < 0) return error;
-  const std::string what = fmt::format("{} {}", static_cast<int>(kind), version);
-  changes_->note_change(path, what);
-  if (renames) changes_->note_change(new_path, what + path);
+  changes_->note_change(
+      new_path, fmt::format("{} {}{}", static_cast<int>(ReadingKind::kRename), version, path));
+  return 0;
+}
+
+int64_t Surroundings::make_link(const char* path, const char* target, bool is_hard) {
+  const int64_t error = change(
+      ReadingKind::kMakeLink, path, fmt::format("{}/{}", path, target), is_hard ? 1 : 0,
+      [&] { return MachineFiles::outcome(is_hard ? link(target, path) : symlink(target, path)); });
+  if (error < 0) return error;
+  changes_->note_link(path);
+  if (is_hard) changes_->note_link(target);
+  return 0;
+}
+
+int64_t Surroundings::change_folder(const char* path) {
+  const int64_t error = look_up(ReadingKind::kChangeFolder, path, 0, [&] {
+                          return MachineFiles::outcome(chdir(path));
+                        }).error;
+  if (error < 0) return error;
+  changes_->note_working_folder(path);
+  seen_paths_.clear();
+  return 0;
+}
+
+// To FileChanges, a variable is a file with its value in it.
+int64_t Surroundings::set(const char* variable, const char* value, bool replaces) {
+  const int64_t error =
+      find(
+          {ReadingKind::kSetVariable, variable, changes_->version_of(variable), 0},
+          [&] { return set_variable(variable, value, replaces); }, IfUnrecorded::kSucceed)
+          .error;
+  if (error < 0) return error;
+  changes_->note_write(variable, replaces ? 0 : 1,
+                       value != nullptr ? fmt::format("={};", value) : ";");
   return 0;
 }
 
 int64_t Surroundings::answer(Request request, const char* path, uint64_t number, void* data,
                              uint64_t size, const FileHandle* file) {
   note_new_feature();
-  if (request != Request::kClock && request != Request::kReadDevice && request != Request::kClose)
-    look_for_link(path);
+  if (names_a_file(request, number)) look_for_link(path);
   switch (request) {
     case Request::kClock:
       if (clock_) *static_cast<ingame::ClockReading*>(data) = {clock_->unix_us, clock_->age_us};
@@ -304,14 +389,45 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
     case Request::kWrite: {
       const BytesView bytes(static_cast<const char*>(data), size);
       if (is_live_) machine_->write(path, *file, number, bytes);
-      changes_->note_write(
-          path, (file->flags & O_APPEND) != 0 ? std::nullopt : std::optional(number), bytes);
+      changes_->note_write(path, place_in(*file, number), bytes);
       return 0;
     }
+    case Request::kCopy:
+      copy(*static_cast<const ingame::CopySource*>(data), path, *file, number, size);
+      return 0;
+    case Request::kResize:
+      if (is_live_) machine_->resize(path, *file, number);
+      changes_->note_write(path, UINT64_MAX, std::to_string(number));
+      return 0;
+    case Request::kDuplicate:
+      if (is_live_) machine_->duplicate(path, *file, static_cast<int32_t>(number));
+      opened_versions_.erase(file->slot);
+      return 0;
+    case Request::kLock:
+    case Request::kLockRange:
+      return lock(request, path, *file, number, static_cast<ingame::LockedRange*>(data));
     case Request::kMakeFolder:
+      return change(ReadingKind::kMakeFolder, path, path, number,
+                    [&] { return MachineFiles::outcome(mkdir(path, number)); });
     case Request::kRemove:
+      return change(ReadingKind::kRemove, path, path, number, [&] {
+        return MachineFiles::outcome(unlinkat(AT_FDCWD, path, static_cast<int>(number)));
+      });
+    case Request::kChangeMode:
+      return change(ReadingKind::kChangeMode, path, path, number,
+                    [&] { return machine_->change_mode(path, file, number); });
     case Request::kRename:
-      return change_names(request, path, number, static_cast<const char*>(data));
+      return rename(path, static_cast<const char*>(data));
+    case Request::kMakeLink:
+      return make_link(path, static_cast<const char*>(data), number != 0);
+    case Request::kChangeFolder:
+      return change_folder(path);
+    case Request::kSetVariable:
+      return set(path, static_cast<const char*>(data), number != 0);
+    case Request::kFact:
+      return tell(static_cast<ingame::Fact>(number), path, data, size);
+    case Request::kSleep:
+      return sleep_through_signals(static_cast<const timespec*>(data));
     default:
       return -ENOSYS;
   }

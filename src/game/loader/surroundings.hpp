@@ -76,8 +76,18 @@ class Surroundings {
   int64_t read_device(const char* path, const ingame::FileHandle* file, void* to, uint64_t size);
   int64_t list(const char* path, const ingame::FileHandle& folder, uint64_t offset, void* to,
                uint64_t size);
-  int64_t change_names(ingame::Request request, const char* path, uint64_t number,
-                       const char* new_path);
+  int64_t tell(ingame::Fact fact, const char* subject, void* to, uint64_t size);
+  int64_t lock(ingame::Request request, const char* path, const ingame::FileHandle& file,
+               uint64_t operation, ingame::LockedRange* range);
+  void copy(const ingame::CopySource& source, const char* path, const ingame::FileHandle& file,
+            uint64_t offset, uint64_t size);
+  // `subject` is its path, or both of its paths.
+  int64_t change(ReadingKind kind, const char* path, const std::string& subject, uint64_t number,
+                 const auto& act);
+  int64_t rename(const char* path, const char* new_path);
+  int64_t make_link(const char* path, const char* target, bool is_hard);
+  int64_t change_folder(const char* path);
+  int64_t set(const char* variable, const char* value, bool replaces);
   void look_for_link(const char* path);
   void log_if_read_back(const Question& question);
   void forget_step();
@@ -93,6 +103,7 @@ class Surroundings {
   Bytes packed_;  // The reading that is being logged.
   std::map<Question, Answer> answers_;
   std::map<std::string, uint64_t> device_reads_;
+  std::map<std::string, uint64_t> locks_;    // How many this step has asked for, by path.
   std::map<int, uint64_t> listed_versions_;  // By slot.
   std::map<int, uint64_t> opened_versions_;  // The same, of those that this step opened.
   std::map<std::string, uint64_t, std::less<>> live_changes_;

@@ -4,9 +4,10 @@
 
 #include <ctime>
 
-#include "game/runtime/process.hpp"
+#include "game/runtime/open_files.hpp"
 
 REAL(clock_gettime);
+REAL(nanosleep);
 REAL(localtime_r);
 REAL(mktime);
 REAL(tzset);
@@ -91,6 +92,22 @@ time_t __wrap_time(time_t* out) {
 }
 
 clock_t __wrap_clock() { return game_time_ns() / (kSecondNs / CLOCKS_PER_SEC); }
+
+// Whether a signal cuts a sleep short is up to the machine, so in a game none does.
+int __wrap_nanosleep(const timespec* time, timespec* left) {
+  if (!must_be_reproducible()) return __real_nanosleep(time, left);
+  return to_int(ask_loader(Request::kSleep, nullptr, 0, const_cast<timespec*>(time)));
+}
+
+int __wrap_usleep(unsigned us) {
+  const timespec time{us * kMicrosecondNs / kSecondNs, us * kMicrosecondNs % kSecondNs};
+  return __wrap_nanosleep(&time, nullptr);
+}
+
+unsigned __wrap_sleep(unsigned seconds) {
+  timespec left{seconds, 0};
+  return __wrap_nanosleep(&left, &left) == 0 ? 0 : left.tv_sec;
+}
 
 tm* __wrap_localtime_r(const time_t* time, tm* parts) {
   return has_rooms_clock() ? gmtime_r(time, parts) : __real_localtime_r(time, parts);

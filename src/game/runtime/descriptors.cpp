@@ -1,11 +1,14 @@
 // open(), read(), stat() and their kin, on the files of open_files.hpp. In an OutsideWorld scope,
 // and on another thread, a path is the machine's own.
 #include <fcntl.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <cstdarg>
 #include <cstdio>
+#include <cstdlib>
 #include <cstring>
 #include <span>
 #include <utility>
@@ -22,18 +25,14 @@ REAL(writev);
 REAL(lseek);
 REAL(fsync);
 REAL(fstat);
-REAL(stat);
-REAL(lstat);
-REAL(access);
-REAL(mkdir);
-REAL(unlink);
-REAL(rmdir);
-REAL(rename);
+REAL(fstatat);
+REAL(readv);
+REAL(ftruncate);
+REAL(sendfile);
+REAL(vdprintf);
 
 namespace tickrec::ingame {
 namespace {
-
-int to_int(int64_t result) { return static_cast<int>(or_errno(result)); }
 
 // A step can use no other descriptors than its files' and the standard three. Its input is empty,
 // and its output seems to arrive.
@@ -52,11 +51,12 @@ int64_t at_offset(OpenFile& file, off_t offset, auto transfer) {
   const int64_t kept = std::exchange(file.offset, offset);
   const int64_t count = transfer();
   file.offset = kept;
+  update_duplicates(file);
   return or_errno(count);
 }
 
-int describe(int64_t result, const char* path, const FileStatus& status, struct stat* out) {
-  if (result < 0) return to_int(result);
+int64_t describe(int64_t result, const char* path, const FileStatus& status, struct stat* out) {
+  if (result < 0) return result;
   constexpr int64_t kSecondNs = 1'000'000'000;
   constexpr uint64_t kSectorBytes = 512;
   std::memset(out, 0, sizeof *out);
@@ -72,21 +72,10 @@ int describe(int64_t result, const char* path, const FileStatus& status, struct 
   return 0;
 }
 
-int describe_path(const char* path, bool follows_links, struct stat* out) {
-  FileStatus status{};
-  return describe(status_of(path, follows_links, status), path, status, out);
-}
-
 int open_at(int folder, const char* path, int flags, unsigned permissions) {
   if (!must_be_reproducible()) return __real_openat(folder, path, flags, permissions);
-  char joined[OpenFile::kPathBytes + 1] = {};  // One that is cut is still too long.
-  if (folder != AT_FDCWD && *path != '/') {
-    const OpenFile* const parent = file_of(folder);
-    if (parent == nullptr) return to_int(-EBADF);
-    if (std::snprintf(joined, sizeof joined, "%s/%s", parent->path, path) < 0) return -1;
-    path = joined;
-  }
-  const int slot = to_int(open_file(path, flags, permissions));
+  const int slot = to_int(with_whole_path(
+      folder, path, [&](const char* whole) { return open_file(whole, flags, permissions); }));
   return slot < 0 ? -1 : file_in(slot).descriptor();
 }
 
@@ -150,6 +139,62 @@ ssize_t __wrap_writev(int descriptor, const iovec* parts, int count) {
   return total;
 }
 
+ssize_t __wrap_readv(int descriptor, const iovec* parts, int count) {
+  if (file_of(descriptor) == nullptr && !must_be_reproducible())
+    return __real_readv(descriptor, parts, count);
+  ssize_t total = 0;
+  for (const iovec& part : std::span(parts, count)) {
+    const ssize_t taken = __wrap_read(descriptor, part.iov_base, part.iov_len);
+    if (taken < 0) return total > 0 ? total : -1;
+    total += taken;
+    if (static_cast<size_t>(taken) < part.iov_len) break;
+  }
+  return total;
+}
+
+int __wrap_vdprintf(int descriptor, const char* format, va_list arguments) {
+  if (file_of(descriptor) == nullptr && !must_be_reproducible())
+    return __real_vdprintf(descriptor, format, arguments);
+  char* text = nullptr;
+  const int length = vasprintf(&text, format, arguments);
+  const ssize_t written = length < 0 ? -1 : __wrap_write(descriptor, text, length);
+  std::free(text);
+  return static_cast<int>(written);
+}
+
+int __wrap_dprintf(int descriptor, const char* format, ...) {
+  va_list arguments;
+  va_start(arguments, format);
+  const int length = __wrap_vdprintf(descriptor, format, arguments);
+  va_end(arguments);
+  return length;
+}
+
+int __wrap___dprintf_chk(int descriptor, int /*checks*/, const char* format, ...) {
+  va_list arguments;
+  va_start(arguments, format);
+  const int length = __wrap_vdprintf(descriptor, format, arguments);
+  va_end(arguments);
+  return length;
+}
+
+// std::filesystem::copy_file() ends in this.
+ssize_t __wrap_sendfile(int to, int from, off_t* offset, size_t size) {
+  OpenFile *const source = file_of(from), *const target = file_of(to);
+  if (source == nullptr || target == nullptr)
+    return must_be_reproducible() ? or_errno(-EINVAL) : __real_sendfile(to, from, offset, size);
+  const auto copy = [&] { return copy_between(*source, *target, size); };
+  if (offset == nullptr) return or_errno(copy());
+  const int64_t count = at_offset(*source, *offset, copy);
+  if (count > 0) *offset += count;
+  return count;
+}
+
+int __wrap_ftruncate(int descriptor, off_t size) {
+  if (OpenFile* const file = file_of(descriptor)) return to_int(resize_file(*file, size));
+  return must_be_reproducible() ? to_int(-EBADF) : __real_ftruncate(descriptor, size);
+}
+
 off_t __wrap_lseek(int descriptor, off_t offset, int whence) {
   if (OpenFile* const file = file_of(descriptor)) return or_errno(seek_file(*file, offset, whence));
   return must_be_reproducible() ? or_errno(-ESPIPE) : __real_lseek(descriptor, offset, whence);
@@ -163,46 +208,27 @@ int __wrap_fsync(int descriptor) {
 int __wrap_fstat(int descriptor, struct stat* out) {
   if (const OpenFile* const file = file_of(descriptor)) {
     FileStatus status{};
-    return describe(status_of(*file, status), file->path, status, out);
+    return to_int(describe(status_of(*file, status), file->path, status, out));
   }
   return must_be_reproducible() ? to_int(-EBADF) : __real_fstat(descriptor, out);
 }
 
+int __wrap_fstatat(int folder, const char* path, struct stat* out, int flags) {
+  if (!must_be_reproducible()) return __real_fstatat(folder, path, out, flags);
+  if (*path == '\0' && (flags & AT_EMPTY_PATH) != 0) return __wrap_fstat(folder, out);
+  return to_int(with_whole_path(folder, path, [&](const char* whole) {
+    FileStatus status{};
+    const int64_t known = status_of(whole, (flags & AT_SYMLINK_NOFOLLOW) == 0, status);
+    return describe(known, whole, status, out);
+  }));
+}
+
 int __wrap_stat(const char* path, struct stat* out) {
-  return must_be_reproducible() ? describe_path(path, true, out) : __real_stat(path, out);
+  return __wrap_fstatat(AT_FDCWD, path, out, 0);
 }
 
 int __wrap_lstat(const char* path, struct stat* out) {
-  return must_be_reproducible() ? describe_path(path, false, out) : __real_lstat(path, out);
-}
-
-int __wrap_access(const char* path, int access) {
-  return must_be_reproducible() ? to_int(check_access(path, access)) : __real_access(path, access);
-}
-
-int __wrap_mkdir(const char* path, unsigned permissions) {
-  return must_be_reproducible() ? to_int(ask_about(Request::kMakeFolder, path, permissions))
-                                : __real_mkdir(path, permissions);
-}
-
-int __wrap_unlink(const char* path) {
-  return must_be_reproducible() ? to_int(ask_about(Request::kRemove, path, 0))
-                                : __real_unlink(path);
-}
-
-int __wrap_rmdir(const char* path) {
-  return must_be_reproducible() ? to_int(ask_about(Request::kRemove, path, AT_REMOVEDIR))
-                                : __real_rmdir(path);
-}
-
-int __wrap_remove(const char* path) {
-  if (__wrap_unlink(path) == 0) return 0;
-  return errno == EISDIR ? __wrap_rmdir(path) : -1;
-}
-
-int __wrap_rename(const char* path, const char* new_path) {
-  return must_be_reproducible() ? to_int(ask_about(Request::kRename, path, 0, new_path))
-                                : __real_rename(path, new_path);
+  return __wrap_fstatat(AT_FDCWD, path, out, AT_SYMLINK_NOFOLLOW);
 }
 
 // The names that large-file and fortified builds use.
@@ -223,6 +249,9 @@ ALIAS(fdatasync, fsync);
 ALIAS(fstat64, fstat);
 ALIAS(stat64, stat);
 ALIAS(lstat64, lstat);
+ALIAS(fstatat64, fstatat);
+ALIAS(sendfile64, sendfile);
+ALIAS(ftruncate64, ftruncate);
 
 }  // extern "C"
 }  // namespace tickrec::ingame

@@ -40,6 +40,29 @@ enum class Request : uint32_t {
   kMakeFolder,  // `number` has the permissions.
   kRemove,      // `number` is as the flags of unlinkat().
   kRename,      // `data` is the new path.
+  kFact,        // `number` is a Fact. It gives the answer's whole size.
+  kSleep,       // `data` is a timespec.
+  kDuplicate,   // Makes `file` a second descriptor for what is open in the slot `number`.
+  kResize,      // To `number` bytes.
+  kCopy,        // As kWrite, but `data` is a CopySource.
+  kLock,        // `number` is as for flock().
+  kLockRange,   // `number` is a command of fcntl(), and `data` a LockedRange.
+  kChangeMode,  // `number` has the permissions.
+  kMakeLink,    // To the path in `data`. `number` is 1 for a hard one.
+  kChangeFolder,
+  kSetVariable,  // The path is as for Fact::kVariable, and `data` the value or null. `number` is 1
+                 // if it replaces another.
+};
+
+// What else a game can ask about its machine. The values are stored, so they never change.
+enum class Fact : uint8_t {
+  kRealPath = 1,
+  kLinkTarget = 2,
+  kDiskSpace = 3,    // A struct statvfs.
+  kVariable = 4,     // The path is a dollar sign and its name.
+  kSystemValue = 5,  // The path is a word, a space and a name of sysconf(). An int64_t.
+  kSystemNames = 6,  // A struct utsname.
+  kProcessIds = 7,
 };
 
 // The answer if a re-run asks for what the live room did not. No errno is that large.
@@ -62,6 +85,22 @@ struct FileHandle {
 
   int32_t slot;
   int32_t flags;  // As for open().
+};
+
+struct CopySource {
+  const char* path;
+  FileHandle file;
+  int64_t offset;
+};
+
+// As a struct flock, without its padding.
+struct LockedRange {
+  int32_t type, whence;
+  int64_t start, length, owner;
+};
+
+struct ProcessIds {
+  int64_t process, parent, user, effective_user, group, effective_group;
 };
 
 // It runs behind a gate, as an import does, so it leaves no trace on the game's stack.

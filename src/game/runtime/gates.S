@@ -107,6 +107,10 @@
   jnz 1f
   call tickrec_wait_at_gate
 1:
+  testw $WATCHED, TRAITS
+  jz 1f
+  call tickrec_note_at_gate
+1:
   mov LANE_LIBC_ERROR(%rax), %r10
   mov LANE_ERROR(%rax), %eax
   mov %eax, (%r10)
@@ -162,6 +166,10 @@
 
 // Another thread, the server, or a callback from an import.
 .Lstay:
+  testw $WATCHED, 8(%r11)
+  jz 1f
+  call tickrec_note_at_gate
+1:
   jmp *(%r11)
 
 // The game knows its streams only by stand-ins.
@@ -182,8 +190,9 @@
   jmp .Lchoose_stack
   end tickrec_pass_full_gate
 
-// Takes a job's turn, and keeps every register that the gate still needs.
-  function tickrec_wait_at_gate
+// Calls `callee` with the Import at %r11, and keeps every register that the gate still needs.
+  .macro call_at_gate name, callee
+  function \name
   .irp kept, rax, rcx, rdx, rsi, rdi, r8, r9, r11
   push %\kept
   .cfi_adjust_cfa_offset 8
@@ -193,7 +202,8 @@
   .irp number, 0, 1, 2, 3, 4, 5, 6, 7, 8
   movups %xmm\number, 16 * \number(%rsp)
   .endr
-  call tickrec_wait_for_turn
+  mov %r11, %rdi
+  call \callee
   .irp number, 0, 1, 2, 3, 4, 5, 6, 7, 8
   movups 16 * \number(%rsp), %xmm\number
   .endr
@@ -204,7 +214,11 @@
   .cfi_adjust_cfa_offset -8
   .endr
   ret
-  end tickrec_wait_at_gate
+  end \name
+  .endm
+
+  call_at_gate tickrec_wait_at_gate, tickrec_wait_for_turn
+  call_at_gate tickrec_note_at_gate, tickrec_note_import
 
   function tickrec_ask_scheduler
   lea tickrec_scheduler(%rip), %r11

@@ -4,6 +4,12 @@
 
 namespace tickrec::ingame {
 
+// What a gate leads to.
+struct Import {
+  uint64_t function;
+  uint64_t traits;
+};
+
 // False for a function that returns twice, changes stacks or has a convention of its own.
 bool can_pass_gate(const char* name);
 

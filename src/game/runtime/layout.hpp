@@ -89,6 +89,7 @@ struct WorldHeader {
   uint64_t clock_lead_ns;
   uint64_t clock_latest_ns;
   RandState rand;  // Of a game that owns its memory. Any other has it among its globals.
+  struct KeptText* variables;  // What getenv() has given.
 
   uint64_t world_bytes() const { return heap_end - kWorldAddress; }
   bool has_unused_reserve() const { return reserve_end != 0 && reserve_is_used == 0; }

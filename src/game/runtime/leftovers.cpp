@@ -30,6 +30,15 @@ int count_threads(int failure, int more) {
 
 extern "C" {
 
+extern Import tickrec_imports[];
+
+// A gate calls it, with the stack aligned in either way.
+[[gnu::force_align_arg_pointer]] void tickrec_note_import(const Import* import) {
+  if (!must_be_reproducible() || !process.may_change_world) return;
+  uint64_t none = 0;
+  exported_tickrec_leftovers.watched_import.compare_exchange_strong(none, import - tickrec_imports);
+}
+
 int __wrap_pthread_create(pthread_t* thread, const pthread_attr_t* options, void* (*work)(void*),
                           void* argument) {
   return count_threads(__real_pthread_create(thread, options, work, argument), 1);

@@ -1,15 +1,19 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 
 namespace tickrec::ingame {
 
-// What a game has started while it played, and a restored process would lack. The loader reads it
-// by this name, so add only at the end.
+// What a game has started or called while it played, and a restored process would lack. The loader
+// reads it by this name, so add only at the end.
 constexpr const char* kLeftoversSymbol = "exported_tickrec_leftovers";
 struct Leftovers {
   int64_t threads = 0;  // Those that it has not joined.
   int64_t libraries = 0;
+  // The gate of the first WATCHED import that it called. Only in a build that has this symbol.
+  static constexpr const char* kWatcherSymbol = "tickrec_note_import";
+  std::atomic<uint64_t> watched_import = 0;
 };
 
 }  // namespace tickrec::ingame

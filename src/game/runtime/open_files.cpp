@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 
 // Its name tells a comparison that it is no state of the game's: a longer log is no difference.
@@ -41,19 +42,30 @@ int free_slot(bool is_log) {
   return -1;
 }
 
-// Drawing has no readings, since no live room does it.
-int64_t ask(Request request, const OpenFile& file, uint64_t number, void* data = nullptr,
-            uint64_t size = 0) {
-  if (!process.may_change_world) return -EACCES;
-  return ask_loader(request, file.path, number, data, size, &file.handle);
+void for_each_duplicate(const OpenFile& file, auto visit) {
+  for (uint64_t rest = file.duplicates; rest != 0; rest &= rest - 1)
+    visit(file_in(std::countr_zero(rest)));
+}
+
+uint64_t bit_of(const OpenFile& file) { return uint64_t{1} << file.handle.slot; }
+
+int64_t move_to(OpenFile& file, int64_t offset) {
+  file.offset = offset;
+  update_duplicates(file);
+  return offset;
+}
+
+void note_written(OpenFile& file, uint64_t size) {
+  if ((file.handle.flags & O_APPEND) == 0) move_to(file, file.offset + static_cast<int64_t>(size));
 }
 
 int64_t open_on_disk(OpenFile& file, unsigned permissions) {
-  if (const int64_t opened = ask(Request::kOpen, file, permissions); opened < 0) return opened;
+  if (const int64_t opened = ask_about(Request::kOpen, file, permissions); opened < 0)
+    return opened;
   FileStatus status{};
   status.mode = S_IFREG;
   if (file.can_read() && (file.handle.flags & O_CREAT) == 0)
-    ask(Request::kStatus, file, 0, &status, sizeof status);
+    ask_about(Request::kStatus, file, 0, &status, sizeof status);
   file.kind = S_ISREG(status.mode)   ? Kind::kFile
               : S_ISDIR(status.mode) ? Kind::kFolder
                                      : Kind::kDevice;
@@ -113,9 +125,32 @@ int64_t open_file(const char* path, int flags, unsigned permissions, int slot) {
   return slot;
 }
 
+int64_t duplicate_file(OpenFile& file, int slot) {
+  if (!process.may_change_world) return -EACCES;
+  if (slot < 0) slot = free_slot(!file.can_read());
+  if (slot < 0) return -EMFILE;
+  OpenFile& copy = file_in(slot);
+  copy.handle = {slot, file.handle.flags};
+  copy.offset = file.offset;
+  copy.duplicates = file.duplicates | bit_of(file);
+  copy.kind = file.kind;
+  std::strcpy(copy.path, file.path);
+  for_each_duplicate(copy, [&](OpenFile& other) { other.duplicates |= bit_of(copy); });
+  if (copy.kind != Kind::kAsset) ask_about(Request::kDuplicate, copy, file.handle.slot);
+  return slot;
+}
+
+void update_duplicates(const OpenFile& file) {
+  for_each_duplicate(file, [&](OpenFile& other) {
+    other.offset = file.offset;
+    other.handle.flags = file.handle.flags;
+  });
+}
+
 void close_file(OpenFile& file) {
   if (!process.may_change_world) return;
-  ask(Request::kClose, file, 0);
+  for_each_duplicate(file, [&](OpenFile& other) { other.duplicates &= ~bit_of(file); });
+  ask_about(Request::kClose, file, 0);
   std::memset(&file, 0, sizeof file);
 }
 
@@ -125,8 +160,8 @@ int64_t read_some(OpenFile& file, void* to, uint64_t size) {
   if (size == 0) return 0;
   const Request request = file.kind == Kind::kDevice ? Request::kReadDevice : Request::kRead;
   const int64_t count = file.kind == Kind::kAsset ? read_asset(file, to, size)
-                                                  : ask(request, file, file.offset, to, size);
-  if (count > 0) file.offset += count;
+                                                  : ask_about(request, file, file.offset, to, size);
+  if (count > 0) move_to(file, file.offset + count);
   return count;
 }
 
@@ -145,9 +180,28 @@ int64_t read_file(OpenFile& file, void* to, uint64_t size) {
 int64_t write_file(OpenFile& file, const void* from, uint64_t size) {
   if (!file.can_write()) return -EBADF;
   if (!process.may_change_world) return static_cast<int64_t>(size);
-  ask(Request::kWrite, file, file.offset, const_cast<void*>(from), size);
-  if ((file.handle.flags & O_APPEND) == 0) file.offset += static_cast<int64_t>(size);
+  ask_about(Request::kWrite, file, file.offset, const_cast<void*>(from), size);
+  note_written(file, size);
   return static_cast<int64_t>(size);
+}
+
+int64_t copy_between(OpenFile& from, OpenFile& to, uint64_t size) {
+  if (!from.can_read() || !to.can_write() || !process.may_change_world) return -EBADF;
+  if (from.kind != Kind::kFile) return -EINVAL;  // Callers then read and write instead.
+  FileStatus status{};
+  if (const int64_t known = status_of(from, status); known < 0) return known;
+  size = std::min(size, status.size - std::min<uint64_t>(from.offset, status.size));
+  CopySource source{from.path, from.handle, from.offset};
+  ask_about(Request::kCopy, to, to.offset, &source, size);
+  move_to(from, from.offset + static_cast<int64_t>(size));
+  note_written(to, size);
+  return static_cast<int64_t>(size);
+}
+
+// Like a write, it always seems to succeed.
+int64_t resize_file(OpenFile& file, int64_t size) {
+  if (size < 0 || !file.can_write() || file.kind != Kind::kFile) return -EINVAL;
+  return ask_about(Request::kResize, file, size);
 }
 
 int64_t seek_file(OpenFile& file, int64_t offset, int whence) {
@@ -165,12 +219,12 @@ int64_t seek_file(OpenFile& file, int64_t offset, int whence) {
       place < 0) {
     return -EINVAL;
   }
-  return file.offset = place;
+  return move_to(file, place);
 }
 
 int64_t status_of(const OpenFile& file, FileStatus& status) {
   if (file.kind == Kind::kAsset) return status_of(file.path, true, status);
-  return ask(Request::kStatus, file, 0, &status, sizeof status);
+  return ask_about(Request::kStatus, file, 0, &status, sizeof status);
 }
 
 int64_t status_of(const char* path, bool follows_links, FileStatus& status) {
@@ -190,6 +244,13 @@ int64_t check_access(const char* path, int access) {
 int64_t ask_about(Request request, const char* path, uint64_t number, const char* other) {
   if (!process.may_change_world) return -EACCES;
   return ask_loader(request, path, number, const_cast<char*>(other));
+}
+
+// Drawing has no readings, since no live room does it.
+int64_t ask_about(Request request, const OpenFile& file, uint64_t number, void* data,
+                  uint64_t size) {
+  if (!process.may_change_world) return -EACCES;
+  return ask_loader(request, file.path, number, data, size, &file.handle);
 }
 
 }  // namespace tickrec::ingame

@@ -3,7 +3,10 @@
 // Functions that can fail give a negative errno.
 #pragma once
 
+#include <fcntl.h>
+
 #include <cerrno>
+#include <cstdio>
 
 #include "game/runtime/process.hpp"
 
@@ -15,6 +18,7 @@ struct OpenFile {
 
   FileHandle handle;
   int64_t offset;
+  uint64_t duplicates;  // A bit for each other slot that has the same offset and flags.
   Kind kind;
 
   // As a stream, between calls.
@@ -39,17 +43,35 @@ bool is_playing_here();
 
 // Gives a slot: `slot` itself, if one is named. An asset of that name comes before the disk's file.
 int64_t open_file(const char* path, int flags, unsigned permissions, int slot = -1);
+int64_t duplicate_file(OpenFile& file, int slot = -1);
+// Call it after changing a file's offset or flags.
+void update_duplicates(const OpenFile& file);
 void close_file(OpenFile& file);
 // It may give fewer than there are.
 int64_t read_some(OpenFile& file, void* to, uint64_t size);
 int64_t read_file(OpenFile& file, void* to, uint64_t size);
 int64_t write_file(OpenFile& file, const void* from, uint64_t size);
+// From the offset of one to that of the other. The game never has the bytes, so nor has the log.
+int64_t copy_between(OpenFile& from, OpenFile& to, uint64_t size);
+int64_t resize_file(OpenFile& file, int64_t size);
 int64_t seek_file(OpenFile& file, int64_t offset, int whence);
 int64_t status_of(const OpenFile& file, FileStatus& status);
 int64_t status_of(const char* path, bool follows_links, FileStatus& status);
 int64_t check_access(const char* path, int access);
 // For a request that names a path and no open file.
 int64_t ask_about(Request request, const char* path, uint64_t number, const char* other = nullptr);
+int64_t ask_about(Request request, const OpenFile& file, uint64_t number, void* data = nullptr,
+                  uint64_t size = 0);
+
+// Calls `act` with the path that openat() would mean by these two.
+int64_t with_whole_path(int folder, const char* path, auto act) {
+  if (folder == AT_FDCWD || *path == '/') return act(path);
+  const OpenFile* const parent = file_of(folder);
+  if (parent == nullptr) return -EBADF;
+  char whole[OpenFile::kPathBytes] = {};
+  const int length = std::snprintf(whole, sizeof whole, "%s/%s", parent->path, path);
+  return static_cast<size_t>(length) < sizeof whole ? act(whole) : -ENAMETOOLONG;
+}
 
 // As libc reports it.
 inline int64_t or_errno(int64_t result) {
@@ -57,5 +79,6 @@ inline int64_t or_errno(int64_t result) {
   errno = static_cast<int>(-result);
   return -1;
 }
+inline int to_int(int64_t result) { return static_cast<int>(or_errno(result)); }
 
 }  // namespace tickrec::ingame

@@ -4,6 +4,7 @@
 #include "game/runtime/exchange.hpp"
 #include "game/runtime/gates.h"
 #include "game/runtime/heap.hpp"
+#include "game/runtime/import_traits.hpp"
 #include "game/runtime/lanes.hpp"
 
 // The linker puts the runtime's globals outside the world, but for those that are marked so.
@@ -56,12 +57,6 @@ int64_t ask_loader(Request request, const char* path, uint64_t number, void* dat
 // Calls it as an import is called, so that it may handle libc's addresses and leave no trace.
 // A job must have taken its turn.
 void run_aside(void (*work)(int), int argument = 0);
-
-// What a gate leads to.
-struct Import {
-  uint64_t function;
-  uint64_t traits;
-};
 
 // Puts a gate in the way of each import. Returns why it could not, or null.
 const char* close_gates();

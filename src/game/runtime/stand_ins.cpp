@@ -20,6 +20,7 @@ locale_t __real___newlocale(int categories, const char* name, locale_t base);
 void __real_freelocale(locale_t locale);
 locale_t __real_uselocale(locale_t locale);
 time_t __real_timegm(tm* parts);
+char* __real_setlocale(int category, const char* name);
 char* __real_strerror(int number);
 tm* __real_gmtime_r(const time_t* time, tm* parts);
 int __real__dl_find_object(void* address, dl_find_object* found);
@@ -54,6 +55,11 @@ void copy_c_locale() {
   c_locale.__ctype_b = classes.copy(c_locale.__ctype_b);
   c_locale.__ctype_tolower = lower_case.copy(c_locale.__ctype_tolower);
   c_locale.__ctype_toupper = upper_case.copy(c_locale.__ctype_toupper);
+}
+
+// Which other locales exist, and which the empty name means, is up to the machine.
+bool means_c_locale(const char* name) {
+  return *name == '\0' || std::strcmp(name, "C") == 0 || std::strcmp(name, "POSIX") == 0;
 }
 
 constinit lconv conventions{};
@@ -95,8 +101,7 @@ int* __wrap___errno_location() {
 locale_t __wrap___newlocale(int categories, const char* name, locale_t base) {
   if (base == &c_locale) base = nullptr;
   if (must_be_reproducible()) {
-    // Which locales exist, and which the empty name means, is up to the machine.
-    if (*name != '\0' && std::strcmp(name, "C") != 0 && std::strcmp(name, "POSIX") != 0) {
+    if (!means_c_locale(name)) {
       errno = ENOENT;
       return nullptr;
     }
@@ -109,6 +114,11 @@ locale_t __wrap___newlocale(int categories, const char* name, locale_t base) {
 
 locale_t __wrap_newlocale(int categories, const char* name, locale_t base) {
   return __wrap___newlocale(categories, name, base);
+}
+
+const char* __wrap_setlocale(int category, const char* name) {
+  if (!must_be_reproducible()) return __real_setlocale(category, name);
+  return name == nullptr || means_c_locale(name) ? "C" : nullptr;
 }
 
 void __wrap_freelocale(locale_t locale) {
@@ -138,6 +148,9 @@ char* __wrap_strerror(int number) {
   errno = kept;
   return text.data();
 }
+
+// GNU's, which need not use its buffer.
+char* __wrap_strerror_r(int number, char*, size_t) { return __wrap_strerror(number); }
 
 tm* __wrap_gmtime_r(const time_t* time, tm* parts) {
   return __real_gmtime_r(time, parts) != nullptr ? without_traces(parts) : nullptr;

@@ -125,6 +125,7 @@ void detach(int slot) {
     file.pushed_back = has_pushed_back ? static_cast<unsigned char>(*stream->_IO_read_ptr) + 1 : 0;
     file.offset -= has_backup ? stream->_IO_save_end - stream->_IO_save_base
                               : stream->_IO_read_end - stream->_IO_read_ptr;
+    update_duplicates(file);
     file.stream_flags = stream->_flags & kKeptFlags;
     errno = games_errno;
   }

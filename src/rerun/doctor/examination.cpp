@@ -43,18 +43,16 @@ class Examination {
   std::vector<Finding> run() {
     const StepRecord first = exercise_.record(step_);
     live_.create(exercise_.seed, exercise_.config, readings_for_room(first));
-    try {
+    bool is_alive = survives([&] {
       twin_.create(exercise_.seed, exercise_.config, live_.readings());
       if (backwards_) backwards_->create(exercise_.seed, exercise_.config, live_.readings());
       check_step(first);
-      while (findings_.empty() && step_ < exercise_.last_step) advance();
-    } catch (const Error& error) {
-      findings_.push_back(
-          {.kind = "crash",
-           .what = fmt::format("{}, {}.", occasion_, error.what()),
-           .remedy = "If it cannot take made-up actions, give it real ones with --like."});
-      if (occasion_ == kInRoom) return findings_;
+    });
+    while (findings_.empty() && step_ < exercise_.last_step) {
+      const StepRecord record = exercise_.record(step_ + 1);  // Its failure is not the game's.
+      is_alive = survives([&] { advance(record); });
     }
+    if (!is_alive && occasion_ == kInRoom) return findings_;
     check_pointers();
     if (findings_.empty() && !pointers_to_actions_.empty()) {
       findings_.push_back(
@@ -79,11 +77,23 @@ class Examination {
     return exercise_.is_recorded_build ? GameProcess::Readings(record.readings) : std::nullopt;
   }
 
-  void advance() {
+  bool survives(const auto& play) {
+    try {
+      play();
+      return true;
+    } catch (const Error& error) {
+      findings_.push_back(
+          {.kind = "crash",
+           .what = fmt::format("{}, {}.", occasion_, error.what()),
+           .remedy = "If it cannot take made-up actions, give it real ones with --like."});
+      return false;
+    }
+  }
+
+  void advance(const StepRecord& record) {
     const uint64_t interval = std::max<uint64_t>(exercise_.last_step.number() / (kRestores + 1), 1);
     if (step_.number() > 0 && step_.number() % interval == 0) restore();
     exercise_.progress(++step_);
-    const StepRecord record = exercise_.record(step_);
     const Bytes& actions = record.actions;
     const bool draws = step_.number() % kStepsBetweenDrawings == 0;
     occasion_ = kInRoom;

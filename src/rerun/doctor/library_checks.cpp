@@ -5,12 +5,14 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "game/loader/import_rules.hpp"
 #include "game/loader/obstacles.hpp"
 #include "rerun/doctor/call_graph.hpp"
-#include "rerun/doctor/import_rules.hpp"
 
 namespace tickrec::doctor {
 namespace {
+
+using game::Hazard;
 
 // Says who uses an import. Empty if only the runtime does, for itself.
 std::vector<std::string> uses_of(const elf::Import& import, const elf::File& file,
@@ -26,7 +28,7 @@ std::vector<std::string> uses_of(const elf::Import& import, const elf::File& fil
     uses.push_back(fmt::format("{} points to {}", printable(elf::demangle(table->name)), name));
   }
   // The graph misses some calls, such as virtual ones.
-  if (uses.empty() && !is_runtimes_own(import.name)) uses.push_back("it imports " + name);
+  if (uses.empty() && !game::is_runtimes_own(import.name)) uses.push_back("it imports " + name);
   return uses;
 }
 
@@ -34,9 +36,10 @@ void check_imports(const elf::File& file, const CallGraph& graph,
                    const std::vector<std::string>& allowed, std::vector<Finding>& findings) {
   std::multimap<const Hazard*, elf::Import> hazardous;
   for (const elf::Import& import : file.imports()) {
-    if (const Hazard* hazard = hazard_of(import.name, file)) hazardous.emplace(hazard, import);
+    if (const Hazard* hazard = game::hazard_of(import.name, file))
+      hazardous.emplace(hazard, import);
   }
-  for (const Hazard& hazard : hazards()) {
+  for (const Hazard& hazard : game::hazards()) {
     Finding finding{
         .is_fault = false,
         .kind = hazard.kind,

@@ -133,7 +133,7 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
   prepare_buffers();
   start.world_bytes = memory_->bytes().size();
   if (options.recording == TICKREC_OFF) return;
-  if (obstacle() != nullptr) log::error("this room cannot be re-run", "why", obstacle());
+  log_new_obstacle();
 
   if (options.on_hash != nullptr) {
     recording.on_hash = [options](Step step, std::optional<StateHash> hash) {
@@ -211,10 +211,16 @@ void LiveRoom::step() {
     if (recording_) recording_->on_game_failed(error.what());
     throw;
   }
+  if (recording_) log_new_obstacle();
   if (follow_growth() && recording_) recording_->grow(memory_->pages());
   if (recording_) recording_->after_step(outgoing.digest);
   actions_.clear();
   take_messages(outgoing);
+}
+
+void LiveRoom::log_new_obstacle() {
+  if (obstacle() == nullptr || std::exchange(has_logged_obstacle_, true)) return;
+  log::error("this room cannot be re-run", "step", step_.load(), "why", obstacle());
 }
 
 bool LiveRoom::follow_growth() {

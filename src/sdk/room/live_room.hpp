@@ -43,6 +43,7 @@ class LiveRoom {
   ClockTimes now() const;
   void prepare_buffers();
   // Returns whether the game has made its world larger.
+  void log_new_obstacle();
   bool follow_growth();
   void take_messages(const game::Outgoing& outgoing);
 
@@ -57,6 +58,7 @@ class LiveRoom {
 
   std::atomic<Step> step_;
   std::atomic<bool> ended_ = false;
+  bool has_logged_obstacle_ = false;
   // Clients that share a count risk only a second mark for a press that is sent again.
   std::array<std::atomic<uint32_t>, 4093> joins_{};
   Bytes actions_;

@@ -1,5 +1,6 @@
 // What a game may import. Anything that is not known to give the same result on every machine and
-// in every environment is a hazard.
+// in every environment is a hazard. The doctor names those that a game has, and a room those that
+// it calls.
 #pragma once
 
 #include <span>
@@ -7,7 +8,7 @@
 
 #include "game/elf/file.hpp"
 
-namespace tickrec::doctor {
+namespace tickrec::game {
 
 struct Hazard {
   const char* kind;
@@ -26,4 +27,4 @@ const Hazard* hazard_of(std::string_view import, const elf::File& library);
 // then a hazard only where the game's own code reaches it.
 bool is_runtimes_own(std::string_view import);
 
-}  // namespace tickrec::doctor
+}  // namespace tickrec::game

@@ -1,4 +1,4 @@
-#include "rerun/doctor/import_rules.hpp"
+#include "game/loader/import_rules.hpp"
 
 #include <fnmatch.h>
 
@@ -6,7 +6,9 @@
 #include <array>
 #include <ranges>
 
-namespace tickrec::doctor {
+#include "game/runtime/leftovers.hpp"
+
+namespace tickrec::game {
 namespace {
 
 // No pattern here has a wildcard, so nothing that a later libc adds is taken on trust.
@@ -23,6 +25,9 @@ constexpr std::string_view kReproducible =
     "to?(w)@(lower|upper)?(_l) @(is|to)ascii btowc wctob mbsinit mb?(r)len mb?(r)towc wc?(r)tomb "
     "mbs?(r|nr)towcs wcs?(r|nr)tombs ctype_get_mb_cur_max "
     "?(l|ll|imax)@(abs|div) @(hton|ntoh)@(s|l) difftime asctime_r rand_r @(e|n|j)rand48 "
+    "@(alpha|version)sort?(64) ?(xpg_)basename getpagesize sig@(empty|fill|add|del)set "
+    // These give nothing back.
+    "@(open|close|?(v)sys)log "
     // Maths that has one right answer. The rest of float and double maths is linked into a game.
     "@(ceil|floor|trunc|round|roundeven|rint|nearbyint|?(l)l@(rint|round))?(f|l) "
     "@(fabs|copysign|fmod|remainder|drem|remquo|modf|frexp|ldexp|scalb?(l)n|?(i)logb)?(f|l) "
@@ -71,6 +76,12 @@ constexpr std::array kWrappedLately{
         "rmdir rename ?(fd)opendir @(read|rewind|close)dir dirfd fdopen getdelim "
         "fopencookie fpurge fpending f@(seek|tell)?(o|o64) f@(get|set)pos?(64) rewind "
         "clock_gettime localtime_r mktime tzset getrandom"},
+    WrappedLately{
+        ingame::Leftovers::kWatcherSymbol,
+        "@(fstat|faccess|mkdir|unlink|rename|fchmod|readlink)at ?(f)@(truncate|chdir) fchmod readv "
+        "vdprintf sendfile fcntl dup?(2) flock ioctl isatty glob fnmatch getcwd realpath statvfs "
+        "?(secure_)getenv @(set|unset|put)env sysconf uname get?(p)pid get?(e)@(uid|gid) nanosleep "
+        "setlocale ?(sym)link"},
 };
 
 constexpr std::string_view kRuntimesOwn =
@@ -149,4 +160,4 @@ const Hazard* hazard_of(std::string_view import, const elf::File& library) {
 
 bool is_runtimes_own(std::string_view import) { return matches(import, kRuntimesOwn); }
 
-}  // namespace tickrec::doctor
+}  // namespace tickrec::game

@@ -1,0 +1,69 @@
+#include "game/loader/machine_facts.hpp"
+
+#include <sys/statvfs.h>
+#include <sys/utsname.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <cstdlib>
+#include <cstring>
+
+namespace tickrec::game {
+namespace {
+
+using ingame::Fact;
+using Result = MachineFiles::Result;
+
+Result bytes_of(const auto& value) {
+  return {0, Bytes(reinterpret_cast<const char*>(&value), sizeof value)};
+}
+
+Result text_or(const char* text, int error) {
+  return text != nullptr ? Result{0, text} : Result{error};
+}
+
+const char* variable_in(const char* subject) { return subject + 1; }
+
+}  // namespace
+
+Result ask_machine(Fact fact, const char* subject) {
+  std::array<char, PATH_MAX + 1> path{};
+  switch (fact) {
+    case Fact::kRealPath:
+      return realpath(subject, path.data()) != nullptr ? Result{0, path.data()} : Result{errno};
+    case Fact::kLinkTarget:
+      return readlink(subject, path.data(), PATH_MAX) >= 0 ? Result{0, path.data()} : Result{errno};
+    case Fact::kDiskSpace: {
+      struct statvfs space{};
+      return statvfs(subject, &space) == 0 ? bytes_of(space) : Result{errno};
+    }
+    case Fact::kVariable:
+      return text_or(std::getenv(variable_in(subject)), ENOENT);
+    case Fact::kSystemValue:
+      return bytes_of(int64_t{sysconf(std::stoi(std::strchr(subject, ' ')))});
+    case Fact::kSystemNames: {
+      utsname names{};
+      return uname(&names) == 0 ? bytes_of(names) : Result{errno};
+    }
+    case Fact::kProcessIds:
+      return bytes_of(
+          ingame::ProcessIds{getpid(), getppid(), getuid(), geteuid(), getgid(), getegid()});
+  }
+  return {ENOSYS};
+}
+
+Result set_variable(const char* subject, const char* value, bool replaces) {
+  const char* const name = variable_in(subject);
+  return MachineFiles::outcome(value != nullptr ? setenv(name, value, replaces ? 1 : 0)
+                                                : unsetenv(name));
+}
+
+int64_t sleep_through_signals(const timespec* time) {
+  for (timespec left{}; nanosleep(time, &left) != 0; time = &left) {
+    if (errno != EINTR) return -errno;
+  }
+  return 0;
+}
+
+}  // namespace tickrec::game

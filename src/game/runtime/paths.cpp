@@ -1,0 +1,140 @@
+// What a game does to a file by its name, and its working folder. In an OutsideWorld scope, and on
+// another thread, a path is the machine's own.
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstring>
+
+#include "game/runtime/open_files.hpp"
+
+REAL(faccessat);
+REAL(mkdirat);
+REAL(unlinkat);
+REAL(renameat);
+REAL(fchmodat);
+REAL(link);
+REAL(symlink);
+REAL(truncate);
+REAL(chdir);
+REAL(fchdir);
+
+namespace tickrec::ingame {
+namespace {
+
+int change_at(int folder, const char* path, Request request, uint64_t number) {
+  return to_int(with_whole_path(
+      folder, path, [&](const char* whole) { return ask_about(request, whole, number); }));
+}
+
+// openat() and its kin go by an open folder's path, which must lead to it from anywhere.
+void make_open_folders_absolute() {
+  for (int slot = 0; slot < FileHandle::kCount; ++slot) {
+    OpenFile& folder = file_in(slot);
+    if (folder.kind != OpenFile::Kind::kFolder || folder.path[0] == '/') continue;
+    char here[OpenFile::kPathBytes] = {}, whole[OpenFile::kPathBytes] = {};
+    if (getcwd(here, sizeof here) == nullptr) continue;
+    const int length = std::snprintf(whole, sizeof whole, "%s/%s", here, folder.path);
+    if (static_cast<size_t>(length) < sizeof whole) std::memcpy(folder.path, whole, sizeof whole);
+  }
+}
+
+// A live room's process really moves. A re-run need not, since readings go by the path as given.
+int change_folder(const char* path) {
+  if (!process.may_change_world) return to_int(-EACCES);
+  make_open_folders_absolute();
+  return to_int(ask_about(Request::kChangeFolder, path, 0));
+}
+
+}  // namespace
+
+extern "C" {
+
+int __wrap_faccessat(int folder, const char* path, int access, int flags) {
+  if (!must_be_reproducible()) return __real_faccessat(folder, path, access, flags);
+  return to_int(with_whole_path(folder, path,
+                                [&](const char* whole) { return check_access(whole, access); }));
+}
+
+int __wrap_mkdirat(int folder, const char* path, unsigned permissions) {
+  return must_be_reproducible() ? change_at(folder, path, Request::kMakeFolder, permissions)
+                                : __real_mkdirat(folder, path, permissions);
+}
+
+int __wrap_unlinkat(int folder, const char* path, int flags) {
+  return must_be_reproducible() ? change_at(folder, path, Request::kRemove, flags)
+                                : __real_unlinkat(folder, path, flags);
+}
+
+int __wrap_fchmodat(int folder, const char* path, unsigned permissions, int flags) {
+  if (!must_be_reproducible()) return __real_fchmodat(folder, path, permissions, flags);
+  return flags == 0 ? change_at(folder, path, Request::kChangeMode, permissions)
+                    : to_int(-EOPNOTSUPP);
+}
+
+int __wrap_renameat(int folder, const char* path, int new_folder, const char* new_path) {
+  if (!must_be_reproducible()) return __real_renameat(folder, path, new_folder, new_path);
+  return to_int(with_whole_path(folder, path, [&](const char* from) {
+    return with_whole_path(new_folder, new_path, [&](const char* to) {
+      return ask_about(Request::kRename, from, 0, to);
+    });
+  }));
+}
+
+int __wrap_access(const char* path, int access) {
+  return __wrap_faccessat(AT_FDCWD, path, access, 0);
+}
+
+int __wrap_mkdir(const char* path, unsigned permissions) {
+  return __wrap_mkdirat(AT_FDCWD, path, permissions);
+}
+
+int __wrap_unlink(const char* path) { return __wrap_unlinkat(AT_FDCWD, path, 0); }
+int __wrap_rmdir(const char* path) { return __wrap_unlinkat(AT_FDCWD, path, AT_REMOVEDIR); }
+
+int __wrap_remove(const char* path) {
+  if (__wrap_unlink(path) == 0) return 0;
+  return errno == EISDIR ? __wrap_rmdir(path) : -1;
+}
+
+int __wrap_chmod(const char* path, unsigned permissions) {
+  return __wrap_fchmodat(AT_FDCWD, path, permissions, 0);
+}
+
+int __wrap_rename(const char* path, const char* new_path) {
+  return __wrap_renameat(AT_FDCWD, path, AT_FDCWD, new_path);
+}
+
+int __wrap_link(const char* target, const char* path) {
+  return must_be_reproducible() ? to_int(ask_about(Request::kMakeLink, path, 1, target))
+                                : __real_link(target, path);
+}
+
+int __wrap_symlink(const char* target, const char* path) {
+  return must_be_reproducible() ? to_int(ask_about(Request::kMakeLink, path, 0, target))
+                                : __real_symlink(target, path);
+}
+
+int __wrap_truncate(const char* path, off_t size) {
+  if (!must_be_reproducible()) return __real_truncate(path, size);
+  const int slot = to_int(open_file(path, O_WRONLY, 0));
+  if (slot < 0) return -1;
+  const int64_t result = resize_file(file_in(slot), size);
+  close_file(file_in(slot));
+  return to_int(result);
+}
+ALIAS(truncate64, truncate);
+
+int __wrap_chdir(const char* path) {
+  return must_be_reproducible() ? change_folder(path) : __real_chdir(path);
+}
+
+int __wrap_fchdir(int descriptor) {
+  if (!must_be_reproducible()) return __real_fchdir(descriptor);
+  const OpenFile* const folder = file_of(descriptor);
+  return folder != nullptr ? change_folder(folder->path) : to_int(-EBADF);
+}
+
+}  // extern "C"
+}  // namespace tickrec::ingame

@@ -1,0 +1,58 @@
+"""A game's everyday questions to its machine get true answers, which its re-runs have too."""
+import shutil
+
+import pytest
+
+from duel import Desk
+from harness import BUILD
+
+ERRANDS = ["paths", "chdir", "searches", "temporaries", "variables", "identity", "descriptors",
+           "locks", "trees"]
+
+
+def clerk(variant="original"):
+    return BUILD / "tests/rerun" / f"clerk_{variant}.so"
+
+
+@pytest.fixture
+def desk(tmp_path):
+    return Desk(tmp_path)
+
+
+@pytest.fixture
+def files(tmp_path):
+    folder = tmp_path.resolve() / "files"
+    (folder / "maps").mkdir(parents=True)
+    for name, text in [("name", "top"), ("maps/name", "maps"), ("maps/a.map", "a"),
+                       ("maps/b.map", "b"), ("secrets", "#" * 10_000)]:
+        (folder / name).write_text(text)
+    (folder / "latest").symlink_to("maps/b.map")
+    return folder
+
+
+@pytest.mark.parametrize("variant", ["original", "fortified"])
+@pytest.mark.parametrize("errand", ERRANDS)
+def test_it_is_saved_and_reruns_exactly_on_another_machine(desk, files, errand, variant):
+    desk.env["CLERK_REGION"] = "north"
+    recording = desk.record(f"{errand} {files}", clerk(variant))
+    del desk.env["CLERK_REGION"]
+    shutil.rmtree(files)
+    for first in (0, 100):
+        report = desk.json("rerun", recording.file, "--from", first, "--hashes")
+        assert report["hashes"] == [recording.hashes[step] for step in range(first, 201)]
+    assert desk.json("rerun", recording.file, "--build", clerk(variant))["first_difference"] is None
+    assert not files.exists()
+
+
+@pytest.mark.parametrize("errand", ERRANDS)
+def test_the_doctor_agrees(desk, files, errand):
+    desk.env["CLERK_REGION"] = "north"
+    report = desk.json("doctor", clerk(), "--game-config", f"{errand} {files}", "--steps", 200)
+    assert report["findings"] == []
+
+
+def test_a_live_room_really_copies(desk, files):
+    (files / "secrets").chmod(0o640)
+    desk.record(f"trees {files}", clerk())
+    assert (files / "backup").read_text() == (files / "secrets").read_text()
+    assert (files / "backup").stat().st_mode & 0o777 == 0o640
