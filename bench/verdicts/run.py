@@ -146,9 +146,7 @@ def judge_rerun(case: Case, report: Report, true: Truth) -> str:
     effects = [window]
     if report["first_step"] == 0 or (case.patch.kind == "set-up" and window["step"] is None):
         effects = [true["zero"]]
-    # A reload may explain a difference, but it never excuses finding none.
-    if report["first_step"] != 0 and true["reloaded"] and (
-            true["reloaded"]["step"] is not None or report["first_difference"]):
+    if report["first_step"] != 0 and true["reloaded"] and true["reloaded"]["step"] is not None:
         effects.append(true["reloaded"])
     return min(agrees(report, effect, last if case.bug == "crash" else None) for effect in effects)
 
@@ -159,7 +157,8 @@ def try_case(work: Path, case: Case, true: Truth, takes_over: bool) -> Report:
     if case.group != "rerun" and case.bug != "crash":
         arguments += ["--check", str(HERE / "games" / patch.game / f"{case.bug}.check.lua")]
     if takes_over:
-        arguments += ["--from", str(SESSIONS[patch.game, case.bug].last_step - WINDOW_STEPS)]
+        arguments += ["--from", str(SESSIONS[patch.game, case.bug].last_step - WINDOW_STEPS),
+                      "--afresh"]
     report = tickrec(work, "rerun" if case.group == "rerun" else "prove", *arguments)
     fixed = case.bug not in true["bugs_left"]
     if report["verdict"] in NO_ANSWER:

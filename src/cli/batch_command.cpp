@@ -72,8 +72,7 @@ class Lane {
     return rerun::full_report(*recording, std::move(trial));
   }
 
-  // Nothing if the worker is down or busy, or of a version that judges proofs without excluding
-  // luck.
+  // Nothing if the worker is down or busy, or of a version whose verdicts were less strict.
   std::optional<Json> ask_worker(const std::string& mark) {
     protocol::Query query;
     query.set_mark(mark);
@@ -81,13 +80,14 @@ class Lane {
     if (trial_.check) (*query.mutable_params())["check"] = trial_.check->lua;
     if (from_) (*query.mutable_params())["from"] = std::to_string(*from_);
     (*query.mutable_params())["ignore"] = fmt::to_string(fmt::join(trial_.ignored_paths, ","));
+    (*query.mutable_params())["afresh"] = fmt::format("{:d}", trial_.afresh);
     if (trial_.patched) query.set_body(*trial_.patched);
     limits::check_bytes("a build for a worker", query.ByteSizeLong(), limits::kMessageBytes);
     auto reply = real_->run(os::attempt(
         protocol::call(real_->host(), worker_, query, kWorkerTimeout, os::Lane::kBulk)));
     if (!reply && reply.error().cause() == Cause::kUnavailable) return std::nullopt;
     Json report = Json::parse(reply->body());
-    if (!report.contains("from_step_0")) return std::nullopt;
+    if (!report.contains("started_afresh")) return std::nullopt;
     return report;
   }
 
@@ -114,6 +114,7 @@ struct Batch {
   std::string junit;
   std::optional<uint64_t> from;
   std::vector<std::string> ignored_paths;
+  bool afresh = false;
   std::optional<uint64_t> jobs;
   bool on_workers = false;
 
@@ -124,7 +125,7 @@ struct Batch {
     arguments.optional("--check", check,
                        "A Lua file (default: NAME.lua beside NAME.tickrec, if any)");
     arguments.optional("--from", from, "The first step of every case, such as 0");
-    declare_ignored_paths(arguments, ignored_paths);
+    declare_patch_options(arguments, ignored_paths, afresh);
     arguments.optional("--junit", junit, "Also write the results to this file, as JUnit XML");
     arguments.optional("--jobs", jobs,
                        "Re-runs at once (default: one for each core or worker's slot)");
@@ -200,7 +201,8 @@ struct Batch {
 
   Exit run(Context& context) const {
     context.exit_on_error = Exit::kSkip;  // `git bisect run` would blame the commit for any other.
-    rerun::Trial trial{.ignored_paths = ignored_paths, .first_step_is_chosen = from.has_value()};
+    rerun::Trial trial{
+        .ignored_paths = ignored_paths, .first_step_is_chosen = from.has_value(), .afresh = afresh};
     if (!build.empty()) trial.patched = read_build(build);
     if (!check.empty()) trial.check = rerun::CheckSource::read(check);
     if (trial.check) const rerun::Check compiles(*trial.check);

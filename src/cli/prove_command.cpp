@@ -22,7 +22,7 @@ struct Prove {
     target.declare_with_steps(arguments);
     arguments.required("--build", build, "The patched library");
     arguments.optional("--check", check, "A Lua file that describes the bug; a crash needs none");
-    declare_ignored_paths(arguments, target.ignored_paths);
+    declare_patch_options(arguments, target.ignored_paths, target.afresh);
   }
 
   Exit run(Context& context) const {

@@ -54,7 +54,7 @@ struct Rerun {
     target.declare_with_steps(arguments);
     arguments.optional("--build", build, "A patched library, to compare with the recorded one");
     arguments.optional("--check", check, "A Lua file with a condition to test at every step");
-    declare_ignored_paths(arguments, target.ignored_paths);
+    declare_patch_options(arguments, target.ignored_paths, target.afresh);
     arguments.flag("--hashes", hashes, "With --json, list the hash of every step");
     arguments.flag("--full-hash", full_hash, "With --json, hash the last step from scratch too");
     arguments.flag("--serve", serve,

@@ -75,6 +75,7 @@ rerun::Trial Target::trial(rerun::Recording& recording, const std::string& build
   rerun::Trial trial{.steps = recording.steps(choice),
                      .ignored_paths = ignored_paths,
                      .first_step_is_chosen = choice.from || choice.step,
+                     .afresh = afresh,
                      .jobs = job_count({}),
                      .player = player(),
                      .progress = progress_line()};
@@ -83,8 +84,10 @@ rerun::Trial Target::trial(rerun::Recording& recording, const std::string& build
   return trial;
 }
 
-void declare_ignored_paths(Arguments& arguments, std::vector<std::string>& paths) {
-  arguments.optional("--ignore", paths,
+void declare_patch_options(Arguments& arguments, std::vector<std::string>& ignored_paths,
+                           bool& afresh) {
+  arguments.flag("--afresh", afresh, "Let the patch's new globals and fields start with no past");
+  arguments.optional("--ignore", ignored_paths,
                      "A path to leave out when the builds are compared; may repeat");
 }
 

@@ -17,6 +17,7 @@ struct Target {
   std::string step_timeout = "10s";
   bool game_output = false;
   std::vector<std::string> ignored_paths;
+  bool afresh = false;
 
   // Call one of these before declaring other positional arguments.
   void declare_with_step(Arguments& arguments);
@@ -29,7 +30,8 @@ struct Target {
                      const std::string& check_path) const;
 };
 
-void declare_ignored_paths(Arguments& arguments, std::vector<std::string>& paths);
+void declare_patch_options(Arguments& arguments, std::vector<std::string>& ignored_paths,
+                           bool& afresh);
 // Whether it could be the start of an id.
 bool is_hex(const std::string& name);
 bool names_a_file(const std::string& name);

@@ -196,6 +196,7 @@ class Child {
                     capture::Tracking::kAutomatic);  // The hand-over's own writes have no marks.
     const auto outcome = hand_over_->carry_out(original_world_->view(), *game_, first_values);
     for (const std::string& note : outcome.notes) answer_.add_notes(note);
+    for (const std::string& name : outcome.new_state) answer_.add_new_state(name);
     answer_.set_needs_control(outcome.needs_control);
     answer_.set_needs_rehearsal(outcome.needs_rehearsal);
     for (const uint32_t page : hand_over_->pointing_pages()) answer_.add_pointing_pages(page);

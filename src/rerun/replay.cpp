@@ -159,6 +159,9 @@ types::HandOver::Outcome Replay::take_over(Replay& original) {
   for (const Order& pages : original.overwrites_) player_->send(pages);
   player_->send(order_for(Order::MEASURE_HAND_OVER, step_));
   const Answer measured = player_->receive(kOccasion);
+  if (const auto& wanted = measured.wanted_first_values();
+      !wanted.empty() && !options_.learns_first_values)
+    return {.new_state = {wanted.begin(), wanted.end()}};
   player_->world().leave_file(measured.world_bytes());
   Order hand_over = order_to_take_over(original, measured);
   if (options_.worlds_may_lag) hand_over.mutable_live()->set_hash(original.answer_.hash());
@@ -172,13 +175,14 @@ types::HandOver::Outcome Replay::take_over(Replay& original) {
   types::HandOver::Outcome outcome{.needs_control = answer_.needs_control(),
                                    .needs_rehearsal = answer_.needs_rehearsal()};
   for (const Bytes& note : answer_.notes()) outcome.notes.push_back(printable(note));
+  outcome.new_state.insert(answer_.new_state().begin(), answer_.new_state().end());
   for (const Bytes& doubt : answer_.doubts()) outcome.doubts.push_back(printable(doubt));
   return outcome;
 }
 
 Order Replay::order_to_take_over(Replay& original, const Answer& measured) const {
   const auto& wanted = measured.wanted_first_values();
-  if (!wanted.empty() && original.recording_ != nullptr && options_.learns_first_values) {
+  if (!wanted.empty() && original.recording_ != nullptr) {
     original.first_values_ =
         learn_first_values(original, *this, steps_to_rehearse(*original.recording_, steps_.last),
                            {wanted.begin(), wanted.end()}, options_.player);

@@ -25,7 +25,7 @@ struct ReplayOptions {
   bool verify = true;               // Compares every step with the log. Never for a patched build.
   bool uses_spare_cores = false;    // For the later steps of a long replay with no patch.
   bool hands_over_step_0 = false;   // Otherwise a patched build that starts there makes its world.
-  bool learns_first_values = true;  // Otherwise a new field that has no default is refused.
+  bool learns_first_values = true;  // Otherwise take_over() only names the fields that need one.
   format::DebugInfo debug_info = format::DebugInfo::kWithout;  // A watched world always has it.
   // On demand only if nothing is watched. Any call may then throw Pager::Failed, and a game that
   // gives an absent chunk to the system, or handles SIGSEGV itself, may diverge.

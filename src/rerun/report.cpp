@@ -1,5 +1,7 @@
 #include "rerun/report.hpp"
 
+#include <fmt/ranges.h>
+
 #include <nlohmann/json.hpp>
 
 namespace tickrec::rerun {
@@ -69,6 +71,12 @@ std::string verdict_line(const Report& report) {
                          report.first_difference->step, report.steps);
     default:
       break;
+  }
+  if (report.untried) {
+    return fmt::format(
+        "No difference in state or messages, in {}, from the recorded world of step {}.\n"
+        "The patch did not play {}. With --from 0 it plays them too.\n",
+        report.steps, report.steps.first, *report.untried);
   }
   if (report.patched) {
     return fmt::format("No difference in state or messages, in {}.\n", report.steps);
@@ -174,6 +182,10 @@ std::string hand_over_lines(const Report& report) {
   std::string text;
   if (report.from_step_0)
     text = fmt::format("Replayed from step 0, because {}\n", *report.from_step_0);
+  if (!report.started_afresh.empty()) {
+    text += fmt::format("Started afresh at step {}: {}\n", report.steps.first,
+                        fmt::join(report.started_afresh, ", "));
+  }
   for (const std::string& note : report.hand_over_notes) text += "Carried over: " + note + "\n";
   for (const std::string& part : report.not_compared) text += "Not compared: " + part + "\n";
   return text;
@@ -203,8 +215,12 @@ Json to_json(const Report& report) {
             {"from_step_0", report.from_step_0 ? Json(*report.from_step_0) : Json()},
             {"proof", report.proof ? to_json(*report.proof) : Json()},
             {"carried_over", report.hand_over_notes},
+            {"started_afresh", report.started_afresh},
             {"not_compared", report.not_compared},
             {"times_ms", report.stage_times.json()}};
+  StepSet untried;
+  if (report.untried) untried.add(*report.untried);
+  json["untried_steps"] = to_json(untried);
   json["reason"] = report.doubt ? Json(report.doubt->reason) : Json();
   json["advice"] = report.doubt ? Json(report.doubt->advice) : Json();
   for (const StateHash hash : report.hashes) json["hashes"].push_back(hex(hash));

@@ -54,6 +54,8 @@ struct Report {
 
   std::optional<Side> patched;
   std::vector<std::string> hand_over_notes;
+  std::vector<std::string> started_afresh;  // New state, whose past the user chose to do without.
+  std::optional<StepRange> untried;         // Earlier steps, of which the verdict says nothing.
   std::optional<Doubt> doubt;  // It makes the verdict inconclusive, whatever the builds did.
   std::optional<StepDifference> first_difference;
   std::vector<std::string> not_compared;   // What only one build has, and what the user ignores.

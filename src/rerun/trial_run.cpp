@@ -18,12 +18,6 @@ enum class Way : uint8_t {
   kPlain,
 };
 
-bool may_depend_on_writes(const Reading& reading) {
-  return reading.kind != ReadingKind::kClock && reading.kind != ReadingKind::kDevice &&
-         reading.kind != ReadingKind::kWritten && reading.kind != ReadingKind::kLink &&
-         reading.kind != ReadingKind::kNewFeature;
-}
-
 // One build and its check. It has a replay for as long as it runs.
 struct Runner {
   explicit Runner(const Trial& trial) {
@@ -86,7 +80,7 @@ class TrialRun {
     if (trial_.patched) report_.patched = patched_.side();
     if (const std::optional<Step> last = last_step_relied_on()) run_control(*last);
     if (set_up_) {
-      set_up_->vouch_for(report_, needs_rehearsal_, reads_files_);
+      set_up_->vouch_for(report_, needs_rehearsal_);
       if (!report_.doubt && !report_.first_departure()) report_.doubt = doubt_about_files_;
       stage_times_.end("set_up");
     }
@@ -109,10 +103,7 @@ class TrialRun {
         .worlds_may_lag = mimics && !trial_.check,
         .uses_spare_cores = way_ == Way::kQuick && !trial_.patched && trial_.jobs > 1,
         .restoring = way_ == Way::kQuick && !watch ? Restoring::kOnDemand : Restoring::kWhole};
-    // Only a replay from step 0 gives a new field its past, so that is preferred.
-    options.learns_first_values =
-        trial_.patched &&
-        (trial_.first_step_is_chosen || !can_replay_from_step_0(recording_, trial_.steps.last));
+    options.learns_first_values = trial_.afresh;
     original_.replay.emplace(recording_, trial_.steps, options,
                              trial_.patched ? &*trial_.patched : nullptr);
     report_.checkpoint_step = original_.replay->checkpoint_step();
@@ -138,18 +129,33 @@ class TrialRun {
       }
       outcome.doubts.push_back(printable(error.what()));
     }
-    if (is_handed_over()) set_up_.emplace(recording_, *original_.replay, trial_);
+    if (is_handed_over()) {
+      set_up_.emplace(recording_, *original_.replay, trial_);
+      report_.untried = {Step(1), trial_.steps.first};
+    }
     if (!outcome.doubts.empty()) {
       report_.doubt = {fmt::format("the patch cannot take over the world of step {}: {}.",
                                    trial_.steps.first, outcome.doubts.front())};
       return;
     }
+    note_new_state(outcome.new_state);
+    if (report_.doubt) return;
     report_.hand_over_notes = std::move(outcome.notes);
     needs_control_ = outcome.needs_control;
     needs_rehearsal_ = outcome.needs_rehearsal;
     const auto& pages = patched_.replay->answer().pointing_pages();
     pointing_pages_.assign(pages.begin(), pages.end());
     comparison_.emplace(*original_.replay, *patched_.replay, trial_.ignored_paths);
+  }
+
+  // No test of other values could show what it would hold by now, so only the user may waive that.
+  void note_new_state(const std::set<std::string>& names) {
+    for (const std::string& name : names) report_.started_afresh.push_back(printable(name));
+    if (names.empty() || trial_.afresh) return;
+    report_.doubt = {
+        fmt::format("{} is new, and nothing says what it would hold by step {}.",
+                    std::exchange(report_.started_afresh, {}).front(), trial_.steps.first),
+        "With --afresh the patch takes over there, and its new state starts as in a new room."};
   }
 
   void end_comparison() {
@@ -227,7 +233,6 @@ class TrialRun {
   void note_files_read_back(Step step) {
     if (doubt_about_files_) return;
     for (const Reading& reading : unpack_readings(original_.replay->record().readings)) {
-      reads_files_ |= may_depend_on_writes(reading);
       if (reading.kind != ReadingKind::kReadBack || reading.number < step - trial_.steps.first)
         continue;
       doubt_about_files_ = {fmt::format(
@@ -240,6 +245,7 @@ class TrialRun {
   void compare(Step step) {
     types::Differences found = comparison_->compare();
     if (!found.are_alike || !found.values.empty()) note_parting(step);
+    note_new_state(found.new_variables);
     if (found.values.empty() && !found.unsettled) return;
     if (found.since_first_step) step = trial_.steps.first;
     end_comparison();
@@ -318,7 +324,6 @@ class TrialRun {
   std::optional<SideBySide> comparison_;
   std::optional<SetUpTest> set_up_;
   std::optional<Doubt> doubt_about_files_;
-  bool reads_files_ = false;
   bool needs_control_ = false;
   bool needs_rehearsal_ = false;
   std::vector<uint32_t> pointing_pages_;

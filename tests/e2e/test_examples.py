@@ -49,7 +49,8 @@ def test_every_example_reruns_exactly_and_through_patches(studio):
                        .replace("(Player, tree, score)", "(Player, tree, bonus, score)")
                        .replace("player.score += ", "player.score += player.bonus + "))
     studio.build("moved", "-O0", "orchard")
-    report = studio.rerun(sessions["orchard"], "--build", "moved/orchard.so", code=DIFFERS)
+    report = studio.rerun(sessions["orchard"], "--build", "moved/orchard.so", "--afresh",
+                          code=DIFFERS)
     assert report["first_difference"]["step"] == 151
     assert "players[0].second.score" in json.dumps(report["first_difference"])
 

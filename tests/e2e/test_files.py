@@ -131,9 +131,9 @@ def test_a_mark_that_is_exported_alone_has_what_set_up_read(cluster, tmp_path):
     cluster.tickrec("export", read_output(server.output.read_text()).mark, "-o", tmp_path / "mark")
     desk = Desk(tmp_path)
     for variant in ("original", "new_field"):
-        report = desk.json("rerun", tmp_path / "mark", "--build", archivist(variant))
+        report = desk.json("rerun", tmp_path / "mark", "--build", archivist(variant), "--afresh")
         assert report["first_step"] > 0
-    report = desk.json("rerun", tmp_path / "mark", "--build", archivist("new_set_up"),
+    report = desk.json("rerun", tmp_path / "mark", "--build", archivist("new_set_up"), "--afresh",
                        code=INCONCLUSIVE)
     assert "lives is 4 and not 3" in report["reason"]
 

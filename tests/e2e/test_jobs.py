@@ -42,7 +42,7 @@ def test_a_patch_that_changes_only_a_thread_local_differs_in_that_step(desk):
 
 def test_a_patch_may_add_a_field_to_a_game_that_has_thread_locals(desk):
     room = desk.record(game=crew("original"))
-    report = desk.json("rerun", room.file, "--build", crew("new_field"))
+    report = desk.json("rerun", room.file, "--build", crew("new_field"), "--afresh")
     assert report["first_step"] == 100 and report["first_difference"] is None
 
 

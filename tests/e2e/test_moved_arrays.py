@@ -9,7 +9,7 @@ def test_a_link_to_a_free_block_is_not_taken_for_the_end_of_an_array(tmp_path):
     desk = Desk(tmp_path)
     recording = desk.record("", GAMES / "larder_original.so", steps=300).file
     report = desk.json("rerun", recording, "--build", GAMES / "larder_wider.so", "--from", 150,
-                       code=None)
+                       "--afresh", code=None)
     assert (report["verdict"], report["from_step_0"]) == ("identical", None), report
 
 

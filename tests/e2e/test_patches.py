@@ -32,7 +32,7 @@ def rerun(tmp_path_factory):
     "saver_new_member", "saver_new_field", "miser_new_scratch", "miser_reordered_part"])
 def test_a_harmless_patch_takes_the_world_over_and_makes_no_difference(rerun, patch):
     assert rerun(patch, "--from", 0)["verdict"] == "identical"
-    report = rerun(patch)
+    report = rerun(patch, "--afresh")
     assert (report["verdict"], report["from_step_0"]) == ("identical", None)
 
 
@@ -46,7 +46,7 @@ def test_a_harmless_patch_takes_the_world_over_and_makes_no_difference(rerun, pa
     ("sentry_transposed", "may be a tagged, unaligned or integer pointer"),
     ("tailor_longer_arrays", "may be a tagged, unaligned or integer pointer"),
     ("tailor_undescribed_field", "may be a tagged, unaligned or integer pointer"),
-    ("tailor_globals_field", "Receipt::tip is new, and nothing says what value"),
+    ("tailor_globals_field", "Receipt::tip is new, and nothing says what it would hold"),
     ("tailor_passing_captures", "the captures of a lambda of make_delegate"),
     ("tinkerer_longer_vector", "depth points into tinkerer::kDepths"),
     ("tinkerer_swapped_statics", "whether its count"),

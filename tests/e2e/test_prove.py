@@ -89,7 +89,7 @@ def test_a_doubtful_hand_over_is_inconclusive_unless_the_patch_can_start_at_step
 def test_a_patch_is_not_blamed_for_an_address_that_its_hand_over_cannot_see(desk, way, variant):
     file = desk.record(way, GAMES / "hoarder_original.so").file
     report = desk.json("rerun", file, "--build", GAMES / f"hoarder_{variant}.so", "--to", 155,
-                       code=None)
+                       "--afresh", code=None)
     assert report["from_step_0"] and report["verdict"] in ("identical", "inconclusive"), report
 
 
@@ -106,7 +106,7 @@ def test_a_table_of_the_games_own_whose_keys_move_is_not_handed_over(desk):
 def test_a_patched_world_is_not_served_if_its_control_fails(desk, late_mark, flags):
     def serve(way, code):
         return desk.tickrec("rerun", late_mark(way), "--build", GAMES / "hoarder_generous.so",
-                            *flags, "--trust", "--", "true", code=code).stderr
+                            *flags, "--afresh", "--trust", "--", "true", code=code).stderr
     assert "With no patch" in serve("hash", INCONCLUSIVE)
     assert "outside the sandbox" in serve("lambda", OK)
 
@@ -131,14 +131,15 @@ def test_a_proof_does_not_rest_on_an_unseen_address_that_is_used_late(desk, late
           before = world.total
         end""")
     proof = desk.json("prove", late_mark("hash"), "--build", GAMES / "hoarder_generous.so",
-                      "--check", check, code=INCONCLUSIVE)
+                      "--afresh", "--check", check, code=INCONCLUSIVE)
     assert "With no patch" in proof["reason"]
 
 
 def test_a_control_that_agrees_leaves_the_difference_to_the_patch(desk):
     file = desk.record("lambda", GAMES / "hoarder_original.so").file
-    report = desk.json("rerun", file, "--build", GAMES / "hoarder_generous.so", code=DIFFERS)
-    assert report["first_difference"]["step"] == 160
+    report = desk.json("rerun", file, "--build", GAMES / "hoarder_generous.so", "--afresh",
+                       code=DIFFERS)
+    assert (report["first_step"], report["first_difference"]["step"]) == (100, 160)
     assert "control" in report["times_ms"]
 
 

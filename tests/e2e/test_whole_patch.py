@@ -44,9 +44,10 @@ def test_what_ran_before_the_window_is_run_again(desk, early, late, variant, ste
     assert reason in report["reason"] and "--from 0" in report["advice"]
 
 
-def test_a_patch_that_leaves_set_up_alone_starts_at_the_window_with_no_caveat(desk, late):
+def test_a_patch_that_leaves_set_up_alone_starts_at_the_window(desk, late):
     assert desk.tickrec("rerun", late, "--build", gambler("original")).stdout == (
-        "No difference in state or messages, in steps 36100 to 36200.\n")
+        "No difference in state or messages, in steps 36100 to 36200, from the recorded world of "
+        "step 36100.\nThe patch did not play steps 31 to 36100. With --from 0 it plays them too.\n")
 
 
 def test_a_value_can_be_ignored(desk, early):
@@ -87,6 +88,18 @@ def test_a_script_that_the_game_reloads_is_proved_on_the_marks_own_window(desk, 
     assert (proof["verdict"], proof["first_step"]) == ("proved", 100)
     assert proof["first_difference"]["step"] == 145
     assert proof["carried_over"] == ["the asset bard.lua was reloaded"]
+
+
+def uncommented(*lines):
+    return {f"--[[ {line} ]]": f"     {line}   " for line in lines}
+
+
+def test_a_scripts_new_counter_has_its_past_and_its_new_constant_needs_none(desk, song):
+    constant = uncommented("local sung = 0", "if sung == 25 then state.voice = 1 end")
+    assert desk.json("rerun", song, "--build", bard(desk, constant))["first_step"] == 100
+    counter = uncommented("sung = sung + 1") | constant
+    report = desk.json("rerun", song, "--build", bard(desk, counter), "--from", 100, code=DIFFERS)
+    assert "sung is new" in report["from_step_0"] and report["first_difference"]["step"] == 125
 
 
 def test_a_script_that_is_not_reloaded_is_played_from_step_0(desk):

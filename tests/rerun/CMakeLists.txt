@@ -10,6 +10,12 @@ foreach(variant original fixed cautious new_start new_first_step new_bonus unope
   string(TOUPPER ${variant} macro)
   target_compile_definitions(gambler_${variant} PRIVATE ${macro})
 endforeach()
+foreach(variant original new_global new_static new_root_field new_described_field new_constant
+    early_change)
+  tickrec_add_game(miller_${variant} SOURCES miller.cpp)
+  string(TOUPPER ${variant} macro)
+  target_compile_definitions(miller_${variant} PRIVATE ${macro})
+endforeach()
 foreach(variant original new_global new_field new_rent)
   tickrec_add_game(sprawler_${variant} SOURCES sprawler.cpp)
   string(TOUPPER ${variant} macro)

@@ -63,6 +63,7 @@ class WorldComparer {
     was_handed_over_ = true;
     Differences found = compare(std::move(changes));
     if (!found.unsettled) found.unsettled = lua_.stale_closure();
+    found.new_variables = lua_.new_variables();
     return found;
   }
 

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -32,6 +33,8 @@ struct Differences {
   // The paths of code and constants in the worlds that differ, such as a script's. They are no
   // state, and only the first call lists them.
   std::vector<std::string> redefined;
+  // The variables that only a reloaded script has. Only compare_copies() lists them.
+  std::set<std::string> new_variables;
   // Word for word, with pointers into the libraries read as symbols, now and at every call so far.
   bool are_alike = false;
 };

@@ -27,7 +27,8 @@ LuaComparer::LuaComparer(Walk& walk)
         });
       })),
       unwatched_(walk.worlds[kOriginal]),
-      stale_(walk.worlds[kOriginal], walk.worlds[kPatched]) {}
+      stale_(walk.worlds[kOriginal], walk.worlds[kPatched]),
+      new_(walk.worlds[kPatched]) {}
 
 void LuaComparer::compare(const Part& part) {
   const auto sort = static_cast<Sort>(part.count);
@@ -38,6 +39,7 @@ void LuaComparer::compare(const Part& part) {
       !readers_[kPatched].is_live(objects[kPatched]))
     return walk_.is_unsettled("it has been collected", [] { return Both<std::string>(); });
   if (walk_.is_first && sort == Sort::kFunction) stale_.note(objects[kOriginal], objects[kPatched]);
+  if (walk_.is_first) new_.note_old_object(objects[kPatched]);
   // Two closures of one function are told apart by their upvalues.
   if (!objects[kOriginal].is_function() && is_paired_otherwise(objects)) {
     return walk_.differs(part.at[kOriginal], [&] {
@@ -244,6 +246,11 @@ void LuaComparer::compare_userdata(Both<Value> userdata) {
 
 // Those that only one version of a function has are like a struct's new fields.
 void LuaComparer::compare_variables(const Both<std::vector<lua::Variable>>& variables) {
+  for (const lua::Variable& patched : variables[kPatched]) {
+    if (walk_.is_first &&
+        std::ranges::count(variables[kOriginal], patched.name, &lua::Variable::name) == 0)
+      new_.note(patched);
+  }
   for (auto original = variables[kOriginal].begin(); original != variables[kOriginal].end();
        ++original) {
     auto rank = std::ranges::count(variables[kOriginal].begin(), original, original->name,
@@ -252,6 +259,7 @@ void LuaComparer::compare_variables(const Both<std::vector<lua::Variable>>& vari
       return other.name == original->name && rank-- == 0;
     });
     if (patched == variables[kPatched].end()) continue;
+    if (walk_.is_first) new_.note_old_cell(patched->cell);
     const Walk::Within within(walk_, PathPart{original->name});
     compare_slot({.cell = original->cell}, {original->value, patched->value});
   }
@@ -313,6 +321,7 @@ void LuaComparer::report(const Holder& slot, Both<Value> values) {
   }
   redefined_[slot] = prints;
   walk_.is_redefined(texts);
+  if (values[kOriginal].sort == Sort::kNil) new_.note({walk_.path(), values[kPatched]});
   if (is_new || is_code) return;
   Definition& definition =
       definitions_.emplace_back(Definition{{Finding::Weight::kDiffers, walk_.path(), texts()}});

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "game/compare/new_variables.hpp"
 #include "game/compare/stale_closures.hpp"
 #include "game/compare/walk.hpp"
 #include "game/types/lua_state.hpp"
@@ -21,6 +22,7 @@ class LuaComparer {
   std::vector<Finding> written_definitions() const;
   // After the first walk of a world that was handed over.
   std::optional<std::string> stale_closure() const { return stale_.find(); }
+  std::set<std::string> new_variables() const { return new_.find(); }
 
  private:
   // A table, or one variable of the original's: a global, an upvalue or a local.
@@ -57,6 +59,7 @@ class LuaComparer {
   Both<lua::Reader> readers_;
   const lua::Reader unwatched_;  // Of the original.
   StaleClosures stale_;
+  NewVariables new_;
   Both<std::set<uint64_t>> scripts_;   // The code of all functions, at the start.
   std::set<Both<uint64_t>> versions_;  // Of the functions that the patch edits.
   std::map<Both<uint64_t>, Both<Bytes>> seeds_;

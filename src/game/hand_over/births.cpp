@@ -29,7 +29,6 @@ struct Life {
 };
 
 struct Evidence {
-  const Type* type = nullptr;
   FirstValue value;
   uint64_t steps_with_births = 0;
   uint64_t last_birth = 0;
@@ -39,16 +38,6 @@ struct Evidence {
   // With the first change to its slot. That may be the real birth, unless spare slots are blank.
   bool has_changed_with_slot = false;
 };
-
-// One that is near, and one that is far.
-std::vector<Bytes> other_numbers(const Type& type, const Bytes& number) {
-  std::vector<Bytes> others{number};
-  others.back().front() = static_cast<char>(number.front() ^ 1 << type.first_bit);
-  if (type.kind == Kind::kBool || type.bit_count > 0) return others;
-  others.push_back(number);
-  others.back().back() ^= 0x40;
-  return others;
-}
 
 bool has_own_fields(const Match& match) {
   if (match.same_bytes || !match.is_compatible) return false;
@@ -104,11 +93,6 @@ class Births::Watcher {
     for (const auto& [key, evidence] : evidence_) {
       if (evidence.steps_with_births == 0) continue;
       FirstValue& value = values[key] = evidence.value;
-      if (!wanted_.contains(key) || is_of_root(key)) {
-        value.is_changed_by_play = false;
-      } else if (evidence.type->is_number() && !value.bytes.empty()) {
-        value.other_values = other_numbers(*evidence.type, value.bytes);
-      }
       if (value.unknown.empty() && evidence.has_changed && !evidence.has_stayed)
         value.unknown = "the patch changes it from a value's very first step";
       if (value.unknown.empty() && evidence.has_changed_with_slot && !value.has_unused_zeros)
@@ -190,7 +174,6 @@ class Births::Watcher {
       if (is_born) return note_birth(evidence, copy);
       const bool is_same = copy == evidence.value.bytes;
       if (step_ == life.born + 1) (is_same ? evidence.has_stayed : evidence.has_changed) = true;
-      if (!is_same) evidence.value.is_changed_by_play = true;
       if (is_slot && life.is_young && !is_same) evidence.has_changed_with_slot = true;
     });
     life.is_young = life.is_young && old_numbers == life.old_numbers;
@@ -230,7 +213,6 @@ class Births::Watcher {
     for (const Field& field : is_new ? match.original().fields : kNoFields) {
       if (!match.is_new(field, kOurs)) continue;
       Evidence& evidence = evidence_[key_of_field(match.original(), field)];
-      evidence.type = field.type;
       known->second.emplace_back(&field, &evidence);
     }
     return known->second;

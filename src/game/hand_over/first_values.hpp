@@ -15,8 +15,6 @@ struct FirstValue {
   Bytes bytes;                    // As portable_copy() gives them.
   bool has_unused_zeros = false;  // Values that are all zeros are spare, and stay so.
   std::string unknown;            // If it has no one first value: why, as a clause.
-  bool is_changed_by_play = false;
-  std::vector<Bytes> other_values;  // Of a number, by which to see whether its value matters.
 };
 using FirstValues = std::map<std::string, FirstValue>;  // By key_of_field().
 

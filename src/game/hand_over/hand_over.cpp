@@ -64,17 +64,42 @@ std::set<std::string> fields_without_defaults(const Census& census) {
   return keys;
 }
 
-void note_fields(const BuildPair& builds, const FirstValues& first_values,
-                 std::vector<std::string>& notes) {
+void add_new_fields(const Match& match, std::set<std::string>& keys) {
+  if (!match.has_new_fields) return;
+  const Type& patched = match.patched();
+  if (patched.kind == Kind::kArray || patched.kind == Kind::kOptional)
+    return add_new_fields(*match.element, keys);
+  for (const Field& field : patched.fields) {
+    if (patched.kind == Kind::kStruct && match.is_new(field, kPatched))
+      keys.insert(key_of_field(patched, field));
+  }
+  for (const Match::Member& member : match.members) add_new_fields(*member.match, keys);
+}
+
+// A new field of a type that the world has no value of has no past to lose.
+std::set<std::string> new_state_of(const BuildPair& builds, const Census& census) {
+  std::set<const Match*> held;
+  for (const Region& region : census.regions()) {
+    if (region.match != nullptr && region.count > 0) held.insert(region.match);
+  }
+  std::set<std::string> names;
+  for (const Match* match : held) add_new_fields(*match, names);
+  for (const elf::Symbol* global : builds.lone_globals(kPatched)) {
+    const Catalogue::Global* declared = builds.types(kPatched).global(*global);
+    if (!is_tools_own(*global) &&
+        (declared == nullptr || !is_setting(*global, *declared->type, declared->is_const)))
+      names.insert(path_name(*global));
+  }
+  return names;
+}
+
+void note_fields(const BuildPair& builds, std::vector<std::string>& notes) {
   for (const BuildPair::Change& change : builds.changes()) {
     for (const Side side : change.is_closure ? std::span<const Side>() : kSides) {
       for (const Field& field : change.match->types[side]->fields) {
         if (!change.match->is_new(field, side)) continue;
-        const bool is_learnt = first_values.contains(key_of_field(change.match->patched(), field));
         notes.push_back(fmt::format("{}::{} is {}", change.scope, field.name,
-                                    side == kOriginal ? "gone"
-                                    : is_learnt       ? "new, and starts afresh in each that exists"
-                                                      : "new"));
+                                    side == kOriginal ? "gone" : "new"));
       }
     }
   }
@@ -136,7 +161,7 @@ class HandOver::Plan {
                                    definition.globals_bytes));
     }
     Outcome outcome;
-    note_fields(builds_, first_values, outcome.notes);
+    note_fields(builds_, outcome.notes);
     check_lone_globals(builds_, original, outcome.notes);
     std::memset(at(kGlobalsAddress), 0, header.heap_begin - kGlobalsAddress);
     game.adopt(constructor_bytes(original), spare_bytes(bytes));
@@ -149,6 +174,7 @@ class HandOver::Plan {
     }
     Survey survey(builds_, bytes, replaced, is_control_, trusts_untyped);
     outcome.needs_rehearsal = survey.passed_over_bytes || !first_values.empty();
+    outcome.new_state = new_state_of(builds_, survey.census);
     survey.migration.allocate(game);
     Transplant transplant(builds_, survey.world, survey.census, survey.migration, is_control_);
     if (!definition.owns_its_memory) correct_heap(transplant, header, survey.migration.is_empty());

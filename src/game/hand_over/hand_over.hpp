@@ -22,6 +22,8 @@ class HandOver {
 
   struct Outcome {
     std::vector<std::string> notes;  // Such as "Enemy::armour is new".
+    // The variables and fields that only the patch has. They start afresh, without their past.
+    std::set<std::string> new_state;
     // Why the patched world may be wrong, as clauses. It is for the caller to add these.
     std::vector<std::string> doubts;
     bool needs_control = false;  // Code or data moved, so a hidden address may be out of date.

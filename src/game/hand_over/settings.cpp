@@ -20,13 +20,6 @@ bool leads_to_state(const Type& type, std::set<const Type*>& seen) {
          });
 }
 
-// A function's static is set on first use, perhaps from the world, so it is state even if const.
-bool is_setting(const BuildPair::Global& global) {
-  std::set<const Type*> seen;
-  return global.is_const && !is_function_static(*global.symbols[kOriginal]) &&
-         !leads_to_state(global.match->original(), seen);
-}
-
 class Settings {
  public:
   Settings(BuildPair& builds, const WorldView& original, const WorldView& patched)
@@ -36,7 +29,9 @@ class Settings {
     std::vector<const elf::Symbol*> changed;
     Both<std::vector<const elf::Symbol*>> fresh_and_kept{builds_.lone_globals(kPatched), {}};
     for (const BuildPair::Global& global : builds_.globals()) {
-      const bool is_replaced = is_setting(global) && is_changed(global);
+      const bool is_replaced =
+          is_setting(*global.symbols[kOriginal], global.match->original(), global.is_const) &&
+          is_changed(global);
       if (is_replaced) changed.push_back(global.symbols[kOriginal]);
       fresh_and_kept[is_replaced ? 0 : 1].push_back(global.symbols[kPatched]);
     }
@@ -150,6 +145,12 @@ class Settings {
 };
 
 }  // namespace
+
+// A function's static is set on first use, perhaps from the world, so it is state even if const.
+bool is_setting(const elf::Symbol& global, const Type& type, bool is_const) {
+  std::set<const Type*> seen;
+  return is_const && !is_function_static(global) && !leads_to_state(type, seen);
+}
 
 bool is_as_linked(const WorldView& world, const elf::Symbol& global) {
   const BytesView now = world.bytes(global.address, global.size);

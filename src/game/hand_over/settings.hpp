@@ -8,6 +8,9 @@
 
 namespace tickrec::types {
 
+// Whether play can change neither it nor anything that it leads to.
+bool is_setting(const elf::Symbol& global, const Type& type, bool is_const);
+
 // Whether a global still holds the value that it has in its library's file.
 bool is_as_linked(const WorldView& world, const elf::Symbol& global);
 

@@ -30,6 +30,9 @@ struct Proto {
                             kP = 72, kUpvalues = 80, kLocvars = 104, kSource = 112;
   static constexpr uint64_t kUpvaldescBytes = 16, kLocVarBytes = 16, kStartpc = 8, kEndpc = 12;
 };
+struct Instruction {  // From lopcodes.h.
+  static constexpr uint32_t kOpcodeMask = 0x7f, kSetupval = 10, kPosB = 16;
+};
 struct Udata {
   static constexpr uint64_t kNuvalue = 10, kLen = 16, kMetatable = 24, kBareMemory = 32, kUv = 40;
 };
@@ -233,6 +236,26 @@ uint64_t Reader::hash_prototype(uint64_t prototype, int depth, std::set<uint64_t
     hash = mix(hash + hash_prototype(world_.read(array(Proto::kP) + 8 * i), depth + 1, all), "");
   if (all != nullptr) all->insert(hash);
   return hash;
+}
+
+std::set<std::string> Reader::assigned_upvalues(Value function) const {
+  std::set<std::string> names;
+  add_assigned_upvalues(world_.read(function.bits + Closure::kCode), 0, names);
+  return names;
+}
+
+void Reader::add_assigned_upvalues(uint64_t prototype, int depth,
+                                   std::set<std::string>& names) const {
+  if (depth == kDeepestFunctions) fail(Cause::kDamaged, "a Lua function is damaged");
+  const auto array = [&](uint64_t offset) { return world_.read(prototype + offset); };
+  for (uint64_t i = 0; i < world_.read<uint32_t>(prototype + Proto::kSizecode); ++i) {
+    const auto instruction = world_.read<uint32_t>(array(Proto::kCode) + 4 * i);
+    if ((instruction & Instruction::kOpcodeMask) != Instruction::kSetupval) continue;
+    const uint64_t index = static_cast<uint8_t>(instruction >> Instruction::kPosB);
+    names.insert(name_at(array(Proto::kUpvalues) + index * Proto::kUpvaldescBytes, index + 1));
+  }
+  for (uint64_t i = 0; i < world_.read<uint32_t>(prototype + Proto::kSizep); ++i)
+    add_assigned_upvalues(world_.read(array(Proto::kP) + 8 * i), depth + 1, names);
 }
 
 std::pair<uint64_t, uint64_t> Reader::memory(Value userdata) const {

@@ -103,32 +103,4 @@ std::optional<Doubt> rehearse_hand_over(Recording& recording, const Snapshot& ha
       departure->what)};
 }
 
-std::optional<Doubt> doubt_about_fresh_fields(const format::SessionInfo& session,
-                                              const Snapshot& handed_over,
-                                              std::optional<Step> departs, const Trial& trial) {
-  const auto doubt = [&](std::string_view why) {
-    return Doubt{
-        fmt::format(
-            "if its new fields start afresh the patch {}, but {}.",
-            departs ? fmt::format("first changes step {}", *departs) : "makes no difference", why),
-        departs ? "`tickrec prove` can still judge it as a fix." : ""};
-  };
-  size_t most_others = 0;
-  for (const auto& [key, first] : handed_over.first_values) {
-    if (first.is_changed_by_play) return doubt(fmt::format("play changes {}", printable(key)));
-    most_others = std::max(most_others, first.other_values.size());
-  }
-  for (size_t i = 0; i < most_others && !departs; ++i) {
-    Snapshot start = handed_over;
-    for (auto& [key, first] : start.first_values) {
-      if (i < first.other_values.size()) first.bytes = first.other_values[i];
-    }
-    Replay original(session, std::move(start), trial.steps.last, options_for(trial),
-                    &*trial.patched);
-    if (const auto other = first_departure(original, *trial.patched, trial.ignored_paths))
-      return doubt("if they had other values by now it " + other->what);
-  }
-  return std::nullopt;
-}
-
 }  // namespace tickrec::rerun

@@ -20,11 +20,4 @@ types::FirstValues learn_first_values(const Replay& original, const Replay& patc
 std::optional<Doubt> rehearse_hand_over(Recording& recording, const Snapshot& handed_over,
                                         const Trial& trial);
 
-// For a patch that took `handed_over` over, and first `departs` then or never. That stands only if
-// play was not seen to change its new fields. No difference must hold for other values of them too,
-// since play may have changed them after the steps that were rehearsed.
-std::optional<Doubt> doubt_about_fresh_fields(const format::SessionInfo& session,
-                                              const Snapshot& handed_over,
-                                              std::optional<Step> departs, const Trial& trial);
-
 }  // namespace tickrec::rerun

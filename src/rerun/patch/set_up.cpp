@@ -15,9 +15,10 @@ using ingame::kWorldAddress;
 
 // A room's first second is always tried, as set-up. It costs the reference room 60 ms.
 constexpr uint64_t kSetUpSteps = 30;
-// If the window shows no difference, more is tried where that is cheap: this many steps, divided by
-// the bytes in use, since a larger world takes longer to step. That is most of a small game's
-// session, and is not worth opening two more rooms for if it is under the second figure.
+// If the window shows no difference, a world with no more in use plays its whole session.
+constexpr uint64_t kSmallWorldBytes = 4 << 20;
+// A larger one takes longer to step. It plays this many steps, divided by the bytes in use, which
+// is not worth opening two more rooms for if it is under the second figure.
 constexpr uint64_t kEarlierStepsBudget = 2'000'000'000;
 constexpr uint64_t kFewestEarlierSteps = 4 * kSetUpSteps;
 
@@ -63,16 +64,15 @@ std::optional<std::string> left_out_by_hand_over(const Replay& original, const R
       types::Comparison(handed.world(), patched.world(), trial.ignored_paths).compare());
 }
 
-// With no log of them, nobody joins.
-LogCursor first_steps(Recording& recording, Step last) {
-  if (auto logged = read_first_steps(recording, last)) return LogCursor(*std::move(logged));
+// For a session whose first steps are gone. Nobody joins.
+std::deque<StepRecord> idle_steps(Recording& recording, Step last) {
   std::deque<StepRecord> idle;
   idle.push_back({.step = Step(0), .readings = recording.set_up_readings()});
   const Bytes clock = clock_after(idle.front().readings, 0);
   const int64_t step_us = 1'000'000 / std::max(recording.session().steps_per_second(), 1U);
   for (Step step(1); step <= last; ++step)
     idle.push_back({.step = step, .readings = clock_after(clock, step_us * std::ssize(idle))});
-  return LogCursor(std::move(idle));
+  return idle;
 }
 
 uint64_t bytes_in_use(const types::WorldView& world) {
@@ -104,8 +104,11 @@ SetUpTest::SetUpTest(Recording& recording, const Replay& original, const Trial& 
       trial_(trial),
       handed_over_(original.snapshot(original.step())) {
   const Step last = std::min(handed_over_.step, Step(kSetUpSteps));
-  new_rooms_ = std::async(std::launch::async, &SetUpTest::open_new_rooms, this,
-                          first_steps(recording, last), last);
+  auto logged = read_first_steps(recording, last);
+  has_first_steps_ = logged.has_value();
+  new_rooms_ =
+      std::async(std::launch::async, &SetUpTest::open_new_rooms, this,
+                 LogCursor(logged ? *std::move(logged) : idle_steps(recording, last)), last);
 }
 
 SetUpTest::NewRooms SetUpTest::open_new_rooms(LogCursor log_cursor, Step last) const {
@@ -146,7 +149,7 @@ SetUpTest::NewRooms SetUpTest::open_new_rooms(LogCursor log_cursor, Step last) c
   return rooms;
 }
 
-void SetUpTest::vouch_for(Report& report, bool needs_rehearsal, bool reads_files) {
+void SetUpTest::vouch_for(Report& report, bool needs_rehearsal) {
   if (report.verdict() == Verdict::kDiverged) return;
   const NewRooms rooms = new_rooms_.get();
   if (rooms.stop) {
@@ -155,6 +158,7 @@ void SetUpTest::vouch_for(Report& report, bool needs_rehearsal, bool reads_files
     report.patched = Side{rooms.stop};
     report.first_difference.reset();
     report.doubt.reset();
+    report.untried.reset();
     return;
   }
   if (!report.doubt) report.doubt = rooms.doubt;
@@ -168,16 +172,9 @@ void SetUpTest::vouch_for(Report& report, bool needs_rehearsal, bool reads_files
   } else if (departs) {
     // What it changes earlier is most likely the same rule.
     if (needs_rehearsal) report.doubt = rehearse_hand_over(recording_, handed_over_, trial_);
-    // A proof, a check or a picture is of the patch as it takes over, whichever step it first
-    // changes.
-    if (!report.doubt && !trial_.prove && !trial_.check && !trial_.shown)
-      report.doubt = doubt_about_fresh_fields(session_, handed_over_, departs, trial_);
-  } else if (const auto earlier =
-                 rooms.departure ? rooms.departure : departure_before_the_window(reads_files)) {
+  } else if (const auto earlier = try_earlier_steps(rooms, report)) {
     report.doubt = doubt_of(fmt::format("nothing in {}, but it does change the room's start: it {}",
                                         report.steps, earlier->what));
-  } else {
-    report.doubt = doubt_about_fresh_fields(session_, handed_over_, departs, trial_);
   }
 }
 
@@ -209,18 +206,26 @@ std::optional<Departure> SetUpTest::departure_with_statics_rebuilt(
   return first_departure(original, *trial_.patched, trial_.ignored_paths);
 }
 
-// Such as the health of a monster of which none is spawned in the window. A file that only the
-// patch writes shows no sooner than the step that reads it.
-std::optional<Departure> SetUpTest::departure_before_the_window(bool reads_files) const {
+// For a change such as the health of a monster of which none is spawned in the window. The window
+// is played too, where that is cheap, since a file that only the patch writes shows no sooner than
+// the step that reads it. Leaves in the report the steps that are still untried.
+std::optional<Departure> SetUpTest::try_earlier_steps(const NewRooms& rooms, Report& report) const {
+  if (rooms.departure) return rooms.departure;
+  const Step first = handed_over_.step;
+  const auto note_agreement = [&](Step last) {
+    report.untried = last < first ? std::optional(StepRange{last + 1, first}) : std::nullopt;
+  };
+  if (has_first_steps_) note_agreement(Step(kSetUpSteps));
+  if (trial_.first_step_is_chosen || !can_replay_from_step_0(recording_, trial_.steps.last))
+    return std::nullopt;
   const uint64_t bytes = bytes_in_use({*handed_over_.program, handed_over_.world.file->view()});
   const uint64_t affordable = kEarlierStepsBudget / (bytes + 1);
-  if (trial_.first_step_is_chosen || affordable < kFewestEarlierSteps ||
-      !can_replay_from_step_0(recording_, trial_.steps.last)) {
-    return std::nullopt;
-  }
-  const Step last = std::min(reads_files ? trial_.steps.last : handed_over_.step, Step(affordable));
+  if (affordable < kFewestEarlierSteps) return std::nullopt;
+  const Step last =
+      bytes <= kSmallWorldBytes ? trial_.steps.last : std::min(trial_.steps.last, Step(affordable));
   auto log = read_first_steps(recording_, last);
   if (!log) return std::nullopt;
+  note_agreement(last);
   NewRoom room{session_.seed(), handed_over_.library, LogCursor(*std::move(log)),
                handed_over_.program};
   Replay original(session_, std::move(room), last, options_for(trial_), &*trial_.patched);

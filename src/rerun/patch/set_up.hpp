@@ -18,7 +18,7 @@ class SetUpTest {
 
   // Gives the report a doubt, unless all of the patch has had its effect on what the report says.
   // If the patch cannot open a room, it becomes a report of that.
-  void vouch_for(Report& report, bool needs_rehearsal, bool reads_files);
+  void vouch_for(Report& report, bool needs_rehearsal);
 
  private:
   struct NewRooms {
@@ -31,12 +31,13 @@ class SetUpTest {
   NewRooms open_new_rooms(LogCursor log_cursor, Step last) const;
   std::optional<Departure> departure_with_statics_rebuilt(const std::vector<uint64_t>& guards,
                                                           Step last) const;
-  std::optional<Departure> departure_before_the_window(bool reads_files) const;
+  std::optional<Departure> try_earlier_steps(const NewRooms& rooms, Report& report) const;
 
   Recording& recording_;
   const format::SessionInfo session_;  // The other thread's: a recording's changes as it is used.
   const Trial& trial_;
   const Snapshot handed_over_;
+  bool has_first_steps_ = false;
   std::future<NewRooms> new_rooms_;
 };
 

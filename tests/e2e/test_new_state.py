@@ -1,0 +1,84 @@
+"""A verdict never rests on a past that the patch did not have: its new state's, or its own."""
+import pytest
+
+from duel import Desk
+from harness import BUILD, CHECK_FAILED, DIFFERS, INCONCLUSIVE
+
+PLACES = ["new_global", "new_static", "new_root_field", "new_described_field"]
+FLOUR_CHECK = "function check(world) expect(world.flour > 0) end"
+
+
+def miller(variant):
+    return BUILD / "tests" / "rerun" / f"miller_{variant}.so"
+
+
+@pytest.fixture(scope="module")
+def desk(tmp_path_factory):
+    return Desk(tmp_path_factory.mktemp("desk"))
+
+
+@pytest.fixture(scope="module")
+def young(desk):
+    return desk.record("0", miller("original")).file
+
+
+@pytest.fixture(scope="module")
+def old(desk):
+    return desk.record_late("0", miller("original"))
+
+
+@pytest.mark.parametrize("place", PLACES)
+def test_a_young_room_gives_new_state_its_past(desk, young, place):
+    for flags in [], ["--from", 100]:
+        report = desk.json("rerun", young, "--build", miller(place), *flags)
+        assert (report["verdict"], report["first_step"]) == ("identical", 0)
+        assert "pads_used is new" in report["from_step_0"]
+    proof = desk.json("prove", young, "--build", miller(place), "--check",
+                      desk.write("flour.lua", FLOUR_CHECK), code=CHECK_FAILED)
+    assert proof["verdict"] == "still_fails"
+
+
+@pytest.mark.parametrize("place", PLACES)
+def test_an_old_room_gives_no_verdict_without_it(desk, old, place):
+    case = [old, "--build", miller(place)]
+    for command in ["rerun"], ["prove", "--check", desk.write("flour.lua", FLOUR_CHECK)]:
+        report = desk.json(*command, *case, code=INCONCLUSIVE)
+        assert "pads_used is new" in report["reason"]
+        assert "--afresh" in report["advice"] and "--from 0" in report["advice"]
+    assert desk.json("batch", *case, code=None)["inconclusive"] == 1
+
+
+@pytest.mark.parametrize("place", PLACES)
+def test_the_user_may_do_without_it(desk, old, place):
+    case = [old, "--build", miller(place), "--afresh"]
+    report = desk.json("rerun", *case, code=DIFFERS)
+    assert (report["first_step"], report["first_difference"]["step"]) == (36100, 36160)
+    [name] = report["started_afresh"]
+    assert name.endswith("pads_used")
+    assert f"Started afresh at step 36100: {name}\n" in desk.tickrec("rerun", *case,
+                                                                     code=DIFFERS).stdout
+    assert desk.json("batch", *case, code=DIFFERS)["failed"] == 1
+
+
+def test_a_new_constant_has_no_past(desk, old):
+    report = desk.json("rerun", old, "--build", miller("new_constant"))
+    assert (report["first_step"], report["started_afresh"]) == (36100, [])
+
+
+def test_a_small_world_plays_its_whole_session_before_it_says_no_difference(desk):
+    file = desk.record("3000000", miller("original"), steps=3000).file
+    report = desk.json("rerun", file, "--build", miller("early_change"), code=DIFFERS)
+    assert report["first_difference"]["step"] == 2500
+    report = desk.json("rerun", file, "--build", miller("new_constant"))
+    assert (report["first_step"], report["untried_steps"]) == (2900, [])
+
+
+def test_a_large_world_names_the_steps_that_the_patch_did_not_play(desk):
+    case = [desk.record("20000000", miller("original"), steps=3000).file,
+            "--build", miller("early_change")]
+    assert desk.json("rerun", *case)["untried_steps"] == [[31, 2900]]
+    assert desk.tickrec("rerun", *case).stdout == (
+        "No difference in state or messages, in steps 2900 to 3000, from the recorded world of "
+        "step 2900.\nThe patch did not play steps 31 to 2900. With --from 0 it plays them too.\n")
+    report = desk.json("rerun", *case, "--from", 0, code=DIFFERS)
+    assert (report["first_difference"]["step"], report["untried_steps"]) == (2500, [])
