@@ -53,6 +53,10 @@ new room was refused. With a burst of ten and shortcuts stopped at 90%, it still
 shortcuts took the 5% that was left. One low limit would refuse a merely busy tester with a third of the share free, so there are two:
 85% above a press a minute, and 65% above one in 5 s.
 
+A flooder at first waited like anybody else: for a silent recorder that might have room, and for repair to fill an emptied one. The audit saw such refusals take
+3 to 20 s, and two then said "share full" at 79%, since the uplink's own sum had just reached 80. A flooder is now refused as soon as the recorders that answer
+leave it no room, and is told "share full" only from 90%. The price is a few refusals that a wait would have turned into marks.
+
 ## Linux before 6.9
 
 Kernel commit 2c7ad9a590d1 (read in its 6.8-stable posting) says that PAGEMAP_SCAN's two fast paths tested the bit of a present

@@ -21,6 +21,8 @@ constexpr os::Duration kLongestRetry = 2s;
 constexpr os::Duration kRestartWait = 3s;
 // Shares that are emptier than this are never called full.
 constexpr uint64_t kFullPercent = 80;
+// A flooder is told of its own limit, unless the shares are so full that nobody has room.
+constexpr uint64_t kFullForAllPercent = 90;
 // Each that is asked may be left with a copy, and must be sent a withdrawal.
 constexpr size_t kMaxAsked = 32;
 // Three copies and spares for each, so that one placement is usually enough.
@@ -44,6 +46,7 @@ class Attempt {
     const os::Time hope_until = std::min(deadline, host_.loop.now() + kRestartWait);
     while (!decided_ && !candidates_.suffice({State::kHeld}) && host_.loop.now() < deadline) {
       ask_enough();
+      if (is_past_its_limit()) break;
       os::Time give_up = deadline;
       if (!searching_ && candidates_.spread({State::kAsked, State::kStalled}).machines() == 0) {
         const bool has_hope = is_full_unless_one_returns() || is_full_until_repair_is_done();
@@ -187,15 +190,26 @@ class Attempt {
     result_.problem = std::move(problem);
   }
 
+  // What is left is kept for others, so it does not wait for silent recorders or for repair.
+  bool is_past_its_limit() const {
+    return order_.up_to_percent > 0 && !searching_ &&
+           candidates_.spread({State::kAsked}).machines() == 0 && suffice_but_for_shares();
+  }
+
+  // Recorders that are down are no reason to say "full".
+  bool suffice_but_for_shares() const {
+    return full_share_bytes_ > 0 && candidates_.suffice({State::kHeld, State::kFull});
+  }
+
   bool is_full_unless_one_returns() const {
     return full_share_bytes_ > 0 && candidates_.suffice({State::kHeld, State::kFailed});
   }
 
   // After disks are emptied or added, a few recorders are full and the rest are being filled. Only
-  // when that is over is it known whether there is room. A tester who floods is owed less of it.
+  // when that is over is it known whether there is room.
   bool is_full_until_repair_is_done() const {
-    const uint64_t limit = order_.up_to_percent > 0 ? order_.up_to_percent : kFullPercent;
-    return full_share_bytes_ > 0 && settling_ && shares_are_under(std::min(limit, kFullPercent));
+    return order_.up_to_percent == 0 && full_share_bytes_ > 0 && settling_ &&
+           shares_are_under(kFullPercent);
   }
 
   // In all. A holder's machine may have other recorders, which are not asked, and may be empty.
@@ -222,12 +236,11 @@ class Attempt {
           Answer::kUnreachable,
           "some recorders are full, and marks are still being copied to others; try again soon");
     }
-    // Recorders that are down are no reason to say "full": the rest must suffice but for their
-    // shares.
-    if (full_share_bytes_ > 0 && candidates_.suffice({State::kHeld, State::kFull})) {
-      const bool refusers_have_room = 100 * full_held_bytes_ < kFullPercent * full_share_bytes_;
+    if (suffice_but_for_shares()) {
+      const bool refusers_have_room =
+          100 * full_held_bytes_ < kFullForAllPercent * full_share_bytes_;
       result_.only_past_limit =
-          order_.up_to_percent > 0 && (refusers_have_room || shares_are_under(kFullPercent));
+          order_.up_to_percent > 0 && (refusers_have_room || shares_are_under(kFullForAllPercent));
       return decide(Answer::kShareFull,
                     fmt::format("the share of storage for marks is full: {} recorders are needed "
                                 "and {} had room; the others hold {} of their {}. List marks with "

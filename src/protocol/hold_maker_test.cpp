@@ -261,7 +261,30 @@ TEST_F(HoldMaker, AHoldPastItsOwnLimitDoesNotWaitForRepairAndIsToldWhy) {
   EXPECT_EQ(result.answer, Answer::kShareFull);
   EXPECT_TRUE(result.only_past_limit);
   emptied.held_bytes = 100;
-  EXPECT_EQ(make().answer, Answer::kUnreachable);
+  const os::Time began = universe.now();
+  EXPECT_TRUE(make().only_past_limit);
+  EXPECT_LT(universe.now() - began, 100ms);
+}
+
+TEST_F(HoldMaker, AHoldPastItsOwnLimitDoesNotWaitForASilentRecorder) {
+  add("a");
+  add("b");
+  add("mute").process.pause();
+  add("full").answer = Keep::Reply::SHARE_FULL;
+  order.up_to_percent = 65;
+  const os::Time began = universe.now();
+  EXPECT_EQ(make().answer, Answer::kShareFull);
+  EXPECT_LT(universe.now() - began, 500ms);
+}
+
+TEST_F(HoldMaker, AHoldPastItsOwnLimitIsToldOfFullSharesOnlyIfNobodyHasRoom) {
+  ScriptedRecorder& roomy = add("a");
+  for (const char* name : {"b", "c"}) add(name).answer = Keep::Reply::SHARE_FULL;
+  order.up_to_percent = 85;
+  roomy.held_bytes = 610;  // 80% in all, which a gateway may just have seen as 79.
+  EXPECT_TRUE(make().only_past_limit);
+  roomy.held_bytes = 900;
+  EXPECT_FALSE(make().only_past_limit);
 }
 
 TEST_F(HoldMaker, CountsTheShareOfAHoldersMachineThatItHadNoReasonToAsk) {

@@ -191,9 +191,9 @@ shared_memory::Answer MarkJob::answer_for(const std::optional<Result>& result) c
     return {
         .reason = result->only_past_limit ? "flooding" : word_for(result->answer),
         .text = fmt::format(
-            "you have pressed very often, and the share of storage for marks is over {}% full, so "
-            "the rest is kept for other testers. List marks with `tickrec marks`, free some of "
-            "yours with `tickrec release`, and try again",
+            "you have pressed very often, and on many recorders the share of storage for marks is "
+            "over {}% full, so the rest is kept for other testers. List marks with `tickrec "
+            "marks`, free some of yours with `tickrec release`, and try again",
             record_.share_percent())};
   }
   if (!result->held()) return {.reason = word_for(result->answer), .text = result->problem};
