@@ -74,3 +74,9 @@ still unexplained.
 
 A test in simulated time shows a way in which it can happen. A new gateway took an old hold with two copies for a new one, and gave
 it 20 s to reach its third holder. It now gives 3 s to one that it finds in a listing, once it has heard every recorder.
+
+## A copy that was older than what had been evicted
+
+During a drain, the audit saw a recorder evict a session 45 s out of order. The drain had only just brought it there, with some twenty more of that age, and each pushed out
+newer history before it went itself. A full recorder was meant to decline such copies, but compared them with its oldest log. That was a live room's, which eviction spares.
+It now also remembers how far eviction has come.

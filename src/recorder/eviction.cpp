@@ -106,6 +106,7 @@ bool evict(History& history, Changes& changes, Tier tier, os::Time now,
     const Victim victim = victims.top();
     victims.pop();
     take(history, victim);
+    if (tier == Tier::kOldLog) history.note_evicted_until(victim.arrived_unix_ms);
     took = true;
     changes.session_changed(victim.session);
     if (const StoredSession* session = history.find(victim.session))

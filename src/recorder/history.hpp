@@ -40,6 +40,11 @@ class History {
   const StoredSession* find(const SessionId& id) const;
   // As of the last expire(); 0 if there was no log.
   int64_t oldest_log_unix_ms() const { return oldest_log_unix_ms_.value_or(0); }
+  // When the newest log that was evicted for its age had arrived; 0 if none was.
+  int64_t evicted_until_unix_ms() const { return evicted_until_unix_ms_; }
+  void note_evicted_until(int64_t unix_ms) {
+    evicted_until_unix_ms_ = std::max(evicted_until_unix_ms_, unix_ms);
+  }
 
  private:
   // A piece that still lacks objects.
@@ -60,6 +65,7 @@ class History {
   Sessions sessions_;
   std::map<UnfinishedKey, Unfinished> unfinished_;
   std::optional<int64_t> oldest_log_unix_ms_;
+  int64_t evicted_until_unix_ms_ = 0;
 };
 
 }  // namespace tickrec::recorder

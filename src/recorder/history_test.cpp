@@ -80,6 +80,27 @@ TEST_F(Evicting, TakesTheOldestSessionFirst) {
   EXPECT_GT(machine.counter("evicted_bytes"), 1 * kMB);
 }
 
+TEST_F(Evicting, MakesNoRoomForACopyThatIsOlderThanWhatHasGone) {
+  Room live = new_room();  // Its log is the oldest here, and stays.
+  store(machine, live, play(live, 30));
+  universe.run_for(1min);
+  flood(machine, 20 * kMB);
+  universe.run_for(10s);
+  const auto evicted_for_copy = [&](std::chrono::milliseconds age) {
+    const uint64_t before = machine.counter("evicted_bytes");
+    Room room = new_room();
+    protocol::Store copy = store_of(room, play(room, 30, 1 * kMB));
+    copy.set_repair(true);
+    copy.set_ended(true);
+    copy.set_age_ms(age.count());
+    client.run(object_sender.deliver(machine.address(), copy));
+    universe.run_for(2s);
+    return machine.counter("evicted_bytes") - before;
+  };
+  EXPECT_EQ(evicted_for_copy(50s), 0);
+  EXPECT_GT(evicted_for_copy(1s), 0);
+}
+
 TEST_F(Evicting, TakesScreenshotsAndShortcutsBeforeOlderLog) {
   Room old_room = new_room();
   store(machine, old_room, play(old_room, 30), true);

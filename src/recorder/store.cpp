@@ -97,7 +97,9 @@ bool Store::would_be_evicted_first(const protocol::Store& request) const {
   for (const format::Piece& piece : request.pieces())
     bytes += objects.has_all(piece) ? 0 : piece.bytes();
   if (bytes == 0 || !reclaimer.must_evict_for(bytes)) return false;
-  const int64_t oldest_unix_ms = history.oldest_log_unix_ms();
+  // The oldest log may be a live session's, which stays however far eviction has come.
+  const int64_t oldest_unix_ms =
+      std::max(history.oldest_log_unix_ms(), request.ended() ? history.evicted_until_unix_ms() : 0);
   return oldest_unix_ms != 0 &&
          std::cmp_greater(request.age_ms(), std::max<int64_t>(loop_.unix_ms() - oldest_unix_ms, 0));
 }
