@@ -52,8 +52,10 @@ restarted. Such a holder knows that it may have missed something, so the two cas
 | Until a gateway would list its marks | Chosen. The audit then had 0 in 1,376 |
 | Comparing silent *recorders* with `copies` (0f78d93) | With four recorders on a machine and two machines down, the audit had 798 of 2,706 held marks refused. Surveys now name the silent machines |
 
-One case is left, and no design closes it while three tombstones acknowledge a release and three machines may be down: a holder that ran throughout but was cut
-off from the release, with every tombstone silent. It opens with the warning. A lease would only turn it into a refusal of live marks whenever gateways are down.
+That left a holder that ran throughout but was cut off from the release, with every tombstone silent. A release that a holder does not confirm now goes to six machines,
+or all in reach, so three that are down cannot hide it. The mark still opens, with the warning, if all six are silent, or if only three could be reached and they then are.
+No design closes that while three machines can take a release and three may be down: the rest have seen just what they would if there had been no release.
+A lease would only turn it into a refusal of live marks whenever gateways are down.
 
 Holders vouch for a mark in numbers: three, or two in its first 15 s, when a burst makes the slowest of three slow. Fewer lead to a survey.
 Storing tombstones at the registrars would be simpler to read, but the ring changes and old tombstones are not there.

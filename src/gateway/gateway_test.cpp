@@ -162,6 +162,32 @@ TEST_F(GatewayTest, AReleaseThatOnlySilentMachinesKnowOfLeavesItsMarkInDoubt) {
   EXPECT_TRUE(ask(about<LocateMark>(kept)));
 }
 
+TEST_F(GatewayTest, NoThreeMachinesCanHideAReleaseThatAHolderWasCutOffFrom) {
+  for (const os::Duration noticed_for : {0s, 5s}) {
+    const std::string mark = save_mark({"a", "b", "c"});
+    universe.run_for(1s);
+    universe.wires.isolate("a");
+    universe.run_for(noticed_for);
+    ASSERT_TRUE(release(mark));
+    ListTombstones question;
+    question.add_marks(from_hex(mark));
+    std::vector<std::string> knowing;
+    for (const char* name : {"b", "c", "d", "e", "f"}) {
+      if (knowing.size() < 3 && ask(question, name)->tombstones_size() > 0)
+        knowing.emplace_back(name);
+    }
+    for (const std::string& name : knowing) running.erase(name);
+    for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+    universe.wires.heal();
+    universe.run_for(kGrace);
+    const auto located = ask(about<LocateMark>(mark));
+    ASSERT_FALSE(located);
+    EXPECT_THAT(located.error().what(), HasSubstr("released by desk"));
+    for (const std::string& name : knowing) start_recorder(name);
+    universe.run_for(kGrace);
+  }
+}
+
 TEST_F(GatewayTest, AMarkThatIsLeftOutOfListsSaysWhyAndCanStillBeRerun) {
   const std::string mark = save_mark({"a", "b", "c"});
   LocateSteps steps;

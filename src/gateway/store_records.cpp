@@ -39,6 +39,9 @@ class RecordWriter {
       if (host_.loop.now() < round_end) continue;
       for (const Batch& batch : std::exchange(failed_, {})) send(batch);
     }
+    // Spares are not needed for the answer, but their calls would end with this.
+    const os::Time spares_end = host_.loop.now() + kPatience;
+    while (asked_spares_ && co_await calls_.next(spares_end)) continue;
     if (entries_.empty()) co_return;
     fail(Cause::kUnavailable,
          "fewer than {} machines could store the change, so it may or may not take effect; "
@@ -59,9 +62,21 @@ class RecordWriter {
     Append records;
   };
 
+  // A holder that misses a release lets its mark open for as long as all who have the tombstone are
+  // silent. Such a release goes to twice the machines, so that `copies` of them cannot hide it.
+  static bool needs_spares(const Mark* mark, const Entry& entry, bool first) {
+    const auto has_silent_copy = [](const KnownHold& hold) {
+      return std::ranges::any_of(hold.copies, [](const Copy& of) { return !of.recorder->up(); });
+    };
+    return mark != nullptr && !entry.records.tombstones().empty() &&
+           (!first || std::ranges::any_of(mark->holds, has_silent_copy));
+  }
+
   // Whoever has been asked and has not answered by now is counted out.
-  std::vector<const Recorder*> next_for(const MarkId& id, const Entry& entry, bool first) const {
+  std::vector<const Recorder*> next_for(const MarkId& id, const Entry& entry, bool first) {
     const Mark* mark = index_.marks().find(id);
+    const bool with_spares = needs_spares(mark, entry, first);
+    asked_spares_ = asked_spares_ || with_spares;
     std::vector<const Recorder*> chosen;
     if (first && mark != nullptr) chosen = mark->holders();
     Spread expected;
@@ -72,7 +87,7 @@ class RecordWriter {
       expected.add(holder->info);
       taken.add(holder->info);
     }
-    while (expected.machines() < index_.copies()) {
+    while (expected.machines() < (with_spares ? 2 : 1) * index_.copies()) {
       const Recorder* target = choose_target(index_, taken, {.seed = std::hash<MarkId>()(id)});
       if (target == nullptr) target = any_other(taken);
       if (target == nullptr) break;
@@ -140,6 +155,7 @@ class RecordWriter {
   const os::Time deadline_;
   std::map<MarkId, Entry> entries_;  // Those that are not yet on enough machines.
   std::vector<Batch> failed_;
+  bool asked_spares_ = false;
   os::Group<Batch, Append::Reply> calls_;
 };
 
