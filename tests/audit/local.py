@@ -1,4 +1,4 @@
-"""The whole audit on one computer, where a machine is a session of processes."""
+"""The whole audit on one computer, where a machine is a few sessions of processes."""
 import contextlib
 import os
 import random
@@ -15,12 +15,26 @@ from plan import Plan
 WARM_UP_S = 3
 
 
-def processes_in(session: int) -> Iterator[tuple[int, str]]:
-    """The pid and name of each live process of a session."""
-    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+def all_pids() -> Iterator[int]:
+    return map(int, filter(str.isdigit, os.listdir("/proc")))
+
+
+def sessions_with_home(home: Path) -> Iterator[int]:
+    """An uplink leads a session of its own, and keeps its room's environment."""
+    for pid in all_pids():
+        with contextlib.suppress(OSError):
+            if os.getsid(pid) == pid:
+                variables = Path(f"/proc/{pid}/environ").read_bytes().split(b"\0")
+                if f"HOME={home}".encode() in variables:
+                    yield pid
+
+
+def processes_in(sessions: set[int]) -> Iterator[tuple[int, str]]:
+    """The pid and name of each live process of these sessions."""
+    for pid in all_pids():
         with contextlib.suppress(OSError):
             # On a busy computer, reading every process's file would make a fault seconds late.
-            if os.getsid(pid) == session:
+            if os.getsid(pid) in sessions:
                 start, _, rest = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")
                 # Its first thread can be dead while others still hold its files.
                 if not rest.startswith("Z") or len(os.listdir(f"/proc/{pid}/task")) > 1:
@@ -44,8 +58,13 @@ class LocalMachine:
     def start(self) -> None:
         self.process = subprocess.Popen(self.command, start_new_session=True)
 
-    def signal(self, number: int, only: str | None = None) -> list[int]:
-        pids = [pid for pid, name in processes_in(self.process.pid) if only in (None, name)]
+    def sessions(self) -> set[int]:
+        return {self.process.pid, *sessions_with_home(self.data)}
+
+    def signal(self, number: int, only: str | None = None,
+               sessions: set[int] | None = None) -> list[int]:
+        pids = [pid for pid, name in processes_in(sessions or self.sessions())
+                if only in (None, name)]
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)
@@ -53,7 +72,8 @@ class LocalMachine:
 
     def shut_down(self) -> None:
         self.signal(signal.SIGSTOP)  # Or one process would act on the death of another.
-        while self.signal(signal.SIGKILL):
+        sessions = self.sessions()  # One that is dying no longer shows its environment.
+        while self.signal(signal.SIGKILL, sessions=sessions | self.sessions()):
             time.sleep(0.01)
         self.process.wait()
 

@@ -23,7 +23,7 @@ ROOMS = ("--steps 600 --mark 50,400",
 OF_A_MARK = ("id", "session", "step", "first_step", "last_step", "note", "tags", "origin", "tester",
              "room", "game", "build", "made_unix_ms")
 # The changelog says that Lua now has fixed seeds. This game's messages follow a table's order.
-RESEEDED = "scripted"
+RESEEDED, RESEEDED_DOUBT = "scripted", "depends on where its code lies"
 FOLLOW_UP_S = 3  # For an ended room's last holds.
 # What the manual's example of a log leaves to its reader.
 LOGGER = """#include <cstdio>
@@ -208,14 +208,15 @@ def build_its_programs(machine: Machine, old: Version, new: Version) -> Path:
     return built
 
 
+def in_any_order(played: Event) -> Event:
+    return {**played, "messages": [sorted(message.split(", ")) for message in played["messages"]]}
+
+
 def run_its_programs(machine: Machine, old: Version, new: Version) -> None:
     def play(version: Version, server: Path, library: Path, folder: str) -> Event:
         done = version.run(server, library, folder)
         files = list((old.home / folder).glob("*.tickrec"))
-        messages = re.findall("to client.*", done.stdout)
-        if library.stem == RESEEDED:
-            messages = [sorted(message.split(", ")) for message in messages]
-        return {"code": done.returncode, "messages": messages,
+        return {"code": done.returncode, "messages": re.findall("to client.*", done.stdout),
                 "rerun": version.run("tickrec", "rerun", *files).stdout}
     built, old_server = build_its_programs(machine, old, new), old.build / "bin/example-server"
     for library in sorted(built.glob("*/*.so")):
@@ -229,7 +230,7 @@ def run_its_programs(machine: Machine, old: Version, new: Version) -> None:
             ways |= {"relinked": (server, old_library), "untouched": (old_server, old_library)}
             then = play(old, old_server, old_library, name)
             report = new.tickrec("rerun", *(old.home / name).iterdir(), "--build", library)
-            may_doubt = library.stem == RESEEDED and report.get("verdict") == "inconclusive"
+            may_doubt = library.stem == RESEEDED and RESEEDED_DOUBT in (report.get("reason") or "")
             machine.note("old_use", what=f"{name} rebuilt, as a patch of its old recording",
                          then={"verdict": "inconclusive" if may_doubt else "identical"},
                          now=only(report, "verdict", "reason", "first_difference"))
@@ -237,8 +238,10 @@ def run_its_programs(machine: Machine, old: Version, new: Version) -> None:
             then = {"code": 0, "rerun": re.search(
                 "Identical: .*\n", (old.source / "docs/integration.md").read_text())[0]}
         for way, programs in ways.items():
-            machine.note("old_use", what=f"{name}, {way}", then=then,
-                         now=play(new, *programs, f"{name}-{way}"))
+            both = {"then": then, "now": play(new, *programs, f"{name}-{way}")}
+            if (library.stem, way) == (RESEEDED, "rebuilt"):
+                both = {when: in_any_order(played) for when, played in both.items()}
+            machine.note("old_use", what=f"{name}, {way}", **both)
 
 
 def upgrade_a_studio(machine: Machine) -> None:
