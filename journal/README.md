@@ -52,6 +52,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [When 128 rooms start at once](start-storm.md)
 - [A press among 128 first bases](first-bases.md)
 - [A press in a room's first seconds, on one core](young-rooms.md)
+- [Pausing for presses, all through a crowd's start](pausing-for-presses.md)
 - [A heavy room's shortcut, in time](large-shortcuts.md)
 - [A thousand presses after a partition](press-backlog.md)
 - [Keeping chunks shared when a build shifts the heap](sharing-across-builds.md)

@@ -7,6 +7,7 @@
 
 #include "base/limits.hpp"
 #include "os/signal.hpp"
+#include "protocol/press_lock.hpp"
 #include "protocol/rpc.hpp"
 
 namespace tickrec::protocol {
@@ -17,13 +18,11 @@ constexpr os::Duration kTimeoutPerByte = std::chrono::microseconds(10);  // 100 
 constexpr size_t kMessageObjects = 256;
 // A larger message takes the bulk connection, so that no press waits behind it.
 constexpr size_t kUrgentBytes = 64 * limits::kKiB;
-constexpr size_t kBytesWorthProbing = 4 * limits::kMiB;
+// A tenth of a second of a small machine, or much more of a narrow link.
+constexpr size_t kLargeBytes = 4 * limits::kMiB;
 // A recorder that keeps losing what it is sent (it evicts at once, or its disk is failing) must not
 // be fed for ever.
 constexpr int kMaxSetbacks = 8;
-// In all, for one delivery. A recorder may serve presses all the time, and this room's history has
-// no copy there meanwhile.
-constexpr os::Duration kLongestPause = std::chrono::seconds(3);
 
 os::Duration pause_in(const Store::Reply& reply) {
   return std::chrono::milliseconds(reply.pause_ms());
@@ -176,13 +175,17 @@ os::Task<typename Request::Reply> ObjectSender::converse(os::Address to, Request
   if (reply.missing().empty()) co_return reply;
 
   std::map<ObjectId, size_t> sendable = guess_sizes(request);
-  if (may_borrow && total_of(reply.missing(), sendable) >= kBytesWorthProbing) pacer_.probe();
+  const size_t bytes = total_of(reply.missing(), sendable);
+  if (may_borrow && bytes >= kLargeBytes) pacer_.probe();
   const auto can_send = [&](const Bytes& id) { return sendable.contains(ObjectId(id)); };
-  os::Duration pause_left = urgency == Urgency::kAwaited ? os::Duration() : kLongestPause;
+  os::Duration pause_left = urgency == Urgency::kAwaited ? os::Duration() : longest_pause(bytes);
+  const bool can_wait = urgency >= Urgency::kExtra && bytes >= kLargeBytes;
+  const os::Time pauses_end = host_.loop.now() + kOldestToPause;
   for (int setbacks = 0; setbacks < kMaxSetbacks;) {
     if (std::ranges::none_of(reply.missing(), can_send)) co_return reply;
-    const os::Duration pause = std::min(pause_in(reply), pause_left);
-    if (pacer_.spreading() && pause > os::Duration()) {
+    const os::Duration pause =
+        std::min({pause_in(reply), pause_left, pauses_end - host_.loop.now()});
+    if ((can_wait || pacer_.spreading()) && pause > os::Duration()) {
       pause_left -= pause;
       co_await os::sleep(host_.loop, pause);
       asked_at = traffic->landings;

@@ -9,7 +9,8 @@ namespace tickrec::recorder {
 
 // Knows whether a person is waiting for bytes that are coming to this recorder or leaving it: a new
 // mark's base or shortcut, or a re-run's fetch. First bases that nobody asked for then pause, both
-// those that are sent here and those that rooms on this machine send elsewhere.
+// those that are sent here and those that rooms on this machine send elsewhere. They pause for a
+// press in one of those rooms too, since this recorder may be most of their machine's load.
 class AwaitedTransfers {
  public:
   // `cache` is the folder that this machine's uplinks share.
@@ -22,15 +23,24 @@ class AwaitedTransfers {
   }
 
   // Call it for each request of such a transfer.
-  void note() {
-    if (std::exchange(ends_, loop_.now() + kLongestGap) <= loop_.now()) began_.notify();
+  void note(int objects_to_come = 0) {
+    const os::Time now = loop_.now();
+    if (ends_ <= now) began_.notify();
+    const os::Duration gap = std::clamp(objects_to_come * kGapPerObject, kShortestGap, kLongestGap);
+    ends_ = std::max(ends_, now + gap);
   }
-  // Zero if there is none.
-  os::Duration time_left() const { return std::max(ends_, loop_.now()) - loop_.now(); }
+  // For an upload that nobody asked for. Zero if it may go on.
+  os::Duration pause() {
+    if (loop_.now() < ends_) return ends_ - loop_.now();
+    return lock_.is_held_by_another() ? kShortestGap : os::Duration();
+  }
 
  private:
-  // Between one transfer's requests, on a full core. It also bridges an answer and its re-run.
-  static constexpr os::Duration kLongestGap = std::chrono::milliseconds(200);
+  // Between one transfer's requests, on a full core. If the pause lapsed, the crowd would return
+  // and make the next gap longer still. The shortest also bridges an answer and its re-run.
+  static constexpr os::Duration kShortestGap = std::chrono::milliseconds(200);
+  static constexpr os::Duration kLongestGap = std::chrono::milliseconds(600);
+  static constexpr os::Duration kGapPerObject = std::chrono::milliseconds(30);
 
   os::Task<> hold_lock_meanwhile() {
     for (;; lock_.release()) {

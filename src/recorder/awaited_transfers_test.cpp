@@ -18,10 +18,13 @@ class AwaitedTransfer : public OneRecorder {
   }
 
   os::Duration time_to_send_a_first_base() {
+    return time_to_send(100'000, protocol::Urgency::kHistory);
+  }
+
+  os::Duration time_to_send(size_t bytes, protocol::Urgency urgency) {
     const os::Time began = loop.now();
-    const protocol::Store base = store_of(new_room(), {piece(Piece::BASE, 0, 0, 100'000, 4)});
-    const auto reply =
-        client.run(object_sender.deliver(machine.address(), base, protocol::Urgency::kHistory));
+    const protocol::Store base = store_of(new_room(), {piece(Piece::BASE, 0, 0, bytes, 4)});
+    const auto reply = client.run(object_sender.deliver(machine.address(), base, urgency));
     EXPECT_EQ(reply.missing_size(), 0);
     return loop.now() - began;
   }
@@ -49,6 +52,31 @@ TEST_F(AwaitedTransfer, PausesFirstBasesHereAndOnItsMachineButNotForEver) {
   press.cancel();
   universe.run_for(300ms);
   EXPECT_FALSE(machine_is_claimed());
+  EXPECT_LT(time_to_send_a_first_base(), 500ms);
+}
+
+TEST_F(AwaitedTransfer, PausesALargeBaseForLonger) {
+  press.spawn(keep_asking(new_keep()));
+  universe.run_for(100ms);
+  const os::Duration took = time_to_send(5 * kMB, protocol::Urgency::kHistory);
+  EXPECT_GE(took, 5s);
+  EXPECT_LT(took, 6s);
+}
+
+TEST_F(AwaitedTransfer, PausesALargeWaypointButNoScreenshot) {
+  object_sender.pacer().hurry();
+  press.spawn(keep_asking(new_keep()));
+  universe.run_for(100ms);
+  EXPECT_GE(time_to_send(5 * kMB, protocol::Urgency::kExtra), 5s);
+  EXPECT_LT(time_to_send(100'000, protocol::Urgency::kSpare), 500ms);
+}
+
+TEST_F(AwaitedTransfer, OfARoomOnItsMachinePausesFirstBasesHere) {
+  sim::Process uplink(universe, machine.options.machine);
+  protocol::PressLock lock(uplink.host().disk, "/cache");
+  ASSERT_TRUE(lock.take());
+  EXPECT_GE(time_to_send_a_first_base(), 3s);
+  lock.release();
   EXPECT_LT(time_to_send_a_first_base(), 500ms);
 }
 

@@ -223,7 +223,7 @@ class Recorder::Service {
     }
     const std::set<ObjectId> missing = co_await store_->store(std::move(request));
     for (const ObjectId& id : missing) reply.add_missing(id.bytes());
-    if (!missing.empty()) reply.set_pause_ms(awaited_.time_left() / 1ms);
+    if (!missing.empty()) reply.set_pause_ms(awaited_.pause() / 1ms);
     if (borrow) borrower_->borrow(session, {missing.begin(), missing.end()});
     co_return reply;
   }
@@ -239,7 +239,7 @@ class Recorder::Service {
     Answer<protocol::Keep> keeping = store_->keep(std::move(request));
     if (gives_way) keeping = follow_ups_.pass(std::move(keeping));
     protocol::Keep::Reply reply = co_await keeping;
-    if (is_awaited && !reply.missing().empty()) awaited_.note();
+    if (is_awaited && !reply.missing().empty()) awaited_.note(reply.missing_size());
     if (borrow) borrower_->borrow(session, to_ids<ObjectId>(reply.missing()));
     co_return reply;
   }

@@ -18,6 +18,9 @@ constexpr os::Duration kLongestRetry = 1s;
 constexpr os::Duration kFollowUpPatience = 2s;
 // A recorder that is taking first bases is slow to answer, and its replacement would be no faster.
 constexpr os::Duration kFirstBasePatience = 300ms;
+// And it would need the whole world again. A ping queues behind megabytes of that on a full core.
+constexpr os::Duration kPatiencePerWorldByte = 15ns;
+constexpr os::Duration kLongestPatience = 1s;
 // Once one recorder has a withdrawal, the gateways pass it on.
 constexpr int kWithdrawalRounds = 5;
 // Of a share, for the shortcuts of a flooder's last marks. Recorders keep as much for everyone's.
@@ -88,7 +91,10 @@ protocol::HoldOrder Attempts::order() const {
   }
   order.timeout = kRound;
   order.borrow = streams_.established();
-  if (!streams_.established()) order.patience = kFirstBasePatience;
+  if (!streams_.established()) {
+    const auto bytes = static_cast<int64_t>(session_.info.world_bytes());
+    order.patience = std::min(kFirstBasePatience + kPatiencePerWorldByte * bytes, kLongestPatience);
+  }
   order.on_trouble = std::bind_front(&Streams::suspect, &streams_);
   if (!record_.unfinished_run().empty()) order.attached.push_back(record_.unfinished_run());
   const Entry* last_run = history_.latest(format::Piece::LOG, Step(record_.mark().step()));

@@ -20,6 +20,8 @@ constexpr os::Duration kSlowAnswer = 500ms;
 constexpr os::Duration kRecallWait = 1s;
 // Nobody waits for this: the press has its answer, and a re-run can do without the shortcut.
 constexpr os::Duration kLateShortcutWait = 10s;
+// A press that takes longer is probably cut off, and gains nothing if others pause for it.
+constexpr os::Duration kLongestAwaited = 10s;
 // The log ends a run this often by itself.
 constexpr os::Duration kRunInterval = 1s;
 // Clients upload their frames every two seconds.
@@ -56,6 +58,10 @@ os::Task<> MarkJob::run() {
   }
   co_await attempts_.send_withdrawals();
   attempts_.erase();
+}
+
+bool MarkJob::is_awaited() const {
+  return record_.follow_ups_done() == 0 && session_.now() < started_ + kLongestAwaited;
 }
 
 void MarkJob::send_answer() const {

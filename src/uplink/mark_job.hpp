@@ -38,6 +38,8 @@ class MarkJob {
   // Ends by taking the mark out of the spool.
   os::Task<> run();
   bool is_answered() const { return !record_.answer().empty(); }
+  // Whether a tester may be waiting for its answer, or a re-run for its shortcut.
+  bool is_awaited() const;
   // Tells the room the answer, if there is one yet.
   void send_answer() const;
   void add_wants(Wants& wants) const;

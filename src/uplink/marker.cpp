@@ -32,6 +32,10 @@ bool Marker::all_answered() const {
   return std::ranges::all_of(jobs_, [](const auto& entry) { return entry.second.is_answered(); });
 }
 
+bool Marker::is_awaited() const {
+  return std::ranges::any_of(jobs_, [](const auto& entry) { return entry.second.is_awaited(); });
+}
+
 Wants Marker::wants() const {
   Wants wants;
   for (const auto& [id, job] : jobs_) job.add_wants(wants);

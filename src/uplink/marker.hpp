@@ -18,6 +18,7 @@ class Marker {
 
   bool idle() const { return jobs_.empty(); }
   bool all_answered() const;
+  bool is_awaited() const;
   Wants wants() const;
 
  private:

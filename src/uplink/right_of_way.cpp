@@ -5,27 +5,36 @@
 namespace tickrec::uplink {
 namespace {
 
-using namespace std::chrono_literals;
-
 constexpr os::Duration kLookEvery = protocol::PressLock::kPollInterval;
-// In all. The other room may be cut off, and this one's history has no copy meanwhile.
-constexpr os::Duration kLongestStandingAside = 3s;
 
 }  // namespace
 
-os::Task<> share_the_way(LiveSession& session, const Streams& streams, protocol::Pacer& pacer,
-                         std::function<bool()> is_awaited) {
+os::Task<> claim_the_way(MarkContext& context, const Marker& marker) {
+  const LiveSession& session = context.session;
   protocol::PressLock lock(session.host.disk, session.options.cache);
-  os::Duration stood_aside{};
-  // One that is cut off has nothing to give way with, and stops looking.
-  const os::Time end = session.now() + 10 * kLongestStandingAside;
-  while (!streams.established() && !session.ended && session.now() < end) {
-    if (!lock.take() && !is_awaited() && stood_aside < kLongestStandingAside) {
-      pacer.stand_aside_for(2 * kLookEvery);
-      session.room.pause_base(2 * kLookEvery);
-      stood_aside += kLookEvery;
+  for (;; lock.release()) {
+    while (!marker.is_awaited()) co_await context.polled.wait();
+    // A press with little to send is over by now, and has paused nobody.
+    if (context.streams.established()) co_await os::sleep(session.loop(), 4 * kLookEvery);
+    while (marker.is_awaited()) {
+      lock.take();
+      co_await os::sleep(session.loop(), kLookEvery);
     }
-    if (!is_awaited()) lock.release();
+  }
+}
+
+os::Task<> give_way(MarkContext& context, const Marker& marker) {
+  const LiveSession& session = context.session;
+  protocol::PressLock lock(session.host.disk, session.options.cache);
+  os::Duration pause_left = protocol::longest_pause(session.info.world_bytes());
+  const os::Time end = session.now() + protocol::kOldestToPause;
+  while (!context.streams.established() && !session.ended && session.now() < end &&
+         pause_left > os::Duration()) {
+    if (!marker.is_awaited() && lock.is_held_by_another()) {
+      context.object_sender.pacer().stand_aside_for(2 * kLookEvery);
+      session.room.pause_base(2 * kLookEvery);
+      pause_left -= kLookEvery;
+    }
     co_await os::sleep(session.loop(), kLookEvery);
   }
 }

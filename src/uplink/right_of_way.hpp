@@ -1,16 +1,15 @@
 #pragma once
 
-#include <functional>
+#include "uplink/marker.hpp"
 
-#include "protocol/pacer.hpp"
-#include "uplink/streams.hpp"
-
+// Rooms often start together, and their first bases then fill a small machine for seconds. These
+// two let a press go ahead of them (journal/pausing-for-presses.md).
 namespace tickrec::uplink {
 
-// Rooms often start together, and their first bases then fill a small machine for seconds. Until
-// this room's is through, it stands aside for any room or recorder of its machine for which a
-// tester is waiting, and asks the same of the other rooms (journal/young-rooms.md).
-os::Task<> share_the_way(LiveSession& session, const Streams& streams, protocol::Pacer& pacer,
-                         std::function<bool()> is_awaited);
+// Holds the machine's PressLock whenever somebody is waiting for one of this room's marks.
+os::Task<> claim_the_way(MarkContext& context, const Marker& marker);
+
+// Until this room's first base is through, pauses it while another process holds that lock.
+os::Task<> give_way(MarkContext& context, const Marker& marker);
 
 }  // namespace tickrec::uplink

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "protocol/press_lock.hpp"
 #include "uplink/test_rig.hpp"
 
 namespace tickrec::uplink {
@@ -42,6 +43,23 @@ TEST_F(RightOfWay, AFirstBaseStandsAsideButNotForEver) {
 TEST_F(RightOfWay, ARoomWithAPressOfItsOwnDoesNotWait) {
   play(500ms);
   EXPECT_EQ(answer_to(press()).outcome, shared_memory::Answer::Outcome::kSaved);
+}
+
+TEST(ClaimOfTheWay, LastsWhileAPressIsAwaitedButNotIfItIsCutOff) {
+  TestRig rig;
+  rig.options.cache = "/cache";
+  rig.start_all();
+  sim::Process neighbour(rig.universe, "room");
+  protocol::PressLock lock(neighbour.host().disk, rig.options.cache);
+  rig.play(5s);
+  for (auto& [address, recorder] : rig.recorders) recorder.pause();
+  EXPECT_FALSE(lock.is_held_by_another());
+
+  rig.press();
+  rig.play(1s);
+  EXPECT_TRUE(lock.is_held_by_another());
+  rig.play(10s);
+  EXPECT_FALSE(lock.is_held_by_another());
 }
 
 }  // namespace

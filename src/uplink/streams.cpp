@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.hpp"
+#include "protocol/press_lock.hpp"
 
 namespace tickrec::uplink {
 namespace {
@@ -20,8 +21,8 @@ constexpr uint64_t kSlowestBytesPerSecond = 4'000'000;
 // By then the rooms have started. What is left goes faster, or ordinary presses would meet it.
 constexpr os::Duration kSlowestTime = 6s;
 constexpr uint64_t kLaterSpeedUp = 3;
-// With its rests and pauses, it may take this many times as long as any other before it is late.
-constexpr int kToleranceOfFirstBase = 3;
+// With its rests, it may take this many times as long as any other before it is late.
+constexpr int kToleranceOfFirstBase = 2;
 
 uint64_t slowest_rate(const LiveSession& session) {
   return std::max(kSlowestBytesPerSecond, session.info.world_bytes() / kSlowestSecondsPerWorld);
@@ -126,9 +127,11 @@ os::Task<> Streams::manage() {
 // likely cause, and one more upload would make it worse.
 void Streams::suspect_laggards() {
   const int surplus = static_cast<int>(streams_.size()) - static_cast<int>(session_.options.copies);
-  const int tolerance =
-      (object_sender_.pacer().spreading() ? kToleranceOfFirstBase : 1) + std::max(0, surplus);
-  const auto late = [&](const Stream& stream) { return session_.now() >= stream.due(tolerance); };
+  const bool is_first = object_sender_.pacer().spreading();
+  const int tolerance = (is_first ? kToleranceOfFirstBase : 1) + std::max(0, surplus);
+  os::Time now = session_.now();
+  if (is_first) now -= protocol::longest_pause(session_.info.world_bytes());
+  const auto late = [&](const Stream& stream) { return now >= stream.due(tolerance); };
   const bool one_keeps_up = std::ranges::any_of(
       streams_, [&](const Stream& stream) { return stream.current() && !late(stream); });
   for (Stream& stream : streams_) {

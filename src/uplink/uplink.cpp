@@ -84,8 +84,8 @@ class Uplink::Parts {
         history_(host.loop, session_.spool),
         reporter_(open(session_, history_, load_build), history_) {
     task_.spawn(keep_polling());
-    task_.spawn(share_the_way(session_, streams_, object_sender_.pacer(),
-                              [this] { return !marker_.all_answered(); }));
+    task_.spawn(claim_the_way(marks_, marker_));
+    task_.spawn(give_way(marks_, marker_));
     if (has_unsent_folder()) task_.spawn(keep_unsent_in_time());
   }
 
