@@ -30,7 +30,24 @@ Then four runs of each, on a much busier machine. Two had the loops, always at 1
 Uplinks were 3 nicer than recorders throughout. We expected `SCHED_BATCH` to help, since such a thread never preempts a step when it wakes. It did not.
 At 10, a recorder that is answering a press loses to any room's compression, which counts as part of that room's session.
 
+## A session for each uplink
+
+An uplink stayed in its room's session, so its niceness counted against that room alone. Against other rooms' steps, and the recorder, its first base had a whole room's weight.
+And a heavy room that fell behind left its own uplink a seventh of a share: presses then waited 3 to 8 s for packing alone.
+
+A thread cannot take back priority without privileges, but a session can. So an uplink now leads its own, at 8, and at 2 while a press or a closing room waits.
+These are the 20 one-core machines of [pausing-for-presses.md](pausing-for-presses.md), in turn. Cells are late steps in the first 22 s of about 45,500, and the worst acknowledgement.
+
+| | First run | Second | Third |
+|---|--:|--:|--:|
+| In the room's session | 1,454; 1.1 s | 1,560; 2.0 s | 2,278; 1.4 s |
+| **In its own** | 466; 1.2 s | 541; 1.0 s | 654; 1.5 s |
+| At 0 when awaited, recorders at 0, and first bases three times as fast | 1,308; 2.1 s | | |
+
+We had expected faster answers, and got a third of the late steps. With `fleet.toml`'s rooms, first bases at 8 or 12 MB/s ended no sooner than at 4, since the cores were full.
+
 ## Still open
 
 - A step gets most of the core, not all of it, so a few are still late. Strict priority needs privileges, or `SCHED_IDLE`, under which any busy program would starve a recorder.
 - Only a process that leads its session changes the session's niceness. A re-run in a terminal does not, and in separate containers only their CPU weights count.
+- Where a control group shares out the processor, as in most containers, sessions count for nothing. An uplink then stays at 8 through a press, and only the pauses help it.

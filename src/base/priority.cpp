@@ -9,9 +9,13 @@ namespace tickrec {
 
 void give_way_to_steps(int niceness) {
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + niceness);
-  // Where Linux shares a core among sessions, only a session's niceness counts against another.
+  set_session_niceness(getpriority(PRIO_PROCESS, 0));
+}
+
+bool set_session_niceness(int niceness) {
   // A session that it does not lead may be a user's shell, or a room's.
-  if (getsid(0) == getpid()) std::ofstream("/proc/self/autogroup") << getpriority(PRIO_PROCESS, 0);
+  if (getsid(0) != getpid()) return false;
+  return static_cast<bool>(std::ofstream("/proc/self/autogroup") << niceness << std::flush);
 }
 
 }  // namespace tickrec

@@ -10,4 +10,8 @@ constexpr int kNicenessBesideSteps = 5;
 // It costs nothing on a core with time to spare, and a failure only loses the preference.
 void give_way_to_steps(int niceness = kNicenessBesideSteps);
 
+// Where Linux shares a core among sessions, only this counts against a process in another. Returns
+// whether it was set, which takes a process that leads its session.
+bool set_session_niceness(int niceness);
+
 }  // namespace tickrec

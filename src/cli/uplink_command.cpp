@@ -16,6 +16,7 @@
 #include "uplink/client_uploads/listener.hpp"
 #include "uplink/folder.hpp"
 #include "uplink/self_restart.hpp"
+#include "uplink/session_priority.hpp"
 #include "uplink/unsent_folder.hpp"
 #include "uplink/unsent_sender.hpp"
 #include "uplink/uplink.hpp"
@@ -124,6 +125,10 @@ os::Task<> answer_doorbell(os::RealHost& real, shared_memory::SharedFeed& room,
   }
 }
 
+os::Task<> adjust_priority(uplink::Uplink& uplink) {
+  for (uplink::SessionPriority priority;;) priority.set(co_await uplink.is_awaited_at_next_poll());
+}
+
 enum class Ending : uint8_t { kSaved, kOutOfTime, kStopped };
 
 os::Task<Ending> record(uplink::Uplink& uplink, client_uploads::Listener& listener) {
@@ -147,8 +152,9 @@ os::Task<Ending> serve(os::RealHost& real, shared_memory::SharedFeed& room, upli
   co_await os::yield(real.loop());
   room.hello();
 
-  os::Scope doorbell(real.loop());
-  doorbell.spawn(answer_doorbell(real, room, uplink));
+  os::Scope tasks(real.loop());
+  tasks.spawn(answer_doorbell(real, room, uplink));
+  tasks.spawn(adjust_priority(uplink));
   os::Group<int, Ending> endings(real.loop());
   endings.add(0, record(uplink, listener));
   endings.add(1, stop_on_signal(real));

@@ -107,6 +107,11 @@ class Uplink::Parts {
     marks_.polled.notify();
   }
 
+  os::Task<bool> is_awaited_at_next_poll() {
+    co_await marks_.polled.wait();
+    co_return marker_.is_awaited() || session_.ended;
+  }
+
   os::Task<> room_ended() {
     while (!session_.ended) co_await marks_.polled.wait();
   }
@@ -232,6 +237,7 @@ Uplink::Uplink(os::Host& host, UplinkOptions options, shared_memory::RoomFeed& r
 Uplink::~Uplink() = default;
 
 void Uplink::poll() { parts_->poll(); }
+os::Task<bool> Uplink::is_awaited_at_next_poll() { return parts_->is_awaited_at_next_poll(); }
 os::Task<> Uplink::room_ended() { return parts_->room_ended(); }
 os::Task<bool> Uplink::finished() { return parts_->finished(); }
 os::Task<> Uplink::keep_unsent() { return parts_->keep_unsent(); }

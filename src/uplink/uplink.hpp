@@ -25,6 +25,9 @@ class Uplink {
   // waiting.
   void poll();
 
+  // Ends after the next poll(), with whether a tester, a re-run or a closing room is waiting.
+  os::Task<bool> is_awaited_at_next_poll();
+
   os::Task<> room_ended();
   // Call it once no more can come from clients. It ends when the room has, and everything is saved
   // (true) or `linger` has passed (false). What is not saved is then in the unsent folder. If that

@@ -2,6 +2,7 @@
 import os
 from pathlib import Path
 
+import pytest
 from harness import wait_until
 from recordings import wait_for_step
 
@@ -21,4 +22,23 @@ def test_uplinks_and_recorders_are_nicer_than_a_room(shared_cluster):
 
     recorder = shared_cluster.recorders[0].process.pid
     assert niceness(recorder) == min(own + 5, 19)
+    room.stop()
+
+
+@pytest.mark.skipif(not Path("/proc/self/autogroup").exists(),
+                    reason="this kernel gives sessions no niceness")
+def test_an_uplinks_session_is_nice_except_while_a_press_waits(make_cluster):
+    cluster = make_cluster(recorders=3)
+    cluster.recorders[0].kill()
+    room = cluster.room("--players", 2, "--mark", 30)
+    uplink = wait_until(room.children, "the room has an uplink")[0]
+    usual = min(niceness(room.process.pid) + 8, 19)
+
+    def session_niceness():
+        return int(Path(f"/proc/{uplink}/autogroup").read_text().split()[-1])
+    wait_until(lambda: session_niceness() == max(0, usual - 6), "a press raises its session")
+    assert os.getsid(uplink) == uplink
+    cluster.recorders[0].start()
+    room.wait_for("answer")
+    wait_until(lambda: session_niceness() == usual, "the session gives way")
     room.stop()

@@ -191,10 +191,10 @@ std::unique_ptr<SharedFeed> SharedFeed::open(os::Loop& loop, Descriptors descrip
 }
 
 std::unique_ptr<SharedFeed> SharedFeed::inherit(os::Loop& loop) {
-  // A Ctrl-C that ends the room must leave its uplink to save the rest. A session of its own would
-  // do that too, but could give its compression an equal share with the room's hashing.
-  setpgid(0, 0);
   give_way_to_steps(kUplinkNiceness);
+  // A Ctrl-C that ends the room must leave its uplink to save the rest. A session also has a
+  // priority of its own (uplink::SessionPriority), which starts high, since the room is waiting.
+  if (setsid() < 0) setpgid(0, 0);
   // Duplicates, since these numbers may belong to something else if no room started this process.
   const auto copy = [](int fd) { return Fd(fcntl(fd, F_DUPFD_CLOEXEC, 0)); };
   return open(loop, {copy(kSharedFd), copy(kSpoolFd), copy(kDoorbellFd)});
