@@ -32,7 +32,7 @@ The rooms of `faults.toml` now track about two thirds. These are its first 45 s 
 
 So it is a trade, and the two kinds did not meet equally busy hosts. On a calm one it has a tenth of the slow steps. On one that stalls, a step that is 0.4 ms longer meets
 more stalls, and it did worse. We kept it for the calm case and for the CPU. Three whole runs at e6642db had 5, 19 and 20 slow steps,
-where their controls had 26, 0 and 0. That is fewer, and not none. In the [last audit](audit.md) such rooms had nine of the eleven slow steps, eight of them on one
+where their controls had 26, 0 and 0. That is fewer, and not none. In [one audit](audit.md#the-slow-steps) such rooms had nine of the eleven slow steps, eight of them on one
 machine, and in the one before it none.
 
 ## What was wrong at first

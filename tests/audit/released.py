@@ -24,6 +24,7 @@ OF_A_MARK = ("id", "session", "step", "first_step", "last_step", "note", "tags",
              "room", "game", "build", "made_unix_ms")
 # The changelog says that Lua now has fixed seeds. This game's messages follow a table's order.
 RESEEDED, RESEEDED_DOUBT = "scripted", "depends on where its code lies"
+TAKEN_OVER = {"verdict": "identical", "from_step_0": None}
 FOLLOW_UP_S = 3  # For an ended room's last holds.
 # What the manual's example of a log leaves to its reader.
 LOGGER = """#include <cstdio>
@@ -232,8 +233,8 @@ def run_its_programs(machine: Machine, old: Version, new: Version) -> None:
             report = new.tickrec("rerun", *(old.home / name).iterdir(), "--build", library)
             may_doubt = library.stem == RESEEDED and RESEEDED_DOUBT in (report.get("reason") or "")
             machine.note("old_use", what=f"{name} rebuilt, as a patch of its old recording",
-                         then={"verdict": "inconclusive" if may_doubt else "identical"},
-                         now=only(report, "verdict", "reason", "first_difference"))
+                         then={"verdict": "inconclusive"} if may_doubt else TAKEN_OVER,
+                         now=only(report, *TAKEN_OVER, "reason", "first_difference"))
         else:
             then = {"code": 0, "rerun": re.search(
                 "Identical: .*\n", (old.source / "docs/integration.md").read_text())[0]}
