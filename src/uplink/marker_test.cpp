@@ -81,6 +81,15 @@ TEST_F(Marks, TheHintIsTheShortcutJustBeforeTheWindowIfThatIsReady) {
   EXPECT_EQ(hold_of(mark, Hold::SHORTCUT).pieces(0).objects(0), hint.objects(0));
 }
 
+TEST_F(Marks, TheHoldSaysWhatAStepCosts) {
+  room.step_cpu_us = 4500;
+  start_all();
+  play(5s);
+  const MarkId mark = press();
+  answer_to(mark);
+  EXPECT_EQ(hold_of(mark, Hold::WINDOW).step_cpu_us(), 4500);
+}
+
 TEST_F(Marks, AWaypointStandsInForAShortcutThatIsNotReady) {
   start_all();
   play(45s);

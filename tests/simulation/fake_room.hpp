@@ -58,6 +58,7 @@ class FakeRoom {
   const std::map<MarkId, shared_memory::Press>& unanswered() const { return unanswered_; }
   size_t checkpoints_packed = 0;  // Or being packed.
   size_t bases_hurried = 0;
+  uint32_t step_cpu_us = 0;
   bool base_confirmed = false;               // By the newest uplink.
   std::optional<os::Duration> packing_time;  // Of a checkpoint. Random and short if not set.
   std::function<void(const shared_memory::Press&, const shared_memory::Answer&)> on_answer;

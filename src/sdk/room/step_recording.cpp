@@ -49,7 +49,8 @@ void StepRecording::before_step(Step step, BytesView actions) {
   step_ = step;
   log(actions);
   shared_.stepping_since = capture::Clock::now();
-  added_ = capture::thread_cpu_time() - began;
+  game_began_ = capture::thread_cpu_time();
+  added_ = game_began_ - began;
   capture_.begin_step(added_);
   if (mark_allowance_) mark_allowance_->begin_step(added_);
 }
@@ -63,6 +64,7 @@ void StepRecording::log_readings(BytesView readings) {
 
 void StepRecording::after_step(MessageDigest messages) {
   const capture::Duration began = capture::thread_cpu_time();
+  shared_.counters.note_game_time(began - game_began_);
   const capture::Duration by_marks = mark_allowance_ ? mark_allowance_->end_step() : 0s;
   writer_.finish(messages);
   shared_.stepping_since = capture::Clock::time_point();

@@ -68,6 +68,7 @@ class StepRecording {
   Chain chain_;
   bool settled_ = false;  // Whether step_ has had its hash logged, or been given up on.
   capture::Duration added_{};
+  capture::Duration game_began_{};  // On the tick thread's own clock.
   std::thread::id tick_thread_;
 };
 

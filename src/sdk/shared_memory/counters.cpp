@@ -11,10 +11,18 @@ void Counters::count_step(std::chrono::nanoseconds added) {
   ++steps_by_added[std::min(bucket, steps_by_added.size() - 1)];
 }
 
+void Counters::note_game_time(std::chrono::nanoseconds of_step) {
+  constexpr int64_t kStepsAveraged = 32;  // About a second, so that one long step soon fades.
+  const int64_t us = of_step / std::chrono::microseconds(1);
+  const int64_t mean = step_cpu_us.load(std::memory_order_relaxed);
+  step_cpu_us.store(mean + (us - mean) / kStepsAveraged, std::memory_order_relaxed);
+}
+
 RoomStats Counters::read() const {
   RoomStats stats{.unhashed_steps = unhashed_steps,
                   .unlogged_steps = unlogged_steps,
                   .added_max_us = added_max_us,
+                  .step_cpu_us = step_cpu_us,
                   .dropped_shortcuts = dropped_shortcuts,
                   .uplink_restarts = uplink_restarts,
                   .tracks_writes = tracks_writes};

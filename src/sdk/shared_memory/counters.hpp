@@ -12,12 +12,14 @@ struct Counters {
   static constexpr uint32_t kBucketUs = 10;
 
   void count_step(std::chrono::nanoseconds added);
+  void note_game_time(std::chrono::nanoseconds of_step);
   RoomStats read() const;
 
   std::atomic<uint64_t> unhashed_steps;
   std::atomic<uint64_t> unlogged_steps;
   std::atomic<uint64_t> dropped_shortcuts;
   std::atomic<uint32_t> uplink_restarts;
+  std::atomic<uint32_t> step_cpu_us;
   std::atomic<bool> tracks_writes;
 
   std::atomic<uint32_t> added_max_us;

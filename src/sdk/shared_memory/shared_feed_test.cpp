@@ -316,6 +316,13 @@ TEST_F(SharedFeedTest, ATicketCarriesTheKeyThatTheUplinkSees) {
   EXPECT_NE(room_->ticket(5)->key, ticket.key);
 }
 
+TEST_F(SharedFeedTest, ReportsWhatStepsHaveCostLately) {
+  Counters& counters = room_->shared().counters;
+  counters.note_game_time(500ms);
+  for (int count = 0; count < 300; ++count) counters.note_game_time(4ms);
+  EXPECT_NEAR(feed_->stats().step_cpu_us, 4000, 100);
+}
+
 TEST_F(SharedFeedTest, ReportsTheTimeAddedToSteps) {
   Counters& counters = room_->shared().counters;
   for (int count = 0; count < 997; ++count) counters.count_step(95us);
