@@ -14,6 +14,7 @@ namespace {
 using Ways = std::vector<std::string>;
 
 const std::string kScribbler = TICKREC_BUILD_DIR "/tests/marks/scribbler.so";
+const std::string kBrawl = TICKREC_BUILD_DIR "/games/brawl/brawl.so";
 
 std::vector<uint64_t> hashes_from_scratch(const std::string& library, const Ways& ways,
                                           room::MarkAllowance* allowance = nullptr) {
@@ -32,10 +33,10 @@ std::vector<uint64_t> hashes_from_scratch(const std::string& library, const Ways
 }
 
 // Returns whether the room still has marks at the end.
-bool expect_true_hashes(const Ways& ways) {
-  const std::vector<uint64_t> truth = hashes_from_scratch(kScribbler, ways);
+bool expect_true_hashes(const Ways& ways, const std::string& library = kScribbler) {
+  const std::vector<uint64_t> truth = hashes_from_scratch(library, ways);
   std::vector<uint64_t> hashes;
-  Room room({.game = kScribbler,
+  Room room({.game = library,
              .recording = TICKREC_HASH_ONLY,
              .unpaced = true,
              .on_hash = [&](uint64_t, std::optional<uint64_t> hash) {
@@ -62,6 +63,9 @@ TEST(MarkedRoom, GoesOnWithoutMarksAfterAnUnknownImport) {
 
 TEST(MarkedRoom, HashesStepsThatMarksCanNeverFollow) { expect_true_hashes(Ways(60, "own_fibre")); }
 
+// Its steps are long and its world grows, so a working set stands in for its marks.
+TEST(MarkedRoom, HashesARealGame) { expect_true_hashes(Ways(200, "fire"), kBrawl); }
+
 // Each step escapes at whatever instruction the timer finds it.
 TEST(MarkAllowance, AnEscapeAtAnyInstructionChangesNothing) {
   room::MarkAllowance allowance;
@@ -71,9 +75,8 @@ TEST(MarkAllowance, AnEscapeAtAnyInstructionChangesNothing) {
             hashes_from_scratch(kScribbler, floods));
   EXPECT_EQ(allowance.escapes(), floods.size());
 
-  const std::string brawl = TICKREC_BUILD_DIR "/games/brawl/brawl.so";
   const Ways inputs(200, "fire");
-  EXPECT_EQ(hashes_from_scratch(brawl, inputs, &allowance), hashes_from_scratch(brawl, inputs));
+  EXPECT_EQ(hashes_from_scratch(kBrawl, inputs, &allowance), hashes_from_scratch(kBrawl, inputs));
 }
 
 }  // namespace

@@ -19,8 +19,6 @@ BoundedTracker::BoundedTracker(const Memory& memory, Duration allowance, const T
       budget_(costs, allowance, memory.pages(), std::bind_front(&PageMap::is_huge, &tracker_)),
       tracked_pages_(reach()),
       protector_(reach(), std::bind_front(&BoundedTracker::protect, this)),
-      alarm_(std::in_place, [this] { on_alarm(); }),
-      alarm_thread_(std::this_thread::get_id()),
       whole_pages_(reach() / kHugePagePages) {
   if (whole_pages_ <= kFewHugePages) {
     while (whole_pages_ > 0) split_a_huge_page();
@@ -42,31 +40,30 @@ void BoundedTracker::protect(size_t first, size_t end) {
   if (end > tracked_pages_) tracker_.lift(first, end);
 }
 
+void BoundedTracker::stand_by() {
+  tracker_.lift(0, tracked_pages_.exchange(0));
+  faults_.rest();
+}
+
 void BoundedTracker::begin_step(Duration allowance) {
-  if (alarm_thread_ != std::this_thread::get_id()) {
-    alarm_.emplace([this] { on_alarm(); });
-    alarm_thread_ = std::this_thread::get_id();
-  }
   protector_.begin_step();
   allowance_ = allowance - (quiet_steps_ >= kStepsToGoCold ? budget_.cold_walks(whole_pages_) : 0s);
   cost_with_escape_ = 0s;
-  faults_before_ = FaultAlarm::faults();
-  stepping_ = tracked_pages_ > 0;
+  if (tracked_pages_ > 0) faults_.begin_step(ring_);
 }
 
 Duration BoundedTracker::end_step() {
-  if (!stepping_.exchange(false)) return cost_with_escape_;
-  const size_t faults = faults_so_far();
+  if (!faults_.end_step()) return cost_with_escape_;
+  const size_t faults = faults_.so_far();
   quiet_steps_ = faults < kQuietStepFaults ? quiet_steps_ + 1 : 0;
   return budget_.cost_of(faults);
 }
 
 void BoundedTracker::on_alarm() {
-  if (!stepping_) return;
-  const size_t faults = faults_so_far();
+  const size_t faults = faults_.so_far();
   if (budget_.allows(faults, tracked_pages_, whole_pages_, allowance_)) return;
 
-  stepping_ = false;
+  faults_.end_step();
   const Duration start = thread_cpu_time();
   tracker_.lift(0, tracked_pages_.exchange(0));
   cost_with_escape_ = budget_.cost_of(faults) + (thread_cpu_time() - start);

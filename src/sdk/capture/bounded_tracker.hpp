@@ -1,12 +1,10 @@
 #pragma once
 
-#include <optional>
-
-#include "sdk/capture/fault_alarm.hpp"
 #include "sdk/capture/memory.hpp"
 #include "sdk/capture/page_hashes.hpp"
 #include "sdk/capture/protector.hpp"
 #include "sdk/capture/resumption.hpp"
+#include "sdk/capture/step_faults.hpp"
 #include "sdk/capture/write_tracker.hpp"
 
 namespace tickrec::capture {
@@ -30,7 +28,11 @@ class BoundedTracker {
   uint64_t escapes() const { return escapes_; }
 
   // Lifts all protection, as an escape does, for while something else follows the writes.
-  void stand_by() { tracker_.lift(0, tracked_pages_.exchange(0)); }
+  void stand_by();
+  // That may use these meanwhile, since a world can have only one of each.
+  WriteTracker& writes() { return tracker_; }
+  StepFaults& faults() { return faults_; }
+  const TrackingCosts& costs() const { return budget_.costs(); }
 
   void begin_step(Duration allowance);
   // Returns what tracking cost during the step.
@@ -41,25 +43,22 @@ class BoundedTracker {
  private:
   void protect(size_t first, size_t end);
   void on_alarm();
-  size_t faults_so_far() const { return FaultAlarm::faults() - faults_before_; }
   void split_a_huge_page();
 
   WriteTracker tracker_;
   const TrackingBudget budget_;
   std::atomic<size_t> tracked_pages_;  // Nothing past these is protected, and nothing seen.
   Protector protector_;
-  std::optional<FaultAlarm> alarm_;
-  std::thread::id alarm_thread_;
+  const StepFaults::Ring ring_ = [this] { on_alarm(); };
+  StepFaults faults_;
 
   Resumption resumption_{budget_};
   uint64_t quiet_steps_ = 0;  // In a row.
 
   // Shared with the alarm, which runs on the same thread.
   std::atomic<size_t> whole_pages_;  // Only this many huge pages, the first, may still be whole.
-  std::atomic<bool> stepping_ = false;
   std::atomic<Duration> allowance_;
   std::atomic<Duration> cost_with_escape_;  // Zero in a step that has not escaped.
-  std::atomic<int64_t> faults_before_ = 0;
   std::atomic<uint64_t> escapes_ = 0;
   uint64_t escapes_collected_ = 0;
 };

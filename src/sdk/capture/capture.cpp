@@ -13,6 +13,9 @@ constexpr size_t kTinyWorldPages = 128;
 constexpr size_t kLightStepPages = 128;
 // A step's allowance is too short to hash more than this, even from the processor's cache.
 constexpr size_t kHeavyStepPages = 6000;
+// This many are finished before the next step however long that takes, so that a slow machine costs
+// no hash. It is a full working set, with a step's faults and a range that was being protected.
+constexpr size_t kPagesAlwaysHashed = WorkingSet::kMostOpenPages + 768;
 // What marks added since they were last estimated is not known, so some time is kept for that.
 constexpr Duration kMostHashingAfterMarks = std::chrono::microseconds(900);
 // Covers 40 MB in about 40 s.
@@ -33,7 +36,10 @@ Capture::Capture(const Memory& memory, Step step, CaptureFeed& capture_feed, Tra
   try {
     if (tracking != Tracking::kScan && pages_ > kTinyWorldPages)
       tracker_.emplace(memory, kAllowance);
-    if (tracker_ && marks_) tracker_->stand_by();
+    if (tracker_ && marks_) {
+      tracker_->stand_by();
+      working_set_.emplace(memory, *tracker_);
+    }
   } catch (const Error& error) {
     why_no_tracker_ = error.what();
     if (!marks_) stop_tracking(why_no_tracker_);
@@ -46,6 +52,7 @@ Capture::Capture(const Memory& memory, Step step, CaptureFeed& capture_feed, Tra
 // What a marked step left over is finished now, as it would have been in that step. Its successor
 // leaves over in turn, so a room without idle time hashes each step just before the next.
 Deadline Capture::catch_up() const {
+  if (marks_ && hashes_.stale_pages() <= kPagesAlwaysHashed) return {};
   const bool is_in_reach = marks_ && hashes_.stale_pages() <= kHeavyStepPages;
   return Deadline(is_in_reach ? kMostHashingAfterMarks : kCatchUp);
 }
@@ -61,6 +68,7 @@ void Capture::begin_step(Duration spent) {
   capture_feed_.post_begun(++step_);
   allowance_ = (marks_ ? kAllowanceWithMarks : kAllowance) - spent;
   if (tracker_ && !marks_) tracker_->begin_step(allowance_);
+  if (working_set_) working_set_->begin_step();
 }
 
 // Page faults follow only the part that there was at first. The rest is marked, or else scanned.
@@ -71,16 +79,21 @@ void Capture::grow(size_t pages) {
 
 std::optional<StateHash> Capture::end_step(Duration added_by_marks) {
   added_during_step_ = tracker_ && !marks_ ? tracker_->end_step() : added_by_marks;
-  const Duration left = allowance_ - added_during_step_;
+  if (working_set_) added_during_step_ += working_set_->end_step();
+  // What marks added is only an estimate, and with cold caches may be a third of the truth.
+  const Duration left = allowance_ - added_during_step_ - 2 * added_by_marks;
   const Deadline deadline(marks_ ? std::min(left, kMostHashingAfterMarks) : left);
 
-  marks_ ? collect_marks() : collect_faults(deadline);
+  const bool had_marks = needs_marks();
+  marks_ ? collect_marks_or_working_set(added_by_marks, deadline) : collect_faults(deadline);
   if (capture_feed_.has_missed_write()) on_missed_write("the world");
   hashes_.next_step();
 
-  const size_t unmarked_pages = short_of_idle_time_ ? 16 * kLightStepPages : kLightStepPages;
+  // A working set needs no help here, since the next step always finishes its hash.
+  const size_t unmarked_pages =
+      short_of_idle_time_ && !marks_ ? 16 * kLightStepPages : kLightStepPages;
   const size_t marked_pages = short_of_idle_time_ ? pages_ : kHeavyStepPages;
-  const size_t worth_trying = marks_ ? marked_pages : unmarked_pages;
+  const size_t worth_trying = had_marks ? marked_pages : unmarked_pages;
   if (hashes_.stale_pages() <= worth_trying) {
     if (const auto hash = refresh(deadline)) return hash;
   }
@@ -88,10 +101,17 @@ std::optional<StateHash> Capture::end_step(Duration added_by_marks) {
   return std::nullopt;
 }
 
+void Capture::collect_marks_or_working_set(Duration added_by_marks, Deadline deadline) {
+  const bool had_marks = needs_marks();
+  if (had_marks) collect_marks();
+  if (working_set_) working_set_->collect(hashes_, added_by_marks, deadline);
+  if (!had_marks && needs_marks()) marks_->forget();
+  audit(pages_);
+}
+
 void Capture::collect_marks() {
   if (const auto pages = marks_->take()) {
     hashes_.mark_stale(*pages);
-    audit(pages_);
   } else {
     hashes_.mark_stale(0, pages_);
     if (marks_->are_useless()) give_up_marks();
@@ -107,6 +127,7 @@ void Capture::collect_faults(Deadline deadline) {
 // Marks that only sometimes fail are still better than scanning always.
 void Capture::give_up_marks() {
   if (tracker_) {
+    working_set_.reset();
     marks_.reset();
   } else if (!why_no_tracker_.empty()) {
     log::warning("the game writes without marks, so the whole world is scanned after such steps",
@@ -140,6 +161,7 @@ void Capture::on_missed_write(std::string_view where) {
 }
 
 void Capture::stop_tracking(std::string_view why) {
+  working_set_.reset();
   marks_.reset();
   tracker_.reset();
   log::warning("writes are not tracked, so the whole world is scanned between steps", "why", why);

@@ -4,6 +4,7 @@
 
 #include "sdk/capture/bounded_tracker.hpp"
 #include "sdk/capture/hasher.hpp"
+#include "sdk/capture/working_set.hpp"
 
 namespace tickrec::capture {
 
@@ -44,11 +45,16 @@ class Capture {
   Duration added_during_step() const { return added_during_step_; }
   bool tracks_writes() const { return marks_ || tracker_; }
   bool follows_marks() const { return marks_.has_value(); }
+  // Whether the next step must mark its writes. It need not while a WorkingSet stands in.
+  bool needs_marks() const { return marks_ && !(working_set_ && working_set_->replaces_marks()); }
   // How many steps wrote too much to be tracked to their end.
-  uint64_t escapes() const { return tracker_ ? tracker_->escapes() : 0; }
+  uint64_t escapes() const {
+    return (tracker_ ? tracker_->escapes() : 0) + (working_set_ ? working_set_->escapes() : 0);
+  }
 
  private:
-  // These two mark stale each page that the step may have written.
+  // These three mark stale each page that the step may have written.
+  void collect_marks_or_working_set(Duration added_by_marks, Deadline deadline);
   void collect_marks();
   void collect_faults(Deadline deadline);
   void audit(size_t pages);
@@ -64,6 +70,7 @@ class Capture {
   std::optional<WriteMarks> marks_;
   // It takes too long to make between steps, so it stands by while there are marks.
   std::optional<BoundedTracker> tracker_;
+  std::optional<WorkingSet> working_set_;  // While there are both.
   std::string why_no_tracker_;
 
   Duration allowance_{};

@@ -21,6 +21,12 @@ constexpr size_t block_count(size_t pages) { return (pages + kBlockPages - 1) / 
 constexpr PageSet first_pages(size_t count) {
   return count >= kBlockPages ? ~PageSet{0} : (PageSet{1} << count) - 1;
 }
+// Those of a block's pages whose numbers in the world are from `first` up to `end`, which is past
+// its start.
+constexpr PageSet pages_between(size_t block, size_t first, size_t end) {
+  const size_t start = block * kBlockPages;
+  return first_pages(end - start) & ~first_pages(first > start ? first - start : 0);
+}
 // Calls `visit` with the number in the world of each of `pages`.
 void for_each_page(size_t block, PageSet pages, auto&& visit) {
   for (; pages != 0; pages &= pages - 1) visit(block * kBlockPages + std::countr_zero(pages));

@@ -2,8 +2,11 @@
 
 #include <fcntl.h>
 #include <linux/perf_event.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
+
+#include <utility>
 
 #include "sdk/capture/not_allowed.hpp"
 
@@ -28,6 +31,11 @@ FaultAlarm::FaultAlarm(std::function<void()> ring)
       fcntl(counter_.get(), F_SETFL, O_ASYNC) != 0) {
     fail_errno("have page faults signalled");
   }
+}
+
+void FaultAlarm::set_counting(bool is_counting) {
+  if (std::exchange(is_counting_, is_counting) == is_counting) return;
+  ioctl(counter_.get(), is_counting ? PERF_EVENT_IOC_ENABLE : PERF_EVENT_IOC_DISABLE, 0);
 }
 
 int64_t FaultAlarm::faults() {

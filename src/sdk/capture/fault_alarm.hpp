@@ -16,12 +16,16 @@ class FaultAlarm {
   // `ring` runs in a signal handler. Throws kSystem, with the remedy, where this is not allowed.
   explicit FaultAlarm(std::function<void()> ring);
 
+  // Each fault costs more while it counts, which it does at first.
+  void set_counting(bool is_counting);
+
   // This thread's page faults so far. Safe in a signal handler.
   static int64_t faults();
 
  private:
   AlarmListener listener_;
   Fd counter_;
+  bool is_counting_ = true;
 };
 
 }  // namespace tickrec::capture

@@ -7,7 +7,8 @@
 namespace tickrec::capture {
 namespace {
 
-constexpr int kCollapse = 25;  // MADV_COLLAPSE, which Debian 12's headers lack.
+constexpr int kCollapse = 25;      // MADV_COLLAPSE, which Debian 12's headers lack.
+constexpr int kCollapseTries = 3;  // Each costs little where the pages are huge already.
 
 }  // namespace
 
@@ -33,8 +34,13 @@ void Memory::grow(size_t size) {
 
 void Memory::collapse() const {
   madvise(bytes_.data(), bytes_.size(), MADV_HUGEPAGE);
-  // For a kernel that is set not to give huge pages at a fault.
-  madvise(bytes_.data(), bytes_.size(), kCollapse);
+  // For a kernel that is set not to give huge pages at a fault. It passes over any that is busy.
+  for (int tries = 0; tries < kCollapseTries; ++tries)
+    madvise(bytes_.data(), bytes_.size(), kCollapse);
+  // Unused heap is then the kernel's one huge page of zeroes, which is quick to protect and to
+  // list.
+  for (size_t at = 0; at < bytes_.size(); at += kHugePageBytes)
+    static_cast<void>(+static_cast<volatile char&>(bytes_[at]));
   // If it made one later, a step would wait for the copy.
   madvise(bytes_.data(), capacity_, MADV_NOHUGEPAGE);
 }

@@ -56,22 +56,25 @@ void PageHashes::grow(size_t pages) {
 
 void PageHashes::mark_stale(size_t first, size_t end) {
   sums_.forget(first, end);
-  for (size_t index = first / kBlockPages; index < block_count(end); ++index) {
-    const size_t start = index * kBlockPages;
-    const PageSet pages = first_pages(end - start) & ~first_pages(std::max(first, start) - start);
-    const PageSet before = blocks_[index].stale;
-    blocks_[index].stale.store(before | pages, kRelaxed);
-    stale_pages_ += std::popcount(pages & ~before);
-  }
+  for (size_t block = first / kBlockPages; block < block_count(end); ++block)
+    add_stale(block, pages_between(block, first, end));
+}
+
+void PageHashes::mark_stale_in(size_t block, PageSet pages) {
+  for_each_page(block, pages, [&](size_t page) { sums_.forget(page, page + 1); });
+  add_stale(block, pages);
+}
+
+void PageHashes::add_stale(size_t block, PageSet pages) {
+  const PageSet before = blocks_[block].stale.load(kRelaxed);
+  blocks_[block].stale.store(before | pages, kRelaxed);
+  stale_pages_ += std::popcount(pages & ~before);
 }
 
 void PageHashes::mark_stale(std::span<const WrittenPage> written) {
   for (const WrittenPage page : written) {
     sums_.forget(page);
-    std::atomic<PageSet>& stale = blocks_[page.page / kBlockPages].stale;
-    const PageSet before = stale.load(kRelaxed);
-    stale.store(before | PageSet{1} << page.page % kBlockPages, kRelaxed);
-    stale_pages_ += stale.load(kRelaxed) != before ? 1 : 0;
+    add_stale(page.page / kBlockPages, PageSet{1} << page.page % kBlockPages);
   }
   if (sums_.covered_pages() < hashes_.size() && QuarterSums::would_pay(written)) covering_.ask();
 }
@@ -188,6 +191,9 @@ void PageHashes::offer(size_t block, uint32_t scan) {
   PageSet changed = 0;
   uint64_t difference = 0;
   for_each_page(block, stale(block), [&](size_t page) {
+    const size_t ahead = next_stale(next_stale(page + 1) + 1);
+    if (ahead != page + kPagesToPrefetchAhead && ahead < hashes_.size())
+      prefetch_page(&world_[ahead * kPageBytes]);
     const uint64_t hash = hash_page(&world_[page * kPageBytes], page);
     const uint64_t before = hashes_[page].load(kRelaxed);
     if (hash == before) return;

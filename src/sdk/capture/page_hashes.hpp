@@ -25,6 +25,7 @@ class PageHashes {
              std::function<void(Step)> on_scanned);
   ~PageHashes();
 
+  size_t pages() const { return hashes_.size(); }
   size_t blocks() const { return blocks_.size(); }
   size_t stale_pages() const { return stale_pages_; }
   // Nothing while any page is stale.
@@ -34,6 +35,7 @@ class PageHashes {
   void grow(size_t pages);
   // Pages from `first` up to, but not including, `end`.
   void mark_stale(size_t first, size_t end);
+  void mark_stale_in(size_t block, PageSet pages);
   void mark_stale(std::span<const WrittenPage> written);
   // Hashes stale pages on this thread. Time for which the machine seems to have stalled is not
   // counted, so that a stall costs no hash.
@@ -47,9 +49,10 @@ class PageHashes {
 
   // Starts a new entry in each block's history. Call it once a step, before marking pages stale.
   void next_step();
-  // The pages of a block that the last step changed, and those that the last two both changed.
+  // The pages of a block that the last step changed, that the one before did, and that both did.
   PageSet changed(size_t block) const { return blocks_[block].changed; }
-  PageSet hot(size_t block) const { return changed(block) & blocks_[block].changed_before; }
+  PageSet changed_before(size_t block) const { return blocks_[block].changed_before; }
+  PageSet hot(size_t block) const { return changed(block) & changed_before(block); }
   PageSet stale(size_t block) const { return blocks_[block].stale; }
 
  private:
@@ -66,6 +69,7 @@ class PageHashes {
 
   // From `first` on, or else the number of pages.
   size_t next_stale(size_t first) const;
+  void add_stale(size_t block, PageSet pages);
   void refresh_blocks(size_t first, size_t end, Duration& left);
   void refresh_block(size_t block, size_t& ahead);
   void accept(size_t block, size_t page, uint64_t hash);

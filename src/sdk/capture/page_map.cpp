@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/limits.hpp"
 #include "sdk/capture/not_allowed.hpp"
 
 namespace tickrec::capture {
@@ -36,11 +37,21 @@ size_t scan(const Fd& pagemap, PagemapScan& request) {
 
 }  // namespace
 
-PageMap::PageMap(std::span<char> world) : world_(world), runs_(world.size() / kPageBytes / 2 + 1) {
+PageMap::PageMap(std::span<char> world)
+    : address_(reinterpret_cast<uint64_t>(world.data())),
+      runs_(0, limits::kWorldBytes / kPageBytes) {
+  set_pages(world.size() / kPageBytes);
+  std::ranges::fill(runs_, Run{});  // So that no step is the first to touch their memory.
   file_ = Fd(open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC));
   if (!file_) {
     not_allowed("/proc/self/pagemap", "mount /proc, and open the room before changing user");
   }
+}
+
+// At most every other page starts a run.
+void PageMap::set_pages(size_t pages) {
+  pages_ = pages;
+  runs_.grow(pages / 2 + 1);
 }
 
 bool PageMap::is_huge(size_t page) const {
@@ -64,21 +75,21 @@ void PageMap::protect(size_t first, size_t end) const {
 std::span<const PageMap::Run> PageMap::written(Then then, size_t first, size_t end) {
   const uint64_t base = address_of(0);
   size_t found = 0;
-  const uint64_t until = address_of(std::min(end, world_.size() / kPageBytes));
+  const uint64_t until = address_of(std::min(end, pages_));
   for (uint64_t from = address_of(first); from < until;) {
     PagemapScan request{.flags = kFailIfUntracked | (then == Then::kProtect ? kProtectMatching : 0),
                         .start = from,
                         .end = until,
-                        .regions = reinterpret_cast<uint64_t>(runs_.data() + found),
+                        .regions = reinterpret_cast<uint64_t>(runs_.begin() + found),
                         .region_count = std::min(kRunsPerCall, runs_.size() - found)};
     found += scan(file_, request);
     from = request.walk_end;
   }
-  for (Run& run : std::span(runs_).first(found)) {
+  for (Run& run : std::span(runs_.begin(), found)) {
     run.first = (run.first - base) / kPageBytes;
     run.end = (run.end - base) / kPageBytes;
   }
-  return std::span(runs_).first(found);
+  return std::span(runs_.begin(), found);
 }
 
 }  // namespace tickrec::capture

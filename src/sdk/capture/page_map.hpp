@@ -2,9 +2,8 @@
 
 #include <cstdint>
 #include <span>
-#include <vector>
 
-#include "sdk/capture/mapping.hpp"
+#include "sdk/capture/growing_array.hpp"
 
 namespace tickrec::capture {
 
@@ -20,6 +19,7 @@ class PageMap {
     uint64_t categories;  // The kernel's.
   };
 
+  size_t pages() const { return pages_; }
   // Whether this page is mapped as part of a huge one.
   bool is_huge(size_t page) const;
 
@@ -34,14 +34,14 @@ class PageMap {
   std::span<const Run> written(Then then, size_t first = 0, size_t end = SIZE_MAX);
 
  protected:
-  uint64_t address_of(size_t page) const {
-    return reinterpret_cast<uint64_t>(world_.data()) + page * kPageBytes;
-  }
+  uint64_t address_of(size_t page) const { return address_ + page * kPageBytes; }
+  void set_pages(size_t pages);
 
  private:
-  std::span<char> world_;
+  const uint64_t address_;
+  size_t pages_ = 0;
   Fd file_;
-  std::vector<Run> runs_;
+  GrowingArray<Run> runs_;
 };
 
 }  // namespace tickrec::capture

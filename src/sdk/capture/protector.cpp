@@ -39,9 +39,21 @@ void Protector::begin_step() {
 void Protector::end_step(PageHashes& hashes, size_t pages, Deadline deadline) {
   // A page that is left open is simply listed as written after the next step too.
   const bool is_due = make_plan(hashes, pages) >= kPagesWorthProtecting;
-  hashes.mark_stale(doubtful_.first, doubtful_.end);
-  if (!is_due) return;
+  mark_doubtful(hashes);
+  if (is_due) carry_out_plan(deadline);
+}
 
+void Protector::mark_doubtful(PageHashes& hashes) const {
+  hashes.mark_stale(doubtful_.first, doubtful_.end);
+}
+
+std::vector<Protector::Range>& Protector::new_plan() {
+  own_plan_.clear();
+  return own_plan_;
+}
+
+void Protector::carry_out_plan(Deadline deadline) {
+  if (own_plan_.empty()) return;
   if (++steps_overdue_ > kMostStepsOverdue) {
     for (const Range& range : own_plan_) {
       if (deadline.passed()) return;

@@ -29,11 +29,18 @@ class Protector {
   // Only in a room that leaves no idle time does the calling thread do so itself, until `deadline`.
   void end_step(PageHashes& hashes, size_t pages, Deadline deadline);
 
- private:
+  // ---- Or, in place of end_step(), all of these, for a caller that chooses the pages itself ----
   struct Range {
     size_t first = 0;
     size_t end = 0;
   };
+  // The range in which this step's writes may have been hidden.
+  void mark_doubtful(PageHashes& hashes) const;
+  // Empty, for the caller to fill.
+  std::vector<Range>& new_plan();
+  void carry_out_plan(Deadline deadline);
+
+ private:
   enum class Phase { kIdle, kAsked, kWorking };
 
   // Fills own_plan_, and returns how many open pages that would protect.

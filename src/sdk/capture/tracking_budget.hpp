@@ -28,6 +28,7 @@ class TrackingBudget {
   TrackingBudget(const TrackingCosts& costs, Duration allowance, size_t world_pages,
                  const std::function<bool(size_t page)>& is_huge);
 
+  const TrackingCosts& costs() const { return costs_; }
   // The most pages that are ever tracked: an escape takes longer the more there are.
   size_t reach() const { return reach_; }
   // The pages to track in a room whose steps are like this one, or none if it had better scan.

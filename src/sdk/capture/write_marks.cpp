@@ -55,10 +55,6 @@ Quarters quarters_of(unsigned cards) {
   return quarters;
 }
 
-bool is_zeroes(std::span<const char> bytes) {
-  return bytes[0] == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0;
-}
-
 }  // namespace
 
 bool WriteMarks::can_cover(size_t world_bytes) { return world_bytes <= kMostWorldBytes; }
@@ -67,6 +63,10 @@ WriteMarks::WriteMarks(std::span<const char> world)
     : address_(reinterpret_cast<uint64_t>(world.data())),
       pages_(world.size() / kPageBytes, kMostPages) {
   TICKREC_ASSERT(map_table() && can_cover(world.size()) && address_ % kPageBytes == 0);
+  forget();
+}
+
+void WriteMarks::forget() {
   for (size_t page = 0; page < pages_.size(); ++page) {
     uint8_t* const cards = cards_of(address_, page);
     if (marked_cards(cards) != 0) std::memset(cards, 0, kCardsInPage);

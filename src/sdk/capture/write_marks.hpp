@@ -18,6 +18,9 @@ class WriteMarks {
   // Forgets the marks so far. One to a world.
   explicit WriteMarks(std::span<const char> world);
 
+  // Forgets them again, after steps that something else has followed.
+  void forget();
+
   // Spares steps the page faults for the parts of `world` that are in use. It reads all of it.
   void prepare_for(std::span<const char> world);
   // Past what the table can describe, marks are useless.

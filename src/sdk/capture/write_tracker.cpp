@@ -43,8 +43,19 @@ WriteTracker::WriteTracker(std::span<char> world) : PageMap(world) {
     not_allowed("asynchronous write protection",
                 "use a kernel that is built with CONFIG_PTE_MARKER_UFFD_WP");
   }
-  uffdio_register range{.range = {address_of(0), world.size()}, .mode = UFFDIO_REGISTER_MODE_WP};
-  if (ioctl(faults_.get(), UFFDIO_REGISTER, &range) != 0) fail_errno("track writes to the world");
+  if (!track(0, pages())) fail_errno("track writes to the world");
+}
+
+bool WriteTracker::track(size_t first, size_t end) const {
+  uffdio_register range{.range = {address_of(first), (end - first) * kPageBytes},
+                        .mode = UFFDIO_REGISTER_MODE_WP};
+  return ioctl(faults_.get(), UFFDIO_REGISTER, &range) == 0;
+}
+
+bool WriteTracker::grow(size_t new_pages) {
+  if (!track(pages(), new_pages)) return false;
+  set_pages(new_pages);
+  return true;
 }
 
 void WriteTracker::lift(size_t first, size_t end) const {

@@ -18,11 +18,16 @@ class WriteTracker : public PageMap {
   // Protects nothing yet. Throws kSystem, with the remedy, where this is not allowed.
   explicit WriteTracker(std::span<char> world);
 
+  // Takes in the pages by which the world has grown, unprotected. Returns whether it could.
+  bool grow(size_t new_pages);
+
   // Ends the protection of the pages from `first` up to, but not including, `end`, which then count
   // as written. Any thread may call it, and it is safe in a signal handler.
   void lift(size_t first, size_t end) const;
 
  private:
+  bool track(size_t first, size_t end) const;
+
   Fd faults_;
 };
 

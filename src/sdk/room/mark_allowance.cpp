@@ -76,19 +76,28 @@ void MarkAllowance::begin_step(Duration spent) {
   share_.begin_step();
   added_ = step_time_ = Duration();
   looked_at_ = capture::thread_cpu_time();
+  give_way_to_any_debugger(nullptr);  // First, or its breakpoints would be covered by detours.
   stepping_ = MarkedCode::resume();
-  if (!stepping_) return;
-  look_in(time_to_spend(kMost));
+  if (stepping_) look_in(time_to_spend(kMost));
+}
+
+void MarkAllowance::skip_step() {
+  added_ = Duration();
   give_way_to_any_debugger(nullptr);
+  MarkedCode::suspend();
 }
 
 Duration MarkAllowance::end_step() {
-  if (stepping_.exchange(false)) stop_timer();
-  return added_;
+  if (!stepping_.exchange(false)) return added_;
+  stop_timer();
+  if (share_.looks() == 0) return added_;
+  const Duration since_look = std::min(capture::thread_cpu_time() - looked_at_, next_look_);
+  return added_.load() + part_of(since_look, share_.likely());
 }
 
 bool MarkAllowance::give_way_to_any_debugger(ucontext_t* interrupted) {
-  if (!debugger_.has_attached() || !stepping_.exchange(false)) return false;
+  if (!debugger_.has_attached() || has_given_way_.exchange(true)) return false;
+  stepping_ = false;
   stop_timer();
   MarkedCode::give_way_to_debugger(interrupted);
   return true;

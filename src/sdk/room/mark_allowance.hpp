@@ -28,6 +28,8 @@ class MarkAllowance {
 
   // `spent` is what recording has already added to this tick.
   void begin_step(capture::Duration spent);
+  // In its place, for a step that is to run the original code.
+  void skip_step();
   // Returns an estimate of what marks have added to the step.
   capture::Duration end_step();
 
@@ -44,11 +46,12 @@ class MarkAllowance {
   game::DebuggerWatch debugger_;
   std::atomic<capture::Duration> dense_allowance_;
   std::atomic<bool> stepping_ = false;
+  std::atomic<bool> has_given_way_ = false;
   MarkShare share_;
   capture::Duration looked_at_{};         // In the thread's processor time.
   capture::Duration next_look_{};         // How long after that the timer is set for.
   capture::Duration step_time_{};         // Until the last look, less any stalls.
-  std::atomic<capture::Duration> added_;  // By the time of the last look.
+  std::atomic<capture::Duration> added_;  // By the time of the last look, or of the escape.
   std::atomic<uint64_t> escapes_ = 0;
 };
 

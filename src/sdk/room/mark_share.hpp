@@ -17,7 +17,8 @@ class MarkShare {
     ++looks_;
     sum_ += share;
     sum_of_squares_ += share * share;
-    usual_ = std::min(usual_ + (share - usual_) / kLooksRemembered, kMostUsual);
+    remembered_ = std::min(remembered_ + 1, kLooksRemembered);
+    usual_ = std::min(usual_ + (share - usual_) / remembered_, kMostUsual);
   }
 
   double looks() const { return looks_; }
@@ -40,6 +41,7 @@ class MarkShare {
   double looks_ = 0;
   double sum_ = 0;
   double sum_of_squares_ = 0;
+  double remembered_ = 0;
   double usual_ = 0;
 };
 

@@ -52,7 +52,8 @@ void StepRecording::before_step(Step step, BytesView actions) {
   game_began_ = capture::thread_cpu_time();
   added_ = game_began_ - began;
   capture_.begin_step(added_);
-  if (mark_allowance_) mark_allowance_->begin_step(added_);
+  if (!mark_allowance_) return;
+  capture_.needs_marks() ? mark_allowance_->begin_step(added_) : mark_allowance_->skip_step();
 }
 
 void StepRecording::log_readings(BytesView readings) {

@@ -1,0 +1,170 @@
+#include "sdk/capture/working_set.hpp"
+
+#include <gmock/gmock.h>
+
+#include "sdk/capture/capture.hpp"
+#include "sdk/capture/scratch_world.hpp"
+#include "sdk/capture/test_writer.hpp"
+
+namespace tickrec::capture {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kPages = 4000;  // More than may be open, or are always hashed.
+constexpr size_t kHotPages = 600;
+
+// A room whose marks are dear. Like a game, it leaves none in a step that needs none.
+class LongSteps {
+ public:
+  explicit LongSteps(uint64_t seed) : random_(seed) { game::cards::map_table(); }
+
+  size_t below(size_t limit) { return random_() % limit; }
+  size_t pages() const { return world.memory().pages(); }
+  StateHash truth() const { return hash_from_scratch(world.bytes()); }
+
+  void write(size_t page, char more = 1) {
+    volatile char& byte = world.bytes()[page * kPageBytes + below(kPageBytes)];
+    if (has_marks_) game::cards::mark(reinterpret_cast<uint64_t>(&byte), 1);
+    byte = static_cast<char>(byte + more);
+  }
+  void write_as_usual() {
+    for (size_t page = 0; page < kHotPages; ++page) write(2 * page);
+    for (int count = 0; count < 20; ++count) write(below(pages()), static_cast<char>(below(2)));
+  }
+  void write_all() {
+    for (size_t page = 0; page < pages(); ++page) write(page);
+  }
+  void grow(size_t more) {
+    world.grow((pages() + more) * kPageBytes);
+    capture.grow(pages());
+  }
+
+  std::optional<StateHash> run(const std::function<void()>& game) {
+    has_marks_ = capture.needs_marks();
+    if (!has_marks_) game::cards::mark_unseen();
+    capture.begin_step();
+    game();
+    return capture.end_step(has_marks_ ? marks_cost : 0s);
+  }
+  void check(const std::function<void()>& game) {
+    const std::optional<StateHash> at_once = run(game);
+    ASSERT_EQ(at_once ? at_once : capture.settle(), truth());
+  }
+  // Returns whether it came to need none.
+  bool play_until_marks_go(int most_steps = 200) {
+    for (int step = 0; step < most_steps && capture.needs_marks(); ++step)
+      check([&] { write_as_usual(); });
+    return !capture.needs_marks();
+  }
+
+  Duration marks_cost = 600us;
+  ScratchWorld world{kPages * kPageBytes, 2 * kPages* kPageBytes};
+  std::unique_ptr<CaptureFeed> capture_feed = std::make_unique<CaptureFeed>();
+  Capture capture{world.memory(), Step(), *capture_feed, Tracking::kMarks};
+
+ private:
+  std::mt19937_64 random_;
+  bool has_marks_ = true;
+};
+
+class WorkingSetTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (const auto why = why_tracking_is_unavailable()) GTEST_SKIP() << *why;
+  }
+
+  // A room that finds page faults very slow as it opens keeps its marks, so this may open several.
+  LongSteps& open_without_marks() {
+    for (int tries = 0; tries < 100; ++tries) {
+      if (room_.emplace(++seed_).play_until_marks_go()) return *room_;
+    }
+    throw std::runtime_error("no room left its marks");
+  }
+
+  std::optional<LongSteps> room_;
+  uint64_t seed_ = 0;
+};
+
+// Idle time of every length, so that scans and protection are cut off at random places.
+TEST_F(WorkingSetTest, AnyHashThatItGivesEqualsOneFromScratch) {
+  for (int rooms = 0; rooms < 6; ++rooms) {
+    LongSteps& room = open_without_marks();
+    for (int step = 0; step < 300; ++step) {
+      StateHash truth{};
+      std::optional<StateHash> hash = room.run([&] {
+        const size_t choice = room.below(100);
+        if (choice == 0) room.write_all();
+        if (choice < 4) room.grow(kBlockPages);
+        if (choice < 90) room.write_as_usual();
+        if (choice % 10 == 1) room.write(room.pages() - 1);
+        truth = room.truth();
+      });
+      if (room.below(2) == 0) std::this_thread::sleep_for(room.below(600) * 1us);
+      if (!hash) hash = room.capture.settle(Deadline(room.below(3) * 200us));
+      ASSERT_EQ(hash.value_or(truth), truth) << "seed " << seed_ << ", step " << step;
+    }
+    EXPECT_EQ(room.capture.settle(), room.truth());
+    EXPECT_TRUE(room.capture.follows_marks()) << "the audit found a missed write";
+  }
+}
+
+TEST_F(WorkingSetTest, EveryStepIsHashedWithNoIdleTime) {
+  LongSteps& room = open_without_marks();
+  for (int step = 0; step < 500; ++step) {
+    StateHash truth{};
+    const std::optional<StateHash> at_once = room.run([&] {
+      room.write_as_usual();
+      truth = room.truth();
+    });
+    ASSERT_EQ(at_once ? at_once : room.capture.settle(room.capture.catch_up()), truth) << step;
+  }
+  EXPECT_FALSE(room.capture.needs_marks());
+}
+
+TEST_F(WorkingSetTest, ARewriteEscapesAfterFewFaultsAndMarksTakeOverForAWhile) {
+  LongSteps& room = open_without_marks();
+  int64_t faults = 0;
+  room.check([&] {
+    faults = -FaultAlarm::faults();
+    room.write_all();
+    faults += FaultAlarm::faults();
+  });
+  EXPECT_LT(faults, 900);  // 2 ms of them.
+  EXPECT_EQ(room.capture.escapes(), 1U);
+  EXPECT_FALSE(room.play_until_marks_go(10));
+  EXPECT_TRUE(room.play_until_marks_go());
+}
+
+TEST_F(WorkingSetTest, MarksComeBackWhenTooManyPagesAreOpen) {
+  LongSteps& room = open_without_marks();
+  size_t hot = 2 * kHotPages;
+  for (; hot < kPages && !room.capture.needs_marks(); hot += 20) {
+    room.check([&] {
+      for (size_t page = 0; page < hot; page += page < 2 * kHotPages ? 2 : 1) room.write(page);
+    });
+  }
+  EXPECT_TRUE(room.capture.needs_marks());
+  EXPECT_EQ(room.capture.escapes(), 0U);
+  room.check([&] { room.write_as_usual(); });
+}
+
+TEST_F(WorkingSetTest, ShortStepsKeepTheirMarks) {
+  LongSteps& room = room_.emplace(1);
+  room.marks_cost = 100us;
+  EXPECT_FALSE(room.play_until_marks_go());
+}
+
+TEST_F(WorkingSetTest, ScatteredWritesKeepTheirMarksAndCauseNoFaults) {
+  LongSteps& room = room_.emplace(1);
+  for (int step = 0; step < 100; ++step) {
+    room.check([&] {
+      for (int count = 0; count < 1000; ++count) room.write(room.below(kPages));
+    });
+    ASSERT_TRUE(room.capture.needs_marks());
+  }
+  EXPECT_EQ(room.capture.escapes(), 0U);
+}
+
+}  // namespace
+}  // namespace tickrec::capture
