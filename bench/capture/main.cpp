@@ -68,6 +68,12 @@ void print_row(const Scenario& scenario, std::string_view played, const Figures&
       figures.unhashed, figures.cpu_percent);
 }
 
+// The other columns are those of the rows above it.
+void print_row(const Scenario& scenario, std::string_view played, const TwinFigures& figures) {
+  fmt::print("| {:17} | {} beside twins | | | | | | {:.0f} | | | | | {} | {:.1f}% |\n",
+             scenario.name, played, figures.worst_usual_us, figures.unhashed, figures.cpu_percent);
+}
+
 // Gathers what fails the gate, over all scenarios.
 class Verdict {
  public:
@@ -78,13 +84,19 @@ class Verdict {
             fmt::format("{}: {} {:.0f} us, over {}", scenario.name, what, us, limit_us));
     };
     const Figures& recorded = trial.recorded;
-    at_most(tick_gate::kMostWorkUs, recorded.worst_least_us, "part 1: a step's least is");
+    const std::optional<TwinFigures>& twins = trial.recorded_beside_twins;
+    if (twins) {
+      at_most(tick_gate::kMostWorkUs, twins->worst_usual_us,
+              fmt::format("part 1: step {} exceeds its twin by", twins->worst_step));
+    } else {
+      at_most(tick_gate::kMostWorkUs, recorded.worst_least_us, "part 1: a step's least is");
+    }
     at_most(tick_gate::kMostWorkUs, recorded.worst_priced_us, "part 2: a step is priced at");
     at_most(tick_gate::kMostSleepUs, recorded.worst_slept_us, "part 2: a step slept");
     at_most(tick_gate::margin_us(is_heavy(scenario)), quantile(recorded.added_us, 0.999),
             "part 4: p99.9 is");
-    if (recorded.unhashed > 0)
-      failures_.push_back(fmt::format("{}: {} steps unhashed", scenario.name, recorded.unhashed));
+    if (const uint64_t unhashed = recorded.unhashed + (twins ? twins->unhashed : 0); unhashed > 0)
+      failures_.push_back(fmt::format("{}: {} steps unhashed", scenario.name, unhashed));
     std::ranges::transform(recorded.slow_steps, trial.control.slow_steps,
                            std::back_inserter(excess_), std::minus());
   }
@@ -147,6 +159,8 @@ int run(int argc, char** argv) {
     print_row(scenario, "tickrec", trial.recorded);
     print_row(scenario, "control", trial.control);
     if (trial.forked) print_row(scenario, "fork", *trial.forked);
+    if (trial.recorded_beside_twins) print_row(scenario, "tickrec", *trial.recorded_beside_twins);
+    if (trial.forked_beside_twins) print_row(scenario, "fork", *trial.forked_beside_twins);
     verdict.add(scenario, trial);
   }
   return verdict.print() ? 0 : 1;

@@ -24,6 +24,7 @@ using games::StepCost;
 constexpr Clock::duration kStepTime = 33'333'333ns;
 constexpr uint64_t kArithmeticMs = 2;  // The reference room's.
 constexpr uint32_t kPlayers = 64;
+constexpr size_t kMostRooms = 4;  // That any scenario has.
 
 // A play's results, in memory that its processes share.
 class Results {
@@ -31,20 +32,26 @@ class Results {
   Results(int rooms, int steps)
       : rooms_(rooms),
         steps_(steps),
-        file_("results", sizeof(Totals) + rooms_ * steps_ * sizeof(StepCost)) {}
+        file_("results", sizeof(Totals) + rooms_ * steps_ * sizeof(StepCost)) {
+    TICKREC_ASSERT(rooms_ <= kMostRooms);
+  }
 
+  struct Counts {
+    uint64_t late;
+    uint64_t unhashed;
+    double background_percent;
+  };
   struct Totals {
     std::atomic<size_t> rooms_open;
     std::atomic<size_t> rooms_done;
-    std::atomic<uint64_t> late;
-    std::atomic<uint64_t> unhashed;
-    std::atomic<double> background_percent;
+    std::array<Counts, kMostRooms> counts;
   };
+  int rooms() const { return static_cast<int>(rooms_); }
   Totals& totals() { return *reinterpret_cast<Totals*>(memory_.bytes().data()); }
-  std::span<StepCost> all_steps() {
-    return {reinterpret_cast<StepCost*>(&totals() + 1), rooms_ * steps_};
+  Counts& counts_of(int seat) { return totals().counts.at(seat); }
+  std::span<StepCost> steps_of(int seat) {
+    return {reinterpret_cast<StepCost*>(&totals() + 1) + seat * steps_, steps_};
   }
-  std::span<StepCost> steps_of(int room) { return all_steps().subspan(room * steps_, steps_); }
 
   // Waits for the other rooms, and returns a time at which all of them can agree a step begins.
   Clock::time_point start_together() {
@@ -85,27 +92,36 @@ std::vector<games::Action> inputs_of(int room, uint32_t step) {
   return inputs;
 }
 
-void run_room(const Scenario& scenario, int room, Contender& contender, Results& results) {
+// One of the processes of a play.
+struct Seat {
+  int room;  // Which gives its seed and its actions.
+  const OpenRoom& open;
+  Play& play;
+};
+
+void run_room(const Scenario& scenario, int seat, int room, Contender& contender,
+              Results& results) {
   const auto background_us = [&] {
     return games::now_us(CLOCK_PROCESS_CPUTIME_ID) - games::now_us(CLOCK_THREAD_CPUTIME_ID) +
            contender.helpers_cpu_us();
   };
-  const std::span<StepCost> steps = results.steps_of(room);
+  const std::span<StepCost> steps = results.steps_of(seat);
   const size_t half = steps.size() / 2;
   double half_way_us = 0;
   Clock::time_point due = results.start_together();
-  if (!scenario.in_phase) due += kStepTime * room / scenario.rooms;
+  if (!scenario.in_phase) due += kStepTime * seat / results.rooms();
   for (uint32_t step = 0; step < steps.size(); ++step, due += kStepTime) {
     const std::vector<games::Action> inputs = inputs_of(room, step);
     std::this_thread::sleep_until(due);
     if (step == half) half_way_us = background_us();
     steps[step] = contender.step(inputs);
-    if (Clock::now() > due + kStepTime) ++results.totals().late;
+    if (Clock::now() > due + kStepTime) ++results.counts_of(seat).late;
   }
   std::this_thread::sleep_until(due);
   const std::chrono::duration<double, std::micro> metered = (steps.size() - half) * kStepTime;
-  results.totals().background_percent += 100 * (background_us() - half_way_us) / metered.count();
-  results.totals().unhashed += contender.finish();
+  results.counts_of(seat).background_percent =
+      100 * (background_us() - half_way_us) / metered.count();
+  results.counts_of(seat).unhashed = contender.finish();
   ++results.totals().rooms_done;
 }
 
@@ -143,29 +159,55 @@ void start_process(const Scenario& scenario, const Course& course,
   }
 }
 
-}  // namespace
-
-Play play(const Scenario& scenario, const Course& course, const OpenRoom& open_room) {
+// Each seat's room is added to its `Play`.
+void play_seats(const Scenario& scenario, const Course& course, const std::vector<Seat>& seats) {
   games::operations_per_ms();  // Measured once, so that every play has the same work.
-  Results results(scenario.rooms, course.steps);
-  Results::Totals& totals = results.totals();
+  Results results(static_cast<int>(seats.size()), course.steps);
   for (int hog = 0; hog < scenario.hogs; ++hog) {
     start_process(scenario, course, [&] {
-      while (totals.rooms_done == 0) games::pad_with_arithmetic(1000);
+      while (results.totals().rooms_done == 0) games::pad_with_arithmetic(1000);
     });
   }
-  for (int room = 0; room < scenario.rooms; ++room) {
+  for (int seat = 0; seat < results.rooms(); ++seat) {
     start_process(scenario, course, [&] {
-      run_room(scenario, room, *open_room(options_of(scenario, room)), results);
+      const int room = seats[seat].room;
+      run_room(scenario, seat, room, *seats[seat].open(options_of(scenario, room)), results);
     });
   }
   for (int status = 0; wait(&status) > 0;) {
     if (status != 0) fail(Cause::kSystem, "a room of {} failed", scenario.name);
   }
-  return {.steps = {results.all_steps().begin(), results.all_steps().end()},
-          .late = totals.late,
-          .unhashed = totals.unhashed,
-          .background_percent = totals.background_percent / scenario.rooms};
+  for (int seat = 0; seat < results.rooms(); ++seat) {
+    Play& play = seats[seat].play;
+    std::ranges::copy(results.steps_of(seat), std::back_inserter(play.steps));
+    play.late += results.counts_of(seat).late;
+    play.unhashed += results.counts_of(seat).unhashed;
+    play.background_percent += results.counts_of(seat).background_percent / scenario.rooms;
+  }
+}
+
+}  // namespace
+
+Play play(const Scenario& scenario, const Course& course, const OpenRoom& open_room) {
+  Play played;
+  std::vector<Seat> seats;
+  for (int room = 0; room < scenario.rooms; ++room) seats.push_back({room, open_room, played});
+  play_seats(scenario, course, seats);
+  return played;
+}
+
+TwinPlay play_with_twins(const Scenario& scenario, const Course& course, const OpenRoom& open_room,
+                         const OpenRoom& open_twin) {
+  TwinPlay played;
+  for (int room = 0; room < scenario.rooms;) {
+    std::vector<Seat> seats;
+    for (; room < scenario.rooms && std::ssize(seats) < scenario.rooms; ++room) {
+      seats.push_back({room, open_room, played.rooms});
+      seats.push_back({room, open_twin, played.twins});
+    }
+    play_seats(scenario, course, seats);
+  }
+  return played;
 }
 
 }  // namespace tickrec::bench

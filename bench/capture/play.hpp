@@ -23,4 +23,14 @@ using OpenRoom = std::function<std::unique_ptr<Contender>(Room::Options)>;
 // Runs each room in a fresh process, at 30 steps a second, with 64 inputs in each.
 Play play(const Scenario& scenario, const Course& course, const OpenRoom& open_room);
 
+// The same rooms, each taking turns on its core with a twin that plays the same steps. So the two
+// meet the machine in much the same state. Only as many pairs run at once as leave the core as busy
+// as the scenario has it, or one pair if it has one room.
+struct TwinPlay {
+  Play rooms;
+  Play twins;
+};
+TwinPlay play_with_twins(const Scenario& scenario, const Course& course, const OpenRoom& open_room,
+                         const OpenRoom& open_twin);
+
 }  // namespace tickrec::bench

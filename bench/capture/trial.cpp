@@ -17,23 +17,32 @@ using tick_gate::StepCost;
 constexpr double kStepUs = 1e6 / 30;
 constexpr size_t kStepsPerMinute = 1800;
 
-Play play_unrecorded(const Scenario& scenario, const Course& course, double padding_us = 0) {
-  return play(scenario, course, [&](Room::Options options) {
+OpenRoom open_unrecorded(double padding_us = 0) {
+  return [=](Room::Options options) {
     options.recording = TICKREC_OFF;
     return open_sdk_room(options, padding_us);
-  });
+  };
 }
 
-Play play_recorded(const Scenario& scenario, const Course& course) {
-  const auto folder =
+// For the recordings of one play.
+class Folder {
+ public:
+  ~Folder() {
+    std::error_code ignored;
+    std::filesystem::remove_all(path_, ignored);
+  }
+
+  OpenRoom open_recorded() const {
+    return [this](Room::Options options) {
+      options.folder = path_;
+      return open_sdk_room(options);
+    };
+  }
+
+ private:
+  const std::filesystem::path path_ =
       std::filesystem::temp_directory_path() / fmt::format("capture-bench-{}", getpid());
-  Play played = play(scenario, course, [&](Room::Options options) {
-    options.folder = folder;
-    return open_sdk_room(options);
-  });
-  std::filesystem::remove_all(folder);
-  return played;
-}
+};
 
 // Less the game's arithmetic, which is the same in all plays and only adds noise.
 double mean_cpu_us(const Play& play) {
@@ -87,6 +96,42 @@ Figures compare(const std::vector<Play>& plays, const std::vector<Play>& unrecor
   return figures;
 }
 
+TwinFigures compare(const std::vector<TwinPlay>& plays) {
+  TwinFigures figures;
+  for (size_t step = 0; step < plays.front().rooms.steps.size(); ++step) {
+    std::vector<StepCost> costs;
+    std::vector<StepCost> twins;
+    for (const TwinPlay& play : plays) {
+      costs.push_back(play.rooms.steps[step]);
+      twins.push_back(play.twins.steps[step]);
+    }
+    const double usual_us = tick_gate::usual_excess_us(costs, twins);
+    if (usual_us <= figures.worst_usual_us) continue;
+    figures.worst_usual_us = usual_us;
+    figures.worst_step = step;
+  }
+  for (const auto& [rooms, twins] : plays) {
+    figures.unhashed += rooms.unhashed;
+    const double added_us = mean_cpu_us(rooms) - mean_cpu_us(twins);
+    figures.cpu_percent +=
+        (100 * added_us / kStepUs + rooms.background_percent) / static_cast<double>(plays.size());
+  }
+  return figures;
+}
+
+void add_twins(const Scenario& scenario, const Course& course, bool with_fork, Trial& trial) {
+  std::vector<TwinPlay> recorded;
+  std::vector<TwinPlay> forked;
+  while (recorded.size() < tick_gate::kTwinPlays) {
+    recorded.push_back(
+        play_with_twins(scenario, course, Folder().open_recorded(), open_unrecorded()));
+    if (with_fork)
+      forked.push_back(play_with_twins(scenario, course, open_forking_room, open_unrecorded()));
+  }
+  trial.recorded_beside_twins = compare(recorded);
+  if (with_fork) trial.forked_beside_twins = compare(forked);
+}
+
 }  // namespace
 
 Trial run_trial(const Scenario& scenario, const Course& course, const tick_gate::Prices& prices,
@@ -96,16 +141,17 @@ Trial run_trial(const Scenario& scenario, const Course& course, const tick_gate:
   std::vector<Play> control;
   std::vector<Play> forked;
   while (recorded.size() < tick_gate::kPlays) {
-    unrecorded.push_back(play_unrecorded(scenario, course));
-    recorded.push_back(play_recorded(scenario, course));
+    unrecorded.push_back(play(scenario, course, open_unrecorded()));
+    recorded.push_back(play(scenario, course, Folder().open_recorded()));
     const double added_us = mean_cpu_us(recorded.back()) - mean_cpu_us(unrecorded.back());
     control.push_back(
-        play_unrecorded(scenario, course, std::min(added_us, tick_gate::kMostWorkUs)));
+        play(scenario, course, open_unrecorded(std::min(added_us, tick_gate::kMostWorkUs))));
     if (with_fork) forked.push_back(play(scenario, course, open_forking_room));
   }
   Trial trial{compare(recorded, unrecorded, course, prices),
               compare(control, unrecorded, course, prices)};
   if (with_fork) trial.forked = compare(forked, unrecorded, course, prices);
+  if (!scenario.pattern) add_twins(scenario, course, with_fork, trial);
   return trial;
 }
 

@@ -18,13 +18,24 @@ struct Figures {
   double cpu_percent = 0;  // Of a core, for one room: every thread and helper.
 };
 
+// The same against unrecorded twins, which a real game needs.
+struct TwinFigures {
+  double worst_usual_us = 0;  // Of each step's median in the plays.
+  size_t worst_step = 0;
+  uint64_t unhashed = 0;
+  double cpu_percent = 0;
+};
+
 struct Trial {
   Figures recorded;
   Figures control;
   std::optional<Figures> forked;
+  std::optional<TwinFigures> recorded_beside_twins;
+  std::optional<TwinFigures> forked_beside_twins;
 };
 
 // Plays the scenario unrecorded, recorded and as a padded control, in turn, three times.
+// A real game is then played beside twins as well.
 Trial run_trial(const Scenario& scenario, const Course& course, const tick_gate::Prices& prices,
                 bool with_fork);
 

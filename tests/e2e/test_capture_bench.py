@@ -21,8 +21,10 @@ def bench(folder, programs, *options, **variables):
 def test_each_scenario_has_a_row_beside_the_controls_and_the_peers(tmp_path):
     printed = bench(tmp_path, BIN, "--scenario", "tiny,brawl", "--steps", "5", "--fork")
     rows = [line.replace("|", "").split() for line in printed.splitlines() if line.startswith("| ")]
-    assert [row[:2] for row in rows[1:]] == [[scenario, played] for scenario in ("tiny", "brawl")
-                                             for played in ("tickrec", "control", "fork")]
+    assert [row[:2] for row in rows[1:7]] == [[scenario, played] for scenario in ("tiny", "brawl")
+                                              for played in ("tickrec", "control", "fork")]
+    assert [row[:4] for row in rows[7:]] == [["brawl", played, "beside", "twins"]
+                                             for played in ("tickrec", "fork")]
 
 
 @pytest.mark.parametrize("bug, steps, failure", [("hashes_on_a_timer", 40, "a step is priced at"),

@@ -29,6 +29,15 @@ Added::Added(const StepCost& step, const Baseline& baseline, const Prices& price
       slept_us(step.slept_us),
       slow(step.all_cpu_us() + step.blocked_us - baseline.least.all_cpu_us() > kPromiseUs) {}
 
+double usual_excess_us(std::span<const StepCost> plays, std::span<const StepCost> twins) {
+  TICKREC_ASSERT(!plays.empty() && plays.size() == twins.size());
+  std::vector<double> excess_us;
+  for (size_t play = 0; play < plays.size(); ++play)
+    excess_us.push_back(plays[play].cpu_us + plays[play].blocked_us - twins[play].cpu_us);
+  std::ranges::sort(excess_us);
+  return excess_us[excess_us.size() / 2];
+}
+
 // Exact, by counting: ways[n] is the chance that the entries which come out positive add up to n.
 double chance_of(std::span<const int64_t> excess) {
   std::vector<double> ways{1};

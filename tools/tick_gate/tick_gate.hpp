@@ -18,6 +18,10 @@ constexpr double kMostWorkUs = 1500;
 constexpr double kMostSleepUs = 500;
 // Parts 1 and 3 take a step's least time in this many plays, since a stall only ever adds to it.
 constexpr uint32_t kPlays = 3;
+// A real game waits for memory, and a shared machine makes the same step take half or twice as long
+// from one second to the next. Part 1 then takes a step's median excess over a twin's, in this
+// many.
+constexpr uint32_t kTwinPlays = 9;
 // Part 3 fails a faultless product this often.
 constexpr double kSignificance = 0.001;
 // Part 4: the most at p99.9.
@@ -45,6 +49,10 @@ struct Added {
   // Whether it took 2 ms more than the least unrecorded play, stalls in the game's work included.
   bool slow;
 };
+
+// Part 1 with twins: what each play of a step cost beyond the twin that played it next, at the
+// median. Unlike a least, it gains nothing from a twin's stall.
+double usual_excess_us(std::span<const StepCost> plays, std::span<const StepCost> twins);
 
 // The permutation test of part 3. Each entry is one machine-minute's slow steps, less its
 // control's. Returns the chance of a total this high or higher, were the two labels dealt at random

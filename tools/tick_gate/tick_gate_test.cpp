@@ -41,6 +41,15 @@ TEST(Added, AStallMakesAStepSlowAndLeavesItsPrice) {
   EXPECT_DOUBLE_EQ(stalled.priced_us, 10 * 2 + 5 + 100);
 }
 
+TEST(UsualExcess, IsWhatMostPlaysAddHoweverFastTheMachineIs) {
+  const std::vector<StepCost> twins{{.cpu_us = 3000}, {.cpu_us = 7000}, {.cpu_us = 6500}};
+  std::vector<StepCost> plays{{.cpu_us = 6000}, {.cpu_us = 7300}, {.cpu_us = 6700}};
+  EXPECT_EQ(usual_excess_us(plays, twins), 300);  // The least of each differ by 3000.
+
+  plays = {{.cpu_us = 4000, .blocked_us = 600}, {.cpu_us = 8600}, {.cpu_us = 3500}};
+  EXPECT_EQ(usual_excess_us(plays, twins), 1600);  // The least of each differ by 500.
+}
+
 TEST(Added, TimeBlockedCounts) {
   const Added added({.cpu_us = 100, .blocked_us = 2000, .slept_us = 600}, {}, kPrices);
   EXPECT_EQ(added.us, 2100);
