@@ -46,6 +46,22 @@ It cannot tell an atomic from a race, which is why that finding can be allowed.
 The sets are blocks of the world's heap, made at first use. Resetting them in each step would have been simpler, but changes what a generator or a cache does.
 Drawing and `OutsideWorld` scopes get spare sets, so a logger's buffer stays out of the world. The exceptions in flight cross such scopes, and have a place of their own.
 
+## One look-up on both sides of a scope
+
+A compiler takes a `thread_local`'s address for a constant. A function that used one both in and out of an `OutsideWorld` scope then wrote the wrong set, and the game diverged.
+We first blamed Clang. `tests/jobs/lodger.cpp` shows that GCC does it too, and one look-up can even serve different variables.
+
+| Option | Why not |
+|---|---|
+| A compiler flag | We found none. LLVM merges the look-ups before it picks a model for them |
+| Tell users to move the use into a function of its own | It was the rule for a day. A breach was silent |
+| Compare the world's set at a scope's end, and report a change | It costs as much as a fix, and misses the world reading the scope's copy |
+| One address, and the two sets change places at every scope's edge | A logger that gives its `thread_local`'s address to another thread would break, and every scope would pay |
+| **The same, but only in a game that has such a function** | Kept |
+
+Only the last was built. The loader looks for a function that both opens a scope and looks a `thread_local` up, or that returns with a scope open.
+A scope's edge then compares the two sets, and exchanges the parts that differ.
+
 ## Wrong guesses
 
 - A job's `OutsideWorld` scope first used its thread's real variables. The doctor runs one lane inside another's wait, and two then grew the same vector.
@@ -56,4 +72,4 @@ Drawing and `OutsideWorld` scopes get spare sets, so a logger's buffer stays out
 
 - A job that sends a message waits. A buffer for each lane would mend that.
 - A step cannot [escape from its marks](write-marks.md#the-bound) while other threads are in its code, so within a loop their cost has no bound.
-- A compiler may reuse a `thread_local`'s address across the edge of an `OutsideWorld` scope in one function. The doctor and the hashes see what follows.
+- In a game whose scopes swap, another thread that keeps the address of a logger's `thread_local` finds the world's copy there.

@@ -2,7 +2,7 @@
 import pytest
 
 from duel import Desk
-from harness import BIN, BUILD, CHECK_FAILED, DIFFERS, OK, run, wait_until
+from harness import BIN, BUILD, CHECK_FAILED, DIFFERS, OK, SOURCE, run, wait_until
 
 
 def crew(variant):
@@ -82,3 +82,20 @@ def test_a_shared_write_can_be_allowed_and_a_race_cannot(desk):
     allow = ["--allow", "shared_write", "--allow", "race", "--game-config"]
     assert desk.json("doctor", crew("original"), *allow, "shared_total")["verdict"] == "allowed"
     desk.json("doctor", crew("original"), *allow, "neighbour", code=CHECK_FAILED)
+
+
+@pytest.mark.parametrize("compiler", ["g++", "clang++-19"])
+@pytest.mark.parametrize("source, configs", [("crew", [""]),
+                                             ("lodger", ["inside first", "outside first"])])
+def test_one_function_may_use_a_thread_local_in_and_out_of_the_world(desk, compiler, source,
+                                                                     configs):
+    game = desk.folder / "game.so"
+    run(BIN / "tickrec-cc", compiler, "-std=c++20", "-O2", "-fvisibility=hidden", "-w",
+        SOURCE / f"tests/jobs/{source}.cpp", "-o", game, env=desk.env)
+    for config in configs:
+        room = desk.record(config, game)
+        assert desk.json("rerun", room.file)["verdict"] == "identical"
+        assert desk.json("rerun", room.file, "--build", game)["first_difference"] is None
+        # These scopes handle outside addresses in their caller's frame, which no wipe reaches.
+        desk.json("doctor", game, "--game-config", config, "--steps", 100,
+                  "--allow", "unsteady_stack")

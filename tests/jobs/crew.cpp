@@ -46,9 +46,6 @@ TICKREC_DESCRIBE(Worker, value, notes);
 
 [[gnu::noinline]] Loose loosen(uint64_t value) { return {static_cast<char>(value), value}; }
 
-// Within one function, Clang looks a thread_local up once, so the scope would get the world's.
-[[gnu::noinline]] void note_outside(size_t index) { scratch.push_back(index); }
-
 // It ends only if two jobs run at once.
 void meet(size_t) {
   for (++arrived; arrived < 2;) continue;
@@ -159,7 +156,7 @@ struct World {
       }
       case 5: {
         const tickrec::OutsideWorld outside;
-        note_outside(index);
+        scratch.push_back(index);
         break;
       }
       default:

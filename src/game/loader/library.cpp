@@ -10,6 +10,7 @@
 #include "base/files.hpp"
 #include "base/limits.hpp"
 #include "base/text.hpp"
+#include "game/loader/outside_scopes.hpp"
 
 namespace tickrec::game {
 namespace {
@@ -126,8 +127,11 @@ Library::Library(const std::filesystem::path& path, const elf::File& file, Marks
   exchange().step = 0;
   the_surroundings = &surroundings_;
   if (definition_.grows) surroundings_.note_new_feature();
+  const bool swaps_thread_locals =
+      definition_.keeps_thread_locals && may_carry_thread_locals_across_scopes(file);
+  if (swaps_thread_locals) surroundings_.note_new_feature();
   call(Call::kLoad, reinterpret_cast<uint64_t>(static_cast<AnswerRequest*>(answer_request)),
-       reinterpret_cast<uint64_t>(&JobRunner::schedule));
+       reinterpret_cast<uint64_t>(&JobRunner::schedule), swaps_thread_locals ? 1 : 0);
   unmap_world();
   obstacles_.watch_imports(file, definition_);
 

@@ -7,6 +7,7 @@
 
 #include "game/runtime/open_files.hpp"
 #include "game/runtime/process.hpp"
+#include "game/runtime/thread_locals.hpp"
 
 extern "C" {
 // From cmake/game_sections.ld.
@@ -174,6 +175,7 @@ void carry_out(Exchange& call) {
   const auto [first, second, third] = call.arguments;
   switch (call.call) {
     case Call::kLoad:
+      if (third != 0) swap_thread_locals_at_scopes();
       return load(first, second);
     case Call::kUnload:
       return replace_own_state(nullptr);
@@ -229,7 +231,7 @@ extern "C" void tickrec_carry_out_call() {
   process.may_use_heap = !owns_its_memory() && !leaves_world_alone;
   process.is_playing = call.call != Call::kLoad && call.call != Call::kUnload;
   process.may_grow = game.heap_bytes == nullptr && !leaves_world_alone;
-  lane().outside_depth = 0;
+  forget_scopes();
   process.rest_of_tokens = nullptr;
   process.may_change_world = !leaves_world_alone;
   process.clock_readings = 0;
@@ -241,6 +243,7 @@ extern "C" void tickrec_carry_out_call() {
   } catch (...) {
     std::strcpy(call.failure, "it threw something that is not a std::exception");
   }
+  leave_open_scopes();
   if (process.is_playing) detach_streams();
   process.may_use_heap = process.is_playing = false;
 }

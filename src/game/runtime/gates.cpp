@@ -68,7 +68,7 @@ uint64_t dynamic_entry(int64_t tag) {
 }
 
 bool map_stack_and_thread_locals() {
-  const uint64_t bytes = IMPORT_STACK_BYTES + (1 + kJobLanes) * spare_set_bytes(segment(PT_TLS));
+  const uint64_t bytes = IMPORT_STACK_BYTES + kSpareSets * spare_set_bytes(segment(PT_TLS));
   if (mmap(at(kImportStackAddress), bytes, PROT_READ | PROT_WRITE,
            MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE, -1,
            0) != at(kImportStackAddress)) {

@@ -6,6 +6,7 @@
 
 #include "game/runtime/job_heaps.hpp"
 #include "game/runtime/process.hpp"
+#include "game/runtime/thread_locals.hpp"
 
 namespace tickrec::ingame {
 
@@ -58,7 +59,7 @@ void tickrec_wait_for_turn() {
 [[noreturn]] void tickrec_run_job() {
   const uint32_t number = lane_number();
   lane().lacks_turn = number > 1;
-  lane().outside_depth = 0;
+  forget_scopes();
   asm volatile("ldmxcsr %0; fldcw %1" ::"m"(loop.mxcsr), "m"(loop.x87_control) : "memory");
   try {
     loop.job(loop.context, loop.end_of(number - 1), loop.end_of(number));
@@ -67,6 +68,7 @@ void tickrec_wait_for_turn() {
   } catch (...) {
     fail_call("a job threw something that is not a std::exception");
   }
+  leave_open_scopes();
   tickrec_leave(&lane());
 }
 

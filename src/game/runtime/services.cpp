@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "game/runtime/process.hpp"
+#include "game/runtime/thread_locals.hpp"
 
 namespace tickrec::ingame {
 namespace {
@@ -82,10 +83,10 @@ void tickrec_save(const void* data, size_t size) {
   process.saved_bytes += size;
 }
 
-void tickrec_outside_begin() { ++lane().outside_depth; }
+void tickrec_outside_begin() { enter_scope(); }
 
 void tickrec_outside_end() {
-  --lane().outside_depth;
+  leave_scope();
   tickrec_wipe_traces();
 }
 
