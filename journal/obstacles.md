@@ -21,4 +21,4 @@ The room still opens, since a playtest is worth more than its recording. The mar
 
 ## Still open
 
-Calls that cannot be recorded are [now reported too](unrecorded-calls.md). A pointer to outside memory is not. Nor does a crash's mark, or one made by command, carry the reason. The doctor and the automatic proof remain the full tests.
+Calls that cannot be recorded are [now reported too](unrecorded-calls.md). A pointer to outside memory is not. The doctor and the automatic proof remain the full tests.

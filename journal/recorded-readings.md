@@ -19,6 +19,20 @@ and a late mark holds no log of step 0.
 We first recorded whole blocks of 16 KiB. A game that read a line and 300 bytes in each step, from three open files, then logged 48 KiB a step, and a
 test of 36,000 steps ran out of time. Runs now start at 512 bytes and double.
 
+## No more than the game read
+
+Those runs, and libc's own buffer of 4 KiB, put a file's other lines into the recording, secrets among them.
+
+| Option | Why not |
+|---|---|
+| Log each read exactly, as it comes | A header of some 40 bytes for each `getc` would fill a step's 48 MiB with a file of one |
+| Log at the step's end | A step that crashes would lack its readings |
+| **Log a run first, and cut it to what was taken** | Kept |
+
+A run is cut when its file is closed, at the next other reading, or at the step's end. libc is given only what the running call needs: a line for `fgets`, the count for `fread`,
+and otherwise one byte. A `std::ifstream` does not say what it needs, and is given a line.
+The price is that a patch which reads further in a small file is now inconclusive, where the first run often had it all.
+
 ## A patch
 
 Readings are filed by what was asked, and not by order, so a patch may read in other pieces. Anything else makes the verdict inconclusive. Answering
@@ -68,6 +82,7 @@ A room with recording off also keeps each answer for the step, so its column is 
 ## Still open
 
 - Copying a reading to shared memory is on the tick thread. A step that loads a map of many megabytes passes the 2 ms.
+- A step that is killed while it reads a file keeps the rest of that run.
 - A patch that changes the step in which a map is loaded is inconclusive.
 - A `std::ofstream` that the world keeps has its buffer there, so its text is state.
 - A room that takes a world over has no readings of set-up.

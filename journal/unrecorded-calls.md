@@ -22,6 +22,9 @@ An obstacle lasts for the room's life. A checkpoint after the call may well re-r
 A variable such as `environ` has no gate, so importing one is an obstacle from the start. A thread that is joined within its step used to pass. It could read a file
 or allocate at any moment, and is now an obstacle too.
 
+A press carries the reason, but a crash's mark and one made by command have no press. So each step's log has it too, and the log's piece repeats it.
+A hold that includes such a step then guarantees nothing, whoever makes it.
+
 ## The everyday calls
 
 | Calls | How |

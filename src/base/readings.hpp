@@ -32,6 +32,7 @@ enum class ReadingKind : uint8_t {
   kChangeFolder = 19,
   kSetVariable = 20,
   kMakeLink = 21,
+  kObstacle = 22,  // Not asked: the answer says why the room cannot be re-run.
 };
 
 struct Reading {

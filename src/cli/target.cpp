@@ -17,9 +17,10 @@ namespace {
 // It is tried all the same, since its checkpoints may still be of use.
 void warn_of_obstacle(const rerun::Recording& recording) {
   const format::MarkInfo* const mark = recording.mark();
-  if (mark == nullptr || mark->obstacle().empty()) return;
-  fmt::print(stderr, "Its room said that this mark cannot be re-run: {}.\n",
-             printable(mark->obstacle()));
+  if (mark == nullptr) return;
+  const std::string obstacle = format::obstacle_of(recording.holds().front(), *mark);
+  if (obstacle.empty()) return;
+  fmt::print(stderr, "Its room said that this mark cannot be re-run: {}.\n", printable(obstacle));
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "base/limits.hpp"
 #include "base/readings.hpp"
+#include "base/text.hpp"
 #include "format/compression.hpp"
 
 namespace tickrec::format {
@@ -43,6 +44,14 @@ bool is_only_a_clock(BytesView readings) {
   return std::ranges::all_of(unpack_readings(readings), [](const Reading& reading) {
     return reading.kind == ReadingKind::kClock;
   });
+}
+
+void note_obstacle(const StepRecord& record, Piece& piece) {
+  for (const Reading& reading : unpack_readings(record.readings)) {
+    if (reading.kind != ReadingKind::kObstacle) continue;
+    piece.set_obstacle(printable(reading.answer));
+    piece.set_obstacle_step(record.step.number());
+  }
 }
 
 class RunEncoder {
@@ -140,6 +149,7 @@ Packed pack_run(std::span<const StepRecord> records) {
   Packed packed = pack(Piece::LOG, {records.front().step, records.back().step}, {std::move(run)});
   Steps* unhashed = nullptr;
   for (const StepRecord& record : records) {
+    if (packed.piece.obstacle().empty()) note_obstacle(record, packed.piece);
     // A step that never finished has no world to hash, so it lacks nothing.
     if (record.hash || !record.messages) {
       unhashed = nullptr;

@@ -223,10 +223,19 @@ Hold hold_for(const WindowPlan& plan) {
   return hold;
 }
 
+std::string obstacle_of(const Hold& hold, const MarkInfo& mark) {
+  if (!mark.obstacle().empty()) return mark.obstacle();
+  const auto found = std::ranges::find_if(hold.pieces(), [&](const Piece& piece) {
+    return !piece.obstacle().empty() && piece.obstacle_step() <= hold.window().last();
+  });
+  return found != hold.pieces().end() ? found->obstacle() : "";
+}
+
 void withhold_guarantee(Hold& hold, const MarkInfo& mark) {
-  if (mark.obstacle().empty()) return;
+  const std::string obstacle = obstacle_of(hold, mark);
+  if (obstacle.empty()) return;
   hold.mutable_steps()->set_first(hold.steps().last() + 1);
-  hold.set_shortened("it is kept, but cannot be re-run: " + mark.obstacle());
+  hold.set_shortened("it is kept, but cannot be re-run: " + obstacle);
 }
 
 StepRange window_of(const Hold& hold) {

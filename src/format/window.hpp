@@ -53,6 +53,8 @@ WindowPlan plan_window(const std::vector<Piece>& pieces, StepRange asked,
 // A hold of the plan's pieces, with its steps and shortfall. The caller adds the id, purpose, mark
 // and session. Throws kRefused with the shortfall if the plan is not runnable.
 Hold hold_for(const WindowPlan& plan);
+// Why the room said that the hold's steps cannot be re-run. Empty if it did not.
+std::string obstacle_of(const Hold& hold, const MarkInfo& mark);
 // Has it guarantee no step, if the room said that its build cannot be re-run.
 void withhold_guarantee(Hold& hold, const MarkInfo& mark);
 

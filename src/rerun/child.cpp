@@ -77,7 +77,7 @@ class Child {
       case Order::LOAD:
         game_.emplace(library_path(), marks_);
         game_->surroundings().begin_recorded({});
-        game_->surroundings().log_to([this](BytesView more) { readings_.append(more); });
+        game_->surroundings().log_to(readings_);
         return false;
       case Order::READINGS:
         readings_.append(order.readings());

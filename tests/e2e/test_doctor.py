@@ -1,10 +1,11 @@
 """`tickrec doctor` on healthy games, and on each fault planted in tests/games/patient.cpp."""
 import json
+import subprocess
 
 import pytest
 
-from duel import build, record_in
-from harness import (BIN, BUILD, CHECK_FAILED, COULD_NOT_RUN, INCONCLUSIVE, OK,
+from duel import Desk, build, record_in
+from harness import (BIN, BUILD, CHECK_FAILED, COULD_NOT_RUN, INCONCLUSIVE, OK, REFUSED,
                      clean_environment, run)
 
 GAMES = BUILD / "tests/games"
@@ -90,9 +91,19 @@ def test_it_can_play_a_recorded_session(doctor, tmp_path, name):
 
 def test_it_can_play_a_session_in_a_cluster(cluster):
     session = record_in(cluster).session
-    assert cluster.json("doctor", build("original"), "--like", session, "--steps", 50,
-                        code=None)["steps"] == 50
-    assert cluster.json("doctor", build("original"), "--like", session, code=None)["steps"] == 200
+    for flags, steps in [(["--steps", 50], 50), ([], 200)]:
+        report = cluster.json("doctor", build("original"), "--like", session, *flags)
+        assert (report["verdict"], report["steps"]) == ("safe", steps)
+
+
+def test_a_log_that_fails_midway_is_not_blamed_on_the_game(tmp_path):
+    """The log is read 10,000 steps at a time."""
+    desk = Desk(tmp_path)
+    with open(tmp_path / "broken.copy", "wb") as out:
+        subprocess.run([BIN / "tamper-log", desk.record(steps=10_700).file, "swap", "10600"],
+                       stdout=out, check=True)
+    done = desk.tickrec("doctor", build("original"), "--like", out.name, code=REFUSED)
+    assert "step" in done.stderr and "FAULT" not in done.stdout
 
 
 def test_only_the_live_run_has_the_environment(doctor):

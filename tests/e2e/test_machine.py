@@ -7,7 +7,7 @@ from duel import Desk
 from harness import BUILD
 
 ERRANDS = ["paths", "chdir", "searches", "temporaries", "variables", "identity", "descriptors",
-           "locks", "trees"]
+           "locks", "trees", "pieces"]
 
 
 def clerk(variant="original"):
@@ -24,7 +24,7 @@ def files(tmp_path):
     folder = tmp_path.resolve() / "files"
     (folder / "maps").mkdir(parents=True)
     for name, text in [("name", "top"), ("maps/name", "maps"), ("maps/a.map", "a"),
-                       ("maps/b.map", "b"), ("secrets", "#" * 10_000)]:
+                       ("maps/b.map", "b"), ("secrets", "a b c\n" * 2000)]:
         (folder / name).write_text(text)
     (folder / "latest").symlink_to("maps/b.map")
     return folder

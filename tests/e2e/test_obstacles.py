@@ -76,3 +76,14 @@ def test_a_refusal_for_another_reason_says_so_too(make_cluster):
 def test_the_doctor_refuses_thread_locals_that_stay_outside(desk):
     report = desk.json("doctor", misfit("initial_exec"), code=CHECK_FAILED)
     assert "thread_local" in [finding["kind"] for finding in report["findings"]]
+
+
+def test_a_crashs_mark_and_one_by_command_say_so_too(cluster):
+    assert cluster.spawn("duel-server", misfit("original"), "import_and_crash", "").wait() != 0
+    crash, = wait_until(lambda: cluster.json("marks")["marks"], "the mark is listed")
+    assert crash["first_step"] > crash["last_step"] and "calls getrusage" in crash["shortened"]
+    assert "calls getrusage" in cluster.tickrec("rerun", crash["id"], code=None).stderr
+    late = cluster.tickrec("mark", crash["session"], "--step", 155, code=None)
+    assert "calls getrusage" in late.stdout + late.stderr
+    early = cluster.tickrec("mark", crash["session"], "--step", 149)
+    assert "getrusage" not in early.stdout + early.stderr

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "base/text.hpp"
 #include "game/loader/cards.hpp"
 #include "game/loader/file_changes.hpp"
@@ -16,10 +18,13 @@ namespace {
 using ingame::FileHandle;
 using ingame::Request;
 
-// A file is recorded in runs of bytes. Each is twice as long as the one that it continues, so the
-// log has little that the game never reads, and a large file costs few system calls.
+// A file is read and logged in runs of bytes. Each is twice as long as the one that it continues,
+// so a large file costs few system calls. What the game does not take is cut from the log again.
 constexpr uint64_t kShortestRunBytes = 512;
 constexpr uint64_t kLongestRunBytes = 256 << 10;
+// To cut one run, those after it are logged again. These two keep that under a megabyte.
+constexpr size_t kMostUnsettledRuns = 32;
+constexpr uint64_t kLongRunBytes = 16 << 10;
 
 int64_t give(BytesView bytes, void* to, uint64_t size) {
   size = std::min<uint64_t>(size, bytes.size());
@@ -57,13 +62,33 @@ Surroundings::Surroundings()
     : machine_(std::make_unique<MachineFiles>()), changes_(std::make_unique<FileChanges>()) {}
 Surroundings::~Surroundings() = default;
 
+void Surroundings::log_to(Bytes& readings, size_t most_bytes) {
+  const auto is_full = std::make_shared<bool>(false);
+  log_to({.append =
+              [&readings, most_bytes, is_full](BytesView more) {
+                *is_full = *is_full || more.size() > most_bytes - readings.size();
+                if (!*is_full) readings.append(more);
+              },
+          .take_back =
+              [&readings, is_full](size_t bytes) {
+                if (!*is_full) readings.resize(readings.size() - bytes);
+              }});
+}
+
 void Surroundings::begin_live(ClockTimes now) {
   is_live_ = true;
   clock_ = now;
   packed_.clear();
   append_clock(packed_, now);
   if (uses_new_feature_) append_reading(packed_, {.kind = ReadingKind::kNewFeature});
-  if (log_) log_(packed_);
+  if (obstacle_ != nullptr)
+    append_reading(packed_, {.kind = ReadingKind::kObstacle, .answer = obstacle_});
+  if (log_.append) log_.append(packed_);
+}
+
+void Surroundings::note_obstacle(const char* text) {
+  obstacle_ = text;
+  if (is_live_) log({.kind = ReadingKind::kObstacle, .answer = text});
 }
 
 void Surroundings::note_new_feature() {
@@ -87,6 +112,7 @@ void Surroundings::begin_recorded(Bytes readings) {
 }
 
 void Surroundings::end_step() {
+  settle_runs();
   const FileChanges::Digests changes = changes_->take();
   if (is_live_) {
     for (const auto& [name, digest] : changes)
@@ -103,6 +129,8 @@ void Surroundings::forget_step() {
   read_back_paths_.clear();
   clock_.reset();
   answers_.clear();
+  unsettled_runs_.clear();
+  cursor_ = {};
   device_reads_.clear();
   locks_.clear();
   listed_versions_.clear();
@@ -112,10 +140,40 @@ void Surroundings::forget_step() {
 }
 
 void Surroundings::log(const Reading& reading) {
-  if (!log_) return;
+  const bool is_run = reading.kind == ReadingKind::kBytes && !reading.answer.empty();
+  if (!is_run || reading.answer.size() >= kLongRunBytes ||
+      unsettled_runs_.size() == kMostUnsettledRuns)
+    settle_runs();
+  append_to_log(reading);
+  if (!is_run) return;
+  unsettled_runs_.push_back(
+      {{reading.kind, std::string(reading.path), reading.version, reading.number}, packed_.size()});
+}
+
+void Surroundings::append_to_log(const Reading& reading) {
+  if (!log_.append) return;
   packed_.clear();
   append_reading(packed_, reading);
-  log_(packed_);
+  log_.append(packed_);
+}
+
+// Leaves only what the game has taken of them, in the log and among the answers.
+void Surroundings::settle_runs() {
+  cursor_ = {};
+  const auto is_whole = [&](const UnsettledRun& run) {
+    return run.taken_bytes == answers_.at(run.question).bytes.size();
+  };
+  while (!unsettled_runs_.empty() && is_whole(unsettled_runs_.front())) unsettled_runs_.pop_front();
+  size_t logged_bytes = 0;
+  for (const UnsettledRun& run : unsettled_runs_) logged_bytes += run.logged_bytes;
+  if (logged_bytes > 0 && log_.take_back) log_.take_back(logged_bytes);
+  for (const UnsettledRun& run : unsettled_runs_) {
+    const auto& [kind, path, version, offset] = run.question;
+    BytesView& bytes = answers_.at(run.question).bytes;
+    bytes = bytes.substr(0, run.taken_bytes);
+    append_to_log({kind, path, offset, version, 0, bytes});
+  }
+  unsettled_runs_.clear();
 }
 
 void Surroundings::look_for_link(const char* path) {
@@ -199,18 +257,27 @@ int64_t Surroundings::open(const char* path, const FileHandle& file, unsigned pe
   return error;
 }
 
+Surroundings::UnsettledRun* Surroundings::unsettled_run(const Question& question) {
+  const auto found = std::ranges::find(unsettled_runs_, question, &UnsettledRun::question);
+  return found != unsettled_runs_.end() ? &*found : nullptr;
+}
+
 // Runs never overlap, and an empty one is the file's end.
-int64_t Surroundings::read(const char* path, const FileHandle& file, uint64_t offset, void* to,
-                           uint64_t size) {
+int64_t Surroundings::move_cursor(const char* path, const FileHandle& file, uint64_t offset,
+                                  uint64_t size) {
+  look_for_link(path);
   Question wanted{ReadingKind::kBytes, path, version_of(path, &file), offset};
   const auto is_of_file = [&](const Question& other) {
     return other.kind == wanted.kind && other.version == wanted.version &&
            other.path == wanted.path;
   };
-  uint64_t length = kShortestRunBytes;
+  uint64_t length = std::clamp(size, kShortestRunBytes, kLongestRunBytes);
   const auto next = answers_.upper_bound(wanted);
   if (next != answers_.begin() && is_of_file(std::prev(next)->first)) {
     const auto& [question, run] = *std::prev(next);
+    const UnsettledRun* const unsettled = unsettled_run(question);
+    const bool skips = unsettled != nullptr && offset > question.number + unsettled->taken_bytes;
+    if (skips) settle_runs();
     const uint64_t end = question.number + run.bytes.size();
     if (offset < end || (run.bytes.empty() && run.error == 0)) wanted.number = question.number;
     if (offset == end) length = std::clamp(2 * run.bytes.size(), length, kLongestRunBytes);
@@ -225,12 +292,32 @@ int64_t Surroundings::read(const char* path, const FileHandle& file, uint64_t of
     return run;
   };
   const Answer& run = find(wanted, read_run, IfUnrecorded::kStop);
-  if (has_met_end) {
-    find(
-        {wanted.kind, path, wanted.version, offset + run.bytes.size()},
-        [] { return MachineFiles::Result(); }, IfUnrecorded::kStop);
+  cursor_ = {file.slot, wanted.number, offset, run.bytes, unsettled_run(wanted)};
+  if (has_met_end) cursor_.unsettled->is_last = true;
+  return run.error;
+}
+
+int64_t Surroundings::read(const char* path, const FileHandle& file, uint64_t offset, void* to,
+                           uint64_t size, bool stops_at_newline) {
+  if (cursor_.slot != file.slot || cursor_.next_offset != offset ||
+      offset >= cursor_.run_offset + cursor_.run.size()) {
+    if (const int64_t error = move_cursor(path, file, offset, size); error < 0) return error;
   }
-  return run.error < 0 ? run.error : give(from(run.bytes, offset - wanted.number), to, size);
+  BytesView rest = from(cursor_.run, offset - cursor_.run_offset).substr(0, size);
+  if (const size_t newline = stops_at_newline ? rest.find('\n') : rest.npos; newline != rest.npos)
+    rest = rest.substr(0, newline + 1);
+  const int64_t count = give(rest, to, size);
+  cursor_.next_offset += count;
+
+  UnsettledRun* const run = cursor_.unsettled;
+  if (run == nullptr) return count;
+  run->taken_bytes = std::max(run->taken_bytes, cursor_.next_offset - cursor_.run_offset);
+  // A patch that reads in other pieces may look for the end, though the live room did not.
+  if (run->is_last && run->taken_bytes == cursor_.run.size()) {
+    const Question end{ReadingKind::kBytes, path, run->question.version, cursor_.next_offset};
+    find(end, [] { return MachineFiles::Result(); }, IfUnrecorded::kStop);
+  }
+  return count;
 }
 
 // They go by their order in the step, and by their size.
@@ -355,6 +442,9 @@ int64_t Surroundings::set(const char* variable, const char* value, bool replaces
 int64_t Surroundings::answer(Request request, const char* path, uint64_t number, void* data,
                              uint64_t size, const FileHandle* file) {
   note_new_feature();
+  if (request == Request::kRead || request == Request::kReadLine)
+    return read(path, *file, number, data, size, request == Request::kReadLine);
+  cursor_ = {};
   if (names_a_file(request, number)) look_for_link(path);
   switch (request) {
     case Request::kClock:
@@ -367,6 +457,7 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
       return error;
     }
     case Request::kClose:
+      settle_runs();  // In case the step crashes.
       machine_->close(*file);
       return 0;
     case Request::kStatus: {
@@ -380,8 +471,6 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
       return look_up(ReadingKind::kAccess, path, number,
                      [&] { return MachineFiles::outcome(access(path, static_cast<int>(number))); })
           .error;
-    case Request::kRead:
-      return read(path, *file, number, data, size);
     case Request::kReadDevice:
       return read_device(path, file, data, size);
     case Request::kList:

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -29,13 +30,17 @@ class Unrecorded : public Error {
 // Until it is told otherwise, it is the machine's files with no clock and no log.
 class Surroundings {
  public:
-  // Takes one or more packed readings.
-  using Log = std::function<void(BytesView)>;
+  struct Log {
+    std::function<void(BytesView)> append;  // Takes one or more packed readings.
+    std::function<void(size_t)> take_back;  // Removes that many bytes of this step's last ones.
+  };
 
   Surroundings();
   ~Surroundings();
 
   void log_to(Log log) { log_ = std::move(log); }
+  // Once it would pass `most_bytes`, the rest are left out.
+  void log_to(Bytes& readings, size_t most_bytes = SIZE_MAX);
   // One of these two comes before each step, and before Game::world_bytes().
   void begin_live(ClockTimes now);
   void begin_recorded(Bytes readings);
@@ -48,6 +53,8 @@ class Surroundings {
   void end_step();
   // From here on the log says that a tickrec which knows no readings must not re-run the game.
   void note_new_feature();
+  // Each step's log has it from now on, so that any mark of that step can say so.
+  void note_obstacle(const char* text);
 
  private:
   struct Question {  // As in a Reading.
@@ -63,6 +70,21 @@ class Surroundings {
     BytesView bytes;
     Bytes kept;  // In a live room, `bytes` is this.
   };
+  // Of a file, as it was logged before the game had any of it.
+  struct UnsettledRun {
+    Question question;
+    size_t logged_bytes = 0;  // With its question.
+    uint64_t taken_bytes = 0;
+    bool is_last = false;  // The file ends with it.
+  };
+  // Where the last request read, if it did. A parser comes back for each character.
+  struct Cursor {
+    int32_t slot = -1;
+    uint64_t run_offset = 0;
+    uint64_t next_offset = 0;
+    BytesView run;
+    UnsettledRun* unsettled = nullptr;
+  };
 
   // What a re-run does if the log has no answer.
   enum class IfUnrecorded : uint8_t { kStop, kSucceed };
@@ -72,7 +94,12 @@ class Surroundings {
   uint64_t version_of(const char* path, const ingame::FileHandle* file) const;
   int64_t open(const char* path, const ingame::FileHandle& file, unsigned permissions);
   int64_t read(const char* path, const ingame::FileHandle& file, uint64_t offset, void* to,
-               uint64_t size);
+               uint64_t size, bool stops_at_newline);
+  // Gives a negative errno if it fails.
+  int64_t move_cursor(const char* path, const ingame::FileHandle& file, uint64_t offset,
+                      uint64_t size);
+  UnsettledRun* unsettled_run(const Question& question);
+  void settle_runs();
   int64_t read_device(const char* path, const ingame::FileHandle* file, void* to, uint64_t size);
   int64_t list(const char* path, const ingame::FileHandle& folder, uint64_t offset, void* to,
                uint64_t size);
@@ -92,16 +119,20 @@ class Surroundings {
   void log_if_read_back(const Question& question);
   void forget_step();
   void log(const Reading& reading);
+  void append_to_log(const Reading& reading);
 
   const std::unique_ptr<MachineFiles> machine_;
   const std::unique_ptr<FileChanges> changes_;
   Log log_;
   bool is_live_ = true;
   bool uses_new_feature_ = false;
+  const char* obstacle_ = nullptr;
   std::optional<ClockTimes> clock_;
   Bytes recorded_;
   Bytes packed_;  // The reading that is being logged.
   std::map<Question, Answer> answers_;
+  std::deque<UnsettledRun> unsettled_runs_;  // They are the log's last readings, in order.
+  Cursor cursor_;
   std::map<std::string, uint64_t> device_reads_;
   std::map<std::string, uint64_t> locks_;    // How many this step has asked for, by path.
   std::map<int, uint64_t> listed_versions_;  // By slot.

@@ -10,6 +10,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <fstream>
 #include <span>
 #include <utility>
 
@@ -108,6 +109,17 @@ int __wrap_close(int descriptor) {
 ssize_t __wrap_read(int descriptor, void* to, size_t size) {
   if (OpenFile* const file = file_of(descriptor)) return or_errno(read_file(*file, to, size));
   return must_be_reproducible() ? read_other(descriptor) : __real_read(descriptor, to, size);
+}
+
+// std::__basic_file::xsgetn(). A file stream that is filling its buffer is given one line, so that
+// the log has little that the game never reads.
+ssize_t __wrap__ZNSt12__basic_fileIcE6xsgetnEPcl(std::__basic_file<char>* stream, char* to,
+                                                 ssize_t size) {
+  constexpr ssize_t kBufferBytes = BUFSIZ - 1;
+  OpenFile* const file = file_of(stream->fd());
+  if (file != nullptr && size == kBufferBytes)
+    return or_errno(read_some(*file, to, size, Extent::kLine));
+  return TEMP_FAILURE_RETRY(__wrap_read(stream->fd(), to, size));
 }
 
 ssize_t __wrap_pread(int descriptor, void* to, size_t size, off_t offset) {

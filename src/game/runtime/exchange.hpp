@@ -10,7 +10,8 @@ namespace tickrec::ingame {
 // Recorded builds are run by later versions of tickrec, so add only at the end. Any other
 // change to this file needs a new TICKREC_GAME_INTERFACE.
 enum class Call : uint32_t {
-  kLoad,       // Once in each process. Arguments: an AnswerRequest and a ScheduleJobs, or 0.
+  kLoad,       // Once in each process. Arguments: an AnswerRequest and a ScheduleJobs, or 0, and
+               // 1 if OutsideWorld scopes are to swap thread_local variables.
   kHeapBytes,  // On a scratch world. The input is the config.
   kCreate,     // Arguments: the seed. The input is the config.
   kResume,
@@ -41,6 +42,7 @@ enum class Request : uint32_t {
   kRemove,      // `number` is as the flags of unlinkat().
   kRename,      // `data` is the new path.
   kFact,        // `number` is a Fact. It gives the answer's whole size.
+  kReadLine,    // As kRead, but it stops after a newline.
   kSleep,       // `data` is a timespec.
   kDuplicate,   // Makes `file` a second descriptor for what is open in the slot `number`.
   kResize,      // To `number` bytes.

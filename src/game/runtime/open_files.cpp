@@ -154,11 +154,13 @@ void close_file(OpenFile& file) {
   std::memset(&file, 0, sizeof file);
 }
 
-int64_t read_some(OpenFile& file, void* to, uint64_t size) {
+int64_t read_some(OpenFile& file, void* to, uint64_t size, Extent extent) {
   if (!file.can_read() || !process.may_change_world) return -EBADF;
   if (file.kind == Kind::kFolder) return -EISDIR;
   if (size == 0) return 0;
-  const Request request = file.kind == Kind::kDevice ? Request::kReadDevice : Request::kRead;
+  const Request request = file.kind == Kind::kDevice ? Request::kReadDevice
+                          : extent == Extent::kLine  ? Request::kReadLine
+                                                     : Request::kRead;
   const int64_t count = file.kind == Kind::kAsset ? read_asset(file, to, size)
                                                   : ask_about(request, file, file.offset, to, size);
   if (count > 0) move_to(file, file.offset + count);

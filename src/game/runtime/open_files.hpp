@@ -47,8 +47,10 @@ int64_t duplicate_file(OpenFile& file, int slot = -1);
 // Call it after changing a file's offset or flags.
 void update_duplicates(const OpenFile& file);
 void close_file(OpenFile& file);
-// It may give fewer than there are.
-int64_t read_some(OpenFile& file, void* to, uint64_t size);
+// It may give fewer than there are. The log gets all that it gives, so a reader that wants a line
+// says so, and is given nothing past the newline.
+enum class Extent : uint8_t { kAny, kLine };
+int64_t read_some(OpenFile& file, void* to, uint64_t size, Extent extent = Extent::kAny);
 int64_t read_file(OpenFile& file, void* to, uint64_t size);
 int64_t write_file(OpenFile& file, const void* from, uint64_t size);
 // From the offset of one to that of the other. The game never has the bytes, so nor has the log.

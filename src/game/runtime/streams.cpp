@@ -21,8 +21,14 @@ REAL(fclose);
 REAL(fileno);
 REAL(setvbuf);
 REAL(getdelim);
+REAL(fread);
+REAL(fgets);
+REAL(fseeko);
+REAL(fsetpos);
 
 extern "C" {
+size_t __real___fread_chk(void* to, size_t room, size_t size, size_t count, FILE* stream);
+char* __real___fgets_chk(char* to, size_t room, int size, FILE* stream);
 extern FILE *__real_stdout, *__real_stderr;
 
 // To libc's inline functions, their buffers are full.
@@ -48,6 +54,11 @@ constexpr unsigned kNewFilePermissions = 0666;
 FILE*& input = tickrec_streams[0];
 char buffers[FileHandle::kCount][kPageBytes];
 
+struct Need {
+  size_t bytes = 1;
+  Extent extent = Extent::kAny;
+} need;
+
 FILE*& stream_in(int slot) { return tickrec_streams[kStandardStreams + slot]; }
 FILE* stand_in_for(int slot) { return &tickrec_stream_stand_ins[kStandardStreams + slot].file; }
 
@@ -63,12 +74,33 @@ bool is_files(const FILE* stream) {
   return slot_of(stream) >= 0 && slot_of(stream) < FileHandle::kCount;
 }
 
+auto with_need(const FILE* stream, Need known, auto call) {
+  if (!is_files(stream) || !is_playing_here()) return call();
+  take_turn();
+  need = known;
+  const auto result = call();
+  need = {};
+  return result;
+}
+
+Need need_of_line(int room) { return {static_cast<size_t>(std::max(room - 1, 1)), Extent::kLine}; }
+
+// libc would fill its buffer, and the log would then have bytes that the game never read. So it is
+// given what the call that is running needs: one byte at a time, unless with_need() says more.
+int64_t read_needed(OpenFile& file, char* to, size_t size) {
+  if (file.kind == OpenFile::Kind::kAsset) return read_some(file, to, size);
+  const int64_t count = read_some(file, to, std::min(size, need.bytes), need.extent);
+  if (count > 0) need.bytes = std::max<size_t>(need.bytes - count, 1);
+  return count;
+}
+
 // A server's fflush(NULL) reaches these from its own thread.
 constexpr cookie_io_functions_t kFileFunctions{
     .read = [](void* cookie, char* to, size_t size) -> ssize_t {
       if (!is_playing_here()) return -1;
       auto& file = *static_cast<OpenFile*>(cookie);
-      const int64_t count = or_errno(read_some(file, to, size));
+      if (need.bytes == 0) return 0;
+      const int64_t count = or_errno(read_needed(file, to, size));
       if (count == 0) stand_in_for(file.handle.slot)->_flags = _IO_EOF_SEEN;  // feof_unlocked()
       return count;
     },
@@ -133,6 +165,7 @@ void detach(int slot) {
 }
 
 void attach_all(int) {
+  need = {};
   for (int slot = 0; slot < FileHandle::kCount; ++slot) attach(slot);
 }
 
@@ -242,13 +275,51 @@ void __wrap_setbuf(FILE* stream, char* buffer) {
 
 void __wrap_setlinebuf(FILE* stream) { __wrap_setvbuf(stream, nullptr, _IOLBF, 0); }
 
+size_t __wrap_fread(void* to, size_t size, size_t count, FILE* stream) {
+  return with_need(stream, {size * count}, [&] { return __real_fread(to, size, count, stream); });
+}
+ALIAS(fread_unlocked, fread);
+
+size_t __wrap___fread_chk(void* to, size_t room, size_t size, size_t count, FILE* stream) {
+  return with_need(stream, {size * count},
+                   [&] { return __real___fread_chk(to, room, size, count, stream); });
+}
+ALIAS(__fread_unlocked_chk, __fread_chk);
+
+char* __wrap_fgets(char* to, int size, FILE* stream) {
+  return with_need(stream, need_of_line(size), [&] { return __real_fgets(to, size, stream); });
+}
+ALIAS(fgets_unlocked, fgets);
+
+char* __wrap___fgets_chk(char* to, size_t room, int size, FILE* stream) {
+  return with_need(stream, need_of_line(size),
+                   [&] { return __real___fgets_chk(to, room, size, stream); });
+}
+ALIAS(__fgets_unlocked_chk, __fgets_chk);
+
+// libc would read from the start of the block. Given nothing, it goes straight to the place.
+int __wrap_fseeko(FILE* stream, off_t offset, int whence) {
+  return with_need(stream, {0}, [&] { return __real_fseeko(stream, offset, whence); });
+}
+ALIAS(fseek, fseeko);
+ALIAS(fseeko64, fseeko);
+
+int __wrap_fsetpos(FILE* stream, const fpos_t* place) {
+  return with_need(stream, {0}, [&] { return __real_fsetpos(stream, place); });
+}
+ALIAS(fsetpos64, fsetpos);
+
 // libc's would allocate the line outside the world.
 ssize_t __wrap_getdelim(char** line, size_t* room, int delimiter, FILE* stream) {
   if (!allocates_in_world() && !is_in_world(*line))
     return __real_getdelim(line, room, delimiter, stream);
   constexpr size_t kFirstBytes = 120;  // As glibc has it.
   size_t length = 0;
-  for (int next = 0; (length == 0 || next != delimiter) && (next = std::getc(stream)) != EOF;) {
+  const auto take = [&] {
+    const Need rest{kPageBytes, Extent::kLine};
+    return with_need(stream, delimiter == '\n' ? rest : Need(), [&] { return std::getc(stream); });
+  };
+  for (int next = 0; (length == 0 || next != delimiter) && (next = take()) != EOF;) {
     if (*line == nullptr || length + 2 > *room) {
       *room = std::max(kFirstBytes, 2 * length + 2);
       *line = static_cast<char*>(std::realloc(*line, *room));

@@ -143,19 +143,17 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
   }
   recording_ = std::make_unique<StepRecording>(std::move(recording), *memory_, outgoing.digest);
   if (link() != nullptr) session_ = link()->shared().session.hex();
-  game_.surroundings().log_to([this](BytesView readings) { recording_->log_readings(readings); });
+  game_.surroundings().log_to({[this](BytesView readings) { recording_->log_readings(readings); },
+                               [this](size_t bytes) { recording_->take_back_readings(bytes); }});
 }
 
 // Past their limit the rest are left out, and a patch's verdict is then inconclusive.
 game::Outgoing LiveRoom::create(const shared_memory::SessionStart& start, Bytes* readings) {
-  game_.surroundings().log_to([readings](BytesView more) {
-    if (readings != nullptr && readings->size() + more.size() <= limits::kSetUpReadingBytes)
-      readings->append(more);
-  });
+  if (readings != nullptr) game_.surroundings().log_to(*readings, limits::kSetUpReadingBytes);
   if (game_.takes_readings()) game_.surroundings().begin_live(opened_);
   memory_.emplace(memory_for(game_, game_.world_bytes(start.config)));
   const game::Outgoing outgoing = game_.create(memory_->bytes().size(), start.seed, start.config);
-  game_.surroundings().log_to({});
+  game_.surroundings().log_to(game::Surroundings::Log());
   if (follow_growth()) memory_->collapse();
   return outgoing;
 }
@@ -221,6 +219,7 @@ void LiveRoom::step() {
 void LiveRoom::log_new_obstacle() {
   if (obstacle() == nullptr || std::exchange(has_logged_obstacle_, true)) return;
   log::error("this room cannot be re-run", "step", step_.load(), "why", obstacle());
+  game_.surroundings().note_obstacle(obstacle());
 }
 
 bool LiveRoom::follow_growth() {

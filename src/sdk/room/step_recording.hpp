@@ -26,8 +26,9 @@ class StepRecording {
   StepRecording(Options options, const capture::Memory& memory, MessageDigest messages);
 
   void before_step(Step step, BytesView actions);
-  // These two come between the others.
+  // These three come between the others.
   void log_readings(BytesView readings);
+  void take_back_readings(size_t bytes) { writer_.take_back_readings(bytes); }
   void grow(size_t pages) { capture_.grow(pages); }
   void after_step(MessageDigest messages);
   // Returns whether the last step has its hash within `patience`.

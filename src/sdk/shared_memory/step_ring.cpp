@@ -106,6 +106,15 @@ bool StepWriter::add_readings(BytesView readings) {
   return true;
 }
 
+void StepWriter::take_back_readings(size_t bytes) {
+  if (!open_at_) return;
+  Entry& entry = entry_at(ring_, *open_at_);
+  if (entry.lacks_readings) return;
+  TICKREC_ASSERT(bytes <= entry.reading_bytes);
+  entry.reading_bytes -= static_cast<uint32_t>(bytes);
+  ring_.written = *open_at_ + bytes_of(entry);
+}
+
 void StepWriter::finish(MessageDigest messages) {
   if (!open_at_) return;
   Entry& entry = entry_at(ring_, *open_at_);

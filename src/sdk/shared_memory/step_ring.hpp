@@ -33,6 +33,7 @@ class StepWriter {
   bool begin(Step step, BytesView actions, Chain before, Chain after);
   // As the step runs. Returns false, once, if they do not fit: the record then counts as dropped.
   bool add_readings(BytesView readings);
+  void take_back_readings(size_t bytes);  // Of the last that were added.
   // These two do nothing for a record that was dropped, or never begun.
   void finish(MessageDigest messages);
   void settle(std::optional<StateHash> hash);
