@@ -171,7 +171,7 @@ std::optional<Hold> MarkJob::draft_window() {
   if (record_.has_shortcut()) *hold.add_hints() = record_.shortcut();
   if (stand_in_) *hold.add_hints() = *stand_in_;
   if (late_shortcut_) hold.set_late_shortcut(late_shortcut_->number());
-  hold.set_step_cpu_us(session_.room.stats().step_cpu_us);
+  hold.set_step_cpu_us(session_.room.step_cpu_us());
 
   record_.set_window_base(window.checkpoint().steps().first());
   record_.mutable_window_log()->set_first(window.log.front().steps().first());

@@ -13,6 +13,7 @@ using shared_memory::SessionStart;
 // Change the version with any change to SessionStart, RoomStats or Answer, or to a spool's values.
 constexpr std::string_view kMagic = "tickrec unsent ";
 constexpr char kVersion = '1';
+static_assert(sizeof(RoomStats) == 64, "it is stored as it lies in memory");
 
 struct RecordHeader {
   uint64_t key_bytes;

@@ -22,7 +22,6 @@ RoomStats Counters::read() const {
   RoomStats stats{.unhashed_steps = unhashed_steps,
                   .unlogged_steps = unlogged_steps,
                   .added_max_us = added_max_us,
-                  .step_cpu_us = step_cpu_us,
                   .dropped_shortcuts = dropped_shortcuts,
                   .uplink_restarts = uplink_restarts,
                   .tracks_writes = tracks_writes};

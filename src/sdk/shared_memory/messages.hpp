@@ -83,7 +83,6 @@ struct RoomStats {
   uint32_t added_p99_us = 0;
   uint32_t added_p999_us = 0;
   uint32_t added_max_us = 0;
-  uint32_t step_cpu_us = 0;        // The game's own time on the tick thread, lately.
   uint64_t dropped_shortcuts = 0;  // Due, but shed for want of idle time or memory.
   uint32_t uplink_restarts = 0;
   bool tracks_writes = false;

@@ -58,6 +58,7 @@ class Feed final : public SharedFeed {
             std::min(shared_.set_up_bytes, limits::kSetUpReadingBytes)};
   }
   RoomStats stats() const override { return shared_.counters.read(); }
+  uint32_t step_cpu_us() const override { return shared_.counters.step_cpu_us; }
 
   RoomState state() override {
     RoomState state{.phase = phase(), .step = shared_.capture_feed.begun()};

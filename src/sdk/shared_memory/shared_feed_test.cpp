@@ -320,7 +320,7 @@ TEST_F(SharedFeedTest, ReportsWhatStepsHaveCostLately) {
   Counters& counters = room_->shared().counters;
   counters.note_game_time(500ms);
   for (int count = 0; count < 300; ++count) counters.note_game_time(4ms);
-  EXPECT_NEAR(feed_->stats().step_cpu_us, 4000, 100);
+  EXPECT_NEAR(feed_->step_cpu_us(), 4000, 100);
 }
 
 TEST_F(SharedFeedTest, ReportsTheTimeAddedToSteps) {
