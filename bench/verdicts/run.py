@@ -151,14 +151,14 @@ def judge_rerun(case: Case, report: Report, true: Truth) -> str:
     return min(agrees(report, effect, last if case.bug == "crash" else None) for effect in effects)
 
 
-def try_case(work: Path, case: Case, true: Truth, takes_over: bool) -> Report:
+def try_case(work: Path, case: Case, true: Truth, takes_over: bool, afresh: bool) -> Report:
     patch = case.patch
     arguments = [f"{patch.game}.{case.bug}.tickrec", "--build", f"./{patch.name}.so"]
     if case.group != "rerun" and case.bug != "crash":
         arguments += ["--check", str(HERE / "games" / patch.game / f"{case.bug}.check.lua")]
     if takes_over:
-        arguments += ["--from", str(SESSIONS[patch.game, case.bug].last_step - WINDOW_STEPS),
-                      "--afresh"]
+        arguments += ["--from", str(SESSIONS[patch.game, case.bug].last_step - WINDOW_STEPS)]
+    arguments += ["--afresh"] * afresh
     report = tickrec(work, "rerun" if case.group == "rerun" else "prove", *arguments)
     fixed = case.bug not in true["bugs_left"]
     if report["verdict"] in NO_ANSWER:
@@ -204,6 +204,7 @@ def main() -> int:
     parser.add_argument("--unrelated", type=int, default=UNRELATED_PAIRS, help="pairs to prove")
     parser.add_argument("--late", action="store_true",
                         help="hand over whenever that can be done, as in a room that is old")
+    parser.add_argument("--afresh", action="store_true", help="give every command that flag")
     parser.add_argument("--jobs", type=int, default=min(10, len(os.sched_getaffinity(0))))
     options = parser.parse_args()
     os.nice(5)
@@ -218,8 +219,9 @@ def main() -> int:
     os.environ["PATH"] = f"{prefix}/bin:{os.environ['PATH']}"
     build_with_tickrec(prefix, work, patches, options.jobs)
     list(pool.map(lambda session: record(work, *session), SESSIONS))
-    rows = list(pool.map(lambda case: try_case(work, case, truths[case.patch.name], options.late),
-                         cases_of(patches, truths, options.unrelated)))
+    rows = list(pool.map(
+        lambda case: try_case(work, case, truths[case.patch.name], options.late, options.afresh),
+        cases_of(patches, truths, options.unrelated)))
     (work / "results.json").write_text(json.dumps(rows, indent=1))
     wrong = [row for row in rows if row["outcome"] == "wrong"]
     for row in wrong:

@@ -80,7 +80,7 @@ class Lane {
     if (trial_.check) (*query.mutable_params())["check"] = trial_.check->lua;
     if (from_) (*query.mutable_params())["from"] = std::to_string(*from_);
     (*query.mutable_params())["ignore"] = fmt::to_string(fmt::join(trial_.ignored_paths, ","));
-    (*query.mutable_params())["afresh"] = fmt::format("{:d}", trial_.afresh);
+    (*query.mutable_params())["afresh"] = fmt::format("{:d}", trial_.player.afresh);
     if (trial_.patched) query.set_body(*trial_.patched);
     limits::check_bytes("a build for a worker", query.ByteSizeLong(), limits::kMessageBytes);
     auto reply = real_->run(os::attempt(
@@ -201,8 +201,9 @@ struct Batch {
 
   Exit run(Context& context) const {
     context.exit_on_error = Exit::kSkip;  // `git bisect run` would blame the commit for any other.
-    rerun::Trial trial{
-        .ignored_paths = ignored_paths, .first_step_is_chosen = from.has_value(), .afresh = afresh};
+    rerun::Trial trial{.ignored_paths = ignored_paths,
+                       .first_step_is_chosen = from.has_value(),
+                       .player = {.afresh = afresh}};
     if (!build.empty()) trial.patched = read_build(build);
     if (!check.empty()) trial.check = rerun::CheckSource::read(check);
     if (trial.check) const rerun::Check compiles(*trial.check);

@@ -68,7 +68,8 @@ std::unique_ptr<rerun::Recording> Target::open(Context& context) const {
 }
 
 rerun::PlayerOptions Target::player() const {
-  return {.step_timeout = parse_duration(step_timeout), .show_output = game_output};
+  return {
+      .step_timeout = parse_duration(step_timeout), .show_output = game_output, .afresh = afresh};
 }
 
 rerun::Trial Target::trial(rerun::Recording& recording, const std::string& build_path,
@@ -76,7 +77,6 @@ rerun::Trial Target::trial(rerun::Recording& recording, const std::string& build
   rerun::Trial trial{.steps = recording.steps(choice),
                      .ignored_paths = ignored_paths,
                      .first_step_is_chosen = choice.from || choice.step,
-                     .afresh = afresh,
                      .jobs = job_count({}),
                      .player = player(),
                      .progress = progress_line()};
@@ -87,7 +87,8 @@ rerun::Trial Target::trial(rerun::Recording& recording, const std::string& build
 
 void declare_patch_options(Arguments& arguments, std::vector<std::string>& ignored_paths,
                            bool& afresh) {
-  arguments.flag("--afresh", afresh, "Let the patch's new globals and fields start with no past");
+  arguments.flag("--afresh", afresh,
+                 "Let the patch's new globals, fields and files start with no past");
   arguments.optional("--ignore", ignored_paths,
                      "A path to leave out when the builds are compared; may repeat");
 }

@@ -76,6 +76,7 @@ class Child {
     switch (order.kind()) {
       case Order::LOAD:
         game_.emplace(library_path(), marks_);
+        if (order.doubts_unknown_files()) game_->surroundings().doubt_unknown_files();
         game_->surroundings().begin_recorded({});
         game_->surroundings().log_to(readings_);
         return false;

@@ -41,6 +41,7 @@ Player::Player(const PlayerOptions& options, uint64_t world_bytes,
                const std::shared_ptr<WorldFile>& file, const Player* original)
     : options_(options),
       memory_bytes_(memory_limit(world_bytes)),
+      is_patched_(original != nullptr),
       library_(memfd_create("tickrec-game", MFD_CLOEXEC), "make a memory file"),
       world_(file ? file : std::make_shared<WorldFile>()) {
   start(file ? read_only(file->fd()).get() : world_.file()->fd(), original);
@@ -95,6 +96,7 @@ void Player::load(BytesView library) {
 void Player::order_load() {
   Order order;
   order.set_kind(Order::LOAD);
+  order.set_doubts_unknown_files(is_patched_ && !options_.afresh);
   send(order);
 }
 

@@ -13,6 +13,7 @@ struct PlayerOptions {
   bool show_output = false;    // What the game prints goes to standard error, or else nowhere.
   bool in_background = false;  // Gives way to work that someone is waiting for.
   bool debuggable = false;     // A debugger may attach, and nothing times out.
+  bool afresh = false;  // A patch's new state may start with no past, and its new files are new.
   // Only a build that the user has just named may run without. It then has this process's
   // environment too, as it would have a server's.
   bool sandboxed = true;
@@ -72,6 +73,7 @@ class Player {
 
   const PlayerOptions options_;
   const uint64_t memory_bytes_;
+  const bool is_patched_;
   Fd library_;
   WatchedWorld world_;
   std::optional<Channel> channel_;

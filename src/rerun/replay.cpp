@@ -160,7 +160,7 @@ types::HandOver::Outcome Replay::take_over(Replay& original) {
   player_->send(order_for(Order::MEASURE_HAND_OVER, step_));
   const Answer measured = player_->receive(kOccasion);
   if (const auto& wanted = measured.wanted_first_values();
-      !wanted.empty() && !options_.learns_first_values)
+      !wanted.empty() && original.recording_ != nullptr && !options_.player.afresh)
     return {.new_state = {wanted.begin(), wanted.end()}};
   player_->world().leave_file(measured.world_bytes());
   Order hand_over = order_to_take_over(original, measured);

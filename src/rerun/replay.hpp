@@ -22,10 +22,9 @@ struct ReplayOptions {
   // With that, for a patch that is only compared with the original: both worlds may lag behind
   // their step, as long as the patch repeats the live room.
   bool worlds_may_lag = false;
-  bool verify = true;               // Compares every step with the log. Never for a patched build.
-  bool uses_spare_cores = false;    // For the later steps of a long replay with no patch.
-  bool hands_over_step_0 = false;   // Otherwise a patched build that starts there makes its world.
-  bool learns_first_values = true;  // Otherwise take_over() only names the fields that need one.
+  bool verify = true;              // Compares every step with the log. Never for a patched build.
+  bool uses_spare_cores = false;   // For the later steps of a long replay with no patch.
+  bool hands_over_step_0 = false;  // Otherwise a patched build that starts there makes its world.
   format::DebugInfo debug_info = format::DebugInfo::kWithout;  // A watched world always has it.
   // On demand only if nothing is watched. Any call may then throw Pager::Failed, and a game that
   // gives an absent chunk to the system, or handles SIGSEGV itself, may diverge.
@@ -74,7 +73,8 @@ class Replay {
   ~Replay();
 
   // Starts from the world of `original`, which is watched and has caught up; from step 0 it makes
-  // its own. Throws kRefused if that cannot be done.
+  // its own. Throws kRefused if that cannot be done. If new fields have no default and may not
+  // start afresh, it only names them, and cannot play.
   types::HandOver::Outcome take_over(Replay& original);
   // Of an original that has been taken over from: at this step, or the one before if it was played.
   // If its world was lagging then, the snapshot is of an earlier step.

@@ -19,8 +19,7 @@ struct Trial {
   std::vector<std::string> ignored_paths;  // Left out when the builds are compared.
   bool prove = false;                      // Judges whether the patch fixes the bug.
   bool first_step_is_chosen = false;       // By the user, so that a proof keeps to it.
-  bool afresh = false;  // The patch may take over although its new state has no past.
-  unsigned jobs = 1;    // How many of a proof's plays may run at once.
+  unsigned jobs = 1;                       // How many of a proof's plays may run at once.
   bool stop_at_failed_check = false;
   bool finish_original = true;  // If not, it ends at the first difference.
   bool shown = false;           // Someone will look at the patched world, at any of the steps.

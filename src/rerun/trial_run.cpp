@@ -57,7 +57,8 @@ class TrialRun {
       if (!trial_.patched) throw;
       report_.doubt = {
           fmt::format("the patch {}.", unrecorded.what_it_does()),
-          "A re-run has only what the room read in that step. List a new file under ASSETS."};
+          "A re-run has only what the room read in that step. List a new file to read under "
+          "ASSETS. With --afresh, a new file to write is taken to be no link."};
     }
     return std::move(report_);
   }
@@ -103,7 +104,6 @@ class TrialRun {
         .worlds_may_lag = mimics && !trial_.check,
         .uses_spare_cores = way_ == Way::kQuick && !trial_.patched && trial_.jobs > 1,
         .restoring = way_ == Way::kQuick && !watch ? Restoring::kOnDemand : Restoring::kWhole};
-    options.learns_first_values = trial_.afresh;
     original_.replay.emplace(recording_, trial_.steps, options,
                              trial_.patched ? &*trial_.patched : nullptr);
     report_.checkpoint_step = original_.replay->checkpoint_step();
@@ -151,7 +151,7 @@ class TrialRun {
   // No test of other values could show what it would hold by now, so only the user may waive that.
   void note_new_state(const std::set<std::string>& names) {
     for (const std::string& name : names) report_.started_afresh.push_back(printable(name));
-    if (names.empty() || trial_.afresh) return;
+    if (names.empty() || trial_.player.afresh) return;
     report_.doubt = {
         fmt::format("{} is new, and nothing says what it would hold by step {}.",
                     std::exchange(report_.started_afresh, {}).front(), trial_.steps.first),

@@ -129,7 +129,7 @@ std::string Views::answer(const Query& query, const Bench& bench) {
                     ? StepRange{Step(*choice.from), Step(*choice.to)}
                     : recording().steps(choice);
   trial.ignored_paths = ignored_paths(query);
-  trial.afresh = number(query, "afresh").value_or(0) != 0;
+  trial.player.afresh = number(query, "afresh").value_or(0) != 0;
   trial.progress = bench.progress;
   const std::string build = choose_build(query, trial);
 
@@ -140,7 +140,7 @@ std::string Views::answer(const Query& query, const Bench& bench) {
   Recent<Played>& recent = trial.steps.count() == 1 ? single_steps_ : timelines_;
   const auto played =
       recent.find_or_keep(fmt::format("{} {} {} {} {}", to_hex(mark.mark().session()), trial.steps,
-                                      build, trial.afresh, text(query, "ignore")),
+                                      build, trial.player.afresh, text(query, "ignore")),
                           std::make_shared<Played>());
   const std::lock_guard lock(played->mutex);
   if (!played->timeline) played->timeline.emplace(recording(), trial);

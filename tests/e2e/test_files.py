@@ -58,14 +58,15 @@ def test_it_reruns_exactly_with_the_files_gone(desk, recorded, first):
 
 def test_the_live_room_writes_its_log_and_no_rerun_writes_anything(desk, recorded):
     assert recorded.log == "".join(f"step {number}\n" for number in range(1, 201))
-    desk.json("rerun", recorded.file, "--from", 0, "--build", archivist("new_logs"))
+    desk.json("rerun", recorded.file, "--from", 0, "--build", archivist("new_logs"), "--afresh")
     assert list(recorded.files.iterdir()) == []
 
 
 @pytest.mark.parametrize("first", [0, 100])
 @pytest.mark.parametrize("variant", ["original", "new_logs", "other_reads", "fortified"])
 def test_a_patch_may_log_more_and_read_in_another_way(desk, recorded, variant, first):
-    report = desk.json("rerun", recorded.file, "--from", first, "--build", archivist(variant))
+    report = desk.json("rerun", recorded.file, "--from", first, "--build", archivist(variant),
+                       *["--afresh"] * (variant == "new_logs"))
     assert (report["first_step"], report["first_difference"]) == (first, None)
 
 
@@ -107,10 +108,9 @@ def test_a_file_is_read_back_by_any_name(tmp_path, step, written, read):
     report = desk.json("rerun", recording.file, "--build", SCRIBE)
     first = 0 if 0 < step <= 100 else 100
     assert (report["first_step"], report["first_difference"]) == (first, None)
-    if (step, written) == (0, "soft"):
-        return  # The room never used that link, so nothing says where it leads.
     report = desk.json("rerun", recording.file, "--build", OTHER_SCRIBE, code=INCONCLUSIVE)
-    assert f"{read} after changing it otherwise" in report["reason"]
+    # If the room has not used the path by then, nothing says where it leads.
+    assert f"{read} after {'changing it otherwise' if step else ''}" in report["reason"]
 
 
 def test_a_late_mark_knows_that_the_game_wrote_what_it_reads(tmp_path):
@@ -131,7 +131,8 @@ def test_a_mark_that_is_exported_alone_has_what_set_up_read(cluster, tmp_path):
     cluster.tickrec("export", read_output(server.output.read_text()).mark, "-o", tmp_path / "mark")
     desk = Desk(tmp_path)
     for variant in ("original", "new_field"):
-        report = desk.json("rerun", tmp_path / "mark", "--build", archivist(variant), "--afresh")
+        report = desk.json("rerun", tmp_path / "mark", "--build", archivist(variant),
+                           *["--afresh"] * (variant == "new_field"))
         assert report["first_step"] > 0
     report = desk.json("rerun", tmp_path / "mark", "--build", archivist("new_set_up"), "--afresh",
                        code=INCONCLUSIVE)

@@ -89,7 +89,7 @@ def test_a_doubtful_hand_over_is_inconclusive_unless_the_patch_can_start_at_step
 def test_a_patch_is_not_blamed_for_an_address_that_its_hand_over_cannot_see(desk, way, variant):
     file = desk.record(way, GAMES / "hoarder_original.so").file
     report = desk.json("rerun", file, "--build", GAMES / f"hoarder_{variant}.so", "--to", 155,
-                       "--afresh", code=None)
+                       *["--afresh"] * (variant == "generous"), code=None)
     assert report["from_step_0"] and report["verdict"] in ("identical", "inconclusive"), report
 
 

@@ -54,6 +54,10 @@ foreach(variant original wider strikes ranked promoted worn oiled tipped barbed 
   tickrec_add_variant(armoury ${variant} LINKS abseil-tables)
 endforeach()
 
+foreach(variant original moved new_operator new_ranks new_callee new_hash new_abseil_hash)
+  tickrec_add_variant(librarian ${variant} LINKS abseil-tables)
+endforeach()
+
 tickrec_add_variant(wanderer original)
 
 tickrec_add_game(estate SOURCES estate.cpp)

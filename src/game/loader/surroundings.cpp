@@ -11,6 +11,7 @@
 #include "game/loader/import_writes.hpp"
 #include "game/loader/machine_facts.hpp"
 #include "game/loader/machine_files.hpp"
+#include "game/loader/unknown_files.hpp"
 
 namespace tickrec::game {
 namespace {
@@ -99,7 +100,9 @@ void Surroundings::begin_recorded(Bytes readings) {
   forget_step();
   is_live_ = false;
   recorded_ = std::move(readings);
-  for (const Reading& reading : unpack_readings(recorded_)) {
+  const std::vector<Reading> unpacked = unpack_readings(recorded_);
+  if (unknown_files_) unknown_files_->note_readings(unpacked);
+  for (const Reading& reading : unpacked) {
     if (reading.kind == ReadingKind::kClock) {
       clock_ = times_of(reading);
     } else if (reading.kind == ReadingKind::kWritten) {
@@ -110,6 +113,8 @@ void Surroundings::begin_recorded(Bytes readings) {
     }
   }
 }
+
+void Surroundings::doubt_unknown_files() { unknown_files_ = std::make_unique<UnknownFiles>(); }
 
 void Surroundings::end_step() {
   settle_runs();
@@ -207,6 +212,12 @@ const Surroundings::Answer& Surroundings::find(const Question& question, const a
       otherwise == IfUnrecorded::kStop &&
       (changes_->has_departed(path) ||
        (kind == ReadingKind::kFolder && changes_->has_listing_departed(path)));
+  if (const auto spoiler = unknown_files_ ? unknown_files_->spoiler_of(kind) : std::nullopt;
+      spoiler && otherwise == IfUnrecorded::kStop && !has_departed) {
+    unrecorded_ = fmt::format("reads {} after writing {}, which is new and may be a link to it",
+                              printable(path), printable(*spoiler));
+    return unrecorded;
+  }
   if (const auto found = answers_.find(question); found != answers_.end() && !has_departed)
     return found->second;
   if (!is_live_ && otherwise == IfUnrecorded::kSucceed) return success;
@@ -446,6 +457,13 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
     return read(path, *file, number, data, size, request == Request::kReadLine);
   cursor_ = {};
   if (names_a_file(request, number)) look_for_link(path);
+  if (unknown_files_ && file != nullptr && names_a_file(request, number) &&
+      !changes_->is_link(path)) {
+    if (request == Request::kOpen && (file->flags & O_CREAT) != 0)
+      unknown_files_->note_creation(path);
+    if (request == Request::kWrite || request == Request::kCopy || request == Request::kResize)
+      unknown_files_->note_write(path);
+  }
   switch (request) {
     case Request::kClock:
       if (clock_) *static_cast<ingame::ClockReading*>(data) = {clock_->unix_us, clock_->age_us};

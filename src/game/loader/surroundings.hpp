@@ -15,6 +15,7 @@ namespace tickrec::game {
 
 class FileChanges;
 class MachineFiles;
+class UnknownFiles;
 
 // A game that is given a recording has asked for something that the live room did not. The text
 // completes "the game ...".
@@ -44,6 +45,8 @@ class Surroundings {
   // One of these two comes before each step, and before Game::world_bytes().
   void begin_live(ClockTimes now);
   void begin_recorded(Bytes readings);
+  // For a patch. Once it has written to a path that the room did not use, no file can be read.
+  void doubt_unknown_files();
 
   // ---- For the Game ----
   int64_t answer(ingame::Request request, const char* path, uint64_t number, void* data,
@@ -123,6 +126,7 @@ class Surroundings {
 
   const std::unique_ptr<MachineFiles> machine_;
   const std::unique_ptr<FileChanges> changes_;
+  std::unique_ptr<UnknownFiles> unknown_files_;
   Log log_;
   bool is_live_ = true;
   bool uses_new_feature_ = false;

@@ -22,7 +22,7 @@ DebugIndex::DebugIndex(const elf::File& library)
   Dwarf_Die root;
   for (Dwarf_CU* unit = nullptr;
        dwarf_get_units(debug_info_.get(), unit, &unit, nullptr, nullptr, &root, nullptr) == 0;) {
-    if (root.addr != nullptr) visit_children(root, {});
+    if (root.addr != nullptr) visit_children(units.emplace_back(root), {});
   }
   std::erase_if(unnamed_enums, [&](Dwarf_Die entry) { return names_.contains(offset_of(entry)); });
 }
@@ -36,6 +36,12 @@ bool DebugIndex::is_standard(Dwarf_Die record) const {
   const Dwarf_Off offset = offset_of(origin_of(record));
   const auto next = standard_ranges_.upper_bound(offset);
   return next != standard_ranges_.begin() && offset < std::prev(next)->second;
+}
+
+std::optional<Dwarf_Die> DebugIndex::entry_at(Dwarf_Off offset) const {
+  Dwarf_Die entry;
+  if (dwarf_offdie(debug_info_.get(), offset, &entry) == nullptr) return std::nullopt;
+  return entry;
 }
 
 void DebugIndex::visit_children(Dwarf_Die entry, Scope scope) {

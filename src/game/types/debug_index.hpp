@@ -27,7 +27,9 @@ class DebugIndex {
   // With its namespaces and classes. Empty for the standard library's, and for an unnamed one.
   std::string_view qualified_name(Dwarf_Die record) const;
   bool is_standard(Dwarf_Die record) const;
+  std::optional<Dwarf_Die> entry_at(Dwarf_Off offset) const;
 
+  std::vector<Dwarf_Die> units;
   // The game's own structs, classes, unions and enums, by qualified name: one for each source file.
   std::multimap<std::string, Dwarf_Die, std::less<>> definitions;
   std::vector<Dwarf_Die> unnamed_enums;

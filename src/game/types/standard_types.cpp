@@ -5,6 +5,7 @@
 
 #include "game/runtime/layout.hpp"
 #include "game/types/elements.hpp"
+#include "game/types/orderings.hpp"
 #include "game/types/type_reader.hpp"
 
 namespace tickrec::types {
@@ -110,6 +111,8 @@ bool TypeReader::fill_standard(Type& type, Dwarf_Die entry) {
   if (type.is_table() && parameters.size() > element_parameters) {
     const std::optional<Dwarf_Die> ordering = plain_type_of(parameters[element_parameters]);
     if (ordering) type.ordering = name_of(*ordering).substr(0, name_of(*ordering).find('<'));
+    if (ordering && !is_standard_ordering(index_, *ordering, *first))
+      type.own_ordering = offset_of(*ordering);
   }
   unfinished_.emplace_back(
       [this, &type, first, last = parameters[element_parameters - 1], standard] {

@@ -27,7 +27,8 @@ std::optional<bool> passes_from(Recording& recording, const Trial& trial, Step s
   if (start == Step(0) || start >= failure) return std::nullopt;
   const StepRange steps{start, std::min(trial.steps.last, failure + kStepsPutOff)};
   Trial late = quietly(trial, steps);
-  late.afresh = true;  // The patch has passed with its past already. This only tests its luck.
+  late.player.afresh =
+      true;  // The patch has passed with its past already. This only tests its luck.
   const Report report = run_steps(recording, late, stage_times);
   if (report.doubt || report.original.first_failure() != failure) return std::nullopt;
   return !report.patched->first_failure();
