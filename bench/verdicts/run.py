@@ -36,9 +36,12 @@ def session_for(patch: Patch) -> str:
     return patch.bug or random.Random(patch.name).choice(bugs)
 
 
-def make_truths(work: Path, patches: list[Patch], pool: ThreadPoolExecutor) -> dict[str, Truth]:
+def make_truths(work: Path, patches: list[Patch], pool: ThreadPoolExecutor,
+                first_seed: int | None) -> dict[str, Truth]:
     truth.precompile(work)
     list(pool.map(lambda game: truth.build(work, game, "new"), GAMES))
+    if first_seed is not None:
+        truth.choose_sessions(work, first_seed)
     originals = {(game, bug): truth.play(work / f"{game}.new", seed, bug, last, NEVER)
                  for (game, bug), (seed, last) in SESSIONS.items()}
     for (game, bug), played in originals.items():
@@ -205,12 +208,13 @@ def main() -> int:
     parser.add_argument("--late", action="store_true",
                         help="hand over whenever that can be done, as in a room that is old")
     parser.add_argument("--afresh", action="store_true", help="give every command that flag")
+    parser.add_argument("--seed", type=int, help="record other sessions, found from this seed")
     parser.add_argument("--jobs", type=int, default=min(10, len(os.sched_getaffinity(0))))
     options = parser.parse_args()
     os.nice(5)
     pool = ThreadPoolExecutor(options.jobs)
     patches = [patch for patch in read_set(options.set) if options.only in patch.name]
-    truths = make_truths(options.work.resolve() / "plain", patches, pool)
+    truths = make_truths(options.work.resolve() / "plain", patches, pool, options.seed)
     print(f"{len(patches)} patches have a ground truth.", flush=True)
     if options.prefix is None:
         return 0

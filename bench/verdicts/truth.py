@@ -1,4 +1,5 @@
 """The ground truth: what a patch really does, from plain builds that use none of tickrec's code."""
+import itertools
 import re
 import subprocess
 from dataclasses import dataclass
@@ -8,6 +9,7 @@ from typing import NamedTuple, TypedDict
 from patches import HERE, Form, Patch, sources, write
 
 WINDOW_STEPS = 900
+LONGEST_SESSION = 2500
 OTHER_SEEDS = range(101, 113)
 OTHER_STEPS = 6000
 NEVER = 10**9
@@ -122,6 +124,18 @@ def play(folder: Path, seed: int, bug: str, steps: int, *switch: int | Path) -> 
         elif line.startswith("!"):
             result.bugs.setdefault(line[1:], []).append(len(result.states))
     return result
+
+
+def choose_sessions(work: Path, first_seed: int) -> None:
+    """Replaces each session with one whose bug first shows a window or more from its start."""
+    for (game, bug), old in SESSIONS.items():
+        # A tavern's seed also says whether it reloads its rules.
+        for seed in itertools.count(2 * first_seed + old.seed % 2, 2):
+            bugs = play(work / f"{game}.new", seed, bug, LONGEST_SESSION).bugs
+            first = min(bugs.get(bug, [0]))
+            if WINDOW_STEPS + 100 < first < LONGEST_SESSION - 100:
+                SESSIONS[game, bug] = Session(seed, first if bug == "crash" else first + 60)
+                break
 
 
 def effect(original: Play, patched: Play, first_step: int = 0) -> Effect:
