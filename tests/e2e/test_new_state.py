@@ -60,6 +60,15 @@ def test_the_user_may_do_without_it(desk, old, place):
     assert desk.json("batch", *case, code=DIFFERS)["failed"] == 1
 
 
+@pytest.mark.parametrize("place, words", [
+    ("new_element", "a part of miller::tallies is new"), ("new_tuple_element", "::_1 is new"),
+    ("new_mutable", "kWheelPads is new"), ("new_thread_local", "thread_local")])
+def test_state_that_is_neither_a_field_nor_a_plain_global_gets_its_past(desk, young, place, words):
+    report = desk.json("rerun", young, "--build", miller(place))
+    assert (report["verdict"], report["first_step"]) == ("identical", 0)
+    assert words in report["from_step_0"]
+
+
 def test_a_new_constant_has_no_past(desk, old):
     report = desk.json("rerun", old, "--build", miller("new_constant"))
     assert (report["first_step"], report["started_afresh"]) == (36100, [])

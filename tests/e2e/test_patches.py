@@ -24,7 +24,7 @@ def rerun(tmp_path_factory):
     "sentry_original", "sentry_last_state", "sentry_before_count", "sentry_new_text",
     "sentry_before_last_state", "sentry_before_unlisted", "sentry_in_namesake_enum",
     "sentry_new_alternative",
-    "tailor_appended", "tailor_renamed", "tailor_wider_in_map", "tailor_local_enum",
+    "tailor_renamed", "tailor_wider_in_map", "tailor_local_enum",
     "tailor_kept_local_enum",
     "tinkerer_original", "tinkerer_edited_row", "tinkerer_last_row", "tinkerer_row_before_all",
     "tinkerer_wider_rows", "tinkerer_new_parameter", "tinkerer_made_static",
@@ -37,7 +37,7 @@ def test_a_harmless_patch_takes_the_world_over_and_makes_no_difference(rerun, pa
 
 @pytest.mark.parametrize("patch", [
     "sentry_derived_field", "sentry_first_field", "tinkerer_loose_in_global",
-    "tinkerer_loose_in_member", "saver_new_field"])
+    "tinkerer_loose_in_member", "saver_new_field", "tailor_appended"])
 def test_a_harmless_patch_with_new_state_takes_the_world_over_only_if_asked(rerun, patch):
     report = rerun(patch)
     assert (report["verdict"], report["first_step"]) == ("identical", 0)

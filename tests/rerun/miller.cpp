@@ -3,6 +3,7 @@
 //
 // Its config is how many bytes of grain it stores, which makes it a larger world.
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "tickrec/game.hpp"
@@ -16,6 +17,21 @@ constexpr int kPads = 3;
 #ifdef NEW_GLOBAL
 int pads_used = 0;
 #endif
+#ifdef NEW_THREAD_LOCAL
+thread_local int pads_used = 0;
+#endif
+#ifdef NEW_MUTABLE
+struct Pads {
+  mutable int used = 0;
+};
+const Pads kWheelPads;
+#endif
+#ifdef NEW_ELEMENT
+enum Tally { kKnocks, kPadsUsed, kTallies };
+#else
+enum Tally { kKnocks, kTallies };
+#endif
+int tallies[kTallies];
 #ifdef NEW_CONSTANT
 const std::string kMotto = "first come, first ground, and never mind the weather";
 #endif
@@ -48,11 +64,19 @@ struct World {
 
   void knock(uint64_t number) {
     ++wheels[0].knocks;
+    ++tallies[kKnocks];
+    ++std::get<0>(notches);
 #if defined(NEW_STATIC)
     static int pads_used = 0;
 #elif defined(NEW_DESCRIBED_FIELD)
     int& pads_used = wheels[0].pads_used;
-#elif !defined(NEW_GLOBAL) && !defined(NEW_ROOT_FIELD)
+#elif defined(NEW_MUTABLE)
+    int& pads_used = kWheelPads.used;
+#elif defined(NEW_ELEMENT)
+    int& pads_used = tallies[kPadsUsed];
+#elif defined(NEW_TUPLE_ELEMENT)
+    int& pads_used = std::get<1>(notches);
+#elif !defined(NEW_GLOBAL) && !defined(NEW_ROOT_FIELD) && !defined(NEW_THREAD_LOCAL)
     int pads_used = kPads;
 #endif
     const bool is_padded = pads_used++ < kPads;
@@ -63,6 +87,11 @@ struct World {
   std::vector<Wheel> wheels{1};
   int sacks = 0;
   int flour = 1;
+#ifdef NEW_TUPLE_ELEMENT
+  std::tuple<int, int> notches;
+#else
+  std::tuple<int> notches;
+#endif
 #ifdef NEW_ROOT_FIELD
   int pads_used = 0;
 #endif

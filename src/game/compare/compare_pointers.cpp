@@ -413,6 +413,25 @@ class TargetComparer {
   bool is_whole_object_ = false;
 };
 
+// A set is made at its first use. So one that only one world has yet is no difference, as long as
+// the variables that both builds have are still at their first values.
+bool is_unused_set_of_thread_locals(Walk& walk, const Match* pointer, Both<uint64_t> values) {
+  const Match* set = pointer != nullptr ? pointer->element : nullptr;
+  const Side side = values[kOriginal] == 0 ? kPatched : kOriginal;
+  if (set == nullptr || set->original().name != "thread_local" ||
+      (values[kOriginal] != 0 && values[kPatched] != 0))
+    return false;
+  walk.graph.reads(values[side], set->size(side));
+  const elf::Section* section = walk.builds.program(side).file().section(".tdata");
+  Bytes first_values(section != nullptr ? section->data : BytesView());
+  first_values.resize(set->size(side));
+  return std::ranges::all_of(set->members, [&](const Match::Member& member) {
+    const Field& field = *member.fields[side];
+    return walk.worlds[side].bytes(values[side] + field.offset, field.type->size) ==
+           BytesView(first_values).substr(field.offset, field.type->size);
+  });
+}
+
 }  // namespace
 
 void compare_pointers(Walk& walk, const Match* pointer, uint64_t address, Both<uint64_t> values) {
@@ -447,7 +466,9 @@ void compare_pointers(Walk& walk, const Match* pointer, uint64_t address, Both<u
   };
   if (is_address(kOriginal) && is_address(kPatched))
     return compare_constant_pointers(walk, pointer, address, values);
-  if (values[kOriginal] == values[kPatched]) return;
+  if (values[kOriginal] == values[kPatched] ||
+      is_unused_set_of_thread_locals(walk, pointer, values))
+    return;
   const auto texts = texts_of(walk, pointer, values);
   if ((is_sentinel(kOriginal) || is_address(kOriginal)) &&
       (is_sentinel(kPatched) || is_address(kPatched)))

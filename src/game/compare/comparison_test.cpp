@@ -131,7 +131,7 @@ TEST(Comparison, FindsEachChangeToUndescribedCpp) {
                                   {"optional", "heir: 1 -> 2"},
                                   {"variant", "weather: a basic_string"},
                                   {"alternative", R"(weather: "sun" -> "rain")"},
-                                  {"tuple", "corner._M_head_impl: 2 -> 3"},
+                                  {"tuple", "corner._1: 2 -> 3"},
                                   {"small capture", "chores[0].count: 0 -> 1"},
                                   {"large capture", "chores[1].list[0]: 7 -> 8"},
                                   {"twin", "favourite: &fields[2] -> &fields[3]"},

@@ -5,6 +5,7 @@
 #include "base/limits.hpp"
 #include "base/text.hpp"
 #include "game/hand_over/conversion.hpp"
+#include "game/hand_over/new_state.hpp"
 #include "game/hand_over/refusal.hpp"
 #include "game/hand_over/settings.hpp"
 #include "game/hand_over/survey.hpp"
@@ -63,35 +64,6 @@ std::set<std::string> fields_without_defaults(const Census& census) {
   std::set<std::string> keys;
   for (const auto& [match, defaults] : values) add_fields_without_defaults(*match, defaults, keys);
   return keys;
-}
-
-void add_new_fields(const Match& match, std::set<std::string>& keys) {
-  if (!match.has_new_fields) return;
-  const Type& patched = match.patched();
-  if (patched.kind == Kind::kArray || patched.kind == Kind::kOptional)
-    return add_new_fields(*match.element, keys);
-  for (const Field& field : patched.fields) {
-    if (patched.kind == Kind::kStruct && match.is_new(field, kPatched))
-      keys.insert(key_of_field(patched, field));
-  }
-  for (const Match::Member& member : match.members) add_new_fields(*member.match, keys);
-}
-
-// A new field of a type that the world has no value of has no past to lose.
-std::set<std::string> new_state_of(const BuildPair& builds, const Census& census) {
-  std::set<const Match*> held;
-  for (const Region& region : census.regions()) {
-    if (region.match != nullptr && region.count > 0) held.insert(region.match);
-  }
-  std::set<std::string> names;
-  for (const Match* match : held) add_new_fields(*match, names);
-  for (const elf::Symbol* global : builds.lone_globals(kPatched)) {
-    const Catalogue::Global* declared = builds.types(kPatched).global(*global);
-    if (!is_tools_own(*global) &&
-        (declared == nullptr || !is_setting(*global, *declared->type, declared->is_const)))
-      names.insert(path_name(*global));
-  }
-  return names;
 }
 
 void note_fields(const BuildPair& builds, std::vector<std::string>& notes) {

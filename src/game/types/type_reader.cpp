@@ -21,6 +21,17 @@ void add_field(Type& record, Field field) {
   record.fields.push_back(std::move(field));
 }
 
+std::string name_of_member(const Type& record, Dwarf_Die member) {
+  const std::string_view name = name_of(member);
+  if (record.name.empty() && name.starts_with("__"))
+    return std::string(name.substr(2));  // gcc's, for a capture.
+  // A tuple's elements all have one name, in bases that are numbered.
+  constexpr std::string_view kTupleBase = "_Head_base<";
+  if (name.empty() || !record.name.starts_with(kTupleBase)) return std::string(name);
+  const std::string arguments = record.name.substr(kTupleBase.size());
+  return "_" + arguments.substr(0, arguments.find_first_not_of("0123456789"));
+}
+
 bool has_own_destructor(Dwarf_Die method) {
   return name_of(method).starts_with('~') && !has(method, DW_AT_artificial) &&
          !has(method, DW_AT_defaulted);
@@ -190,15 +201,13 @@ bool TypeReader::add_member(Type& record, Dwarf_Die member) {
   }
   if (offset > record.size || type->size > record.size - offset) return type->fields.empty();
 
-  std::string_view name = name_of(member);
-  if (record.name.empty() && name.starts_with("__"))
-    name.remove_prefix(2);  // gcc's, for a capture.
+  const std::string name = name_of_member(record, member);
   if (has(member, DW_AT_artificial) && name.starts_with("_vptr")) {
     record.is_polymorphic = true;
   }
   const bool is_base = tag_of(member) == DW_TAG_inheritance;
   if (type->kind != Kind::kStruct || (!is_base && !name.empty())) {
-    add_field(record, {is_base ? "base" : std::string(name), offset, type});
+    add_field(record, {is_base ? "base" : name, offset, type});
     return true;
   }
   if (is_base) record.bases.push_back({"", offset, type});
