@@ -27,8 +27,11 @@ constexpr os::Duration kPauseAfterFailure = 100ms;
 // A request is overdue at three times the slowest reply so far, within these two bounds.
 constexpr os::Duration kAskAnotherAfter = 50ms;
 constexpr os::Duration kAskAgainAfter = 10ms;
-// While objects that were on their way keep arriving, the rest are worth waiting for.
-constexpr os::Duration kLongestLull = 500ms;
+// Each late object that arrives renews the patience for the rest, to at least this.
+constexpr os::Duration kLeastRenewal = 500ms;
+// An object that a holder lacked a moment ago counts for this part of its size in a request. Most
+// such asks are in vain, and each takes time from a holder that is busy receiving.
+constexpr uint64_t kAsksForEachLateObject = 8;
 
 std::vector<Wanted> want_each(const std::vector<ObjectId>& ids) {
   std::vector<Wanted> wanted;
@@ -47,6 +50,7 @@ class Transfer {
         deference_(deference),
         laggards_(laggards),
         last_object_(host.loop.now()),
+        renewal_(std::max(patience, kLeastRenewal)),
         patient_until_(patience > 0s ? host.loop.now() + patience : os::kNever),
         calls_(host.loop) {
     for (const os::Address& address : addresses) holders_.push_back({address});
@@ -159,7 +163,7 @@ class Transfer {
       item.asked_at = now;
       request.places.push_back(place);
       fetch.add_ids(item.wanted.id.bytes());
-      bytes += item.wanted.bytes;
+      bytes += item.wanted.bytes / (item.lacked_at.contains(index) ? kAsksForEachLateObject : 1);
     }
     if (request.places.empty()) return;
     ++holder.requests;
@@ -194,7 +198,7 @@ class Transfer {
         const bool came_late = !item.lacked_at.empty();
         remaining_.erase(found);
         last_object_ = host_.loop.now();
-        if (came_late) patient_until_ = std::max(patient_until_, last_object_ + kLongestLull);
+        if (came_late) patient_until_ = std::max(patient_until_, last_object_ + renewal_);
         take(std::move(object));
       } else {
         item.lacked_at[request.holder] = host_.loop.now();
@@ -208,6 +212,7 @@ class Transfer {
   std::set<os::Address>& laggards_;
   os::Time last_object_;  // Arrived, or else the transfer began.
   os::Duration slowest_reply_{};
+  os::Duration renewal_;
   os::Time patient_until_;
   std::vector<Holder> holders_;
   std::map<size_t, Item> remaining_;  // By place in the order wanted.

@@ -36,8 +36,8 @@ class Fetcher {
 
   // Gives each distinct object to `take` as it arrives, roughly in the order wanted. Returns those
   // that no holder gave, which does not mean that they do not exist. `patience` is for objects that
-  // are still on their way to the holders: they are asked for again until it has passed, and for as
-  // long as they keep arriving. Throws kDenied, and whatever `take` throws.
+  // are still on their way to the holders: they are asked for again until it has passed, and each
+  // one that arrives renews it. Throws kDenied, and whatever `take` throws.
   os::Task<std::vector<ObjectId>> fetch(std::vector<Wanted> wanted, Take take,
                                         os::Duration patience = {});
 

@@ -27,12 +27,14 @@ struct Holder {
     Fetch::Reply reply;
     for (const Bytes& id : request.ids()) reply.add_objects(objects[ObjectId(id)]);
     served += request.ids_size();
+    ++requests;
     co_return reply;
   }
 
   std::map<ObjectId, Bytes> objects;
   os::Duration delay = 5ms;
   size_t served = 0;
+  size_t requests = 0;
   sim::Process process;
   Server server;
 };
@@ -134,6 +136,36 @@ TEST_F(FetcherTest, PatienceLastsWhileLateObjectsKeepArriving) {
         (i + 1) * 300ms, [this, id, i] { holders_[0].objects[id] = fmt::format("object {}", i); }));
   }
   EXPECT_THAT(fetch(500ms), IsEmpty());
+}
+
+TEST_F(FetcherTest, ALullIsSatOutForAsLongAsTheFirstWait) {
+  std::vector<os::Timer> arrivals;
+  for (int i = 0; i < 2; ++i) {
+    const ObjectId id = wanted_[i].id;
+    for (Holder& holder : holders_) holder.objects.erase(id);
+    arrivals.push_back(holders_[0].process.host().loop.after((i + 1) * 1500ms, [this, id, i] {
+      holders_[0].objects[id] = fmt::format("object {}", i);
+    }));
+  }
+  EXPECT_THAT(fetch(2s), IsEmpty());
+}
+
+// As a shortcut does: each object reaches one holder, in order, over a second.
+TEST_F(FetcherTest, FollowsObjectsThatAreArrivingCloselyAndWithFewRequests) {
+  std::vector<os::Timer> arrivals;
+  for (Holder& holder : holders_) {
+    holder.objects.clear();
+    holder.delay = 1ms;
+  }
+  for (size_t i = 0; i < kObjects; ++i) {
+    wanted_[i].bytes = 128 << 10;
+    arrivals.push_back(holders_[0].process.host().loop.after(
+        static_cast<int>(i + 1) * 5ms,
+        [this, i] { holders_[i % 3].objects[wanted_[i].id] = fmt::format("object {}", i); }));
+  }
+  EXPECT_THAT(fetch(1s), IsEmpty());
+  EXPECT_LT(took_, 1050ms);
+  for (const Holder& holder : holders_) EXPECT_LT(holder.requests, 700);
 }
 
 TEST_F(FetcherTest, ItGivesUpWhenEveryHolderIsSilent) {

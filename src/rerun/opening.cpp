@@ -3,6 +3,7 @@
 #include <numeric>
 #include <set>
 
+#include "base/limits.hpp"
 #include "rerun/restorer.hpp"
 
 namespace tickrec::rerun {
@@ -15,21 +16,31 @@ constexpr uint64_t kSmallBuildBytes = 1 << 20;
 // A world is restored whole if it is smaller, or has changed in more of its chunks.
 constexpr int kObjectsWorthPaging = 32;
 constexpr int kObjectsForEachChanged = 4;
+// What one core takes to receive, check and restore a compressed megabyte.
+constexpr os::Duration kTimeToRestoreMb = 15ms;
+// An uplink gives up packing a shortcut after as long.
+constexpr os::Duration kMostPatience = 10s;
 
-// A shortcut that is on its way is worth waiting for as long as the steps that it saves would take
-// a usual room. If it never comes, the re-run is then at most twice as slow as it could have been.
-os::Duration patience_to_save(uint64_t steps) { return std::min<os::Duration>(steps * 2ms, 4s); }
-
+// A shortcut that is on its way is worth waiting for as long as doing without it would take. If it
+// never comes, the re-run is then about twice as slow as it could have been.
 os::Duration patience_for(const Recording& recording, const format::WindowPlan& plan) {
   if (!plan.shortcut || !plan.base || !recording.is_on_its_way(*plan.shortcut)) return {};
-  return patience_to_save(plan.shortcut->steps().first() - plan.base->steps().first());
+  const std::set<BytesView> shared(plan.shortcut->objects().begin(),
+                                   plan.shortcut->objects().end());
+  const auto own = std::ranges::count_if(plan.base->objects(),
+                                         [&](BytesView id) { return !shared.contains(id); });
+  const auto own_mb =
+      static_cast<int64_t>(plan.base->bytes() / limits::kMiB) * own / plan.base->objects_size();
+  const uint64_t steps = plan.shortcut->steps().first() - plan.base->steps().first();
+  return std::min(recording.time_to_play(steps) + own_mb * kTimeToRestoreMb, kMostPatience);
 }
 
 void await_late_shortcut(Recording& recording, StepRange steps) {
   const std::optional<Step> late = recording.late_shortcut();
   if (!late || *late > steps.first) return;
   const Step nearest(recording.plan(steps).checkpoint().steps().first());
-  if (nearest < *late) recording.await_late_shortcut(patience_to_save(*late - nearest));
+  if (nearest < *late)
+    recording.await_late_shortcut(std::min(recording.time_to_play(*late - nearest), kMostPatience));
 }
 
 // The manifest, and the objects that are newer than the base. Nothing if paging is not worth it.

@@ -40,13 +40,14 @@ class MadeUpRecording : public Recording {
   }
 
   // Makes this a mark whose shortcut is still being compressed.
-  void announce_late_shortcut(bool arrives) {
+  void announce_late_shortcut(bool arrives, uint32_t step_cpu_us = 0) {
     const auto shortcut = std::ranges::find(all_, Piece::SHORTCUT, &Piece::kind);
     if (arrives) *shortcut_hold_.add_pieces() = *shortcut;
     all_.erase(shortcut);
     format::Hold window;
     *window.mutable_session() = *shortcut_hold_.mutable_session() = session_;
     window.set_late_shortcut(50);
+    window.set_step_cpu_us(step_cpu_us);
     choose_mark({window}, {});
   }
   // Makes this a mark whose shortcut has a name, and has not reached the recorders.
@@ -189,6 +190,13 @@ TEST_F(OpeningTest, WaitsNoLongerThanALateShortcutWouldSave) {
   recording_.announce_late_shortcut(false);
   EXPECT_EQ(open(60, 99).step, Step(0));
   EXPECT_EQ(recording_.waited, std::chrono::milliseconds(100));
+}
+
+TEST_F(OpeningTest, WaitsLongerForTheShortcutOfARoomWithDearSteps) {
+  recording_.add_log(0, 100);
+  recording_.announce_late_shortcut(false, 7000);
+  EXPECT_EQ(open(60, 99).step, Step(0));
+  EXPECT_EQ(recording_.waited, std::chrono::milliseconds(350));
 }
 
 TEST_F(OpeningTest, OnlyANewMarkWaitsForItsShortcut) {

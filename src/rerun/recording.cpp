@@ -13,6 +13,9 @@ namespace {
 constexpr uint64_t kNearSeconds = 600;
 // A session has a checkpoint about every 30 s, so asking it then saves at least a third.
 constexpr uint64_t kFarSeconds = 45;
+// The reference room's. It stands in for a mark that gives none, and for any less, since falling
+// back on an earlier checkpoint takes some round trips too.
+constexpr uint32_t kUsualStepUs = 2000;
 
 bool names(const format::Piece& piece, const ObjectId& id) {
   return std::ranges::find(piece.objects(), id.view()) != piece.objects().end();
@@ -236,6 +239,12 @@ std::optional<Step> Recording::late_shortcut() const {
     if (hold.has_late_shortcut()) step = Step(hold.late_shortcut());
   }
   return step;
+}
+
+os::Duration Recording::time_to_play(uint64_t steps) const {
+  uint32_t step_us = 0;
+  for (const format::Hold& hold : holds_) step_us = std::max(step_us, hold.step_cpu_us());
+  return std::chrono::microseconds(steps * std::max(step_us, kUsualStepUs));
 }
 
 void Recording::do_without(const std::vector<ObjectId>& missing, StepRange steps) {

@@ -70,6 +70,8 @@ class Recording {
   // The step of a shortcut that was being compressed when the mark was answered, until it is held
   // or overdue.
   std::optional<Step> late_shortcut() const;
+  // About how long playing so many steps takes, as far as the mark's room has said.
+  os::Duration time_to_play(uint64_t steps) const;
   // Takes in the mark's later holds, until that shortcut is among them or `patience` has passed.
   virtual void await_late_shortcut(os::Duration /*patience*/) {}
   // Says that objects of `steps` could not be fetched. Later plans use other holders if there are
