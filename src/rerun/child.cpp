@@ -1,9 +1,11 @@
 #include "rerun/child.hpp"
 
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
 #include <csignal>
+#include <numeric>
 
 #include "base/files.hpp"
 #include "base/limits.hpp"
@@ -25,11 +27,8 @@ namespace tickrec::rerun {
 namespace {
 
 constexpr size_t kFlushBytes = 256 << 10;
-// A heavy room writes much the same pages in each step, so sending them less often saves most of
-// the cost. But at a difference the original must play the withheld steps, and so must a control.
-constexpr unsigned kMostStepsWithheld = 24;
-// Fewer cost less to send than a step takes to play.
-constexpr size_t kPagesWorthWithholding = 128;
+// In a step. Fewer cost little to send, beside what it takes to play.
+constexpr size_t kPagesWorthWithholding = 64;
 // The sandbox limits addresses, so these cannot reserve room to grow. They lie where nothing is.
 constexpr uint64_t kSentWorldAddress = game::kWorldAddress + 4 * limits::kWorldBytes;
 constexpr uint64_t kOriginalWorldAddress = kSentWorldAddress + 2 * limits::kWorldBytes;
@@ -58,6 +57,10 @@ class Child {
       if (!channel_.has_unread()) end_parents_nap();
       channel_.receive(order, for_ever);
       answer_.Clear();
+      if (order.with_world() && is_unwatched()) {
+        order.clear_with_world();
+        order.clear_with_hash();
+      }
       if (carry_out(order)) send_answer();
     }
   }
@@ -71,6 +74,11 @@ class Child {
   }
 
  private:
+  bool is_unwatched() {
+    char byte = 0;
+    return is_unwatched_ = is_unwatched_ || recv(kSignalFd, &byte, 1, MSG_DONTWAIT) == 1;
+  }
+
   // False if the order gets no answer.
   bool carry_out(const Order& order) {
     switch (order.kind()) {
@@ -225,6 +233,32 @@ class Child {
     return false;
   }
 
+  // Called for each step that repeats the live room. Withholding costs a copy of the world, so it
+  // begins once the steps that are left seem likely to change as many pages.
+  bool withholds_world(uint64_t steps_left) {
+    if (live_world_) return true;
+    pages_matched_ += hasher_->changed_pages().size();
+    const uint64_t pages_in_step = pages_matched_ / ++steps_matched_;
+    const BytesView original = original_world_->view();
+    if (pages_in_step < kPagesWorthWithholding ||
+        pages_in_step * steps_left < original.size() / capture::kPageBytes)
+      return false;
+    write_all(kLiveWorldFd, original);
+    live_world_.emplace(inherited(kLiveWorldFd), capture::Mapping::Access::kReadWrite);
+    madvise(live_world_->bytes().data(), original.size(), MADV_POPULATE_READ);
+    match_->keep_live_world_in(live_world_->bytes());
+    return true;
+  }
+
+  // From here on that file stays as it is, and the re-run's view of this world starts from it.
+  void stop_withholding() {
+    live_world_.reset();
+    sent_->rebase(kLiveWorldFd);
+    changed_.resize(world_->bytes().size() / capture::kPageBytes);
+    std::iota(changed_.begin(), changed_.end(), 0);
+    answer_.set_starts_from_live_world(true);
+  }
+
   // The world may have been made from an asset, and only the game knows what to do about that.
   void reload_assets() {
     for (const ChangedAsset& asset : changed_assets(*original_, *patched_)) {
@@ -295,17 +329,19 @@ class Child {
       find_changes();
       answer_.set_hash(static_cast<uint64_t>(hasher_->hash()));
     }
-    if (order.kind() == Order::STEP && repeats_live_room(order) &&
-        hasher_->changed_pages().size() >= kPagesWorthWithholding &&
-        steps_withheld_++ < kMostStepsWithheld) {
+    if (order.kind() == Order::STEP && order.with_world() && repeats_live_room(order) &&
+        withholds_world(order.live().steps_left())) {
+      changed_.clear();
       return answer_.set_withholds_world(true);
     }
-    steps_withheld_ = 0;
+    if (live_world_ && order.with_world()) stop_withholding();
     for (const uint64_t page : std::exchange(changed_, {})) {
       if (!order.with_world()) break;
       const uint64_t offset = page * capture::kPageBytes;
+      const LineSet lines = copy_changed_lines(&world_->bytes()[offset], &sent_->bytes()[offset]);
+      if (lines == 0) continue;
       answer_.add_pages(page);
-      answer_.add_lines(copy_changed_lines(&world_->bytes()[offset], &sent_->bytes()[offset]));
+      answer_.add_lines(lines);
     }
     if (order.with_shapes()) draw();
   }
@@ -337,12 +373,15 @@ class Child {
   std::optional<capture::Hasher> hasher_;
   std::optional<AbsentChunks> absent_;
   std::vector<uint32_t> changed_;
+  bool is_unwatched_ = false;
 
   std::optional<types::Program> original_, patched_;
   std::optional<types::HandOver> hand_over_;
   std::optional<WorldCopy> original_world_;
   std::optional<LiveMatch> match_;
-  unsigned steps_withheld_ = 0;
+  uint64_t steps_matched_ = 0;
+  uint64_t pages_matched_ = 0;
+  std::optional<capture::Mapping> live_world_;
 };
 
 }  // namespace

@@ -6,13 +6,16 @@
 // The process in which a re-run's game runs: `tickrec player`, which Player starts.
 namespace tickrec::rerun {
 
-// The descriptors that it inherits. The last is only for a patched build.
+// The descriptors that it inherits. The last two are only for a patched build.
 enum ChildFd : int {
   kChannelFd = 3,
   kLibraryFd,
   kWorldFd,
-  kSignalFd,  // The child writes a byte when it may have to wait, and reads one for each chunk.
+  // The child writes a byte when it may have to wait, and reads one for each chunk. In a world that
+  // is whole, a byte tells it to answer with neither world nor hash, whatever it was ordered.
+  kSignalFd,
   kOriginalLibraryFd,
+  kLiveWorldFd,  // See Answer.withholds_world.
 };
 
 // Carries out orders (player.proto) until the channel closes. Given a memory limit, it first enters

@@ -81,12 +81,23 @@ void Player::start(int world_fd, const Player* original) {
   if (options_.sandboxed) child.arguments.push_back(fmt::format("--sandbox={}", memory_bytes_));
   if (options_.debuggable) child.arguments.emplace_back("--debuggable");
   const Fd original_library = original != nullptr ? read_only(original->library_.get()) : Fd();
-  if (original_library) child.fds[kOriginalLibraryFd] = original_library.get();
+  if (original_library) {
+    live_world_ = std::make_shared<WorldFile>();
+    child.fds[kOriginalLibraryFd] = original_library.get();
+    child.fds[kLiveWorldFd] = live_world_->fd();
+  }
   process_.emplace(child);
   if (options_.in_background) setpriority(PRIO_PROCESS, pid(), kBackgroundNiceness);
 }
 
 void Player::kill() const { process_->signal(SIGKILL); }
+
+std::shared_ptr<WorldFile> Player::offer_live_world() {
+  live_world_->grow(file().view().size());
+  return live_world_;
+}
+
+void Player::stop_watching() const { ::send(signals_.get(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL); }
 
 void Player::load(BytesView library) {
   write_all(library_.get(), library);
@@ -127,6 +138,10 @@ Answer Player::receive_within(os::Duration timeout) {
       throw Channel::Closed();
   }
   if (answer.is_unrecorded()) throw Unrecorded(printable(answer.error()));
+  if (answer.starts_from_live_world()) {
+    if (!live_world_ || live_world_->view().empty()) throw Channel::Closed();
+    world_.rebase(std::move(live_world_));
+  }
   world_.take(answer, [&](std::span<char> run) { channel_->receive(run, patience); });
   return answer;
 }

@@ -44,6 +44,9 @@ class Player {
   WorldFile& file() const { return *world_.file(); }
   pid_t pid() const { return process_->pid(); }
   void kill() const;  // Any thread.
+  // Of a patched build that has taken over: where it keeps the live room's world while it withholds
+  // its own. Call this before it may withhold.
+  std::shared_ptr<WorldFile> offer_live_world();
 
   // Called while receiving, for each absent chunk that the game touches: as Pager::supply().
   void on_wanted_chunk(std::function<bool(size_t)> supply) { supply_ = std::move(supply); }
@@ -56,6 +59,8 @@ class Player {
   void send_readings(BytesView readings);
   void send(const Order& order) { channel_->queue(order); }
   void flush() { channel_->send_some(); }
+  // Even the steps that were ordered already need not be answered with their worlds and hashes.
+  void stop_watching() const;
 
   // Lets answers gather, until the child has to wait or a moment has passed. On one core, waking
   // for each of them takes time from the game. Only for answers that are small.
@@ -76,6 +81,7 @@ class Player {
   const bool is_patched_;
   Fd library_;
   WatchedWorld world_;
+  std::shared_ptr<WorldFile> live_world_;
   std::optional<Channel> channel_;
   std::function<bool(size_t)> supply_;
   Fd signals_;

@@ -3,6 +3,7 @@
 #include "base/text.hpp"
 #include "rerun/later_segments.hpp"
 #include "rerun/patch/rehearsal.hpp"
+#include "sdk/capture/page_hash.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -164,7 +165,10 @@ types::HandOver::Outcome Replay::take_over(Replay& original) {
     return {.new_state = {wanted.begin(), wanted.end()}};
   player_->world().leave_file(measured.world_bytes());
   Order hand_over = order_to_take_over(original, measured);
-  if (options_.worlds_may_lag) hand_over.mutable_live()->set_hash(original.answer_.hash());
+  if (options_.worlds_may_lag) {
+    hand_over.mutable_live()->set_hash(original.answer_.hash());
+    original.live_world_ = player_->offer_live_world();
+  }
   player_->send_readings(opening_.log_cursor.set_up_readings());  // For its constructors.
   player_->send(hand_over);
   run_ahead();
@@ -247,6 +251,7 @@ void Replay::order_steps() {
     if (options_.worlds_may_lag && live.hash && live.messages) {
       order.mutable_live()->set_hash(static_cast<uint64_t>(*live.hash));
       order.mutable_live()->set_digest(static_cast<uint64_t>(*live.messages));
+      order.mutable_live()->set_steps_left(steps_.last - ordered_);
     }
     player_->send(order);
   }
@@ -316,11 +321,28 @@ bool Replay::advance_like(const Replay* patched) {
   return false;
 }
 
+// The patch wrote that file, so only its hash vouches for it. Without it, the game plays the steps.
+void Replay::stop_lagging() {
+  if (shown_.step == step_ || !live_world_) return;
+  std::shared_ptr<WorldFile> file = std::move(live_world_);
+  const StateHash hash{answer_.hash()};
+  if (capture::hash_from_scratch(file->view()) != hash) return;
+  player_->world().rebase(std::move(file), hash);
+  shown_ = {step_};
+  ordered_ = step_;
+}
+
+void Replay::stop_watching() {
+  options_.watch = options_.worlds_may_lag = false;
+  player_->stop_watching();
+}
+
 // If much has changed, one file is far cheaper than pages in messages, and serves a control too.
 void Replay::stop_mimicking() {
   world_guesser_.reset();
+  stop_lagging();
   const SavedWorld& saved = last_mimicked_.emplace(shown_.step, player_->world().save()).second;
-  if (saved.file != player_->world().file()) {
+  if (player_->world().is_rebased() || saved.file != player_->world().file()) {
     player_->restart(*saved.file);
     Order resume = order_for(Order::RESUME, step_);
     resume.set_file_hash(static_cast<uint64_t>(saved.file_hash));
@@ -337,6 +359,7 @@ bool Replay::world_guesser(const Replay& patched) {
   WatchedWorld& ours = player_->world();
   ours.begin_step();
   if (patched.answer_.withholds_world()) return options_.worlds_may_lag;
+  if (patched.answer_.starts_from_live_world()) return false;  // Its edits are not this step's.
   if (!world_guesser_) {
     world_guesser_.emplace(
         [&ours](uint64_t offset, uint64_t size) { return ours.edit(offset, size); }, shown().hash,

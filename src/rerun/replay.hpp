@@ -89,6 +89,11 @@ class Replay {
   // just done shows the live room's next world. The first time that it does not, or `patched` is
   // null, the game takes over from there, and this returns false ever after.
   bool advance_like(const Replay* patched);
+  // For such an original, once the patched build has stopped or has shown its world again: brings a
+  // world that lags up to this step.
+  void stop_lagging();
+  // Nobody will look at a patched build's world again, so it only plays on.
+  void stop_watching();
   bool at_end() const { return step_ == steps_.last; }
 
   bool is_paged() const { return opening_.pager != nullptr; }
@@ -152,6 +157,7 @@ class Replay {
   Shown shown_{step_};  // The step that the world is at. Only shown() has its hash.
   Shown shown_before_;  // What undoing its last edits makes it.
   Step unseen_until_;   // The game plays this far only to catch up with `step_`.
+  std::shared_ptr<WorldFile> live_world_;  // That the patched build keeps, while this one lags.
   std::optional<WorldGuesser> world_guesser_;
   std::optional<std::pair<Step, SavedWorld>> last_mimicked_;
   Recording* recording_ = nullptr;  // If it started from one.

@@ -262,6 +262,7 @@ class TrialRun {
                                    step, first.path, first.original, first.patched)};
     } else {
       report_.first_difference = {step, std::move(found.values), found.more_values};
+      if (!trial_.check) patched_.replay->stop_watching();
       if (!trial_.finish_original) original_.replay.reset();
       if (!relies_on_every_step()) run_control(step);  // Now, while the patched build plays on.
     }
@@ -279,6 +280,7 @@ class TrialRun {
   // The builds are no longer alike in every way, as of `step`.
   void note_parting(Step step) {
     if (control_ || !comparison_ || !needs_control_) return;
+    original_.replay->stop_lagging();
     control_.emplace(*original_.replay, std::max(trial_.steps.first, step - 1),
                      patched_.replay->program(), pointing_pages_, trial_);
   }

@@ -73,6 +73,20 @@ void WatchedWorld::apply(const Order& order) {
   overwrite(copy_->bytes(), order);
 }
 
+void WatchedWorld::rebase(std::shared_ptr<WorldFile> file, StateHash file_hash) {
+  TICKREC_ASSERT(copy_ && file->view().size() == file_->view().size());
+  begin_step();
+  file_ = std::move(file);
+  file_hash_ = file_hash;
+  copy_->rebase(file_->fd());
+  std::fill_n(is_written_.begin(), std::min(size_, file_->view().size()) / kPageBytes, false);
+  is_rebased_ = true;
+}
+
+std::vector<bool> WatchedWorld::written_pages() const {
+  return is_rebased_ ? std::vector(is_written_.size(), true) : is_written_;
+}
+
 void WatchedWorld::undo_step() {
   TICKREC_ASSERT(copy_.has_value());
   std::swap(size_, other_size_);

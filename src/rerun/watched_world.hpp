@@ -44,7 +44,11 @@ class WatchedWorld {
 
   // These are for after leave_file(). Undoing a step twice redoes it.
   void undo_step();
-  const std::vector<bool>& written_pages() const { return is_written_; }
+  // Makes this the world in `file`, which is as large as the first file and no longer changes.
+  void rebase(std::shared_ptr<WorldFile> file, StateHash file_hash = {});
+  bool is_rebased() const { return is_rebased_; }
+  // Those that may have changed since leave_file().
+  std::vector<bool> written_pages() const;
   // The orders that make the file's world this one.
   std::vector<Order> overwrites() const;
   SavedWorld save() const;
@@ -58,7 +62,8 @@ class WatchedWorld {
   uint64_t other_size_ = 0;  // What undoing the step makes it.
   BytesView followed_;
   StateHash file_hash_{};
-  std::vector<bool> is_written_;
+  std::vector<bool> is_written_;  // Since it started from `file_`.
+  bool is_rebased_ = false;
   std::vector<std::span<char>> edits_;
   Bytes replaced_;  // By the edits, one after another.
 };

@@ -52,7 +52,6 @@ void WorldFile::write(uint64_t offset, BytesView bytes) const {
 
 WorldCopy::WorldCopy(int file, uint64_t size, uintptr_t address) {
   check_size(size);
-  const uint64_t file_bytes = capture::MemoryFile(Fd(dup(file), "map the world")).size();
   auto* start = reinterpret_cast<char*>(address);
   if (address == 0) {
     reserved_bytes_ = limits::kWorldBytes;
@@ -60,7 +59,12 @@ WorldCopy::WorldCopy(int file, uint64_t size, uintptr_t address) {
   }
   bytes_ = {start, 0};
   grow(size);
-  map_privately(start, std::min(size, file_bytes), file);
+  rebase(file);
+}
+
+void WorldCopy::rebase(int file) {
+  const uint64_t file_bytes = capture::MemoryFile(Fd(dup(file), "map the world")).size();
+  map_privately(bytes_.data(), std::min(bytes_.size(), file_bytes), file);
 }
 
 void WorldCopy::grow(uint64_t size) {

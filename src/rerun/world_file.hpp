@@ -47,6 +47,8 @@ class WorldCopy {
   void grow(uint64_t size);
   // The same, where the game's loader has mapped them.
   void note_growth(uint64_t size) { bytes_ = {bytes_.data(), size}; }
+  // Starts again from `file`, as far as that reaches. Its bytes stay where they are.
+  void rebase(int file);
 
   std::span<char> bytes() const { return bytes_; }
   BytesView view() const { return {bytes_.data(), bytes_.size()}; }

@@ -21,6 +21,9 @@ class LiveMatch {
   void note_change(capture::WrittenPage written, uint64_t patched_hash);
   // Ends the step. After the first false, this is of no further use.
   bool has_hash(StateHash live);
+  // Makes `copy` the live room's world, now and at each later step that has its hash. It must start
+  // as a copy of `original_bytes`. Call it between steps.
+  void keep_live_world_in(std::span<char> copy);
 
  private:
   struct HeapPage {
@@ -34,6 +37,12 @@ class LiveMatch {
     bool may_be_unmoved = false;
   };
 
+  struct MovedWord {
+    uint64_t offset;
+    uint64_t original;
+  };
+
+  void update_live_world();
   uint64_t hash_as_original(uint32_t page, capture::Quarters& pointing, uint64_t patched_hash);
   uint64_t counterpart(uint64_t word, uint64_t offset);
 
@@ -49,6 +58,10 @@ class LiveMatch {
   uint64_t heap_change_ = 0;                     // To the sum of its hashes.
   std::array<Counterparts, 1021> recent_words_;  // A prime, since addresses share their low bits.
   bool are_alike_;
+  std::span<char> live_world_;
+  // What this step has done to the heap, and the original's words where those are others.
+  std::vector<capture::WrittenPage> written_;
+  std::vector<MovedWord> moved_words_;
 };
 
 }  // namespace tickrec::rerun

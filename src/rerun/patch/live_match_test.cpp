@@ -12,6 +12,7 @@ namespace {
 namespace zoo = types::zoo;
 
 constexpr uint64_t kFirstStep = 40;
+constexpr uint64_t kFirstKeptStep = 45;
 constexpr uint64_t kLastStep = 70;
 
 std::optional<uint64_t> first_step_unlike_live(const std::string& variant) {
@@ -30,10 +31,16 @@ std::optional<uint64_t> first_step_unlike_live(const std::string& variant) {
   LiveMatch match({zoo::program("original"), start}, start, live[kFirstStep],
                   {zoo::program(variant), world}, hasher.changed_pages());
   hasher.on_change = [&](auto page, uint64_t hash) { match.note_change(page, hash); };
+  Bytes kept;
   for (uint64_t step = kFirstStep + 1; step <= kLastStep; ++step) {
     zoo::step(room.game(), step);
     hasher.update();
-    if (!match.has_hash(live[step])) return step;
+    const bool matches = match.has_hash(live[step]);
+    if (step == kFirstKeptStep) match.keep_live_world_in(kept = start);
+    if (step >= kFirstKeptStep) {
+      EXPECT_EQ(capture::hash_from_scratch(kept), live[matches ? step : step - 1]) << step;
+    }
+    if (!matches) return step;
   }
   return std::nullopt;
 }

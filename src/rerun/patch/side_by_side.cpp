@@ -21,6 +21,7 @@ types::Differences SideBySide::compare_worlds() {
   add_changes(patched_, changes_);
   if (patched_.answer().withholds_world()) return {.are_alike = true};
   types::Changes changes = std::exchange(changes_, {});
+  if (patched_.answer().starts_from_live_world()) return worlds_.compare();
   const bool was_handed_over = original_.step() == original_.steps().first;
   return was_handed_over ? worlds_.compare_copies(std::move(changes))
                          : worlds_.compare(std::move(changes));
