@@ -6,6 +6,7 @@
 #include "game/types/heap_blocks.hpp"
 #include "rerun/patch/assets.hpp"
 #include "rerun/patch/rehearsal.hpp"
+#include "sdk/capture/threads.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -106,12 +107,15 @@ SetUpTest::SetUpTest(Recording& recording, const Replay& original, const Trial& 
   const Step last = std::min(handed_over_.step, Step(kSetUpSteps));
   auto logged = read_first_steps(recording, last);
   has_first_steps_ = logged.has_value();
+  // One core gains nothing by starting now, and may learn that it need not play those steps.
+  const auto when = capture::usable_processors() > 1 ? std::launch::async : std::launch::deferred;
   new_rooms_ =
-      std::async(std::launch::async, &SetUpTest::open_new_rooms, this,
+      std::async(when, &SetUpTest::open_new_rooms, this,
                  LogCursor(logged ? *std::move(logged) : idle_steps(recording, last)), last);
 }
 
 SetUpTest::NewRooms SetUpTest::open_new_rooms(LogCursor log_cursor, Step last) const {
+  if (!needs_first_steps_) last = Step(0);
   std::optional<Replay> original, patched;
   try {
     original.emplace(session_,
@@ -151,6 +155,7 @@ SetUpTest::NewRooms SetUpTest::open_new_rooms(LogCursor log_cursor, Step last) c
 
 void SetUpTest::vouch_for(Report& report, bool needs_rehearsal) {
   if (report.verdict() == Verdict::kDiverged) return;
+  needs_first_steps_ = !report.doubt && !report.first_departure();
   const NewRooms rooms = new_rooms_.get();
   if (rooms.stop) {
     report.steps.first = Step(0);

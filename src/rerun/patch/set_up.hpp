@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <future>
 
 #include "rerun/patch/departure.hpp"
@@ -13,7 +14,7 @@ namespace tickrec::rerun {
 class SetUpTest {
  public:
   // `original` is at the step in which the patch takes over, or has tried to. Both builds open a
-  // room meanwhile, on another thread. The other arguments must outlive this.
+  // room meanwhile, if there is a core for that. The other arguments must outlive this.
   SetUpTest(Recording& recording, const Replay& original, const Trial& trial);
 
   // Gives the report a doubt, unless all of the patch has had its effect on what the report says.
@@ -38,6 +39,7 @@ class SetUpTest {
   const Trial& trial_;
   const Snapshot handed_over_;
   bool has_first_steps_ = false;
+  std::atomic<bool> needs_first_steps_ = true;
   std::future<NewRooms> new_rooms_;
 };
 
