@@ -215,8 +215,11 @@ class Child {
   }
 
   void start_matching(StateHash original_hash) {
-    match_.emplace(types::WorldView(*original_, original_world_->view()), original_world_->bytes(),
-                   original_hash, types::WorldView(*patched_, world_->view()), changed_);
+    original_view_ = original_world_->view();
+    patched_view_ = world_->view();
+    match_.emplace(types::WorldView::following(*original_, original_view_),
+                   original_world_->bytes(), original_hash,
+                   types::WorldView::following(*patched_, patched_view_), changed_);
     hasher_->on_change = [this](auto page, uint64_t hash) { match_->note_change(page, hash); };
   }
 
@@ -224,30 +227,53 @@ class Child {
   bool repeats_live_room(const Order& order) {
     try {
       if (match_ && order.has_live() && order.live().digest() == answer_.digest() &&
-          answer_.grown_bytes() == 0 && match_->has_hash(StateHash{order.live().hash()}))
+          match_->has_hash(StateHash{order.live().hash()}))
         return true;
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the re-run finds the damage too.
     }
+    stop_matching();
+    return false;
+  }
+
+  void stop_matching() {
     hasher_->on_change = nullptr;
     match_.reset();
-    return false;
+  }
+
+  // The original has grown alike, if it was as large. The step's hash will tell.
+  void match_growth() {
+    if (original_view_.size() != patched_view_.size()) return stop_matching();
+    patched_view_ = world_->view();
+    original_world_->grow(patched_view_.size());
+    original_view_ = original_world_->view();
+    match_->follow_growth();
   }
 
   // Called for each step that repeats the live room. Withholding costs a copy of the world, so it
   // begins once the steps that are left seem likely to change as many pages.
   bool withholds_world(uint64_t steps_left) {
-    if (live_world_) return true;
+    if (live_world_) {
+      match_->write_last_step(extend_live_world());
+      return true;
+    }
     pages_matched_ += hasher_->changed_pages().size();
     const uint64_t pages_in_step = pages_matched_ / ++steps_matched_;
-    const BytesView original = original_world_->view();
     if (pages_in_step < kPagesWorthWithholding ||
-        pages_in_step * steps_left < original.size() / capture::kPageBytes)
+        pages_in_step * steps_left < original_view_.size() / capture::kPageBytes)
       return false;
-    write_all(kLiveWorldFd, original);
-    live_world_.emplace(inherited(kLiveWorldFd), capture::Mapping::Access::kReadWrite);
-    madvise(live_world_->bytes().data(), original.size(), MADV_POPULATE_READ);
-    match_->keep_live_world_in(live_world_->bytes());
+    match_->write_all_steps(extend_live_world());
     return true;
+  }
+
+  // Adds what its file lacks of the original's world.
+  std::span<char> extend_live_world() {
+    const size_t size = live_world_ ? live_world_->bytes().size() : 0;
+    if (size < original_view_.size()) {
+      write_all(kLiveWorldFd, original_view_.substr(size));
+      live_world_.emplace(inherited(kLiveWorldFd), capture::Mapping::Access::kReadWrite);
+      madvise(live_world_->bytes().data(), original_view_.size(), MADV_POPULATE_READ);
+    }
+    return live_world_->bytes();
   }
 
   // From here on that file stays as it is, and the re-run's view of this world starts from it.
@@ -305,6 +331,7 @@ class Child {
     if (size <= world_->bytes().size()) return;
     world_->note_growth(size);
     sent_->grow(size);
+    if (match_) match_growth();
     hasher_->grow(size);
     answer_.set_grown_bytes(size);
   }
@@ -378,6 +405,7 @@ class Child {
   std::optional<types::Program> original_, patched_;
   std::optional<types::HandOver> hand_over_;
   std::optional<WorldCopy> original_world_;
+  BytesView original_view_, patched_view_;  // Of the two worlds, for the match.
   std::optional<LiveMatch> match_;
   uint64_t steps_matched_ = 0;
   uint64_t pages_matched_ = 0;

@@ -92,11 +92,6 @@ void Player::start(int world_fd, const Player* original) {
 
 void Player::kill() const { process_->signal(SIGKILL); }
 
-std::shared_ptr<WorldFile> Player::offer_live_world() {
-  live_world_->grow(file().view().size());
-  return live_world_;
-}
-
 void Player::stop_watching() const { ::send(signals_.get(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL); }
 
 void Player::load(BytesView library) {
@@ -139,7 +134,8 @@ Answer Player::receive_within(os::Duration timeout) {
   }
   if (answer.is_unrecorded()) throw Unrecorded(printable(answer.error()));
   if (answer.starts_from_live_world()) {
-    if (!live_world_ || live_world_->view().empty()) throw Channel::Closed();
+    if (!live_world_) throw Channel::Closed();
+    live_world_->follow_size();
     world_.rebase(std::move(live_world_));
   }
   world_.take(answer, [&](std::span<char> run) { channel_->receive(run, patience); });

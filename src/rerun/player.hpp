@@ -44,9 +44,8 @@ class Player {
   WorldFile& file() const { return *world_.file(); }
   pid_t pid() const { return process_->pid(); }
   void kill() const;  // Any thread.
-  // Of a patched build that has taken over: where it keeps the live room's world while it withholds
-  // its own. Call this before it may withhold.
-  std::shared_ptr<WorldFile> offer_live_world();
+  // Where a patched build keeps the live room's world, while it withholds its own.
+  const std::shared_ptr<WorldFile>& live_world() const { return live_world_; }
 
   // Called while receiving, for each absent chunk that the game touches: as Pager::supply().
   void on_wanted_chunk(std::function<bool(size_t)> supply) { supply_ = std::move(supply); }

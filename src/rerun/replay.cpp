@@ -167,7 +167,7 @@ types::HandOver::Outcome Replay::take_over(Replay& original) {
   Order hand_over = order_to_take_over(original, measured);
   if (options_.worlds_may_lag) {
     hand_over.mutable_live()->set_hash(original.answer_.hash());
-    original.live_world_ = player_->offer_live_world();
+    original.live_world_ = player_->live_world();
   }
   player_->send_readings(opening_.log_cursor.set_up_readings());  // For its constructors.
   player_->send(hand_over);
@@ -325,6 +325,7 @@ bool Replay::advance_like(const Replay* patched) {
 void Replay::stop_lagging() {
   if (shown_.step == step_ || !live_world_) return;
   std::shared_ptr<WorldFile> file = std::move(live_world_);
+  file->follow_size();
   const StateHash hash{answer_.hash()};
   if (capture::hash_from_scratch(file->view()) != hash) return;
   player_->world().rebase(std::move(file), hash);
@@ -365,6 +366,7 @@ bool Replay::world_guesser(const Replay& patched) {
         [&ours](uint64_t offset, uint64_t size) { return ours.edit(offset, size); }, shown().hash,
         world(), patched.world());
   }
+  ours.grow(patched.answer_.grown_bytes());
   if (world_guesser_->repeat(patched.player_->world().edits()) == *live.hash) return true;
   ours.undo_step();
   return false;

@@ -74,12 +74,13 @@ void WatchedWorld::apply(const Order& order) {
 }
 
 void WatchedWorld::rebase(std::shared_ptr<WorldFile> file, StateHash file_hash) {
-  TICKREC_ASSERT(copy_ && file->view().size() == file_->view().size());
+  TICKREC_ASSERT(copy_.has_value());
+  grow(file->view().size());
   begin_step();
   file_ = std::move(file);
   file_hash_ = file_hash;
   copy_->rebase(file_->fd());
-  std::fill_n(is_written_.begin(), std::min(size_, file_->view().size()) / kPageBytes, false);
+  std::fill_n(is_written_.begin(), file_->view().size() / kPageBytes, false);
   is_rebased_ = true;
 }
 

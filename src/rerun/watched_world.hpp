@@ -36,6 +36,8 @@ class WatchedWorld {
   // Each step's edits replace the list of the last one's. They must not overlap.
   void begin_step();
   std::span<char> edit(uint64_t offset, uint64_t size);
+  // Adds zeros, if it is smaller.
+  void grow(uint64_t size);
   const std::vector<std::span<char>>& edits() const { return edits_; }
   // A step, whose edits `read` fills. Throws Channel::Closed if the answer makes no sense.
   void take(const Answer& answer, const std::function<void(std::span<char>)>& read);
@@ -44,7 +46,7 @@ class WatchedWorld {
 
   // These are for after leave_file(). Undoing a step twice redoes it.
   void undo_step();
-  // Makes this the world in `file`, which is as large as the first file and no longer changes.
+  // Makes this the world in `file`, which no longer changes. Any bytes past its end stay.
   void rebase(std::shared_ptr<WorldFile> file, StateHash file_hash = {});
   bool is_rebased() const { return is_rebased_; }
   // Those that may have changed since leave_file().
@@ -54,8 +56,6 @@ class WatchedWorld {
   SavedWorld save() const;
 
  private:
-  void grow(uint64_t size);
-
   std::shared_ptr<WorldFile> file_;
   std::optional<WorldCopy> copy_;
   uint64_t size_ = 0;        // Of the copy, unless the step that grew it is undone.

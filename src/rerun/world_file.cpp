@@ -14,6 +14,8 @@ void check_size(uint64_t size) {
   }
 }
 
+uint64_t size_of(int file) { return capture::MemoryFile(Fd(dup(file), "map the world")).size(); }
+
 char* map_privately(void* address, uint64_t size, int file, int access = PROT_READ | PROT_WRITE) {
   const int flags = MAP_PRIVATE | MAP_NORESERVE | (address != nullptr ? MAP_FIXED : 0) |
                     (file < 0 ? MAP_ANONYMOUS : 0);
@@ -44,6 +46,12 @@ void WorldFile::grow(uint64_t size) {
   bytes_ = {bytes_.data(), size};
 }
 
+void WorldFile::follow_size() {
+  const uint64_t size = size_of(fd());
+  check_size(size);
+  bytes_ = {bytes_.data(), size};
+}
+
 void WorldFile::write(uint64_t offset, BytesView bytes) const {
   if (pwrite(fd(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) != std::ssize(bytes)) {
     fail_errno("find memory for the world");
@@ -63,8 +71,7 @@ WorldCopy::WorldCopy(int file, uint64_t size, uintptr_t address) {
 }
 
 void WorldCopy::rebase(int file) {
-  const uint64_t file_bytes = capture::MemoryFile(Fd(dup(file), "map the world")).size();
-  map_privately(bytes_.data(), std::min(bytes_.size(), file_bytes), file);
+  map_privately(bytes_.data(), std::min(bytes_.size(), size_of(file)), file);
 }
 
 void WorldCopy::grow(uint64_t size) {

@@ -22,6 +22,8 @@ class WorldFile {
   void clear(uint64_t size);
   // Adds zeros. Its bytes stay where they are.
   void grow(uint64_t size);
+  // Takes the size that another process has given it.
+  void follow_size();
   // Quicker than bytes() for pages that were never touched. Any thread.
   void write(uint64_t offset, BytesView bytes) const;
 

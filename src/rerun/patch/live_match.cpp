@@ -42,7 +42,7 @@ void LiveMatch::note_change(capture::WrittenPage written, uint64_t patched_hash)
                  [&](std::span<char> run) { start_edits_.push_back(run); });
   } else if (written.page < heap_.size()) {  // Nothing alike can point to what only the patch has.
     HeapPage& page = heap_[written.page];
-    written_.push_back({written.page, page.hash ? written.quarters : capture::kAllQuarters});
+    writes_.pages.push_back({written.page, page.hash ? written.quarters : capture::kAllQuarters});
     if (!page.hash) page.hash = capture::hash_page(&original_.world()[offset], written.page);
     page.pointing |= written.quarters;
     const uint64_t hash = hash_as_original(written.page, page.pointing, patched_hash);
@@ -70,7 +70,7 @@ uint64_t LiveMatch::hash_as_original(uint32_t page, capture::Quarters& pointing,
       if (ours == theirs) continue;
       if (!std::exchange(is_copied, true)) std::memcpy(copy, bytes, kPageBytes);
       std::memcpy(copy + at, &ours, sizeof ours);
-      moved_words_.push_back({page * kPageBytes + at, ours});
+      writes_.moved_words.push_back({page * kPageBytes + at, ours});
     }
   }
   return is_copied ? capture::hash_page(copy, page) : patched_hash;
@@ -98,37 +98,32 @@ bool LiveMatch::has_hash(StateHash live) {
     const auto begin = static_cast<uint64_t>(edit.data() - patched_.world().data());
     changes.push_back({begin, begin + edit.size()});
   }
-  if (!are_alike_ || StateHash{sum} != live || !word_comparison_.are_alike(changes)) return false;
-  update_live_world();
-  return true;
+  last_writes_ = std::exchange(writes_, {});
+  return are_alike_ && StateHash{sum} == live && word_comparison_.are_alike(changes);
 }
 
-void LiveMatch::keep_live_world_in(std::span<char> copy) {
-  live_world_ = copy;
+void LiveMatch::write_all_steps(std::span<char> copy) {
   for (uint32_t page = 0; page < heap_.size(); ++page) {
     if (!heap_[page].hash) continue;
-    written_.push_back({page, capture::kAllQuarters});
+    writes_.pages.push_back({page, capture::kAllQuarters});
     hash_as_original(page, heap_[page].pointing, 0);  // For its moved words.
   }
-  update_live_world();
+  last_writes_ = std::exchange(writes_, {});
+  write_last_step(copy);
 }
 
-void LiveMatch::update_live_world() {
+void LiveMatch::write_last_step(std::span<char> copy) const {
   using capture::kQuarterBytes;
-  if (!live_world_.empty()) {
-    for (const auto [begin, end] : world_guesser_.changes())
-      std::memcpy(&live_world_[begin], &original_.world()[begin], end - begin);
-    for (const auto [page, quarters] : written_) {
-      for (unsigned left = quarters; left != 0; left &= left - 1) {
-        const size_t at = page * kPageBytes + std::countr_zero(left) * kQuarterBytes;
-        std::memcpy(&live_world_[at], &patched_.world()[at], kQuarterBytes);
-      }
+  for (const auto [begin, end] : world_guesser_.changes())
+    std::memcpy(&copy[begin], &original_.world()[begin], end - begin);
+  for (const auto [page, quarters] : last_writes_.pages) {
+    for (unsigned left = quarters; left != 0; left &= left - 1) {
+      const size_t at = page * kPageBytes + std::countr_zero(left) * kQuarterBytes;
+      std::memcpy(&copy[at], &patched_.world()[at], kQuarterBytes);
     }
-    for (const MovedWord& word : moved_words_)
-      std::memcpy(&live_world_[word.offset], &word.original, sizeof word.original);
   }
-  written_.clear();
-  moved_words_.clear();
+  for (const MovedWord& word : last_writes_.moved_words)
+    std::memcpy(&copy[word.offset], &word.original, sizeof word.original);
 }
 
 }  // namespace tickrec::rerun

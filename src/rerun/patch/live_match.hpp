@@ -21,9 +21,13 @@ class LiveMatch {
   void note_change(capture::WrittenPage written, uint64_t patched_hash);
   // Ends the step. After the first false, this is of no further use.
   bool has_hash(StateHash live);
-  // Makes `copy` the live room's world, now and at each later step that has its hash. It must start
-  // as a copy of `original_bytes`. Call it between steps.
-  void keep_live_world_in(std::span<char> copy);
+  // Call it when both views have grown, from one size to another, before noting their new pages.
+  void follow_growth() { heap_.resize(original_.world().size() / capture::kPageBytes); }
+
+  // After a step that had the live hash, these make `copy` the live room's world. For the first it
+  // must be a copy of `original_bytes`, and for the second that world as of the step before.
+  void write_all_steps(std::span<char> copy);
+  void write_last_step(std::span<char> copy) const;
 
  private:
   struct HeapPage {
@@ -41,8 +45,11 @@ class LiveMatch {
     uint64_t offset;
     uint64_t original;
   };
+  struct HeapWrites {
+    std::vector<capture::WrittenPage> pages;
+    std::vector<MovedWord> moved_words;  // In those, where the original has another word.
+  };
 
-  void update_live_world();
   uint64_t hash_as_original(uint32_t page, capture::Quarters& pointing, uint64_t patched_hash);
   uint64_t counterpart(uint64_t word, uint64_t offset);
 
@@ -58,10 +65,7 @@ class LiveMatch {
   uint64_t heap_change_ = 0;                     // To the sum of its hashes.
   std::array<Counterparts, 1021> recent_words_;  // A prime, since addresses share their low bits.
   bool are_alike_;
-  std::span<char> live_world_;
-  // What this step has done to the heap, and the original's words where those are others.
-  std::vector<capture::WrittenPage> written_;
-  std::vector<MovedWord> moved_words_;
+  HeapWrites writes_, last_writes_;  // Of this step so far, and of the one that has ended.
 };
 
 }  // namespace tickrec::rerun

@@ -36,7 +36,8 @@ std::optional<uint64_t> first_step_unlike_live(const std::string& variant) {
     zoo::step(room.game(), step);
     hasher.update();
     const bool matches = match.has_hash(live[step]);
-    if (step == kFirstKeptStep) match.keep_live_world_in(kept = start);
+    if (step == kFirstKeptStep) match.write_all_steps(kept = start);
+    if (step > kFirstKeptStep && matches) match.write_last_step(kept);
     if (step >= kFirstKeptStep) {
       EXPECT_EQ(capture::hash_from_scratch(kept), live[matches ? step : step - 1]) << step;
     }

@@ -36,6 +36,7 @@ WorldGuesser::WorldGuesser(Edit edit, StateHash hash, const types::WorldView& or
 
 StateHash WorldGuesser::repeat(const std::vector<std::span<char>>& patched_edits) {
   changes_.clear();
+  follow_growth();
   for (const std::span<char> edit : patched_edits) {
     const uint64_t address = kWorldAddress + (edit.data() - patched_.world().data());
     const uint64_t end = address + edit.size();
@@ -54,6 +55,13 @@ StateHash WorldGuesser::repeat(const std::vector<std::span<char>>& patched_edits
     }
   }
   return StateHash{sum_};
+}
+
+void WorldGuesser::follow_growth() {
+  while (page_hashes_.size() < original_.world().size() / kPageBytes) {
+    sum_ += *page_hashes_.emplace_back(hash_of(page_hashes_.size()));
+    header_.heap_end = kWorldAddress + original_.world().size();
+  }
 }
 
 void WorldGuesser::copy_globals(uint64_t begin, uint64_t end) {
@@ -77,7 +85,7 @@ void WorldGuesser::copy(uint64_t from, uint64_t to, uint64_t size) {
   for (uint64_t ours = 0, theirs = 0; at + sizeof ours <= size; at += sizeof ours) {
     std::memcpy(&ours, target + at, sizeof ours);
     std::memcpy(&theirs, source + at, sizeof theirs);
-    if (to + at != kHeapEndAddress) ours = guess(ours, theirs);
+    ours = to + at == kHeapEndAddress ? header_.heap_end : guess(ours, theirs);
     std::memcpy(target + at, &ours, sizeof ours);
   }
   std::memcpy(target + at, source + at, size - at);

@@ -21,7 +21,8 @@ class WorldGuesser {
   WorldGuesser(Edit edit, StateHash hash, const types::WorldView& original,
                const types::WorldView& patched);
 
-  // Makes one step of the world from the patched world's edits, and returns its hash.
+  // Makes one step of the world from the patched world's edits, and returns its hash. If the
+  // step is thought to have grown the original's world, its view must have grown already.
   StateHash repeat(const std::vector<std::span<char>>& patched_edits);
   // What that step wrote.
   const types::Changes& changes() const { return changes_; }
@@ -34,6 +35,7 @@ class WorldGuesser {
     uint64_t patched;
   };
 
+  void follow_growth();
   void copy_globals(uint64_t begin, uint64_t end);
   void copy(uint64_t from, uint64_t to, uint64_t size);
   uint64_t hash_of(uint64_t page) const;
@@ -41,7 +43,7 @@ class WorldGuesser {
   const Edit edit_;
   const types::WorldView original_;
   const types::WorldView patched_;
-  const ingame::WorldHeader header_;
+  ingame::WorldHeader header_;
   types::Relocation forwards_;
   types::Relocation backwards_;
   std::map<uint64_t, Global> globals_;  // That both have, by where the patch's ends.
