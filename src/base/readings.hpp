@@ -33,6 +33,7 @@ enum class ReadingKind : uint8_t {
   kSetVariable = 20,
   kMakeLink = 21,
   kObstacle = 22,  // Not asked: the answer says why the room cannot be re-run.
+  kSetMask = 23,
 };
 
 struct Reading {

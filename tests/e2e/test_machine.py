@@ -7,7 +7,7 @@ from duel import Desk
 from harness import BUILD
 
 ERRANDS = ["paths", "chdir", "searches", "temporaries", "variables", "identity", "descriptors",
-           "locks", "trees", "pieces"]
+           "locks", "trees", "pieces", "twice"]
 
 
 def clerk(variant="original"):

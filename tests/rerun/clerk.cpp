@@ -31,6 +31,13 @@ std::string content_of(const std::string& path) {
   return all.str();
 }
 
+constexpr size_t kMapBytes = 1 << 20;
+
+[[gnu::noinline]] void write_map(const std::string& path, char letter) {
+  std::ofstream map(path);
+  for (size_t line = 0; line < kMapBytes / 8; ++line) map << letter << 100'000 + line << '\n';
+}
+
 struct World {
   World(uint64_t, std::string_view config) {
     std::istringstream(std::string(config)) >> errand >> folder;
@@ -53,6 +60,7 @@ struct World {
     if (errand == "descriptors") use_descriptors();
     if (errand == "locks") lock();
     if (errand == "trees") copy_and_remove();
+    if (errand == "twice") read_twice();
     if (errand == "pieces") read_pieces();
   }
 
@@ -90,6 +98,13 @@ struct World {
     globfree(&maps);
     maps = found;
     EXPECT(glob((folder + "/*.none").c_str(), 0, nullptr, &found) == GLOB_NOMATCH);
+
+    DIR* const listing = opendir(folder.c_str());
+    EXPECT(readdir(listing) != nullptr);
+    const int64_t place = telldir(listing);
+    const std::string second = readdir(listing)->d_name;
+    seekdir(listing, place);
+    EXPECT(readdir(listing)->d_name == second && closedir(listing) == 0);
 
     dirent** entries = nullptr;
     const auto is_map = [](const dirent* entry) -> int {
@@ -133,10 +148,11 @@ struct World {
     EXPECT(gethostname(host, sizeof host) == 0 && uname(&system) == 0);
     EXPECT(std::string_view(host) == system.nodename);
     for (const int64_t number : std::initializer_list<int64_t>{
-             getpid(), getppid(), getuid(), sysconf(_SC_AVPHYS_PAGES), isatty(STDOUT_FILENO),
-             std::thread::hardware_concurrency()}) {
+             getpid(), getppid(), gettid(), getuid(), umask(077), sysconf(_SC_AVPHYS_PAGES),
+             isatty(STDOUT_FILENO), std::thread::hardware_concurrency()}) {
       notes += std::to_string(number) + ' ';
     }
+    EXPECT(umask(022) == 077);
     notes += std::setlocale(LC_ALL, "");
     EXPECT(usleep(100) == 0);
     std::this_thread::sleep_for(std::chrono::microseconds(100));
@@ -144,7 +160,8 @@ struct World {
 
   void use_descriptors() {
     const int file = open((folder + "/table").c_str(), O_RDWR | O_CREAT | O_TRUNC, 0600);
-    EXPECT(fcntl(file, F_SETFD, FD_CLOEXEC) == 0 && fcntl(file, F_GETFD) == FD_CLOEXEC);
+    EXPECT(fcntl(file, F_GETFD) == 0 && fcntl(file, F_SETFD, FD_CLOEXEC) == 0 &&
+           fcntl(file, F_GETFD) == FD_CLOEXEC);
     EXPECT(write(file, "0123456789", 10) == 10 && ftruncate(file, 8) == 0);
     const int copy = dup(file);
     EXPECT(copy != file && lseek(file, 1, SEEK_SET) == 1 && lseek(copy, 0, SEEK_CUR) == 1);
@@ -153,6 +170,9 @@ struct World {
     const iovec parts[] = {{first, 2}, {second, 8}};
     EXPECT(readv(copy, parts, 2) == 7);
     EXPECT(std::string_view(first) == "12" && std::string_view(second) == "34567");
+    EXPECT(preadv(copy, parts, 2, 4) == 4 && std::string_view(first) == "45");
+    EXPECT(pwritev(copy, parts, 1, 4) == 2 && posix_fallocate(copy, 0, 8) == 0);
+    EXPECT(posix_fadvise(copy, 0, 0, POSIX_FADV_NORMAL) == 0);
     EXPECT(fcntl(copy, F_SETFL, fcntl(copy, F_GETFL) | O_APPEND) == 0);
     EXPECT(lseek(copy, 0, SEEK_SET) == 0 && write(copy, "!", 1) == 1 && close(copy) == 0);
     EXPECT(content_of(folder + "/table") == "01234567!");
@@ -172,6 +192,8 @@ struct World {
     EXPECT(fcntl(file, F_OFD_SETLK, &range) == 0 && fcntl(rival, F_SETLK, &range) == -1);
     range.l_len = 1;
     EXPECT(fcntl(rival, F_GETLK, &range) == 0 && range.l_type == F_WRLCK && range.l_len == 2);
+    EXPECT(lockf(rival, F_TEST, 1) == -1 && lseek(rival, 2, SEEK_SET) == 2 &&
+           lockf(rival, F_TLOCK, 1) == 0);
     EXPECT(close(file) == 0 && close(rival) == 0);
   }
 
@@ -187,6 +209,19 @@ struct World {
     EXPECT(fs::remove_all(folder + "/old") == 7 && !fs::exists(folder + "/old"));
     EXPECT(fs::copy_file(folder + "/secrets", folder + "/backup",
                          fs::copy_options::overwrite_existing));
+  }
+
+  // The file changes between two reads in one step, where the room cannot see it.
+  void read_twice() {
+    const std::string path = folder + "/map";
+    const auto overwrite = [&](char letter) {
+      const tickrec::OutsideWorld outside;
+      write_map(path, letter);
+    };
+    overwrite('a');
+    const std::string first = content_of(path);
+    overwrite('b');
+    EXPECT(first.size() == kMapBytes && first.back() == '\n' && content_of(path) == first);
   }
 
   // Each word that it reads has a secret beside it.

@@ -81,7 +81,8 @@ constexpr std::array kWrappedLately{
         "@(fstat|faccess|mkdir|unlink|rename|fchmod|readlink)at ?(f)@(truncate|chdir) fchmod readv "
         "vdprintf sendfile fcntl dup?(2) flock ioctl isatty glob fnmatch getcwd realpath statvfs "
         "?(secure_)getenv @(set|unset|put)env sysconf uname get?(p)pid get?(e)@(uid|gid) nanosleep "
-        "setlocale ?(sym)link"},
+        "setlocale ?(sym)link p@(read|write)v posix_f@(allocate|advise) @(tell|seek)dir umask "
+        "gettid"},
 };
 
 constexpr std::string_view kRuntimesOwn =

@@ -47,8 +47,8 @@ Result ask_machine(Fact fact, const char* subject) {
       return uname(&names) == 0 ? bytes_of(names) : Result{errno};
     }
     case Fact::kProcessIds:
-      return bytes_of(
-          ingame::ProcessIds{getpid(), getppid(), getuid(), geteuid(), getgid(), getegid()});
+      return bytes_of(ingame::ProcessIds{getpid(), getppid(), getuid(), geteuid(), getgid(),
+                                         getegid(), gettid()});
   }
   return {ENOSYS};
 }

@@ -45,7 +45,7 @@ std::optional<uint64_t> place_in(const FileHandle& file, uint64_t offset) {
 bool names_a_file(Request request, uint64_t number) {
   if (request == Request::kFact) return number <= static_cast<uint64_t>(ingame::Fact::kDiskSpace);
   return request != Request::kClock && request != Request::kReadDevice &&
-         request != Request::kClose && request != Request::kSleep &&
+         request != Request::kClose && request != Request::kSleep && request != Request::kSetMask &&
          request != Request::kSetVariable;
 }
 
@@ -73,6 +73,11 @@ void Surroundings::log_to(Bytes& readings, size_t most_bytes) {
           .take_back =
               [&readings, is_full](size_t bytes) {
                 if (!*is_full) readings.resize(readings.size() - bytes);
+              },
+          .recall =
+              [&readings, is_full](size_t distance, size_t size) {
+                return *is_full ? std::nullopt
+                                : std::optional(readings.substr(readings.size() - distance, size));
               }});
 }
 
@@ -137,7 +142,7 @@ void Surroundings::forget_step() {
   unsettled_runs_.clear();
   cursor_ = {};
   device_reads_.clear();
-  locks_.clear();
+  ordered_requests_.clear();
   listed_versions_.clear();
   opened_versions_.clear();
   live_changes_.clear();
@@ -152,7 +157,9 @@ void Surroundings::log(const Reading& reading) {
   append_to_log(reading);
   if (!is_run) return;
   unsettled_runs_.push_back(
-      {{reading.kind, std::string(reading.path), reading.version, reading.number}, packed_.size()});
+      {{reading.kind, std::string(reading.path), reading.version, reading.number},
+       packed_.size(),
+       logged_bytes_});
 }
 
 void Surroundings::append_to_log(const Reading& reading) {
@@ -160,18 +167,24 @@ void Surroundings::append_to_log(const Reading& reading) {
   packed_.clear();
   append_reading(packed_, reading);
   log_.append(packed_);
+  logged_bytes_ += packed_.size();
 }
 
 // Leaves only what the game has taken of them, in the log and among the answers.
 void Surroundings::settle_runs() {
   cursor_ = {};
-  const auto is_whole = [&](const UnsettledRun& run) {
-    return run.taken_bytes == answers_.at(run.question).bytes.size();
-  };
-  while (!unsettled_runs_.empty() && is_whole(unsettled_runs_.front())) unsettled_runs_.pop_front();
+  for (; !unsettled_runs_.empty(); unsettled_runs_.pop_front()) {
+    const UnsettledRun& run = unsettled_runs_.front();
+    Answer& answer = answers_.at(run.question);
+    if (run.taken_bytes < answer.size()) break;
+    if (run.taken_bytes < kLongRunBytes) continue;
+    Bytes().swap(answer.kept);
+    answer = {.released_bytes = run.taken_bytes, .end_in_log = run.end_in_log};
+  }
   size_t logged_bytes = 0;
   for (const UnsettledRun& run : unsettled_runs_) logged_bytes += run.logged_bytes;
   if (logged_bytes > 0 && log_.take_back) log_.take_back(logged_bytes);
+  logged_bytes_ -= logged_bytes;
   for (const UnsettledRun& run : unsettled_runs_) {
     const auto& [kind, path, version, offset] = run.question;
     BytesView& bytes = answers_.at(run.question).bytes;
@@ -268,6 +281,15 @@ int64_t Surroundings::open(const char* path, const FileHandle& file, unsigned pe
   return error;
 }
 
+// The file may have changed since, and a re-run will have what the log has.
+void Surroundings::recall(Answer& run, const char* path, const FileHandle& file, uint64_t offset) {
+  const uint64_t size = std::exchange(run.released_bytes, 0);
+  std::optional<Bytes> logged;
+  if (log_.recall) logged = log_.recall(logged_bytes_ - run.end_in_log + size, size);
+  run.kept = logged ? std::move(*logged) : machine_->read(path, file, offset, size).bytes;
+  run.bytes = run.kept;
+}
+
 Surroundings::UnsettledRun* Surroundings::unsettled_run(const Question& question) {
   const auto found = std::ranges::find(unsettled_runs_, question, &UnsettledRun::question);
   return found != unsettled_runs_.end() ? &*found : nullptr;
@@ -289,9 +311,9 @@ int64_t Surroundings::move_cursor(const char* path, const FileHandle& file, uint
     const UnsettledRun* const unsettled = unsettled_run(question);
     const bool skips = unsettled != nullptr && offset > question.number + unsettled->taken_bytes;
     if (skips) settle_runs();
-    const uint64_t end = question.number + run.bytes.size();
-    if (offset < end || (run.bytes.empty() && run.error == 0)) wanted.number = question.number;
-    if (offset == end) length = std::clamp(2 * run.bytes.size(), length, kLongestRunBytes);
+    const uint64_t end = question.number + run.size();
+    if (offset < end || (run.size() == 0 && run.error == 0)) wanted.number = question.number;
+    if (offset == end) length = std::clamp(2 * run.size(), length, kLongestRunBytes);
   }
   if (next != answers_.end() && is_of_file(next->first))
     length = std::min(length, next->first.number - offset);
@@ -303,6 +325,7 @@ int64_t Surroundings::move_cursor(const char* path, const FileHandle& file, uint
     return run;
   };
   const Answer& run = find(wanted, read_run, IfUnrecorded::kStop);
+  if (run.released_bytes > 0) recall(answers_.at(wanted), path, file, wanted.number);
   cursor_ = {file.slot, wanted.number, offset, run.bytes, unsettled_run(wanted)};
   if (has_met_end) cursor_.unsettled->is_last = true;
   return run.error;
@@ -377,8 +400,8 @@ int64_t Surroundings::lock(Request request, const char* path, const FileHandle& 
                : machine_->lock_range(path, file, static_cast<int>(operation), *range);
   };
   const uint64_t version = range != nullptr ? XXH64(range, sizeof *range, operation) : operation;
-  const Answer& answer =
-      find({ReadingKind::kLock, path, version, locks_[path]++}, act, IfUnrecorded::kStop);
+  const Answer& answer = find({ReadingKind::kLock, path, version, ordered_requests_[path]++}, act,
+                              IfUnrecorded::kStop);
   if (range != nullptr) give(answer.bytes, range, sizeof *range);
   return answer.error;
 }
@@ -435,6 +458,20 @@ int64_t Surroundings::change_folder(const char* path) {
   changes_->note_working_folder(path);
   seen_paths_.clear();
   return 0;
+}
+
+int64_t Surroundings::set_mask(const char* subject, unsigned mask) {
+  if (!clock_) return umask(mask);  // As in tell().
+  const Answer& before = find(
+      {ReadingKind::kSetMask, subject, mask, ordered_requests_[subject]++},
+      [&] {
+        Bytes bytes;
+        ByteWriter(bytes).varint(umask(mask));
+        return MachineFiles::Result{0, bytes};
+      },
+      IfUnrecorded::kStop);
+  return before.error < 0 ? before.error
+                          : static_cast<int64_t>(ByteReader(before.bytes).varint() & ACCESSPERMS);
 }
 
 // To FileChanges, a variable is a file with its value in it.
@@ -527,6 +564,8 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
       return rename(path, static_cast<const char*>(data));
     case Request::kMakeLink:
       return make_link(path, static_cast<const char*>(data), number != 0);
+    case Request::kSetMask:
+      return set_mask(path, number);
     case Request::kChangeFolder:
       return change_folder(path);
     case Request::kSetVariable:

@@ -34,6 +34,8 @@ class Surroundings {
   struct Log {
     std::function<void(BytesView)> append;  // Takes one or more packed readings.
     std::function<void(size_t)> take_back;  // Removes that many bytes of this step's last ones.
+    // Gives `size` bytes of this step's, from `distance` before their end. Nothing if it lost them.
+    std::function<std::optional<Bytes>(size_t distance, size_t size)> recall;
   };
 
   Surroundings();
@@ -72,11 +74,17 @@ class Surroundings {
     int64_t error = 0;  // Negative, as the game gets it.
     BytesView bytes;
     Bytes kept;  // In a live room, `bytes` is this.
+    // A long run is not kept beside the log's copy, since new memory costs more than the read.
+    uint64_t released_bytes = 0;
+    uint64_t end_in_log = 0;
+
+    uint64_t size() const { return bytes.size() + released_bytes; }
   };
   // Of a file, as it was logged before the game had any of it.
   struct UnsettledRun {
     Question question;
     size_t logged_bytes = 0;  // With its question.
+    uint64_t end_in_log = 0;
     uint64_t taken_bytes = 0;
     bool is_last = false;  // The file ends with it.
   };
@@ -103,6 +111,7 @@ class Surroundings {
                       uint64_t size);
   UnsettledRun* unsettled_run(const Question& question);
   void settle_runs();
+  void recall(Answer& run, const char* path, const ingame::FileHandle& file, uint64_t offset);
   int64_t read_device(const char* path, const ingame::FileHandle* file, void* to, uint64_t size);
   int64_t list(const char* path, const ingame::FileHandle& folder, uint64_t offset, void* to,
                uint64_t size);
@@ -117,6 +126,7 @@ class Surroundings {
   int64_t rename(const char* path, const char* new_path);
   int64_t make_link(const char* path, const char* target, bool is_hard);
   int64_t change_folder(const char* path);
+  int64_t set_mask(const char* subject, unsigned mask);
   int64_t set(const char* variable, const char* value, bool replaces);
   void look_for_link(const char* path);
   void log_if_read_back(const Question& question);
@@ -128,6 +138,7 @@ class Surroundings {
   const std::unique_ptr<FileChanges> changes_;
   std::unique_ptr<UnknownFiles> unknown_files_;
   Log log_;
+  uint64_t logged_bytes_ = 0;  // Only its differences within a step have a meaning.
   bool is_live_ = true;
   bool uses_new_feature_ = false;
   const char* obstacle_ = nullptr;
@@ -138,9 +149,9 @@ class Surroundings {
   std::deque<UnsettledRun> unsettled_runs_;  // They are the log's last readings, in order.
   Cursor cursor_;
   std::map<std::string, uint64_t> device_reads_;
-  std::map<std::string, uint64_t> locks_;    // How many this step has asked for, by path.
-  std::map<int, uint64_t> listed_versions_;  // By slot.
-  std::map<int, uint64_t> opened_versions_;  // The same, of those that this step opened.
+  std::map<std::string, uint64_t> ordered_requests_;  // This step's locks and masks, by path.
+  std::map<int, uint64_t> listed_versions_;           // By slot.
+  std::map<int, uint64_t> opened_versions_;           // The same, of those that this step opened.
   std::map<std::string, uint64_t, std::less<>> live_changes_;
   std::set<std::string, std::less<>> seen_paths_;
   std::set<std::string> read_back_paths_;

@@ -14,6 +14,7 @@ REAL(fcntl);
 REAL(dup);
 REAL(dup2);
 REAL(flock);
+REAL(posix_fadvise);
 REAL(fchmod);
 REAL(ioctl);
 REAL(isatty);
@@ -56,11 +57,16 @@ int64_t lock_range(const OpenFile& file, int command, struct flock& given) {
 int64_t control(OpenFile& file, int command, uint64_t argument) {
   switch (command) {
     case F_DUPFD:
-    case F_DUPFD_CLOEXEC:
-      return descriptor_in(duplicate_file(file));
+    case F_DUPFD_CLOEXEC: {
+      const int64_t slot = duplicate_file(file);
+      if (slot >= 0) file_in(static_cast<int>(slot)).closes_on_exec = command == F_DUPFD_CLOEXEC;
+      return descriptor_in(slot);
+    }
     case F_GETFD:
-      return FD_CLOEXEC;  // The loader opens every file so.
+      return file.closes_on_exec ? FD_CLOEXEC : 0;
     case F_SETFD:
+      if (!process.may_change_world) return -EACCES;
+      file.closes_on_exec = (argument & FD_CLOEXEC) != 0;
       return 0;
     case F_GETFL:
       return file.handle.flags & (O_ACCMODE | kSettableFlags);
@@ -128,6 +134,23 @@ int __wrap_flock(int descriptor, int operation) {
       descriptor, [&](OpenFile& file) { return ask_about(Request::kLock, file, operation); },
       [&] { return __real_flock(descriptor, operation); });
 }
+
+int __wrap_lockf(int descriptor, int command, off_t length) {
+  struct flock range{};
+  range.l_type = command == F_ULOCK ? F_UNLCK : F_WRLCK;
+  range.l_whence = SEEK_CUR;
+  range.l_len = length;
+  const int order = command == F_TEST ? F_GETLK : command == F_LOCK ? F_SETLKW : F_SETLK;
+  if (__wrap_fcntl(descriptor, order, reinterpret_cast<uint64_t>(&range)) < 0) return -1;
+  return command == F_TEST && range.l_type != F_UNLCK ? to_int(-EACCES) : 0;
+}
+ALIAS(lockf64, lockf);
+
+int __wrap_posix_fadvise(int descriptor, off_t offset, off_t length, int advice) {
+  if (file_of(descriptor) != nullptr || must_be_reproducible()) return 0;
+  return __real_posix_fadvise(descriptor, offset, length, advice);
+}
+ALIAS(posix_fadvise64, posix_fadvise);
 
 int __wrap_fchmod(int descriptor, unsigned permissions) {
   return on_file(

@@ -28,7 +28,10 @@ REAL(fsync);
 REAL(fstat);
 REAL(fstatat);
 REAL(readv);
+REAL(preadv);
+REAL(pwritev);
 REAL(ftruncate);
+REAL(posix_fallocate);
 REAL(sendfile);
 REAL(vdprintf);
 
@@ -54,6 +57,22 @@ int64_t at_offset(OpenFile& file, off_t offset, auto transfer) {
   file.offset = kept;
   update_duplicates(file);
   return or_errno(count);
+}
+
+bool is_machines(int descriptor) {
+  return file_of(descriptor) == nullptr && !must_be_reproducible();
+}
+
+// `transfer` is given a part, and how many bytes came before it.
+ssize_t part_by_part(std::span<const iovec> parts, auto transfer) {
+  ssize_t total = 0;
+  for (const iovec& part : parts) {
+    const ssize_t count = transfer(part, total);
+    if (count < 0) return total > 0 ? total : -1;
+    total += count;
+    if (static_cast<size_t>(count) < part.iov_len) break;
+  }
+  return total;
 }
 
 int64_t describe(int64_t result, const char* path, const FileStatus& status, struct stat* out) {
@@ -140,33 +159,36 @@ ssize_t __wrap_pwrite(int descriptor, const void* from, size_t size, off_t offse
   return must_be_reproducible() ? or_errno(-EBADF) : __real_pwrite(descriptor, from, size, offset);
 }
 
-ssize_t __wrap_writev(int descriptor, const iovec* parts, int count) {
-  if (file_of(descriptor) == nullptr && !must_be_reproducible())
-    return __real_writev(descriptor, parts, count);
-  ssize_t total = 0;
-  for (const iovec& part : std::span(parts, count)) {
-    if (__wrap_write(descriptor, part.iov_base, part.iov_len) < 0) return -1;
-    total += static_cast<ssize_t>(part.iov_len);
-  }
-  return total;
+ssize_t __wrap_readv(int descriptor, const iovec* parts, int count) {
+  if (is_machines(descriptor)) return __real_readv(descriptor, parts, count);
+  return part_by_part({parts, parts + count}, [&](const iovec& part, off_t) {
+    return __wrap_read(descriptor, part.iov_base, part.iov_len);
+  });
 }
 
-ssize_t __wrap_readv(int descriptor, const iovec* parts, int count) {
-  if (file_of(descriptor) == nullptr && !must_be_reproducible())
-    return __real_readv(descriptor, parts, count);
-  ssize_t total = 0;
-  for (const iovec& part : std::span(parts, count)) {
-    const ssize_t taken = __wrap_read(descriptor, part.iov_base, part.iov_len);
-    if (taken < 0) return total > 0 ? total : -1;
-    total += taken;
-    if (static_cast<size_t>(taken) < part.iov_len) break;
-  }
-  return total;
+ssize_t __wrap_writev(int descriptor, const iovec* parts, int count) {
+  if (is_machines(descriptor)) return __real_writev(descriptor, parts, count);
+  return part_by_part({parts, parts + count}, [&](const iovec& part, off_t) {
+    return __wrap_write(descriptor, part.iov_base, part.iov_len);
+  });
+}
+
+ssize_t __wrap_preadv(int descriptor, const iovec* parts, int count, off_t offset) {
+  if (is_machines(descriptor)) return __real_preadv(descriptor, parts, count, offset);
+  return part_by_part({parts, parts + count}, [&](const iovec& part, off_t done) {
+    return __wrap_pread(descriptor, part.iov_base, part.iov_len, offset + done);
+  });
+}
+
+ssize_t __wrap_pwritev(int descriptor, const iovec* parts, int count, off_t offset) {
+  if (is_machines(descriptor)) return __real_pwritev(descriptor, parts, count, offset);
+  return part_by_part({parts, parts + count}, [&](const iovec& part, off_t done) {
+    return __wrap_pwrite(descriptor, part.iov_base, part.iov_len, offset + done);
+  });
 }
 
 int __wrap_vdprintf(int descriptor, const char* format, va_list arguments) {
-  if (file_of(descriptor) == nullptr && !must_be_reproducible())
-    return __real_vdprintf(descriptor, format, arguments);
+  if (is_machines(descriptor)) return __real_vdprintf(descriptor, format, arguments);
   char* text = nullptr;
   const int length = vasprintf(&text, format, arguments);
   const ssize_t written = length < 0 ? -1 : __wrap_write(descriptor, text, length);
@@ -225,6 +247,16 @@ int __wrap_fstat(int descriptor, struct stat* out) {
   return must_be_reproducible() ? to_int(-EBADF) : __real_fstat(descriptor, out);
 }
 
+// The file gets its size, but the disk reserves nothing. The result is an errno.
+int __wrap_posix_fallocate(int descriptor, off_t offset, off_t length) {
+  if (is_machines(descriptor)) return __real_posix_fallocate(descriptor, offset, length);
+  struct stat status{};
+  off_t end = 0;
+  if (offset < 0 || length <= 0 || __builtin_add_overflow(offset, length, &end)) return EINVAL;
+  if (__wrap_fstat(descriptor, &status) != 0) return errno;
+  return end <= status.st_size || __wrap_ftruncate(descriptor, end) == 0 ? 0 : errno;
+}
+
 int __wrap_fstatat(int folder, const char* path, struct stat* out, int flags) {
   if (!must_be_reproducible()) return __real_fstatat(folder, path, out, flags);
   if (*path == '\0' && (flags & AT_EMPTY_PATH) != 0) return __wrap_fstat(folder, out);
@@ -256,6 +288,9 @@ ALIAS(pread64, pread);
 ALIAS(__pread_chk, pread);
 ALIAS(__pread64_chk, pread);
 ALIAS(pwrite64, pwrite);
+ALIAS(preadv64, preadv);
+ALIAS(pwritev64, pwritev);
+ALIAS(posix_fallocate64, posix_fallocate);
 ALIAS(lseek64, lseek);
 ALIAS(fdatasync, fsync);
 ALIAS(fstat64, fstat);

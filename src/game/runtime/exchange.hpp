@@ -52,6 +52,7 @@ enum class Request : uint32_t {
   kChangeMode,  // `number` has the permissions.
   kMakeLink,    // To the path in `data`. `number` is 1 for a hard one.
   kChangeFolder,
+  kSetMask,      // As umask(), whose result it gives.
   kSetVariable,  // The path is as for Fact::kVariable, and `data` the value or null. `number` is 1
                  // if it replaces another.
 };
@@ -102,7 +103,7 @@ struct LockedRange {
 };
 
 struct ProcessIds {
-  int64_t process, parent, user, effective_user, group, effective_group;
+  int64_t process, parent, user, effective_user, group, effective_group, thread;
 };
 
 // It runs behind a gate, as an import does, so it leaves no trace on the game's stack.

@@ -26,6 +26,7 @@ REAL(sysconf);
 REAL(uname);
 REAL(getpid);
 REAL(getppid);
+REAL(gettid);
 REAL(getuid);
 REAL(geteuid);
 REAL(getgid);
@@ -185,6 +186,8 @@ int __wrap_gethostname(char* to, size_t room) {
 
 pid_t __wrap_getpid() { return id_of(&ProcessIds::process, __real_getpid); }
 pid_t __wrap_getppid() { return id_of(&ProcessIds::parent, __real_getppid); }
+// Jobs get the first answer too, whichever threads run them.
+pid_t __wrap_gettid() { return id_of(&ProcessIds::thread, __real_gettid); }
 uid_t __wrap_getuid() { return id_of(&ProcessIds::user, __real_getuid); }
 uid_t __wrap_geteuid() { return id_of(&ProcessIds::effective_user, __real_geteuid); }
 gid_t __wrap_getgid() { return id_of(&ProcessIds::group, __real_getgid); }

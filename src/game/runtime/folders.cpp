@@ -10,6 +10,8 @@ REAL(opendir);
 REAL(fdopendir);
 REAL(readdir);
 REAL(rewinddir);
+REAL(telldir);
+REAL(seekdir);
 REAL(dirfd);
 REAL(closedir);
 
@@ -67,6 +69,17 @@ void __wrap_rewinddir(DIR* handle) {
   OpenFile* const folder = folder_of(handle);
   if (folder == nullptr) return __real_rewinddir(handle);
   seek_file(*folder, 0, SEEK_SET);
+}
+
+int64_t __wrap_telldir(DIR* handle) {
+  const OpenFile* const folder = folder_of(handle);
+  return folder != nullptr ? folder->offset : __real_telldir(handle);
+}
+
+void __wrap_seekdir(DIR* handle, int64_t place) {
+  OpenFile* const folder = folder_of(handle);
+  if (folder == nullptr) return __real_seekdir(handle, place);
+  seek_file(*folder, place, SEEK_SET);
 }
 
 int __wrap_dirfd(DIR* handle) {

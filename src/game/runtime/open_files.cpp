@@ -115,6 +115,7 @@ int64_t open_file(const char* path, int flags, unsigned permissions, int slot) {
 
   OpenFile& file = file_in(slot);
   file.handle = {slot, flags & kFlagsThatMatter};
+  file.closes_on_exec = (flags & O_CLOEXEC) != 0;
   std::strcpy(file.path, path);
   if (!file.can_write() && is_asset(path)) {
     file.kind = Kind::kAsset;

@@ -20,6 +20,7 @@ struct OpenFile {
   int64_t offset;
   uint64_t duplicates;  // A bit for each other slot that has the same offset and flags.
   Kind kind;
+  bool closes_on_exec;  // Only for fcntl() to say. The loader opens every file so.
 
   // As a stream, between calls.
   bool has_stream;

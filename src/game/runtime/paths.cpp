@@ -17,6 +17,7 @@ REAL(fchmodat);
 REAL(link);
 REAL(symlink);
 REAL(truncate);
+REAL(umask);
 REAL(chdir);
 REAL(fchdir);
 
@@ -125,6 +126,11 @@ int __wrap_truncate(const char* path, off_t size) {
   return to_int(result);
 }
 ALIAS(truncate64, truncate);
+
+mode_t __wrap_umask(mode_t mask) {
+  if (!must_be_reproducible() || !process.may_change_world) return __real_umask(mask);
+  return static_cast<mode_t>(ask_about(Request::kSetMask, "its umask", mask));
+}
 
 int __wrap_chdir(const char* path) {
   return must_be_reproducible() ? change_folder(path) : __real_chdir(path);

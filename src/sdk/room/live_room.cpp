@@ -144,7 +144,10 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
   recording_ = std::make_unique<StepRecording>(std::move(recording), *memory_, outgoing.digest);
   if (link() != nullptr) session_ = link()->shared().session.hex();
   game_.surroundings().log_to({[this](BytesView readings) { recording_->log_readings(readings); },
-                               [this](size_t bytes) { recording_->take_back_readings(bytes); }});
+                               [this](size_t bytes) { recording_->take_back_readings(bytes); },
+                               [this](size_t distance, size_t size) {
+                                 return recording_->recall_readings(distance, size);
+                               }});
 }
 
 // Past their limit the rest are left out, and a patch's verdict is then inconclusive.

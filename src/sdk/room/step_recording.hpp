@@ -26,9 +26,12 @@ class StepRecording {
   StepRecording(Options options, const capture::Memory& memory, MessageDigest messages);
 
   void before_step(Step step, BytesView actions);
-  // These three come between the others.
+  // These four come between the others.
   void log_readings(BytesView readings);
   void take_back_readings(size_t bytes) { writer_.take_back_readings(bytes); }
+  std::optional<Bytes> recall_readings(size_t distance, size_t size) const {
+    return writer_.recall_readings(distance, size);
+  }
   void grow(size_t pages) { capture_.grow(pages); }
   void after_step(MessageDigest messages);
   // Returns whether the last step has its hash within `patience`.

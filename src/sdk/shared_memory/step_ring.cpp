@@ -115,6 +115,18 @@ void StepWriter::take_back_readings(size_t bytes) {
   ring_.written = *open_at_ + bytes_of(entry);
 }
 
+std::optional<Bytes> StepWriter::recall_readings(size_t distance, size_t size) const {
+  if (!open_at_) return std::nullopt;
+  const Entry& entry = entry_at(ring_, *open_at_);
+  if (entry.lacks_readings) return std::nullopt;
+  TICKREC_ASSERT(size <= distance && distance <= entry.reading_bytes);
+  const size_t offset = entry.action_bytes + entry.reading_bytes - distance;
+  Bytes bytes;
+  for (const std::span<char> part : data_at(ring_, *open_at_, offset, size))
+    bytes.append(part.data(), part.size());
+  return bytes;
+}
+
 void StepWriter::finish(MessageDigest messages) {
   if (!open_at_) return;
   Entry& entry = entry_at(ring_, *open_at_);

@@ -34,6 +34,8 @@ class StepWriter {
   // As the step runs. Returns false, once, if they do not fit: the record then counts as dropped.
   bool add_readings(BytesView readings);
   void take_back_readings(size_t bytes);  // Of the last that were added.
+  // From `distance` before their end. Nothing for a record that was dropped.
+  std::optional<Bytes> recall_readings(size_t distance, size_t size) const;
   // These two do nothing for a record that was dropped, or never begun.
   void finish(MessageDigest messages);
   void settle(std::optional<StateHash> hash);
