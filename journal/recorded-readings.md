@@ -79,9 +79,15 @@ A room with recording off also keeps each answer for the step, so its column is 
 | 1 MiB | 0.63 ms, 1.98 | 0.88 ms, 1.98 |
 | 16 MiB | 18.6 ms, 19.9 | 27.2 ms, 34.6 |
 
+Most of the last row was new pages: one set for the answers, and one in shared memory. A long run is now dropped once the game has it, and comes back from the log if
+the step reads it again.
+A step that reads 16 MiB then took 12 to 16 ms recorded, against 19 to 28 before, and 3 to 5 ms with recording off. Those are medians of five steps, in three runs at a load of 110.
+Exact reads cost text a little: `fgets` over 1 MiB went from 2.6 to 6.3 ms.
+
 ## Still open
 
-- Copying a reading to shared memory is on the tick thread. A step that loads a map of many megabytes passes the 2 ms.
+- Copying a reading to shared memory is on the tick thread. A step that loads a map of many megabytes passes the 2 ms. Another thread could copy it,
+  but a step that crashes on its map would then lack the map.
 - A step that is killed while it reads a file keeps the rest of that run.
 - A patch that changes the step in which a map is loaded is inconclusive.
 - A `std::ofstream` that the world keeps has its buffer there, so its text is state.

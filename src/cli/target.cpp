@@ -16,11 +16,12 @@ namespace {
 
 // It is tried all the same, since its checkpoints may still be of use.
 void warn_of_obstacle(const rerun::Recording& recording) {
-  const format::MarkInfo* const mark = recording.mark();
-  if (mark == nullptr) return;
-  const std::string obstacle = format::obstacle_of(recording.holds().front(), *mark);
-  if (obstacle.empty()) return;
-  fmt::print(stderr, "Its room said that this mark cannot be re-run: {}.\n", printable(obstacle));
+  for (const format::Hold& hold : recording.holds()) {
+    const std::string obstacle = format::obstacle_of(hold, hold.mark());
+    if (hold.purpose() != format::Hold::WINDOW || obstacle.empty()) continue;
+    fmt::print(stderr, "Its room said that this mark cannot be re-run: {}.\n", printable(obstacle));
+    return;
+  }
 }
 
 }  // namespace

@@ -4,10 +4,10 @@ import shutil
 import pytest
 
 from duel import Desk
-from harness import BUILD
+from harness import BUILD, INCONCLUSIVE
 
 ERRANDS = ["paths", "chdir", "searches", "temporaries", "variables", "identity", "descriptors",
-           "locks", "trees", "pieces", "twice"]
+           "locks", "trees", "pieces", "twice", "console", "texts", "rivals"]
 
 
 def clerk(variant="original"):
@@ -56,3 +56,9 @@ def test_a_live_room_really_copies(desk, files):
     desk.record(f"trees {files}", clerk())
     assert (files / "backup").read_text() == (files / "secrets").read_text()
     assert (files / "backup").stat().st_mode & 0o777 == 0o640
+
+
+def test_a_patch_that_drops_a_lock_is_not_given_the_live_rooms_answer(desk, files):
+    recording = desk.record(f"rivals {files}", clerk())
+    report = desk.json("rerun", recording.file, "--build", clerk("releasing"), code=INCONCLUSIVE)
+    assert "locks after changing" in report["reason"]

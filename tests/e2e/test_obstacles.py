@@ -31,6 +31,7 @@ def press_in(desk, variant, quirk):
     ("original", "dlopen", "loads a library with dlopen"),
     ("original", "import", "calls getrusage"),
     ("original", "joined_thread", "calls pthread_create"),
+    ("original", "allocating_scan", "sscanf with %m"),
     ("environ", "", "environ, which"),
     ("initial_exec", "", "thread_local variables that stay outside"),
     ("descriptors", "", "thread_local variables that stay outside")])
@@ -49,7 +50,7 @@ def test_an_obstacle_that_a_later_step_makes_is_logged_once_and_in_the_answer(de
 
 
 @pytest.mark.parametrize("quirk, allowed", [
-    ("", ""), ("outside_thread", ""), ("outside_import", ""),
+    ("", ""), ("scan", ""), ("outside_thread", ""), ("outside_import", ""),
     ("joined_thread", "pthread_create,pthread_join")])
 def test_a_game_that_does_rerun_is_not_accused(desk, quirk, allowed):
     desk.env["TICKREC_ALLOW_IMPORTS"] = allowed

@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <thread>
 
 extern "C" int misfit_helper();
@@ -32,6 +33,8 @@ struct World {
     if (quirk == "thread") std::thread(idle).detach();
     if (quirk == "dlopen") dlopen("libanl.so.1", RTLD_NOW);
     if (quirk == "joined_thread") std::thread([] {}).join();
+    if (quirk == "scan") std::sscanf("7% more", "%lu%% more", &total);
+    if (quirk == "allocating_scan") std::sscanf("word", "%9ms", &word);
     if (quirk == "import") total = page_faults();
     if (quirk == "outside_thread") {
       const tickrec::OutsideWorld outside;
@@ -66,6 +69,7 @@ struct World {
   }
 
   std::string quirk;
+  char* word = nullptr;
   uint64_t total = 0;
 };
 TICKREC_DESCRIBE(World, quirk, total);

@@ -5,6 +5,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <glob.h>
+#include <libgen.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
@@ -14,6 +15,7 @@
 #include <clocale>
 #include <filesystem>
 #include <fstream>
+#include <iostream>
 #include <sstream>
 #include <thread>
 
@@ -46,6 +48,9 @@ struct World {
 
   void step(uint64_t number, tickrec::Actions) {
     if (number % 100 == 50) run_errand();
+#ifdef RELEASING
+    if (number == 120) close(holder);
+#endif
     if (variable != nullptr) EXPECT(std::string_view(variable) == "north");
     if (scratch != nullptr) EXPECT(std::fprintf(scratch, "%lu ", number) > 0);
   }
@@ -59,7 +64,10 @@ struct World {
     if (errand == "identity") introduce();
     if (errand == "descriptors") use_descriptors();
     if (errand == "locks") lock();
+    if (errand == "rivals") contend();
     if (errand == "trees") copy_and_remove();
+    if (errand == "console") use_console();
+    if (errand == "texts") keep_texts();
     if (errand == "twice") read_twice();
     if (errand == "pieces") read_pieces();
   }
@@ -174,7 +182,8 @@ struct World {
     EXPECT(pwritev(copy, parts, 1, 4) == 2 && posix_fallocate(copy, 0, 8) == 0);
     EXPECT(posix_fadvise(copy, 0, 0, POSIX_FADV_NORMAL) == 0);
     EXPECT(fcntl(copy, F_SETFL, fcntl(copy, F_GETFL) | O_APPEND) == 0);
-    EXPECT(lseek(copy, 0, SEEK_SET) == 0 && write(copy, "!", 1) == 1 && close(copy) == 0);
+    EXPECT(lseek(copy, 0, SEEK_SET) == 0 && write(copy, "!", 1) == 1);
+    EXPECT(lseek(copy, 0, SEEK_CUR) == 9 && close(copy) == 0);
     EXPECT(content_of(folder + "/table") == "01234567!");
     fs::resize_file(folder + "/table", 4);
     EXPECT(content_of(folder + "/table") == "0123");
@@ -197,6 +206,17 @@ struct World {
     EXPECT(close(file) == 0 && close(rival) == 0);
   }
 
+  // Its patch lets go of the lock in step 120.
+  void contend() {
+    const int file = open((folder + "/name").c_str(), O_RDONLY);
+    notes += flock(file, LOCK_EX | LOCK_NB) == 0 ? "won " : "lost ";
+    if (holder < 0) {
+      holder = file;
+    } else {
+      close(file);
+    }
+  }
+
   void copy_and_remove() const {
     fs::create_directories(folder + "/old/deep");
     fs::copy(folder + "/maps", folder + "/old/deep", fs::copy_options::recursive);
@@ -209,6 +229,23 @@ struct World {
     EXPECT(fs::remove_all(folder + "/old") == 7 && !fs::exists(folder + "/old"));
     EXPECT(fs::copy_file(folder + "/secrets", folder + "/backup",
                          fs::copy_options::overwrite_existing));
+  }
+
+  // Whatever one call leaves in a standard stream, a restored process would not find.
+  void use_console() {
+    for (const int64_t number : std::initializer_list<int64_t>{
+             std::cin.good(), std::feof(stdin), std::getchar(), std::ftell(stdout),
+             std::ftell(stderr), std::ferror(stdout)}) {
+      notes += std::to_string(number) + ' ';
+    }
+    std::cin >> notes;
+    EXPECT(std::fgetc(stdout) == EOF && std::ungetc('x', stdin) == 'x');
+  }
+
+  void keep_texts() {
+    char empty[] = "";
+    if (texts.empty()) texts = {std::strerror(EDOM), basename(empty)};
+    for (const char* text : texts) notes += text;
   }
 
   // The file changes between two reads in one step, where the room cannot see it.
@@ -246,6 +283,8 @@ struct World {
   std::string folder;
   std::string notes;
   const char* variable = nullptr;
+  std::vector<const char*> texts;
+  int holder = -1;
   FILE* scratch = nullptr;
   glob_t maps{};
 };

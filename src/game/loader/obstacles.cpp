@@ -27,11 +27,21 @@ constexpr const char* kStrayThreadLocals =
     "the game has thread_local variables that stay outside its world. Compile them through "
     "tickrec-cc, with no tls_model attribute";
 
-std::string unrecorded(std::string_view verb, std::string_view import) {
+std::string unrecorded_call(std::string_view import) {
   return fmt::format(
-      "the game {} {:.{}}, which a room cannot record. If nothing of it reaches the world, use an "
+      "the game calls {:.{}}, which a room cannot record. If nothing of it reaches the world, use "
+      "an "
       "OutsideWorld scope or name it in TICKREC_ALLOW_IMPORTS",
-      verb, printable(import), kMostNameBytes / 2);
+      printable(import), kMostNameBytes / 2);
+}
+
+// Such as a variable of libc's.
+std::string unwatchable(std::string_view import) {
+  return fmt::format(
+      "the game imports {:.{}}, which a room can neither record nor watch. If nothing of it "
+      "reaches "
+      "the world, name it in TICKREC_ALLOW_IMPORTS",
+      printable(import), kMostNameBytes / 2);
 }
 
 bool is_allowed(std::string_view import, const Definition& game) {
@@ -87,12 +97,14 @@ void Obstacles::watch_imports(const elf::File& library, const Definition& game) 
     return;
   auto* const gates = reinterpret_cast<ingame::Import*>(table->address);
   for (const elf::Import& import : library.imports()) {
-    if (is_allowed(import.name, game) || hazard_of(import.name, library) == nullptr) continue;
+    const bool scans = import.name.ends_with("sscanf") || import.name.ends_with("fscanf");
+    if (is_allowed(import.name, game) || (!scans && hazard_of(import.name, library) == nullptr))
+      continue;
     if (import.number < GATE_COUNT && gates[import.number].function != 0) {
-      gates[import.number].traits |= WATCHED;
-      watched_.emplace(import.number, import.name);
+      gates[import.number].traits |= scans ? WATCHED | SCANS : WATCHED;
+      watched_.emplace(import.number, std::string(import.name) + (scans ? " with %m" : ""));
     } else if (*reinterpret_cast<const uint64_t*>(import.slot) != 0) {
-      report(unrecorded("uses", import.name));  // A variable's use cannot be seen.
+      report(unwatchable(import.name));
     }
   }
 }
@@ -102,7 +114,7 @@ void Obstacles::look() {
   if (leftovers_->threads > 0) return report(kThread);
   if (leftovers_->libraries > 0) return report(kLoadedLibrary);
   if (!watched_.empty() && leftovers_->watched_import != 0)
-    report(unrecorded("calls", watched_.at(leftovers_->watched_import)));
+    report(unrecorded_call(watched_.at(leftovers_->watched_import)));
 }
 
 void Obstacles::report(std::string text) {

@@ -27,6 +27,9 @@ constexpr uint64_t kLongestRunBytes = 256 << 10;
 constexpr size_t kMostUnsettledRuns = 32;
 constexpr uint64_t kLongRunBytes = 16 << 10;
 
+// To FileChanges, this is a file in which the game lists what it does to locks.
+constexpr const char* kLocks = "its locks";
+
 int64_t give(BytesView bytes, void* to, uint64_t size) {
   size = std::min<uint64_t>(size, bytes.size());
   if (cards::map_table()) mark_in_world(reinterpret_cast<uint64_t>(to), size);
@@ -142,7 +145,7 @@ void Surroundings::forget_step() {
   unsettled_runs_.clear();
   cursor_ = {};
   device_reads_.clear();
-  ordered_requests_.clear();
+  masks_set_ = 0;
   listed_versions_.clear();
   opened_versions_.clear();
   live_changes_.clear();
@@ -391,7 +394,7 @@ int64_t Surroundings::tell(ingame::Fact fact, const char* subject, void* to, uin
   return pass_on(answer.error, answer.bytes);
 }
 
-// Others take and drop locks at any time, so these go by their order in the step.
+// An answer holds only for a game that has taken and dropped the same locks before.
 int64_t Surroundings::lock(Request request, const char* path, const FileHandle& file,
                            uint64_t operation, ingame::LockedRange* range) {
   const auto act = [&] {
@@ -399,9 +402,9 @@ int64_t Surroundings::lock(Request request, const char* path, const FileHandle& 
                ? machine_->lock(path, file, static_cast<int>(operation))
                : machine_->lock_range(path, file, static_cast<int>(operation), *range);
   };
-  const uint64_t version = range != nullptr ? XXH64(range, sizeof *range, operation) : operation;
-  const Answer& answer = find({ReadingKind::kLock, path, version, ordered_requests_[path]++}, act,
-                              IfUnrecorded::kStop);
+  const uint64_t details = range != nullptr ? XXH64(range, sizeof *range, operation) : operation;
+  changes_->note_write(kLocks, std::nullopt, fmt::format("{} {} {};", details, file.slot, path));
+  const Answer& answer = look_up(ReadingKind::kLock, kLocks, 0, act);
   if (range != nullptr) give(answer.bytes, range, sizeof *range);
   return answer.error;
 }
@@ -463,7 +466,7 @@ int64_t Surroundings::change_folder(const char* path) {
 int64_t Surroundings::set_mask(const char* subject, unsigned mask) {
   if (!clock_) return umask(mask);  // As in tell().
   const Answer& before = find(
-      {ReadingKind::kSetMask, subject, mask, ordered_requests_[subject]++},
+      {ReadingKind::kSetMask, subject, mask, masks_set_++},
       [&] {
         Bytes bytes;
         ByteWriter(bytes).varint(umask(mask));
@@ -514,6 +517,7 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
     case Request::kClose:
       settle_runs();  // In case the step crashes.
       machine_->close(*file);
+      if (number != 0) changes_->note_write(kLocks, std::nullopt, fmt::format("{};", file->slot));
       return 0;
     case Request::kStatus: {
       const Answer& status = find(

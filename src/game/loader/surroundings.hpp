@@ -149,9 +149,9 @@ class Surroundings {
   std::deque<UnsettledRun> unsettled_runs_;  // They are the log's last readings, in order.
   Cursor cursor_;
   std::map<std::string, uint64_t> device_reads_;
-  std::map<std::string, uint64_t> ordered_requests_;  // This step's locks and masks, by path.
-  std::map<int, uint64_t> listed_versions_;           // By slot.
-  std::map<int, uint64_t> opened_versions_;           // The same, of those that this step opened.
+  uint64_t masks_set_ = 0;
+  std::map<int, uint64_t> listed_versions_;  // By slot.
+  std::map<int, uint64_t> opened_versions_;  // The same, of those that this step opened.
   std::map<std::string, uint64_t, std::less<>> live_changes_;
   std::set<std::string, std::less<>> seen_paths_;
   std::set<std::string> read_back_paths_;

@@ -71,6 +71,7 @@ void load(uint64_t answer_request, uint64_t schedule_jobs) {
   meet_scheduler(schedule_jobs);
   meet_loader(answer_request);
   if (gate_failure != nullptr) fail_call("%s", gate_failure);
+  fill_error_texts();
   char unused = 0;
   if (_ZNSt8ios_base4InitC1Ev != nullptr) _ZNSt8ios_base4InitC1Ev(&unused);
   if (_ZNSt6locale7classicEv != nullptr) fill_character_caches(_ZNSt6locale7classicEv());

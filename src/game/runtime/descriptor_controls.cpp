@@ -36,14 +36,21 @@ int64_t descriptor_in(int64_t slot) {
   return slot < 0 ? slot : file_in(static_cast<int>(slot)).descriptor();
 }
 
-int64_t lock_range(const OpenFile& file, int command, struct flock& given) {
+int64_t ask_for_lock(Request request, OpenFile& file, int operation, LockedRange* range = nullptr) {
+  if (!process.may_change_world) return -EACCES;
+  file.has_locked = true;
+  update_duplicates(file);
+  return ask_about(request, file, operation, range);
+}
+
+int64_t lock_range(OpenFile& file, int command, struct flock& given) {
   const bool is_from_here = given.l_whence == SEEK_CUR;  // The machine's descriptor never moves.
   LockedRange range{.type = given.l_type,
                     .whence = is_from_here ? SEEK_SET : given.l_whence,
                     .start = given.l_start + (is_from_here ? file.offset : 0),
                     .length = given.l_len,
                     .owner = 0};
-  const int64_t result = ask_about(Request::kLockRange, file, command, &range, sizeof range);
+  const int64_t result = ask_for_lock(Request::kLockRange, file, command, &range);
   if (result < 0 || (command != F_GETLK && command != F_OFD_GETLK)) return result;
   given.l_type = static_cast<int16_t>(range.type);
   if (range.type == F_UNLCK) return 0;
@@ -131,7 +138,7 @@ int __wrap_dup2(int descriptor, int replaced) {
 
 int __wrap_flock(int descriptor, int operation) {
   return on_file(
-      descriptor, [&](OpenFile& file) { return ask_about(Request::kLock, file, operation); },
+      descriptor, [&](OpenFile& file) { return ask_for_lock(Request::kLock, file, operation); },
       [&] { return __real_flock(descriptor, operation); });
 }
 

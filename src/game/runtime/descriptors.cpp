@@ -53,8 +53,11 @@ int64_t write_other(int descriptor, const void* from, size_t size) {
 int64_t at_offset(OpenFile& file, off_t offset, auto transfer) {
   if (offset < 0) return or_errno(-EINVAL);
   const int64_t kept = std::exchange(file.offset, offset);
+  const bool was_at_end = file.is_at_end;
+  file.is_at_end = false;
   const int64_t count = transfer();
   file.offset = kept;
+  file.is_at_end = was_at_end;
   update_duplicates(file);
   return or_errno(count);
 }

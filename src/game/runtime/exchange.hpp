@@ -28,10 +28,10 @@ enum class Call : uint32_t {
 // What a game can ask of its loader in the middle of a call. Add only at the end. Each gives a
 // negative errno if it fails.
 enum class Request : uint32_t {
-  kGrow,   // Maps zeros from `number`, which is the world's end, for `size` bytes.
-  kClock,  // Fills in a ClockReading.
-  kOpen,   // `number` has the permissions for a new file.
-  kClose,
+  kGrow,        // Maps zeros from `number`, which is the world's end, for `size` bytes.
+  kClock,       // Fills in a ClockReading.
+  kOpen,        // `number` has the permissions for a new file.
+  kClose,       // `number` is 1 if it may hold a lock.
   kStatus,      // Fills in a FileStatus. `number` is 1 if a link is not to be followed.
   kAccess,      // `number` is as for access().
   kRead,        // From the offset `number`. It gives a count, which may be short before the end.

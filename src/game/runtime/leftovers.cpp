@@ -26,6 +26,18 @@ int count_threads(int failure, int more) {
   return failure;
 }
 
+// As scanf() does for %ms, outside the world. It calls no import, since a gate is halfway through
+// one.
+bool allocates(const char* format) {
+  while (*format != '\0') {
+    if (*format++ != '%') continue;
+    while ((*format >= '0' && *format <= '9') || *format == '$') ++format;
+    if (*format == 'm') return true;
+    if (*format == '%') ++format;
+  }
+  return false;
+}
+
 }  // namespace
 
 extern "C" {
@@ -33,8 +45,10 @@ extern "C" {
 extern Import tickrec_imports[];
 
 // A gate calls it, with the stack aligned in either way.
-[[gnu::force_align_arg_pointer]] void tickrec_note_import(const Import* import) {
+[[gnu::force_align_arg_pointer]] void tickrec_note_import(const Import* import,
+                                                          const char* second_argument) {
   if (!must_be_reproducible() || !process.may_change_world) return;
+  if ((import->traits & SCANS) != 0 && !allocates(second_argument)) return;
   uint64_t none = 0;
   exported_tickrec_leftovers.watched_import.compare_exchange_strong(none, import - tickrec_imports);
 }

@@ -51,12 +51,15 @@ uint64_t bit_of(const OpenFile& file) { return uint64_t{1} << file.handle.slot; 
 
 int64_t move_to(OpenFile& file, int64_t offset) {
   file.offset = offset;
+  file.is_at_end = false;
   update_duplicates(file);
   return offset;
 }
 
 void note_written(OpenFile& file, uint64_t size) {
-  if ((file.handle.flags & O_APPEND) == 0) move_to(file, file.offset + static_cast<int64_t>(size));
+  file.is_at_end = (file.handle.flags & O_APPEND) != 0;
+  if (!file.is_at_end) file.offset += static_cast<int64_t>(size);
+  update_duplicates(file);
 }
 
 int64_t open_on_disk(OpenFile& file, unsigned permissions) {
@@ -132,11 +135,11 @@ int64_t duplicate_file(OpenFile& file, int slot) {
   if (slot < 0) return -EMFILE;
   OpenFile& copy = file_in(slot);
   copy.handle = {slot, file.handle.flags};
-  copy.offset = file.offset;
   copy.duplicates = file.duplicates | bit_of(file);
   copy.kind = file.kind;
   std::strcpy(copy.path, file.path);
   for_each_duplicate(copy, [&](OpenFile& other) { other.duplicates |= bit_of(copy); });
+  update_duplicates(file);
   if (copy.kind != Kind::kAsset) ask_about(Request::kDuplicate, copy, file.handle.slot);
   return slot;
 }
@@ -144,6 +147,8 @@ int64_t duplicate_file(OpenFile& file, int slot) {
 void update_duplicates(const OpenFile& file) {
   for_each_duplicate(file, [&](OpenFile& other) {
     other.offset = file.offset;
+    other.is_at_end = file.is_at_end;
+    other.has_locked = file.has_locked;
     other.handle.flags = file.handle.flags;
   });
 }
@@ -151,7 +156,7 @@ void update_duplicates(const OpenFile& file) {
 void close_file(OpenFile& file) {
   if (!process.may_change_world) return;
   for_each_duplicate(file, [&](OpenFile& other) { other.duplicates &= ~bit_of(file); });
-  ask_about(Request::kClose, file, 0);
+  ask_about(Request::kClose, file, file.has_locked ? 1 : 0);
   std::memset(&file, 0, sizeof file);
 }
 
@@ -159,6 +164,7 @@ int64_t read_some(OpenFile& file, void* to, uint64_t size, Extent extent) {
   if (!file.can_read() || !process.may_change_world) return -EBADF;
   if (file.kind == Kind::kFolder) return -EISDIR;
   if (size == 0) return 0;
+  if (file.is_at_end) seek_file(file, 0, SEEK_END);
   const Request request = file.kind == Kind::kDevice ? Request::kReadDevice
                           : extent == Extent::kLine  ? Request::kReadLine
                                                      : Request::kRead;
@@ -210,7 +216,8 @@ int64_t resize_file(OpenFile& file, int64_t size) {
 int64_t seek_file(OpenFile& file, int64_t offset, int whence) {
   if (file.kind == Kind::kDevice || !process.may_change_world) return -ESPIPE;
   // Where a log ends is the disk's to say, since others may append to it too.
-  const bool is_at_end = (file.handle.flags & O_APPEND) != 0 && !file.can_read();
+  const bool is_at_end =
+      file.is_at_end || ((file.handle.flags & O_APPEND) != 0 && !file.can_read());
   int64_t base = whence == SEEK_CUR ? file.offset : 0;
   if (whence == SEEK_END || (whence == SEEK_CUR && is_at_end)) {
     FileStatus status{};

@@ -20,11 +20,13 @@ struct OpenFile {
   int64_t offset;
   uint64_t duplicates;  // A bit for each other slot that has the same offset and flags.
   Kind kind;
-  bool closes_on_exec;  // Only for fcntl() to say. The loader opens every file so.
+  bool closes_on_exec : 1;  // Only for fcntl() to say. The loader opens every file so.
+  bool has_locked : 1;
+  bool is_at_end : 1;  // It has appended, so `offset` is stale.
 
   // As a stream, between calls.
-  bool has_stream;
-  bool is_unbuffered;
+  bool has_stream : 1;
+  bool is_unbuffered : 1;
   int stream_flags;  // End of file and error, as glibc has them.
   int pushed_back;   // One more than the character, or 0.
 

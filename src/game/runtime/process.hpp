@@ -61,6 +61,8 @@ void run_aside(void (*work)(int), int argument = 0);
 // Puts a gate in the way of each import. Returns why it could not, or null.
 const char* close_gates();
 void prepare_stand_ins();
+// In a call, and so in the C locale. The world may keep what strerror() gives.
+void fill_error_texts();
 // libc's side of the game's open streams lasts for one call.
 void attach_streams();
 void detach_streams();

@@ -21,6 +21,7 @@ void __real_freelocale(locale_t locale);
 locale_t __real_uselocale(locale_t locale);
 time_t __real_timegm(tm* parts);
 char* __real_setlocale(int category, const char* name);
+char* __real___xpg_basename(char* path);
 char* __real_strerror(int number);
 tm* __real_gmtime_r(const time_t* time, tm* parts);
 int __real__dl_find_object(void* address, dl_find_object* found);
@@ -76,6 +77,10 @@ void fill_conventions() {
   conventions.decimal_point = const_cast<char*>(".");
 }
 
+constexpr unsigned kLastError = EHWPOISON;
+constinit std::array<std::array<char, 52>, kLastError + 2>
+    error_texts{};  // The longest has 49 letters.
+
 // libc fills the padding from its own stack, and the zone with its own address.
 tm* without_traces(tm* universal) {
   auto* const bytes = reinterpret_cast<char*>(universal);
@@ -89,6 +94,14 @@ tm* without_traces(tm* universal) {
 void prepare_stand_ins() {
   copy_c_locale();
   fill_conventions();
+}
+
+void fill_error_texts() {
+  for (unsigned number = 0; number <= kLastError; ++number) {
+    errno = static_cast<int>(number);
+    std::snprintf(error_texts[number].data(), error_texts[number].size(), "%m");
+  }
+  std::strcpy(error_texts.back().data(), "Unknown error");
 }
 
 extern "C" {
@@ -139,18 +152,16 @@ const lconv* __wrap_localeconv() { return &conventions; }
 
 char* __wrap_strerror(int number) {
   if (!is_in_call()) return __real_strerror(number);
-  take_turn();
-  constexpr unsigned kKnown = 255;
-  static std::array<std::array<char, 64>, kKnown + 1> texts;
-  auto& text = texts[std::min<unsigned>(number, kKnown)];
-  const int kept = std::exchange(errno, number);
-  std::snprintf(text.data(), text.size(), "%m");
-  errno = kept;
-  return text.data();
+  return error_texts[std::min<unsigned>(number, kLastError + 1)].data();
 }
 
 // GNU's, which need not use its buffer.
 char* __wrap_strerror_r(int number, char*, size_t) { return __wrap_strerror(number); }
+
+// For no path, libc's gives a text of its own.
+const char* __wrap___xpg_basename(char* path) {
+  return path == nullptr || *path == '\0' ? "." : __real___xpg_basename(path);
+}
 
 tm* __wrap_gmtime_r(const time_t* time, tm* parts) {
   return __real_gmtime_r(time, parts) != nullptr ? without_traces(parts) : nullptr;

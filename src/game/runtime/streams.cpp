@@ -10,6 +10,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <istream>
 #include <utility>
 
 #include "game/runtime/open_files.hpp"
@@ -25,11 +26,15 @@ REAL(fread);
 REAL(fgets);
 REAL(fseeko);
 REAL(fsetpos);
+REAL(ftello);
+REAL(fgetpos);
+REAL(ferror);
 
 extern "C" {
 size_t __real___fread_chk(void* to, size_t room, size_t size, size_t count, FILE* stream);
 char* __real___fgets_chk(char* to, size_t room, int size, FILE* stream);
 extern FILE *__real_stdout, *__real_stderr;
+[[gnu::weak, gnu::visibility("hidden")]] extern std::istream _ZSt3cin;  // If the game has std::cin.
 
 // To libc's inline functions, their buffers are full.
 struct alignas(1 << STREAM_BITS) {
@@ -164,8 +169,20 @@ void detach(int slot) {
   discard(slot);
 }
 
+// A restored process would not know that it has met its end, or what was pushed back.
+void reset_input() {
+  __fpurge(input);
+  std::clearerr(input);
+  // Calling clear() would link the whole of libstdc++'s streams into every game.
+  struct Stream : std::ios {
+    using std::ios::_M_streambuf_state;
+  };
+  if (&_ZSt3cin != nullptr) _ZSt3cin.*& Stream::_M_streambuf_state = std::ios::goodbit;
+}
+
 void attach_all(int) {
   need = {};
+  reset_input();
   for (int slot = 0; slot < FileHandle::kCount; ++slot) attach(slot);
 }
 
@@ -178,6 +195,9 @@ void detach_all(int) {
   for (int slot = 0; slot < FileHandle::kCount; ++slot) discard(slot);
   __real_fclose(input);
 }
+
+// Where the server's output goes, and how that fares, is not for the world to know.
+bool hides_state(const FILE* stream) { return slot_of(stream) < 0 && must_be_reproducible(); }
 
 // Negative if it makes no sense.
 int flags_of(const char* mode) {
@@ -299,15 +319,30 @@ ALIAS(__fgets_unlocked_chk, __fgets_chk);
 
 // libc would read from the start of the block. Given nothing, it goes straight to the place.
 int __wrap_fseeko(FILE* stream, off_t offset, int whence) {
+  if (hides_state(stream)) return to_int(-ESPIPE);
   return with_need(stream, {0}, [&] { return __real_fseeko(stream, offset, whence); });
 }
 ALIAS(fseek, fseeko);
 ALIAS(fseeko64, fseeko);
 
 int __wrap_fsetpos(FILE* stream, const fpos_t* place) {
+  if (hides_state(stream)) return to_int(-ESPIPE);
   return with_need(stream, {0}, [&] { return __real_fsetpos(stream, place); });
 }
 ALIAS(fsetpos64, fsetpos);
+
+off_t __wrap_ftello(FILE* stream) {
+  return hides_state(stream) ? or_errno(-ESPIPE) : __real_ftello(stream);
+}
+ALIAS(ftell, ftello);
+ALIAS(ftello64, ftello);
+
+int __wrap_fgetpos(FILE* stream, fpos_t* place) {
+  return hides_state(stream) ? to_int(-ESPIPE) : __real_fgetpos(stream, place);
+}
+ALIAS(fgetpos64, fgetpos);
+
+int __wrap_ferror(FILE* stream) { return hides_state(stream) ? 0 : __real_ferror(stream); }
 
 // libc's would allocate the line outside the world.
 ssize_t __wrap_getdelim(char** line, size_t* room, int delimiter, FILE* stream) {
