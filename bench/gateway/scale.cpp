@@ -19,6 +19,7 @@ using namespace testing;
 
 constexpr size_t kProbed = 3;  // The first recorders, which hold the mark that is located.
 constexpr size_t kNeighbours = 5;
+constexpr size_t kCounters = 15;  // About as many as a recorder reports.
 constexpr size_t kRoomsAtOnce = 1000;
 
 struct Options {
@@ -26,6 +27,7 @@ struct Options {
   size_t rooms = 10'000;
   size_t ended_sessions = 100'000;
   size_t marks = 50'000;
+  bool listing = false;
 };
 
 // A machine's own connections.
@@ -53,6 +55,8 @@ class Bench {
       recorders_.emplace_back(host_.random, fmt::format("m{}", i), fmt::format("z{}", i % 3));
       // With no port, an order goes nowhere. It fails, and is planned again and again.
       recorders_[i].info.set_address(recorders_[i].info.machine());
+      for (size_t counter = 0; counter < kCounters; ++counter)
+        (*recorders_[i].usage.mutable_counters())[fmt::format("written_{}_bytes", counter)] = i;
     }
     for (size_t i = 0; i < options.rooms + options.ended_sessions; ++i)
       add_session(i < options.rooms);
@@ -63,6 +67,7 @@ class Bench {
     start();
     fmt::print("{:<40}{:>8}{:>8}   locating a mark meanwhile, ms\n", "", "ms", "CPU ms");
     co_await measure("index rebuilt", rebuild());
+    if (options_.listing) co_return co_await search_beside_listing();
     co_await measure("a third of the recorders list again", restart_a_third());
     tasks_.spawn(press_f8());
     co_await measure("inventories, and 25 marks a second", pause(10s));
@@ -94,17 +99,40 @@ class Bench {
   }
 
   os::Task<> measure(const char* what, os::Task<> phase) {
-    (*prober_)->take_times_ms();
+    (*prober_)->take_times_ms(Prober::kLocating);
     const os::Time start = host_.loop.now();
     const Milliseconds cpu_before = gateway_->cpu();
     co_await phase;
     fmt::print("{:<40}{:>8.0f}{:>8.0f}", what, Milliseconds(host_.loop.now() - start).count(),
                (gateway_->cpu() - cpu_before).count());
     co_await pause(200ms);
-    const std::vector<double> times = (*prober_)->take_times_ms();
+    print_times(Prober::kLocating);
+  }
+
+  void print_times(Prober::Kind kind) {
+    const std::vector<double> times = (*prober_)->take_times_ms(kind);
     fmt::print("   median {:.1f}, p99 {:.1f}, worst {:.1f}\n", times.at(times.size() / 2),
                times[times.size() * 99 / 100], times.back());
     std::ignore = std::fflush(stdout);
+  }
+
+  os::Task<> search_beside_listing() {
+    tasks_.spawn(press_f8());
+    co_await pause(kGrace + kSettle);  // Repair looks once more at each mark that is new to it.
+    co_await measure("inventories, and 25 marks a second", pause(15s));
+    (*prober_)->searches = true;
+    os::Credentials of_lister = credentials_;
+    of_lister.token = "lister";
+    for (const size_t at_once : {0, 1, 16}) {
+      const Thread<Lister> lister(of_lister, (*gateway_)->address, at_once);
+      const std::string what = fmt::format("one client reads {} lists at once", at_once);
+      co_await measure(what.c_str(), pause(15s));
+      fmt::print("{:<56}",
+                 fmt::format("  {} marks listed; the newest 20", lister->marks_listed.load()));
+      print_times(Prober::kNewest);
+      fmt::print("{:<56}", "  three words");
+      print_times(Prober::kWords);
+    }
   }
 
   os::Task<> pause(os::Duration time) { co_await os::sleep(host_.loop, time); }
@@ -281,6 +309,7 @@ int main(int argc, char** argv) {
   app.add_option("--rooms", options.rooms)->check(CLI::PositiveNumber);
   app.add_option("--ended-sessions", options.ended_sessions);
   app.add_option("--marks", options.marks)->check(CLI::PositiveNumber);
+  app.add_flag("--listing", options.listing, "Time searches while one client lists every mark");
   CLI11_PARSE(app, argc, argv);
 
   log::set_level(log::Level::kError);

@@ -68,9 +68,12 @@ struct OpenGateway {
   const os::Address address;
 };
 
-// Is the three holders of one mark, and locates it a hundred times a second.
+// Is the three holders of one mark, and locates it a hundred times a second. It also lists the
+// newest marks five times a second, and searches by words once.
 class Prober {
  public:
+  enum Kind : uint8_t { kLocating, kNewest, kWords, kKinds };
+
   Prober(os::Host& host, os::Address gateway, const format::Hold& hold)
       : host_(host), gatekeeper_(host.loop, as_a_server), tasks_(host.loop) {
     protocol::ListHolds::Reply holds;
@@ -80,40 +83,75 @@ class Prober {
       server.on<protocol::ListHolds>(protocol::kServers, [holds](auto, auto) { return holds; });
       holders.push_back(server.address());
     }
-    tasks_.spawn(probe(std::move(gateway), to_hex(hold.mark().id())));
+    protocol::LocateMark locate;
+    locate.set_mark(to_hex(hold.mark().id()));
+    tasks_.spawn(probe(kLocating, gateway, locate, 10ms));
+    protocol::SearchMarks search;
+    search.set_limit(20);
+    tasks_.spawn(probe(kNewest, gateway, search, 200ms));
+    search.mutable_filter()->set_text("Damage gate 42");
+    tasks_.spawn(probe(kWords, std::move(gateway), search, 1s));
   }
 
   // Since the last call, in order. One that failed counts as its timeout.
-  std::vector<double> take_times_ms() {
+  std::vector<double> take_times_ms(Kind kind) {
     const std::scoped_lock lock(mutex_);
-    std::ranges::sort(times_ms_);
-    return std::exchange(times_ms_, {});
+    std::ranges::sort(times_ms_[kind]);
+    return std::exchange(times_ms_[kind], {});
   }
 
   std::vector<os::Address> holders;
+  std::atomic<bool> searches = false;
 
  private:
-  os::Task<> probe(os::Address gateway, std::string mark) {
-    protocol::LocateMark request;
-    request.set_mark(mark);
+  template <typename Request>
+  os::Task<> probe(Kind kind, os::Address gateway, Request request, os::Duration period) {
     for (;;) {
-      tasks_.spawn(time(protocol::call(host_, gateway, request, kRequestTime)));
-      co_await os::sleep(host_.loop, 10ms);
+      if (kind == kLocating || searches)
+        tasks_.spawn(time(kind, protocol::call(host_, gateway, request, kRequestTime)));
+      co_await os::sleep(host_.loop, period);
     }
   }
-  os::Task<> time(os::Task<protocol::LocateMark::Reply> locating) {
+  template <typename Reply>
+  os::Task<> time(Kind kind, os::Task<Reply> call) {
     const os::Time start = host_.loop.now();
-    const auto located = co_await os::attempt(std::move(locating));
-    const Milliseconds took = located ? host_.loop.now() - start : os::Duration(kRequestTime);
+    const auto reply = co_await os::attempt(std::move(call));
+    const Milliseconds took = reply ? host_.loop.now() - start : os::Duration(kRequestTime);
     const std::scoped_lock lock(mutex_);
-    times_ms_.push_back(took.count());
+    times_ms_[kind].push_back(took.count());
   }
 
   os::Host& host_;
   protocol::Gatekeeper gatekeeper_;
   std::deque<protocol::Server> servers_;
   std::mutex mutex_;
-  std::vector<double> times_ms_;
+  std::array<std::vector<double>, kKinds> times_ms_;
+  os::Scope tasks_;
+};
+
+// Reads the list of all marks again and again, `at_once` times side by side.
+class Lister {
+ public:
+  Lister(os::Host& host, const os::Address& gateway, size_t at_once)
+      : host_(host), tasks_(host.loop) {
+    while (tasks_.size() < at_once) tasks_.spawn(list(gateway));
+  }
+
+  std::atomic<uint64_t> marks_listed = 0;
+
+ private:
+  os::Task<> list(os::Address gateway) {
+    protocol::SearchMarks request;
+    request.set_limit(UINT32_MAX);
+    for (;;) {
+      auto page = co_await os::attempt(protocol::call(host_, gateway, request, kRequestTime));
+      if (!page) continue;
+      request.set_after(page->next());
+      marks_listed += page->marks_size();
+    }
+  }
+
+  os::Host& host_;
   os::Scope tasks_;
 };
 
