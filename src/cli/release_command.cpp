@@ -40,7 +40,13 @@ ReleaseMarks::Reply release_in_batches(Context& context, const std::vector<std::
     ReleaseMarks request;
     while (next != marks.end() && request.marks_size() < kMarksInRequest)
       request.add_marks(*next++);
-    released.MergeFrom(context.ask(request));
+    try {
+      released.MergeFrom(context.ask(request));
+    } catch (const Error& error) {
+      if (released.marks().empty()) throw;
+      fail(error.cause(), "{} of {} marks were released; run it again for the rest. Of those: {}",
+           released.marks_size(), marks.size(), error.what());
+    }
     Context::progress(fmt::format("Released {} of {}", released.marks_size(), marks.size()));
   }
   Context::progress("");

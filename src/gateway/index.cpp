@@ -9,6 +9,9 @@ namespace tickrec::gateway {
 namespace {
 
 constexpr size_t kTombstonesInReply = 5000;
+// A recorder that has more to say may be about to report those very releases, and calls again at
+// once. To name thousands each time made a large release quadratic.
+constexpr size_t kTombstonesInReplyToMore = 200;
 constexpr uint64_t kLatestRepeat = 1024;  // An inventory from further back is of another stream.
 // One may be on its way, the next has the reply that says "drain", and the third shows the effect.
 constexpr uint64_t kReportsToClose = 3;
@@ -57,10 +60,11 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
     recorder.revocations_sent = revoked_tokens_.size();
   }
 
-  for (format::Tombstone& missed : marks_.missed_by(recorder, kTombstonesInReply)) {
+  const size_t most_named = inventory.more() ? kTombstonesInReplyToMore : kTombstonesInReply;
+  for (format::Tombstone& missed : marks_.missed_by(recorder, most_named)) {
     *reply.add_tombstones() = std::move(missed);
   }
-  const bool named_all = static_cast<size_t>(reply.tombstones_size()) < kTombstonesInReply;
+  const bool named_all = static_cast<size_t>(reply.tombstones_size()) < most_named;
   reply.set_caught_up(caught_up && recorder.listed && named_all);
   reply.set_vouched(reply.caught_up() && vouches_for(recorder));
   reply.set_draining(recorder.draining);

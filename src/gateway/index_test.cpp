@@ -158,6 +158,15 @@ TEST_F(IndexTest, AnOldDiskIsToldOfTheReleaseThatItMissed) {
   EXPECT_EQ(report(0).tombstones_size(), 0);
 }
 
+TEST_F(IndexTest, ARecorderThatHasMoreToSayIsToldOfFewReleasesAtATime) {
+  for (int i = 0; i < 1000; ++i) tombstone(1, new_mark({0, 1, 2}), true);
+  recorders[0].next.set_more(true);
+  const protocol::Inventory::Reply reply = report(0);
+  EXPECT_EQ(reply.tombstones_size(), 200);
+  EXPECT_FALSE(reply.caught_up());
+  EXPECT_EQ(report(0).tombstones_size(), 1000);
+}
+
 TEST_F(IndexTest, AWithdrawnAttemptIsNoMarkAndLeavesTheNextOneAlone) {
   const format::Hold first = new_mark({0, 1});
   tombstone(0, first, false);

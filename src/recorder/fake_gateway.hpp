@@ -43,6 +43,7 @@ class FakeGateway {
   }
 
   std::map<std::string, View> views;  // By machine.
+  unsigned listings = 0;
   protocol::Inventory::Reply reply;
 
  private:
@@ -50,6 +51,7 @@ class FakeGateway {
     View& view = views[sent.recorder().machine()];
     if (sent.boot() == view.boot && sent.sequence() <= view.sequence) return reply;
     if (sent.first()) {
+      ++listings;
       view = {sent.recorder(), sent.boot()};
     } else if (sent.boot() != view.boot || sent.sequence() != view.sequence + 1) {
       protocol::Inventory::Reply lost;

@@ -178,13 +178,14 @@ bool Reporter::is_backlog_stale() const {
 }
 
 // Attempts slow down to the heartbeat, so a gateway that is down gets no more than one that is up.
+// Only then may the backlog be given up: one that answers would take a new listing for silence.
 os::Task<std::optional<Inventory::Reply>> Reporter::deliver(const Inventory& inventory) {
   protocol::Backoff backoff(kFirstRetry, period_);
-  for (bool complained = false; !is_backlog_stale(); complained = true) {
+  for (bool failed = false; !failed || !is_backlog_stale(); failed = true) {
     auto reply = co_await os::attempt(
         protocol::call(host_, gateway_, inventory, kTimeout, os::Lane::kUpkeep));
     if (reply) co_return std::move(*reply);
-    if (!complained && (whole_ || reply.error().cause() != Cause::kUnavailable)) {
+    if (!failed && (whole_ || reply.error().cause() != Cause::kUnavailable)) {
       log::warning("a gateway does not answer", "gateway", gateway_, "why", reply.error().what());
     }
     owner_.not_heard(gateway_);

@@ -74,6 +74,23 @@ TEST_F(Reporting, ChangesArriveDespiteLostRepeatedAndLateMessages) {
   EXPECT_EQ(view_of(machine).tombstones.size(), 20U);
 }
 
+// A gateway takes a recorder for silent while it lists.
+TEST_F(Reporting, AReleaseOfThousandsStartsNoNewListing) {
+  const Machine& large = add_machine(1000 * kMB);
+  Room room = new_room();
+  const std::vector<Piece> pieces = play(room, 10);
+  protocol::Append releases;
+  for (int i = 0; i < 11'000; ++i) {
+    const Keep request = keep_of(room, pieces);
+    ASSERT_EQ(keep(large, request), Keep::Reply::HELD);
+    releases.MergeFrom(release_of(request));
+  }
+  const unsigned listings = gateway.listings;
+  ask(large, releases);
+  EXPECT_TRUE(eventually([&] { return view_of(large).holds.empty(); }));
+  EXPECT_EQ(gateway.listings, listings);
+}
+
 TEST_F(Reporting, AnOldDiskSaysNothingOfMarksUntilItHasLearntTheReleases) {
   const Keep released = held_on(machine);
   const sim::Storage old_disk = machine.storage.copy();
