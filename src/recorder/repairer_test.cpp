@@ -48,8 +48,15 @@ TEST_F(Repairing, CopiesAHoldOnceThoughTwoGatewaysOrderIt) {
 
 TEST_F(Repairing, ARecorderSaysThatItIsSettlingAfterAStartAndAfterARepair) {
   const Machine& source = *holders({""})[0];
-  const Machine& target = add_machine();
+  Machine& target = add_machine();
   EXPECT_TRUE(ask(target, new_keep()).settling());
+  universe.run_for(10s);
+  EXPECT_TRUE(ask(target, new_keep()).settling())
+      << "new gateways may not yet have begun to fill it";
+  universe.run_for(6s);
+  EXPECT_FALSE(ask(target, new_keep()).settling());
+  held_on(target);
+  target.restart();
   universe.run_for(10s);
   EXPECT_FALSE(ask(target, new_keep()).settling());
   ask(source, copy_order(target));

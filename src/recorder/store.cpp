@@ -14,6 +14,8 @@ using protocol::Keep;
 constexpr os::Duration kChorePeriod = 1s;
 // Longer than gateways leave a new recorder alone, or pause between rounds of balancing.
 constexpr os::Duration kSettlingTime = 5s;
+// An empty one may have come back with the gateways, which first have to catch up.
+constexpr os::Duration kSettlingTimeIfEmpty = 15s;
 constexpr int kMostWaits =
     10;  // To consult the archive, verify, make room and sync, with setbacks.
 // A large write waits for a sync once this much is unsynced, which a mark's sync would have to
@@ -68,7 +70,7 @@ os::Task<> Store::open() {
   history.expire();
   holds.expire();
   reclaimer.start();
-  settled_at_ = loop_.now() + kSettlingTime;
+  settled_at_ = loop_.now() + (holds.size() == 0 ? kSettlingTimeIfEmpty : kSettlingTime);
   tasks_.spawn(look_after());
   tasks_.spawn(archive_tombstones());
 }
@@ -176,7 +178,8 @@ Store::Progress Store::advance(Attempt& attempt) {
     unsynced.push_back(copy.record.place());
     return volume.sync(std::move(unsynced));
   }
-  if (attempt.repair && copy.reserved()) settled_at_ = loop_.now() + kSettlingTime;
+  if (attempt.repair && copy.reserved())
+    settled_at_ = std::max(settled_at_, loop_.now() + kSettlingTime);
   if (!attempt.repair) copy.made = loop_.now();
   copy.within_share = copy.within_share || !attempt.repair;
   holds.set_state(copy, Copy::State::kComplete);
