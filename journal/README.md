@@ -66,6 +66,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Tombstones on disk alone](old-tombstones.md)
 - [Old marks on full shares](old-marks.md)
 - [New rooms beside old workers](mixed-versions.md)
+- [Long lists, and large releases](long-searches.md)
 - [Evicted or lost](evicted-or-lost.md)
 - [Many re-runs from the same holders](crowded-holders.md)
 - [Finding marks without a gateway](directory.md)

@@ -69,8 +69,9 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
     return list_forgotten(request);
   });
   server_.on<Place>(kAnyone, std::bind_front(&Gateway::place, this));
-  serve_people<LocateMark, LocateSteps, SearchMarks, DescribeMark, SearchSessions, DescribeSession,
-               ReleaseMarks, EditMark, GetStatus, Drain, RevokeToken>();
+  server_.on<SearchMarks>(kAnyone, std::bind_front(&Gateway::ask_serialised, this));
+  serve_people<LocateMark, LocateSteps, DescribeMark, SearchSessions, DescribeSession, ReleaseMarks,
+               EditMark, GetStatus, Drain, RevokeToken>();
 }
 
 Inventory::Reply Gateway::hear(const Inventory& inventory) {
@@ -142,10 +143,14 @@ os::Task<LocateSteps::Reply> Gateway::ask(Caller caller, LocateSteps request) {
   co_return co_await locator_.locate(std::move(request));
 }
 
-os::Task<SearchMarks::Reply> Gateway::ask(Caller caller, SearchMarks request) {
+os::Task<Bytes> Gateway::ask_serialised(Caller caller, SearchMarks request) {
   co_await admit(caller, kReaders, "read marks", kSearchCost);
-  co_return co_await old_releases_.search(std::move(request),
-                                          agreed_now(index_.fleet(), host_.loop));
+  // To agree on the time reads every recorder's clock, and only a filter by age needs it.
+  const bool by_age = request.filter().older_than_ms() > 0 || request.filter().newer_than_ms() > 0;
+  const AgreedTime now = by_age ? agreed_now(index_.fleet(), host_.loop) : AgreedTime();
+  const SearchSize size = size_of(index_, request);
+  co_return co_await search_turns_.take(caller, size,
+                                        old_releases_.search(std::move(request), now));
 }
 
 os::Task<DescribeMark::Reply> Gateway::ask(Caller caller, DescribeMark request) {
@@ -156,6 +161,11 @@ os::Task<DescribeMark::Reply> Gateway::ask(Caller caller, DescribeMark request) 
 
 os::Task<SearchSessions::Reply> Gateway::ask(Caller caller, SearchSessions request) {
   co_await admit(caller, kReaders, "read sessions", kSearchCost);
+  const SearchSize size = size_of(index_, request);
+  co_return co_await search_turns_.take(caller, size, search_sessions(std::move(request)));
+}
+
+os::Task<SearchSessions::Reply> Gateway::search_sessions(SearchSessions request) {
   co_return search(index_, request);
 }
 

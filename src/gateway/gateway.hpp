@@ -11,6 +11,7 @@
 #include "gateway/placement.hpp"
 #include "gateway/readiness.hpp"
 #include "gateway/repairer.hpp"
+#include "gateway/search_turns.hpp"
 #include "gateway/tombstone_sweeper.hpp"
 #include "gateway/workers.hpp"
 #include "protocol/directory.pb.h"
@@ -44,8 +45,7 @@ class Gateway {
   os::Task<protocol::LocateMark::Reply> ask(protocol::Caller caller, protocol::LocateMark request);
   os::Task<protocol::LocateSteps::Reply> ask(protocol::Caller caller,
                                              protocol::LocateSteps request);
-  os::Task<protocol::SearchMarks::Reply> ask(protocol::Caller caller,
-                                             protocol::SearchMarks request);
+  os::Task<Bytes> ask_serialised(protocol::Caller caller, protocol::SearchMarks request);
   os::Task<protocol::DescribeMark::Reply> ask(protocol::Caller caller,
                                               protocol::DescribeMark request);
   os::Task<protocol::SearchSessions::Reply> ask(protocol::Caller caller,
@@ -74,6 +74,7 @@ class Gateway {
               unsigned cost);
   protocol::Inventory::Reply hear(const protocol::Inventory& inventory);
   protocol::ListForgotten::Reply list_forgotten(const protocol::ListForgotten& request) const;
+  os::Task<protocol::SearchSessions::Reply> search_sessions(protocol::SearchSessions request);
   os::Task<protocol::Place::Reply> place(protocol::Caller caller, protocol::Place request);
   os::Task<protocol::ListWorkers::Reply> list_workers(protocol::Caller caller);
 
@@ -90,6 +91,7 @@ class Gateway {
   Repairer repairer_;
   Editor editor_;
   Workers workers_;
+  SearchTurns search_turns_{host_.loop};
   protocol::RateLimit rate_limit_;
   protocol::Server server_;
 };

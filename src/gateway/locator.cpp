@@ -22,6 +22,7 @@ constexpr size_t kSeeds = 4;
 // For a report that has been asked for.
 constexpr auto kReportTime = 2s;
 constexpr auto kReportPoll = 2ms;
+constexpr size_t kManyRecorders = 10 * kSeeds;
 // Holders that do not answer may be restarting, and are asked again for this long.
 constexpr auto kRestartTime = 2500ms;
 constexpr auto kRestartPoll = 100ms;
@@ -35,6 +36,13 @@ void require_unreleased(const Mark& mark) {
 // Any that was heard lately will do, even if it has not yet listed what it has.
 protocol::Seeds Locator::any_recorders() const {
   std::vector<os::Address> heard;
+  // To go through a whole fleet for each look-up took a quarter of a busy gateway's time.
+  if (const auto& ring = index_.fleet().ring(); ring.size() >= kManyRecorders) {
+    const size_t first = host_.random.below(ring.size());
+    for (size_t seed = 0; seed < kSeeds; ++seed)
+      heard.push_back(ring[(first + seed * ring.size() / kSeeds) % ring.size()]->info.address());
+    return {host_, std::move(heard), index_.copies()};
+  }
   for (const auto& [id, recorder] : index_.fleet().all()) {
     if (recorder.up() || host_.loop.now() - recorder.last_heard < kSilence)
       heard.push_back(recorder.info.address());

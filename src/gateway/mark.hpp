@@ -90,6 +90,7 @@ struct Mark {
   bool doubted = false;
   bool withheld = false;  // It is doubted, and was never known to be in force.
   mutable std::weak_ptr<void> readers;
+  size_t place = 0;  // In Marks::unordered().
 
   const format::Tombstone* release() const;
   // The tombstone that ends this hold, or null.

@@ -104,7 +104,10 @@ std::string fold_case(std::string text) {
 
 Mark& Marks::change(const MarkId& id, Recorder* recorder) {
   Mark*& mark = by_id_[id];
-  if (mark == nullptr) mark = &(marks_[id] = {id});
+  if (mark == nullptr) {
+    mark = &(marks_[id] = {.id = id, .place = unordered_.size()});
+    unordered_.push_back(mark);
+  }
   if (!std::exchange(mark->changed, true)) changed_.push_back(mark);
   if (recorder != nullptr) recorder->marks.insert(id);
   return *mark;
@@ -300,6 +303,9 @@ void Marks::forget_spent(Mark& mark) {
       if (others->second.empty()) by_session_.erase(others);
     }
     without_copies_.erase(id);
+    unordered_.back()->place = mark.place;
+    unordered_.at(mark.place) = unordered_.back();
+    unordered_.pop_back();
     by_id_.erase(id);
     marks_.erase(id);
   } else if (is_empty(mark) || !mark.tombstones.empty()) {

@@ -61,6 +61,8 @@ class Marks {
 
   const Mark* find(const MarkId& id) const;
   const std::map<MarkId, Mark>& all() const { return marks_; }
+  // The same. A walk through these need not wait for one mark's memory to find the next.
+  const std::vector<Mark*>& unordered() const { return unordered_; }
   // Those that a list shows by default, which is all with a state but RELEASED. Oldest first.
   using ByAge = std::map<std::pair<int64_t, MarkId>, const Mark*>;
   const ByAge& by_age() const { return by_age_; }
@@ -89,6 +91,7 @@ class Marks {
   os::Duration tombstone_recency_;
   std::map<MarkId, Mark> marks_;
   std::unordered_map<MarkId, Mark*> by_id_;  // Much faster, where order does not matter.
+  std::vector<Mark*> unordered_;
   ByAge by_age_;
   BySession by_session_;
   std::unordered_map<HoldId, MarkId> mark_of_hold_;

@@ -143,7 +143,7 @@ size_t OldReleases::most_unheard() const {
          1;
 }
 
-os::Task<SearchMarks::Reply> OldReleases::search(SearchMarks request, AgreedTime now) {
+os::Task<Bytes> OldReleases::search(SearchMarks request, AgreedTime now) {
   const Prefix<MarkId> prefix(request.filter().mark());
   const size_t limit = std::min<size_t>(request.limit(), kLongestPage);
   std::optional<MarkId> first;
@@ -152,8 +152,9 @@ os::Task<SearchMarks::Reply> OldReleases::search(SearchMarks request, AgreedTime
     request.clear_after();
     request.set_limit(0);
   }
+  if (!index_.has_old_tombstones() || !wants_old_releases(request.filter()))
+    co_return search_serialised(index_, request, now);
   SearchMarks::Reply reply = gateway::search(index_, request, now);
-  if (!index_.has_old_tombstones() || !wants_old_releases(request.filter())) co_return reply;
   const uint64_t recent = reply.marks_size();
   if (reply.next().empty() && limit > 0) {
     const MarkId from = std::max(prefix.lowest(), first.value_or(MarkId()));
@@ -162,7 +163,7 @@ os::Task<SearchMarks::Reply> OldReleases::search(SearchMarks request, AgreedTime
   const uint64_t listed = reply.marks_size() - recent;
   const uint64_t counted = prefix.hex().empty() ? index_.marks().forgotten_releases() : 0;
   reply.set_total(reply.total() + std::max(listed, counted));
-  co_return reply;
+  co_return reply.SerializeAsString();
 }
 
 os::Task<> OldReleases::add_page(MarkId first, MarkId last, size_t limit,

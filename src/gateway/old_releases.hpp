@@ -19,8 +19,8 @@ class OldReleases {
   // Takes `caught_up` from a reply while that may be untrue, and sets `in_touch`.
   void qualify(protocol::Inventory::Reply& reply) const;
 
-  // As search(), but a list of released marks goes on to the old ones, in order of id.
-  os::Task<protocol::SearchMarks::Reply> search(protocol::SearchMarks request, AgreedTime now);
+  // As search_serialised(), but a list of released marks goes on to the old ones, in order of id.
+  os::Task<Bytes> search(protocol::SearchMarks request, AgreedTime now);
 
  private:
   os::Task<> settle_doubts();

@@ -16,6 +16,8 @@ using protocol::SearchMarks;
 using protocol::SearchSessions;
 
 constexpr size_t kPageBytes = 16 * limits::kMiB;
+// A scan mostly waits for memory, so it asks for that of the marks this far ahead.
+constexpr size_t kAhead = 8;
 
 // Collects the newest entries after a cursor. A cursor names an entry's time and id, so a list that
 // is read in pages repeats and skips nothing, whatever is added or released meanwhile.
@@ -47,15 +49,16 @@ class Page {
     while (next != entries.begin() && candidates_.size() <= limit_) candidates_.push_back(*--next);
   }
 
-  template <typename Reply, typename Summaries>
-  void write(Reply& reply, Summaries& summaries) {
+  // `add(summary)` puts one into the reply, and returns its size.
+  template <typename Reply, typename Add>
+  void write(Reply& reply, Add add) {
     reply.set_total(total_);
     const size_t count = std::min(limit_, candidates_.size());
     std::ranges::partial_sort(candidates_, candidates_.begin() + count, std::greater<>(),
                               &Candidate::first);
     size_t written = 0;
     for (size_t bytes = 0; written < count && bytes < kPageBytes; ++written) {
-      bytes += (*summaries.Add() = summarize(*candidates_[written].second)).ByteSizeLong();
+      bytes += add(summarize(*candidates_[written].second));
     }
     if (written == 0 || written == candidates_.size()) return;
     const auto& [time, id] = candidates_[written - 1].first;
@@ -72,11 +75,10 @@ class Page {
   std::vector<Candidate> candidates_;
 };
 
-bool is_start_of(BytesView id, const std::string& word) {
+bool may_be_an_id(const std::string& word) {
   // With fewer, "decade" or a ticket's number would find marks by chance, and could release them.
   constexpr size_t kFewestDigits = 8;
-  return word.size() >= kFewestDigits && word.find_first_not_of("0123456789abcdef") == word.npos &&
-         to_hex(id).starts_with(word);
+  return word.size() >= kFewestDigits && word.find_first_not_of("0123456789abcdef") == word.npos;
 }
 
 class MarkMatcher {
@@ -98,12 +100,21 @@ class MarkMatcher {
   // Visits all that may match, and with an id to go by, few others.
   template <typename Visit>
   void for_each_candidate(const Marks& marks, Visit visit) const {
-    if (session_.hex().empty() || !mark_.hex().empty()) {
+    if (!mark_.hex().empty()) {
       for (const auto& [id, mark] : mark_.range_in(marks.all())) visit(mark);
-      return;
-    }
-    for (const auto& [session, of_session] : session_.range_in(marks.by_session())) {
-      for (const Mark* mark : of_session) visit(*mark);
+    } else if (!session_.hex().empty()) {
+      for (const auto& [session, of_session] : session_.range_in(marks.by_session())) {
+        for (const Mark* mark : of_session) visit(*mark);
+      }
+    } else {
+      const std::vector<Mark*>& all = marks.unordered();
+      for (size_t at = 0; at < all.size(); ++at) {
+        if (at + 2 * kAhead < all.size()) {
+          __builtin_prefetch(&all[at + 2 * kAhead]->state);
+          __builtin_prefetch(all[at + kAhead]->words.data());
+        }
+        visit(*all[at]);
+      }
     }
   }
   bool matches(const Mark& mark) const {
@@ -118,7 +129,8 @@ class MarkMatcher {
     return std::ranges::count(filter_.states(), *mark.state) > 0;
   }
   bool has_ids(const Mark& mark) const {
-    return session_.matches(mark.session.id()) && build_.matches(mark.session.build());
+    return (filter_.session().empty() || session_.matches(mark.session.id())) &&
+           (filter_.build().empty() || build_.matches(mark.session.build()));
   }
   bool has_names(const Mark& mark) const {
     return (filter_.tester().empty() || filter_.tester() == mark.info.tester()) &&
@@ -144,8 +156,9 @@ class MarkMatcher {
   }
   bool has_words(const Mark& mark) const {
     return std::ranges::all_of(words_, [&](const std::string& word) {
-      return mark.words.find(word) != std::string::npos || is_start_of(mark.id.view(), word) ||
-             is_start_of(mark.session.id(), word);
+      return mark.words.find(word) != std::string::npos ||
+             (may_be_an_id(word) && (to_hex(mark.id.view()).starts_with(word) ||
+                                     to_hex(mark.session.id()).starts_with(word)));
     });
   }
   bool has_holder(const Mark& mark) const {
@@ -197,7 +210,47 @@ class UsageByOwner {
   std::map<std::string_view, SearchMarks::Usage> owners_;
 };
 
-bool is_blank(const protocol::MarkFilter& filter) { return filter.ByteSizeLong() == 0; }
+template <typename Summary>
+auto adding_to(google::protobuf::RepeatedPtrField<Summary>* summaries) {
+  return [summaries](Summary summary) {
+    return (*summaries->Add() = std::move(summary)).ByteSizeLong();
+  };
+}
+
+// Whether a page can be read straight from the index by age.
+bool wants_all(const Index& index, const SearchMarks& request) {
+  const bool shows_all =
+      index.knows_releases() && (!index.has_old_tombstones() || index.marks().doubts().ids.empty());
+  return shows_all && request.filter().ByteSizeLong() == 0 && !request.usage();
+}
+
+template <typename Add>
+void search_into(SearchMarks::Reply& reply, Add add, const Index& index, const SearchMarks& request,
+                 AgreedTime now) {
+  const MarkMatcher matcher(request.filter(), index.copies(), now);
+  Page<Mark> page(request.after(), request.limit());
+  UsageByOwner usage;
+  const auto consider = [&](const Mark& mark) {
+    if (!matcher.matches(mark) || !index.vouches_for(mark)) return;
+    const format::Tombstone* release = mark.release();
+    page.offer(release != nullptr ? release->unix_ms() : mark.info.made_unix_ms(), mark);
+    if (request.usage()) usage.add(mark);
+  };
+  if (wants_all(index, request)) {
+    page.offer_all(index.marks().by_age());
+  } else {
+    matcher.for_each_candidate(index.marks(), consider);
+  }
+  page.write(reply, add);
+  usage.write(reply);
+  reply.set_silent_recorders(index.fleet().silent());
+}
+
+// Ids are random, so each digit of a prefix leaves a sixteenth.
+SearchSize size_among(uint64_t entries, size_t digits, bool scans, uint64_t limit) {
+  const uint64_t candidates = entries >> std::min<size_t>(4 * digits, 63);
+  return {scans ? candidates : 0, std::min({candidates, limit, kLongestPage})};
+}
 
 bool is_named(const format::SessionInfo& session, const std::string& text) {
   const auto names = {&session.room(), &session.game(), &session.map(), &session.machine()};
@@ -215,28 +268,37 @@ bool is_called(const protocol::RecorderInfo& recorder, const std::string& name) 
          (name.size() >= kFewestDigits && to_hex(recorder.id()).starts_with(fold_case(name)));
 }
 
+SearchSize size_of(const Index& index, const SearchMarks& request) {
+  const protocol::MarkFilter& filter = request.filter();
+  const size_t digits = (filter.mark().empty() ? filter.session() : filter.mark()).size();
+  return size_among(index.marks().all().size(), digits, !wants_all(index, request),
+                    request.limit());
+}
+
+SearchSize size_of(const Index& index, const SearchSessions& request) {
+  const bool scans = request.live() || !request.text().empty() || !request.session().empty();
+  return size_among(index.sessions().all().size(), request.session().size(), scans,
+                    request.limit());
+}
+
 SearchMarks::Reply search(const Index& index, const SearchMarks& request, AgreedTime now) {
-  const MarkMatcher matcher(request.filter(), index.copies(), now);
-  Page<Mark> page(request.after(), request.limit());
-  UsageByOwner usage;
-  const auto consider = [&](const Mark& mark) {
-    if (!matcher.matches(mark) || !index.vouches_for(mark)) return;
-    const format::Tombstone* release = mark.release();
-    page.offer(release != nullptr ? release->unix_ms() : mark.info.made_unix_ms(), mark);
-    if (request.usage()) usage.add(mark);
-  };
-  const bool shows_all =
-      index.knows_releases() && (!index.has_old_tombstones() || index.marks().doubts().ids.empty());
-  if (shows_all && is_blank(request.filter()) && !request.usage()) {
-    page.offer_all(index.marks().by_age());
-  } else {
-    matcher.for_each_candidate(index.marks(), consider);
-  }
   SearchMarks::Reply reply;
-  page.write(reply, *reply.mutable_marks());
-  usage.write(reply);
-  reply.set_silent_recorders(index.fleet().silent());
+  search_into(reply, adding_to(reply.mutable_marks()), index, request, now);
   return reply;
+}
+
+Bytes search_serialised(const Index& index, const SearchMarks& request, AgreedTime now) {
+  Bytes serialised;  // Messages that are joined end to end read as one.
+  const auto add = [&](MarkSummary summary) {
+    SearchMarks::Reply one;
+    *one.add_marks() = std::move(summary);
+    one.AppendToString(&serialised);
+    return one.GetCachedSize();
+  };
+  SearchMarks::Reply rest;
+  search_into(rest, add, index, request, now);
+  rest.AppendToString(&serialised);
+  return serialised;
 }
 
 SearchSessions::Reply search(const Index& index, const SearchSessions& request) {
@@ -258,7 +320,7 @@ SearchSessions::Reply search(const Index& index, const SearchSessions& request) 
     for (const auto& [id, session] : prefix.range_in(sessions.all())) consider(session);
   }
   SearchSessions::Reply reply;
-  page.write(reply, *reply.mutable_sessions());
+  page.write(reply, adding_to(reply.mutable_sessions()));
   reply.set_silent_recorders(index.fleet().silent());
   return reply;
 }

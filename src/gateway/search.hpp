@@ -2,6 +2,7 @@
 
 #include "gateway/calendars.hpp"
 #include "gateway/index.hpp"
+#include "gateway/search_turns.hpp"
 
 // Searches read the index, in memory, and build only the page that was asked for.
 namespace tickrec::gateway {
@@ -10,7 +11,13 @@ constexpr size_t kLongestPage = 5000;
 
 protocol::SearchMarks::Reply search(const Index& index, const protocol::SearchMarks& request,
                                     AgreedTime now);
+// The same, for sending. Each mark is serialised at once: to allocate and free a whole page of them
+// was most of the work.
+Bytes search_serialised(const Index& index, const protocol::SearchMarks& request, AgreedTime now);
 protocol::SearchSessions::Reply search(const Index& index, const protocol::SearchSessions& request);
+
+SearchSize size_of(const Index& index, const protocol::SearchMarks& request);
+SearchSize size_of(const Index& index, const protocol::SearchSessions& request);
 
 // Whether `name` is its machine, its address, its host or the start of its id.
 bool is_called(const protocol::RecorderInfo& recorder, const std::string& name);

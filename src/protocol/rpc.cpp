@@ -56,6 +56,8 @@ Bytes detail::encode_reply(const Message& reply) {
   return frame;
 }
 
+Bytes detail::encode_reply(BytesView serialised) { return Bytes(1, kSuccess).append(serialised); }
+
 BytesView detail::open_reply(BytesView frame) {
   ByteReader in(frame);
   const auto status = in.fixed<uint8_t>();

@@ -29,6 +29,7 @@ struct OpenedRequest {
 OpenedRequest open_request(BytesView frame);
 
 Bytes encode_reply(const Message& reply);
+Bytes encode_reply(BytesView serialised);
 // The serialised reply inside `frame`, or throws the error that is there instead.
 BytesView open_reply(BytesView frame);
 
@@ -96,7 +97,7 @@ class Server : os::Service {
 
   Server(os::Host& host, Gatekeeper& gatekeeper, const os::Address& address);
 
-  // `handler(Caller, Request)` returns Request::Reply or a Task of it.
+  // `handler(Caller, Request)` returns Request::Reply, or a Task of that or of its bytes.
   template <typename Request, typename Handler>
   void on(Roles roles, Handler handler) {
     routes_.insert_or_assign(Request().GetTypeName(),
@@ -134,8 +135,10 @@ class Server : os::Service {
     if constexpr (std::is_same_v<std::invoke_result_t<Handler&, Caller, Request>, Reply>) {
       co_return detail::encode_reply(handler(std::move(caller), std::move(request)));
     } else {
-      os::Task<Reply> answering = handler(std::move(caller), std::move(request));
-      const Reply reply = co_await answering;
+      auto answering = handler(std::move(caller), std::move(request));
+      const auto reply = co_await answering;
+      static_assert(std::is_same_v<decltype(reply), const Reply> ||
+                    std::is_same_v<decltype(reply), const Bytes>);
       co_return detail::encode_reply(reply);
     }
   }

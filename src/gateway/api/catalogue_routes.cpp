@@ -1,6 +1,7 @@
 #include "gateway/api/body.hpp"
 #include "gateway/api/mark_filter.hpp"
 #include "gateway/api/routes.hpp"
+#include "os/offload.hpp"
 
 namespace tickrec::api {
 namespace {
@@ -48,8 +49,13 @@ Answer get_marks(Backend backend, Request request) {
   auto search = paged<SearchMarks>(request);
   *search.mutable_filter() = parse_filter(request.query);
   search.set_usage(request.flag("usage"));
-  const SearchMarks::Reply found = co_await backend.gateway.ask(request.caller, search);
-  co_return http::Response{200, "application/json", as_line(found)};
+  Bytes found = co_await backend.gateway.ask_serialised(request.caller, search);
+  // A long page takes several times longer to write as JSON than to find.
+  auto write = [found = std::move(found)] {
+    return as_line(format::parse<SearchMarks::Reply>(found, "a list of marks"));
+  };
+  std::string line = co_await os::offload(backend.host.loop, std::move(write));
+  co_return http::Response{200, "application/json", std::move(line)};
 }
 
 Answer get_mark(Backend backend, Request request) {
