@@ -85,11 +85,10 @@ class Verdict {
     };
     const Figures& recorded = trial.recorded;
     const std::optional<TwinFigures>& twins = trial.recorded_beside_twins;
+    at_most(tick_gate::kMostWorkUs, recorded.worst_least_us, "part 1: a step's least is");
     if (twins) {
       at_most(tick_gate::kMostWorkUs, twins->worst_usual_us,
               fmt::format("part 1: step {} exceeds its twin by", twins->worst_step));
-    } else {
-      at_most(tick_gate::kMostWorkUs, recorded.worst_least_us, "part 1: a step's least is");
     }
     at_most(tick_gate::kMostWorkUs, recorded.worst_priced_us, "part 2: a step is priced at");
     at_most(tick_gate::kMostSleepUs, recorded.worst_slept_us, "part 2: a step slept");

@@ -19,7 +19,7 @@ constexpr double kMostSleepUs = 500;
 // Parts 1 and 3 take a step's least time in this many plays, since a stall only ever adds to it.
 constexpr uint32_t kPlays = 3;
 // A real game waits for memory, and a shared machine makes the same step take half or twice as long
-// from one second to the next. Part 1 then takes a step's median excess over a twin's, in this
+// from one second to the next. Part 1 then also takes a step's median excess over a twin's, in this
 // many.
 constexpr uint32_t kTwinPlays = 9;
 // Part 3 fails a faultless product this often.

@@ -14,8 +14,11 @@ constexpr Duration kDearMarks = 250us;
 constexpr uint32_t kLongStepsToStart = 2;
 // A step's faults and the escape that ends them. The rest of 2 ms is for the log and the alarm.
 constexpr Duration kMostWithEscape = 1850us;
-// A world that leaves time for fewer keeps its marks, and so does a room that would have more.
-constexpr size_t kFaultsAlwaysAllowed = 200;
+// Even where that leaves no time for them. A room whose steps would have more keeps its marks.
+constexpr int64_t kFaultsAlwaysAllowed = 224;
+// A world that takes longer keeps its marks. This admits 48 MB without huge pages, whose sudden
+// rewrite then adds 2.6 ms, where marks would add as much to each step of 16 ms.
+constexpr Duration kMostLiftTime = 2ms;
 // A room with no idle time needs about ten steps to protect its world.
 constexpr uint32_t kMostCrowdedSteps = 32;
 // After giving up, in steps. It doubles each time, so that vain attempts cost a scan a minute.
@@ -125,7 +128,7 @@ bool WorkingSet::is_worth_starting(const PageHashes& hashes, Duration added_by_m
   long_steps_ = added_by_marks >= kDearMarks ? long_steps_ + 1 : 0;
   if (faults_are_slow_ || steps_to_wait_ > 0 || long_steps_ < kLongStepsToStart) return false;
   size_t open = 0;
-  size_t faults = 0;
+  int64_t faults = 0;
   for (size_t block = 0; block < hashes.blocks(); ++block) {
     const auto [later, earlier] = last_two_steps(hashes, block);
     open += std::popcount(later | earlier);
@@ -167,9 +170,10 @@ bool WorkingSet::cover(const PageHashes& hashes) {
     Duration& cost = lift_costs_[block / kHugePageBlocks];
     if (cost == 0s && hashes.changed(block) != 0) cost = kSmallLift * kHugePagePages;
   }
-  const Duration left = kMostWithEscape - std::reduce(lift_costs_.begin(), lift_costs_.end());
-  most_faults_ = std::max<int64_t>(left / kUsualFaultCost - FaultAlarm::kPeriod, 0);
-  return most_faults_ >= kFaultsAlwaysAllowed;
+  const Duration lift_time = std::reduce(lift_costs_.begin(), lift_costs_.end());
+  const int64_t faults_that_fit = (kMostWithEscape - lift_time) / kUsualFaultCost;
+  most_faults_ = std::max(faults_that_fit - FaultAlarm::kPeriod, kFaultsAlwaysAllowed);
+  return lift_time <= kMostLiftTime;
 }
 
 // A page stays open for the step after a write. If that write found it protected only lately, it

@@ -33,6 +33,10 @@ constexpr double kLooksInDenseCode = 3;
 constexpr Duration kBetweenLooksInDenseCode = 100us;
 // In ordinary code it grows slowly, and one look says little.
 constexpr Rule kOrdinaryRule{1900us, 10, 500us};
+// With no idle time, the next steps would spend this much on the scan, and lose their hashes too.
+constexpr Duration kCostOfScan = 3ms;
+// So only a loop of stores escapes as soon then. Ordinary code can pass for dense in three looks.
+constexpr double kFloodShare = 0.58;
 // A look that is later than this was held up by a stall of the machine, in which no marks ran.
 constexpr Duration kMostLate = 200us;
 // For a step that is to escape, but was in the middle of a mark.
@@ -71,7 +75,8 @@ MarkAllowance::~MarkAllowance() {
   timer_delete(timer);
 }
 
-void MarkAllowance::begin_step(Duration spent) {
+void MarkAllowance::begin_step(Duration spent, bool lacks_idle_time) {
+  lacks_idle_time_ = lacks_idle_time;
   dense_allowance_ = kMost - spent;
   share_.begin_step();
   added_ = step_time_ = Duration();
@@ -120,8 +125,9 @@ void MarkAllowance::look(ucontext_t& interrupted) {
                : Rule{dense_allowance_, kLooksInDenseCode, kBetweenLooksInDenseCode};
   };
   added_ = added_at(share_.likely());
-  if (const Rule rule = rule_for(share_.likely());
-      share_.looks() < rule.least_looks || added_.load() <= rule.allowance) {
+  const Rule rule = rule_for(share_.likely());
+  const Duration leeway = lacks_idle_time_ && share_.likely() < kFloodShare ? kCostOfScan : 0s;
+  if (share_.looks() < rule.least_looks || added_.load() <= rule.allowance + leeway) {
     // Looks are dear, so the next one comes no sooner than the allowance could be spent.
     const double worst = std::max(share_.suspected(), share_.likely());
     const Rule strictest = rule_for(worst);

@@ -26,8 +26,9 @@ class MarkAllowance {
   MarkAllowance(const MarkAllowance&) = delete;
   ~MarkAllowance();
 
-  // `spent` is what recording has already added to this tick.
-  void begin_step(capture::Duration spent);
+  // `spent` is what recording has already added to this tick. With `lacks_idle_time`, an escape
+  // would cost hashes, so ordinary code keeps its marks for longer.
+  void begin_step(capture::Duration spent, bool lacks_idle_time = false);
   // In its place, for a step that is to run the original code.
   void skip_step();
   // Returns an estimate of what marks have added to the step.
@@ -45,6 +46,7 @@ class MarkAllowance {
   // Shared with the signal's handler, which runs on the same thread.
   game::DebuggerWatch debugger_;
   std::atomic<capture::Duration> dense_allowance_;
+  std::atomic<bool> lacks_idle_time_ = false;
   std::atomic<bool> stepping_ = false;
   std::atomic<bool> has_given_way_ = false;
   MarkShare share_;

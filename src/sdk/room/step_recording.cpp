@@ -53,7 +53,8 @@ void StepRecording::before_step(Step step, BytesView actions) {
   added_ = game_began_ - began;
   capture_.begin_step(added_);
   if (!mark_allowance_) return;
-  capture_.needs_marks() ? mark_allowance_->begin_step(added_) : mark_allowance_->skip_step();
+  if (!capture_.needs_marks()) return mark_allowance_->skip_step();
+  mark_allowance_->begin_step(added_, capture_.lacks_idle_time());
 }
 
 void StepRecording::log_readings(BytesView readings) {
