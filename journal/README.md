@@ -33,6 +33,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Hashing every step within 2 ms](capture.md)
 - [Hashing a heavy step inside the step](write-marks.md)
 - [Small leaves without a new hash, and fewer escapes](quarter-pages.md)
+- [A working set in place of marks, for long steps](working-set.md)
 - [Attaching a debugger to a room that has write marks](attaching-a-debugger.md)
 - [Giving way to a step](giving-way.md)
 - [Tracking part of a world](tracking-a-part.md)

@@ -52,7 +52,7 @@ The machine's speed differed between the runs, to the advantage of the later one
 ## No mix with an open working set
 
 Of Brawl's 1,200 pages a step, 60 are new to the last eight steps, and those steps wrote 1,700. An open working set would hash 7 MB and take 60 faults where marks
-hash 3.8 MB and add 8.5%. By arithmetic the two are level for a step of 3 to 4 ms. The working set wins only for longer steps, so the mix was not built.
+hash 3.8 MB and add 8.5%. By arithmetic the two are level for a step of 3 to 4 ms. The working set wins only for longer steps, so the mix was not built. [Later it was](working-set.md).
 
 ## Unused heap
 

@@ -75,7 +75,7 @@ median, where 0.67 ms was measured with hashing included. A loop that only store
 
 ## Still open
 
-[Quarters](quarter-pages.md) and [debuggers](attaching-a-debugger.md) came later, and deal with some of these.
+[Quarters](quarter-pages.md), [the working set](working-set.md) and [debuggers](attaching-a-debugger.md) came later, and deal with some of these.
 
 - The bound is an estimate. Code that is 25 to 45% marks is given ten looks, by when they may have added 3 ms.
 - Brawl escapes in steps of 10 ms or more. An escape makes the whole world stale, so on a full core it still costs unhashed steps. Protecting the pages outside the working set would mend that.

@@ -140,7 +140,9 @@ int run(int argc, char** argv) {
   CLI::App app(
       "Measures what recording adds to a step. Exits 1 if the Tick gate fails or a step goes "
       "unhashed.\nExample: capture-bench --scenario reference,4x-brawl --fork");
-  app.add_option("--scenario", names, "Default: all, at a minute and a half each")->delimiter(',');
+  app.add_option("--scenario", names,
+                 "Default: all, at a minute and a half each, or five for Brawl")
+      ->delimiter(',');
   app.add_flag("--fork", with_fork,
                "Also play the peer: a whole-world hash, and a fork every 10 s");
   app.add_option("--steps", course.steps, "Of each room in each play (default: 300)")
