@@ -68,7 +68,7 @@ Copy::Copy(const format::Hold& hold, ObjectTable& objects)
     : id(hold.id()),
       mark(hold.mark().id()),
       session(hold.session().id()),
-      follows_up(hold.purpose() >= format::Hold::SHORTCUT),
+      purpose(hold.purpose()),
       pins(objects, hold),
       record(hold, objects),
       receipt(EntryKind::kReceipt, hold.id()),
@@ -112,7 +112,7 @@ void Holds::set_state(Copy& copy, Copy::State state) {
     coverages_.erase(copy.session);
   }
   // Whoever looks for a mark learns of its follow-ups from its holders.
-  const bool is_new_follow_up = was_reserved && copy.within_share && copy.follows_up;
+  const bool is_new_follow_up = was_reserved && copy.within_share && copy.follows_up();
   changes_.hold_changed(copy.id, !is_new_follow_up);
   changes_.mark_changed(copy.mark);
   changes_.session_changed(copy.session);

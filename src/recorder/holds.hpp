@@ -39,13 +39,14 @@ struct Copy {
   Copy(const format::Hold& hold, ObjectTable& objects);
   format::Hold hold() const { return record.hold(); }
   bool reserved() const { return state == State::kReserved; }
+  bool follows_up() const { return purpose >= format::Hold::SHORTCUT; }  // An acknowledgement.
   // Whether it may be counted at this instant (rule 10). `state` follows a little later.
   bool sound() const { return record.synced() && pins.sound(); }
 
   HoldId id;
   MarkId mark;
   SessionId session;
-  bool follows_up;  // An acknowledgement.
+  format::Hold::Purpose purpose;
   Pins pins;
   HoldRecord record;
   // The record is synced beside its objects, and a power loss may keep it without them. A receipt

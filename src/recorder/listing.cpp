@@ -84,16 +84,16 @@ protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os
   for (const HoldId& id : store.holds.of_mark(mark)) {
     const Copy& copy = *store.holds.find(id);
     if (copy.reserved()) {
-      const format::Hold hold = copy.hold();
-      if (hold.purpose() == format::Hold::SHORTCUT && !hold.pieces().empty())
-        *reply.mutable_arriving() = hold.pieces(0);
+      if (copy.purpose != format::Hold::SHORTCUT) continue;
+      format::Hold hold = copy.hold();
+      if (!hold.pieces().empty()) *reply.mutable_arriving() = std::move(*hold.mutable_pieces(0));
       continue;
     }
     *(copy.pins.present() ? reply.add_holds() : reply.add_damaged()) = copy.hold();
     if (copy.made > now - kShortcutTime) reply.set_settled(false);
     vouched_since = vouched_since || copy.arrived <= vouched_at;
     all_from_makers = all_from_makers && copy.made != os::Time::min();
-    has_window = has_window || !copy.follows_up;
+    has_window = has_window || !copy.follows_up();
   }
   reply.set_unsure(!vouched_since && !(all_from_makers && has_window));
   return reply;
