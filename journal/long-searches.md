@@ -21,6 +21,24 @@ These runs shared a computer with a load average of 60 to 120, where one figure 
 
 Turns are counted in entries, not in time, so that the simulation sees them too. On a slow machine a token's share is therefore a larger part of the core.
 
+## The result
+
+Three pairs of runs, before (22ac3bd) and after side by side, at a load average of 120 to 140. The gateway is one thread, and was not pinned. Each phase is 15 s,
+so the worst of 75 searches stands for a p99.
+
+| | Before | After |
+|---|--:|--:|
+| Reports, 25 marks and 100 look-ups a second: % of a core | 14, 16, 16 | 8, 10, 9 |
+| A search by three words, median, ms | 190, 83, 109 | 49, 24, 35 |
+| Beside one list: the worst search for the newest 20, ms | 318, 107, 470 | 108, 52, 175 |
+| % of a core | 49, 73, 53 | 32, 22, 34 |
+| Beside 16 lists of one token: the worst search, ms | 6,926, 1,389, 3,812 | 255, 36, 91 |
+| % of a core | 48, 67, 59 | 25, 15, 27 |
+
+**The guess holds only in part.** One list at a time, as the driver made them, takes most of a gateway's core but delays a search by under half a second. The driver also ran its
+searches on the machine that was parsing those lists, which may explain the rest. The 39% is of a whole machine, which had a recorder and a driver too. Neither figure was measured again on a fleet.
+Most of the fall in the first row is probably the look-ups, of which a fleet's gateway gets few. What is left is mostly `malloc` and the kernel, with no one large part.
+
 ## A large release
 
 Releasing 50,000 marks on five recorders made the gateway call them all silent, and the command stop half way with "nothing was changed". We suspected a blocked recorder,
