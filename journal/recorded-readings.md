@@ -82,6 +82,7 @@ A room with recording off also keeps each answer for the step, so its column is 
 Most of the last row was new pages: one set for the answers, and one in shared memory. A long run is now dropped once the game has it, and comes back from the log if
 the step reads it again.
 A step that reads 16 MiB then took 12 to 16 ms recorded, against 19 to 28 before, and 3 to 5 ms with recording off. Those are medians of five steps, in three runs at a load of 110.
+Mapping the shared pages in one call, with `MADV_POPULATE_WRITE`, gained nothing: 17 to 20 ms against 15 to 19, in six runs each.
 Exact reads cost text a little: `fgets` over 1 MiB went from 2.6 to 6.3 ms.
 
 ## Still open

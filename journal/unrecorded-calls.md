@@ -43,12 +43,13 @@ We first meant to keep the working folder in the world, and leave the process wh
 ## What the list missed
 
 A tester tried 170 habits. No unknown call got through, but some that the list called safe had state of their own: the end-of-file flags of `stdin` and `std::cin`, `ftell(stdout)`,
-a kept text of `strerror`, and `sscanf`'s `%ms`, which allocates outside the world. The last is now an obstacle, and the others are made the same in every process.
+a kept result of `strerror` or `localtime`, and `sscanf`'s `%ms`, which allocates outside the world. The last is now an obstacle, and the others are made the same in every process.
+A logger's thread, started in an `OutsideWorld` scope as the room advises, allocated in the world whenever a step was running. Allocation now goes by the stack that asks.
 A patch that dropped a lock was also given the live room's "would block". Locks now count as a file that the game writes.
 
 ## Still open
 
 - An instruction such as `rdtsc` passes no gate. Nor is a build of a95e6c1 watched, or the constructors of an engine that owns its memory. The doctor and the automatic proof find those.
 - After a `chdir`, a patch that reads by a relative path starts from step 0, as for any file that the game has changed. So does one of a game that takes locks in several steps.
-- These still carry the process's state from step to step: `signgam`, a kept result of `localtime`, the format of `std::cout`, and whether a write to `stdout` worked.
+- These still carry the process's state from step to step: `signgam`, a kept entry of `readdir`, the format of `std::cout`, and whether a write to `stdout` worked.
 - An open folder goes by its path, so `openat` fails once the folder is renamed.

@@ -50,7 +50,8 @@ def test_an_obstacle_that_a_later_step_makes_is_logged_once_and_in_the_answer(de
 
 
 @pytest.mark.parametrize("quirk, allowed", [
-    ("", ""), ("scan", ""), ("outside_thread", ""), ("outside_import", ""),
+    ("", ""), ("scan", ""), ("outside_thread", ""), ("busy_outside_thread", ""),
+    ("outside_import", ""),
     ("joined_thread", "pthread_create,pthread_join")])
 def test_a_game_that_does_rerun_is_not_accused(desk, quirk, allowed):
     desk.env["TICKREC_ALLOW_IMPORTS"] = allowed

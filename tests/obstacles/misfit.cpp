@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cstdio>
 #include <thread>
 
@@ -22,6 +23,29 @@ void idle() {
   while (true) pause();
 }
 
+TICKREC_OUTSIDE std::atomic<uint64_t> lines_logged = 0;
+TICKREC_OUTSIDE std::atomic<bool> should_log = false;
+TICKREC_OUTSIDE std::thread* logger = nullptr;  // A re-run has none.
+
+// As a logger's thread would, while the game steps.
+void log_busily() {
+  for (std::string line; should_log; ++lines_logged) {
+    line = std::string(100 + lines_logged % 1000, '-');
+    const tickrec::OutsideWorld outside;
+    std::this_thread::yield();
+  }
+}
+
+[[gnu::noinline]] void wait_for_logger() {
+  if (!should_log) return;
+  for (const uint64_t before = lines_logged; lines_logged < before + 2;) std::this_thread::yield();
+}
+
+// Closing the room unloads its code.
+[[gnu::noinline]] void stop_logger() {
+  if (should_log.exchange(false)) logger->join();
+}
+
 uint64_t page_faults() {
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
@@ -36,6 +60,11 @@ struct World {
     if (quirk == "scan") std::sscanf("7% more", "%lu%% more", &total);
     if (quirk == "allocating_scan") std::sscanf("word", "%9ms", &word);
     if (quirk == "import") total = page_faults();
+    if (quirk == "busy_outside_thread") {
+      const tickrec::OutsideWorld outside;
+      should_log = true;
+      logger = new std::thread(log_busily);
+    }
     if (quirk == "outside_thread") {
       const tickrec::OutsideWorld outside;
       std::thread(idle).detach();
@@ -56,6 +85,12 @@ struct World {
   }
 
   void call_late() {
+    if (quirk == "busy_outside_thread") {
+      wait_for_logger();
+      quirk += ", which has logged while this step ran";
+      const tickrec::OutsideWorld outside;
+      stop_logger();
+    }
     if (quirk == "late_import" || quirk == "import_and_crash") total += page_faults();
     if (quirk == "import_in_job") {
       tickrec::parallel_for(8, [&](size_t job) {

@@ -244,7 +244,13 @@ struct World {
 
   void keep_texts() {
     char empty[] = "";
-    if (texts.empty()) texts = {std::strerror(EDOM), basename(empty)};
+    const time_t now = std::time(nullptr);
+    if (texts.empty()) {
+      opened = std::localtime(&now);
+      // NOLINTNEXTLINE(bugprone-unsafe-functions)
+      texts = {std::strerror(EDOM), basename(empty), std::asctime(opened)};
+    }
+    EXPECT(opened->tm_year > 100);
     for (const char* text : texts) notes += text;
   }
 
@@ -285,6 +291,7 @@ struct World {
   const char* variable = nullptr;
   std::vector<const char*> texts;
   int holder = -1;
+  const tm* opened = nullptr;
   FILE* scratch = nullptr;
   glob_t maps{};
 };

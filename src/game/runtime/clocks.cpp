@@ -63,6 +63,12 @@ int64_t ns_by(clockid_t clock) {
 
 }  // namespace
 
+TimeResults& time_results() {
+  static TimeResults outside_world;
+  take_turn();
+  return allocates_in_world() ? world_header().times : outside_world;
+}
+
 extern "C" {
 
 int __wrap_clock_gettime(clockid_t clock, timespec* out) {
@@ -113,20 +119,12 @@ tm* __wrap_localtime_r(const time_t* time, tm* parts) {
   return has_rooms_clock() ? gmtime_r(time, parts) : __real_localtime_r(time, parts);
 }
 
-tm* __wrap_localtime(const time_t* time) {
-  static tm parts;
-  take_turn();
-  return __wrap_localtime_r(time, &parts);
-}
+tm* __wrap_localtime(const time_t* time) { return __wrap_localtime_r(time, &time_results().parts); }
 
 time_t __wrap_mktime(tm* parts) { return has_rooms_clock() ? timegm(parts) : __real_mktime(parts); }
 
 // NOLINTBEGIN(bugprone-unsafe-functions): they stand in front of just those.
-char* __wrap_asctime(const tm* parts) {
-  static char text[26];  // As asctime_r() asks.
-  take_turn();
-  return asctime_r(parts, text);
-}
+char* __wrap_asctime(const tm* parts) { return asctime_r(parts, time_results().text); }
 
 char* __wrap_ctime_r(const time_t* time, char* text) {
   tm parts{};

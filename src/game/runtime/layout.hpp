@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <ctime>
 #include <string_view>
 
 namespace tickrec::ingame {
@@ -69,6 +70,12 @@ struct RandState {
   bool is_seeded;
 };
 
+// What localtime() and asctime() point to.
+struct TimeResults {
+  std::tm parts;
+  char text[26];
+};
+
 // The first page of every world.
 struct WorldHeader {
   static constexpr uint64_t kMagic = 0x3130'646c'726f'7774;  // "tworld01"
@@ -90,6 +97,7 @@ struct WorldHeader {
   uint64_t clock_latest_ns;
   RandState rand;  // Of a game that owns its memory. Any other has it among its globals.
   struct KeptText* variables;  // What getenv() has given.
+  TimeResults times;
 
   uint64_t world_bytes() const { return heap_end - kWorldAddress; }
   bool has_unused_reserve() const { return reserve_end != 0 && reserve_is_used == 0; }

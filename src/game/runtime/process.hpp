@@ -33,7 +33,6 @@ extern Process process;
 inline bool owns_its_memory() { return tickrec_game_definition.save != nullptr; }
 inline Heap heap() { return Heap(world_header().free_lists); }
 
-inline bool allocates_in_world() { return process.may_use_heap && lane().outside_depth == 0; }
 inline bool is_in_world(const void* pointer) {
   const auto address = reinterpret_cast<uint64_t>(pointer);
   return address >= kWorldAddress && address < kWorldLimitAddress;
@@ -49,6 +48,9 @@ void* try_to_allocate_in_world(uint64_t size, uint64_t alignment);
 void* allocate_in_world(uint64_t size, uint64_t alignment);
 void check_allocated(const void* payload);
 void release_in_world(void* payload);
+
+// Where localtime() and asctime() leave their results, which a world may keep.
+TimeResults& time_results();
 
 void meet_loader(uint64_t answer_request);
 // The only way in which anything but its actions reaches a game.
@@ -76,6 +78,10 @@ inline bool is_on_game_stack() {
 inline bool is_in_call() {
   return is_on_game_stack() || IMPORT_STACK_TOP - stack_address() < IMPORT_STACK_BYTES ||
          is_in_job();
+}
+// A logger's thread may allocate while a step runs.
+inline bool allocates_in_world() {
+  return process.may_use_heap && lane().outside_depth == 0 && is_in_call();
 }
 // Whether what libc answers now can reach the world.
 inline bool must_be_reproducible() {

@@ -173,10 +173,7 @@ time_t __wrap_timegm(tm* parts) {
   return time;
 }
 
-tm* __wrap_gmtime(const time_t* time) {
-  static tm parts;
-  return __wrap_gmtime_r(time, &parts);
-}
+tm* __wrap_gmtime(const time_t* time) { return __wrap_gmtime_r(time, &time_results().parts); }
 
 // Unwinding looks up each frame's library with this, and has no use for the loader's record of it.
 int __wrap__dl_find_object(void* address, dl_find_object* found) {

@@ -103,13 +103,16 @@ void stand_in_for_thread_locals(uint64_t& import, size_t library, const Elf64_Ph
 
 void swap_thread_locals_at_scopes() { swaps_at_scopes = true; }
 
+// Another thread is outside the world anyway, and must leave the step's count alone.
 void enter_scope() {
-  if (swaps_at_scopes && allocates_in_world() && is_in_call()) swap_in();
+  if (!is_in_call() && !owns_its_memory()) return;
+  if (swaps_at_scopes && allocates_in_world()) swap_in();
   ++lane().outside_depth;
 }
 
 void leave_scope() {
-  if (--lane().outside_depth == 0 && is_in_call()) swap_out();
+  if (!is_in_call() && !owns_its_memory()) return;
+  if (--lane().outside_depth == 0) swap_out();
 }
 
 void leave_open_scopes() { swap_out(); }
