@@ -55,6 +55,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [A press in a room's first seconds, on one core](young-rooms.md)
 - [Pausing for presses, all through a crowd's start](pausing-for-presses.md)
 - [A heavy room's shortcut, in time](large-shortcuts.md)
+- [How long to wait for a shortcut](waiting-for-a-shortcut.md)
 - [A thousand presses after a partition](press-backlog.md)
 - [Keeping chunks shared when a build shifts the heap](sharing-across-builds.md)
 - [Client recordings: small, clock-free, and never lost in silence](client-recordings.md)
@@ -85,6 +86,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Starting a re-run before its world is whole](restoring-on-demand.md)
 - [Not playing the original in a patched re-run](mimicking-the-original.md)
 - [A heavy room's patched re-run](withheld-worlds.md)
+- [One copy of the live world](one-live-world.md)
 - [Beating the game's own time](segments.md)
 - [Handing a world to a patched build](hand-over.md)
 - [Refusing a hand-over that is in doubt](doubtful-hand-overs.md)

@@ -33,7 +33,7 @@ The load average was 31 to 190, and re-runs have a low priority, so catching up 
 
 On 100 real one-core machines, at 11ec31b, the median F8-to-rerun of scattered rooms fell from 5 s to 3.2, **but the worst was 9.7 s, and sweeps took 6.2 at the median.** Many slow re-runs waited, gave up and then caught up.
 The likely cause is that the packing thread had become 15 nice when uplinks were made nicer. So it is back at 10, and every shortcut is packed on the urgent thread. Neither was measured by itself.
-A re-run still waits only 2 ms for each step saved, where a heavy step costs 5. It should learn that cost from the room.
+A re-run then waited only 2 ms for each step saved, where a heavy step costs 5. It now [learns that cost from the room](waiting-for-a-shortcut.md).
 
 ## Not built
 
