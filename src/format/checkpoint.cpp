@@ -114,7 +114,7 @@ void CheckpointWriter::add(std::span<const char> bytes, uint64_t hash, const Key
   Chunk& chunk = manifest_.chunks.emplace_back(Chunk{.hash = hash});
   if (std::ranges::none_of(bytes, std::identity())) return;
 
-  Bytes whole = compress_quickly({bytes.data(), bytes.size()});
+  Bytes whole = compress({bytes.data(), bytes.size()});
   std::optional<Bytes> delta = key ? make_delta(bytes, key->content) : std::nullopt;
   if (delta && 2 * delta->size() < whole.size() &&
       key->object.size + delta->size() <= 2 * whole.size()) {

@@ -8,8 +8,6 @@
 namespace tickrec::format {
 
 Bytes compress(BytesView raw, int level = 1);
-// For a world, which somebody may be waiting for.
-Bytes compress_quickly(BytesView raw);
 // Throws kDamaged if the frame is bad or holds more than `limit` bytes.
 Bytes decompress(BytesView frame, size_t limit);
 // Throws kDamaged unless the frame fills `out` exactly.
