@@ -10,6 +10,14 @@ namespace {
 // Packing takes ten times the processor time of a mark's first hold. On a busy core the hold would
 // queue behind it at every turn, so it goes first, unless it is slow.
 constexpr os::Duration kHoldsHeadStart = std::chrono::milliseconds(150);
+// To pack a shortcut and send one copy, on a core that is shared with rooms, for each new byte.
+constexpr os::Duration kShortcutTimePerByte = std::chrono::nanoseconds(30);
+
+uint64_t new_bytes(const format::Packed& packed) {
+  uint64_t bytes = 0;
+  for (const format::Object& object : packed.objects) bytes += object.size();
+  return bytes;
+}
 
 }  // namespace
 
@@ -99,7 +107,7 @@ os::Task<Checkpointer::Shortcut> Checkpointer::shortcut_for(Step step, format::P
   const auto after = std::ranges::upper_bound(steps, step);
   Shortcut found;
   if (after != steps.begin() && after[-1] > worthwhile) {
-    const Step nearest = after[-1];
+    const Step nearest = shared_shortcut(after[-1], worthwhile).value_or(after[-1]);
     const Entry* known = history_.latest(format::Piece::SHORTCUT, step);
     if ((known == nullptr || known->steps().first < nearest) &&
         packing_shortcuts_.emplace(nearest, session_.now() + kHoldsHeadStart).second)
@@ -116,6 +124,20 @@ os::Task<Checkpointer::Shortcut> Checkpointer::shortcut_for(Step step, format::P
   const Entry* best = history_.latest(format::Piece::SHORTCUT, step);
   if (best != nullptr && best->steps().first > beaten) found.piece = best->piece;
   co_return found;
+}
+
+// Testers often press within seconds of each other. If shortcuts are large, a re-run plays those
+// seconds sooner than it could have one of its own, and the machine is spared a world's work.
+std::optional<Step> Checkpointer::shared_shortcut(Step ideal, Step worthwhile) const {
+  const std::chrono::microseconds step_time(session_.room.step_cpu_us());
+  if (step_time.count() == 0) return std::nullopt;
+  const uint64_t steps_as_slow = kShortcutTimePerByte * last_shortcut_bytes_ / step_time;
+  std::optional<Step> best;
+  if (const Entry* packed = history_.latest(format::Piece::SHORTCUT, ideal))
+    best = packed->steps().first;
+  if (const auto next = packing_shortcuts_.upper_bound(ideal); next != packing_shortcuts_.begin())
+    best = std::max(best, std::optional(std::prev(next)->first));
+  return best > worthwhile && best >= ideal - steps_as_slow ? best : std::nullopt;
 }
 
 std::optional<format::Piece> Checkpointer::waypoint_for(Step step,
@@ -167,6 +189,7 @@ os::Task<> Checkpointer::pack(Kind kind, Step step, std::optional<format::Piece>
     if (packed) poll();
   } else {
     packing_shortcuts_.erase(step);
+    if (packed) last_shortcut_bytes_ = new_bytes(*packed);
   }
 }
 

@@ -38,6 +38,7 @@ class Checkpointer {
   bool has_base_for_log() const;
   bool log_outgrows_base() const;
   Step worthwhile_after(const format::Piece& base) const;
+  std::optional<Step> shared_shortcut(Step ideal, Step worthwhile) const;
   std::optional<Step> base_due();
   std::optional<Step> start_between_gaps(const std::vector<Step>& checkpoints) const;
   os::Task<> pack_shortcut(Step step, format::Piece base);
@@ -49,6 +50,7 @@ class Checkpointer {
   bool packing_base_ = false;
   bool base_failed_ = false;                    // The last one.
   std::map<Step, os::Time> packing_shortcuts_;  // With when each is to begin.
+  uint64_t last_shortcut_bytes_ = 0;            // Those that its base lacked.
   os::Signal shortcut_awaited_;
   os::Scope tasks_;
 };

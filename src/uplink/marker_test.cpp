@@ -81,6 +81,22 @@ TEST_F(Marks, TheHintIsTheShortcutJustBeforeTheWindowIfThatIsReady) {
   EXPECT_EQ(hold_of(mark, Hold::SHORTCUT).pieces(0).objects(0), hint.objects(0));
 }
 
+TEST_F(Marks, PressesShareAShortcutOnlyIfPlayingOnFromItIsQuickerThanAnother) {
+  start_all();
+  play(45s);
+  const auto shortcut_of_a_press = [&] {
+    const MarkId mark = press(10);
+    play(2s);
+    expect_saved(mark);
+    return hold_of(mark, Hold::SHORTCUT).pieces(0).steps().first();
+  };
+  room.step_cpu_us = 1000;
+  EXPECT_EQ(shortcut_of_a_press(), 340);
+  EXPECT_EQ(shortcut_of_a_press(), 360);
+  room.step_cpu_us = 1;
+  EXPECT_EQ(shortcut_of_a_press(), 360);
+}
+
 TEST_F(Marks, TheHoldSaysWhatAStepCosts) {
   room.step_cpu_us = 4500;
   start_all();

@@ -11,7 +11,7 @@ using format::Piece;
 // after a power loss, however fast the room steps.
 constexpr os::Duration kUnsyncedFor = 10s;
 // For the next press, when several testers report one moment.
-constexpr os::Duration kShortcutKeptFor = 3s;
+constexpr os::Duration kShortcutKeptFor = 5s;
 // A window and its aftermath, with time for the clients' last uploads. An older piece can still be
 // named in a hold, for a recorder that has it.
 constexpr os::Duration kClientPiecesResidentFor = 60s;
