@@ -110,9 +110,9 @@ void restore_chunk(BytesView key, BytesView delta, std::span<char> out) {
   xor_into(out, difference);
 }
 
-void CheckpointWriter::add(std::span<const char> bytes, uint64_t hash, const Key* key) {
+bool CheckpointWriter::add(std::span<const char> bytes, uint64_t hash, const Key* key) {
   Chunk& chunk = manifest_.chunks.emplace_back(Chunk{.hash = hash});
-  if (std::ranges::none_of(bytes, std::identity())) return;
+  if (std::ranges::none_of(bytes, std::identity())) return false;
 
   Bytes whole = compress({bytes.data(), bytes.size()});
   std::optional<Bytes> delta = key ? make_delta(bytes, key->content) : std::nullopt;
@@ -123,6 +123,7 @@ void CheckpointWriter::add(std::span<const char> bytes, uint64_t hash, const Key
   } else {
     chunk.key = store(std::move(whole));
   }
+  return chunk.delta.has_value();
 }
 
 ObjectRef CheckpointWriter::store(Bytes content) {

@@ -70,8 +70,8 @@ class CheckpointWriter {
   // The next chunk is as it was in an earlier checkpoint.
   void reuse(const Chunk& chunk) { manifest_.chunks.push_back(chunk); }
   // The next chunk holds `bytes`. It becomes a delta against `key` only if the delta is under half
-  // the size of a new key, and a restore then reads at most twice as much.
-  void add(std::span<const char> bytes, uint64_t hash, const Key* key = nullptr);
+  // the size of a new key, and a restore then reads at most twice as much. Returns whether it did.
+  bool add(std::span<const char> bytes, uint64_t hash, const Key* key = nullptr);
 
   // The piece names each object once. The objects of earlier checkpoints do not come with it.
   Packed finish(Piece::Kind kind) &&;

@@ -244,6 +244,12 @@ bool Mirror::has_whole_block(Step step, size_t block) const {
   return (pages_kept_since(undos_since(step, block), block) & all) == all;
 }
 
+bool Mirror::keeps_whole_block(Step step, size_t block, Step base) const {
+  bool all_changed = true;
+  for_each_page(block, kept_[block], [&](size_t page) { all_changed &= changed_at_[page] > base; });
+  return all_changed && has_whole_block(step, block);
+}
+
 bool Mirror::read_block(Step step, size_t block, std::span<char> out) const {
   const std::vector<const Undo*> undos = undos_since(step, block);
   const PageSet pages = pages_kept_since(undos, block);

@@ -39,6 +39,8 @@ class Mirror {
   uint64_t world_bytes(Step step) const;
   // Whether read_block() writes all of the block, so that no base need be read for it.
   bool has_whole_block(Step step, size_t block) const;
+  // The same, and it stays so for later steps, until a base after `base` is noted.
+  bool keeps_whole_block(Step step, size_t block, Step base) const;
   // Writes the pages that it keeps of that block over `out`, which is the block's size and should
   // be the block as a base shows it. Returns whether the result has the checkpoint's hash.
   bool read_block(Step step, size_t block, std::span<char> out) const;

@@ -69,23 +69,31 @@ std::future<format::Packed> Checkpointer::pack(format::Piece::Kind kind, Step st
                                                const std::optional<format::Piece>& earlier,
                                                const std::function<Bytes(const ObjectId&)>& read) {
   Earlier basis;
-  if (earlier) basis.chunks = format::decode_manifest(read(ObjectId(earlier->objects(0)))).chunks;
+  if (earlier) {
+    basis.step = Step(earlier->steps().first());
+    basis.chunks = format::decode_manifest(read(ObjectId(earlier->objects(0)))).chunks;
+  }
 
   std::unique_lock lock(mutex_);
   // If it has left memory, the job will say so.
   if (const auto found = chunk_hashes_.find(step); found != chunk_hashes_.end()) {
     for (size_t index = 0; index < std::min(basis.chunks.size(), found->second.size()); ++index) {
       const format::Chunk& chunk = basis.chunks[index];
-      if (chunk.key && chunk.hash != found->second.at(index)) {
-        basis.keys[index] = {*chunk.key, read(chunk.key->id)};
-        if (chunk.delta) basis.deltas[index] = read(chunk.delta->id);
-      }
+      if (!chunk.key || chunk.hash == found->second.at(index)) continue;
+      if (kind == format::Piece::SHORTCUT && has_outgrown(index, basis.step, step)) continue;
+      basis.keys[index] = {*chunk.key, read(chunk.key->id)};
+      if (chunk.delta) basis.deltas[index] = read(chunk.delta->id);
     }
   }
   lock.unlock();
   const bool urgent = kind == format::Piece::SHORTCUT;
   Job job([this, kind, step, basis = std::move(basis)] { return encode(kind, step, basis); });
   return submit(std::move(job), urgent);
+}
+
+bool Checkpointer::has_outgrown(size_t index, Step base, Step step) const {
+  const auto found = outgrown_.find(index);
+  return found != outgrown_.end() && found->second.base == base && found->second.since <= step;
 }
 
 std::future<format::Packed> Checkpointer::submit(Job job, bool urgent) {
@@ -199,7 +207,12 @@ format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const E
       want_checkpoint();
       fail(Cause::kUnavailable, "the base that step {} builds on is no longer in memory", step);
     }
-    writer.add(bytes, hashes[index], key == earlier.keys.end() ? nullptr : &key->second);
+    const bool has_key = key != earlier.keys.end();
+    const bool took_delta = writer.add(bytes, hashes[index], has_key ? &key->second : nullptr);
+    if (has_key && !took_delta && mirror_.keeps_whole_block(step, index, earlier.step)) {
+      const std::lock_guard lock(mutex_);
+      outgrown_[index] = {earlier.step, step};
+    }
   };
   size_t next = 0;
   const auto finish = [&] {

@@ -34,9 +34,17 @@ class Checkpointer {
  private:
   // What a new checkpoint may build on.
   struct Earlier {
+    Step step;
     std::vector<format::Chunk> chunks;
     std::map<size_t, format::CheckpointWriter::Key> keys;  // Of the chunks that have changed.
     std::map<size_t, Bytes> deltas;                        // Likewise.
+  };
+
+  // A chunk whose every page has changed since a base, and by too much for a delta. Changes add up,
+  // so later shortcuts on that base need not read its key, or try again.
+  struct Outgrown {
+    Step base;
+    Step since;
   };
 
   using Job = std::packaged_task<format::Packed()>;
@@ -49,6 +57,7 @@ class Checkpointer {
   bool is_due() const;
   capture::Duration time_until_due() const;
   void copy();
+  bool has_outgrown(size_t index, Step base, Step step) const;
   std::vector<Step> take_packed_bases();
   format::Packed encode(format::Piece::Kind kind, Step step, const Earlier& earlier);
 
@@ -65,9 +74,10 @@ class Checkpointer {
   std::atomic<bool> base_hurried_ = false;
   std::atomic<capture::Clock::time_point> base_paused_until_;
 
-  mutable std::mutex mutex_;  // Held only to read or change the four below.
+  mutable std::mutex mutex_;  // Held only to read or change the five below.
   std::map<Step, std::vector<uint64_t>> chunk_hashes_;
   std::vector<Step> packed_bases_;  // Since the last checkpoint.
+  std::map<size_t, Outgrown> outgrown_;
   Jobs jobs_;
   Jobs urgent_jobs_;
 

@@ -74,6 +74,15 @@ class SharedFeedTest : public testing::Test {
     capture_->end_step();
     settle();
   }
+  void step_that_rewrites_the_world() {
+    begin_step();
+    game::cards::mark_unseen();
+    for (char& byte : world_.bytes()) byte = static_cast<char>(writer_.below(256));
+    log_.finish({});
+    capture_->end_step();
+    settle();
+    wait_for_checkpoint();
+  }
   void kill_room() {
     capture_.reset();
     room_.reset();
@@ -88,7 +97,10 @@ class SharedFeedTest : public testing::Test {
 
   format::Piece pack(format::Piece::Kind kind, Step step,
                      const std::optional<format::Piece>& earlier) {
-    const auto read = [&](const ObjectId& id) { return objects_.at(id); };
+    const auto read = [&](const ObjectId& id) {
+      ++objects_read_;
+      return objects_.at(id);
+    };
     const format::Packed packed = real_.run(feed_->pack(kind, step, earlier, read));
     for (const format::Object& object : packed.objects) objects_[object.id()] = object.content();
     return packed.piece;
@@ -118,6 +130,7 @@ class SharedFeedTest : public testing::Test {
                                            room_->shared().capture_feed};
   std::map<Step, StateHash> hashes_;
   std::map<ObjectId, Bytes> objects_;
+  size_t objects_read_ = 0;
   os::RealHost real_;
   std::unique_ptr<SharedFeed> feed_;
 };
@@ -288,6 +301,23 @@ TEST_F(SharedFeedTest, EveryCheckpointRestoresToItsStepsHash) {
         << step.number();
   }
   EXPECT_THROW(pack(format::Piece::SHORTCUT, Step(1000), base), Error);
+}
+
+TEST_F(SharedFeedTest, AShortcutReadsNoChunkOfItsBaseThatAnEarlierOneHadOutgrown) {
+  step_that_rewrites_the_world();
+  const format::Piece base = pack(format::Piece::BASE, step_, std::nullopt);
+  step();
+  wait_for_checkpoint();
+  const Step before_rewrite = step_;
+  step_that_rewrites_the_world();
+  pack(format::Piece::SHORTCUT, step_, base);
+
+  step_that_rewrites_the_world();
+  objects_read_ = 0;
+  EXPECT_EQ(hash_restored(pack(format::Piece::SHORTCUT, step_, base)), hashes_.at(step_));
+  EXPECT_EQ(objects_read_, 1U) << "only the manifest";
+  EXPECT_EQ(hash_restored(pack(format::Piece::SHORTCUT, before_rewrite, base)),
+            hashes_.at(before_rewrite));
 }
 
 TEST_F(SharedFeedTest, ABaseIsTheSameAtWhicheverChunkItIsHurried) {
