@@ -25,7 +25,11 @@ One core of a shared machine at a load of 60 to 130, warm, three runs each in tu
 | All four (c7186c9) | 3.13 (3.18) | 3.32 (3.42) | 4.72 (4.76) |
 
 A sweep through 100 MB went from 3.42 to 3.12 s by the first two. Of the last two, only the set-up test concerns the first column, and only growth the third.
-Sixty patches of those three rooms, each at a known step, were all found at that step.
+A second such series, with a difference in the last step but one, gave 3.86 (4.30) and then 2.68 (2.95) for scattered writes, 3.90 (3.92) and 2.93 (3.05) for the sweep,
+and 8.68 (8.74) and 4.54 (4.62) for Brawl. The reference room's plain re-run stayed at 0.88 s, and its patched one went from 1.53 to 1.43. Brawl's own steps were two to three times
+slower on this busy machine than on a quiet one.
+
+Sixty patches of the three heavy rooms, each at a known step, were all found at that step.
 
 ## The roofline
 

@@ -27,4 +27,4 @@ A scattered room shared one core with a busy loop, and three recorders another. 
 | After | 3.02, 3.35 | 2.71, 3.88 | 2.71, 3.24 |
 
 The median was not expected to move. In four of the 36 presses only the old command gave up, and the new one was 0.5 to 1.7 s sooner. In three both gave up, and the new one
-was 0.1 to 0.3 s later. Run 2's worst was a slow shortcut, for which both waited.
+was 0.1 to 0.3 s later. In run 2's worst press both used the shortcut.
