@@ -36,7 +36,8 @@ so the worst of 75 searches stands for a p99.
 | % of a core | 48, 67, 59 | 25, 15, 27 |
 
 **The guess holds only in part.** One list at a time, as the driver made them, takes most of a gateway's core but delays a search by under half a second. The driver also ran its
-searches on the machine that was parsing those lists, which may explain the rest. The 39% is of a whole machine, which had a recorder and a driver too. Neither figure was measured again on a fleet.
+searches on the machine that was making and parsing those lists. One `marks --limit 0 --json` of 50,000 takes 2.3 s of CPU and prints 46 MB, which may explain the rest.
+The 39% is of a whole machine, which had a recorder and a driver too. Neither figure was measured again on a fleet.
 Most of the fall in the first row is probably the look-ups, of which a fleet's gateway gets few. What is left is mostly `malloc` and the kernel, with no one large part.
 
 ## A large release
@@ -45,3 +46,6 @@ Releasing 50,000 marks on five recorders made the gateway call them all silent, 
 then a starved gateway. The cause was a rule for gateways that are away: a recorder starts a new listing once its backlog far outgrows what it holds, which a large release also does.
 A recorder that is listing counts as silent. The rule now applies only after a report has failed. The gateway also answered each 200 reported releases with up to 5,000 that the
 recorder was about to report, and now names 200 while more is to come.
+
+The same script drains a recorder of its 30,000 marks in 27 to 108 s on a busy computer, where one run of a95e6c1 took 14. The cause was not found. About half of the gateway's work
+then is the command's question how far it has come, which reads every mark, but a95e6c1 asked as often.
