@@ -33,6 +33,16 @@ on the same machines. Cells are the worst acknowledgement and the worst F8-to-re
 
 Changes 1 to 3 were not timed apart. No press asked a fourth recorder once the pauses held, so the worth of the fourth change is only likely.
 
+With [the uplinks' own sessions](giving-way.md) too, the worst were 1.2 and 3.2 s, 1.0 and 3.5, and 1.5 and 4.4.
+With 74 of `fleet.toml`'s rooms on 20 recorders, and seven presses from 0.5 s to 15 s:
+
+| Worst acknowledgement, worst F8-to-rerun; late steps | First run | Second | Third |
+|---|--:|--:|--:|
+| Before | 2.6, 3.7; 1,598 | 2.2, 3.5; 2,496 | 2.2, 2.7; 1,911 |
+| After, with those sessions | 2.0, 3.2; 505 | 1.4, 2.3; 700 | 1.6, 2.1; 402 |
+
+Bases still take until 10 to 15 s, since the cores are full. A press after 10 s took up to 0.7 s to answer here, and 1.3 in the playtest. So the target of 100 ms for ordinary presses is still missed.
+
 ## What is at risk
 
 Nothing that is acknowledged. A room's log waits behind its first base, so a machine that is lost before that has three copies can take all of the room's
