@@ -74,9 +74,8 @@ std::string verdict_line(const Report& report) {
   }
   if (report.untried) {
     return fmt::format(
-        "No difference in state or messages, in {}, from the recorded world of step {}.\n"
-        "The patch did not play {}. With --from 0 it plays them too.\n",
-        report.steps, report.steps.first, *report.untried);
+        "No difference in state or messages, in {}, from the recorded world of step {}.\n",
+        report.steps, report.steps.first);
   }
   if (report.patched) {
     return fmt::format("No difference in state or messages, in {}.\n", report.steps);
@@ -103,6 +102,12 @@ std::string patch_lines(const Report& report) {
   if (const auto& first = report.first_difference) {
     if (report.patched->stop) text += fmt::format("It first differs at step {}:\n", first->step);
     text += list_fields(*first, "original", "patched");
+  }
+  const bool is_a_pass = report.verdict() == Verdict::kIdentical ||
+                         (report.proof && report.proof->verdict == Verdict::kProved);
+  if (report.untried && is_a_pass) {
+    text += fmt::format("The patch did not play {}. With --from 0 it plays them too.\n",
+                        *report.untried);
   }
   return text + hand_over_lines(report);
 }

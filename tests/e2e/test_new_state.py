@@ -74,6 +74,13 @@ def test_a_new_constant_has_no_past(desk, old):
     assert (report["first_step"], report["started_afresh"]) == (36100, [])
 
 
+def test_a_fix_that_the_patch_undoes_before_the_window_is_not_proved(desk, young, old):
+    patch = ["--build", miller("undone_fix"), "--check", desk.write("flour.lua", FLOUR_CHECK)]
+    proof = desk.json("prove", young, *patch, code=CHECK_FAILED)
+    assert proof["verdict"] == "still_fails" and "passes only if" in proof["from_step_0"]
+    assert "The patch did not play steps 1 to 36100." in desk.tickrec("prove", old, *patch).stdout
+
+
 def test_a_small_world_plays_its_whole_session_before_it_says_no_difference(desk):
     file = desk.record("3000000", miller("original"), steps=3000).file
     report = desk.json("rerun", file, "--build", miller("early_change"), code=DIFFERS)

@@ -11,7 +11,7 @@ foreach(variant original fixed cautious new_start new_first_step new_bonus unope
   target_compile_definitions(gambler_${variant} PRIVATE ${macro})
 endforeach()
 foreach(variant original new_global new_static new_root_field new_described_field new_constant
-    new_thread_local new_mutable new_element new_tuple_element early_change)
+    new_thread_local new_mutable new_element new_tuple_element early_change undone_fix)
   tickrec_add_game(miller_${variant} SOURCES miller.cpp)
   string(TOUPPER ${variant} macro)
   target_compile_definitions(miller_${variant} PRIVATE ${macro})

@@ -57,6 +57,10 @@ struct World {
     ++sacks;
     flour = 1;
     if (number % 40 == 0) knock(number);
+#ifdef UNDONE_FIX
+    if (number == 50) wheels[0].knocks = -1000;
+    if (wheels[0].knocks > 0) flour = 1;
+#endif
 #ifdef EARLY_CHANGE
     if (number == 2500) ++sacks;
 #endif

@@ -77,7 +77,8 @@ class WorldComparer {
     for (const Side side : kSides) {
       for (const elf::Symbol* global : builds_.lone_globals(side)) {
         const Catalogue::Global* declared = builds_.types(side).global(*global);
-        if (declared != nullptr && !declared->is_const && !is_tools_own(*global))
+        if (declared != nullptr && !declared->is_const && !is_tools_own(*global) &&
+            global->name != ingame::kThreadLocalsSymbol)
           phrases.push_back(only_in(side, "the global " + path_name(*global)));
       }
     }

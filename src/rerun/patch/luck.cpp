@@ -13,6 +13,8 @@ namespace {
 // If the patch fails a quarter as often as the original, the chance that all of the first 20
 // failures are the original's is 1%. If it fails as often, it is one in a million.
 constexpr size_t kEscapesNeeded = 20;
+// A patch that fails a twentieth as often is missed in so many once in 100 times.
+constexpr size_t kEscapesSought = 96;
 // Plays that fail in one step may all be one accident, which the nudges left as it was.
 constexpr size_t kEscapedStepsNeeded = 6;
 // A bug that shows in one play of eight is missed in 48 once in 600 times.
@@ -115,6 +117,15 @@ class Plays {
     return results;
   }
 
+  // On the recorded inputs. What the patch does before the window may undo its fix.
+  Result play_from_step_0(std::deque<StepRecord> records, StepRange checked) const {
+    const auto open = [&] {
+      return Replay(session_, {session_.seed(), patched_.library, LogCursor(std::move(records))},
+                    checked.last, options(), nullptr);
+    };
+    return play_out(open, checked.first, "when it plays the session from step 0");
+  }
+
  private:
   using SharedProgram = std::shared_ptr<const types::Program>;
   // A Program is for one thread, and slow to read.
@@ -136,21 +147,31 @@ class Plays {
     const Script& script = is_new_room ? *new_room_ : window_;
     const Step first = script.records.front().step;
     LogCursor log_cursor(nudge(script.records, script.steps, number));
-    const ReplayOptions options{
-        .player = trial_.player.silent(), .watch = trial_.check.has_value(), .verify = false};
-    const std::string where =
-        is_new_room ? "in a room with another seed" : "when the inputs are nudged";
-    try {
-      Replay replay =
-          is_new_room
-              ? Replay(session_,
-                       {session_.seed() + number, build.library, std::move(log_cursor), program},
-                       first + script.steps, options, nullptr)
-              : Replay(session_,
+    const auto open = [&] {
+      return is_new_room
+                 ? Replay(session_,
+                          {session_.seed() + number, build.library, std::move(log_cursor), program},
+                          first + script.steps, options(), nullptr)
+                 : Replay(
+                       session_,
                        Snapshot{
                            first, {}, {build.world}, build.library, std::move(log_cursor), program},
-                       first + script.steps, options, nullptr);
-      return play_out(replay, where);
+                       first + script.steps, options(), nullptr);
+    };
+    return play_out(open, first,
+                    is_new_room ? "in a room with another seed" : "when the inputs are nudged");
+  }
+
+  ReplayOptions options() const {
+    return {.player = trial_.player.silent(), .watch = trial_.check.has_value(), .verify = false};
+  }
+
+  Result play_out(const std::function<Replay()>& open, Step first_checked,
+                  std::string_view where) const {
+    try {
+      Replay replay = open();
+      while (replay.step() < first_checked) replay.advance();
+      return check_to_the_end(replay, where);
     } catch (const Stopped& stopped) {
       if (!is_a_crash_) return {};
       return {stopped.stop().step, fmt::format("{} {}", stopped.stop().how, where)};
@@ -166,7 +187,7 @@ class Plays {
     }
   }
 
-  Result play_out(Replay& replay, std::string_view where) const {
+  Result check_to_the_end(Replay& replay, std::string_view where) const {
     std::optional<Check> check;
     if (trial_.check) check.emplace(*trial_.check);
     for (;;) {
@@ -195,24 +216,14 @@ class Plays {
   std::vector<Lane> lanes_;
 };
 
-// Whether, at the rate so far, the plays that are left could bring the escapes that are lacking.
+// Whether, at the rate so far, the plays that are left could bring the escapes that are needed. The
+// search goes on past those, since a patch may only make the bug much rarer.
 bool is_worth_going_on(const OtherPlays& plays) {
-  return !plays.exclude_luck() &&
-         plays.escaped_steps * 2 * kMostPlays >= kEscapesNeeded * plays.count &&
-         plays.escapes < 2 * kFewestPlays;
+  return plays.escaped_steps * 2 * kMostPlays >= kEscapesNeeded * plays.count &&
+         plays.escapes < kEscapesSought;
 }
 
-}  // namespace
-
-bool OtherPlays::are_enough() const { return count >= kFewestPlays; }
-
-bool OtherPlays::exclude_luck() const {
-  return !patch_failure && escapes >= kEscapesNeeded && escaped_steps >= kEscapedStepsNeeded;
-}
-
-OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Report& report,
-                              Step failure, Search search) {
-  Plays plays(recording, trial, report, failure, search);
+OtherPlays play_rounds(Plays& plays, const Trial& trial, const Report& report) {
   OtherPlays found;
   std::set<Step> steps;
   while (found.begun() < kMostPlays && (!found.are_enough() || is_worth_going_on(found))) {
@@ -231,6 +242,30 @@ OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Re
     }
     found.escaped_steps = steps.size();
   }
+  return found;
+}
+
+}  // namespace
+
+bool OtherPlays::are_enough() const { return count >= kFewestPlays; }
+
+bool OtherPlays::exclude_luck() const {
+  return !patch_failure && escapes >= kEscapesNeeded && escaped_steps >= kEscapedStepsNeeded;
+}
+
+OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Report& report,
+                              Step failure, Search search) {
+  Plays plays(recording, trial, report, failure, search);
+  const bool tries_step_0 = report.untried && !trial.first_step_is_chosen && !trial.player.afresh &&
+                            can_replay_from_step_0(recording, report.steps.last);
+  std::future<Result> whole;
+  if (auto log = tries_step_0 ? read_first_steps(recording, report.steps.last) : std::nullopt)
+    whole = std::async(std::launch::async, &Plays::play_from_step_0, &plays, *std::move(log),
+                       report.steps);
+  OtherPlays found = play_rounds(plays, trial, report);
+  const Result result = whole.valid() ? whole.get() : Result();
+  if (result.failure) found.patch_failure = result.how;
+  if (result.failure || result.passed_until) found.passes_from_step_0 = !result.failure;
   return found;
 }
 

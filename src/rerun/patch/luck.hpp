@@ -12,6 +12,9 @@ struct OtherPlays {
   size_t cut_short = 0;
   // The first failure of the patch, which ends the search. It completes "the patch ...".
   std::optional<std::string> patch_failure;
+  // Whether a patch that took the world over also passes the steps when it plays all before them.
+  // Nothing if that was not tried, or could not be told. A failure is the `patch_failure`.
+  std::optional<bool> passes_from_step_0;
   // The plays in which the original failed and the patch was tested then or later, and at how many
   // different steps.
   size_t escapes = 0;

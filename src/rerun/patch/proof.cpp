@@ -14,6 +14,7 @@ constexpr const char* kFailsAgain = "the check still fails on the patch.";
 struct Attempt {
   Report report;
   bool patch_failed = false;  // On the recorded inputs or on others.
+  bool fails_from_step_0 = false;
 
   Verdict verdict() const { return report.proof.value().verdict; }
 };
@@ -106,6 +107,7 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
   const OtherPlays plays = play_in_other_ways(
       recording, trial, report, failure, is_direct ? Search::kForFailures : Search::kForEscapesToo);
   stage_times.end("other_plays");
+  if (plays.passes_from_step_0 == true) report.untried.reset();
 
   const std::string escapes =
       fmt::format("{} other plays, of which the original fails {}, at {} different steps",
@@ -118,9 +120,11 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
   } else if (!plays.are_enough()) {
     report.proof = has_too_few_plays(plays);
   } else if (is_direct) {
-    report.proof = {kProved, fmt::format("the patch changes nothing before step {}, in which the "
-                                         "original fails. It passes there, and in {} other plays.",
-                                         failure, plays.count)};
+    report.proof = {
+        kProved,
+        fmt::format("in these steps the patch changes nothing before step {}, in which the "
+                    "original fails. It passes there, and in {} other plays.",
+                    failure, plays.count)};
   } else if (!plays.exclude_luck()) {
     report.proof = may_have_steered(
         report, fmt::format("It passes {}, which is too few to exclude luck.", escapes));
@@ -133,7 +137,7 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
     report.proof = {kProved,
                     fmt::format("the patch passes where the original fails, and in {}.", escapes)};
   }
-  return {std::move(report), plays.patch_failure.has_value()};
+  return {std::move(report), plays.patch_failure.has_value(), plays.passes_from_step_0 == false};
 }
 
 Attempt attempt(Recording& recording, const Trial& trial, StageTimes& stage_times) {
@@ -175,8 +179,12 @@ Report run_proof(Recording& recording, const Trial& trial, StageTimes& stage_tim
       return first.report;
     }
     if (earlier.report.steps.first == Step(0) && !earlier.report.from_step_0) {
-      earlier.report.from_step_0 = fmt::format(
-          "the world of step {} may have been spoilt by the bug already.", trial.steps.first);
+      earlier.report.from_step_0 =
+          first.fails_from_step_0
+              ? fmt::format("the patch passes only if it does not play the steps up to {}.",
+                            trial.steps.first)
+              : fmt::format("the world of step {} may have been spoilt by the bug already.",
+                            trial.steps.first);
     }
     return earlier.report;
   } catch (const Error& error) {
