@@ -91,6 +91,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Handing a world to a patched build](hand-over.md)
 - [Refusing a hand-over that is in doubt](doubtful-hand-overs.md)
 - [Handing over everyday changes of type](new-fields.md)
+- [A verdict needs the patch's past](new-state.md)
 - [A control for each hand-over](control.md)
 - [Letting all of the state decide](whole-state.md)
 - [Running all of a patch](whole-patch.md)

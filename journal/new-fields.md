@@ -18,7 +18,7 @@ The first version (0251f36) used the learnt value everywhere, and believed any v
 found a counter that heals on every 50th hit: started afresh it showed no difference, and from step 0 it differed inside the window.
 Five of six such patches got a wrong step or none. The ground truth of `bench/verdicts` could not show it, since it too switches a patch on at the window.
 
-So now step 0 is used wherever it is in reach. Elsewhere:
+So step 0 was used wherever it was in reach. Elsewhere, until [a stricter rule](new-state.md) replaced the middle two of these:
 
 - A new room is handed over half way, and must play as it does if the patch plays it all. That finds a cached total.
 - `rerun` gives no verdict if play was seen to change the field. Trying other values was not enough: `now - last_hit > 60` is true

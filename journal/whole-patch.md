@@ -51,4 +51,4 @@ caller of `luaS_hash`, so the linker wraps that, and Debian's archive stays as i
 ## What is still missed
 
 A change that acts only between the steps that are tried and the window, in a large world. The report's "no difference"
-is then true of the window, with the patch switched on at its start.
+is then true of the window, with the patch switched on at its start, and [says so](new-state.md).

@@ -70,6 +70,12 @@ def test_a_patch_may_log_more_and_read_in_another_way(desk, recorded, variant, f
     assert (report["first_step"], report["first_difference"]) == (first, None)
 
 
+def test_a_new_log_may_be_a_link_unless_the_user_says_otherwise(desk, recorded):
+    report = desk.json("rerun", recorded.file, "--build", archivist("new_logs"), code=INCONCLUSIVE)
+    assert "new.log, which is new and may be a link" in report["reason"]
+    assert "--afresh" in report["advice"]
+
+
 @pytest.mark.parametrize("variant, step, path", [
     ("new_rule", 155, "speed"), ("new_set_up", 0, "lives"), ("new_asset", 130, "speed"),
     ("one_more_rand", 200, "libc_rand.")])
@@ -109,8 +115,9 @@ def test_a_file_is_read_back_by_any_name(tmp_path, step, written, read):
     first = 0 if 0 < step <= 100 else 100
     assert (report["first_step"], report["first_difference"]) == (first, None)
     report = desk.json("rerun", recording.file, "--build", OTHER_SCRIBE, code=INCONCLUSIVE)
-    # If the room has not used the path by then, nothing says where it leads.
-    assert f"{read} after {'changing it otherwise' if step else ''}" in report["reason"]
+    is_unknown = (step, written) == (0, "soft")  # The room has not used that link by then.
+    cause = "writing" if is_unknown else "changing it otherwise"
+    assert f"{read} after {cause}" in report["reason"]
 
 
 def test_a_late_mark_knows_that_the_game_wrote_what_it_reads(tmp_path):

@@ -80,6 +80,7 @@ class Displacement {
   struct Move {
     uint64_t size;
     uint64_t distance;
+    uint64_t tail = 0;  // So many bytes after them are copied too.
   };
 
   BytesView section_headers() const {
@@ -163,8 +164,12 @@ class Displacement {
         good_distance_from(code.end + alignment_ - constants.front()->address);
     for (const Symbol* constant : constants) {
       if (constant->size > library_.from(constant->address).size()) continue;
-      moves_[constant->address] = {constant->size, distance};
-      code.data_end = code.end = std::max(code.end, constant->address + constant->size + distance);
+      // The address of its end may also be that of a text, so that must follow the copy too.
+      const BytesView after = library_.from(constant->address).substr(constant->size);
+      const uint64_t tail = after.find('\0') + 1;
+      moves_[constant->address] = {constant->size, distance, tail};
+      code.data_end = code.end =
+          std::max(code.end, constant->address + constant->size + tail + distance);
     }
   }
 
@@ -277,7 +282,7 @@ class Displacement {
     }
     for (const auto& [address, move] : moves_) {
       const Group& group = is_global(address) ? groups_.back() : groups_.front();
-      const BytesView data = library_.from(address).substr(0, move.size);
+      const BytesView data = library_.from(address).substr(0, move.size + move.tail);
       if (data.empty()) continue;
       std::copy_n(in_image(data), data.size(),
                   &image_[group.offset + address + move.distance - group.address]);

@@ -31,6 +31,20 @@ TEST(Displacement, DataIsPartedWhereAPatchPartsIt) {
   EXPECT_EQ(Relocation(original, displaced).parted_data(), runs);
 }
 
+TEST(Displacement, ATextThatStartsAtAConstantsEndFollowsItsCopy) {
+  const Program& original = zoo::program("original");
+  const std::vector<elf::Symbol>& symbols = original.file().symbols();
+  const auto text_after = [](const Program& program, const elf::Symbol& constant) {
+    return program.literal_at(constant.address + constant.size).value_or("");
+  };
+  const auto constant = std::ranges::find_if(
+      symbols, [&](const elf::Symbol& symbol) { return !text_after(original, symbol).empty(); });
+  ASSERT_NE(constant, symbols.end());
+  const Program displaced(elf::displace(original.file(), {{&*constant}}));
+  const elf::Symbol& copy = *Relocation(original, displaced).counterpart(*constant);
+  EXPECT_EQ(displaced.file().string_at(copy.address + copy.size), text_after(original, *constant));
+}
+
 void expect_the_same_play(const std::vector<elf::Run>& runs) {
   const Program& original = zoo::program("original");
   const Program displaced(elf::displace(original.file(), runs));
