@@ -12,10 +12,6 @@ It began as the long run, and gained a run each time that promises were left out
 | Outage | It excused every failure while the gateways were down, and six recorders are too few to have registrars |
 | Engines | No game had jobs, files or a growing world. The page and the doctor were left to their authors' tests, and a stopped cluster was upgraded only by hand |
 
-## The last runs
-
-TODO
-
 ## Earlier runs
 
 None had a wrong hash, a wrong verdict or a lost mark. Each ran once, and most with seed 1. Local runs had 12 machines on one 32-core
@@ -90,7 +86,7 @@ Two trials were made apart from these:
 | 8 | With four recorders left, two at 109% of their shares and two just wiped, 54 presses in 2 s were refused as "share full" while the shares together were under 80% full. No three machines had room, so rule 13 held. The upkeep run has met it too | **Open** in part. The cause that the upkeep run met at cbc196e, a machine with two recorders, is fixed in 550a4e1. Not seen at 885b556 |
 | 9 | Steps that were evicted, or that have not arrived in a room's first second, can be refused as "a gap". While every sync fails, a recorder can log that its budget is full | Fixed in 5e21193 and ec0ab4f. No check reads those words |
 | 10 | As six recorders came back to an empty gateway, one list left out 409 held marks and said that no recorder was silent | Fixed in eb8f3ff and d0f8e85 |
-| 11 | While one recorder was down, 10 of 129 presses took 1.0 to 1.6 s, all in one stretch in which every holder was slow. A second audit shared the disk. On separate machines none of 137 was slow | **Open**, cause not shown. At c8eb7fe 1 of 139 took 1.01 s, again while every holder was slow |
+| 11 | While one recorder was down, 10 of 129 presses took 1.0 to 1.6 s, all in one stretch in which every holder was slow. A second audit shared the disk. On separate machines none of 137 was slow | **Open**, cause not shown. At c8eb7fe 1 of 139 took 1.01 s, again while every holder was slow. At de0771a and a load of 125, presses took up to 21 s in one such stretch |
 | 12 | On four recorders with shares 97% full or more, the count of short marks fell from about 900 to about 10 within 25 s of the loss, but not to zero within 60 s. Most that were sampled had three holders, and the ids changed | Explained, and fixed in 3db81dc: a follow-up hold that was still being made counted as short |
 | 13 | In the simulation, seed 4684 at ea57b4f: a new gateway showed a released mark | Fixed in 129a914. Seeds 0 to 9,999 pass there |
 | 14 | Minutes after they were saved on nearly full shares, 118 of 664 marks took 0.5 to 5.7 s to re-run. Many took 2 ms for each step before the window, which is the wait for a late shortcut | Fixed in 77f61b9. No check limits this |
@@ -104,7 +100,7 @@ Two trials were made apart from these:
 | 22 | A 12 MB room with many presses pending dropped checkpoints from its full buffer, and no screenshot. One recorder is enough for a screenshot, but a pending press keeps its shortcut until three hold it | Fixed in befccdb |
 | 23 | A gateway that was deaf for 4 s listed a mark released meanwhile, once, 0.3 s after it could hear again. It said that five recorders were silent | Fixed in 1ab6ca8 |
 | 24 | A 40 MB room that sweeps through 244 pages a step was tracked in part, as if its writes were scattered. Its p99 went from 0.33 to 1.20 ms, and two steps passed 2 ms | Fixed in 2618b84: 0.46 ms |
-| 25 | A holder that was down during a release let the mark re-run, once all its tombstones were silent: 5 times in 1,355 | Fixed in 0f78d93: 0 in 1,376, and 0 in 1,349. **Open** by design for a holder that ran throughout but was cut off. That mark opens with a warning, where a95e6c1 refused |
+| 25 | A holder that was down during a release let the mark re-run, once all its tombstones were silent: 5 times in 1,355 | Fixed in 0f78d93: 0 in 1,376. A release that a holder does not confirm now goes to six machines. **Open** if only three were in reach, and all three then fall silent: that mark opens with a warning, where a95e6c1 refused it and every held one |
 | 26 | That fix counted silent recorders, not machines. With two machines of four recorders down, it refused 798 of 2,706 re-runs of held marks | Fixed in 27224a1: 0 of 1,894 on separate machines |
 | 27 | A patched re-run of Brawl did not end in 120 s | Fixed in cd0b75d, and not seen since |
 | 28 | A frequent presser waited up to 9.9 s, and was told "share full" at 77% | Fixed in part in 1ea6926: see finding 34 |
@@ -112,11 +108,15 @@ Two trials were made apart from these:
 | 30 | A gateway that restarted in the storm ordered 14 needless copies, of 4,181 marks. It gives a new hold 3 s, and presses took 4.4 s | **Open**, and seen once. A wait of 20 s lost a mark in `AnOldDiskIsMadeGoodSoon` |
 | 31 | With two machines down and no gateway, 5 of 1,002 re-runs were refused, up to 6.5 s after the other recorders restarted. One of those was counted as silent. A survey gives a link that was last silent 160 ms, which may be why | 680f8ab waits longer. 0 of 1,964 at 1061b34, on a calmer computer |
 | 32 | After the storm, the median `show` was over 1.25 times as slow, beyond the control's slow-down | **Open**. Seen only on an overloaded computer, where most of the storm's marks were not yet released. Not at 1061b34 |
-| 33 | Rebuilt rooms of the synthetic game write log format 2, which a95e6c1 cannot read. During the upgrade, its commands refused 216 re-runs of held marks. Its worker called 5 good marks `failed`, and they stayed so, though they re-run | **Open** at 1061b34. The audit upgrades one rooms' machine first. The changelog puts rooms last, but with the engineers, and does not mention the format |
-| 34 | With one recorder mute, 6 of a frequent presser's refusals took 1.3 to 3.1 s. Two others took 10 s, and said "share full" at 79% | **Open** |
-| 35 | During a drain, one recorder evicted a session 45 s out of order: 1 of 350 | **Open**, cause not shown |
-| 36 | `doctor --like SESSION`, as the manual has it, never worked on a cluster's session. It asked for options that it does not have | **Open** |
-| 37 | `doctor --like MARK` called a sound game unsafe, and said that it crashed, while the recorders lost power: 1 of 6 | **Open** |
+| 33 | Rebuilt rooms of the synthetic game write log format 2, which a95e6c1 cannot read. During the upgrade, its commands refused 216 re-runs of held marks. Its worker called 5 good marks `failed`, and they stayed so, though they re-run | [Fixed](mixed-versions.md) in 1622f4e and 747abb7. a95e6c1 still refuses a game with files, jobs or growth |
+| 34 | With one recorder mute, 6 of a frequent presser's refusals took 1.3 to 3.1 s. Two others took 10 s, and said "share full" at 79% | Fixed: a flooder waits for neither a silent recorder nor repair |
+| 35 | During a drain, one recorder evicted a session 45 s out of order: 1 of 350 | Fixed: the drain brought it older copies, for which it evicted newer history |
+| 36 | `doctor --like SESSION`, as the manual has it, never worked on a cluster's session. It asked for options that it does not have | Fixed in 8478144 |
+| 37 | `doctor --like MARK` called a sound game unsafe, and said that it crashed, while the recorders lost power: 1 of 6 | Fixed in 8478144: a failed fetch was blamed on the game |
+| 38 | Once a patch's new state had to start from step 0, the SDK's own new globals counted too. No rebuilt game could take over a recording of a95e6c1: 23 verdicts changed | Fixed in eaba6b4 |
+| 39 | With a Clang build of the audit's game, all 219 patches that differ ended in an error. The control took a text that follows a constant for that constant's end | Fixed in 2442d4c. The audit's runs use only one compiler |
+| 40 | 6 s after two wiped machines came back, one press was told "share full" at 75%. An empty recorder gave repair only 5 s | Fixed in 2dc89be |
+| 41 | A step that grows the world by 1.6 to 8 MB can be left unhashed: six or seven in a run, at a load of 70 to 100 | **Open** |
 
 ### The slow steps
 
@@ -175,7 +175,9 @@ The audit's author reads each changed test, and runs some against broken product
 | The wiretap's `LocateMark` | A reply's own claim of doubt excused it | As strict since 27224a1 |
 | The limit on peers | 40, where 32 is measured | 33 |
 | The truth in aad56c8 | A renamed row is arguable, and favours tickrec | Its journal says so |
-| `AReleaseIsNotUndone…` | It expects the released mark to open (finding 25), and was renamed to say so | TODO |
-| `judge_rerun`, in 564e068 | A reload that makes no difference could excuse a reported one | TODO |
-| A new field, in `test_growth` | It passes with no hand-over | TODO |
-| `crew.cpp`, in cfcd14c | The game was changed to avoid a divergence under Clang | TODO |
+| `AReleaseIsNotUndone…` | It expects the released mark to open (finding 25), and was renamed to say so | **Still weaker.** Nothing in reach tells that mark from a held one, which must re-run. A new test covers a wider release |
+| `judge_rerun`, in 564e068 | A reload that makes no difference could excuse a reported one | Restored |
+| A new field, in `test_growth` | It passes with no hand-over | It asserts both ways. The hand-over is followed for 20 steps, not 100 |
+| `crew.cpp`, in cfcd14c | The game was changed to avoid a divergence under Clang | Restored, and the product fixed |
+| Patches, when new state came to need `--afresh` | All were given the flag, so none tested the default | Only those with new state have it, and they test both |
+| Part 1 of the Tick gate, for Brawl | A median beside a twin replaced the least of three, with half as many recorded rooms to a core | Both are enforced |
