@@ -25,8 +25,9 @@ class Strings {
   std::vector<char*> pointers_{nullptr};
 };
 
-Strings arguments;
-Strings environment;
+// Never destroyed, since the process can still crash as it exits.
+Strings& arguments = *new Strings;
+Strings& environment = *new Strings;
 std::array<struct sigaction, NSIG> earlier_actions;
 
 void on_crash(int signal) {
