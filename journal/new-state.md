@@ -57,6 +57,10 @@ The shared cases have 88 right, one inconclusive, and the renumbered flag that m
   original failed. The search now goes on to 96 such plays, or 240 in all, and finds it. A bug that is rarer still would pass.
 - **No answer** was the control's fault. A text that starts at a constant's end was taken for that end, and did not follow the copy.
 
+Set 3 keeps its 198 answers and 23 fixes. Set 4 has 193 right, 6 with no answer and **one wrong**, now that the judge is as strict
+as it first was. For `tavern-errand-urgent` tickrec names the step in which a reloaded script first adds a key, which the judge allows
+only if the reload also changes certain state.
+
 ## Left as it was
 
 A block that only an offset leads to is still not compared. On paper, doubting every unreached block that is written would doubt
