@@ -42,7 +42,7 @@ So Brawl is also played nine times beside an unrecorded twin, which takes the sa
 | Faults on a locked page | 33,856 |
 
 It does not replace the least of three, and both must hold. A review found it less strict in two ways: four recorded rooms on a core become two and two twins, and
-a twin may be slowed by the room's background work. It did show what was ours: 3,300 to 3,500 µs in the collector's steps, which [the working set](working-set.md) cured,
+a twin may be slowed by the room's background work. It did show what was ours: 3,300 to 3,500 µs in the collector's steps, which [the working set](working-set.md) mostly cured,
 and 2,000 to 3,200 in step 0, which has marks and cold code.
 
 ## Timing repair without loading the gateways

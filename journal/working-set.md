@@ -80,3 +80,37 @@ The last kind is kept, with 10 to 20. Over 20,000 steps it had 1,495 pages open,
 | The fault alarm rang in rooms that had marks, five times in Brawl's first step | It counts only while somebody listens |
 | The estimate of what marks add began at zero, and took seconds to reach the truth | It is a plain mean of the first looks |
 | Three looks once in about two hundred starts took Brawl for dense code, at 47% | Without idle time, only 58% or more escapes at once |
+
+## All together
+
+`capture-bench`, three runs. First cd953b2 and 74247b5 side by side, fifteen copies at once on an otherwise idle machine. That was before the 3 ms of leeway.
+
+| | Before | With the working set | Fork |
+|---|--:|--:|--:|
+| Brawl's CPU beside twins, % | 6.7, 6.4, 6.7 | 5.5, 5.0, 5.2 | 11.4, 10.7, 11.3 |
+| The same with four times the heap | | 4.9, 4.9, 4.9 | |
+| Four Brawls' CPU, each | 6.7, 6.2, 6.7 | 5.2, 5.6, 5.3 | |
+| Added to Brawl's median step, µs | 1,932, 1,496, 1,818 | 521, 522, 849 | 3,839, 3,870, 3,565 |
+| Its dearest step beside twins | 3,478, 3,409, 3,268 | 2,274, 2,528, 3,180 | 8,603, 8,235, 8,798 |
+| Its dearest step by the least of three | 5,643, 4,576, 4,985 | 2,928, 2,046, 3,285 | 9,098, 8,074, 8,598 |
+| Its highest price | 1,086, 1,620, 1,675 | 2,041, 2,312, 1,519 | |
+| Four Brawls' unhashed steps, of 14,400 | 18, 6, 25 | 4, 57, 12 | |
+| The reference room's CPU, %; dearest step | 0.4; 100 to 108 | 0.4; 106 to 131 | |
+
+Then cfcd14c and 4c9687c in turn on the overloaded machine, where four Brawls more than filled their core:
+
+| | Before | After | Fork |
+|---|--:|--:|--:|
+| Four Brawls' unhashed steps, of 3,600 | 287, 241 | 0, 0, 0 | |
+| Beside twins, of 10,800 | | 0, 0, 0 | |
+| One Brawl's CPU beside twins, % | | 6.3, 6.2, 6.2 | 12.0, 12.6, 10.2 |
+| Its dearest step beside twins, µs | | 2,546, 2,588, 3,434 | 11,632, 10,614, 11,681 |
+
+## Still missed
+
+- **CPU is 5 to 6%, for a target of 4,** and between 1.6 and 2.1 times better than fork. By a profile, hashing takes 2.5 to 3%, since the open pages are seldom in
+  the cache. The step is 1.4% longer, and checkpoints and the log take 1.4 to 1.9%. Checkpoints half as often would save about 0.7%, and slow every re-run.
+- **Part 1.** The dearest step is now mostly one of the first four, which have marks and cold code. In step 0, marks alone add 1 to 1.5 ms, and looks and hashing the rest.
+  Marks that made fewer jumps round calls could save up to half of their part.
+- **Part 2** is worse for one Brawl. A step that finishes the last one's hash now reads 6 MB, which is priced at 0.8 to 1.5 ms by itself.
+- **Part 4** fails for Brawl, and for its unrecorded control.
