@@ -101,7 +101,7 @@ Then cfcd14c and 4c9687c in turn on the overloaded machine, where four Brawls mo
 
 | | Before | After | Fork |
 |---|--:|--:|--:|
-| Four Brawls' unhashed steps, of 3,600 | 287, 241 | 0, 0, 0 | |
+| Four Brawls' unhashed steps, of 3,600 | 287, 241, 899 | 0, 0, 0 | |
 | Beside twins, of 10,800 | | 0, 0, 0 | |
 | One Brawl's CPU beside twins, % | | 6.3, 6.2, 6.2 | 12.0, 12.6, 10.2 |
 | Its dearest step beside twins, µs | | 2,546, 2,588, 3,434 | 11,632, 10,614, 11,681 |
