@@ -109,8 +109,8 @@ Two trials were made apart from these:
 | 31 | With two machines down and no gateway, 5 of 1,002 re-runs were refused, up to 6.5 s after the other recorders restarted. One of those was counted as silent. A survey gives a link that was last silent 160 ms, which may be why | 680f8ab waits longer. 0 of 1,964 at 1061b34, on a calmer computer |
 | 32 | After the storm, the median `show` was over 1.25 times as slow, beyond the control's slow-down | **Open**. Seen only on an overloaded computer, where most of the storm's marks were not yet released. Not at 1061b34 |
 | 33 | Rebuilt rooms of the synthetic game write log format 2, which a95e6c1 cannot read. During the upgrade, its commands refused 216 re-runs of held marks. Its worker called 5 good marks `failed`, and they stayed so, though they re-run | [Fixed](mixed-versions.md) in 1622f4e and 747abb7. a95e6c1 still refuses a game with files, jobs or growth |
-| 34 | With one recorder mute, 6 of a frequent presser's refusals took 1.3 to 3.1 s. Two others took 10 s, and said "share full" at 79% | Fixed: a flooder waits for neither a silent recorder nor repair |
-| 35 | During a drain, one recorder evicted a session 45 s out of order: 1 of 350 | Fixed: the drain brought it older copies, for which it evicted newer history |
+| 34 | With one recorder mute, 6 of a frequent presser's refusals took 1.3 to 3.1 s. Two others took 10 s, and said "share full" at 79% | Fixed in eb2739c: a flooder waits for neither a silent recorder nor repair |
+| 35 | During a drain, one recorder evicted a session 45 s out of order: 1 of 350 | Fixed in 1cf920e: the drain brought it older copies, for which it evicted newer history |
 | 36 | `doctor --like SESSION`, as the manual has it, never worked on a cluster's session. It asked for options that it does not have | Fixed in 8478144 |
 | 37 | `doctor --like MARK` called a sound game unsafe, and said that it crashed, while the recorders lost power: 1 of 6 | Fixed in 8478144: a failed fetch was blamed on the game |
 | 38 | Once a patch's new state had to start from step 0, the SDK's own new globals counted too. No rebuilt game could take over a recording of a95e6c1: 23 verdicts changed | Fixed in eaba6b4 |
