@@ -172,7 +172,7 @@ def test_libc_leaves_nothing_for_a_temporary_to_carry_into_the_world(doctor, tmp
 
 
 @pytest.mark.parametrize("kind", ["real", "complex", "inverses", "times", "input", "locales",
-                                  "tokens"])
+                                  "tokens", "sign"])
 def test_what_it_lets_a_game_import_is_the_same_on_another_machine(doctor, kind):
     report = doctor(GAMES / "traveller_original.so", "--game-config", kind, *UNSET_BYTES, code=OK,
                     TZ="XYZ-7", LC_ALL="C.UTF-8")

@@ -101,6 +101,12 @@ void split_across_steps(uint64_t number) {
   add_values(std::strtok(number == 1 ? words.data() : nullptr, " ") != nullptr);
 }
 
+void read_the_last_steps_sign(uint64_t number) {
+  add_values(signgam);
+  add_values(std::lgamma(-0.5 / static_cast<double>(number)));
+  if (signgam != -1) tickrec_fail("lgamma() did not give its sign");
+}
+
 constexpr std::pair<std::string_view, void (*)(uint64_t)> kKinds[] = {
     {"real", compute<compute_real, compute_real>},
     {"complex", compute<compute_complex, compute_complex>},
@@ -108,7 +114,8 @@ constexpr std::pair<std::string_view, void (*)(uint64_t)> kKinds[] = {
     {"times", format_times},
     {"input", read_input},
     {"locales", ask_for_locales},
-    {"tokens", split_across_steps}};
+    {"tokens", split_across_steps},
+    {"sign", read_the_last_steps_sign}};
 
 struct World {
   static uint64_t heap_bytes(std::string_view) { return 1 << 20; }

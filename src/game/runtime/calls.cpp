@@ -22,6 +22,8 @@ extern void (*const tickrec_constructors_end[])();
 [[gnu::weak]] void _ZNKSt5ctypeIcE14_M_narrow_initEv(const void* facet);
 // __gnu_cxx::__freeres(), which frees what the C++ runtime allocated as it was loaded.
 void _ZN9__gnu_cxx9__freeresEv();
+// The sign that lgamma() leaves behind, if the game uses it. It lies outside the world.
+[[gnu::weak, gnu::visibility("hidden")]] extern int __signgam;
 }
 
 namespace tickrec::ingame {
@@ -234,6 +236,7 @@ extern "C" void tickrec_carry_out_call() {
   process.may_grow = game.heap_bytes == nullptr && !leaves_world_alone;
   forget_scopes();
   process.rest_of_tokens = nullptr;
+  if (&__signgam != nullptr) __signgam = 0;
   process.may_change_world = !leaves_world_alone;
   process.clock_readings = 0;
   if (process.is_playing) attach_streams();
