@@ -61,6 +61,11 @@ Set 3 keeps its 198 answers and 23 fixes. Set 4 has 193 right, 6 with no answer 
 as it first was. For `tavern-errand-urgent` tickrec names the step in which a reloaded script first adds a key, which the judge allows
 only if the reload also changes certain state.
 
+The judge was right. The world held errands from before the hand-over, which lacked the key, so that step was neither the patch's first
+change nor the window's. A flag that is set before the window and read in it even gave a false difference, since only the keys that the
+reload itself sets were listed as new. Now a key is new too if a `SETFIELD` or `SETTABUP` names it in the patch alone. Waiting until
+a key appears would miss that flag. The price is a needless start from step 0 for a new key of a temporary table.
+
 ## Left as it was
 
 A block that only an offset leads to is still not compared. On paper, doubting every unreached block that is written would doubt

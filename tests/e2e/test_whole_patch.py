@@ -102,6 +102,21 @@ def test_a_scripts_new_counter_has_its_past_and_its_new_constant_needs_none(desk
     assert "sung is new" in report["from_step_0"] and report["first_difference"]["step"] == 125
 
 
+@pytest.mark.parametrize("key, lines, step", [
+    ("encores", ["if step % 30 == 0 then state.encores = (state.encores or 0) + 1 end"], 30),
+    ("bows", ["if step % 30 == 0 then bows = (bows or 0) + 1 end"], 30),
+    # Without its past, this one would lose its voice in step 130.
+    ("tired", ["if step == 50 then state.tired = true end",
+               "if step == 130 and not state.tired then state.voice = 1 end"], 50)])
+def test_a_key_that_a_script_first_sets_in_play_has_its_past(desk, song, key, lines, step):
+    case = [song, "--build", bard(desk, uncommented(*lines)), "--from", 100]
+    report = desk.json("rerun", *case, code=DIFFERS)
+    assert (report["first_step"], report["first_difference"]["step"]) == (0, step)
+    assert f"{key} is new" in report["from_step_0"]
+    report = desk.json("rerun", *case, "--afresh", code=DIFFERS)
+    assert (report["first_step"], report["started_afresh"]) == (100, [f"the Lua key {key}"])
+
+
 def test_a_script_that_is_not_reloaded_is_played_from_step_0(desk):
     file = desk.record("no reload", GAMES / "bard/bard_original.so").file
     report = desk.json("rerun", file, "--build", bard(desk, FIX), code=DIFFERS)

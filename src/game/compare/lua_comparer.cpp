@@ -28,7 +28,7 @@ LuaComparer::LuaComparer(Walk& walk)
       })),
       unwatched_(walk.worlds[kOriginal]),
       stale_(walk.worlds[kOriginal], walk.worlds[kPatched]),
-      new_(walk.worlds[kPatched]) {}
+      new_(walk.worlds[kOriginal], walk.worlds[kPatched]) {}
 
 void LuaComparer::compare(const Part& part) {
   const auto sort = static_cast<Sort>(part.count);
@@ -38,7 +38,10 @@ void LuaComparer::compare(const Part& part) {
   if (!readers_[kOriginal].is_live(objects[kOriginal]) ||
       !readers_[kPatched].is_live(objects[kPatched]))
     return walk_.is_unsettled("it has been collected", [] { return Both<std::string>(); });
-  if (walk_.is_first && sort == Sort::kFunction) stale_.note(objects[kOriginal], objects[kPatched]);
+  if (walk_.is_first && sort == Sort::kFunction) {
+    stale_.note(objects[kOriginal], objects[kPatched]);
+    new_.note_originals_function(objects[kOriginal]);
+  }
   if (walk_.is_first) new_.note_old_object(objects[kPatched]);
   // Two closures of one function are told apart by their upvalues.
   if (!objects[kOriginal].is_function() && is_paired_otherwise(objects)) {

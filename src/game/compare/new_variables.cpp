@@ -7,7 +7,6 @@
 namespace tickrec::types {
 
 std::set<std::string> NewVariables::find() const {
-  if (noted_.empty()) return {};
   std::vector<lua::Variable> variables = noted_;
   std::set<lua::Value> seen = old_objects_;
   for (size_t i = 0; i < variables.size(); ++i) {
@@ -15,16 +14,23 @@ std::set<std::string> NewVariables::find() const {
     if (value.sort == lua::Sort::kFunction && seen.insert(value).second)
       std::ranges::move(patched_.upvalues(value), std::back_inserter(variables));
   }
-  std::set<std::string> assigned;
+  lua::Assigned assigned;
   for (const lua::Value object : seen) {
-    if (object.sort == lua::Sort::kFunction) assigned.merge(patched_.assigned_upvalues(object));
+    if (object.sort != lua::Sort::kFunction) continue;
+    auto [upvalues, keys] = patched_.assigned_by(object);
+    assigned.upvalues.merge(upvalues);
+    assigned.keys.merge(keys);
+  }
+  for (const lua::Value function : originals_functions_) {
+    for (const std::string& key : original_.assigned_by(function).keys) assigned.keys.erase(key);
   }
 
   std::set<std::string> names;
+  for (const std::string& key : assigned.keys) names.insert("the Lua key " + printable(key));
   for (const auto& [name, value, cell] : variables) {
     if (old_cells_.contains(cell)) continue;
     const bool is_new_object = value.is_object() && !old_objects_.contains(value);
-    if (assigned.contains(name) || (!value.is_function() && (cell == 0 || is_new_object)))
+    if (assigned.upvalues.contains(name) || (!value.is_function() && (cell == 0 || is_new_object)))
       names.insert(printable(name));
   }
   return names;

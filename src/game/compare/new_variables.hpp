@@ -9,22 +9,27 @@
 namespace tickrec::types {
 
 // Finds the state that a reloaded script has and the old one had not, such as a new counter. It is
-// told of the patched world's values as a comparison first meets them.
+// told of values as a comparison first meets them.
 class NewVariables {
  public:
-  explicit NewVariables(const WorldView& patched) : patched_(patched) {}
+  NewVariables(const WorldView& original, const WorldView& patched)
+      : original_(original), patched_(patched) {}
 
-  // These have a counterpart in the original.
+  void note_originals_function(lua::Value function) { originals_functions_.push_back(function); }
+  // These are the patched world's, and have a counterpart in the original.
   void note_old_object(lua::Value object) { old_objects_.insert(object); }
   void note_old_cell(uint64_t cell) { old_cells_.insert(cell); }
   // These have none. A table's entry has no cell.
   void note(lua::Variable variable) { noted_.push_back(std::move(variable)); }
 
   // Their names. Only code, and a local that no function assigns to, is known to be constant.
+  // A key that only the new script assigns to counts too, though no table may have it yet.
   std::set<std::string> find() const;
 
  private:
+  lua::Reader original_;
   lua::Reader patched_;
+  std::vector<lua::Value> originals_functions_;
   std::set<lua::Value> old_objects_;
   std::set<uint64_t> old_cells_;
   std::vector<lua::Variable> noted_;

@@ -31,7 +31,8 @@ struct Proto {
   static constexpr uint64_t kUpvaldescBytes = 16, kLocVarBytes = 16, kStartpc = 8, kEndpc = 12;
 };
 struct Instruction {  // From lopcodes.h.
-  static constexpr uint32_t kOpcodeMask = 0x7f, kSetupval = 10, kPosB = 16;
+  static constexpr uint32_t kOpcodeMask = 0x7f, kPosB = 16;
+  static constexpr uint32_t kSetupval = 10, kSettabup = 15, kSetfield = 18;
 };
 struct Udata {
   static constexpr uint64_t kNuvalue = 10, kLen = 16, kMetatable = 24, kBareMemory = 32, kUv = 40;
@@ -238,24 +239,28 @@ uint64_t Reader::hash_prototype(uint64_t prototype, int depth, std::set<uint64_t
   return hash;
 }
 
-std::set<std::string> Reader::assigned_upvalues(Value function) const {
-  std::set<std::string> names;
-  add_assigned_upvalues(world_.read(function.bits + Closure::kCode), 0, names);
-  return names;
+Assigned Reader::assigned_by(Value function) const {
+  Assigned assigned;
+  add_assigned(world_.read(function.bits + Closure::kCode), 0, assigned);
+  return assigned;
 }
 
-void Reader::add_assigned_upvalues(uint64_t prototype, int depth,
-                                   std::set<std::string>& names) const {
+void Reader::add_assigned(uint64_t prototype, int depth, Assigned& assigned) const {
   if (depth == kDeepestFunctions) fail(Cause::kDamaged, "a Lua function is damaged");
   const auto array = [&](uint64_t offset) { return world_.read(prototype + offset); };
   for (uint64_t i = 0; i < world_.read<uint32_t>(prototype + Proto::kSizecode); ++i) {
     const auto instruction = world_.read<uint32_t>(array(Proto::kCode) + 4 * i);
-    if ((instruction & Instruction::kOpcodeMask) != Instruction::kSetupval) continue;
+    const uint32_t opcode = instruction & Instruction::kOpcodeMask;
     const uint64_t index = static_cast<uint8_t>(instruction >> Instruction::kPosB);
-    names.insert(name_at(array(Proto::kUpvalues) + index * Proto::kUpvaldescBytes, index + 1));
+    if (opcode == Instruction::kSetupval) {
+      assigned.upvalues.insert(
+          name_at(array(Proto::kUpvalues) + index * Proto::kUpvaldescBytes, index + 1));
+    } else if (opcode == Instruction::kSettabup || opcode == Instruction::kSetfield) {
+      assigned.keys.emplace(text(value_at(array(Proto::kK) + index * kValueBytes)));
+    }
   }
   for (uint64_t i = 0; i < world_.read<uint32_t>(prototype + Proto::kSizep); ++i)
-    add_assigned_upvalues(world_.read(array(Proto::kP) + 8 * i), depth + 1, names);
+    add_assigned(world_.read(array(Proto::kP) + 8 * i), depth + 1, assigned);
 }
 
 std::pair<uint64_t, uint64_t> Reader::memory(Value userdata) const {

@@ -56,6 +56,12 @@ struct Frame {
   std::vector<Variable> locals;
 };
 
+// The names that some code assigns to.
+struct Assigned {
+  std::set<std::string> upvalues;
+  std::set<std::string> keys;  // Of any table, the globals too. Only those that it spells out.
+};
+
 class Reader {
  public:
   // Told of each range that is read and that may change while its object lives.
@@ -83,8 +89,8 @@ class Reader {
   uint64_t code_hash(Value function) const;
   // Its own, and that of each function that it can make.
   std::set<uint64_t> code_hashes_within(Value function) const;
-  // The names of the upvalues that it, or a function that it can make, assigns to.
-  std::set<std::string> assigned_upvalues(Value function) const;
+  // By it, or by a function that it can make.
+  Assigned assigned_by(Value function) const;
   // The address and the size of a userdata's bytes.
   std::pair<uint64_t, uint64_t> memory(Value userdata) const;
   // Outermost first. A thread with no call in progress has one frame, of what is on its stack.
@@ -97,7 +103,7 @@ class Reader {
   BytesView watched(uint64_t address, uint64_t size) const;
   std::string name_at(uint64_t address, uint64_t otherwise) const;
   uint64_t hash_prototype(uint64_t prototype, int depth, std::set<uint64_t>* all) const;
-  void add_assigned_upvalues(uint64_t prototype, int depth, std::set<std::string>& names) const;
+  void add_assigned(uint64_t prototype, int depth, Assigned& assigned) const;
   Frame frame_of(uint64_t call) const;
 
   WorldView world_;
