@@ -72,6 +72,7 @@ def test_a_marks_screenshots_and_its_rerun_are_served(make_cluster):
         image = api.send("GET", f"/api/v1/{path}")
         assert (image.getheader("Content-Type"), image.content[1:4]) == ("image/png", b"PNG")
     assert api.json("GET", f"{mark}/rerun/report")
+    assert api.json("GET", f"{mark}/rerun/report?ignore=a,b&afresh=1")["verdict"] == "identical"
     api.json("GET", f"{mark}/rerun/nonsense", status=400)
 
 

@@ -159,8 +159,8 @@ void add_recording_routes(http::Site& site, const Backend& backend) {
                        const std::vector<std::string>& parameters = {}) {
     site.add({"GET", "/api/v1/" + path, kReaders, std::bind_front(answer, backend), parameters});
   };
-  const std::vector<std::string> of_views{"from", "to",    "build", "check", "step",
-                                          "path", "limit", "count", "every"};
+  const std::vector<std::string> of_views{"from",  "to",    "build", "check",  "step",  "path",
+                                          "limit", "count", "every", "ignore", "afresh"};
   add("marks/*/timeline", get_timeline<locate_mark>);
   add("marks/*/thumbnail", get_thumbnail);
   add("marks/*/rerun/*", ask_worker, of_views);
