@@ -260,6 +260,24 @@ def test_a_doubtful_patch_is_played_from_step_0_or_is_inconclusive(cluster, brow
     assert len(browser.all(".world")) == 1 and not browser.all(".differs")
 
 
+def test_a_late_mark_is_compared_afresh_with_a_patch_that_adds_a_field(cluster, browser, tmp_path):
+    game, patch = (BUILD / f"tests/rerun/miller_{variant}.so"
+                   for variant in ["original", "new_root_field"])
+    mark = compare(cluster, browser, Desk(tmp_path).record_late("0", game), patch)
+    browser.expect(".difference .banner", "pads_used is new")
+    report = cluster.json("rerun", mark, "--build", patch, "--afresh", code=1)
+    step, field = report["first_difference"]["step"], report["first_difference"]["fields"][0]
+
+    browser.click(".difference .afresh")
+    for _ in ["after the click", "from its link"]:
+        browser.expect(".difference h2", f"First difference: step {step}")
+        browser.expect(".difference .hint", f"Started afresh: {report['started_afresh'][0]}")
+        browser.expect(".values .differs", field["path"] + field["original"] + field["patched"])
+        assert not browser.all(".afresh")
+        wait_until(lambda: f"step={step}" in browser.driver.current_url, "the step has its link")
+        browser.driver.refresh()
+
+
 def test_marks_are_triaged_by_keyboard_and_their_text_stays_text(cluster, browser):
     Recorded(cluster, 100, steps=200)  # Its going from the list shows that the search is done.
     room = Recorded(cluster, 100, 200, 300, steps=400, note=HOSTILE)

@@ -119,6 +119,7 @@ export interface Report {
   } | null;
   patched: { stop: { step: number } | null };
   carried_over: string[];
+  started_afresh: string[];
   not_compared?: string[];
 }
 

@@ -8,8 +8,9 @@ function quoted(word: string): string {
   return /^\w[\w.]*$/.test(word) ? word : `'${word.replace(/[^\w.[\]]/g, "")}'`;
 }
 
-export function rerunCommand({ mark, build }: Scene): string {
-  return `tickrec rerun ${shortId(mark.value.id)}${build ? " --build PATCHED.so" : ""}`;
+export function rerunCommand({ mark, build, afresh }: Scene): string {
+  const patch = `${build ? " --build PATCHED.so" : ""}${afresh ? " --afresh" : ""}`;
+  return `tickrec rerun ${shortId(mark.value.id)}${patch}`;
 }
 
 function commandsOf(scene: Scene): string[] {

@@ -25,9 +25,15 @@ let sent: { key: string; report: Report } | undefined;
 const keyOf = (mark: string, { first, last }: Steps, build: string) =>
   [mark, first, last, build].join();
 
-export async function reportOn(mark: string, steps: Steps, build: string, signal: AbortSignal) {
-  if (sent?.key === keyOf(mark, steps, build)) return sent.report;
-  const params = { from: steps.first, to: steps.last, build };
+export async function reportOn(
+  mark: string,
+  steps: Steps,
+  build: string,
+  afresh: Scene["afresh"],
+  signal: AbortSignal,
+) {
+  if (!afresh && sent?.key === keyOf(mark, steps, build)) return sent.report;
+  const params = { from: steps.first, to: steps.last, build, afresh };
   return get<Report>(`marks/${mark}/rerun/report`, params, signal);
 }
 
@@ -68,6 +74,13 @@ export function differenceIn({ verdict, first_difference }: Report): Report["fir
 function toneOf(verdict: string): Tone {
   if (verdict === "proved") return "good";
   return ["crashed", "diverged", "still_fails"].includes(verdict) ? "bad" : "warn";
+}
+
+/** Offered where the verdict's own advice is `--afresh`. */
+function afreshButton({ mark, playhead, build, afresh }: Scene, { advice }: Report): Child {
+  const { first: from, last: to } = playhead.steps;
+  const again = () => navigate(address(`/marks/${mark.value.id}`, { build, afresh: 1, from, to }));
+  return !afresh && advice?.includes("--afresh") && button("afresh", again, "Compare afresh");
 }
 
 function explanation(scene: Scene, report: Report): Child[] {
@@ -112,6 +125,7 @@ export function differencePanel(scene: Scene, report: Report): HTMLElement {
     ...(report.from_step_0
       ? [`The patch was played from step 0. ${messageOf(report.from_step_0)}`]
       : []),
+    ...report.started_afresh.map((name) => `Started afresh: ${name}`),
     ...report.carried_over.map((note) => `Carried over: ${note}`),
     ...(report.not_compared ?? []).map((part) => `Not compared: ${part}`),
   ];
@@ -119,6 +133,7 @@ export function differencePanel(scene: Scene, report: Report): HTMLElement {
   const heading = [
     h("h2", "", difference ? `First difference: step ${difference.step}` : "Patched build"),
     badge(toneOf(headline), "", headline.replace("_", " ")),
+    afreshButton(scene, report),
     h("span", "spacer"),
     link(`/marks/${scene.mark.value.id}`, "", "Close"),
   ];

@@ -107,11 +107,13 @@ function keepFresh({ mark, surroundings, held, signal }: Scene): void {
   poll(signal, () => (isYoung() ? 1000 : 20_000), refresh);
 }
 
+const afreshIn = (query: URLSearchParams) => (query.get("afresh") === "1" ? 1 : undefined);
+
 /** If it cannot be had, as when a link outlives the worker's copy of a build, the mark opens alone. */
 async function comparisonOf(mark: Mark, steps: Steps, { query, signal }: Visit) {
   const build = query.get("build");
   if (!build) return undefined;
-  return reportOn(mark.id, steps, build, signal).catch((error: unknown) => {
+  return reportOn(mark.id, steps, build, afreshIn(query), signal).catch((error: unknown) => {
     if (!signal.aborted) toast(`The comparison cannot be shown. ${messageOf(error)}`, "bad");
     return undefined;
   });
@@ -133,6 +135,7 @@ export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
   const steps = stepsToPlay(mark, held, query);
   const report = await comparisonOf(mark, steps, visit);
   const build = report?.build;
+  const afresh = report && afreshIn(query);
   const firstDifference = report && (differenceIn(report) ?? report.patched.stop)?.step;
   const differsHere = firstDifference !== undefined && contains(steps, firstDifference);
 
@@ -143,7 +146,7 @@ export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
   const patched =
     build &&
     report.verdict !== "inconclusive" &&
-    new Film(new Rerun({ ...options, build }), playhead.step);
+    new Film(new Rerun({ ...options, build, afresh }), playhead.step);
   const lostFrom = steps.first === mark.window.first ? mark.asked.first : steps.first;
   const scene: Scene = {
     mark: new Watched(mark),
@@ -153,6 +156,7 @@ export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
     lastStep: new Watched(steps.last),
     firstShown: clamp(lostFrom, steps.first - MOST_STEPS, steps.first),
     build,
+    afresh,
     films: patched ? [original, patched] : [original],
     path: new Watched(query.get("path") ?? (report && firstDifferingPath(report)) ?? ""),
     client: new Watched(

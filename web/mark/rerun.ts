@@ -10,6 +10,7 @@ export interface RerunOptions {
   steps: Steps;
   /** A patched build that the worker already has. */
   build?: string;
+  afresh?: 1;
   /** The step that is wanted first. */
   opening: number;
   signal: AbortSignal;
@@ -74,8 +75,8 @@ export class Rerun {
   }
 
   private ask<T>(getter: typeof getExact, view: string, params: Params): Promise<T> {
-    const { mark, steps, build, signal } = this.options;
-    const all = { from: steps.first, to: steps.last, build, ...params };
+    const { mark, steps, build, afresh, signal } = this.options;
+    const all = { from: steps.first, to: steps.last, build, afresh, ...params };
     return getter<T>(`marks/${mark}/rerun/${view}`, all, signal);
   }
 }

@@ -22,6 +22,8 @@ export interface Scene {
   firstShown: number;
   /** The patched build, in a comparison. */
   build: string | undefined;
+  /** Set if its new state starts with no past. */
+  afresh: 1 | undefined;
   /** The original's, then the patched build's if there is one whose world can be trusted. */
   films: [Film] | [Film, Film];
   /** The value in the inspector, such as "enemies[412]". Empty for the whole world. */

@@ -26,9 +26,9 @@ export function stretchIn(query: URLSearchParams, held: Steps): Steps | undefine
 }
 
 /** The stretch that has `step`, with the same comparison. It opens at `opening`, or as usual. */
-function addressOf({ mark, held, build }: Scene, step: number, opening?: number): string {
+function addressOf({ mark, held, build, afresh }: Scene, step: number, opening?: number): string {
   const { first, last } = stretchAround(step, mark.value, held.value);
-  const comparison = build && { build, from: first, to: last };
+  const comparison = build && { build, afresh, from: first, to: last };
   return address(`/marks/${mark.value.id}`, { step: opening, ...comparison });
 }
 

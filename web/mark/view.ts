@@ -21,13 +21,13 @@ import { WorldPanel } from "./world";
 /** Browsers limit how often a page may rewrite its address. */
 const ADDRESS_PAUSE_MS = 150;
 
-function linkTo({ mark, playhead, path, client, build }: Scene): string {
+function linkTo({ mark, playhead, path, client, build, afresh }: Scene): string {
   return address(`/marks/${mark.value.id}`, {
     step: playhead.step.value,
     path: path.value,
     client: client.value === mark.value.client ? undefined : client.value,
     // A patch takes over at the first step, so another first step would be another comparison.
-    ...(build && { build, from: playhead.steps.first, to: playhead.steps.last }),
+    ...(build && { build, afresh, from: playhead.steps.first, to: playhead.steps.last }),
   });
 }
 
