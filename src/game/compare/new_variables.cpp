@@ -6,6 +6,20 @@
 
 namespace tickrec::types {
 
+// By way of upvalues too, since a local function that the patch renames has no counterpart.
+std::set<std::string> NewVariables::originals_keys() const {
+  std::set<std::string> keys;
+  std::set<lua::Value> seen;
+  for (std::vector<lua::Value> waiting = originals_functions_; !waiting.empty();) {
+    const lua::Value value = waiting.back();
+    waiting.pop_back();
+    if (value.sort != lua::Sort::kFunction || !seen.insert(value).second) continue;
+    keys.merge(original_.assigned_by(value).keys);
+    for (const lua::Variable& upvalue : original_.upvalues(value)) waiting.push_back(upvalue.value);
+  }
+  return keys;
+}
+
 std::set<std::string> NewVariables::find() const {
   std::vector<lua::Variable> variables = noted_;
   std::set<lua::Value> seen = old_objects_;
@@ -21,9 +35,7 @@ std::set<std::string> NewVariables::find() const {
     assigned.upvalues.merge(upvalues);
     assigned.keys.merge(keys);
   }
-  for (const lua::Value function : originals_functions_) {
-    for (const std::string& key : original_.assigned_by(function).keys) assigned.keys.erase(key);
-  }
+  for (const std::string& key : originals_keys()) assigned.keys.erase(key);
 
   std::set<std::string> names;
   for (const std::string& key : assigned.keys) names.insert("the Lua key " + printable(key));

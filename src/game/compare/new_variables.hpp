@@ -27,6 +27,8 @@ class NewVariables {
   std::set<std::string> find() const;
 
  private:
+  std::set<std::string> originals_keys() const;
+
   lua::Reader original_;
   lua::Reader patched_;
   std::vector<lua::Value> originals_functions_;
