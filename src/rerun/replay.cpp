@@ -267,7 +267,8 @@ void Replay::advance() {
   try {
     arrive(receive_next_step());
   } catch (const Unrecorded& unrecorded) {
-    if (!options_.verify || !next_record().messages) throw;
+    if (!options_.verify) throw;
+    if (!next_record().messages) throw PastLiveRoomsDeath(unrecorded);
     throw Stopped({Stop::Kind::kDiverged, step_ + 1, unrecorded.what_it_does()});
   }
   if (options_.verify) verify();

@@ -137,7 +137,7 @@ std::string findings(const Report& report) {
   text += unverified_lines(report.unverified);
   if (report.outlived_live_room) {
     text +=
-        "The live room died in a step that the re-run finished, so the cause lies outside the "
+        "The live room died at a point that the re-run passed, so the cause lies outside the "
         "game.\n";
   }
   text += check_lines(report.original, "original");

@@ -46,7 +46,7 @@ struct Report {
 
   Side original;
   StepSet unverified;               // The live room has no hash of these.
-  bool outlived_live_room = false;  // It finished a step in which the live room died.
+  bool outlived_live_room = false;  // It passed the point at which the live room died.
   std::vector<StateHash> hashes;    // Of the original, if asked for.
   std::optional<StateHash> full_hash;
   // After a divergence: what differs from the next live checkpoint.

@@ -44,4 +44,11 @@ class Unrecorded : public Error {
   std::string what_;
 };
 
+// The recorded build has, in the step in which the live room died. So that died before it got there.
+class PastLiveRoomsDeath : public Unrecorded {
+ public:
+  explicit PastLiveRoomsDeath(const Unrecorded& read)
+      : Unrecorded(read.what_it_does() + ", since the live room died first") {}
+};
+
 }  // namespace tickrec::rerun

@@ -49,6 +49,8 @@ void Timeline::play(Replay& replay, const Progress& progress) {
   } catch (const Stopped& stopped) {
     stop_ = stopped.stop();
     if (stop_->kind != Stop::Kind::kDiverged) unfinished_ = replay.next_record();
+  } catch (const PastLiveRoomsDeath&) {
+    unfinished_ = replay.next_record();
   }
 }
 

@@ -18,7 +18,7 @@ class Timeline {
   // They end early if the game stopped.
   StepRange steps() const { return {first_, first_ + (moments_.size() - 1)}; }
   const std::optional<Stop>& stop() const { return stop_; }
-  // The step in which it crashed or hung, or null.
+  // The step in which it crashed or hung, or could not follow a live room that died. Or null.
   const StepRecord* unfinished() const { return unfinished_ ? &*unfinished_ : nullptr; }
 
   // These throw kInvalid for a step that is not among steps().

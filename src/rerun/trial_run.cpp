@@ -53,6 +53,8 @@ class TrialRun {
   Report run() {
     try {
       run_builds();
+    } catch (const PastLiveRoomsDeath&) {
+      throw;
     } catch (const Unrecorded& unrecorded) {
       if (!trial_.patched) throw;
       report_.doubt = {
@@ -333,11 +335,9 @@ class TrialRun {
   std::optional<ControlRun> control_;
 };
 
-}  // namespace
-
 // A game that keeps state outside its world, or hands the world to the system, can diverge only
 // because of a short cut. So the plain way has the last word.
-Report run_steps(Recording& recording, const Trial& trial, StageTimes& stage_times) {
+Report run_either_way(Recording& recording, const Trial& trial, StageTimes& stage_times) {
   if (!trial.hash_from_scratch) {
     try {
       TrialRun quick(recording, trial, stage_times, Way::kQuick);
@@ -348,6 +348,21 @@ Report run_steps(Recording& recording, const Trial& trial, StageTimes& stage_tim
     }
   }
   return TrialRun(recording, trial, stage_times, Way::kPlain).run();
+}
+
+}  // namespace
+
+Report run_steps(Recording& recording, const Trial& trial, StageTimes& stage_times) {
+  try {
+    return run_either_way(recording, trial, stage_times);
+  } catch (const PastLiveRoomsDeath&) {
+    if (trial.steps.count() == 1) throw;
+    Trial finished = trial;
+    finished.steps.last = trial.steps.last - 1;
+    Report report = run_either_way(recording, finished, stage_times);
+    report.outlived_live_room = true;
+    return report;
+  }
 }
 
 }  // namespace tickrec::rerun

@@ -162,15 +162,27 @@ def play(desk, files):
     return done, file
 
 
-def test_a_step_that_crashes_on_what_it_read_crashes_again(tmp_path):
-    desk, files = Desk(tmp_path), make_files(tmp_path / "files")
-    (files / "crash").write_text("now")
+def crash_in_step_190(folder, when):
+    desk, files = Desk(folder), make_files(folder / "files")
+    (files / "crash").write_text(when)
     _, file = play(desk, files)
     shutil.rmtree(files)
-    wait_until(lambda: desk.tickrec("export", file, "-o", tmp_path / "probe",
+    wait_until(lambda: desk.tickrec("export", file, "-o", folder / "probe",
                                     code=None).returncode == 0, "the file has a mark")
+    return desk, file
+
+
+def test_a_step_that_crashes_on_what_it_read_crashes_again(tmp_path):
+    desk, file = crash_in_step_190(tmp_path, "now")
     stop = desk.json("rerun", file, code=None)["original"]["stop"]
     assert (stop["kind"], stop["step"]) == ("crashed", 190) and "signal 6" in stop["how"]
+
+
+def test_a_room_that_is_killed_before_it_reads_reruns_up_to_that_step(tmp_path):
+    desk, file = crash_in_step_190(tmp_path, "before the next read")
+    report = desk.json("rerun", file)
+    assert (report["verdict"], report["last_step"]) == ("identical", 189)
+    assert report["outlived_live_room"]
 
 
 def test_a_step_that_reads_more_than_the_limit_is_a_gap_and_the_room_plays_on(tmp_path):

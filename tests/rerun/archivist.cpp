@@ -183,8 +183,17 @@ struct World {
 #elif defined(NEW_ASSET)
     if (number == 130) std::ifstream("./bard/bard.lua").read(reinterpret_cast<char*>(&speed), 1);
 #endif
-    if (number == 190 && access(path("crash").c_str(), F_OK) == 0 && read_whole("crash") == "now")
-      std::abort();
+    if (number == 190 && access(path("crash").c_str(), F_OK) == 0) crash();
+  }
+
+  void crash() {
+    if (read_whole("crash") == "now") std::abort();
+    const std::string on_the_rooms_disk = path("crash");
+    {
+      const tickrec::OutsideWorld outside;  // As if it were killed just here.
+      if (access(on_the_rooms_disk.c_str(), F_OK) == 0) std::abort();
+    }
+    read_whole("mods/b");
   }
 
   std::vector<Visitor> visitors = std::vector<Visitor>(3);
