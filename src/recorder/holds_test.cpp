@@ -58,6 +58,35 @@ TEST_F(Holding, AShortcutIsNamedWhileItArrivesButIsNoHold) {
   EXPECT_EQ(listed->outcome->arriving().SerializeAsString(), hold.pieces(0).SerializeAsString());
 }
 
+TEST_F(Holding, OfAllReservationsOnlyTheShortcutIsNamed) {
+  using format::Hold;
+  const Keep window = held_on(machine);
+  const auto reserve = [&](Hold::Purpose purpose) {
+    Keep request = window;
+    Hold& hold = *request.mutable_hold();
+    hold.set_id(client.host().random.id<HoldId>().bytes());
+    hold.set_purpose(purpose);
+    hold.clear_pieces();
+    *hold.add_pieces() = piece(Piece::SHORTCUT, 5, 5, 10'000, 4);
+    EXPECT_EQ(ask(machine, request).answer(), Keep::Reply::MISSING);
+    return hold.pieces(0);
+  };
+  for (const auto purpose :
+       {Hold::WINDOW, Hold::WIDENED, Hold::AFTERMATH, Hold::LEAD_UP, Hold::CLIENTS}) {
+    reserve(purpose);
+    EXPECT_FALSE(holds_on(machine, window).has_arriving()) << purpose;
+  }
+
+  // The first list must leave the reservation whole for the second.
+  const Piece shortcut = reserve(Hold::SHORTCUT);
+  for (int list = 0; list < 2; ++list) {
+    const protocol::ListHolds::Reply listed = holds_on(machine, window);
+    EXPECT_EQ(listed.arriving().SerializeAsString(), shortcut.SerializeAsString());
+    EXPECT_EQ(listed.holds_size(), 1);
+    EXPECT_EQ(listed.damaged_size(), 0);
+  }
+}
+
 TEST_F(Holding, NamesExactlyWhatItLacks) {
   Room room = new_room();
   std::vector<Piece> pieces = play(room, 30);
