@@ -42,13 +42,11 @@ bool is_tombstone(const Place& place) {
 // A restart reads every record, dead or not, so these do not wait until the disk is full.
 // Tombstones are left where they are: they are about to be archived, and would then lie dead
 // somewhere else.
-bool slows_a_restart(const Segment& segment, bool holds_are_leaving) {
+bool slows_a_restart(const Segment& segment) {
   const uint64_t least_gain_bytes = segment.closed() ? kLeastGainBytes : kLeastOpenGainBytes;
-  // A dead hold costs a restart as much as a live one, and holds are few beside pieces. But while
-  // they are leaving, as in a drain, those that were rewritten would be the next to go.
-  const bool soon = segment.lane() == Lane::kHolds && !holds_are_leaving;
+  // A dead hold costs a restart as much as a live one, and holds are few beside pieces.
   const uint64_t live_bytes = segment.live_bytes();
-  const uint64_t most_dead_bytes = soon ? live_bytes / 8 : 3 * live_bytes;
+  const uint64_t most_dead_bytes = segment.lane() == Lane::kHolds ? live_bytes / 8 : 3 * live_bytes;
   if (segment.has_objects() || is_reserve(segment) ||
       live_bytes + most_dead_bytes + least_gain_bytes > segment.size())
     return false;
@@ -58,12 +56,10 @@ bool slows_a_restart(const Segment& segment, bool holds_are_leaving) {
 
 }  // namespace
 
-Reclaimer::Reclaimer(os::Loop& loop, Volume& volume, History& history, const Holds& holds,
-                     Changes& changes)
+Reclaimer::Reclaimer(os::Loop& loop, Volume& volume, History& history, Changes& changes)
     : loop_(loop),
       volume_(volume),
       history_(history),
-      holds_(holds),
       changes_(changes),
       budget_(volume.budget_bytes()),
       wanted_(loop),
@@ -177,10 +173,9 @@ std::vector<std::shared_ptr<Segment>> Reclaimer::empty_segments() const {
 std::shared_ptr<Segment> Reclaimer::segment_to_compact() const {
   const bool short_of_room = volume_.used_bytes() + wanted_bytes_ > budget_.calm();
   const uint64_t segment_bytes = Budget(volume_.budget_bytes()).segment_bytes();
-  const bool holds_are_leaving = !holds_.lately_moved().empty();
   std::shared_ptr<Segment> best;
   for (const auto& [id, segment] : volume_.segments()) {
-    if (segment->suspect() || slows_a_restart(*segment, holds_are_leaving)) return segment;
+    if (segment->suspect() || slows_a_restart(*segment)) return segment;
     if (!short_of_room || !gains_from_compaction(*segment, segment_bytes)) continue;
     if (!best || live_fraction(*segment) < live_fraction(*best)) best = segment;
   }

@@ -4,7 +4,6 @@
 
 #include "os/scope.hpp"
 #include "recorder/eviction.hpp"
-#include "recorder/holds.hpp"
 
 namespace tickrec::recorder {
 
@@ -14,7 +13,7 @@ class Reclaimer {
  public:
   enum class Writer : uint8_t { kStream, kHold };
 
-  Reclaimer(os::Loop& loop, Volume& volume, History& history, const Holds& holds, Changes& changes);
+  Reclaimer(os::Loop& loop, Volume& volume, History& history, Changes& changes);
   void start() { tasks_.spawn(run()); }
 
   bool has_room(uint64_t bytes, Writer writer) const;
@@ -41,7 +40,6 @@ class Reclaimer {
   os::Loop& loop_;
   Volume& volume_;
   History& history_;
-  const Holds& holds_;
   Changes& changes_;
   Budget budget_;              // Of the volume's capacity.
   uint64_t wanted_bytes_ = 0;  // The most that any waiting writer needs.

@@ -154,29 +154,6 @@ TEST_F(Repairing, OfFourThatAreAllToldToLeaveThreeStay) {
   }
 }
 
-TEST_F(Repairing, HoldsAreCompactedOnlyOnceTheyHaveStoppedLeaving) {
-  const std::vector<Machine*> m = holders({"", "", "", ""});
-  Room room = new_room();
-  const std::vector<Piece> pieces = play(room, 10);
-  std::vector<Keep> staying;
-  std::vector<Keep> leaving;
-  for (int i = 0; i < 400; ++i) {
-    const Keep& made = (i % 2 == 0 ? staying : leaving).emplace_back(keep_of(room, pieces));
-    for (Machine* machine : m) ASSERT_EQ(keep(*machine, made), Keep::Reply::HELD);
-  }
-  for (const Keep& spare : leaving) {
-    request = spare;
-    ask(*m[0], drop_order({m[1], m[2], m[3]}));
-    universe.run_for(100ms);
-  }
-  EXPECT_EQ(m[0]->counter("written_compaction_bytes"), 0U);
-
-  universe.run_for(15s);
-  EXPECT_GT(m[0]->counter("written_compaction_bytes"), 0U);
-  m[0]->lose_power();
-  for (const Keep& kept : staying) EXPECT_TRUE(has(*m[0], kept));
-}
-
 TEST_F(Repairing, AHoldCallCancelsLeaving) {
   const std::vector<Machine*> m = holders({"", "", "", "", ""});
   universe.wires.cut("m0", "m4");  // So that it waits a while, with three confirmations.

@@ -57,7 +57,7 @@ Store::Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, doub
       ledger(host, folder, volume, changes),
       holds(host.loop, volume, objects, changes),
       neighbours(host.loop, volume),
-      reclaimer(host.loop, volume, history, holds, changes),
+      reclaimer(host.loop, volume, history, changes),
       loop_(host.loop),
       tombstone_recency_(tombstone_recency),
       share_bytes_(Budget(budget_bytes).share(mark_share)),
