@@ -47,5 +47,23 @@ then a starved gateway. The cause was a rule for gateways that are away: a recor
 A recorder that is listing counts as silent. The rule now applies only after a report has failed. The gateway also answered each 200 reported releases with up to 5,000 that the
 recorder was about to report, and now names 200 while more is to come.
 
-The same script drains a recorder of its 30,000 marks in 27 to 108 s on a busy computer, where one run of a95e6c1 took 14. The cause was not found. About half of the gateway's work
-then is the command's question how far it has come, which reads every mark, but a95e6c1 asked as often.
+## A drain that seemed slower
+
+The same script drained a recorder in 27 to 108 s on a busy computer, where one run of a95e6c1 took 14. Three pairs of runs on fresh clusters also looked like a regression:
+20, 12 and 27 s for a95e6c1, and 27, 22 and 44 s for 2442d4c. So each version then drained the same 30,000 of 50,000 marks, from copies of folders that a95e6c1 had filled.
+They took turns in a rotating order on ten cores, at a load average of 12 to 102.
+
+| | Seconds | Median | The drained recorder wrote, MB |
+|---|---|--:|--:|
+| a95e6c1 | 43, 39, 38, 18, 22 | 38 | 3 |
+| 2442d4c | 43, 22, 36, 28, 37 | 36 | 77 to 81 |
+| Compaction put off while holds leave (39cab70, not kept) | 25, 24, 41, 37, 18, 57 | 31 | 18 to 23 |
+
+**No regression shows**, though this noise would hide one of a third. For the same work, a95e6c1's own gateway took from 8.5 to 23 s of CPU. The run of 108 s was not repeated,
+and these runs had neither the script's long session nor its large world.
+
+- **The script's drains are not of one size.** a95e6c1 gave the first recorder 29,800 to 30,200 marks in six fills. 2442d4c gave it from 0 to 42,200 in eight, probably because
+  rooms of one map now meet on the same recorders while those are not busy.
+- **The one new cost in the profile is compaction**, at 22% of the drained recorder's CPU: it rewrites holds that are about to leave. Putting that off saved no time that could be told from the noise.
+- Both versions spend about a quarter of their CPU in `malloc` and `free`. The command's question how far it has come reads every mark, which was a quarter of the gateway's work.
+- In both, history is copied only once the spare copies have been dropped, 2 to 18 s after the last mark is safe. Copying it first was not tried.
