@@ -46,8 +46,27 @@ These are the 20 one-core machines of [pausing-for-presses.md](pausing-for-press
 
 We had expected faster answers, and got a third of the late steps. With `fleet.toml`'s rooms, first bases at 8 or 12 MB/s ended no sooner than at 4, since the cores were full.
 
+## A room's first step
+
+That change made step 0 the slowest by far. A new session starts at 0, and an uplink lowered it only at its next poll, when its room was already stepping and its first base had begun.
+In `capture-bench --scenario 4x-brawl`, the rooms share a session, so each of the four uplinks then weighed as much as all the rooms together.
+
+These are recorded plays of 300 steps, in turn, on one core of a machine so busy that most plays fell behind.
+
+| | Plays | Worst step of a play by the wall clock, ms | Plays in which that was step 0 or 1 |
+|---|--:|--:|--:|
+| Lowered at the next poll | 18 | 82 to 225 | 18 |
+| The same, and never raised | 18 | 73 to 250 | 18 |
+| The same, with a session for each room | 18 | 30 to 107 | 5 |
+| In the room's session | 18 | 20 to 102 | 1 |
+| Lowered as the uplink starts | 18 | 27 to 108 | 1 |
+
+We had also suspected the raise for a closing room, but the second row clears it. An uplink now lowers its session just before it lets its room step.
+Any sooner would make opening a room wait on a process of low priority. In four pairs of plays of 120 steps, the worst step fell from between 156 and 184 ms to between 86 and 122, and was never step 0.
+
 ## Still open
 
+- Linux lets ordinary users change sessions' niceness ten times a second in all. When many rooms open at once, some uplinks stay at 0 until a later poll. The plays above ran as root.
 - A step gets most of the core, not all of it, so a few are still late. Strict priority needs privileges, or `SCHED_IDLE`, under which any busy program would starve a recorder.
 - Only a process that leads its session changes the session's niceness. A re-run in a terminal does not, and in separate containers only their CPU weights count.
 - Where a control group shares out the processor, as in most containers, sessions count for nothing. An uplink then stays at 8 through a press, and only the pauses help it.

@@ -125,8 +125,8 @@ os::Task<> answer_doorbell(os::RealHost& real, shared_memory::SharedFeed& room,
   }
 }
 
-os::Task<> adjust_priority(uplink::Uplink& uplink) {
-  for (uplink::SessionPriority priority;;) priority.set(co_await uplink.is_awaited_at_next_poll());
+os::Task<> adjust_priority(uplink::SessionPriority& priority, uplink::Uplink& uplink) {
+  for (;;) priority.set(co_await uplink.is_awaited_at_next_poll());
 }
 
 enum class Ending : uint8_t { kSaved, kOutOfTime, kStopped };
@@ -150,11 +150,14 @@ os::Task<Ending> serve(os::RealHost& real, shared_memory::SharedFeed& room, upli
   // The first base is claimed before the room may step, or a fast one could outrun it.
   uplink.poll();
   co_await os::yield(real.loop());
+  // The next poll would be too late for the room's first step (journal/giving-way.md).
+  uplink::SessionPriority priority;
+  priority.set(/*is_awaited=*/false);
   room.hello();
 
   os::Scope tasks(real.loop());
   tasks.spawn(answer_doorbell(real, room, uplink));
-  tasks.spawn(adjust_priority(uplink));
+  tasks.spawn(adjust_priority(priority, uplink));
   os::Group<int, Ending> endings(real.loop());
   endings.add(0, record(uplink, listener));
   endings.add(1, stop_on_signal(real));
