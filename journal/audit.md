@@ -140,7 +140,7 @@ Two trials were made apart from these:
 | 39 | With a Clang build of the audit's game, all 219 patches that differ ended in an error. The control took a text that follows a constant for that constant's end | Fixed in 2442d4c. The audit's runs use only one compiler |
 | 40 | 6 s after two wiped machines came back, one press was told "share full" at 75%. An empty recorder gave repair only 5 s | Fixed in 2dc89be |
 | 41 | A step that grows the world by 1.6 to 8 MB can be left unhashed: six or seven in a run, at a load of 70 to 100 | **Open**. None at 7733f80, at a load of 50 |
-| 42 | A game that reads files was killed inside a step: 1 of 7 kills. That step's actions were logged, and not yet its readings. Its crash mark and 13 aftermaths end in an error that blames the game, and a worker calls the mark `failed`. In a repeat by hand, `--to` the step before re-runs | **Open** |
+| 42 | A game that reads files was killed inside a step: 1 of 7 kills. That step's actions were logged, and not yet its readings. Its crash mark and 13 aftermaths end in an error that blames the game, and a worker calls the mark `failed`. In a repeat by hand, `--to` the step before re-runs | Fixed: the re-run ends a step earlier, and says that it passed the point where the room died |
 | 43 | A hang's mark, in a room of a95e6c1, was refused with the shares 89% full. Smaller presses were still saved, so the check did not excuse it | Allowed by the manual |
 | 44 | A re-run through the API got a 503 as its worker was stopped for an upgrade: 1 of 38 visits | **Open**. The manual says that nothing notices |
 | 45 | Two presses with no gateway were slow, both of Brawl. One waited 6.3 s for its holders in the storm. One was refused as "share full" after 10.7 s, when the shares had last been seen 86% full | **Open** |
