@@ -216,7 +216,8 @@ class Plan:
     def times_with_too_few_recorders(self) -> list[Fault]:
         """Those that last long enough for a gateway to start, catch up and be asked."""
         return [fault for fault in self.faults()
-                if RECORDERS - len(fault.machines) < COPIES and fault.for_s >= 3 * NEWS_S]
+                if len(set(self.recorders) - set(fault.machines)) < COPIES
+                and fault.for_s >= 3 * NEWS_S]
 
     def owners_faults(self) -> list[Fault]:
         return [fault for fault in self.faults() if fault.kind in OWNERS_FAULTS]
