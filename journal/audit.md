@@ -14,6 +14,20 @@ It began as the long run, and gained a run each time that promises were left out
 
 ## The last runs
 
+Each ran once on d2b6119, with seed 1 and 32 cores, and `forge` caught all 169 forged records. None had a wrong hash, a wrong verdict or a lost mark.
+**All four failed on the 2 ms**, and on nothing else. This commit was not audited on separate machines.
+
+| Run | Load | Re-runs | Marks | Slow steps | Failed on findings |
+|---|---|--:|--:|--:|---|
+| Long | 2 to 23 | 16,239 | 3,576 | 2 of 86,053 | 4: 2.6 and 8.2 ms |
+| Upkeep | 8 to 73 | 12,930 | 3,716 | 1 of 35,524 | 4: 2.3 ms |
+| Outage | 8 to 73 | 14,584 | 5,884 | 0 of 47,269 | 29 |
+| Engines | 8 to 28 | 5,415 | 1,631 | 1 of 13,716 | 4: 2.5 ms |
+
+The four slow steps were all CPU time. Findings 42 to 45 did not recur, but each was rare, so that shows no fix.
+
+### The runs before them
+
 Each ran once on 7733f80, with seed 1, and `forge` caught all 169 forged records. **Only the local long run passed.** No run had a wrong hash or a
 wrong verdict on a patch, or lost an acknowledged mark's data. But one crash mark did not re-run (finding 42).
 
@@ -127,7 +141,7 @@ Two trials were made apart from these:
 | 26 | That fix counted silent recorders, not machines. With two machines of four recorders down, it refused 798 of 2,706 re-runs of held marks | Fixed in 27224a1: 0 of 1,894 on separate machines |
 | 27 | A patched re-run of Brawl did not end in 120 s | Fixed in cd0b75d, and not seen since |
 | 28 | A frequent presser waited up to 9.9 s, and was told "share full" at 77% | Fixed in part in 1ea6926: see finding 34 |
-| 29 | Brawl breaks the 2 ms and leaves steps unhashed. At 1061b34, 832 of 2,700 steps were 2 ms slower than their twin, and 69 faster. 12 were unhashed, which shortened 6 of 18 presses | **Open**. At 7733f80 none is unhashed, but 448 are slower and 239 faster. The median is 0.4 ms and the p99 5.9. The two synthetic playtests add 0.9 ms or less at p99 |
+| 29 | Brawl breaks the 2 ms and leaves steps unhashed. At 1061b34, 832 of 2,700 steps were 2 ms slower than their twin, and 69 faster. 12 were unhashed, which shortened 6 of 18 presses | **Open**. At 7733f80 none is unhashed, but 448 are slower and 239 faster. The median is 0.4 ms and the p99 5.9. At d2b6119, 666 are slower and 266 faster, and the p99 is 6.9. The two synthetic playtests add 0.9 ms or less at p99 |
 | 30 | A gateway that restarted in the storm ordered 14 needless copies, of 4,181 marks. It gives a new hold 3 s, and presses took 4.4 s | **Open**, and seen once. A wait of 20 s lost a mark in `AnOldDiskIsMadeGoodSoon` |
 | 31 | With two machines down and no gateway, 5 of 1,002 re-runs were refused, up to 6.5 s after the other recorders restarted. One of those was counted as silent. A survey gives a link that was last silent 160 ms, which may be why | 680f8ab waits longer. 0 of 1,964 at 1061b34, on a calmer computer |
 | 32 | After the storm, the median `show` was over 1.25 times as slow, beyond the control's slow-down | **Open**. Seen only on an overloaded computer, where most of the storm's marks were not yet released. Not at 1061b34 |
@@ -140,7 +154,7 @@ Two trials were made apart from these:
 | 39 | With a Clang build of the audit's game, all 219 patches that differ ended in an error. The control took a text that follows a constant for that constant's end | Fixed in 2442d4c. The audit's runs use only one compiler |
 | 40 | 6 s after two wiped machines came back, one press was told "share full" at 75%. An empty recorder gave repair only 5 s | Fixed in 2dc89be |
 | 41 | A step that grows the world by 1.6 to 8 MB can be left unhashed: six or seven in a run, at a load of 70 to 100 | **Open**. None at 7733f80, at a load of 50 |
-| 42 | A game that reads files was killed inside a step: 1 of 7 kills. That step's actions were logged, and not yet its readings. Its crash mark and 13 aftermaths end in an error that blames the game, and a worker calls the mark `failed`. In a repeat by hand, `--to` the step before re-runs | Fixed: the re-run ends a step earlier, and says that it passed the point where the room died |
+| 42 | A game that reads files was killed inside a step: 1 of 7 kills. That step's actions were logged, and not yet its readings. Its crash mark and 13 aftermaths end in an error that blames the game, and a worker calls the mark `failed`. In a repeat by hand, `--to` the step before re-runs | Fixed in 47edc4c: the re-run ends a step earlier, and says that it passed the point where the room died. The audit has not met it since, and would still want the mark's last step |
 | 43 | A hang's mark, in a room of a95e6c1, was refused with the shares 89% full. Smaller presses were still saved, so the check did not excuse it | Allowed by the manual |
 | 44 | A re-run through the API got a 503 as its worker was stopped for an upgrade: 1 of 38 visits | **Open**. The manual says that nothing notices |
 | 45 | Two presses with no gateway were slow, both of Brawl. One waited 6.3 s for its holders in the storm. One was refused as "share full" after 10.7 s, when the shares had last been seen 86% full | **Open** |
@@ -183,7 +197,7 @@ On the programs from before that fix, all 20 presses in such rooms break `faults
 | Wanting what is not promised | A hash for the step in which a game crashed; a crash mark on full shares; a label on steps after a patch's first difference; the oldest evicted first when repair had brought it late |
 | | The same order of Lua's `pairs()` from a rebuilt game of a95e6c1, which the changelog says has changed. That game's messages may now be in any order, and it may be `inconclusive` as a patch |
 | Judging by the wrong thing | Repair, by the count of short marks, which takes in new marks whose follow-up holds are on their way. It now goes by id. A refusal, by a status that counted machines which were down |
-| | The storm, whose four rooms' machines it takes for four lost recorders. It then wants a revocation to fail that may succeed. **Not yet corrected:** `times_with_too_few_recorders` should count only recorders |
+| | The storm, whose four rooms' machines it takes for four lost recorders. It then wants a revocation to fail that may succeed. Corrected in 8593f54. `may_not_have_heard` still does so, and excuses a token that is revoked around the storm |
 | An unfair control | Brawl's twin was played after the room, without the load of its re-runs. It now plays beside it |
 | The harness | `ip netns exec` copies the mounts, which kept a shut-down file system alive, so no recorder came back. That accident showed finding 5 |
 | | A killed process was taken for gone once its first thread was, so its disk was still busy at a power loss |
