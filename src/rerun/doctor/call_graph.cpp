@@ -26,11 +26,13 @@ bool is_false_call(BytesView before, const elf::Symbol* function) {
 }
 
 // The parts of libstdc++ that call libc only to wait for another thread, for a locale that is not
-// the C one, or for a file that they opened. A step has none of those.
+// the C one, or for a file that they opened. A step has none of those. Its demangler calls only
+// string and memory functions, and has many constants that look like the start of a call.
 bool is_idle_in_a_step(const elf::Symbol& function) {
   constexpr std::array kPrefixes{"__cxa_guard_", "_ZSt24__narrow_multibyte_chars",
                                  "_ZNSt12__basic_fileIcE"};
-  return std::ranges::any_of(kPrefixes,
+  return function.source.starts_with("cp-demangle") ||
+         std::ranges::any_of(kPrefixes,
                              [&](const char* prefix) { return function.name.starts_with(prefix); });
 }
 
