@@ -170,6 +170,24 @@ At a73ec55 the scattered rooms' median was 5 to 5.5 s, with 20 to 336 steps unha
 `brawl.toml` on 20 such machines said nothing of the product. The driver gives each Brawl an unrecorded twin, so eight shared a core, every step was late, and two
 thirds of the presses were shortened or unanswered. Its 167 re-runs were exact.
 
+## After first bases paused for presses
+
+One run each on 100 machines, before and after [the pauses](pausing-for-presses.md), [the uplink's own session](giving-way.md),
+[the longer wait for a shortcut](waiting-for-a-shortcut.md) and [one live world](one-live-world.md). Those entries time the changes apart.
+
+| | 680f8ab | After |
+|---|--:|--:|
+| fleet.toml: p99 of all presses; of the first 10 s, s | 4.4; 11.2 | 4.3; 4.6 |
+| Its acknowledgements: ordinary; at a fault; in the first 10 s, ms | 436; 1,620; 7,870 | 191; 791; 2,980 |
+| playtest.toml, scattered: ordinary p99; patched p99, s | 12.0; 9.6 | 6.6; 4.4 |
+| Sweeps, the same | 6.8; 6.7 | 7.3; 5.6 |
+| Its unanswered presses; late steps | 4; 23,797 | 0; 14,545 |
+
+The playtest's "before" is the worst of three runs. The p99 of all presses did not move, since the burst and the faults set it.
+
+The fleet run failed Recovers, with a search at 177 ms for 136. On one computer, two of three playtests failed it by 4 and 6 ms. Each of those p99s is the worst of
+at most about seventy samples, so chance may be the cause. That was not shown, the gate was left as it is, and no run was repeated.
+
 ## Why 1,000 machines came late
 
 The full run costs hundreds of core-hours, and was to wait until 100 machines were clean. The Tick gate has failed in every run

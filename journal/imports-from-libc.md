@@ -35,3 +35,9 @@ The doctor tells an older build by a missing symbol, and counts its `fopen` as a
   is a fault too, unless it is one of the few that the runtime and libstdc++ use for themselves.
 - libstdc++ reaches `iconv` and `write` from every stream, on paths that need a named locale or an open file.
   The graph stops at those functions.
+
+## A call that was not there
+
+The doctor finds who calls an import by scanning bytes. After the runtime grew by a few bytes, it said that libstdc++'s demangler calls `iconv`, and so that a sound
+test game was unsafe. The demangler imports only seven string and memory functions, and is now passed over. The same chance remains in a game's own code, where it can
+accuse wrongly but never acquit. Decoding with Zydis would end it, at the price of one more library in `tickrec` itself.

@@ -44,7 +44,7 @@ class Unrecorded : public Error {
   std::string what_;
 };
 
-// The recorded build has, in the step in which the live room died. So that died before it got there.
+// The recorded build has done so in the step in which the live room died, which never got that far.
 class PastLiveRoomsDeath : public Unrecorded {
  public:
   explicit PastLiveRoomsDeath(const Unrecorded& read)
