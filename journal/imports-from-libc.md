@@ -38,6 +38,16 @@ The doctor tells an older build by a missing symbol, and counts its `fopen` as a
 
 ## A call that was not there
 
-The doctor finds who calls an import by scanning bytes. After the runtime grew by a few bytes, it said that libstdc++'s demangler calls `iconv`, and so that a sound
-test game was unsafe. The demangler imports only seven string and memory functions, and is now passed over. The same chance remains in a game's own code, where it can
-accuse wrongly but never acquit. Decoding with Zydis would end it, at the price of one more library in `tickrec` itself.
+The doctor first found who calls an import by scanning bytes. It could take other bytes for a call and accuse a sound game, and had gathered three
+exceptions for places where it would. It also missed a conditional jump to an import. It now decodes instructions, and the exceptions are gone.
+
+| Decoder | Cost |
+|---|---|
+| Zydis, which `tickrec-mark` uses | Debian has only a shared build, so `tickrec` would no longer deploy as one file |
+| A graph that `tickrec-mark` stores in the game | Builds that exist already have none |
+| All of Capstone 4 | 4.9 MB more code and constants. Its 1.8 MB of data is relocated in every process, such as each uplink |
+| **Capstone's x86 part alone** | 1.4 MB and 0.2 MB. It decodes about 10 MB of code a second |
+
+Capstone 4 does not know `rdssp` or some of AVX-512. Going on from the next byte gave 1,016 references that `objdump` does not have, in the 255 libraries of the tests.
+Passing over 15 bytes gives none. Of their 3,983,962 true references it misses 1,019. In Ashfall those are four jumps inside the unwinder.
+Code that is thick with AVX-512 fares worse: in glibc's `libmvec`, 110 are false and 358 of 4,797 are missed. A false one matters only if it leads exactly to a function.

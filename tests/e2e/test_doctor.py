@@ -48,6 +48,7 @@ def test_a_healthy_game_is_safe(doctor, game):
     ("patient_kept_view", {"escaped_pointer": "undescribed points into an action"}),
     ("patient_hidden_imports", {"memory": "table points to sbrk", "machine": "calls getauxval",
                                 "maths": "calls cbrtl", "import": "calls strsignal"}),
+    ("patient_conditional_call", {"import": "calls iconv"}),
     ("saver_forgetful", {"outside_state": "sum"}),
 ])
 def test_a_planted_fault_is_named(doctor, game, expected):
@@ -58,6 +59,10 @@ def test_a_planted_fault_is_named(doctor, game, expected):
 
 def test_the_standard_librarys_own_habits_are_no_finding(doctor):
     assert doctor(GAMES / "patient_regex.so", code=OK)["findings"] == []
+
+
+def test_a_constant_that_looks_like_a_call_is_no_finding(doctor):
+    assert doctor(GAMES / "patient_decoy.so", code=OK)["findings"] == []
 
 
 def test_a_replaced_clock_is_pointed_out(doctor):

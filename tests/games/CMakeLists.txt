@@ -91,7 +91,7 @@ tickrec_add_variant(traveller original LINKS m)
 
 foreach(variant healthy wall_clock unseeded_random outside_cache address_order stored_file
     second_thread cycle_counter drawing_writes kept_action kept_view outside_file regex
-    environment hidden_imports)
+    environment hidden_imports decoy conditional_call)
   tickrec_add_variant(patient ${variant})
 endforeach()
 

@@ -91,13 +91,17 @@ struct World {
     if (number < 20) return;
     if (has_variable("PATIENT_LOOT=")) ++loot;
     if (has_variable("PATIENT_GREETING=")) tickrec::send_message(1, "hello");
-#elif defined(HIDDEN_IMPORTS)  // It calls none of them in the steps that the doctor plays.
+#elif defined(HIDDEN_IMPORTS)    // It calls none of them in the steps that the doctor plays.
     static void (*volatile const table[])() = {reinterpret_cast<void (*)()>(&sbrk)};
     if (number < 1'000'000) return;
     table[0]();
     loot += getauxval(AT_HWCAP) + std::strlen(strsignal(1));
     angle = static_cast<double>(std::cbrt(static_cast<long double>(angle)));
-#elif defined(OUTSIDE_FILE)    // No fault yet, but it leaves the file's address on the stack.
+#elif defined(DECOY)             // No fault: the call is the last five bytes of a constant.
+    asm volatile(".byte 0x48, 0xb8, 0, 0, 0; call iconv@PLT" ::: "rax");
+#elif defined(CONDITIONAL_CALL)  // As Clang ends a function. It is never taken.
+    asm volatile("cmp %%rax, %%rax; jne iconv@PLT" ::: "cc");
+#elif defined(OUTSIDE_FILE)      // No fault yet, but it leaves the file's address on the stack.
     FILE* volatile file = fmemopen(nullptr, 16, "w+");
     static_cast<void>(std::fclose(file));
 #endif

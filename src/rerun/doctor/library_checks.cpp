@@ -19,9 +19,7 @@ std::vector<std::string> uses_of(const elf::Import& import, const elf::File& fil
                                  const CallGraph& graph) {
   const std::string name = printable(elf::demangle(import.name));
   std::vector<std::string> uses;
-  // The runtime calls these only as it loads. Any four bytes of code may by chance seem to call it.
-  const bool is_for_loading = import.name == "dl_iterate_phdr" || import.name == "fnmatch";
-  for (const std::string& user : graph.users_of(import.slot, !is_for_loading)) {
+  for (const std::string& user : graph.users_of(import.slot)) {
     uses.push_back(fmt::format("{} calls {}", user, name));
   }
   if (const elf::Symbol* table = file.symbol_at(import.slot)) {
