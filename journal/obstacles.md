@@ -21,4 +21,4 @@ The room still opens, since a playtest is worth more than its recording. The mar
 
 ## Still open
 
-Calls that cannot be recorded are [now reported too](unrecorded-calls.md). A pointer to outside memory is not. The doctor and the automatic proof remain the full tests.
+Calls that cannot be recorded are [now reported too](unrecorded-calls.md), and so are [some instructions](unrecorded-instructions.md). A pointer to outside memory is not. The doctor and the automatic proof remain the full tests.

@@ -49,7 +49,7 @@ A patch that dropped a lock was also given the live room's "would block". Locks 
 
 ## Still open
 
-- An instruction such as `rdtsc` passes no gate. Nor is a build of a95e6c1 watched, or the constructors of an engine that owns its memory. The doctor and the automatic proof find those.
+- An instruction such as `rdtsc` passes no gate, and is [only partly caught](unrecorded-instructions.md). A build of a95e6c1 is not watched, nor are the constructors of an engine that owns its memory. The doctor and the automatic proof find those.
 - After a `chdir`, a patch that reads by a relative path starts from step 0, as for any file that the game has changed. So does one of a game that takes locks in several steps.
 - These still carry the process's state from step to step: a kept entry of `readdir`, the format of `std::cout`, and whether a write to `stdout` worked.
 - An open folder goes by its path, so `openat` fails once the folder is renamed.

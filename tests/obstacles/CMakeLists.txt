@@ -12,3 +12,8 @@ add_library(misfit_archive STATIC misfit_helper.c)
 target_compile_options(misfit_archive PRIVATE -mtls-dialect=gnu2)
 target_link_libraries(misfit_descriptors PRIVATE misfit_archive)
 target_compile_definitions(misfit_descriptors PRIVATE HELPED)
+
+foreach(level O0 O2)
+  tickrec_add_game(counter_${level} SOURCES counter.cpp)
+  target_compile_options(counter_${level} PRIVATE -${level} -mrdrnd -mrdseed)
+endforeach()

@@ -138,6 +138,7 @@ Library::Library(const std::filesystem::path& path, const elf::File& file, Marks
   try {
     if (marks == Marks::kNone) fail(Cause::kRefused, "none were wanted");
     marked_code_.emplace(file);
+    obstacles_.watch_processor_readings();
   } catch (const Error& error) {
     why_unmarked_ = error.what();
   }

@@ -8,7 +8,8 @@ constexpr const char* kMarksSection = ".tickrec.marks";
 
 // Starts that section. The detours, the marked copy and the map follow: docs/formats/marks.md.
 struct MarksHeader {
-  // Any change to the section, or to cards.hpp, needs a new one. Older builds then run unmarked.
+  // Any change to the section, or to an address that marked code writes, needs a new one. Older
+  // builds then run unmarked.
   static constexpr uint64_t kMagic = 0x3230'736b'7261'6d74;  // "tmarks02"
 
   uint64_t magic = kMagic;

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "game/loader/import_rules.hpp"
+#include "game/loader/processor_readings.hpp"
 #include "game/runtime/gates.h"
 #include "game/runtime/import_traits.hpp"
 
@@ -42,6 +43,14 @@ std::string unwatchable(std::string_view import) {
       "reaches "
       "the world, name it in TICKREC_ALLOW_IMPORTS",
       printable(import), kMostNameBytes / 2);
+}
+
+std::string kept_processor_reading(uint64_t instruction) {
+  return fmt::format(
+      "the game keeps the result of an instruction such as rdtsc or rdrand in its world, which a "
+      "re-run cannot repeat. addr2line finds it at {:#x}. Use clock_gettime or getrandom, or a "
+      "TICKREC_OUTSIDE global",
+      instruction);
 }
 
 bool is_allowed(std::string_view import, const Definition& game) {
@@ -109,8 +118,17 @@ void Obstacles::watch_imports(const elf::File& library, const Definition& game) 
   }
 }
 
+void Obstacles::watch_processor_readings() {
+  watches_processor_readings_ = true;
+  processor_readings::worlds_note() = {};  // An earlier game of this process may have left one.
+}
+
 void Obstacles::look() {
   if (first_ != nullptr || leftovers_ == nullptr) return;
+  if (const auto kept =
+          watches_processor_readings_ ? processor_readings::take_kept() : std::nullopt) {
+    return report(kept_processor_reading(*kept));
+  }
   if (leftovers_->threads > 0) return report(kThread);
   if (leftovers_->libraries > 0) return report(kLoadedLibrary);
   if (!watched_.empty() && leftovers_->watched_import != 0)

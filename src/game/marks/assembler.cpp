@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "game/loader/cards.hpp"
+#include "game/loader/processor_readings.hpp"
 
 namespace tickrec::marks {
 namespace {
@@ -56,6 +57,36 @@ void Assembler::mark_unseen() { set_byte({.offset = kUnseenAddress}); }
 
 void Assembler::check_stack(RegisterSet live) {
   set_entry(kStacksAddress, {.base = kRsp, .offset = kStackBias}, Width::k64, 32, live);
+}
+
+void Assembler::note_processor_reading(const Address& stored_at, uint64_t source) {
+  using game::processor_readings::kNotesAddress;
+  using game::processor_readings::Note;
+  constexpr unsigned kStore = 0x89, kLoad = 0x8b, kStoreConstant = 0xc7;
+  const auto put_field = [&](unsigned opcode, Width width, unsigned from, size_t offset) {
+    put({kLowAddressPrefix});
+    put_with_memory(opcode, width, from,
+                    {.base = kR11, .offset = static_cast<int64_t>(kNotesAddress + offset)});
+  };
+  save(kRcx, 1);
+  if (stored_at.registers() != 0) {
+    load_address(kRcx, Width::k64, stored_at);
+  } else {
+    put({0x48, 0xb8 + kRcx});  // movabs
+    ByteWriter(bytes_).fixed(stored_at.offset);
+  }
+  load_address(kR11, Width::k64, {.base = kRcx, .offset = kStackBias});
+  rotate_right(kR11, 32);
+  load_address(kR11, Width::k32, {.base = kR11});  // Drops the address's low half.
+  static_assert(std::has_single_bit(sizeof(Note)));
+  rotate_right(kR11, 64 - std::countr_zero(sizeof(Note)));
+  put_field(kStore, Width::k64, kRcx, offsetof(Note, address));
+  put_with_memory(kLoad, Width::k32, kRcx, {.base = kRcx});
+  put_field(kStore, Width::k32, kRcx, offsetof(Note, value));
+  put_field(kStoreConstant, Width::k32, 0, offsetof(Note, instruction));
+  put_word(source - ingame::kLibraryAddress);
+  restore(kRcx, 1);
+  restore(kR11, 0);
 }
 
 void Assembler::set_entry(uint64_t table, const Address& address, Width width, unsigned bits,

@@ -23,6 +23,8 @@ class Assembler {
   void mark_unseen();
   // Has the effect of mark_unseen() if the stack is in the world.
   void check_stack(RegisterSet live);
+  // Follows a store of what the instruction at `source` read. See processor_readings.hpp.
+  void note_processor_reading(const Address& stored_at, uint64_t source);
   // How many instructions those have written since the last call.
   size_t take_mark_instructions() { return std::exchange(mark_instructions_, 0); }
 

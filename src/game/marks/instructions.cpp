@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <span>
 
 #include "base/error.hpp"
@@ -29,12 +30,25 @@ constexpr std::array kReplacers{ZYDIS_MNEMONIC_MOV,    ZYDIS_MNEMONIC_MOVZX, ZYD
                                 ZYDIS_MNEMONIC_MOVSXD, ZYDIS_MNEMONIC_LEA,   ZYDIS_MNEMONIC_POP,
                                 ZYDIS_MNEMONIC_MOVD,   ZYDIS_MNEMONIC_MOVQ};
 constexpr std::array kAdjusters{ZYDIS_MNEMONIC_ADD, ZYDIS_MNEMONIC_SUB, ZYDIS_MNEMONIC_AND};
+// The low bits of these ones' operands show in their results.
+constexpr std::array kMixers{
+    ZYDIS_MNEMONIC_MOV, ZYDIS_MNEMONIC_MOVZX, ZYDIS_MNEMONIC_MOVSX, ZYDIS_MNEMONIC_MOVSXD,
+    ZYDIS_MNEMONIC_LEA, ZYDIS_MNEMONIC_ADD,   ZYDIS_MNEMONIC_SUB,   ZYDIS_MNEMONIC_IMUL,
+    ZYDIS_MNEMONIC_AND, ZYDIS_MNEMONIC_OR,    ZYDIS_MNEMONIC_XOR,   ZYDIS_MNEMONIC_NOT,
+    ZYDIS_MNEMONIC_NEG, ZYDIS_MNEMONIC_SHL,   ZYDIS_MNEMONIC_ROL,   ZYDIS_MNEMONIC_ROR};
+constexpr std::array kCycleCounters{ZYDIS_MNEMONIC_RDTSC, ZYDIS_MNEMONIC_RDTSCP};
+constexpr std::array kRandomSources{ZYDIS_MNEMONIC_RDRAND, ZYDIS_MNEMONIC_RDSEED};
 constexpr std::array kTraps{ZYDIS_MNEMONIC_UD2, ZYDIS_MNEMONIC_HLT};
 
 Register general(ZydisRegister name) {
   const ZydisRegister whole = ZydisRegisterGetLargestEnclosing(ZYDIS_MACHINE_MODE_LONG_64, name);
   if (ZydisRegisterGetClass(whole) != ZYDIS_REGCLASS_GPR64) return kNoRegister;
   return static_cast<Register>(ZydisRegisterGetId(whole));
+}
+
+Address address_of(const ZydisDecodedOperand& operand) {
+  return {general(operand.mem.base), general(operand.mem.index),
+          std::max<uint8_t>(operand.mem.scale, 1), operand.mem.disp.value};
 }
 
 class Decoder {
@@ -62,6 +76,7 @@ class Decoder {
     }
     if (clears_a_register()) found.reads = 0;
     if (raw_.mnemonic == ZYDIS_MNEMONIC_LEAVE) found.may_change_stacks = true;
+    found.data = data_flow_of(found);
     found.flow = flow_of(found);
     return found;
   }
@@ -74,6 +89,50 @@ class Decoder {
            operands_[0].type == ZYDIS_OPERAND_TYPE_REGISTER &&
            operands_[1].type == ZYDIS_OPERAND_TYPE_REGISTER &&
            operands_[0].reg.value == operands_[1].reg.value;
+  }
+
+  // As `or $-1, %eax` does, which is shorter than the `mov`.
+  bool gives_a_constant() const {
+    const ZydisDecodedOperand &first = operands_[0], &second = operands_[1];
+    if (second.type == ZYDIS_OPERAND_TYPE_IMMEDIATE) {
+      return (raw_.mnemonic == ZYDIS_MNEMONIC_OR && second.imm.value.s == -1) ||
+             (raw_.mnemonic == ZYDIS_MNEMONIC_AND && second.imm.value.s == 0);
+    }
+    return (raw_.mnemonic == ZYDIS_MNEMONIC_XOR || raw_.mnemonic == ZYDIS_MNEMONIC_SUB) &&
+           first.type == ZYDIS_OPERAND_TYPE_REGISTER && second.type == first.type &&
+           first.reg.value == second.reg.value;
+  }
+
+  DataFlow::Kind kind_of_data_flow(const Instruction& found) const {
+    // An imul that writes two registers is how compilers divide.
+    if (!is(kMixers) || gives_a_constant() || std::popcount(found.writes) > 1 ||
+        raw_.address_width != 64) {
+      return DataFlow::Kind::kOther;
+    }
+    if (raw_.operand_width != 64) return DataFlow::Kind::kMix;
+    if (raw_.mnemonic == ZYDIS_MNEMONIC_MOV) return DataFlow::Kind::kCopy;
+    return raw_.mnemonic == ZYDIS_MNEMONIC_LEA ? DataFlow::Kind::kAddress : DataFlow::Kind::kMix;
+  }
+
+  DataFlow data_flow_of(const Instruction& found) const {
+    DataFlow data{.kind = kind_of_data_flow(found), .writes_memory = is(kUnknownWriters)};
+    if (is(kCycleCounters)) data.reads_processor_into = set_of(kRax);
+    if (is(kRandomSources)) data.reads_processor_into = found.writes;
+    for (const ZydisDecodedOperand& operand : std::span(operands_).first(raw_.operand_count)) {
+      const bool is_read = (operand.actions & ZYDIS_OPERAND_ACTION_READ) != 0;
+      if (operand.type == ZYDIS_OPERAND_TYPE_REGISTER && is_read)
+        data.operands |= set_of(general(operand.reg.value));
+      if (operand.type != ZYDIS_OPERAND_TYPE_MEMORY) continue;
+      data.reads_memory |= is_read;
+      data.writes_memory |= (operand.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0;
+      const bool is_flat =
+          operand.mem.segment != ZYDIS_REGISTER_FS && operand.mem.segment != ZYDIS_REGISTER_GS;
+      if (data.kind == DataFlow::Kind::kOther || !is_flat) continue;
+      data.memory = address_of(operand);
+      data.memory_bytes = operand.size / 8;
+      if (raw_.mnemonic == ZYDIS_MNEMONIC_LEA) data.operands |= data.memory.registers();
+    }
+    return data;
   }
 
   void note_register(const ZydisDecodedOperand& operand, Instruction& found) const {
@@ -89,8 +148,7 @@ class Decoder {
   }
 
   void note_memory(const ZydisDecodedOperand& operand, Instruction& found) const {
-    Address address{general(operand.mem.base), general(operand.mem.index),
-                    std::max<uint8_t>(operand.mem.scale, 1), operand.mem.disp.value};
+    Address address = address_of(operand);
     found.reads |= address.registers();
     if (operand.mem.base == ZYDIS_REGISTER_RIP || operand.mem.base == ZYDIS_REGISTER_EIP) {
       found.operand_target = address.offset += static_cast<int64_t>(found.end());

@@ -47,6 +47,23 @@ struct Store {
   Address address;
 };
 
+// Where the value that an instruction writes comes from.
+struct DataFlow {
+  enum class Kind : uint8_t {
+    kOther,    // Its operands may not show in its result, as after a division or a comparison.
+    kMix,      // The low bits of each do.
+    kCopy,     // Of all 64 bits.
+    kAddress,  // Of `memory`.
+  };
+  Kind kind = Kind::kOther;
+  bool reads_memory = false;
+  bool writes_memory = false;  // Its stack too.
+  uint16_t memory_bytes = 0;
+  RegisterSet operands = 0;
+  RegisterSet reads_processor_into = 0;  // Its cycle counter, or its random numbers.
+  Address memory;                        // With no base if the kind is kOther.
+};
+
 struct Instruction {
   enum class Flow : uint8_t {
     kNext,
@@ -73,6 +90,7 @@ struct Instruction {
   RegisterSet reads = 0;
   RegisterSet writes = 0;
   RegisterSet replaces = 0;  // Those of `writes` whose old value certainly leaves no trace.
+  DataFlow data;
 
   uint64_t end() const { return address + bytes.size(); }
   bool goes_on() const { return flow != Flow::kJump && flow != Flow::kLeave; }

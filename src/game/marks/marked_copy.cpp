@@ -6,6 +6,7 @@
 
 #include "game/loader/cards.hpp"
 #include "game/marks/assembler.hpp"
+#include "game/marks/unrepeatable_stores.hpp"
 
 namespace tickrec::marks {
 namespace {
@@ -41,11 +42,16 @@ std::vector<RegisterSet> live_registers(const Code& code) {
   return live;
 }
 
+bool may_be_in_world(const Address& address) {
+  return address.registers() != 0 || game::cards::is_in_world(address.offset);
+}
+
 class Copier {
  public:
   Copier(const Code& code, std::vector<bool> is_entry, uint64_t address)
       : code_(code),
         live_(live_registers(code)),
+        unrepeatable_(find_unrepeatable_stores(code, is_entry)),
         is_jumped_to_(std::move(is_entry)),
         is_marked_(code.size()),
         is_in_tight_loop_(code.size() + 1),
@@ -73,6 +79,10 @@ class Copier {
       translate(code_[index]);
       if ((code_[index].writes & live_[index + 1] & set_of(kR11)) != 0) out_.keep_scratch();
       if (code_[index].may_change_stacks) out_.check_stack(live_[index + 1]);
+      if (const auto found = unrepeatable_.find(index);
+          found != unrepeatable_.end() && may_be_in_world(code_[index].store.address)) {
+        out_.note_processor_reading(code_[index].store.address, found->second);
+      }
     }
     end_block(copy);
     for (const auto& [place, target] : jumps_)
@@ -96,8 +106,7 @@ class Copier {
     if (store.kind == Store::Kind::kUnknown) out_.mark_unseen();
     if (store.kind == Store::Kind::kRepeated) out_.mark_repeated(store.bytes);
     if (store.kind != Store::Kind::kPlain || is_marked_[index]) return;
-    if (store.address.registers() == 0 && !game::cards::is_in_world(store.address.offset)) return;
-    out_.mark(gather_neighbours(index), live_[index]);
+    if (may_be_in_world(store.address)) out_.mark(gather_neighbours(index), live_[index]);
   }
 
   // A mark stands for a card's length from its address. So one serves the later stores that are
@@ -146,6 +155,7 @@ class Copier {
 
   const Code& code_;
   const std::vector<RegisterSet> live_;
+  const std::map<size_t, uint64_t> unrepeatable_;
   std::vector<bool> is_jumped_to_;
   std::vector<bool> is_marked_;  // By an earlier store's mark.
   std::vector<bool> is_in_tight_loop_;

@@ -9,6 +9,7 @@
 #include "rerun/doctor/library_checks.hpp"
 #include "rerun/doctor/races.hpp"
 #include "rerun/doctor/stacks.hpp"
+#include "rerun/doctor/unrepeatable_instructions.hpp"
 #include "rerun/stop.hpp"
 #include "tickrec/game.h"
 
@@ -129,6 +130,7 @@ class Examination {
           "variable, an uninitialised value, or the address or order of something outside the "
           "world. If they are bytes that a temporary left unset, construct it in place instead, as "
           "with emplace_back.");
+      add_suspects(unrepeatable_instructions(program_.file()));
     } else if (backwards_ && !backwards_->agrees_with(live_)) {
       findings_.push_back(order_matters(step_, differences_from(*backwards_)));
     } else if (restored_ && !restored_->agrees_with(live_)) {
@@ -139,11 +141,9 @@ class Examination {
                       restored_step_, step_),
           saves ? "Its save callback leaves something out, or load does not bring it back."
                 : "It depends on state that is outside the world. Move that into the world.");
-      std::vector<std::string>& places = findings_.back().places;
-      places.resize(std::min(places.size(), kMostPlaces / 2));
-      for (const std::string& global : globals_outside_world(program_)) {
-        places.push_back("suspect: " + global + " is not restored");
-      }
+      std::vector<std::string> globals = globals_outside_world(program_);
+      for (std::string& global : globals) global += " is not restored";
+      add_suspects(globals);
     } else if (!build_warning_) {
       check_against(record);
     }
@@ -163,6 +163,7 @@ class Examination {
            std::move(places),
            "Look for what only that room had: an environment variable, a file, its machine, or a "
            "server that writes the world. Pass it in the room's config, or as an action."});
+      add_suspects(unrepeatable_instructions(program_.file()));
     } else {
       build_warning_ = {
           false, "other_build",
@@ -183,6 +184,14 @@ class Examination {
                       std::string remedy) {
     findings_.push_back(
         {true, std::move(kind), std::move(what), differences_from(other), std::move(remedy)});
+  }
+
+  // To the latest finding. They get half of the places that are printed.
+  void add_suspects(const std::vector<std::string>& suspects) {
+    if (suspects.empty()) return;
+    std::vector<std::string>& places = findings_.back().places;
+    places.resize(std::min(places.size(), kMostPlaces / 2));
+    for (const std::string& suspect : suspects) places.push_back("suspect: " + suspect);
   }
 
   // Returns whether it found a fault. Each new thread is watched once.
