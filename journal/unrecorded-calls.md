@@ -47,9 +47,18 @@ a kept result of `strerror` or `localtime`, and `sscanf`'s `%ms`, which allocate
 A logger's thread, started in an `OutsideWorld` scope as the room advises, allocated in the world whenever a step was running. Allocation now goes by the stack that asks.
 A patch that dropped a lock was also given the live room's "would block". Locks now count as a file that the game writes.
 
+Four more were mended later. `readdir`'s entries are now in the world. A write to `stdout` or `stderr` gives what a successful one would, for which `printf`
+formats its text twice. An open folder takes its new path when the game renames it. The last was the format of `std::cout`, with a buffer that the game gives it:
+
+| Option | Why not |
+|---|---|
+| Start it afresh in each step | A game that sets `std::fixed` once would lose it, and a redirected log would stop |
+| Keep it in the world | A logger's thread that uses `std::setw` would change the hash |
+| **Log it before each step, and read that only after a restore** | Kept. It takes 120 bytes a step before compression, and none while the streams are as they started |
+
 ## Still open
 
 - An instruction such as `rdtsc` passes no gate, and is [only partly caught](unrecorded-instructions.md). A build of a95e6c1 is not watched, nor are the constructors of an engine that owns its memory. The doctor and the automatic proof find those.
 - After a `chdir`, a patch that reads by a relative path starts from step 0, as for any file that the game has changed. So does one of a game that takes locks in several steps.
-- These still carry the process's state from step to step: a kept entry of `readdir`, the format of `std::cout`, and whether a write to `stdout` worked.
-- An open folder goes by its path, so `openat` fails once the folder is renamed.
+- The wide streams still carry the process's state, as do a stream's `imbue`, `iword` and `tie`, and `sync_with_stdio(false)`.
+- An open folder goes by its path, so `openat` fails once another process, or an `OutsideWorld` scope, has renamed it. A re-run repeats that failure.

@@ -1,13 +1,15 @@
 """A game's everyday questions to its machine get true answers, which its re-runs have too."""
 import shutil
+import subprocess
 
 import pytest
 
 from duel import Desk
-from harness import BUILD, INCONCLUSIVE
+from harness import BIN, BUILD, INCONCLUSIVE, PATIENCE_S
 
 ERRANDS = ["paths", "chdir", "searches", "temporaries", "variables", "identity", "descriptors",
-           "locks", "trees", "pieces", "twice", "console", "texts", "rivals"]
+           "locks", "trees", "pieces", "twice", "console", "texts", "rivals", "entries",
+           "formats", "redirects", "renames"]
 
 
 def clerk(variant="original"):
@@ -51,6 +53,15 @@ def test_the_doctor_agrees(desk, files, errand):
     assert report["findings"] == []
 
 
+@pytest.mark.parametrize("variant", ["original", "fortified"])
+def test_a_write_to_a_full_console_seems_to_succeed(desk, variant):
+    with open("/dev/full", "wb") as full:
+        subprocess.run([BIN / "example-server", clerk(variant), desk.folder / "sessions"],
+                       stdout=full, stderr=full, env=desk.env, timeout=5 * PATIENCE_S, check=True)
+    [session] = (desk.folder / "sessions").glob("*.tickrec")
+    assert desk.json("rerun", session, "--from", 0)["verdict"] == "identical"
+
+
 def test_a_live_room_really_copies(desk, files):
     (files / "secrets").chmod(0o640)
     desk.record(f"trees {files}", clerk())
@@ -62,3 +73,10 @@ def test_a_patch_that_drops_a_lock_is_not_given_the_live_rooms_answer(desk, file
     recording = desk.record(f"rivals {files}", clerk())
     report = desk.json("rerun", recording.file, "--build", clerk("releasing"), code=INCONCLUSIVE)
     assert "locks after changing" in report["reason"]
+
+
+@pytest.mark.parametrize("errand", ["entries", "formats"])
+def test_a_patch_takes_over_what_an_earlier_step_left(desk, files, errand):
+    recording = desk.record(f"{errand} {files}", clerk())
+    report = desk.json("rerun", recording.file, "--from", 100, "--build", clerk("releasing"))
+    assert report["first_step"] > 50 and report["first_difference"] is None

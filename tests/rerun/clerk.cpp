@@ -15,6 +15,7 @@
 #include <clocale>
 #include <filesystem>
 #include <fstream>
+#include <iomanip>
 #include <iostream>
 #include <sstream>
 #include <thread>
@@ -67,6 +68,11 @@ struct World {
     if (errand == "rivals") contend();
     if (errand == "trees") copy_and_remove();
     if (errand == "console") use_console();
+    if (errand == "entries") keep_entry();
+    if (errand == "formats") keep_formats();
+    if (errand == "redirects") redirect_console();
+    if (errand == "renames") rename_open_folders();
+    if (errand.empty()) write_to_console();
     if (errand == "texts") keep_texts();
     if (errand == "twice") read_twice();
     if (errand == "pieces") read_pieces();
@@ -231,6 +237,63 @@ struct World {
                          fs::copy_options::overwrite_existing));
   }
 
+  void keep_entry() {
+    if (kept_listing == nullptr) kept_listing = opendir(folder.c_str());
+    if (kept_entry != nullptr) EXPECT(kept_entry->d_name[0] == '.');
+    EXPECT((kept_entry = readdir(kept_listing)) != nullptr);
+  }
+
+  void keep_formats() {
+    std::ostringstream text;
+    text.copyfmt(std::cout);
+    text << 255 << ' ' << 1.0 / 3 << ' ' << std::clog.good();
+    EXPECT(text.str() == (notes.empty() ? "255 0.333333 1" : "**ff 0.33 0"));
+    notes += text.str();
+    std::cout << std::hex << std::setprecision(2) << std::setfill('*') << std::setw(4);
+    std::clog.setstate(std::ios::failbit);
+  }
+
+  void redirect_console() {
+    if (notes.empty()) std::cerr.rdbuf(transcript.rdbuf());
+    std::cerr << "line\n";
+    notes += "line\n";
+    EXPECT(transcript.str() == notes);
+  }
+
+  void rename_open_folders() {
+    EXPECT(chdir(folder.c_str()) == 0);
+    if (holder < 0) {
+      fs::create_directories("shelf/deep");
+      fs::create_directory("shelf2");
+      std::ofstream("shelf/deep/name") << "deep";
+      holder = open("./shelf//deep", O_RDONLY | O_DIRECTORY);
+      EXPECT(flock(holder, LOCK_EX) == 0);
+    }
+    const int shelf = open("shelf", O_RDONLY), beside = open("shelf2", O_RDONLY);
+    EXPECT(faccessat(holder, "name", R_OK, 0) == 0);
+    EXPECT(rename((folder + "/shelf").c_str(), "maps/moved") == 0);
+    const int file = openat(holder, "name", O_RDONLY);
+    EXPECT(file >= 0 && close(file) == 0 && faccessat(shelf, "deep", F_OK, 0) == 0);
+    EXPECT(faccessat(beside, "../shelf2", F_OK, 0) == 0 && close(beside) == 0);
+
+    struct stat status{};
+    const int rival = open("maps/moved/deep", O_RDONLY);
+    EXPECT(fstat(holder, &status) == 0 && flock(rival, LOCK_EX | LOCK_NB) == -1);
+    EXPECT(rename("maps/moved", "shelf") == 0 && close(rival) == 0 && close(shelf) == 0);
+  }
+
+  // Its server's output is on a full disk.
+  void write_to_console() {
+    errno = 0;
+    EXPECT(std::printf("%d\n", 1234) == 5 && std::fflush(stdout) == 0);
+    EXPECT(std::printf("%9000d", 1) == 9000 && std::puts(std::string(9000, '-').c_str()) > 0);
+    EXPECT(std::fprintf(stderr, "%.1f\n", 0.5) == 4 && std::fputs("line\n", stderr) >= 0);
+    EXPECT(std::fwrite("ab", 1, 2, stderr) == 2 && std::fputc('c', stderr) == 'c');
+    EXPECT(putc_unlocked('d', stderr) == 'd' && std::putchar('e') == 'e');
+    EXPECT(std::fflush(nullptr) == 0 && errno == 0);
+    EXPECT((std::cout << "line\n" << std::flush).good() && (std::cerr << 1).good());
+  }
+
   // Whatever one call leaves in a standard stream, a restored process would not find.
   void use_console() {
     for (const int64_t number : std::initializer_list<int64_t>{
@@ -291,6 +354,9 @@ struct World {
   const char* variable = nullptr;
   std::vector<const char*> texts;
   int holder = -1;
+  DIR* kept_listing = nullptr;
+  const dirent* kept_entry = nullptr;
+  std::ostringstream transcript;
   const tm* opened = nullptr;
   FILE* scratch = nullptr;
   glob_t maps{};

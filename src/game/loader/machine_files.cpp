@@ -20,6 +20,12 @@ MachineFiles::Result take(uint64_t size, const auto& read) {
   return {0, std::move(bytes)};
 }
 
+bool leads_to(const char* path, const Fd& file) {
+  struct stat named{}, opened{};
+  return file && stat(path, &named) == 0 && fstat(file.get(), &opened) == 0 &&
+         named.st_dev == opened.st_dev && named.st_ino == opened.st_ino;
+}
+
 }  // namespace
 
 MachineFiles::Result MachineFiles::outcome(int64_t returned) { return {returned < 0 ? errno : 0}; }
@@ -42,9 +48,11 @@ MachineFiles::Result MachineFiles::open(const char* path, const Handle& file,
 
 int MachineFiles::descriptor(const char* path, const Handle& file) {
   constexpr unsigned kUsualPermissions = 0666;
-  if (opened_.at(file.slot).path != path)
+  Opened& opened = opened_.at(file.slot);
+  // A folder's path changes when it is renamed. To open it again would drop its locks.
+  if (opened.path != path && leads_to(path, opened.fd)) opened.path = path;
+  if (opened.path != path)
     open(path, {file.slot, file.flags & ~(O_TRUNC | O_EXCL)}, kUsualPermissions);
-  Opened& opened = opened_[file.slot];
   if (std::exchange(opened.flags, file.flags) != file.flags)
     fcntl(opened.fd.get(), F_SETFL, file.flags);
   return opened.fd.get();

@@ -30,6 +30,10 @@ constexpr uint64_t kLongRunBytes = 16 << 10;
 // To FileChanges, this is a file in which the game lists what it does to locks.
 constexpr const char* kLocks = "its locks";
 
+// The subject of the fact that has the state of the game's standard streams.
+constexpr const char* kConsole = "its console";
+constexpr auto kConsoleFact = static_cast<uint64_t>(ingame::Fact::kConsole);
+
 int64_t give(BytesView bytes, void* to, uint64_t size) {
   size = std::min<uint64_t>(size, bytes.size());
   if (cards::map_table()) mark_in_world(reinterpret_cast<uint64_t>(to), size);
@@ -49,7 +53,8 @@ bool names_a_file(Request request, uint64_t number) {
   if (request == Request::kFact) return number <= static_cast<uint64_t>(ingame::Fact::kDiskSpace);
   return request != Request::kClock && request != Request::kReadDevice &&
          request != Request::kClose && request != Request::kSleep && request != Request::kSetMask &&
-         request != Request::kSetVariable;
+         request != Request::kSetVariable && request != Request::kLogConsole &&
+         request != Request::kRecallConsole;
 }
 
 std::string describe(ReadingKind kind, std::string_view path, bool was_changed) {
@@ -490,6 +495,23 @@ int64_t Surroundings::set(const char* variable, const char* value, bool replaces
   return 0;
 }
 
+int64_t Surroundings::log_console(BytesView state) {
+  if (is_live_) log({ReadingKind::kFact, kConsole, kConsoleFact, 0, 0, state});
+  return 0;
+}
+
+int64_t Surroundings::recall_console(void* to, uint64_t size) const {
+  const auto logged = answers_.find({ReadingKind::kFact, kConsole, 0, kConsoleFact});
+  return logged != answers_.end() ? give(logged->second.bytes, to, size) : 0;
+}
+
+void Surroundings::note_if_unknown(Request request, const char* path, const FileHandle& file) {
+  if (!unknown_files_ || changes_->is_link(path)) return;
+  if (request == Request::kOpen && (file.flags & O_CREAT) != 0) unknown_files_->note_creation(path);
+  if (request == Request::kWrite || request == Request::kCopy || request == Request::kResize)
+    unknown_files_->note_write(path);
+}
+
 int64_t Surroundings::answer(Request request, const char* path, uint64_t number, void* data,
                              uint64_t size, const FileHandle* file) {
   note_new_feature();
@@ -497,13 +519,7 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
     return read(path, *file, number, data, size, request == Request::kReadLine);
   cursor_ = {};
   if (names_a_file(request, number)) look_for_link(path);
-  if (unknown_files_ && file != nullptr && names_a_file(request, number) &&
-      !changes_->is_link(path)) {
-    if (request == Request::kOpen && (file->flags & O_CREAT) != 0)
-      unknown_files_->note_creation(path);
-    if (request == Request::kWrite || request == Request::kCopy || request == Request::kResize)
-      unknown_files_->note_write(path);
-  }
+  if (file != nullptr && names_a_file(request, number)) note_if_unknown(request, path, *file);
   switch (request) {
     case Request::kClock:
       if (clock_) *static_cast<ingame::ClockReading*>(data) = {clock_->unix_us, clock_->age_us};
@@ -576,6 +592,10 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
       return set(path, static_cast<const char*>(data), number != 0);
     case Request::kFact:
       return tell(static_cast<ingame::Fact>(number), path, data, size);
+    case Request::kLogConsole:
+      return log_console(BytesView(static_cast<const char*>(data), size));
+    case Request::kRecallConsole:
+      return recall_console(data, size);
     case Request::kSleep:
       return sleep_through_signals(static_cast<const timespec*>(data));
     default:

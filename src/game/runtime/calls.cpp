@@ -5,6 +5,7 @@
 #include <exception>
 #include <utility>
 
+#include "game/runtime/console.hpp"
 #include "game/runtime/open_files.hpp"
 #include "game/runtime/process.hpp"
 #include "game/runtime/thread_locals.hpp"
@@ -75,7 +76,10 @@ void load(uint64_t answer_request, uint64_t schedule_jobs) {
   if (gate_failure != nullptr) fail_call("%s", gate_failure);
   fill_error_texts();
   char unused = 0;
-  if (_ZNSt8ios_base4InitC1Ev != nullptr) _ZNSt8ios_base4InitC1Ev(&unused);
+  if (_ZNSt8ios_base4InitC1Ev != nullptr) {
+    _ZNSt8ios_base4InitC1Ev(&unused);
+    remember_first_console_formats();
+  }
   if (_ZNSt6locale7classicEv != nullptr) fill_character_caches(_ZNSt6locale7classicEv());
   if (owns_its_memory()) run_constructors();
 }

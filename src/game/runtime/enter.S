@@ -14,7 +14,7 @@
 // libstdc++ would ask for them too late, and a game that links libm first would get glibc's maths.
   .globl __wrap_fma, __wrap_strftime, tickrec_complex_inverses, __wrap_pthread_create
   .globl __wrap_open, __wrap_opendir, __wrap_time, __wrap_getrandom, __wrap_mmap
-  .globl __wrap_mkdir, __wrap_fcntl, __wrap_getenv, __wrap_mkstemp, __wrap_glob
+  .globl __wrap_mkdir, __wrap_fcntl, __wrap_getenv, __wrap_mkstemp, __wrap_glob, __wrap_fwrite
 
 // On the host's stack, after its floating-point modes.
 #define HOST_CANARY 8(%rsp)

@@ -15,10 +15,16 @@ REAL(seekdir);
 REAL(dirfd);
 REAL(closedir);
 
+// A game may keep an entry from one step to the next. As with tickrec_open_files, the name tells a
+// comparison that it is no state of the game's.
+extern "C" {
+IN_WORLD(folder_entries) dirent tickrec_folder_entries[tickrec::ingame::FileHandle::kCount];
+}
+
 namespace tickrec::ingame {
 namespace {
 
-dirent entries[FileHandle::kCount];
+constexpr auto& entries = tickrec_folder_entries;
 
 DIR* handle_of(const OpenFile& folder) {
   return reinterpret_cast<DIR*>(&entries[folder.handle.slot]);

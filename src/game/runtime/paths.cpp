@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
+#include <bit>
 #include <cstdio>
 #include <cstring>
 
@@ -39,6 +41,58 @@ void make_open_folders_absolute() {
     const int length = std::snprintf(whole, sizeof whole, "%s/%s", here, folder.path);
     if (static_cast<size_t>(length) < sizeof whole) std::memcpy(folder.path, whole, sizeof whole);
   }
+}
+
+using Path = std::array<char, OpenFile::kPathBytes>;
+
+// False if there is none, or it is too long.
+bool find_real_path(const char* path, Path& real) {
+  real = {};
+  const int64_t length = ask_loader(Request::kFact, path, static_cast<uint64_t>(Fact::kRealPath),
+                                    real.data(), real.size() - 1);
+  return length >= 0 && static_cast<size_t>(length) < real.size();
+}
+
+// Gives each open folder that is at or below `path` its real path, and returns a bit for its slot.
+// `real` is then that of `path`. It asks the machine nothing unless some folder is open.
+uint64_t open_folders_within(const char* path, Path& real) {
+  uint64_t slots = 0;
+  for (int slot = 0; slot < FileHandle::kCount; ++slot) {
+    OpenFile& folder = file_in(slot);
+    if (folder.kind != OpenFile::Kind::kFolder) continue;
+    if (FileStatus status{};
+        real[0] == '\0' && (status_of(path, false, status) < 0 || !S_ISDIR(status.mode) ||
+                            !find_real_path(path, real))) {
+      return 0;
+    }
+    const size_t length = std::strlen(real.data());
+    Path own;
+    if (!find_real_path(folder.path, own) || std::strncmp(own.data(), real.data(), length) != 0 ||
+        (own[length] != '\0' && own[length] != '/')) {
+      continue;
+    }
+    std::memcpy(folder.path, own.data(), own.size());
+    slots |= uint64_t{1} << slot;
+  }
+  return slots;
+}
+
+// An open folder follows its own renaming, and that of any folder above it.
+int64_t rename_path(const char* from, const char* to) {
+  if (!process.may_change_world) return -EACCES;
+  Path old_path{}, new_path;
+  const uint64_t slots = open_folders_within(from, old_path);
+  const int64_t result = ask_about(Request::kRename, from, 0, to);
+  if (result < 0 || slots == 0 || !find_real_path(to, new_path)) return result;
+  for (uint64_t rest = slots; rest != 0; rest &= rest - 1) {
+    OpenFile& folder = file_in(std::countr_zero(rest));
+    Path whole{};
+    const int length = std::snprintf(whole.data(), whole.size(), "%s%s", new_path.data(),
+                                     folder.path + std::strlen(old_path.data()));
+    if (static_cast<size_t>(length) < whole.size())
+      std::memcpy(folder.path, whole.data(), whole.size());
+  }
+  return result;
 }
 
 // A live room's process really moves. A re-run need not, since readings go by the path as given.
@@ -77,9 +131,8 @@ int __wrap_fchmodat(int folder, const char* path, unsigned permissions, int flag
 int __wrap_renameat(int folder, const char* path, int new_folder, const char* new_path) {
   if (!must_be_reproducible()) return __real_renameat(folder, path, new_folder, new_path);
   return to_int(with_whole_path(folder, path, [&](const char* from) {
-    return with_whole_path(new_folder, new_path, [&](const char* to) {
-      return ask_about(Request::kRename, from, 0, to);
-    });
+    return with_whole_path(new_folder, new_path,
+                           [&](const char* to) { return rename_path(from, to); });
   }));
 }
 

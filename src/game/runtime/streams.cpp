@@ -13,6 +13,7 @@
 #include <istream>
 #include <utility>
 
+#include "game/runtime/console.hpp"
 #include "game/runtime/open_files.hpp"
 
 REAL(fopen);
@@ -183,6 +184,7 @@ void reset_input() {
 void attach_all(int) {
   need = {};
   reset_input();
+  carry_console_formats();
   for (int slot = 0; slot < FileHandle::kCount; ++slot) attach(slot);
 }
 
@@ -232,6 +234,10 @@ void tickrec_prepare_streams() {
   std::ranges::fill(tickrec_streams, fopencookie(nullptr, "r", {}));
   tickrec_streams[1] = __real_stdout;
   tickrec_streams[2] = __real_stderr;
+}
+
+bool is_console(const FILE* stream) {
+  return slot_of(stream) < 0 && stream != &tickrec_stream_stand_ins[0].file;
 }
 
 void attach_streams() { run_aside(attach_all); }
@@ -343,6 +349,7 @@ int __wrap_fgetpos(FILE* stream, fpos_t* place) {
 ALIAS(fgetpos64, fgetpos);
 
 int __wrap_ferror(FILE* stream) { return hides_state(stream) ? 0 : __real_ferror(stream); }
+ALIAS(ferror_unlocked, ferror);
 
 // libc's would allocate the line outside the world.
 ssize_t __wrap_getdelim(char** line, size_t* room, int delimiter, FILE* stream) {
