@@ -64,8 +64,9 @@ class Evidence:
     def in_outage(self, machine: int, first_s: float, last_s: float) -> bool:
         """Whether the machine could reach no gateway, or too few recorders, at some time then."""
         def is_outage(fault: Fault) -> bool:
-            return len(fault.machines) >= COPIES or fault.machines == self.plan.gateways or (
-                machine in fault.machines and fault.kind in CUT_OFF)
+            return (self.plan.recorders_struck(fault) >= COPIES
+                    or fault.machines == self.plan.gateways
+                    or machine in fault.machines and fault.kind in CUT_OFF)
         return first_s < EARLY_S or any(map(is_outage, self.faults_between(first_s, last_s)))
 
     def faults_between(self, first_s: float, last_s: float) -> list[Fault]:

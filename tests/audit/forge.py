@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from checking import CHECKS
 from forgeries import FORGERIES, HONEST, RECORDS
 from judge import Verdict, judge
+from plan import Plan
 from record import Event
 
 
@@ -25,7 +26,16 @@ def is_too_few_reruns(finished: int) -> bool:
     return any("re-runs finished" in text for text in verdict.shortfalls)
 
 
+def excuses_a_revoked_token(size_name: str, revoked_s: float, now_s: float) -> bool:
+    plan = Plan(size_name, machines=12, seed=1)
+    return plan.may_not_have_heard(plan.gateways[0], revoked_s, now_s)
+
+
 def faults_of_the_checks() -> Iterator[str]:
+    if excuses_a_revoked_token("outage", revoked_s=39, now_s=48):
+        yield "the storm excuses a revoked token, though it takes no recorder away"
+    if not excuses_a_revoked_token("upkeep", revoked_s=200, now_s=212):
+        yield "a gateway must know of a revocation that its only recorder missed"
     if not is_too_few_reruns(9_999) or is_too_few_reruns(10_000):
         yield "a long run does not count from exactly 10,000 re-runs on"
     for honest, _ in RECORDS:

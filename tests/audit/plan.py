@@ -202,11 +202,17 @@ class Plan:
         return [Fault(round(at * seconds, 1), round(length * seconds, 1), kind, machines)
                 for at, length, kind, machines in in_parts]
 
+    def recorders_struck(self, fault: Fault) -> int:
+        """How many recorders' machines it strikes."""
+        return len(set(self.recorders) & set(fault.machines))
+
     def may_not_have_heard(self, gateway: int, revoked_s: float, now_s: float) -> bool:
         """As guarantees.md allows: it has heard nothing since, or only recorders that were down."""
-        faults = self.faults()
+        def is_deaf(fault: Fault) -> bool:
+            return fault.kind == "deaf" and gateway in fault.machines
+        faults = [each for each in self.faults() if self.recorders_struck(each) or is_deaf(each)]
         for cut in faults:
-            is_cut = len(cut.machines) >= COPIES or cut.kind == "deaf" and gateway in cut.machines
+            is_cut = self.recorders_struck(cut) >= COPIES or is_deaf(cut)
             if is_cut and cut.at_s <= now_s < cut.at_s + cut.for_s + NEWS_S:
                 if any(fault.at_s - NEWS_S < revoked_s for fault in faults
                        if fault.at_s <= cut.at_s < fault.at_s + fault.for_s):
@@ -216,8 +222,7 @@ class Plan:
     def times_with_too_few_recorders(self) -> list[Fault]:
         """Those that last long enough for a gateway to start, catch up and be asked."""
         return [fault for fault in self.faults()
-                if len(set(self.recorders) - set(fault.machines)) < COPIES
-                and fault.for_s >= 3 * NEWS_S]
+                if RECORDERS - self.recorders_struck(fault) < COPIES and fault.for_s >= 3 * NEWS_S]
 
     def owners_faults(self) -> list[Fault]:
         return [fault for fault in self.faults() if fault.kind in OWNERS_FAULTS]
