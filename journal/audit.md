@@ -14,7 +14,20 @@ It began as the long run, and gained a run each time that promises were left out
 
 ## The last runs
 
-Each ran once on d2b6119, with seed 1 and 32 cores, and `forge` caught all 169 forged records. None had a wrong hash, a wrong verdict or a lost mark.
+Each ran once on 0699f3b, beside a full test run, and `forge` caught all 169 forged records. None lost a mark or gave a wrong answer.
+**Three of the five failed on the 2 ms.**
+
+| Run | Re-runs | Result |
+|---|--:|---|
+| Long | 13,768 | Failed on finding 4: 5 of 85,145 steps were over 2 ms, the worst 6.4 ms. 3 of 28 heavy rooms had more slow steps than unrecorded |
+| Upkeep | 12,329 | Passed |
+| Outage | 14,150 | Failed on finding 29: 620 of Brawl's 2,700 steps were 2 ms slower, and 322 faster. The p99 was 7.7 ms |
+| Engines | 5,479 | Passed |
+| Long, on 14 separate machines | 10,446 | Failed on finding 4: 1 of 84,746 steps took 2.28 ms |
+
+### On d2b6119
+
+Each ran once, with seed 1 and 32 cores, and `forge` caught all 169 forged records. None had a wrong hash, a wrong verdict or a lost mark.
 **All four failed on the 2 ms**, and on nothing else. This commit was not audited on separate machines.
 
 | Run | Load | Re-runs | Marks | Slow steps | Failed on findings |
@@ -26,9 +39,9 @@ Each ran once on d2b6119, with seed 1 and 32 cores, and `forge` caught all 169 f
 
 The four slow steps were all CPU time. Findings 42 to 45 did not recur, but each was rare, so that shows no fix.
 
-### The runs before them
+### On 7733f80
 
-Each ran once on 7733f80, with seed 1, and `forge` caught all 169 forged records. **Only the local long run passed.** No run had a wrong hash or a
+Each ran once, with seed 1, and `forge` caught all 169 forged records. **Only the local long run passed.** No run had a wrong hash or a
 wrong verdict on a patch, or lost an acknowledged mark's data. But one crash mark did not re-run (finding 42).
 
 The local runs had 22 cores, shared with a build, and took 13 minutes. Upkeep and outage ran side by side. The separate machines were 14 with two cores each,
@@ -99,6 +112,9 @@ cores, whose owner cut their power, partitioned them and destroyed two. Slow ste
 | | Upkeep | 18 to 61 | 16,693 | 4,651 | | 33, 34 and 35 |
 | | Outage | 18 to 61 | 16,919 | 5,948 | 0 of 48,402 | 29 |
 
+Two trials of new checks on d517fa4, at loads of 60 to 107, both failed: engines on finding 47, and outage on finding 29 and on slow presses, much as in finding 32. The p99 of a press
+was 20 ms before the storm and 277 ms after it, while the control's doubled.
+
 The first four long runs did not re-run a mark before its release, so "none lost" is weaker in them. Three of the first four on separate machines
 finished under 10,000 re-runs. Two more runs were void, and a third ended early: programs were relinked under one, and the audit broke the others.
 
@@ -154,10 +170,20 @@ Two trials were made apart from these:
 | 39 | With a Clang build of the audit's game, all 219 patches that differ ended in an error. The control took a text that follows a constant for that constant's end | Fixed in 2442d4c. The audit's runs use only one compiler |
 | 40 | 6 s after two wiped machines came back, one press was told "share full" at 75%. An empty recorder gave repair only 5 s | Fixed in 2dc89be |
 | 41 | A step that grows the world by 1.6 to 8 MB can be left unhashed: six or seven in a run, at a load of 70 to 100 | **Open**. None at 7733f80, at a load of 50 |
-| 42 | A game that reads files was killed inside a step: 1 of 7 kills. That step's actions were logged, and not yet its readings. Its crash mark and 13 aftermaths end in an error that blames the game, and a worker calls the mark `failed`. In a repeat by hand, `--to` the step before re-runs | Fixed in 47edc4c: the re-run ends a step earlier, and says that it passed the point where the room died. The audit has not met it since, and would still want the mark's last step |
+| 42 | A game that reads files was killed inside a step: 1 of 7 kills. That step's actions were logged, and not yet its readings. Its crash mark and 13 aftermaths end in an error that blames the game, and a worker calls the mark `failed`. In a repeat by hand, `--to` the step before re-runs | Fixed in 47edc4c: the re-run ends a step earlier, and says that it passed the point where the room died. The engines run now causes it: see [below](#a-kill-inside-a-step) |
 | 43 | A hang's mark, in a room of a95e6c1, was refused with the shares 89% full. Smaller presses were still saved, so the check did not excuse it | Allowed by the manual |
 | 44 | A re-run through the API got a 503 as its worker was stopped for an upgrade: 1 of 38 visits | **Open**. The manual says that nothing notices |
 | 45 | Two presses with no gateway were slow, both of Brawl. One waited 6.3 s for its holders in the storm. One was refused as "share full" after 10.7 s, when the shares had last been seen 86% full | **Open** |
+| 46 | A patched re-run of finding 42's mark is `inconclusive`, even with the recorded library. It says that the patch reads what the room did not, and advises `ASSETS` | **Open**. integration.md allows the verdict, but the advice is wrong |
+| 47 | In `debug`, gdb stopped with `SIGSYS` at each file that the game opens in an `OutsideWorld` scope: 22 of 22 sessions. With that signal ignored, 14 of 14 played on | **Open** |
+
+### A kill inside a step
+
+A kill from outside seldom lands in a step of 0.5 ms. A flaw planted in the library would strike the re-run too. So the game looks for a named pipe
+before it reads its files, and again after it has written its diary, outside the world. The audit makes one, waits for the game to open it, and kills the room.
+
+A re-run may end one step early only if that step is not in the diary, the room was killed, and the report says so. In a trial on d517fa4, all 13 re-runs
+of kills before the reading ended a step early, and all 10 of kills after it played the step. Follow-up holds are now held to their last step too, and not only to their exit code.
 
 ### The slow steps
 
@@ -197,7 +223,7 @@ On the programs from before that fix, all 20 presses in such rooms break `faults
 | Wanting what is not promised | A hash for the step in which a game crashed; a crash mark on full shares; a label on steps after a patch's first difference; the oldest evicted first when repair had brought it late |
 | | The same order of Lua's `pairs()` from a rebuilt game of a95e6c1, which the changelog says has changed. That game's messages may now be in any order, and it may be `inconclusive` as a patch |
 | Judging by the wrong thing | Repair, by the count of short marks, which takes in new marks whose follow-up holds are on their way. It now goes by id. A refusal, by a status that counted machines which were down |
-| | The storm, whose four rooms' machines it takes for four lost recorders. It then wants a revocation to fail that may succeed. Corrected in 8593f54. `may_not_have_heard` still does so, and excuses a token that is revoked around the storm |
+| | The storm, whose four rooms' machines it takes for four lost recorders. It then wants a revocation to fail that may succeed. Corrected in 8593f54. The same count excused a token that was revoked around the storm. Both now count only recorders |
 | An unfair control | Brawl's twin was played after the room, without the load of its re-runs. It now plays beside it |
 | The harness | `ip netns exec` copies the mounts, which kept a shut-down file system alive, so no recorder came back. That accident showed finding 5 |
 | | A killed process was taken for gone once its first thread was, so its disk was still busy at a power loss |

@@ -2,7 +2,7 @@
 import collections
 import re
 
-from checking import OK, Cases, about_time, check, covers, met_only_in, unless
+from checking import OK, Cases, about_time, check, met_only_in, reran_all, unless
 from evidence import Evidence
 from record import Event
 
@@ -115,7 +115,7 @@ def the_api_reruns_a_held_mark(evidence: Evidence) -> Cases:
     for view in filter(evidence.was_held_throughout, evidence["view"]):
         mark, got = evidence.saved[view["mark"]], view["got"]
         if view["status"] == 200 and got["verdict"] != "error":
-            is_whole = got["verdict"] == "identical" and got["session"] == mark["session"]
-            yield view, unless(is_whole and covers(got, mark), "not what was acknowledged")
+            is_whole = got["verdict"] == "identical" and reran_all(evidence, got, mark)
+            yield view, unless(is_whole, "not what was acknowledged")
         else:
             yield view, unless(view["status"] not in (404, 409), "it was denied or refused")

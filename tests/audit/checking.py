@@ -39,3 +39,10 @@ def unless(holds: object, complaint: str) -> str | None:
 
 def covers(got: Event, mark: Event) -> bool:
     return got["first_step"] <= mark["first_step"] and mark["last_step"] <= got["last_step"]
+
+
+def reran_all(evidence: Evidence, got: Event, held: Event) -> bool:
+    """A re-run may leave out a step whose files its room did not live to read, if it says so."""
+    if held["last_step"] == evidence.unread_step(held["session"]) and got.get("outlived_live_room"):
+        held = {**held, "last_step": held["last_step"] - 1}
+    return got["session"] == held["session"] and covers(got, held)

@@ -4,7 +4,7 @@ import statistics
 from collections.abc import Callable
 
 from checking import (COULD_NOT_RUN, DIFFERS, OK, REFUSED, Cases, about_time, check, covers,
-                      met_only_in, unless)
+                      met_only_in, reran_all, unless)
 from evidence import EARLY_S, FULL, Evidence
 from plan import COPIES, REPAIR_S, TICK_LIMIT_US
 from record import UNHASHED, Event, short_id, unpack_hashes
@@ -63,8 +63,7 @@ def marks_rerun_all_that_was_acknowledged(evidence: Evidence) -> Cases:
         elif rerun["code"] in (OK, DIFFERS):
             live, steps = evidence.live[mark["session"]], (mark["first_step"], mark["last_step"])
             hashed = UNHASHED not in map(live.get, range(steps[0], steps[1] + 1))
-            yield rerun, (unless(got["session"] == mark["session"] and covers(got, mark),
-                                 f"steps {steps} were acknowledged")
+            yield rerun, (unless(reran_all(evidence, got, mark), f"steps {steps} were acknowledged")
                           or unless(hashed, "it has a step that the room did not hash"))
         else:
             yield rerun, "a held mark was refused"

@@ -60,7 +60,8 @@ class Desk:
         way = next(self.ways_to_rerun)
         report, outcome = self.machine.tickrec("rerun", *arguments, "--hashes", *way)
         got = {key: report[key] for key in ("verdict", "session", "first_step", "last_step",
-                                            "unverified_steps") if key in report}
+                                            "unverified_steps", "outlived_live_room")
+               if key in report}
         if report.get("hashes"):
             got["hashes"] = pack_hashes(report["hashes"])
         if report.get("hashes") and way:
@@ -119,11 +120,18 @@ class Desk:
             self.note("widened", mark=mark["mark"], first_step=answer["first_step"],
                       last_step=answer["last_step"], **outcome)
 
+    def new_ticket(self) -> str:
+        return f"ticket-{self.dice.randrange(1 << 30)}"
+
+    def set_ticket(self, mark_id: str, *flags: str) -> str | None:
+        """Gives the new ticket, if it was saved."""
+        ticket = self.new_ticket()
+        self.note("editing", mark=mark_id, ticket=ticket)
+        _, outcome = self.machine.tickrec("edit", mark_id, "--ticket", ticket, *flags)
+        return None if self.note("edit", mark=mark_id, ticket=ticket, **outcome)["code"] else ticket
+
     def edit(self, mark: Event) -> None:
-        ticket = f"ticket-{self.dice.randrange(1 << 30)}"
-        self.note("editing", mark=mark["mark"], ticket=ticket)
-        _, outcome = self.machine.tickrec("edit", mark["mark"], "--ticket", ticket)
-        self.note("edit", mark=mark["mark"], ticket=ticket, **outcome)
+        self.set_ticket(mark["mark"])
 
     def release(self, mark_id: str) -> None:
         self.note("releasing", mark=mark_id)

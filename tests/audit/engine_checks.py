@@ -1,5 +1,4 @@
 """Checks of the engines run: jobs, files and growth, the page, the doctor, and the last release."""
-import collections
 import re
 from collections.abc import Iterator
 from typing import Any
@@ -15,11 +14,8 @@ CODES = {"identical": OK, "differs": DIFFERS, "inconclusive": INCONCLUSIVE}
 FRESH_STEPS = 150  # In so many, the price has changed, however busy the computer is.
 
 
-def diaries(evidence: Evidence) -> dict[str, list[yard.Row]]:
-    rows = collections.defaultdict(list)
-    for diary in evidence["diary"]:
-        rows[diary["session"]] += [yard.Row(*row) for row in diary["rows"]]
-    return rows
+def as_logged(evidence: Evidence, session: str, field: str) -> dict[int, int]:
+    return {row.step: getattr(row, field) for row in evidence.diaries[session]}
 
 
 def brief(event: Event) -> Event:
@@ -30,9 +26,8 @@ def brief(event: Event) -> Event:
 @met_only_in("engines")
 def jobs_and_files_give_what_one_thread_would(evidence: Evidence) -> Cases:
     """Of the live room. Its log has each step once, and it reads each file as it then is."""
-    written = diaries(evidence)
     for room in evidence["yard"]:
-        diary = written[room["session"]]
+        diary = evidence.diaries[room["session"]]
         for row, right in zip(diary, yard.play(diary, room["saves"])):
             yield room, unless(row == right, f"{row} should be {right}")
         prices = [price for row in diary for price in (row.price, row.tip)]
@@ -45,10 +40,9 @@ def jobs_and_files_give_what_one_thread_would(evidence: Evidence) -> Cases:
 @met_only_in("engines")
 def state_is_shown_as_the_game_logged_it(evidence: Evidence) -> Cases:
     """By `inspect`, the API and the page. Steps past a diary's end were lost with their machine."""
-    written = diaries(evidence)
     for sight in evidence["sight"]:
         if seen := sight["seen"]:
-            logged = {row.step: getattr(row, sight["field"]) for row in written[sight["session"]]}
+            logged = as_logged(evidence, sight["session"], sight["field"])
             wrong = [(step, value) for step, value in seen if logged.get(step, value) != value]
             steps, right = [step for step, _ in seen], sight["steps"]
             if right is None:  # A history has every change up to its last.
@@ -57,6 +51,47 @@ def state_is_shown_as_the_game_logged_it(evidence: Evidence) -> Cases:
                 steps = [step for step in steps if step in logged]
             yield brief(sight), (unless(not wrong, f"it showed {wrong[:3]}")
                                  or unless(steps == right, f"it showed steps {steps}"))
+
+
+@check
+@met_only_in("engines")
+def a_debugger_shows_the_game_from_its_step_on(evidence: Evidence) -> Cases:
+    for debugged in evidence["debugged"]:
+        if seen := debugged["seen"]:
+            totals = as_logged(evidence, debugged["session"], "total")
+            right = [[step, totals.get(step, total)]
+                     for step, (_, total) in zip(debugged["steps"], seen)]
+            yield debugged, unless(seen == right, f"{right} is right")
+
+
+@about_time
+@met_only_in("engines")
+def a_debugger_plays_on_to_the_last_step(evidence: Evidence) -> Cases:
+    for debugged in filter(evidence.was_held_throughout, evidence["debugged"]):
+        if not evidence.in_outage(debugged["machine"], debugged["began"], debugged["t"]):
+            is_whole = len(debugged["seen"]) == len(debugged["steps"])
+            yield debugged, unless(is_whole and debugged["code"] == OK, "it stopped short")
+
+
+def reruns_of_trapped_rooms(evidence: Evidence) -> Iterator[tuple[str, Event, Event]]:
+    """Where the room was killed, its crash mark, and a re-run of that."""
+    traps = evidence.first_by("trapped", "session")
+    for rerun in evidence["rerun"]:
+        mark = evidence.saved.get(rerun.get("mark"), {})
+        if mark.get("origin") == "crash" and mark["session"] in traps and rerun["code"] == OK:
+            yield traps[mark["session"]]["where"], mark, rerun
+
+
+@check
+@met_only_in("engines")
+def a_room_killed_in_a_step_reruns_into_it_or_up_to_it(evidence: Evidence) -> Cases:
+    """Either way, it re-runs as far as the game's diary goes."""
+    for where, mark, rerun in reruns_of_trapped_rooms(evidence):
+        read_step, got = evidence.diaries[mark["session"]][-1].step, rerun["got"]
+        fatal_step = read_step + (where == "before_reading")
+        yield rerun, (unless(mark["step"] == fatal_step, f"it was killed in step {fatal_step}")
+                      or unless(got["last_step"] == read_step, f"it read step {read_step}'s files")
+                      or unless(got["outlived_live_room"], "it does not say that the room died"))
 
 
 def is_answered(event: Event) -> bool:
@@ -68,12 +103,15 @@ def is_answered(event: Event) -> bool:
 @check
 @met_only_in("engines")
 def patches_of_jobs_and_grown_worlds_name_their_step(evidence: Evidence) -> Cases:
-    """A window that reads the game's own save needs the session's start, which may be gone."""
+    """A window that reads the game's own save needs the session's start, which may be gone. And a
+    patch that gets as far as a step whose files the room never read has nothing to read."""
     rooms = evidence.first_by("yard", "session")
     for comparison in filter(is_answered, evidence["comparison"]):
         got, step, (first, last) = (comparison[key] for key in ("got", "changed_step", "steps"))
         may_doubt = rooms[comparison["session"]]["saves"] and any(
             map(yard.loads_its_save, range(first + 1, last + 1)))
+        if last == evidence.unread_step(comparison["session"]) and step in (None, last):
+            may_doubt, step = True, None
         right = ("identical", None) if step is None else ("differs", step)
         is_right = (got["verdict"], got["first_difference"]) == right or (
             may_doubt and got["verdict"] == "inconclusive" and got["reason"])
@@ -86,7 +124,8 @@ def patches_of_jobs_and_grown_worlds_name_their_step(evidence: Evidence) -> Case
 @met_only_in("engines")
 def the_page_opens_a_held_mark(evidence: Evidence) -> Cases:
     for event in filter(evidence.was_held_throughout, evidence["sight"] + evidence["comparison"]):
-        if not evidence.own_gateway_was_away(event):
+        was_never_played = event["steps"] == [evidence.unread_step(event["session"])]
+        if not evidence.own_gateway_was_away(event) and not was_never_played:
             yield brief(event), unless(is_answered(event), "it gave no answer")
 
 
@@ -121,6 +160,29 @@ def a_search_finds_what_matches_and_nothing_else(evidence: Evidence) -> Cases:
                    and evidence.was_held_throughout({**search, "mark": mark["mark"]})]
         yield search, (unless(all(matches(*each) for each in search["found"].items()), "too many")
                        or unless(search["silent"] or not missing, f"it left out {missing}"))
+
+
+@check
+@met_only_in("engines")
+def a_search_finds_no_released_mark(evidence: Evidence) -> Cases:
+    for search in evidence["search"]:
+        back = [mark for mark in search["found"].keys() & evidence.released.keys()
+                if evidence.released[mark]["t"] + NEWS_S < search["began"]
+                and mark not in search["out_of_reach"]]
+        yield search, unless(not back, f"{back} are back")
+
+
+@check
+@met_only_in("engines")
+def the_page_saves_an_edit_unless_another_came_first(evidence: Evidence) -> Cases:
+    """One that fails in any other way may count or not."""
+    for edit in filter(evidence.was_held_throughout, evidence["page_edit"]):
+        if edit["status"] in (200, 409):
+            status, ticket = (409, edit["rival"]) if edit["rival"] else (200, edit["ticket"])
+            yield edit, (unless(edit["status"] == status, f"{status} is right")
+                         or unless(edit["stored"] in (ticket, None), f"{ticket} should be stored")
+                         or unless(edit["shown"] == ticket, f"{ticket} should be shown")
+                         or unless(status == 200 or edit["problem"], "it did not say so"))
 
 
 @check
@@ -184,6 +246,12 @@ def shortfalls(evidence: Evidence) -> Iterator[str]:
     for kind in ("sight", "comparison"):
         ways = {event["by"] for event in filter(is_answered, evidence[kind])}
         yield from (f"no {kind} was had by {way}" for way in {"command", "api", "page"} - ways)
+    if "page" not in {search["by"] for search in evidence["search"]}:
+        yield "the page listed nothing"
+    if not {200, 409} <= {edit["status"] for edit in evidence["page_edit"]}:
+        yield "the page did not both save an edit and refuse one"
+    for where in set(yard.TRAPS) - {where for where, _, _ in reruns_of_trapped_rooms(evidence)}:
+        yield f"no crash mark was re-run of a room that was killed {where}"
     if {room["threads"] for room in evidence["yard"]} != {1, 2, 4}:
         yield "jobs did not run on each number of threads"
     judged = [each for each in evidence["diagnosis"] if each["code"] in (OK, CHECK_FAILED)]

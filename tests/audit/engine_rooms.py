@@ -1,17 +1,22 @@
-"""What a rooms' machine does only in the engines run: rooms of yard.cpp, and the doctor."""
+"""What a rooms' machine does only in the engines run: rooms of yard.cpp, gdb and the doctor."""
+import contextlib
 import itertools
+import os
+import re
 import shutil
+import signal
+import subprocess
 import tempfile
 import time
 from pathlib import Path
 from random import Random
 from threading import Event as Flag
-from threading import Thread
+from threading import Thread, Timer
 
 import released
 import yard
 from desk import FLEETING_BIT, HIDDEN_BIT, NOTHING, THINK_S, Desk
-from machine import Machine
+from machine import PATIENCE_S, Machine
 from record import Event
 from rooms import FATES, STEPS_PER_S, Room, play_out
 
@@ -19,6 +24,9 @@ ROOMS = 2  # On each machine.
 BY_FILTER = 0.1  # Of the releases.
 MARKET_S = 0.1
 DOCTORS_STEPS = 120
+TRAPPED_LIFE_S = 5  # Long enough for presses, whose aftermaths then end in the fatal step.
+DEBUGGED_STEPS = 3
+PRINT_EACH_STEP = r'dprintf yard::World::misbehave,"total %lu %u\n",this->steps,this->total'
 FIELDS = ("price", "tip", "total", "queue", "offers", "loaded")
 
 
@@ -28,12 +36,17 @@ def verdict_of(report: Event) -> Event:
 
 
 class YardDesk(Desk):
-    """Leaves the yard's patches to `keep_questioning`, since one may rightly be inconclusive."""
+    """Leaves the yard's patches to `keep_questioning`, since one may rightly be inconclusive, and
+    its tickets to the web page."""
     statuses = itertools.count()
 
     def rerun_patched(self, mark: Event) -> None:
         if mark["game"] != "yard":
             super().rerun_patched(mark)
+
+    def edit(self, mark: Event) -> None:
+        if mark["game"] != "yard":
+            super().edit(mark)
 
     def release(self, mark_id: str) -> None:
         """Some by a filter that only this mark matches. Another's status may start like its own."""
@@ -82,6 +95,36 @@ def keep_questioning(machine: Machine, desk: Desk) -> None:
         time.sleep(THINK_S)
 
 
+def debug(machine: Machine, mark: Event, steps: list[int]) -> None:
+    """After the last step the game waits for Ctrl-C. gdb then finds no more input, and quits."""
+    began, output = round(machine.now(), 3), ""
+    process = machine.spawn("operator", "tickrec", "debug", mark["mark"], "--step", steps[0],
+                            "--to", steps[-1], "--ex", PRINT_EACH_STEP, "--ex", "continue",
+                            "--json", stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+                            process_group=0)
+    watchdog = Timer(PATIENCE_S, os.killpg, [process.pid, signal.SIGKILL])
+    watchdog.start()
+    for line in process.stdout:
+        output += line
+        if "Ctrl-C" in line:
+            os.kill(int(re.search(r'"pid": ?(\d+)', output)[1]), signal.SIGINT)
+    watchdog.cancel()
+    seen = [list(map(int, pair)) for pair in re.findall(r"total (\d+) (\d+)", output)]
+    machine.note("debugged", mark=mark["mark"], session=mark["session"], began=began, steps=steps,
+                 seen=seen, code=process.wait(), output="" if len(seen) == len(steps) else
+                 output[-400:])
+
+
+def keep_debugging(machine: Machine, desk: Desk) -> None:
+    dice = machine.dice("debugger")
+    while machine.under_load():
+        time.sleep(1)
+        if marks := [mark for mark in newest_marks(desk) if mark["origin"] == "press"]:
+            mark = dice.choice(marks)
+            steps = list(range(mark["first_step"] + 1, mark["last_step"] + 1))
+            debug(machine, mark, steps[dice.randrange(len(steps)):][:DEBUGGED_STEPS])
+
+
 def keep_a_market(folder: Path, is_over: Flag) -> None:
     """Changes the files that a room reads, so that no later reader can find what it did."""
     for price in itertools.count(2):
@@ -103,13 +146,25 @@ def copy_the_diary(room: Room, path: Path, is_over: Flag) -> None:
         room.note("diary", rows=[list(map(int, line.split())) for line in lines])
 
 
-def play_the_yard(machine: Machine, desk: Desk, dice: Random, fate: str) -> None:
+def hold_inside_a_step(room: Room, pipe: Path, stack: contextlib.ExitStack) -> None:
+    """The pipe opens once the game has opened it too, and the game then waits to read."""
+    os.mkfifo(pipe)
+    while room.process.poll() is None:
+        with contextlib.suppress(OSError):
+            stack.callback(os.close, os.open(pipe, os.O_WRONLY | os.O_NONBLOCK))
+            room.note("trapped", where=pipe.name)
+            return
+        time.sleep(0.01)
+
+
+def play_the_yard(machine: Machine, desk: Desk, dice: Random, fate: str,
+                  trap: str | None = None) -> None:
     folder, is_over = Path(tempfile.mkdtemp(dir=machine.scratch)), Flag()
     (folder / "offers").mkdir()
     (folder / "diary").touch()
     (folder / "price").write_text("1")
     (folder / "map").write_bytes(dice.randbytes(yard.MAP_BYTES))
-    life_s = machine.plan.size.life_s * dice.uniform(0.5, 1.5)
+    life_s = (TRAPPED_LIFE_S if trap else machine.plan.size.life_s) * dice.uniform(0.5, 1.5)
     seed, threads = dice.randrange(1 << 30), dice.choice((1, 2, 4))
     flags = ["--seed", seed, "--room", f"{fate}-{seed}"]
     if fate == "lose_log":
@@ -119,7 +174,9 @@ def play_the_yard(machine: Machine, desk: Desk, dice: Random, fate: str) -> None
     room.note("yard", saves=seed % 2 == 1, threads=threads)
     helpers = [machine.thread(keep_a_market, folder, is_over),
                machine.thread(copy_the_diary, room, folder / "diary", is_over)]
-    play_out(room, dice, fate, life_s)
+    with contextlib.ExitStack() as stack:
+        play_out(room, dice, fate, life_s,
+                 lambda: hold_inside_a_step(room, folder / trap, stack) if trap else None)
     is_over.set()
     for helper in helpers:
         helper.join()
@@ -132,6 +189,12 @@ def keep_playing_the_yard(machine: Machine, desk: Desk, slot: int) -> None:
         if not machine.under_load():
             return
         play_the_yard(machine, desk, dice, fate)
+
+
+def keep_killing_inside_a_step(machine: Machine, desk: Desk) -> None:
+    dice = machine.dice("traps")
+    for trap in itertools.takewhile(lambda _: machine.under_load(), itertools.cycle(yard.TRAPS)):
+        play_the_yard(machine, desk, dice, "kill_room", trap)
 
 
 def keep_asking_the_doctor(machine: Machine, desk: Desk, like: str | None) -> None:
@@ -162,6 +225,9 @@ def start(machine: Machine, desk: Desk) -> list[Thread]:
     if place < len(yard.DOCTORS_SOURCES):
         threads.append(machine.thread(keep_asking_the_doctor, machine, desk,
                                       yard.DOCTORS_SOURCES[place]))
+    if place == 0:
+        threads.append(machine.thread(keep_debugging, machine, desk))
     if place == 1:  # No fault strikes it.
+        threads.append(machine.thread(keep_killing_inside_a_step, machine, desk))
         threads.append(machine.thread(released.upgrade_a_studio, machine))
     return threads

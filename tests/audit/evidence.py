@@ -3,6 +3,7 @@ import collections
 from collections.abc import Iterable
 from typing import Any
 
+import yard
 from plan import COPIES, RECORDERS, Fault, Plan
 from record import Event, unpack_hashes
 
@@ -38,6 +39,9 @@ class Evidence:
         for event in self["steps"]:
             self.live[event["session"]].update(
                 enumerate(unpack_hashes(event["hashes"]), event["first_step"]))
+        self.diaries = collections.defaultdict(list)
+        for diary in self["diary"]:
+            self.diaries[diary["session"]] += [yard.Row(*row) for row in diary["rows"]]
 
     def __getitem__(self, kind: str) -> list[Event]:
         return self.events[kind]
@@ -60,6 +64,13 @@ class Evidence:
         margin_s = 0 if saved["machine"] == event["machine"] else 0.5
         return saved["t"] + margin_s <= event["began"] and (
             not releasing or event["t"] + margin_s <= releasing["t"])
+
+    def unread_step(self, session: str) -> int | None:
+        """The step whose files a killed room of the yard may not have read: the first that is not
+        in its diary, which the game writes once it has read them."""
+        if session in self.diaries and self.fates.get(session) in ("kill_room", "kill_both"):
+            return 1 + max([0, *self.live[session], *(row.step for row in self.diaries[session])])
+        return None
 
     def in_outage(self, machine: int, first_s: float, last_s: float) -> bool:
         """Whether the machine could reach no gateway, or too few recorders, at some time then."""

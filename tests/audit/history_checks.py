@@ -1,5 +1,5 @@
 """Checks of what is kept beyond a mark's window: follow-up holds, and the order of eviction."""
-from checking import OK, Cases, about_time, check, met_only_in, unless
+from checking import OK, Cases, about_time, check, met_only_in, reran_all, unless
 from evidence import EARLY_S, FIRST_BASE_S, Evidence
 from plan import NEWS_S
 from record import Event
@@ -17,7 +17,8 @@ def a_follow_up_hold_that_is_shown_reruns(evidence: Evidence) -> Cases:
     for rerun in evidence.all_by("rerun", "why")["hold"]:
         lost = evidence.lost_steps.get(rerun["session"], -1)
         if not rerun["first_step"] < lost <= rerun["last_step"]:
-            yield rerun, unless(rerun["code"] == OK, "its steps are not there")
+            is_whole = rerun["code"] == OK and reran_all(evidence, rerun["got"], rerun)
+            yield rerun, unless(is_whole, "its steps are not there")
 
 
 @about_time

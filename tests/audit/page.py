@@ -1,23 +1,24 @@
-"""Reads marks of the yard at this machine's gateway: on the web page, and through its routes."""
+"""Uses marks of the yard at this machine's gateway: on the web page, and through its routes."""
 import itertools
 import json
 import re
 import subprocess
 import time
 import urllib.request
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 from desk import FLEETING_BIT, NOTHING, Desk
 from engine_rooms import FIELDS, verdict_of
 from machine import PATIENCE_S, Machine
-from plan import WEB_PORT
+from plan import GATEWAY_PORT, GATEWAYS, WEB_PORT
 from record import Event
 from web import Web
 
 WAIT_S = 10  # For the page to show an answer, which it may never do during an outage.
 TURNS_FOR_EACH_RELEASED_MARK = 3
-RIGHT_ARROW = "\ue014"
+RIGHT_ARROW, ENTER, SELECT_ALL = "\ue014", "\ue007", "\ue009a\ue000"
 CHROMIUM = ["--headless", "--no-sandbox", "--disable-gpu", "--disable-background-networking",
             "--disable-component-update", "--disable-dev-shm-usage", "--no-first-run"]
 # All at one instant, since the page redraws itself.
@@ -27,7 +28,16 @@ const texts = (selector) => all(selector).map((element) => element.textContent);
 return {step: all(".inspector")[0]?.dataset.step, values: texts(".values table td"),
         history: texts(".history td"), heading: texts(".difference h2").join(),
         verdict: texts(".difference .badge")[0], banner: texts(".difference .banner").join(),
-        problem: texts(".problem:not(.screenshot *), .toast").join(), query: location.search};"""
+        problem: texts(".problem:not(.screenshot *), .toast").join(), query: location.search,
+        summary: texts(".list-summary").join(),
+        rows: all(".mark-row").map((row) => ({
+          id: row.querySelector(".note").pathname.split("/").pop(),
+          room: row.closest(".group").querySelector(".room").textContent,
+          badges: row.querySelector(".badges").textContent,
+          ticket: row.querySelector(".ticket").value})),
+        edits: performance.getEntriesByType("resource")
+          .filter((call) => /v1.marks.[0-9a-f]+$/.test(call.name))
+          .map((call) => call.responseStatus)};"""
 
 
 class Browser:
@@ -56,23 +66,29 @@ class Browser:
             return False
         return True
 
+    def run(self, script: str) -> Any:
+        return self.call("/execute/sync", script=script, args=[])
+
+    def wait_until(self, is_done: Callable[[Event], object]) -> Event:
+        deadline = time.monotonic() + WAIT_S
+        while not is_done(screen := self.run(ON_SCREEN)) and time.monotonic() < deadline:
+            time.sleep(0.05)
+        return screen
+
     def wait_for(self, part: str, step: int | None = None) -> Event:
         """Gives what is on the screen, once that has this part or says why not."""
-        deadline = time.monotonic() + WAIT_S
-        while True:
-            screen = self.call("/execute/sync", script=ON_SCREEN, args=[])
-            is_there = screen[part] and step in (None, int(screen["step"] or -1))
-            if is_there or screen["problem"] or time.monotonic() > deadline:
-                return {**screen, "is_there": bool(is_there)}
-            time.sleep(0.05)
+        def is_there(screen: Event) -> bool:
+            return bool(screen[part]) and step in (None, int(screen["step"] or -1))
+        screen = self.wait_until(lambda screen: is_there(screen) or screen["problem"])
+        return {**screen, "is_there": is_there(screen)}
 
     def press(self, key: str) -> None:
         strokes = [{"type": way, "value": key} for way in ("keyDown", "keyUp")]
         self.call("/actions", actions=[{"type": "key", "id": "keys", "actions": strokes}])
 
-    def upload(self, file: Path) -> None:
-        [element] = self.call("/element", using="css selector", value="input[type=file]").values()
-        self.call(f"/element/{element}/value", text=str(file))
+    def type(self, selector: str, text: str) -> None:
+        [element] = self.call("/element", using="css selector", value=selector).values()
+        self.call(f"/element/{element}/value", text=text)
 
     def quit(self) -> None:
         self.call("", "DELETE")
@@ -88,7 +104,9 @@ class Reader:
         self.desk, self.machine, self.dice = desk, desk.machine, desk.machine.dice("page")
         self.web = Web(self.machine, certificate)
         self.token = self.machine.mint("engineer")["token"]
-        self.page = f"http://{self.machine.host if self.machine.on_loopback else '127.0.0.1'}"
+        host = self.machine.host if self.machine.on_loopback else "127.0.0.1"
+        self.page, self.edited = f"http://{host}:{WEB_PORT}", set()
+        self.gateway = f"{self.machine.host}:{GATEWAY_PORT}"
 
     def note(self, kind: str, by: str, mark: Event, **fields: object) -> None:
         self.machine.note(kind, by=by, mark=mark["id"], session=mark["session"], **fields)
@@ -128,7 +146,61 @@ class Reader:
         got, outcome = self.web.ask(self.token, f"GET marks?limit=1000&{query}")
         if outcome["status"] == 200:
             self.note("search", "api", mark, query=query, key=key, silent=got["silent_recorders"],
-                      found={each["id"]: each["session"] for each in got["marks"]}, **outcome)
+                      found={each["id"]: each["session"] for each in got["marks"]}, **outcome,
+                      out_of_reach=[each["id"] for each in got["marks"]
+                                    if each["state"] == "unreachable"])
+
+    def open_the_list(self, browser: Browser, mark: Event, query: str, key: str) -> bool:
+        """Says whether the mark is on it. Each room here has one session."""
+        began = round(self.machine.now(), 3)
+        if not browser.open(f"{self.page}/?{query}#token={self.token}"):
+            return False
+        screen = browser.wait_for("summary")
+        rows = screen["rows"]
+        if screen["is_there"]:
+            self.note("search", "page", mark, query=query, key=key, began=began,
+                      silent="silent" in screen["summary"],
+                      found={row["id"]: mark["session"] if row["room"] == mark["room"] else None
+                             for row in rows},
+                      out_of_reach=[row["id"] for row in rows if "unreachable" in row["badges"]])
+        return [row["id"] for row in rows] == [mark["id"]]
+
+    def edit_on_the_page(self, browser: Browser, mark: Event, has_a_rival: bool) -> int | None:
+        """A rival's edit is saved between the typing and the Enter. Gives the HTTP status."""
+        began, ticket, rival = round(self.machine.now(), 3), self.desk.new_ticket(), None
+        try:
+            browser.type(".mark-row .ticket", SELECT_ALL + ticket)
+        except urllib.error.HTTPError:  # It has just been released.
+            return None
+        if has_a_rival and not (rival := self.desk.set_ticket(mark["id"], "--gateways",
+                                                              self.gateway)):
+            return None
+        browser.run("performance.clearResourceTimings()")
+        browser.press(ENTER)
+        status, *_ = browser.wait_until(lambda screen: screen["edits"])["edits"] or [None]
+        if status != 409:
+            self.machine.note("editing", mark=mark["id"], ticket=ticket)
+            self.machine.note("edit", mark=mark["id"], ticket=ticket, code=int(status != 200))
+        screen = browser.wait_until(lambda screen: status != 409 or screen["problem"] and all(
+            row["ticket"] != ticket for row in screen["rows"]))
+        stored, _ = self.machine.tickrec("show", mark["id"], "--gateways", self.gateway)
+        self.note("page_edit", "page", mark, began=began, ticket=ticket, rival=rival, status=status,
+                  shown="".join(row["ticket"] for row in screen["rows"]), problem=screen["problem"],
+                  stored=stored["facts"].get("ticket", "") if "facts" in stored else None)
+        return status
+
+    def use_the_list(self, browser: Browser, mark: Event) -> None:
+        """Each mark is edited in one visit to one gateway, and not when it may be listed for the
+        last time. The third edit overrules the rival."""
+        self.open_the_list(browser, mark, f"room={mark['room']}", "session")
+        is_ours = int(mark["id"], 16) % GATEWAYS == self.machine.index % GATEWAYS
+        is_early = self.machine.now() < self.machine.plan.size.seconds - WAIT_S
+        if (self.open_the_list(browser, mark, f"text={mark['id'][:10]}", "id")
+                and is_ours and is_early and mark["id"] not in self.edited):
+            self.edited.add(mark["id"])
+            for has_a_rival, status in ((False, 200), (True, 409), (False, 200)):
+                if self.edit_on_the_page(browser, mark, has_a_rival) != status:
+                    break
 
     def use_the_page(self, browser: Browser, mark: Event, step: int, field: str) -> None:
         def read(part: str, at: int | None, steps: list[int] | None) -> bool:
@@ -141,14 +213,14 @@ class Reader:
             return screen["is_there"]
         first, last, began = mark["first_step"], mark["last_step"], round(self.machine.now(), 3)
         query = f"from={first}&to={last}&step={step}&path={field}#token={self.token}"
-        if not (browser.open(f"{self.page}:{WEB_PORT}/marks/{mark['id']}?{query}")
+        if not (browser.open(f"{self.page}/marks/{mark['id']}?{query}")
                 and read("values", step, [step]) and read("history", None, None)):
             return
         browser.press(RIGHT_ARROW)
         if not read("values", step + 1, [step + 1]):
             return
         patch, changed_step = self.plant(step)
-        browser.upload(patch)
+        browser.type("input[type=file]", str(patch))
         screen = browser.wait_for("verdict")
         said = re.search(r"First difference: step (\d+)", screen["heading"])
         # The aftermath may have been added to what is compared.
@@ -176,6 +248,7 @@ class Reader:
                 step = self.dice.randrange(mark["first_step"] + 1, mark["last_step"])
                 self.use_the_page(browser, mark, step, self.dice.choice(FIELDS))
                 self.search(mark)
+                self.use_the_list(browser, mark)
                 self.use_the_routes(mark, step, self.dice.choice(FIELDS))
             time.sleep(0.2)
         browser.quit()

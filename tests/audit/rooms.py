@@ -8,7 +8,7 @@ import subprocess
 import tempfile
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from random import Random
 from threading import Thread
@@ -203,7 +203,8 @@ def live_one_life(machine: Machine, desk: Desk, dice: Random, game: str, fate: s
     play_out(Room(machine, desk, game, *flags), dice, fate, life_s)
 
 
-def play_out(room: Room, dice: Random, fate: str, life_s: float) -> None:
+def play_out(room: Room, dice: Random, fate: str, life_s: float,
+             before_the_kill: Callable[[], None] = lambda: None) -> None:
     if not room.session:
         room.wait()
         return
@@ -219,6 +220,7 @@ def play_out(room: Room, dice: Random, fate: str, life_s: float) -> None:
             for pid in signal_uplink(room.process, signal.SIGSTOP):
                 threading.Timer(life_s / 6, resume, [pid]).start()
     if fate in ("kill_room", "kill_both"):
+        before_the_kill()
         return kill(room, testers, uplink_too=fate == "kill_both")
     testers.await_answers()
     sent_step = max(0, room.last_step - 7 * STEPS_PER_S)

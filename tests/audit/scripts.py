@@ -60,7 +60,8 @@ class Scripts:
         """A dry run that released the mark would be noticed as its loss."""
         self.web.ask(self.token, "POST releases", {"marks": [mark["id"]], "dry_run": True})
         report, outcome = self.web.ask(self.token, f"GET marks/{mark['id']}/rerun/report")
-        got = {key: report.get(key) for key in ("verdict", "session", "first_step", "last_step")}
+        got = {key: report.get(key) for key in ("verdict", "session", "first_step", "last_step",
+                                                "outlived_live_room")}
         self.machine.note("view", mark=mark["id"], got=got, **outcome)
 
     def try_a_limit(self, mark: Event) -> None:

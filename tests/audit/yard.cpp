@@ -62,6 +62,12 @@ uint32_t count_files(const char* path) {
   return count;
 }
 
+// The audit holds a live room inside a step by making a named pipe at this path.
+void wait_at(const char* path) {
+  const tickrec::OutsideWorld outside;
+  read_number(path);
+}
+
 struct Worker {
   uint32_t value = 1;
   uint32_t secret = 0;
@@ -85,12 +91,14 @@ struct World {
                                                   tickrec::data_of(action));
     }
     steps = number;
+    wait_at("before_reading");
     read();
     tickrec::parallel_for(kWorkers, [&](size_t index) { work(index); });
     for (const Worker& worker : workers) total += worker.value;
     grow();
     misbehave();
     write();
+    wait_at("after_reading");
     const tickrec::synthetic::Progress progress{number, actions};
     tickrec_send(TICKREC_EVERY_CLIENT, &progress, sizeof progress);
   }

@@ -12,6 +12,7 @@ FLAW_MARKER = b"audit: planted flaw".ljust(24, b"\0")
 # In the order of yard.cpp's Flaw, each with the finding that doctor.md has for it.
 FLAWS = {"none": None, "cycles": "nondeterministic", "outside": "outside_state",
          "escape": "escaped_pointer", "race": "race", "drawing": "drawing", "crash": "crash"}
+TRAPS = ("before_reading", "after_reading")  # Where in each step it looks for a named pipe.
 DOCTORS_SOURCES = ("session", None, "mark")  # Of its actions.
 
 
