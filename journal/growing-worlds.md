@@ -33,7 +33,7 @@ The machine was overloaded and the controls varied as much, so that settles noth
 
 ## Still open
 
-- A world never shrinks, and an arena that is mapped but untouched is hashed once and counts in its size. A step that maps hundreds of
+- A world never shrinks, and an arena that is mapped but untouched is hashed once, [as zeroes](growing-steps.md), and counts in its size. A step that maps hundreds of
   megabytes needs idle time, as one that writes them does.
 - Page faults follow only the part that a room had at step 0. Without write marks, the rest is scanned after every step.
 - Growing takes the kernel's lock on the address space, as `malloc` does in an unrecorded game.

@@ -14,6 +14,7 @@ namespace {
 using Ways = std::vector<std::string>;
 
 const std::string kScribbler = TICKREC_BUILD_DIR "/tests/marks/scribbler.so";
+const std::string kSettler = TICKREC_BUILD_DIR "/tests/marks/settler.so";
 const std::string kBrawl = TICKREC_BUILD_DIR "/games/brawl/brawl.so";
 
 std::vector<uint64_t> hashes_from_scratch(const std::string& library, const Ways& ways,
@@ -66,6 +67,24 @@ TEST(MarkedRoom, HashesStepsThatMarksCanNeverFollow) { expect_true_hashes(Ways(6
 // Its steps are long and its world grows, so a working set stands in for its marks.
 TEST(MarkedRoom, HashesARealGame) { expect_true_hashes(Ways(200, "fire"), kBrawl); }
 
+// With no idle time, a step that escaped from its marks would lose its hash.
+TEST(MarkedRoom, HashesEachStepThatGrowsAndFillsItsWorld) {
+  std::vector<std::optional<uint64_t>> hashes;
+  Room room({.game = kSettler,
+             .recording = TICKREC_HASH_ONLY,
+             .on_hash = [&](uint64_t, std::optional<uint64_t> hash) { hashes.push_back(hash); }});
+  for (int count = 0; count < 20; ++count) {
+    room.add(TICKREC_ACTION_INPUT, 1, 0, "");
+    room.step();
+    room.step();
+  }
+  room.step();
+  const std::span world(reinterpret_cast<const char*>(game::kWorldAddress),
+                        game::Game::world_bytes_now());
+  EXPECT_EQ(std::ranges::count(hashes, std::optional<uint64_t>()), 0);
+  EXPECT_EQ(hashes.back(), static_cast<uint64_t>(capture::hash_from_scratch(world)));
+}
+
 // Each step escapes at whatever instruction the timer finds it.
 TEST(MarkAllowance, AnEscapeAtAnyInstructionChangesNothing) {
   room::MarkAllowance allowance;
@@ -77,6 +96,13 @@ TEST(MarkAllowance, AnEscapeAtAnyInstructionChangesNothing) {
 
   const Ways inputs(200, "fire");
   EXPECT_EQ(hashes_from_scratch(kBrawl, inputs, &allowance), hashes_from_scratch(kBrawl, inputs));
+}
+
+TEST(MarkAllowance, AStepThatFillsFarMoreThanCanBeHashedEscapes) {
+  room::MarkAllowance allowance;
+  const Ways ways(3, "continent");
+  EXPECT_EQ(hashes_from_scratch(kSettler, ways, &allowance), hashes_from_scratch(kSettler, ways));
+  EXPECT_EQ(allowance.escapes(), ways.size());
 }
 
 }  // namespace

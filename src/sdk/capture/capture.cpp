@@ -18,6 +18,8 @@ constexpr size_t kHeavyStepPages = 6000;
 constexpr size_t kPagesAlwaysHashed = WorkingSet::kMostOpenPages + 768;
 // What marks added since they were last estimated is not known, so some time is kept for that.
 constexpr Duration kMostHashingAfterMarks = std::chrono::microseconds(900);
+// What marks added is only an estimate, and with cold caches may be a third of the truth.
+constexpr int kEstimateMargin = 3;
 // A room is taken to lack idle time for this long after it has found that it does, and for its
 // first few steps.
 constexpr uint64_t kStepsInDoubt = 30;
@@ -58,8 +60,10 @@ Capture::Capture(const Memory& memory, Step step, CaptureFeed& capture_feed, Tra
 // leaves over in turn, so a room without idle time hashes each step just before the next.
 Deadline Capture::catch_up() const {
   if (marks_ && hashes_.stale_pages() <= kPagesAlwaysHashed) return {};
-  const bool is_in_reach = marks_ && hashes_.stale_pages() <= kHeavyStepPages;
-  return Deadline(is_in_reach ? kMostHashingAfterMarks : kCatchUp);
+  if (!marks_ || hashes_.stale_pages() > kHeavyStepPages) return Deadline(kCatchUp);
+  // A step that writes so much is rare, so the next is taken to be like the one before it.
+  const Duration spare = kAllowance - kEstimateMargin * added_during_step_before_;
+  return Deadline(std::max(spare, kMostHashingAfterMarks));
 }
 
 std::optional<StateHash> Capture::settle(Deadline deadline) {
@@ -84,10 +88,10 @@ void Capture::grow(size_t pages) {
 }
 
 std::optional<StateHash> Capture::end_step(Duration added_by_marks) {
+  added_during_step_before_ = added_during_step_;
   added_during_step_ = tracker_ && !marks_ ? tracker_->end_step() : added_by_marks;
   if (working_set_) added_during_step_ += working_set_->end_step();
-  // What marks added is only an estimate, and with cold caches may be a third of the truth.
-  const Duration left = allowance_ - added_during_step_ - 2 * added_by_marks;
+  const Duration left = allowance_ - added_during_step_ - (kEstimateMargin - 1) * added_by_marks;
   const Deadline deadline(marks_ ? std::min(left, kMostHashingAfterMarks) : left);
 
   const bool had_marks = needs_marks();
@@ -95,11 +99,13 @@ std::optional<StateHash> Capture::end_step(Duration added_by_marks) {
   if (capture_feed_.has_missed_write()) on_missed_write("the world");
   hashes_.next_step();
 
-  // A working set needs no help here, since the next step always finishes its hash.
+  // A working set needs no help here unless the world has grown, since the next step always
+  // finishes its hash.
+  const bool needs_help = had_marks || (marks_ && hashes_.stale_pages() > kPagesAlwaysHashed);
   const size_t unmarked_pages =
       short_of_idle_time_ && !marks_ ? 16 * kLightStepPages : kLightStepPages;
   const size_t marked_pages = short_of_idle_time_ ? pages_ : kHeavyStepPages;
-  const size_t worth_trying = had_marks ? marked_pages : unmarked_pages;
+  const size_t worth_trying = needs_help ? marked_pages : unmarked_pages;
   if (hashes_.stale_pages() <= worth_trying) {
     if (const auto hash = refresh(deadline)) return hash;
   }

@@ -77,6 +77,7 @@ class Capture {
 
   Duration allowance_{};
   Duration added_during_step_{};
+  Duration added_during_step_before_{};
   bool short_of_idle_time_ = false;
   Step lacks_idle_time_until_;
   size_t next_audited_ = 0;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <seccomp.h>
+#include <sys/resource.h>
 
 #include "sdk/capture/bytes_processed.hpp"
 #include "sdk/capture/scratch_world.hpp"
@@ -14,8 +15,8 @@ using namespace std::chrono_literals;
 
 // A world under capture. Where the kernel forbids tracking, it is scanned.
 struct Captured {
-  explicit Captured(size_t pages, Tracking tracking = Tracking::kAutomatic)
-      : world(pages * kPageBytes),
+  explicit Captured(size_t pages, Tracking tracking = Tracking::kAutomatic, size_t most_pages = 0)
+      : world(pages * kPageBytes, most_pages * kPageBytes),
         capture(world.memory(), step, *capture_feed, tracking, [this](Step) { scanned.ring(); }) {}
 
   std::optional<StateHash> run(const std::function<void()>& game) {
@@ -28,6 +29,10 @@ struct Captured {
   void check(const std::function<void()>& game) {
     const std::optional<StateHash> at_once = run(game);
     ASSERT_EQ(at_once ? at_once : capture.settle(), truth()) << "step " << step.number();
+  }
+  void grow(size_t more_pages) {
+    world.grow(world.bytes().size() + more_pages * kPageBytes);
+    capture.grow(world.memory().pages());
   }
   void wait_for_idle_scan() {
     ASSERT_TRUE(scanned.wait_until([&] { return capture_feed->hash_of(step).has_value(); }, 10min));
@@ -75,6 +80,24 @@ TEST_P(CaptureTest, AnyHashThatItGivesEqualsOneFromScratch) {
     }
     EXPECT_EQ(room.capture.settle(), room.truth());
   }
+}
+
+// New pages are written at once, or in a later step, whether or not they have been hashed by then.
+TEST_P(CaptureTest, AnyHashOfAGrowingWorldEqualsOneFromScratch) {
+  constexpr size_t kSteps = 200;
+  constexpr size_t kMostGrowth = 30;
+  Captured room(200, GetParam(), 200 + kSteps * kMostGrowth);
+  for (size_t count = 0; count < kSteps; ++count) {
+    room.capture.begin_step();
+    room.grow(room.writer.below(kMostGrowth));
+    TestWriter newest(room.world.bytes().last(100 * kPageBytes), count);
+    count % 8 == 0 ? newest.step() : newest.scatter(newest.below(30));
+    std::optional<StateHash> hash = room.capture.end_step(room.writer.below(2) * 2ms);
+    if (room.writer.below(2) == 0) std::this_thread::sleep_for(room.writer.below(600) * 1us);
+    if (!hash) hash = room.capture.settle(Deadline(room.writer.below(2) * 100us));
+    ASSERT_EQ(hash.value_or(room.truth()), room.truth()) << "step " << count;
+  }
+  EXPECT_EQ(room.capture.settle(), room.truth());
 }
 
 TEST_P(CaptureTest, IdleTimeAloneHashesAHeavyStep) {
@@ -144,6 +167,27 @@ TEST(PageHashes, PagesThatEveryStepWritesDoNotStarveTheRest) {
   EXPECT_EQ(hashes.stale(hashes.blocks() - 1), 0U);
 }
 
+// A scanner that is late with a block must not meet another there in the next scan.
+TEST(PageHashes, ScannersThatAreCutOffDoNotSpoilEachOthersOffers) {
+  const ScratchWorld world(100 * limits::kMiB);
+  const auto capture_feed = std::make_unique<CaptureFeed>();
+  PageHashes hashes(world.bytes(), *capture_feed, [](Step) {});
+  TestWriter writer(world.bytes(), 1);
+  hashes.refresh({});
+  for (int count = 0; count < 3000; ++count) {
+    const size_t pages = 8 * kBlockPages;
+    for (size_t page = 0; page < pages; ++page) ++world.bytes()[page * kPageBytes];
+    hashes.mark_stale(0, pages);
+    hashes.refresh(Deadline(writer.below(50) * 1us));  // The scan starts where this stops.
+    hashes.start_scan(Step(count));
+    std::this_thread::sleep_for(writer.below(100) * 1us);
+    hashes.end_scan();
+    if (count % 100 != 99) continue;
+    hashes.refresh({});
+    ASSERT_EQ(hashes.hash(), hash_from_scratch(world.bytes())) << "step " << count;
+  }
+}
+
 // Each step begins at about the time when the last one's pages are being protected again.
 TEST(Capture, NoWriteIsHiddenByProtectionThatRunsIntoTheStep) {
   Captured room(256);
@@ -173,6 +217,35 @@ TEST(Capture, RewritingTheWholeWorldCausesFewFaults) {
   room.check([&] { std::ranges::fill(room.world.bytes(), 7); });
   EXPECT_LT(FaultAlarm::faults() - before, 600);
   EXPECT_EQ(room.capture.escapes(), room.capture.tracks_writes() ? 1 : 0);
+}
+
+TEST(Capture, HashingGrowthThatIsNotWrittenCausesFewFaults) {
+  Captured room(1000, Tracking::kMarks, 3000);
+  rusage before{}, after{};
+  getrusage(RUSAGE_SELF, &before);
+  std::optional<StateHash> hash = room.run([&] { room.grow(2000); });
+  if (!hash) hash = room.capture.settle(room.capture.catch_up());
+  getrusage(RUSAGE_SELF, &after);
+  EXPECT_LT(after.ru_minflt - before.ru_minflt, 200);
+  EXPECT_EQ(hash, room.truth());
+}
+
+// As when a map is freed, which wipes it, and a larger one is loaded.
+TEST(Capture, AVeryHeavyStepGetsMoreTimeToCatchUpIfTheOneBeforeWasLight) {
+  for (const Duration added_before : {0us, 500us}) {
+    Captured room(5000, Tracking::kMarks);
+    room.capture.begin_step();
+    room.capture.end_step(added_before);
+    room.capture.settle();
+    room.capture.begin_step();
+    game::cards::mark_unseen();
+    ASSERT_EQ(room.capture.end_step(/*added_by_marks=*/2ms), std::nullopt);
+    Duration most{};
+    for (int count = 0; count < 1000; ++count)
+      most = std::max(most, room.capture.catch_up().left());
+    EXPECT_LE(most, Capture::kAllowance);
+    EXPECT_EQ(most > 1ms, added_before == 0us);
+  }
 }
 
 TEST(Capture, TheBoundHoldsOnAnotherThreadThatBlocksSignals) {

@@ -1,6 +1,7 @@
 #include "sdk/capture/page_hashes.hpp"
 
 #include <algorithm>
+#include <array>
 
 #include "sdk/capture/page_hash.hpp"
 
@@ -14,6 +15,8 @@ constexpr size_t kBytesPerScanner = 96 * limits::kMiB;
 // Four times what a whole block takes from memory.
 constexpr Duration kLongestBlock = std::chrono::microseconds(100);
 
+alignas(kPageBytes) constexpr std::array<char, kPageBytes> kBlankPage{};
+
 }  // namespace
 
 PageHashes::PageHashes(std::span<const char> world, CaptureFeed& capture_feed,
@@ -26,12 +29,13 @@ PageHashes::PageHashes(std::span<const char> world, CaptureFeed& capture_feed,
       offered_(0, kMostPages),
       covering_("tickrec-sums", [this] { sums_.cover(hashes_.size()); }) {
   grow(world.size() / kPageBytes);
+  mark_stale(0, pages());
   const size_t count = std::min<size_t>(world.size() / kBytesPerScanner + 1, usable_processors());
-  for (size_t first = 0; first < count; ++first) {
+  for (size_t index = 0; index < count; ++index) {
     // As nice as the tick thread and no nicer: hashing outranks compression, uploads and re-runs.
     scanners_.push_back(start_background_thread(
         "tickrec-scan", 0,
-        [this, first, count](const std::stop_token& stop) { serve_scans(first, count, stop); }));
+        [this, index, count](const std::stop_token& stop) { serve_scans(index, count, stop); }));
   }
 }
 
@@ -51,6 +55,8 @@ void PageHashes::grow(size_t pages) {
   hashes_.grow(pages);
   offered_.grow(pages);
   mark_stale(before, pages);
+  for (size_t block = before / kBlockPages; block < blocks_.size(); ++block)
+    blocks_[block].blank |= pages_between(block, before, pages);
   capture_feed_.post_pages(pages);
 }
 
@@ -65,7 +71,13 @@ void PageHashes::mark_stale_in(size_t block, PageSet pages) {
   add_stale(block, pages);
 }
 
+const char* PageHashes::bytes_of(size_t page) const {
+  const PageSet blank = blocks_[page / kBlockPages].blank.load(kRelaxed);
+  return (blank >> page % kBlockPages & 1) != 0 ? kBlankPage.data() : &world_[page * kPageBytes];
+}
+
 void PageHashes::add_stale(size_t block, PageSet pages) {
+  blocks_[block].blank.store(blocks_[block].blank.load(kRelaxed) & ~pages, kRelaxed);
   const PageSet before = blocks_[block].stale.load(kRelaxed);
   blocks_[block].stale.store(before | pages, kRelaxed);
   stale_pages_ += std::popcount(pages & ~before);
@@ -114,11 +126,11 @@ void PageHashes::refresh_block(size_t block, size_t& ahead) {
   PageSet changed = 0;
   for_each_page(block, stale(block), [&](size_t page) {
     if (ahead < hashes_.size()) {
-      if (ahead != page + kPagesToPrefetchAhead) sums_.prefetch(&world_[ahead * kPageBytes], ahead);
+      if (ahead != page + kPagesToPrefetchAhead) sums_.prefetch(bytes_of(ahead), ahead);
       __builtin_prefetch(&hashes_[ahead]);
       ahead = next_stale(ahead + 1);
     }
-    const uint64_t hash = sums_.hash(&world_[page * kPageBytes], page);
+    const uint64_t hash = sums_.hash(bytes_of(page), page);
     if (hash == hashes_[page]) return;
     changed |= PageSet{1} << page % kBlockPages;
     accept(block, page, hash);
@@ -166,7 +178,8 @@ void PageHashes::mark_fresh(size_t block) {
 }
 
 // A scanning thread takes no lock and changes no mapping, so its being starved delays nobody.
-void PageHashes::serve_scans(size_t first_index, size_t stride, const std::stop_token& stop) {
+// A block always goes to the same one, or a late offer could spoil another's for the next scan.
+void PageHashes::serve_scans(size_t scanner, size_t scanners, const std::stop_token& stop) {
   for (uint32_t served = 0;;) {
     const uint32_t rung = bell_.count();
     if (stop.stop_requested()) return;
@@ -180,8 +193,9 @@ void PageHashes::serve_scans(size_t first_index, size_t stride, const std::stop_
       std::this_thread::sleep_for(YieldRequest::kLength);
     const size_t count = blocks_.size();
     const size_t first = first_block_;
-    for (size_t index = first_index; index < count && scan_ == scan; index += stride) {
-      offer((first + index) % count, scan);
+    for (size_t index = 0; index < count && scan_ == scan; ++index) {
+      const size_t block = (first + index) % count;
+      if (block % scanners == scanner) offer(block, scan);
     }
     post_if_complete(scan);
   }
@@ -193,8 +207,8 @@ void PageHashes::offer(size_t block, uint32_t scan) {
   for_each_page(block, stale(block), [&](size_t page) {
     const size_t ahead = next_stale(next_stale(page + 1) + 1);
     if (ahead != page + kPagesToPrefetchAhead && ahead < hashes_.size())
-      prefetch_page(&world_[ahead * kPageBytes]);
-    const uint64_t hash = hash_page(&world_[page * kPageBytes], page);
+      prefetch_page(bytes_of(ahead));
+    const uint64_t hash = hash_page(bytes_of(page), page);
     const uint64_t before = hashes_[page].load(kRelaxed);
     if (hash == before) return;
     offered_[page] = hash;

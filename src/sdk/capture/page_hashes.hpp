@@ -31,7 +31,7 @@ class PageHashes {
   // Nothing while any page is stale.
   std::optional<StateHash> hash() const;
 
-  // The new pages start stale.
+  // The new pages start stale, and are taken to be zeroes until they are marked stale again.
   void grow(size_t pages);
   // Pages from `first` up to, but not including, `end`.
   void mark_stale(size_t first, size_t end);
@@ -58,6 +58,7 @@ class PageHashes {
  private:
   struct Block {
     std::atomic<PageSet> stale;
+    std::atomic<PageSet> blank;  // Not written since the world grew by them.
     PageSet changed = 0;
     PageSet changed_before = 0;
 
@@ -69,12 +70,14 @@ class PageHashes {
 
   // From `first` on, or else the number of pages.
   size_t next_stale(size_t first) const;
+  // A blank page is not read, since that would cost a page fault.
+  const char* bytes_of(size_t page) const;
   void add_stale(size_t block, PageSet pages);
   void refresh_blocks(size_t first, size_t end, Duration& left);
   void refresh_block(size_t block, size_t& ahead);
   void accept(size_t block, size_t page, uint64_t hash);
   void mark_fresh(size_t block);
-  void serve_scans(size_t first_index, size_t stride, const std::stop_token& stop);
+  void serve_scans(size_t scanner, size_t scanners, const std::stop_token& stop);
   void offer(size_t block, uint32_t scan);
   void post_if_complete(uint32_t scan);
 

@@ -4,6 +4,7 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/limits.hpp"
 #include "sdk/capture/not_allowed.hpp"
@@ -13,6 +14,7 @@ namespace {
 
 // Linux 6.7 interfaces that Debian 12's headers lack.
 constexpr uint64_t kPageIsWritten = 1 << 1;
+constexpr uint64_t kPageIsPresent = 1 << 3;
 constexpr uint64_t kPageIsHuge = 1 << 6;
 struct PagemapScan {
   uint64_t size = sizeof(PagemapScan);
@@ -63,6 +65,24 @@ bool PageMap::is_huge(size_t page) const {
                       .all_of = kPageIsHuge,
                       .returned = kPageIsHuge};
   return scan(file_, request) > 0;
+}
+
+size_t PageMap::count_touched(size_t first, size_t end, size_t most) const {
+  std::array<Run, kRunsPerCall> runs{};
+  size_t count = 0;
+  for (uint64_t from = address_of(first); from < address_of(end) && count < most;) {
+    PagemapScan request{.start = from,
+                        .end = address_of(end),
+                        .regions = reinterpret_cast<uint64_t>(runs.data()),
+                        .region_count = runs.size(),
+                        .max_pages = most - count,
+                        .all_of = kPageIsPresent,
+                        .returned = kPageIsPresent};
+    for (const Run& run : std::span(runs).first(scan(file_, request)))
+      count += (run.end - run.first) / kPageBytes;
+    from = request.walk_end;
+  }
+  return count;
 }
 
 // PAGEMAP_SCAN protects several times faster than UFFDIO_WRITEPROTECT.

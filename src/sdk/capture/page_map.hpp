@@ -22,6 +22,9 @@ class PageMap {
   size_t pages() const { return pages_; }
   // Whether this page is mapped as part of a huge one.
   bool is_huge(size_t page) const;
+  // How many of the pages from `first` up to `end` have been touched, counting no further than
+  // `most`. They may lie past pages(). Safe in a signal handler.
+  size_t count_touched(size_t first, size_t end, size_t most) const;
 
   // ---- Only for a world that has a WriteTracker ----
 

@@ -16,6 +16,9 @@ constexpr uint32_t kLongStepsToStart = 2;
 constexpr Duration kMostWithEscape = 1850us;
 // Even where that leaves no time for them. A room whose steps would have more keeps its marks.
 constexpr int64_t kFaultsAlwaysAllowed = 224;
+// A step that fills more new pages than this needs idle time for its hash anyway, and escaping
+// spares it the alarm.
+constexpr size_t kMostNewPages = WorkingSet::kMostOpenPages;
 // A world that takes longer keeps its marks. This admits 48 MB without huge pages, whose sudden
 // rewrite then adds 2.6 ms, where marks would add as much to each step of 16 ms.
 constexpr Duration kMostLiftTime = 2ms;
@@ -55,9 +58,8 @@ WorkingSet::WorkingSet(const Memory& memory, BoundedTracker& idle)
     : tracker_(idle.writes()),
       faults_(idle.faults()),
       faults_are_slow_(idle.costs().fault > kMostFaultCost),
-      ring_([this] {
-        if (faults_.so_far() > most_faults_) escape();
-      }),
+      capacity_pages_(memory.capacity() / kPageBytes),
+      ring_([this] { on_alarm(); }),
       blocks_(block_count(memory.pages())),
       protector_(memory.pages(), std::bind_front(&WriteTracker::protect, &tracker_)),
       next_wait_(kFirstWait) {
@@ -77,6 +79,7 @@ WorkingSet::~WorkingSet() {
 
 void WorkingSet::begin_step() {
   cost_with_escape_ = 0s;
+  new_pages_ = 0;
   if (!is_on_) return;
   protector_.begin_step();
   faults_.begin_step(ring_);
@@ -84,14 +87,27 @@ void WorkingSet::begin_step() {
 
 Duration WorkingSet::end_step() {
   if (!faults_.end_step()) return cost_with_escape_;
-  return kUsualFaultCost * faults_.so_far();
+  return kUsualFaultCost * added_faults();
+}
+
+// A job's thread may have taken the faults for the new pages.
+size_t WorkingSet::added_faults() const {
+  const size_t faults = faults_.so_far();
+  return faults - std::min<size_t>(faults, new_pages_);
+}
+
+// The first touch of a page that the world has just grown by is a fault in any game.
+void WorkingSet::on_alarm() {
+  if (added_faults() <= most_faults_) return;
+  new_pages_ = tracker_.count_touched(tracker_.pages(), capacity_pages_, kMostNewPages);
+  if (added_faults() > most_faults_) escape();
 }
 
 void WorkingSet::escape() {
   faults_.end_step();
   const Duration start = thread_cpu_time();
   tracker_.lift(0, tracker_.pages());
-  cost_with_escape_ = kUsualFaultCost * faults_.so_far() + (thread_cpu_time() - start);
+  cost_with_escape_ = kUsualFaultCost * added_faults() + (thread_cpu_time() - start);
   ++escapes_;
 }
 

@@ -60,12 +60,16 @@ class WorkingSet {
   size_t list_open_pages();
   PageSet pages_to_protect(size_t index, PageSet changed);
   void plan_to_protect(const PageHashes& hashes);
+  // The step's page faults so far, less those that it is known to have had unrecorded too.
+  size_t added_faults() const;
+  void on_alarm();
   void escape();
   void give_up();
 
   WriteTracker& tracker_;
   StepFaults& faults_;
   const bool faults_are_slow_;
+  const size_t capacity_pages_;
   const StepFaults::Ring ring_;
   // What lifting each huge page's worth of the world costs. Nothing for one that was never used.
   std::vector<Duration> lift_costs_;
@@ -82,6 +86,7 @@ class WorkingSet {
 
   // Shared with the alarm, which runs on the same thread.
   std::atomic<size_t> most_faults_ = 0;     // A step escapes at the first alarm after this many.
+  std::atomic<size_t> new_pages_ = 0;       // Grown by and touched in this step, when last counted.
   std::atomic<Duration> cost_with_escape_;  // Zero in a step that has not escaped.
   std::atomic<uint64_t> escapes_ = 0;
 };

@@ -14,6 +14,12 @@ using namespace std::chrono_literals;
 constexpr size_t kPages = 4000;  // More than may be open, or are always hashed.
 constexpr size_t kHotPages = 600;
 
+// A sanitizer would add page faults of its own.
+__attribute__((no_sanitize("address", "thread"))) void write_each_page(std::span<char> bytes) {
+  volatile char* const start = bytes.data();
+  for (size_t at = 0; at < bytes.size(); at += kPageBytes) start[at] = 1;
+}
+
 // A room whose marks are dear. Like a game, it leaves none in a step that needs none.
 class LongSteps {
  public:
@@ -122,7 +128,7 @@ TEST_F(WorkingSetTest, EveryStepIsHashedWithNoIdleTime) {
   EXPECT_FALSE(room.capture.needs_marks());
 }
 
-TEST_F(WorkingSetTest, ARewriteEscapesAfterFewFaultsAndMarksTakeOverForAWhile) {
+TEST_F(WorkingSetTest, ARewriteCausesFewFaults) {
   LongSteps& room = open_without_marks();
   int64_t faults = 0;
   room.check([&] {
@@ -131,9 +137,40 @@ TEST_F(WorkingSetTest, ARewriteEscapesAfterFewFaultsAndMarksTakeOverForAWhile) {
     faults += FaultAlarm::faults();
   });
   EXPECT_LT(faults, 900);  // 2 ms of them.
+}
+
+TEST_F(WorkingSetTest, ARewriteEscapesAndMarksTakeOverForAWhile) {
+  LongSteps& room = open_without_marks();
+  room.check([&] { room.write_all(); });
   EXPECT_EQ(room.capture.escapes(), 1U);
   EXPECT_FALSE(room.play_until_marks_go(10));
   EXPECT_TRUE(room.play_until_marks_go());
+}
+
+TEST_F(WorkingSetTest, AStepThatGrowsAndFillsItsWorldDoesNotEscapeAndNeedsNoIdleTime) {
+  LongSteps& room = open_without_marks();
+  std::optional<StateHash> hash = room.run([&] {
+    room.grow(1600);
+    write_each_page(room.world.bytes().subspan(kPages * kPageBytes));
+    room.write_as_usual();
+  });
+  if (!hash) hash = room.capture.settle(room.capture.catch_up());
+  EXPECT_EQ(room.capture.escapes(), 0U);
+  EXPECT_EQ(hash, room.truth());
+  room.check([&] { room.write_as_usual(); });
+}
+
+TEST_F(WorkingSetTest, AfterGrowthThatIsNotUsedARewriteStillCausesFewFaults) {
+  LongSteps& room = open_without_marks();
+  int64_t faults = 0;
+  room.check([&] {
+    room.grow(1600);
+    faults = -FaultAlarm::faults();
+    for (size_t page = 0; page < kPages; ++page) room.write(page);
+    faults += FaultAlarm::faults();
+  });
+  EXPECT_LT(faults, 900);
+  EXPECT_EQ(room.capture.escapes(), 1U);
 }
 
 TEST_F(WorkingSetTest, MarksComeBackWhenTooManyPagesAreOpen) {

@@ -6,7 +6,10 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "base/limits.hpp"
 #include "game/loader/marked_code.hpp"
+#include "sdk/capture/fault_alarm.hpp"
+#include "sdk/capture/mapping.hpp"
 
 namespace tickrec::room {
 namespace {
@@ -39,6 +42,12 @@ constexpr Duration kCostOfScan = 3ms;
 constexpr double kFloodShare = 0.58;
 // A look that is later than this was held up by a stall of the machine, in which no marks ran.
 constexpr Duration kMostLate = 200us;
+// Code that has a page fault this often is filling new memory. Most of its time is the kernel's,
+// which three looks can miss, so it is judged as ordinary code.
+constexpr Duration kMostBetweenFaultsOfFill = 25us;
+// That is slow to be sure, so a loop of stores also escapes once it has filled this many pages. If
+// it did so byte by byte, marks have added about 1.2 ms.
+constexpr int64_t kMostFilledPages = 9 * limits::kMiB / capture::kPageBytes;
 // For a step that is to escape, but was in the middle of a mark.
 constexpr Duration kRetry = 20us;
 
@@ -56,6 +65,13 @@ Duration part_of(Duration time, double share) {
 }
 
 void stop_timer() { set_timer(0s); }
+
+// A signal that falls due in a page fault comes at the instruction that faulted. The processor sets
+// the resume flag at every fault, and not when it interrupts an ordinary instruction.
+bool was_in_page_fault(const ucontext_t& interrupted) {
+  constexpr greg_t kResumeFlag = 1 << 16;
+  return (interrupted.uc_mcontext.gregs[REG_EFL] & kResumeFlag) != 0;
+}
 
 }  // namespace
 
@@ -81,6 +97,7 @@ void MarkAllowance::begin_step(Duration spent, bool lacks_idle_time) {
   share_.begin_step();
   added_ = step_time_ = Duration();
   looked_at_ = capture::thread_cpu_time();
+  faults_before_ = faults_ = capture::FaultAlarm::faults();
   give_way_to_any_debugger(nullptr);  // First, or its breakpoints would be covered by detours.
   stepping_ = MarkedCode::resume();
   if (stepping_) look_in(time_to_spend(kMost));
@@ -114,20 +131,29 @@ void MarkAllowance::look_in(Duration time) { set_timer(next_look_ = time); }
 void MarkAllowance::look(ucontext_t& interrupted) {
   if (!stepping_ || give_way_to_any_debugger(&interrupted)) return;
   const Duration now = capture::thread_cpu_time();
-  step_time_ += std::min(now - std::exchange(looked_at_, now), next_look_ + kMostLate);
-  share_.add_look(MarkedCode::added_percent(interrupted.uc_mcontext.gregs[REG_RIP]) / 100.0);
+  const Duration since_look = now - std::exchange(looked_at_, now);
+  step_time_ += std::min(since_look, next_look_ + kMostLate);
+  const double here = MarkedCode::added_percent(interrupted.uc_mcontext.gregs[REG_RIP]) / 100.0;
+  share_.add_look(was_in_page_fault(interrupted) ? 0 : here);
+  const int64_t faults = capture::FaultAlarm::faults();
+  const bool is_filling =
+      (faults - std::exchange(faults_, faults)) * kMostBetweenFaultsOfFill >= since_look;
+  const bool has_filled_too_much =
+      here >= kFloodShare && faults - faults_before_ > kMostFilledPages;
   const auto added_at = [&](double share) {
     return part_of(step_time_, share) + part_of(kCostOfLook, share_.looks());
   };
   const auto rule_for = [&](double share) {
-    return share < kDenseShare
+    return share < kDenseShare || is_filling
                ? kOrdinaryRule
                : Rule{dense_allowance_, kLooksInDenseCode, kBetweenLooksInDenseCode};
   };
   added_ = added_at(share_.likely());
   const Rule rule = rule_for(share_.likely());
   const Duration leeway = lacks_idle_time_ && share_.likely() < kFloodShare ? kCostOfScan : 0s;
-  if (share_.looks() < rule.least_looks || added_.load() <= rule.allowance + leeway) {
+  const bool is_spent =
+      share_.looks() >= rule.least_looks && added_.load() > rule.allowance + leeway;
+  if (!is_spent && !has_filled_too_much) {
     // Looks are dear, so the next one comes no sooner than the allowance could be spent.
     const double worst = std::max(share_.suspected(), share_.likely());
     const Rule strictest = rule_for(worst);

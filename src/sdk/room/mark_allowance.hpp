@@ -50,6 +50,8 @@ class MarkAllowance {
   std::atomic<bool> stepping_ = false;
   std::atomic<bool> has_given_way_ = false;
   MarkShare share_;
+  int64_t faults_before_ = 0;             // The thread's page faults, as the step began.
+  int64_t faults_ = 0;                    // And at the last look.
   capture::Duration looked_at_{};         // In the thread's processor time.
   capture::Duration next_look_{};         // How long after that the timer is set for.
   capture::Duration step_time_{};         // Until the last look, less any stalls.
