@@ -10,7 +10,7 @@
 #include "cli/mark_choice.hpp"
 #include "cli/table.hpp"
 #include "cli/target.hpp"
-#include "protocol/worker.pb.h"
+#include "protocol/worker_query.hpp"
 #include "rerun/checks/junit.hpp"
 #include "rerun/file_recording.hpp"
 
@@ -23,6 +23,11 @@ using enum Case::Outcome;
 
 // A case may replay a long session from step 0, behind others in the worker's queue.
 constexpr auto kWorkerTimeout = std::chrono::minutes(15);
+// Each that is out of reach costs a case some seconds, and the case can always be run here.
+constexpr int kWorkersForALane = 3;
+
+// Its own first. With none, it runs its cases here.
+using LaneWorkers = std::vector<os::Address>;
 
 void add_exports_in(const fs::path& folder, std::vector<Case>& cases) {
   std::set<std::string> found;
@@ -35,10 +40,10 @@ void add_exports_in(const fs::path& folder, std::vector<Case>& cases) {
 // Runs cases one after another, on a thread of its own.
 class Lane {
  public:
-  // `cluster` is null if every case is a file. Marks go to `worker`, unless that is empty.
+  // `cluster` is null if every case is a file.
   Lane(const rerun::Trial& trial, std::optional<uint64_t> from, const protocol::Settings* cluster,
-       os::Address worker)
-      : trial_(trial), from_(from), worker_(std::move(worker)) {
+       LaneWorkers workers)
+      : trial_(trial), from_(from), workers_(std::move(workers)) {
     if (cluster == nullptr) return;
     real_.emplace(cluster->credentials);
     gateways_.emplace(real_->host(), cluster->gateways);
@@ -49,7 +54,7 @@ class Lane {
     const auto began = std::chrono::steady_clock::now();
     try {
       std::optional<Json> report;
-      if (!worker_.empty() && !names_a_file(one.name)) report = ask_worker(one.name);
+      if (!workers_.empty() && !names_a_file(one.name)) report = ask_worker(one.name);
       one.judge(report ? std::move(*report) : run_here(one.name));
     } catch (const std::exception& error) {
       one.summary = printable(error.what());
@@ -72,7 +77,7 @@ class Lane {
     return rerun::full_report(*recording, std::move(trial));
   }
 
-  // Nothing if the worker is down or busy, or of a version whose verdicts were less strict.
+  // Nothing if the workers are down or busy, or of a version whose verdicts were less strict.
   std::optional<Json> ask_worker(const std::string& mark) {
     protocol::Query query;
     query.set_mark(mark);
@@ -83,8 +88,9 @@ class Lane {
     (*query.mutable_params())["afresh"] = fmt::format("{:d}", trial_.player.afresh);
     if (trial_.patched) query.set_body(*trial_.patched);
     limits::check_bytes("a build for a worker", query.ByteSizeLong(), limits::kMessageBytes);
-    auto reply = real_->run(os::attempt(
-        protocol::call(real_->host(), worker_, query, kWorkerTimeout, os::Lane::kBulk)));
+    const protocol::WorkerChoice choice{
+        .workers = [this] { return workers_; }, .timeout = kWorkerTimeout, .waits = false};
+    auto reply = real_->run(os::attempt(protocol::ask_workers(real_->host(), query, choice)));
     if (!reply && reply.error().cause() == Cause::kUnavailable) return std::nullopt;
     Json report = Json::parse(reply->body());
     if (!report.contains("started_afresh")) return std::nullopt;
@@ -93,7 +99,7 @@ class Lane {
 
   const rerun::Trial& trial_;
   const std::optional<uint64_t> from_;
-  const os::Address worker_;
+  const LaneWorkers workers_;
   std::optional<os::RealHost> real_;
   std::optional<protocol::Gateways> gateways_;
   std::optional<protocol::Directory> directory_;
@@ -154,21 +160,25 @@ struct Batch {
     return cases;
   }
 
-  // The worker of each lane, dealt so that a short list still uses them all.
-  std::vector<os::Address> lanes(Context& context) const {
-    if (!on_workers) return std::vector<os::Address>(job_count(jobs));
+  // Dealt so that a short list still uses them all.
+  std::vector<LaneWorkers> lanes(Context& context) const {
+    if (!on_workers) return std::vector<LaneWorkers>(job_count(jobs));
     const auto listed = context.ask(protocol::ListWorkers());
-    std::multimap<unsigned, os::Address> by_slot;
-    for (const auto& worker : listed.workers()) {
-      for (unsigned slot = 0; slot < worker.slots(); ++slot)
-        by_slot.emplace(slot, worker.address());
+    const int count = listed.workers_size();
+    std::multimap<unsigned, LaneWorkers> by_slot;
+    for (int own = 0; own < count; ++own) {
+      LaneWorkers workers;
+      for (int next = 0; next < std::min(count, kWorkersForALane); ++next)
+        workers.push_back(listed.workers((own + next) % count).address());
+      for (unsigned slot = 0; slot < listed.workers(own).slots(); ++slot)
+        by_slot.emplace(slot, workers);
     }
     if (by_slot.empty()) {
       fmt::print(stderr, "No worker is up, so the marks are run here.\n");
-      return std::vector<os::Address>(job_count(jobs));
+      return std::vector<LaneWorkers>(job_count(jobs));
     }
-    std::vector<os::Address> dealt;
-    for (const auto& [slot, address] : by_slot) dealt.push_back(address);
+    std::vector<LaneWorkers> dealt;
+    for (const auto& [slot, workers] : by_slot) dealt.push_back(workers);
     dealt.resize(std::min<size_t>(dealt.size(), jobs ? job_count(jobs) : kMostJobs));
     return dealt;
   }
@@ -180,8 +190,8 @@ struct Batch {
     std::atomic<size_t> next = 0;
     std::mutex printing;
     size_t finished = 0;
-    const auto work = [&](const os::Address& worker) {
-      Lane lane(trial, from, cluster, worker);
+    const auto work = [&](const LaneWorkers& workers) {
+      Lane lane(trial, from, cluster, workers);
       for (size_t index = next++; index < cases.size(); index = next++) {
         Case& one = cases[index];
         lane.run(one);
@@ -194,8 +204,8 @@ struct Batch {
       }
     };
     std::vector<std::jthread> threads;
-    for (const os::Address& worker : lanes(context)) {
-      if (threads.size() < cases.size()) threads.emplace_back(work, worker);
+    for (const LaneWorkers& workers : lanes(context)) {
+      if (threads.size() < cases.size()) threads.emplace_back(work, workers);
     }
   }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "gateway/timing.hpp"
+#include "protocol/worker_query.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -30,7 +31,7 @@ protocol::Enlist::Reply Workers::enlist(const protocol::Enlist& request) {
   if (std::exchange(worker.rechecks, request.rechecks()) != request.rechecks() || added)
     deal_to(worker);
   worker.slots = request.slots();
-  worker.heard = clock_.now();
+  last_heard_ = worker.heard = clock_.now();
   if (clock_.now() >= next_roll_call_) remove_silent_workers();
   take_back_offers();
 
@@ -149,6 +150,8 @@ std::vector<os::Address> Workers::ranked_for(BytesView key) const {
   for (auto& [weight, address] : by_weight) ranked.push_back(std::move(address));
   return ranked;
 }
+
+bool Workers::any_expected() const { return clock_.now() < last_heard_ + protocol::kWorkerReturn; }
 
 void Workers::review(const Mark& mark) {
   const bool readable =

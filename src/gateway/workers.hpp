@@ -15,12 +15,15 @@ namespace tickrec::gateway {
 // workers come or go, so an offer costs no more than the marks that it names.
 class Workers {
  public:
-  Workers(const os::Loop& clock, const Index& index) : clock_(clock), index_(index) {}
+  Workers(const os::Loop& clock, const Index& index)
+      : clock_(clock), index_(index), last_heard_(clock.now()) {}
 
   protocol::Enlist::Reply enlist(const protocol::Enlist& request);
   protocol::ListWorkers::Reply list() const;
   // Best first. `key` is the id of a mark.
   std::vector<os::Address> ranked_for(BytesView key) const;
+  // Whether one is up, or may only be restarting.
+  bool any_expected() const;
   void review(const Mark& mark);
 
  private:
@@ -53,6 +56,7 @@ class Workers {
 
   const os::Loop& clock_;
   const Index& index_;
+  os::Time last_heard_;  // From any. Until one has enlisted, when the gateway started.
   std::map<os::Address, Worker> workers_;
   std::unordered_map<MarkId, Unproved> unproved_;
   std::deque<std::pair<os::Time, MarkId>> offers_;  // With the time at which each runs out.

@@ -1,9 +1,9 @@
 #pragma once
 
+#include "base/recent.hpp"
 #include "protocol/worker.pb.h"
 #include "rerun/timeline.hpp"
 #include "worker/jobs.hpp"
-#include "worker/recent.hpp"
 
 namespace tickrec::worker {
 

@@ -1,6 +1,7 @@
 """Workers: the automatic proof of marks, sampling, and batches."""
 import json
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -19,6 +20,13 @@ def proof_of(cluster, mark):
         summary = cluster.json("show", mark)
         return summary["proof"] != "saved" and summary
     return wait_until(shown, "a worker has re-run the mark")
+
+
+def send_build(api, view):
+    """Returns the id that it is given."""
+    api.connection.request("POST", f"/api/v1/{view}", build("fixed").read_bytes(),
+                           {"Authorization": f"Bearer {api.token}"})
+    return json.load(api.connection.getresponse())["build"]
 
 
 def test_every_new_mark_is_verified_or_found_to_diverge(cluster):
@@ -125,10 +133,45 @@ def test_a_build_that_was_sent_is_still_found_after_more_workers_join(make_clust
     room, api = record_in(cluster), Client(cluster)
     proof_of(cluster, room.mark)
     view = f"marks/{room.mark}/rerun/report"
-    api.connection.request("POST", f"/api/v1/{view}", build("fixed").read_bytes(),
-                           {"Authorization": f"Bearer {api.token}"})
-    sent = json.load(api.connection.getresponse())["build"]
+    sent = send_build(api, view)
     for _ in range(5):
         cluster.add("worker").start()
     wait_until(lambda: len(cluster.json("status")["workers"]) == 6, "they have joined")
     assert api.json("GET", f"{view}?build={sent}")["first_difference"]["step"] == 112
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
+def test_a_rerun_and_its_build_outlast_a_restart_of_the_only_worker(make_cluster, number):
+    cluster = make_cluster(recorders=3, gateways=1, workers=1)
+    room, api, worker = record_in(cluster), Client(cluster), cluster.workers[0]
+    proof_of(cluster, room.mark)
+    view = f"marks/{room.mark}/rerun/report"
+    sent = send_build(api, view)
+    worker.signal(number)
+    worker.wait()
+    api.connection.request("GET", f"/api/v1/{view}?build={sent}",
+                           headers={"Authorization": f"Bearer {api.token}"})
+    cluster.json("status")  # By its answer, the gateway has the request.
+    worker.start()
+    response = api.connection.getresponse()
+    report = json.load(response)
+    assert response.status == 200, report
+    assert report["first_difference"]["step"] == 112
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
+def test_reruns_and_batches_go_to_the_one_worker_that_is_left(make_cluster, number):
+    cluster = make_cluster(recorders=3, gateways=1, workers=6)
+    marks = [record_in(cluster).mark for _ in range(4)]
+    for mark in marks:
+        proof_of(cluster, mark)
+    clients = [Client(cluster) for _ in marks]
+    wait_until(lambda: len(cluster.json("status")["workers"]) == 6, "they have joined")
+    for worker in cluster.workers[:-1]:
+        worker.signal(number)
+    with ThreadPoolExecutor(len(marks) + 1) as pool:
+        batch = pool.submit(cluster.json, "batch", "--workers", *marks)
+        reports = pool.map(lambda api, mark: api.json("GET", f"marks/{mark}/rerun/report"),
+                           clients, marks)
+        assert [report["verdict"] for report in reports] == len(marks) * ["identical"]
+        assert batch.result()["passed"] == len(marks)

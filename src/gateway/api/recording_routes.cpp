@@ -1,12 +1,13 @@
 #include <algorithm>
 
+#include "base/recent.hpp"
 #include "format/image.hpp"
 #include "format/window.hpp"
 #include "gateway/api/body.hpp"
 #include "gateway/api/routes.hpp"
 #include "gateway/api/timeline.hpp"
 #include "protocol/fetcher.hpp"
-#include "protocol/worker.pb.h"
+#include "protocol/worker_query.hpp"
 
 namespace tickrec::api {
 namespace {
@@ -19,6 +20,8 @@ using Answer = os::Task<http::Response>;
 
 // As long as anyone waits at a web page.
 constexpr auto kRerunTime = 2min;
+// As many as a worker keeps. Each may be 63 MiB.
+constexpr size_t kMostBuilds = 4;
 constexpr uint64_t kLongestTimelineSteps = 108'000;  // An hour, at 30 steps a second.
 
 // Some steps of a session, and where their objects are.
@@ -122,7 +125,10 @@ void require_nothing_empty(const Request& request) {
     fail(Cause::kInvalid, "the check is empty");
 }
 
-Answer ask_worker(Backend backend, Request request) {
+// By their ids, for when the worker that had one is gone.
+using Builds = Recent<const Bytes>;
+
+Answer ask_worker(Backend backend, std::shared_ptr<Builds> builds, Request request) {
   require_nothing_empty(request);
   DescribeMark describe;
   describe.set_mark(request.wildcards[0]);
@@ -133,20 +139,19 @@ Answer ask_worker(Backend backend, Request request) {
   query.mutable_params()->insert(request.query.begin(), request.query.end());
   query.set_body(std::move(request.body));
 
-  const std::vector<os::Address> workers = backend.gateway.workers().ranked_for(mark);
-  if (workers.empty())
+  const gateway::Workers& workers = backend.gateway.workers();
+  if (!workers.any_expected())
     fail(Cause::kUnavailable, "no worker is up; start one with 'tickrec worker'");
-  auto answer =
-      co_await os::attempt(call(backend.host, workers[0], query, kRerunTime, os::Lane::kBulk));
-  // A build that was sent earlier is with whichever worker came first then.
-  const auto another_may_answer = [&](size_t asked) {
-    const Cause cause = answer.error().cause();
-    return (cause == Cause::kUnavailable && asked == 1) ||
-           (cause == Cause::kNotFound && query.params().contains("build"));
-  };
-  for (size_t asked = 1; !answer && asked < workers.size() && another_may_answer(asked); ++asked) {
-    answer = co_await os::attempt(
-        call(backend.host, workers[asked], query, kRerunTime, os::Lane::kBulk));
+  const WorkerChoice choice{[&] { return workers.ranked_for(mark); }, kRerunTime};
+  const std::shared_ptr<const Bytes> sent_earlier = builds->find(request.text("build"));
+  auto answer = co_await os::attempt(ask_workers(backend.host, query, choice));
+  if (answer && !query.body().empty()) {
+    const std::string id = format::object_id(query.body()).hex();
+    builds->find_or_keep(id, std::make_shared<const Bytes>(std::move(*query.mutable_body())));
+  } else if (!answer && answer.error().cause() == Cause::kNotFound && sent_earlier &&
+             query.body().empty()) {
+    query.set_body(*sent_earlier);
+    answer = co_await os::attempt(ask_workers(backend.host, query, choice));
   }
   http::Response response{200, answer->content_type(), std::move(*answer->mutable_body())};
   co_return response;
@@ -163,12 +168,13 @@ void add_recording_routes(http::Site& site, const Backend& backend) {
                                           "limit", "count", "every", "ignore", "afresh"};
   add("marks/*/timeline", get_timeline<locate_mark>);
   add("marks/*/thumbnail", get_thumbnail);
-  add("marks/*/rerun/*", ask_worker, of_views);
+  const auto rerun = std::bind_front(ask_worker, backend, std::make_shared<Builds>(kMostBuilds));
+  site.add({"GET", "/api/v1/marks/*/rerun/*", kReaders, rerun, of_views});
   add("sessions/*/timeline", get_timeline<locate_steps>, {"first", "last"});
   add("sessions/*/images/*", get_image);
   // The body is a patched build, which must fit in one message to the worker.
-  site.add({"POST", "/api/v1/marks/*/rerun/*", protocol::kPeople,
-            std::bind_front(ask_worker, backend), of_views, limits::kMessageBytes - limits::kMiB});
+  site.add({"POST", "/api/v1/marks/*/rerun/*", protocol::kPeople, rerun, of_views,
+            limits::kMessageBytes - limits::kMiB});
 }
 
 }  // namespace tickrec::api

@@ -1,11 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <list>
 #include <memory>
 #include <mutex>
 #include <string>
 
-namespace tickrec::worker {
+namespace tickrec {
 
 // Keeps the few values that were last used. One that is dropped lives on while someone has it.
 // Any thread.
@@ -37,4 +38,4 @@ class Recent {
   std::list<Entry> entries_;  // The last used first.
 };
 
-}  // namespace tickrec::worker
+}  // namespace tickrec
