@@ -41,6 +41,10 @@ succeeds if more than half have synced it. A strict majority for releases would 
 machines down. A lease on the recorders' reports needs no calls, but a gateway that was paused believes in stale reports. Above 15 machines only the 15 with the lowest ids are asked.
 `drain --lost` needs no such quorum, or a cluster that lost most of its machines could never release again.
 
+"Half the machines" meant half of those that the gateway knew. A wiped gateway that heard 6 of 20, all neighbours, knew only the next five besides, and so released a new mark for a token that the other 14 had
+revoked. It now releases nothing while five machines in a row have never reported, since any number may lie beyond them. The fleet's size on every disk would refuse less, but would need
+a rule for shrinking. Three wiped recorders name nobody, so a new gateway that hears only them still takes them for a new cluster.
+
 A hold could be withdrawn by any room with the same token name, and by any engineer, through one recorder. The room needed the hold's id, which
 only readers are told. The id is now the hash of a secret, which any recorder can check with no state.
 

@@ -66,6 +66,10 @@ stood at 57 to 74%: the other two were full, and the copies owed to the empty on
 Moving marks before repairing them would have made room, at the cost of leaving others short. Now such a press stays pending
 until the copies have landed, and is then saved or refused.
 
+A recorder that had merely restarted also said that copies might be coming, even with every gateway down. The audit saw a refusal take 10.7 s in such an outage, around the time
+when a machine came back. We had no log of it, but the same faults gave 9.3 s in simulated time: three rounds of 3 s. It now takes the one round that recorders which are
+down are given to restart. Our first guess, a frozen recorder, cost only 4 to 5 s there.
+
 ## The mark that was never traced
 
 The load test once rolled a disk back, restarted the gateways, and destroyed two machines 14 s later. It lost a mark in 2 of
@@ -74,6 +78,23 @@ still unexplained.
 
 A test in simulated time shows a way in which it can happen. A new gateway took an old hold with two copies for a new one, and gave
 it 20 s to reach its third holder. It now gives 3 s to one that it finds in a listing, once it has heard every recorder.
+
+## Holds that were still being made
+
+Those 3 s were too few in a storm, where presses took 4.4 s: a gateway that restarted then ordered 14 needless copies. To it, a hold whose third copy is yet to come
+looks like one whose third copy is gone.
+
+| Option | Result |
+|---|---|
+| Wait 20 s | Loses the mark of the test above |
+| Go by the hold's age alone | The same, since that mark is new too |
+| The third recorder reports its reservation | In a storm, it may not have read the request yet |
+| The maker says when it is done, or that it is not | More calls, and most of them under overload |
+| **Go by its age, unless a recorder has restarted since it was made** | Chosen. Inventories gain two numbers |
+
+A disk is wiped or rolled back only while its recorder is stopped, and damage is reported. So if every recorder has run since before the hold, no copy of it was lost. In simulated time, a hold
+whose third copy came 10 s after the gateways restarted drew 4 orders, and now draws none. A restart anywhere in the fleet, or a recorder too old to give its uptime,
+brings back the 3 s.
 
 ## A copy that was older than what had been evicted
 

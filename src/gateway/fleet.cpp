@@ -87,6 +87,27 @@ std::vector<const Recorder*> Fleet::neighbours_of(const Recorder& recorder, size
   return neighbours;
 }
 
+bool Fleet::has_unheard_stretch(size_t machines) const {
+  Spread stretch;
+  for (int lap = 0; lap < 2; ++lap) {  // A stretch may pass from the highest id to the lowest.
+    for (const auto& [id, recorder] : recorders_) {
+      if (recorder.reports > 0) {
+        stretch = {};
+        continue;
+      }
+      stretch.add(recorder.info);
+      if (stretch.machines() >= machines) return true;
+    }
+  }
+  return false;
+}
+
+bool Fleet::all_running_since(os::Time time) const {
+  return std::ranges::all_of(recorders_ | std::views::values, [time](const Recorder& recorder) {
+    return recorder.up() && recorder.started <= time;
+  });
+}
+
 std::chrono::seconds Fleet::heartbeat() const {
   const std::chrono::seconds wanted((all().size() + kHeartbeatsEachSecond - 1) /
                                     kHeartbeatsEachSecond);

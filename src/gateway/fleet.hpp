@@ -39,6 +39,7 @@ struct Recorder {
   bool draining = false;
   bool retired = false;   // Its drain was finished, or an operator has given it up for lost.
   bool in_touch = false;  // As in its inventories, while they keep coming.
+  os::Time started;  // Its process, by this gateway's clock. A late inventory makes it too late.
   os::Time up_since;
   os::Time last_up;
   os::Time last_heard;
@@ -107,12 +108,18 @@ class Fleet {
   std::map<RecorderId, Recorder>& all() { return recorders_; }
   const std::map<RecorderId, Recorder>& all() const { return recorders_; }
   unsigned silent() const { return recorders_.size() - up_; }
+  // Whether every recorder is up, and has not restarted since `time`. None can then have been wiped
+  // or given an old disk since.
+  bool all_running_since(os::Time time) const;
   // How often they should report with no news, and at most with some. Both grow with the fleet, so
   // that the reports which a gateway gets each second do not.
   std::chrono::seconds heartbeat() const;
   std::chrono::milliseconds news_gap() const;
   // The next by id until they span `machines`, and one from each other zone, whether up or not.
   std::vector<const Recorder*> neighbours_of(const Recorder& recorder, size_t machines) const;
+  // Whether recorders that have never reported span `machines` in a row. If each recorder names
+  // only so many, any number that nobody has named may come next.
+  bool has_unheard_stretch(size_t machines) const;
   // With their recorders, up or not, leaving out those that are draining.
   const ByZone& known_zones() const { return known_by_zone_; }
 

@@ -73,8 +73,7 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
   if (recorder.revocations_known < revoked_tokens_.size()) {
     reply.mutable_revoked_tokens()->Add(revoked_tokens_.begin(), revoked_tokens_.end());
   }
-  // All but one of `copies` may come back with empty disks, and name nobody.
-  for (const Recorder* neighbour : fleet_.neighbours_of(recorder, 2 * copies_ - 1)) {
+  for (const Recorder* neighbour : fleet_.neighbours_of(recorder, machines_named())) {
     *reply.add_neighbours() = neighbour->info;
   }
   return reply;
@@ -83,6 +82,7 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
 void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
   recorder.boot = inventory.boot();
   recorder.sequence = inventory.sequence();
+  recorder.started = time_before(loop_.now(), inventory.uptime_ms());
   recorder.slowed_by = protocol::heartbeat_of(inventory) - kHeartbeat;
   fleet_.describe(recorder, inventory.recorder(), inventory.usage());
   marks_.set_in_touch(recorder, inventory.in_touch());

@@ -66,6 +66,9 @@ class Index {
   void set_forgotten_releases(uint64_t count) { marks_.set_forgotten_releases(count); }
   os::Duration tombstone_recency() const { return tombstone_recency_; }
 
+  // How many machines each recorder names as its neighbours. All but one of `copies` may come back
+  // with empty disks, and name nobody.
+  size_t machines_named() const { return 2 * copies_ - 1; }
   unsigned copies() const { return copies_; }
   Goal goal() const { return {copies_, std::min<size_t>(copies_, fleet_.zones())}; }
   const Fleet& fleet() const { return fleet_; }

@@ -32,6 +32,8 @@ struct Copy {
 struct Replicated {
   os::Time first_seen;
   os::Time last_copied;
+  std::optional<os::Time>
+      made;                   // Of a hold: when its maker last got a copy held, if that is known.
   bool lost_a_copy = false;   // For certain: its recorder came back without it, or was replaced.
   bool from_listing = false;  // It was there before this gateway heard its recorder.
   std::vector<Copy> copies;   // In order of recorder id.

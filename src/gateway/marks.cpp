@@ -136,6 +136,8 @@ void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
     if (hold->being_made) being_made_.emplace_back(hold->first_seen + kLongestMaking, mark.id);
     mark_of_hold_[id] = mark.id;
   }
+  if (entry.has_age_ms())
+    hold->made = std::max(hold->made, std::optional(time_before(clock_.now(), entry.age_ms())));
   hold->put(recorder, clock_.now(), condition_of(entry));
   end_holds(mark);
 }

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <span>
+
 #include "gateway/small_cluster.hpp"
 
 // What an operator does and is told, on a cluster with faults.
@@ -210,6 +212,43 @@ TEST_F(Operations, AGatewayThatHearsUnderHalfTheMachinesReleasesNothing) {
   EXPECT_FALSE(revoked.may_still_release());
   EXPECT_THAT(release(mark).error().what(), HasSubstr("nothing was changed"));
   EXPECT_TRUE(ask(about<LocateMark>(mark)));
+}
+
+TEST_F(Operations, WipedGatewaysThatHearOneRecorderStoreNoTombstoneOnIt) {
+  const std::string pending = save_mark({"a"});
+  for (const char* name : {"b", "c", "d", "e", "f"}) running.erase(name);
+  for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  universe.run_for(kGrace);
+  EXPECT_THAT(release(pending).error().what(), HasSubstr("nothing was changed"));
+  ListTombstones list;
+  list.add_marks(MarkId::parse(pending).bytes());
+  EXPECT_THAT(ask(list, "a")->tombstones(), IsEmpty());
+}
+
+// Recorders name those that follow them by id, so these few name the fewest.
+TEST_F(Operations, AWipedGatewayDoesNotTakeTheFewThatItKnowsForHalfTheMachines) {
+  std::map<Bytes, std::string> by_id;
+  for (char name = 'g'; name <= 't'; ++name) start_recorder({name});
+  universe.run_for(kGrace);
+  for (char name = 'a'; name <= 't'; ++name) by_id[ask(Ping(), {name})->recorder().id()] = {name};
+  std::vector<const char*> names;
+  for (const auto& [id, name] : by_id) names.push_back(name.c_str());
+  const std::span few = std::span(names).first(6);
+  const std::span most = std::span(names).subspan(few.size());
+  for (const char* one : few) {
+    for (const char* other : most) cut({"west", one}, {"east", other});
+  }
+  ListRevocations news;
+  news.add_revoked_tokens("operator/desk");
+  sim::Process server(universe, "elsewhere");
+  for (const char* to : most) server.run(call(server.host(), fmt::format("{}:1", to), news, 1s));
+
+  start_gateway("west");
+  universe.run_for(kGrace);
+  const std::string mark = save_mark({few[0], few[1], few[2]});
+  auto released = release(mark);
+  ASSERT_FALSE(released);
+  EXPECT_THAT(released.error().what(), HasSubstr("nothing was changed"));
 }
 
 TEST_F(Operations, ARevocationThatHalfTheMachinesMissSaysSo) {

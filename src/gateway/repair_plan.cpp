@@ -79,7 +79,15 @@ class Planner {
     // What a new gateway finds short may have been so for long, unless a holder has yet to report.
     if (!stored.from_listing) return false;
     has_come(now_ + kSettle);
-    return index_.fleet().silent() == 0 && has_come(stored.first_seen + kSettle);
+    return index_.fleet().silent() == 0 && has_come(stored.first_seen + kSettle) &&
+           !is_left_to_its_maker(stored);
+  }
+
+  // A copy can vanish unseen only with its recorder's process. If none has restarted since a new
+  // hold was made, the missing copy is yet to come. Ages arrive late, hence the margin.
+  bool is_left_to_its_maker(const Replicated& stored) {
+    return stored.made && !has_come(*stored.made + kGrace) &&
+           index_.fleet().all_running_since(*stored.made - kSettle);
   }
 
   const Recorder* source_for(const KnownHold& hold) {

@@ -79,6 +79,40 @@ TEST_F(RepairerTest, AnOldDiskIsMadeGoodSoonThoughTheGatewaysRestartWithIt) {
   EXPECT_EQ(holders_of(mark).size(), 3);
 }
 
+TEST_F(RepairerTest, NewGatewaysLeaveAHoldThatIsStillBeingMadeToItsMaker) {
+  const Keep keep = keep_of_new_mark();
+  for (const char* holder : {"a", "b"}) ASSERT_TRUE(ask(keep, holder));
+  for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  universe.run_for(kGrace / 2);
+  ASSERT_TRUE(ask(keep, "c"));
+  universe.run_for(2 * kGrace);
+  EXPECT_EQ(orders_given(), 0);
+}
+
+TEST_F(RepairerTest, NewGatewaysGiveAMakerOnlyWhatIsLeftOfItsTime) {
+  const std::string older = save_mark({"a", "b"});
+  for (const char* gateway : {"east", "west"}) running.erase(gateway);
+  universe.run_for(kGrace / 2);
+  const std::string newer = save_mark({"a", "b"});
+  universe.run_for(kGrace / 2);
+  for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  universe.run_for(2 * kSettle);
+  EXPECT_EQ(holders_of(older).size(), 3);
+  EXPECT_EQ(holders_of(newer).size(), 2);
+  universe.run_for(2 * kSettle);
+  EXPECT_EQ(holders_of(newer).size(), 3);
+}
+
+TEST_F(RepairerTest, AWipedDiskIsMadeGoodSoonThoughTheHoldIsNewAndSoAreTheGateways) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  running.erase("a");
+  universe.storage("a") = sim::Storage();
+  for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  start_recorder("a");
+  universe.run_for(3 * kSettle);
+  EXPECT_EQ(holders_of(mark).size(), 3);
+}
+
 TEST_F(RepairerTest, LargeMarksAreBalancedWithoutCrowdingAnotherShareAndThenRest) {
   for (const char* name : {"e", "f"}) running.erase(name);
   for (int i = 0; i < 19; ++i) save_mark({"a", "b", "c"}, kBudgetBytes / 2 / 20);

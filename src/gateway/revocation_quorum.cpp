@@ -51,6 +51,12 @@ os::Task<ListRevocations::Reply> keep_asking(os::Host& host, os::Address recorde
 }  // namespace
 
 os::Task<> learn_revocations(os::Host& host, Index& index) {
+  // Half of the machines that it knows of may be a small part of the cluster.
+  if (index.fleet().has_unheard_stretch(index.machines_named())) {
+    fail(Cause::kUnavailable,
+         "nothing was changed: this gateway has heard too few recorders to know all the machines, "
+         "and half must confirm that the token has not been revoked; see 'tickrec status'");
+  }
   const os::Time deadline = host.loop.now() + kAnswerTime;
   const std::map<std::string, RecorderInfo> witnesses = witnesses_in(index.fleet());
   Answers answers(host.loop);

@@ -8,7 +8,8 @@
 // of them for their revocations, so one that more than half have synced stops every release.
 namespace tickrec::gateway {
 
-// Adds what half the witnesses know to the index. Throws kUnavailable if too few answer.
+// Adds what half the witnesses know to the index. Throws kUnavailable if too few answer, or
+// if there may be witnesses that this gateway has never heard of.
 os::Task<> learn_revocations(os::Host& host, Index& index);
 
 // Tells every recorder, and says which did not confirm.

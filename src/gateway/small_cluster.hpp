@@ -56,7 +56,7 @@ class SmallCluster : public ::testing::Test {
     return request;
   }
 
-  std::string save_mark(std::initializer_list<const char*> holders, size_t bytes = 1000) {
+  protocol::Keep keep_of_new_mark(size_t bytes = 1000) {
     os::Random& random = user.host().random;
     protocol::Keep keep;
     format::Hold& hold = *keep.mutable_hold() = fake_hold(random, fake_session(random));
@@ -64,9 +64,13 @@ class SmallCluster : public ::testing::Test {
     keep.add_objects(random.bytes(bytes));
     *hold.add_pieces() =
         format::pack(format::Piece::LOG, {}, {format::Object(keep.objects(0))}).piece;
+    return keep;
+  }
+  std::string save_mark(std::initializer_list<const char*> holders, size_t bytes = 1000) {
+    const protocol::Keep keep = keep_of_new_mark(bytes);
     for (const char* holder : holders)
       EXPECT_EQ(ask(keep, holder)->answer(), protocol::Keep::Reply::HELD);
-    return to_hex(hold.mark().id());
+    return to_hex(keep.hold().mark().id());
   }
   // An ended session, whose last object is its log.
   protocol::Store store_history(std::initializer_list<const char*> holders, size_t bytes = 1000) {

@@ -2,6 +2,7 @@
 
 #include <chrono>
 
+#include "os/loop.hpp"
 #include "protocol/heartbeat.hpp"
 
 // How long a gateway waits for things. None of it bears on safety: a wrong view of who is alive
@@ -36,5 +37,11 @@ constexpr auto kStreamIdle = 5s;
 constexpr auto kPatience = 300ms;
 // The longest that a request waits. Callers give up after ten seconds.
 constexpr auto kRequestTime = 8s;
+
+// The time that lies `age_ms` back, for an age that a peer reports. Any longer than kForget is
+// alike.
+inline os::Time time_before(os::Time now, uint64_t age_ms) {
+  return now - std::chrono::milliseconds(std::min<uint64_t>(age_ms, kForget / 1ms));
+}
 
 }  // namespace tickrec::gateway

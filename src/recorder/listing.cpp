@@ -99,13 +99,15 @@ protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os
   return reply;
 }
 
-protocol::HoldEntry describe(const Copy& copy) {
+protocol::HoldEntry describe(const Copy& copy, os::Time now) {
   protocol::HoldEntry entry;
   *entry.mutable_hold() = format::parse<format::Hold>(copy.summary, "a hold");
   entry.set_bytes(copy.bytes);
   entry.set_leaving(copy.leaving_nonce.has_value());
   entry.set_damaged(copy.state == Copy::State::kDamaged);
   entry.set_second_hand(!copy.within_share);
+  if (copy.made != os::Time::min())
+    entry.set_age_ms((now - copy.made) / std::chrono::milliseconds(1));
   return entry;
 }
 

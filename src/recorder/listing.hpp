@@ -13,7 +13,7 @@ protocol::ListPieces::Reply list_pieces(const Store& store, const SessionId& id,
 protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os::Time now,
                                       os::Time vouched_at);
 
-protocol::HoldEntry describe(const Copy& copy);
+protocol::HoldEntry describe(const Copy& copy, os::Time now);
 // Nothing, if nothing of the session is here. It leaves out the report.
 std::optional<protocol::SessionEntry> describe(const Store& store, const SessionId& id);
 std::optional<ObjectId> newest_report(const Store& store, const SessionId& id);

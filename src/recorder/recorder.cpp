@@ -239,6 +239,7 @@ class Recorder::Service {
     Answer<protocol::Keep> keeping = store_->keep(std::move(request));
     if (gives_way) keeping = follow_ups_.pass(std::move(keeping));
     protocol::Keep::Reply reply = co_await keeping;
+    reply.set_settling(store_->is_settling(reporters_->all_failing()));
     if (is_awaited && !reply.missing().empty()) awaited_.note(reply.missing_size());
     if (borrow) borrower_->borrow(session, to_ids<ObjectId>(reply.missing()));
     co_return reply;
@@ -375,6 +376,7 @@ class Recorder::Service {
     protocol::Inventory inventory;
     *inventory.mutable_recorder() = info_;
     inventory.set_boot(boot_);
+    inventory.set_uptime_ms(duplicate_id_check_.uptime() / 1ms);
     inventory.set_in_touch(reporters_->in_touch_at() >
                            host_.loop.now() -
                                protocol::longest_out_of_touch(options_.tombstone_recency));

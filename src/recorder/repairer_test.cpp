@@ -63,6 +63,22 @@ TEST_F(Repairing, ARecorderSaysThatItIsSettlingAfterAStartAndAfterARepair) {
   EXPECT_TRUE(ask(target, new_keep()).settling());
 }
 
+TEST_F(Repairing, ARecorderThatKeptItsDiskIsSettlingOnlyIfAGatewayCouldOrderCopies) {
+  Machine& target = *holders({""})[0];
+  const auto is_settling_after_a_restart = [&] {
+    target.restart();
+    universe.run_for(1s);
+    return ask(target, new_keep()).settling();
+  };
+  target.options.gateways = {"down:1", kGatewayAddress};
+  EXPECT_TRUE(is_settling_after_a_restart());
+  target.options.gateways = {"down:1"};
+  EXPECT_FALSE(is_settling_after_a_restart());
+  target.crash();
+  target.storage = {};
+  EXPECT_TRUE(is_settling_after_a_restart()) << "gateways may be coming back with it";
+}
+
 TEST_F(Repairing, ALateOrderDoesNotUndoARelease) {
   const Machine& source = *holders({""})[0];
   const Machine& target = add_machine();

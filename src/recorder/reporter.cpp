@@ -130,7 +130,7 @@ void Reporter::add_holds(Inventory& inventory) {
     if (copy == nullptr || copy->reserved()) {
       inventory.add_dropped_holds(id.bytes());
     } else {
-      *inventory.add_holds() = describe(*copy);
+      *inventory.add_holds() = describe(*copy, host_.loop.now());
     }
   }
   if (!backlog_.holds.empty()) inventory.set_more(true);

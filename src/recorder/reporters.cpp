@@ -26,6 +26,7 @@ void Reporters::start(const os::Address& gateway) {
 void Reporters::forget(const os::Address& gateway) {
   reporters_.erase(gateway);
   draining_.erase(gateway);
+  failing_.erase(gateway);
   std::erase(gateways_, gateway);
   std::erase_if(reached_at_, [&](const auto& entry) { return entry.second == gateway; });
   log::info("gateway forgotten", "gateway", gateway);
@@ -34,9 +35,11 @@ void Reporters::forget(const os::Address& gateway) {
 bool Reporters::heard(const os::Address& gateway, const protocol::Inventory::Reply& reply,
                       bool whole) {
   draining_.erase(gateway);
+  failing_.erase(gateway);
   // One gateway may have two addresses, and two reporters would undo each other's listings.
   if (!reply.gateways().empty() &&
       reached_at_.try_emplace(reply.gateways(0), gateway).first->second != gateway) {
+    failing_.insert(gateway);
     return false;
   }
   if (reply.draining()) draining_.insert(gateway);
@@ -51,6 +54,11 @@ bool Reporters::heard(const os::Address& gateway, const protocol::Inventory::Rep
   for (const os::Address& other : change.gone) forget(other);
   for (const os::Address& other : change.added) start(other);
   return true;
+}
+
+void Reporters::not_heard(const os::Address& gateway) {
+  draining_.erase(gateway);
+  failing_.insert(gateway);
 }
 
 }  // namespace tickrec::recorder

@@ -28,6 +28,8 @@ class Reporters : Reporter::Owner {
   // When a gateway last said that none of its marks may have been released unheard.
   os::Time vouched_at() const { return vouched_at_; }
   bool draining() const { return !draining_.empty(); }
+  // Every gateway has been tried, and the last inventory to each got no reply.
+  bool all_failing() const { return !failing_.empty() && failing_.size() == gateways_.size(); }
 
  private:
   void start(const os::Address& gateway);
@@ -35,7 +37,7 @@ class Reporters : Reporter::Owner {
   protocol::Inventory blank_inventory() override { return blank_(); }
   bool heard(const os::Address& gateway, const protocol::Inventory::Reply& reply,
              bool whole) override;
-  void not_heard(const os::Address& gateway) override { draining_.erase(gateway); }
+  void not_heard(const os::Address& gateway) override;
 
   os::Host& host_;
   Store& store_;
@@ -45,6 +47,7 @@ class Reporters : Reporter::Owner {
   std::vector<os::Address> gateways_;
   std::map<os::Address, os::Address> reached_at_;  // By the name that a gateway gives itself.
   std::set<os::Address> draining_;                 // The gateways that say so.
+  std::set<os::Address> failing_;                  // Or given up, as a second address of another.
   bool caught_up_;
   os::Time in_touch_at_ = os::Time::min();
   os::Time vouched_at_ = os::Time::min();

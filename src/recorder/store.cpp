@@ -70,7 +70,8 @@ os::Task<> Store::open() {
   history.expire();
   holds.expire();
   reclaimer.start();
-  settled_at_ = loop_.now() + (holds.size() == 0 ? kSettlingTimeIfEmpty : kSettlingTime);
+  settled_at_ = loop_.now() + kSettlingTime;
+  if (holds.size() == 0) new_until_ = loop_.now() + kSettlingTimeIfEmpty;
   tasks_.spawn(look_after());
   tasks_.spawn(archive_tombstones());
 }
@@ -140,10 +141,13 @@ os::Task<Keep::Reply> Store::keep(Keep request) {
     }
     reply.set_held_bytes(holds.held_bytes());
     reply.set_share_bytes(share_bytes_);
-    reply.set_settling(loop_.now() < settled_at_);
     co_return reply;
   }
   fail(Cause::kUnavailable, "the recorder's disk is not keeping what it is given; try another");
+}
+
+bool Store::is_settling(bool gateways_are_down) const {
+  return loop_.now() < new_until_ || (loop_.now() < settled_at_ && !gateways_are_down);
 }
 
 // Anything may change during a wait, so each call looks at everything afresh. HELD is said only of

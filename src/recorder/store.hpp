@@ -25,6 +25,8 @@ class Store {
   // Returns the objects that are missing. A repair that is not worth taking lacks none.
   os::Task<std::set<ObjectId>> store(protocol::Store request);
   os::Task<protocol::Keep::Reply> keep(protocol::Keep request);
+  // As in Keep.Reply. Only gateways order copies, so none is on its way while they are all down.
+  bool is_settling(bool gateways_are_down) const;
   os::Task<> append(protocol::Append request);
   // Writes objects that copies have lost. verify() then makes those complete again.
   os::Task<> mend(std::vector<format::Object> found);
@@ -65,6 +67,7 @@ class Store {
   uint64_t share_bytes_;
   uint64_t repair_share_bytes_;
   os::Time settled_at_;
+  os::Time new_until_ = os::Time::min();  // If it started empty.
   uint64_t streamed_bytes_ = 0;
   uint64_t synced_bytes_ = 0;    // Of those, as far as is known.
   uint64_t old_tombstones_ = 0;  // That have come since the last were archived.

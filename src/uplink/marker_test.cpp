@@ -327,6 +327,25 @@ TEST_F(Marks, SpillToOtherRecordersUntilNoThreeHaveRoom) {
   for (const Held& held : holds(Hold::WINDOW)) expect_saved(MarkId(held.hold.mark().id()));
 }
 
+TEST_F(Marks, ARefusalWaitsForNoRepairWhileEveryGatewayIsDown) {
+  recorder_options.gateways = options.gateways = {"gateway:1"};
+  options.recorders = {"down1:1", "down2:1"};
+  start_all(3);
+  play(30s);
+  answer_to(press());  // An empty recorder would expect new gateways.
+  recorder_options.mark_share = 0.0001;
+  start_recorder("r1:1");
+  recorders.erase("r2:1");
+  play(20s);
+
+  const MarkId mark = press();
+  play(1s);
+  start_recorder("r2:1");
+  const os::Time restarted = universe.now();
+  EXPECT_EQ(answer_to(mark, 1min).reason, "share_full");
+  EXPECT_LT((universe.now() - restarted) / 1ms, 3000) << "the wait for the two that are down";
+}
+
 TEST_F(Marks, ATesterWhoFloodsIsRefusedWhileOthersStillSave) {
   recorder_options.budget_bytes = 50'000'000;
   recorder_options.mark_share = 0.1;
