@@ -77,9 +77,12 @@ class CheckpointWriter {
   Packed finish(Piece::Kind kind) &&;
 
  private:
-  ObjectRef store(Bytes content);
+  void name_objects();
 
   Manifest manifest_;
+  // Contents wait to be hashed together. Each is its chunk's delta if that has a key, or else its key.
+  std::vector<Bytes> unnamed_;
+  std::vector<size_t> unnamed_chunks_;
   std::vector<Object> objects_;
 };
 

@@ -97,13 +97,13 @@ void check(const Caller& caller, const protocol::Append& request) {
 }
 
 std::vector<format::Object> take_objects(google::protobuf::RepeatedPtrField<Bytes>& contents) {
-  std::vector<format::Object> objects;
+  std::vector<Bytes> taken;
   for (Bytes& content : contents) {
     limits::check_bytes("an object", content.size(), limits::kObjectBytes);
-    objects.emplace_back(std::move(content));
+    taken.push_back(std::move(content));
   }
   contents.Clear();
-  return objects;
+  return format::Object::name_each(std::move(taken));
 }
 
 }  // namespace tickrec::recorder
