@@ -1,6 +1,7 @@
 #include "uplink/checkpointer.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "base/log.hpp"
 
@@ -173,23 +174,32 @@ os::Task<> Checkpointer::pack(Kind kind, Step step, std::optional<format::Piece>
   } else {
     earlier.reset();
   }
-  const shared_memory::RoomFeed::ReadObject read = [this](const ObjectId& id) {
-    return history_.read(id).value();
-  };
-  auto packed = co_await os::attempt(session_.room.pack(kind, step, earlier, read));
+  std::set<ObjectId> staged;
+  uint64_t staged_bytes = 0;
+  const shared_memory::RoomFeed::ObjectStore store{
+      .find = [this](const ObjectId& id) { return history_.reader(id); },
+      .keep =
+          [&](const format::Object& object) {
+            if (staged.contains(object.id())) return;
+            history_.stage(object);
+            staged.insert(object.id());
+            staged_bytes += object.size();
+          }};
+  auto packed = co_await os::attempt(session_.room.pack(kind, step, earlier, store));
   if (packed) {
     history_.add(*packed, essential);
   } else {
     log::warning("checkpoint not packed", "step", step, "error", packed.error().what());
     history_.grew().notify();
   }
+  for (const ObjectId& id : staged) history_.unstage(id);
   if (kind == format::Piece::BASE) {
     packing_base_ = false;
     base_failed_ = !packed;
     if (packed) poll();
   } else {
     packing_shortcuts_.erase(step);
-    if (packed) last_shortcut_bytes_ = new_bytes(*packed);
+    if (packed) last_shortcut_bytes_ = staged_bytes + new_bytes(*packed);
   }
 }
 

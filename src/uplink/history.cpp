@@ -36,15 +36,31 @@ History::History(os::Loop& loop, Spool& spool) : loop_(loop), spool_(spool), gre
 }
 
 Entry& History::add(const format::Packed& packed, bool essential, std::vector<UploadId> uploads) {
-  for (const format::Object& object : packed.objects) {
-    if (!objects_.contains(object.id()))
-      spool_.put(object_key(object.id().view()), object.content());
-  }
+  for (const format::Object& object : packed.objects) put(object);
   Entry& entry =
       insert({.piece = packed.piece, .essential = essential, .uploads = std::move(uploads)}, true);
   save(entry, true);
   grew_.notify();
   return entry;
+}
+
+void History::stage(const format::Object& object) {
+  put(object);
+  staged_.insert(object.id());
+}
+
+void History::unstage(const ObjectId& id) {
+  const bool was_staged = !staged_.extract(id).empty();
+  TICKREC_ASSERT(was_staged);
+  erase_unless_needed(id);
+}
+
+void History::put(const format::Object& object) {
+  if (!needs(object.id())) spool_.put(object_key(object.id().view()), object.content());
+}
+
+void History::erase_unless_needed(const ObjectId& id) {
+  if (!needs(id)) spool_.erase(object_key(id.view()));
 }
 
 Entry& History::insert(Entry entry, bool resident) {
@@ -117,7 +133,7 @@ void History::drop_objects(const format::Piece& piece) {
     if (--use.pieces > 0) continue;
     bytes_[use.kind] -= use.bytes;
     objects_.erase(ObjectId(id));
-    spool_.erase(object_key(id));
+    erase_unless_needed(ObjectId(id));
   }
 }
 
@@ -153,6 +169,10 @@ Entry* History::latest(Kind kind, Step step) {
 
 std::optional<Bytes> History::read(const ObjectId& id) const {
   return spool_.get(object_key(id.view()));
+}
+
+std::function<Bytes()> History::reader(const ObjectId& id) const {
+  return spool_.reader(object_key(id.view()));
 }
 
 uint64_t History::resident_bytes(Kind kind) const {

@@ -3,6 +3,7 @@
 #include <initializer_list>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "format/records.hpp"
@@ -53,9 +54,12 @@ class History {
 
   History(os::Loop& loop, Spool& spool);
 
-  // Objects that do not come with the piece must be those of a resident one.
+  // Objects that do not come with the piece must be those of a resident one, or be staged.
   Entry& add(const format::Packed& packed, bool essential = false,
              std::vector<UploadId> uploads = {});
+  // Keeps an object for a piece that is still being made, until it has been unstaged as often.
+  void stage(const format::Object& object);
+  void unstage(const ObjectId& id);
   void note_sent(Entry& entry);
   void note_stored(Entry& entry);
   // Frees a resident entry's objects.
@@ -71,6 +75,8 @@ class History {
   // The resident entry of `kind` that starts last, at or before `step`.
   Entry* latest(Kind kind, Step step = Step(UINT64_MAX));
   std::optional<Bytes> read(const ObjectId& id) const;
+  // Reads an object later, on any thread. A piece that names it must be resident till then.
+  std::function<Bytes()> reader(const ObjectId& id) const;
   uint64_t resident_bytes(Kind kind) const;
   uint64_t resident_log_bytes_after(Step step) const;
 
@@ -89,6 +95,9 @@ class History {
 
   Entry& insert(Entry entry, bool resident);
   void save(const Entry& entry, bool resident);
+  bool needs(const ObjectId& id) const { return objects_.contains(id) || staged_.contains(id); }
+  void put(const format::Object& object);
+  void erase_unless_needed(const ObjectId& id);
   void drop_objects(const format::Piece& piece);
 
   os::Loop& loop_;
@@ -97,6 +106,7 @@ class History {
   Entries remembered_;
   uint64_t next_number_ = 0;
   std::map<ObjectId, ObjectUse> objects_;
+  std::multiset<ObjectId> staged_;
   std::map<Kind, uint64_t> bytes_;
   std::optional<StepRange> unbroken_log_;
   os::Signal grew_;

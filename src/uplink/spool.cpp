@@ -99,6 +99,12 @@ std::optional<Bytes> Spool::get(BytesView key) const {
   return file_->read(found->second.value.offset, found->second.value.size);
 }
 
+std::function<Bytes()> Spool::reader(BytesView key) const {
+  const auto found = places_.find(key);
+  TICKREC_ASSERT(found != places_.end());
+  return [file = file_, at = found->second.value] { return file->read(at.offset, at.size); };
+}
+
 void Spool::erase(BytesView key) {
   if (changes_) return add_change(*changes_, key, std::nullopt);
   const auto found = places_.find(key);

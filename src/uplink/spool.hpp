@@ -25,6 +25,8 @@ class Spool {
   // Throws kDiskFull if every slot is taken.
   void put(BytesView key, BytesView value);
   std::optional<Bytes> get(BytesView key) const;
+  // Reads the value of `key` later, on any thread. The key must exist, and be left alone till then.
+  std::function<Bytes()> reader(BytesView key) const;
   void erase(BytesView key);
 
   // The puts and erasures that `changes` makes happen together, once it returns. Until then it does

@@ -81,7 +81,7 @@ class EndedRoom final : public shared_memory::RoomFeed {
   void want_checkpoint() override {}
   os::Task<format::Packed> pack(format::Piece::Kind /*kind*/, Step /*step*/,
                                 std::optional<format::Piece> /*earlier*/,
-                                ReadObject /*read*/) override {
+                                ObjectStore /*store*/) override {
     fail(Cause::kUnavailable, "the room's memory is gone");
   }
   void hurry_base() override {}

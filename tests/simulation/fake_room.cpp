@@ -67,14 +67,15 @@ class FakeRoom::Feed : public shared_memory::RoomFeed {
   void want_checkpoint() override { room_.extra_checkpoints_.insert(room_.step() + 1); }
 
   os::Task<format::Packed> pack(format::Piece::Kind kind, Step step,
-                                std::optional<format::Piece> earlier,
-                                ReadObject /*read*/) override {
+                                std::optional<format::Piece> earlier, ObjectStore store) override {
     if (std::ranges::count(checkpoints(), step) == 0) fail(Cause::kUnavailable, "it is too old");
     ++room_.checkpoints_packed;
     format::Packed packed = format::pack(kind, {step, step}, room_.checkpoint(step));
     std::erase_if(packed.objects, [&](const format::Object& object) {
       return earlier && std::ranges::count(earlier->objects(), object.id().bytes()) > 0;
     });
+    // As in a real room, only the manifest is sure to wait for the end.
+    for (; packed.objects.size() > 1; packed.objects.pop_back()) store.keep(packed.objects.back());
     const os::Duration time = room_.packing_time.value_or(room_.scheduler_.random.up_to(50ms));
     co_await os::sleep(loop_, time);
     co_return packed;

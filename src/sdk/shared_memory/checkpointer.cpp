@@ -65,13 +65,13 @@ void Checkpointer::want_checkpoint() {
   if (!wanted_.exchange(true)) shared_.checkpoint_wanted.ring();
 }
 
-std::future<format::Packed> Checkpointer::pack(format::Piece::Kind kind, Step step,
-                                               const std::optional<format::Piece>& earlier,
-                                               const std::function<Bytes(const ObjectId&)>& read) {
+Checkpointer::Packing Checkpointer::pack(format::Piece::Kind kind, Step step,
+                                         const std::optional<format::Piece>& earlier,
+                                         const RoomFeed::ObjectStore& store) {
   Earlier basis;
   if (earlier) {
     basis.step = Step(earlier->steps().first());
-    basis.chunks = format::decode_manifest(read(ObjectId(earlier->objects(0)))).chunks;
+    basis.chunks = format::decode_manifest(store.find(ObjectId(earlier->objects(0)))()).chunks;
   }
 
   std::unique_lock lock(mutex_);
@@ -81,14 +81,19 @@ std::future<format::Packed> Checkpointer::pack(format::Piece::Kind kind, Step st
       const format::Chunk& chunk = basis.chunks[index];
       if (!chunk.key || chunk.hash == found->second.at(index)) continue;
       if (kind == format::Piece::SHORTCUT && has_outgrown(index, basis.step, step)) continue;
-      basis.keys[index] = {*chunk.key, read(chunk.key->id)};
-      if (chunk.delta) basis.deltas[index] = read(chunk.delta->id);
+      basis.keys[index] = store.find(chunk.key->id);
+      if (chunk.delta) basis.deltas[index] = store.find(chunk.delta->id);
     }
   }
   lock.unlock();
   const bool urgent = kind == format::Piece::SHORTCUT;
-  Job job([this, kind, step, basis = std::move(basis)] { return encode(kind, step, basis); });
-  return submit(std::move(job), urgent);
+  const auto queue = std::make_shared<ObjectQueue>();
+  Job job{std::make_unique<ObjectQueue::Writer>(queue)};
+  job.task =
+      std::packaged_task([this, kind, step, basis = std::move(basis), &objects = *job.objects] {
+        return encode(kind, step, basis, objects);
+      });
+  return {queue, submit(std::move(job), urgent)};
 }
 
 bool Checkpointer::has_outgrown(size_t index, Step base, Step step) const {
@@ -97,7 +102,7 @@ bool Checkpointer::has_outgrown(size_t index, Step base, Step step) const {
 }
 
 std::future<format::Packed> Checkpointer::submit(Job job, bool urgent) {
-  std::future<format::Packed> packed = job.get_future();
+  std::future<format::Packed> packed = job.task.get_future();
   {
     const std::lock_guard lock(mutex_);
     (urgent ? urgent_jobs_ : jobs_).push_back(std::move(job));
@@ -129,7 +134,7 @@ void Checkpointer::run_jobs(Jobs& jobs) {
     Job job = std::move(jobs.front());
     jobs.pop_front();
     lock.unlock();
-    job();
+    job.task();
   }
 }
 
@@ -185,7 +190,32 @@ std::vector<Step> Checkpointer::take_packed_bases() {
   return base_confirmed_ ? std::exchange(packed_bases_, {}) : std::vector<Step>();
 }
 
-format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const Earlier& earlier) {
+// `bytes` is room for the chunk.
+void Checkpointer::encode_chunk(Step step, size_t index, const Earlier& earlier,
+                                std::span<char> bytes, format::CheckpointWriter& writer) {
+  std::optional<format::CheckpointWriter::Key> key;
+  if (const auto read = earlier.keys.find(index); read != earlier.keys.end())
+    key = {earlier.chunks[index].key.value(), read->second()};
+  if (!mirror_.has_whole_block(step, index)) {
+    const auto delta = earlier.deltas.find(index);
+    format::restore_chunk(key ? key->content : BytesView(),
+                          delta == earlier.deltas.end() ? Bytes() : delta->second(), bytes);
+  }
+  if (!mirror_.read_block(step, index, bytes)) {
+    lacks_pages_ = true;
+    want_checkpoint();
+    fail(Cause::kUnavailable, "the base that step {} builds on is no longer in memory", step);
+  }
+  const bool took_delta =
+      writer.add(bytes, mirror_.block_hashes(step)[index], key ? &*key : nullptr);
+  if (key && !took_delta && mirror_.keeps_whole_block(step, index, earlier.step)) {
+    const std::lock_guard lock(mutex_);
+    outgrown_[index] = {earlier.step, step};
+  }
+}
+
+format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const Earlier& earlier,
+                                    const ObjectQueue::Writer& objects) {
   const std::shared_lock reading(mirror_mutex_);
   const std::span<const uint64_t> hashes = mirror_.block_hashes(step);
   const uint64_t world_bytes = mirror_.world_bytes(step);
@@ -196,23 +226,8 @@ format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const E
       return writer.reuse(earlier.chunks[index]);
     }
     bytes.resize(std::min(format::kChunkBytes, world_bytes - index * format::kChunkBytes));
-    const auto key = earlier.keys.find(index);
-    const auto delta = earlier.deltas.find(index);
-    if (!mirror_.has_whole_block(step, index)) {
-      format::restore_chunk(key == earlier.keys.end() ? BytesView() : key->second.content,
-                            delta == earlier.deltas.end() ? BytesView() : delta->second, bytes);
-    }
-    if (!mirror_.read_block(step, index, bytes)) {
-      lacks_pages_ = true;
-      want_checkpoint();
-      fail(Cause::kUnavailable, "the base that step {} builds on is no longer in memory", step);
-    }
-    const bool has_key = key != earlier.keys.end();
-    const bool took_delta = writer.add(bytes, hashes[index], has_key ? &key->second : nullptr);
-    if (has_key && !took_delta && mirror_.keeps_whole_block(step, index, earlier.step)) {
-      const std::lock_guard lock(mutex_);
-      outgrown_[index] = {earlier.step, step};
-    }
+    encode_chunk(step, index, earlier, bytes, writer);
+    objects.push(writer.take_objects());
   };
   size_t next = 0;
   const auto finish = [&] {
@@ -225,7 +240,8 @@ format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const E
   };
   // A thread cannot raise its own priority, so it hands the rest over, and keeps the mirror still.
   while (kind == format::Piece::BASE && next < hashes.size()) {
-    if (base_hurried_.exchange(false)) return submit(Job(finish), true).get();
+    if (base_hurried_.exchange(false))
+      return submit({.task = std::packaged_task(finish)}, true).get();
     if (capture::Clock::now() < base_paused_until_.load()) {
       std::this_thread::sleep_for(kPausedLookInterval);
     } else {

@@ -7,6 +7,8 @@
 
 #include "format/checkpoint.hpp"
 #include "sdk/capture/mirror.hpp"
+#include "sdk/shared_memory/object_queue.hpp"
+#include "sdk/shared_memory/room_feed.hpp"
 #include "sdk/shared_memory/shared.hpp"
 
 namespace tickrec::shared_memory {
@@ -26,18 +28,21 @@ class Checkpointer {
   void hurry_base() { base_hurried_ = true; }
   void pause_base(capture::Duration time) { base_paused_until_ = capture::Clock::now() + time; }
 
-  // As RoomFeed::pack. `read` is called before this returns.
-  std::future<format::Packed> pack(format::Piece::Kind kind, Step step,
-                                   const std::optional<format::Piece>& earlier,
-                                   const std::function<Bytes(const ObjectId&)>& read);
+  struct Packing {
+    std::shared_ptr<ObjectQueue> objects;
+    std::future<format::Packed> rest;  // Ready once the queue has ended.
+  };
+  // As RoomFeed::pack. It only finds objects in `store`, and only before it returns.
+  Packing pack(format::Piece::Kind kind, Step step, const std::optional<format::Piece>& earlier,
+               const RoomFeed::ObjectStore& store);
 
  private:
   // What a new checkpoint may build on.
   struct Earlier {
     Step step;
     std::vector<format::Chunk> chunks;
-    std::map<size_t, format::CheckpointWriter::Key> keys;  // Of the chunks that have changed.
-    std::map<size_t, Bytes> deltas;                        // Likewise.
+    std::map<size_t, RoomFeed::ObjectStore::Read> keys;    // Of the chunks that have changed.
+    std::map<size_t, RoomFeed::ObjectStore::Read> deltas;  // Likewise.
   };
 
   // A chunk whose every page has changed since a base, and by too much for a delta. Changes add up,
@@ -47,7 +52,11 @@ class Checkpointer {
     Step since;
   };
 
-  using Job = std::packaged_task<format::Packed()>;
+  // Members end in reverse order, so the task has a result by the time that its queue ends.
+  struct Job {
+    std::unique_ptr<ObjectQueue::Writer> objects;
+    std::packaged_task<format::Packed()> task;
+  };
   using Jobs = std::deque<Job>;  // Bounded by waiting callers.
 
   std::future<format::Packed> submit(Job job, bool urgent);
@@ -59,7 +68,10 @@ class Checkpointer {
   void copy();
   bool has_outgrown(size_t index, Step base, Step step) const;
   std::vector<Step> take_packed_bases();
-  format::Packed encode(format::Piece::Kind kind, Step step, const Earlier& earlier);
+  format::Packed encode(format::Piece::Kind kind, Step step, const Earlier& earlier,
+                        const ObjectQueue::Writer& objects);
+  void encode_chunk(Step step, size_t index, const Earlier& earlier, std::span<char> bytes,
+                    format::CheckpointWriter& writer);
 
   Shared& shared_;
   const SessionStart start_;

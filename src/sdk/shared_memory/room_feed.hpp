@@ -54,15 +54,23 @@ class RoomFeed {
   // Asks for a checkpoint as soon as the room has idle time, such as after a gap.
   virtual void want_checkpoint() = 0;
 
-  // Gives the content of one of `earlier`'s objects.
-  using ReadObject = std::function<Bytes(const ObjectId&)>;
+  // Where pack() finds objects and leaves them. It holds only a few at a time, since fresh memory
+  // for a whole checkpoint would cost more than hashing it.
+  struct ObjectStore {
+    // Gives an object's content, on any thread, until pack() ends.
+    using Read = std::function<Bytes()>;
+    // For one of `earlier`'s objects. It is called only before pack() first suspends.
+    std::function<Read(const ObjectId&)> find;
+    // Takes a new object, even of a piece that then fails. Equal chunks give the same one again.
+    std::function<void(const format::Object&)> keep;
+  };
   // Turns one of checkpoints() into a piece of `kind`, compressing in the background. The piece may
-  // name objects of `earlier`, usually the base before it; only the others come with it. `read` is
-  // called only before the first suspension. Throws kUnavailable if the checkpoint has left memory,
-  // or if it needs the base before it and `earlier` is not that. The next checkpoint then needs
-  // none.
+  // name objects of `earlier`, usually the base before it, and those given to `store`; only the
+  // others come with it. Throws kUnavailable if the checkpoint has left memory, or if it needs the
+  // base before it and `earlier` is not that. The next checkpoint then needs none.
   virtual os::Task<format::Packed> pack(format::Piece::Kind kind, Step step,
-                                        std::optional<format::Piece> earlier, ReadObject read) = 0;
+                                        std::optional<format::Piece> earlier,
+                                        ObjectStore store) = 0;
   // A press waits for the base that is being packed, so the rest of that is no background work.
   virtual void hurry_base() = 0;
   // A press elsewhere needs the processor, so a base that is not hurried rests for this long.

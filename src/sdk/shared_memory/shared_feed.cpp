@@ -124,11 +124,14 @@ class Feed final : public SharedFeed {
   void want_checkpoint() override { checkpointer_.want_checkpoint(); }
 
   os::Task<format::Packed> pack(format::Piece::Kind kind, Step step,
-                                std::optional<format::Piece> earlier, ReadObject read) override {
-    auto wait = [packed = checkpointer_.pack(kind, step, earlier, read).share()] {
-      return packed.get();
-    };
-    co_return co_await os::offload(loop_, std::move(wait));
+                                std::optional<format::Piece> earlier, ObjectStore store) override {
+    Checkpointer::Packing packing = checkpointer_.pack(kind, step, earlier, store);
+    const auto take = [queue = packing.objects] { return queue->take(); };
+    for (;;) {
+      const std::vector<format::Object> objects = co_await os::offload(loop_, take);
+      if (objects.empty()) co_return packing.rest.get();
+      for (const format::Object& object : objects) store.keep(object);
+    }
   }
   void hurry_base() override { checkpointer_.hurry_base(); }
   void pause_base(std::chrono::nanoseconds time) override { checkpointer_.pause_base(time); }

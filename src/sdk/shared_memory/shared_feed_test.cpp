@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 
+#include <future>
+
 #include "format/checkpoint.hpp"
 #include "os/real_host.hpp"
 #include "sdk/capture/capture.hpp"
@@ -97,12 +99,15 @@ class SharedFeedTest : public testing::Test {
 
   format::Piece pack(format::Piece::Kind kind, Step step,
                      const std::optional<format::Piece>& earlier) {
-    const auto read = [&](const ObjectId& id) {
+    const auto find = [&](const ObjectId& id) {
       ++objects_read_;
-      return objects_.at(id);
+      return [content = objects_.at(id)] { return content; };
     };
-    const format::Packed packed = real_.run(feed_->pack(kind, step, earlier, read));
-    for (const format::Object& object : packed.objects) objects_[object.id()] = object.content();
+    const auto keep = [&](const format::Object& object) {
+      objects_[object.id()] = object.content();
+    };
+    const format::Packed packed = real_.run(feed_->pack(kind, step, earlier, {find, keep}));
+    std::ranges::for_each(packed.objects, keep);
     return packed.piece;
   }
 
@@ -318,6 +323,32 @@ TEST_F(SharedFeedTest, AShortcutReadsNoChunkOfItsBaseThatAnEarlierOneHadOutgrown
   EXPECT_EQ(objects_read_, 1U) << "only the manifest";
   EXPECT_EQ(hash_restored(pack(format::Piece::SHORTCUT, before_rewrite, base)),
             hashes_.at(before_rewrite));
+}
+
+TEST_F(SharedFeedTest, PackingHoldsOnlyAFewObjectsAtATime) {
+  step_that_rewrites_the_world();
+  const format::Piece base = pack(format::Piece::BASE, step_, std::nullopt);
+  step_that_rewrites_the_world();
+  ASSERT_EQ(format::chunk_count(world_.bytes().size()), format::kHashedTogether + 1);
+
+  // The last chunk's key is not read until the chunks before it have left.
+  std::promise<void> kept;
+  const std::shared_future<void> has_kept = kept.get_future().share();
+  size_t count = 0;
+  const auto find = [&](const ObjectId& id) {
+    return [&, id] {
+      if (id.view() == *base.objects().rbegin()) {
+        EXPECT_EQ(has_kept.wait_for(60s), std::future_status::ready);
+      }
+      return objects_.at(id);
+    };
+  };
+  const auto keep = [&](const format::Object& /*object*/) {
+    if (++count == format::kHashedTogether) kept.set_value();
+  };
+  const format::Packed rest =
+      real_.run(feed_->pack(format::Piece::SHORTCUT, step_, base, {find, keep}));
+  EXPECT_EQ(count + rest.objects.size(), rest.piece.objects_size());
 }
 
 TEST_F(SharedFeedTest, ABaseIsTheSameAtWhicheverChunkItIsHurried) {

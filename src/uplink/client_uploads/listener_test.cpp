@@ -40,8 +40,8 @@ struct FakeRoom : shared_memory::RoomFeed {
   MOCK_METHOD(void, confirm_base, (), (override));
   MOCK_METHOD(void, want_checkpoint, (), (override));
   MOCK_METHOD(void, hurry_base, (), (override));
-  MOCK_METHOD(os::Task<format::Packed>, pack, (Piece::Kind, Step, std::optional<Piece>, ReadObject),
-              (override));
+  MOCK_METHOD(os::Task<format::Packed>, pack,
+              (Piece::Kind, Step, std::optional<Piece>, ObjectStore), (override));
 
   std::string address;
 };
