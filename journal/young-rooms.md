@@ -81,7 +81,7 @@ made nicer, to give way to steps. Two presses at 10 and 12 s still met first bas
 
 ## The cost of a base
 
-`bench/recorder/first_base.py`, in the same runs, in ms of processor time for the room, its uplink and three recorders:
+`bench/recorder/first_base.py` (now part of `checkpoint_cost.py`), in the same runs, in ms of processor time for the room, its uplink and three recorders:
 
 | | 4601f21 | 11ec31b |
 |---|--:|--:|
