@@ -152,7 +152,9 @@ os::Task<typename Request::Reply> ObjectSender::send(os::Address to, Request& re
   const os::Lane lane = bytes > kUrgentBytes ? os::Lane::kBulk : os::Lane::kUrgent;
   const os::Duration timeout = kTimeout + kTimeoutPerByte * static_cast<int64_t>(bytes);
   auto sent = call(host_, to, request, timeout, lane);
-  request.clear_objects();
+  // Clearing would keep their memory, and every delivery would need as much again for its next
+  // turn.
+  request.mutable_objects()->DeleteSubrange(0, request.objects_size());
   const os::Time sent_at = host_.loop.now();
   typename Request::Reply reply = co_await sent;
   // A hold's last reply waits for a sync, which says nothing of the link.
