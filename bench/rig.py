@@ -1,10 +1,12 @@
 """Clusters and recordings for the benchmarks, on the harness of the end-to-end tests."""
+import ctypes
 import json
 import os
 import resource
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
@@ -50,8 +52,11 @@ def temporary_cluster(**options: object) -> Iterator[Cluster]:
 
 def cpu_seconds(programs: list[Program]) -> float:
     """User and system time, of all threads."""
-    stats = [Path(f"/proc/{p.process.pid}/stat").read_text().split() for p in programs]
-    return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+    def seconds(pid: int) -> float:
+        clock = ctypes.c_int()
+        assert ctypes.CDLL(None).clock_getcpuclockid(pid, ctypes.byref(clock)) == 0
+        return time.clock_gettime(clock.value)
+    return sum(seconds(program.process.pid) for program in programs)
 
 
 def ended_children_cpu_seconds() -> float:

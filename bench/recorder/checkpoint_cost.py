@@ -18,8 +18,8 @@ from functools import partial
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
-from rig import (Cluster, ended_children_cpu_seconds, enter_own_network,  # noqa: E402
-                 temporary_cluster)
+from rig import (Cluster, cpu_seconds, ended_children_cpu_seconds,  # noqa: E402
+                 enter_own_network, temporary_cluster)
 
 PR_SET_CHILD_SUBREAPER = 36
 REFERENCE = ["--world-mb=40", "--unique-percent=25", "--steps=2"]
@@ -27,31 +27,27 @@ HEAVY = ["--world-mb=42", "--unique-percent=40", "--dirty-kb-per-step=1000", "--
          "--dirty-pattern=scattered", "--steps=64", "--checkpoint-steps=30", "--lead-steps=2"]
 
 
-def recorders_seconds(cluster: Cluster) -> float:
-    threads = [path for recorder in cluster.recorders
-               for path in Path(f"/proc/{recorder.process.pid}/task").glob("*/schedstat")]
-    return sum(int(path.read_text().split()[0]) for path in threads) / 1e9
-
-
 def cost_of_room(cluster: Cluster, *flags: str) -> Counter[str]:
     """Seconds, by part."""
     cost: Counter[str] = Counter()
-    began, before = recorders_seconds(cluster), ended_children_cpu_seconds()
+    began, before = cpu_seconds(cluster.recorders), ended_children_cpu_seconds()
     # With no folder for unsent sessions, a room that ends at once does not copy its base there.
     room = cluster.room("--operations-per-ms=1000", *flags, TICKREC_UNSENT=os.devnull)
+    os.waitid(os.P_PID, room.process.pid, os.WEXITED | os.WNOWAIT)
+    own = cpu_seconds([room])
     assert room.process.wait() == 0, room.log.read_text()
     # An uplink that outlives its room becomes this process's child.
     servers = {server.process.pid for server in cluster.servers.values()}
     children = Path(f"/proc/self/task/{os.getpid()}/children").read_text().split()
     for uplink in set(map(int, children)) - servers:
         assert os.waitpid(uplink, 0)[1] == 0, room.log.read_text()
-    stored = recorders_seconds(cluster)
-    cost.update({"room_and_uplink": ended_children_cpu_seconds() - before,
+    stored = cpu_seconds(cluster.recorders)
+    cost.update({"room": own, "uplink": ended_children_cpu_seconds() - before - own,
                  "storing": stored - began})
     for mark in {event["mark"] for event in room.events() if "mark" in event}:
         before = ended_children_cpu_seconds()
         assert cluster.json("rerun", mark)["verdict"] == "identical"
-        cost.update({"serving": recorders_seconds(cluster) - stored,
+        cost.update({"serving": cpu_seconds(cluster.recorders) - stored,
                      "rerun": ended_children_cpu_seconds() - before})
     return cost
 
@@ -87,7 +83,7 @@ def main() -> None:
             costs = [kinds[kind](cluster, number) for number in range(options.rooms)]
             medians = {f"{part}_ms": round(1000 * statistics.median(cost[part] for cost in costs))
                        for part in costs[0]}
-            print(json.dumps({"checkpoint": kind, **medians, "all_ms": sum(medians.values())}))
+            print(json.dumps({"checkpoint": kind, **medians}))
 
 
 if __name__ == "__main__":
