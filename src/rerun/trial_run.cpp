@@ -18,6 +18,16 @@ enum class Way : uint8_t {
   kPlain,
 };
 
+std::string advice_on(types::Differences::Remedy remedy) {
+  using enum types::Differences::Remedy;
+  if (remedy == kKeepNumbers)
+    return "Add new enumerators and rows last, or in a patch of their own.";
+  if (remedy == kIgnoreUnreached)
+    return fmt::format("Keep a plain pointer to it. If it is a leak, use --ignore '{}'.",
+                       types::kUnreachedPath);
+  return "Build both with debug information, or leave that value out with --ignore.";
+}
+
 // One build and its check. It has a replay for as long as it runs.
 struct Runner {
   explicit Runner(const Trial& trial) {
@@ -253,11 +263,8 @@ class TrialRun {
     end_comparison();
 
     if (found.values.empty()) {
-      report_.doubt = {
-          fmt::format("the state may differ in step {}: {}.", step, *found.unsettled),
-          found.is_unsettled_by_renumbering
-              ? "Add new enumerators and rows last, or in a patch of their own."
-              : "Build both with debug information, or leave that value out with --ignore."};
+      report_.doubt = {fmt::format("the state may differ in step {}: {}.", step, *found.unsettled),
+                       advice_on(found.remedy)};
     } else if (step == trial_.steps.first && is_handed_over()) {
       const types::Difference& first = found.values.front();
       report_.doubt = {fmt::format("taking the world of step {} over changes {} from {} to {}.",

@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "game/compare/lua_comparer.hpp"
+#include "game/compare/unreached_comparer.hpp"
 #include "game/compare/word_comparison.hpp"
 #include "game/types/value.hpp"
 
@@ -39,7 +40,9 @@ class WorldComparer {
         ignored_(ignored_paths),
         word_comparison_(builds_, worlds),
         walk_(builds_, worlds, ignored_, is_strict),
-        lua_(walk_) {}
+        lua_(walk_),
+        unreached_(walk_),
+        compares_unreached_(!is_strict && std::ranges::count(ignored_paths, kUnreachedPath) == 0) {}
 
   // Without `changes`, every byte counts as changed.
   Differences compare(std::optional<Changes> changes) {
@@ -50,8 +53,13 @@ class WorldComparer {
     if (!are_alike_) {
       std::vector<Finding> written = lua_.written_definitions();
       const bool is_late = !written.empty();
+      if (is_late) unreached_.start_afresh();
       found = judge(is_late ? std::move(written) : find(changes));
       found.since_first_step = is_late;
+      if (compares_unreached_ && found.values.empty() && !found.unsettled) {
+        found.unsettled = unreached_.compare(changes);
+        if (found.unsettled) found.remedy = Differences::Remedy::kIgnoreUnreached;
+      }
     }
     walk_.is_first = false;
     return found;
@@ -140,6 +148,7 @@ class WorldComparer {
     const auto compare = [this](PartGraph::Id id) { return compare_part(id); };
     walk_.begin(false);
     if (changes && walk_.graph.update(*changes, compare)) return {};
+    unreached_.start_afresh();
     walk_.begin(true);
     walk_.graph.walk(compare,
                      [this] { return walk_.difference_count() <= Differences::kMostListed; });
@@ -162,7 +171,7 @@ class WorldComparer {
         found.redefined.push_back(finding.path);
       } else if (!differs) {
         if (found.unsettled) continue;
-        found.is_unsettled_by_renumbering = finding.weight != Weight::kUnsettled;
+        if (finding.weight != Weight::kUnsettled) found.remedy = Differences::Remedy::kKeepNumbers;
         found.unsettled =
             explain(finding, finding.weight == Weight::kUnsettled
                                  ? printable(finding.reason)
@@ -182,6 +191,8 @@ class WorldComparer {
   WordComparison word_comparison_;
   Walk walk_;
   LuaComparer lua_;
+  UnreachedComparer unreached_;
+  const bool compares_unreached_;
   bool are_alike_ = true;
   bool was_handed_over_ = false;
 };
@@ -203,6 +214,7 @@ Comparison::Comparison(const WorldView& original, const WorldView& patched,
                        const std::vector<std::string>& ignored_paths)
     : state_(std::make_unique<State>(Both<WorldView>{original, patched}, ignored_paths, false)) {
   for (const std::string& path : ignored_paths) {
+    if (path == kUnreachedPath) continue;
     try {
       Value::root(patched).check_path(path);
     } catch (const Error&) {

@@ -12,6 +12,9 @@
 
 namespace tickrec::types {
 
+// The path by which to ignore the blocks that no pointer leads to.
+constexpr std::string_view kUnreachedPath = "(unreached)";
+
 // Every text is safe for a terminal.
 struct Difference {
   std::string path;
@@ -21,6 +24,8 @@ struct Difference {
 
 struct Differences {
   static constexpr size_t kMostListed = 32;
+  // What might settle it.
+  enum class Remedy : uint8_t { kGiveTypes, kKeepNumbers, kIgnoreUnreached };
 
   // If there are any, the state differs.
   std::vector<Difference> values;
@@ -29,7 +34,7 @@ struct Differences {
   bool since_first_step = false;
   // If there are no `values`: why the state may differ all the same, as a clause.
   std::optional<std::string> unsettled;
-  bool is_unsettled_by_renumbering = false;
+  Remedy remedy = Remedy::kGiveTypes;
   // The paths of code and constants in the worlds that differ, such as a script's. They are no
   // state, and only the first call lists them.
   std::vector<std::string> redefined;

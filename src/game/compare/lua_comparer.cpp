@@ -22,8 +22,9 @@ constexpr uint64_t kIdentityBytes = 8;
 LuaComparer::LuaComparer(Walk& walk)
     : walk_(walk),
       readers_(for_both([&](Side side) {
-        return lua::Reader(walk.worlds[side], [&walk](uint64_t address, uint64_t size) {
+        return lua::Reader(walk.worlds[side], [&walk, side](uint64_t address, uint64_t size) {
           walk.graph.reads(address, size);
+          walk.graph.compares_from(side, address);
         });
       })),
       unwatched_(walk.worlds[kOriginal]),

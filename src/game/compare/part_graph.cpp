@@ -14,6 +14,8 @@ constexpr size_t kDeadPartsForEachLive = 4;
 constexpr size_t kFewDeadParts = 100'000;
 // A long list's paths keep their start and their end.
 constexpr size_t kMostLabels = 24;
+// A header lies between any two payloads, so no grain has bytes of both.
+constexpr uint64_t kGrainBytes = 2 * sizeof(ingame::Block);
 
 }  // namespace
 
@@ -46,6 +48,7 @@ void PartGraph::walk(const Compare& compare, const std::function<bool()>& goes_o
 
 bool PartGraph::update(const Changes& changes, const Compare& compare) {
   ++step_;
+  dropped_.clear();
   if (!is_whole_ || nodes_.size() > kDeadPartsForEachLive * live_.size() + kFewDeadParts)
     return false;
   for (const auto& [begin, end] : changes) {
@@ -109,20 +112,39 @@ void PartGraph::release(const std::vector<Edge>& edges) {
 bool PartGraph::drop_orphans() {
   bool dropped_any = false;
   while (!orphans_.empty()) {
-    Node& node = nodes_[orphans_.back()];
+    const Id id = orphans_.back();
+    Node& node = nodes_[id];
     orphans_.pop_back();
     if (node.parents > 0 || !std::exchange(node.is_live, false)) continue;
     live_.erase(node.part);
     release(std::exchange(node.children, {}));
+    if (node.has_claim) dropped_.push_back(id);
     dropped_any = true;
   }
   return dropped_any;
 }
 
 void PartGraph::reads(uint64_t address, uint64_t size) {
-  readings_.add(address, size, {current_, nodes_[current_].version}, [&](Reading reading) {
-    return nodes_[reading.id].is_live && nodes_[reading.id].version == reading.version;
-  });
+  readings_.add(address, size, {current_, nodes_[current_].version},
+                [&](Reading reading) { return is_current(reading); });
+}
+
+void PartGraph::compares_from(Side side, uint64_t address) {
+  if (address < ingame::kWorldAddress || address >= ingame::kWorldLimitAddress) return;
+  const uint64_t page = (address - ingame::kWorldAddress) / ingame::kPageBytes;
+  if (page >= starts_[side].size()) starts_[side].resize(page + 1);
+  // Version 0 is that of no part that has been compared.
+  starts_[side][page].resize(ingame::kPageBytes / kGrainBytes, {0, 0});
+  starts_[side][page][address % ingame::kPageBytes / kGrainBytes] = {current_,
+                                                                     nodes_[current_].version};
+}
+
+bool PartGraph::covers(Side side, uint64_t address, uint64_t size) const {
+  const uint64_t page = (address - ingame::kWorldAddress) / ingame::kPageBytes;
+  if (page < starts_[side].size() && !starts_[side][page].empty() &&
+      is_current(starts_[side][page][address % ingame::kPageBytes / kGrainBytes]))
+    return true;
+  return claims_[side].any_of(address, size, [&](Id id) { return nodes_[id].is_live; });
 }
 
 void PartGraph::leads_to(const Part& part, const std::function<Route()>& route) {

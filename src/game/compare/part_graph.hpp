@@ -79,8 +79,13 @@ class PartGraph {
   // any more may linger in a cycle.
   bool update(const Changes& changes, const Compare& compare);
 
+  // The parts with claims that the last update() let go of.
+  const std::vector<Id>& dropped() const { return dropped_; }
+
   // These are for the part that is being compared.
   void reads(uint64_t address, uint64_t size);
+  // For what it compares and has no claim to, such as a Lua table's entries.
+  void compares_from(Side side, uint64_t address);
   // `route` is called if the part is new.
   void leads_to(const Part& part, const std::function<Route()>& route);
   void leads_to(Id id);
@@ -101,6 +106,8 @@ class PartGraph {
       if (nodes_[id].is_live) visit(id);
     });
   }
+  // Whether a part claims any of these bytes, or compares something that starts where they do.
+  bool covers(Side side, uint64_t address, uint64_t size) const;
 
  private:
   // A part that is compared again mostly leads where it did. The hash tells so without a look at
@@ -126,6 +133,9 @@ class PartGraph {
     uint32_t version;
   };
 
+  bool is_current(Reading reading) const {
+    return nodes_[reading.id].is_live && nodes_[reading.id].version == reading.version;
+  }
   void enqueue(Id id);
   Id next();
   void run(Id id, const Compare& compare, bool keeps_unequal);
@@ -137,7 +147,10 @@ class PartGraph {
   std::array<std::deque<Id>, static_cast<size_t>(Stage::kBytes) + 1> queues_;
   RangeIndex<Reading> readings_;
   Both<RangeIndex<Id>> claims_;
+  // By page, and then by grain: the last part that compared something from there.
+  Both<std::vector<std::vector<Reading>>> starts_;
   std::vector<Id> orphans_;
+  std::vector<Id> dropped_;
   std::vector<Id> unequal_;
   std::unordered_set<Part, PartHash> earlier_targets_;
   Id current_ = kNone;

@@ -4,6 +4,7 @@
 
 #include "game/hand_over/refusal.hpp"
 #include "game/types/lua_state.hpp"
+#include "game/types/reachability.hpp"
 
 namespace tickrec::types {
 namespace {
@@ -85,6 +86,7 @@ class Checker {
         check(homeless_, leaf.address, leaf.match->size(kOriginal),
               [&] { return census_.path_to(*leaf.region, leaf.address); });
     }
+    check_unreached_blocks();
     for (const Census::Leaf& slot : census_.strays()) {
       refuse_hand_over(fmt::format("the patch changes {}, and its pool has another class at {}",
                                    slot.match->original().name,
@@ -100,6 +102,19 @@ class Checker {
   }
 
  private:
+  // An offset or a scrambled pointer may lead to one.
+  void check_unreached_blocks() {
+    if (structs_.empty()) return;
+    Reachability reachability(original_, [this](uint64_t address, uint64_t size) {
+      return census_.has_any_of(address, size);
+    });
+    reachability.note_everything();
+    for (const Block& block : original_.blocks().all()) {
+      if (!reachability.is_reached(block))
+        check(structs_, block.payload, block.size, [&] { return describe_unreached(block); });
+    }
+  }
+
   void check(const std::vector<const Change*>& changes, uint64_t address, uint64_t size,
              const std::function<std::string()>& place) {
     for (const Change* change : changes) {

@@ -306,6 +306,10 @@ Census::Leaf Census::descend(const Region& region, uint64_t address, const Type*
   }
 }
 
+bool Census::has_any_of(uint64_t address, uint64_t size) const {
+  return index_.any_of(address, size, [](const Region*) { return true; });
+}
+
 Census::Leaf Census::leaf_at(uint64_t address) const {
   Leaf best;
   index_.for_each(address, 1, [&](const Region* region) {

@@ -65,6 +65,8 @@ class Census {
   // Slots of pools that have an object of another class than the pool's.
   const std::vector<Leaf>& strays() const { return strays_; }
 
+  // Whether a region has any of these bytes.
+  bool has_any_of(uint64_t address, uint64_t size) const;
   // Of the regions that have this byte, the one that says most of it.
   Leaf leaf_at(uint64_t address) const;
   // The struct that starts there, if it is an element of a pool or of an inferred array.

@@ -44,7 +44,7 @@ std::optional<Block> HeapBlocks::at(uint64_t address) const {
   return Block{address, header->bytes() - kHeaderBytes};
 }
 
-std::optional<Block> HeapBlocks::target_of(uint64_t pointer) {
+std::optional<uint64_t> HeapBlocks::header_below(uint64_t pointer) {
   const uint64_t begin = heap_begin(world_);
   if (!world_.has(pointer) || pointer < begin || pointer - begin < kHeaderBytes)
     return std::nullopt;
@@ -53,12 +53,11 @@ std::optional<Block> HeapBlocks::target_of(uint64_t pointer) {
 
   // Backwards to the nearest header. At each page's start, what was there last time may still be.
   uint64_t address = pointer / kHeaderBytes * kHeaderBytes - kHeaderBytes;
-  std::optional<ingame::Block> header;
-  for (bool is_new_page = true; !(header = header_at(address)); address -= kHeaderBytes) {
+  for (bool is_new_page = true; !header_at(address); address -= kHeaderBytes) {
     if (address <= begin) return std::nullopt;
     if (is_new_page) {
       const uint64_t known = last_header_by_page_[page_of(address)];
-      header = header_at(known);
+      const std::optional<ingame::Block> header = header_at(known);
       if (header && known <= address && address < known + header->bytes()) {
         address = known;
         break;
@@ -70,20 +69,37 @@ std::optional<Block> HeapBlocks::target_of(uint64_t pointer) {
        page > page_of(address) && last_header_by_page_[page] != address; --page) {
     last_header_by_page_[page] = address;
   }
-  if (!header->in_use() || pointer > address + header->bytes()) return std::nullopt;
-  return Block{address + kHeaderBytes, header->bytes() - kHeaderBytes};
+  return address;
 }
 
-std::vector<Block> HeapBlocks::all() const {
-  std::vector<Block> blocks;
-  for (uint64_t address = heap_begin(world_); world_.has(address, kHeaderBytes);) {
+std::optional<Block> HeapBlocks::target_of(uint64_t pointer) {
+  const std::optional<uint64_t> address = header_below(pointer);
+  if (!address) return std::nullopt;
+  const auto header = world_.read<ingame::Block>(*address);
+  if (!header.in_use() || pointer > *address + header.bytes()) return std::nullopt;
+  return Block{*address + kHeaderBytes, header.bytes() - kHeaderBytes};
+}
+
+void HeapBlocks::add_blocks(uint64_t address, uint64_t end, std::vector<Block>& blocks) const {
+  while (address < end && world_.has(address, kHeaderBytes)) {
     const auto header = world_.read<ingame::Block>(address);
     if (header.bytes() < kHeaderBytes || !world_.has(address, header.bytes())) break;
     if (header.in_use() && header.bytes() > kHeaderBytes)
       blocks.push_back({address + kHeaderBytes, header.bytes() - kHeaderBytes});
     address += header.bytes();
   }
+}
+
+std::vector<Block> HeapBlocks::all() const {
+  std::vector<Block> blocks;
+  add_blocks(heap_begin(world_), UINT64_MAX, blocks);
   return blocks;
+}
+
+void HeapBlocks::add_overlapping(uint64_t begin, uint64_t end, std::vector<Block>& blocks) {
+  if (end <= heap_begin(world_)) return;
+  if (const auto first = header_below(std::max(begin, heap_begin(world_)) + kHeaderBytes))
+    add_blocks(*first, end, blocks);
 }
 
 }  // namespace tickrec::types

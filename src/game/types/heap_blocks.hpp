@@ -32,9 +32,14 @@ class HeapBlocks {
   std::optional<Block> target_of(uint64_t pointer);
   // Those in use, in order, up to the first damaged one.
   std::vector<Block> all() const;
+  // Appends those that have a byte, or their header, in that range.
+  void add_overlapping(uint64_t begin, uint64_t end, std::vector<Block>& blocks);
 
  private:
   std::optional<ingame::Block> header_at(uint64_t address) const;
+  // The address of the nearest header, of a free block too.
+  std::optional<uint64_t> header_below(uint64_t pointer);
+  void add_blocks(uint64_t address, uint64_t end, std::vector<Block>& blocks) const;
 
   WorldView world_;
   std::vector<uint64_t> last_header_by_page_;  // Of the block that held the page's start.

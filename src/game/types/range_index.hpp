@@ -36,6 +36,21 @@ class RangeIndex {
     });
   }
 
+  // Whether holds(owner) for any of those. The newest in a page are tried first.
+  template <typename Predicate>
+  bool any_of(uint64_t address, uint64_t size, const Predicate& holds) const {
+    bool found = false;
+    for_each_page(address, size, [&](uint64_t page, uint16_t begin, uint16_t end) {
+      found = found || (page < pages_.size() &&
+                        std::any_of(
+                            pages_[page].rbegin(), pages_[page].rend(),
+                            [&](const Entry& entry) {
+                              return entry.begin < end && begin < entry.end && holds(entry.owner);
+                            }));
+    });
+    return found;
+  }
+
  private:
   struct Entry {
     Owner owner;
