@@ -66,7 +66,4 @@ change nor the window's. A flag that is set before the window and read in it eve
 reload itself sets were listed as new. Now a key is new too if a `SETFIELD` or `SETTABUP` names it in the patch alone. Waiting until
 a key appears would miss that flag. The price is a needless start from step 0 for a new key of a temporary table.
 
-## Left as it was
-
-A block that only an offset leads to is still not compared. On paper, doubting every unreached block that is written would doubt
-Lua's garbage and every hash table's buckets too.
+That rule went by names alone, and [lua-keys.md](lua-keys.md) replaces it.

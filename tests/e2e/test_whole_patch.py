@@ -117,6 +117,19 @@ def test_a_key_that_a_script_first_sets_in_play_has_its_past(desk, song, key, li
     assert (report["first_step"], report["started_afresh"]) == (100, [f"the Lua key {key}"])
 
 
+@pytest.mark.parametrize("words, lines", [
+    ("a Lua key that is computed by the function at bard:",
+     ['if step == 50 then state["ti" .. "red"] = true end',
+      "if step == 130 and not state.tired then state.voice = 1 end"]),
+    ("the Lua key voice is new",
+     ["if step == 50 then state.promises.voice = 1 end",
+      "if step == 130 and not state.promises.voice then state.voice = 1 end"])])
+def test_so_has_a_key_that_is_computed_or_that_another_table_has(desk, song, words, lines):
+    report = desk.json("rerun", song, "--build", bard(desk, uncommented(*lines)), code=DIFFERS)
+    assert (report["first_step"], report["first_difference"]["step"]) == (0, 50)
+    assert words in report["from_step_0"]
+
+
 def test_a_script_that_is_not_reloaded_is_played_from_step_0(desk):
     file = desk.record("no reload", GAMES / "bard/bard_original.so").file
     report = desk.json("rerun", file, "--build", bard(desk, FIX), code=DIFFERS)

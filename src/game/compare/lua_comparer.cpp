@@ -41,7 +41,7 @@ void LuaComparer::compare(const Part& part) {
     return walk_.is_unsettled("it has been collected", [] { return Both<std::string>(); });
   if (walk_.is_first && sort == Sort::kFunction) {
     stale_.note(objects[kOriginal], objects[kPatched]);
-    new_.note_originals_function(objects[kOriginal]);
+    new_.note_versions(objects);
   }
   if (walk_.is_first) new_.note_old_object(objects[kPatched]);
   // Two closures of one function are told apart by their upvalues.

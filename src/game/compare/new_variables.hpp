@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "game/types/both.hpp"
 #include "game/types/lua_state.hpp"
 
 namespace tickrec::types {
@@ -15,7 +16,7 @@ class NewVariables {
   NewVariables(const WorldView& original, const WorldView& patched)
       : original_(original), patched_(patched) {}
 
-  void note_originals_function(lua::Value function) { originals_functions_.push_back(function); }
+  void note_versions(Both<lua::Value> functions) { versions_.push_back(functions); }
   // These are the patched world's, and have a counterpart in the original.
   void note_old_object(lua::Value object) { old_objects_.insert(object); }
   void note_old_cell(uint64_t cell) { old_cells_.insert(cell); }
@@ -23,15 +24,15 @@ class NewVariables {
   void note(lua::Variable variable) { noted_.push_back(std::move(variable)); }
 
   // Their names. Only code, and a local that no function assigns to, is known to be constant.
-  // A key that only the new script assigns to counts too, though no table may have it yet.
+  // A key that only the new script gives to a table counts too, though none may have it yet.
   std::set<std::string> find() const;
 
  private:
-  std::set<std::string> originals_keys() const;
+  std::set<std::string> new_keys(const std::set<lua::Value>& functions) const;
 
   lua::Reader original_;
   lua::Reader patched_;
-  std::vector<lua::Value> originals_functions_;
+  std::vector<Both<lua::Value>> versions_;
   std::set<lua::Value> old_objects_;
   std::set<uint64_t> old_cells_;
   std::vector<lua::Variable> noted_;

@@ -28,11 +28,8 @@ struct Proto {
   static constexpr uint64_t kNumparams = 10, kSizeupvalues = 16, kSizek = 20, kSizecode = 24,
                             kSizep = 32, kSizelocvars = 36, kLinedefined = 44, kK = 56, kCode = 64,
                             kP = 72, kUpvalues = 80, kLocvars = 104, kSource = 112;
-  static constexpr uint64_t kUpvaldescBytes = 16, kLocVarBytes = 16, kStartpc = 8, kEndpc = 12;
-};
-struct Instruction {  // From lopcodes.h.
-  static constexpr uint32_t kOpcodeMask = 0x7f, kPosB = 16;
-  static constexpr uint32_t kSetupval = 10, kSettabup = 15, kSetfield = 18;
+  static constexpr uint64_t kUpvaldescBytes = 16, kInstack = 8, kIdx = 9;
+  static constexpr uint64_t kLocVarBytes = 16, kStartpc = 8, kEndpc = 12;
 };
 struct Udata {
   static constexpr uint64_t kNuvalue = 10, kLen = 16, kMetatable = 24, kBareMemory = 32, kUv = 40;
@@ -239,28 +236,27 @@ uint64_t Reader::hash_prototype(uint64_t prototype, int depth, std::set<uint64_t
   return hash;
 }
 
-Assigned Reader::assigned_by(Value function) const {
-  Assigned assigned;
-  add_assigned(world_.read(function.bits + Closure::kCode), 0, assigned);
-  return assigned;
+Prototype Reader::prototype(Value function) const {
+  return read_prototype(world_.read(function.bits + Closure::kCode), 0);
 }
 
-void Reader::add_assigned(uint64_t prototype, int depth, Assigned& assigned) const {
+Prototype Reader::read_prototype(uint64_t prototype, int depth) const {
   if (depth == kDeepestFunctions) fail(Cause::kDamaged, "a Lua function is damaged");
+  const auto count = [&](uint64_t offset) { return world_.read<uint32_t>(prototype + offset); };
   const auto array = [&](uint64_t offset) { return world_.read(prototype + offset); };
-  for (uint64_t i = 0; i < world_.read<uint32_t>(prototype + Proto::kSizecode); ++i) {
-    const auto instruction = world_.read<uint32_t>(array(Proto::kCode) + 4 * i);
-    const uint32_t opcode = instruction & Instruction::kOpcodeMask;
-    const uint64_t index = static_cast<uint8_t>(instruction >> Instruction::kPosB);
-    if (opcode == Instruction::kSetupval) {
-      assigned.upvalues.insert(
-          name_at(array(Proto::kUpvalues) + index * Proto::kUpvaldescBytes, index + 1));
-    } else if (opcode == Instruction::kSettabup || opcode == Instruction::kSetfield) {
-      assigned.keys.emplace(text(value_at(array(Proto::kK) + index * kValueBytes)));
-    }
+  Prototype read;
+  for (uint64_t i = 0; i < count(Proto::kSizecode); ++i)
+    read.instructions.push_back(world_.read<uint32_t>(array(Proto::kCode) + 4 * i));
+  for (uint64_t i = 0; i < count(Proto::kSizek); ++i)
+    read.constants.push_back(scalar(value_at(array(Proto::kK) + i * kValueBytes)));
+  for (uint64_t i = 0; i < count(Proto::kSizeupvalues); ++i) {
+    const uint64_t at = array(Proto::kUpvalues) + i * Proto::kUpvaldescBytes;
+    read.upvalues.push_back({name_at(at, i + 1), world_.read<uint8_t>(at + Proto::kInstack) != 0,
+                             world_.read<uint8_t>(at + Proto::kIdx)});
   }
-  for (uint64_t i = 0; i < world_.read<uint32_t>(prototype + Proto::kSizep); ++i)
-    add_assigned(world_.read(array(Proto::kP) + 8 * i), depth + 1, assigned);
+  for (uint64_t i = 0; i < count(Proto::kSizep); ++i)
+    read.inner.push_back(read_prototype(world_.read(array(Proto::kP) + 8 * i), depth + 1));
+  return read;
 }
 
 std::pair<uint64_t, uint64_t> Reader::memory(Value userdata) const {

@@ -56,10 +56,19 @@ struct Frame {
   std::vector<Variable> locals;
 };
 
-// The names that some code assigns to.
-struct Assigned {
-  std::set<std::string> upvalues;
-  std::set<std::string> keys;  // Of any table, the globals too. Only those that it spells out.
+// A function's code, as it was compiled.
+struct Prototype {
+  // Where a closure gets one: from a register of the function around it, or an upvalue of that.
+  struct Upvalue {
+    std::string name;
+    bool is_register = false;
+    uint8_t index = 0;
+  };
+
+  std::vector<uint32_t> instructions;
+  std::vector<Scalar> constants;
+  std::vector<Upvalue> upvalues;
+  std::vector<Prototype> inner;
 };
 
 class Reader {
@@ -89,8 +98,7 @@ class Reader {
   uint64_t code_hash(Value function) const;
   // Its own, and that of each function that it can make.
   std::set<uint64_t> code_hashes_within(Value function) const;
-  // By it, or by a function that it can make.
-  Assigned assigned_by(Value function) const;
+  Prototype prototype(Value function) const;
   // The address and the size of a userdata's bytes.
   std::pair<uint64_t, uint64_t> memory(Value userdata) const;
   // Outermost first. A thread with no call in progress has one frame, of what is on its stack.
@@ -103,7 +111,7 @@ class Reader {
   BytesView watched(uint64_t address, uint64_t size) const;
   std::string name_at(uint64_t address, uint64_t otherwise) const;
   uint64_t hash_prototype(uint64_t prototype, int depth, std::set<uint64_t>* all) const;
-  void add_assigned(uint64_t prototype, int depth, Assigned& assigned) const;
+  Prototype read_prototype(uint64_t prototype, int depth) const;
   Frame frame_of(uint64_t call) const;
 
   WorldView world_;

@@ -21,6 +21,9 @@ function sing(step)
   --[[ if step % 30 == 0 then bows = (bows or 0) + 1 end ]]
   --[[ if step == 50 then state.tired = true end ]]
   --[[ if step == 130 and not state.tired then state.voice = 1 end ]]
+  --[[ if step == 50 then state["ti" .. "red"] = true end ]]
+  --[[ if step == 50 then state.promises.voice = 1 end ]]
+  --[[ if step == 130 and not state.promises.voice then state.voice = 1 end ]]
   if state.voice < -9 then state.voice = 85 end
   local song = tostring(math.random(1000))
   for verse in pairs({ ale = 1, bog = 1, cat = 1, dew = 1, elm = 1, fen = 1, gnu = 1 }) do
