@@ -91,5 +91,5 @@ Exact reads cost text a little: `fgets` over 1 MiB went from 2.6 to 6.3 ms.
   but a step that crashes on its map would then lack the map.
 - A step that is killed while it reads a file keeps the rest of that run.
 - A patch that changes the step in which a map is loaded is inconclusive.
-- A `std::ofstream` that the world keeps has its buffer there, so its text is state.
+- A `std::ofstream` that the world keeps has its buffer there, so [a patch to its text is inconclusive](remaining-limits.md).
 - A room that takes a world over has no readings of set-up.

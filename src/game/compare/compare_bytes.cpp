@@ -36,6 +36,14 @@ bool is_quantity(uint64_t word) {
   return is_everyday(std::bit_cast<double>(word)) || std::ranges::all_of(halves, is_everyday);
 }
 
+// Whether this word of the original's is the first of a std::filebuf. What that has yet to write is
+// no more state than its file is, but nothing parts it from what it has read.
+bool starts_file_buffer(const Walk& walk, uint64_t word) {
+  const Program& program = walk.worlds[kOriginal].program();
+  const elf::Symbol* vtable = program.holds(word) ? program.file().symbol_at(word) : nullptr;
+  return vtable != nullptr && vtable->name.starts_with("_ZTVSt13basic_filebuf");
+}
+
 class ByteComparer {
  public:
   ByteComparer(Walk& walk, const Part& part) : walk_(walk), part_(part) {}
@@ -45,6 +53,7 @@ class ByteComparer {
     walk_.reads(part_.at, {size, size});
     if (are_plainly_equal(walk_, part_.at, size)) return;
     const bool has_words = part_.at[kOriginal] % 8 == part_.at[kPatched] % 8;
+    std::optional<Walk::Within> stream;
     for (uint64_t offset = 0; offset < size;) {
       const uint64_t length = std::min(8 - (part_.at[kOriginal] + offset) % 8, size - offset);
       const auto words = for_both([&](Side side) {
@@ -54,6 +63,8 @@ class ByteComparer {
             .copy(reinterpret_cast<char*>(&word), length);
         return word;
       });
+      if (!stream && starts_file_buffer(walk_, words[kOriginal]))
+        stream.emplace(walk_, std::max(walk_.standing(), Standing::kDoubtful));
       if (words[kOriginal] != words[kPatched] || is_top_of_address(words[kOriginal]))
         compare_word(offset, words, has_words && length == 8);
       offset += length;

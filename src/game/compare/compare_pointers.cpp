@@ -168,10 +168,8 @@ class TargetComparer {
 
   // A plain pointer that has not changed may have outlived its target, whose memory each world has
   // since given to something else.
-  bool may_dangle() const {
-    return (pointer_ == nullptr || !pointer_->original().is_smart_pointer()) &&
-           walk_.graph.was_reached(walk_.id());
-  }
+  bool may_dangle() const { return is_plain() && walk_.graph.was_reached(walk_.id()); }
+  bool is_plain() const { return pointer_ == nullptr || !pointer_->original().is_smart_pointer(); }
 
   // Heaps that have it at one address would have used it again alike.
   bool may_be_reused() const { return may_dangle() && values_[kOriginal] != values_[kPatched]; }
@@ -262,7 +260,12 @@ class TargetComparer {
   }
 
   void report_rival(const Acquaintance& known) {
-    if (may_dangle() && walk_.graph.route(known.rival).is_owned) return;
+    if (walk_.graph.route(known.rival).is_owned && is_plain()) {
+      if (may_dangle()) return;
+      // It may have been there all along: no part is kept while the worlds are alike.
+      if (values_[kOriginal] == values_[kPatched])
+        return walk_.is_unsettled("it may point to memory that was freed and used again", texts());
+    }
     const Standing standing = walk_.graph.part(known.rival).standing;
     if (standing == Standing::kConstant && walk_.has_redefined_constants() && match_ != nullptr) {
       // The patch may have moved the row, which is then known by its contents.

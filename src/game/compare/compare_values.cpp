@@ -138,12 +138,14 @@ bool may_be_left_over(const Match& slot, const Match::Member& member) {
 
 void compare_struct(Walk& walk, const Match& match, Both<uint64_t> at, bool is_slot = false) {
   const bool hides_change = hides_changed_type(walk, match, at[kOriginal]);
+  const bool is_file_buffer = match.original().name.starts_with("basic_filebuf<");
   for (const Match::Member& member : match.members) {
     const std::string& name = member.fields[kOriginal]->name;
     const bool may_dangle = is_slot && may_be_left_over(match, member);
-    const Walk::Within renamed(walk, member.is_renamed || hides_change || may_dangle
-                                         ? std::max(walk.standing(), Standing::kDoubtful)
-                                         : walk.standing());
+    const Walk::Within renamed(walk,
+                               member.is_renamed || hides_change || may_dangle || is_file_buffer
+                                   ? std::max(walk.standing(), Standing::kDoubtful)
+                                   : walk.standing());
     std::optional<Walk::Within> field;
     if (!name.empty()) field.emplace(walk, PathPart{name});
     compare_embedded(walk, *member.match, member_at(member, at), !is_large(match));
