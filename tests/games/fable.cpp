@@ -52,6 +52,12 @@ struct Fable {
       luaL_requiref(lua, library.name, library.func, 1);
     }
     lua_settop(lua, 0);
+    lua_pushinteger(lua, reinterpret_cast<lua_Integer>(new int(0)));
+    lua_setglobal(lua, "bell");
+    lua_register(lua, "ring", [](lua_State* state) {
+      ++*reinterpret_cast<int*>(lua_tointeger(state, 1));
+      return 0;
+    });
     run(kScript);
     run(config);
   }

@@ -172,6 +172,7 @@ TEST(Comparison, FindsEachChangeToALuaState) {
                         {"tally(2)", "lua.tally.count: 0 -> 2"},
                         {"story(5)", "lua.story.1.(stack)[0].page: 39 -> 44"},
                         {"PRICES.pear = 5", "lua.PRICES.pear: 4 -> 5"},
+                        {"ring(bell)", "lua.bell[0]: 0 -> 1"},
                         {"collectgarbage()", "equal"}});
 }
 

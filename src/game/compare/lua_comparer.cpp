@@ -304,6 +304,10 @@ void LuaComparer::compare_slot(const Holder& slot, Both<Value> values) {
   }
   if (sort == values[kPatched].sort && sort > Sort::kString)
     return compare_pointers(walk_, nullptr, bits[kOriginal], bits);
+  // A binding may give a script a pointer as an integer.
+  if (sort == Sort::kInteger && sort == values[kPatched].sort &&
+      compare_as_addresses(walk_, bits[kOriginal], bits))
+    return;
   if (!are_equal(values)) report(slot, values);
 }
 

@@ -1,6 +1,7 @@
 #include "game/compare/unreached_comparer.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tickrec::types {
 namespace {
@@ -30,13 +31,13 @@ UnreachedComparer::UnreachedComparer(Walk& walk)
 std::optional<std::string> UnreachedComparer::compare(const std::optional<Changes>& changes) {
   if (walk_.builds.program(kOriginal).definition().owns_its_memory) return std::nullopt;
   const bool is_whole = !std::exchange(is_up_to_date_, true) || !changes;
-  for (Reachability& reachability : reachability_) {
+  for (const Side side : kSides) {
     if (is_whole) {
-      reachability.note_everything();
+      reachability_[side].note_everything([&](uint64_t page) { return is_followed(side, page); });
       continue;
     }
     for (const auto& [begin, end] : *changes)
-      reachability.note_change(kWorldAddress + begin, kWorldAddress + end);
+      reachability_[side].note_change(kWorldAddress + begin, kWorldAddress + end);
   }
   const Changes everything{{0, ingame::kWorldLimitAddress - kWorldAddress}};
   for (const Side side : kSides) {
@@ -46,6 +47,17 @@ std::optional<std::string> UnreachedComparer::compare(const std::optional<Change
     return new_among(
         side, is_whole ? walk_.worlds[side].blocks().all() : blocks_at_stake(side, *changes));
   }));
+}
+
+// The walk tries every word of bytes, and every wide integer, for a pointer.
+bool UnreachedComparer::is_followed(Side side, uint64_t page) const {
+  bool found = false;
+  walk_.graph.for_each_claim(side, page, 1, [&](PartGraph::Id id) {
+    const Part& part = walk_.graph.part(id);
+    found = found || part.form == Part::Form::kBytes ||
+            (part.form == Part::Form::kValues && part.match->is_plain);
+  });
+  return found;
 }
 
 // Those that are written, and those that the walk no longer comes to.
@@ -140,7 +152,8 @@ std::optional<std::string> UnreachedComparer::meet(Blocks blocks) {
     blocks = std::move(rest);
   };
   // A lone block that happens to be alike must not stand in for one that differs.
-  if (blocks[kOriginal].size() != blocks[kPatched].size()) {
+  if (!std::ranges::equal(blocks[kOriginal], blocks[kPatched],
+                          [&](Block ours, Block theirs) { return are_alike({ours, theirs}); })) {
     pair_up([&](const Block& ours, auto next) {
       const auto end = blocks[kPatched].end();
       next = std::ranges::lower_bound(next, end, ours.payload, {}, &Block::payload);

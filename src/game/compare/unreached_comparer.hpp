@@ -30,6 +30,7 @@ class UnreachedComparer {
   };
   using Blocks = Both<std::vector<Block>>;
 
+  bool is_followed(Side side, uint64_t page) const;
   std::vector<Block> blocks_at_stake(Side side, const Changes& changes);
   std::vector<Block> new_among(Side side, std::vector<Block> blocks);
   std::optional<std::string> look_again(Side side, const Changes& changes);

@@ -108,7 +108,10 @@ class Checker {
     Reachability reachability(original_, [this](uint64_t address, uint64_t size) {
       return census_.has_any_of(address, size);
     });
-    reachability.note_everything();
+    reachability.note_everything([this](uint64_t page) {
+      const Region* region = census_.leaf_at(page).region;
+      return region != nullptr && (region->match == nullptr || region->match->is_plain);
+    });
     for (const Block& block : original_.blocks().all()) {
       if (!reachability.is_reached(block))
         check(structs_, block.payload, block.size, [&] { return describe_unreached(block); });

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "game/types/address_search.hpp"
 #include "game/types/fingerprint.hpp"
 
@@ -20,8 +22,19 @@ constexpr uint64_t kMostRecords = (ingame::kWorldLimitAddress - kWorldAddress) /
 
 }  // namespace
 
-void Reachability::note_everything() {
-  note_change(kWorldAddress, kWorldAddress + world_.world().size());
+// Most of a large world is free memory, or maps and the like.
+void Reachability::note_everything(const std::function<bool(uint64_t page)>& is_followed) {
+  pointers_ = {};
+  lines_.clear();
+  uint64_t done = world_.header().heap_begin;
+  note_change(kWorldAddress, done);
+  for (const Block& block : world_.blocks().all()) {
+    for (uint64_t page = std::max(done, block.payload / kPageBytes * kPageBytes);
+         page < block.end(); done = page += kPageBytes) {
+      if (page < block.payload || page + kPageBytes > block.end() || !is_followed(page))
+        note_change(page, page + kPageBytes);
+    }
+  }
 }
 
 void Reachability::note_change(uint64_t begin, uint64_t end) {

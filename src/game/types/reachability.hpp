@@ -22,8 +22,9 @@ class Reachability {
   Reachability(TypedWorld& world, IsKnown is_known)
       : world_(world), is_known_(std::move(is_known)) {}
 
-  // One of these must follow every change to the world, or to what is known.
-  void note_everything();
+  // One of these must follow every change to the world, or to what is known. The caller says of a
+  // page whether it has itself followed any word there that looks like a pointer.
+  void note_everything(const std::function<bool(uint64_t page)>& is_followed);
   void note_change(uint64_t begin, uint64_t end);
 
   bool is_reached(const Block& block);
