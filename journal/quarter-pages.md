@@ -24,6 +24,8 @@ For 1,094 scattered records in 42 MB, after 25 ms of sleep, on a busy machine:
 A first trial, which prefetched to the second-level cache, gained only a quarter. Smaller parts would not help: their sums would cost as much to read as they save.
 Brawl gains little, since it marks 3,750 of the 4,800 quarters of its 1,200 pages.
 
+Later, [scanning threads came to use the sums too](scanning-by-quarters.md).
+
 ## A hash for a step that has no time
 
 Copying marked quarters aside costs as much as hashing them, since both wait for memory. It was not built. Instead:

@@ -167,6 +167,21 @@ TEST(PageHashes, PagesThatEveryStepWritesDoNotStarveTheRest) {
   EXPECT_EQ(hashes.stale(hashes.blocks() - 1), 0U);
 }
 
+// Steps begin at once, so a scanner is often still summing up a block as the next one writes it.
+TEST(Capture, ScatteredWritesHaveTrueHashesWhereverTheirScansAreCutOff) {
+  Captured room(1000, Tracking::kMarks);
+  for (int count = 0; count < 5000; ++count) {
+    room.capture.begin_step();
+    room.writer.scatter(600);
+    if (room.capture.end_step(/*added_by_marks=*/2ms)) continue;
+    const Clock::time_point next = Clock::now() + room.writer.below(300) * 1us;
+    while (Clock::now() < next) continue;
+    if (count % 10 != 9) continue;
+    ASSERT_EQ(room.capture.settle(), room.truth()) << "step " << count;
+  }
+  EXPECT_TRUE(room.capture.follows_marks()) << "the audit found a wrong hash";
+}
+
 // A scanner that is late with a block must not meet another there in the next scan.
 TEST(PageHashes, ScannersThatAreCutOffDoNotSpoilEachOthersOffers) {
   const ScratchWorld world(100 * limits::kMiB);

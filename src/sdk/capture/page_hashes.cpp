@@ -62,6 +62,7 @@ void PageHashes::grow(size_t pages) {
 
 void PageHashes::mark_stale(size_t first, size_t end) {
   sums_.forget(first, end);
+  sums_pay_.store(false, kRelaxed);
   for (size_t block = first / kBlockPages; block < block_count(end); ++block)
     add_stale(block, pages_between(block, first, end));
 }
@@ -88,7 +89,8 @@ void PageHashes::mark_stale(std::span<const WrittenPage> written) {
     sums_.forget(page);
     add_stale(page.page / kBlockPages, PageSet{1} << page.page % kBlockPages);
   }
-  if (sums_.covered_pages() < hashes_.size() && QuarterSums::would_pay(written)) covering_.ask();
+  sums_pay_.store(QuarterSums::would_pay(written), kRelaxed);
+  if (sums_pay_ && sums_.covered_pages() < hashes_.size()) covering_.ask();
 }
 
 size_t PageHashes::next_stale(size_t first) const {
@@ -123,6 +125,7 @@ void PageHashes::refresh_blocks(size_t first, size_t end, Duration& left) {
 }
 
 void PageHashes::refresh_block(size_t block, size_t& ahead) {
+  const bool may_use_sums = !blocks_[block].is_being_scanned;
   PageSet changed = 0;
   for_each_page(block, stale(block), [&](size_t page) {
     if (ahead < hashes_.size()) {
@@ -130,7 +133,8 @@ void PageHashes::refresh_block(size_t block, size_t& ahead) {
       __builtin_prefetch(&hashes_[ahead]);
       ahead = next_stale(ahead + 1);
     }
-    const uint64_t hash = sums_.hash(bytes_of(page), page);
+    const char* const bytes = bytes_of(page);
+    const uint64_t hash = may_use_sums ? sums_.hash(bytes, page) : hash_page(bytes, page);
     if (hash == hashes_[page]) return;
     changed |= PageSet{1} << page % kBlockPages;
     accept(block, page, hash);
@@ -158,6 +162,8 @@ void PageHashes::end_scan() {
     if (blocks_[block].offered_in != scan || stale(block) == 0) continue;
     for_each_page(block, blocks_[block].offered_pages,
                   [&](size_t page) { accept(block, page, offered_[page]); });
+    if (blocks_[block].offered_sums)
+      for_each_page(block, stale(block), [&](size_t page) { sums_.trust(page); });
     mark_fresh(block);
   }
 }
@@ -201,14 +207,22 @@ void PageHashes::serve_scans(size_t scanner, size_t scanners, const std::stop_to
   }
 }
 
+// This raises its flag and then looks at the scan, and the tick thread does the reverse. So either
+// that sees the flag, or this leaves the sums alone.
 void PageHashes::offer(size_t block, uint32_t scan) {
+  const PageSet to_hash = stale(block);
+  const bool wants_sums = sums_pay_ && to_hash != 0 &&
+                          std::min((block + 1) * kBlockPages, pages()) <= sums_.covered_pages();
+  if (wants_sums) blocks_[block].is_being_scanned = true;
+  const bool uses_sums = wants_sums && scan_ == scan;
   PageSet changed = 0;
   uint64_t difference = 0;
-  for_each_page(block, stale(block), [&](size_t page) {
+  for_each_page(block, to_hash, [&](size_t page) {
     const size_t ahead = next_stale(next_stale(page + 1) + 1);
     if (ahead != page + kPagesToPrefetchAhead && ahead < hashes_.size())
-      prefetch_page(bytes_of(ahead));
-    const uint64_t hash = hash_page(bytes_of(page), page);
+      uses_sums ? sums_.prefetch(bytes_of(ahead), ahead) : prefetch_page(bytes_of(ahead));
+    const char* const bytes = bytes_of(page);
+    const uint64_t hash = uses_sums ? sums_.sum_up(bytes, page) : hash_page(bytes, page);
     const uint64_t before = hashes_[page].load(kRelaxed);
     if (hash == before) return;
     offered_[page] = hash;
@@ -218,6 +232,8 @@ void PageHashes::offer(size_t block, uint32_t scan) {
   if (changed != 0) capture_feed_.post_changed(block, changed);
   blocks_[block].offered_pages.store(changed, kRelaxed);
   blocks_[block].offered_difference.store(difference, kRelaxed);
+  blocks_[block].offered_sums.store(uses_sums, kRelaxed);
+  if (wants_sums) blocks_[block].is_being_scanned = false;
   blocks_[block].offered_in = scan;
 }
 

@@ -66,6 +66,9 @@ class PageHashes {
     std::atomic<uint32_t> offered_in;
     std::atomic<PageSet> offered_pages;
     std::atomic<uint64_t> offered_difference;
+    std::atomic<bool> offered_sums;  // Whether it has summed up every stale page.
+    // While that thread is in the block, however late, no other uses the block's sums.
+    std::atomic<bool> is_being_scanned;
   };
 
   // From `first` on, or else the number of pages.
@@ -99,6 +102,8 @@ class PageHashes {
   YieldRequest yield_request_;
   Bell bell_;
   QuarterSums sums_;
+  // Whether the last step wrote few quarters of its pages. Otherwise a scan is faster without sums.
+  std::atomic<bool> sums_pay_ = false;
   Errand covering_;  // Has sums_ cover the world.
   std::vector<std::jthread> scanners_;
 };

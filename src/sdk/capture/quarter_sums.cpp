@@ -30,19 +30,20 @@ bool QuarterSums::would_pay(std::span<const WrittenPage> written) {
 
 void QuarterSums::cover(size_t pages) {
   for (size_t page = covered_pages_; page < pages; ++page) {
-    known(page) = 0;
+    set_known(page, 0);
     sums(page) = {};
   }
   covered_pages_ = std::max<size_t>(covered_pages_, pages);
 }
 
 void QuarterSums::forget(WrittenPage written) {
-  if (written.page < covered_pages_) known(written.page) &= ~written.quarters;
+  if (written.page < covered_pages_)
+    set_known(written.page, known(written.page) & ~written.quarters);
 }
 
 void QuarterSums::forget(size_t first_page, size_t end_page) {
   end_page = std::min<size_t>(end_page, covered_pages_);
-  if (first_page < end_page) std::fill_n(&known(first_page), end_page - first_page, 0);
+  for (size_t page = first_page; page < end_page; ++page) set_known(page, 0);
 }
 
 void QuarterSums::prefetch(const char* bytes, size_t page) const {
@@ -55,13 +56,23 @@ void QuarterSums::prefetch(const char* bytes, size_t page) const {
 
 uint64_t QuarterSums::hash(const char* bytes, size_t page) {
   if (page >= covered_pages_) return hash_page(bytes, page);
-  const Quarters unknown = kAllQuarters & ~known(page);
-  known(page) = kAllQuarters;
-  return hash_quarters(bytes, page, unknown, sums(page));
+  const uint64_t hash = sum_up(bytes, page);
+  trust(page);
+  return hash;
 }
 
-Quarters& QuarterSums::known(size_t page) const {
-  return reinterpret_cast<Quarters*>(known_.bytes().data())[page];
+uint64_t QuarterSums::sum_up(const char* bytes, size_t page) const {
+  return hash_quarters(bytes, page, kAllQuarters & ~known(page), sums(page));
+}
+
+void QuarterSums::trust(size_t page) { set_known(page, kAllQuarters); }
+
+Quarters QuarterSums::known(size_t page) const {
+  return known_[page].load(std::memory_order_relaxed);
+}
+
+void QuarterSums::set_known(size_t page, Quarters quarters) {
+  known_[page].store(quarters, std::memory_order_relaxed);
 }
 
 PageSums& QuarterSums::sums(size_t page) const {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "sdk/capture/growing_array.hpp"
 #include "sdk/capture/page_hash.hpp"
 
 namespace tickrec::capture {
@@ -31,11 +32,17 @@ class QuarterSums {
   void prefetch(const char* bytes, size_t page) const;
   uint64_t hash(const char* bytes, size_t page);
 
+  // hash() in two halves, for a covered page. The first may run on another thread, even as the page
+  // is written and forgotten, but not beside hash() or trust(). Only the second relies on its sums.
+  uint64_t sum_up(const char* bytes, size_t page) const;
+  void trust(size_t page);
+
  private:
-  Quarters& known(size_t page) const;
+  Quarters known(size_t page) const;
+  void set_known(size_t page, Quarters quarters);
   PageSums& sums(size_t page) const;
 
-  const Mapping known_{kMostPages * sizeof(Quarters)};
+  const GrowingArray<std::atomic<Quarters>> known_{kMostPages, kMostPages};
   const Mapping sums_{kMostPages * sizeof(PageSums)};
   std::atomic<size_t> covered_pages_ = 0;
 };
