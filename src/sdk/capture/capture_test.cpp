@@ -236,6 +236,8 @@ TEST(Capture, RewritingTheWholeWorldCausesFewFaults) {
 
 TEST(Capture, HashingGrowthThatIsNotWrittenCausesFewFaults) {
   Captured room(1000, Tracking::kMarks, 3000);
+  // Earlier tests may have left marks at these addresses.
+  WriteMarks({room.world.bytes().data(), room.world.memory().capacity()}).forget();
   rusage before{}, after{};
   getrusage(RUSAGE_SELF, &before);
   std::optional<StateHash> hash = room.run([&] { room.grow(2000); });
