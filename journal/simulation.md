@@ -57,6 +57,15 @@ Later, recorders came to refuse a room's release, and the mutant that turns a wi
 broke the rule. It now removes that check too. With one more mutant, for a new gateway that shows a released mark, all 29 were caught
 at 0089994.
 
+## A referee that asked too late
+
+Four of 3,000 seeds (450, 851, 921 and 2968) reported a released mark that opened on one holder's word. Each opened with the warning, on a holder that had been cut off from the
+release while every tombstone was silent, which [the design allows](directory.md). The referee excused that only if a gateway had vouched for the holder since its latest start. In three seeds the holder had been vouched for
+when it answered, and restarted before the look-up ended. In the fourth it had run throughout since it got the mark from its maker.
+
+The referee now judges the holder at the instant of its answer, from the wires and not from what it claims. A holder that gave no answer to that look-up no longer excuses it.
+A new mutant, which takes an unsure holder's word, is caught at seed 20.
+
 ## Cost
 
 About 45% of a seed is booting recorders on copies of disks, and a quarter of all the time is in `malloc`.
