@@ -1,10 +1,14 @@
 """Fixtures for black-box tests on real processes. harness.py has what they return."""
 import shutil
+import signal
 
 import pytest
 
 from harness import Cluster
 from lan import Lan
+
+# Under nohup, every program would inherit that it is ignored.
+signal.signal(signal.SIGHUP, signal.SIG_DFL)
 
 
 def delete_folders_unless_failed(request, tmp_path_factory):
