@@ -14,8 +14,9 @@ ProcessOptions gdb_for(pid_t game, const std::vector<std::string>& commands) {
   // By offset, since the build may have no debug information.
   const std::string stop_in_step = fmt::format(
       "tbreak *(*(void**)((char*)&tickrec_game_definition + {}))", offsetof(tickrec_game, step));
-  ProcessOptions gdb{.arguments = {"gdb", "-quiet", "-p", std::to_string(game), "-ex", stop_in_step,
-                                   "-ex", "continue"}};
+  const std::string pass_trapped_calls = "handle SIGSYS nostop noprint";  // For the sandbox.
+  ProcessOptions gdb{.arguments = {"gdb", "-quiet", "-p", std::to_string(game), "-ex",
+                                   pass_trapped_calls, "-ex", stop_in_step, "-ex", "continue"}};
   for (const std::string& command : commands) {
     gdb.arguments.insert(gdb.arguments.end(), {"-ex", command});
   }

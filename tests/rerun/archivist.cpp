@@ -191,10 +191,12 @@ struct World {
     const std::string on_the_rooms_disk = path("crash");
     {
       const tickrec::OutsideWorld outside;  // As if it were killed just here.
-      if (access(on_the_rooms_disk.c_str(), F_OK) == 0) std::abort();
+      if (open(on_the_rooms_disk.c_str(), O_RDONLY) >= 0) std::abort();
     }
-    read_whole("mods/b");
+    after_the_crash();
   }
+
+  [[gnu::noinline]] void after_the_crash() { read_whole("mods/b"); }
 
   std::vector<Visitor> visitors = std::vector<Visitor>(3);
   std::string folder;
