@@ -183,9 +183,8 @@ class TrialRun {
       if (trial_.stop_at_failed_check && check_failed) report_.steps.last = step;
       if (step == report_.steps.last || report_.doubt) return;
 
-      if (patched_.replay) advance(patched_);
-      const Replay* const patched = patched_.replay ? &*patched_.replay : nullptr;
-      if (original_.replay && !original_.replay->advance_like(patched)) advance_original();
+      if (patched_.replay) advance_patched();
+      if (original_.replay) follow_with_original(patched_.replay ? &*patched_.replay : nullptr);
       if (original_.stop && original_.stop->kind == Stop::Kind::kDiverged) return;
       if (!original_.replay && !patched_.replay) return;
     }
@@ -202,6 +201,21 @@ class TrialRun {
       end_comparison();
       runner.replay.reset();
     }
+  }
+
+  void advance_patched() {
+    try {
+      advance(patched_);
+    } catch (const Unrecorded&) {
+      // If the live room died before this read, the original says so, and the patch is not blamed.
+      if (original_.replay && !original_.replay->next_record().messages)
+        follow_with_original(nullptr);
+      throw;
+    }
+  }
+
+  void follow_with_original(const Replay* patched) {
+    if (!original_.replay->advance_like(patched)) advance_original();
   }
 
   void advance_original() {

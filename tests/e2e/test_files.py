@@ -183,6 +183,15 @@ def test_a_room_that_is_killed_before_it_reads_reruns_up_to_that_step(tmp_path):
     report = desk.json("rerun", file)
     assert (report["verdict"], report["last_step"]) == ("identical", 189)
     assert report["outlived_live_room"]
+    patched = desk.json("rerun", file, "--build", archivist("original"))
+    assert (patched["verdict"], patched["last_step"]) == ("identical", 189)
+
+
+def test_a_debugger_plays_past_a_file_that_is_opened_outside_the_world(tmp_path):
+    desk, file = crash_in_step_190(tmp_path, "before the next read")
+    commands = ["break after_the_crash", "continue", "kill", "quit"]
+    done = desk.tickrec("debug", file, "--step", 190, *[f"--ex={c}" for c in commands])
+    assert "Breakpoint 2, " in done.stdout and "received signal" not in done.stdout
 
 
 def test_a_step_that_reads_more_than_the_limit_is_a_gap_and_the_room_plays_on(tmp_path):
