@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <functional>
 #include <unordered_set>
-#include <utility>
 
 #include "base/limits.hpp"
 #include "format/compression.hpp"
@@ -117,28 +116,23 @@ bool CheckpointWriter::add(std::span<const char> bytes, uint64_t hash, const Key
 
   Bytes whole = compress({bytes.data(), bytes.size()});
   std::optional<Bytes> delta = key ? make_delta(bytes, key->content) : std::nullopt;
-  const bool takes_delta = delta && 2 * delta->size() < whole.size() &&
-                           key->object.size + delta->size() <= 2 * whole.size();
-  if (takes_delta) chunk.key = key->object;
-  unnamed_.push_back(std::move(takes_delta ? *delta : whole));
-  unnamed_chunks_.push_back(manifest_.chunks.size() - 1);
-  if (unnamed_.size() == kHashedTogether) name_objects();
-  return takes_delta;
+  if (delta && 2 * delta->size() < whole.size() &&
+      key->object.size + delta->size() <= 2 * whole.size()) {
+    chunk.key = key->object;
+    chunk.delta = store(std::move(*delta));
+  } else {
+    chunk.key = store(std::move(whole));
+  }
+  return chunk.delta.has_value();
 }
 
-void CheckpointWriter::name_objects() {
-  std::vector<Object> named = Object::name_each(std::exchange(unnamed_, {}));
-  for (size_t i = 0; i < named.size(); ++i) {
-    Chunk& chunk = manifest_.chunks[unnamed_chunks_[i]];
-    (chunk.key ? chunk.delta : chunk.key) = {named[i].id(), static_cast<uint32_t>(named[i].size())};
-    objects_.push_back(std::move(named[i]));
-  }
-  unnamed_chunks_.clear();
+ObjectRef CheckpointWriter::store(Bytes content) {
+  const Object& object = objects_.emplace_back(std::move(content));
+  return {object.id(), static_cast<uint32_t>(object.size())};
 }
 
 Packed CheckpointWriter::finish(Piece::Kind kind) && {
   TICKREC_ASSERT(manifest_.chunks.size() == chunk_count(manifest_.world_bytes));
-  name_objects();
   Packed packed =
       pack(kind, {manifest_.step, manifest_.step}, {Object(encode_manifest(manifest_))});
 

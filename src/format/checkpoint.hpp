@@ -74,7 +74,7 @@ class CheckpointWriter {
   // the size of a new key, and a restore then reads at most twice as much. Returns whether it did.
   bool add(std::span<const char> bytes, uint64_t hash, const Key* key = nullptr);
 
-  // The new objects that are ready, for a caller that has a better place for them.
+  // The new objects so far, for a caller that has a better place for them.
   std::vector<Object> take_objects() { return std::exchange(objects_, {}); }
 
   // The piece names each object once. Those that were taken, or are of earlier checkpoints, do not
@@ -82,13 +82,9 @@ class CheckpointWriter {
   Packed finish(Piece::Kind kind) &&;
 
  private:
-  void name_objects();
+  ObjectRef store(Bytes content);
 
   Manifest manifest_;
-  // Contents wait to be hashed together. Each is its chunk's delta if that has a key, or else its
-  // key.
-  std::vector<Bytes> unnamed_;
-  std::vector<size_t> unnamed_chunks_;
   std::vector<Object> objects_;
 };
 

@@ -176,15 +176,6 @@ class Transfer {
     slowest_reply_ = std::max(slowest_reply_, host_.loop.now() - request.sent_at);
   }
 
-  // One for each that was asked for. It is empty if it did not come, or another holder was quicker.
-  std::vector<format::Object> objects_in(Fetch::Reply& reply, const Request& request) const {
-    std::vector<Bytes> contents(request.places.size());
-    for (int i = 0; i < std::min<int64_t>(reply.objects_size(), std::ssize(contents)); ++i) {
-      if (remaining_.contains(request.places[i])) contents[i].swap(*reply.mutable_objects(i));
-    }
-    return format::Object::name_each(std::move(contents));
-  }
-
   void settle(const Request& request, os::Outcome<Fetch::Reply>& reply, const Fetcher::Take& take) {
     Holder& holder = holders_[request.holder];
     --holder.requests;
@@ -196,15 +187,13 @@ class Transfer {
     } else {
       note_reply(holder, request);
     }
-    std::vector<format::Object> objects;
-    if (reply) objects = objects_in(*reply, request);
-    for (size_t i = 0; i < request.places.size(); ++i) {
+    for (int i = 0; i < std::ssize(request.places); ++i) {
       const auto found = remaining_.find(request.places[i]);
       if (found == remaining_.end()) continue;
       Item& item = found->second;
       item.asking.erase(request.holder);
       if (!reply) continue;
-      format::Object& object = objects[i];
+      format::Object object(i < reply->objects_size() ? std::move(*reply->mutable_objects(i)) : "");
       if (object.id() == item.wanted.id) {
         const bool came_late = !item.lacked_at.empty();
         remaining_.erase(found);

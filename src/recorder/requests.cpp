@@ -97,13 +97,13 @@ void check(const Caller& caller, const protocol::Append& request) {
 }
 
 std::vector<format::Object> take_objects(google::protobuf::RepeatedPtrField<Bytes>& contents) {
-  std::vector<Bytes> taken;
+  std::vector<format::Object> objects;
   for (Bytes& content : contents) {
     limits::check_bytes("an object", content.size(), limits::kObjectBytes);
-    taken.push_back(std::move(content));
+    objects.emplace_back(std::move(content));
   }
   contents.Clear();
-  return format::Object::name_each(std::move(taken));
+  return objects;
 }
 
 }  // namespace tickrec::recorder

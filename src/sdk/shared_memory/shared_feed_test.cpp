@@ -329,7 +329,8 @@ TEST_F(SharedFeedTest, PackingHoldsOnlyAFewObjectsAtATime) {
   step_that_rewrites_the_world();
   const format::Piece base = pack(format::Piece::BASE, step_, std::nullopt);
   step_that_rewrites_the_world();
-  ASSERT_EQ(format::chunk_count(world_.bytes().size()), format::kHashedTogether + 1);
+  const size_t chunks = format::chunk_count(world_.bytes().size());
+  ASSERT_GT(chunks, 1U);
 
   // The last chunk's key is not read until the chunks before it have left.
   std::promise<void> kept;
@@ -344,7 +345,7 @@ TEST_F(SharedFeedTest, PackingHoldsOnlyAFewObjectsAtATime) {
     };
   };
   const auto keep = [&](const format::Object& /*object*/) {
-    if (++count == format::kHashedTogether) kept.set_value();
+    if (++count == chunks - 1) kept.set_value();
   };
   const format::Packed rest =
       real_.run(feed_->pack(format::Piece::SHORTCUT, step_, base, {find, keep}));
