@@ -26,13 +26,16 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [What a game may import from libc](imports-from-libc.md)
 - [Files, rand and the clock](recorded-readings.md)
 - [A world that grows](growing-worlds.md)
+- [The hash of a step that grows the world](growing-steps.md)
 - [Building a game with any build system](any-build-system.md)
 - [A parallel loop that re-runs exactly](jobs.md)
 - [Saying at once that a build cannot be re-run](obstacles.md)
 - [No call goes unrecorded in silence](unrecorded-calls.md)
+- [Instructions that no gate sees](unrecorded-instructions.md)
 - [Hashing every step within 2 ms](capture.md)
 - [Hashing a heavy step inside the step](write-marks.md)
 - [Small leaves without a new hash, and fewer escapes](quarter-pages.md)
+- [Scanning by quarters](scanning-by-quarters.md)
 - [A working set in place of marks, for long steps](working-set.md)
 - [Attaching a debugger to a room that has write marks](attaching-a-debugger.md)
 - [Giving way to a step](giving-way.md)
@@ -55,6 +58,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [A press in a room's first seconds, on one core](young-rooms.md)
 - [Pausing for presses, all through a crowd's start](pausing-for-presses.md)
 - [A heavy room's shortcut, in time](large-shortcuts.md)
+- [What a whole checkpoint costs](cost-of-a-checkpoint.md)
 - [How long to wait for a shortcut](waiting-for-a-shortcut.md)
 - [A thousand presses after a partition](press-backlog.md)
 - [Keeping chunks shared when a build shifts the heap](sharing-across-builds.md)
@@ -94,9 +98,13 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [A verdict needs the patch's past](new-state.md)
 - [A control for each hand-over](control.md)
 - [Letting all of the state decide](whole-state.md)
+- [Blocks that no pointer leads to](unreached-blocks.md)
+- [Which Lua keys are new](lua-keys.md)
 - [Running all of a patch](whole-patch.md)
 - [Excluding luck from a proof](excluding-luck.md)
 - [Judging verdicts against a ground truth](judging-verdicts.md)
+- [The limits that a verdict still has](remaining-limits.md)
+- [A re-run whose worker goes away](lost-workers.md)
 - [The web page](web-page.md)
 
 ## Testing

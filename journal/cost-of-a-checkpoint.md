@@ -31,7 +31,7 @@ So there is no half to be had while every copy is compressed, encrypted, checked
 ## What was built
 
 1. **Four objects are hashed side by side.** One SHA-256 waits for each of its own instructions. Four at once took 7.1 ms for 21 MB, against 12.5, and two took 8.6.
-   Debian's Intel IPsec library can do this, but hashed none of our 132 kB objects, so `src/format/sha256.cpp` has the rounds. OpenSSL still starts and finishes each hash.
+   Debian's Intel IPsec library can do this, but hashed none of our 132 kB objects, so we wrote the rounds ourselves (1ecdcec). **That was [removed again](#why-our-own-hash-went).**
 2. **Objects go to the spool as they are packed,** and a base's keys are read one at a time. Both used to lie in the heap all at once.
 3. **A turn's objects are freed once they are in its message.** Protobuf had kept their memory.
 
@@ -51,7 +51,7 @@ The four builds ran at once on one core, so that all met the same neighbours. Ea
 | Spooling as it packs | 183, 210, 177 | 129, 161, 115 | 160, 182, 141 |
 | Freeing turns | 187, 195, 172 | 150, 142, 110 | 156, 182, 141 |
 
-The room's 60 ms for a base, and the recorders' 30 to 50 for serving, did not change. **A base costs 6 to 9% less in all, and a shortcut about 15%.** A shortcut's figures
+The room's 60 ms for a base, and the recorders' 30 to 50 for serving, did not change. With all three, a base cost 6 to 9% less in all, and a shortcut about 15%. A shortcut's figures
 are differences of two rooms, and move by 30 ms where the code is the same, as in the recorders' last three rows. Earlier runs timed the room with its uplink, and
 the room's own variation hid the gain: in some of them the new build was the slower. F8-to-rerun was not measured.
 
@@ -64,6 +64,12 @@ The last two changes show more clearly in memory. On [one-core machines](young-r
 | Freeing turns | 10 MB; 3,400 | 66 MB; 17,600 |
 
 We expected 15 ms of a base from spooling, and got none. Sending had been using the memory that packing freed, so most of the faults only moved. That led to the third change.
+
+## Why our own hash went
+
+It was 150 lines of processor instructions that repeat OpenSSL, in the code that names every stored byte, and it made three callers gather objects in fours.
+tickrec stands on libraries, and a twentieth of a checkpoint is no reason to stop. Nearly all of the base's gain went with it: **what is kept saves a base memory, but no time that shows.**
+A shortcut's uplink keeps about a tenth, by the rows above. [Performance](../docs/performance.md#other-commands) has figures without it, from a quieter computer, so they cannot be compared with these.
 
 ## Tried in probes, and not built
 
