@@ -144,6 +144,24 @@ The baseline's median was 0.86 to 0.90 in all nine, and the newer commits' p99 0
 Against bc936d0, the three runs with slow steps were those whose processors waited about 40 s for their host, where the others waited 3 to 16 s. The run of 694b4c2 with 51 waited 188 s,
 and had 295 stalls in the game's arithmetic, against 22 and 30 in its other two. Those predict only 13 of the 51. The baseline's run with 112 waited under 3 s.
 
+### Against d517fa4
+
+Three more turns, each with its own driver. In the second, the processors waited 347 and 596 s for their host. In the others they waited under 2.
+
+| | Baseline | d517fa4 |
+|---|--:|--:|
+| F8-to-rerun of ordinary presses: p99, s | 5.17, never, 1.25 | 0.83, 1.52, 0.84 |
+| Its median | 0.87 in each | 0.74, 0.75, 0.74 |
+| In the first 10 s, the worst | never, 5.8, never | 1.35, 2.22, 1.36 |
+| Patched re-run, p99, s | 1.09, 1.38, 0.95 | 0.88, 1.42, 0.86 |
+| Unmarked moment, p99, s | 3.9, 3.9, 3.5 | 1.9, 2.8, 2.0 |
+| Steps with over 2 ms added | 102, 1,630, 0 | 0, 303, 0 |
+| Unhashed steps | 0, 59, 17 | 0 |
+| Late steps | 1,117, 1,620, 354 | 2, 3,059, 1 |
+| Recording memory of a room, MB | 83 to 86 | 50 |
+
+The game's own time is 0.64 s, so what tickrec adds to a median press fell from 0.23 s to 0.10. On a starved host both miss their targets.
+
 ## 1,000 machines
 
 At a95e6c1 no press could be re-run there: [the gateways collapsed](overload.md). At f5045b1, with [look-ups on the recorders](directory.md), all were,
