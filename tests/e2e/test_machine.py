@@ -80,3 +80,9 @@ def test_a_patch_takes_over_what_an_earlier_step_left(desk, files, errand):
     recording = desk.record(f"{errand} {files}", clerk())
     report = desk.json("rerun", recording.file, "--from", 100, "--build", clerk("releasing"))
     assert report["first_step"] > 50 and report["first_difference"] is None
+
+
+def test_an_open_folder_has_the_name_that_stored_worlds_know_it_by(desk, files):
+    recording = desk.record(f"entries {files}", clerk())
+    listing = desk.tickrec("inspect", recording.file, "kept_listing").stdout
+    assert "tickrec::ingame::(anonymous namespace)::entries" in listing

@@ -24,7 +24,9 @@ IN_WORLD(folder_entries) dirent tickrec_folder_entries[tickrec::ingame::FileHand
 namespace tickrec::ingame {
 namespace {
 
-constexpr auto& entries = tickrec_folder_entries;
+// A DIR* is the address of one of these, which are never read. Stored worlds hold such pointers, and
+// a patch takes one over by this name and type, so neither ever changes.
+dirent entries[FileHandle::kCount];
 
 DIR* handle_of(const OpenFile& folder) {
   return reinterpret_cast<DIR*>(&entries[folder.handle.slot]);
@@ -57,7 +59,7 @@ dirent* __wrap_readdir(DIR* handle) {
   if (folder == nullptr) return __real_readdir(handle);
   if (!process.may_change_world) return nullptr;
   static_assert(offsetof(dirent, d_name) == offsetof(dirent, d_type) + 1);
-  auto* const entry = reinterpret_cast<dirent*>(handle);
+  dirent* const entry = &tickrec_folder_entries[folder->handle.slot];
   std::memset(entry, 0, sizeof *entry);
   char* const type_and_name = reinterpret_cast<char*>(entry) + offsetof(dirent, d_type);
   if (or_errno(ask_loader(Request::kList, folder->path, folder->offset, type_and_name,
