@@ -30,8 +30,6 @@ constexpr uint64_t kLongRunBytes = 16 << 10;
 // To FileChanges, this is a file in which the game lists what it does to locks.
 constexpr const char* kLocks = "its locks";
 
-// The subject of the fact that has the state of the game's standard streams.
-constexpr const char* kConsole = "its console";
 constexpr auto kConsoleFact = static_cast<uint64_t>(ingame::Fact::kConsole);
 
 int64_t give(BytesView bytes, void* to, uint64_t size) {
@@ -495,13 +493,13 @@ int64_t Surroundings::set(const char* variable, const char* value, bool replaces
   return 0;
 }
 
-int64_t Surroundings::log_console(BytesView state) {
-  if (is_live_) log({ReadingKind::kFact, kConsole, kConsoleFact, 0, 0, state});
+int64_t Surroundings::log_console(const char* subject, BytesView state) {
+  if (is_live_) log({ReadingKind::kFact, subject, kConsoleFact, 0, 0, state});
   return 0;
 }
 
-int64_t Surroundings::recall_console(void* to, uint64_t size) const {
-  const auto logged = answers_.find({ReadingKind::kFact, kConsole, 0, kConsoleFact});
+int64_t Surroundings::recall_console(const char* subject, void* to, uint64_t size) const {
+  const auto logged = answers_.find({ReadingKind::kFact, subject, 0, kConsoleFact});
   return logged != answers_.end() ? give(logged->second.bytes, to, size) : 0;
 }
 
@@ -593,9 +591,9 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
     case Request::kFact:
       return tell(static_cast<ingame::Fact>(number), path, data, size);
     case Request::kLogConsole:
-      return log_console(BytesView(static_cast<const char*>(data), size));
+      return log_console(path, BytesView(static_cast<const char*>(data), size));
     case Request::kRecallConsole:
-      return recall_console(data, size);
+      return recall_console(path, data, size);
     case Request::kSleep:
       return sleep_through_signals(static_cast<const timespec*>(data));
     default:

@@ -37,6 +37,7 @@ struct Format {
 
   bool operator==(const Format&) const = default;
 };
+constexpr const char* kSubject = "its console";  // It is stored too.
 constexpr size_t kStreams = 3;
 using Formats = std::array<Format, kStreams>;
 
@@ -105,11 +106,11 @@ void carry_console_formats() {
   if (exchange().call != Call::kStep) return;
   if (std::exchange(is_restored, false)) {
     Formats logged = first_formats;
-    ask_loader(Request::kRecallConsole, nullptr, 0, &logged, sizeof logged);
+    ask_loader(Request::kRecallConsole, kSubject, 0, &logged, sizeof logged);
     for (size_t index = 0; index < kStreams; ++index) set_format(index, logged[index]);
   }
   if (Formats now = formats_now(); now != first_formats)
-    ask_loader(Request::kLogConsole, nullptr, 0, &now, sizeof now);
+    ask_loader(Request::kLogConsole, kSubject, 0, &now, sizeof now);
 }
 
 }  // namespace tickrec::ingame

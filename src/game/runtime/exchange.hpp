@@ -26,7 +26,8 @@ enum class Call : uint32_t {
 };
 
 // What a game can ask of its loader in the middle of a call. Add only at the end. Each gives a
-// negative errno if it fails.
+// negative errno if it fails. A new one needs a path, which an older loader reads before it answers
+// ENOSYS.
 enum class Request : uint32_t {
   kGrow,        // Maps zeros from `number`, which is the world's end, for `size` bytes.
   kClock,       // Fills in a ClockReading.

@@ -24,8 +24,8 @@ IN_WORLD(folder_entries) dirent tickrec_folder_entries[tickrec::ingame::FileHand
 namespace tickrec::ingame {
 namespace {
 
-// A DIR* is the address of one of these, which are never read. Stored worlds hold such pointers, and
-// a patch takes one over by this name and type, so neither ever changes.
+// A DIR* is the address of one of these, which are never read. Stored worlds hold such pointers,
+// and a patch takes one over by this name and type, so neither ever changes.
 dirent entries[FileHandle::kCount];
 
 DIR* handle_of(const OpenFile& folder) {
