@@ -44,8 +44,12 @@ Sets 3 and 5 and the 90 everyday cases give the same answers as before, and the 
 - Pairing in order alone would let a constructor's fresh block stand in for the one that the patch had changed. Equal addresses now come first.
 - The runtime's own records of `mmap` were at first unreached, and refused the hand-over of a new field.
 - An address that a script keeps as an integer made its block reached, though the walk did not follow it. Now it does.
+- Heaps that have parted put the same leaks in another order. A game that leaked an object with members in each step was inconclusive for any
+  patch that allocated differently, and its real difference went unreported. A step's new blocks that match as a set, and are not spaced alike, now count as lone.
 
 ## What is left
+
+A leak that points to freed memory, or that has a field which the patch adds, can still make a re-run inconclusive.
 
 A stale plain pointer, in a `std::string`, a `double` or padding, makes its target look like a bucket array: reached, and so not
 compared. It takes a game that has both that and no proper pointer to the block.

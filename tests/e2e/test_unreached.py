@@ -50,3 +50,10 @@ def test_a_leak_counts_only_if_both_builds_have_it_and_can_be_ignored(rerun):
     assert "--ignore '(unreached)'" in rerun("offset", "other_leak")["advice"]
     report = rerun("offset", "other_leak", "--ignore", "(unreached)")
     assert (report["verdict"], report["not_compared"]) == ("identical", ["(unreached) (ignored)"])
+
+
+def test_the_same_leaks_in_other_places_make_no_difference(rerun):
+    report = rerun("litter", "drafts", "--from", 0)
+    assert report["verdict"] == "identical", report
+    report = rerun("litter", "other_litter", "--from", 0)
+    assert report["verdict"] == "inconclusive" and "in step 150" in report["reason"]

@@ -16,7 +16,7 @@ foreach(variant original new_global new_static new_root_field new_described_fiel
   string(TOUPPER ${variant} macro)
   target_compile_definitions(miller_${variant} PRIVATE ${macro})
 endforeach()
-foreach(variant original unoptimised swapped_crates blip depot swapped_fields no_leak other_leak)
+foreach(variant original unoptimised swapped_crates blip depot swapped_fields no_leak other_leak drafts other_litter)
   tickrec_add_game(smuggler_${variant} SOURCES smuggler.cpp)
   string(TOUPPER ${variant} macro)
   target_compile_definitions(smuggler_${variant} PRIVATE ${macro})

@@ -51,6 +51,7 @@ struct World {
   }
 
   void step(uint64_t number, tickrec::Actions) {
+    if (way == "litter") return litter(number);
     const uint64_t beat = number % 200;
     if (beat == 120) {
       delete find(handles[2]);
@@ -76,11 +77,28 @@ struct World {
 #endif
   }
 
+  // It only leaks: several blocks a step, into the holes that its notes leave.
+  void litter(uint64_t number) {
+#if defined(DRAFTS) || defined(OTHER_LITTER)
+    const std::vector<char> draft(40 + number % 300);
+    asm volatile("" : : "r"(draft.data()) : "memory");
+#endif
+    for (int i = 0; i < 3; ++i) {
+      Crate* volatile crate = new Crate;
+      crate->bottles = static_cast<int>(number) + i;
+#ifdef OTHER_LITTER
+      if (number == 150 && i == 1) ++crate->seals;
+#endif
+    }
+    notes[number % notes.size()] = std::string(20 + number % 90, '-');
+  }
+
   static void leak(int value) { *static_cast<volatile int*>(new int) = value; }
 
   std::string way;
   std::array<uint64_t, 3> handles{};
   std::vector<Crate*> scratch;
+  std::array<std::string, 13> notes;
   int seals_seen = 0;
 };
 

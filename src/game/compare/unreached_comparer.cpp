@@ -14,6 +14,14 @@ bool is_zeros(BytesView bytes) {
   return bytes.empty() || (bytes[0] == 0 && bytes.starts_with(bytes.substr(1)));
 }
 
+// Then offsets from one base could be the same in both worlds.
+bool are_spaced_alike(const Both<std::vector<Block>>& blocks) {
+  return std::ranges::equal(blocks[kOriginal], blocks[kPatched], [&](Block ours, Block theirs) {
+    return ours.payload - blocks[kOriginal][0].payload ==
+           theirs.payload - blocks[kPatched][0].payload;
+  });
+}
+
 std::string doubt_about(const Block& block, std::string_view what) {
   return fmt::format("{} {}, and it may be state that an offset or a scrambled pointer leads to",
                      describe_unreached(block), what);
@@ -43,10 +51,14 @@ std::optional<std::string> UnreachedComparer::compare(const std::optional<Change
   for (const Side side : kSides) {
     if (auto doubt = look_again(side, is_whole ? everything : *changes)) return doubt;
   }
-  return meet(for_both([&](Side side) {
+  const Blocks blocks = for_both([&](Side side) {
     return new_among(
         side, is_whole ? walk_.worlds[side].blocks().all() : blocks_at_stake(side, *changes));
-  }));
+  });
+  const bool are_of_this_step = std::exchange(has_looked_, true);
+  std::optional<std::string> doubt = meet(blocks);
+  if (doubt && !walk_.is_first && excuse_as_leaks(blocks, are_of_this_step)) return std::nullopt;
+  return doubt;
 }
 
 // The walk tries every word of bytes, and every wide integer, for a pointer.
@@ -168,8 +180,7 @@ std::optional<std::string> UnreachedComparer::meet(Blocks blocks) {
   for (const Side side : kSides) {
     for (const Both<Block>& pair : pairs)
       known_[side][pair[side].end()] = {pair[side], pair[other_than(side)]};
-    for (const Block& lone : blocks[side])
-      known_[side][lone.end()] = {lone, {}, std::hash<BytesView>()(bytes_of(side, lone))};
+    for (const Block& lone : blocks[side]) note_lone(side, lone);
   }
   for (const Both<Block>& pair : pairs) {
     if (!are_alike(pair)) return doubt_about(pair[kOriginal], "differs");
@@ -183,6 +194,38 @@ std::optional<std::string> UnreachedComparer::meet(Blocks blocks) {
     }
   }
   return std::nullopt;
+}
+
+// Heaps that have parted put the same leaks in other places, and in another order. An offset to one
+// would differ, so they become lone blocks. Older blocks at one address in both must be alike.
+bool UnreachedComparer::excuse_as_leaks(const Blocks& blocks, bool are_of_this_step) {
+  Blocks leaks;
+  for (const Side side : kSides) {
+    for (const Block& block : blocks[side]) {
+      const std::optional<Block> partner = known_[side].at(block.end()).partner;
+      if (are_of_this_step || !partner || partner->payload != block.payload) {
+        leaks[side].push_back(block);
+      } else if (side == kOriginal && !are_alike({block, *partner})) {
+        return false;
+      }
+    }
+  }
+  if (leaks[kOriginal].size() != leaks[kPatched].size() || are_spaced_alike(leaks)) return false;
+  for (const Side side : kSides) {
+    for (const Block& leak : leaks[side]) note_lone(side, leak);
+  }
+  std::vector<Block>& unmatched = leaks[kPatched];
+  return std::ranges::all_of(leaks[kOriginal], [&](const Block& ours) {
+    const auto match =
+        std::ranges::find_if(unmatched, [&](Block theirs) { return are_alike({ours, theirs}); });
+    if (match == unmatched.end()) return false;
+    unmatched.erase(match);
+    return true;
+  });
+}
+
+void UnreachedComparer::note_lone(Side side, const Block& block) {
+  known_[side][block.end()] = {block, {}, std::hash<BytesView>()(bytes_of(side, block))};
 }
 
 bool UnreachedComparer::are_alike(Both<Block> blocks) {

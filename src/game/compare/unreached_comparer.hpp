@@ -36,6 +36,8 @@ class UnreachedComparer {
   std::optional<std::string> look_again(Side side, const Changes& changes);
   std::optional<std::string> look_again(Side side, const Unreached& known);
   std::optional<std::string> meet(Blocks blocks);
+  bool excuse_as_leaks(const Blocks& blocks, bool are_of_this_step);
+  void note_lone(Side side, const Block& block);
   bool are_alike(Both<Block> blocks);
   bool lead_to_one_place(Both<uint64_t> pointers);
   bool is_in_use(Side side, const Block& block);
@@ -45,6 +47,7 @@ class UnreachedComparer {
   Both<Reachability> reachability_;
   Both<std::map<uint64_t, Unreached>> known_;  // By their ends.
   bool is_up_to_date_ = false;
+  bool has_looked_ = false;
 };
 
 }  // namespace tickrec::types
