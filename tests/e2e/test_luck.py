@@ -62,6 +62,27 @@ def test_a_patch_that_only_makes_the_bug_rare_is_not_proved(desk):
     assert "rarer" in proof["reason"]
 
 
+@pytest.mark.parametrize("quirk", ["", "crash"])
+@pytest.mark.parametrize("variant", ["forgiving", "young"])
+@pytest.mark.parametrize("draws", [0, 3])
+def test_a_patch_that_cures_the_bug_only_at_first_is_not_proved(desk, quirk, variant, draws):
+    proof = desk.json("prove", *bug_in(desk, quirk), "--build", steering(desk, draws, variant),
+                      code=INCONCLUSIVE)
+    assert "goes on for longer" in proof["reason"]
+
+
+@pytest.mark.parametrize("quirk", ["", "crash"])
+def test_a_fix_with_new_state_is_proved_if_the_bug_recurs(desk, quirk):
+    desk.tickrec("prove", *bug_in(desk, quirk), "--build", steering(desk, 0, "counting"))
+
+
+def test_a_bug_that_no_play_meets_twice_proves_only_a_patch_with_no_new_state(desk):
+    bug = bug_in(desk, "rare")
+    proof = desk.json("prove", *bug, "--build", steering(desk, 0, "forgiving"), code=INCONCLUSIVE)
+    assert "debts is new" in proof["reason"]
+    desk.tickrec("prove", *bug, "--build", steering(desk, 0, "fixed"))
+
+
 def test_a_fix_that_avoids_the_checks_case_is_proved_by_plays_that_meet_it_later(desk):
     file = desk.record("", GAMES / "gambler_original.so").file
     check = desk.write("bets.lua", """

@@ -5,7 +5,8 @@ foreach(variant original fixed calm wrong_fix pacifist shy talkative crashing qu
   string(TOUPPER ${variant} macro)
   target_compile_definitions(duel_${variant} PRIVATE ${macro})
 endforeach()
-foreach(variant original fixed cautious new_start new_first_step new_bonus unopenable)
+foreach(variant original fixed cautious forgiving young counting new_start new_first_step new_bonus
+    unopenable)
   tickrec_add_game(gambler_${variant} SOURCES gambler.cpp)
   string(TOUPPER ${variant} macro)
   target_compile_definitions(gambler_${variant} PRIVATE ${macro})

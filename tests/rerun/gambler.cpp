@@ -4,7 +4,8 @@
 //
 // With the config "crash" that bet aborts. With "curse" the cause is drawn from dice that no input
 // affects, and shows at the next bet. With "streak" bets add to a heat, and the purse is lost 70
-// steps after that has grown high.
+// steps after that has grown high. With "rare" the first bet after step 100 loses, and no other for
+// hours.
 #include <algorithm>
 #include <cstdlib>
 #include <map>
@@ -85,9 +86,17 @@ struct World {
     const uint64_t roll = bets.roll(12);
     bool loses = quirk == "curse" ? std::exchange(is_cursed, false) : roll == 0;
     if (quirk == "streak") loses = heats_up(number, roll);
+    if (quirk == "rare") loses = number > 100 && (!has_lost || number > 1'000'000);
+    has_lost |= loses;
     purse += loses && number > 100 ? -1'000'000 : 1;
 #if defined(FIXED)
     purse = std::max(purse, 0);
+#elif defined(FORGIVING)
+    if (purse < 0 && ++debts <= 12) purse = 0;
+#elif defined(YOUNG)
+    if (number < 2000) purse = std::max(purse, 0);
+#elif defined(COUNTING)
+    if (purse < 0) ++debts, purse = 0;
 #endif
     if (quirk == "crash" && purse < 0) std::abort();
   }
@@ -105,11 +114,15 @@ struct World {
   Dice bets;
   Dice fate;
   bool is_cursed = false;
+  bool has_lost = false;
   int purse = kStartingPurse;
   int tables = 0;
   int tips = 0;
   int heat = 0;
   uint64_t overheated_at = 0;
+#if defined(FORGIVING) || defined(COUNTING)
+  int debts = 0;
+#endif
 };
 TICKREC_DESCRIBE(World, quirk, bets, fate, is_cursed, purse, tables, tips, heat);
 

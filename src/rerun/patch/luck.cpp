@@ -24,6 +24,10 @@ constexpr size_t kMostPlays = 240;
 constexpr size_t kPlaysInRound = 12;
 // A cause that no input affects, such as a spawner's own dice, is the same in every nudged play.
 constexpr size_t kNewRoomInEvery = 3;
+// For a patch that only puts the bug off. Together they cost a third more than the fewest plays. A
+// bug that shows in one play of eight shows twice in one of them 97 times in 100.
+constexpr size_t kLongPlays = 4;
+constexpr uint64_t kLaps = 16;
 constexpr uint64_t kLeadSeconds = 30;  // Before the failure: a mark's usual window.
 constexpr uint64_t kTailSeconds = 10;  // After the recording, for a failure that is only put off.
 constexpr uint64_t kNewRoomSeconds = 90;
@@ -79,7 +83,7 @@ class Plays {
         trial_(trial),
         failure_(failure),
         is_a_crash_(report.original.stop.has_value()),
-        count_escapes_(search == Search::kForEscapesToo) {
+        search_(search) {
     const uint64_t second = session_.steps_per_second();
     const Step first = std::max(report.steps.first, failure - kLeadSeconds * second);
     const Step last = std::min(report.steps.last, failure + kLeadSeconds * second);
@@ -88,33 +92,41 @@ class Plays {
     original.catch_up();
     Replay patched(original, *trial.patched);
     patched.take_over(original);
-    while (original.step() < first) original.advance(), patched.advance();
+    while (original.step() < first) {
+      note_joins(original.record(), earlier_joins_);
+      original.advance(), patched.advance();
+    }
     original_ = copy_of(original);
     patched_ = copy_of(patched);
     window_ = {LogCursor(original.log_cursor()).take({first, last}),
                last - first + kTailSeconds * second};
 
     const Step end = std::min(report.steps.last, Step(kNewRoomSeconds * second));
-    if (auto log = count_escapes_ ? read_first_steps(recording, end) : std::nullopt)
+    const bool opens_rooms = search != Search::kForFailures;
+    if (auto log = opens_rooms ? read_first_steps(recording, end) : std::nullopt)
       new_room_ = {*std::move(log), end.number()};
     const uint64_t fitting = std::max<uint64_t>(kMemoryForPlays / patched_.world->view().size(), 1);
     lanes_.resize(std::min<uint64_t>({trial.jobs, kPlaysInRound, fitting}));
   }
 
-  std::vector<Results> round(size_t first_number) {
-    std::vector<Results> results(kPlaysInRound);
-    std::atomic<size_t> next = 0;
-    const auto work = [&](Lane& lane) {
-      for (size_t index = next++; index < results.size(); index = next++) {
-        results[index] = play_both(lane, first_number + index);
-        if (results[index].patched.failure) next = results.size();  // Earlier ones still finish.
-      }
+  std::vector<Results> round(const OtherPlays& so_far) {
+    const bool counts_escapes = search_ == Search::kForEscapesToo ||
+                                (search_ == Search::kForRecurrenceToo && !so_far.bug_recurs());
+    return in_lanes(kPlaysInRound, [&](Lane& lane, size_t index) {
+      return play_both(lane, so_far.begun() + index, counts_escapes);
+    });
+  }
+
+  // How the patch fails in the long plays, if it does.
+  std::optional<std::string> find_late_failure() {
+    const auto play_long = [&](Lane& lane, size_t number) {
+      auto records = nudge_in_laps(window_.records, earlier_joins_, kLaps * window_.steps, number);
+      return Results{.patched = play_window(patched_, lane.patched, std::move(records),
+                                            "when play goes on for longer")};
     };
-    std::vector<std::future<void>> running;
-    for (Lane& lane : lanes_)
-      running.push_back(std::async(std::launch::async, work, std::ref(lane)));
-    for (std::future<void>& lane : running) lane.get();
-    return results;
+    for (const Results& play : in_lanes(kLongPlays, play_long))
+      if (play.patched.failure) return play.patched.how;
+    return std::nullopt;
   }
 
   // On the recorded inputs. What the patch does before the window may undo its fix.
@@ -134,32 +146,62 @@ class Plays {
     SharedProgram patched;
   };
 
-  Results play_both(Lane& lane, size_t number) const {
+  std::vector<Results> in_lanes(size_t count,
+                                const std::function<Results(Lane&, size_t)>& play_one) {
+    std::vector<Results> results(count);
+    std::atomic<size_t> next = 0;
+    const auto work = [&](Lane& lane) {
+      for (size_t index = next++; index < count; index = next++) {
+        results[index] = play_one(lane, index);
+        if (results[index].patched.failure) next = count;  // Earlier ones still finish.
+      }
+    };
+    std::vector<std::future<void>> running;
+    for (Lane& lane : lanes_)
+      running.push_back(std::async(std::launch::async, work, std::ref(lane)));
+    for (std::future<void>& lane : running) lane.get();
+    return results;
+  }
+
+  Results play_both(Lane& lane, size_t number, bool counts_escapes) const {
     Results results{.patched = play(patched_, lane.patched, number)};
-    if (count_escapes_ && results.patched.passed_until)
+    if (counts_escapes && results.patched.passed_until)
       results.original = play(original_, lane.original, number);
     return results;
   }
 
   Result play(const Build& build, SharedProgram& program, size_t number) const {
-    if (!program && trial_.check) program = std::make_shared<types::Program>(build.library);
-    const bool is_new_room = new_room_ && number % kNewRoomInEvery == kNewRoomInEvery - 1;
-    const Script& script = is_new_room ? *new_room_ : window_;
-    const Step first = script.records.front().step;
-    LogCursor log_cursor(nudge(script.records, script.steps, number));
+    if (!new_room_ || number % kNewRoomInEvery != kNewRoomInEvery - 1) {
+      return play_window(build, program, nudge(window_.records, window_.steps, number),
+                         "when the inputs are nudged");
+    }
     const auto open = [&] {
-      return is_new_room
-                 ? Replay(session_,
-                          {session_.seed() + number, build.library, std::move(log_cursor), program},
-                          first + script.steps, options(), nullptr)
-                 : Replay(
-                       session_,
-                       Snapshot{
-                           first, {}, {build.world}, build.library, std::move(log_cursor), program},
-                       first + script.steps, options(), nullptr);
+      LogCursor log_cursor(nudge(new_room_->records, new_room_->steps, number));
+      return Replay(
+          session_,
+          {session_.seed() + number, build.library, std::move(log_cursor), read(build, program)},
+          Step(new_room_->steps), options(), nullptr);
     };
-    return play_out(open, first,
-                    is_new_room ? "in a room with another seed" : "when the inputs are nudged");
+    return play_out(open, Step(0), "in a room with another seed");
+  }
+
+  Result play_window(const Build& build, SharedProgram& program, std::deque<StepRecord> records,
+                     std::string_view where) const {
+    const StepRange steps{records.front().step, records.back().step};
+    const auto open = [&] {
+      Snapshot start{.step = steps.first,
+                     .world = {build.world},
+                     .library = build.library,
+                     .log_cursor = LogCursor(std::move(records)),
+                     .program = read(build, program)};
+      return Replay(session_, std::move(start), steps.last, options(), nullptr);
+    };
+    return play_out(open, steps.first, where);
+  }
+
+  const SharedProgram& read(const Build& build, SharedProgram& program) const {
+    if (!program && trial_.check) program = std::make_shared<types::Program>(build.library);
+    return program;
   }
 
   ReplayOptions options() const {
@@ -208,10 +250,11 @@ class Plays {
   const Trial& trial_;
   const Step failure_;
   const bool is_a_crash_;
-  const bool count_escapes_;
+  const Search search_;
   Build original_;
   Build patched_;
   Script window_;
+  Joins earlier_joins_;
   std::optional<Script> new_room_;  // If the session's start is kept.
   std::vector<Lane> lanes_;
 };
@@ -223,14 +266,15 @@ bool is_worth_going_on(const OtherPlays& plays) {
          plays.escapes < kEscapesSought;
 }
 
-OtherPlays play_rounds(Plays& plays, const Trial& trial, const Report& report) {
+OtherPlays play_rounds(Plays& plays, const Trial& trial, const Report& report, Search search) {
   OtherPlays found;
   std::set<Step> steps;
-  while (found.begun() < kMostPlays && (!found.are_enough() || is_worth_going_on(found))) {
+  while (found.begun() < kMostPlays &&
+         (!found.are_enough() || (search == Search::kForEscapesToo && is_worth_going_on(found)))) {
     const uint64_t done =
         (report.steps.count() - 1) * (found.begun() % kFewestPlays) / kFewestPlays;
     if (trial.progress) trial.progress(report.steps.first + done, report.steps);
-    for (const Results& play : plays.round(found.begun())) {
+    for (const Results& play : plays.round(found)) {
       ++(play.patched.is_cut_short ? found.cut_short : found.count);
       if (play.patched.failure) {
         found.patch_failure = play.patched.how;
@@ -249,8 +293,10 @@ OtherPlays play_rounds(Plays& plays, const Trial& trial, const Report& report) {
 
 bool OtherPlays::are_enough() const { return count >= kFewestPlays; }
 
+bool OtherPlays::bug_recurs() const { return escaped_steps >= kEscapedStepsNeeded; }
+
 bool OtherPlays::exclude_luck() const {
-  return !patch_failure && escapes >= kEscapesNeeded && escaped_steps >= kEscapedStepsNeeded;
+  return !patch_failure && escapes >= kEscapesNeeded && bug_recurs();
 }
 
 OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Report& report,
@@ -262,7 +308,8 @@ OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Re
   if (auto log = tries_step_0 ? read_first_steps(recording, report.steps.last) : std::nullopt)
     whole = std::async(std::launch::async, &Plays::play_from_step_0, &plays, *std::move(log),
                        report.steps);
-  OtherPlays found = play_rounds(plays, trial, report);
+  OtherPlays found = play_rounds(plays, trial, report, search);
+  if (!found.patch_failure) found.patch_failure = plays.find_late_failure();
   const Result result = whole.valid() ? whole.get() : Result();
   if (result.failure) found.patch_failure = result.how;
   if (result.failure || result.passed_until) found.passes_from_step_0 = !result.failure;

@@ -6,6 +6,7 @@
 namespace tickrec::rerun {
 
 // What came of playing a bug's steps in other ways, with nudged inputs and in rooms of other seeds.
+// A few long plays follow those that are counted here.
 struct OtherPlays {
   size_t count = 0;
   // Further plays, which show nothing: they wanted what the live room did not read.
@@ -23,13 +24,16 @@ struct OtherPlays {
   size_t begun() const { return count + cut_short; }
   // Whether a failure that is at all common would have shown.
   bool are_enough() const;
+  // Whether the bug is common enough for a long play to meet it again and again.
+  bool bug_recurs() const;
   // Whether a patch that left the bug in could hardly have escaped so often.
   bool exclude_luck() const;
 };
 
 enum class Search : uint8_t {
-  kForFailures,    // Of the patch. Only it plays, and only in the recorded room.
-  kForEscapesToo,  // For a patch that nothing else speaks for.
+  kForFailures,       // Of the patch. Only it plays, and only in the recorded room.
+  kForRecurrenceToo,  // In other rooms too. The original plays until the bug is seen to recur.
+  kForEscapesToo,     // For a patch that nothing else speaks for.
 };
 
 // `report` is of a patch that passes where the original first fails, in `failure`. The result does

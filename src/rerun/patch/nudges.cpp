@@ -1,6 +1,6 @@
 #include "rerun/patch/nudges.hpp"
 
-#include <map>
+#include <functional>
 #include <random>
 
 #include "base/error.hpp"
@@ -111,24 +111,88 @@ int64_t mean_step_us(const std::deque<StepRecord>& recorded) {
   return (age_us(recorded.back()) - age_us(recorded.front())) / std::ssize(recorded);
 }
 
-}  // namespace
+// Makes one play of several, though each starts with other clients than the one before ends with.
+class Roster {
+ public:
+  explicit Roster(Joins joins) : joins_(std::move(joins)) {}
 
-std::deque<StepRecord> nudge(const std::deque<StepRecord>& recorded, uint64_t steps,
-                             uint64_t number) {
+  Bytes admit(BytesView actions) {
+    Bytes packed;
+    for (const Action& action : unpack_actions(actions)) {
+      if (action.client == 0) {
+        append_action(packed, action);
+        continue;
+      }
+      const bool is_join = action.kind == TICKREC_ACTION_JOIN;
+      Seat& seat = seats_.try_emplace(action.client, !is_join, action.sequence).first->second;
+      if (!seat.is_taken && action.kind == TICKREC_ACTION_INPUT && joins_.contains(action.client))
+        seat.append(packed, unpack_actions(joins_.at(action.client)).front());
+      if (seat.is_taken != is_join) seat.append(packed, action);
+    }
+    return packed;
+  }
+
+ private:
+  struct Seat {
+    bool is_taken;
+    uint32_t sequence;
+
+    void append(Bytes& packed, Action action) {
+      is_taken = action.kind != TICKREC_ACTION_LEAVE;
+      action.sequence = sequence++;
+      append_action(packed, action);
+    }
+  };
+
+  const Joins joins_;
+  std::map<uint32_t, Seat> seats_;
+};
+
+// The recorded steps and then more, with what `actions_at` gives for each in turn.
+std::deque<StepRecord> with_actions(const std::deque<StepRecord>& recorded, uint64_t steps,
+                                    const std::function<Bytes(size_t)>& actions_at) {
   TICKREC_ASSERT(!recorded.empty());
-  Nudger nudger(recorded, number);
   const int64_t step_us = mean_step_us(recorded);
   const StepRecord& first = recorded.front();
   std::deque<StepRecord> records{
       {.step = first.step, .actions = first.actions, .readings = first.readings}};
   for (size_t index = 1; index <= steps; ++index) {
     records.push_back({.step = first.step + index,
-                       .actions = nudger.actions_at(index),
+                       .actions = actions_at(index),
                        .readings = index < recorded.size()
                                        ? recorded[index].readings
                                        : clock_after(records.back().readings, step_us)});
   }
   return records;
+}
+
+}  // namespace
+
+std::deque<StepRecord> nudge(const std::deque<StepRecord>& recorded, uint64_t steps,
+                             uint64_t number) {
+  Nudger nudger(recorded, number);
+  return with_actions(recorded, steps, [&](size_t index) { return nudger.actions_at(index); });
+}
+
+void note_joins(const StepRecord& record, Joins& joins) {
+  for (const Action& action : unpack_actions(record.actions)) {
+    if (action.kind == TICKREC_ACTION_JOIN) append_action(joins[action.client] = {}, action);
+  }
+}
+
+std::deque<StepRecord> nudge_in_laps(const std::deque<StepRecord>& recorded, const Joins& earlier,
+                                     uint64_t steps, uint64_t number) {
+  Joins joins = earlier;
+  for (const StepRecord& record : recorded) note_joins(record, joins);
+  Roster roster(std::move(joins));
+  const size_t lap_steps = recorded.size() + kLongestEventShift;  // So that none is left out.
+  std::mt19937_64 random(number);
+  std::optional<Nudger> lap;
+  return with_actions(recorded, steps, [&](size_t index) {
+    const size_t index_in_lap = (index - 1) % lap_steps + 1;
+    if (index_in_lap == 1) lap.emplace(recorded, random());
+    return roster.admit(lap->actions_at(index_in_lap));
+  });
 }
 
 }  // namespace tickrec::rerun

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "base/step_record.hpp"
 
@@ -15,5 +16,15 @@ namespace tickrec::rerun {
 // leaves, and each one's sequence numbers count up.
 std::deque<StepRecord> nudge(const std::deque<StepRecord>& recorded, uint64_t steps,
                              uint64_t number);
+
+// The last join of each client, packed as a step's actions are.
+using Joins = std::map<uint32_t, Bytes>;
+void note_joins(const StepRecord& record, Joins& joins);
+
+// A long play of `steps` steps, in which all of `recorded` comes round again and again, nudged anew
+// in each lap. A client that has left comes back for the next lap, if its join is in `recorded` or
+// among the `earlier` ones.
+std::deque<StepRecord> nudge_in_laps(const std::deque<StepRecord>& recorded, const Joins& earlier,
+                                     uint64_t steps, uint64_t number);
 
 }  // namespace tickrec::rerun

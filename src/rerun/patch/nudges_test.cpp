@@ -58,6 +58,31 @@ TEST(Nudges, AreWhatTheSameClientsCouldHaveSent) {
   }
 }
 
+TEST(Nudges, BringBackInEachLapTheClientsWhoseJoinsAreKnown) {
+  constexpr uint64_t kLaps = 5;
+  Joins earlier;
+  append_action(earlier[2], {TICKREC_ACTION_JOIN, 2, 0, "2:before"});
+  for (const Joins& joins : {earlier, Joins()}) {
+    std::set<uint32_t> present{1, 2, 4};
+    std::map<uint32_t, uint32_t> sequences;
+    std::map<uint16_t, uint64_t> counts;
+    const auto laps = nudge_in_laps(recording(), joins, kLaps * (kSteps + 90), 7);
+    for (size_t index = 1; index < laps.size(); ++index) {
+      for (const Action& action : unpack_actions(laps[index].actions)) {
+        ++counts[action.kind];
+        if (action.client == 0) continue;
+        EXPECT_TRUE(action.data.starts_with(fmt::format("{}:", action.client)));
+        const auto [before, is_first] = sequences.try_emplace(action.client, action.sequence);
+        EXPECT_TRUE(is_first || action.sequence == ++before->second);
+        EXPECT_EQ(present.insert(action.client).second, action.kind == TICKREC_ACTION_JOIN);
+        if (action.kind == TICKREC_ACTION_LEAVE) present.erase(action.client);
+      }
+    }
+    EXPECT_EQ(counts[TICKREC_ACTION_ADMIN], kLaps);
+    EXPECT_EQ(counts[TICKREC_ACTION_LEAVE], joins.empty() ? 1 : kLaps);
+  }
+}
+
 TEST(Nudges, DifferFromEachOtherAndNotFromRunToRun) {
   const std::deque<StepRecord> recorded = recording();
   std::set<Bytes> plays;

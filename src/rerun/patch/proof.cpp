@@ -71,7 +71,7 @@ std::optional<Proof> judge_recorded_inputs(Recording& recording, const Report& r
 Proof fails_otherwise(const Report& report, const OtherPlays& plays) {
   return {kInconclusive,
           fmt::format("the patch passes on the recorded inputs, but {}. It may only have steered "
-                      "play past the bug.",
+                      "play past the bug, or put it off.",
                       plays.patch_failure.value()),
           report.original.check
               ? "Fix that case too. If the check holds only for this recording, make it general."
@@ -97,6 +97,15 @@ Proof may_have_steered(const Report& report, std::string_view why) {
       "step that the patch first changes."};
 }
 
+Proof may_cure_only_once(std::string_view new_state) {
+  return {
+      kInconclusive,
+      fmt::format("the patch passes, but {} is new, so it may cure the bug only the first time. "
+                  "The original fails too seldom in other plays to try it again and again.",
+                  new_state),
+      "Prove the fix without its new state, or on a mark of play in which the bug is common."};
+}
+
 // The original fails on the recorded inputs, and the patch does not.
 Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
                      StageTimes& stage_times) {
@@ -104,8 +113,11 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
   const bool is_exercised = !report.patched->check || report.patched->check->exercised > 0;
   const bool is_direct =
       is_exercised && first_changes_the_failure(recording, trial, report, failure, stage_times);
-  const OtherPlays plays = play_in_other_ways(
-      recording, trial, report, failure, is_direct ? Search::kForFailures : Search::kForEscapesToo);
+  const std::optional<std::string> new_state =
+      is_direct ? new_state_of(recording, trial, report, failure, stage_times) : std::nullopt;
+  const Search direct_search = new_state ? Search::kForRecurrenceToo : Search::kForFailures;
+  const OtherPlays plays = play_in_other_ways(recording, trial, report, failure,
+                                              is_direct ? direct_search : Search::kForEscapesToo);
   stage_times.end("other_plays");
   if (plays.passes_from_step_0 == true) report.untried.reset();
 
@@ -119,6 +131,8 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
     report.proof = fails_otherwise(report, plays);
   } else if (!plays.are_enough()) {
     report.proof = has_too_few_plays(plays);
+  } else if (new_state && !plays.bug_recurs()) {
+    report.proof = may_cure_only_once(*new_state);
   } else if (is_direct) {
     report.proof = {
         kProved,

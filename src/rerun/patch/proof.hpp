@@ -11,7 +11,8 @@ namespace tickrec::rerun {
 // After the first difference the recorded players no longer react to what they see, so a patch can
 // miss a bug by luck. It is proved only if it also passes when the steps are played in other ways,
 // and either changes nothing before the failing step, or passes many plays that the original fails
-// and acts on this failure's cause.
+// and acts on this failure's cause. It may also cure the bug only at first, so it must pass long
+// plays too, and if it has new state the bug must be one that recurs in them.
 //
 // The world that a patch is handed may be spoilt already. So unless the user chose the first step,
 // a patch that is not proved is tried again from as early as possible.
