@@ -50,6 +50,33 @@ must pass when it takes over 2 s before it, or else fail when it misses its own 
 which is a change of balance itself. Counting other plays as exercising the check gained another, so 26 are still proved. On the second set above it cost 5 of the 24 combined fixes, all of them scripts in a game
 with no reload hook, which cannot be handed over late.
 
+## Patches that cure a bug only at first
+
+`convoy-first-spill-forgiven` of set 5 was proved on the default sessions. It counts the bug and cures it once, and no play of about 40 s
+met it twice. [Set 6](../bench/verdicts/sets/6.txt) has 17 more such patches, written before the remedy. To find the limit, 42 variants of those
+cure the bug 4, 10 or 30 times, or until step 6,000, 12,000 or 40,000.
+
+| Option | Proved, of set 6 | Of the variants | |
+|---|--:|--:|---|
+| Short plays only | 7 | 41 | |
+| **4 more plays, of 16 laps each** | 0 | 18 | Chosen. Each lap has all the inputs, joins and leaves, nudged anew |
+| 2 more plays, of 32 laps each | | 13 | The same work, but a play cannot be split among cores, so it is twice the wait |
+| Require every bug to recur | | | Not built: no fix of a bug that comes once could be proved |
+| Carry the patch's new state from one play of the failure into the next | | | Not built: it needs a merge of two worlds |
+
+A long play says nothing if it meets the bug only once. So a patch with new state also needs a bug that is common: the original must fail at 6
+different steps. I first looked for those in nudged plays alone, which refused a real fix in a game whose dice ignore the inputs. Rooms of other seeds count now.
+
+| Sets 1 to 5, default sessions | Real fixes proved, of 109 | Near misses proved, of 46 | Unrelated proved, of 2,459 | Processor time for the 155 | For the demo's proof |
+|---|--:|--:|--:|--:|--:|
+| Before | 104 | **1** | 0 | 538 s | 49 s |
+| After | 104 | 0 | 0 | 694 s | 68 s |
+
+The times are single runs on a busy machine.
+
+The kind is not closed, and no number of plays could close it. The 18 variants that are still proved cure the bug 10 or 30 times, or until step 40,000. New state is also
+not asked about if the patch cannot be handed over at all. And a long play ends where the game wants a file or random bytes that the room did not read.
+
 ## Wrong guesses
 
 - I gave every proof rooms of other seeds. A check of one entity means nothing there, and the audit's true fix was inconclusive.
