@@ -176,9 +176,9 @@ TEST_F(MirrorTest, EachCheckpointShowsOneStepWhileTheGameRunsOn) {
         if (step && std::exchange(last, step) != step) ++made;
       }
     });
-    while (made < 100) {
+    for (int count = 0; made < 100; ++count) {
       step([&] { writer_.step(); });
-      std::this_thread::sleep_for(writer_.below(200) * 1us);
+      writer_.idle(count);
     }
   }
   EXPECT_THAT(mirror.steps(), testing::Not(testing::IsEmpty()));

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <chrono>
 #include <cstring>
 #include <random>
 #include <span>
+#include <thread>
 
 #include "game/loader/cards.hpp"
 #include "sdk/capture/mapping.hpp"
@@ -43,6 +45,14 @@ class TestWriter {
     for (size_t count = 0; count < writes; ++count) ++marked(below(world_.size()), 1)[0];
   }
   size_t below(size_t limit) { return random_() % limit; }
+
+  // A copy that is slow, as under a sanitizer, never catches up in 0.2 ms. So a test that waits
+  // for checkpoints plays in rounds, each with twice the idle time of the last.
+  static constexpr int kRoundSteps = 5000;  // An ordinary build needs no more.
+  void idle(int step) {
+    const int round = step / kRoundSteps;
+    std::this_thread::sleep_for(std::chrono::microseconds(below(size_t{200} << round)));
+  }
 
  private:
   size_t pages() const { return world_.size() / kPageBytes; }

@@ -58,15 +58,12 @@ TEST_F(WorldCheckTest, AWorldWithAMissedWriteIsNoCheckpointAndEndsTracking) {
   EXPECT_EQ(mirror_.catch_up(), Step(301));
 }
 
-// A copy that is slow, as under a sanitizer, never catches up in so little idle time. So there is
-// more of it after each round that has left too few checkpoints.
 TEST_F(WorldCheckTest, ChecksThatStepsInterruptRaiseNoFalseAlarm) {
-  constexpr int kRoundSteps = 5000;
   int checkpoints = 0;
-  for (int count = 0; count < kRoundSteps || checkpoints < 20; ++count) {
+  for (int count = 0; count < TestWriter::kRoundSteps || checkpoints < 20; ++count) {
     step(writer_.below(40));
     if (mirror_.catch_up()) ++checkpoints;
-    std::this_thread::sleep_for(writer_.below(size_t{200} << count / kRoundSteps) * 1us);
+    writer_.idle(count);
     ASSERT_TRUE(capture_.tracks_writes()) << "step " << count;
   }
 }
