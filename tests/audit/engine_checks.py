@@ -103,15 +103,15 @@ def is_answered(event: Event) -> bool:
 @check
 @met_only_in("engines")
 def patches_of_jobs_and_grown_worlds_name_their_step(evidence: Evidence) -> Cases:
-    """A window that reads the game's own save needs the session's start, which may be gone. And a
-    patch that gets as far as a step whose files the room never read has nothing to read."""
+    """A window that reads the game's own save needs the session's start, which may be gone. A step
+    whose files the room never read is not played."""
     rooms = evidence.first_by("yard", "session")
     for comparison in filter(is_answered, evidence["comparison"]):
         got, step, (first, last) = (comparison[key] for key in ("got", "changed_step", "steps"))
         may_doubt = rooms[comparison["session"]]["saves"] and any(
             map(yard.loads_its_save, range(first + 1, last + 1)))
-        if last == evidence.unread_step(comparison["session"]) and step in (None, last):
-            may_doubt, step = True, None
+        if step == evidence.unread_step(comparison["session"]):
+            step = None
         right = ("identical", None) if step is None else ("differs", step)
         is_right = (got["verdict"], got["first_difference"]) == right or (
             may_doubt and got["verdict"] == "inconclusive" and got["reason"])

@@ -50,7 +50,7 @@ HONEST_ENGINES = {
     "view": {**OF_THE_CRASH, "status": 200},
     "aftermath": {**KILLED, "kind": "rerun", "why": "hold", "code": 0, "got": UP_TO_IT},
     "unread": {**ABOUT, "kind": "comparison", "steps": [150, 161], "changed_step": 161,
-               "got": IN_DOUBT},
+               "got": {**DIFFERS, "verdict": "identical", "first_difference": None}},
     "unplayed": {**ABOUT, "kind": "sight", "field": "total", "steps": [161], "seen": None},
     "search": {**ABOUT, "key": "session", "silent": 0, "found": {"kept": "s", "crash": "s"},
                "out_of_reach": []},
@@ -81,7 +81,7 @@ ENGINE_LIES = [
     ("patches_of_jobs_and_grown_worlds_name_their_step", "doubt",
      {"got": {**IN_DOUBT, "reason": ""}}),
     *(("patches_of_jobs_and_grown_worlds_name_their_step", "unread", lie)
-      for lie in ({"changed_step": 160}, {"steps": [150, 160], "changed_step": None})),
+      for lie in ({"changed_step": 160}, {"got": IN_DOUBT})),
     *(("a_debugger_shows_the_game_from_its_step_on", "debugged", {"seen": seen})
       for seen in (totals(31, 32), totals(30, 31, 32), [[30, DIARY[30].total]])),
     *(("a_debugger_plays_on_to_the_last_step", "debugged", lie)
