@@ -14,7 +14,37 @@ It began as the long run, and gained a run each time that promises were left out
 
 ## The last runs
 
-Each ran once on 0699f3b, beside a full test run, and `forge` caught all 169 forged records. None lost a mark or gave a wrong answer.
+They ran on 2fe50b2, with seed 1 and 30 cores, beside other test runs. `forge` caught all 196 forged records. None had a wrong hash or a lost mark.
+**Two of the four failed.** This commit was not audited on separate machines.
+
+| Run | Load | Re-runs | Marks | Slow steps | Result |
+|---|---|--:|--:|--:|---|
+| Long | 9 to 35 | 22,367 | 4,418 | 0 of 86,855 | Passed |
+| Upkeep | 11 to 22 | 20,561 | 5,045 | 0 of 30,380 | Passed, after a void attempt |
+| Outage | 19 to 46 | 18,986 | 6,023 | 0 of 48,980 | Failed on finding 29: 143 of Brawl's 2,700 steps were 2 ms slower, and 31 faster. The p99 was 2.9 ms |
+| Engines | 6 to 27 | 7,550 | 2,201 | 0 of 13,670 | Failed on finding 46: one of 1,075 patches was `inconclusive`, and not `differs` |
+
+| The brief's promise | Cases | Broken |
+|---|---|--:|
+| A mark re-runs to the live room's hashes, with its actions in order | 67,591 re-runs compared, and 62,998 held to what was acknowledged | 0 |
+| A re-run across a gap is refused | 133 | 0 |
+| A mark is not evicted | 1,456 held to the end. The others re-ran just before their release | 0 |
+| A full share refuses clearly | 490 | 0 |
+| Recording adds at most 2 ms | 179,885 light steps, 29 heavy rooms and 3 playtests | Brawl's playtest |
+| Screenshots are dropped first, and that is reported | 54 rooms and 638 testers | 0 |
+| A patch is reported at its first step | 2,948 | 1, which named the right step |
+
+The first attempt at the upkeep run is not in these counts. The computer had no `libfaketime`, so two recorders and a gateway never started. It ran beside the
+outage run. The second attempt ran by itself, and the run now refuses to start without that library.
+On its four machines, the first had no wrong hash or lost mark in 15,470 re-runs, but broke three checks:
+
+- 60 of 193 presses took over a second, some of them 8 s, while one recorder was failing. For 43 a second was being drained, which left two. The other 17 are not explained.
+- 8 of 426 refusals came at 79% of the shares. Those that we read found room on only two machines, as in finding 8.
+- One of 61 crashes and hangs left no mark: finding 48.
+
+### On 0699f3b
+
+Each ran once, beside a full test run, and `forge` caught all 169 forged records. None lost a mark or gave a wrong answer.
 **Three of the five failed on the 2 ms.**
 
 | Run | Re-runs | Result |
@@ -147,7 +177,7 @@ Two trials were made apart from these:
 | 16 | `clients` left out the tester at a step in which it had no frame or action. Seen by hand | Fixed in 6302754 |
 | 17 | Just after a gateway restarted, `batch --workers` said that no worker was up and exited 2, which `git bisect` takes for a bad commit | Fixed in e866c28 |
 | 18 | During a drain, the same old sessions were copied to a full recorder and evicted, up to ten times each | Fixed in 04d3ab1. At 885b556 the most was three times. No check limits this |
-| 19 | Wiped gateways heard only a recorder that had missed a revocation. The token then released a pending mark, by a tombstone on that one recorder | **Open**. guarantees.md allows the token in |
+| 19 | Wiped gateways heard only a recorder that had missed a revocation. The token then released a pending mark, by a tombstone on that one recorder | 6563394 makes such a gateway release nothing. guarantees.md still allows the token in, and the audit does not try that release |
 | 20 | If `tickrec` is replaced in place under a room of 9acff06 whose uplink then dies, the room logs why, plays on and records nothing. Seen by hand | **Open**. The changelog says to install at a new path |
 | 21 | In the short run, a server that had just started gave `/metrics` to a revoked token | Fixed in af3e8a2 |
 | 22 | A 12 MB room with many presses pending dropped checkpoints from its full buffer, and no screenshot. One recorder is enough for a screenshot, but a pending press keeps its shortcut until three hold it | Fixed in befccdb |
@@ -158,7 +188,7 @@ Two trials were made apart from these:
 | 27 | A patched re-run of Brawl did not end in 120 s | Fixed in cd0b75d, and not seen since |
 | 28 | A frequent presser waited up to 9.9 s, and was told "share full" at 77% | Fixed in part in 1ea6926: see finding 34 |
 | 29 | Brawl breaks the 2 ms and leaves steps unhashed. At 1061b34, 832 of 2,700 steps were 2 ms slower than their twin, and 69 faster. 12 were unhashed, which shortened 6 of 18 presses | **Open**. At 7733f80 none is unhashed, but 448 are slower and 239 faster. The median is 0.4 ms and the p99 5.9. At d2b6119, 666 are slower and 266 faster, and the p99 is 6.9. The two synthetic playtests add 0.9 ms or less at p99 |
-| 30 | A gateway that restarted in the storm ordered 14 needless copies, of 4,181 marks. It gives a new hold 3 s, and presses took 4.4 s | **Open**, and seen once. A wait of 20 s lost a mark in `AnOldDiskIsMadeGoodSoon` |
+| 30 | A gateway that restarted in the storm ordered 14 needless copies, of 4,181 marks. It gives a new hold 3 s, and presses took 4.4 s | Fixed in 6563394, and not seen at 2fe50b2. A plain wait of 20 s had lost a mark in `AnOldDiskIsMadeGoodSoon` |
 | 31 | With two machines down and no gateway, 5 of 1,002 re-runs were refused, up to 6.5 s after the other recorders restarted. One of those was counted as silent. A survey gives a link that was last silent 160 ms, which may be why | 680f8ab waits longer. 0 of 1,964 at 1061b34, on a calmer computer |
 | 32 | After the storm, the median `show` was over 1.25 times as slow, beyond the control's slow-down | **Open**. Seen only on an overloaded computer, where most of the storm's marks were not yet released. Not at 1061b34 |
 | 33 | Rebuilt rooms of the synthetic game write log format 2, which a95e6c1 cannot read. During the upgrade, its commands refused 216 re-runs of held marks. Its worker called 5 good marks `failed`, and they stayed so, though they re-run | [Fixed](mixed-versions.md) in 1622f4e and 747abb7. a95e6c1 still refuses a game with files, jobs or growth |
@@ -169,13 +199,14 @@ Two trials were made apart from these:
 | 38 | Once a patch's new state had to start from step 0, the SDK's own new globals counted too. No rebuilt game could take over a recording of a95e6c1: 23 verdicts changed | Fixed in eaba6b4 |
 | 39 | With a Clang build of the audit's game, all 219 patches that differ ended in an error. The control took a text that follows a constant for that constant's end | Fixed in 2442d4c. The audit's runs use only one compiler |
 | 40 | 6 s after two wiped machines came back, one press was told "share full" at 75%. An empty recorder gave repair only 5 s | Fixed in 2dc89be |
-| 41 | A step that grows the world by 1.6 to 8 MB can be left unhashed: six or seven in a run, at a load of 70 to 100 | **Open**. None at 7733f80, at a load of 50 |
+| 41 | A step that grows the world by 1.6 to 8 MB can be left unhashed: six or seven in a run, at a load of 70 to 100 | Fixed in 0adeaa4. No check limits this |
 | 42 | A game that reads files was killed inside a step: 1 of 7 kills. That step's actions were logged, and not yet its readings. Its crash mark and 13 aftermaths end in an error that blames the game, and a worker calls the mark `failed`. In a repeat by hand, `--to` the step before re-runs | Fixed in 47edc4c: the re-run ends a step earlier, and says that it passed the point where the room died. The engines run now causes it: see [below](#a-kill-inside-a-step) |
 | 43 | A hang's mark, in a room of a95e6c1, was refused with the shares 89% full. Smaller presses were still saved, so the check did not excuse it | Allowed by the manual |
-| 44 | A re-run through the API got a 503 as its worker was stopped for an upgrade: 1 of 38 visits | **Open**. The manual says that nothing notices |
-| 45 | Two presses with no gateway were slow, both of Brawl. One waited 6.3 s for its holders in the storm. One was refused as "share full" after 10.7 s, when the shares had last been seen 86% full | **Open** |
-| 46 | A patched re-run of finding 42's mark is `inconclusive`, even with the recorded library. It says that the patch reads what the room did not, and advises `ASSETS` | **Open**. integration.md allows the verdict, but the advice is wrong |
-| 47 | In `debug`, gdb stopped with `SIGSYS` at each file that the game opens in an `OutsideWorld` scope: 22 of 22 sessions. With that signal ignored, 14 of 14 played on | **Open** |
+| 44 | A re-run through the API got a 503 as its worker was stopped for an upgrade: 1 of 38 visits | Fixed in 056b315, and not seen at 2fe50b2 |
+| 45 | Two presses with no gateway were slow, both of Brawl. One waited 6.3 s for its holders in the storm. One was refused as "share full" after 10.7 s, when the shares had last been seen 86% full | The refusal is fixed in 6563394. The wait is **open**. Neither was seen at 2fe50b2 |
+| 46 | A patched re-run of finding 42's mark is `inconclusive`, even with the recorded library. It says that the patch reads what the room did not, and advises `ASSETS` | **Open** in part. 5ffd872 fixes it for a patch that changes nothing. One that differs earlier is still `inconclusive`, with that advice, and only its JSON has the first difference: once in the run of 2fe50b2, and 4 of 4 by hand |
+| 47 | In `debug`, gdb stopped with `SIGSYS` at each file that the game opens in an `OutsideWorld` scope: 22 of 22 sessions. With that signal ignored, 14 of 14 played on | Fixed in 3ff87ff: 60 of 60 played on |
+| 48 | In the void upkeep run, a room hung 5 s after the load ended and logged its mark, which was never listed. Four machines were up, one of them just wiped, and their shares were 72% full | **Open**, and seen once. Fewer than three may have had room, but no press was made then to show it |
 
 ### A kill inside a step
 
@@ -248,4 +279,6 @@ The audit's author reads each changed test, and runs some against broken product
 | A new field, in `test_growth` | It passes with no hand-over | It asserts both ways. The hand-over is followed for 20 steps, not 100 |
 | `crew.cpp`, in cfcd14c | The game was changed to avoid a divergence under Clang | Restored, and the product fixed |
 | Patches, when new state came to need `--afresh` | All were given the flag, so none tested the default | Only those with new state have it, and they test both |
+| The simulation's referee, in cf4a840 | It excuses a released mark that opens, with its warning, on a holder that restarts after its answer, or that has run since it was given the mark | The old one asked for more than [the directory](../docs/internals/directory.md) promised. The holder must now have answered, though to any caller. All six mutants that we tried were caught, among them the three of rule 17 |
+| `ChecksThatStepsInterrupt…` in b851c55, and `EachCheckpointShowsOneStep…` in bafb8f5 | Their idle time doubles after each 5,000 steps. A copy that never catches up in 200 µs used to hang them, and now passes | What they assert is unchanged |
 | Part 1 of the Tick gate, for Brawl | A median beside a twin replaced the least of three, with half as many recorded rooms to a core | Both are enforced |

@@ -99,6 +99,8 @@ def run_locally(options: argparse.Namespace) -> int:
         isolation.enter_own_namespaces()
     elif options.size in ("upkeep", "outage", "engines"):
         sys.exit(f"The faults of --size {options.size} need --isolate")
+    if options.size == "upkeep" and not servers.FAKETIME.exists():
+        sys.exit("The wrong clocks of --size upkeep need Debian's libfaketime")
     folder = options.folder or Path(tempfile.mkdtemp(prefix="tickrec-audit-"))
     print(f"The records go in {folder / 'records'}", flush=True)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
