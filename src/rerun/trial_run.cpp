@@ -67,6 +67,7 @@ class TrialRun {
       throw;
     } catch (const Unrecorded& unrecorded) {
       if (!trial_.patched) throw;
+      throw_if_live_room_died_first();
       report_.doubt = {
           fmt::format("the patch {}.", unrecorded.what_it_does()),
           "A re-run has only what the room read in that step. List a new file to read under "
@@ -101,6 +102,19 @@ class TrialRun {
     [[maybe_unused]] const auto freed =
         std::async(std::launch::async | std::launch::deferred, [this] { patched_.replay.reset(); });
     original_.replay.reset();
+  }
+
+  // The patch has read what the live room did not. If that died in the same step, only the original
+  // can show whether it was still to read. Its own replay may be mimicking, or have ended.
+  void throw_if_live_room_died_first() {
+    if (!patched_.replay || patched_.replay->at_end() || patched_.replay->next_record().messages)
+      return;
+    Replay original(recording_, trial_.steps, {.player = trial_.player.silent()});
+    try {
+      while (!original.at_end()) original.advance();
+    } catch (const Stopped&) {
+      return;  // It dies where the live room did, so the read is the patch's own.
+    }
   }
 
   bool is_handed_over() const { return trial_.steps.first != Step(0); }
@@ -183,8 +197,9 @@ class TrialRun {
       if (trial_.stop_at_failed_check && check_failed) report_.steps.last = step;
       if (step == report_.steps.last || report_.doubt) return;
 
-      if (patched_.replay) advance_patched();
-      if (original_.replay) follow_with_original(patched_.replay ? &*patched_.replay : nullptr);
+      if (patched_.replay) advance(patched_);
+      const Replay* const patched = patched_.replay ? &*patched_.replay : nullptr;
+      if (original_.replay && !original_.replay->advance_like(patched)) advance_original();
       if (original_.stop && original_.stop->kind == Stop::Kind::kDiverged) return;
       if (!original_.replay && !patched_.replay) return;
     }
@@ -201,21 +216,6 @@ class TrialRun {
       end_comparison();
       runner.replay.reset();
     }
-  }
-
-  void advance_patched() {
-    try {
-      advance(patched_);
-    } catch (const Unrecorded&) {
-      // If the live room died before this read, the original says so, and the patch is not blamed.
-      if (original_.replay && !original_.replay->next_record().messages)
-        follow_with_original(nullptr);
-      throw;
-    }
-  }
-
-  void follow_with_original(const Replay* patched) {
-    if (!original_.replay->advance_like(patched)) advance_original();
   }
 
   void advance_original() {

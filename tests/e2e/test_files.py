@@ -185,6 +185,8 @@ def test_a_room_that_is_killed_before_it_reads_reruns_up_to_that_step(tmp_path):
     assert report["outlived_live_room"]
     patched = desk.json("rerun", file, "--build", archivist("original"))
     assert (patched["verdict"], patched["last_step"]) == ("identical", 189)
+    patched = desk.json("rerun", file, "--build", archivist("new_rule"), code=DIFFERS)
+    assert (patched["first_difference"]["step"], patched["last_step"]) == (155, 189)
 
 
 def test_a_debugger_plays_past_a_file_that_is_opened_outside_the_world(tmp_path):
