@@ -14,29 +14,41 @@ It began as the long run, and gained a run each time that promises were left out
 
 ## The last runs
 
-They ran on 2fe50b2, with seed 1 and 30 cores, beside other test runs. `forge` caught all 196 forged records. None had a wrong hash or a lost mark.
+They ran once on fcca743, with seed 1 and 30 cores. `forge` caught all 196 forged records. None had a wrong hash or a lost mark.
 **Two of the four failed.** This commit was not audited on separate machines.
 
 | Run | Load | Re-runs | Marks | Slow steps | Result |
 |---|---|--:|--:|--:|---|
-| Long | 9 to 35 | 22,367 | 4,418 | 0 of 86,855 | Passed |
-| Upkeep | 11 to 22 | 20,561 | 5,045 | 0 of 30,380 | Passed, after a void attempt |
-| Outage | 19 to 46 | 18,986 | 6,023 | 0 of 48,980 | Failed on finding 29: 143 of Brawl's 2,700 steps were 2 ms slower, and 31 faster. The p99 was 2.9 ms |
-| Engines | 6 to 27 | 7,550 | 2,201 | 0 of 13,670 | Failed on finding 46: one of 1,075 patches was `inconclusive`, and not `differs` |
+| Long | 2 to 27 | 24,346 | 4,711 | 0 of 88,576 | Passed |
+| Upkeep | 17 to 52 | 18,622 | 4,746 | 0 of 29,123 | Failed on finding 49: an expired token re-ran a mark, in 1 of 746 visits |
+| Outage | 17 to 52 | 18,863 | 6,045 | 0 of 49,058 | Failed on finding 29: 136 of Brawl's 2,700 steps were 2 ms slower, and 49 faster. The p99 was 3.2 ms. Also on a mistake of the audit's |
+| Engines | 17 to 43 | 7,174 | 2,083 | 0 of 13,739 | Passed |
 
 | The brief's promise | Cases | Broken |
 |---|---|--:|
-| A mark re-runs to the live room's hashes, with its actions in order | 67,591 re-runs compared, and 62,998 held to what was acknowledged | 0 |
-| A re-run across a gap is refused | 133 | 0 |
-| A mark is not evicted | 1,456 held to the end. The others re-ran just before their release | 0 |
-| A full share refuses clearly | 490 | 0 |
-| Recording adds at most 2 ms | 179,885 light steps, 29 heavy rooms and 3 playtests | Brawl's playtest |
-| Screenshots are dropped first, and that is reported | 54 rooms and 638 testers | 0 |
-| A patch is reported at its first step | 2,948 | 1, which named the right step |
+| A mark re-runs to the live room's hashes, with its actions in order | 67,210 re-runs compared, and 62,688 held to what was acknowledged | 0 |
+| A re-run across a gap is refused | 131 | 0 |
+| A mark is not evicted | 1,364 held to the end. The others re-ran just before their release | 0 |
+| A full share refuses clearly | 638 | 0 |
+| Recording adds at most 2 ms | 180,496 light steps, 29 heavy rooms and 3 playtests | Brawl's playtest |
+| Screenshots are dropped first, and that is reported | 56 rooms and 642 testers | 0 |
+| A patch is reported at its first step | 2,809 | 1 by the check, which is wrong there |
 
-The first attempt at the upkeep run is not in these counts. The computer had no `libfaketime`, so two recorders and a gateway never started. It ran beside the
-outage run. The second attempt ran by itself, and the run now refuses to start without that library.
-On its four machines, the first had no wrong hash or lost mark in 15,470 re-runs, but broke three checks:
+That patch changed nothing, and was tried on the mark of a game's own crash. It crashed in the same step, and the verdict was `crashed`, as the manual says
+and as a95e6c1 gives. The audit wanted `identical`, and `marks_rerun_with_every_gateway_down` failed on the same re-run. Neither check has been corrected yet.
+
+### On 2fe50b2
+
+They ran beside other test runs, and none had a wrong hash or a lost mark. **Two of the four failed.**
+
+| Run | Re-runs | Result |
+|---|--:|---|
+| Long | 22,367 | Passed |
+| Upkeep | 20,561 | Passed, after a void attempt |
+| Outage | 18,986 | Failed on finding 29: 143 of Brawl's 2,700 steps were 2 ms slower, and 31 faster. The p99 was 2.9 ms |
+| Engines | 7,550 | Failed on finding 46: one of 1,075 patches was `inconclusive`, and not `differs` |
+
+The void attempt had no `libfaketime`, so two recorders and a gateway never started. On four machines, it broke three checks:
 
 - 60 of 193 presses took over a second, some of them 8 s, while one recorder was failing. For 43 a second was being drained, which left two. The other 17 are not explained.
 - 8 of 426 refusals came at 79% of the shares. Those that we read found room on only two machines, as in finding 8.
@@ -204,9 +216,10 @@ Two trials were made apart from these:
 | 43 | A hang's mark, in a room of a95e6c1, was refused with the shares 89% full. Smaller presses were still saved, so the check did not excuse it | Allowed by the manual |
 | 44 | A re-run through the API got a 503 as its worker was stopped for an upgrade: 1 of 38 visits | Fixed in 056b315, and not seen at 2fe50b2 |
 | 45 | Two presses with no gateway were slow, both of Brawl. One waited 6.3 s for its holders in the storm. One was refused as "share full" after 10.7 s, when the shares had last been seen 86% full | The refusal is fixed in 6563394. The wait is **open**. Neither was seen at 2fe50b2 |
-| 46 | A patched re-run of finding 42's mark is `inconclusive`, even with the recorded library. It says that the patch reads what the room did not, and advises `ASSETS` | **Open** in part. 5ffd872 fixes it for a patch that changes nothing. One that differs earlier is still `inconclusive`, with that advice, and only its JSON has the first difference: once in the run of 2fe50b2, and 4 of 4 by hand |
+| 46 | A patched re-run of finding 42's mark is `inconclusive`, even with the recorded library. It says that the patch reads what the room did not, and advises `ASSETS` | Fixed in 5ffd872, and in fcca743 for a patch that differs earlier. There, all 1,014 patches of the engines run were right. So were 14 by hand, and `prove` and `batch`, on rooms killed before and after their reads. A patch that reads a new file is still `inconclusive` |
 | 47 | In `debug`, gdb stopped with `SIGSYS` at each file that the game opens in an `OutsideWorld` scope: 22 of 22 sessions. With that signal ignored, 14 of 14 played on | Fixed in 3ff87ff: 60 of 60 played on |
 | 48 | In the void upkeep run, a room hung 5 s after the load ended and logged its mark, which was never listed. Four machines were up, one of them just wiped, and their shares were 72% full | **Open**, and seen once. Fewer than three may have had room, but no press was made then to show it |
+| 49 | In the upkeep run, `tickrec rerun` succeeded with an expired token. The gateway that it named has the right time, and had refused that token before. But one holder's clock was three days behind | **Open**, and seen once. That holder probably served it, which we have not reproduced. guarantees.md does not say that a slow clock keeps a token good |
 
 ### A kill inside a step
 
