@@ -219,7 +219,7 @@ Two trials were made apart from these:
 | 46 | A patched re-run of finding 42's mark is `inconclusive`, even with the recorded library. It says that the patch reads what the room did not, and advises `ASSETS` | Fixed in 5ffd872, and in fcca743 for a patch that differs earlier. There, all 1,014 patches of the engines run were right. So were 14 by hand, and `prove` and `batch`, on rooms killed before and after their reads. A patch that reads a new file is still `inconclusive` |
 | 47 | In `debug`, gdb stopped with `SIGSYS` at each file that the game opens in an `OutsideWorld` scope: 22 of 22 sessions. With that signal ignored, 14 of 14 played on | Fixed in 3ff87ff: 60 of 60 played on |
 | 48 | In the void upkeep run, a room hung 5 s after the load ended and logged its mark, which was never listed. Four machines were up, one of them just wiped, and their shares were 72% full | **Open**, and seen once. Fewer than three may have had room, but no press was made then to show it |
-| 49 | In the upkeep run, `tickrec rerun` succeeded with an expired token. The gateway that it named has the right time, and had refused that token before. But one holder's clock was three days behind | **Open**, and seen once. That holder probably served it, which we have not reproduced. guarantees.md does not say that a slow clock keeps a token good |
+| 49 | In the upkeep run, `tickrec rerun` succeeded with an expired token. The gateway that it named has the right time, and had refused that token before. But one holder's clock was three days behind | **Open**, and seen once. That holder probably served it, which we have not reproduced. Each server judges expiry by its own clock, as guarantees.md now says |
 
 ### A kill inside a step
 
