@@ -12,6 +12,11 @@ namespace tickrec {
 using Bytes = std::string;
 using BytesView = std::string_view;
 
+// Each byte is compared with the next, so that memcmp() does the work.
+inline bool is_zeroes(BytesView bytes) {
+  return bytes.empty() || (bytes[0] == 0 && bytes.starts_with(bytes.substr(1)));
+}
+
 std::string to_hex(BytesView bytes);
 // Accepts either letter case. Throws kInvalid.
 Bytes from_hex(std::string_view hex);

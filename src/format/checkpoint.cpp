@@ -112,7 +112,7 @@ void restore_chunk(BytesView key, BytesView delta, std::span<char> out) {
 
 bool CheckpointWriter::add(std::span<const char> bytes, uint64_t hash, const Key* key) {
   Chunk& chunk = manifest_.chunks.emplace_back(Chunk{.hash = hash});
-  if (std::ranges::none_of(bytes, std::identity())) return false;
+  if (is_zeroes({bytes.data(), bytes.size()})) return false;
 
   Bytes whole = compress({bytes.data(), bytes.size()});
   std::optional<Bytes> delta = key ? make_delta(bytes, key->content) : std::nullopt;

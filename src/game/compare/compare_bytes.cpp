@@ -246,9 +246,7 @@ void compare_storage(Walk& walk, Both<uint64_t> at, Both<uint64_t> sizes) {
     if (sizes[side] == common) continue;
     walk.graph.reads(at[side] + common, sizes[side] - common);
     // An array's new elements are no state that both have.
-    if (is_block &&
-        walk.worlds[side].bytes(at[side] + common, sizes[side] - common).find_first_not_of('\0') !=
-            BytesView::npos) {
+    if (is_block && !is_zeroes(walk.worlds[side].bytes(at[side] + common, sizes[side] - common))) {
       walk.is_unsettled("it has no known type, and another size", [&] {
         return for_both([&](Side each) { return fmt::format("{} bytes", sizes[each]); });
       });

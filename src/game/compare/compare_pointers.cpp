@@ -375,9 +375,7 @@ class TargetComparer {
     for (const Side side : kSides) {
       const uint64_t used = count * element.size(side);
       walk_.graph.reads(first[side] + used, sizes[side] - used);
-      if (walk_.worlds[side]
-              .bytes(first[side] + used, sizes[side] - used)
-              .find_first_not_of('\0') != BytesView::npos)
+      if (!is_zeroes(walk_.worlds[side].bytes(first[side] + used, sizes[side] - used)))
         walk_.is_unsettled("its block is longer in one world, and the rest is in use or was",
                            texts());
     }

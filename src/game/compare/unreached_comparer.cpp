@@ -10,10 +10,6 @@ using ingame::kWorldAddress;
 
 Side other_than(Side side) { return side == kOriginal ? kPatched : kOriginal; }
 
-bool is_zeros(BytesView bytes) {
-  return bytes.empty() || (bytes[0] == 0 && bytes.starts_with(bytes.substr(1)));
-}
-
 // Then offsets from one base could be the same in both worlds.
 bool are_spaced_alike(const Both<std::vector<Block>>& blocks) {
   return std::ranges::equal(blocks[kOriginal], blocks[kPatched], [&](Block ours, Block theirs) {
@@ -189,7 +185,7 @@ std::optional<std::string> UnreachedComparer::meet(Blocks blocks) {
   for (const Block& ours : blocks[kOriginal]) {
     for (const Block& theirs : blocks[kPatched]) {
       if (ours.size == theirs.size ||
-          (!is_zeros(bytes_of(kOriginal, ours)) && !is_zeros(bytes_of(kPatched, theirs))))
+          (!is_zeroes(bytes_of(kOriginal, ours)) && !is_zeroes(bytes_of(kPatched, theirs))))
         return doubt_about(ours, "differs");
     }
   }
@@ -231,7 +227,7 @@ void UnreachedComparer::note_lone(Side side, const Block& block) {
 bool UnreachedComparer::are_alike(Both<Block> blocks) {
   const uint64_t size = std::min(blocks[kOriginal].size, blocks[kPatched].size);
   for (const Side side : kSides) {
-    if (!blocks[side].is_for(size) || !is_zeros(bytes_of(side, blocks[side]).substr(size)))
+    if (!blocks[side].is_for(size) || !is_zeroes(bytes_of(side, blocks[side]).substr(size)))
       return false;
   }
   const Both<uint64_t> at{blocks[kOriginal].payload, blocks[kPatched].payload};

@@ -11,10 +11,6 @@ namespace {
 
 char* at(uint64_t address) { return reinterpret_cast<char*>(address); }
 
-bool is_zero(const char* bytes, uint64_t size) {
-  return BytesView(bytes, size).find_first_not_of('\0') == BytesView::npos;
-}
-
 // Whether zeros are a value of it: an empty one, for a container.
 bool can_be_zeros(const Type& type) {
   if (type.kind == Kind::kArray) return can_be_zeros(*type.element);
@@ -78,7 +74,7 @@ class Converter {
                    Defaults::kNone);
     } else if (kind == Kind::kVariant) {
       convert_variant(match, from, to);
-    } else if (kind == Kind::kUnion && is_zero(from, original.size)) {
+    } else if (kind == Kind::kUnion && is_zeroes({from, original.size})) {
       std::fill_n(at(to), patched.size, '\0');
     } else {
       refuse_change(match);
@@ -107,7 +103,7 @@ class Converter {
 
   static void copy_text(const Match& match, const char* from, uint64_t to) {
     const uint64_t common = std::min(match.size(kOriginal), match.size(kPatched));
-    if (!is_zero(from + common, match.size(kOriginal) - common))
+    if (!is_zeroes({from + common, match.size(kOriginal) - common}))
       refuse_hand_over("it has a text that the patch has no room for");
     std::fill_n(at(to), match.size(kPatched), '\0');
     std::copy_n(from, common, at(to));
@@ -155,7 +151,7 @@ class Converter {
       const char* const source = from + i * value.size(kOriginal);
       const uint64_t target = to + i * value.size(kPatched);
       std::fill_n(at(target), value.size(kPatched), '\0');
-      if (is_zero(source, value.size(kOriginal))) continue;
+      if (is_zeroes({source, value.size(kOriginal)})) continue;
       if (is_free(match, source, to, target)) {
         std::copy_n(source, common, at(target));
       } else {
@@ -182,7 +178,7 @@ class Converter {
     for (uint64_t i = 0; i < match.original().length(); ++i) {
       const char* const source = from + i * element.size(kOriginal);
       const std::optional<uint64_t> index = match.new_index(i);
-      if (!index && !is_zero(source, element.size(kOriginal)))
+      if (!index && !is_zeroes({source, element.size(kOriginal)}))
         refuse_hand_over("the patch shortens an array in it, whose last elements are in use");
       if (index) convert_slot(element, source, to + *index * element.size(kPatched), each);
     }

@@ -123,7 +123,7 @@ class Checker {
     for (const Change* change : changes) {
       if (change->match->size(kOriginal) > size) continue;
       if (change->match->original().is_polymorphic && !has_vtable_pointer(address, size)) continue;
-      if (original_.bytes(address, size).find_first_not_of('\0') == BytesView::npos) return;
+      if (is_zeroes(original_.bytes(address, size))) return;
       refuse_hand_over(
           fmt::format("the patch changes {}, and {} has no known type and may hold one",
                       name_of(*change), place()));

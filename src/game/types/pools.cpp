@@ -39,8 +39,7 @@ bool is_raw_memory_for(const Type& storage, const Type* value) {
 }
 
 bool is_blank(const Type& type, const char* bytes) {
-  if (type.kind != Kind::kStruct)
-    return BytesView(bytes, type.size).find_first_not_of('\0') == BytesView::npos;
+  if (type.kind != Kind::kStruct) return is_zeroes({bytes, type.size});
   return std::ranges::all_of(type.fields, [&](const Field& field) {
     return (field.type->kind == Kind::kPointer && field.type->element == &type) ||
            is_blank(*field.type, bytes + field.offset);

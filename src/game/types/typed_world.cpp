@@ -115,8 +115,7 @@ std::optional<Run> TypedWorld::contents_of(const Block& block, const Type& type,
   const uint64_t offset = address - block.payload;
   if (type.size == 0 || flexible_array_of(type) != nullptr) return std::nullopt;
   const auto is_zero_from = [&](uint64_t size) {
-    return bytes(block.payload + size, block.size - size).find_first_not_of('\0') ==
-           BytesView::npos;
+    return is_zeroes(bytes(block.payload + size, block.size - size));
   };
   std::vector<Run> ways;
   const uint64_t count = block.size / type.size;

@@ -44,10 +44,6 @@ Mapping::Mapping(size_t size)
 
 Mapping::~Mapping() { munmap(bytes_.data(), bytes_.size()); }
 
-bool is_zeroes(std::span<const char> bytes) {
-  return bytes[0] == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0;
-}
-
 std::span<char> map_zeroes_at(uintptr_t address, size_t size) {
   return map(address, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1);
 }

@@ -46,8 +46,6 @@ class Mapping {
   std::span<char> bytes_;
 };
 
-bool is_zeroes(std::span<const char> bytes);
-
 // Maps private zeroes over whatever lies at `address`.
 std::span<char> map_zeroes_at(uintptr_t address, size_t size);
 // The same for all of `file`. It fills in the page tables, so that writing causes no page fault.

@@ -66,8 +66,7 @@ WorkingSet::WorkingSet(const Memory& memory, BoundedTracker& idle)
   for (size_t first = 0; first < memory.pages(); first += kHugePagePages) {
     const size_t pages = std::min(kHugePagePages, memory.pages() - first);
     const bool is_huge = tracker_.is_huge(first);
-    const bool is_unused =
-        is_zeroes(memory.bytes().subspan(first * kPageBytes, pages * kPageBytes));
+    const bool is_unused = is_zeroes({&memory.bytes()[first * kPageBytes], pages * kPageBytes});
     lift_costs_.push_back(pages * (!is_huge ? kSmallLift : is_unused ? 0ns : kHugeLift));
   }
 }

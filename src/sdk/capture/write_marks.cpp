@@ -78,7 +78,7 @@ void WriteMarks::forget() {
 void WriteMarks::prepare_for(std::span<const char> world) {
   for (size_t page = 0; page < pages_.size(); ++page) {
     pages_[page] = {};
-    if (!is_zeroes(world.subspan(page * kPageBytes, kPageBytes))) *cards_of(address_, page) = 0;
+    if (!is_zeroes({&world[page * kPageBytes], kPageBytes})) *cards_of(address_, page) = 0;
   }
 }
 
