@@ -90,4 +90,11 @@ std::vector<bool> find_entries(const elf::File& library, const Code& code) {
   return is_entry;
 }
 
+std::vector<bool> with_jump_targets(const Code& code, std::vector<bool> is_entry) {
+  for (const Instruction& instruction : code) {
+    if (instruction.target != 0) is_entry[code.index_of(instruction.target)] = true;
+  }
+  return is_entry;
+}
+
 }  // namespace tickrec::marks

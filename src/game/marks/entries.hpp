@@ -11,4 +11,7 @@ namespace tickrec::marks {
 // may have data in it, or may work out addresses within a function.
 std::vector<bool> find_entries(const elf::File& library, const Code& code);
 
+// Those, and each instruction that a jump or a call names.
+std::vector<bool> with_jump_targets(const Code& code, std::vector<bool> is_entry);
+
 }  // namespace tickrec::marks

@@ -6,6 +6,7 @@
 
 #include "game/loader/cards.hpp"
 #include "game/marks/assembler.hpp"
+#include "game/marks/entries.hpp"
 #include "game/marks/unrepeatable_stores.hpp"
 
 namespace tickrec::marks {
@@ -52,14 +53,13 @@ class Copier {
       : code_(code),
         live_(live_registers(code)),
         unrepeatable_(find_unrepeatable_stores(code, is_entry)),
-        is_jumped_to_(std::move(is_entry)),
+        is_jumped_to_(with_jump_targets(code, std::move(is_entry))),
         is_marked_(code.size()),
         is_in_tight_loop_(code.size() + 1),
         out_(address) {
     for (size_t index = 0; index < code.size(); ++index) {
       if (code[index].target == 0) continue;
       const size_t target = code.index_of(code[index].target);
-      is_jumped_to_[target] = true;
       if (code[index].flow == Flow::kBranch && index - target < kTightLoopInstructions)
         std::fill_n(is_in_tight_loop_.begin() + target, index - target + 1, true);
     }
@@ -156,7 +156,7 @@ class Copier {
   const Code& code_;
   const std::vector<RegisterSet> live_;
   const std::map<size_t, uint64_t> unrepeatable_;
-  std::vector<bool> is_jumped_to_;
+  const std::vector<bool> is_jumped_to_;
   std::vector<bool> is_marked_;  // By an earlier store's mark.
   std::vector<bool> is_in_tight_loop_;
   std::vector<Jump> jumps_;

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "game/loader/processor_readings.hpp"
+#include "game/marks/entries.hpp"
 
 namespace tickrec::marks {
 namespace {
@@ -99,10 +100,7 @@ class Tracker {
 // one before it ends. At the head of a short, plain loop, those are only what the loop writes.
 std::map<size_t, RegisterSet> changes_on_other_paths(const Code& code,
                                                      const std::vector<bool>& is_entry) {
-  std::vector<bool> is_jumped_to = is_entry;
-  for (const Instruction& instruction : code) {
-    if (instruction.target != 0) is_jumped_to[code.index_of(instruction.target)] = true;
-  }
+  const std::vector<bool> is_jumped_to = with_jump_targets(code, is_entry);
   std::map<size_t, RegisterSet> changes;
   for (size_t index = 0; index < code.size(); ++index) {
     if (is_entry[index]) changes[index] = kEveryRegister;
