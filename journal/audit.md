@@ -14,7 +14,21 @@ It began as the long run, and gained a run each time that promises were left out
 
 ## The last runs
 
-They ran once on fcca743, with seed 1 and 30 cores. `forge` caught all 196 forged records. None had a wrong hash or a lost mark.
+They ran once on 38f6bc0, with seed 1 and 32 cores. `forge` caught all 196 forged records. None had a wrong hash, a wrong verdict or a lost mark.
+**One of the four failed.** This commit was not audited on separate machines.
+
+| Run | Re-runs | Compared with the live room | Slow steps | Result |
+|---|--:|--:|--:|---|
+| Long | 24,499 | 23,808 | 0 of 87,841 | Passed |
+| Upkeep | 17,623 | 16,967 | 0 of 34,959 | Passed |
+| Outage | 18,654 | 18,225 | 0 of 49,524 | Failed on finding 29: 120 of Brawl's 2,700 steps were 2 ms slower, and 33 faster. The p99 was 3.2 ms |
+| Engines | 8,341 | 8,307 | 0 of 13,826 | Passed |
+
+Finding 49 and the audit's mistake on fcca743 did not recur, but neither has been fixed.
+
+### On fcca743
+
+They ran once, with seed 1 and 30 cores. `forge` caught all 196 forged records. None had a wrong hash or a lost mark.
 **Two of the four failed.** This commit was not audited on separate machines.
 
 | Run | Load | Re-runs | Marks | Slow steps | Result |
