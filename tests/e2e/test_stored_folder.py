@@ -1,0 +1,29 @@
+"""A recorder's folder of format 2, which is never made again: every later version must open it."""
+import shutil
+
+from harness import COULD_NOT_RUN, SOURCE, Cluster, wait_until
+
+EDITED, WIDENED = "3f9d20f29e2d9e2298bc", "537160d1b50da1ac1d2d"
+BY_COMMAND, RELEASED = "131339457fde68e51d99", "7b57a5c79b60e2c69d14"
+SESSION_OF_RELEASED = "3933a0db67c3700fae5f079530f6ebd8"
+HASH_OF_STEP_200 = "136593cbe8926904"
+
+
+def test_a_folder_of_format_2_opens_whole(tmp_path):
+    cluster = Cluster(tmp_path / "cluster", recorders=3, gateways=1, budget="10MB")
+    shutil.copytree(SOURCE / "tests/fixtures/data-folder-v2", cluster.recorders[0].data)
+    try:
+        cluster.start()
+        marks = wait_until(lambda: {m["id"]: m for m in cluster.json("marks")["marks"]}, "listed")
+        assert {id: (m["first_step"], m["last_step"]) for id, m in marks.items()} == {
+            EDITED: (100, 200), WIDENED: (50, 200), BY_COMMAND: (30, 60)}
+        assert marks[EDITED]["facts"] == {"owner": "ada", "status": "fixed", "ticket": "ASH-12"}
+        assert (marks[BY_COMMAND]["note"], marks[BY_COMMAND]["tags"]) == ("by command", ["bridge"])
+        assert "was released by" in cluster.tickrec("rerun", RELEASED, code=COULD_NOT_RUN).stderr
+
+        assert cluster.json("rerun", BY_COMMAND)["verdict"] == "identical"
+        for target in [EDITED], [WIDENED], [SESSION_OF_RELEASED, "--from", 0, "--to", 200]:
+            report = cluster.json("rerun", *target, "--hashes")
+            assert (report["verdict"], report["hashes"][-1]) == ("identical", HASH_OF_STEP_200)
+    finally:
+        cluster.close()
