@@ -5,7 +5,6 @@
 
 #include <array>
 
-#include "base/fd.hpp"
 #include "base/text.hpp"
 
 namespace tickrec {
@@ -34,21 +33,53 @@ Bytes read_file(const std::filesystem::path& path) {
   return read_to_end(Fd(::open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + name).get());
 }
 
-void write_file(const std::filesystem::path& path, BytesView content, mode_t mode) {
-  const std::string doing = "write " + printable(path.native());
-  std::string temporary = path.native() + ".XXXXXX";
-  const Fd file(::mkostemp(temporary.data(), O_CLOEXEC), doing);
-  try {
-    write_all(file.get(), content);
-    if (::fchmod(file.get(), mode) != 0 || ::fsync(file.get()) != 0 ||
-        ::rename(temporary.c_str(), path.c_str()) != 0) {
-      fail_errno(doing);
-    }
-  } catch (const Error&) {
-    ::unlink(temporary.c_str());
-    throw;
+Bytes read_start(const std::filesystem::path& path, size_t bytes) {
+  if (std::error_code ignored; !std::filesystem::is_regular_file(path, ignored)) return {};
+  const std::string doing = "read " + printable(path.native());
+  const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC), doing);
+  Bytes start(bytes, '\0');
+  const ssize_t count = TEMP_FAILURE_RETRY(::read(file.get(), start.data(), bytes));
+  if (count < 0) fail_errno(doing);
+  return start.substr(0, count);
+}
+
+OutputFile::OutputFile(const std::filesystem::path& path, mode_t mode)
+    : doing_("write " + printable(path.native())), path_(path), mode_(mode) {
+  std::error_code error;
+  const std::filesystem::file_status there = std::filesystem::status(path, error);
+  if (exists(there) && !is_regular_file(there)) {
+    file_ = Fd(::open(path.c_str(), O_WRONLY | O_NOCTTY | O_CLOEXEC), doing_);
+    return;
   }
-  sync_name(path);
+  if (there.type() == std::filesystem::file_type::none)
+    fail(Cause::kSystem, "could not {}: {}", doing_, error.message());
+  while (std::filesystem::is_symlink(path_))
+    path_ = path_.parent_path() / std::filesystem::read_symlink(path_);
+  std::string draft = path_.native() + ".XXXXXX";
+  file_ = Fd(::mkostemp(draft.data(), O_CLOEXEC), doing_);
+  draft_ = std::move(draft);
+}
+
+OutputFile::~OutputFile() {
+  if (!draft_.empty()) ::unlink(draft_.c_str());
+}
+
+void OutputFile::write(BytesView bytes) { write_all(file_.get(), bytes); }
+
+void OutputFile::finish() {
+  if (draft_.empty()) return;
+  if (::fchmod(file_.get(), mode_) != 0 || ::fsync(file_.get()) != 0 ||
+      ::rename(draft_.c_str(), path_.c_str()) != 0) {
+    fail_errno(doing_);
+  }
+  draft_.clear();
+  sync_name(path_);
+}
+
+void write_file(const std::filesystem::path& path, BytesView content, mode_t mode) {
+  OutputFile file(path, mode);
+  file.write(content);
+  file.finish();
 }
 
 void sync_name(const std::filesystem::path& path) {

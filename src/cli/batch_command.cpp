@@ -10,6 +10,7 @@
 #include "cli/mark_choice.hpp"
 #include "cli/table.hpp"
 #include "cli/target.hpp"
+#include "format/archive.hpp"
 #include "protocol/worker_query.hpp"
 #include "rerun/checks/junit.hpp"
 #include "rerun/file_recording.hpp"
@@ -211,6 +212,8 @@ struct Batch {
 
   Exit run(Context& context) const {
     context.exit_on_error = Exit::kSkip;  // `git bisect run` would blame the commit for any other.
+    if (format::is_archive(junit))
+      fail(Cause::kRefused, "--junit would replace the recording {}", printable(junit));
     rerun::Trial trial{.ignored_paths = ignored_paths,
                        .first_step_is_chosen = from.has_value(),
                        .player = {.afresh = afresh}};

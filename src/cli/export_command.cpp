@@ -1,3 +1,6 @@
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/text.hpp"
@@ -6,6 +9,14 @@
 
 namespace tickrec::cli {
 namespace {
+
+// A terminal or the null device does not count, since nothing is read back from them.
+bool is_standard_output(const std::string& path) {
+  struct stat named{};
+  struct stat output{};
+  return stat(path.c_str(), &named) == 0 && fstat(STDOUT_FILENO, &output) == 0 &&
+         named.st_dev == output.st_dev && named.st_ino == output.st_ino && !S_ISCHR(named.st_mode);
+}
 
 struct Export {
   Target target;
@@ -21,12 +32,42 @@ struct Export {
                    "Leave out the lead-up, aftermath and screenshots");
   }
 
+  // Whether all that the archive at `path` has is still where this command reads from: in the
+  // cluster, in its file, or in the recording beside that.
+  bool has_other_copy(Context& context, const std::filesystem::path& path) const try {
+    const rerun::FileRecording earlier(path);
+    if (earlier.archive().kind() != format::ArchiveKind::kExport || earlier.mark() == nullptr)
+      return false;
+    const std::string mark = to_hex(earlier.mark()->id());
+    Target source{.name = mark};
+    if (names_a_file(target.name)) {
+      std::filesystem::path file = target.name;
+      if (rerun::FileRecording(file).session().id() != earlier.session().id())
+        file.replace_filename(to_hex(earlier.session().id()).append(format::kArchiveExtension));
+      if (equivalent(file, path)) return false;
+      source = {.name = absolute(file), .mark_in_file = mark};
+    }
+    const auto other = source.open(context);
+    return std::ranges::all_of(earlier.holds(), [&](const format::Hold& hold) {
+      return std::ranges::count(other->holds(), hold.id(), &format::Hold::id) > 0;
+    });
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+
   Exit run(Context& context) const {
     const auto recording = target.open(context);
     if (recording->mark() == nullptr) fail(Cause::kNotFound, "the file has no mark to export");
     const MarkId mark(recording->mark()->id());
     const std::string path =
         output.empty() ? fmt::format("{}{}", mark, format::kArchiveExtension) : output;
+    if (is_standard_output(path))
+      fail(Cause::kInvalid, "the export would be mixed with this command's output; name a file");
+    if (format::is_archive(path) && !has_other_copy(context, path)) {
+      fail(Cause::kRefused,
+           "{} may be the only copy of what it has; choose another name, or remove it first",
+           printable(path));
+    }
     Context::progress(fmt::format("Exporting mark {}", mark));
     const uint64_t bytes = rerun::export_mark(
         *recording, window_only ? rerun::Extent::kWindow : rerun::Extent::kEverything, path);

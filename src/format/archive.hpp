@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <map>
 #include <optional>
@@ -16,7 +17,7 @@ constexpr std::string_view kArchiveExtension = ".tickrec";
 
 enum class ArchiveKind : uint32_t {
   kExport = 1,     // Whole or refused: it must end as its writer ended it.
-  kRecording = 2,  // Grows while a room runs, so its last entry may be cut short.
+  kRecording = 2,  // Grows while a room runs, so it may be cut short or have holes.
 };
 
 // Reads an archive. Everything but the objects' bytes is kept in memory.
@@ -25,8 +26,8 @@ class Archive {
   // Returns exactly the bytes asked for, which are always inside the file.
   using ReadAt = std::function<Bytes(uint64_t offset, size_t size)>;
 
-  // Throws kDamaged if it is not an archive, is damaged, or is an export that was cut short; and
-  // kRefused if it is of a newer version.
+  // Throws kDamaged if it is not an archive, has no readable session, or is an export that was cut
+  // short or damaged; and kRefused if it is of a newer version.
   Archive(ReadAt read_at, uint64_t file_bytes);
 
   ArchiveKind kind() const { return kind_; }
@@ -40,6 +41,8 @@ class Archive {
 
   // Where the last whole entry ends.
   uint64_t intact_bytes() const { return intact_bytes_; }
+  // Where a recording's first entry that was left out as damaged is.
+  std::optional<uint64_t> first_damage() const { return first_damage_; }
 
  private:
   friend class ArchiveWriter;
@@ -49,7 +52,12 @@ class Archive {
   };
   void read_header(uint64_t file_bytes);
   bool read_entries(uint64_t file_bytes);
-  Object read_content(Place place, const ObjectId& id) const;
+  void take_entry(uint32_t type, BytesView content);
+  void note_damage(uint64_t offset);
+  uint64_t find_entry_after(uint64_t offset, uint64_t file_bytes) const;
+  void forget_what_lacks_objects();
+  // Nothing if it is damaged.
+  std::optional<Object> read_content(Place place, const ObjectId& id) const;
 
   ReadAt read_at_;
   ArchiveKind kind_{};
@@ -59,7 +67,11 @@ class Archive {
   std::vector<Fact> facts_;
   std::map<ObjectId, Place> objects_;
   uint64_t intact_bytes_ = 0;
+  std::optional<uint64_t> first_damage_;
 };
+
+// Whether a file is there, and starts as an archive does.
+bool is_archive(const std::filesystem::path& path);
 
 // Appends to an archive. Add a piece or a hold after its objects, so that a recording that is cut
 // short names nothing that it lacks. If `write_at` throws, nothing was added, but cut the file to

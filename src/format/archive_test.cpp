@@ -68,6 +68,40 @@ TEST_F(ArchiveTest, ARecordingGoesOnFromItsLastWholeEntry) {
   EXPECT_EQ(open(file_).pieces().size(), 1);
 }
 
+TEST_F(ArchiveTest, ARecordingKeepsItsMarkWhateverBecomesOfTheBytesAfterIt) {
+  ArchiveWriter writer = write(ArchiveKind::kRecording);
+  Hold hold;
+  *hold.add_pieces() = log_.piece;
+  writer.add(hold);
+  const size_t synced = file_.size();
+  const Packed later = pack(Piece::LOG, {Step(10), Step(19)}, {Object("ten more steps")});
+  writer.add(later.objects[0]);
+  writer.add(later.piece);
+  for (size_t at = synced; at < file_.size(); ++at) {
+    const Archive archive = open(file_.substr(0, at) + Bytes(file_.size() - at + 4096, '\0'));
+    ASSERT_EQ(archive.holds().size(), 1) << at;
+    for (const Piece& piece : archive.pieces())
+      EXPECT_TRUE(archive.object(ObjectId(piece.objects(0)))) << at;
+  }
+}
+
+TEST_F(ArchiveTest, AHoleInARecordingCostsOnlyWhatItTouches) {
+  ArchiveWriter writer = write(ArchiveKind::kRecording);
+  const size_t hole = file_.size();
+  const Packed lost = pack(Piece::LOG, {Step(10), Step(19)}, {Object(Bytes(3'000'000, 'x'))});
+  const Packed last = pack(Piece::LOG, {Step(20), Step(29)}, {Object("ten more steps")});
+  for (const Packed& run : {lost, last}) {
+    writer.add(run.objects[0]);
+    writer.add(run.piece);
+  }
+  file_.replace(hole, 4096, 4096, '\0');
+  const Archive archive = open(file_);
+  EXPECT_EQ(archive.first_damage(), hole);
+  ASSERT_EQ(archive.pieces().size(), 2);
+  EXPECT_EQ(archive.pieces()[1].steps().first(), 20);
+  EXPECT_EQ(archive.object(last.objects[0].id())->content(), "ten more steps");
+}
+
 TEST_F(ArchiveTest, ARecordingNeverGivesADamagedObject) {
   write(ArchiveKind::kRecording);
   file_[file_.find("nine steps")] = 'f';

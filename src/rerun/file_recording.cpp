@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/log.hpp"
 #include "base/text.hpp"
 #include "format/missing_log.hpp"
 
@@ -59,6 +60,10 @@ format::LogAccount account_of(const format::Archive& archive) {
 
 FileRecording::FileRecording(const std::filesystem::path& path, const std::string& mark)
     : file_(open_regular_file(path)), archive_(read_archive(file_.get(), path)) {
+  if (const std::optional<uint64_t> offset = archive_.first_damage()) {
+    log::warning("part of the recording is damaged, as by a power cut, and is left out", "file",
+                 printable(path.string()), "from_byte", *offset);
+  }
   const Bytes id = mark_named(archive_, mark);
   std::vector<format::Hold> holds = archive_.holds();
   std::vector<format::Fact> facts = archive_.facts();

@@ -1,7 +1,5 @@
 #include "rerun/transfer.hpp"
 
-#include <fcntl.h>
-
 #include <algorithm>
 
 #include "base/files.hpp"
@@ -31,8 +29,8 @@ std::vector<Hold> holds_to_move(const Recording& recording, Extent extent) {
   return holds;
 }
 
-uint64_t write_archive(Recording& recording, const std::vector<Hold>& holds, int fd) {
-  format::ArchiveWriter archive([&](uint64_t /*offset*/, BytesView bytes) { write_all(fd, bytes); },
+uint64_t write_archive(Recording& recording, const std::vector<Hold>& holds, OutputFile& file) {
+  format::ArchiveWriter archive([&](uint64_t /*offset*/, BytesView bytes) { file.write(bytes); },
                                 format::ArchiveKind::kExport, recording.session());
   for (const Hold& hold : holds) {
     std::vector<protocol::Wanted> wanted;
@@ -46,7 +44,7 @@ uint64_t write_archive(Recording& recording, const std::vector<Hold>& holds, int
   }
   for (const format::Fact& fact : recording.facts()) archive.add(fact);
   archive.finish();
-  if (fsync(fd) != 0) fail_errno("write the export");
+  file.finish();
   return archive.size();
 }
 
@@ -77,18 +75,8 @@ void restore_edits(std::vector<format::Fact> facts, const MarkId& mark, const Cl
 
 uint64_t export_mark(Recording& recording, Extent extent, const std::filesystem::path& path) {
   const std::vector<Hold> holds = holds_to_move(recording, extent);
-  const std::filesystem::path partial = fmt::format("{}.{}.partial", path.string(), getpid());
-  const Fd file(open(partial.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600),
-                "write " + path.string());
-  try {
-    const uint64_t size = write_archive(recording, holds, file.get());
-    if (rename(partial.c_str(), path.c_str()) != 0) fail_errno("write " + path.string());
-    sync_name(path);  // The mark may be released next, leaving this as its only copy.
-    return size;
-  } catch (const Error&) {
-    unlink(partial.c_str());
-    throw;
-  }
+  OutputFile file(path, 0600);
+  return write_archive(recording, holds, file);
 }
 
 Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copies) {

@@ -1,5 +1,6 @@
 #include "uplink/folder.hpp"
 
+#include "base/text.hpp"
 #include "os/signal.hpp"
 
 namespace tickrec::uplink {
@@ -50,7 +51,11 @@ Folder::Folder(os::Host& machine, const os::Path& folder, const SessionId& sessi
 
 UplinkOptions Folder::options() const {
   // With one copy a waypoint would cost as much as a base, so none comes between them.
-  return {.recorders = {path_}, .copies = 1, .base_interval_s = 60, .waypoint_interval_s = 60};
+  // An address travels as text, which a path need not be.
+  return {.recorders = {printable(path_.native())},
+          .copies = 1,
+          .base_interval_s = 60,
+          .waypoint_interval_s = 60};
 }
 
 os::Task<Bytes> Folder::call(os::Address /*to*/, Bytes request, os::Duration /*timeout*/,
@@ -68,11 +73,13 @@ format::Archive Folder::read() const {
   return {std::bind_front(&os::File::read, file_), file_->size()};
 }
 
-void Folder::resume() {
+void Folder::resume() try {
   const format::Archive recording = read();
-  file_->truncate(recording.intact_bytes());
   archive_.emplace(std::bind_front(&os::File::write, file_), recording);
   for (const format::Hold& hold : recording.holds()) holds_.emplace(hold.id());
+} catch (const Error& error) {
+  // The last uplink never got the first entry written, so there is nothing to go on from.
+  if (error.cause() != Cause::kDamaged) throw;
 }
 
 template <typename Request>
@@ -80,8 +87,10 @@ typename Request::Reply Folder::take_objects(
     const Request& request, const format::SessionInfo& session,
     const google::protobuf::RepeatedPtrField<format::Piece>& pieces) {
   require_sound_disk();
-  // A write that failed may have left part of an entry behind.
-  file_->truncate(archive_ ? archive_->size() : 0);
+  // A write that failed may have left part of an entry behind. Cutting a file that needs none
+  // would have ext4 record its size ahead of its data.
+  const uint64_t whole_bytes = archive_ ? archive_->size() : 0;
+  if (file_->size() > whole_bytes) file_->truncate(whole_bytes);
   if (!archive_)
     archive_.emplace(std::bind_front(&os::File::write, file_), format::ArchiveKind::kRecording,
                      session);

@@ -96,6 +96,7 @@ class Desk:
 
     def rerun_export(self, mark: Event) -> None:
         file, is_old = self.machine.data / "export.tickrec", not self.machine.is_upgraded()
+        file.unlink(missing_ok=True)
         _, outcome = self.machine.tickrec("export", mark["mark"], "-o", file)
         self.note("export", mark=mark["mark"], **outcome)
         if outcome["code"] == 0:

@@ -1,0 +1,54 @@
+"""A room that records to a folder keeps its saved marks, whatever becomes of the rest."""
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from duel import Desk
+from harness import BIN, Program, clean_environment, wait_until
+
+
+@pytest.mark.parametrize("tail", [bytes(10), bytes(100_000), b"\xff" * 5000, b"\x02\0\0\0" * 999],
+                         ids=["few_zeroes", "zeroes", "ones", "like_entries"])
+def test_a_saved_mark_outlives_what_a_power_cut_leaves_after_it(tmp_path, tail):
+    desk = Desk(tmp_path)
+    room = desk.record()
+    spoilt = tmp_path / "spoilt.tickrec"
+    spoilt.write_bytes(room.file.read_bytes() + tail)
+    assert desk.json("rerun", spoilt, "--hashes")["hashes"] == [room.hashes[step]
+                                                                for step in range(100, 201)]
+    desk.tickrec("export", spoilt, "-o", tmp_path / "mark.tickrec")
+
+
+def start_room(tmp_path, folder):
+    arguments = [BIN / "synthetic-room", "--folder", folder, "--players", 1, "--mark", 10,
+                 "--mark", 60]
+    return Program(tmp_path, "room", arguments, clean_environment(tmp_path)).start()
+
+
+def test_a_folder_whose_name_is_not_utf8_outlives_its_uplink(tmp_path):
+    room = start_room(tmp_path, tmp_path / os.fsdecode(b"d\xe9g\xe2ts"))
+    try:
+        room.wait_for("answer")
+        os.kill(room.children()[0], signal.SIGKILL)
+        wait_until(lambda: len(room.events("answer")) == 2, "the next press is answered", 60)
+        assert room.events("answer")[1]["holders"]
+    finally:
+        room.kill()
+
+
+def test_an_uplink_goes_on_from_a_file_whose_first_entry_was_cut(tmp_path):
+    room = start_room(tmp_path, tmp_path / "folder")
+    try:
+        file, = wait_until(lambda: [path for path in Path(tmp_path, "folder").glob("*.tickrec")
+                                    if path.stat().st_size > 1000], "the file has begun")
+        uplink, = room.children()
+        os.kill(uplink, signal.SIGSTOP)
+        wait_until(lambda: ") T " in Path(f"/proc/{uplink}/stat").read_text(), "it has stopped")
+        os.truncate(file, 100)
+        os.kill(uplink, signal.SIGKILL)
+        mark = room.wait_for("answer", 2)[1]["mark"]
+        assert Desk(tmp_path).json("rerun", file, "--mark", mark)["verdict"] == "identical"
+    finally:
+        room.kill()
