@@ -22,10 +22,9 @@ constexpr os::Duration kStartTimeout = std::chrono::minutes(2);
 // Too short to be seen in a line of progress.
 constexpr int kNapMs = 40;
 
-// Of addresses: the loader reserves room for the largest world, and a hand-over maps several.
-uint64_t memory_limit(uint64_t world_bytes) {
-  return limits::kWorldBytes + 2048 * limits::kMiB + 3 * std::min(world_bytes, limits::kWorldBytes);
-}
+// Of addresses: the loader reserves room for the largest world, and a hand-over maps several. Any
+// world may grow to the largest size, in the live room or in a patch.
+constexpr uint64_t kAddressBytes = 4 * limits::kWorldBytes + 2048 * limits::kMiB;
 
 Fd read_only(int fd) {
   return {open(fmt::format("/proc/self/fd/{}", fd).c_str(), O_RDONLY | O_CLOEXEC), "share a file"};
@@ -37,10 +36,9 @@ std::string text_of(os::Duration duration) {
 
 }  // namespace
 
-Player::Player(const PlayerOptions& options, uint64_t world_bytes,
-               const std::shared_ptr<WorldFile>& file, const Player* original)
+Player::Player(const PlayerOptions& options, const std::shared_ptr<WorldFile>& file,
+               const Player* original)
     : options_(options),
-      memory_bytes_(memory_limit(world_bytes)),
       is_patched_(original != nullptr),
       library_(memfd_create("tickrec-game", MFD_CLOEXEC), "make a memory file"),
       world_(file ? file : std::make_shared<WorldFile>()) {
@@ -78,7 +76,7 @@ void Player::start(int world_fd, const Player* original) {
                                {kSignalFd, child_signals.get()},
                                {kWorldFd, world_fd}},
                        .own_session = options_.debuggable};
-  if (options_.sandboxed) child.arguments.push_back(fmt::format("--sandbox={}", memory_bytes_));
+  if (options_.sandboxed) child.arguments.push_back(fmt::format("--sandbox={}", kAddressBytes));
   if (options_.debuggable) child.arguments.emplace_back("--debuggable");
   const Fd original_library = original != nullptr ? read_only(original->library_.get()) : Fd();
   if (original_library) {

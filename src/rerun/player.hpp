@@ -34,10 +34,10 @@ struct PlayerOptions {
 // is exactly the step that was last received, however far ahead the child has run.
 class Player {
  public:
-  // `world_bytes` sets its memory limit. It can only read `file`, and has a new one of its own
-  // if that is null. A patched build can read the library of its `original`.
-  Player(const PlayerOptions& options, uint64_t world_bytes,
-         const std::shared_ptr<WorldFile>& file = nullptr, const Player* original = nullptr);
+  // It can only read `file`, and has a new one of its own if that is null. A patched build can read
+  // the library of its `original`.
+  explicit Player(const PlayerOptions& options, const std::shared_ptr<WorldFile>& file = nullptr,
+                  const Player* original = nullptr);
 
   WatchedWorld& world() { return world_; }
   const WatchedWorld& world() const { return world_; }
@@ -76,7 +76,6 @@ class Player {
   std::string how_it_ended();
 
   const PlayerOptions options_;
-  const uint64_t memory_bytes_;
   const bool is_patched_;
   Fd library_;
   WatchedWorld world_;

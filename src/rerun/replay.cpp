@@ -23,7 +23,7 @@ Replay::Replay(Recording& recording, StepRange steps, const ReplayOptions& optio
     : session_(recording.session()),
       steps_(steps),
       options_(options),
-      player_(std::make_unique<Player>(options.player, session_.world_bytes())),
+      player_(std::make_unique<Player>(options.player)),
       patched_player_(patched != nullptr ? start_patched(*patched) : nullptr),
       opening_(open_steps(recording, steps_to_open(recording, steps, options),
                           options.watch ? format::DebugInfo::kWith : options.debug_info,
@@ -46,8 +46,7 @@ Replay::Replay(const format::SessionInfo& session, Snapshot snapshot, Step last,
     : session_(session),
       steps_{snapshot.step, last},
       options_(options),
-      player_(
-          std::make_unique<Player>(options.player, session_.world_bytes(), snapshot.world.file)),
+      player_(std::make_unique<Player>(options.player, snapshot.world.file)),
       patched_player_(patched != nullptr ? start_patched(*patched) : nullptr),
       opening_{snapshot.step, snapshot.world.file_hash, std::move(snapshot.library),
                std::move(snapshot.log_cursor)},
@@ -71,7 +70,7 @@ Replay::Replay(const format::SessionInfo& session, NewRoom room, Step last,
       seed_(room.seed),
       steps_{Step(0), last},
       options_(options),
-      player_(std::make_unique<Player>(options.player, session_.world_bytes())),
+      player_(std::make_unique<Player>(options.player)),
       patched_player_(patched != nullptr ? start_patched(*patched) : nullptr),
       opening_{Step(0), {}, std::move(room.library), std::move(room.log_cursor)},
       program_(std::move(room.program)) {
@@ -134,9 +133,8 @@ Replay::Replay(Replay& original, Bytes library)
 }
 
 std::unique_ptr<Player> Replay::start_patched(const Bytes& library) const {
-  auto player =
-      std::make_unique<Player>(options_.player, session_.world_bytes(),
-                               takes_over() ? player_->world().file() : nullptr, player_.get());
+  auto player = std::make_unique<Player>(
+      options_.player, takes_over() ? player_->world().file() : nullptr, player_.get());
   player->load(library);
   player->flush();
   return player;

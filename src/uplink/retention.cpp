@@ -108,7 +108,7 @@ bool Retention::is_on_recorders(const Entry& entry) const {
 
 void Retention::shed_checkpoints(Step anchor) {
   const UplinkOptions& options = session_.options;
-  const uint64_t limit = options.checkpoint_buffer_bytes + 2 * session_.info.world_bytes();
+  const uint64_t limit = options.checkpoint_buffer_bytes + 2 * session_.room.world_bytes();
   const auto bytes = [&] {
     return history_.resident_bytes(Piece::BASE) + history_.resident_bytes(Piece::SHORTCUT);
   };

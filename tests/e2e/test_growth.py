@@ -38,6 +38,13 @@ def test_it_reruns_exactly_from_before_and_after_it_grew(tmp_path, variant, mark
     assert desk.json("rerun", recording.file, "--from", first)["verdict"] == "identical"
 
 
+def test_a_world_that_has_grown_to_gigabytes_reruns(tmp_path):
+    desk = Desk(tmp_path)
+    recording = desk.record("vast", sprawler("original"))
+    report = desk.json("rerun", recording.file, "--hashes", "--step-timeout", "5min")
+    assert report["hashes"][-1] == recording.hashes[200]
+
+
 def test_a_mark_in_a_cluster_has_the_grown_world(cluster):
     recording = record_in(cluster, game=sprawler("original"))
     expect_live_hashes(cluster.json("rerun", recording.mark, "--hashes", "--full-hash"), recording)

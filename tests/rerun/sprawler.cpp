@@ -74,6 +74,7 @@ struct World {
     total += static_cast<uint64_t>(++arena[number * 4001 % kArenaBytes] + land[number]);
     if (quirk == "addresses") total = total * 31 + reinterpret_cast<uintptr_t>(houses.back().get());
     if (quirk == "crash" && number == 190) land.reserve(5ULL << 30);
+    if (quirk == "vast" && number == 200) land.reserve(2'600'000'000);
     try_the_rest_of_mmap();
   }
 

@@ -53,6 +53,7 @@ class FakeRoom::Feed : public shared_memory::RoomFeed {
     if (const auto press = room_.unanswered_.extract(mark)) room_.on_answer(press.mapped(), answer);
   }
 
+  uint64_t world_bytes() const override { return room_.start_.world_bytes + room_.grown_bytes; }
   std::vector<Step> checkpoints() const override {
     std::vector<Step> steps;
     for (Step step = room_.step() - room_.remembered_steps(); step <= room_.step(); ++step) {

@@ -4,7 +4,6 @@
 
 #include <filesystem>
 
-#include "base/limits.hpp"
 #include "game/runtime/exchange.hpp"
 
 namespace tickrec::doctor {
@@ -32,7 +31,7 @@ rerun::PlayerOptions options_for(GameProcess::Setting setting, os::Duration step
 }  // namespace
 
 GameProcess::GameProcess(const types::Program& program, Setting setting, os::Duration step_timeout)
-    : program_(program), player_(options_for(setting, step_timeout), limits::kWorldBytes) {
+    : program_(program), player_(options_for(setting, step_timeout)) {
   player_.load(program.file().bytes());
 }
 

@@ -168,6 +168,7 @@ void Checkpointer::copy() {
     if (!step) return;
     const std::span<const uint64_t> hashes = mirror_.block_hashes(*step);
     chunk_hashes_[*step].assign(hashes.begin(), hashes.end());
+    world_bytes_ = mirror_.world_bytes(*step);
   }
 
   spent_copying_ += shared_.transfer.time_to_fill;

@@ -23,6 +23,7 @@ class Checkpointer {
   ~Checkpointer();
 
   std::vector<Step> steps() const;
+  uint64_t world_bytes() const { return world_bytes_; }
   void confirm_base();
   void want_checkpoint();
   void hurry_base() { base_hurried_ = true; }
@@ -80,6 +81,7 @@ class Checkpointer {
   capture::Mirror mirror_;
   Step due_;
   capture::Duration spent_copying_{};
+  std::atomic<uint64_t> world_bytes_ = start_.world_bytes;
   std::atomic<bool> wanted_ = true;
   std::atomic<bool> base_confirmed_ = false;
   std::atomic<bool> lacks_pages_ = false;  // A job needed some that the mirror had let go.

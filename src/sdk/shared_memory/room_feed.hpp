@@ -23,6 +23,8 @@ class RoomFeed {
   // Once this says exited or crashed, read_steps() and read_presses() have all there will be.
   virtual RoomState state() = 0;
   virtual RoomStats stats() const = 0;
+  // As of the newest checkpoint. A world may have grown since start().
+  virtual uint64_t world_bytes() const { return start().world_bytes; }
   // The game's own time on the tick thread for a step, lately. 0 if that is not known.
   virtual uint32_t step_cpu_us() const { return 0; }
 

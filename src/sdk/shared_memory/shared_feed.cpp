@@ -58,6 +58,7 @@ class Feed final : public SharedFeed {
             std::min(shared_.set_up_bytes, limits::kSetUpReadingBytes)};
   }
   RoomStats stats() const override { return shared_.counters.read(); }
+  uint64_t world_bytes() const override { return checkpointer_.world_bytes(); }
   uint32_t step_cpu_us() const override { return shared_.counters.step_cpu_us; }
 
   RoomState state() override {
