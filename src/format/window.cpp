@@ -1,6 +1,9 @@
 #include "format/window.hpp"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
+#include <set>
 
 #include "base/step_set.hpp"
 #include "format/missing_log.hpp"
@@ -30,6 +33,23 @@ PieceList in_order(const std::vector<Piece>& pieces, Piece::Kind kind, Step last
   return useful;
 }
 
+// Those of `pieces` that have the one step of a run of `log`, in another object.
+std::vector<Piece> twins_of(const std::vector<Piece>& log, const std::vector<Piece>& pieces) {
+  const auto is_one_step = [](const Piece& piece) {
+    return piece.kind() == Piece::LOG && first_of(&piece) == last_of(&piece) &&
+           !piece.objects().empty();
+  };
+  std::map<Step, std::set<Bytes>> known;
+  for (const Piece& run : log | std::views::filter(is_one_step))
+    known[first_of(&run)].insert(run.objects(0));
+  std::vector<Piece> twins;
+  for (const Piece& run : pieces | std::views::filter(is_one_step)) {
+    const auto step = known.find(first_of(&run));
+    if (step != known.end() && step->second.insert(run.objects(0)).second) twins.push_back(run);
+  }
+  return twins;
+}
+
 const Piece* last_within(const PieceList& checkpoints, StepRange steps) {
   const auto after = std::ranges::upper_bound(checkpoints, steps.last, {}, first_of);
   if (after == checkpoints.begin() || first_of(after[-1]) < steps.first) return nullptr;
@@ -39,7 +59,8 @@ const Piece* last_within(const PieceList& checkpoints, StepRange steps) {
 class Planner {
  public:
   Planner(const std::vector<Piece>& pieces, StepRange asked, const LogAccount& account)
-      : account_(account),
+      : pieces_(pieces),
+        account_(account),
         runs_(in_order(pieces, Piece::LOG, asked.last)),
         bases_(in_order(pieces, Piece::BASE, asked.last)),
         shortcuts_(in_order(pieces, Piece::SHORTCUT, asked.last)),
@@ -102,11 +123,16 @@ class Planner {
     for (const Piece* run : runs_) {
       if (last_of(run) >= start) plan_.log.push_back(*run);
     }
+    plan_.twins = twins_of(plan_.log, pieces_);
   }
 
   void find_guarantee(StepRange runnable) {
     for (const Piece& run : plan_.log) {
       for (const Steps& steps : run.unhashed()) add_unhashed(to_range(steps), runnable);
+      for (const Piece& twin : plan_.twins) {
+        if (first_of(&twin) == first_of(&run) && !twin.unhashed().empty())
+          add_unhashed(to_range(twin.steps()), runnable);
+      }
     }
     plan_.guaranteed = plan_.guaranteed_for(runnable.last);
   }
@@ -168,6 +194,7 @@ class Planner {
     return std::move(missing.why);
   }
 
+  const std::vector<Piece>& pieces_;
   const LogAccount& account_;
   std::optional<Step> newest_;  // Of all the log, not only of `runs_`.
   PieceList runs_;
@@ -198,6 +225,7 @@ std::vector<Piece> WindowPlan::pieces() const {
   all.insert(all.end(), remains.begin(), remains.end());
   if (runnable) all.push_back(base ? *base : checkpoint());
   all.insert(all.end(), log.begin(), log.end());
+  all.insert(all.end(), twins.begin(), twins.end());
   return all;
 }
 

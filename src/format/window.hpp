@@ -29,6 +29,9 @@ struct WindowPlan {
   // In order, from the step of `base` (or of `shortcut`, if there is no base) to the last step.
   // Runs may reach outside those steps.
   std::vector<Piece> log;
+  // Other runs of a step that is alone in one of `log`. A hang's mark stores the step that is
+  // stuck, and the room stores it again if it ends. Only their content tells which is which.
+  std::vector<Piece> twins;
 
   std::vector<StepRange> gaps;      // Steps of `asked` that have no record.
   std::vector<StepRange> unhashed;  // Steps of `runnable` that have no hash.
@@ -41,7 +44,8 @@ struct WindowPlan {
   std::optional<StepRange> guaranteed_for(Step step) const;
   // The nearest checkpoint. Only for a runnable plan.
   const Piece& checkpoint() const { return shortcut ? *shortcut : base.value(); }
-  // What a hold keeps: the build, the base (or else the shortcut), the log and the remains.
+  // What a hold keeps: the build, the base (or else the shortcut), the log with its twins, and
+  // the remains.
   std::vector<Piece> pieces() const;
 };
 

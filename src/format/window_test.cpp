@@ -33,6 +33,19 @@ class Window : public testing::Test {
   std::vector<Piece> pieces;
 };
 
+TEST_F(Window, AHoldKeepsBothRunsOfAStepThatHungAndThenEnded) {
+  base(0);
+  log(0, 49);
+  for (const char* object : {"stuck", "ended", "stuck"})
+    add(Piece::LOG, 50, 50).add_objects(object);
+  log(51, 99);
+  const Hold hold = hold_for(plan(0, 99));
+  std::vector<Bytes> objects;
+  for (const Piece& piece : hold.pieces())
+    objects.insert(objects.end(), piece.objects().begin(), piece.objects().end());
+  EXPECT_THAT(objects, ElementsAre("stuck", "ended"));
+}
+
 TEST_F(Window, AMarkJustAfterACheckpointKeepsItsLeadUp) {
   log(0, 199);
   for (const uint64_t step : {0, 60, 120}) base(step);

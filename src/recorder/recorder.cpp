@@ -224,6 +224,8 @@ class Recorder::Service {
     const std::set<ObjectId> missing = co_await store_->store(std::move(request));
     for (const ObjectId& id : missing) reply.add_missing(id.bytes());
     if (!missing.empty()) reply.set_pause_ms(awaited_.pause() / 1ms);
+    const StoredSession* stored = store_->history.find(session);
+    reply.set_lacks_build(stored == nullptr || stored->shelf(format::Piece::BUILD).empty());
     if (borrow) borrower_->borrow(session, {missing.begin(), missing.end()});
     co_return reply;
   }

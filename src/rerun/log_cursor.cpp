@@ -38,8 +38,12 @@ std::vector<protocol::Wanted> LogCursor::next_wanted() const {
 void LogCursor::take_next(const Objects& objects) {
   for (const protocol::Wanted& run : next_wanted()) {
     try {
-      std::ranges::move(reader_.read(objects.at(run.id).content()), std::back_inserter(records_));
+      const bool is_one_step = format::to_range(unread_.front().steps()).count() == 1;
+      const format::Object& listed = objects.at(run.id);
+      const format::Object best = is_one_step ? recording_->finished_twin_of(listed) : listed;
+      std::ranges::move(reader_.read(best.content()), std::back_inserter(records_));
     } catch (const Error& error) {
+      if (error.cause() == Cause::kDenied) throw;
       fail(Cause::kRefused, "{}; a re-run never guesses, so choose steps on one side of that",
            error.what());
     }

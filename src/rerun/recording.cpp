@@ -21,6 +21,10 @@ bool names(const format::Piece& piece, const ObjectId& id) {
   return std::ranges::find(piece.objects(), id.view()) != piece.objects().end();
 }
 
+bool is_run_of(const format::Piece& piece, StepRange steps) {
+  return piece.kind() == format::Piece::LOG && format::to_range(piece.steps()) == steps;
+}
+
 }  // namespace
 
 void Recording::choose_mark(std::vector<format::Hold> holds, std::vector<format::Fact> facts) {
@@ -90,11 +94,37 @@ const Bytes& Recording::set_up_readings() {
   return set_up_readings_.emplace(std::move(readings));
 }
 
-// The log is asked, and not the mark's origin, which an import replaces.
+format::Object Recording::finished_twin_of(format::Object run) {
+  const StepRecord record = format::decode_run(run.content()).back();
+  if (record.messages) return run;
+  const StepRange steps{record.step, record.step};
+  std::vector<protocol::Wanted> wanted;
+  for (const format::Piece& piece : pieces_around(steps)) {
+    if (is_run_of(piece, steps) && !names(piece, run.id()))
+      wanted.push_back({ObjectId(piece.objects(0)), piece.bytes()});
+  }
+  const auto take_if_finished = [&](format::Object twin) {
+    if (format::decode_run(twin.content()).back().messages) run = std::move(twin);
+  };
+  fetch(std::move(wanted), take_if_finished, {});
+  return run;
+}
+
+// The log is asked, and not the mark's origin, which an import replaces. The holds of the window
+// are asked first, since a hang's mark is of the step as it was stuck, even if it ended later.
 const std::optional<StepRecord>& Recording::unfinished_step() {
   if (mark() == nullptr || std::exchange(has_read_last_step_, true)) return unfinished_;
   const Step last = window().last;
-  const format::Piece last_run = plan({last, last}).log.back();
+  std::vector<format::Piece> held;
+  for (const format::Hold& hold : holds_) {
+    if (format::is_window(hold.purpose()))
+      held.insert(held.end(), hold.pieces().begin(), hold.pieces().end());
+  }
+  format::WindowPlan own = format::plan_window(held, {last, last});
+  if (!own.whole()) own = plan({last, last});
+  const format::Piece& last_run = own.log.back();
+  const auto is_its_twin = [&](const format::Piece& twin) { return is_run_of(twin, {last, last}); };
+  if (std::ranges::any_of(own.twins, is_its_twin)) return unfinished_;
   const std::vector<protocol::Wanted> wanted{{ObjectId(last_run.objects(0)), last_run.bytes()}};
   const auto read = [&](const format::Object& run) {
     for (const StepRecord& record : format::decode_run(run.content())) {

@@ -224,6 +224,9 @@ class TrialRun {
     Stop* const stop = original_.stop ? &*original_.stop : nullptr;
     if (stop == nullptr || stop->kind == Stop::Kind::kDiverged || !finished_live) return;
     if (stop->kind == Stop::Kind::kHung) {
+      // The mark is of this hang, though the live room came out of it in the end.
+      if (stop->step == trial_.steps.last && recording_.unfinished_step_after(stop->step - 1))
+        return;
       fail(Cause::kUnavailable, "the game {}; allow it longer with --step-timeout", stop->how);
     }
     *stop = {Stop::Kind::kDiverged, stop->step, stop->how + ", which the live room finished"};

@@ -12,11 +12,11 @@ namespace {
 constexpr uint64_t kBatchBytes = 256 * limits::kKiB;
 constexpr std::string_view kBufferFull = "uplink_buffer_full";
 
-// Lower goes first.
+// Lower goes first. Frames are tiny, and a client whose frames wait too long can send no more.
 constexpr int kRoutineScreenshot = 2;
 int sending_rank(const Entry* entry) {
-  if (entry->essential) return 0;
-  return entry->kind() == format::Piece::FRAMES ? 1 : kRoutineScreenshot;
+  if (entry->kind() == format::Piece::FRAMES) return 0;
+  return entry->essential ? 1 : kRoutineScreenshot;
 }
 
 // Lower is shed first. Freeing a stored piece loses nothing, and one whose receipt never came may
@@ -173,14 +173,21 @@ os::Task<> ClientPieces::send(os::Address to, std::vector<Entry*> batch) {
   const auto urgency = sending_rank(batch.front()) < kRoutineScreenshot ? protocol::Urgency::kExtra
                                                                         : protocol::Urgency::kSpare;
   auto reply = co_await os::attempt(object_sender_.deliver(to, std::move(request), urgency));
-  if (!reply || !reply->missing().empty()) {
+  if (!reply) {
     streams_.suspect(to);
     co_await os::sleep(session_.loop(), std::chrono::milliseconds(200));
     co_return;
   }
   if (Stream* stream = streams_.find(to)) stream->note_stored(*reply, numbers);
+  pins.clear();
+  // What is still missing cannot be sent, and must not hold up the rest, which goes again.
   for (Entry* entry : batch) {
-    if (!entry->stored) settle(*entry, "");
+    const auto& objects = entry->piece.objects();
+    if (std::ranges::find_first_of(objects, reply->missing()) != objects.end()) {
+      settle(*entry, "invalid");
+    } else if (reply->missing().empty() && !entry->stored) {
+      settle(*entry, "");
+    }
   }
 }
 

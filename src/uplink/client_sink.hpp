@@ -26,7 +26,8 @@ class ClientSink {
 
   enum class Importance : uint8_t {
     kRoutine,
-    kWithPress,  // An F8's own screenshot: the first to be sent and the last to be dropped.
+    kWithPress,  // An F8's own screenshot: the first screenshot to be sent and the last to be
+                 // dropped.
   };
 
   virtual ~ClientSink() = default;

@@ -11,17 +11,20 @@ using format::Piece;
 // The ten minutes before are a luxury: they must not be why a later F8 is refused.
 constexpr double kShareForLeadUp = 0.5;
 
-// The steps from the window's first to the end of the aftermath.
-StepRange with_aftermath(const LiveSession& session, const SpooledMark& mark) {
-  const StepRange window = format::to_range(mark.asked());
-  return {window.first, window.last + session.steps_in(session.options.aftermath_s)};
-}
-
 // The first of `wanted`'s steps that the log reaches with no gap.
 StepRange logged_part(const std::vector<Piece>& pieces, StepRange wanted) {
   const format::WindowPlan plan = format::plan_window(pieces, wanted);
   if (!plan.gaps.empty()) wanted.last = std::max(wanted.first, plan.gaps.front().first - 1);
   return wanted;
+}
+
+bool is_in_window_hold(const Piece& run, const SpooledMark& mark) {
+  const StepRange held = format::to_range(mark.window_log());
+  const StepRange steps = format::to_range(run.steps());
+  // Of a step that hung, that hold has only the beginning.
+  if (!mark.unfinished_run().empty() && steps.contains(held.last))
+    return ObjectId(run.objects(0)) == format::object_id(mark.unfinished_run());
+  return held.contains(steps.first) && held.contains(steps.last);
 }
 
 // A hold for `steps`, with only the bases and the log outside the acknowledged hold's.
@@ -35,12 +38,11 @@ Hold extension(const SpooledMark& mark, std::vector<Piece> pieces, StepRange ste
   if (!plan.runnable) return {};
   Hold hold = format::hold_for(plan);
   hold.clear_pieces();
-  const StepRange held = format::to_range(mark.window_log());
   for (const Piece& piece : plan.pieces()) {
     const StepRange covered = format::to_range(piece.steps());
     const bool is_new =
         piece.kind() == Piece::LOG
-            ? !covered.overlaps(held)
+            ? !is_in_window_hold(piece, mark)
             : piece.kind() == Piece::BASE && covered.first.number() != mark.window_base();
     if (is_new) *hold.add_pieces() = piece;
   }
@@ -75,6 +77,13 @@ Hold addition(const SpooledMark& mark, const std::vector<Piece>& pieces, Predica
   return hold;
 }
 
+bool was_late(const Piece& piece, const SpooledMark& mark) {
+  return piece.kind() == Piece::SCREENSHOT &&
+         std::ranges::any_of(mark.late_screenshots(), [&](const auto& late) {
+           return late.client() == piece.client() && late.step() == piece.steps().first();
+         });
+}
+
 Hold draft(Hold::Purpose purpose, const LiveSession& session, const SpooledMark& mark,
            const std::vector<Piece>& pieces) {
   if (purpose == Hold::AFTERMATH) return aftermath(session, mark, pieces);
@@ -82,6 +91,8 @@ Hold draft(Hold::Purpose purpose, const LiveSession& session, const SpooledMark&
   if (purpose == Hold::SHORTCUT)
     return addition(mark, pieces,
                     [](const Piece& piece) { return piece.kind() == Piece::SHORTCUT; });
+  if (is_at_late_screenshots(mark))
+    return addition(mark, pieces, [&](const Piece& piece) { return was_late(piece, mark); });
   const StepRange steps = with_aftermath(session, mark);
   return addition(mark, pieces, [&](const Piece& piece) {
     const Piece::Kind kind = piece.kind();
@@ -91,6 +102,11 @@ Hold draft(Hold::Purpose purpose, const LiveSession& session, const SpooledMark&
 }
 
 }  // namespace
+
+StepRange with_aftermath(const LiveSession& session, const SpooledMark& mark) {
+  const StepRange window = format::to_range(mark.asked());
+  return {window.first, window.last + session.steps_in(session.options.aftermath_s)};
+}
 
 std::optional<Hold> draft_follow_up(Hold::Purpose purpose, const LiveSession& session,
                                     const SpooledMark& mark, const std::vector<Piece>& pieces) {

@@ -26,6 +26,9 @@ constexpr os::Duration kLongestAwaited = 10s;
 constexpr os::Duration kRunInterval = 1s;
 // Clients upload their frames every two seconds.
 constexpr os::Duration kClientDelay = 4s;
+// A client's 16 MiB of screenshots take this long at 140 kB/s. The uplink remembers those that came
+// meanwhile for longer.
+constexpr os::Duration kLateScreenshotWait = 2min;
 // As many as a room can have presses pending.
 constexpr size_t kMaxQueuedClientHolds = 1024;
 
@@ -221,6 +224,9 @@ shared_memory::Answer MarkJob::answer_for(const std::optional<Result>& result) c
 os::Task<> MarkJob::follow_up(Hold::Purpose purpose) {
   if (purpose == Hold::SHORTCUT) {
     co_await find_shortcut(kLateShortcutWait);
+  } else if (is_at_late_screenshots(record_)) {
+    if (record_.late_screenshots().empty()) co_return;
+    co_await wait_for_late_screenshots();
   } else {
     co_await wait_for_aftermath();
   }
@@ -237,6 +243,7 @@ os::Task<> MarkJob::hold_clients() {
   }
   queue.push_back(id());
   while (queue.front() != id()) co_await context_.clients_queue_moved.wait();
+  if (!is_at_late_screenshots(record_)) note_late_screenshots();
   co_await settle_follow_up(Hold::CLIENTS);
   queue.pop_front();
   context_.clients_queue_moved.notify();
@@ -257,6 +264,25 @@ os::Task<> MarkJob::wait_for_aftermath() {
   const os::Time give_up = started_ + 2 * std::chrono::seconds(session_.options.aftermath_s);
   while (!session_.closing && session_.now() < give_up &&
          (!context_.history.has_logged(last) || session_.now() < started_ + kClientDelay))
+    co_await context_.history.grew().wait_for(1s);
+}
+
+void MarkJob::note_late_screenshots() {
+  const StepRange steps = with_aftermath(session_, record_);
+  for (const auto& [upload, shown] : context_.clients.expected_screenshots()) {
+    if (!steps.contains(shown)) continue;
+    SpooledMark::LateScreenshot& late = *record_.add_late_screenshots();
+    late.set_client(upload.client);
+    late.set_step(shown.number());
+  }
+}
+
+os::Task<> MarkJob::wait_for_late_screenshots() {
+  const os::Time give_up = session_.now() + kLateScreenshotWait;
+  const StepRange steps = with_aftermath(session_, record_);
+  const auto is_in_mark = [&](const auto& expected) { return steps.contains(expected.second); };
+  while (!session_.closing && session_.now() < give_up &&
+         std::ranges::any_of(context_.clients.expected_screenshots(), is_in_mark))
     co_await context_.history.grew().wait_for(1s);
 }
 

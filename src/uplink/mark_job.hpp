@@ -22,6 +22,7 @@ struct MarkContext {
   RecorderPool& pool;
   Streams& streams;
   protocol::ObjectSender& object_sender;
+  const ClientSink& clients;
   os::Signal polled{session.loop()};  // The room was looked at.
   HoldQueue holds{session.loop()};
   // Holds of clients' pieces go one at a time. They are large, and each has most of the next one's.
@@ -57,6 +58,8 @@ class MarkJob {
   os::Task<> hold_clients();
   os::Task<> settle_follow_up(format::Hold::Purpose purpose);
   os::Task<> wait_for_aftermath();
+  void note_late_screenshots();
+  os::Task<> wait_for_late_screenshots();
 
   std::vector<format::Piece> surviving_pieces() const;
   format::WindowPlan plan() const;

@@ -98,7 +98,9 @@ void Stream::note_stored(const protocol::Store::Reply& reply,
   const os::Address address = recorder_.address();
   recorder_ = reply.recorder();
   recorder_.set_address(address);
-  if (std::exchange(boot_, reply.boot()) != reply.boot()) {
+  const Entry* build = reply.lacks_build() ? history_.latest(format::Piece::BUILD) : nullptr;
+  const bool was_evicted = build != nullptr && has_taken(*build);
+  if (std::exchange(boot_, reply.boot()) != reply.boot() || was_evicted) {
     taken_.clear();
     told_end_ = false;
     history_.grew().notify();

@@ -24,7 +24,8 @@ class Stream {
     return recorder_.machine().empty() ? recorder_.address() : recorder_.machine();
   }
 
-  // What the recorder took may be unsynced, so it counts only until the recorder fails or restarts.
+  // What the recorder took may be unsynced, so it counts only until the recorder fails, restarts
+  // or evicts the session.
   bool has_taken(const Entry& entry) const { return taken_.contains(entry.number); }
   // It had everything a moment ago, and is in no trouble.
   bool current() const { return caught_up_ && !troubled_; }

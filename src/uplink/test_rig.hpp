@@ -68,6 +68,7 @@ class TestRig {
   }
 
   void kill_uplink() { process_.reset(); }
+  sim::Process& uplink_process() { return process_.value(); }
 
   static std::string machine_of(const os::Address& address) {
     return address.substr(0, address.find(':'));

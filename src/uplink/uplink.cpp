@@ -220,8 +220,8 @@ class Uplink::Parts {
   ClientPieces clients_{session_, history_, reporter_, streams_, object_sender_};
   Waypoints waypoints_{session_, history_, checkpointer_, streams_, object_sender_};
   Retention retention_{session_, history_, reporter_, streams_, clients_};
-  MarkContext marks_{session_,      history_, reporter_, log_,
-                     checkpointer_, pool_,    streams_,  object_sender_};
+  MarkContext marks_{session_, history_, reporter_,      log_,    checkpointer_,
+                     pool_,    streams_, object_sender_, clients_};
   Marker marker_{marks_};
   UnsentFolder unsent_{session_.host.disk, session_.options};
   std::shared_ptr<os::File> unsent_copy_;  // Locked, so that nobody else sends it meanwhile.

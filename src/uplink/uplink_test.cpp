@@ -18,9 +18,11 @@ class Streaming : public testing::Test, public TestRig {
     });
   }
 
-  void offer_screenshot(size_t bytes, ClientSink::Importance importance = {}) {
+  void offer_screenshot(size_t bytes, ClientSink::Importance importance = {},
+                        std::optional<Step> of = {}) {
     format::Object image(universe.random().bytes(bytes));
-    format::Packed packed = format::pack(Piece::SCREENSHOT, {room.step(), room.step()}, {image});
+    const Step step = of.value_or(room.step());
+    format::Packed packed = format::pack(Piece::SCREENSHOT, {step, step}, {image});
     packed.piece.set_client(7);
     uplink->clients().offer(packed, {{7, uploads++}}, importance,
                             [this, id = image.id()](std::string_view cause) {
@@ -35,6 +37,20 @@ class Streaming : public testing::Test, public TestRig {
     offer_screenshot(200, ClientSink::Importance::kWithPress);
     play(time);
     universe.wires.heal();
+  }
+
+  void crowd_with_other_sessions(const os::Address& recorder) {
+    sim::Process other(universe, "other", protocol::Role::kRoom);
+    for (uint64_t bytes = 0; bytes < 2 * recorder_options.budget_bytes; bytes += 100'000) {
+      const format::Object build(universe.random().bytes(100'000));
+      protocol::Store request;
+      request.mutable_session()->set_id(
+          protocol::new_session_id("other", universe.random()).bytes());
+      *request.add_pieces() = format::pack(Piece::BUILD, {}, {build}).piece;
+      request.add_objects(build.content());
+      request.set_ended(true);
+      other.run(protocol::call(other.host(), recorder, request, 10s));
+    }
   }
 
   void expect_one_screenshot_dropped_and_one_stored() {
@@ -348,6 +364,73 @@ TEST_F(Streaming, AMarkKeepsItsOwnScreenshotWhenTheRestAreShed) {
   const Held held = holds(format::Hold::CLIENTS).at(0);
   EXPECT_EQ(held.by.size(), 3);
   EXPECT_EQ(std::ranges::count(held.hold.pieces(), 12'345, &Piece::bytes), 1);
+}
+
+TEST_F(Streaming, AMarkKeepsItsOwnScreenshotThoughThatComesAfterItsAftermath) {
+  start_all();
+  play(5s);
+  const Step pressed = room.step();
+  uplink->clients().expect_screenshot({7, uploads}, pressed);
+  press();
+  play(40s);
+  offer_screenshot(12'345, ClientSink::Importance::kWithPress, pressed);
+  play(5s);
+  const auto has_it = [](const Held& held) {
+    return held.by.size() == 3 && std::ranges::count(held.hold.pieces(), 12'345, &Piece::bytes) > 0;
+  };
+  EXPECT_EQ(std::ranges::count_if(holds(format::Hold::CLIENTS), has_it), 1);
+}
+
+TEST_F(Streaming, AnEmptyScreenshotIsDroppedAndHoldsUpNoOther) {
+  start_all();
+  play(2s);
+  offer_screenshot(0, ClientSink::Importance::kWithPress);
+  offer_screenshot(100);
+  play(2s);
+  ASSERT_EQ(upload_outcomes.size(), 2);
+  EXPECT_EQ(upload_outcomes.at(format::object_id("")), "invalid");
+  EXPECT_TRUE(end());
+  expect_one_screenshot_dropped_and_one_stored();
+}
+
+TEST_F(Streaming, FramesAreSentBeforeTheScreenshotsOfPresses) {
+  start_all();
+  play(2s);
+  universe.wires.isolate("room");
+  play(10s);
+  for (int i = 0; i < 3; ++i) offer_screenshot(300'000, ClientSink::Importance::kWithPress);
+  std::optional<size_t> screenshots_before;
+  uplink->clients().offer(
+      format::pack(Piece::FRAMES, {room.step(), room.step()}, {format::Object("frames")}),
+      {{7, uploads++}}, {}, [&](std::string_view) { screenshots_before = upload_outcomes.size(); });
+  universe.wires.heal();
+  EXPECT_TRUE(end());
+  EXPECT_EQ(screenshots_before, 0);
+}
+
+TEST_F(Streaming, CheckpointsOfAWorldThatHasGrownTakeNoScreenshotsBuffer) {
+  options.checkpoint_buffer_bytes = 0;
+  room.grown_bytes = 100 * room.start().world_bytes;
+  start_all(3);
+  universe.wires.isolate("room");
+  play(20min);
+  offer_screenshot(100);
+  EXPECT_THAT(upload_outcomes, testing::IsEmpty());
+}
+
+TEST_F(Streaming, RecordersThatEvictedASilentSessionGetItsBuildAgain) {
+  recorder_options.budget_bytes = 12'000'000;
+  start_all(3);
+  play(5s);
+  universe.run_for(3s);
+  uplink_process().pause();
+  universe.run_for(11min);
+  for (const os::Address& address : options.recorders) crowd_with_other_sessions(address);
+  ASSERT_THAT(pieces_on(options.recorders), testing::IsEmpty());
+  uplink_process().resume();
+  play(5s);
+  EXPECT_TRUE(end());
+  expect_whole_session();
 }
 
 // One thing after another fails, over a network that loses, delays and repeats messages.

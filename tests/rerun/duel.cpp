@@ -14,6 +14,18 @@
 
 namespace duel {
 
+#ifdef STALLING
+// Waits while FOLDER/gate is there, and then reads FOLDER/level. A re-run can see no gate.
+void stall_and_load(const std::string& folder) {
+  const std::string gate = folder + "/gate";
+  for (const tickrec::OutsideWorld outside; access(gate.c_str(), F_OK) == 0;) usleep(10'000);
+  std::string level(1 << 20, '\0');
+  const int file = open((folder + "/level").c_str(), O_RDONLY);
+  tickrec::send_message(1, std::to_string(read(file, level.data(), level.size())));
+  close(file);
+}
+#endif
+
 struct Fighter {
   std::string name;
   int health = 1000;
@@ -89,6 +101,8 @@ struct World {
     std::exit(1);
 #elif defined(LOOPING)
     for (volatile bool stuck = true; stuck;) continue;
+#elif defined(STALLING)
+    stall_and_load(quirk);
 #elif defined(GREEDY)
     const void* memory =
         mmap(nullptr, 64ULL << 30, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);

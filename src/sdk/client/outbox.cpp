@@ -40,7 +40,7 @@ void Outbox::drop_unsent_screenshots() {
 
 // Frames, announcements and notices are tiny, so they all go before any image.
 std::optional<Upload> Outbox::send_next() {
-  const bool frames_may_go = count(Kind::kFrames, Stage::kSent) < kMaxSentBatches;
+  const bool frames_may_go = is_leaving_ || count(Kind::kFrames, Stage::kSent) < kMaxSentBatches;
   for (Entry& entry : entries_) {
     const Upload::Header& header = entry.upload.header;
     if (entry.stage != Stage::kWaiting || (header.kind == Kind::kFrames && !frames_may_go))
@@ -76,6 +76,7 @@ void Outbox::connection_lost() {
 void Outbox::give_up() {
   for (const Entry& entry : entries_) tally(entry, "unconfirmed");
   entries_.clear();
+  is_leaving_ = false;
 }
 
 bool Outbox::awaits_receipt() const {

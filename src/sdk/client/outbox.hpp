@@ -26,6 +26,8 @@ class Outbox {
   void add_frames(std::span<const format::Frame> frames);
   void add_screenshot(Step step, BytesView image, bool for_mark);
   void drop_unsent_screenshots();
+  // From now on frames wait for no receipts, so that the receiver stores or counts all of them.
+  void prepare_to_leave() { is_leaving_ = true; }
 
   // The most important thing to send, which now counts as sent. Nothing, if the rest must wait for
   // receipts.
@@ -70,6 +72,7 @@ class Outbox {
   uint64_t next_number_;
   std::list<Entry> entries_;  // Oldest first.
   tickrec_client_status status_{};
+  bool is_leaving_ = false;
 };
 
 }  // namespace tickrec::client

@@ -37,6 +37,14 @@ TEST(Outbox, SmallThingsGoFirstAndThenTheImageOfAnF8) {
   EXPECT_EQ(sent[3].body, "pressed");
 }
 
+TEST(Outbox, AClientThatLeavesSendsTheFramesThatWaitedForReceipts) {
+  Outbox outbox(1);
+  for (uint64_t step = 0; step < Outbox::kMaxSentBatches + 5; ++step) add_frame(outbox, step);
+  EXPECT_EQ(send_all(outbox).size(), Outbox::kMaxSentBatches);
+  outbox.prepare_to_leave();
+  EXPECT_EQ(send_all(outbox).size(), 5);
+}
+
 TEST(Outbox, FramesPassAnImageThatIsUnderWay) {
   Outbox outbox(1);
   outbox.add_screenshot(Step(1), Bytes(2 * kMaxBodyBytes, 'x'), false);

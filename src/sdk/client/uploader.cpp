@@ -77,6 +77,7 @@ bool Uploader::finish(std::chrono::milliseconds wait) {
   const Clock::time_point deadline = Clock::now() + wait;
   close_batch();
   poll_until(deadline - wait / 4);  // The rest of the time is for saying what was dropped.
+  outbox_.prepare_to_leave();
   outbox_.drop_unsent_screenshots();
   poll_until(deadline);
   const bool settled = outbox_.empty();

@@ -137,9 +137,9 @@ class UploadReceiverTest : public testing::Test {
 };
 
 // Its announcement and all its parts.
-Bytes screenshot(uint64_t number, Step step, BytesView image) {
+Bytes screenshot(uint64_t number, Step step, BytesView image, bool for_mark = false) {
   client::Outbox outbox(number);
-  outbox.add_screenshot(step, image, false);
+  outbox.add_screenshot(step, image, for_mark);
   Bytes uploads;
   while (const auto upload = outbox.send_next()) uploads += encode(*upload);
   return uploads;
@@ -251,6 +251,20 @@ TEST_F(UploadReceiverTest, OneClientCannotFillTheUplinksBuffer) {
   connect_raw(ticket(1)).send(screenshot(1, Step(1), Bytes(1'100'000, 'x')));
   EXPECT_EQ(raw_receipt(screenshot(2, Step(2), "one too many")), "client_quota");
   EXPECT_EQ(sink_.offers.size(), 1);
+}
+
+TEST_F(UploadReceiverTest, ARoutineScreenshotNeverCostsThatOfAPress) {
+  sink_.stores_at_once = false;
+  const Bytes image(3'000'000, 'x');
+  connect_raw(ticket(1)).send(screenshot(1, Step(1), image) + screenshot(2, Step(2), image, true) +
+                              screenshot(3, Step(3), image, true));
+  EXPECT_EQ(raw_receipt(screenshot(4, Step(4), image, true)), "client_quota");
+  EXPECT_EQ(sink_.offers.size(), 3);
+}
+
+TEST_F(UploadReceiverTest, AnEmptyScreenshotIsInvalid) {
+  connect_raw(ticket(1));
+  EXPECT_EQ(raw_receipt(screenshot(1, Step(1), "")), "invalid");
 }
 
 TEST_F(UploadReceiverTest, AnUploadSentTwiceCountsOnce) {

@@ -46,7 +46,7 @@ void UploadReceiver::take(uint32_t client, Upload upload) {
                      upload.body);
     return settle(client, header.number, {});
   }
-  if (state.announced.size() + state.offered_bytes.size() >= kMaxUnsettled)
+  if (state.announced.size() + state.offered.size() >= kMaxUnsettled)
     return drop(client, header, kClientQuota);
   if (header.kind == Upload::Kind::kFrames) return take_frames(client, std::move(upload));
   state.announced[header.number] = header;
@@ -67,7 +67,7 @@ UploadReceiver::Client& UploadReceiver::hear_from(uint32_t client) {
   if (!clients_.contains(client)) {
     std::erase_if(clients_, [&](const auto& entry) {
       const Client& state = entry.second;
-      return state.announced.empty() && state.offered_bytes.empty() &&
+      return state.announced.empty() && state.offered.empty() &&
              loop_.now() > state.heard_at + kForgetClientAfter;
     });
   }
@@ -82,12 +82,11 @@ bool UploadReceiver::is_repeat(uint32_t client, uint64_t number) {
   Client& state = clients_.at(client);
   const auto receipt = std::ranges::find(state.receipts, number, &client::Receipt::number);
   if (receipt != state.receipts.end()) notify_(client, *receipt);
-  if (receipt != state.receipts.end() || !state.offered_bytes.emplace(number, 0).second)
-    return true;
+  if (receipt != state.receipts.end() || !state.offered.try_emplace(number).second) return true;
   if (sink_.recall({client, number},
                    std::bind_front(&UploadReceiver::settle, this, client, number)))
     return true;
-  state.offered_bytes.erase(number);
+  state.offered.erase(number);
   return false;
 }
 
@@ -121,6 +120,7 @@ void UploadReceiver::take_image_part(uint32_t client, const Upload& part) {
     return drop(client, header, "invalid");
   state.image += part.body;
   if (part.body.size() == client::kMaxBodyBytes) return;
+  if (state.image.empty()) return drop(client, header, "invalid");
   state.announced.erase(announced);
   offer_screenshot(client, header, std::exchange(state.image, {}));
 }
@@ -132,11 +132,14 @@ void UploadReceiver::offer_screenshot(uint32_t client, const Header& header, Byt
   const bool important = for_mark && state.mark_screenshots.ready_at() <= loop_.now();
   if (important) state.mark_screenshots.spend(loop_.now(), 1);
 
+  // Routine ones never stand in the way of an F8's.
   uint64_t waiting_bytes = 0;
-  for (const auto& [number, bytes] : state.offered_bytes) waiting_bytes += bytes;
+  for (const auto& [number, offered] : state.offered) {
+    if (!important || offered.with_press) waiting_bytes += offered.bytes;
+  }
   if (waiting_bytes > kUnsettledBytesPerClient + (important ? limits::kScreenshotBytes : 0))
     return drop(client, header, kClientQuota);
-  state.offered_bytes[header.number] = image.size();
+  state.offered[header.number] = {.bytes = image.size(), .with_press = important};
 
   format::Object label(format::encode_label({client, header.number, header.steps.first, for_mark}));
   format::Packed packed = format::pack(Piece::SCREENSHOT, header.steps,
@@ -154,7 +157,7 @@ void UploadReceiver::drop_announced(uint32_t client) {
 }
 
 void UploadReceiver::take_frames(uint32_t client, Upload upload) {
-  clients_.at(client).offered_bytes[upload.header.number] = upload.body.size();
+  clients_.at(client).offered[upload.header.number] = {.bytes = upload.body.size()};
   if (batches_.empty()) merge_timer_ = loop_.after(kMergeTime, [this] { merge_frames(); });
   batches_.push_back({upload.header.number, upload.header.steps, {client, std::move(upload.body)}});
 }
@@ -197,7 +200,7 @@ void UploadReceiver::drop(uint32_t client, Header header, std::string_view cause
 void UploadReceiver::settle(uint32_t client, uint64_t number, std::string_view drop_cause) {
   Client& state = clients_.at(client);
   state.announced.erase(number);
-  state.offered_bytes.erase(number);
+  state.offered.erase(number);
   if (state.receipts.size() == kRememberedReceipts) state.receipts.pop_front();
   notify_(client, state.receipts.emplace_back(client::Receipt{number, std::string(drop_cause)}));
 }

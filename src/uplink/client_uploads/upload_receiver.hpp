@@ -36,11 +36,15 @@ class UploadReceiver {
  private:
   using Header = client::Upload::Header;
 
+  struct Offered {
+    uint64_t bytes = 0;
+    bool with_press = false;
+  };
   struct Client {
-    std::map<uint64_t, Header> announced;        // By upload number, like the next.
-    std::map<uint64_t, uint64_t> offered_bytes;  // Of what the sink has yet to settle.
-    std::deque<client::Receipt> receipts;        // The latest, for uploads that come again.
-    uint64_t image_number = 0;                   // The screenshot whose parts are arriving.
+    std::map<uint64_t, Header> announced;  // By upload number, like the next.
+    std::map<uint64_t, Offered> offered;   // What the sink has yet to settle.
+    std::deque<client::Receipt> receipts;  // The latest, for uploads that come again.
+    uint64_t image_number = 0;             // The screenshot whose parts are arriving.
     Bytes image;
     os::Allowance mark_screenshots{0.5, 4};
     os::Time heard_at;

@@ -1,0 +1,63 @@
+"""A step stalls for long enough to get a hang's mark, and then ends. The room plays on."""
+import random
+from types import SimpleNamespace
+
+import pytest
+
+from duel import Desk, build, read_output
+from harness import wait_until
+from recordings import wait_until_kept
+
+STALLED = 150
+
+
+@pytest.fixture(scope="module", params=[200_000, 10], ids=["alone_in_its_run", "first_of_its_run"])
+def stalled(request, shared_cluster, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("level")
+    (folder / "level").write_bytes(random.Random(1).randbytes(request.param))
+    (folder / "gate").touch()
+
+    def hangs():
+        return {mark["id"] for mark in shared_cluster.json("marks")["marks"]
+                if mark["origin"] == "hang"}
+    earlier = hangs()
+    server = shared_cluster.spawn("duel-server", build("stalling"), folder, "", 300)
+    hang, = wait_until(lambda: hangs() - earlier, "the hang is marked")
+    (folder / "gate").unlink()
+    assert server.wait() == 0
+    room = read_output(server.output.read_text())
+    wait_until_kept(shared_cluster, room.session, 300)
+    return SimpleNamespace(hang=hang, session=room.session, hashes=room.hashes)
+
+
+def expect_exact(report, stalled, last):
+    assert (report["verdict"], report["last_step"]) == ("identical", last)
+    assert not report["unverified_steps"] and not report["outlived_live_room"]
+    assert report["hashes"] == [stalled.hashes[s] for s in range(report["first_step"], last + 1)]
+
+
+def test_the_hangs_mark_reruns_through_its_aftermath(shared_cluster, stalled, tmp_path):
+    def exported_with_aftermath():
+        shared_cluster.tickrec("export", stalled.hang, "-o", tmp_path / "hang.tickrec")
+        return Desk(tmp_path).tickrec("rerun", tmp_path / "hang.tickrec", "--to", 300, code=None
+                                      ).returncode == 0
+    wait_until(exported_with_aftermath, "the aftermath re-runs", 30)
+    report = Desk(tmp_path).json("rerun", tmp_path / "hang.tickrec", "--to", 300, "--hashes")
+    expect_exact(report, stalled, 300)
+
+
+def test_a_later_mark_needs_nothing_but_its_own_holds(shared_cluster, stalled, tmp_path):
+    mark = shared_cluster.json("mark", stalled.session, "--step", 250)["id"]
+    shared_cluster.tickrec("export", mark, "-o", tmp_path / "later.tickrec")
+    expect_exact(Desk(tmp_path).json("rerun", tmp_path / "later.tickrec", "--hashes"), stalled, 250)
+
+
+def test_the_session_reruns_across_the_step(shared_cluster, stalled):
+    report = shared_cluster.json("rerun", stalled.session, "--from", 100, "--to", 200, "--hashes")
+    expect_exact(report, stalled, 200)
+
+
+def test_the_hangs_mark_opens_before_the_step_and_reruns_when_widened(shared_cluster, stalled):
+    assert shared_cluster.json("inspect", stalled.hang)["step"] == STALLED - 1
+    shared_cluster.tickrec("mark", stalled.hang, "--after", "2s")
+    expect_exact(shared_cluster.json("rerun", stalled.hang, "--hashes"), stalled, STALLED + 60)
