@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "protocol/newer_format.hpp"
+#include "protocol/void_proofs.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -95,8 +95,8 @@ std::string_view Mark::fact(std::string_view key) const {
 }
 
 bool Mark::has_void_proof() const {
-  return value_of(winning_fact("proof")) == "failed" &&
-         protocol::tells_of_newer_format(value_of(winning_fact("proof_detail")));
+  return protocol::is_void_proof(value_of(winning_fact("proof")),
+                                 value_of(winning_fact("proof_detail")));
 }
 
 std::vector<const Recorder*> Mark::holders() const {

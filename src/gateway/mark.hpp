@@ -103,7 +103,7 @@ struct Mark {
   const format::Fact* winning_fact(std::string_view key) const;
   // Empty if the key was never set, or is of a void proof.
   std::string_view fact(std::string_view key) const;
-  // Its proof failed only because the worker was too old, which says nothing of the mark.
+  // Its proof says nothing of the mark: see protocol::is_void_proof().
   bool has_void_proof() const;
   // The recorders that are up and have any of its holds, those with a whole window first.
   std::vector<const Recorder*> holders() const;

@@ -8,7 +8,7 @@
 namespace tickrec::gateway {
 namespace {
 
-// A mark that is not proved in this time is offered again, since its worker may have died.
+// A mark or a build that is not done in this time is offered again, since its worker may have died.
 constexpr auto kProofTime = 2min;
 constexpr auto kSamplingPeriod = 5s;
 constexpr uint64_t kSampleSteps = 600;   // A session is worth sampling once it has this many.
@@ -39,7 +39,12 @@ protocol::Enlist::Reply Workers::enlist(const protocol::Enlist& request) {
   reply.mutable_revoked_tokens()->Add(index_.revoked_tokens().begin(),
                                       index_.revoked_tokens().end());
   offer_marks(worker, request.wanted(), reply);
-  if (request.wanted() > 0 && clock_.now() >= next_sampling_) offer_samples(reply);
+  for (const Bytes& build : request.sampled()) {
+    if (const auto found = sampled_builds_.find(build); found != sampled_builds_.end())
+      found->second.next_offer = os::kNever;
+  }
+  if (request.wanted() > 0 && clock_.now() >= next_sampling_)
+    offer_samples(request.reports_samples(), reply);
   return reply;
 }
 
@@ -106,7 +111,7 @@ void Workers::offer_marks(Worker& worker, unsigned wanted, protocol::Enlist::Rep
   }
 }
 
-void Workers::offer_samples(protocol::Enlist::Reply& reply) {
+void Workers::offer_samples(bool will_be_reported, protocol::Enlist::Reply& reply) {
   const os::Time now = clock_.now();
   next_sampling_ = now + kSamplingPeriod;
   for (const Recorder* recorder : index_.fleet().ring()) {
@@ -114,19 +119,20 @@ void Workers::offer_samples(protocol::Enlist::Reply& reply) {
       const KnownSession& session = *index_.sessions().find(id);
       if (const auto sampled = sampled_builds_.find(session.info.build());
           sampled != sampled_builds_.end()) {
-        sampled->second = now;
-        continue;
+        sampled->second.seen = now;
+        if (now < sampled->second.next_offer) continue;
       }
       const StepSet kept = session.kept();
       if (kept.empty() || kept.ranges().back().count() < kSampleSteps) continue;
-      sampled_builds_[session.info.build()] = now;
+      sampled_builds_[session.info.build()] = {now,
+                                               will_be_reported ? now + kProofTime : os::kNever};
       protocol::Enlist::Sample& sample = *reply.add_samples();
       *sample.mutable_session() = session.info;
       *sample.mutable_steps() = format::to_steps(kept.ranges().back());
     }
   }
   std::erase_if(sampled_builds_,
-                [&](const auto& build) { return now - build.second > kBuildMemory; });
+                [&](const auto& build) { return now - build.second.seen > kBuildMemory; });
 }
 
 protocol::ListWorkers::Reply Workers::list() const {

@@ -39,9 +39,13 @@ class Workers {
   };
   struct Unproved {
     int64_t made_unix_ms = 0;
-    bool is_recheck = false;  // An older worker could not read it.
+    bool is_recheck = false;  // An older worker's proof is void.
     Worker* owner = nullptr;  // Null while it is on offer, or no worker can take it.
     bool on_offer = false;
+  };
+  struct Build {
+    os::Time seen;                     // When a room was last running it.
+    os::Time next_offer = os::kNever;  // If it has not been sampled by then.
   };
 
   bool is_up(const Worker& worker) const;
@@ -52,7 +56,7 @@ class Workers {
   void hand_to(Worker* worker, const MarkId& id, Unproved& mark);
   void take_back_offers();
   void offer_marks(Worker& worker, unsigned wanted, protocol::Enlist::Reply& reply);
-  void offer_samples(protocol::Enlist::Reply& reply);
+  void offer_samples(bool will_be_reported, protocol::Enlist::Reply& reply);
 
   const os::Loop& clock_;
   const Index& index_;
@@ -60,7 +64,7 @@ class Workers {
   std::map<os::Address, Worker> workers_;
   std::unordered_map<MarkId, Unproved> unproved_;
   std::deque<std::pair<os::Time, MarkId>> offers_;  // With the time at which each runs out.
-  std::map<Bytes, os::Time> sampled_builds_;        // When a room was last seen on each.
+  std::map<Bytes, Build> sampled_builds_;           // Or on offer.
   os::Time next_sampling_;
   os::Time next_roll_call_;
 };

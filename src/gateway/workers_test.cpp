@@ -31,6 +31,19 @@ struct WorkersTest : ::testing::Test, FakeFleet {
     return offered;
   }
 
+  const Mark& prove(const Bytes& mark, const char* proof, const char* detail) {
+    protocol::Append edit;
+    for (const auto& [key, value] : {std::pair("proof", proof), {"proof_detail", detail}}) {
+      format::Fact& fact = *edit.add_facts();
+      fact.set_id(key);
+      fact.set_mark(mark);
+      fact.set_key(key);
+      fact.set_value(value);
+    }
+    index.learn(edit);
+    return *index.marks().find(MarkId(mark));
+  }
+
   static constexpr size_t kMarks = 3000;
   Workers workers{process.host().loop, index};
 };
@@ -57,6 +70,19 @@ TEST_F(WorkersTest, AMarkThatIsNotProvedIsOfferedAgain) {
   EXPECT_EQ(enlist(1, kMarks), kMarks);
 }
 
+TEST_F(WorkersTest, AProofThatTellsOfAKillOrAPauseIsMadeAgain) {
+  protocol::Enlist request;
+  request.set_address("w:1");
+  request.set_wanted(kMarks);
+  request.set_rechecks(true);
+  const auto offered = workers.enlist(request).unproved();
+  prove(offered[0], "diverged", "It crashed in step 2 (it was killed by signal 9 (Killed))");
+  prove(offered[1], "failed", "steps 100 to 1000 take a worker over 10 minutes");
+  prove(offered[2], "diverged", "It crashed in step 2 (it was killed by signal 11 (Segm");
+  EXPECT_THAT(workers.enlist(request).unproved(),
+              ::testing::UnorderedElementsAre(offered[0], offered[1]));
+}
+
 TEST_F(WorkersTest, AMarkThatAWorkerWasTooOldForIsNotFailedButGoesToANewerOne) {
   const auto offer = [&](const char* address, bool rechecks) {
     protocol::Enlist request;
@@ -65,22 +91,10 @@ TEST_F(WorkersTest, AMarkThatAWorkerWasTooOldForIsNotFailedButGoesToANewerOne) {
     request.set_rechecks(rechecks);
     return workers.enlist(request).unproved();
   };
-  const auto fail_proof = [&](const Bytes& mark, const char* why) -> const Mark& {
-    protocol::Append edit;
-    for (const auto& [key, value] : {std::pair("proof", "failed"), {"proof_detail", why}}) {
-      format::Fact& fact = *edit.add_facts();
-      fact.set_id(key);
-      fact.set_mark(mark);
-      fact.set_key(key);
-      fact.set_value(value);
-    }
-    index.learn(edit);
-    return *index.marks().find(MarkId(mark));
-  };
   const auto offered = offer("w:1", false);
   const Mark& good =
-      fail_proof(offered[0], "this log has format 2, and this tickrec reads 1; upgrade it");
-  const Mark& bad = fail_proof(offered[1], "the log has a gap at step 7");
+      prove(offered[0], "failed", "this log has format 2, and this tickrec reads 1; upgrade it");
+  const Mark& bad = prove(offered[1], "failed", "the log has a gap at step 7");
   EXPECT_EQ(good.fact("proof"), "");
   EXPECT_TRUE(summarize(good).facts().empty());
   EXPECT_EQ(summarize(bad).facts().at("proof"), "failed");

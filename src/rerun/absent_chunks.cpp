@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "format/checkpoint.hpp"
+#include "rerun/interruption.hpp"
 #include "sdk/capture/threads.hpp"
 
 namespace tickrec::rerun {
@@ -48,10 +49,7 @@ std::vector<capture::WriteTracker::Run> AbsentChunks::present_pages(size_t world
 // The game stopped itself by reading or writing, so nothing that this calls is in mid-call.
 void AbsentChunks::on_fault(int signal, siginfo_t* info, void* /*context*/) {
   const int games_errno = errno;
-  if (info->si_code != SEGV_ACCERR || !the_only_one->let_in(info->si_addr)) {
-    std::signal(signal, SIG_DFL);
-    std::raise(signal);
-  }
+  if (info->si_code != SEGV_ACCERR || !the_only_one->let_in(info->si_addr)) end_by(signal, *info);
   errno = games_errno;
 }
 

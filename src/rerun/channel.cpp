@@ -36,15 +36,16 @@ void Channel::flush() {
   if (peer_is_gone_) throw Closed();
 }
 
-void Channel::fill(os::Duration& patience) {
+void Channel::fill(Patience& patience) {
   for (;;) {
     send_some();
     pollfd ready{socket_.get(), static_cast<short>(POLLIN | (queued_bytes() > 0 ? POLLOUT : 0))};
-    if (patience <= os::Duration::zero()) throw TimedOut();
+    if (patience.left <= os::Duration::zero()) throw TimedOut();
     const os::Time began = std::chrono::steady_clock::now();
-    poll(&ready, 1, kSlice.count());
+    const bool is_silent = poll(&ready, 1, kSlice.count()) == 0;
     // Any more than a slice was spent suspended, as by Ctrl-Z, which is no fault of the peer's.
-    patience -= std::min<os::Duration>(std::chrono::steady_clock::now() - began, kSlice);
+    const auto waited = std::min<os::Duration>(std::chrono::steady_clock::now() - began, kSlice);
+    patience.left -= is_silent && patience.peer ? patience.peer->of(waited) : waited;
     const ssize_t count = recv(socket_.get(), buffer_.data(), buffer_.size(), MSG_DONTWAIT);
     if (count > 0) {
       unread_ = std::span(buffer_).first(count);
@@ -54,7 +55,7 @@ void Channel::fill(os::Duration& patience) {
   }
 }
 
-void Channel::receive(std::span<char> bytes, os::Duration& patience) {
+void Channel::receive(std::span<char> bytes, Patience& patience) {
   while (!bytes.empty()) {
     if (unread_.empty()) fill(patience);
     const size_t count = std::min(bytes.size(), unread_.size());
@@ -64,7 +65,7 @@ void Channel::receive(std::span<char> bytes, os::Duration& patience) {
   }
 }
 
-void Channel::receive(google::protobuf::MessageLite& message, os::Duration& patience) {
+void Channel::receive(google::protobuf::MessageLite& message, Patience& patience) {
   uint32_t size = 0;
   receive({reinterpret_cast<char*>(&size), sizeof size}, patience);
   if (size > limits::kMessageBytes) throw Closed();

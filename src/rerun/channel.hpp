@@ -2,11 +2,13 @@
 
 #include <google/protobuf/message_lite.h>
 
+#include <optional>
 #include <span>
 
 #include "base/bytes.hpp"
 #include "base/fd.hpp"
 #include "os/loop.hpp"
+#include "rerun/interruption.hpp"
 
 namespace tickrec::rerun {
 
@@ -16,6 +18,10 @@ class Channel {
  public:
   struct Closed {};
   struct TimedOut {};
+  struct Patience {
+    os::Duration left = os::Duration::max();
+    std::optional<OwnTime> peer;  // If given, only the time that it has had counts.
+  };
 
   explicit Channel(Fd socket) : socket_(std::move(socket)) {}
 
@@ -31,11 +37,11 @@ class Channel {
   bool has_unread() const { return !unread_.empty(); }
   // Both use up `patience` as they wait, and throw Closed or TimedOut. A message that makes no
   // sense counts as Closed.
-  void receive(google::protobuf::MessageLite& message, os::Duration& patience);
-  void receive(std::span<char> bytes, os::Duration& patience);
+  void receive(google::protobuf::MessageLite& message, Patience& patience);
+  void receive(std::span<char> bytes, Patience& patience);
 
  private:
-  void fill(os::Duration& patience);
+  void fill(Patience& patience);
 
   Fd socket_;
   Bytes unsent_;

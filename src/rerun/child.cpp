@@ -16,6 +16,7 @@
 #include "rerun/absent_chunks.hpp"
 #include "rerun/changed_lines.hpp"
 #include "rerun/channel.hpp"
+#include "rerun/interruption.hpp"
 #include "rerun/patch/assets.hpp"
 #include "rerun/patch/live_match.hpp"
 #include "rerun/player.pb.h"
@@ -53,7 +54,7 @@ class Child {
 
   void serve() {
     for (Order order;;) {
-      os::Duration for_ever = os::Duration::max();
+      Channel::Patience for_ever;
       if (!channel_.has_unread()) end_parents_nap();
       channel_.receive(order, for_ever);
       answer_.Clear();
@@ -113,9 +114,7 @@ class Child {
         answer_.set_hash(static_cast<uint64_t>(capture::hash_from_scratch(world_->bytes())));
         return true;
       case Order::STEP:
-        if (!overwrites_.empty()) jump();
-        begin_readings(order);
-        note(order, game_->step(Step(order.step()), order.actions()));
+        step(order);
         break;
       case Order::CREATE:
         create(order);
@@ -140,6 +139,14 @@ class Child {
     };
     game_->surroundings().begin_live({in_us(std::chrono::system_clock::now()),
                                       in_us(std::chrono::steady_clock::now()) - in_us(started_)});
+  }
+
+  void step(const Order& order) {
+    if (!overwrites_.empty()) jump();
+    begin_readings(order);
+    const auto began = std::chrono::steady_clock::now();
+    note(order, game_->step(Step(order.step()), order.actions()));
+    answer_.set_step_ms((std::chrono::steady_clock::now() - began) / std::chrono::milliseconds(1));
   }
 
   void plan_hand_over(const Order& order) {
@@ -418,6 +425,7 @@ void run_child(std::optional<uint64_t> memory_bytes, bool debuggable) {
   prctl(PR_SET_NAME, "tickrec-player");
   prctl(PR_SET_PDEATHSIG, SIGKILL);  // A game that loops never finds the channel closed.
   if (debuggable) prctl(PR_SET_PTRACER, getppid());
+  if (!debuggable) sort_signals_by_sender();
   // A debugger's breakpoints go into the original code.
   Child child(debuggable ? game::Marks::kNone : game::Marks::kIfPossible);
   try {
@@ -429,7 +437,7 @@ void run_child(std::optional<uint64_t> memory_bytes, bool debuggable) {
     } catch (const Error& error) {
       child.report(error.cause(), error.what());
     } catch (const std::bad_alloc&) {
-      child.report(Cause::kSystem, "the game's process reached its memory limit");
+      child.report(Cause::kSystem, "it reached its memory limit");
     } catch (const std::exception& error) {
       child.report(Cause::kInternal, error.what());
     }

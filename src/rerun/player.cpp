@@ -19,6 +19,10 @@ namespace {
 constexpr size_t kReadingBytesInOrder = limits::kMessageBytes / 4;
 constexpr int kBackgroundNiceness = 10;
 constexpr os::Duration kStartTimeout = std::chrono::minutes(2);
+// Even the lowest priority gets a turn sooner on a busy machine. A new process may then be luckier.
+constexpr os::Duration kLongestHold = std::chrono::seconds(10);
+// A process closes its channel only after it has freed its memory, so it ends a moment later.
+constexpr int kEndingMs = 5000;
 // Too short to be seen in a line of progress.
 constexpr int kNapMs = 40;
 
@@ -84,6 +88,7 @@ void Player::start(int world_fd, const Player* original) {
     child.fds[kOriginalLibraryFd] = original_library.get();
     child.fds[kLiveWorldFd] = live_world_->fd();
   }
+  std::signal(SIGCHLD, SIG_DFL);  // If that were ignored, nothing would say how the child ended.
   process_.emplace(child);
   if (options_.in_background) setpriority(PRIO_PROCESS, pid(), kBackgroundNiceness);
 }
@@ -122,7 +127,11 @@ void Player::send_readings(BytesView readings) {
 }
 
 Answer Player::receive_within(os::Duration timeout) {
-  os::Duration patience = options_.debuggable ? os::Duration::max() : timeout;
+  Channel::Patience patience;
+  if (!options_.debuggable) {
+    patience.left = timeout;
+    patience.peer.emplace(pid(), kLongestHold);
+  }
   Answer answer;
   while (channel_->receive(answer, patience), answer.has_wanted_chunk()) {
     if (!supply_) throw Channel::Closed();
@@ -131,6 +140,8 @@ Answer Player::receive_within(os::Duration timeout) {
       throw Channel::Closed();
   }
   if (answer.is_unrecorded()) throw Unrecorded(printable(answer.error()));
+  if (static_cast<Cause>(answer.cause()) == Cause::kSystem)
+    throw Interrupted(fmt::format("could not go on ({})", printable(answer.error())));
   if (answer.starts_from_live_world()) {
     if (!live_world_) throw Channel::Closed();
     live_world_->follow_size();
@@ -141,19 +152,26 @@ Answer Player::receive_within(os::Duration timeout) {
 }
 
 std::string Player::how_it_ended() {
-  kill();  // In case it only spoilt its channel. It is too late to matter if not.
-  return process_->wait().describe();
+  pollfd ended{process_->ended_fd(), POLLIN};
+  if (TEMP_FAILURE_RETRY(poll(&ended, 1, kEndingMs)) != 1) {
+    kill();
+    return "wrote to or closed a descriptor of tickrec's";
+  }
+  const ProcessEnd end = process_->wait();
+  if (is_from_outside(end)) throw Interrupted(end.describe() + " from outside");
+  return end.describe();
 }
 
 Answer Player::receive(std::string_view occasion) {
+  const os::Duration timeout = std::max(kStartTimeout, options_.step_timeout);
   try {
-    Answer answer = receive_within(std::max(kStartTimeout, options_.step_timeout));
+    Answer answer = receive_within(timeout);
     if (answer.cause() != 0) throw Error(static_cast<Cause>(answer.cause()), answer.error());
     return answer;
   } catch (const Channel::Closed&) {
     fail(Cause::kRefused, "the game crashed {}: it {}", occasion, how_it_ended());
   } catch (const Channel::TimedOut&) {
-    fail(Cause::kRefused, "the game hung {}", occasion);
+    fail(Cause::kRefused, "the game hung for {} {}", text_of(timeout), occasion);
   }
 }
 

@@ -42,6 +42,7 @@ class Player {
   WatchedWorld& world() { return world_; }
   const WatchedWorld& world() const { return world_; }
   WorldFile& file() const { return *world_.file(); }
+  const PlayerOptions& options() const { return options_; }
   pid_t pid() const { return process_->pid(); }
   void kill() const;  // Any thread.
   // Where a patched build keeps the live room's world, while it withholds its own.
@@ -65,6 +66,7 @@ class Player {
   // for each of them takes time from the game. Only for answers that are small.
   void nap();
   // Throws what the child reports, or kRefused if it dies. `occasion` is like "while loading".
+  // Both throw Interrupted for what is not the game's doing.
   Answer receive(std::string_view occasion);
   // Throws Stopped.
   Answer receive_step(Step step);

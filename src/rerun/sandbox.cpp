@@ -16,6 +16,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "rerun/interruption.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -54,6 +55,7 @@ int opened_as(const char* path) {
 // that it makes are trapped, and answered here from descriptors that were opened beforehand. A game
 // that replaces this handler gains nothing: the kernel never runs those calls.
 void answer_trapped_call(int /*signal*/, siginfo_t* info, void* context) {
+  if (info->si_syscall == SYS_tgkill) exit_for_own_signal(SIGKILL);
   greg_t* registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
   const auto* path = reinterpret_cast<const char*>(registers[REG_RSI]);
   const long fd = *path == '\0' ? registers[REG_RDI] : opened_as(path);
@@ -96,7 +98,14 @@ void load_filter() {
   // A filter cannot read clone3's flags. Told that it does not exist, glibc uses clone.
   always(SCMP_ACT_ERRNO(ENOSYS), SYS_clone3);
   allow_if(SYS_clone, 0, CLONE_THREAD, CLONE_THREAD);
-  allow_if(SYS_tgkill, 0, kIoctlMask, getpid());  // abort()
+  // For abort() and raise(). No handler could tell who has sent a SIGKILL, so that is trapped.
+  const auto on_raising = [&](uint32_t action, scmp_compare comparison) {
+    const scmp_arg_cmp conditions[] = {{0, SCMP_CMP_MASKED_EQ, kIoctlMask, uint64_t(getpid())},
+                                       {2, comparison, SIGKILL, 0}};
+    check(seccomp_rule_add_array(filter.get(), action, SYS_tgkill, 2, conditions));
+  };
+  on_raising(SCMP_ACT_ALLOW, SCMP_CMP_NE);
+  on_raising(SCMP_ACT_TRAP, SCMP_CMP_EQ);
   allow_if(SYS_ioctl, 1, kIoctlTypeMask, kUserfaultIoctls);
   allow_if(SYS_ioctl, 1, kIoctlMask, kPagemapScanIoctl);
   // Without this, older kernels slow a filtered process down with speculation barriers.

@@ -27,7 +27,7 @@ Report run_trial(Recording& recording, const Trial& trial) {
   StageTimes stage_times = trial.stage_times.value_or(StageTimes());
   stage_times.end("locate");
   const auto run = !trial.patched ? run_steps : trial.prove ? run_proof : run_whole_patch;
-  Report report = run(recording, trial, stage_times);
+  Report report = despite_interruptions([&] { return run(recording, trial, stage_times); });
   if (report.verdict() == Verdict::kDiverged) explain_divergence(recording, trial.player, report);
   stage_times.end("finish");
   report.stage_times = stage_times;

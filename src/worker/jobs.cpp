@@ -2,18 +2,20 @@
 
 #include <sys/eventfd.h>
 
+#include "worker/work_time.hpp"
+
 namespace tickrec::worker {
 
-os::Task<> Jobs::run(std::function<void(const Bench&)> job) {
-  return turnstile_.pass(run_on_a_thread(std::move(job)));
+os::Task<> Jobs::run(std::function<void(const Bench&)> job, os::Time gives_up) {
+  return turnstile_.pass(run_on_a_thread(std::move(job), gives_up), {}, gives_up);
 }
 
-os::Task<> Jobs::run_on_a_thread(std::function<void(const Bench&)> job) {
+os::Task<> Jobs::run_on_a_thread(std::function<void(const Bench&)> job, os::Time gives_up) {
   const Fd finished(eventfd(0, EFD_CLOEXEC), "start a job");
   std::optional<Error> failure;
   std::jthread thread([&](const std::stop_token& cancelled) {
     try {
-      work(job, cancelled);
+      work(job, cancelled, gives_up);
     } catch (const Error& error) {
       failure = error;
     } catch (const std::exception& error) {
@@ -26,17 +28,21 @@ os::Task<> Jobs::run_on_a_thread(std::function<void(const Bench&)> job) {
   if (failure) throw Error(*failure);
 }
 
-void Jobs::work(const std::function<void(const Bench&)>& job,
-                const std::stop_token& cancelled) const {
+void Jobs::work(const std::function<void(const Bench&)>& job, const std::stop_token& cancelled,
+                os::Time gives_up) const {
   os::RealHost real(settings_.credentials);
   protocol::Gateways gateways(real.host(), settings_.gateways);
   protocol::Directory directory(real.host(), gateways, settings_);
-  const os::Time deadline = real.loop().now() + kLongest;
+  WorkTime worked(std::chrono::steady_clock::now());
   const auto keep_within_bounds = [&](Step /*reached*/, StepRange steps) {
     if (cancelled.stop_requested()) fail(Cause::kUnavailable, "this worker is stopping");
-    if (std::chrono::steady_clock::now() < deadline) return;
-    fail(Cause::kRefused, "{} take a worker over {} minutes; re-run them with the command", steps,
-         kLongest.count());
+    const os::Time now = std::chrono::steady_clock::now();
+    if (worked.by(now) >= kLongest) {
+      fail(Cause::kRefused,
+           "{} are over {} minutes' work for a worker; re-run them with the command", steps,
+           kLongest.count());
+    }
+    if (now >= gives_up) fail(Cause::kUnavailable, "nobody waits for this re-run any more");
   };
   const auto& folder = settings_.data.empty() ? settings_.cache : settings_.data;
   job({{real, gateways, directory, rerun::ObjectCache(folder)}, keep_within_bounds});

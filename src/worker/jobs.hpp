@@ -14,7 +14,7 @@ namespace tickrec::worker {
 // What a job has on its own thread.
 struct Bench {
   rerun::Cluster cluster;
-  rerun::Progress progress;  // Throws once the job is cancelled, or has run too long.
+  rerun::Progress progress;  // Throws once the job is cancelled, given up, or has run too long.
 };
 
 // Runs re-runs, which block, on threads beside the worker's loop.
@@ -34,12 +34,14 @@ class Jobs {
 
   // Waits for a slot, and then for `job`, whose Error it throws. Cancelling the task stops the job
   // at its next step and waits for that, so `job` may use whatever outlives the task.
-  // Throws kUnavailable if too many are waiting.
-  os::Task<> run(std::function<void(const Bench&)> job);
+  // Throws kUnavailable if too many are waiting, or once the time has come when its caller
+  // `gives_up`.
+  os::Task<> run(std::function<void(const Bench&)> job, os::Time gives_up = os::kNever);
 
  private:
-  os::Task<> run_on_a_thread(std::function<void(const Bench&)> job);
-  void work(const std::function<void(const Bench&)>& job, const std::stop_token& cancelled) const;
+  os::Task<> run_on_a_thread(std::function<void(const Bench&)> job, os::Time gives_up);
+  void work(const std::function<void(const Bench&)>& job, const std::stop_token& cancelled,
+            os::Time gives_up) const;
 
   os::RealHost& real_;
   const protocol::Settings& settings_;

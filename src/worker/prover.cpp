@@ -15,6 +15,8 @@ using rerun::Verdict;
 
 constexpr size_t kMostWaiting = 256;
 constexpr size_t kMostRemembered = 1024;
+// Gateways hear of them every second, and a worker samples far fewer in that time.
+constexpr size_t kMostReportedSamples = 32;
 // First for a checkpoint that is on its way, and then for one that the room has yet to cut.
 constexpr std::array<os::Duration, 2> kWaitsForACheckpoint = {5s, 75s};
 // Long enough to meet most nondeterminism, and short enough not to keep marks waiting.
@@ -69,7 +71,8 @@ void Prover::take(const protocol::Enlist::Reply& offer) {
     if (marks_.size() < kMostWaiting && is_new(mark)) marks_.emplace_back(mark);
   }
   for (const auto& sample : offer.samples()) {
-    if (samples_.size() < kMostWaiting && is_new(sample.session().build()))
+    const Bytes& build = sample.session().build();
+    if (samples_.size() < kMostWaiting && std::ranges::count(sampled_, build) == 0 && is_new(build))
       samples_.push_back(sample);
   }
   offered_.notify();
@@ -103,8 +106,10 @@ os::Task<> Prover::explain_later(MarkId mark) {
 // False if it diverged in fields that cannot be named yet.
 os::Task<bool> Prover::prove(MarkId mark, bool has_diverged) {
   Report report;
+  bool has_detail = false;  // Of an earlier proof, which was void.
   const auto job = [&](const Bench& bench) {
     const auto recording = ClusterRecording::of_mark(bench.cluster, mark.hex());
+    has_detail = std::ranges::count(recording->facts(), "proof_detail", &format::Fact::key) > 0;
     report = rerun_quietly(*recording, recording->window(), bench);
     if (report.verdict() == Verdict::kIdentical && report.unverified.covers(report.steps))
       fail(Cause::kRefused, "it re-runs, but the live room has no hash of {}", report.steps);
@@ -122,6 +127,7 @@ os::Task<bool> Prover::prove(MarkId mark, bool has_diverged) {
   auto& facts = *edit.mutable_facts();
   facts["proof"] = proof;
   if (!verified) facts["proof_detail"] = as_detail(ran ? to_text(report) : ran.error().what());
+  if (verified && has_detail) facts["proof_detail"] = "";
   co_await gateways_.call(edit);
   if (!has_diverged) ++(verified ? counts_.verified : ran ? counts_.diverged : counts_.failed);
   log::info("mark re-run", "mark", mark, "proof", proof);
@@ -134,10 +140,14 @@ os::Task<> Prover::sample_waiting_sessions() {
     const protocol::Enlist::Sample next = samples_.front();
     samples_.pop_front();
     const os::Outcome<> sampled = co_await os::attempt(sample(next));
-    if (sampled) continue;
-    log::warning("session not sampled", "session", to_hex(next.session().id()), "error",
-                 sampled.error().what());
+    if (!sampled) {
+      log::warning("session not sampled", "session", to_hex(next.session().id()), "error",
+                   sampled.error().what());
+    }
     std::erase(recent_, next.session().build());
+    if (!sampled && !would_happen_again(sampled.error())) continue;
+    if (sampled_.size() == kMostReportedSamples) sampled_.pop_front();
+    sampled_.push_back(next.session().build());
   }
 }
 

@@ -18,7 +18,7 @@ struct ProofCounts {
 // Re-runs marks in the background, and writes the result on each as its fact "proof". It also
 // re-runs a few seconds of a live session of each new build, and marks the session if that
 // diverges, so that a build which is not deterministic is found out before a tester needs it. What
-// it cannot finish it drops: a gateway offers a mark again until it is proved.
+// it cannot finish it drops: a gateway offers a mark or a build again until it is done.
 class Prover {
  public:
   Prover(os::Host& host, protocol::Gateways& gateways, Jobs& jobs, unsigned copies);
@@ -29,6 +29,8 @@ class Prover {
 
   // Notified when it would like more.
   os::Signal& hungry() { return hungry_; }
+  // The last builds that it has finished with.
+  const std::deque<Bytes>& sampled() const { return sampled_; }
   const ProofCounts& counts() const { return counts_; }
 
  private:
@@ -45,6 +47,7 @@ class Prover {
   std::deque<MarkId> marks_;
   std::deque<protocol::Enlist::Sample> samples_;
   std::deque<Bytes> recent_;  // The marks and builds last taken, which every gateway may offer.
+  std::deque<Bytes> sampled_;
   ProofCounts counts_;
   os::Signal offered_;
   os::Signal hungry_;

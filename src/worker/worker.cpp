@@ -24,9 +24,10 @@ Worker::Worker(os::RealHost& real, const protocol::Settings& settings, unsigned 
       prover_(host_, gateways_, jobs_, settings.copies),
       server_(host_, gatekeeper_, settings.listen.empty() ? kDefaultAddress : settings.listen),
       address_(settings.advertised(server_.address())) {
-  server_.on<protocol::Query>(protocol::kReaders, [this](protocol::Caller, protocol::Query query) {
-    return answer(std::move(query));
-  });
+  server_.on<protocol::Query>(protocol::kReaders,
+                              [this](const protocol::Caller& caller, protocol::Query query) {
+                                return answer(std::move(query), caller.gives_up);
+                              });
   for (const os::Address& gateway : settings.gateways) {
     if (known_gateways_.configure(gateway)) enlist_with(gateway);
   }
@@ -55,11 +56,11 @@ void Worker::enlist_with(const os::Address& gateway) {
   enlisted_.try_emplace(gateway, host_.loop).first->second.spawn(stay_enlisted(gateway));
 }
 
-os::Task<protocol::Query::Reply> Worker::answer(protocol::Query query) {
+os::Task<protocol::Query::Reply> Worker::answer(protocol::Query query, os::Time gives_up) {
   protocol::Query::Reply reply;
   reply.set_content_type("application/json");
   const auto job = [&](const Bench& bench) { reply.set_body(views_.answer(query, bench)); };
-  co_await jobs_.run(job);
+  co_await jobs_.run(job, gives_up);
   co_return reply;
 }
 
@@ -69,6 +70,8 @@ os::Task<> Worker::stay_enlisted(os::Address gateway) {
     enlist.set_address(address_);
     enlist.set_slots(jobs_.slots());
     enlist.set_rechecks(true);
+    enlist.set_reports_samples(true);
+    enlist.mutable_sampled()->Add(prover_.sampled().begin(), prover_.sampled().end());
     enlist.set_wanted(prover_.wanted());
     auto reply = co_await os::attempt(protocol::call(host_, gateway, enlist, kEnlistTimeout));
     if (reply) {

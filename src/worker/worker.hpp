@@ -19,7 +19,7 @@ class Worker {
   const os::Address& address() const { return address_; }
 
  private:
-  os::Task<protocol::Query::Reply> answer(protocol::Query query);
+  os::Task<protocol::Query::Reply> answer(protocol::Query query, os::Time gives_up);
   void measure(http::Metrics& metrics) const;
   void enlist_with(const os::Address& gateway);
   os::Task<> stay_enlisted(os::Address gateway);

@@ -58,6 +58,7 @@ target_compile_options(clerk_fortified PRIVATE -D_FORTIFY_SOURCE=2 -D_FILE_OFFSE
 add_dependencies(game_test clerk_original)
 add_subdirectory(bard)
 tickrec_program(duel-server SOURCES duel_server.cpp LINKS tickrec_room)
+tickrec_program(acting-server SOURCES acting_server.cpp LINKS tickrec_room)
 tickrec_program(forking-server SOURCES forking_server.cpp LINKS tickrec_room)
 tickrec_program(scripted-server SOURCES scripted_server.cpp LINKS tickrec_room)
 add_dependencies(rerun_test duel_original zoo_original zoo_new_global zoo_blip)

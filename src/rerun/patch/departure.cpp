@@ -16,6 +16,13 @@ std::optional<Stop> advance(Replay& replay) {
   }
 }
 
+// It was running too while the other build was waited for, and so has had twice the time.
+bool is_as_slow(const Replay& finished, const Stop& other) {
+  return other.kind == Stop::Kind::kHung &&
+         2 * std::chrono::milliseconds(finished.answer().step_ms()) >
+             finished.player().options().step_timeout;
+}
+
 std::optional<Departure> departure_in(const types::Differences& found, Step step) {
   if (!found.values.empty()) {
     const types::Difference& first = found.values.front();
@@ -52,7 +59,7 @@ std::optional<Departure> next_departure(Replay& original, Replay& other, SideByS
     const std::optional<Stop> theirs = advance(other);
     if (!original.advance_like(theirs ? nullptr : &other)) {
       const std::optional<Stop> ours = advance(original);
-      if (ours && theirs) break;
+      if (theirs && (ours || is_as_slow(original, *theirs))) break;
       if (ours) return Departure{fmt::format("finishes step {}", ours->step)};
       if (theirs) return Departure{theirs->how};
     }

@@ -1,0 +1,100 @@
+"""A kill or a pause from outside is never a verdict on the game."""
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import BIN, COULD_NOT_RUN, DIFFERS, PATIENCE_S, wait_until
+from test_api import Client
+from workshop import Workshop, edited, mark_in, world
+
+# It cannot leave step 50 until its output has been read, which is more than a pipe holds.
+TALKER = world("int steps = 0;", """
+    ++steps;
+    for (int line = 0; n == 50 && line < 3000; ++line) fprintf(stderr, "%099d\\n", line);""",
+               headers=["cstdio"])
+SLEEPER = world("int steps = 0;", "if (++steps == 50) sleep(4);", headers=["unistd.h"])
+
+
+@pytest.fixture(scope="module")
+def shop(tmp_path_factory):
+    return Workshop(tmp_path_factory.mktemp("shop"))
+
+
+@pytest.fixture(scope="module")
+def talker(shop):
+    game = shop.build(TALKER)
+    return game, shop.play(game, 100)
+
+
+def writing_players(parent):
+    def is_writing(pid):
+        try:
+            return Path(f"/proc/{pid}/syscall").read_text().startswith("1 0x2 ")
+        except OSError:
+            return False
+    lists = Path(f"/proc/{parent.pid}/task").glob("*/children")
+    return [int(pid) for path in lists for pid in path.read_text().split() if is_writing(pid)]
+
+
+def rerun_and_disturb(shop, numbers, *arguments):
+    """Sends each signal to a new player that is in step 50. Returns the code and the output."""
+    words = [BIN / "tickrec", "rerun", *arguments, "--game-output", "--step-timeout", "1min"]
+    with subprocess.Popen(words, env=shop.env, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                          text=True) as rerun:
+        try:
+            hit = set()
+            for number in numbers:
+                player = wait_until(lambda: set(writing_players(rerun)) - hit, "one waits").pop()
+                hit.add(player)
+                os.kill(player, number)
+            output, errors = rerun.communicate(timeout=PATIENCE_S)
+        finally:
+            rerun.kill()
+    return rerun.returncode, output or errors.splitlines()[-1]
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM, signal.SIGABRT, signal.SIGSEGV,
+                                    signal.SIGSTOP], ids=lambda number: number.name)
+def test_a_rerun_whose_player_is_disturbed_starts_again(shop, talker, number):
+    game, file = talker
+    code, output = rerun_and_disturb(shop, [number], file, "--build", game)
+    assert (code, output[:13]) == (0, "No difference")
+
+
+def test_a_player_that_is_killed_every_time_is_an_error(shop, talker):
+    code, output = rerun_and_disturb(shop, 3 * [signal.SIGKILL], talker[1])
+    assert code == COULD_NOT_RUN and "from outside" in output
+
+
+@pytest.mark.parametrize("name", ["SIGKILL", "SIGTERM"])
+def test_a_patch_that_kills_itself_has_crashed(shop, talker, name):
+    source = edited(TALKER, "++steps;", f"if (++steps == 20) raise({name});")
+    patch = shop.build("#include <csignal>\n" + source)
+    report = shop.json("rerun", talker[1], "--build", patch, code=DIFFERS)
+    assert (report["verdict"], report["patched"]["stop"]["step"]) == ("crashed", 20)
+
+
+def test_a_worker_neither_stores_nor_remembers_a_kill(shop, make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    mark, api = mark_in(cluster, shop.build(SLEEPER), 100), Client(cluster)
+
+    def kill_the_sleeping_player():
+        def sleeping():
+            return [pid for pid in worker.children()
+                    if "nanosleep" in Path(f"/proc/{pid}/wchan").read_text()]
+        os.kill(wait_until(sleeping, "a player is in step 50")[0], signal.SIGKILL)
+
+    worker = cluster.add("worker").start()
+    kill_the_sleeping_player()
+    wait_until(lambda: cluster.json("show", mark)["proof"] != "saved", "the mark has a proof")
+    assert cluster.json("show", mark)["proof"] == "verified"
+
+    view = f"marks/{mark}/rerun/inspect?path=steps"
+    api.connection.request("GET", f"/api/v1/{view}",
+                           headers={"Authorization": f"Bearer {api.token}"})
+    kill_the_sleeping_player()
+    api.connection.getresponse().read()
+    assert api.json("GET", view)["value"] == 100

@@ -1,0 +1,115 @@
+"""Builds small games from their text, with patches, and records them with any actions."""
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+
+from duel import Desk
+from harness import BIN, OK, run, wait_until
+
+INPUT, JOIN, LEAVE, BACKEND, CUSTOM = 0, 1, 2, 5, 256
+
+LUA_HOST = """
+#include <lua5.4/lua.hpp>
+#include <tickrec/game.hpp>
+struct World {
+  World(uint64_t, std::string_view) {
+    luaL_requiref(lua, "_G", luaopen_base, 1);
+    luaL_requiref(lua, "math", luaopen_math, 1);
+    lua_settop(lua, 0);
+    run("math.randomseed(7)");
+    run(tickrec::asset("rules.lua"));
+  }
+  bool reload(std::string_view asset) { return run(tickrec::asset(std::string(asset))), true; }
+  void run(std::string_view script) {
+    check(luaL_loadbuffer(lua, script.data(), script.size(), "=rules") || lua_pcall(lua, 0, 0, 0));
+  }
+  void check(int status) { if (status != LUA_OK) tickrec_fail(lua_tostring(lua, -1)); }
+  void step(uint64_t n, tickrec::Actions) {
+    lua_getglobal(lua, "on_step");
+    lua_pushinteger(lua, n);
+    check(lua_pcall(lua, 1, 0, 0));
+  }
+  lua_State* lua = luaL_newstate();
+};
+TICKREC_GAME(World, "scripted", 30);
+"""
+
+
+def world(members, step, before="", headers=()):
+    """A game's source. `step` has its number `n` and its `actions`."""
+    includes = "".join(f"#include <{name}>\n" for name in (*headers, "tickrec/game.hpp"))
+    return f"""{includes}{before}
+        struct World {{
+          World(uint64_t, std::string_view) {{}}
+          void step(uint64_t n, tickrec::Actions actions) {{ {step} }}
+          {members}
+        }};
+        TICKREC_GAME(World, "small", 30);"""
+
+
+def edited(text, *pairs):
+    for old, new in zip(pairs[::2], pairs[1::2]):
+        assert old in text
+        text = text.replace(old, new)
+    return text
+
+
+class Workshop(Desk):
+    """A desk with a compiler."""
+
+    numbers = itertools.count()
+
+    def new_folder(self):
+        folder = self.folder / f"made{next(self.numbers)}"
+        folder.mkdir()
+        return folder
+
+    def build(self, source, script=None):
+        folder = self.new_folder()
+        (folder / "game.cpp").write_text(source)
+        more = []
+        if script is not None:
+            (folder / "rules.lua").write_text(script)
+            more = ["--tickrec-assets=rules.lua", "-l:liblua5.4.a"]
+        run(BIN / "tickrec-cc", "g++", "-std=c++20", "-O1", "-fno-delete-null-pointer-checks", "-w",
+            "game.cpp", "-o", "game.so", *more, env=self.env, cwd=folder)
+        return folder / "game.so"
+
+    def build_all(self, *sources):
+        with ThreadPoolExecutor(2) as pool:
+            return list(pool.map(self.build, sources))
+
+    def build_scripts(self, *scripts):
+        with ThreadPoolExecutor(2) as pool:
+            return list(pool.map(lambda script: self.build(LUA_HOST, script), scripts))
+
+    def play(self, game, steps, actions=(), lead=300, crashes=False):
+        """Returns the recording's file. An action is (step, kind, client, text)."""
+        folder = self.new_folder()
+        done = serve(game, folder, steps, actions, lead, self.env, None if crashes else OK)
+        assert (done.returncode != 0) == crashes
+        file, = wait_until(lambda: list(folder.glob("*.tickrec")), "the file is there")
+        wait_until(lambda: self.tickrec("export", file, "-o", self.new_folder() / "probe.tickrec",
+                                        code=None).returncode == OK, "the file has a mark")
+        return file
+
+    def check(self, body, before=""):
+        """The flag for a check that has `w` and `step`."""
+        path = self.new_folder() / "check.lua"
+        path.write_text(f"{before}\nfunction check(w, step)\n{body}\nend")
+        return ["--check", path]
+
+    def prove(self, file, patch, *flags):
+        return self.json("prove", file, "--build", patch, *flags, code=None)
+
+
+def serve(game, folder, steps, actions, lead, env, code=OK):
+    lines = "".join("{} {} {} {}\n".format(*action) for action in actions)
+    return run(BIN / "acting-server", game, folder, steps, lead, env=env, input=lines, code=code)
+
+
+def mark_in(cluster, game, steps, actions=(), lead=300):
+    env = {**cluster.env, "TICKREC_CONFIG": str(cluster.folder / "room.toml"),
+           "TICKREC_MACHINE": "rooms"}
+    mark = serve(game, "", steps, actions, lead, env).stdout.split()[-1]
+    wait_until(lambda: cluster.tickrec("show", mark, code=None).returncode == OK, "it is listed")
+    return mark

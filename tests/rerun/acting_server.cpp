@@ -1,0 +1,47 @@
+// Plays the actions that standard input lists, one "step kind client text" to a line. It presses F8
+// at its last step, and prints the answer.
+#include <fmt/format.h>
+#include <poll.h>
+
+#include <iostream>
+#include <map>
+#include <tickrec/room.hpp>
+
+namespace {
+
+struct Action {
+  uint16_t kind = 0;
+  uint32_t client = 0;
+  std::string text;
+};
+
+}  // namespace
+
+int main(int argc, char** argv) try {
+  if (argc != 5) throw std::runtime_error("usage: acting-server GAME.so FOLDER STEPS LEAD_STEPS");
+  std::multimap<uint64_t, Action> actions;
+  uint64_t step = 0;
+  for (Action action; std::cin >> step >> action.kind >> action.client >> action.text;)
+    actions.emplace(step, action);
+
+  tickrec::Room room({.game = argv[1], .seed = 7, .folder = argv[2], .unpaced = true});
+  for (step = 1; step <= std::stoull(argv[3]); ++step) {
+    for (auto [at, end] = actions.equal_range(step); at != end; ++at)
+      room.add(at->second.kind, at->second.client, step, at->second.text);
+    room.step();
+  }
+  room.mark({.client = 1,
+             .step = room.step_number(),
+             .lead_steps = static_cast<uint32_t>(std::stoul(argv[4]))});
+  std::optional<tickrec::Room::Answer> answer;
+  while (!(answer = room.next_answer())) {
+    pollfd readable{room.answer_fd(), POLLIN, 0};
+    poll(&readable, 1, -1);
+  }
+  if (answer->outcome == TICKREC_REFUSED) throw std::runtime_error(answer->text);
+  fmt::print("{}\n", answer->mark);
+  return room.finish() ? 0 : 1;
+} catch (const std::exception& error) {
+  fmt::print(stderr, "acting-server: {}\n", error.what());
+  return 2;
+}
