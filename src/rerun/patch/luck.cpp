@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <future>
+#include <mutex>
 #include <set>
 
 #include "base/limits.hpp"
@@ -33,230 +34,210 @@ constexpr uint64_t kTailSeconds = 10;  // After the recording, for a failure tha
 constexpr uint64_t kNewRoomSeconds = 90;
 constexpr uint64_t kMemoryForPlays = 4096 * limits::kMiB;
 
+// A coincidence of inputs comes again with these, beside other dice and in odd and even steps.
+constexpr std::array<uint64_t, 3> kDelays = {1, 2, 3};
+// For a patch that cures the bug only while a room is young. It is 33 hours at 30 steps a second,
+// exact as a float, and a multiple of the usual periods: 1 to 16, 100 and 3,600.
+constexpr uint64_t kStepsFarAhead = 3'603'600;
+
+using enum Ending::Kind;
+
 // What the plays of both builds are made from.
 struct Script {
   std::deque<StepRecord> records;  // From the step at which the plays start.
   uint64_t steps = 0;
 };
 
-struct Build {
-  Bytes library;
-  std::shared_ptr<WorldFile> world;  // At the first step of the nudged plays.
+struct Contenders {
+  Contender original;
+  Contender patched;
 };
 
 struct Result {
-  std::optional<Step> failure;
-  std::string how;
-  // The last step in which it was put to the test. Neither is set if the play says nothing.
-  std::optional<Step> passed_until;
-  // It wanted what the live room did not read, and so ended before the step of the bug.
-  bool is_cut_short = false;
+  Play play;  // Only if the patch fails it.
+  Ending patched;
+  Ending original;  // Only if it was needed.
 };
 
-struct Results {
-  Result original;
-  Result patched;
-};
-
-Build copy_of(const Replay& replay) {
+Contender copy_of(const Replay& replay) {
   const BytesView world = replay.world().world();
   const auto file = std::make_shared<WorldFile>();
   file->clear(world.size());
   file->write(0, world);
-  return {replay.library(), file};
-}
-
-// A play ends where it wants a file that the live room did not read in that step.
-bool advances(Replay& replay) {
-  try {
-    replay.advance();
-    return true;
-  } catch (const Unrecorded&) {
-    return false;
-  }
+  return {replay.library(), file, replay.answer().messages()};
 }
 
 class Plays {
  public:
-  Plays(Recording& recording, const Trial& trial, const Report& report, Step failure, Search search)
+  // Those that open no room start from the builds' worlds of step `first`.
+  Plays(Recording& recording, const Trial& trial, const Report& report, Step failure, Step first)
       : session_(recording.session()),
         trial_(trial),
+        steps_(report.steps),
         failure_(failure),
-        is_a_crash_(report.original.stop.has_value()),
-        search_(search) {
+        is_a_crash_(report.original.stop.has_value()) {
     const uint64_t second = session_.steps_per_second();
-    const Step first = std::max(report.steps.first, failure - kLeadSeconds * second);
-    const Step last = std::min(report.steps.last, failure + kLeadSeconds * second);
-    Replay original(recording, {report.steps.first, last},
-                    {.player = trial.player.silent(), .watch = true}, &*trial.patched);
+    const Step last = std::min(steps_.last, std::max(first, failure + kLeadSeconds * second));
+    past_the_bug_ = (is_a_crash_ ? last : failure) + second;
+    Replay original(recording, {steps_.first, last},
+                    {.player = trial.player.silent(),
+                     .watch = true,
+                     .play_first_step = trial.check.has_value()},
+                    &*trial.patched);
     original.catch_up();
     Replay patched(original, *trial.patched);
     patched.take_over(original);
     while (original.step() < first) {
       note_joins(original.record(), earlier_joins_);
       original.advance(), patched.advance();
+      keep_going();
     }
-    original_ = copy_of(original);
-    patched_ = copy_of(patched);
+    builds_ = {copy_of(original), copy_of(patched)};
     window_ = {LogCursor(original.log_cursor()).take({first, last}),
                last - first + kTailSeconds * second};
-
-    const Step end = std::min(report.steps.last, Step(kNewRoomSeconds * second));
-    const bool opens_rooms = search != Search::kForFailures;
-    if (auto log = opens_rooms ? read_first_steps(recording, end) : std::nullopt)
-      new_room_ = {*std::move(log), end.number()};
-    const uint64_t fitting = std::max<uint64_t>(kMemoryForPlays / patched_.world->view().size(), 1);
-    lanes_.resize(std::min<uint64_t>({trial.jobs, kPlaysInRound, fitting}));
+    const uint64_t fitting =
+        std::max<uint64_t>(kMemoryForPlays / builds_.patched.world->view().size(), 1);
+    lanes_.resize(std::min<uint64_t>({trial.jobs, kPlaysInRound, fitting}), builds_);
   }
 
-  std::vector<Results> round(const OtherPlays& so_far) {
-    const bool counts_escapes = search_ == Search::kForEscapesToo ||
-                                (search_ == Search::kForRecurrenceToo && !so_far.bug_recurs());
-    return in_lanes(kPlaysInRound, [&](Lane& lane, size_t index) {
-      return play_both(lane, so_far.begun() + index, counts_escapes);
+  void add_other_rooms(Recording& recording) {
+    const Step end = std::min(steps_.last, Step(kNewRoomSeconds * session_.steps_per_second()));
+    if (auto log = read_first_steps(recording, end)) new_room_ = {*std::move(log), end.number()};
+  }
+
+  std::vector<Result> round(size_t begun, bool counts_escapes) {
+    done_ = (steps_.count() - 1) * (begun % kFewestPlays) / kFewestPlays;
+    return in_lanes(kPlaysInRound, [&](Contenders& lane, size_t index) {
+      const Play play = nudged(begun + index);
+      Result result = try_patch(lane, play, Excuse::kStopByThen);
+      if (counts_escapes && result.patched.kind == kFinished && result.patched.last_tested)
+        result.original = run(lane.original, play);
+      return result;
     });
   }
 
-  // How the patch fails in the long plays, if it does.
-  std::optional<std::string> find_late_failure() {
-    const auto play_long = [&](Lane& lane, size_t number) {
-      auto records = nudge_in_laps(window_.records, earlier_joins_, kLaps * window_.steps, number);
-      return Results{.patched = play_window(patched_, lane.patched, std::move(records),
-                                            "when play goes on for longer")};
-    };
-    for (const Results& play : in_lanes(kLongPlays, play_long))
-      if (play.patched.failure) return play.patched.how;
-    return std::nullopt;
+  // The recorded inputs with steps after them, the same a little and much later, and the long
+  // plays.
+  std::vector<Result> last_round() {
+    return in_lanes(1 + kLongPlays + kDelays.size() + 1, [&](Contenders& lane, size_t index) {
+      const auto try_window = [&](std::deque<StepRecord> records, std::string where) {
+        return try_patch(lane, {std::move(records), std::move(where)}, Excuse::kStopInThatStep);
+      };
+      if (index == 0)
+        return try_window(delay(window_.records, window_.steps, 0), "when play goes on after them");
+      if (--index < kLongPlays) {
+        return try_window(
+            nudge_in_laps(window_.records, earlier_joins_, kLaps * window_.steps, index),
+            "when play goes on for longer");
+      }
+      index -= kLongPlays;
+      if (index == kDelays.size()) return try_far_ahead(lane);
+      return try_window(delay(window_.records, window_.steps, kDelays[index]),
+                        "when they all come a moment later");
+    });
   }
 
+  Result repeat(const Play& play) { return try_patch(lanes_.front(), play, Excuse::kNone); }
+
   // On the recorded inputs. What the patch does before the window may undo its fix.
-  Result play_from_step_0(std::deque<StepRecord> records, StepRange checked) const {
-    const auto open = [&] {
-      return Replay(session_, {session_.seed(), patched_.library, LogCursor(std::move(records))},
-                    checked.last, options(), nullptr);
-    };
-    return play_out(open, checked.first, "when it plays the session from step 0");
+  Ending play_from_step_0(std::deque<StepRecord> records) const {
+    Contender patched = builds_.patched;
+    return run(patched, {std::move(records), "when it plays the session from step 0",
+                         session_.seed(), steps_.first});
+  }
+
+  // Whether it has shown what comes of the bug.
+  bool went_far_enough(const Ending& ending) const {
+    return ending.kind == kFinished || (ending.kind == kCutShort && ending.step > past_the_bug_);
+  }
+
+  // Whether the original has met this bug, and not another.
+  bool shows_the_bug(const Ending& ending) const {
+    return ending.kind == kFailedCheck || (ending.kind == kStopped && is_a_crash_);
   }
 
  private:
-  using SharedProgram = std::shared_ptr<const types::Program>;
-  // A Program is for one thread, and slow to read.
-  struct Lane {
-    SharedProgram original;
-    SharedProgram patched;
-  };
+  // What the original must do in a play, for the patch's stop to be put down to another bug. A play
+  // that is one of many can be done without, so less will do there.
+  enum class Excuse : uint8_t { kNone, kStopInThatStep, kStopByThen };
 
-  std::vector<Results> in_lanes(size_t count,
-                                const std::function<Results(Lane&, size_t)>& play_one) {
-    std::vector<Results> results(count);
+  std::vector<Result> in_lanes(size_t count,
+                               const std::function<Result(Contenders&, size_t)>& play_one) {
+    std::vector<Result> results(count);
     std::atomic<size_t> next = 0;
-    const auto work = [&](Lane& lane) {
+    const auto work = [&](Contenders& lane) {
       for (size_t index = next++; index < count; index = next++) {
         results[index] = play_one(lane, index);
-        if (results[index].patched.failure) next = count;  // Earlier ones still finish.
+        if (results[index].patched.is_failure()) next = count;  // Earlier ones still finish.
       }
     };
     std::vector<std::future<void>> running;
-    for (Lane& lane : lanes_)
+    running.reserve(lanes_.size());
+    for (Contenders& lane : lanes_)
       running.push_back(std::async(std::launch::async, work, std::ref(lane)));
     for (std::future<void>& lane : running) lane.get();
     return results;
   }
 
-  Results play_both(Lane& lane, size_t number, bool counts_escapes) const {
-    Results results{.patched = play(patched_, lane.patched, number)};
-    if (counts_escapes && results.patched.passed_until)
-      results.original = play(original_, lane.original, number);
-    return results;
+  Play nudged(size_t number) const {
+    if (!new_room_ || number % kNewRoomInEvery != kNewRoomInEvery - 1)
+      return {nudge(window_.records, window_.steps, number), "when the inputs are nudged"};
+    return {nudge(new_room_->records, new_room_->steps, number), "in a room with another seed",
+            session_.seed() + number};
   }
 
-  Result play(const Build& build, SharedProgram& program, size_t number) const {
-    if (!new_room_ || number % kNewRoomInEvery != kNewRoomInEvery - 1) {
-      return play_window(build, program, nudge(window_.records, window_.steps, number),
-                         "when the inputs are nudged");
+  Result try_patch(Contenders& lane, const Play& play, Excuse excuse) const {
+    Ending ending = run(lane.patched, play);
+    if (went_far_enough(ending)) ending.kind = kFinished;
+    const bool may_be_the_bug = is_a_crash_ && ending.step != play.records.front().step;
+    if (ending.kind == kStopped && !may_be_the_bug && excuse != Excuse::kNone) {
+      const Ending theirs =
+          play_out(session_, trial_.player, lane.original, play, nullptr, [this] { keep_going(); });
+      if (theirs.kind == kStopped && (theirs.step == ending.step ||
+                                      (excuse == Excuse::kStopByThen && theirs.step < ending.step)))
+        return {};
     }
-    const auto open = [&] {
-      LogCursor log_cursor(nudge(new_room_->records, new_room_->steps, number));
-      return Replay(
-          session_,
-          {session_.seed() + number, build.library, std::move(log_cursor), read(build, program)},
-          Step(new_room_->steps), options(), nullptr);
+    return {ending.is_failure() ? play : Play(), ending};
+  }
+
+  // No room could leap so, and the world's timers all run out. So it counts only if both builds
+  // fail in the very step in which the original did.
+  Result try_far_ahead(Contenders& lane) const {
+    const std::deque<StepRecord>& recorded = window_.records;
+    Play play{leap(delay(recorded, failure_ - recorded.front().step, 0), kStepsFarAhead,
+                   session_.steps_per_second()),
+              "when the room is much older"};
+    const auto fails_as_before = [&](const Ending& ending) {
+      return shows_the_bug(ending) && ending.step == failure_ + kStepsFarAhead;
     };
-    return play_out(open, Step(0), "in a room with another seed");
+    const Ending ending = run(lane.patched, play);
+    if (!fails_as_before(ending) || !fails_as_before(run(lane.original, play))) return {};
+    return {std::move(play), ending};
   }
 
-  Result play_window(const Build& build, SharedProgram& program, std::deque<StepRecord> records,
-                     std::string_view where) const {
-    const StepRange steps{records.front().step, records.back().step};
-    const auto open = [&] {
-      Snapshot start{.step = steps.first,
-                     .world = {build.world},
-                     .library = build.library,
-                     .log_cursor = LogCursor(std::move(records)),
-                     .program = read(build, program)};
-      return Replay(session_, std::move(start), steps.last, options(), nullptr);
-    };
-    return play_out(open, steps.first, where);
+  Ending run(Contender& build, const Play& play) const {
+    return play_out(session_, trial_.player, build, play, trial_.check ? &*trial_.check : nullptr,
+                    [this] { keep_going(); });
   }
 
-  const SharedProgram& read(const Build& build, SharedProgram& program) const {
-    if (!program && trial_.check) program = std::make_shared<types::Program>(build.library);
-    return program;
-  }
-
-  ReplayOptions options() const {
-    return {.player = trial_.player.silent(), .watch = trial_.check.has_value(), .verify = false};
-  }
-
-  Result play_out(const std::function<Replay()>& open, Step first_checked,
-                  std::string_view where) const {
-    try {
-      Replay replay = open();
-      while (replay.step() < first_checked) replay.advance();
-      return check_to_the_end(replay, where);
-    } catch (const Stopped& stopped) {
-      if (!is_a_crash_) return {};
-      return {stopped.stop().step, fmt::format("{} {}", stopped.stop().how, where)};
-    } catch (const Unrecorded&) {
-      return {.is_cut_short = true};
-    } catch (const Error& error) {
-      // The game may refuse another seed, and a check may read what only the recording has.
-      const bool is_this_plays = error.cause() == Cause::kRefused ||
-                                 error.cause() == Cause::kInvalid ||
-                                 error.cause() == Cause::kDamaged;
-      if (!is_this_plays) throw;
-      return {};
-    }
-  }
-
-  Result check_to_the_end(Replay& replay, std::string_view where) const {
-    std::optional<Check> check;
-    if (trial_.check) check.emplace(*trial_.check);
-    for (;;) {
-      if (check) check->look_at(replay.sight());
-      if (check && check->result().first_failure) {
-        return {replay.step(), fmt::format("fails the check in step {} {} ({})", replay.step(),
-                                           where, check->result().message)};
-      }
-      if (!replay.at_end() && advances(replay)) continue;
-      if (!replay.at_end() && replay.step() < failure_) return {.is_cut_short = true};
-      if (!check) return {.passed_until = replay.step()};
-      if (check->result().exercised == 0) return {};
-      return {.passed_until = check->result().last_exercised};
-    }
+  void keep_going() const {
+    const std::scoped_lock lock(reporting_);
+    if (trial_.progress) trial_.progress(steps_.first + done_.load(), steps_);
   }
 
   const format::SessionInfo session_;
   const Trial& trial_;
+  const StepRange steps_;
   const Step failure_;
   const bool is_a_crash_;
-  const Search search_;
-  Build original_;
-  Build patched_;
+  Step past_the_bug_;
+  Contenders builds_;
   Script window_;
   Joins earlier_joins_;
   std::optional<Script> new_room_;  // If the session's start is kept.
-  std::vector<Lane> lanes_;
+  std::vector<Contenders> lanes_;
+  mutable std::mutex reporting_;
+  std::atomic<uint64_t> done_ = 0;  // As a part of `steps_`.
 };
 
 // Whether, at the rate so far, the plays that are left could bring the escapes that are needed. The
@@ -266,54 +247,79 @@ bool is_worth_going_on(const OtherPlays& plays) {
          plays.escapes < kEscapesSought;
 }
 
-OtherPlays play_rounds(Plays& plays, const Trial& trial, const Report& report, Search search) {
+OtherPlays play_rounds(Plays& plays, Step first, Search search) {
   OtherPlays found;
   std::set<Step> steps;
-  while (found.begun() < kMostPlays &&
-         (!found.are_enough() || (search == Search::kForEscapesToo && is_worth_going_on(found)))) {
-    const uint64_t done =
-        (report.steps.count() - 1) * (found.begun() % kFewestPlays) / kFewestPlays;
-    if (trial.progress) trial.progress(report.steps.first + done, report.steps);
-    for (const Results& play : plays.round(found)) {
-      ++(play.patched.is_cut_short ? found.cut_short : found.count);
-      if (play.patched.failure) {
-        found.patch_failure = play.patched.how;
+  while (found.begun < kMostPlays &&
+         (found.count < kFewestPlays ||
+          (search == Search::kForEscapesToo && is_worth_going_on(found)))) {
+    const bool counts_escapes = search == Search::kForEscapesToo ||
+                                (search == Search::kForRecurrenceToo && !found.bug_recurs());
+    for (Result& result : plays.round(found.begun, counts_escapes)) {
+      ++found.begun;
+      const Ending& patched = result.patched;
+      if (patched.is_failure()) {
+        found.failure = {patched, std::move(result.play), first};
         return found;
       }
-      if (!play.original.failure || play.patched.passed_until < play.original.failure) continue;
+      if (patched.kind == kCutShort) ++found.cut_short;
+      if (patched.kind != kFinished) continue;
+      ++found.finished;
+      if (patched.last_tested) ++found.count;
+      if (!plays.shows_the_bug(result.original) || patched.last_tested < result.original.step)
+        continue;
       ++found.escapes;
-      steps.insert(*play.original.failure);
+      steps.insert(result.original.step);
     }
     found.escaped_steps = steps.size();
   }
   return found;
 }
 
+void play_last_round(Plays& plays, Step first, OtherPlays& found) {
+  std::vector<Result> results = plays.last_round();
+  if (const Ending& recorded = results.front().patched; recorded.kind == kCutShort)
+    found.cut_short_on_recorded_inputs = fmt::format("{}, in step {}", recorded.how, recorded.step);
+  const auto failed = std::ranges::find_if(results, &Ending::is_failure, &Result::patched);
+  if (failed != results.end()) found.failure = {failed->patched, std::move(failed->play), first};
+}
+
 }  // namespace
 
-bool OtherPlays::are_enough() const { return count >= kFewestPlays; }
+bool OtherPlays::are_enough() const { return finished >= kFewestPlays; }
 
 bool OtherPlays::bug_recurs() const { return escaped_steps >= kEscapedStepsNeeded; }
 
 bool OtherPlays::exclude_luck() const {
-  return !patch_failure && escapes >= kEscapesNeeded && bug_recurs();
+  return !failure && escapes >= kEscapesNeeded && bug_recurs();
 }
 
 OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Report& report,
                               Step failure, Search search) {
-  Plays plays(recording, trial, report, failure, search);
+  const Step first =
+      std::max(report.steps.first, failure - kLeadSeconds * recording.session().steps_per_second());
+  Plays plays(recording, trial, report, failure, first);
+  if (search != Search::kForFailures) plays.add_other_rooms(recording);
   const bool tries_step_0 = report.untried && !trial.first_step_is_chosen && !trial.player.afresh &&
                             can_replay_from_step_0(recording, report.steps.last);
-  std::future<Result> whole;
+  std::future<Ending> whole;
   if (auto log = tries_step_0 ? read_first_steps(recording, report.steps.last) : std::nullopt)
-    whole = std::async(std::launch::async, &Plays::play_from_step_0, &plays, *std::move(log),
-                       report.steps);
-  OtherPlays found = play_rounds(plays, trial, report, search);
-  if (!found.patch_failure) found.patch_failure = plays.find_late_failure();
-  const Result result = whole.valid() ? whole.get() : Result();
-  if (result.failure) found.patch_failure = result.how;
-  if (result.failure || result.passed_until) found.passes_from_step_0 = !result.failure;
+    whole = std::async(std::launch::async, &Plays::play_from_step_0, &plays, *std::move(log));
+  OtherPlays found = play_rounds(plays, first, search);
+  if (!found.failure) play_last_round(plays, first, found);
+  const Ending ending = whole.valid() ? whole.get() : Ending();
+  if (ending.is_failure() || (ending.kind == kFinished && ending.last_tested))
+    found.passes_from_step_0 = !ending.is_failure();
+  if (ending.is_failure() && !found.failure) found.failure = {ending};
   return found;
+}
+
+bool fails_again(Recording& recording, const Trial& trial, const Report& report,
+                 const FailedPlay& failed) {
+  if (failed.play.records.empty()) return false;
+  if (failed.play.seed) return true;
+  Plays plays(recording, trial, report, failed.first, failed.first);
+  return plays.repeat(failed.play).patched.is_failure();
 }
 
 }  // namespace tickrec::rerun

@@ -1,27 +1,37 @@
 #pragma once
 
+#include "rerun/patch/play.hpp"
 #include "rerun/report.hpp"
 #include "rerun/trial.hpp"
 
 namespace tickrec::rerun {
 
+struct FailedPlay {
+  Ending ending;
+  Play play;   // It has no records if it was the session itself, from step 0.
+  Step first;  // Unless it opens a room, it starts from the patch's world of this step.
+};
+
 // What came of playing a bug's steps in other ways, with nudged inputs and in rooms of other seeds.
-// A few long plays follow those that are counted here.
+// A few more follow those that are counted here: the long ones, and the recorded inputs.
 struct OtherPlays {
-  size_t count = 0;
-  // Further plays, which show nothing: they wanted what the live room did not read.
+  size_t begun = 0;
+  size_t finished = 0;  // By the patch.
+  size_t count = 0;     // Those of them in which it was put to the test, and passed.
+  // These show nothing, since they wanted what the live room did not read. In any others, both
+  // builds stopped.
   size_t cut_short = 0;
-  // The first failure of the patch, which ends the search. It completes "the patch ...".
-  std::optional<std::string> patch_failure;
+  // If that is so just after the bug, on the recorded inputs. It completes "the patch ...".
+  std::optional<std::string> cut_short_on_recorded_inputs;
+  std::optional<FailedPlay> failure;  // The patch's first, which ends the search.
   // Whether a patch that took the world over also passes the steps when it plays all before them.
-  // Nothing if that was not tried, or could not be told. A failure is the `patch_failure`.
+  // Nothing if that was not tried, or could not be told. If not, there is a `failure`.
   std::optional<bool> passes_from_step_0;
   // The plays in which the original failed and the patch was tested then or later, and at how many
   // different steps.
   size_t escapes = 0;
   size_t escaped_steps = 0;
 
-  size_t begun() const { return count + cut_short; }
   // Whether a failure that is at all common would have shown.
   bool are_enough() const;
   // Whether the bug is common enough for a long play to meet it again and again.
@@ -40,5 +50,9 @@ enum class Search : uint8_t {
 // not depend on the machine or on `trial.jobs`.
 OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Report& report,
                               Step failure, Search search);
+
+// Whether the patch fails that play too if it comes to it as in `report`, which starts no later.
+bool fails_again(Recording& recording, const Trial& trial, const Report& report,
+                 const FailedPlay& failed);
 
 }  // namespace tickrec::rerun

@@ -1,10 +1,12 @@
 #include "rerun/patch/nudges.hpp"
 
+#include <algorithm>
 #include <functional>
 #include <random>
+#include <set>
 
 #include "base/error.hpp"
-#include "base/readings.hpp"
+#include "rerun/patch/later_readings.hpp"
 #include "tickrec/game.h"
 
 namespace tickrec::rerun {
@@ -17,41 +19,98 @@ constexpr uint64_t kStrengths = 10;
 constexpr int64_t kLongestEventShift = 90;
 // Those within one stretch of this many steps move together.
 constexpr size_t kEventStretchSteps = 60;
+// A game's own kind that one client sends so often is taken for its inputs. A rarer one may be its
+// way to join or leave, and so keeps its place among that client's other actions.
+constexpr size_t kFewestCustomInputs = 10;
+// A longer leap in a client's sequence numbers is no run of lost inputs, but another way to count.
+constexpr uint32_t kMostLostInputs = 64;
+
+// An action that is yet to be given its sequence number.
+struct Move {
+  Action action;
+  uint32_t lost_before = 0;
+  size_t place = 0;     // Among the actions of its recorded step.
+  bool admits = false;  // Its client's inputs start with it.
+};
+
+// What holds of all the recorded actions, and so must hold of a play.
+struct Habits {
+  explicit Habits(const std::deque<StepRecord>& recorded) {
+    std::map<std::pair<uint32_t, uint16_t>, size_t> counts;
+    std::set<uint32_t> known;
+    for (size_t index = 1; index < recorded.size(); ++index) {
+      for (const Action& action : unpack_actions(recorded[index].actions)) {
+        if (is_clients_own_kind(action) &&
+            ++counts[{action.client, action.kind}] == kFewestCustomInputs)
+          input_kinds.insert(action.kind);
+      }
+    }
+    for (size_t index = 1; index < recorded.size(); ++index) {
+      uint32_t last_client = 0;
+      for (const Action& action : unpack_actions(recorded[index].actions)) {
+        if (is_input(action) && std::exchange(last_client, action.client) > action.client)
+          sorts_inputs_by_client = false;
+        const bool is_join = action.kind == TICKREC_ACTION_JOIN;
+        const bool tells = is_join || is_input(action) || action.kind == TICKREC_ACTION_LEAVE;
+        if (tells && known.insert(action.client).second && is_join) newcomers.insert(action.client);
+      }
+    }
+  }
+
+  static bool is_clients_own_kind(const Action& action) {
+    return action.client != 0 && action.kind >= TICKREC_ACTION_FIRST_CUSTOM;
+  }
+  bool is_input(const Action& action) const {
+    return action.kind == TICKREC_ACTION_INPUT ||
+           (action.client != 0 && input_kinds.contains(action.kind));
+  }
+
+  std::set<uint16_t> input_kinds;
+  std::set<uint32_t> newcomers;  // The other clients are there from the start.
+  bool sorts_inputs_by_client = true;
+};
 
 struct Client {
-  size_t joined = 1;                        // Steps are counted from the first recorded one.
-  std::vector<std::vector<Action>> inputs;  // For each step of its stay, quiet ones included.
+  size_t joined = 1;                      // Steps are counted from the first recorded one.
+  std::vector<std::vector<Move>> inputs;  // For each step of its stay, quiet ones included.
   bool has_left = false;
   int64_t shift = 0;
   bool is_present = false;
-  uint32_t sequence = 0;
+  uint32_t last_recorded_sequence = 0;
+  std::optional<int64_t> own_kinds_shift;
 
   // They repeat, if the play is longer.
-  const std::vector<Action>& inputs_at(size_t index) const {
+  const std::vector<Move>& inputs_at(size_t index) const {
     const int64_t count = std::ssize(inputs);
     const int64_t at = static_cast<int64_t>(index - joined) + shift;
     return inputs[(at % count + count) % count];
   }
 };
 
+// Actions that keep their order. Those of different steps stay in different steps.
+class Queue {
+ public:
+  int64_t earliest_for(size_t index) const { return last_ + (index != last_index_ ? 1 : 0); }
+  void note(size_t index, int64_t at) { last_index_ = index, last_ = at; }
+
+ private:
+  size_t last_index_ = 0;
+  int64_t last_ = 0;
+};
+
 class Nudger {
  public:
-  Nudger(const std::deque<StepRecord>& recorded, uint64_t number)
-      : random_(number), reach_(int64_t{2} << (number % kStrengths)) {
-    int64_t shift = 0, latest = 1;
+  // With no `number`, nothing is moved.
+  Nudger(const std::deque<StepRecord>& recorded, const Habits& habits,
+         std::optional<uint64_t> number)
+      : habits_(habits),
+        random_(number.value_or(0)),
+        reach_(number ? int64_t{2} << (*number % kStrengths) : 0) {
     for (size_t index = 1; index < recorded.size(); ++index) {
-      if (index % kEventStretchSteps == 1) shift = draw(std::min(reach_, kLongestEventShift));
-      for (const Action& action : unpack_actions(recorded[index].actions)) {
-        Client& client = client_of(action);
-        if (action.kind == TICKREC_ACTION_INPUT) {
-          add_input(client, index, action);
-        } else {
-          latest = std::max(latest, static_cast<int64_t>(index) + shift);
-          events_[latest].push_back(action);
-          if (action.kind == TICKREC_ACTION_JOIN && client.inputs.empty()) client.joined = index;
-          client.has_left = action.kind == TICKREC_ACTION_LEAVE;
-        }
-      }
+      if (index % kEventStretchSteps == 1) event_shift_ = draw_event_shift();
+      size_t place = 0;
+      for (const Action& action : unpack_actions(recorded[index].actions))
+        add({.action = action, .place = place++}, index);
     }
     for (auto& [id, client] : clients_) {
       if (!client.inputs.empty() && !client.has_left)
@@ -60,108 +119,156 @@ class Nudger {
   }
 
   // Call it for each step in turn.
-  Bytes actions_at(size_t index) {
-    Bytes packed;
-    const auto append = [&](Action action) {
-      if (action.client != 0) action.sequence = clients_[action.client].sequence++;
-      append_action(packed, action);
-    };
-    for (const Action& event : events_[index]) {
-      clients_[event.client].is_present = event.kind != TICKREC_ACTION_LEAVE;
-      append(event);
+  std::vector<Move> moves_at(size_t index) {
+    std::vector<Move> moves = events_[index];
+    for (const Move& event : moves) {
+      if (event.admits || event.action.kind == TICKREC_ACTION_LEAVE)
+        clients_[event.action.client].is_present = event.admits;
     }
+    const auto events = std::ssize(moves);
     for (const auto& [id, client] : clients_) {
       if (client.is_present && !client.inputs.empty())
-        std::ranges::for_each(client.inputs_at(index), append);
+        std::ranges::copy(client.inputs_at(index), std::back_inserter(moves));
     }
-    return packed;
+    if (!habits_.sorts_inputs_by_client)
+      std::ranges::stable_sort(moves.begin() + events, moves.end(), {}, &Move::place);
+    return moves;
   }
 
  private:
   // Not a std::uniform_int_distribution, whose numbers are the library's to choose.
   int64_t draw(int64_t reach) { return static_cast<int64_t>(random_() % (2 * reach + 1)) - reach; }
+  int64_t draw_event_shift() { return draw(std::min(reach_, kLongestEventShift)); }
 
-  Client& client_of(const Action& action) {
-    const auto [client, is_new] = clients_.try_emplace(action.client);
+  void add(Move move, size_t index) {
+    const Action& action = move.action;
+    const bool is_input = habits_.is_input(action);
+    const auto [found, is_new] = clients_.try_emplace(action.client);
+    Client& client = found->second;
     if (is_new) {
-      client->second = {.shift = draw(reach_),
-                        .is_present = action.kind == TICKREC_ACTION_INPUT,
-                        .sequence = action.sequence};
+      const bool is_newcomer = habits_.newcomers.contains(action.client);
+      move.admits = !is_newcomer && !is_input && Habits::is_clients_own_kind(action);
+      client = {.shift = draw(reach_),
+                .is_present = !is_newcomer && !move.admits,
+                .last_recorded_sequence = action.sequence};
     }
-    return client->second;
-  }
-
-  static void add_input(Client& client, size_t index, const Action& input) {
+    const uint32_t lost = action.sequence - client.last_recorded_sequence - 1;
+    move.lost_before = is_input && lost <= kMostLostInputs ? lost : 0;
+    client.last_recorded_sequence = action.sequence;
+    if (!is_input) return add_event(move, client, index);
     client.inputs.resize(index - client.joined + 1);
-    client.inputs.back().push_back(input);
+    client.inputs.back().push_back(move);
   }
 
+  void add_event(Move move, Client& client, size_t index) {
+    const Action& action = move.action;
+    const bool moves_alone = Habits::is_clients_own_kind(action);
+    if (moves_alone && !client.own_kinds_shift) client.own_kinds_shift = draw_event_shift();
+    Queue& own = queues_[action.client];
+    const int64_t at = std::max(
+        {static_cast<int64_t>(index) + (moves_alone ? *client.own_kinds_shift : event_shift_),
+         own.earliest_for(index), moves_alone ? 1 : shared_queue_.earliest_for(index)});
+    own.note(index, at);
+    if (!moves_alone) shared_queue_.note(index, at);
+    if (action.kind == TICKREC_ACTION_JOIN) {
+      move.admits = true;
+      client.has_left = false;
+      if (client.inputs.empty()) client.joined = index;
+    }
+    if (action.kind == TICKREC_ACTION_LEAVE) client.has_left = true;
+    events_[at].push_back(move);
+  }
+
+  const Habits& habits_;
   std::mt19937_64 random_;
   const int64_t reach_;
+  int64_t event_shift_ = 0;
   std::map<uint32_t, Client> clients_;
-  std::map<size_t, std::vector<Action>> events_;
+  std::map<size_t, std::vector<Move>> events_;
+  Queue shared_queue_;
+  std::map<uint32_t, Queue> queues_;
 };
 
-int64_t mean_step_us(const std::deque<StepRecord>& recorded) {
-  const auto age_us = [](const StepRecord& record) {
-    const std::vector<Reading> readings = unpack_readings(record.readings);
-    const auto clock = std::ranges::find(readings, ReadingKind::kClock, &Reading::kind);
-    return clock != readings.end() ? times_of(*clock).age_us : 0;
-  };
-  return (age_us(recorded.back()) - age_us(recorded.front())) / std::ssize(recorded);
-}
-
-// Makes one play of several, though each starts with other clients than the one before ends with.
-class Roster {
+// Makes each client's sequence numbers count up.
+class Sequences {
  public:
-  explicit Roster(Joins joins) : joins_(std::move(joins)) {}
+  explicit Sequences(const std::deque<StepRecord>& recorded) {
+    for (size_t index = 1; index < recorded.size(); ++index) {
+      for (const Action& action : unpack_actions(recorded[index].actions))
+        next_.try_emplace(action.client, action.sequence);
+    }
+  }
 
-  Bytes admit(BytesView actions) {
+  void note(const Action& action) {
+    uint32_t& next = next_[action.client];
+    next = std::max(next, action.sequence + 1);
+  }
+
+  Bytes pack(const std::vector<Move>& moves) {
     Bytes packed;
-    for (const Action& action : unpack_actions(actions)) {
-      if (action.client == 0) {
-        append_action(packed, action);
-        continue;
+    for (const Move& move : moves) {
+      Action action = move.action;
+      if (action.client != 0) {
+        action.sequence = next_[action.client] + move.lost_before;
+        next_[action.client] = action.sequence + 1;
       }
-      const bool is_join = action.kind == TICKREC_ACTION_JOIN;
-      Seat& seat = seats_.try_emplace(action.client, !is_join, action.sequence).first->second;
-      if (!seat.is_taken && action.kind == TICKREC_ACTION_INPUT && joins_.contains(action.client))
-        seat.append(packed, unpack_actions(joins_.at(action.client)).front());
-      if (seat.is_taken != is_join) seat.append(packed, action);
+      append_action(packed, action);
     }
     return packed;
   }
 
  private:
-  struct Seat {
-    bool is_taken;
-    uint32_t sequence;
+  std::map<uint32_t, uint32_t> next_;
+};
 
-    void append(Bytes& packed, Action action) {
-      is_taken = action.kind != TICKREC_ACTION_LEAVE;
-      action.sequence = sequence++;
-      append_action(packed, action);
+// Makes one play of several, though each starts with other clients than the one before ends with.
+class Roster {
+ public:
+  Roster(const Habits& habits, Joins joins) : habits_(habits), joins_(std::move(joins)) {}
+
+  // Those that were there when the last lap began come back. One whose join is not known never
+  // left.
+  std::vector<Move> begin_lap(bool is_last) {
+    is_last_lap_ = is_last;
+    std::vector<Move> joins;
+    for (auto& [client, is_present] : present_) {
+      if (habits_.newcomers.contains(client) || std::exchange(is_present, true)) continue;
+      joins.push_back({unpack_actions(joins_.at(client)).front()});
     }
-  };
+    return joins;
+  }
 
+  // Whether it is to be played.
+  bool admit(const Action& action) {
+    const bool is_join = action.kind == TICKREC_ACTION_JOIN;
+    if (action.client == 0 || (!is_join && action.kind != TICKREC_ACTION_LEAVE)) return true;
+    if (!is_last_lap_ && !joins_.contains(action.client)) return false;
+    bool& is_present =
+        present_.try_emplace(action.client, !habits_.newcomers.contains(action.client))
+            .first->second;
+    return std::exchange(is_present, is_join) != is_join;
+  }
+
+ private:
+  const Habits& habits_;
   const Joins joins_;
-  std::map<uint32_t, Seat> seats_;
+  std::map<uint32_t, bool> present_;
+  bool is_last_lap_ = false;
 };
 
 // The recorded steps and then more, with what `actions_at` gives for each in turn.
 std::deque<StepRecord> with_actions(const std::deque<StepRecord>& recorded, uint64_t steps,
                                     const std::function<Bytes(size_t)>& actions_at) {
   TICKREC_ASSERT(!recorded.empty());
-  const int64_t step_us = mean_step_us(recorded);
+  LaterReadings later(recorded);
   const StepRecord& first = recorded.front();
   std::deque<StepRecord> records{
       {.step = first.step, .actions = first.actions, .readings = first.readings}};
   for (size_t index = 1; index <= steps; ++index) {
-    records.push_back({.step = first.step + index,
-                       .actions = actions_at(index),
-                       .readings = index < recorded.size()
-                                       ? recorded[index].readings
-                                       : clock_after(records.back().readings, step_us)});
+    records.push_back(
+        {.step = first.step + index,
+         .actions = actions_at(index),
+         .readings = index < recorded.size() ? recorded[index].readings : later.next()});
   }
   return records;
 }
@@ -170,8 +277,41 @@ std::deque<StepRecord> with_actions(const std::deque<StepRecord>& recorded, uint
 
 std::deque<StepRecord> nudge(const std::deque<StepRecord>& recorded, uint64_t steps,
                              uint64_t number) {
-  Nudger nudger(recorded, number);
-  return with_actions(recorded, steps, [&](size_t index) { return nudger.actions_at(index); });
+  const Habits habits(recorded);
+  Nudger nudger(recorded, habits, number);
+  Sequences sequences(recorded);
+  return with_actions(recorded, steps,
+                      [&](size_t index) { return sequences.pack(nudger.moves_at(index)); });
+}
+
+std::deque<StepRecord> delay(const std::deque<StepRecord>& recorded, uint64_t steps,
+                             uint64_t steps_late) {
+  const Habits habits(recorded);
+  Nudger unmoved(recorded, habits, std::nullopt);
+  Sequences sequences(recorded);
+  return with_actions(recorded, steps, [&](size_t index) {
+    if (index <= steps_late) return Bytes();
+    index -= steps_late;
+    const std::vector<Move> moves = unmoved.moves_at(index);
+    if (index >= recorded.size()) return sequences.pack(moves);
+    for (const Action& action : unpack_actions(recorded[index].actions)) sequences.note(action);
+    return recorded[index].actions;
+  });
+}
+
+std::deque<StepRecord> leap(std::deque<StepRecord> records, uint64_t steps,
+                            uint32_t steps_per_second) {
+  const uint64_t later_us = steps * 1'000'000 / std::max(steps_per_second, 1U);
+  for (StepRecord& record : records) {
+    record.step = record.step + steps;
+    Bytes readings;
+    for (Reading reading : unpack_readings(record.readings)) {
+      if (reading.kind == ReadingKind::kClock) reading.number += later_us;
+      append_reading(readings, reading);
+    }
+    record.readings = std::move(readings);
+  }
+  return records;
 }
 
 void note_joins(const StepRecord& record, Joins& joins) {
@@ -184,14 +324,23 @@ std::deque<StepRecord> nudge_in_laps(const std::deque<StepRecord>& recorded, con
                                      uint64_t steps, uint64_t number) {
   Joins joins = earlier;
   for (const StepRecord& record : recorded) note_joins(record, joins);
-  Roster roster(std::move(joins));
+  const Habits habits(recorded);
+  Roster roster(habits, std::move(joins));
+  Sequences sequences(recorded);
   const size_t lap_steps = recorded.size() + kLongestEventShift;  // So that none is left out.
   std::mt19937_64 random(number);
   std::optional<Nudger> lap;
   return with_actions(recorded, steps, [&](size_t index) {
     const size_t index_in_lap = (index - 1) % lap_steps + 1;
-    if (index_in_lap == 1) lap.emplace(recorded, random());
-    return roster.admit(lap->actions_at(index_in_lap));
+    std::vector<Move> moves;
+    if (index_in_lap == 1) {
+      lap.emplace(recorded, habits, random());
+      moves = roster.begin_lap(index + lap_steps > steps);
+    }
+    for (const Move& move : lap->moves_at(index_in_lap)) {
+      if (roster.admit(move.action)) moves.push_back(move);
+    }
+    return sequences.pack(moves);
   });
 }
 

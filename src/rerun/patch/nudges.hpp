@@ -12,10 +12,20 @@ namespace tickrec::rerun {
 // same one.
 //
 // Every client's inputs are its own, taken from a little or a lot earlier or later. All other
-// actions keep their order and move by a few seconds. So no client acts before it joins or after it
-// leaves, and each one's sequence numbers count up.
+// actions move by a few seconds, and keep their order; but a client's actions of the game's own
+// kinds may pass another's. So no client gives an input before it joins or after it leaves, and
+// each one's sequence numbers count up.
 std::deque<StepRecord> nudge(const std::deque<StepRecord>& recorded, uint64_t steps,
                              uint64_t number);
+
+// The recorded actions just as they were, after `steps_late` steps with none. Then the inputs go
+// on.
+std::deque<StepRecord> delay(const std::deque<StepRecord>& recorded, uint64_t steps,
+                             uint64_t steps_late);
+
+// The same records, with step numbers and a clock that are `steps` ahead.
+std::deque<StepRecord> leap(std::deque<StepRecord> records, uint64_t steps,
+                            uint32_t steps_per_second);
 
 // The last join of each client, packed as a step's actions are.
 using Joins = std::map<uint32_t, Bytes>;
@@ -23,7 +33,7 @@ void note_joins(const StepRecord& record, Joins& joins);
 
 // A long play of `steps` steps, in which all of `recorded` comes round again and again, nudged anew
 // in each lap. A client that has left comes back for the next lap, if its join is in `recorded` or
-// among the `earlier` ones.
+// among the `earlier` ones. If not, it leaves only in the last lap.
 std::deque<StepRecord> nudge_in_laps(const std::deque<StepRecord>& recorded, const Joins& earlier,
                                      uint64_t steps, uint64_t number);
 

@@ -15,6 +15,7 @@ struct Attempt {
   Report report;
   bool patch_failed = false;  // On the recorded inputs or on others.
   bool fails_from_step_0 = false;
+  std::optional<FailedPlay> failed_play;
 
   Verdict verdict() const { return report.proof.value().verdict; }
 };
@@ -68,23 +69,45 @@ std::optional<Proof> judge_recorded_inputs(Recording& recording, const Report& r
   return std::nullopt;
 }
 
-Proof fails_otherwise(const Report& report, const OtherPlays& plays) {
+Proof fails_otherwise(const Report& report, const Ending& ending) {
+  if (ending.kind == Ending::Kind::kCheckErred) {
+    return {kInconclusive,
+            fmt::format("the patch passes on the recorded inputs, but {}.", ending.how),
+            "Write the check for any play: test that what it reads is there."};
+  }
+  if (ending.kind == Ending::Kind::kStopped && !report.original.stop) {
+    return {kInconclusive,
+            fmt::format("the patch passes on the recorded inputs, but {}.", ending.how),
+            "The original does not stop in that step. Fix that too."};
+  }
   return {kInconclusive,
           fmt::format("the patch passes on the recorded inputs, but {}. It may only have steered "
                       "play past the bug, or put it off.",
-                      plays.patch_failure.value()),
+                      ending.how),
           report.original.check
               ? "Fix that case too. If the check holds only for this recording, make it general."
               : "Fix that case too. If it is another crash, describe this one with --check."};
 }
 
+constexpr const char* kRecordAllThatItReads =
+    "List the game's files under ASSETS, and take its dice from a generator in the world.";
+
 Proof has_too_few_plays(const OtherPlays& plays) {
+  if (const size_t stopped = plays.begun - plays.finished - plays.cut_short;
+      stopped > plays.cut_short) {
+    return {
+        kInconclusive,
+        fmt::format("the patch passes on the recorded inputs, but that may be luck: in {} of {} "
+                    "other plays both builds crash or hang.",
+                    stopped, plays.begun),
+        "Fix that too."};
+  }
   return {
       kInconclusive,
       fmt::format("the patch passes on the recorded inputs, but that may be luck: {} of {} "
                   "other plays end early, at a file or random bytes that the room did not read.",
-                  plays.cut_short, plays.begun()),
-      "List the game's files under ASSETS, and take its dice from a generator in the world."};
+                  plays.cut_short, plays.begun),
+      kRecordAllThatItReads};
 }
 
 Proof may_have_steered(const Report& report, std::string_view why) {
@@ -127,10 +150,16 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
   if (!is_exercised && !plays.exclude_luck()) {
     report.proof = {kNeverExercised,
                     "the check is never exercised on the patch, which is not a pass."};
-  } else if (plays.patch_failure) {
-    report.proof = fails_otherwise(report, plays);
+  } else if (plays.failure) {
+    report.proof = fails_otherwise(report, plays.failure->ending);
   } else if (!plays.are_enough()) {
     report.proof = has_too_few_plays(plays);
+  } else if (plays.cut_short_on_recorded_inputs) {
+    report.proof = {
+        kInconclusive,
+        fmt::format("the patch passes on the recorded inputs, but may fail just after them: it {}.",
+                    *plays.cut_short_on_recorded_inputs),
+        kRecordAllThatItReads};
   } else if (new_state && !plays.bug_recurs()) {
     report.proof = may_cure_only_once(*new_state);
   } else if (is_direct) {
@@ -151,7 +180,8 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
     report.proof = {kProved,
                     fmt::format("the patch passes where the original fails, and in {}.", escapes)};
   }
-  return {std::move(report), plays.patch_failure.has_value(), plays.passes_from_step_0 == false};
+  return {std::move(report), plays.failure.has_value(), plays.passes_from_step_0 == false,
+          plays.failure};
 }
 
 Attempt attempt(Recording& recording, const Trial& trial, StageTimes& stage_times) {
@@ -192,6 +222,10 @@ Report run_proof(Recording& recording, const Trial& trial, StageTimes& stage_tim
       if (first.verdict() == kStillFails) first.report.proof = {kStillFails, kFailsAgain};
       return first.report;
     }
+    // Its own plays were another draw.
+    if (!earlier.patch_failed && first.failed_play &&
+        fails_again(recording, longer, earlier.report, *first.failed_play))
+      return first.report;
     if (earlier.report.steps.first == Step(0) && !earlier.report.from_step_0) {
       earlier.report.from_step_0 =
           first.fails_from_step_0
@@ -201,6 +235,8 @@ Report run_proof(Recording& recording, const Trial& trial, StageTimes& stage_tim
                             trial.steps.first);
     }
     return earlier.report;
+  } catch (const Interrupted&) {
+    throw;
   } catch (const Error& error) {
     // The check may read what the world had yet to have, and unmarked history may just have gone.
     if (error.cause() != Cause::kInvalid && error.cause() != Cause::kUnavailable) throw;

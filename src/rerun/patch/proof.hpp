@@ -15,7 +15,8 @@ namespace tickrec::rerun {
 // plays too, and if it has new state the bug must be one that recurs in them.
 //
 // The world that a patch is handed may be spoilt already. So unless the user chose the first step,
-// a patch that is not proved is tried again from as early as possible.
+// a patch that is not proved is tried again from as early as possible. It must then also
+// pass the play that it failed.
 Report run_proof(Recording& recording, const Trial& trial, StageTimes& stage_times);
 
 }  // namespace tickrec::rerun

@@ -1,0 +1,181 @@
+"""A proof's other plays pass, fail or say nothing, and each is one that a room could have had."""
+import pytest
+
+from workshop import BACKEND, CUSTOM, INPUT, JOIN, LEAVE, Workshop, edited, world
+
+SHIELD = world("int shield = 0, hits = 0; float damage = 0; volatile int* guild = nullptr;", """
+    if (shield > 0) --shield;
+    damage = 0;
+    for (const auto& action : actions) {
+      if (tickrec::data_of(action) == "shield") shield = 20;
+      if (tickrec::data_of(action) == "hit") damage = shield > 0 ? -5 : 10, ++hits;
+    }
+    /* more */""")
+SHIELD_FIX = ("? -5 :", "? 0 :")
+SHIELD_BUG = [(800, INPUT, 1, "shield"), (805, INPUT, 1, "hit")]
+NO_HEALING = "expect(w.damage >= 0)"
+
+BOSS = world("Boss* boss = new Boss; int gold = 0, bar = 0;", """
+    bar = boss->hp;
+    if (actions.size() >= 3) delete boss, boss = nullptr;
+    gold += boss->loot;""", "struct Boss { volatile int hp = 30, loot = 5; };", ["unistd.h"])
+BOSS_HALF_FIX = ("gold += boss", "if (boss) gold += boss")
+BOSS_FIX = (*BOSS_HALF_FIX, "bar = boss", "if (boss) bar = boss")
+THREE_AT_ONCE = [(1000, INPUT, client, "hit") for client in (1, 2, 3)]
+
+
+@pytest.fixture
+def shop(tmp_path):
+    return Workshop(tmp_path)
+
+
+def proof_of(shop, game, patch, steps, actions, *flags, **options):
+    original, patched = shop.build_all(game, edited(game, *patch))
+    return shop.prove(shop.play(original, steps, actions, **options), patched, *flags)
+
+
+@pytest.mark.parametrize("crash, verdict, words", [
+    ("n == 200", "crashed", "does not finish"), ("hits == 5", "inconclusive", "for longer")])
+def test_a_fix_that_brings_a_crash_is_not_proved(shop, crash, verdict, words):
+    proof = proof_of(shop, SHIELD, (*SHIELD_FIX, "/* more */", f"if ({crash}) *guild = 1;"),
+                     900, SHIELD_BUG, *shop.check(NO_HEALING))
+    assert proof["verdict"] == verdict and words in proof["explanation"]
+
+
+def test_a_crash_that_the_original_has_too_is_not_held_against_a_fix(shop):
+    game = edited(SHIELD, "/* more */", "if (hits == 5) *guild = 1;")
+    proof = proof_of(shop, game, SHIELD_FIX, 900, SHIELD_BUG, *shop.check(NO_HEALING))
+    assert proof["verdict"] == "proved"
+
+
+@pytest.mark.parametrize("check, words", [
+    ('expect(w.damage >= 0, "%d", w.damage)', "fails the check"),
+    ("expect(w.damage >= 0 or w.damage ~= -5 and w.guild.name)", "cannot be checked")])
+def test_an_error_in_the_check_is_no_pass(shop, check, words):
+    patch = ("? -5 :", "? (n == 805 ? 0 : -2.5) :")
+    proof = proof_of(shop, SHIELD, patch, 900, SHIELD_BUG, *shop.check(check))
+    assert proof["verdict"] == "inconclusive" and words in proof["reason"]
+
+
+@pytest.mark.parametrize("reads", ["", 'if (access("flag", F_OK) == 0) gold = 0;'])
+def test_a_crash_that_is_put_off_by_one_step_is_not_fixed(shop, reads):
+    game = edited(BOSS, "bar = boss", reads + "bar = boss")
+    original, half, whole = shop.build_all(game, edited(game, *BOSS_HALF_FIX),
+                                           edited(game, *BOSS_FIX))
+    file = shop.play(original, 1100, THREE_AT_ONCE, crashes=True)
+    proof = shop.prove(file, half)
+    assert proof["verdict"] == "inconclusive" and "crashed in step" in proof["reason"]
+    assert shop.prove(file, whole)["verdict"] == "proved"
+
+
+def test_a_patch_that_cannot_be_followed_past_the_crash_is_not_proved(shop):
+    patch = (*BOSS_HALF_FIX, "bar = boss", 'if (!boss) access("next", F_OK); bar = boss')
+    proof = proof_of(shop, BOSS, patch, 1100, THREE_AT_ONCE, crashes=True)
+    assert proof["verdict"] == "inconclusive" and "reads from next" in proof["reason"]
+
+
+@pytest.mark.parametrize("spoilt", ["", "if (n == 5) ++tips;"])
+def test_a_failure_stands_when_the_patch_is_tried_from_earlier(shop, spoilt):
+    # Only a play that starts at the window has nothing but these two inputs in its first lap.
+    game = world("int opened = 0, paid = 0, tips = 0;", """
+        for (const auto& action : actions) {
+          if (tickrec::data_of(action) == "open") ++opened, paid += 2;
+          if (tickrec::data_of(action) == "oil") tips = n;
+        }""")
+    patch = ("paid += 2", "paid += n > 1500 && tips < 1500 && opened > 3 ? 2 : 1",
+             "for (const", spoilt + "for (const")
+    actions = [(1100, INPUT, 1, "oil"), (1900, INPUT, 1, "open")]
+    original, patched = shop.build_all(game, edited(game, *patch))
+    case = [shop.play(original, 2000, actions), patched, *shop.check("expect(w.paid == w.opened)")]
+    assert "fails the check" in shop.prove(*case, "--from", 1700)["reason"]
+    assert "fails the check" in shop.prove(*case)["explanation"]
+
+
+def test_actions_of_the_games_own_kinds_are_moved_against_each_other(shop):
+    game = world("uint64_t looted_at = 0; int given = 0, chests = 1;", f"""
+        if (looted_at > 0 && n >= looted_at + 2) ++chests, looted_at = 0;
+        for (const auto& action : actions)
+          if (action.kind == {CUSTOM}) ++given, looted_at = looted_at ? looted_at : n;""")
+    proof = proof_of(shop, game, (f"== {CUSTOM}", f"== {CUSTOM} && looted_at != n"), 900,
+                     [(800, CUSTOM, 1, "loot"), (800, CUSTOM, 2, "loot")],
+                     *shop.check("expect(w.given <= w.chests)"))
+    assert proof["verdict"] == "inconclusive" and "nudged" in proof["reason"]
+
+
+def test_a_player_who_joined_earlier_and_leaves_is_in_every_lap(shop):
+    game = world("int used = 0; bool is_full = false;",
+                 "for (const auto& action : actions) if (action.kind == 0) is_full = ++used > 20;")
+    actions = [(1, JOIN, 1, "-"), *[(step, INPUT, 1, "build") for step in range(610, 850, 10)],
+               (880, LEAVE, 1, "-")]
+    proof = proof_of(shop, game, ("> 20", "> 100"), 900, actions, "--from", 600,
+                     *shop.check("expect(not w.is_full)"))
+    assert proof["verdict"] == "inconclusive" and "for longer" in proof["reason"]
+
+
+def test_inputs_keep_their_order_of_arrival(shop):
+    game = world("bool is_ghost = false;",
+                 "is_ghost = actions.size() == 2 && actions[0].client == 2;")
+    actions = [(step, INPUT, client, "use") for step in range(1, 901)
+               for client in ((2, 1) if step == 800 else (1, 2))]
+    proof = proof_of(shop, game, ("client == 2", "client == 2 && n % 2 == 1"), 900, actions,
+                     *shop.check("expect(not w.is_ghost)"))
+    assert proof["verdict"] == "inconclusive" and "fails the check" in proof["reason"]
+
+
+@pytest.mark.parametrize("reply_step", [195, 705])
+def test_no_play_has_inputs_from_a_player_who_is_not_there(shop, reply_step):
+    game = world("std::map<uint32_t, volatile int*> guns; int shots = 0, ammo = 1;", """
+        for (const auto& action : actions) {
+          if (action.kind == 1) guns[action.client] = action.client == 3 ? nullptr : &ammo;
+          if (action.kind == 2) guns.erase(action.client);
+          if (action.kind != 0) continue;
+          volatile int* gun = guns.at(action.client);
+          shots += *gun;
+        }""", headers=["map"])
+    actions = [(1, JOIN, 3, "-"), (200, JOIN, 2, "-"), (700, LEAVE, 2, "-"),
+               *[(step, INPUT, 2, "fire") for step in range(201, 700, 3)],
+               (reply_step, BACKEND, 2, "saved"), (900, INPUT, 3, "fire")]
+    proof = proof_of(shop, game, ("shots += *", "if (gun) shots += *"), 1000, actions, crashes=True)
+    assert proof["verdict"] == "proved", proof
+
+
+@pytest.mark.parametrize("client, kind", [(1, CUSTOM), (0, BACKEND)])
+def test_no_play_piles_many_steps_actions_into_one(shop, client, kind):
+    game = world("int moved = 0;", """moved = 0;
+        for (const auto& action : actions) moved += tickrec::data_of(action) == "jump" ? 9 : 1;""")
+    actions = [(step, kind, client, "jump" if step == 800 else "walk") for step in range(1, 901)]
+    proof = proof_of(shop, game, ("? 9", "? 1"), 900, actions, *shop.check("expect(w.moved <= 1)"))
+    assert proof["verdict"] == "proved", proof
+
+
+def test_a_plays_first_step_has_its_messages(shop):
+    game = world("", """for (const auto& action : actions)
+        if (tickrec::data_of(action) != "sell") tickrec::send_message(1, "ok");""")
+    actions = [(step, INPUT, 1, "sell" if step == 1901 else "buy") for step in range(1, 2001)]
+    proof = proof_of(shop, game, ('!= "sell"', '!= ""'), 2000, actions,
+                     *shop.check("expect(#step.messages == #step.actions)"))
+    assert proof["verdict"] == "proved", proof
+
+
+def test_a_patch_that_cures_the_bug_only_in_a_rooms_first_hours_is_not_proved(shop):
+    proof = proof_of(shop, SHIELD, ("? -5 :", "? (n < 400000 ? 0 : -5) :"), 900, SHIELD_BUG,
+                     *shop.check(NO_HEALING))
+    assert proof["verdict"] == "inconclusive" and "much older" in proof["reason"]
+
+
+@pytest.mark.xfail(strict=True, reason="a patch that cures the bug only 1,000 times is proved")
+def test_a_patch_that_cures_the_bug_only_so_many_times_is_not_proved(shop):
+    patch = ("? -5 :", "? (++cures < 1000 ? 0 : -5) :", "int shield", "int cures = 0, shield")
+    proof = proof_of(shop, SHIELD, patch, 900, SHIELD_BUG, *shop.check(NO_HEALING))
+    assert proof["verdict"] != "proved"
+
+
+@pytest.mark.xfail(strict=True, reason="a patch that makes the bug far rarer is proved")
+def test_a_patch_that_makes_the_bug_far_rarer_is_not_proved(shop):
+    game = world("bool misfired = false; uint64_t dice = 7;", """
+        dice = dice * 6364136223846793005 + 1442695040888963407;
+        misfired = !actions.empty() && (dice >> 33) % 100 == 0;""")
+    proof = proof_of(shop, game, ("% 100 ", "% 100000007 "), 900,
+                     [(step, INPUT, 1, "fire") for step in range(601, 901)],
+                     *shop.check("expect(not w.misfired)"))
+    assert proof["verdict"] not in ("proved", "not_reproduced")
