@@ -94,7 +94,7 @@ class TrialRun {
     if (trial_.patched) report_.patched = patched_.side();
     if (const std::optional<Step> last = last_step_relied_on()) run_control(*last);
     if (set_up_) {
-      set_up_->vouch_for(report_, needs_rehearsal_);
+      set_up_->vouch_for(report_, needs_rehearsal_, reloaded_);
       if (!report_.doubt && !report_.first_departure()) report_.doubt = doubt_about_files_;
       stage_times_.end("set_up");
     }
@@ -186,6 +186,7 @@ class TrialRun {
 
   void end_comparison() {
     if (!comparison_) return;
+    reloaded_ = comparison_->redefinitions();
     report_.not_compared = comparison_->not_compared();
     comparison_.reset();
   }
@@ -352,6 +353,7 @@ class TrialRun {
   std::optional<SideBySide> comparison_;
   std::optional<SetUpTest> set_up_;
   std::optional<Doubt> doubt_about_files_;
+  types::Redefinitions reloaded_;
   bool needs_control_ = false;
   bool needs_rehearsal_ = false;
   std::vector<uint32_t> pointing_pages_;

@@ -77,6 +77,8 @@ class WorldComparer {
 
   bool is_first() const { return walk_.is_first; }
 
+  const Redefinitions& redefinitions() const { return lua_.redefinitions(); }
+
   std::vector<std::string> not_compared() const {
     std::vector<std::string> phrases;
     for (const BuildPair::Change& change : builds_.changes()) {
@@ -236,6 +238,8 @@ Differences Comparison::compare_copies(Changes changes) {
 }
 
 std::vector<std::string> Comparison::not_compared() const { return state_->not_compared(); }
+
+const Redefinitions& Comparison::redefinitions() const { return state_->redefinitions(); }
 
 std::optional<std::string> Comparison::doubt_about_departures() const {
   return state_->doubt_about_departures();

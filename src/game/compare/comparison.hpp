@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -21,6 +22,10 @@ struct Difference {
   std::string original;
   std::string patched;
 };
+
+// The paths at which two Lua states differ from the start, by a fingerprint of each one's name and
+// both its values.
+using Redefinitions = std::map<uint64_t, std::string>;
 
 struct Differences {
   static constexpr size_t kMostListed = 32;
@@ -68,6 +73,8 @@ class Comparison {
   // What only one of the builds has, and what is ignored, such as "Enemy::armour (only in the
   // patch)".
   std::vector<std::string> not_compared() const;
+  // What the first call has taken for changes of a script, and not of its state.
+  const Redefinitions& redefinitions() const;
   // Why a crash of the patched build, or another message, need not be the patch's doing.
   std::optional<std::string> doubt_about_departures() const;
 

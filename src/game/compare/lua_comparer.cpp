@@ -190,6 +190,7 @@ void LuaComparer::compare_code(Both<Value> functions) {
   if (hashes[kOriginal] == hashes[kPatched]) return;
   if (walk_.is_first && !walk_.is_strict) {
     versions_.insert(hashes);
+    note_redefinition(0, hashes);
     return walk_.is_redefined(texts);
   }
   if (versions_.contains(hashes)) return;
@@ -223,6 +224,7 @@ bool LuaComparer::is_librarys_seed(Both<uint64_t> at, Both<uint64_t> sizes) {
       walk_.graph.part(walk_.graph.route(walk_.id()).from).count ==
           static_cast<uint64_t>(Sort::kCClosure)) {
     seeds_[at] = bytes;
+    note_redefinition(0, for_both([&](Side side) { return std::hash<Bytes>()(bytes[side]); }));
     walk_.is_redefined(no_texts);
   }
   const auto seed = seeds_.find(at);
@@ -328,6 +330,10 @@ void LuaComparer::report(const Holder& slot, Both<Value> values) {
     return walk_.differs(address, texts);
   }
   redefined_[slot] = prints;
+  const std::string path = walk_.path();
+  // Not by its whole path, which may be another in an older room.
+  const size_t name = std::hash<std::string>()(path.substr(path.find_last_of(".[") + 1));
+  note_redefinition(name, for_both([&](Side side) { return print_of(side, values[side]); }));
   walk_.is_redefined(texts);
   if (values[kOriginal].sort == Sort::kNil) new_.note({walk_.path(), values[kPatched]});
   if (is_new || is_code) return;
@@ -341,6 +347,20 @@ void LuaComparer::report(const Holder& slot, Both<Value> values) {
     if (next == first_holders_.end() || definition.holders.size() > first_holders_.size()) break;
     holder = next->second;
   }
+}
+
+// It is the same in any room that has run the same script.
+uint64_t LuaComparer::print_of(Side side, Value value) const {
+  const auto sort = static_cast<uint64_t>(value.sort);
+  if (value.sort == Sort::kFunction) return readers_[side].code_hash(value);
+  return value.sort == Sort::kNil || value.sort > Sort::kString
+             ? sort
+             : mix(sort, fingerprint_of_key(side, value));
+}
+
+void LuaComparer::note_redefinition(uint64_t name, Both<uint64_t> prints) {
+  if (!walk_.is_ignored())
+    redefinitions_.try_emplace(mix(mix(name, prints[kOriginal]), prints[kPatched]), walk_.path());
 }
 
 uint64_t LuaComparer::contents_of(const Holder& holder) const {

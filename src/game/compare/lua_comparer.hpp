@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "game/compare/comparison.hpp"
 #include "game/compare/new_variables.hpp"
 #include "game/compare/stale_closures.hpp"
 #include "game/compare/walk.hpp"
@@ -22,6 +23,7 @@ class LuaComparer {
   std::vector<Finding> written_definitions() const;
   // After the first walk of a world that was handed over.
   std::optional<std::string> stale_closure() const { return stale_.find(); }
+  const Redefinitions& redefinitions() const { return redefinitions_; }
   std::set<std::string> new_variables() const { return new_.find(); }
 
  private:
@@ -51,6 +53,8 @@ class LuaComparer {
   bool are_equal(Both<lua::Value> values);
   bool is_paired_otherwise(Both<lua::Value> objects) const;
   uint64_t fingerprint_of_key(Side side, lua::Value key) const;
+  uint64_t print_of(Side side, lua::Value value) const;
+  void note_redefinition(uint64_t name, Both<uint64_t> prints);
   uint64_t contents_of(const Holder& holder) const;
   Both<std::string> texts_of(Both<lua::Value> values) const;
   bool is_globals(lua::Value table) const { return globals_.contains(table.bits); }
@@ -67,6 +71,7 @@ class LuaComparer {
   std::map<uint64_t, Holder> first_holders_;    // Of each of the original's objects, at the start.
   std::map<Holder, Both<uint64_t>> redefined_;  // With fingerprints of both values.
   std::vector<Definition> definitions_;
+  Redefinitions redefinitions_;
 };
 
 }  // namespace tickrec::types

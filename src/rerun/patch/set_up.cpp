@@ -65,6 +65,19 @@ std::optional<std::string> left_out_by_hand_over(const Replay& original, const R
       types::Comparison(handed.world(), patched.world(), trial.ignored_paths).compare());
 }
 
+// A script keeps its constants where it keeps its state, and running it again may reset both. Only
+// what differs in just that way between the two builds' new rooms is the patch's doing.
+std::optional<Doubt> doubt_about_reload(const types::Redefinitions& reloaded,
+                                        const types::Redefinitions& in_new_rooms) {
+  for (const auto& [print, path] : reloaded) {
+    if (in_new_rooms.contains(print)) continue;
+    return Doubt{fmt::format("reloading the script changes {}, which is the game's state.", path),
+                 "Let the script keep what it has, as in `state = state or {}`, and seed its dice "
+                 "only once."};
+  }
+  return std::nullopt;
+}
+
 // For a session whose first steps are gone. Nobody joins.
 std::deque<StepRecord> idle_steps(Recording& recording, Step last) {
   std::deque<StepRecord> idle;
@@ -136,6 +149,7 @@ SetUpTest::NewRooms SetUpTest::open_new_rooms(LogCursor log_cursor, Step last) c
   }
   SideBySide both(*original, *patched, trial_.ignored_paths);
   const types::Differences found = both.compare();
+  rooms.redefinitions = both.redefinitions();
   std::optional<std::string> change = first_of(found);
   const bool may_be_applied =
       change ? found.values.empty()
@@ -153,7 +167,8 @@ SetUpTest::NewRooms SetUpTest::open_new_rooms(LogCursor log_cursor, Step last) c
   return rooms;
 }
 
-void SetUpTest::vouch_for(Report& report, bool needs_rehearsal) {
+void SetUpTest::vouch_for(Report& report, bool needs_rehearsal,
+                          const types::Redefinitions& reloaded) {
   if (report.verdict() == Verdict::kDiverged) return;
   needs_first_steps_ = !report.doubt && !report.first_departure();
   const NewRooms rooms = new_rooms_.get();
@@ -167,6 +182,7 @@ void SetUpTest::vouch_for(Report& report, bool needs_rehearsal) {
     return;
   }
   if (!report.doubt) report.doubt = rooms.doubt;
+  if (!report.doubt) report.doubt = doubt_about_reload(reloaded, rooms.redefinitions);
   if (report.doubt) return;
 
   const std::optional<Step> departs = report.first_departure();

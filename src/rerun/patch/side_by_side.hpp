@@ -18,6 +18,7 @@ class SideBySide {
   // Both are at one step. A difference in their messages is among the values.
   types::Differences compare();
   std::vector<std::string> not_compared() const { return worlds_.not_compared(); }
+  const types::Redefinitions& redefinitions() const { return worlds_.redefinitions(); }
   std::optional<std::string> doubt_about_departures() const {
     return worlds_.doubt_about_departures();
   }

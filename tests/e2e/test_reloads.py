@@ -1,0 +1,51 @@
+"""What running a script again does to its state is not put down to the patch."""
+import pytest
+
+from harness import DIFFERS, INCONCLUSIVE
+from workshop import Workshop, edited
+
+RULES = """
+state = state or { x = 0, hp = 100 }
+%s
+local HIT = 5
+function on_step(n)
+  %s
+  if n == 800 then state.hp = state.hp - HIT end
+end"""
+
+
+@pytest.fixture
+def shop(tmp_path):
+    return Workshop(tmp_path)
+
+
+@pytest.mark.parametrize("top, step", [
+    ("local buffs = {}",
+     "if n == 200 then buffs.haste = 2 end state.x = state.x + (buffs.haste or 1)"),
+    ("math.randomseed(42)", "state.x = state.x + math.random(6)"),
+    ("local function walk() return 1 end local function run() return 2 end local gait = walk",
+     "if n == 200 then gait = run end state.x = state.x + gait()")])
+def test_the_first_difference_is_the_patchs_own(shop, top, step):
+    script = RULES % (top, step)
+    original, patch = shop.build_scripts(script, edited(script, "HIT = 5", "HIT = 7"))
+    report = shop.json("rerun", shop.play(original, 900), "--build", patch, code=DIFFERS)
+    assert report["first_difference"]["step"] == 800
+    assert "reloading the script changes" in report["from_step_0"]
+
+
+def test_a_script_that_keeps_its_state_is_reloaded(shop):
+    script = RULES % ("", "state.x = state.x + math.random(6)")
+    original, patch = shop.build_scripts(script, edited(script, "HIT = 5", "HIT = 7"))
+    report = shop.json("rerun", shop.play(original, 900), "--build", patch, code=DIFFERS)
+    assert (report["first_step"], report["first_difference"]["step"]) == (600, 800)
+
+
+@pytest.mark.parametrize("top, addition", [
+    ("local stuck = false", "-- To do."), ("", "stuck = false")])
+def test_a_reload_that_only_resets_a_stuck_flag_proves_nothing(shop, top, addition):
+    script = RULES % (top, "if n == 36500 then stuck = true end "
+                           "state.x = stuck and n % 40 == 0 and 1 or 0")
+    original, patch = shop.build_scripts(script, f"{script}\n{addition}")
+    proof = shop.json("prove", shop.play(original, 37001), "--build", patch,
+                      *shop.check("expect(w.lua.state.x == 0)"), code=INCONCLUSIVE)
+    assert "stuck, which is the game's state" in proof["reason"]
