@@ -3,6 +3,7 @@
 #include "base/files.hpp"
 #include "base/limits.hpp"
 #include "base/text.hpp"
+#include "rerun/checks/lua_unsigned.hpp"
 #include "rerun/checks/lua_values.hpp"
 
 namespace tickrec::rerun {
@@ -95,7 +96,8 @@ int Check::load(lua_State* lua) {
   lua_register(lua, "expect", guarded<expect>);
   lua_register(lua, "note", guarded<note>);
   const std::string name = "@" + source.name;
-  if (luaL_loadbufferx(lua, source.lua.data(), source.lua.size(), name.c_str(), "t") != LUA_OK) {
+  const std::string text = with_large_numerals(source.lua);
+  if (luaL_loadbufferx(lua, text.data(), text.size(), name.c_str(), "t") != LUA_OK) {
     return lua_error(lua);
   }
   call_watched(lua, 0, 0);

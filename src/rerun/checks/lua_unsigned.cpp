@@ -1,9 +1,13 @@
 #include "rerun/checks/lua_unsigned.hpp"
 
+#include <charconv>
 #include <cmath>
+#include <cstring>
 #include <functional>
 #include <optional>
 #include <string>
+
+#include "base/fmt.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -11,11 +15,13 @@ namespace {
 using Wide = __int128;
 
 constexpr const char* kUnsignedType = "tickrec.unsigned";
+// In the registry. Lua keys a table by an object's identity, so each number has only one.
+constexpr const char* kObjectsByBits = "tickrec.unsigned_objects";
+constexpr const char* kLiteralFunction = "tickrec_unsigned";
 constexpr int kBitsInAWord = 64;
 
 std::optional<Wide> whole_argument(lua_State* lua, int argument) {
-  if (const void* large = luaL_testudata(lua, argument, kUnsignedType))
-    return *static_cast<const uint64_t*>(large);
+  if (const auto large = large_unsigned(lua, argument)) return *large;
   return lua_isinteger(lua, argument) != 0 ? std::optional<Wide>(lua_tointeger(lua, argument))
                                            : std::nullopt;
 }
@@ -107,6 +113,134 @@ int concatenate(lua_State* lua) {
   return 1;
 }
 
+std::optional<uint64_t> large_numeral(std::string_view numeral) {
+  const bool is_hex = numeral.starts_with("0x") || numeral.starts_with("0X");
+  if (is_hex) numeral.remove_prefix(2);
+  uint64_t value = 0;
+  const auto [end, error] =
+      std::from_chars(numeral.begin(), numeral.end(), value, is_hex ? 16 : 10);
+  const bool is_large = error == std::errc() && end == numeral.end() && value > INT64_MAX;
+  return is_large ? std::optional(value) : std::nullopt;
+}
+
+int literal(lua_State* lua) {
+  push_unsigned(lua, large_numeral(luaL_checkstring(lua, 1)).value_or(0));
+  return 1;
+}
+
+// The length of the text or comment in long brackets that `source` starts with, or 0.
+size_t long_bracket_length(std::string_view source) {
+  const size_t second = source.find_first_not_of('=', 1);
+  if (!source.starts_with('[') || second == source.npos || source[second] != '[') return 0;
+  const std::string closing = ']' + std::string(second - 1, '=') + ']';
+  return std::min(source.find(closing), source.size()) + closing.size();
+}
+
+// The length of the comment, text, name or numeral that `source` starts with, or else 1.
+size_t token_length(std::string_view source) {
+  if (source.starts_with("--")) {
+    const size_t length = long_bracket_length(source.substr(2));
+    return length > 0 ? 2 + length : source.find_first_of("\r\n");
+  }
+  if (source.starts_with("..")) return 2;
+  if (const size_t length = long_bracket_length(source)) return length;
+  size_t length = 1;
+  if (source[0] == '"' || source[0] == '\'') {
+    while (length < source.size() && source[length] != source[0])
+      length += source[length] == '\\' ? 2 : 1;
+    return length + 1;
+  }
+  const auto is_in_word = [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '_' || c == '.';
+  };
+  while (is_in_word(source[0]) && length < source.size() && is_in_word(source[length]) &&
+         !source.substr(length).starts_with(".."))
+    ++length;
+  return length;
+}
+
+// Calls Lua's own function, which is the upvalue, with all the arguments.
+int call_original(lua_State* lua) {
+  lua_pushvalue(lua, lua_upvalueindex(1));
+  lua_insert(lua, 1);
+  lua_call(lua, lua_gettop(lua) - 1, LUA_MULTRET);
+  return lua_gettop(lua);
+}
+
+void replace_by_bits(lua_State* lua, int argument) {
+  lua_pushinteger(lua, static_cast<lua_Integer>(bits_argument(lua, argument)));
+  lua_replace(lua, argument);
+}
+
+// Lua prints an integer's bits as unsigned for %x, %o and %u. The watchdog may abandon this, so
+// it has nothing to destroy.
+int format(lua_State* lua) {
+  size_t size = 0;
+  const char* const given = luaL_checklstring(lua, 1, &size);
+  const int count = lua_gettop(lua);
+  char* const letters = static_cast<char*>(lua_newuserdatauv(lua, size, 0));
+  const std::string_view text(static_cast<char*>(std::memcpy(letters, given, size)), size);
+  int argument = 1;
+  for (size_t at = text.find('%'); at != text.npos; at = text.find('%', at + 1)) {
+    at = text.find_first_not_of("-+ #.0123456789", at + 1);
+    if (at == text.npos) break;
+    if (text[at] == '%') continue;
+    ++argument;
+    if (argument > count || !large_unsigned(lua, argument)) continue;
+    if (text[at] == 'd' || text[at] == 'i') letters[at] = 'u';
+    if (std::strchr("uxXo", text[at]) != nullptr) {
+      replace_by_bits(lua, argument);
+    } else if (text[at] != 's') {
+      lua_pushnumber(lua, static_cast<lua_Number>(real_argument(lua, argument)));
+      lua_replace(lua, argument);
+    }
+  }
+  lua_pushlstring(lua, letters, size);
+  lua_replace(lua, 1);
+  lua_settop(lua, count);
+  return call_original(lua);
+}
+
+int pack(lua_State* lua) {
+  for (int argument = 2; argument <= lua_gettop(lua); ++argument) {
+    if (large_unsigned(lua, argument)) replace_by_bits(lua, argument);
+  }
+  return call_original(lua);
+}
+
+// So that an id in an action or a message equals the one in the world.
+int unpack(lua_State* lua) {
+  const std::string_view options = luaL_checkstring(lua, 1);
+  lua_pushvalue(lua, lua_upvalueindex(1));
+  lua_pushvalue(lua, 1);
+  lua_rotate(lua, 2, 2);
+  lua_call(lua, lua_gettop(lua) - 2, LUA_MULTRET);
+  luaL_checkstack(lua, LUA_MINSTACK, nullptr);
+  int result = 1;
+  for (size_t at = 0; at < options.size(); ++at) {
+    if (options[at] == 'X') {
+      ++at;  // The next option gives only an alignment.
+    } else if (std::isalpha(static_cast<unsigned char>(options[at])) != 0 && options[at] != 'x') {
+      ++result;
+      if (std::strchr("IJLT", options[at]) == nullptr) continue;
+      push_unsigned(lua, lua_tointeger(lua, result));
+      lua_replace(lua, result);
+    }
+  }
+  return lua_gettop(lua) - 1;
+}
+
+void adapt_string_library(lua_State* lua) {
+  lua_getglobal(lua, LUA_STRLIBNAME);
+  for (const auto& [name, function] :
+       {luaL_Reg{"format", format}, {"pack", pack}, {"unpack", unpack}}) {
+    lua_getfield(lua, -1, name);
+    lua_pushcclosure(lua, function, 1);
+    lua_setfield(lua, -2, name);
+  }
+  lua_pop(lua, 1);
+}
+
 }  // namespace
 
 void open_unsigned_library(lua_State* lua) {
@@ -134,12 +268,43 @@ void open_unsigned_library(lua_State* lua) {
   lua_pushboolean(lua, 0);
   lua_setfield(lua, -2, "__metatable");
   lua_pop(lua, 1);
+
+  lua_newtable(lua);
+  lua_newtable(lua);
+  lua_pushliteral(lua, "v");
+  lua_setfield(lua, -2, "__mode");
+  lua_setmetatable(lua, -2);
+  lua_setfield(lua, LUA_REGISTRYINDEX, kObjectsByBits);
+  lua_register(lua, kLiteralFunction, literal);
+  adapt_string_library(lua);
+}
+
+std::string with_large_numerals(std::string_view source) {
+  std::string changed;
+  while (!source.empty()) {
+    const std::string_view token = source.substr(0, token_length(source));
+    changed += large_numeral(token) ? fmt::format("{}'{}'", kLiteralFunction, token) : token;
+    source.remove_prefix(token.size());
+  }
+  return changed;
+}
+
+std::optional<uint64_t> large_unsigned(lua_State* lua, int argument) {
+  const void* const bits = luaL_testudata(lua, argument, kUnsignedType);
+  return bits != nullptr ? std::optional(*static_cast<const uint64_t*>(bits)) : std::nullopt;
 }
 
 void push_unsigned(lua_State* lua, uint64_t value) {
   if (value <= INT64_MAX) return lua_pushinteger(lua, static_cast<lua_Integer>(value));
-  *static_cast<uint64_t*>(lua_newuserdatauv(lua, sizeof value, 0)) = value;
-  luaL_setmetatable(lua, kUnsignedType);
+  lua_getfield(lua, LUA_REGISTRYINDEX, kObjectsByBits);
+  if (lua_rawgeti(lua, -1, static_cast<lua_Integer>(value)) == LUA_TNIL) {
+    lua_pop(lua, 1);
+    *static_cast<uint64_t*>(lua_newuserdatauv(lua, sizeof value, 0)) = value;
+    luaL_setmetatable(lua, kUnsignedType);
+    lua_pushvalue(lua, -1);
+    lua_rawseti(lua, -3, static_cast<lua_Integer>(value));
+  }
+  lua_remove(lua, -2);
 }
 
 }  // namespace tickrec::rerun

@@ -62,9 +62,9 @@ const Part& list_argument(lua_State* lua) {
 }
 
 int index_part(lua_State* lua) {
-  if (lua_type(lua, 2) == LUA_TNUMBER) {
+  if (const auto large = large_unsigned(lua, 2); large || lua_type(lua, 2) == LUA_TNUMBER) {
     const Part& list = list_argument(lua);
-    push_value(lua, list.value.element(luaL_checkinteger(lua, 2)), list.step);
+    push_value(lua, list.value.element(large ? *large : luaL_checkinteger(lua, 2)), list.step);
     return 1;
   }
   const Part& part = first_argument(lua);

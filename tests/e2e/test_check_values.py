@@ -1,0 +1,50 @@
+"""A check reads each value as the game does."""
+import pytest
+
+from harness import CHECK_FAILED
+from workshop import Workshop, world
+
+GAME = world("std::vector<Unit> units{{0x9e3779b97f4a7c15, 3, 100}, {42, 3, 100}};", """
+    tickrec::send_message(1, std::string_view(reinterpret_cast<char*>(&units[0].id), 8));
+    if (n != 70) return;
+    units[0].hp += 5;
+    units[0].owner = ~0ULL;
+    units.push_back(units[0]);""", "struct Unit { uint64_t id, owner; int hp; };", ["vector"])
+
+
+@pytest.fixture(scope="module")
+def shop(tmp_path_factory):
+    return Workshop(tmp_path_factory.mktemp("shop"))
+
+
+@pytest.fixture(scope="module")
+def file(shop):
+    return shop.play(shop.build(GAME), 100)
+
+
+@pytest.mark.parametrize("body", [
+    """collectgarbage()
+       for _, unit in each(w.units) do
+         expect(unit.hp <= (last[unit.id] or unit.hp))
+         last[unit.id] = unit.hp
+       end""",
+    "local seen = {} for _, u in each(w.units) do expect(not seen[u.id]) seen[u.id] = true end",
+    "expect(w.units[0].owner ~= 0xffffffffffffffff)",
+    "expect(w.units[0].owner ~= 18446744073709551615 and w.units[0].id == 0X9E3779B97F4A7C15)"])
+def test_a_large_id_is_a_key_and_equals_its_numeral(shop, file, body):
+    found = shop.json("find", file, *shop.check(body, "local last = {}"), code=CHECK_FAILED)
+    assert found["step"] == 70
+
+
+def test_a_large_id_is_printed_and_packed_as_any_other(shop, file):
+    check = shop.check("""
+        if step.number ~= 1 then return end
+        local id, data = w.units[0].id, step.messages[1].data
+        expect(select(2, string.unpack("<c0I8", data)) == id and string.pack("<I8", id) == data)
+        expect(string.unpack("<i8", data) < 0 and -0x8000000000000000 == math.mininteger)
+        note("%d %% %x %22i|%s %.1e %d", id, id, id, id, id, -1) -- It's 0xffffffffffffffff.
+        note('0xffffffffffffffff \\' '..[=[ ]] 0xffffffffffffffff ]=]..0xffffffffffffffff)""")
+    number = 0x9e3779b97f4a7c15
+    assert shop.json("find", file, *check)["original"]["check"]["notes"] == [
+        f"step 1: {number} % {number:x} {number:22}|{number} 1.1e+19 -1",
+        f"step 1: 0xffffffffffffffff '  ]] 0xffffffffffffffff {2**64 - 1}"]
