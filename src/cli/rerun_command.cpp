@@ -69,10 +69,12 @@ struct Rerun {
     const auto is_import = [](const format::MarkInfo& mark) {
       return mark.origin() == format::MarkInfo::IMPORT;
     };
-    if (names_a_file(target.name) || (recording.mark() != nullptr && is_import(*recording.mark())))
+    if (names_a_file(target.name) || recording.session().imported() ||
+        (recording.mark() != nullptr && is_import(*recording.mark())))
       return true;
     // Only the session's own room makes these.
     if (recording.mark() != nullptr && !recording.mark()->salt().empty()) return false;
+    // An earlier release's import says so only in its mark.
     protocol::MarkFilter filter;
     filter.set_session(to_hex(recording.session().id()));
     for (int state = 0; state < protocol::MarkSummary::State_ARRAYSIZE; ++state)

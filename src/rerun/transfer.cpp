@@ -91,6 +91,7 @@ Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copie
     hold.mutable_mark()->set_id(imported.mark.bytes());
     hold.mutable_mark()->clear_salt();
     hold.mutable_mark()->set_origin(format::MarkInfo::IMPORT);
+    hold.mutable_session()->set_imported(true);
     order.hold = hold;
     const bool is_first = order.candidates.empty();
     const protocol::HoldResult result =

@@ -1,0 +1,15 @@
+# `--serve` ran a stranger's build outside the sandbox without asking
+Kind: access. State: fixed.
+
+**Found by** a model tester, who imported a file, marked another moment of it, and released the import.
+
+**How it showed.** After a gateway's restart the command asked nothing, and the imported game made a folder.
+
+**Cause.** Only the imported mark said where the session came from.
+
+**Fix.** An import sets `imported` in the session's description, which every later hold copies. A session that an earlier release
+imported has no such field, and is still known only by its imported mark.
+
+**Cost.** A new field, which old programs pass on unread.
+
+**Test.** `tests/e2e/test_serving_imports.py`, seen to fail without the fix.
