@@ -7,14 +7,15 @@
 #include "base/files.hpp"
 #include "base/log.hpp"
 #include "base/process.hpp"
+#include "base/text.hpp"
 #include "cli/command.hpp"
 #include "os/scope.hpp"
-#include "protocol/press_lock.hpp"
 #include "sdk/capture/mapping.hpp"
 #include "sdk/shared_memory/shared.hpp"
 #include "sdk/shared_memory/shared_feed.hpp"
 #include "uplink/client_uploads/listener.hpp"
 #include "uplink/folder.hpp"
+#include "uplink/machine_folders.hpp"
 #include "uplink/self_restart.hpp"
 #include "uplink/session_priority.hpp"
 #include "uplink/unsent_folder.hpp"
@@ -47,13 +48,34 @@ uplink::UplinkOptions cluster_options(const protocol::Settings& settings) {
   }
   const std::string& token = settings.credentials.token;
   const std::string name = token.empty() ? "" : protocol::read_token(token).name;
-  return {.gateways = settings.gateways,
-          .recorders = settings.recorders,
-          .copies = settings.copies,
-          .machine = settings.machine,
-          .cache = protocol::uplinks_cache(settings.cache),
-          .unsent = settings.unsent,
-          .writer = short_digest(settings.credentials.authority + name)};
+  uplink::UplinkOptions options{.gateways = settings.gateways,
+                                .recorders = settings.recorders,
+                                .copies = settings.copies,
+                                .machine = settings.machine,
+                                .writer = short_digest(settings.credentials.authority + name)};
+  uplink::choose_folders(settings, options);
+  return options;
+}
+
+// Names the sessions that this command's user and settings cannot send. Returns how many there are.
+size_t report_others_sessions(os::Disk& disk, const uplink::UplinkOptions& options) {
+  size_t count = 0;
+  for (const os::Path& path : uplink::UnsentFolder(disk, options).other_writers_sessions()) {
+    fmt::print(stderr,
+               "{} is of another cluster or token name. Send it with those settings. If only the "
+               "cluster's certificate has changed, end its name in -{}{}.\n",
+               printable(path.native()), options.writer, path.extension().native());
+    ++count;
+  }
+  for (const os::Path& index : uplink::other_users_indexes()) {
+    const uplink::UnsentFolder theirs(disk, {.unsent_index = index, .writer = options.writer});
+    for (const os::Path& path : theirs.sessions()) {
+      fmt::print(stderr, "{} is another user's. Run this command as its owner.\n",
+                 printable(path.native()));
+      ++count;
+    }
+  }
+  return count;
 }
 
 // Starts `tickrec uplink --send-unsent` when a session on the disk has nobody to send it. That is a
@@ -77,8 +99,9 @@ class UnsentWatch {
     // One that failed would fail again. The next room's uplink will try.
     const std::optional<ProcessEnd> end = sender_ ? sender_->poll() : ProcessEnd();
     if (!end || end->code != 0) return;
-    const auto is_abandoned = [&](const os::Path& path) { return folder_.claim(path) != nullptr; };
-    if (std::ranges::any_of(folder_.sessions(), is_abandoned)) start_sender();
+    for (const os::Path& path : folder_.sessions()) {
+      if (folder_.claim(path) != nullptr) return start_sender(path.parent_path());
+    }
   } catch (const Error& error) {
     log::debug("unsent sessions not looked for", "error", error.what());
   }
@@ -86,13 +109,14 @@ class UnsentWatch {
  private:
   // The sender inherits a lock, so there is one for each token: one whose token has expired does
   // not keep out the next.
-  void start_sender() {
+  void start_sender(const os::Path& folder) {
     const protocol::Settings& settings = context_.settings();
-    const os::Path path = settings.unsent / (short_digest(settings.credentials.token) + ".lock");
+    const os::Path path = folder / (short_digest(settings.credentials.token) + ".lock");
     const Fd lock(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), "open " + path.string());
     if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) return;
-    ProcessOptions options{.arguments = {"/proc/self/exe", "uplink", "--send-unsent"},
-                           .fds = {{STDERR_FILENO + 1, lock.get()}}};
+    ProcessOptions options{
+        .arguments = {"/proc/self/exe", "uplink", "--send-unsent", "--keep-trying"},
+        .fds = {{STDERR_FILENO + 1, lock.get()}}};
     for (const auto& [key, value] : context_.flags())
       options.arguments.push_back(protocol::setting_flag(key) + "=" + value);
     sender_.emplace(options);
@@ -170,27 +194,37 @@ os::Task<Ending> serve(os::RealHost& real, shared_memory::SharedFeed& room, upli
 struct Uplink {
   std::string folder;
   bool send_unsent = false;
+  bool keep_trying = false;
 
   void declare(Arguments& arguments) {
     arguments.optional("--folder", folder, "Record to this folder instead of a cluster");
     arguments.flag("--send-unsent", send_unsent,
                    "Serve no room, but send what ended rooms left on this machine");
+    arguments.flag("--keep-trying", keep_trying,
+                   "As the sender that rooms start: wait for refusals to end, and name no others");
   }
 
   Exit run(Context& context) const {
-    const bool saved = send_unsent ? send_all_unsent(context) : run_for_room(context);
-    return saved ? Exit::kOk : Exit::kCouldNotRun;
+    if (send_unsent) return send_all_unsent(context);
+    return run_for_room(context) ? Exit::kOk : Exit::kCouldNotRun;
   }
 
-  static bool send_all_unsent(Context& context) {
+  Exit send_all_unsent(Context& context) const {
     os::Host& host = context.host();
     const auto new_spool = [&] {
       return open_memory_file(host, capture::MemoryFile("tickrec-spool", 0).fd());
     };
     const uplink::UplinkOptions options = cluster_options(context.settings());
-    const bool saved = context.run(uplink::send_unsent(host, options, new_spool));
-    if (context.json()) Context::print({{"saved", saved}});
-    return saved;
+    const auto on_refusal =
+        keep_trying ? uplink::OnRefusal::kKeepTrying : uplink::OnRefusal::kGiveUp;
+    const std::vector<Error> errors =
+        context.run(uplink::send_unsent(host, options, on_refusal, new_spool));
+    const size_t left =
+        errors.size() + (keep_trying ? 0 : report_others_sessions(host.disk, options));
+    if (context.json()) Context::print({{"saved", left == 0}});
+    const auto is_unreadable = [](const Error& error) { return error.cause() != Cause::kRefused; };
+    if (std::ranges::any_of(errors, is_unreadable)) return Exit::kCouldNotRun;
+    return left == 0 ? Exit::kOk : Exit::kRefused;
   }
 
   bool run_for_room(Context& context) const {

@@ -1,5 +1,8 @@
 #include "protocol/settings.hpp"
 
+#include <pwd.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string.hpp>
@@ -105,9 +108,16 @@ std::string variable(const std::string& name) {
   return value != nullptr ? value : "";
 }
 
+// A service may have no HOME. Its folders must not then depend on where it was started.
+fs::path home() {
+  if (std::string named = variable("HOME"); !named.empty()) return named;
+  const passwd* const user = getpwuid(geteuid());
+  return user != nullptr ? user->pw_dir : "/";
+}
+
 fs::path user_folder(const std::string& xdg_variable, const fs::path& under_home) {
   const fs::path chosen = variable(xdg_variable);
-  return (chosen.empty() ? variable("HOME") / under_home : chosen) / "tickrec";
+  return (chosen.empty() ? home() / under_home : chosen) / "tickrec";
 }
 
 std::string host_name() {

@@ -161,7 +161,7 @@ std::vector<Entry*> ClientPieces::next_batch() const {
 os::Task<> ClientPieces::send(os::Address to, std::vector<Entry*> batch) {
   protocol::Store request;
   *request.mutable_session() = session_.info;
-  request.set_ended(session_.ended);
+  request.set_ended(session_.is_known_to_have_ended());
   std::list<Pin> pins;
   std::vector<uint64_t> numbers;
   for (Entry* entry : batch) {

@@ -18,6 +18,13 @@ struct LiveSession {
   bool ended = false;    // The room is over, and all its steps and presses have been read.
   bool closing = false;  // Its clients have sent all that they will, too.
 
+  // In the spool of a copy that was made for a waiting press. Its room may live on, with an uplink
+  // that has its own account to give.
+  static constexpr std::string_view kCopiedLiveKey = "copied live";
+  bool is_copy_of_live_room() const { return spool.size_of(kCopiedLiveKey).has_value(); }
+  // What recorders are told.
+  bool is_known_to_have_ended() const { return ended && !is_copy_of_live_room(); }
+
   os::Loop& loop() const { return host.loop; }
   os::Time now() const { return host.loop.now(); }
   SessionId id() const { return room.start().session; }

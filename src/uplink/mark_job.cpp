@@ -60,7 +60,13 @@ os::Task<> MarkJob::run() {
     co_await attempts_.send_withdrawals();
   }
   co_await attempts_.send_withdrawals();
-  attempts_.erase();
+  put_off_by_ ? attempts_.save() : attempts_.erase();
+}
+
+bool MarkJob::has_waited(os::Duration time) const {
+  const bool is_logged = !record_.unfinished_run().empty() || context_.history.has_logged(step());
+  return !is_answered() && session_.now() >= started_ + time && is_logged &&
+         !context_.checkpointer.restarting_log();
 }
 
 bool MarkJob::is_awaited() const {
@@ -92,6 +98,11 @@ os::Task<> MarkJob::acknowledge() {
   const std::optional<Result> result =
       co_await context_.holds.pass(Hold::WINDOW, attempts_.settle(Hold::WINDOW, draft));
   shared_memory::Answer answer = answer_for(result);
+  if (result && must_put_off(*result)) {
+    log::warning("mark not saved yet, and kept for later", "mark", id(), "why", answer.text);
+    put_off_by_ = std::move(answer);
+    co_return;
+  }
   if (const std::string& why = record_.mark().obstacle(); !why.empty() && answer.holders.empty())
     answer.text = fmt::format("this room cannot be re-run: {}. Besides, {}", why, answer.text);
   record_.set_answer(shared_memory::encode(answer));
@@ -110,6 +121,13 @@ os::Task<> MarkJob::acknowledge() {
   }
   if (!answer.reason.empty())
     log::warning("mark not saved in full", "mark", id(), "why", answer.text);
+}
+
+bool MarkJob::must_put_off(const Result& result) const {
+  const bool may_pass =
+      result.answer == Result::Answer::kDenied ||
+      (result.answer == Result::Answer::kShareFull && record_.share_percent() == 0);
+  return may_pass && !session_.room.hears_answers() && !session_.options.unsent.empty();
 }
 
 os::Task<> MarkJob::wait_for_history() {

@@ -36,9 +36,14 @@ class MarkJob {
  public:
   MarkJob(MarkContext& context, SpooledMark record);
 
-  // Ends by taking the mark out of the spool.
+  // Ends by taking the mark out of the spool, unless it is put off.
   os::Task<> run();
   bool is_answered() const { return !record_.answer().empty(); }
+  // A refusal that may pass, and that nobody was left to hear. The mark then stays unanswered, to
+  // be tried again from the unsent folder.
+  const std::optional<shared_memory::Answer>& put_off_by() const { return put_off_by_; }
+  // Whether it is unanswered after `time`, and the spool has all that it needs.
+  bool has_waited(os::Duration time) const;
   // Whether a tester may be waiting for its answer, or a re-run for its shortcut.
   bool is_awaited() const;
   // Tells the room the answer, if there is one yet.
@@ -47,6 +52,7 @@ class MarkJob {
 
  private:
   os::Task<> acknowledge();
+  bool must_put_off(const protocol::HoldResult& result) const;
   os::Task<> wait_for_history();
   os::Task<> recall_distant_past();
   os::Task<> find_shortcut(os::Duration wait);
@@ -70,6 +76,7 @@ class MarkJob {
   LiveSession& session_;
   SpooledMark record_;
   Attempts attempts_;
+  std::optional<shared_memory::Answer> put_off_by_;
   os::Time started_;
   os::Time packed_ = started_;             // When the log and the base were there.
   std::optional<Step> late_shortcut_;      // One that the answer did not wait for.

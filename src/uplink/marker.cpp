@@ -32,6 +32,14 @@ bool Marker::all_answered() const {
   return std::ranges::all_of(jobs_, [](const auto& entry) { return entry.second.is_answered(); });
 }
 
+std::set<MarkId> Marker::waiting_for(os::Duration time) const {
+  std::set<MarkId> waiting;
+  for (const auto& [id, job] : jobs_) {
+    if (job.has_waited(time)) waiting.insert(id);
+  }
+  return waiting;
+}
+
 bool Marker::is_awaited() const {
   return std::ranges::any_of(jobs_, [](const auto& entry) { return entry.second.is_awaited(); });
 }
@@ -106,6 +114,11 @@ void Marker::start(SpooledMark record) {
 
 os::Task<> Marker::run(MarkId id) {
   co_await jobs_.at(id).run();
+  if (const auto& refusal = jobs_.at(id).put_off_by()) {
+    put_off_.push_back(*refusal);
+  } else {
+    ++completed_;
+  }
   jobs_.erase(id);
 }
 

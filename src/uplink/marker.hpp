@@ -18,6 +18,12 @@ class Marker {
 
   bool idle() const { return jobs_.empty(); }
   bool all_answered() const;
+  // See MarkJob::put_off_by(). Such marks have no job, and do not count as unanswered.
+  const std::vector<shared_memory::Answer>& put_off() const { return put_off_; }
+  // How many marks have left the spool.
+  uint64_t completed() const { return completed_; }
+  // See MarkJob::has_waited().
+  std::set<MarkId> waiting_for(os::Duration time) const;
   bool is_awaited() const;
   Wants wants() const;
 
@@ -31,6 +37,8 @@ class Marker {
   MarkContext& context_;
   LiveSession& session_;
   std::map<MarkId, MarkJob> jobs_;
+  std::vector<shared_memory::Answer> put_off_;
+  uint64_t completed_ = 0;
   PressRates press_rates_;
   os::Scope tasks_;
 };

@@ -19,9 +19,15 @@ struct UplinkOptions {
   os::Path cache;
   // Also shared: where a session goes that cannot be sent when its room ends. May be empty.
   os::Path unsent;
+  std::vector<os::Path> spare_unsent;  // In turn, if that cannot take it.
+  // Where uplinks note the folders that they have used, whatever their settings. May be empty.
+  os::Path unsent_index;
+  // In memory: where uplinks show that their rooms are alive (Presence). May be empty.
+  os::Path presence;
+  bool is_from_unsent_file = false;  // The session is on the disk already.
   // Stands for the cluster and the token's name. An uplink sends only sessions of its own writer.
   std::string writer;
-  uint64_t unsent_bytes = 4096 * limits::kMiB;  // All of that folder. About 100 usual sessions.
+  uint64_t unsent_bytes = 4096 * limits::kMiB;  // All of one folder. About 100 usual sessions.
 
   uint32_t base_interval_s = 120;
   uint32_t waypoint_interval_s = 30;

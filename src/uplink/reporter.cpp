@@ -117,7 +117,7 @@ void Reporter::poll() {
 void Reporter::flush() {
   due_ = session_.now() + kInterval;
   const shared_memory::RoomStats stats = session_.room.stats();
-  if (!has_news_ && stats.steps == report_.steps()) return;
+  if (session_.is_copy_of_live_room() || (!has_news_ && stats.steps == report_.steps())) return;
 
   StepRange steps{session_.first_step() + report_.steps(), session_.first_step() + stats.steps};
   steps.first = std::min(steps.first, steps.last);

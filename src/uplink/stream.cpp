@@ -89,7 +89,7 @@ Stream::Batch Stream::next_batch() {
     }
   }
   batch.complete = true;
-  batch.request.set_ended(session_.ended);
+  batch.request.set_ended(session_.is_known_to_have_ended());
   return batch;
 }
 
@@ -126,7 +126,9 @@ bool Stream::lacks_anything() const {
   });
 }
 
-bool Stream::drained() const { return told_end_ == session_.ended && !lacks_anything(); }
+bool Stream::drained() const {
+  return told_end_ == session_.is_known_to_have_ended() && !lacks_anything();
+}
 
 os::Time Stream::due(int tolerance) const {
   if (sent_at_ == os::kNever) return os::kNever;

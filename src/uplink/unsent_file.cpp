@@ -25,11 +25,17 @@ uint64_t checksum_of(BytesView key, BytesView value) {
   return XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(key.data(), key.size()));
 }
 
+std::vector<Bytes> keys_of(const LiveSession& session) {
+  std::vector<Bytes> keys = session.spool.keys("");
+  if (!session.ended) keys.emplace_back(LiveSession::kCopiedLiveKey);
+  return keys;
+}
+
 // The first record's value. Its key is empty.
 Bytes summary_of(const LiveSession& session) {
   Bytes summary;
   ByteWriter out(summary);
-  out.fixed<uint64_t>(session.spool.keys("").size());
+  out.fixed<uint64_t>(keys_of(session).size());
   out.fixed(session.room.stats());
   out.raw(encode(session.room.start()));
   return summary;
@@ -76,6 +82,7 @@ class EndedRoom final : public shared_memory::RoomFeed {
   void confirm(Step /*step*/) override {}
   std::vector<shared_memory::Press> read_presses() override { return {}; }
   void answer(const MarkId& /*mark*/, const shared_memory::Answer& /*answer*/) override {}
+  bool hears_answers() const override { return false; }
   std::vector<Step> checkpoints() const override { return {}; }
   void confirm_base() override {}
   void want_checkpoint() override {}
@@ -109,8 +116,8 @@ Bytes without_attempt(BytesView spooled) {
 
 uint64_t unsent_file_bytes(const LiveSession& session) {
   uint64_t bytes = kMagic.size() + 1 + sizeof(RecordHeader) + summary_of(session).size();
-  for (const Bytes& key : session.spool.keys(""))
-    bytes += sizeof(RecordHeader) + key.size() + session.spool.size_of(key).value();
+  for (const Bytes& key : keys_of(session))
+    bytes += sizeof(RecordHeader) + key.size() + session.spool.size_of(key).value_or(0);
   return bytes;
 }
 
@@ -127,8 +134,7 @@ void write_unsent_file(const LiveSession& session, os::File& file) {
   };
   append(Bytes(kMagic) + kVersion);
   append_record("", summary_of(session));
-  for (const Bytes& key : session.spool.keys(""))
-    append_record(key, session.spool.get(key).value());
+  for (const Bytes& key : keys_of(session)) append_record(key, session.spool.get(key).value_or(""));
 }
 
 std::unique_ptr<shared_memory::RoomFeed> read_unsent_file(os::File& file, Spool spool) {

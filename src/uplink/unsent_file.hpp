@@ -2,7 +2,7 @@
 
 #include "uplink/live_session.hpp"
 
-// A copy of an ended session's spool, from which another uplink can finish its work.
+// A copy of a session's spool, from which another uplink can finish its work.
 // docs/formats/unsent.md has the layout.
 namespace tickrec::uplink {
 

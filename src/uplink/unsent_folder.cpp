@@ -1,5 +1,8 @@
 #include "uplink/unsent_folder.hpp"
 
+#include <algorithm>
+#include <climits>
+
 #include "base/log.hpp"
 #include "base/text.hpp"
 #include "uplink/unsent_file.hpp"
@@ -11,6 +14,7 @@ constexpr std::string_view kMarks = ".marks";
 constexpr std::string_view kHistory = ".history";
 constexpr std::string_view kDraft = ".draft";
 constexpr std::string_view kDamaged = ".damaged";
+constexpr std::string_view kIndexed = ".folder";
 
 // Null if another process has just removed it.
 std::shared_ptr<os::File> open_if_there(os::Disk& disk, const os::Path& path) try {
@@ -24,40 +28,64 @@ std::shared_ptr<os::File> open_if_there(os::Disk& disk, const os::Path& path) tr
 
 UnsentFolder::UnsentFolder(os::Disk& disk, const UplinkOptions& options)
     : disk_(disk),
-      folder_(options.unsent),
+      folders_(options.spare_unsent),
+      index_(options.unsent_index),
       writer_(options.writer),
-      limit_bytes_(options.unsent_bytes) {}
+      limit_bytes_(options.unsent_bytes) {
+  if (!options.unsent.empty()) folders_.insert(folders_.begin(), options.unsent);
+}
 
-os::Task<std::shared_ptr<os::File>> UnsentFolder::keep(const LiveSession& session, bool has_marks) {
+os::Task<UnsentFolder::Copy> UnsentFolder::keep(const LiveSession& session, Content content) {
+  const std::vector<os::Path> earlier = copies_of(session);
+  std::optional<Error> first_error;
+  for (const os::Path& folder : folders_) {
+    auto copy = co_await os::attempt(keep_in(folder, session, content));
+    if (copy) {
+      for (const os::Path& path : earlier) disk_.remove(path);
+      co_return std::move(*copy);
+    }
+    if (!first_error) first_error = copy.error();
+    if (copy.error().cause() == Cause::kDiskFull && content != Content::kPendingMarks) break;
+  }
+  throw Error(first_error.value());
+}
+
+// The time comes first, so that names sort by age. Each copy has a name of its own, so that none
+// replaces another before it is synced.
+os::Task<UnsentFolder::Copy> UnsentFolder::keep_in(os::Path folder, const LiveSession& session,
+                                                   Content content) {
   const uint64_t bytes = unsent_file_bytes(session);
-  const os::Path draft = path_of(session, kDraft);
-  disk_.make_folder(folder_);
-  const std::shared_ptr<os::File> file = disk_.open(draft, os::Disk::IfMissing::kCreate);
-  file->try_lock();
+  const os::Path draft =
+      folder / fmt::format("{:013}-{}-{:016x}-{}{}", session.info.started_unix_ms(), session.id(),
+                           session.host.random(), writer_, kDraft);
+  disk_.make_folder(folder);
+  Copy copy{os::Path(draft).replace_extension(content == Content::kHistory ? kHistory : kMarks),
+            disk_.open(draft, os::Disk::IfMissing::kCreate)};
+  copy.file->try_lock();
   try {
     // From here on it counts for other uplinks that are making room.
-    file->truncate(bytes);
-    make_room(bytes);
-    write_unsent_file(session, *file);
-    disk_.rename(draft, path_of(session, has_marks ? kMarks : kHistory));
+    copy.file->truncate(bytes);
+    make_room(folder, bytes);
+    write_unsent_file(session, *copy.file);
+    disk_.rename(draft, copy.path);
   } catch (const Error&) {
     disk_.remove(draft);
     throw;
   }
-  disk_.remove(path_of(session, has_marks ? kHistory : kMarks));
-  co_await file->sync();
-  co_await disk_.sync_folder(folder_);
-  co_return file;
+  note_in_index(folder);
+  co_await copy.file->sync();
+  co_await disk_.sync_folder(folder);
+  co_return copy;
 }
 
-void UnsentFolder::make_room(uint64_t bytes) {
+void UnsentFolder::make_room(const os::Path& folder, uint64_t bytes) {
   uint64_t used = 0;
-  for (const os::Path& path : files({kMarks, kHistory, kDraft, kDamaged})) {
+  for (const os::Path& path : files(folder, {kMarks, kHistory, kDraft, kDamaged})) {
     if (const auto file = open_if_there(disk_, path)) used += file->size();
   }
   // The disk is the machine's, so a copy never takes more than it leaves.
-  const auto fits = [&] { return used <= limit_bytes_ && 2 * bytes <= disk_.free_bytes(folder_); };
-  for (const os::Path& path : files({kDraft, kDamaged, kHistory})) {
+  const auto fits = [&] { return used <= limit_bytes_ && 2 * bytes <= disk_.free_bytes(folder); };
+  for (const os::Path& path : files(folder, {kDraft, kDamaged, kHistory})) {
     if (fits() || bytes > limit_bytes_) break;
     const std::shared_ptr<os::File> file = claim(path);
     if (!file) continue;
@@ -67,18 +95,32 @@ void UnsentFolder::make_room(uint64_t bytes) {
   }
   if (fits()) return;
   fail(Cause::kDiskFull, "{} more do not fit in {}, which may hold {}, or on its disk",
-       format_size(bytes), printable(folder_.string()), format_size(limit_bytes_));
+       format_size(bytes), printable(folder.string()), format_size(limit_bytes_));
+}
+
+// Senders with this uplink's settings find the folder without it.
+void UnsentFolder::note_in_index(const os::Path& folder) try {
+  if (index_.empty()) return;
+  const std::string digest = format::object_id(folder.native()).hex().substr(0, 16);
+  const os::Path note = index_ / fmt::format("{}-{}{}", digest, writer_, kIndexed);
+  disk_.open(note, os::Disk::IfMissing::kCreate)->write(0, folder.native());
+} catch (const Error& error) {
+  log::debug("unsent folder not noted", "error", error.what());
 }
 
 void UnsentFolder::remove(const LiveSession& session) {
-  for (const std::string_view extension : {kMarks, kHistory})
-    disk_.remove(path_of(session, extension));
+  for (const os::Path& path : copies_of(session)) disk_.remove(path);
 }
 
 std::vector<os::Path> UnsentFolder::sessions() const {
-  std::vector<os::Path> paths = files({kMarks, kHistory});
-  std::erase_if(paths,
-                [&](const os::Path& path) { return !path.stem().string().ends_with(writer_); });
+  std::vector<os::Path> paths = all_sessions();
+  std::erase_if(paths, [&](const os::Path& path) { return !is_ours(path); });
+  return paths;
+}
+
+std::vector<os::Path> UnsentFolder::other_writers_sessions() const {
+  std::vector<os::Path> paths = all_sessions();
+  std::erase_if(paths, [&](const os::Path& path) { return is_ours(path); });
   return paths;
 }
 
@@ -92,20 +134,46 @@ void UnsentFolder::set_aside(os::Path path) {
   disk_.rename(from, path.replace_extension(kDamaged));
 }
 
-// The time comes first, so that names sort by age.
-os::Path UnsentFolder::path_of(const LiveSession& session, std::string_view extension) const {
-  return folder_ / fmt::format("{:013}-{}-{}{}", session.info.started_unix_ms(), session.id(),
-                               writer_, extension);
+std::vector<os::Path> UnsentFolder::all_folders() const {
+  std::vector<os::Path> folders = folders_;
+  if (index_.empty()) return folders;
+  for (const os::Path& note : files(index_, {kIndexed})) {
+    const std::shared_ptr<os::File> file = is_ours(note) ? open_if_there(disk_, note) : nullptr;
+    const os::Path folder = file ? file->read(0, PATH_MAX) : "";
+    if (!folder.empty() && std::ranges::count(folders, folder) == 0) folders.push_back(folder);
+  }
+  return folders;
+}
+
+std::vector<os::Path> UnsentFolder::all_sessions() const {
+  std::vector<os::Path> paths;
+  for (const os::Path& folder : all_folders())
+    std::ranges::move(files(folder, {kMarks, kHistory}), std::back_inserter(paths));
+  std::ranges::stable_partition(paths, [](const auto& path) { return path.extension() == kMarks; });
+  return paths;
+}
+
+// A folder that cannot be read must not keep a session out of the others.
+std::vector<os::Path> UnsentFolder::copies_of(const LiveSession& session) const try {
+  std::vector<os::Path> paths = sessions();
+  std::erase_if(paths, [id = session.id().hex()](const os::Path& path) {
+    return path.filename().native().find(id) == std::string::npos;
+  });
+  return paths;
+} catch (const Error& error) {
+  log::debug("earlier unsent copies not looked for", "error", error.what());
+  return {};
 }
 
 // In the order of `extensions`, and then oldest first.
-std::vector<os::Path> UnsentFolder::files(std::initializer_list<std::string_view> extensions) const
+std::vector<os::Path> UnsentFolder::files(const os::Path& folder,
+                                          std::initializer_list<std::string_view> extensions) const
     try {
-  const std::vector<std::string> names = disk_.list(folder_);
+  const std::vector<std::string> names = disk_.list(folder);
   std::vector<os::Path> paths;
   for (const std::string_view extension : extensions) {
     for (const std::string& name : names) {
-      if (name.ends_with(extension)) paths.push_back(folder_ / name);
+      if (name.ends_with(extension)) paths.push_back(folder / name);
     }
   }
   return paths;

@@ -7,31 +7,50 @@
 namespace tickrec::uplink {
 
 // The sessions that a machine's uplinks could not send, a file each. Whoever is sending one has its
-// file locked.
+// file locked. They are in the folder that the settings name, in its spares, or in any that an
+// uplink of the same writer has noted in the index.
 class UnsentFolder {
  public:
+  enum class Content : uint8_t {
+    kHistory,
+    kRefusedMarks,  // They may wait long, so they take no spare folder for want of room.
+    kPendingMarks,
+  };
+
   UnsentFolder(os::Disk& disk, const UplinkOptions& options);
 
-  // Copies an ended session here, in place of any earlier copy, and returns the file, locked. Once
+  struct Copy {
+    os::Path path;
+    std::shared_ptr<os::File> file;  // Locked.
+  };
+  // Copies a session to the first folder that takes it, and then removes its earlier copies. Once
   // this has first suspended, the copy survives the process. To make room, it removes the oldest
-  // sessions that have no mark to save. Throws kDiskFull if that is not enough.
-  os::Task<std::shared_ptr<os::File>> keep(const LiveSession& session, bool has_marks);
+  // sessions that have no mark to save. Throws the first folder's error if none takes it.
+  os::Task<Copy> keep(const LiveSession& session, Content content);
   void remove(const LiveSession& session);
 
   // This writer's: those with marks first, and then the oldest.
   std::vector<os::Path> sessions() const;
+  std::vector<os::Path> other_writers_sessions() const;
   // Null if the file is locked or gone.
   std::shared_ptr<os::File> claim(const os::Path& path) const;
   // It is no longer among sessions(), and is the first to go for want of room.
   void set_aside(os::Path path);
 
  private:
-  os::Path path_of(const LiveSession& session, std::string_view extension) const;
-  std::vector<os::Path> files(std::initializer_list<std::string_view> extensions) const;
-  void make_room(uint64_t bytes);
+  os::Task<Copy> keep_in(os::Path folder, const LiveSession& session, Content content);
+  void make_room(const os::Path& folder, uint64_t bytes);
+  void note_in_index(const os::Path& folder);
+  std::vector<os::Path> all_folders() const;
+  std::vector<os::Path> all_sessions() const;
+  std::vector<os::Path> copies_of(const LiveSession& session) const;
+  std::vector<os::Path> files(const os::Path& folder,
+                              std::initializer_list<std::string_view> extensions) const;
+  bool is_ours(const os::Path& path) const { return path.stem().string().ends_with(writer_); }
 
   os::Disk& disk_;
-  os::Path folder_;
+  std::vector<os::Path> folders_;  // To write to, best first.
+  os::Path index_;
   std::string writer_;
   uint64_t limit_bytes_;
 };

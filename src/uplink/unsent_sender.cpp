@@ -1,9 +1,11 @@
 #include "uplink/unsent_sender.hpp"
 
-#include <set>
+#include <map>
+#include <ranges>
 
 #include "base/log.hpp"
 #include "os/signal.hpp"
+#include "uplink/presence.hpp"
 #include "uplink/unsent_file.hpp"
 #include "uplink/unsent_folder.hpp"
 #include "uplink/uplink.hpp"
@@ -16,48 +18,73 @@ using namespace std::chrono_literals;
 // Then the next has its turn. Each turn may leave a spare hold on recorders that did answer.
 constexpr os::Duration kTurn = 5min;
 constexpr os::Duration kRoundPause = 1s;
+// Only a person ends a refusal, by releasing marks or renewing a token.
+constexpr os::Duration kPauseAfterRefusal = 2min;
 
 format::PackedBuild no_build() { fail(Cause::kDamaged, "it has no build"); }
 
-// Whether all of it was saved.
+// Whether all of it was saved. Throws kRefused if a mark was refused.
 os::Task<bool> send(os::Host& host, const UplinkOptions& options, os::File& file,
                     std::shared_ptr<os::File> spool) {
   const std::unique_ptr<shared_memory::RoomFeed> room =
       read_unsent_file(file, Spool(spool, options.spool_slots));
   Uplink uplink(host, options, *room, spool, no_build);
-  co_return co_await uplink.finished();
+  const bool saved = co_await uplink.finished();
+  co_await uplink.keep_unsent();
+  if (!uplink.refusal().empty()) fail(Cause::kRefused, "a mark was refused: {}", uplink.refusal());
+  co_return saved;
+}
+
+// The part of a file's name that its session's later copies share.
+std::string session_of(const os::Path& path) {
+  const std::string name = path.filename();
+  return name.substr(0, name.find('-', name.find('-') + 1));
 }
 
 }  // namespace
 
-os::Task<bool> send_unsent(os::Host& host, UplinkOptions options,
-                           std::function<std::shared_ptr<os::File>()> new_spool) {
+os::Task<std::vector<Error>> send_unsent(os::Host& host, UplinkOptions options,
+                                         OnRefusal on_refusal,
+                                         std::function<std::shared_ptr<os::File>()> new_spool) {
   UnsentFolder folder(host.disk, options);
-  options.unsent.clear();  // Each is on the disk already.
+  RunningUplinks uplinks(host.disk, options);
+  options.is_from_unsent_file = true;
   options.linger = kTurn;
-  std::set<os::Path> unreadable;
-  while (true) {
+  std::map<std::string, Error> given_up;
+  std::map<std::string, os::Time> next_try;
+  for (uint64_t rounds_of_doubt = 0;;) {
+    const bool may_get_more = !uplinks.are_accounted_for();
     std::vector<os::Path> left = folder.sessions();
-    std::erase_if(left, [&](const os::Path& path) { return unreadable.contains(path); });
-    if (left.empty()) break;
+    std::erase_if(left, [&](const os::Path& path) { return given_up.contains(session_of(path)); });
+    if (left.empty() && !may_get_more) break;
+    if (may_get_more && ++rounds_of_doubt == 2)
+      log::info("waiting for an uplink whose room may have ended");
     for (const os::Path& path : left) {
+      const auto due = next_try.find(session_of(path));
+      if (due != next_try.end() && host.loop.now() < due->second) continue;
       const std::shared_ptr<os::File> file = folder.claim(path);
       if (!file) continue;
       auto saved = co_await os::attempt(send(host, options, *file, new_spool()));
-      if (!saved) {
-        log::error("an unsent session cannot be read", "file", path.string(), "why",
-                   saved.error().what());
-        unreadable.insert(path);
-        if (saved.error().cause() == Cause::kDamaged) folder.set_aside(path);
-      } else if (*saved) {
+      if (saved) {
+        if (!*saved) continue;
         log::info("an unsent session was sent", "file", path.string());
         host.disk.remove(path);
+        continue;
+      }
+      const Error& error = saved.error();
+      log::error("an unsent session was not sent", "file", path.string(), "why", error.what());
+      if (error.cause() == Cause::kDamaged) folder.set_aside(path);
+      if (error.cause() == Cause::kRefused && on_refusal == OnRefusal::kKeepTrying) {
+        next_try[session_of(path)] = host.loop.now() + kPauseAfterRefusal;
+      } else {
+        given_up.emplace(session_of(path), error);
       }
     }
     co_await os::sleep(host.loop, kRoundPause);
   }
-  const bool read_all = unreadable.empty();
-  co_return read_all;
+  std::vector<Error> errors;
+  for (const Error& error : given_up | std::views::values) errors.push_back(error);
+  co_return errors;
 }
 
 }  // namespace tickrec::uplink

@@ -6,10 +6,13 @@
 
 namespace tickrec::uplink {
 
+enum class OnRefusal : uint8_t { kGiveUp, kKeepTrying };
+
 // Sends this writer's sessions in the unsent folder, one at a time, and removes each once it is
-// saved. It ends when none is left that it can read, however long that takes, and returns whether
-// it could read them all. `new_spool` gives an empty file in memory.
-os::Task<bool> send_unsent(os::Host& host, UplinkOptions options,
-                           std::function<std::shared_ptr<os::File>()> new_spool);
+// saved. It waits for any outage, and for uplinks whose rooms have just ended. Returns why each
+// session that is left could not be sent. `new_spool` gives an empty file in memory.
+os::Task<std::vector<Error>> send_unsent(os::Host& host, UplinkOptions options,
+                                         OnRefusal on_refusal,
+                                         std::function<std::shared_ptr<os::File>()> new_spool);
 
 }  // namespace tickrec::uplink

@@ -28,14 +28,14 @@ class Unsent : public testing::Test, public TestRig {
   }
 
   // What the machine's next room would start.
-  bool send_all() {
+  bool send_all(OnRefusal on_refusal = OnRefusal::kGiveUp) {
     sim::Process sender(universe, "room", protocol::Role::kRoom);
     os::Disk& disk = sender.host().disk;
     const auto new_spool = [&] {
       disk.remove("spool");
       return disk.open("spool", os::Disk::IfMissing::kCreate);
     };
-    return sender.run(send_unsent(sender.host(), options, new_spool), 2h);
+    return sender.run(send_unsent(sender.host(), options, on_refusal, new_spool), 2h).empty();
   }
 
   os::Disk& disk() { return onlooker_.host().disk; }
@@ -116,9 +116,84 @@ TEST_F(Unsent, ACopyNeverWithdrawsWhatItsUplinkWentOnToAcknowledge) {
 
   recorder_options.mark_share = 1e-5;
   for (const os::Address& address : options.recorders) wipe_recorder(address);
-  EXPECT_TRUE(send_all());
+  EXPECT_FALSE(send_all());
+  EXPECT_THAT(files(), ElementsAre(EndsWith(".marks")));
   EXPECT_FALSE(withdrawn.empty());
   EXPECT_FALSE(withdrawn.contains(acknowledged));
+}
+
+TEST_F(Unsent, APressThatHasWaitedOutlivesItsRoomAndUplinkTogether) {
+  start_all(3);
+  play(2s);
+  universe.wires.isolate("room");
+  for (int presses = 0; presses < 2; ++presses) {
+    play(1s);
+    press();
+    play(1500ms);
+  }
+  kill_uplink();
+  universe.wires.heal();
+  ASSERT_THAT(files(), ElementsAre(EndsWith(".marks")));
+  EXPECT_TRUE(send_all());
+  ASSERT_EQ(holds(Hold::WINDOW).size(), 2);
+  for (const Held& held : holds(Hold::WINDOW)) expect_held(held);
+}
+
+TEST_F(Unsent, TheCopyOfALiveRoomGoesOnceItsPressIsAnswered) {
+  start_all(3);
+  play(2s);
+  universe.wires.isolate("room");
+  const MarkId mark = press();
+  play(2s);
+  ASSERT_THAT(files(), ElementsAre(EndsWith(".marks")));
+  universe.wires.heal();
+  answer_to(mark, 60s);
+  play(1s);
+  EXPECT_THAT(files(), IsEmpty());
+}
+
+TEST_F(Unsent, TheCopyOfALiveRoomGivesNoAccountOfIt) {
+  start_all(3);
+  play(2s);
+  universe.wires.isolate("room");
+  press();
+  play(2s);
+  kill_uplink();
+  universe.wires.heal();
+  EXPECT_TRUE(send_all());
+  EXPECT_THAT(reports(), IsEmpty());
+}
+
+TEST_F(Unsent, ACrashThatFindsTheSharesFullIsSavedOnceThereIsRoom) {
+  recorder_options.mark_share = 1e-5;
+  start_all(3);
+  play(5s);
+  EXPECT_FALSE(end(Phase::kCrashed, SIGSEGV));
+  uplink_process().run(uplink->keep_unsent());
+  kill_uplink();
+  EXPECT_FALSE(send_all());
+  ASSERT_THAT(files(), ElementsAre(EndsWith(".marks")));
+
+  recorder_options.mark_share = 0.5;
+  const os::Timer making_room = universe.scheduler.at(universe.scheduler.now() + 10min, [&] {
+    for (const os::Address& address : options.recorders) start_recorder(address);
+  });
+  EXPECT_TRUE(send_all(OnRefusal::kKeepTrying));
+  expect_the_crash_saved();
+}
+
+TEST_F(Unsent, AMarkThatDoesNotFitGoesToASpareFolder) {
+  options.unsent_bytes = 1'000'000;
+  options.spare_unsent = {"spare"};
+  leave_file("1-theirs.marks", 1'000'000);
+  options.writer = "ours";
+  end_in_an_outage(Phase::kCrashed);
+  kill_uplink();
+  EXPECT_THAT(disk().list("spare"), ElementsAre(EndsWith(".marks")));
+  disk().remove("unsent/1-theirs.marks");
+  universe.wires.heal();
+  EXPECT_TRUE(send_all());
+  expect_the_crash_saved();
 }
 
 TEST_F(Unsent, OldHistoryMakesRoomButMarksDoNot) {

@@ -5,9 +5,10 @@
 #include "protocol/fetcher.hpp"
 #include "uplink/client_pieces.hpp"
 #include "uplink/marker.hpp"
+#include "uplink/presence.hpp"
 #include "uplink/retention.hpp"
 #include "uplink/right_of_way.hpp"
-#include "uplink/unsent_folder.hpp"
+#include "uplink/unsent_keeper.hpp"
 #include "uplink/utf8.hpp"
 #include "uplink/waypoints.hpp"
 
@@ -19,11 +20,6 @@ using namespace std::chrono_literals;
 constexpr os::Duration kPollInterval = 250ms;
 constexpr os::Duration kTrimInterval = 1s;
 constexpr os::Duration kEndingPollInterval = 5ms;
-// While recorders answer, an ended session is given this long before it is copied to the disk. Most
-// are saved by then, and a machine whose rooms all end at once is spared the writes.
-constexpr os::Duration kGraceWithMarks = 250ms;
-constexpr os::Duration kGraceWithoutMarks = 2s;
-constexpr os::Duration kKeepRetryInterval = 10s;
 // A session's description goes with every message about it.
 constexpr size_t kReadingBytesInSession = 1024;
 constexpr std::string_view kSessionKey = "session";
@@ -86,7 +82,6 @@ class Uplink::Parts {
     task_.spawn(keep_polling());
     task_.spawn(claim_the_way(marks_, marker_));
     task_.spawn(give_way(marks_, marker_));
-    if (has_unsent_folder()) task_.spawn(keep_unsent_in_time());
   }
 
   void poll() {
@@ -104,6 +99,7 @@ class Uplink::Parts {
       pool_.hurry();
       history_.grew().notify();
     }
+    if (!ended) presence_.note_room_alive();
     marks_.polled.notify();
   }
 
@@ -122,62 +118,32 @@ class Uplink::Parts {
     history_.grew().notify();
     os::Time deadline = session_.now() + session_.options.linger;
     for (os::Duration pause = kEndingPollInterval; session_.now() < deadline;) {
-      if (has_only_copy()) deadline = session_.now() + session_.options.linger;
+      if (unsent_.has_only_copy()) deadline = session_.now() + session_.options.linger;
       // The last report counts every screenshot, so it waits for them.
       if (clients_.drained()) reporter_.flush();
-      if (marker_.idle() && checkpointer_.idle() && clients_.drained() && streams_.drained()) {
-        if (has_unsent_folder()) remove_unsent();
+      const bool is_idle = marker_.idle() && checkpointer_.idle();
+      const bool is_drained = clients_.drained() && streams_.drained();
+      if (is_idle && is_drained && marker_.put_off().empty()) {
+        unsent_.remove();
         co_return true;
       }
+      if (is_idle && !marker_.put_off().empty() && (is_drained || was_denied())) break;
       co_await os::sleep(session_.loop(), pause);
       pause = std::min(kPollInterval, pause + kEndingPollInterval);
     }
     co_return false;
   }
 
-  os::Task<> keep_unsent() {
-    if (!has_unsent_folder() || !session_.ended || unsent_copy_ || is_saved()) co_return;
-    auto kept = co_await os::attempt(unsent_.keep(session_, !marker_.all_answered()));
-    if (!kept) {
-      log::error("what is unsent is in memory alone", "session", session_.id(), "why",
-                 kept.error().what());
-      co_return;
-    }
-    unsent_copy_ = *kept;
-    log::info("what is unsent is on the disk too", "session", session_.id(), "folder",
-              session_.options.unsent.string());
+  os::Task<> keep_unsent() { return unsent_.keep(); }
+  std::string refusal() const {
+    return marker_.put_off().empty() ? "" : marker_.put_off().front().text;
   }
-
   ClientSink& clients() { return clients_; }
 
  private:
-  bool has_unsent_folder() const { return !session_.options.unsent.empty(); }
-  bool is_saved() const { return marker_.all_answered() && streams_.drained(); }
-  bool has_only_copy() const {
-    return has_unsent_folder() && !unsent_copy_ && !marker_.all_answered();
-  }
-
-  // No room is left to start another uplink, or to keep the spool if this one is killed.
-  os::Task<> keep_unsent_in_time() {
-    co_await room_ended();
-    while (checkpointer_.restarting_log()) co_await history_.grew().wait();
-    if (streams_.flowing() || !streams_.established()) {
-      const os::Duration grace = marker_.all_answered() ? kGraceWithoutMarks : kGraceWithMarks;
-      co_await os::sleep(session_.loop(), grace);
-    }
-    const bool lacks_last_uploads = !session_.closing;
-    co_await keep_unsent();
-    while (!session_.closing) co_await history_.grew().wait();
-    if (lacks_last_uploads && !clients_.drained()) unsent_copy_.reset();
-    while (true) {
-      co_await keep_unsent();
-      co_await os::sleep(session_.loop(), kKeepRetryInterval);
-    }
-  }
-
-  // A copy that stays is only sent again.
-  void remove_unsent() try { unsent_.remove(session_); } catch (const Error& error) {
-    log::debug("unsent copy not removed", "error", error.what());
+  // Then nothing else gets through either.
+  bool was_denied() const {
+    return std::ranges::count(marker_.put_off(), "denied", &shared_memory::Answer::reason) > 0;
   }
 
   os::Task<> keep_polling() {
@@ -223,8 +189,8 @@ class Uplink::Parts {
   MarkContext marks_{session_, history_, reporter_,      log_,    checkpointer_,
                      pool_,    streams_, object_sender_, clients_};
   Marker marker_{marks_};
-  UnsentFolder unsent_{session_.host.disk, session_.options};
-  std::shared_ptr<os::File> unsent_copy_;  // Locked, so that nobody else sends it meanwhile.
+  UnsentKeeper unsent_{marks_, marker_, clients_};
+  Presence presence_{session_};
   os::Scope task_{session_.loop()};
 };
 
@@ -241,6 +207,7 @@ os::Task<bool> Uplink::is_awaited_at_next_poll() { return parts_->is_awaited_at_
 os::Task<> Uplink::room_ended() { return parts_->room_ended(); }
 os::Task<bool> Uplink::finished() { return parts_->finished(); }
 os::Task<> Uplink::keep_unsent() { return parts_->keep_unsent(); }
+std::string Uplink::refusal() const { return parts_->refusal(); }
 ClientSink& Uplink::clients() { return parts_->clients(); }
 
 }  // namespace tickrec::uplink

@@ -30,12 +30,13 @@ class Uplink {
 
   os::Task<> room_ended();
   // Call it once no more can come from clients. It ends when the room has, and everything is saved
-  // (true) or `linger` has passed (false). What is not saved is then in the unsent folder. If that
-  // cannot take it, a mark keeps this waiting.
+  // (true), or else once `linger` has passed or only refused marks are left. A mark that the unsent
+  // folder cannot take keeps this waiting.
   os::Task<bool> finished();
-  // Before stopping early: copies an ended session to the unsent folder, unless it is saved or
-  // there. This soon happens by itself.
+  // Before stopping: copies the session to the unsent folder, unless it is saved or there.
   os::Task<> keep_unsent();
+  // Why a mark was refused after its room had gone, and is kept for later. Empty if none was.
+  std::string refusal() const;
 
   ClientSink& clients();
 

@@ -45,6 +45,9 @@ class RoomFeed {
   // Ends a press. Until then, the tester sees it as pending. Unknown marks are ignored.
   virtual void answer(const MarkId& mark, const Answer& answer) = 0;
 
+  // False once the room's process is gone, so that nobody would hear of a refusal.
+  virtual bool hears_answers() const { return true; }
+
   // ---- Checkpoints ----
 
   // The steps of the checkpoints in memory, oldest first: one every 0.5 to 2 s of the last 40.

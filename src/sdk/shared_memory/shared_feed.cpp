@@ -116,6 +116,8 @@ class Feed final : public SharedFeed {
     ring_doorbell(doorbell_.get());
   }
 
+  bool hears_answers() const override { return !has_hung_up(doorbell_.get()); }
+
   std::vector<Step> checkpoints() const override { return checkpointer_.steps(); }
   void confirm_base() override {
     checkpointer_.confirm_base();

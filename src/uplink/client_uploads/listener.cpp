@@ -87,6 +87,7 @@ os::Task<> Listener::drain(os::Duration patience) {
   while (!connections_.empty() && real_.loop().now() < deadline)
     co_await closed_.wait_until(deadline);
   scope_.cancel();
+  socket_ = {};  // The uplink may live on for long, and the next room may need this very port.
   upload_receiver_.close();
 }
 

@@ -267,6 +267,13 @@ TEST_F(UploadReceiverTest, AnEmptyScreenshotIsInvalid) {
   EXPECT_EQ(raw_receipt(screenshot(1, Step(1), "")), "invalid");
 }
 
+TEST_F(UploadReceiverTest, AnEndedRoomLeavesItsPortToTheNext) {
+  const std::string address = room_.address;
+  real_.run(listener_->drain(0s));
+  const Listener next(real_, room_, sink_, {.listen = address});
+  EXPECT_EQ(room_.address, address);
+}
+
 TEST_F(UploadReceiverTest, AnUploadSentTwiceCountsOnce) {
   connect_raw(ticket(1));
   for (int repeat = 0; repeat < 2; ++repeat) {

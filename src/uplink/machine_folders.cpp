@@ -1,0 +1,77 @@
+#include "uplink/machine_folders.hpp"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "format/object.hpp"
+#include "protocol/press_lock.hpp"
+
+namespace tickrec::uplink {
+namespace {
+
+constexpr std::string_view kOnDisk = "/var/tmp";  // It outlasts a reboot.
+constexpr std::string_view kInMemory = "/dev/shm";
+constexpr std::string_view kPrefix = "tickrec-";
+
+// Empty if it cannot be made, or if someone else has made it.
+os::Path private_folder_in(const os::Path& shared) {
+  os::Path folder = shared / fmt::format("{}{}", kPrefix, geteuid());
+  mkdir(folder.c_str(), 0700);
+  struct stat status{};
+  const bool is_private = lstat(folder.c_str(), &status) == 0 && S_ISDIR(status.st_mode) &&
+                          status.st_uid == geteuid() && (status.st_mode & 077) == 0;
+  return is_private ? folder : os::Path();
+}
+
+os::Path name_of_spare(const os::Path& folder) {
+  return "spare-" + format::object_id(absolute(folder).native()).hex().substr(0, 16);
+}
+
+// Whether it could be made, or written to if it is there.
+bool is_usable(os::Path folder) {
+  while (access(folder.c_str(), F_OK) != 0 && errno == ENOENT && folder.has_relative_path())
+    folder = folder.parent_path();
+  return access((folder / ".").c_str(), W_OK | X_OK) == 0;
+}
+
+}  // namespace
+
+void choose_folders(const protocol::Settings& settings, UplinkOptions& options) {
+  const os::Path on_disk = private_folder_in(kOnDisk);
+  const os::Path in_memory = private_folder_in(kInMemory);
+  options.cache = protocol::uplinks_cache(settings.cache);
+  const os::Path& parent_of_spares = on_disk.empty() ? in_memory : on_disk;
+  if (!options.cache.empty() && !is_usable(absolute(options.cache)) && !parent_of_spares.empty())
+    options.cache = parent_of_spares / name_of_spare(options.cache);
+  if (settings.unsent.empty()) return;
+
+  const os::Path named = absolute(settings.unsent);
+  for (const os::Path& parent : {on_disk, in_memory}) {
+    if (!parent.empty()) options.spare_unsent.push_back(parent / name_of_spare(named));
+  }
+  // One that can be read may still have sessions to send.
+  std::error_code error;
+  std::ignore = std::filesystem::directory_iterator(named, error);
+  if (!error || is_usable(named) || options.spare_unsent.empty()) {
+    options.unsent = named;
+  } else {
+    options.unsent = options.spare_unsent.front();
+    options.spare_unsent.erase(options.spare_unsent.begin());
+  }
+  options.unsent_index = on_disk;
+  options.presence = in_memory;
+}
+
+std::vector<os::Path> other_users_indexes() {
+  std::vector<os::Path> indexes;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator(kOnDisk, ignored)) {
+    const os::Path& path = entry.path();
+    if (path.filename().native().starts_with(kPrefix) && entry.is_directory(ignored) &&
+        path != private_folder_in(kOnDisk) && access(path.c_str(), R_OK | X_OK) == 0)
+      indexes.push_back(path);
+  }
+  return indexes;
+}
+
+}  // namespace tickrec::uplink

@@ -1,0 +1,120 @@
+#include "uplink/unsent_keeper.hpp"
+
+#include <algorithm>
+
+#include "base/log.hpp"
+
+namespace tickrec::uplink {
+namespace {
+
+using namespace std::chrono_literals;
+
+// While recorders answer, an ended session is given this long before it is copied to the disk. Most
+// are saved by then, and a machine whose rooms all end at once is spared the writes.
+constexpr os::Duration kGraceWithMarks = 250ms;
+constexpr os::Duration kGraceWithoutMarks = 2s;
+// Nearly every press is answered long before this, and so costs no copy.
+constexpr os::Duration kGraceOfPress = 1s;
+// After each copy of a live session it rests this many times as long, so that a flood of presses
+// in an outage leaves the disk to others.
+constexpr int kRestPerCopyTime = 4;
+constexpr os::Duration kRetryInterval = 10s;
+
+}  // namespace
+
+UnsentKeeper::UnsentKeeper(MarkContext& context, const Marker& marker, const ClientPieces& clients)
+    : context_(context),
+      session_(context.session),
+      marker_(marker),
+      clients_(clients),
+      folder_(session_.host.disk, session_.options),
+      has_copy_of_end_(session_.options.is_from_unsent_file),
+      task_(session_.loop()) {
+  if (is_enabled() && !has_copy_of_end_) task_.spawn(run());
+}
+
+bool UnsentKeeper::has_only_copy() const {
+  return is_enabled() && !has_copy_of_end_ && !marker_.all_answered();
+}
+
+bool UnsentKeeper::is_needed() const {
+  if (!session_.ended) return !marker_.all_answered();
+  if (session_.is_copy_of_live_room()) return false;  // It would replace its room's later copies.
+  // Each later try would save the completed marks again.
+  if (!marker_.put_off().empty())
+    return !has_copy_of_end_ || marker_.completed() != marks_completed_at_copy_;
+  return !has_copy_of_end_ && !(marker_.all_answered() && context_.streams.drained());
+}
+
+os::Task<> UnsentKeeper::keep() {
+  if (is_enabled() && is_needed()) co_await copy();
+}
+
+os::Task<bool> UnsentKeeper::copy() {
+  using enum UnsentFolder::Content;
+  const UnsentFolder::Content content = !marker_.all_answered()     ? kPendingMarks
+                                        : marker_.put_off().empty() ? kHistory
+                                                                    : kRefusedMarks;
+  const bool had_ended = session_.ended;
+  const uint64_t completed = marker_.completed();
+  auto kept = co_await os::attempt(folder_.keep(session_, content));
+  if (!kept) {
+    log::error("what is unsent is in memory alone", "session", session_.id(), "why",
+               kept.error().what());
+    co_return false;
+  }
+  copy_ = kept->file;
+  has_copy_of_end_ = had_ended;
+  marks_completed_at_copy_ = completed;
+  log::info(had_ended ? "what is unsent is on the disk too" : "a waiting mark was copied to disk",
+            "session", session_.id(), "folder", kept->path.parent_path().string());
+  co_return true;
+}
+
+// A copy that stays is only sent again.
+void UnsentKeeper::remove() try {
+  if (is_enabled() && !session_.options.is_from_unsent_file) folder_.remove(session_);
+  copy_.reset();
+} catch (const Error& error) {
+  log::debug("unsent copy not removed", "error", error.what());
+}
+
+os::Task<> UnsentKeeper::run() {
+  co_await keep_while_marks_wait();
+  // No room is left to start another uplink, or to keep the spool if this one is killed.
+  while (context_.checkpointer.restarting_log()) co_await context_.history.grew().wait();
+  if (context_.streams.flowing() || !context_.streams.established()) {
+    const os::Duration grace = marker_.all_answered() ? kGraceWithoutMarks : kGraceWithMarks;
+    co_await os::sleep(session_.loop(), grace);
+  }
+  const bool lacks_last_uploads = !session_.closing;
+  co_await keep();
+  while (!session_.closing) co_await context_.history.grew().wait();
+  if (lacks_last_uploads && !clients_.drained()) has_copy_of_end_ = false;
+  while (true) {
+    co_await keep();
+    co_await os::sleep(session_.loop(), kRetryInterval);
+  }
+}
+
+// Until the room ends.
+os::Task<> UnsentKeeper::keep_while_marks_wait() {
+  std::set<MarkId> copied;
+  bool may_have_copy = session_.room.stats().uplink_restarts > 0;
+  for (os::Time rested = session_.now(); !session_.ended;) {
+    if (marker_.all_answered() && std::exchange(may_have_copy, false)) remove();
+    const os::Time now = session_.now();
+    if (now >= rested && !std::ranges::includes(copied, marker_.waiting_for(kGraceOfPress))) {
+      std::set<MarkId> copying = marker_.waiting_for(0s);
+      may_have_copy = true;
+      const bool is_copied = co_await copy();
+      if (is_copied) copied = std::move(copying);
+      rested =
+          session_.now() + (is_copied ? kRestPerCopyTime * (session_.now() - now) : kRetryInterval);
+    } else {
+      co_await context_.polled.wait();
+    }
+  }
+}
+
+}  // namespace tickrec::uplink

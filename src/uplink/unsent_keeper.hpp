@@ -1,0 +1,40 @@
+#pragma once
+
+#include "uplink/client_pieces.hpp"
+#include "uplink/marker.hpp"
+#include "uplink/unsent_folder.hpp"
+
+namespace tickrec::uplink {
+
+// Decides when a session is copied to the unsent folder: once a mark has waited, since its room and
+// its uplink may be killed together, and once the room has ended with anything unsent.
+class UnsentKeeper {
+ public:
+  UnsentKeeper(MarkContext& context, const Marker& marker, const ClientPieces& clients);
+
+  // Makes a copy now, if one is needed and there is none that is up to date.
+  os::Task<> keep();
+  // All is saved.
+  void remove();
+  // Whether an unanswered mark of an ended room is in memory alone.
+  bool has_only_copy() const;
+
+ private:
+  os::Task<> run();
+  os::Task<> keep_while_marks_wait();
+  os::Task<bool> copy();
+  bool is_enabled() const { return !session_.options.unsent.empty(); }
+  bool is_needed() const;
+
+  MarkContext& context_;
+  LiveSession& session_;
+  const Marker& marker_;
+  const ClientPieces& clients_;
+  UnsentFolder folder_;
+  std::shared_ptr<os::File> copy_;  // Locked, so that nobody else sends it meanwhile.
+  bool has_copy_of_end_;            // One that was made after the room had ended.
+  uint64_t marks_completed_at_copy_ = 0;
+  os::Scope task_;
+};
+
+}  // namespace tickrec::uplink

@@ -1,0 +1,128 @@
+"""`uplink --send-unsent` exits 0 only when no ended room has anything left on the machine."""
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from harness import BIN, OK, REFUSED, Program, run, wait_until
+from test_endings import (Server, crash_in_an_outage, end_the_outage, expect_the_crash_saved,
+                          marks_of, unsent)
+
+
+def send_unsent(server, code=OK, **environment):
+    return run(BIN / "tickrec", "uplink", "--send-unsent", code=code,
+               env={**server.program.env, **environment})
+
+
+def kill_uplink(server):
+    os.kill(server.uplink, signal.SIGKILL)
+    server.await_uplinks_end()
+
+
+def give_rooms_a_token(cluster, name, *flags):
+    token = cluster.tickrec("token", name, "--role", "room", "--dir", cluster.folder, *flags)
+    (cluster.folder / "room.toml").write_text(token.stdout)
+
+
+def test_it_names_a_session_of_another_token_name_and_fails(make_cluster):
+    cluster = make_cluster(recorders=3)
+    server = crash_in_an_outage(cluster)
+    kill_uplink(server)
+    end_the_outage(cluster)
+    give_rooms_a_token(cluster, "renamed")
+    file, = unsent(cluster)
+    assert str(file) in send_unsent(server, REFUSED).stderr
+
+
+def test_it_finds_a_session_that_was_kept_under_another_home(make_cluster, tmp_path):
+    cluster = make_cluster(recorders=3)
+    server = crash_in_an_outage(cluster)
+    kill_uplink(server)
+    end_the_outage(cluster)
+    send_unsent(server, HOME=str(tmp_path))
+    assert not unsent(cluster)
+    expect_the_crash_saved(cluster, server)
+
+
+def test_it_waits_for_an_uplink_that_has_yet_to_see_its_room_end(make_cluster):
+    cluster = make_cluster(recorders=3)
+    server = Server(cluster, "crashing", "play", 100, "wait", "play", 150, "wait")
+    server.program.wait_for("waiting")
+    os.kill(server.uplink, signal.SIGSTOP)
+    wait_until(lambda: ") T " in Path(f"/proc/{server.uplink}/stat").read_text(), "it has stopped")
+    try:
+        server.program.signal(signal.SIGKILL)
+        sender = Program(cluster.folder, "sender", [BIN / "tickrec", "uplink", "--send-unsent"],
+                         server.program.env).start()
+        cluster.programs.append(sender)
+        wait_until(lambda: "waiting for" in sender.log.read_text() or sender.process.poll() == 0,
+                   "the sender has looked")
+        assert sender.process.poll() is None
+    finally:
+        os.kill(server.uplink, signal.SIGCONT)
+    assert sender.wait() == OK
+
+
+def test_it_does_not_wait_for_a_room_that_runs(shared_cluster):
+    server = Server(shared_cluster, "original", "play", 10)
+    server.program.wait_for("done")
+    send_unsent(server)
+
+
+def test_a_crash_of_a_room_whose_token_is_refused_is_saved_with_the_next(make_cluster):
+    cluster = make_cluster(recorders=3)
+    cluster.tickrec("revoke", cluster.folder / "room.toml")
+    room = ["marks", "--config", cluster.folder / "room.toml"]
+    wait_until(lambda: all("revoked" in cluster.tickrec(*room, "--gateways", gateway.listen,
+                                                        code=None).stderr
+                           for gateway in cluster.gateways), "every gateway has heard")
+    server = Server(cluster, "crashing", "play", 150)
+    assert server.program.wait() == -signal.SIGSEGV
+    wait_until(lambda: "mark not saved" in server.program.log.read_text() and unsent(cluster, "*"),
+               "the mark is refused")
+    give_rooms_a_token(cluster, "room")
+    send_unsent(server)
+    assert marks_of(cluster, server)
+    expect_the_crash_saved(cluster, server)
+
+
+@pytest.fixture
+def homeless(make_cluster, tmp_path):
+    """Its rooms have a home in which nothing can be made, even by root."""
+    cluster = make_cluster(recorders=3)
+    (tmp_path / "home").touch()
+    cluster.env["HOME"] = str(tmp_path / "home")
+    return cluster
+
+
+def test_a_crash_in_an_outage_is_kept_though_the_home_cannot_be_written(homeless):
+    server = Server(homeless, "crashing", "play", 100, "wait", "play", 150)
+    server.program.wait_for("waiting")
+    for recorder in homeless.recorders:
+        recorder.kill()
+    server.go_on()
+    wait_until(lambda: "what is unsent" in server.program.log.read_text(), "it is kept, or not")
+    kill_uplink(server)
+    end_the_outage(homeless)
+    send_unsent(server)
+    expect_the_crash_saved(homeless, server)
+
+
+def test_a_crash_loop_gets_only_a_few_marks_though_the_home_cannot_be_written(homeless):
+    servers = []
+    for _ in range(5):
+        servers.append(Server(homeless, "crashing", "play", 150))
+        servers[-1].await_uplinks_end()
+    assert sum("failed too often" in server.program.log.read_text() for server in servers) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="nothing is left to make the mark of the kill")
+def test_a_room_that_is_killed_with_its_uplink_gets_a_mark(shared_cluster):
+    server = Server(shared_cluster, "original", "play", 100, "press", "ana", "before")
+    server.program.wait_for("done")
+    os.kill(server.uplink, signal.SIGSTOP)
+    server.program.kill()
+    server.await_uplinks_end()
+    send_unsent(server)
+    wait_until(lambda: len(marks_of(shared_cluster, server)) == 2, "the kill is marked", 5)
