@@ -43,7 +43,7 @@ enum class Exit : uint8_t {
 // A command's arguments. A name that starts with "--" is an option, and any other is positional.
 // T is std::string, uint64_t or double, a std::optional of one, or std::vector<std::string>.
 // An option may be given an empty text only if it is a std::optional.
-// Every command also has --json, --config and a flag for each setting.
+// Every command also has --json, --config and a flag for each setting that it can use.
 class Arguments {
  public:
   explicit Arguments(CLI::App& app) : app_(app) {}
@@ -112,6 +112,7 @@ struct Command {
   std::string name;
   std::string summary;  // Empty for a command that only tickrec itself runs, which hides it.
   std::string example;
+  bool runs_servers;  // Any other has no use for their settings, such as --machine.
   // Declares the arguments, and returns what runs once they are parsed.
   std::function<std::function<Exit(Context&)>(Arguments&)> declare;
 };
@@ -120,7 +121,8 @@ std::vector<Command>& commands();
 template <typename Definition>
 struct Registered {
   Registered(Topic topic, const char* name, const char* summary, const char* example) {
-    commands().push_back({topic, name, summary, example, [](Arguments& arguments) {
+    const bool runs_servers = topic == Topic::kServices || requires { Definition::kRunsServers; };
+    commands().push_back({topic, name, summary, example, runs_servers, [](Arguments& arguments) {
                             auto definition = std::make_shared<Definition>();
                             definition->declare(arguments);
                             return

@@ -21,7 +21,7 @@ struct Init {
   }
 
   Exit run(Context& context) const {
-    if (!context.flags().contains("gateways")) {
+    if (!protocol::is_given(context.flags(), "gateways")) {
       fail(Cause::kInvalid, "say where the gateways will be, as in --gateways gw1:7400,gw2:7400");
     }
     const protocol::Settings& settings = context.settings();
@@ -31,8 +31,8 @@ struct Init {
     for (const Role role : {Role::kServer, Role::kRoom, Role::kOperator}) {
       const std::string name(protocol::role_name(role));
       protocol::Membership member{settings.gateways};
-      if (context.flags().contains("copies")) member.copies = settings.copies;
-      if (context.flags().contains("recorders")) member.recorders = settings.recorders;
+      if (protocol::is_given(context.flags(), "copies")) member.copies = settings.copies;
+      if (protocol::is_given(context.flags(), "recorders")) member.recorders = settings.recorders;
       member.credentials = authority.issue(context.host(), name, role, token_life);
       const auto file = std::filesystem::path(folder) / (name + ".toml");
       write_file(file, protocol::settings_text(member), 0600);
@@ -51,7 +51,7 @@ struct Init {
         "Give each engineer a file of their own:\n"
         "  tickrec token NAME --dir {0} > NAME.toml\n",
         printable(folder));
-    if (!context.flags().contains("recorders")) {
+    if (!protocol::is_given(context.flags(), "recorders")) {
       fmt::print(
           "To start rooms and re-run marks while no gateway is up, add a few recorders to each "
           "file:\n"

@@ -37,8 +37,8 @@ CLI::Option* add(CLI::App& app, const std::string& name, T& value, const std::st
 
 std::string general_footer() {
   std::string text = "Settings, each a flag, a TICKREC_ variable or a line of the --config file:\n";
-  for (const auto& [key, help] : protocol::setting_keys()) {
-    text += fmt::format("  {:<28}{}\n", protocol::setting_flag(key), help);
+  for (const protocol::SettingHelp& setting : protocol::setting_keys()) {
+    text += fmt::format("  {:<28}{}\n", protocol::setting_flag(setting.key), setting.help);
   }
   return text +
          "\nExit codes: 0 done or identical, 1 differs, 2 could not run, 3 refused, 4 check "
@@ -98,9 +98,10 @@ class Program {
     try {
       std::vector<std::string> words = words_of(argc, argv);
       add_commands(words.empty() ? "" : words.back());
-      app_.parse(std::move(words));
+      app_.parse(with_empty_values(std::move(words)));
       if (app_.get_subcommands().empty())
         fail(Cause::kInvalid, "name a command\n\n{}", app_.help());
+      refuse_unused_settings(app_.get_subcommands().front()->get_name());
       const Exit exit = actions_.at(app_.get_subcommands().front())(context.emplace(flags_, json_));
       Context::flush();
       return exit;
@@ -140,6 +141,42 @@ class Program {
     return words;
   }
 
+  // Null unless `word` starts with the name of an option of the program or of its one command.
+  const CLI::Option* option_in(const std::string& word) const {
+    if (!word.starts_with("--")) return nullptr;
+    const std::string name = word.substr(0, word.find('='));
+    const CLI::App& app = actions_.size() == 1 ? *actions_.begin()->first : app_;
+    return app.get_option_no_throw(name);
+  }
+
+  // An unset variable leaves `--ignore= --build=x` or `--ignore --build=x`, and CLI11 would take
+  // the second option for the value of the first.
+  std::vector<std::string> with_empty_values(std::vector<std::string> words) const {
+    for (size_t at = words.size(); at-- > 0 && words[at] != "--";) {
+      const CLI::Option* const option = option_in(words[at]);
+      if (option == nullptr || option->get_items_expected_max() == 0) continue;
+      const size_t equals = words[at].find('=');
+      if (equals + 1 == words[at].size()) {
+        words[at].pop_back();
+        words.emplace(words.begin() + static_cast<ptrdiff_t>(at));
+      } else if (equals == std::string::npos && at > 0 && option_in(words[at - 1]) != nullptr) {
+        fail(Cause::kInvalid, "{} needs a value, and {} is an option", words[at],
+             printable(words[at - 1]));
+      }
+    }
+    return words;
+  }
+
+  // `release --machine X` reads like a filter, and must not release every machine's marks.
+  void refuse_unused_settings(const std::string& command) const {
+    if (std::ranges::find(commands(), command, &Command::name)->runs_servers) return;
+    for (const protocol::SettingHelp& setting : protocol::setting_keys()) {
+      if (!setting.is_for_servers || !flags_.contains(std::string(setting.key))) continue;
+      fail(Cause::kInvalid, "{0} is a setting of servers and rooms; see 'tickrec {1} --help'",
+           protocol::setting_flag(setting.key), command);
+    }
+  }
+
   // Declaring them all takes milliseconds, which a re-run would pay for each process it starts.
   void add_commands(const std::string& first_word) {
     const auto named = std::ranges::find(commands(), first_word, &Command::name);
@@ -151,8 +188,10 @@ class Program {
   void add_command(const Command& command) {
     CLI::App& app = *app_.add_subcommand(command.name, command.summary);
     app.group(command.summary.empty() ? "" : kHeadings.at(static_cast<size_t>(command.topic)));
-    app.footer("Each setting that 'tickrec --help' lists is also an option.\n\nExample:\n  " +
-               command.example);
+    app.footer(fmt::format(
+        "Each setting that 'tickrec --help' lists is also an option{}.\n\n"
+        "Example:\n  {}",
+        command.runs_servers ? "" : ", but for those of servers and rooms", command.example));
     Arguments arguments(app);
     actions_[&app] = command.declare(arguments);
     add_common_options(app);

@@ -111,7 +111,7 @@ struct Revoke {
     std::error_code too_long;
     if (!std::filesystem::is_regular_file(token, too_long)) return token;
     std::map<std::string, std::string> file;
-    for (const auto& [key, text, line] : protocol::read_settings_file(token)) file[key] = text;
+    for (const auto& line : protocol::read_settings_file(token)) file[line.key] = line.value;
     return protocol::printed_token_id(protocol::read_token(file["token"]).token_id,
                                       file["authority"]);
   }

@@ -10,6 +10,8 @@ namespace tickrec::cli {
 namespace {
 
 struct Up {
+  static constexpr bool kRunsServers = true;
+
   std::string folder = protocol::default_cluster_folder();
   std::optional<uint64_t> port;
   std::optional<uint64_t> recorders;

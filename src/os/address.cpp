@@ -12,7 +12,7 @@ HostAndPort split_address(std::string_view address) {
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
   HostAndPort parts{std::string(host)};
   if (colon != std::string_view::npos && !host.empty() &&
-      host.find('/') == std::string_view::npos) {
+      host.find_first_of("/;,") == std::string_view::npos) {
     const auto [end, error] =
         std::from_chars(address.begin() + colon + 1, address.end(), parts.port);
     if (error == std::errc() && end == address.end()) return parts;

@@ -2,12 +2,24 @@
 
 #include "base/files.hpp"
 #include "base/text.hpp"
+#include "protocol/settings_file.hpp"
 
 namespace tickrec::protocol {
 namespace {
 
 constexpr const char* kKeyFile = "authority.key";
 constexpr const char* kCertificateFile = "authority.pem";
+
+// Only the key cannot be replaced: every server's settings have the certificate too.
+std::string certificate_in(const std::filesystem::path& folder) {
+  const std::filesystem::path servers = folder / "server.toml";
+  if (!exists(folder / kCertificateFile) && exists(servers)) {
+    for (const SettingLine& line : read_settings_file(servers)) {
+      if (line.key == "authority") return line.value;
+    }
+  }
+  return read_file(folder / kCertificateFile);
+}
 
 }  // namespace
 
@@ -33,7 +45,7 @@ Authority Authority::open(const std::filesystem::path& folder) {
     fail(Cause::kNotFound, "{} has no {}; give --dir the folder that 'tickrec init' made",
          printable(folder.native()), kKeyFile);
   }
-  return Authority({read_file(folder / kCertificateFile), read_file(folder / kKeyFile)});
+  return Authority({certificate_in(folder), read_file(folder / kKeyFile)});
 }
 
 os::Credentials Authority::issue(os::Host& host, const std::string& name, Role role,

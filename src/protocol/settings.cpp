@@ -38,6 +38,21 @@ std::string name_from(Text text) {
   return text;
 }
 
+// Recorders with no name would each count as a machine.
+std::string machine_from(Text text) {
+  if (text.empty()) fail(Cause::kInvalid, "it is empty; leave it out for the default");
+  return name_from(text);
+}
+
+fs::path folder_from(Text text) {
+  for (const fs::path& part : fs::path(text)) {
+    if (part == "~" || part.native().starts_with('$'))
+      fail(Cause::kInvalid, "no shell expands the '{}' in it; write the path out",
+           printable(part.native()));
+  }
+  return text;
+}
+
 template <typename Number>
 Number number(Text text, Number least, Number most) {
   Number value{};
@@ -56,47 +71,55 @@ void set_log_level(Text text) {
   log::set_level(static_cast<log::Level>(level - kLevels.begin()));
 }
 
+enum class Form : uint8_t {
+  kText,
+  kList,
+  kPath,  // In a file, it is relative to that file.
+};
+
 struct Key {
   SettingHelp about;
   void (*set)(Settings&, Text);
-  bool is_path = false;  // In a file, it is relative to that file.
+  Form form = Form::kText;
 };
+constexpr bool kServers = true;
 
 // clang-format off
 const std::array<Key, 18> kKeys{{
     {{"gateways", "HOST:PORT of one or more gateways"},
-     [](Settings& s, Text t) { s.gateways = addresses(t); }},
+     [](Settings& s, Text t) { s.gateways = addresses(t); }, Form::kList},
     {{"recorders", "HOST:PORT of a few recorders, through which marks and the rest are found"},
-     [](Settings& s, Text t) { s.recorders = addresses(t); }},
+     [](Settings& s, Text t) { s.recorders = addresses(t); }, Form::kList},
     {{"token", "Who this is, from 'tickrec token'"},
      [](Settings& s, Text t) { s.credentials.token = t; }},
     {{"authority", "The cluster's certificate (PEM)"},
      [](Settings& s, Text t) { s.credentials.authority = t; }},
-    {{"certificate", "A server's certificate (PEM)"},
+    {{"certificate", "A server's certificate (PEM)", kServers},
      [](Settings& s, Text t) { s.credentials.certificate = t; }},
-    {{"private_key", "A server's key (PEM)"},
+    {{"private_key", "A server's key (PEM)", kServers},
      [](Settings& s, Text t) { s.credentials.private_key = t; }},
-    {{"machine", "This failure domain's name (default: from the host name and machine id)"},
-     [](Settings& s, Text t) { s.machine = name_from(t); }},
-    {{"zone", "A rack or site; a mark's copies span zones"},
+    {{"machine", "This failure domain's name (default: from the host name and machine id)",
+      kServers},
+     [](Settings& s, Text t) { s.machine = machine_from(t); }},
+    {{"zone", "A rack or site; a mark's copies span zones", kServers},
      [](Settings& s, Text t) { s.zone = name_from(t); }},
     {{"copies", "Machines that hold each mark (default: 3)"},
      [](Settings& s, Text t) { s.copies = number(t, 1U, 9U); }},
-    {{"listen", "HOST:PORT at which a server takes calls"},
+    {{"listen", "HOST:PORT at which a server takes calls", kServers},
      [](Settings& s, Text t) { s.listen = address(t); }},
-    {{"advertise", "HOST:PORT at which others reach it"},
+    {{"advertise", "HOST:PORT at which others reach it", kServers},
      [](Settings& s, Text t) { s.advertise = address(t); }},
-    {{"http", "HOST:PORT of a server's web page, API, metrics and health"},
+    {{"http", "HOST:PORT of a server's web page, API, metrics and health", kServers},
      [](Settings& s, Text t) { s.http = address(t); }},
-    {{"data", "A server's own folder"},
-     [](Settings& s, Text t) { s.data = t; }, true},
+    {{"data", "A server's own folder", kServers},
+     [](Settings& s, Text t) { s.data = folder_from(t); }, Form::kPath},
     {{"cache", "A folder for what can be fetched again"},
-     [](Settings& s, Text t) { s.cache = t; }, true},
-    {{"unsent", "A folder for what ended rooms could not send yet"},
-     [](Settings& s, Text t) { s.unsent = t; }, true},
-    {{"budget", "Most disk that a recorder uses, such as 500GB (default: 10GB)"},
+     [](Settings& s, Text t) { s.cache = folder_from(t); }, Form::kPath},
+    {{"unsent", "A folder for what ended rooms could not send yet", kServers},
+     [](Settings& s, Text t) { s.unsent = folder_from(t); }, Form::kPath},
+    {{"budget", "Most disk that a recorder uses, such as 500GB (default: 10GB)", kServers},
      [](Settings& s, Text t) { s.budget_bytes = parse_size(t); }},
-    {{"mark_share", "Part of the budget that marks may fill (default: 0.5)"},
+    {{"mark_share", "Part of the budget that marks may fill (default: 0.5)", kServers},
      [](Settings& s, Text t) { s.mark_share = number(t, 0.0, 1.0); }},
     {{"log_level", "debug, info, warning, error or off (default: info)"},
      [](Settings& /*s*/, Text t) { set_log_level(t); }},
@@ -114,6 +137,8 @@ fs::path home() {
   const passwd* const user = getpwuid(geteuid());
   return user != nullptr ? user->pw_dir : "/";
 }
+
+std::string variable_for(const std::string& key) { return "TICKREC_" + boost::to_upper_copy(key); }
 
 fs::path user_folder(const std::string& xdg_variable, const fs::path& under_home) {
   const fs::path chosen = variable(xdg_variable);
@@ -161,7 +186,10 @@ void set_from_file(Settings& settings) {
     if (key == kKeys.end()) {
       fail(Cause::kInvalid, "{} is unknown; 'tickrec --help' lists the settings", origin);
     }
-    const fs::path folder = key->is_path ? settings.file.parent_path() : "";
+    if (line.is_list && key->form != Form::kList)
+      fail(Cause::kInvalid, "{} takes one value, not a list", origin);
+    const bool is_path = key->form == Form::kPath && !line.value.empty();
+    const fs::path folder = is_path ? settings.file.parent_path() : "";
     set_key(settings, *key, folder / line.value, origin);
   }
 }
@@ -181,6 +209,10 @@ std::span<const SettingHelp> setting_keys() {
   return all;
 }
 
+bool is_given(const std::map<std::string, std::string>& flags, const std::string& key) {
+  return flags.contains(key) || !variable(variable_for(key)).empty();
+}
+
 Settings load_settings(const std::map<std::string, std::string>& flags) {
   Settings settings{.file = choose_file(flags),
                     .machine = default_machine(),
@@ -192,7 +224,7 @@ Settings load_settings(const std::map<std::string, std::string>& flags) {
   }
   for (const Key& key : kKeys) {
     const std::string name(key.about.key);
-    const std::string variable_name = "TICKREC_" + boost::to_upper_copy(name);
+    const std::string variable_name = variable_for(name);
     if (flags.contains(name)) {
       set_key(settings, key, flags.at(name), setting_flag(name));
     } else if (const std::string text = variable(variable_name); !text.empty()) {

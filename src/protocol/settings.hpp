@@ -39,10 +39,14 @@ struct Settings {
 struct SettingHelp {
   std::string_view key;
   std::string_view help;
+  bool is_for_servers = false;  // Or rooms. No other command reads it.
 };
 std::span<const SettingHelp> setting_keys();
 // "--mark-share" for "mark_share".
 std::string setting_flag(std::string_view key);
+
+// Whether a flag or a variable sets it, and not just a file.
+bool is_given(const std::map<std::string, std::string>& flags, const std::string& key);
 
 // `flags` maps keys to their text, and `config` to the settings file. Without that or
 // TICKREC_CONFIG, the file of the cluster that `tickrec up` starts by default is read, or else

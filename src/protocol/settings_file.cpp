@@ -28,7 +28,8 @@ std::vector<SettingLine> read_settings_file(const std::filesystem::path& path) {
   std::vector<SettingLine> lines;
   try {
     for (const auto& [key, node] : toml::parse(read_file(path))) {
-      lines.push_back({std::string(key.str()), as_typed(node), node.source().begin.line});
+      lines.push_back(
+          {std::string(key.str()), as_typed(node), node.source().begin.line, node.is_array()});
     }
   } catch (const toml::parse_error& error) {
     fail(Cause::kInvalid, "{}:{}: this is not valid TOML in UTF-8: {}", printable(path.native()),

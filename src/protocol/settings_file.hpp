@@ -14,6 +14,7 @@ struct SettingLine {
   std::string key;
   std::string value;
   unsigned number;
+  bool is_list = false;
 };
 // Throws kInvalid, with the line.
 std::vector<SettingLine> read_settings_file(const std::filesystem::path& path);

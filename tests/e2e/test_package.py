@@ -7,6 +7,7 @@ import urllib.request
 import pytest
 
 from harness import BUILD, SOURCE
+from ports import free_ports
 from studio import COMPILERS, Studio
 
 
@@ -18,7 +19,7 @@ def studio(tmp_path):
 def test_the_installed_package_does_the_main_job_and_serves_the_page(studio):
     studio.build("build", "-O2", "orchard", "example-server")
     session = studio.record("orchard")
-    up = studio.run("tickrec", "up", "--detach", "--json", "--port", 22400)
+    up = studio.run("tickrec", "up", "--detach", "--json", "--port", free_ports())
     try:
         mark = json.loads(studio.run("tickrec", "import", session, "--json").stdout)["mark"]
         assert studio.rerun(mark)["verdict"] == "identical"

@@ -10,6 +10,7 @@ import pytest
 
 from harness import (BIN, CANNOT_BE_TESTED, COULD_NOT_RUN, REFUSED, Program, clean_environment, run,
                      wait_until)
+from ports import free_ports
 
 
 @pytest.fixture
@@ -28,7 +29,8 @@ def is_running(pid):
 
 
 def test_a_detached_cluster_needs_no_settings_and_keeps_its_marks(tickrec, tmp_path):
-    members = json.loads(tickrec("up", "--detach", "--json", "--port", 22000).stdout)["members"]
+    started = tickrec("up", "--detach", "--json", "--port", free_ports())
+    members = json.loads(started.stdout)["members"]
     assert sorted(m["name"].split("-")[0] for m in members) == \
         ["gateway"] * 3 + ["recorder"] * 5 + ["worker"]
     assert all(m["listen"].startswith("127.0.0.1:") for m in members)
@@ -41,12 +43,12 @@ def test_a_detached_cluster_needs_no_settings_and_keeps_its_marks(tickrec, tmp_p
     wait_until(lambda: not any(is_running(m["pid"]) for m in members), "every member ends")
     assert "no gateway" in tickrec("marks", code=COULD_NOT_RUN).stderr
 
-    tickrec("up", "--detach", "--port", 22100)
+    tickrec("up", "--detach", "--port", free_ports())
     assert "Identical" in tickrec("rerun", mark).stdout
 
 
 def test_a_restarted_cluster_keeps_its_size_and_settings(tickrec, tmp_path):
-    up = ["up", "--detach", "--port", 22500]
+    up = ["up", "--detach", "--port", free_ports()]
     assert "--copies 2" in tickrec(*up, "--size", 2, code=COULD_NOT_RUN).stderr
     tickrec(*up, "--size", 7, "--copies", 2, "--budget", "20GB", "--mark-share", 0.25)
     tickrec("down")
@@ -64,7 +66,7 @@ def test_a_restarted_cluster_keeps_its_size_and_settings(tickrec, tmp_path):
 
 
 def test_ctrl_c_stops_every_member(tickrec, tmp_path):
-    up = Program(tmp_path, "up", [BIN / "tickrec", "up", "--json", "--port", 22200],
+    up = Program(tmp_path, "up", [BIN / "tickrec", "up", "--json", "--port", free_ports()],
                  clean_environment(tmp_path)).start()
     [started] = up.wait_for(None)
     up.signal(signal.SIGINT)
@@ -102,7 +104,7 @@ def test_help_is_a_command_and_an_unknown_command_is_named(tickrec):
     (["token", "ana", "--expires", "6m"], "minutes or months"),
     (["marks", "caf\udce9"], "must be UTF-8"),
     (["edit", "3fa9c2", "--owner", "ren\udce9"], "must be UTF-8"),
-    (["status", "--zone", "z\udcfcrich"], "must be UTF-8"),
+    (["recorder", "--zone", "z\udcfcrich"], "must be UTF-8"),
 ])
 def test_a_slip_is_explained_before_any_cluster_is_asked(tickrec, arguments, advice):
     assert advice in tickrec(*arguments, code=COULD_NOT_RUN).stderr
@@ -128,15 +130,17 @@ def test_a_wrong_setting_is_named(tickrec, tmp_path, text, complaint):
 
 def test_a_flag_beats_a_variable_which_beats_the_file(tickrec, tmp_path):
     file = tmp_path / "tickrec.toml"
-    file.write_bytes(b'\xef\xbb\xbf\r\nGateways = "127.0.0.1:22301"\r\n\r\n')
+    port = free_ports()
+    file.write_bytes(b'\xef\xbb\xbf\r\nGateways = "127.0.0.1:%d"\r\n\r\n' % port)
 
     def port_tried(*flags, **variables):
         done = tickrec("status", "--config", file, *flags, code=COULD_NOT_RUN, **variables)
         return int(re.search(r"127.0.0.1:(\d+)", done.stderr)[1])
 
-    assert port_tried() == 22301
-    assert port_tried(TICKREC_GATEWAYS="127.0.0.1:22302") == 22302
-    assert port_tried("--gateways", "127.0.0.1:22303", TICKREC_GATEWAYS="127.0.0.1:22302") == 22303
+    variable = {"TICKREC_GATEWAYS": f"127.0.0.1:{port + 1}"}
+    assert port_tried() == port
+    assert port_tried(**variable) == port + 1
+    assert port_tried("--gateways", f"127.0.0.1:{port + 2}", **variable) == port + 2
 
 
 def test_output_that_cannot_be_written_is_a_failure(tickrec, tmp_path):
