@@ -21,6 +21,7 @@
 #include "rerun/patch/live_match.hpp"
 #include "rerun/player.pb.h"
 #include "rerun/sandbox.hpp"
+#include "rerun/thread_limit.hpp"
 #include "rerun/watched_world.hpp"
 #include "sdk/capture/hasher.hpp"
 
@@ -430,7 +431,10 @@ void run_child(std::optional<uint64_t> memory_bytes, bool debuggable) {
   Child child(debuggable ? game::Marks::kNone : game::Marks::kIfPossible);
   try {
     try {
-      if (memory_bytes) enter_sandbox({library_path(), "/proc/self/pagemap"}, *memory_bytes);
+      if (memory_bytes) {
+        ask_before_starting_threads(Fd(kThreadsFd));
+        enter_sandbox({library_path(), "/proc/self/pagemap"}, *memory_bytes);
+      }
       child.serve();
     } catch (const game::Unrecorded& error) {
       child.report(error.cause(), error.what(), true);

@@ -14,6 +14,7 @@ enum ChildFd : int {
   // The child writes a byte when it may have to wait, and reads one for each chunk. In a world that
   // is whole, a byte tells it to answer with neither world nor hash, whatever it was ordered.
   kSignalFd,
+  kThreadsFd,  // See thread_limit.hpp. Only in the sandbox.
   kOriginalLibraryFd,
   kLiveWorldFd,  // See Answer.withholds_world.
 };

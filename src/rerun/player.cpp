@@ -34,6 +34,12 @@ Fd read_only(int fd) {
   return {open(fmt::format("/proc/self/fd/{}", fd).c_str(), O_RDONLY | O_CLOEXEC), "share a file"};
 }
 
+std::pair<Fd, Fd> socket_pair() {
+  int ends[2];
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) fail_errno("make a socket");
+  return {Fd(ends[0]), Fd(ends[1])};
+}
+
 std::string text_of(os::Duration duration) {
   return format_duration(std::chrono::duration_cast<std::chrono::milliseconds>(duration));
 }
@@ -55,17 +61,15 @@ void Player::restart(const WorldFile& file) {
 }
 
 void Player::start(int world_fd, const Player* original) {
-  int ends[2];
-  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) fail_errno("make a socket");
-  channel_.emplace(Fd(ends[0]));
-  const Fd child_end(ends[1]);
+  auto [own_end, child_end] = socket_pair();
   const int ahead_bytes = 4 << 20;  // The kernel grants what it allows.
-  for (const int end : ends)
+  for (const int end : {own_end.get(), child_end.get()})
     setsockopt(end, SOL_SOCKET, SO_SNDBUF, &ahead_bytes, sizeof ahead_bytes);
-
-  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) fail_errno("make a socket");
-  const Fd child_signals(ends[0]);
-  signals_ = Fd(ends[1]);
+  channel_.emplace(std::move(own_end));
+  auto [own_signals, child_signals] = socket_pair();
+  signals_ = std::move(own_signals);
+  auto [own_threads, child_threads] = socket_pair();
+  const Fd library = read_only(library_.get());
 
   const Fd nothing(open("/dev/null", O_RDWR | O_CLOEXEC), "open /dev/null");
   const int output = options_.show_output ? STDERR_FILENO : nothing.get();
@@ -76,11 +80,12 @@ void Player::start(int world_fd, const Player* original) {
                                {STDOUT_FILENO, output},
                                {STDERR_FILENO, output},
                                {kChannelFd, child_end.get()},
-                               {kLibraryFd, library_.get()},
+                               {kLibraryFd, library.get()},
                                {kSignalFd, child_signals.get()},
                                {kWorldFd, world_fd}},
                        .own_session = options_.debuggable};
   if (options_.sandboxed) child.arguments.push_back(fmt::format("--sandbox={}", kAddressBytes));
+  if (options_.sandboxed) child.fds[kThreadsFd] = child_threads.get();
   if (options_.debuggable) child.arguments.emplace_back("--debuggable");
   const Fd original_library = original != nullptr ? read_only(original->library_.get()) : Fd();
   if (original_library) {
@@ -90,6 +95,7 @@ void Player::start(int world_fd, const Player* original) {
   }
   std::signal(SIGCHLD, SIG_DFL);  // If that were ignored, nothing would say how the child ended.
   process_.emplace(child);
+  if (options_.sandboxed) thread_limit_.emplace(std::move(own_threads), pid());
   if (options_.in_background) setpriority(PRIO_PROCESS, pid(), kBackgroundNiceness);
 }
 

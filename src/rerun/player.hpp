@@ -4,6 +4,7 @@
 #include "rerun/channel.hpp"
 #include "rerun/player.pb.h"
 #include "rerun/stop.hpp"
+#include "rerun/thread_limit.hpp"
 #include "rerun/watched_world.hpp"
 
 namespace tickrec::rerun {
@@ -85,6 +86,7 @@ class Player {
   std::optional<Channel> channel_;
   std::function<bool(size_t)> supply_;
   Fd signals_;
+  std::optional<ThreadLimit> thread_limit_;
   std::optional<Process> process_;
 };
 

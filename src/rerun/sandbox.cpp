@@ -16,6 +16,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "base/limits.hpp"
 #include "rerun/interruption.hpp"
 
 namespace tickrec::rerun {
@@ -126,8 +127,8 @@ void enter_sandbox(const std::vector<std::string>& readable, uint64_t memory_byt
   sigaction(SIGSYS, &action, nullptr);
 
   limit(RLIMIT_CORE, 0);
-  limit(RLIMIT_FSIZE, memory_bytes);  // Memory files are memory too.
-#ifndef TICKREC_SANITIZED             // A sanitizer reserves terabytes.
+  limit(RLIMIT_FSIZE, limits::kWorldBytes);  // It can write two memory files, of a world each.
+#ifndef TICKREC_SANITIZED                    // A sanitizer reserves terabytes.
   limit(RLIMIT_AS, memory_bytes);
 #endif
   load_filter();
