@@ -87,6 +87,9 @@ class Workshop(Desk):
         folder = self.new_folder()
         done = serve(game, folder, steps, actions, lead, self.env, None if crashes else OK)
         assert (done.returncode != 0) == crashes
+        return self.marked_file_in(folder)
+
+    def marked_file_in(self, folder):
         file, = wait_until(lambda: list(folder.glob("*.tickrec")), "the file is there")
         wait_until(lambda: self.tickrec("export", file, "-o", self.new_folder() / "probe.tickrec",
                                         code=None).returncode == OK, "the file has a mark")

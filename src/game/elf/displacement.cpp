@@ -62,6 +62,7 @@ class Displacement {
       if ((section.sh_flags & SHF_ALLOC) != 0) section.sh_addr += distance_;
     });
     append_groups();
+    protect_constants();
     edit_program_headers();
     return std::move(image_);
   }
@@ -74,6 +75,7 @@ class Displacement {
     uint64_t end = 0;
     std::vector<Segment> segments;
     uint64_t offset = 0;
+    bool is_writable = true;
   };
 
   // Bytes that move by a distance of their own.
@@ -83,6 +85,9 @@ class Displacement {
     uint64_t tail = 0;  // So many bytes after them are copied too.
   };
 
+  BytesView program_headers() const {
+    return library_.bytes().substr(header_.e_phoff, header_.e_phnum * sizeof(Elf64_Phdr));
+  }
   BytesView section_headers() const {
     return library_.bytes().substr(header_.e_shoff, header_.e_shnum * sizeof(Elf64_Shdr));
   }
@@ -289,14 +294,28 @@ class Displacement {
     }
   }
 
+  // A game that writes to a literal must crash here too. Its pages get a header of their own.
+  void protect_constants() {
+    const Group whole = groups_.front();
+    uint64_t end = whole.end;
+    edit_each<Elf64_Phdr>(program_headers(), [&](const Elf64_Phdr& header) {
+      if (header.p_type == PT_LOAD && (header.p_flags & PF_W) != 0)
+        end = std::min(end, (header.p_vaddr + distance_) / kPageBytes * kPageBytes);
+    });
+    if (end <= whole.address || end >= whole.end) return;
+    groups_.front().address = end;
+    groups_.front().offset += end - whole.address;
+    groups_.insert(groups_.begin(), {whole.address, end, end, {}, whole.offset, false});
+  }
+
   void edit_program_headers() {
     auto group = groups_.begin();
-    const BytesView headers =
-        library_.bytes().substr(header_.e_phoff, header_.e_phnum * sizeof(Elf64_Phdr));
-    edit_each<Elf64_Phdr>(headers, [&](Elf64_Phdr& header) {
+    const uint64_t code_end = groups_[group->is_writable ? 0 : 1].end;
+    edit_each<Elf64_Phdr>(program_headers(), [&](Elf64_Phdr& header) {
       if (header.p_type == PT_LOAD && group != groups_.end()) {
         header = {.p_type = PT_LOAD,
-                  .p_flags = PF_R | PF_W | (group == groups_.begin() ? PF_X : 0U),
+                  .p_flags = PF_R | (group->is_writable ? PF_W : 0U) |
+                             (group->address < code_end ? PF_X : 0U),
                   .p_offset = group->offset,
                   .p_vaddr = group->address,
                   .p_paddr = group->address,

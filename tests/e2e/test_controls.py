@@ -1,0 +1,29 @@
+"""The moved copy of a game fails as the game does, so its addresses are not blamed."""
+import signal
+
+from harness import BIN, Program, wait_until
+from workshop import Workshop, edited, world
+
+
+def test_the_fix_of_a_write_to_a_literal_is_proved(tmp_path):
+    shop = Workshop(tmp_path)
+    game = world("int words = 0;", """
+        char* volatile line = (char*)"give sword";
+        if (n == 100) words += strtok(line, " ") != nullptr;""", headers=["cstring"])
+    original, fix = shop.build_all(
+        game, edited(game, "char* volatile line = (char*)", "char line[] = "))
+    assert shop.prove(shop.play(original, 200, crashes=True), fix)["verdict"] == "proved"
+
+
+def test_a_step_that_ends_soon_after_its_time_is_up_is_not_blamed_on_addresses(tmp_path):
+    shop = Workshop(tmp_path)
+    game = world("int steps = 0;", 'if (++steps == 20) fputs("stuck\\n", stderr), sleep(5);',
+                 headers=["cstdio", "unistd.h"])
+    original, fix = shop.build_all(game, edited(game, "== 20", "== 0"))
+    room = Program(tmp_path, "room", [BIN / "acting-server", original, tmp_path, 100, 100],
+                   shop.env).start()
+    wait_until(lambda: "stuck" in room.log.read_text(), "the room is in step 20")
+    room.signal(signal.SIGKILL)
+    room.wait()
+    proof = shop.prove(shop.marked_file_in(tmp_path), fix, "--step-timeout", "3s")
+    assert "addresses" not in proof["explanation"]
