@@ -9,6 +9,9 @@ namespace {
 using format::Frame;
 using Frames = std::map<uint64_t, Frame>;
 
+// After a longer silence, the same input is taken for that of a client that has restarted.
+constexpr uint64_t kLongestWaitToResend = kLostAfterSteps;
+
 // An input as the client or the log has it. Those of one side are numbered in order.
 struct Sighting {
   Step step;
@@ -17,9 +20,24 @@ struct Sighting {
 using InputKey = std::pair<uint32_t, format::Digest>;
 using Sightings = std::multimap<InputKey, Sighting>;
 
-void note(Sightings& sightings, Step step, std::span<const format::SentInput> inputs) {
-  for (const format::SentInput& input : inputs)
-    sightings.emplace(InputKey(input.sequence, input.digest), Sighting{step, sightings.size()});
+// A game may send an input again until it is answered. It is one input, which left the first time.
+Sightings first_sendings(const Frames& frames, std::map<std::pair<InputKey, Step>, Step>& origins) {
+  Sightings sightings;
+  std::map<InputKey, std::pair<Step, Step>> spans;  // When it first and last left.
+  for (const auto& [number, frame] : frames) {
+    for (const format::SentInput& input : frame.sent) {
+      const InputKey key(input.sequence, input.digest);
+      const auto [span, is_new] = spans.try_emplace(key, frame.shown, frame.shown);
+      auto& [first, last] = span->second;
+      if (is_new || frame.shown < last || frame.shown - last > kLongestWaitToResend) {
+        first = frame.shown;
+        sightings.emplace(key, Sighting{first, sightings.size()});
+      }
+      last = frame.shown;
+      origins[{key, last}] = first;
+    }
+  }
+  return sightings;
 }
 
 // A client that restarts may use a sequence number again, so the nearest is the one meant.
@@ -42,8 +60,11 @@ const Sighting* partner(InputKey key, const Sighting& own, const Sightings& own_
 class Journeys {
  public:
   Journeys(const Frames& frames, const std::map<Step, std::vector<format::SentInput>>& applied) {
-    for (const auto& [number, frame] : frames) note(sent_, frame.shown, frame.sent);
-    for (const auto& [step, inputs] : applied) note(applied_, step, inputs);
+    sent_ = first_sendings(frames, origins_);
+    for (const auto& [step, inputs] : applied) {
+      for (const format::SentInput& input : inputs)
+        applied_.emplace(InputKey(input.sequence, input.digest), Sighting{step, applied_.size()});
+    }
     std::vector<uint64_t> delays;
     for (const auto& [key, sent] : sent_) {
       const Sighting* arrival = partner(key, sent, sent_, applied_);
@@ -57,7 +78,7 @@ class Journeys {
 
   Input sent_seeing(Step step, format::SentInput input) const {
     const InputKey key(input.sequence, input.digest);
-    const Sighting* sent = nearest(sent_, key, step);
+    const Sighting* sent = nearest(sent_, key, origins_.at({key, step}));
     return journey(input, sent, partner(key, *sent, sent_, applied_));
   }
 
@@ -84,6 +105,7 @@ class Journeys {
            });
   }
 
+  std::map<std::pair<InputKey, Step>, Step> origins_;  // Of each sending: when it first left.
   Sightings sent_;
   Sightings applied_;
   std::vector<std::pair<Sighting, Sighting>> completed_;

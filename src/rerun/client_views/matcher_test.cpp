@@ -75,6 +75,20 @@ TEST(Matcher, FollowsInputsAndMessagesOnAGoodNetwork) {
   EXPECT_THAT(view.messages, ElementsAre(Message{8, Step(100), Fate::kArrived}));
 }
 
+TEST(Matcher, AnInputThatIsSentAgainIsOneInput) {
+  Play play = Play{.up = usually(3, 0, 3)}.run();
+  for (size_t later = 1; later <= 5; ++later) {
+    for (size_t frame = later; frame < play.frames.size(); ++frame)
+      play.frames[frame].sent.push_back(play.frames[frame - later].sent.front());
+  }
+  const ClientView view = play.view(100);
+  ASSERT_EQ(view.sent.size(), 6);
+  for (const Input& sent : view.sent)
+    EXPECT_EQ(sent, (Input{sent.sequence, Step(sent.sequence - 1), Step(sent.sequence + 2),
+                           Fate::kArrived}));
+  EXPECT_THAT(view.applied, ElementsAre(Input{98, Step(97), Step(100), Fate::kArrived}));
+}
+
 TEST(Matcher, AnInputThatWasPassedIsLateAndALongUsualDelayIsNot) {
   const Play play = Play{.up = usually(20, 100, 22)}.run();
   EXPECT_THAT(play.view(100).sent, ElementsAre(Input{101, Step(100), Step(122), Fate::kLate}));
