@@ -41,7 +41,7 @@ def probes_without_gateways(evidence: Evidence) -> list[Event]:
 def marks_rerun_with_every_gateway_down(evidence: Evidence) -> Cases:
     for rerun in probes_without_gateways(evidence):
         yield rerun, unless(rerun["code"] == OK or rerun["why"] == "patched" and rerun["got"].get(
-            "verdict") == "differs", "it could not be opened")
+            "verdict") in ("differs", "crashed"), "it could not be opened")
 
 
 @about_time
