@@ -57,6 +57,9 @@ class Process {
 
 std::filesystem::path own_program();
 
+// Raises the soft limit on open files to the hard one.
+void allow_many_files();
+
 // For a process that moves many large messages. Otherwise each one's buffers go back to the kernel,
 // and the next one's are faulted in anew.
 void keep_freed_buffers();

@@ -1,8 +1,8 @@
 #include <fmt/ranges.h>
 
 #include <atomic>
+#include <future>
 #include <mutex>
-#include <thread>
 
 #include "base/files.hpp"
 #include "base/limits.hpp"
@@ -30,12 +30,21 @@ constexpr int kWorkersForALane = 3;
 // Its own first. With none, it runs its cases here.
 using LaneWorkers = std::vector<os::Address>;
 
-void add_exports_in(const fs::path& folder, std::vector<Case>& cases) {
-  std::set<std::string> found;
-  for (const auto& entry : fs::recursive_directory_iterator(folder)) {
-    if (entry.path().extension() == format::kArchiveExtension) found.insert(entry.path());
+// Links are followed, but no folder is read twice.
+void add_exports_in(const fs::path& folder, std::set<fs::path>& read, std::vector<Case>& cases) {
+  if (!read.insert(fs::canonical(folder)).second) return;
+  const std::set<fs::path> paths(fs::directory_iterator(folder), {});
+  for (const fs::path& path : paths) {
+    std::error_code leads_nowhere;
+    if (fs::is_directory(path, leads_nowhere)) {
+      add_exports_in(path, read, cases);
+    } else if (path.extension() == format::kArchiveExtension) {
+      cases.push_back({path});
+    } else if (leads_nowhere) {
+      fmt::print(stderr, "Passed over {}: {}.\n", printable(path.string()),
+                 leads_nowhere.message());
+    }
   }
-  for (const std::string& path : found) cases.push_back({path});
 }
 
 // Runs cases one after another, on a thread of its own.
@@ -85,7 +94,9 @@ class Lane {
     query.set_view("report");
     if (trial_.check) (*query.mutable_params())["check"] = trial_.check->lua;
     if (from_) (*query.mutable_params())["from"] = std::to_string(*from_);
-    (*query.mutable_params())["ignore"] = fmt::to_string(fmt::join(trial_.ignored_paths, ","));
+    const std::string ignored = fmt::to_string(fmt::join(trial_.ignored_paths, ","));
+    if (rerun::split_paths(ignored) != trial_.ignored_paths) return std::nullopt;
+    (*query.mutable_params())["ignore"] = ignored;
     (*query.mutable_params())["afresh"] = fmt::format("{:d}", trial_.player.afresh);
     if (trial_.patched) query.set_body(*trial_.patched);
     limits::check_bytes("a build for a worker", query.ByteSizeLong(), limits::kMessageBytes);
@@ -94,7 +105,7 @@ class Lane {
     auto reply = real_->run(os::attempt(protocol::ask_workers(real_->host(), query, choice)));
     if (!reply && reply.error().cause() == Cause::kUnavailable) return std::nullopt;
     Json report = Json::parse(reply->body());
-    if (!report.contains("started_afresh")) return std::nullopt;
+    if (report.value("rules", 0) < rerun::kVerdictRules) return std::nullopt;
     return report;
   }
 
@@ -150,7 +161,8 @@ struct Batch {
     for (const std::string& name : names) {
       if (!is_hex(name) && !names_a_file(name) && !fs::is_directory(name))
         fail(Cause::kNotFound, "there is no folder or file {}", printable(name));
-      fs::is_directory(name) ? add_exports_in(name, cases) : cases.push_back({name});
+      std::set<fs::path> read;
+      fs::is_directory(name) ? add_exports_in(name, read, cases) : cases.push_back({name});
     }
     if (all || !search.empty()) {
       const auto found = search_marks(context, search.filter());
@@ -164,7 +176,9 @@ struct Batch {
   // Dealt so that a short list still uses them all.
   std::vector<LaneWorkers> lanes(Context& context) const {
     if (!on_workers) return std::vector<LaneWorkers>(job_count(jobs));
-    const auto listed = context.ask(protocol::ListWorkers());
+    auto asked = context.run(os::attempt(context.gateways().call(protocol::ListWorkers())));
+    const bool is_silent = !asked && asked.error().cause() == Cause::kUnavailable;
+    const auto listed = is_silent ? protocol::ListWorkers::Reply() : *asked;
     const int count = listed.workers_size();
     std::multimap<unsigned, LaneWorkers> by_slot;
     for (int own = 0; own < count; ++own) {
@@ -175,7 +189,8 @@ struct Batch {
         by_slot.emplace(slot, workers);
     }
     if (by_slot.empty()) {
-      fmt::print(stderr, "No worker is up, so the marks are run here.\n");
+      fmt::print(stderr, "No {}, so the marks are run here.\n",
+                 is_silent ? "gateway answers" : "worker is up");
       return std::vector<LaneWorkers>(job_count(jobs));
     }
     std::vector<LaneWorkers> dealt;
@@ -184,30 +199,42 @@ struct Batch {
     return dealt;
   }
 
-  void run_cases(Context& context, const rerun::Trial& trial, std::vector<Case>& cases) const {
+  // Returns why the results could not be printed, if so. They are still wanted for a JUnit file.
+  std::exception_ptr run_cases(Context& context, const rerun::Trial& trial,
+                               std::vector<Case>& cases) const {
     const bool all_files = std::ranges::all_of(cases, names_a_file, &Case::name);
     const protocol::Settings* const cluster = all_files ? nullptr : &context.settings();
     if (!all_files) context.gateways();  // Bad settings are thrown here, and not in a lane.
     std::atomic<size_t> next = 0;
     std::mutex printing;
     size_t finished = 0;
+    std::exception_ptr unprinted;
+    const auto print = [&](const Case& one) {
+      const std::lock_guard lock(printing);
+      try {
+        Context::progress("");
+        if (!context.json() && !unprinted)
+          fmt::print("{:<7} {}  {}\n", name_of(one.outcome), printable(one.name), one.summary);
+        Context::progress(fmt::format("{} of {} done", ++finished, cases.size()));
+      } catch (const std::system_error&) {
+        unprinted = std::current_exception();
+        if (junit.empty()) next = cases.size();
+      }
+    };
     const auto work = [&](const LaneWorkers& workers) {
       Lane lane(trial, from, cluster, workers);
       for (size_t index = next++; index < cases.size(); index = next++) {
-        Case& one = cases[index];
-        lane.run(one);
-        const std::lock_guard lock(printing);
-        Context::progress("");
-        if (!context.json()) {
-          fmt::print("{:<7} {}  {}\n", name_of(one.outcome), printable(one.name), one.summary);
-        }
-        Context::progress(fmt::format("{} of {} done", ++finished, cases.size()));
+        lane.run(cases[index]);
+        print(cases[index]);
       }
     };
-    std::vector<std::jthread> threads;
+    std::vector<std::future<void>> running;
     for (const LaneWorkers& workers : lanes(context)) {
-      if (threads.size() < cases.size()) threads.emplace_back(work, workers);
+      if (running.size() < cases.size())
+        running.push_back(std::async(std::launch::async, work, workers));
     }
+    for (std::future<void>& lane : running) lane.get();
+    return unprinted;
   }
 
   Exit run(Context& context) const {
@@ -222,10 +249,12 @@ struct Batch {
     if (trial.check) const rerun::Check compiles(*trial.check);
     std::vector<Case> cases = list_cases(context);
     trial.jobs = std::max<size_t>(job_count(jobs) / cases.size(), 1);
-    run_cases(context, trial, cases);
+    allow_many_files();
+    const std::exception_ptr unprinted = run_cases(context, trial, cases);
 
     Context::progress("");
     if (!junit.empty()) write_file(junit, to_junit(cases));
+    if (unprinted) std::rethrow_exception(unprinted);
     if (context.json()) {
       Context::print(rerun::to_json(cases));
     } else {

@@ -70,6 +70,28 @@ TEST_F(WorkersTest, AMarkThatIsNotProvedIsOfferedAgain) {
   EXPECT_EQ(enlist(1, kMarks), kMarks);
 }
 
+TEST_F(WorkersTest, ABuildIsOfferedUntilAWorkerHasSampledIt) {
+  const format::SessionInfo session = fake_session(random);
+  protocol::Enlist request;
+  request.set_address("w:1");
+  request.set_wanted(1);
+  request.set_reports_samples(true);
+  Step last(1000);
+  const auto offers_within = [&](std::chrono::seconds time) {
+    int offers = 0;
+    for (auto passed = 0s; passed < time; ++passed) {
+      recorders[0].add(session, {Step(0), ++last}, true);
+      pass(1s);
+      offers += workers.enlist(request).samples_size();
+    }
+    return offers;
+  };
+  EXPECT_EQ(offers_within(100s), 1);
+  EXPECT_EQ(offers_within(100s), 1);
+  request.add_sampled(session.build());
+  EXPECT_EQ(offers_within(300s), 0);
+}
+
 TEST_F(WorkersTest, AProofThatTellsOfAKillOrAPauseIsMadeAgain) {
   protocol::Enlist request;
   request.set_address("w:1");

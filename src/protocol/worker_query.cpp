@@ -3,7 +3,6 @@
 #include <set>
 
 #include "os/scope.hpp"
-#include "protocol/recorder.pb.h"
 #include "protocol/rpc.hpp"
 
 namespace tickrec::protocol {
@@ -27,7 +26,9 @@ class Inquiry {
         choice_(std::move(choice)),
         deadline_(host.loop.now() + choice_.timeout),
         last_response_(host.loop.now()),
-        calls_(host.loop) {}
+        calls_(host.loop) {
+    waiting_.set_query(host.random());
+  }
 
   os::Task<Query::Reply> run() {
     for (;;) {
@@ -49,18 +50,22 @@ class Inquiry {
       if (!co_await responds(worker)) co_return;
       if (working_.insert(worker).second) {
         const os::Duration time_left = deadline_ - host_.loop.now();
-        calls_.add(worker, host_.network.call(worker, detail::encode_request(query_, time_left),
-                                              time_left, os::Lane::kBulk));
+        Bytes request = detail::encode_request(query_, time_left);
+        Query id;
+        id.set_id(waiting_.query());
+        id.AppendToString(&request);  // It merges with the query, whose build is too large to copy.
+        calls_.add(worker,
+                   host_.network.call(worker, std::move(request), time_left, os::Lane::kBulk));
       }
       co_await take_answer(kPingInterval);
       if (!working_.contains(worker)) co_return;
     }
   }
 
-  // A worker has no such call, and its saying so will do.
+  // An older worker has no such call, and its saying so will do.
   os::Task<bool> responds(os::Address worker) {
-    auto pinging =
-        host_.network.call(worker, detail::encode_request(Ping()), kPingTimeout, os::Lane::kUrgent);
+    auto pinging = host_.network.call(worker, detail::encode_request(waiting_), kPingTimeout,
+                                      os::Lane::kUrgent);
     const os::Outcome<Bytes> frame = co_await os::attempt(std::move(pinging));
     if (frame) last_response_ = host_.loop.now();
     if (!frame && declined_.empty()) error_ = frame.error();
@@ -102,6 +107,7 @@ class Inquiry {
   os::Host& host_;
   const Query& query_;
   const WorkerChoice choice_;
+  StillWaiting waiting_;
   const os::Time deadline_;
   os::Time last_response_;
   std::set<os::Address> working_;  // They have the query.

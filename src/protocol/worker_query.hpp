@@ -14,6 +14,10 @@ namespace tickrec::protocol {
 // two.
 constexpr os::Duration kWorkerReturn = std::chrono::seconds(10);
 
+// How long a worker keeps a query whose caller says nothing. That speaks every second, unless it is
+// waiting for other workers that are down.
+constexpr os::Duration kCallerSilence = std::chrono::seconds(15);
+
 struct WorkerChoice {
   std::function<std::vector<os::Address>()> workers;  // Best first. The list may change.
   os::Duration timeout;

@@ -33,8 +33,17 @@ format::Archive read_archive(int fd, const std::filesystem::path& path) {
   }
 }
 
+// Not that of the last hold, which may be of what followed an earlier mark.
+Bytes last_mark_of(const format::Archive& archive) {
+  const auto last = std::ranges::max_element(archive.holds(), {}, [](const format::Hold& hold) {
+    const format::MarkInfo& mark = hold.mark();
+    return std::pair(mark.step(), mark.made_unix_ms());
+  });
+  return last == archive.holds().end() ? "" : last->mark().id();
+}
+
 Bytes mark_named(const format::Archive& archive, const std::string& prefix) {
-  if (prefix.empty()) return archive.holds().empty() ? "" : archive.holds().back().mark().id();
+  if (prefix.empty()) return last_mark_of(archive);
   std::set<Bytes> all, matching;
   for (const format::Hold& hold : archive.holds()) {
     all.insert(to_hex(hold.mark().id()));
@@ -48,12 +57,12 @@ Bytes mark_named(const format::Archive& archive, const std::string& prefix) {
 }
 
 // Nothing is evicted from a file, but an export starts where its mark does.
-format::LogAccount account_of(const format::Archive& archive) {
+Step first_logged_step(const format::Archive& archive) {
   Step first(UINT64_MAX);
   for (const format::Piece& piece : archive.pieces()) {
     if (piece.kind() == format::Piece::LOG) first = std::min(first, Step(piece.steps().first()));
   }
-  return format::account_from(first);
+  return first;
 }
 
 }  // namespace
@@ -71,10 +80,12 @@ FileRecording::FileRecording(const std::filesystem::path& path, const std::strin
   std::erase_if(facts, [&](const format::Fact& fact) { return fact.mark() != id; });
   choose_mark(std::move(holds), std::move(facts));
   session_ = archive_.session();
-  log_account_ = account_of(archive_);
+  log_account_ = format::account_from(first_logged_step(archive_));
   // A file is cheap to ask, and may have a nearer checkpoint than the holds do.
   pieces_around({Step(0), Step(UINT64_MAX)});
 }
+
+bool FileRecording::is_an_excerpt() const { return first_logged_step(archive_) > Step(0); }
 
 std::vector<ObjectId> FileRecording::fetch(std::vector<protocol::Wanted> wanted,
                                            const protocol::Fetcher::Take& take,

@@ -12,11 +12,12 @@ namespace tickrec::rerun {
 // An export, or what a room recorded to a local folder.
 class FileRecording : public Recording {
  public:
-  // `mark` is a prefix of a mark's id, in hex. If it is empty, the file's last mark is chosen, if
-  // it has one. Throws as format::Archive does, and kNotFound.
+  // `mark` is a prefix of a mark's id, in hex. If it is empty, the mark of the latest step is
+  // chosen, if there is one. Throws as format::Archive does, and kNotFound.
   explicit FileRecording(const std::filesystem::path& path, const std::string& mark = "");
 
   const format::Archive& archive() const { return archive_; }
+  bool is_an_excerpt() const override;
 
   std::vector<ObjectId> fetch(std::vector<protocol::Wanted> wanted,
                               const protocol::Fetcher::Take& take, os::Duration patience) override;

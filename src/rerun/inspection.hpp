@@ -14,6 +14,7 @@ struct Sight {
   const StepRecord& record;
   std::optional<BytesView> messages;       // Not known of a step that was restored and not played.
   const StepRecord* unfinished = nullptr;  // The next step, if the room died in it.
+  bool is_patched = false;                 // Then the live room's hash does not vouch for it.
 
   // Throws kInvalid for a path that no step could have, and kNotFound if this step lacks it.
   types::Value value(std::string_view path) const;
@@ -24,7 +25,8 @@ struct Sight {
 // Notices when any part of one value changes from a step to the next.
 class Follower {
  public:
-  explicit Follower(std::string path) : path_(std::move(path)) {}
+  explicit Follower(std::string path, bool is_patched = false)
+      : path_(std::move(path)), is_patched_(is_patched) {}
 
   // True for the first world too.
   bool has_changed(const types::WorldView& world, const StepRecord& record);
@@ -36,8 +38,9 @@ class Follower {
 
  private:
   std::string path_;
+  bool is_patched_;
   std::optional<types::Value> value_;
-  std::optional<Bytes> fingerprint_;
+  std::optional<uint64_t> digest_;
   StepSet unverified_;
 };
 

@@ -28,6 +28,9 @@ class Recording {
   const std::vector<format::Hold>& holds() const { return holds_; }
   virtual std::vector<format::Fact> facts() const { return facts_; }
 
+  // Whether someone has chosen to leave the session's first steps out of it.
+  virtual bool is_an_excerpt() const { return session_.imported(); }
+
   // The mark's steps, hashed or not (rule 9).
   StepRange window() const;
   // What `choice` leaves open is taken from the window or, with no mark, from the end of the log.

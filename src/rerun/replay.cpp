@@ -228,7 +228,7 @@ Order Replay::order_for(Order::Kind kind, Step step) const {
   if (step >= steps_.first && (kind != Order::STEP || step > unseen_until_)) {
     order.set_with_hash(options_.verify || options_.watch);
     order.set_with_world(options_.watch);
-    order.set_with_shapes(options_.draw);
+    order.set_with_shapes(options_.drawn && options_.drawn->contains(step));
   }
   return order;
 }
@@ -280,7 +280,7 @@ Answer Replay::receive_next_step() {
   }
   if (ordered_ < step_) play_withheld_steps();
   run_ahead();
-  if (!options_.watch && !options_.draw) player_->nap();
+  if (!options_.watch && !options_.drawn) player_->nap();
   return player_->receive_step(step_ + 1);
 }
 

@@ -14,8 +14,8 @@ class LaterSegments;
 
 struct ReplayOptions {
   PlayerOptions player;
-  bool watch = false;  // Keeps world() and the messages up to date.
-  bool draw = false;
+  bool watch = false;              // Keeps world() and the messages up to date.
+  std::optional<StepRange> drawn;  // The steps whose shapes are wanted.
   bool play_first_step =
       false;  // Starts a step early if it can, so as to have that one's messages.
   bool wait_at_first_step = false;  // The game runs no further until go_on().

@@ -15,27 +15,61 @@ void xor_page(char* __restrict into, const char* __restrict other) {
 
 }  // namespace
 
-Timeline::Timeline(Recording& recording, const Trial& trial) : first_(trial.steps.first) {
+// No live room draws, so `draw` may fail where the steps do not. Only a try without it can tell.
+Timeline::Timeline(Recording& recording, const Trial& trial)
+    : first_(trial.steps.first), is_patched_(trial.patched.has_value()) {
   const PatchedStart start = vouch_for_patch(recording, trial);
   if (start.doubt) fail(Cause::kRefused, "{} {}", start.doubt->reason, start.doubt->advice);
+  const auto play_drawing = [&](std::optional<StepRange> drawn) {
+    despite_interruptions([&] { play(recording, trial, start.step, drawn); });
+  };
+  std::string problem;
+  std::optional<StepRange> drawn;
+  try {
+    play_drawing(trial.steps);
+    if (!stop_ || (!is_patched_ && unfinished_ && !unfinished_->messages)) return;
+    problem = Stopped(*stop_).what();
+    // What it does to the world shows in the next step.
+    const Step culprit = stop_->kind == Stop::Kind::kDiverged ? stop_->step - 1 : stop_->step;
+    if (culprit > first_) drawn = {first_, culprit - 1};
+  } catch (const Error& error) {
+    if (error.cause() == Cause::kUnavailable || bytes_ > kMostBytes) throw;
+    problem = error.what();
+  }
+  const size_t reached = moments_.size();
+  play_drawing(drawn);
+  if (moments_.size() <= reached) return;
+  drawing_stop_ =
+      fmt::format("the game's `draw` fails, so there are no shapes from step {} on. With it, {}",
+                  drawn ? drawn->last + 1 : first_, problem);
+}
+
+void Timeline::play(Recording& recording, const Trial& trial, Step start,
+                    std::optional<StepRange> drawn) {
+  moments_.clear();
+  bytes_ = 0;
+  stop_.reset();
+  unfinished_.reset();
   std::optional<Replay> original;
   original.emplace(
-      recording, StepRange{start.step, trial.steps.last},
-      ReplayOptions{.player = trial.player, .watch = true, .draw = true, .play_first_step = true},
+      recording, StepRange{start, trial.steps.last},
+      ReplayOptions{.player = trial.player, .watch = true, .drawn = drawn, .play_first_step = true},
       trial.patched ? &*trial.patched : nullptr);
-  original->catch_up();
-  if (!trial.patched) {
-    play(*original, trial.progress);
-    return;
-  }
+  const auto catch_up = [&](Replay& replay, Step step) {
+    for (; replay.step() < step; replay.advance()) {
+      if (trial.progress) trial.progress(replay.step(), trial.steps);
+    }
+  };
+  catch_up(*original, start);
+  if (!trial.patched) return add_steps(*original, trial.progress);
   Replay patched(*original, *trial.patched);
   patched.take_over(*original);
   original.reset();
-  while (patched.step() < first_) patched.advance();
-  play(patched, trial.progress);
+  catch_up(patched, first_);
+  add_steps(patched, trial.progress);
 }
 
-void Timeline::play(Replay& replay, const Progress& progress) {
+void Timeline::add_steps(Replay& replay, const Progress& progress) {
   program_.emplace(replay.library());
   world_ = replay.world().world();
   first_was_played_ = replay.was_played();

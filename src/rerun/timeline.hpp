@@ -15,6 +15,9 @@ class Timeline {
   // and kInvalid if they take more than kMostBytes.
   Timeline(Recording& recording, const Trial& trial);
 
+  bool is_patched() const { return is_patched_; }
+  // What became of the game's `draw`, if it ended the first try. Later steps then have no shapes.
+  const std::optional<std::string>& drawing_stop() const { return drawing_stop_; }
   // They end early if the game stopped.
   StepRange steps() const { return {first_, first_ + (moments_.size() - 1)}; }
   const std::optional<Stop>& stop() const { return stop_; }
@@ -36,16 +39,19 @@ class Timeline {
     Bytes change;
     std::vector<uint32_t> pages;
   };
-  void play(Replay& replay, const Progress& progress);
+  void play(Recording& recording, const Trial& trial, Step start, std::optional<StepRange> drawn);
+  void add_steps(Replay& replay, const Progress& progress);
   void add(Replay& replay);
   const Moment& moment(Step step) const;
   void toggle(const Moment& moment);
 
   Step first_;
+  bool is_patched_;
   bool first_was_played_ = false;
   std::vector<Moment> moments_;
   uint64_t bytes_ = 0;
   std::optional<Stop> stop_;
+  std::optional<std::string> drawing_stop_;
   std::optional<StepRecord> unfinished_;
   std::optional<types::Program> program_;
   Bytes world_;

@@ -29,6 +29,7 @@ Report run_trial(Recording& recording, const Trial& trial) {
   const auto run = !trial.patched ? run_steps : trial.prove ? run_proof : run_whole_patch;
   Report report = despite_interruptions([&] { return run(recording, trial, stage_times); });
   if (report.verdict() == Verdict::kDiverged) explain_divergence(recording, trial.player, report);
+  if (!trial.prove && !trial.shown) doubt_untried_steps(recording, trial, report);
   stage_times.end("finish");
   report.stage_times = stage_times;
   return report;

@@ -6,16 +6,16 @@
 
 namespace tickrec::worker {
 
-os::Task<> Jobs::run(std::function<void(const Bench&)> job, os::Time gives_up) {
-  return turnstile_.pass(run_on_a_thread(std::move(job), gives_up), {}, gives_up);
+os::Task<> Jobs::run(std::function<void(const Bench&)> job, const Wait& wait) {
+  return turnstile_.pass(run_on_a_thread(std::move(job), wait), {}, wait.deadline);
 }
 
-os::Task<> Jobs::run_on_a_thread(std::function<void(const Bench&)> job, os::Time gives_up) {
+os::Task<> Jobs::run_on_a_thread(std::function<void(const Bench&)> job, const Wait& wait) {
   const Fd finished(eventfd(0, EFD_CLOEXEC), "start a job");
   std::optional<Error> failure;
   std::jthread thread([&](const std::stop_token& cancelled) {
     try {
-      work(job, cancelled, gives_up);
+      work(job, cancelled, wait);
     } catch (const Error& error) {
       failure = error;
     } catch (const std::exception& error) {
@@ -29,7 +29,7 @@ os::Task<> Jobs::run_on_a_thread(std::function<void(const Bench&)> job, os::Time
 }
 
 void Jobs::work(const std::function<void(const Bench&)>& job, const std::stop_token& cancelled,
-                os::Time gives_up) const {
+                const Wait& wait) const {
   os::RealHost real(settings_.credentials);
   protocol::Gateways gateways(real.host(), settings_.gateways);
   protocol::Directory directory(real.host(), gateways, settings_);
@@ -42,8 +42,10 @@ void Jobs::work(const std::function<void(const Bench&)>& job, const std::stop_to
            "{} are over {} minutes' work for a worker; re-run them with the command", steps,
            kLongest.count());
     }
-    if (now >= gives_up) fail(Cause::kUnavailable, "nobody waits for this re-run any more");
+    if (now >= std::min(wait.deadline, wait.next_word.load()))
+      fail(Cause::kUnavailable, "nobody waits for this re-run any more");
   };
+  keep_within_bounds({}, {});
   const auto& folder = settings_.data.empty() ? settings_.cache : settings_.data;
   job({{real, gateways, directory, rerun::ObjectCache(folder)}, keep_within_bounds});
 }

@@ -17,11 +17,19 @@ struct Bench {
   rerun::Progress progress;  // Throws once the job is cancelled, given up, or has run too long.
 };
 
+// How long a job's caller waits for it.
+struct Wait {
+  os::Time deadline = os::kNever;
+  std::atomic<os::Time> next_word = os::kNever;  // If it has not spoken again by then, it has gone.
+};
+
 // Runs re-runs, which block, on threads beside the worker's loop.
 class Jobs {
  public:
   static constexpr size_t kMostWaiting = 64;
   static constexpr std::chrono::minutes kLongest{10};
+
+  static constexpr Wait kEndless{};
 
   Jobs(os::RealHost& real, const protocol::Settings& settings, unsigned slots)
       : real_(real),
@@ -34,14 +42,13 @@ class Jobs {
 
   // Waits for a slot, and then for `job`, whose Error it throws. Cancelling the task stops the job
   // at its next step and waits for that, so `job` may use whatever outlives the task.
-  // Throws kUnavailable if too many are waiting, or once the time has come when its caller
-  // `gives_up`.
-  os::Task<> run(std::function<void(const Bench&)> job, os::Time gives_up = os::kNever);
+  // Throws kUnavailable if too many are waiting, or once its caller no longer does.
+  os::Task<> run(std::function<void(const Bench&)> job, const Wait& wait = kEndless);
 
  private:
-  os::Task<> run_on_a_thread(std::function<void(const Bench&)> job, os::Time gives_up);
+  os::Task<> run_on_a_thread(std::function<void(const Bench&)> job, const Wait& wait);
   void work(const std::function<void(const Bench&)>& job, const std::stop_token& cancelled,
-            os::Time gives_up) const;
+            const Wait& wait) const;
 
   os::RealHost& real_;
   const protocol::Settings& settings_;

@@ -1,7 +1,6 @@
 #include "worker/views.hpp"
 
 #include <nlohmann/json.hpp>
-#include <sstream>
 
 #include "base/json.hpp"
 #include "base/text.hpp"
@@ -20,6 +19,8 @@ constexpr uint64_t kMostValues = 100'000;
 constexpr size_t kMostChanges = 10'000;
 // More than its slot, since someone is waiting and other slots are mostly idle.
 constexpr unsigned kJobsForAProof = 4;
+// A view that waits for another of the same steps holds a slot, so it too must be stopped in time.
+constexpr std::chrono::milliseconds kWaitBetweenReports{200};
 
 std::string text(const Query& query, const std::string& name) {
   const auto found = query.params().find(name);
@@ -32,13 +33,6 @@ std::optional<uint64_t> number(const Query& query, const std::string& name) {
   return parse_whole_number(digits, name);
 }
 
-std::vector<std::string> ignored_paths(const Query& query) {
-  std::vector<std::string> paths;
-  std::istringstream list(text(query, "ignore"));
-  for (std::string path; std::getline(list, path, ',');) paths.push_back(path);
-  return paths;
-}
-
 std::string report_view(const Query& query, rerun::Recording& recording, rerun::Trial trial) {
   if (const std::string lua = text(query, "check"); !lua.empty()) trial.check = {"check", lua};
   trial.first_step_is_chosen = number(query, "from").has_value();
@@ -46,21 +40,31 @@ std::string report_view(const Query& query, rerun::Recording& recording, rerun::
   return to_line(rerun::full_report(recording, std::move(trial)));
 }
 
-std::string inspect_view(const Query& query, Timeline& timeline) {
-  const Step step(number(query, "step").value_or(timeline.steps().last.number()));
+struct Occasion {
+  Step marked;
+  const rerun::Progress& progress;
+};
+
+std::string inspect_view(const Query& query, Timeline& timeline, const Occasion& occasion) {
+  const StepRange steps = timeline.steps();
+  const Step usual =
+      number(query, "to") ? steps.last : std::clamp(occasion.marked, steps.first, steps.last);
+  const Step step(number(query, "step").value_or(usual.number()));
   const rerun::Answer answer = timeline.answer(step);
   rerun::Sight sight{timeline.world(step), timeline.record(step)};
+  sight.is_patched = timeline.is_patched();
   if (step == timeline.steps().last) sight.unfinished = timeline.unfinished();
   if (timeline.was_played(step)) sight.messages = answer.messages();
   return to_line(sight.json(text(query, "path"),
                             std::min(number(query, "limit").value_or(1000), kMostValues)));
 }
 
-std::string history_view(const Query& query, Timeline& timeline) {
-  rerun::Follower follower(text(query, "path"));
+std::string history_view(const Query& query, Timeline& timeline, const Occasion& occasion) {
+  rerun::Follower follower(text(query, "path"), timeline.is_patched());
   Json changes = Json::array();
   Step step = timeline.steps().first;
   for (; step <= timeline.steps().last && changes.size() < kMostChanges; ++step) {
+    occasion.progress(step, timeline.steps());
     const StepRecord& record = timeline.record(step);
     if (follower.has_changed(timeline.world(step), record))
       changes.push_back(follower.json(record));
@@ -71,7 +75,7 @@ std::string history_view(const Query& query, Timeline& timeline) {
                   {"more", step <= timeline.steps().last}});
 }
 
-std::string frames_view(const Query& query, Timeline& timeline) {
+std::string frames_view(const Query& query, Timeline& timeline, const Occasion& /*occasion*/) {
   const StepRange steps = timeline.steps();
   return pack_frames(timeline, Step(number(query, "step").value_or(steps.first.number())),
                      number(query, "count").value_or(1),
@@ -84,7 +88,7 @@ std::string with_members(std::string object, const Json& more) {
   return object + to_line(more).substr(1);
 }
 
-using TimelineView = std::string (*)(const Query&, Timeline&);
+using TimelineView = std::string (*)(const Query&, Timeline&, const Occasion&);
 
 TimelineView timeline_view(const std::string& name) {
   if (name == "inspect") return inspect_view;
@@ -128,7 +132,7 @@ std::string Views::answer(const Query& query, const Bench& bench) {
   trial.steps = choice.from && choice.to && !mark.has_release()
                     ? StepRange{Step(*choice.from), Step(*choice.to)}
                     : recording().steps(choice);
-  trial.ignored_paths = ignored_paths(query);
+  trial.ignored_paths = rerun::split_paths(text(query, "ignore"));
   trial.player.afresh = number(query, "afresh").value_or(0) != 0;
   trial.progress = bench.progress;
   const std::string build = choose_build(query, trial);
@@ -142,13 +146,15 @@ std::string Views::answer(const Query& query, const Bench& bench) {
       recent.find_or_keep(fmt::format("{} {} {} {} {}", to_hex(mark.mark().session()), trial.steps,
                                       build, trial.player.afresh, text(query, "ignore")),
                           std::make_shared<Played>());
-  const std::lock_guard lock(played->mutex);
+  std::unique_lock lock(played->mutex, std::defer_lock);
+  while (!lock.try_lock_for(kWaitBetweenReports)) bench.progress(trial.steps.first, trial.steps);
   if (!played->timeline) played->timeline.emplace(recording(), trial);
   Timeline& timeline = *played->timeline;
   common["first_step"] = timeline.steps().first.number();
   common["last_step"] = timeline.steps().last.number();
   common["stopped"] = timeline.stop() ? Json(rerun::Stopped(*timeline.stop()).what()) : Json();
-  return with_members(view(query, timeline), common);
+  if (view == frames_view && timeline.drawing_stop()) common["stopped"] = *timeline.drawing_stop();
+  return with_members(view(query, timeline, {Step(mark.mark().step()), bench.progress}), common);
 }
 
 }  // namespace tickrec::worker

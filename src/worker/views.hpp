@@ -16,7 +16,7 @@ class Views {
 
  private:
   struct Played {
-    std::mutex mutex;
+    std::timed_mutex mutex;
     std::optional<rerun::Timeline> timeline;
   };
   static constexpr size_t kMostTimelines = 4;

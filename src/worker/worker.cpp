@@ -2,6 +2,7 @@
 
 #include "base/limits.hpp"
 #include "base/log.hpp"
+#include "protocol/worker_query.hpp"
 
 namespace tickrec::worker {
 namespace {
@@ -28,6 +29,11 @@ Worker::Worker(os::RealHost& real, const protocol::Settings& settings, unsigned 
                               [this](const protocol::Caller& caller, protocol::Query query) {
                                 return answer(std::move(query), caller.gives_up);
                               });
+  server_.on<protocol::StillWaiting>(
+      protocol::kReaders, [this](const protocol::Caller&, const protocol::StillWaiting& waiting) {
+        note_waiting(waiting.query());
+        return protocol::StillWaiting::Reply();
+      });
   for (const os::Address& gateway : settings.gateways) {
     if (known_gateways_.configure(gateway)) enlist_with(gateway);
   }
@@ -60,8 +66,18 @@ os::Task<protocol::Query::Reply> Worker::answer(protocol::Query query, os::Time 
   protocol::Query::Reply reply;
   reply.set_content_type("application/json");
   const auto job = [&](const Bench& bench) { reply.set_body(views_.answer(query, bench)); };
-  co_await jobs_.run(job, gives_up);
+  const auto wait = std::make_shared<Wait>(gives_up);
+  std::erase_if(waits_, [](const auto& entry) { return entry.second.expired(); });
+  if (query.id() != 0) waits_[query.id()] = wait;
+  note_waiting(query.id());
+  co_await jobs_.run(job, *wait);
   co_return reply;
+}
+
+void Worker::note_waiting(uint64_t query) {
+  const auto found = waits_.find(query);
+  if (const auto wait = found != waits_.end() ? found->second.lock() : nullptr)
+    wait->next_word = host_.loop.now() + protocol::kCallerSilence;
 }
 
 os::Task<> Worker::stay_enlisted(os::Address gateway) {

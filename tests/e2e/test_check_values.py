@@ -1,7 +1,13 @@
 """A check reads each value as the game does."""
+import os
+import re
+import subprocess
+import time
+from pathlib import Path
+
 import pytest
 
-from harness import CHECK_FAILED
+from harness import BIN, CHECK_FAILED
 from workshop import Workshop, world
 
 GAME = world("std::vector<Unit> units{{0x9e3779b97f4a7c15, 3, 100}, {42, 3, 100}};", """
@@ -48,3 +54,39 @@ def test_a_large_id_is_printed_and_packed_as_any_other(shop, file):
     assert shop.json("find", file, *check)["original"]["check"]["notes"] == [
         f"step 1: {number} % {number:x} {number:22}|{number} 1.1e+19 -1",
         f"step 1: 0xffffffffffffffff '  ]] 0xffffffffffffffff {2**64 - 1}"]
+
+
+@pytest.fixture(scope="module")
+def hero(shop):
+    return shop.play(shop.build(world("""
+        char anim[16] = "running";
+        int ammo = 5, *held = &ammo, **held_twice = &held, *slots = new int[3]{1, 1, 1};
+        Phase phase = Phase::kPlaying;
+        const Phase& match = phase;
+        std::string name = "ana", *leader = &name;""", """
+        if (n == 70) strcpy(anim, "dead"), ammo = slots[2] = 0, phase = Phase::kOver, name = "bot";
+        """, "enum class Phase { kPlaying, kOver };", ["cstring"])), 100)
+
+
+@pytest.mark.parametrize("condition", [
+    'w.anim ~= "dead"', "w.held ~= 0", "w.held_twice ~= 0", 'w.match ~= "kOver"',
+    'w.leader ~= "bot"', "w.held[0] ~= 0", "w.slots[2] ~= 0"])
+def test_a_text_ends_at_its_zero_and_a_pointer_is_what_it_points_to(shop, hero, condition):
+    found = shop.json("find", hero, *shop.check(f"expect({condition})"), code=CHECK_FAILED)
+    assert found["step"] == 70
+
+
+def test_indexing_a_large_map_keeps_to_a_checks_memory(shop):
+    game = world("std::map<int, int> healths;",
+                 "for (int i = 0; n == 1 && i < 100000; ++i) healths[i] = 100;", headers=["map"])
+    check = shop.check("""
+        if step.number == 0 then return collectgarbage("stop") end
+        for i = 0, 9 do expect(w.healths[i].second == 100) end""")
+    arguments = [BIN / "tickrec", "rerun", shop.play(shop.build(game), 600, lead=600), *check]
+    rerun = subprocess.Popen(arguments, env=shop.env, stdout=subprocess.DEVNULL)
+    while not (ended := os.wait4(rerun.pid, os.WNOHANG))[0]:
+        status = Path(f"/proc/{rerun.pid}/status").read_text()
+        if any(int(kib) > 512 << 10 for kib in re.findall(r"VmRSS:\s*(\d+)", status)):
+            rerun.kill()
+        time.sleep(0.05)
+    assert ended[1] == 0 and ended[2].ru_maxrss < 256 << 10

@@ -70,7 +70,7 @@ def test_state_that_is_neither_a_field_nor_a_plain_global_gets_its_past(desk, yo
 
 
 def test_a_new_constant_has_no_past(desk, old):
-    report = desk.json("rerun", old, "--build", miller("new_constant"))
+    report = desk.json("rerun", old, "--build", miller("new_constant"), "--from", 36100)
     assert (report["first_step"], report["started_afresh"]) == (36100, [])
 
 
@@ -81,19 +81,20 @@ def test_a_fix_that_the_patch_undoes_before_the_window_is_not_proved(desk, young
     assert "The patch did not play steps 1 to 36100." in desk.tickrec("prove", old, *patch).stdout
 
 
-def test_a_small_world_plays_its_whole_session_before_it_says_no_difference(desk):
-    file = desk.record("3000000", miller("original"), steps=3000).file
+@pytest.mark.parametrize("world_bytes", ["3000000", "20000000"])
+def test_a_world_plays_its_whole_session_before_it_says_no_difference(desk, world_bytes):
+    file = desk.record(world_bytes, miller("original"), steps=3000).file
     report = desk.json("rerun", file, "--build", miller("early_change"), code=DIFFERS)
     assert report["first_difference"]["step"] == 2500
     report = desk.json("rerun", file, "--build", miller("new_constant"))
     assert (report["first_step"], report["untried_steps"]) == (2900, [])
 
 
-def test_a_large_world_names_the_steps_that_the_patch_did_not_play(desk):
+def test_a_chosen_start_names_the_steps_that_the_patch_did_not_play(desk):
     case = [desk.record("20000000", miller("original"), steps=3000).file,
             "--build", miller("early_change")]
-    assert desk.json("rerun", *case)["untried_steps"] == [[31, 2900]]
-    assert desk.tickrec("rerun", *case).stdout == (
+    assert desk.json("rerun", *case, "--from", 2900)["untried_steps"] == [[31, 2900]]
+    assert desk.tickrec("rerun", *case, "--from", 2900).stdout == (
         "No difference in state or messages, in steps 2900 to 3000, from the recorded world of "
         "step 2900.\nThe patch did not play steps 31 to 2900. With --from 0 it plays them too.\n")
     report = desk.json("rerun", *case, "--from", 0, code=DIFFERS)

@@ -46,6 +46,10 @@ def test_what_ran_before_the_window_is_run_again(desk, early, late, variant, ste
 
 def test_a_patch_that_leaves_set_up_alone_starts_at_the_window(desk, late):
     assert desk.tickrec("rerun", late, "--build", gambler("original")).stdout == (
+        "No difference in state or messages, in steps 36100 to 36200.\n")
+    other = desk.folder / "other.so"
+    other.write_bytes(gambler("original").read_bytes().replace(b"extra draws:", b"other draws:"))
+    assert desk.tickrec("rerun", late, "--build", other, "--from", 36100).stdout == (
         "No difference in state or messages, in steps 36100 to 36200, from the recorded world of "
         "step 36100.\nThe patch did not play steps 31 to 36100. With --from 0 it plays them too.\n")
 

@@ -62,6 +62,9 @@ def test_a_batch_does_without_workers_and_never_blames_the_build_for_an_error(ma
     assert cluster.json("batch", mark, "--workers")["passed"] == 1
     cluster.tickrec("batch", mark, "--build", "missing.so", code=CANNOT_BE_TESTED)
     cluster.gateways[0].kill()
+    assert cluster.json("batch", mark, "--workers")["passed"] == 1
+    for recorder in cluster.recorders:
+        recorder.kill()
     cluster.tickrec("batch", mark, "--workers", code=CANNOT_BE_TESTED)
 
 

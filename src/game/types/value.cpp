@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "game/types/fingerprint.hpp"
 #include "game/types/locator.hpp"
 #include "game/types/path_check.hpp"
 #include "game/types/typed_world.hpp"
@@ -36,6 +37,8 @@ struct Value::Shared {
   TypedWorld world;
   std::optional<Locator> locator;
   std::deque<Type> arrays;  // That pointers start.
+  // Of containers that take a walk, and a word for each element. Many values may be of one.
+  std::map<std::pair<uint64_t, const Type*>, Elements> scattered;
 };
 
 Value::Value(const WorldView& world, const Type& type, uint64_t address)
@@ -55,8 +58,10 @@ bool Value::look_inside() {
   if (type.kind == Kind::kOptional) {
     if (elements_of(world, type, address_).count > 0) held = {type.element, address_};
   } else if (type.kind == Kind::kVariant) {
-    if (const Field* alternative = alternative_of(world, type, address_))
+    if (const Field* alternative = alternative_of(world, type, address_)) {
       held = {alternative->type, address_};
+      alternatives_ = mix(alternatives_, alternative - type.fields.data());
+    }
   } else if (type.is_pointer() && type.element != nullptr) {
     const uint64_t target = pointer_at(world, type, address_);
     if (type.element->kind == Kind::kLuaState && lua::Reader(world).is_state(target)) {
@@ -231,9 +236,21 @@ std::vector<Value::Named> Value::fields() const {
 }
 
 const Elements& Value::elements() const {
-  if (!elements_)
-    elements_ = std::make_shared<Elements>(elements_of(shared_->world, *type_, address_));
-  return *elements_;
+  if (elements_) return *elements_;
+  const std::pair place(address_, type_);
+  if (const auto known = shared_->scattered.find(place); known != shared_->scattered.end())
+    return known->second;
+  Elements found = elements_of(shared_->world, *type_, address_);
+  if (!found.scattered.empty()) return shared_->scattered[place] = std::move(found);
+  return *(elements_ = std::make_shared<Elements>(std::move(found)));
+}
+
+TypedWorld& Value::world() const { return shared_->world; }
+
+void Value::forget_step() const {
+  shared_->scattered.clear();
+  shared_->locator.reset();
+  shared_->world.blocks() = HeapBlocks(shared_->world);
 }
 
 uint64_t Value::size() const {

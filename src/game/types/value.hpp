@@ -12,6 +12,8 @@
 
 namespace tickrec::types {
 
+class TypedWorld;
+
 // A named part of a world. It reads the world when asked, and is valid until the game next runs.
 // An optional, a variant or a smart pointer that holds something stands for what it holds, an
 // object is of its own class, and a Lua state is its table of globals.
@@ -63,14 +65,22 @@ class Value {
   Json json(uint64_t most_values = 10'000) const;
   // Whether text() puts it in quotes.
   bool is_text() const;
+  // Of all that text() would show if it left nothing out, and of what it cannot show: an object's
+  // class, a variant's alternative and a function's code. Only for comparing one build's values.
+  uint64_t digest() const;
+
+  // Frees what it and its relatives have remembered of this step. They can still be read.
+  void forget_step() const;
 
  private:
   struct Shared;
+  class Digester;
 
   Value(std::shared_ptr<Shared> shared, const Type& type, uint64_t address);
   Value part(const Type& type, uint64_t address) const { return {shared_, type, address}; }
   Value part(lua::Value value) const;
   bool look_inside();
+  TypedWorld& world() const;
   const Elements& elements() const;
   std::vector<Named> globals(std::optional<std::string_view> wanted) const;
 
@@ -80,7 +90,8 @@ class Value {
   std::optional<lua::Value> lua_;
   std::optional<bool> bit_;  // Of a vector<bool>.
   bool is_root_ = false;
-  mutable std::shared_ptr<const Elements> elements_;
+  uint64_t alternatives_ = 0;  // A digest of those of the variants that it stands for.
+  mutable std::shared_ptr<const Elements> elements_;  // Only if they lie side by side.
 };
 
 }  // namespace tickrec::types

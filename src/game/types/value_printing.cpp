@@ -59,9 +59,6 @@ Json json_of_scalar(const Value& value) {
 // met again, as a smart pointer's target or a Lua table may be, is left out.
 class Printer {
  public:
-  explicit Printer(uint64_t most_values)
-      : deepest_(most_values == UINT64_MAX ? kDeepestWhole : kDeepest) {}
-
   template <typename Result, typename Leaf, typename Join>
   Result print(const Value& value, uint64_t& budget, const Leaf& leaf, const Join& join) {
     try {
@@ -72,7 +69,7 @@ class Printer {
         return leaf(value);
       }
       const std::pair place(value.address(), &value.type());
-      if (holders_.size() > (budget == 0 ? kDeepestUnpaid : deepest_) ||
+      if (holders_.size() > (budget == 0 ? kDeepestUnpaid : kDeepest) ||
           std::ranges::count(holders_, place) > 0 ||
           (value.form() == Value::Form::kTable && !tables_.insert(value.address()).second)) {
         return Result("...");
@@ -95,7 +92,6 @@ class Printer {
  private:
   static constexpr size_t kDeepest = 32;
   static constexpr size_t kDeepestUnpaid = 4;
-  static constexpr size_t kDeepestWhole = 1000;  // As the stack allows.
 
   // Each field gets a fair share of `budget`, so that one long list does not hide those after it.
   template <typename Result, typename Leaf, typename Join>
@@ -128,7 +124,6 @@ class Printer {
     }
   }
 
-  const size_t deepest_;
   std::vector<std::pair<uint64_t, const Type*>> holders_;
   std::set<uint64_t> tables_;
 };
@@ -154,11 +149,11 @@ Json join_json(bool is_list, Printer::Parts<Json> parts) {
 }  // namespace
 
 std::string Value::text(uint64_t most_values) const {
-  return Printer(most_values).print<std::string>(*this, most_values, text_of_scalar, join_texts);
+  return Printer().print<std::string>(*this, most_values, text_of_scalar, join_texts);
 }
 
 Json Value::json(uint64_t most_values) const {
-  return Printer(most_values).print<Json>(*this, most_values, json_of_scalar, join_json);
+  return Printer().print<Json>(*this, most_values, json_of_scalar, join_json);
 }
 
 }  // namespace tickrec::types

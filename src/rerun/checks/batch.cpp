@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "rerun/patch/whole_patch.hpp"
+
 namespace tickrec::rerun {
 namespace {
 
@@ -23,10 +25,33 @@ std::string failure_of(const Json& check) {
 Json full_report(Recording& recording, Trial trial) {
   trial.prove = true;
   Report report = run_trial(recording, trial);
-  if (!trial.check && !report.original.stop) report.proof.reset();
+  if (!trial.check && !report.original.stop) {
+    report.proof.reset();
+    doubt_untried_steps(recording, trial, report);
+  }
   Json json = to_json(report);
   json["text"] = to_text(report);
+  json["rules"] = kVerdictRules;
   return json;
+}
+
+std::vector<std::string> split_paths(std::string_view list) {
+  std::vector<std::string> paths;
+  std::string path;
+  int depth = 0;
+  bool is_quoted = false;
+  for (const char letter : list) {
+    if (letter == ',' && depth <= 0 && !is_quoted) {
+      paths.push_back(std::exchange(path, {}));
+      continue;
+    }
+    path += letter;
+    if (letter == '"') is_quoted = !is_quoted;
+    if (!is_quoted && std::string_view("<([{").find(letter) != list.npos) ++depth;
+    if (!is_quoted && std::string_view(">)]}").find(letter) != list.npos) --depth;
+  }
+  if (!path.empty()) paths.push_back(path);
+  return paths;
 }
 
 void Case::judge(Json new_report) {

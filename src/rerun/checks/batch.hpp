@@ -10,9 +10,15 @@
 // The results of running one build over many recordings.
 namespace tickrec::rerun {
 
+// Goes up whenever a release corrects its verdicts, so that a batch can do without older workers.
+constexpr int kVerdictRules = 1;
+
 // A trial's report as the API gives it: with its "text", and with a "proof" if there is a patch and
 // something to prove.
 Json full_report(Recording& recording, Trial trial);
+
+// The API's list of paths to ignore. A comma within brackets or quotes is part of a path.
+std::vector<std::string> split_paths(std::string_view list);
 
 struct Case {
   enum class Outcome : uint8_t {

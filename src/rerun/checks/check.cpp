@@ -92,7 +92,7 @@ void Check::run(lua_CFunction function, const void* argument, std::string_view o
 int Check::load(lua_State* lua) {
   const auto& source = *static_cast<const CheckSource*>(lua_touserdata(lua, 1));
   open_harmless_libraries(lua);
-  open_world_library(lua);
+  open_world_library(lua, source.lua);
   lua_register(lua, "expect", guarded<expect>);
   lua_register(lua, "note", guarded<note>);
   const std::string name = "@" + source.name;
@@ -111,7 +111,10 @@ int Check::load(lua_State* lua) {
 int Check::call_check(lua_State* lua) {
   const auto& sight = *static_cast<const Sight*>(lua_touserdata(lua, 1));
   lua_getglobal(lua, "check");
-  push_world_and_step(lua, sight);
+  // Lua may keep the last step's parts for long, since it does not know how much they hold.
+  std::optional<types::Value>& root = of(lua).root_;
+  if (root) root->forget_step();
+  push_world_and_step(lua, root.emplace(types::Value::root(sight.world)), sight);
   call_watched(lua, 2, 0);
   return 0;
 }

@@ -11,6 +11,8 @@ using types::Value;
 
 constexpr const char* kPartType = "tickrec.part";
 constexpr const char* kCurrentStep = "tickrec.step";
+constexpr const char* kSource = "tickrec.source";
+constexpr int kMostPointersToAScalar = 4;  // They may form a ring.
 
 // A struct, a list, a table or a pointer in the world, as Lua holds it.
 struct Part {
@@ -35,15 +37,45 @@ struct PushScalar {
   void operator()(const std::string& text) const { lua_pushlstring(lua, text.data(), text.size()); }
 };
 
-void push_value(lua_State* lua, const std::optional<Value>& value, lua_Integer step) {
-  if (!value) {
-    lua_pushnil(lua);
-  } else if (value->form() == Value::Form::kScalar) {
-    std::visit(PushScalar{lua}, value->scalar());
-  } else {
-    new (lua_newuserdatauv(lua, sizeof(Part), 0)) Part{*value, step};
-    luaL_setmetatable(lua, kPartType);
+void push_part(lua_State* lua, const Value& value, lua_Integer step) {
+  new (lua_newuserdatauv(lua, sizeof(Part), 0)) Part{value, step};
+  luaL_setmetatable(lua, kPartType);
+}
+
+// Lua would find no object equal to a number or a text, so a pointer to one must be that itself.
+std::optional<Value> scalar_behind(Value value) {
+  for (int links = 0; links < kMostPointersToAScalar && value.form() == Value::Form::kPointer;
+       ++links) {
+    const types::Type* const element = value.type().element;
+    if (element == nullptr || element->kind == types::Kind::kStruct) break;
+    value = value.target();
   }
+  return value.form() == Value::Form::kScalar ? std::optional(value) : std::nullopt;
+}
+
+void push_value(lua_State* lua, const std::optional<Value>& value, lua_Integer step) {
+  if (!value) return lua_pushnil(lua);
+  const std::optional<Value> leaf = scalar_behind(*value);
+  if (!leaf) return push_part(lua, *value, step);
+  types::Scalar scalar = leaf->scalar();
+  if (leaf->type().kind == types::Kind::kText) {
+    std::string& text = std::get<std::string>(scalar);
+    text.resize(std::min(text.find('\0'), text.size()));
+  }
+  std::visit(PushScalar{lua}, scalar);
+}
+
+// A pointer to a number may as well start a short array. Only the check can say, by indexing it.
+bool is_indexed_by_check(lua_State* lua, std::string_view name) {
+  lua_getfield(lua, LUA_REGISTRYINDEX, kSource);
+  const std::string_view source = lua_tostring(lua, -1);
+  lua_pop(lua, 1);
+  const std::string field = fmt::format(".{}", name);
+  for (size_t at = source.find(field); at != source.npos; at = source.find(field, at + 1)) {
+    const size_t next = source.find_first_not_of(" \t", at + field.size());
+    if (next != source.npos && source[next] == '[') return true;
+  }
+  return false;
 }
 
 const Part& first_argument(lua_State* lua) {
@@ -72,7 +104,12 @@ int index_part(lua_State* lua) {
   const std::optional<Value> field = part.value.field(name);
   // A misspelt field must not read as nil. This throws, and lists the fields that there are.
   if (!field) part.value.check_path(name);
-  push_value(lua, field, part.step);
+  if (field && field->form() == Value::Form::kPointer && scalar_behind(*field) &&
+      is_indexed_by_check(lua, name)) {
+    push_part(lua, *field, part.step);
+  } else {
+    push_value(lua, field, part.step);
+  }
   return 1;
 }
 
@@ -178,7 +215,9 @@ void set_list(lua_State* lua, const char* name, const std::vector<Item>& items) 
 
 }  // namespace
 
-void open_world_library(lua_State* lua) {
+void open_world_library(lua_State* lua, const std::string& source) {
+  lua_pushstring(lua, source.c_str());
+  lua_setfield(lua, LUA_REGISTRYINDEX, kSource);
   constexpr luaL_Reg kMethods[] = {{"__index", guarded<index_part>},
                                    {"__gc", destroy_part},
                                    {"__len", guarded<length_of_part>},
@@ -196,11 +235,11 @@ void open_world_library(lua_State* lua) {
   lua_register(lua, "ipairs", guarded<each>);
 }
 
-void push_world_and_step(lua_State* lua, const Sight& sight) {
+void push_world_and_step(lua_State* lua, const Value& root, const Sight& sight) {
   const auto step = static_cast<lua_Integer>(sight.record.step.number());
   lua_pushinteger(lua, step);
   lua_setfield(lua, LUA_REGISTRYINDEX, kCurrentStep);
-  push_value(lua, Value::root(sight.world), step);
+  push_value(lua, root, step);
 
   lua_createtable(lua, 0, 3);
   set_field(lua, "number", step);

@@ -8,12 +8,12 @@
 // How a check sees a step. Lua is built as C++ here, so its errors unwind like any exception.
 namespace tickrec::rerun {
 
-// Defines the type of the world's parts, and the function each().
-void open_world_library(lua_State* lua);
+// Defines the type of the world's parts, and the function each(), for a check of this source.
+void open_world_library(lua_State* lua, const std::string& source);
 
 // Pushes the world, and then the step. Parts of the world that were pushed earlier can no longer be
 // read, since they would show this step's values and not the ones that the check meant to keep.
-void push_world_and_step(lua_State* lua, const Sight& sight);
+void push_world_and_step(lua_State* lua, const types::Value& root, const Sight& sight);
 
 // lua_call(), which the watchdog may abandon.
 inline void call_watched(lua_State* lua, int arguments, int results) {

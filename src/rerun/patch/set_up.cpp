@@ -3,7 +3,6 @@
 #include "base/readings.hpp"
 #include "base/text.hpp"
 #include "game/hand_over/settings.hpp"
-#include "game/types/heap_blocks.hpp"
 #include "rerun/patch/assets.hpp"
 #include "rerun/patch/rehearsal.hpp"
 #include "sdk/capture/threads.hpp"
@@ -16,12 +15,6 @@ using ingame::kWorldAddress;
 
 // A room's first second is always tried, as set-up. It costs the reference room 60 ms.
 constexpr uint64_t kSetUpSteps = 30;
-// If the window shows no difference, a world with no more in use plays its whole session.
-constexpr uint64_t kSmallWorldBytes = 4 << 20;
-// A larger one takes longer to step. It plays this many steps, divided by the bytes in use, which
-// is not worth opening two more rooms for if it is under the second figure.
-constexpr uint64_t kEarlierStepsBudget = 2'000'000'000;
-constexpr uint64_t kFewestEarlierSteps = 4 * kSetUpSteps;
 
 // The original is mimicked where it can be, and its steps need not be the live room's.
 ReplayOptions options_for(const Trial& trial) {
@@ -87,14 +80,6 @@ std::deque<StepRecord> idle_steps(Recording& recording, Step last) {
   for (Step step(1); step <= last; ++step)
     idle.push_back({.step = step, .readings = clock_after(clock, step_us * std::ssize(idle))});
   return idle;
-}
-
-uint64_t bytes_in_use(const types::WorldView& world) {
-  uint64_t bytes = world.program().definition().globals_bytes + world.header().saved_bytes;
-  if (world.program().definition().owns_its_memory) return bytes;
-  const types::HeapBlocks blocks(world);
-  for (const auto& block : blocks.all()) bytes += block.size;
-  return bytes;
 }
 
 }  // namespace
@@ -228,7 +213,7 @@ std::optional<Departure> SetUpTest::departure_with_statics_rebuilt(
 }
 
 // For a change such as the health of a monster of which none is spawned in the window. The window
-// is played too, where that is cheap, since a file that only the patch writes shows no sooner than
+// is played too, since a file that only the patch writes shows no sooner than
 // the step that reads it. Leaves in the report the steps that are still untried.
 std::optional<Departure> SetUpTest::try_earlier_steps(const NewRooms& rooms, Report& report) const {
   if (rooms.departure) return rooms.departure;
@@ -237,20 +222,23 @@ std::optional<Departure> SetUpTest::try_earlier_steps(const NewRooms& rooms, Rep
     report.untried = last < first ? std::optional(StepRange{last + 1, first}) : std::nullopt;
   };
   if (has_first_steps_) note_agreement(Step(kSetUpSteps));
+  if (*trial_.patched == handed_over_.library) {
+    note_agreement(first);
+    return std::nullopt;
+  }
   if (trial_.first_step_is_chosen || !can_replay_from_step_0(recording_, trial_.steps.last))
     return std::nullopt;
-  const uint64_t bytes = bytes_in_use({*handed_over_.program, handed_over_.world.file->view()});
-  const uint64_t affordable = kEarlierStepsBudget / (bytes + 1);
-  if (affordable < kFewestEarlierSteps) return std::nullopt;
-  const Step last =
-      bytes <= kSmallWorldBytes ? trial_.steps.last : std::min(trial_.steps.last, Step(affordable));
+  const Step last = trial_.steps.last;
   auto log = read_first_steps(recording_, last);
   if (!log) return std::nullopt;
   note_agreement(last);
   NewRoom room{session_.seed(), handed_over_.library, LogCursor(*std::move(log)),
                handed_over_.program};
   Replay original(session_, std::move(room), last, options_for(trial_), &*trial_.patched);
-  return first_departure(original, *trial_.patched, trial_.ignored_paths);
+  return first_departure(original, *trial_.patched, trial_.ignored_paths, [&](Step step) {
+    if (trial_.progress) trial_.progress(step, {Step(0), last});
+    return true;
+  });
 }
 
 }  // namespace tickrec::rerun

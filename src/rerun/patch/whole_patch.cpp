@@ -26,4 +26,18 @@ Report run_whole_patch(Recording& recording, const Trial& trial, StageTimes& sta
   return report;
 }
 
+void doubt_untried_steps(Recording& recording, const Trial& trial, Report& report) {
+  if (report.verdict() != Verdict::kIdentical || !report.untried || trial.first_step_is_chosen ||
+      trial.player.afresh || recording.is_an_excerpt())
+    return;
+  const bool is_kept = recording.reaches({Step(0), report.steps.last});
+  report.doubt = {
+      fmt::format(
+          "the patch changes nothing in {}, but it has not played {}, and may change those.",
+          report.steps, *report.untried),
+      fmt::format("{} With --from {} the verdict is on the later steps alone.",
+                  is_kept ? "With --from 0 it plays them too." : "They are not all in reach.",
+                  report.steps.first)};
+}
+
 }  // namespace tickrec::rerun

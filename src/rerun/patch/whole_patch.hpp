@@ -10,4 +10,8 @@ namespace tickrec::rerun {
 // and if not the report is inconclusive.
 Report run_whole_patch(Recording& recording, const Trial& trial, StageTimes& stage_times);
 
+// For a comparison that is itself the answer. "No difference" is not said while earlier steps are
+// untried, unless the user or an export has chosen where the patch takes over.
+void doubt_untried_steps(Recording& recording, const Trial& trial, Report& report);
+
 }  // namespace tickrec::rerun

@@ -1,0 +1,32 @@
+"""A patch makes no difference only if it has played the steps before the window too."""
+import pytest
+
+from harness import CANNOT_BE_TESTED, DIFFERS, INCONCLUSIVE
+from workshop import Workshop, edited, world
+
+BOSS = world("int hp = 0; /* more */", "if (n == 200) hp = 500;", headers=["vector"])
+
+
+@pytest.fixture
+def shop(tmp_path):
+    return Workshop(tmp_path)
+
+
+def test_a_large_world_is_played_from_step_0(shop):
+    game = edited(BOSS, "/* more */", "std::vector<char> land = std::vector<char>(40 << 20, 1);")
+    original, patch = shop.build_all(game, edited(game, "500", "900"))
+    report = shop.json("rerun", shop.play(original, 900), "--build", patch, code=DIFFERS)
+    assert report["first_difference"]["step"] == 200
+
+
+def test_a_late_mark_is_inconclusive_unless_its_steps_were_chosen(shop):
+    original, patch = shop.build_all(BOSS, edited(BOSS, "500", "900"))
+    file = shop.play(original, 37000)
+    report = shop.json("rerun", file, "--build", patch, code=INCONCLUSIVE)
+    assert "--from 0" in report["advice"] and "--from 36700" in report["advice"]
+    shop.tickrec("batch", file, "--build", patch, code=CANNOT_BE_TESTED)
+    shop.tickrec("rerun", file, "--build", patch, "--from", 0, code=DIFFERS)
+    shop.tickrec("rerun", file, "--build", patch, "--from", 36700)
+    shop.tickrec("rerun", file, "--build", original)
+    shop.tickrec("export", file, "-o", shop.folder / "late.tickrec")
+    shop.tickrec("batch", shop.folder / "late.tickrec", "--build", patch)

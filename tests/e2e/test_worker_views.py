@@ -1,0 +1,104 @@
+"""A worker shows what the commands show, and stops work that nobody waits for."""
+import http.client
+import json
+
+import pytest
+
+from harness import BIN, OK, Program, wait_until
+from recordings import wait_until_kept
+from test_api import Client
+from workshop import Workshop, edited, mark_in, world
+
+COUNTER = world("int steps = 0, hp = 100;", "++steps; if (n == 60) hp -= 10;")
+
+
+@pytest.fixture
+def shop(tmp_path):
+    return Workshop(tmp_path)
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(recorders=3, gateways=1, workers=1)
+
+
+def verified_mark(cluster, game, steps=100):
+    mark = mark_in(cluster, game, steps, lead=steps)
+    wait_until(lambda: cluster.json("show", mark)["proof"] == "verified", "it is verified")
+    return mark
+
+
+def send(api, method, view, body=None):
+    api.connection.request(method, f"/api/v1/{view}", body,
+                           {"Authorization": f"Bearer {api.token}"})
+
+
+@pytest.mark.parametrize("fault, first_undrawn", [
+    ("if (steps > 50) *nowhere = 1;", 51), ("*nowhere = 1;", 0),
+    ("if (steps > 50) const_cast<int&>(hp) = 0;", 51)])
+def test_a_fault_in_draw_is_not_blamed_on_a_step(shop, cluster, fault, first_undrawn):
+    draw = f"void draw() const {{ tickrec::draw::circle(1, 1, 1, 0xff); {fault} }}"
+    game = edited(COUNTER, "int steps", f"{draw} volatile int* nowhere = nullptr; int steps")
+    views, api = f"marks/{verified_mark(cluster, shop.build(game))}/rerun", Client(cluster)
+    seen = api.json("GET", f"{views}/inspect?path=steps&step=100")
+    assert (seen["value"], seen["stopped"]) == (100, None)
+    film = api.json("GET", f"{views}/frames?step=0&count=101")
+    assert f"`draw` fails, so there are no shapes from step {first_undrawn} on" in film["stopped"]
+    assert sum(bool(one["shapes"] or one["shared"]) for one in film["frames"]) == first_undrawn
+
+
+def test_a_patched_world_is_not_called_verified(shop, cluster):
+    original, patch = shop.build_all(COUNTER, edited(COUNTER, "-= 10", "-= 5"))
+    views, api = f"marks/{verified_mark(cluster, original)}/rerun", Client(cluster)
+    assert api.json("GET", f"{views}/inspect?path=hp")["verified"]
+    send(api, "POST", f"{views}/inspect?path=hp", patch.read_bytes())
+    seen = json.load(api.connection.getresponse())
+    assert (seen["value"], seen["verified"]) == (95, False)
+    changes = api.json("GET", f"{views}/history?path=hp&build={seen['build']}")["changes"]
+    assert not changes[-1]["verified"]
+
+
+def test_the_marked_step_is_inspected_though_the_window_goes_on(shop, cluster):
+    session = cluster.json("show", verified_mark(cluster, shop.build(COUNTER)))["session"]
+    wait_until_kept(cluster, session, 100)
+    mark = cluster.json("mark", session, "--step", 40, "--after", "1s")["id"]
+    wait_until(lambda: cluster.tickrec("show", mark, code=None).returncode == OK, "it is listed")
+    view, api = f"marks/{mark}/rerun/inspect?path=steps", Client(cluster)
+    assert api.json("GET", view)["value"] == cluster.json("inspect", mark, "steps")["value"] == 40
+    assert api.json("GET", f"{view}&to=60")["value"] == 60
+
+
+def test_a_path_to_ignore_may_have_a_comma(shop, cluster):
+    game = world("int hp = 100;", "Pool<int, 4>::made += 1; hp += 1;",
+                 "template <class T, int N> struct Pool { static inline int made = 0; };")
+    original, patch = shop.build_all(game, edited(game, "+= 1", "+= 2"))
+    mark, api = verified_mark(cluster, original), Client(cluster)
+    send(api, "POST", f"marks/{mark}/rerun/report?ignore=Pool%3Cint,%204%3E::made,hp",
+         patch.read_bytes())
+    assert json.load(api.connection.getresponse()).get("verdict") == "identical"
+    cluster.tickrec("batch", mark, "--workers", "--build", patch, "--ignore", "hp",
+                    "--ignore", "Pool<int, 4>::made")
+
+
+def test_a_worker_drops_a_rerun_whose_caller_has_gone(shop, cluster):
+    mark, worker = verified_mark(cluster, shop.build(COUNTER), 5000), cluster.workers[0]
+    slow = shop.check("for _ = 1, 5e7 do end expect(true)")
+    batch = Program(cluster.folder, "batch", [BIN / "tickrec", "batch", mark, "--workers", *slow],
+                    cluster.env)
+    wait_until(lambda: not worker.children(), "the worker is idle")
+    cluster.programs.append(batch.start())
+    wait_until(worker.children, "the worker has begun")
+    batch.kill()
+    wait_until(lambda: not worker.children(), "the worker has given up")
+
+
+def test_a_long_history_does_not_keep_a_worker_from_stopping(shop, cluster):
+    game = world("std::vector<Enemy> enemies{2000000}; int steps = 0;", "++steps;",
+                 "struct Enemy { int hp = 1; bool is_boss = false; };", ["vector"])
+    views, api = f"marks/{verified_mark(cluster, shop.build(game), 5000)}/rerun", Client(cluster)
+    api.json("GET", f"{views}/inspect?path=steps")
+    asker = Client(cluster)
+    send(asker, "GET", f"{views}/history?path=enemies")
+    api.connection = http.client.HTTPConnection(cluster.workers[0].http)
+    wait_until(lambda: "worker_running 1" in api.send("GET", "/metrics").text, "it has begun")
+    assert cluster.workers[0].stop() == 0
