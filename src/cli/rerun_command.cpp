@@ -87,10 +87,18 @@ struct Rerun {
   StepRange steps_to_serve(rerun::Recording& recording, StepRange steps) const {
     if (take_over) {
       const Step step =
-          target.choice.from ? steps.first : recording.one_step_of(steps, target.choice);
+          target.choice.from
+              ? steps.first
+              : recording.one_step_of(recording.finished_steps(target.choice), target.choice);
       return {step, step};
     }
-    return {steps.first, target.choice.to ? steps.last : recording.log_end_after(steps.first)};
+    if (target.choice.to) return steps;
+    // Each look reaches only so far.
+    for (Step reached = steps.first;;) {
+      const Step last = recording.log_end_after(reached);
+      if (last == reached || last > steps.last) return {steps.first, last};
+      reached = last;
+    }
   }
 
   // A take-over plays no recorded step, so its patch is tried on those that follow, or else
@@ -116,10 +124,8 @@ struct Rerun {
     }
     fmt::print(stderr, "{}", start.notes);
     const auto serving = take_over ? rerun::Serving::kTakeOver : rerun::Serving::kWatch;
-    setenv(room::kResumeVariable,
-           rerun::prepare_resume(recording, trial,
-                                 start.step == Step(0) ? start.step : trial.steps.first, serving)
-               .c_str(),
+    const Step from = trial.patched && start.step == Step(0) ? start.step : trial.steps.first;
+    setenv(room::kResumeVariable, rerun::prepare_resume(recording, trial, from, serving).c_str(),
            1);
     if (context.flags().contains("config"))
       setenv("TICKREC_CONFIG", context.settings().file.c_str(), 1);

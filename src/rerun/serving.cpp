@@ -1,19 +1,51 @@
 #include "rerun/serving.hpp"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 
 #include "base/files.hpp"
+#include "base/process.hpp"
 #include "sdk/room/resume.hpp"
 
 namespace tickrec::rerun {
 namespace {
 
-// By this process's number, so that the path also works for the server's own children.
-std::string leave_in_memory(const char* name, BytesView content) {
-  Fd file(memfd_create(name, 0), "make a memory file");
-  write_all(file.get(), content);
-  return fmt::format("/proc/{}/fd/{}", getpid(), file.release());
-}
+// Memory files that a server can open by name, even from a child that has closed its descriptors or
+// outlived it, as a daemon does. They belong to a process that ends once nobody has its input open.
+class LastingFiles {
+ public:
+  enum Which : uint8_t { kGame, kWorld, kResume, kCount };
+
+  LastingFiles() {
+    std::array<int, 2> ends{};
+    if (pipe(ends.data()) != 0) fail_errno("make a pipe");
+    const Fd input(ends[0]);  // The other end stays open, for the server to inherit.
+    const Fd nowhere(open("/dev/null", O_WRONLY | O_CLOEXEC), "open /dev/null");
+    ProcessOptions owner{.arguments = {"cat"},
+                         .fds = {{STDIN_FILENO, input.get()},
+                                 {STDOUT_FILENO, nowhere.get()},
+                                 {STDERR_FILENO, nowhere.get()}},
+                         .own_session = true};
+    for (int which = 0; which < kCount; ++which) {
+      files_.at(which) = Fd(memfd_create("tickrec-served", MFD_CLOEXEC), "make a memory file");
+      owner.fds[kFirstFd + which] = files_.at(which).get();
+    }
+    Process process(owner);
+    pid_ = process.pid();
+    process.detach();
+  }
+
+  // Returns its path.
+  std::string fill(Which which, BytesView content) const {
+    write_all(files_.at(which).get(), content);
+    return fmt::format("/proc/{}/fd/{}", pid_, kFirstFd + which);
+  }
+
+ private:
+  static constexpr int kFirstFd = STDERR_FILENO + 1;
+  std::array<Fd, kCount> files_;
+  pid_t pid_ = 0;
+};
 
 }  // namespace
 
@@ -29,9 +61,11 @@ std::string prepare_resume(Recording& recording, const Trial& trial, Step start,
   }
   const Replay& restored = patched ? *patched : original;
 
+  TICKREC_ASSERT(restored.step() == trial.steps.first);
+  const LastingFiles files;
   const format::SessionInfo& session = recording.session();
-  room::ResumePoint point{.game = leave_in_memory("game.so", restored.library()),
-                          .world_file = leave_in_memory("world", restored.world().world()),
+  room::ResumePoint point{.game = files.fill(LastingFiles::kGame, restored.library()),
+                          .world_file = files.fill(LastingFiles::kWorld, restored.world().world()),
                           .session = to_hex(session.id()),
                           .step = trial.steps.first,
                           .seed = session.seed(),
@@ -44,7 +78,7 @@ std::string prepare_resume(Recording& recording, const Trial& trial, Step start,
     if (patched) point.replay.back().hash.reset();
     log_cursor.forget_before(step);
   }
-  return leave_in_memory("resume", encode(point));
+  return files.fill(LastingFiles::kResume, encode(point));
 }
 
 }  // namespace tickrec::rerun

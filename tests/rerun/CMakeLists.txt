@@ -1,6 +1,6 @@
 # The game and server on which tests/e2e tries the commands that re-run something.
 foreach(variant original fixed calm wrong_fix pacifist shy talkative crashing quitting looping
-    stalling greedy prying)
+    stalling greeting greedy prying)
   tickrec_add_game(duel_${variant} SOURCES duel.cpp)
   string(TOUPPER ${variant} macro)
   target_compile_definitions(duel_${variant} PRIVATE ${macro})

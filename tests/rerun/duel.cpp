@@ -50,7 +50,11 @@ int unrecorded_number() {
 struct World {
   static uint64_t heap_bytes(std::string_view) { return 1 << 20; }
 
-  World(uint64_t, std::string_view config) : quirk(config) {}
+  World(uint64_t, std::string_view config) : quirk(config) {
+#ifdef GREETING
+    tickrec::send_message(1, "welcome");
+#endif
+  }
 
   void step(uint64_t number, tickrec::Actions actions) {
     wear_shields();

@@ -36,8 +36,9 @@ types::Differences SideBySide::compare() {
     if (message && !doubt) found.values.push_back(*message);
     if (message && doubt && !found.unsettled)
       found.unsettled = message->path + " is another, but " + *doubt;
-  } else if (original_.step() == Step(0) &&
+  } else if (original_.step() == Step(0) && original_.session().parent_session().empty() &&
              original_.record().messages != MessageDigest{theirs.digest()}) {
+    // A room that took its world over sent nothing at that step.
     found.values.push_back({"outgoing messages", "as logged", "others"});
   }
   return found;
