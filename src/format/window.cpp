@@ -280,4 +280,28 @@ StepRange window_of(const Hold& hold) {
   return plan_window(pieces, {asked.first, last}).runnable.value_or(guaranteed);
 }
 
+MarkWindow join_windows(std::vector<MarkWindow> windows) {
+  TICKREC_ASSERT(!windows.empty());
+  std::ranges::stable_sort(windows, std::greater(), [](const MarkWindow& window) {
+    return std::pair(!window.guaranteed.empty(), window.steps.count());
+  });
+  MarkWindow joined = windows.front();
+  for (const auto& [steps, guaranteed] : windows) {
+    if (guaranteed.empty() != joined.guaranteed.empty() || !steps.overlaps(joined.steps)) continue;
+    joined.steps = joined.steps.spanning(steps);
+    if (!guaranteed.empty() && guaranteed.overlaps(joined.guaranteed))
+      joined.guaranteed = joined.guaranteed.spanning(guaranteed);
+  }
+  return joined;
+}
+
+std::optional<MarkWindow> window_of(const std::vector<Hold>& holds) {
+  std::vector<MarkWindow> windows;
+  for (const Hold& hold : holds) {
+    if (is_window(hold.purpose())) windows.push_back({window_of(hold), to_range(hold.steps())});
+  }
+  if (windows.empty()) return std::nullopt;
+  return join_windows(std::move(windows));
+}
+
 }  // namespace tickrec::format

@@ -65,4 +65,15 @@ void withhold_guarantee(Hold& hold, const MarkInfo& mark);
 // The steps that a hold lets an engineer open, hashed or not (rule 9).
 StepRange window_of(const Hold& hold);
 
+// What one of a mark's window holds opens and promises, or what they all do.
+struct MarkWindow {
+  StepRange steps;
+  StepRange guaranteed;  // It may be empty.
+};
+// Widening only adds, so a mark's window is the union of its holds', and one that guarantees
+// nothing counts only if none does. There must be one.
+MarkWindow join_windows(std::vector<MarkWindow> windows);
+// Of those of `holds` that are windows. Nothing if none is.
+std::optional<MarkWindow> window_of(const std::vector<Hold>& holds);
+
 }  // namespace tickrec::format

@@ -46,6 +46,18 @@ TEST_F(Window, AHoldKeepsBothRunsOfAStepThatHungAndThenEnded) {
   EXPECT_THAT(objects, ElementsAre("stuck", "ended"));
 }
 
+TEST(MarkWindow, IsTheUnionOfTheHoldsThatGuaranteeSomething) {
+  const auto whole = [](uint64_t first, uint64_t last) {
+    return MarkWindow{steps(first, last), steps(first, last)};
+  };
+  const MarkWindow voided{steps(0, 900), steps(901, 900)};
+  const MarkWindow joined =
+      join_windows({whole(200, 300), voided, whole(50, 300), whole(200, 400)});
+  EXPECT_EQ(joined.steps, steps(50, 400));
+  EXPECT_EQ(joined.guaranteed, steps(50, 400));
+  EXPECT_EQ(join_windows({voided}).steps, voided.steps);
+}
+
 TEST_F(Window, AMarkJustAfterACheckpointKeepsItsLeadUp) {
   log(0, 199);
   for (const uint64_t step : {0, 60, 120}) base(step);

@@ -3,19 +3,13 @@
 #include <algorithm>
 #include <ranges>
 
+#include "gateway/mark_window.hpp"
 #include "protocol/void_proofs.hpp"
 
 namespace tickrec::gateway {
 namespace {
 
 using Summary = protocol::MarkSummary;
-
-// HELD here means only that it can be read.
-MarkState reach_of(const KnownHold& hold) {
-  if (std::ranges::any_of(hold.copies, &Copy::readable)) return Summary::HELD;
-  const auto silent = [](const Copy& copy) { return !copy.recorder->up(); };
-  return std::ranges::any_of(hold.copies, silent) ? Summary::UNREACHABLE : Summary::LOST;
-}
 
 std::string_view value_of(const format::Fact* fact) {
   return fact != nullptr ? std::string_view(fact->value()) : std::string_view();
@@ -73,7 +67,8 @@ const format::Tombstone* Mark::ending(const HoldId& hold) const {
 
 const KnownHold* Mark::window() const {
   const auto rank = [](const KnownHold& hold) {
-    return std::tuple(-reach_of(hold), hold.steps.count(), hold.copies.size(), hold.id);
+    return std::tuple(-reach_of(hold), !hold.guaranteed.empty(), hold.steps.count(),
+                      hold.copies.size(), hold.id);
   };
   const KnownHold* best = nullptr;
   for (const KnownHold& hold : holds) {
@@ -95,7 +90,8 @@ std::string_view Mark::fact(std::string_view key) const {
 }
 
 bool Mark::has_void_proof() const {
-  return protocol::is_void_proof(value_of(winning_fact("proof")),
+  return has_outgrown_its_proof(*this) ||
+         protocol::is_void_proof(value_of(winning_fact("proof")),
                                  value_of(winning_fact("proof_detail")));
 }
 
@@ -124,8 +120,9 @@ std::optional<MarkState> Mark::assess(unsigned copies) const {
   if (best == nullptr) return std::nullopt;
   if (reach_of(*best) != Summary::HELD) return reach_of(*best);
   // A hold that is out of reach matters only if it promised more than what is left.
+  const StepRange left = joined_window(*this).steps;
   const auto is_short = [&](const KnownHold& hold) {
-    const bool wider = hold.is_window() && hold.steps.count() > best->steps.count();
+    const bool wider = hold.is_window() && hold.steps.spanning(left) != left;
     return !hold.ended && !hold.being_made && (wider || reach_of(hold) == Summary::HELD) &&
            hold.spread().machines() < copies;
   };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/limits.hpp"
+#include "base/step_set.hpp"
 #include "base/text.hpp"
 #include "format/window.hpp"
 #include "protocol/fetcher.hpp"
@@ -28,6 +29,16 @@ void check_limits(const format::MarkInfo& mark) {
   for (const std::string& tag : mark.tags()) check_text("a tag", tag, limits::kNameBytes);
 }
 
+// The gateway that describes a session may be the one that is cut off, so it is left to the
+// recorders to say which steps are in reach.
+StepSet stored_steps(const protocol::SessionSummary& summary) {
+  StepSet stored;
+  for (const auto* ranges : {&summary.kept(), &summary.unreachable()}) {
+    for (const format::Steps& range : *ranges) stored.add(format::to_range(range));
+  }
+  return stored;
+}
+
 // Within the steps that the session has, or may yet have.
 StepRange steps_of(Window window, Step marked, const protocol::SessionSummary& summary) {
   const auto steps = [&](std::chrono::milliseconds time) -> uint64_t {
@@ -36,11 +47,8 @@ StepRange steps_of(Window window, Step marked, const protocol::SessionSummary& s
   };
   Step last = marked + steps(window.after);
   if (summary.streaming().empty()) {
-    Step end = marked;
-    for (const auto* ranges : {&summary.kept(), &summary.unreachable()}) {
-      for (const format::Steps& range : *ranges) end = std::max(end, Step(range.last()));
-    }
-    last = std::min(last, end);
+    const StepSet stored = stored_steps(summary);
+    last = std::min(last, stored.empty() ? marked : std::max(marked, stored.ranges().back().last));
   }
   const Step start(summary.session().first_step());
   return {std::max(marked - steps(window.before), std::min(start, marked)), last};
@@ -48,19 +56,27 @@ StepRange steps_of(Window window, Step marked, const protocol::SessionSummary& s
 
 // The last step of `asked` that a re-run can reach from the marked one.
 Step last_in_reach(StepRange asked, Step marked, const protocol::SessionSummary& summary) {
-  for (const format::Steps& kept : summary.kept()) {
-    if (format::to_range(kept).contains(marked)) return std::min(asked.last, Step(kept.last()));
+  const StepSet stored = stored_steps(summary);
+  for (const StepRange steps : stored.ranges()) {
+    if (steps.contains(marked)) return std::min(asked.last, steps.last);
   }
   return marked;
 }
 
-void note_missing_end(Hold& hold, StepRange asked, Step last) {
-  if (last == asked.last) return;
+// The first run in which the room met something that cannot be re-run, if that is after `marked`.
+const Piece* obstacle_after(Step marked, const std::vector<Piece>& pieces) {
+  const Piece* first = nullptr;
+  for (const Piece& run : pieces) {
+    if (run.obstacle().empty() || Step(run.obstacle_step()) <= marked) continue;
+    if (first == nullptr || run.obstacle_step() < first->obstacle_step()) first = &run;
+  }
+  return first;
+}
+
+void note_missing_end(Hold& hold, StepRange asked, const std::string& why) {
+  if (Step(hold.asked().last()) == asked.last) return;
   *hold.mutable_asked() = format::to_steps(asked);
-  hold.set_shortened(
-      fmt::format("{}{}the log breaks off after step {}, at a gap, or because the rest was evicted "
-                  "or is not recorded yet",
-                  hold.shortened(), hold.shortened().empty() ? "" : "; ", last));
+  hold.set_shortened(hold.shortened() + (hold.shortened().empty() ? "" : "; ") + why);
 }
 
 std::vector<os::Address> addresses_of(const LocateSteps::Reply& located) {
@@ -122,12 +138,13 @@ os::Task<Marked> MarkMaker::mark(std::string session, std::optional<Step> step,
   protocol::DescribeSession request;
   request.set_session(session);
   const protocol::SessionSummary summary = (co_await gateways_.call(request)).summary();
-  if (!step && summary.kept().empty()) {
+  const StepSet stored = stored_steps(summary);
+  if (!step && stored.empty()) {
     fail(Cause::kRefused, "no step of session {} can be restored now", session);
   }
   mark.set_id(host_.random.id<MarkId>().bytes());
   mark.set_session(summary.session().id());
-  mark.set_step(step ? step->number() : summary.kept().rbegin()->last());
+  mark.set_step((step ? *step : stored.ranges().back().last).number());
   mark.set_origin(format::MarkInfo::COMMAND);
   mark.set_made_unix_ms(host_.loop.unix_ms());
   const StepRange asked = steps_of(window, Step(mark.step()), summary);
@@ -145,24 +162,35 @@ os::Task<Marked> MarkMaker::widen(std::string mark, Window window) {
   const protocol::SessionSummary summary = (co_await gateways_.call(request)).summary();
   StepRange asked = steps_of(window, Step(info.step()), summary);
   Step last = last_in_reach(asked, Step(info.step()), summary);
-  // A mark's window is that of its widest hold, so the new one must take in the earlier ones.
-  for (const Hold& earlier : located.holds()) {
-    if (!format::is_window(earlier.purpose())) continue;
-    const StepRange steps = format::window_of(earlier);
-    asked = asked.spanning(steps);
-    last = std::max(last, steps.last);
+  // So that the answer names the whole of the mark's window.
+  const std::vector<Hold> earlier(located.holds().begin(), located.holds().end());
+  if (const std::optional<format::MarkWindow> kept = format::window_of(earlier)) {
+    asked = asked.spanning(kept->steps);
+    last = std::max(last, kept->steps.last);
   }
   co_return co_await hold(Hold::WIDENED, info, asked, last);
 }
 
 os::Task<Marked> MarkMaker::hold(Hold::Purpose purpose, format::MarkInfo mark, StepRange asked,
                                  Step last) {
-  const StepRange in_reach{asked.first, last};
+  StepRange in_reach{asked.first, last};
   LocateSteps request;
   request.set_session(to_hex(mark.session()));
   *request.mutable_steps() = format::to_steps(in_reach);
   const LocateSteps::Reply located = co_await gateways_.call(request);
   std::vector<Piece> pieces(located.pieces().begin(), located.pieces().end());
+
+  const Step marked_step(mark.step());
+  std::string why_it_ends = fmt::format(
+      "the log breaks off after step {}, at a gap, or because the rest was evicted or is not "
+      "recorded yet",
+      last);
+  if (const Piece* run = obstacle_after(marked_step, pieces);
+      run != nullptr && Step(run->obstacle_step()) <= last) {
+    in_reach.last = Step(run->obstacle_step()) - 1;
+    why_it_ends =
+        fmt::format("step {} cannot be re-run: {}", run->obstacle_step(), run->obstacle());
+  }
 
   Holder holder(host_, gateways_, copies_, located);
   for (int tries = 1;; ++tries) {
@@ -170,16 +198,20 @@ os::Task<Marked> MarkMaker::hold(Hold::Purpose purpose, format::MarkInfo mark, S
     if (!plan.whole() && located.silent_holders() > 0) {
       plan.shortfall += fmt::format(", but {} of its recorders cannot be heard; try again later",
                                     located.silent_holders());
-      if (!plan.runnable) throw Error(Cause::kUnavailable, plan.shortfall);
+      if (!plan.runnable || !plan.runnable->contains(marked_step))
+        throw Error(Cause::kUnavailable, plan.shortfall);
     } else if (tries > 1 && !plan.whole()) {
       plan.shortfall = "part of the window was just evicted: " + plan.shortfall;
     }
-    plan.guaranteed = plan.guaranteed_for(Step(mark.step()));
+    plan.guaranteed = plan.guaranteed_for(marked_step);
     Hold hold = format::hold_for(plan);
-    if (purpose == Hold::WIDENED && !plan.runnable->contains(Step(mark.step()))) {
-      fail(Cause::kRefused, "the mark cannot be widened that far: {}", plan.shortfall);
+    if (!plan.runnable->contains(marked_step)) {
+      fail(Cause::kRefused, "{}: {}",
+           purpose == Hold::WIDENED ? "the mark cannot be widened that far"
+                                    : fmt::format("step {} cannot be re-run", marked_step),
+           plan.shortfall);
     }
-    note_missing_end(hold, asked, last);
+    note_missing_end(hold, asked, why_it_ends);
     format::withhold_guarantee(hold, mark);
     hold.set_purpose(purpose);
     *hold.mutable_mark() = mark;

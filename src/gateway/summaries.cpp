@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "gateway/mark_window.hpp"
 #include "gateway/timing.hpp"
 #include "gateway/warnings.hpp"
 #include "protocol/calendar_note.hpp"
+#include "protocol/proof_steps.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -51,9 +53,10 @@ MarkSummary summarize(const Mark& mark) {
   summary.set_state(mark.state.value_or(MarkSummary::LOST));
   summary.set_bytes(bytes_of(mark));
   if (const KnownHold* window = mark.window()) {
-    *summary.mutable_steps() = format::to_steps(window->guaranteed);
-    *summary.mutable_window() = format::to_steps(window->steps);
-    *summary.mutable_asked() = format::to_steps(window->asked);
+    const auto [steps, guaranteed] = joined_window(mark);
+    *summary.mutable_steps() = format::to_steps(guaranteed);
+    *summary.mutable_window() = format::to_steps(steps);
+    *summary.mutable_asked() = format::to_steps(window->asked.spanning(steps));
     summary.set_shortened(window->shortened);
     add_holders(summary, *window);
   }
@@ -61,7 +64,8 @@ MarkSummary summarize(const Mark& mark) {
     if (is_edit(fact)) (*summary.mutable_facts())[fact.record.key()] = fact.record.value();
   }
   if (mark.has_void_proof()) {
-    for (const char* key : {"proof", "proof_detail"}) summary.mutable_facts()->erase(key);
+    for (const char* key : {"proof", "proof_detail", protocol::kProofStepsKey})
+      summary.mutable_facts()->erase(key);
   }
   if (mark.release() != nullptr) *summary.mutable_release() = *mark.release();
   return summary;

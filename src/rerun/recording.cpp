@@ -50,17 +50,12 @@ void Recording::add_arriving_shortcut(const format::Piece& shortcut) {
 
 StepRange Recording::window() const {
   TICKREC_ASSERT(mark() != nullptr);
-  std::optional<StepRange> widest;
-  for (const format::Hold& hold : holds_) {
-    if (!format::is_window(hold.purpose())) continue;
-    const StepRange steps = format::window_of(hold);
-    if (!widest || steps.count() > widest->count()) widest = steps;
-  }
-  if (!widest) {
+  const std::optional<format::MarkWindow> window = format::window_of(holds_);
+  if (!window) {
     fail(Cause::kUnavailable, "no recorder that holds the window of mark {} is in reach",
          MarkId(mark()->id()));
   }
-  return *widest;
+  return window->steps;
 }
 
 StepRange Recording::steps(const StepChoice& choice) {

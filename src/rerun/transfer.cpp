@@ -87,6 +87,7 @@ Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copie
   Imported imported{host.random.id<MarkId>()};
   protocol::HoldOrder order{.copies = copies,
                             .more = protocol::placed_by(cluster.gateways, file.session())};
+  std::vector<Hold> held;
   for (Hold& hold : holds_to_move(file, Extent::kEverything)) {
     hold.mutable_mark()->set_id(imported.mark.bytes());
     hold.mutable_mark()->clear_salt();
@@ -97,9 +98,8 @@ Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copie
     const protocol::HoldResult result =
         cluster.real.run(protocol::hold_or_withdraw(object_sender, order));
     if (result.held()) {
-      const StepRange steps = format::window_of(hold);
-      if (is_first || (is_window(hold) && steps.count() > imported.window.count()))
-        imported.window = steps;
+      held.push_back(hold);
+      imported.window = format::window_of(held).value().steps;
       continue;
     }
     if (is_first) result.require_held();

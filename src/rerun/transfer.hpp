@@ -13,7 +13,7 @@ uint64_t export_mark(Recording& recording, Extent extent, const std::filesystem:
 
 struct Imported {
   MarkId mark;                        // A new id: the old one may have been released for good.
-  StepRange window;                   // The widest that is held, which may be less than the file's.
+  StepRange window;                   // What is held, which may be less than the file's.
   std::vector<std::string> problems;  // With all but the window, whose failure is thrown.
 };
 // Holds the file's mark on `copies` recorders.

@@ -4,6 +4,7 @@
 #include "base/log.hpp"
 #include "gateway/mark_maker.hpp"
 #include "protocol/newer_format.hpp"
+#include "protocol/proof_steps.hpp"
 
 namespace tickrec::worker {
 namespace {
@@ -68,7 +69,8 @@ void Prover::take(const protocol::Enlist::Reply& offer) {
     return true;
   };
   for (const Bytes& mark : offer.unproved()) {
-    if (marks_.size() < kMostWaiting && is_new(mark)) marks_.emplace_back(mark);
+    if (marks_.size() < kMostWaiting && std::ranges::count(marks_, MarkId(mark)) == 0)
+      marks_.emplace_back(mark);
   }
   for (const auto& sample : offer.samples()) {
     const Bytes& build = sample.session().build();
@@ -88,7 +90,8 @@ os::Task<> Prover::prove_waiting_marks() {
       explaining_.spawn(explain_later(mark));
     if (!proved) {
       log::warning("mark not proved", "mark", mark, "error", proved.error().what());
-      std::erase(recent_, mark.bytes());
+      const std::lock_guard lock(begun_mutex_);
+      std::erase_if(begun_, [&](const auto& proof) { return proof.first == mark; });
     }
     if (marks_.empty()) hungry_.notify();
   }
@@ -103,12 +106,27 @@ os::Task<> Prover::explain_later(MarkId mark) {
   }
 }
 
+// Every gateway may offer a mark, and offers it again once it has been widened.
+bool Prover::is_first_to_begin(const MarkId& mark, StepRange window) {
+  const std::lock_guard lock(begun_mutex_);
+  if (std::ranges::count(begun_, std::pair(mark, window)) > 0) return false;
+  if (begun_.size() == kMostRemembered) begun_.pop_front();
+  begun_.emplace_back(mark, window);
+  return true;
+}
+
 // False if it diverged in fields that cannot be named yet.
 os::Task<bool> Prover::prove(MarkId mark, bool has_diverged) {
   Report report;
   bool has_detail = false;  // Of an earlier proof, which was void.
+  bool is_repeat = false;
+  bool is_widened = false;
   const auto job = [&](const Bench& bench) {
     const auto recording = ClusterRecording::of_mark(bench.cluster, mark.hex());
+    is_repeat = !has_diverged && !is_first_to_begin(mark, recording->window());
+    if (is_repeat) return;
+    is_widened =
+        std::ranges::count(recording->holds(), format::Hold::WIDENED, &format::Hold::purpose) > 0;
     has_detail = std::ranges::count(recording->facts(), "proof_detail", &format::Fact::key) > 0;
     report = rerun_quietly(*recording, recording->window(), bench);
     if (report.verdict() == Verdict::kIdentical && report.unverified.covers(report.steps))
@@ -117,6 +135,7 @@ os::Task<bool> Prover::prove(MarkId mark, bool has_diverged) {
   const os::Outcome<> ran = co_await os::attempt(jobs_.run(job));
   if (!ran && !would_happen_again(ran.error())) throw Error(ran.error());
 
+  if (is_repeat) co_return true;
   if (has_diverged && !report.from_live) co_return false;
 
   const bool verified = ran && report.verdict() == Verdict::kIdentical;
@@ -128,6 +147,8 @@ os::Task<bool> Prover::prove(MarkId mark, bool has_diverged) {
   facts["proof"] = proof;
   if (!verified) facts["proof_detail"] = as_detail(ran ? to_text(report) : ran.error().what());
   if (verified && has_detail) facts["proof_detail"] = "";
+  if (verified && is_widened)
+    facts[protocol::kProofStepsKey] = protocol::proof_steps_text(report.steps);
   co_await gateways_.call(edit);
   if (!has_diverged) ++(verified ? counts_.verified : ran ? counts_.diverged : counts_.failed);
   log::info("mark re-run", "mark", mark, "proof", proof);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <mutex>
 
 #include "os/scope.hpp"
 #include "protocol/gateway.pb.h"
@@ -35,6 +36,7 @@ class Prover {
 
  private:
   os::Task<> prove_waiting_marks();
+  bool is_first_to_begin(const MarkId& mark, StepRange window);
   os::Task<bool> prove(MarkId mark, bool has_diverged = false);
   os::Task<> explain_later(MarkId mark);
   os::Task<> sample_waiting_sessions();
@@ -46,7 +48,9 @@ class Prover {
   const unsigned copies_;
   std::deque<MarkId> marks_;
   std::deque<protocol::Enlist::Sample> samples_;
-  std::deque<Bytes> recent_;  // The marks and builds last taken, which every gateway may offer.
+  std::deque<Bytes> recent_;  // The builds last taken, which every gateway may offer.
+  std::mutex begun_mutex_;    // Jobs run on threads of their own.
+  std::deque<std::pair<MarkId, StepRange>> begun_;  // The latest proofs.
   std::deque<Bytes> sampled_;
   ProofCounts counts_;
   os::Signal offered_;

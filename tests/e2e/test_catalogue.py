@@ -28,7 +28,7 @@ def test_an_old_moment_is_marked_and_widened(cluster):
     room = Recorded(cluster)
     made = cluster.json("mark", room.session, "--step", 1000, "--before", "2s", "--tag", "bridge")
     assert (made["first_step"], made["last_step"], made["shortened"]) == (940, 1000, "")
-    assert found(cluster, "--tag", "bridge") == {made["id"]}
+    assert wait_until(lambda: found(cluster, "--tag", "bridge"), "it is listed") == {made["id"]}
 
     wider = cluster.json("mark", made["id"], "--before", "10min", "--after", "10min")
     assert (wider["id"], wider["first_step"], wider["last_step"]) == (made["id"], 0, 1500)
