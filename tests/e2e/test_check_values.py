@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BIN, CHECK_FAILED
+from harness import BIN, CHECK_FAILED, COULD_NOT_RUN
 from workshop import Workshop, world
 
 GAME = world("std::vector<Unit> units{{0x9e3779b97f4a7c15, 3, 100}, {42, 3, 100}};", """
@@ -90,3 +90,51 @@ def test_indexing_a_large_map_keeps_to_a_checks_memory(shop):
             rerun.kill()
         time.sleep(0.05)
     assert ended[1] == 0 and ended[2].ru_maxrss < 256 << 10
+
+
+@pytest.fixture(scope="module")
+def squad(shop):
+    return shop.play(shop.build(world("std::vector<Unit> units{3}; std::vector<int> hp{9, 9};", """
+        for (int i = 0; i < 3; ++i) {
+          Unit& other = units[n >= 70 && i == 2 ? 2 : (i + 1) % 3];
+          units[i].target = units[i].ally = &other;
+          units[i].named = &other;
+        }
+        if (n == 70) hp[0] = -5;""", """
+        struct Place { int x = 0; };
+        struct Entity { Place place; };
+        struct Named { int name = 0; };
+        struct Unit : Entity, Named { Entity* target; Named* named; Unit* ally; int rank = 4; };
+        """, ["vector"])), 100, lead=60)
+
+
+@pytest.mark.parametrize("body", [
+    "local seen = {} for _, u in each(w.units) do expect(not seen[u.ally]) seen[u.ally] = 1 end",
+    "local seen = {} for _, u in each(w.units) do seen[u.target] = 1 end expect(seen[w.units[0]])",
+    "for _, u in each(w.units) do expect(u.target ~= u and u.rank == 4 and u.place.x == 0) end",
+    "for _, u in each(w.units) do expect(u.named ~= u) end",
+    "expect(math.min(table.unpack(w.hp)) > 0 and select('#', table.unpack(w.hp)) == 2)"])
+def test_an_object_is_one_however_it_is_reached(shop, squad, body):
+    found = shop.json("find", squad, "--from", 40, *shop.check(body), code=CHECK_FAILED)
+    assert found["step"] == 70
+
+
+def test_an_array_behind_a_pointer_keeps_its_shape(shop):
+    game = world("""int (*grid)[8] = new int[10][8]{}, *row = new int[40]{}, *same = row;
+                    Unit* squad = new Unit[20]{};
+                    Entity* leader = squad;""", "grid[2][3] = row[30] = squad[7].rank = 5;",
+                 "struct Entity { int x; }; struct Unit : Entity { int rank, level, age; };")
+    check = shop.check("""local squad, leader = w.squad, w.leader
+        expect(w.grid[2][3] == 5 and w.row == w.same and w.row[30] == 5 and squad[7].rank == 5)""")
+    shop.tickrec("find", shop.play(shop.build(game), 20), "--from", 1, *check)
+
+
+def test_a_pointer_prints_as_a_path_and_its_target_as_a_value(shop, squad):
+    check = shop.check('expect(tostring(w.units[0].ally) == "&units[1]") '
+                       'expect(tostring(w.units[1]):find("rank: 4"))')
+    shop.tickrec("find", squad, "--from", 40, "--to", 60, *check)
+
+
+def test_an_object_that_is_kept_as_a_key_is_an_error(shop, squad):
+    check = shop.check("local u = w.units[0] expect(not last[u]) last[u] = 1", "local last = {}")
+    assert "as a key" in shop.tickrec("find", squad, *check, code=COULD_NOT_RUN).stderr

@@ -15,6 +15,8 @@ constexpr uint64_t kSourceBytes = 1 * limits::kMiB;
 constexpr size_t kMemoryBytes = 256 * limits::kMiB;
 constexpr int kSecondsPerStep = 5;
 constexpr int kInstructionsBetweenLooksAtTheClock = 100'000;
+// On average. A check that keeps more has its tables looked through less often.
+constexpr size_t kEntriesLookedAtInAStep = 1000;
 constexpr size_t kMessageBytes = 1000;
 
 void open_harmless_libraries(lua_State* lua) {
@@ -116,6 +118,9 @@ int Check::call_check(lua_State* lua) {
   if (root) root->forget_step();
   push_world_and_step(lua, root.emplace(types::Value::root(sight.world)), sight);
   call_watched(lua, 2, 0);
+  Check& check = of(lua);
+  if (check.step_ >= check.next_look_at_keys_)
+    check.next_look_at_keys_ = check.step_ + refuse_old_keys(lua) / kEntriesLookedAtInAStep;
   return 0;
 }
 

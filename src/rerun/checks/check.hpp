@@ -64,6 +64,7 @@ class Check {
   CheckResult result_;
   Step step_;
   std::optional<types::Value> root_;  // Of that step.
+  Step next_look_at_keys_;
   LuaMemory memory_;
   std::chrono::steady_clock::time_point deadline_;
   std::unique_ptr<lua_State, void (*)(lua_State*)> lua_;

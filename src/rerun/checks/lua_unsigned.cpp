@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/fmt.hpp"
+#include "rerun/checks/lua_plumbing.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -159,14 +160,6 @@ size_t token_length(std::string_view source) {
   return length;
 }
 
-// Calls Lua's own function, which is the upvalue, with all the arguments.
-int call_original(lua_State* lua) {
-  lua_pushvalue(lua, lua_upvalueindex(1));
-  lua_insert(lua, 1);
-  lua_call(lua, lua_gettop(lua) - 1, LUA_MULTRET);
-  return lua_gettop(lua);
-}
-
 void replace_by_bits(lua_State* lua, int argument) {
   lua_pushinteger(lua, static_cast<lua_Integer>(bits_argument(lua, argument)));
   lua_replace(lua, argument);
@@ -230,17 +223,6 @@ int unpack(lua_State* lua) {
   return lua_gettop(lua) - 1;
 }
 
-void adapt_string_library(lua_State* lua) {
-  lua_getglobal(lua, LUA_STRLIBNAME);
-  for (const auto& [name, function] :
-       {luaL_Reg{"format", format}, {"pack", pack}, {"unpack", unpack}}) {
-    lua_getfield(lua, -1, name);
-    lua_pushcclosure(lua, function, 1);
-    lua_setfield(lua, -2, name);
-  }
-  lua_pop(lua, 1);
-}
-
 }  // namespace
 
 void open_unsigned_library(lua_State* lua) {
@@ -269,14 +251,12 @@ void open_unsigned_library(lua_State* lua) {
   lua_setfield(lua, -2, "__metatable");
   lua_pop(lua, 1);
 
-  lua_newtable(lua);
-  lua_newtable(lua);
-  lua_pushliteral(lua, "v");
-  lua_setfield(lua, -2, "__mode");
-  lua_setmetatable(lua, -2);
+  push_weak_table(lua);
   lua_setfield(lua, LUA_REGISTRYINDEX, kObjectsByBits);
   lua_register(lua, kLiteralFunction, literal);
-  adapt_string_library(lua);
+  replace_function(lua, LUA_STRLIBNAME, "format", format);
+  replace_function(lua, LUA_STRLIBNAME, "pack", pack);
+  replace_function(lua, LUA_STRLIBNAME, "unpack", unpack);
 }
 
 std::string with_large_numerals(std::string_view source) {

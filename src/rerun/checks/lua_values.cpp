@@ -2,6 +2,9 @@
 
 #include "base/error.hpp"
 #include "game/loader/game.hpp"
+#include "rerun/checks/identity.hpp"
+#include "rerun/checks/lua_kept_keys.hpp"
+#include "rerun/checks/lua_plumbing.hpp"
 #include "rerun/checks/lua_unsigned.hpp"
 
 namespace tickrec::rerun {
@@ -11,13 +14,21 @@ using types::Value;
 
 constexpr const char* kPartType = "tickrec.part";
 constexpr const char* kCurrentStep = "tickrec.step";
+constexpr const char* kPartsOfThisStep = "tickrec.parts";
 constexpr const char* kSource = "tickrec.source";
 constexpr int kMostPointersToAScalar = 4;  // They may form a ring.
 
-// A struct, a list, a table or a pointer in the world, as Lua holds it.
+// A struct, a list or a table in the world, as Lua holds it. Lua keys a table by an object's
+// identity, so within a step there is one for each, whichever pointers have led to it.
 struct Part {
-  Value value;
+  Value object;                   // As the most derived class that it has been seen as.
+  std::optional<Value> pointer;   // To that class, if one has led to it. It may start an array.
+  std::optional<Value> shown_as;  // The pointer by which it was last reached, if it was.
   lua_Integer step;
+
+  const Value& as_list() const {
+    return pointer && object.form() == Value::Form::kStruct ? *pointer : object;
+  }
 };
 
 lua_Integer current_step(lua_State* lua) {
@@ -38,8 +49,27 @@ struct PushScalar {
 };
 
 void push_part(lua_State* lua, const Value& value, lua_Integer step) {
-  new (lua_newuserdatauv(lua, sizeof(Part), 0)) Part{value, step};
-  luaL_setmetatable(lua, kPartType);
+  const bool is_pointer = value.form() == Value::Form::kPointer;
+  // A pointer to a number is pushed only for its elements.
+  const Value target = object_of(value);
+  const Value& object =
+      target.form() == Value::Form::kScalar || target.form() == Value::Form::kPointer ? value
+                                                                                      : target;
+  const auto identity = static_cast<lua_Integer>(identity_of(object));
+  lua_getfield(lua, LUA_REGISTRYINDEX, kPartsOfThisStep);
+  if (lua_rawgeti(lua, -1, identity) == LUA_TNIL) {
+    lua_pop(lua, 1);
+    new (lua_newuserdatauv(lua, sizeof(Part), 0)) Part{object, std::nullopt, std::nullopt, step};
+    luaL_setmetatable(lua, kPartType);
+    lua_pushvalue(lua, -1);
+    lua_rawseti(lua, -3, identity);
+  }
+  lua_remove(lua, -2);
+  Part& part = *static_cast<Part*>(lua_touserdata(lua, -1));
+  if (object.type().bases.size() > part.object.type().bases.size()) part.object = object;
+  if (is_pointer && (!part.pointer || object.type().size == part.object.type().size))
+    part.pointer = value;
+  part.shown_as = is_pointer ? std::optional(value) : std::nullopt;
 }
 
 // Lua would find no object equal to a number or a text, so a pointer to one must be that itself.
@@ -89,21 +119,21 @@ const Part& first_argument(lua_State* lua) {
 
 const Part& list_argument(lua_State* lua) {
   const Part& part = first_argument(lua);
-  if (part.value.form() == Value::Form::kStruct) fail(Cause::kInvalid, "this is not a list");
+  if (part.as_list().form() == Value::Form::kStruct) fail(Cause::kInvalid, "this is not a list");
   return part;
 }
 
 int index_part(lua_State* lua) {
   if (const auto large = large_unsigned(lua, 2); large || lua_type(lua, 2) == LUA_TNUMBER) {
     const Part& list = list_argument(lua);
-    push_value(lua, list.value.element(large ? *large : luaL_checkinteger(lua, 2)), list.step);
+    push_value(lua, list.as_list().element(large ? *large : luaL_checkinteger(lua, 2)), list.step);
     return 1;
   }
   const Part& part = first_argument(lua);
   const char* const name = luaL_checkstring(lua, 2);
-  const std::optional<Value> field = part.value.field(name);
+  const std::optional<Value> field = part.object.field(name);
   // A misspelt field must not read as nil. This throws, and lists the fields that there are.
-  if (!field) part.value.check_path(name);
+  if (!field) part.object.check_path(name);
   if (field && field->form() == Value::Form::kPointer && scalar_behind(*field) &&
       is_indexed_by_check(lua, name)) {
     push_part(lua, *field, part.step);
@@ -114,25 +144,22 @@ int index_part(lua_State* lua) {
 }
 
 int length_of_part(lua_State* lua) {
-  lua_pushinteger(lua, static_cast<lua_Integer>(list_argument(lua).value.size()));
+  lua_pushinteger(lua, static_cast<lua_Integer>(list_argument(lua).as_list().size()));
   return 1;
 }
 
 int part_as_text(lua_State* lua) {
-  PushScalar{lua}(first_argument(lua).value.text());
+  const Part& part = first_argument(lua);
+  PushScalar{lua}(part.shown_as.value_or(part.object).text());
   return 1;
 }
 
-// A pointer is equal to what it points to.
 int are_same_part(lua_State* lua) {
-  const auto place_of = [lua](int argument) -> std::optional<std::pair<uint64_t, uint64_t>> {
-    const auto* part = static_cast<Part*>(luaL_testudata(lua, argument, kPartType));
-    if (part == nullptr) return std::nullopt;
-    const Value& value = part->value;
-    const Value place = value.form() == Value::Form::kPointer ? *value.element(0) : value;
-    return std::pair(place.address(), place.type().size);
-  };
-  lua_pushboolean(lua, static_cast<int>(place_of(1) == place_of(2)));
+  const auto* const one = static_cast<Part*>(luaL_testudata(lua, 1, kPartType));
+  const auto* const other = static_cast<Part*>(luaL_testudata(lua, 2, kPartType));
+  lua_pushboolean(
+      lua, static_cast<int>(one != nullptr && other != nullptr &&
+                            are_one_object(object_of(one->object), object_of(other->object))));
   return 1;
 }
 
@@ -146,9 +173,9 @@ int next_element(lua_State* lua) {
   lua_pushinteger(lua, index);
   if (lua_istable(lua, 1)) return lua_geti(lua, 1, index) == LUA_TNIL ? 0 : 2;
   const Part& list = list_argument(lua);
-  const bool is_table = list.value.form() == Value::Form::kTable;
-  if (!is_table && static_cast<uint64_t>(index) >= list.value.size()) return 0;
-  const std::optional<Value> element = list.value.element(index);
+  const bool is_table = list.as_list().form() == Value::Form::kTable;
+  if (!is_table && static_cast<uint64_t>(index) >= list.as_list().size()) return 0;
+  const std::optional<Value> element = list.as_list().element(index);
   push_value(lua, element, list.step);
   return element ? 2 : 0;
 }
@@ -156,11 +183,26 @@ int next_element(lua_State* lua) {
 // The world's lists start at 0, as paths do, and Lua's own at 1.
 int each(lua_State* lua) {
   const bool is_table =
-      lua_istable(lua, 1) || list_argument(lua).value.form() == Value::Form::kTable;
+      lua_istable(lua, 1) || list_argument(lua).as_list().form() == Value::Form::kTable;
   lua_pushcfunction(lua, guarded<next_element>);
   lua_pushvalue(lua, 1);
   lua_pushinteger(lua, is_table ? 0 : -1);
   return 3;
+}
+
+// table.unpack, whose own default would leave out element 0.
+int unpack(lua_State* lua) {
+  if (luaL_testudata(lua, 1, kPartType) != nullptr) {
+    const Value& list = list_argument(lua).as_list();
+    const lua_Integer start = list.form() == Value::Form::kTable ? 1 : 0;
+    const lua_Integer first = luaL_optinteger(lua, 2, start);
+    const lua_Integer last =
+        luaL_optinteger(lua, 3, start + static_cast<lua_Integer>(list.size()) - 1);
+    lua_settop(lua, 1);
+    lua_pushinteger(lua, first);
+    lua_pushinteger(lua, last);
+  }
+  return call_original(lua);
 }
 
 int next_pair(lua_State* lua) {
@@ -175,10 +217,10 @@ int next_pair(lua_State* lua) {
 // Of a game's Lua table, every key and its value, in the order of the keys.
 int pairs_of_part(lua_State* lua) {
   const Part& part = first_argument(lua);
-  if (part.value.form() != Value::Form::kTable) return each(lua);
+  if (part.object.form() != Value::Form::kTable) return each(lua);
   lua_newtable(lua);
   lua_Integer index = 0;
-  for (const auto& [key, value] : part.value.entries()) {
+  for (const auto& [key, value] : part.object.entries()) {
     push_value(lua, key, part.step);
     lua_rawseti(lua, -2, ++index);
     push_value(lua, value, part.step);
@@ -233,12 +275,26 @@ void open_world_library(lua_State* lua, const std::string& source) {
   lua_register(lua, "each", guarded<each>);
   // Lua's own would skip element 0 without a word.
   lua_register(lua, "ipairs", guarded<each>);
+  replace_function(lua, LUA_TABLIBNAME, "unpack", guarded<unpack>);
+}
+
+size_t refuse_old_keys(lua_State* lua) {
+  return visit_kept_keys(lua, [](lua_State* lua) {
+    const auto* const part = static_cast<Part*>(luaL_testudata(lua, -1, kPartType));
+    if (part == nullptr || part->step == current_step(lua)) return;
+    fail(Cause::kInvalid,
+         "a table has a part of the world of step {} as a key, which no later step can look up; "
+         "use its id or index instead",
+         part->step);
+  });
 }
 
 void push_world_and_step(lua_State* lua, const Value& root, const Sight& sight) {
   const auto step = static_cast<lua_Integer>(sight.record.step.number());
   lua_pushinteger(lua, step);
   lua_setfield(lua, LUA_REGISTRYINDEX, kCurrentStep);
+  push_weak_table(lua);
+  lua_setfield(lua, LUA_REGISTRYINDEX, kPartsOfThisStep);
   push_value(lua, root, step);
 
   lua_createtable(lua, 0, 3);

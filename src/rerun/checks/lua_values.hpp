@@ -15,6 +15,10 @@ void open_world_library(lua_State* lua, const std::string& source);
 // read, since they would show this step's values and not the ones that the check meant to keep.
 void push_world_and_step(lua_State* lua, const types::Value& root, const Sight& sight);
 
+// After a step. Throws kInvalid if the check keeps a table that has an earlier step's part as a
+// key. Returns how many entries it has looked at.
+size_t refuse_old_keys(lua_State* lua);
+
 // lua_call(), which the watchdog may abandon.
 inline void call_watched(lua_State* lua, int arguments, int results) {
   const Abandonable yes(true);

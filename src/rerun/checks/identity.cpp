@@ -1,0 +1,49 @@
+#include "rerun/checks/identity.hpp"
+
+#include <algorithm>
+
+#include "game/types/fingerprint.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using types::Value;
+
+bool has_base(const Value& derived, const Value& base) {
+  return std::ranges::any_of(derived.type().bases, [&](const types::Field& one) {
+    return derived.address() + one.offset == base.address() && one.type->name == base.type().name;
+  });
+}
+
+}  // namespace
+
+Value object_of(const Value& value) {
+  if (value.form() != Value::Form::kPointer) return value;
+  const types::Type* const element = value.type().element;
+  Value target = value.target();
+  const bool starts_an_array = target.form() == Value::Form::kList &&
+                               target.type().element == element &&
+                               element->kind == types::Kind::kStruct;
+  return starts_an_array ? target.element(0).value_or(target) : target;
+}
+
+uint64_t identity_of(const Value& object) {
+  const types::Type* type = &object.type();
+  for (const types::Field& base : object.type().bases) {
+    if (base.offset == 0 && !base.type->fields.empty() &&
+        base.type->bases.size() < type->bases.size())
+      type = base.type;
+  }
+  const std::hash<std::string_view> hash;
+  uint64_t identity = types::mix(object.address(), static_cast<uint64_t>(type->kind));
+  identity = types::mix(types::mix(identity, type->size), hash(type->name));
+  if (!type->fields.empty()) return types::mix(identity, hash(type->fields.front().name));
+  return types::mix(identity, type->element != nullptr ? type->element->size : 0);
+}
+
+bool are_one_object(const Value& one, const Value& other) {
+  return (one.address() == other.address() && one.type().size == other.type().size) ||
+         has_base(one, other) || has_base(other, one);
+}
+
+}  // namespace tickrec::rerun

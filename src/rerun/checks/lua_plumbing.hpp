@@ -1,0 +1,34 @@
+#pragma once
+
+#include <lua.hpp>
+
+namespace tickrec::rerun {
+
+// A table that does not keep its values alive.
+inline void push_weak_table(lua_State* lua) {
+  lua_newtable(lua);
+  lua_createtable(lua, 0, 1);
+  lua_pushliteral(lua, "v");
+  lua_setfield(lua, -2, "__mode");
+  lua_setmetatable(lua, -2);
+}
+
+// Puts `function` in the place of one of a library's, which it can reach by call_original().
+inline void replace_function(lua_State* lua, const char* library, const char* name,
+                             lua_CFunction function) {
+  lua_getglobal(lua, library);
+  lua_getfield(lua, -1, name);
+  lua_pushcclosure(lua, function, 1);
+  lua_setfield(lua, -2, name);
+  lua_pop(lua, 1);
+}
+
+// With all that is on the stack. Returns the number of results.
+inline int call_original(lua_State* lua) {
+  lua_pushvalue(lua, lua_upvalueindex(1));
+  lua_insert(lua, 1);
+  lua_call(lua, lua_gettop(lua) - 1, LUA_MULTRET);
+  return lua_gettop(lua);
+}
+
+}  // namespace tickrec::rerun
