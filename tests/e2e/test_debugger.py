@@ -1,6 +1,8 @@
 """gdb attaches to a running room that has write marks, and works as on any program."""
+import os
 import re
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -19,13 +21,17 @@ def has_marks(room):
 
 
 def debug(room, folder, *commands):
-    """Returns what gdb printed, or skips the test where attaching is not allowed."""
-    done = run("gdb", "-nx", "-batch", "-p", room.process.pid, *[f"-ex={c}" for c in commands],
-               env=clean_environment(folder), code=None)
+    """Returns what gdb printed once attached, or skips the test where that is not allowed."""
+    done = run("gdb", "-nx", "-batch", "-p", room.process.pid, r"-ex=echo ATTACHED\n",
+               *[f"-ex={c}" for c in commands], env=clean_environment(folder), code=None)
     if "ptrace: Operation not permitted" in done.stderr:
         pytest.skip("this machine lets no debugger attach")
     assert done.returncode == 0, done.stderr
-    return done.stdout
+    attaching, attached = done.stdout.split("ATTACHED\n")
+    # The kernel stops a program for gdb at whichever signal it takes next. If that is the timer's,
+    # gdb names it, as it does for any program with a timer, and passes it on.
+    assert set(re.findall(r"received signal (\w+)", attaching)) <= {"SIGVTALRM"}
+    return attached
 
 
 # A paced room is nearly always between steps, and an unpaced one within a step.
@@ -60,3 +66,34 @@ def test_a_breakpoint_is_hit_in_the_step_whose_parallel_loop_was_stopped(shared_
                     "continue", "delete", "next", "detach")
     assert "hit Breakpoint 1" in printed
     room.wait_for("answer")
+
+
+# The timer's signal is blocked in its handler, and nowhere else.
+STOP_AS_THE_HANDLER_SETS_ITS_TIMER = """
+#include <dlfcn.h>
+#include <signal.h>
+#include <time.h>
+static auto real = reinterpret_cast<decltype(&timer_settime)>(dlsym(RTLD_NEXT, "timer_settime"));
+static bool has_stopped;
+int timer_settime(timer_t timer, int flags, const itimerspec* times, itimerspec* old) noexcept {
+  sigset_t blocked;
+  sigprocmask(SIG_BLOCK, nullptr, &blocked);
+  if (sigismember(&blocked, SIGVTALRM) && !has_stopped) has_stopped = true, raise(SIGSTOP);
+  return real(timer, flags, times, old);
+}
+"""
+
+
+def test_a_debugger_that_attaches_in_the_timers_handler_is_noticed_before_the_game_goes_on(
+        shared_cluster, tmp_path):
+    run("g++", "-shared", "-fPIC", "-xc++", "-", "-o", tmp_path / "stop.so", env=os.environ,
+        input=STOP_AS_THE_HANDLER_SETS_ITS_TIMER)
+    room = shared_cluster.room("--game", BRAWL, "--players", 64, LD_PRELOAD=tmp_path / "stop.so")
+    status = Path(f"/proc/{room.process.pid}/status")
+    wait_until(lambda: "(stopped)" in status.read_text(), "the room stops in the handler")
+    printed = debug(room, tmp_path, "handle SIGCONT SIGSTOP nostop noprint nopass",
+                    f"shell kill -CONT {room.process.pid}", "break __restore_rt", "continue",
+                    "x/i &'brawl::World::step'", "detach")
+    room.kill()
+    assert "hit Breakpoint 1" in printed
+    assert re.search(r"World4step\w*>:\s+(\w+)", printed)[1] != "jmp"

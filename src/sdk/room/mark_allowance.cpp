@@ -76,7 +76,7 @@ bool was_in_page_fault(const ucontext_t& interrupted) {
 }  // namespace
 
 MarkAllowance::MarkAllowance()
-    : listener_(capture::AlarmSource::kTimer, std::bind_front(&MarkAllowance::look, this)) {
+    : listener_(capture::AlarmSource::kTimer, std::bind_front(&MarkAllowance::on_timer, this)) {
   sigevent event{.sigev_signo = capture::kAlarmSignal, .sigev_notify = SIGEV_THREAD_ID};
   event._sigev_un._tid = gettid();
   // A clock of processor time would be looked at only with each tick of the kernel's.
@@ -101,6 +101,7 @@ void MarkAllowance::begin_step(Duration spent, bool lacks_idle_time) {
   give_way_to_any_debugger(nullptr);  // First, or its breakpoints would be covered by detours.
   stepping_ = MarkedCode::resume();
   if (stepping_) look_in(time_to_spend(kMost));
+  give_way_to_any_debugger(nullptr);  // One that came before the timer was set.
 }
 
 void MarkAllowance::skip_step() {
@@ -128,8 +129,13 @@ bool MarkAllowance::give_way_to_any_debugger(ucontext_t* interrupted) {
 void MarkAllowance::look_in(Duration time) { set_timer(next_look_ = time); }
 
 // The timer runs out while a debugger has a step stopped, so this comes before the game goes on.
-void MarkAllowance::look(ucontext_t& interrupted) {
+void MarkAllowance::on_timer(ucontext_t& interrupted) {
   if (!stepping_ || give_way_to_any_debugger(&interrupted)) return;
+  look(interrupted);
+  give_way_to_any_debugger(&interrupted);  // One that came while no timer was running.
+}
+
+void MarkAllowance::look(ucontext_t& interrupted) {
   const Duration now = capture::thread_cpu_time();
   const Duration since_look = now - std::exchange(looked_at_, now);
   step_time_ += std::min(since_look, next_look_ + kMostLate);

@@ -39,6 +39,7 @@ class MarkAllowance {
  private:
   bool give_way_to_any_debugger(ucontext_t* interrupted);
   void look_in(capture::Duration time);
+  void on_timer(ucontext_t& interrupted);
   void look(ucontext_t& interrupted);
 
   capture::AlarmListener listener_;
