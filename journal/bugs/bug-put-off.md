@@ -8,13 +8,16 @@ into one in 500,000.
 
 **Cause.** A proof is a finite number of plays, and for any such set some patch is right in just those.
 
-**Fix.** One kind is now caught: the recorded inputs are played with the step number and clock 3,603,600 steps ahead, and that
-counts if both builds fail in the step of the bug. The rest is open. A patch that counts its cures has the same world as a true
-fix that keeps a statistic, until the count is reached, so doubting every counter would refuse those. The same holds of a game
-that counts steps for itself. A bug that is rarer than one in the steps played cannot be met, and the same patch with a limit that
-is never reached is a true fix. Only reading the code could tell them apart. The report says how many plays passed, and no more.
+**Fix.** Two kinds are now caught. The recorded inputs are played with the step number and clock 3,603,600 steps ahead, and that
+counts if both builds fail in the step of the bug. And a new C or C++ integer that counts by one in that step is set to the end of
+its range, and the step is played again; that counts if the integer never turns back in a long play. Doubting every such counter
+would have refused a true fix that keeps a statistic. The rest is open. State that the original has too cannot be run out, since
+the check may tie it to other state, and a true fix would then fail. A bug that is rarer than one in the steps played cannot be
+met, and the same patch with odds of zero is a true fix. Only reading the code could tell them apart. The report says how many
+plays passed, and no more.
 
-**Cost.** One more short play.
+**Cost.** One more short play, and for a patch with new state one more replay up to the bug.
 
-**Test.** `tests/e2e/test_other_plays.py::test_a_patch_that_cures_the_bug_only_in_a_rooms_first_hours_is_not_proved`, seen to fail
-without the fix. The two after it are expected to fail.
+**Test.** `tests/e2e/test_other_plays.py::test_a_patch_that_cures_the_bug_only_in_a_rooms_first_hours_is_not_proved` and
+`test_a_patch_that_counts_its_cures_must_have_no_limit`, whose false fixes were seen to be proved before. The two after them are
+expected to fail.

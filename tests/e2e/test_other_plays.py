@@ -163,10 +163,24 @@ def test_a_patch_that_cures_the_bug_only_in_a_rooms_first_hours_is_not_proved(sh
     assert proof["verdict"] == "inconclusive" and "much older" in proof["reason"]
 
 
-@pytest.mark.xfail(strict=True, reason="a patch that cures the bug only 1,000 times is proved")
-def test_a_patch_that_cures_the_bug_only_so_many_times_is_not_proved(shop):
-    patch = ("? -5 :", "? (++cures < 1000 ? 0 : -5) :", "int shield", "int cures = 0, shield")
-    proof = proof_of(shop, SHIELD, patch, 900, SHIELD_BUG, *shop.check(NO_HEALING))
+@pytest.mark.parametrize("state, cure, verdict", [
+    ("int cures = 0;", "++cures < 1000", "inconclusive"),
+    ("static inline unsigned cures = 5000;", "cures > 0 && cures--", "inconclusive"),
+    ("std::vector<short> cures{0, 0};", "cures[1]++ < 1000", "inconclusive"),
+    ("int cures = 0;", "++cures", "proved"),
+    ("int cures = 0;", "(cures = cures == 3 ? 0 : cures + 1) < 4", "proved")])
+def test_a_patch_that_counts_its_cures_must_have_no_limit(shop, state, cure, verdict):
+    patch = ("? -5 :", f"? ({cure} ? 0 : -5) :", "int shield", state + "int shield")
+    proof = proof_of(shop, "#include <vector>\n" + SHIELD, patch, 900, SHIELD_BUG,
+                     *shop.check(NO_HEALING))
+    assert proof["verdict"] == verdict, proof
+    assert ("cures has counted far enough" in proof["explanation"]) == (verdict != "proved")
+
+
+@pytest.mark.xfail(strict=True, reason="a patch that stops curing at a far limit is proved")
+def test_a_patch_that_cures_the_bug_only_for_so_many_hits_is_not_proved(shop):
+    proof = proof_of(shop, SHIELD, ("? -5 :", "? (hits < 1000 ? 0 : -5) :"), 900, SHIELD_BUG,
+                     *shop.check(NO_HEALING))
     assert proof["verdict"] != "proved"
 
 

@@ -48,9 +48,8 @@ bool first_changes_the_failure(Recording& recording, const Trial& trial, const R
   return !compared.doubt && compared.first_departure() == failure;
 }
 
-std::optional<std::string> new_state_of(Recording& recording, const Trial& trial,
-                                        const Report& report, Step failure,
-                                        StageTimes& stage_times) {
+std::vector<std::string> new_state_of(Recording& recording, const Trial& trial,
+                                      const Report& report, Step failure, StageTimes& stage_times) {
   std::vector<std::string> names = report.started_afresh;
   if (report.steps.first == Step(0) && failure > Step(1)) {  // Only a hand-over lists it.
     Trial late = quietly(trial, {failure - 1, failure});
@@ -58,8 +57,7 @@ std::optional<std::string> new_state_of(Recording& recording, const Trial& trial
     late.player.afresh = true;
     names = run_steps(recording, late, stage_times).started_afresh;
   }
-  if (names.empty()) return std::nullopt;
-  return names.front();
+  return names;
 }
 
 bool acts_on_the_cause(Recording& recording, const Trial& trial, const Report& report, Step failure,

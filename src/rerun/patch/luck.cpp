@@ -39,6 +39,8 @@ constexpr std::array<uint64_t, 3> kDelays = {1, 2, 3};
 // For a patch that cures the bug only while a room is young. It is 33 hours at 30 steps a second,
 // exact as a float, and a multiple of the usual periods: 1 to 16, 100 and 3,600.
 constexpr uint64_t kStepsFarAhead = 3'603'600;
+// Each costs a process and a copy of the world. One for each player would all show the same.
+constexpr size_t kMostCounters = 8;
 
 using enum Ending::Kind;
 
@@ -60,11 +62,7 @@ struct Result {
 };
 
 Contender copy_of(const Replay& replay) {
-  const BytesView world = replay.world().world();
-  const auto file = std::make_shared<WorldFile>();
-  file->clear(world.size());
-  file->write(0, world);
-  return {replay.library(), file, replay.answer().messages()};
+  return {replay.library(), file_of(replay.world().world()), replay.answer().messages()};
 }
 
 class Plays {
@@ -126,15 +124,52 @@ class Plays {
       if (index == 0)
         return try_window(delay(window_.records, window_.steps, 0), "when play goes on after them");
       if (--index < kLongPlays) {
-        return try_window(
-            nudge_in_laps(window_.records, earlier_joins_, kLaps * window_.steps, index),
-            "when play goes on for longer");
+        return try_patch(lane, long_play(index), Excuse::kStopInThatStep);
       }
       index -= kLongPlays;
       if (index == kDelays.size()) return try_far_ahead(lane);
       return try_window(delay(window_.records, window_.steps, kDelays[index]),
                         "when they all come a moment later");
     });
+  }
+
+  // For plays that start just before the failure. Those of the patch's new integers that count by
+  // one in that step are run out, and the step is played again.
+  Result try_with_counters_run_out(const std::vector<std::string>& new_state) {
+    Contenders& lane = lanes_.front();
+    Play play{delay(window_.records, 1, 0)};
+    std::optional<std::vector<Counter>> counters;
+    std::vector<Counter> counting;
+    watch_patch(play, [&](const types::WorldView& world) {
+      if (!counters) counters = find_counters(world, new_state);
+      for (Counter& counter : *counters) {
+        const uint64_t change =
+            static_cast<uint64_t>(counter.value_in(world).value_or(counter.value)) - counter.value;
+        counter.counts_down = change == UINT64_MAX;
+        if (change == 1 || counter.counts_down) counting.push_back(counter);
+      }
+    });
+    if (counting.empty() || !shows_the_bug(run(lane.original, play))) return {};
+    counting.resize(std::min(counting.size(), kMostCounters));
+    for (const Counter& counter : counting) {
+      play.run_out = {counter};
+      play.where = fmt::format("once its new {} has counted far enough", counter.name);
+      const Ending ending = run(lane.patched, play);
+      if (shows_the_bug(ending) && ending.step == failure_) return {play, ending};
+    }
+    return {};
+  }
+
+  // In a long play. If so, it does run out in the end.
+  bool never_turns_back(const Counter& counter) {
+    std::optional<int64_t> last;
+    bool has_turned = false;
+    watch_patch(long_play(0), [&](const types::WorldView& world) {
+      const std::optional<int64_t> now = counter.value_in(world);
+      if (last && now && (counter.counts_down ? *now > *last : *now < *last)) has_turned = true;
+      last = now;
+    });
+    return !has_turned;
   }
 
   Result repeat(const Play& play) { return try_patch(lanes_.front(), play, Excuse::kNone); }
@@ -179,6 +214,17 @@ class Plays {
     return results;
   }
 
+  void watch_patch(const Play& play, std::function<void(const types::WorldView&)> watch) {
+    Contender patched = lanes_.front().patched;
+    patched.watch = std::move(watch);
+    run(patched, play);
+  }
+
+  Play long_play(size_t number) const {
+    return {nudge_in_laps(window_.records, earlier_joins_, kLaps * window_.steps, number),
+            "when play goes on for longer"};
+  }
+
   Play nudged(size_t number) const {
     if (!new_room_ || number % kNewRoomInEvery != kNewRoomInEvery - 1)
       return {nudge(window_.records, window_.steps, number), "when the inputs are nudged"};
@@ -221,7 +267,8 @@ class Plays {
   }
 
   void keep_going() const {
-    const std::scoped_lock lock(reporting_);
+    static std::mutex reporting;  // Two sets of plays may share a trial.
+    const std::scoped_lock lock(reporting);
     if (trial_.progress) trial_.progress(steps_.first + done_.load(), steps_);
   }
 
@@ -236,7 +283,6 @@ class Plays {
   Joins earlier_joins_;
   std::optional<Script> new_room_;  // If the session's start is kept.
   std::vector<Contenders> lanes_;
-  mutable std::mutex reporting_;
   std::atomic<uint64_t> done_ = 0;  // As a part of `steps_`.
 };
 
@@ -295,7 +341,8 @@ bool OtherPlays::exclude_luck() const {
 }
 
 OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Report& report,
-                              Step failure, Search search) {
+                              Step failure, Search search,
+                              const std::vector<std::string>& new_state) {
   const Step first =
       std::max(report.steps.first, failure - kLeadSeconds * recording.session().steps_per_second());
   Plays plays(recording, trial, report, failure, first);
@@ -307,6 +354,12 @@ OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Re
     whole = std::async(std::launch::async, &Plays::play_from_step_0, &plays, *std::move(log));
   OtherPlays found = play_rounds(plays, first, search);
   if (!found.failure) play_last_round(plays, first, found);
+  if (!found.failure && found.bug_recurs() && !new_state.empty() && failure > first) {
+    Result result =
+        Plays(recording, trial, report, failure, failure - 1).try_with_counters_run_out(new_state);
+    if (result.patched.is_failure() && plays.never_turns_back(result.play.run_out.front()))
+      found.failure = {result.patched, std::move(result.play), failure - 1};
+  }
   const Ending ending = whole.valid() ? whole.get() : Ending();
   if (ending.is_failure() || (ending.kind == kFinished && ending.last_tested))
     found.passes_from_step_0 = !ending.is_failure();

@@ -49,7 +49,8 @@ enum class Search : uint8_t {
 // `report` is of a patch that passes where the original first fails, in `failure`. The result does
 // not depend on the machine or on `trial.jobs`.
 OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Report& report,
-                              Step failure, Search search);
+                              Step failure, Search search,
+                              const std::vector<std::string>& new_state);
 
 // Whether the patch fails that play too if it comes to it as in `report`, which starts no later.
 bool fails_again(Recording& recording, const Trial& trial, const Report& report,

@@ -10,6 +10,14 @@ using enum Ending::Kind;
 // Lanes take turns at a lock for it.
 constexpr uint64_t kStepsBetweenReports = 64;
 
+std::shared_ptr<WorldFile> world_for(const Contender& build, const Play& play) {
+  if (play.run_out.empty()) return build.world;
+  const std::shared_ptr<WorldFile> file = file_of(build.world->view());
+  for (const Counter& counter : play.run_out)
+    counter.run_out({*build.program, file->view()}, file->bytes());
+  return file;
+}
+
 std::unique_ptr<Replay> open(const format::SessionInfo& session, const Contender& build,
                              const Play& play, const ReplayOptions& options) {
   const StepRange steps{play.records.front().step, play.records.back().step};
@@ -18,7 +26,7 @@ std::unique_ptr<Replay> open(const format::SessionInfo& session, const Contender
     return std::make_unique<Replay>(session, std::move(room), steps.last, options, nullptr);
   }
   Snapshot start{.step = steps.first,
-                 .world = {build.world},
+                 .world = {world_for(build, play)},
                  .library = build.library,
                  .log_cursor = LogCursor(play.records),
                  .program = build.program};
@@ -50,6 +58,7 @@ Ending play_steps(Replay& replay, const Contender& build, const Play& play, Chec
     for (;; replay.advance()) {
       ending.step = replay.step();
       if (ending.step.number() % kStepsBetweenReports == 0) keep_going();
+      if (build.watch) build.watch(replay.world());
       if (check == nullptr) {
         ending.last_tested = ending.step;
       } else if (ending.step >= play.first_checked) {
@@ -69,17 +78,26 @@ Ending play_steps(Replay& replay, const Contender& build, const Play& play, Chec
 
 }  // namespace
 
+std::shared_ptr<WorldFile> file_of(BytesView world) {
+  const auto file = std::make_shared<WorldFile>();
+  file->clear(world.size());
+  file->write(0, world);
+  return file;
+}
+
 Ending play_out(const format::SessionInfo& session, const PlayerOptions& player, Contender& build,
                 const Play& play, const CheckSource* source,
                 const std::function<void()>& keep_going) {
   std::optional<Check> check;
   if (source != nullptr) check.emplace(*source);
-  if (check && !build.program) build.program = std::make_shared<types::Program>(build.library);
+  const bool watches = check || build.watch;
+  if ((watches || !play.run_out.empty()) && !build.program)
+    build.program = std::make_shared<types::Program>(build.library);
   const Step first = play.records.front().step;
   std::unique_ptr<Replay> replay;
   try {
-    replay = open(session, build, play,
-                  {.player = player.silent(), .watch = check.has_value(), .verify = false});
+    replay =
+        open(session, build, play, {.player = player.silent(), .watch = watches, .verify = false});
   } catch (const Unrecorded& unrecorded) {
     return {kCutShort, first, unrecorded.what_it_does()};
   } catch (const Error& error) {

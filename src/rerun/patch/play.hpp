@@ -1,5 +1,6 @@
 #pragma once
 
+#include "rerun/patch/counters.hpp"
 #include "rerun/trial.hpp"
 
 namespace tickrec::rerun {
@@ -10,14 +11,16 @@ struct Play {
   std::string where;               // Completes "the patch fails ...".
   std::optional<uint64_t> seed;    // If the build opens a room of its own.
   Step first_checked;
+  std::vector<Counter> run_out;  // In the world from which it starts.
 };
 
 // A build, ready to play.
 struct Contender {
   Bytes library;
-  std::shared_ptr<WorldFile> world;               // For the plays that open no room,
-  Bytes messages;                                 // and what it sent in their first step.
-  std::shared_ptr<const types::Program> program;  // It is for one thread, and slow to read.
+  std::shared_ptr<WorldFile> world;                    // For the plays that open no room,
+  Bytes messages;                                      // and what it sent in their first step.
+  std::shared_ptr<const types::Program> program;       // It is for one thread, and slow to read.
+  std::function<void(const types::WorldView&)> watch;  // If set, it is shown every step.
 };
 
 struct Ending {
@@ -37,6 +40,8 @@ struct Ending {
 
   bool is_failure() const { return kind >= Kind::kStopped; }
 };
+
+std::shared_ptr<WorldFile> file_of(BytesView world);
 
 // `check` may be null. `keep_going` is called now and then, and may throw.
 Ending play_out(const format::SessionInfo& session, const PlayerOptions& player, Contender& build,

@@ -136,11 +136,12 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
   const bool is_exercised = !report.patched->check || report.patched->check->exercised > 0;
   const bool is_direct =
       is_exercised && first_changes_the_failure(recording, trial, report, failure, stage_times);
-  const std::optional<std::string> new_state =
-      is_direct ? new_state_of(recording, trial, report, failure, stage_times) : std::nullopt;
-  const Search direct_search = new_state ? Search::kForRecurrenceToo : Search::kForFailures;
-  const OtherPlays plays = play_in_other_ways(recording, trial, report, failure,
-                                              is_direct ? direct_search : Search::kForEscapesToo);
+  const std::vector<std::string> new_state =
+      new_state_of(recording, trial, report, failure, stage_times);
+  const Search direct_search = new_state.empty() ? Search::kForFailures : Search::kForRecurrenceToo;
+  const OtherPlays plays =
+      play_in_other_ways(recording, trial, report, failure,
+                         is_direct ? direct_search : Search::kForEscapesToo, new_state);
   stage_times.end("other_plays");
   if (plays.passes_from_step_0 == true) report.untried.reset();
 
@@ -160,8 +161,8 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
         fmt::format("the patch passes on the recorded inputs, but may fail just after them: it {}.",
                     *plays.cut_short_on_recorded_inputs),
         kRecordAllThatItReads};
-  } else if (new_state && !plays.bug_recurs()) {
-    report.proof = may_cure_only_once(*new_state);
+  } else if (is_direct && !new_state.empty() && !plays.bug_recurs()) {
+    report.proof = may_cure_only_once(new_state.front());
   } else if (is_direct) {
     report.proof = {
         kProved,
