@@ -34,31 +34,24 @@ bool start_at_name_server(int index) {
   return true;
 }
 
-}  // namespace
-
-struct Resolver::Finding {
-  // Blocks.
-  static Finding look_up(const std::string& host, int first_server) {
-    if (!start_at_name_server(first_server)) return {};
-    const addrinfo hints{.ai_socktype = SOCK_STREAM};
-    addrinfo* list = nullptr;
-    if (const int error = ::getaddrinfo(host.c_str(), nullptr, &hints, &list); error != 0) {
-      return {{.failure = std::string("could not look up its name: ") + ::gai_strerror(error)},
-              error == EAI_NONAME};
-    }
-    Finding finding;
-    for (const addrinfo* entry = list; entry != nullptr; entry = entry->ai_next) {
-      boost::asio::ip::tcp::endpoint endpoint;
-      std::memcpy(endpoint.data(), entry->ai_addr, entry->ai_addrlen);
-      finding.answer.addresses.push_back(endpoint.address());
-    }
-    ::freeaddrinfo(list);
-    return finding;
+// Blocks.
+Resolver::Answer look_up(const std::string& host, int first_server) {
+  if (!start_at_name_server(first_server)) return {};
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* list = nullptr;
+  if (const int error = ::getaddrinfo(host.c_str(), nullptr, &hints, &list); error != 0)
+    return {.failure = std::string("could not look up its name: ") + ::gai_strerror(error)};
+  Resolver::Answer answer;
+  for (const addrinfo* entry = list; entry != nullptr; entry = entry->ai_next) {
+    boost::asio::ip::tcp::endpoint endpoint;
+    std::memcpy(endpoint.data(), entry->ai_addr, entry->ai_addrlen);
+    answer.addresses.push_back(endpoint.address());
   }
+  ::freeaddrinfo(list);
+  return answer;
+}
 
-  Answer answer;
-  bool no_such_name = false;
-};
+}  // namespace
 
 // How a thread reaches a resolver that it may outlive.
 struct Resolver::Mailbox {
@@ -89,11 +82,15 @@ void Resolver::resolve(const std::string& host, Callback done) {
   }
 }
 
+void Resolver::prefer(const std::string& host, const boost::asio::ip::address& address) {
+  if (const auto name = names_.find(host); name != names_.end()) name->second.preferred = address;
+}
+
 // A thread to each search, since getaddrinfo blocks and cannot be cancelled. A name has at most
 // one for each name server.
 void Resolver::search(const std::string& host, int first_server) {
   ++names_.at(host).searches;
-  const auto report = [this, mailbox = mailbox_, host, first_server](const Finding& finding) {
+  const auto report = [this, mailbox = mailbox_, host, first_server](const Answer& finding) {
     const std::lock_guard lock(mailbox->mutex);
     if (mailbox->io == nullptr) return;
     boost::asio::post(*mailbox->io, [this, mailbox, host, first_server, finding] {
@@ -101,9 +98,9 @@ void Resolver::search(const std::string& host, int first_server) {
     });
   };
   try {
-    std::thread([=] { report(Finding::look_up(host, first_server)); }).detach();
+    std::thread([=] { report(look_up(host, first_server)); }).detach();
   } catch (const std::system_error& error) {
-    report({{.failure = std::string("could not start to look up its name: ") + error.what()}});
+    report({.failure = std::string("could not start to look up its name: ") + error.what()});
   }
 }
 
@@ -114,25 +111,27 @@ void Resolver::on_late(const std::string& host) {
   for (int server = 1; server < MAXNS; ++server) search(host, server);
 }
 
-void Resolver::on_finding(const std::string& host, int first_server, Finding finding) {
+void Resolver::on_finding(const std::string& host, int first_server, Answer finding) {
   Name& name = names_.at(host);
   if (--name.searches == 0) {
     name.is_late = false;
     name.next_step = {};
   }
-  if (!finding.answer.addresses.empty()) {
-    name.answer = std::move(finding.answer);
+  if (!finding.addresses.empty()) {
+    name.answer = std::move(finding);
     name.answered_at = loop_.now();
   } else if (first_server != 0) {
     // A later name server may know only public names, so its "no" decides nothing.
     if (name.searches > 0) return;
-  } else if (finding.no_such_name || name.answer.addresses.empty()) {
-    name.answer = std::move(finding.answer);
+  } else if (name.answer.addresses.empty()) {
+    name.answer = std::move(finding);
   }
   answer_waiting(name);
 }
 
 void Resolver::answer_waiting(Name& name) {
+  std::ranges::stable_partition(name.answer.addresses,
+                                [&](const auto& address) { return address == name.preferred; });
   loop_.post([mailbox = mailbox_, waiting = std::exchange(name.waiting, {}), answer = name.answer] {
     for (const Callback& done : waiting) {
       if (mailbox->io != nullptr) done(answer);

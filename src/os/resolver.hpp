@@ -19,7 +19,8 @@ namespace tickrec::os {
 //  - no look-up waits for another name's, and callers that want one name share a look-up;
 //  - a look-up runs to its end and is remembered, whoever still waits for it;
 //  - if the first name server is slow, the others are asked too;
-//  - if all are slow or gone, the last answer serves.
+//  - if all are slow or gone, the last answer serves. So it does if the name is said not to exist,
+//    which is what libc makes of a dead name server unless DNS is the last source that it tries.
 class Resolver {
  public:
   struct Answer {
@@ -34,13 +35,15 @@ class Resolver {
 
   // Calls `done` once, from the loop, and never before it returns.
   void resolve(const std::string& host, Callback done);
+  // That address was reached, so it comes first for as long as the host has it.
+  void prefer(const std::string& host, const boost::asio::ip::address& address);
 
  private:
   struct Mailbox;
-  struct Finding;
   struct Name {
     Answer answer;
     Time answered_at;
+    boost::asio::ip::address preferred;
     std::vector<Callback> waiting;
     int searches = 0;      // Threads that are asking about it.
     bool is_late = false;  // They have had their time, so an old answer is better than waiting.
@@ -49,7 +52,7 @@ class Resolver {
 
   void search(const std::string& host, int first_server);
   void on_late(const std::string& host);
-  void on_finding(const std::string& host, int first_server, Finding finding);
+  void on_finding(const std::string& host, int first_server, Answer finding);
   void answer_waiting(Name& name);
   void forget_old_names();
 

@@ -1,5 +1,4 @@
 // The calling half of TcpNetwork.
-#include <boost/asio/connect.hpp>
 #include <boost/asio/io_context.hpp>
 
 #include "base/limits.hpp"
@@ -7,6 +6,7 @@
 #include "os/address.hpp"
 #include "os/resolver.hpp"
 #include "os/signal.hpp"
+#include "os/tcp_connector.hpp"
 #include "os/tcp_network.hpp"
 
 namespace tickrec::os {
@@ -57,7 +57,7 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
       if (found.addresses.empty()) return peer->give_up(Error(Cause::kUnavailable, found.failure));
       std::vector<tcp::endpoint> endpoints;
       for (const auto& address : found.addresses) endpoints.emplace_back(address, port);
-      peer->connect_to(endpoints);
+      peer->connect_to(std::move(endpoints));
     });
   }
 
@@ -98,35 +98,24 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
     std::optional<Bytes> reply;
   };
 
-  // An Asio handler that goes on with `next` only if the operation succeeded.
-  template <typename Next>
-  struct UnlessFailed {
-    void operator()(const boost::system::error_code& error, const auto& result) const {
-      const auto peer = weak.lock();
-      if (!peer) return;
-      try {
-        if (error) fail(Cause::kUnavailable, "{}", error.message());
-        next(*peer, result);
-      } catch (const Error& failure) {
-        peer->give_up(failure);
-      }
-    }
-    std::weak_ptr<Peer> weak;
-    Next next;
-  };
-  template <typename Next>
-  UnlessFailed<Next> unless_failed(Next next) {
-    return {weak_from_this(), next};
+  void connect_to(std::vector<tcp::endpoint> endpoints) {
+    connector_ = std::make_shared<TcpConnector>(network_.io_, loop_, std::move(endpoints),
+                                                std::bind_front(&Peer::on_connected, this));
+    connector_->try_next();
   }
 
-  void connect_to(const std::vector<tcp::endpoint>& endpoints) {
-    boost::asio::async_connect(
-        connection_->socket(), endpoints,
-        unless_failed([socket_owner = connection_](Peer& peer, const tcp::endpoint& reached) {
-          auto tls = is_loopback(reached.address()) ? nullptr : peer.network_.client_tls().open();
-          socket_owner->start(std::move(tls),
-                              peer.lane_ == Lane::kUpkeep ? kDeadPath : kLongestRetransmission);
-        }));
+  void on_connected(const boost::system::error_code& error, Socket& socket,
+                    const tcp::endpoint& reached) {
+    connector_.reset();
+    try {
+      if (error) fail(Cause::kUnavailable, "{}", error.message());
+      network_.resolver_->prefer(split_address(address_).host, reached.address());
+      connection_->socket() = std::move(socket);
+      connection_->start(is_loopback(reached.address()) ? nullptr : network_.client_tls().open(),
+                         lane_ == Lane::kUpkeep ? kDeadPath : kLongestRetransmission);
+    } catch (const Error& failure) {
+      give_up(failure);
+    }
   }
 
   void on_reply(uint32_t id, Bytes reply) {
@@ -149,6 +138,7 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
   const Lane lane_;
   const Time made_;
   std::shared_ptr<Connection> connection_;
+  std::shared_ptr<TcpConnector> connector_;  // Until it is connected.
   std::map<uint32_t, Pending*> pending_;
   uint32_t last_id_ = kGreetingId;
   std::optional<Error> failure_;

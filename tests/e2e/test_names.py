@@ -3,6 +3,7 @@ import json
 import socket
 import struct
 import threading
+import time
 
 import pytest
 
@@ -33,13 +34,12 @@ class NameServer:
 
     def answer(self, query):
         question = query[12:query.index(0, 12) + 5]
-        ip = self.names.get(question[1:1 + question[0]].decode())
+        ips = self.names.get(question[1:1 + question[0]].decode(), "").split()
         wants_ipv4 = question[-4:-2] == b"\0\1"
-        record = b""
-        if ip and wants_ipv4:
-            record = struct.pack("!HHHIH", 0xC00C, 1, 1, 60, 4) + socket.inet_aton(ip)
-        flags = 0x8180 if ip else 0x8183
-        return query[:2] + struct.pack("!5H", flags, 1, bool(record), 0, 0) + question + record
+        records = [struct.pack("!HHHIH", 0xC00C, 1, 1, 60, 4) + socket.inet_aton(ip)
+                   for ip in ips if wants_ipv4]
+        head = struct.pack("!5H", 0x8180 if ips else 0x8183, 1, len(records), 0, 0)
+        return query[:2] + head + question + b"".join(records)
 
     def close(self):
         self.closed = True
@@ -87,8 +87,7 @@ def site(lan):
         name_server.close()
 
 
-def test_a_press_is_saved_and_rerun_with_the_first_name_server_dead(site):
-    site.name_servers[0].alive = False
+def expect_press_and_rerun(site):
     room = site.room.start(site.on_room("synthetic-room --steps 9000 --mark 30", "room"))
     [answer] = room.wait_for("answer")
     assert len(answer["holders"]) == 3
@@ -96,12 +95,32 @@ def test_a_press_is_saved_and_rerun_with_the_first_name_server_dead(site):
     assert "Identical" in rerun.stdout
 
 
-def test_a_room_remembers_addresses_while_every_name_server_is_dead(site):
+def test_a_press_is_saved_and_rerun_with_the_first_name_server_dead(site):
+    site.name_servers[0].alive = False
+    expect_press_and_rerun(site)
+
+
+def test_a_host_whose_first_address_is_silent_is_reached_at_its_second(site):
+    # Packets for it leave, and nobody takes them. libc puts it first, as nearest to the room's.
+    silent = "10.0.0.3"
+    site.room.shell(f"ip neighbour add {silent} lladdr 02:00:00:00:00:99 dev eth0")
+    names = site.name_servers[0].names
+    names.update(dict.fromkeys(names, f"{silent} {site.servers.ip}"))
+    assert site.room.shell("getent ahosts gateway").stdout.startswith(silent)
+    assert "3 of 3" in site.status().stdout
+    expect_press_and_rerun(site)
+
+
+# libc says that the name does not exist when a later source, such as the hosts file, lacks it.
+@pytest.mark.parametrize("fault", ["silent", "no such name"])
+def test_a_room_remembers_addresses_while_every_name_server_is_dead(site, fault):
     presses = " ".join(map(str, range(30, 9000, 90)))
     room = site.room.start(site.on_room(f"synthetic-room --steps 9000 --mark {presses}", "room"))
     room.wait_for("answer")
     for name_server in site.name_servers:
-        name_server.alive = False
+        name_server.alive = fault != "silent"
+        name_server.names.clear()
+    time.sleep(1.5)  # An answer is used for a second without asking again.
     for recorder in site.recorders:
         recorder.kill()
     answered = len(room.events("answer")) + 1  # One answer may be on its way.
