@@ -7,8 +7,8 @@ Kind: hang. State: fixed.
 
 **Cause.** When `asio::thread_pool` cannot start a thread, its constructor joins the others without stopping them.
 
-**Fix.** `os/real_host.cpp` starts the threads itself, goes on with those that it gets, and asks for the rest with each piece of
-work. With none, the work runs on the loop's thread.
+**Fix.** `os/thread_pool.hpp` starts the threads itself, goes on with those that it gets, and asks for the rest with each piece of
+work. With none, the work runs on the caller's thread. A re-run's restorer had the same pool.
 
 **Cost.** None.
 

@@ -1,3 +1,4 @@
+#include "base/log.hpp"
 #include "base/priority.hpp"
 #include "base/process.hpp"
 #include "cli/command.hpp"
@@ -45,7 +46,11 @@ struct RunRecorder {
                    monitor(recorder));
     }
     context.run(context.real().stop_requested());
-    context.run(recorder.sync());
+    if (const os::Outcome<> synced = context.run(os::attempt(recorder.sync())); !synced) {
+      log::error("stopped without a last sync", "why", synced.error().what());
+      std::_Exit(
+          static_cast<int>(Exit::kCouldNotRun));  // Its threads may wait on the disk for good.
+    }
     return Exit::kOk;
   }
 };

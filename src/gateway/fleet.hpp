@@ -14,7 +14,7 @@
 namespace tickrec::gateway {
 
 enum class Presence : uint8_t {
-  kUp,      // It reports, and has listed all that it has.
+  kUp,      // It reports, has listed all that it has, and its disk works.
   kSilent,  // It does not, but may well come back.
   kGone,    // Its grace is over, and its copies are being replaced.
 };
@@ -36,6 +36,7 @@ struct Recorder {
   protocol::Usage usage;
   Presence presence = Presence::kSilent;
   bool long_gone = false;  // For kLongSilence.
+  bool failing = false;    // It reports, but says that its disk fails. It is not up.
   bool draining = false;
   bool retired = false;   // Its drain was finished, or an operator has given it up for lost.
   bool in_touch = false;  // As in its inventories, while they keep coming.

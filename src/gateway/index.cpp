@@ -119,7 +119,8 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
       if (recorder.marks.contains(mark)) marks_.vouch_for(mark);
     }
   }
-  if (recorder.listed) {
+  recorder.failing = inventory.usage().disk_failing();
+  if (recorder.listed && !recorder.failing) {
     recorder.last_up = loop_.now();
     set_presence(recorder, Presence::kUp);
   } else if (recorder.up()) {
@@ -227,7 +228,9 @@ void Index::check_presence(bool behind) {
     recorder.last_up = std::min(recorder.last_up + own_stall, now);
     recorder.last_heard = std::min(recorder.last_heard + own_stall, now);
     const os::Duration silence = now - recorder.last_up;
-    const bool listing = now - recorder.last_heard < kSilence && silence < kLongestListing;
+    if (now - recorder.last_heard >= kSilence + recorder.slowed_by) recorder.failing = false;
+    const bool listing =
+        now - recorder.last_heard < kSilence && silence < kLongestListing && !recorder.failing;
     if (silence >= kGrace && !listing) {
       set_presence(recorder, Presence::kGone);
     } else if (silence >= kSilence + recorder.slowed_by && recorder.up()) {

@@ -22,7 +22,10 @@ struct Copy {
   Condition condition = Condition::kWhole;
 
   bool whole() const { return condition == Condition::kWhole; }
-  bool readable() const { return recorder->up() && condition != Condition::kDamaged; }
+  // Perhaps: a failing disk is worth a try.
+  bool readable() const {
+    return (recorder->up() || recorder->failing) && condition != Condition::kDamaged;
+  }
   bool counts() const { return recorder->up() && whole(); }
   bool stays() const { return whole() && !recorder->draining; }
   bool stands() const { return recorder->up() && stays(); }

@@ -96,6 +96,9 @@ class Planner {
       const bool ready = copy.readable() && has_come(copy.recorder->up_since + kSettle);
       if (ready) sources.push_back(copy.recorder);
     }
+    // A failing disk is tried only if there is no other.
+    const auto is_up = std::mem_fn(&Recorder::up);
+    if (std::ranges::any_of(sources, is_up)) std::erase_if(sources, std::not_fn(is_up));
     return sources.empty() ? nullptr : sources[(mark_.batch() + attempt_) % sources.size()];
   }
 

@@ -1,6 +1,7 @@
 #include "gateway/warnings.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/text.hpp"
 #include "gateway/calendars.hpp"
@@ -25,7 +26,11 @@ std::string roughly(int64_t ms) {
 void warn_of_recorder(GetStatus::Reply& status, const Recorder& recorder, os::Time now) {
   const std::string& address = recorder.info.address();
   const protocol::Usage& usage = recorder.usage;
-  if (!recorder.up()) {
+  if (recorder.failing) {
+    status.add_warnings(fmt::format(
+        "the copies on the recorder at {} do not count, since {}; check or replace that disk",
+        address, usage.trouble()));
+  } else if (!recorder.up()) {
     if (recorder.retired || now - recorder.last_heard < kForget) return;
     status.add_warnings(
         fmt::format("the recorder at {} has long been silent, and may hold the last copy of some "
@@ -62,10 +67,29 @@ void warn_of_recorders(GetStatus::Reply& status, const Index& index) {
                     "'tickrec release'",
                     100 * held / share, format_size(held), format_size(share)));
   }
-  if (const unsigned silent = index.fleet().silent()) {
+  const auto failing =
+      std::ranges::count_if(index.fleet().all() | std::views::values, &Recorder::failing);
+  if (const unsigned silent = index.fleet().silent() - failing) {
     status.add_warnings(
         fmt::format("{} of {} recorders cannot be heard", silent, index.fleet().all().size()));
   }
+}
+
+// One warning, since a whole fleet may have the same disks.
+void warn_of_small_disks(GetStatus::Reply& status, const Fleet& fleet) {
+  std::vector<const Recorder*> small;
+  std::ranges::copy_if(fleet.ring(), std::back_inserter(small), [](const Recorder* recorder) {
+    const protocol::Usage& usage = recorder->usage;
+    return usage.has_capacity_bytes() && usage.capacity_bytes() < usage.budget_bytes();
+  });
+  if (small.empty()) return;
+  const protocol::Usage& usage = small.front()->usage;
+  status.add_warnings(fmt::format(
+      "the disk of the recorder at {} has room for only {} of its budget of {}, so its share for "
+      "marks is {}{}; free some, or lower the budget",
+      small.front()->info.address(), format_size(usage.capacity_bytes()),
+      format_size(usage.budget_bytes()), format_size(usage.share_bytes()),
+      small.size() > 1 ? fmt::format(", and {} more disks are too small", small.size() - 1) : ""));
 }
 
 void warn_of_withheld_marks(GetStatus::Reply& status, const Index& index) {
@@ -98,6 +122,7 @@ void warn_of_index(GetStatus::Reply& status, const Index& index, os::Time now) {
   warn_of_marks(status, index.marks());
   warn_of_withheld_marks(status, index);
   warn_of_recorders(status, index);
+  warn_of_small_disks(status, index.fleet());
   for (const auto& [id, recorder] : index.fleet().all()) warn_of_recorder(status, recorder, now);
 }
 

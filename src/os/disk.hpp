@@ -13,7 +13,8 @@ namespace tickrec::os {
 using Path = std::filesystem::path;
 
 // An open file. It stays usable after it is removed. All but sync() block, and may also be called
-// from offloaded work. Failures throw kDiskFull or kSystem.
+// from offloaded work. Failures throw kDiskFull or kSystem, or kDamaged if the device cannot
+// give what is read.
 class File {
  public:
   virtual ~File() = default;
@@ -31,7 +32,8 @@ class File {
   virtual void discard(uint64_t offset, uint64_t size) = 0;
   // Starts writing a range to the device without waiting, so that a later sync() is short.
   virtual void start_writeback(uint64_t offset, uint64_t size) = 0;
-  // Drops the range's clean cached pages, so that the next read comes from the device.
+  // Drops the range's clean cached pages, so that the next read comes from the device. A size of
+  // 0 reaches to the end.
   virtual void forget_cached(uint64_t offset, uint64_t size) = 0;
   // Makes earlier writes durable. If it throws they may be gone, even if a later sync() succeeds.
   virtual Task<> sync() = 0;
@@ -47,6 +49,8 @@ class Disk {
 
   // For reading and writing. A missing file is kNotFound.
   virtual std::shared_ptr<File> open(const Path& path, IfMissing if_missing) = 0;
+  // It works on a disk that has gone read-only. Throws kNotFound, or as File::read().
+  virtual std::shared_ptr<File> open_to_read(const Path& path) = 0;
   // The names of a folder's files, sorted.
   virtual std::vector<std::string> list(const Path& folder) = 0;
   virtual void make_folder(const Path& folder) = 0;

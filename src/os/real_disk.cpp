@@ -26,6 +26,16 @@ Result checked(Result result, std::string_view verb, const Path& path) {
   fail_errno(doing);
 }
 
+// These errors are about the bytes. Others, such as a lack of descriptors or rights, are not.
+template <typename Result>
+Result checked_reading(Result result, std::string_view verb, const Path& path) {
+  const int code = errno;
+  if (result >= 0 || (code != EIO && code != EUCLEAN && code != EBADMSG && code != ENODATA))
+    return checked(result, verb, path);
+  fail(Cause::kDamaged, "could not {} {}: {}", verb, printable(path.native()),
+       std::generic_category().message(code));
+}
+
 void check(const std::error_code& error, std::string_view verb, const Path& path) {
   errno = error.value();
   checked(error ? -1 : 0, verb, path);
@@ -36,7 +46,7 @@ class RealFile : public File, public std::enable_shared_from_this<RealFile> {
   RealFile(Loop& loop, Path path, int flags)
       : loop_(loop),
         path_(std::move(path)),
-        fd_(checked(::open(path_.c_str(), flags | O_CLOEXEC, 0600), "open", path_)) {}
+        fd_(checked_reading(::open(path_.c_str(), flags | O_CLOEXEC, 0600), "open", path_)) {}
 
   uint64_t size() override {
     struct stat status{};
@@ -48,9 +58,9 @@ class RealFile : public File, public std::enable_shared_from_this<RealFile> {
     Bytes bytes(size, '\0');
     size_t done = 0;
     while (done < size) {
-      const ssize_t count =
-          checked(TEMP_FAILURE_RETRY(::pread(fd(), &bytes[done], size - done, offset + done)),
-                  "read", path_);
+      const ssize_t count = checked_reading(
+          TEMP_FAILURE_RETRY(::pread(fd(), &bytes[done], size - done, offset + done)), "read",
+          path_);
       if (count == 0) break;
       done += count;
     }
@@ -112,6 +122,10 @@ class RealDisk : public Disk {
   std::shared_ptr<File> open(const Path& path, IfMissing if_missing) override {
     const int flags = O_RDWR | (if_missing == IfMissing::kCreate ? O_CREAT : 0);
     return std::make_shared<RealFile>(loop_, path, flags);
+  }
+
+  std::shared_ptr<File> open_to_read(const Path& path) override {
+    return std::make_shared<RealFile>(loop_, path, O_RDONLY);
   }
 
   std::vector<std::string> list(const Path& folder) override {

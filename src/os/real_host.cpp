@@ -8,12 +8,12 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
-#include <thread>
 
 #include "base/fd.hpp"
 #include "os/real_disk.hpp"
 #include "os/signal.hpp"
 #include "os/tcp_network.hpp"
+#include "os/thread_pool.hpp"
 
 namespace tickrec::os {
 namespace {
@@ -25,27 +25,6 @@ constexpr size_t kOtherThreads = 8;  // Enough that a mark's sync need not wait 
 // Timers get a turn after this many, however busy the sockets are.
 constexpr int kEventsPerTurn = 64;
 
-// asio::thread_pool deadlocks if the system refuses it a thread. This makes do with those that it
-// gets, and asks again for the rest with each piece of work.
-class OtherThreads {
- public:
-  ~OtherThreads() { queue_.stop(); }
-
-  void run(std::function<void()> work) {
-    try {
-      while (threads_.size() < kOtherThreads) threads_.emplace_back([this] { queue_.run(); });
-    } catch (const std::system_error&) {
-      if (threads_.empty()) return work();
-    }
-    asio::post(queue_, std::move(work));
-  }
-
- private:
-  asio::io_context queue_;
-  asio::executor_work_guard<asio::io_context::executor_type> keep_running_{queue_.get_executor()};
-  std::vector<std::jthread> threads_;
-};
-
 class RealLoop : public Loop {
  public:
   Time now() const override { return std::chrono::steady_clock::now(); }
@@ -55,7 +34,7 @@ class RealLoop : public Loop {
   }
 
   void run_elsewhere(std::function<void()> work, std::function<void()> done) override {
-    if (!threads_) threads_.emplace();
+    if (!threads_) threads_.emplace(kOtherThreads);
     threads_->run([this, work = std::move(work), done = std::move(done)]() mutable {
       work();
       asio::post(io_, std::move(done));
@@ -79,7 +58,7 @@ class RealLoop : public Loop {
 
  private:
   asio::io_context io_{1};
-  std::optional<OtherThreads> threads_;
+  std::optional<ThreadPool> threads_;
 };
 
 class RealRandom : public Random {

@@ -143,6 +143,8 @@ class Attempt {
       candidate.state = State::kFull;
       full_held_bytes_ += reply.held_bytes();
       full_share_bytes_ += reply.share_bytes();
+      if (!reply.why_full().empty())
+        full_disk_ = fmt::format(" (at {}, {})", address, reply.why_full());
     } else if (reply.answer() == Keep::Reply::MISSING) {
       for (const Bytes& id : reply.missing()) result_.gone.emplace(id);
       decide(Answer::kObjectsGone, "part of the window was evicted before it could be held");
@@ -196,20 +198,21 @@ class Attempt {
            candidates_.spread({State::kAsked}).machines() == 0 && suffice_but_for_shares();
   }
 
+  bool any_full() const { return candidates_.spread({State::kFull}).machines() > 0; }
+
   // Recorders that are down are no reason to say "full".
   bool suffice_but_for_shares() const {
-    return full_share_bytes_ > 0 && candidates_.suffice({State::kHeld, State::kFull});
+    return any_full() && candidates_.suffice({State::kHeld, State::kFull});
   }
 
   bool is_full_unless_one_returns() const {
-    return full_share_bytes_ > 0 && candidates_.suffice({State::kHeld, State::kFailed});
+    return any_full() && candidates_.suffice({State::kHeld, State::kFailed});
   }
 
   // After disks are emptied or added, a few recorders are full and the rest are being filled. Only
   // when that is over is it known whether there is room.
   bool is_full_until_repair_is_done() const {
-    return order_.up_to_percent == 0 && full_share_bytes_ > 0 && settling_ &&
-           shares_are_under(kFullPercent);
+    return order_.up_to_percent == 0 && any_full() && settling_ && shares_are_under(kFullPercent);
   }
 
   // In all. A holder's machine may have other recorders, which are not asked, and may be empty.
@@ -241,12 +244,13 @@ class Attempt {
           100 * full_held_bytes_ < kFullForAllPercent * full_share_bytes_;
       result_.only_past_limit =
           order_.up_to_percent > 0 && (refusers_have_room || shares_are_under(kFullForAllPercent));
-      return decide(Answer::kShareFull,
-                    fmt::format("the share of storage for marks is full: {} recorders are needed "
-                                "and {} had room; the others hold {} of their {}. List marks with "
-                                "`tickrec marks`, free some with `tickrec release`, and try again",
-                                order_.copies, held.machines(), format_size(full_held_bytes_),
-                                format_size(full_share_bytes_)));
+      return decide(
+          Answer::kShareFull,
+          fmt::format("the share of storage for marks is full: {} recorders are needed "
+                      "and {} had room; the others hold {} of their {}{}. List marks with "
+                      "`tickrec marks`, free some with `tickrec release`, and try again",
+                      order_.copies, held.machines(), format_size(full_held_bytes_),
+                      format_size(full_share_bytes_), full_disk_));
     }
     decide(
         Answer::kUnreachable,
@@ -270,6 +274,7 @@ class Attempt {
   uint64_t full_held_bytes_ = 0;
   uint64_t full_share_bytes_ = 0;
   std::string last_error_ = "no others were found";
+  std::string full_disk_;  // In words, if one was the reason for a refusal.
   std::string denial_;
   std::set<std::string> denied_by_;  // Machines.
   HoldResult result_;

@@ -66,7 +66,7 @@ os::Task<> Archive::tidy() {
 // The smallest, for as long as the next is not much larger than those together.
 std::vector<TombstoneFile> Archive::files_to_merge() const {
   const uint64_t most_bytes =
-      std::min(volume_.budget_bytes() / kMergedPartOfBudget, kMostMergedBytes);
+      std::min(volume_.capacity().bytes() / kMergedPartOfBudget, kMostMergedBytes);
   std::vector<TombstoneFile> files = files_;
   std::ranges::stable_sort(files, {}, &TombstoneFile::pages);
   size_t count = 0;
@@ -109,8 +109,7 @@ os::Task<> Archive::write(std::vector<TombstoneFile> inputs, std::vector<Tombsto
 
 os::Task<> Archive::fill(TombstoneFile& file,
                          std::shared_ptr<std::optional<TombstonePacker>> packer) {
-  const uint64_t chunk_bytes =
-      std::min(kChunkBytes, Budget(volume_.budget_bytes()).segment_bytes());
+  const uint64_t chunk_bytes = std::min(kChunkBytes, volume_.capacity().segment_bytes());
   const auto pack = [packer, chunk_bytes] { return (*packer)->next_pages(chunk_bytes); };
   for (;;) {
     const Bytes pages = co_await os::offload(host_.loop, pack);

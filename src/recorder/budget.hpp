@@ -7,19 +7,23 @@
 
 namespace tickrec::recorder {
 
-// How a budget is divided. From the top down, each kind of write stops short of the one before, so
-// a full disk can always be compacted, can always take a release, and refuses marks last.
+// How a budget, or what the disk has of it, is divided. From the top down, each kind of write stops
+// short of the one before, so a full disk can always be compacted, can always take a release, and
+// refuses marks last.
 class Budget {
  public:
   static constexpr uint64_t kSmallestBytes = 1'000'000;
 
   explicit Budget(uint64_t bytes) : bytes_(bytes) {}
 
+  uint64_t bytes() const { return bytes_; }
   uint64_t segment_bytes() const { return std::clamp(bytes_ / 256, 32 * kKiB, 32 * kMiB); }
   uint64_t ledger_segment_bytes() const { return std::min(segment_bytes(), kMiB); }
+  // Kept allocated, so that compaction can start on a disk that something else has filled. Hardly
+  // any entry is larger.
+  uint64_t spare_file_bytes() const { return std::min(bytes_ / 256, 2 * kMiB) / kBlock * kBlock; }
 
-  // Limits on the size of the folder.
-  uint64_t for_compaction() const { return bytes_; }
+  // Limits on the size of the folder. Compaction may use all of it.
   uint64_t for_ledger() const { return less(bytes_, 2 * segment_bytes() + 16 * kKiB); }
   uint64_t for_data() const { return less(for_ledger(), ledger_segment_bytes() + percent(1)); }
   uint64_t for_holds() const { return less(for_data(), 16 * kKiB); }
@@ -39,10 +43,13 @@ class Budget {
     return std::min(static_cast<uint64_t>(static_cast<double>(bytes_) * fraction), live_target());
   }
   uint64_t repair_share() const { return live_target(); }
+  // Edits are never evicted either. This fits between the largest share and for_holds().
+  uint64_t for_edits() const { return percent(3); }
 
  private:
   static constexpr uint64_t kKiB = limits::kKiB;
   static constexpr uint64_t kMiB = limits::kMiB;
+  static constexpr uint64_t kBlock = 4 * kKiB;
 
   static uint64_t less(uint64_t bytes, uint64_t part) { return bytes - std::min(bytes, part); }
   uint64_t percent(uint64_t count) const { return bytes_ / 100 * count; }

@@ -112,6 +112,50 @@ TEST_F(DiskFaults, AFileThatVanishesIsDamageLikeAnyOther) {
   EXPECT_TRUE(eventually([&] { return holds_on(machine, request).damaged_size() == 1; }));
 }
 
+TEST_F(DiskFaults, ABadSectorInAnyFileCostsARestartOnlyWhatLiesThere) {
+  const Keep first = held_on(machine);
+  flood(machine, kMB / 2);
+  const Keep last = held_on(machine, 400'000);
+  ask(machine, release_of(first));
+  universe.run_for(2s);
+  machine.crash();
+  const sim::Storage sound = machine.storage.copy();
+  const auto has_part_of_last = [&](const Bytes& file) {
+    for (const Piece& piece : last.hold().pieces()) {
+      for (const Bytes& id : piece.objects()) {
+        if (file.find(id) != Bytes::npos) return true;
+      }
+    }
+    return false;
+  };
+  for (const auto& [path, inode] : sound.names) {
+    machine.crash();
+    machine.storage = sound.copy();
+    machine.storage.names.at(path)->bad_sector = inode->cached.size - 1;
+    machine.start();
+    EXPECT_TRUE(has(machine, last) || has_part_of_last(inode->cached.read(0, SIZE_MAX))) << path;
+    ask(machine, release_of(held_on(machine)));
+    universe.run_for(30s);
+    EXPECT_EQ(machine.usage().trouble(), "") << path;
+  }
+}
+
+TEST_F(DiskFaults, ReadsThatAllFailForAWhileCostNothing) {
+  const Keep request = held_on(machine);
+  machine.storage.reads_fail = true;
+  universe.run_for(1min);
+  EXPECT_THAT(machine.usage().trouble(), ::testing::HasSubstr("Input/output error"));
+  protocol::ConfirmHolds question;
+  question.add_holds(request.hold().id());
+  EXPECT_EQ(refusal(machine, question), Cause::kUnavailable);
+  EXPECT_EQ(refusal(machine, request), Cause::kUnavailable);
+
+  machine.storage.reads_fail = false;
+  universe.run_for(5s);
+  EXPECT_EQ(machine.usage().trouble(), "");
+  EXPECT_TRUE(has(machine, request));
+}
+
 TEST_F(DiskFaults, AFailedSyncIsNeverAnsweredWithHeld) {
   int refusals = 0;
   for (unsigned failures = 1; failures <= 12; ++failures) {
@@ -165,13 +209,12 @@ TEST_F(DiskFaults, SpaceThatFailedSyncsHoldUpIsNotCalledAFullBudget) {
 }
 
 TEST_F(DiskFaults, ReleasingWorksOnADiskThatSomethingElseHasFilled) {
-  const Keep kept = held_on(machine, 2 * kMB);
-  const Keep released = held_on(machine, 2 * kMB);
+  const Keep kept = held_on(machine, 1 * kMB);
+  const Keep released = held_on(machine, 3 * kMB);
   machine.storage.capacity_bytes = machine.storage.used_bytes();
   machine.restart();
   const Keep refused = new_keep(kMB / 2);
-  const auto outcome = client.run(os::attempt(object_sender.deliver(machine.address(), refused)));
-  EXPECT_EQ(outcome.error().cause(), Cause::kDiskFull);
+  EXPECT_EQ(keep(machine, refused), Keep::Reply::SHARE_FULL);
   EXPECT_THAT(machine.usage().trouble(), ::testing::HasSubstr("the disk has room for only"));
 
   ask(machine, release_of(released));

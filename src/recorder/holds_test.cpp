@@ -173,8 +173,8 @@ TEST_F(Holding, OverlappingMarksShareBytesUntilTheLastIsReleased) {
 TEST_F(Holding, AFullShareRefusesUntilAMarkIsReleased) {
   std::vector<Keep> held;
   held.reserve(4);
-  for (int i = 0; i < 4; ++i) held.push_back(held_on(machine, 1'200'000));
-  const Keep refused = new_keep(1'200'000);
+  for (int i = 0; i < 4; ++i) held.push_back(held_on(machine, 1'150'000));
+  const Keep refused = new_keep(1'150'000);
   const Keep::Reply reply = ask(machine, refused);
   EXPECT_EQ(reply.answer(), Keep::Reply::SHARE_FULL);
   EXPECT_EQ(reply.share_bytes(), 5 * kMB);
@@ -195,6 +195,13 @@ TEST_F(Holding, TheLastOfTheShareIsKeptForShortcuts) {
               purpose == format::Hold::SHORTCUT ? Keep::Reply::HELD : Keep::Reply::SHARE_FULL);
   }
   EXPECT_LE(machine.usage().held_bytes(), 5 * kMB);
+}
+
+TEST_F(Holding, TheRoomForShortcutsFollowsAWorldThatHasGrown) {
+  held_on(machine, 4'700'000);
+  Keep request = new_keep(200'000);
+  request.mutable_hold()->mutable_session()->set_world_bytes(1000);
+  EXPECT_EQ(keep(machine, request), Keep::Reply::SHARE_FULL);
 }
 
 TEST_F(Holding, APieceThatUnderstatesItsSizeCannotPassTheShare) {

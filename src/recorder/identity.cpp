@@ -5,6 +5,8 @@
 #include <array>
 #include <cstddef>
 
+#include "recorder/disk_health.hpp"
+
 namespace tickrec::recorder {
 namespace {
 
@@ -22,11 +24,15 @@ struct Stamp {
 };
 static_assert(sizeof(Stamp) == 24);
 
+// Nothing, from a bad sector.
+Bytes read_all(os::File& file) {
+  return read_unless_damaged(file, 0, kCopies * kSectorBytes).value_or("");
+}
+
 std::optional<Stamp> read_stamp(os::File& file) {
-  for (size_t copy = 0; copy < kCopies; ++copy) {
-    const Bytes bytes = file.read(copy * kSectorBytes, sizeof(Stamp));
-    if (bytes.size() < sizeof(Stamp)) break;
-    const auto stamp = ByteReader(bytes).fixed<Stamp>();
+  const Bytes bytes = read_all(file);
+  for (size_t offset = 0; offset + sizeof(Stamp) <= bytes.size(); offset += kSectorBytes) {
+    const auto stamp = ByteReader(BytesView(bytes).substr(offset)).fixed<Stamp>();
     if (stamp.checksum == stamp.expected_checksum()) return stamp;
   }
   return std::nullopt;
@@ -63,7 +69,10 @@ Identity::Identity(os::Host& host, const os::Path& folder) {
 os::Task<> Identity::save() {
   const Bytes content = file_content(id_);
   file_->forget_cached(0, kCopies * kSectorBytes);
-  if (file_->read(0, content.size()) != content) file_->write(0, content);
+  const Bytes found = read_all(*file_);
+  if (found.empty())
+    file_->truncate(0);  // A write into a bad sector's block would have to read it.
+  if (!found.starts_with(content)) file_->write(0, content);
   co_await file_->sync();
 }
 

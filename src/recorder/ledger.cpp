@@ -121,6 +121,7 @@ void Ledger::forget_facts(const MarkId& released) {
   for (auto entry = records_.lower_bound(prefix);
        entry != records_.end() && entry->first.starts_with(prefix);) {
     const bool was_published = published_.erase(entry->second.position) > 0;
+    if (was_published) fact_bytes_ -= entry->second.payload.size();
     entry = was_published ? records_.erase(entry) : std::next(entry);
   }
 }
@@ -133,12 +134,15 @@ void Ledger::adopt(EntryKind kind, const Place& place, BytesView payload) {
   const auto [record, is_new] = records_.try_emplace(key, kind, Bytes(payload));
   if (!is_new) return;
   record->second.settle(place);
+  if (is_fact) fact_bytes_ += payload.size();
   if (fact.key() == kRevocationKey) {
     revoked_tokens_.insert(fact.id());
   } else {
     add_to_published(record->second);
   }
 }
+
+bool Ledger::has(const format::Fact& fact) const { return records_.contains(key_of(fact)); }
 
 bool Ledger::ends(const MarkId& mark, const HoldId& hold) const {
   return records_.contains(tombstone_key(mark.view(), {})) ||
@@ -178,6 +182,7 @@ Ledger::Key Ledger::write_once(Key key, EntryKind kind, Bytes payload, bool old)
   if (records_.contains(key)) return key;
   const Place place = volume_.append(Lane::kLedger, kind, {payload}, "other");
   Noted& record = records_.try_emplace(key, kind, std::move(payload)).first->second;
+  if (kind == EntryKind::kFact) fact_bytes_ += record.payload.size();
   record.old = old;
   record.settle(place);
   unpublished_.push_back(&record);

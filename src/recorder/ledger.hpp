@@ -41,6 +41,8 @@ class Ledger {
   std::vector<MarkId> marks_with_facts() const;
   void forget_facts(const MarkId& released);
 
+  bool has(const format::Fact& fact) const;
+  uint64_t fact_bytes() const { return fact_bytes_; }
   // Of recent tombstones only, and true as soon as one is added.
   bool ends(const MarkId& mark, const HoldId& hold) const;
   // These two give all that are synced, recent or not.
@@ -77,6 +79,7 @@ class Ledger {
   std::vector<Noted*> unpublished_;
   Published published_;
   uint64_t last_position_ = 0;
+  uint64_t fact_bytes_ = 0;
   std::set<std::string> revoked_tokens_;
 };
 

@@ -152,6 +152,8 @@ os::Task<format::Report> read_report(Store& store, SessionId id) {
 protocol::Usage describe_usage(const Store& store) {
   protocol::Usage usage;
   usage.set_budget_bytes(store.volume.budget_bytes());
+  usage.set_capacity_bytes(store.volume.capacity().bytes());
+  usage.set_disk_failing(!store.volume.health().failure().empty());
   usage.set_used_bytes(store.volume.used_bytes());
   usage.set_share_bytes(store.share_bytes());
   usage.set_held_bytes(store.holds.held_bytes());

@@ -76,7 +76,13 @@ os::Task<std::vector<Bytes>> ObjectTable::read(std::vector<ObjectId> ids) {
   if (places.empty()) co_return contents;
   std::vector<std::optional<Bytes>> payloads = co_await volume_.read(std::move(places));
   for (size_t i = 0; i < payloads.size(); ++i) {
-    if (!payloads[i]) continue;
+    if (!payloads[i]) {
+      // Compaction may have moved it meanwhile, and cut its old place off.
+      std::vector<ObjectId> moved(1, ids[positions[i]]);
+      std::vector<Bytes> again = co_await read(std::move(moved));
+      contents[positions[i]] = std::move(again.front());
+      continue;
+    }
     payloads[i]->resize(payloads[i]->size() - ObjectId::kSize);
     contents[positions[i]] = std::move(*payloads[i]);
   }

@@ -1,5 +1,7 @@
 #include "recorder/reclaimer.hpp"
 
+#include <ranges>
+
 #include "base/log.hpp"
 #include "base/text.hpp"
 
@@ -61,7 +63,7 @@ Reclaimer::Reclaimer(os::Loop& loop, Volume& volume, History& history, Changes& 
       volume_(volume),
       history_(history),
       changes_(changes),
-      budget_(volume.budget_bytes()),
+      budget_(volume.capacity()),
       wanted_(loop),
       progressed_(loop),
       tasks_(loop) {}
@@ -78,19 +80,31 @@ bool Reclaimer::must_evict_for(uint64_t bytes) const {
 }
 
 os::Task<> Reclaimer::make_room(uint64_t bytes, Writer writer) {
+  const bool found = co_await seek_room(bytes, writer);
+  if (!found) fail_for_room(bytes);
+}
+
+void Reclaimer::fail_for_room(uint64_t bytes) const {
+  fail(Cause::kDiskFull, "no room for {}: {}", format_size(bytes), volume_.why_full());
+}
+
+os::Task<bool> Reclaimer::seek_room(uint64_t bytes, Writer writer) {
   const os::Time deadline = loop_.now() + kWriterPatience;
   const uint64_t rests = rests_;
   while (!has_room(bytes, writer)) {
     // Two rests, since others may have taken what the first one left.
-    if (bytes > Budget(volume_.budget_bytes()).live_target() || rests_ >= rests + 2 ||
-        loop_.now() >= deadline) {
+    const bool exhausted =
+        bytes > Budget(volume_.budget_bytes()).live_target() || rests_ >= rests + 2;
+    if (exhausted || loop_.now() >= deadline) {
       refused_ = loop_.now();
-      fail(Cause::kDiskFull, "no room for {}: {}", format_size(bytes), volume_.why_full());
+      if (exhausted && !volume_.fails_to_sync()) co_return false;
+      fail_for_room(bytes);
     }
     wanted_bytes_ = std::max(wanted_bytes_, bytes);
     wanted_.notify();
     co_await progressed_.wait_until(deadline);
   }
+  co_return true;
 }
 
 uint64_t Reclaimer::spare_bytes() const {
@@ -99,6 +113,7 @@ uint64_t Reclaimer::spare_bytes() const {
 }
 
 std::string Reclaimer::trouble() const {
+  if (!volume_.health().failure().empty()) return volume_.health().failure();
   const bool refusing = refused_ > loop_.now() - kTroubleMemory;
   return refusing || !has_room(1, Writer::kHold) ? volume_.why_full() : "";
 }
@@ -128,7 +143,7 @@ os::Task<> Reclaimer::run() {
 }
 
 os::Task<bool> Reclaimer::reclaim_some() {
-  budget_ = Budget(volume_.measure_capacity());
+  volume_.measure_capacity();
   const bool evicted = evict_some();
 
   std::vector<std::shared_ptr<Segment>> empty = empty_segments();
@@ -137,8 +152,23 @@ os::Task<bool> Reclaimer::reclaim_some() {
   if (evicted || removed) co_return true;
 
   std::shared_ptr<Segment> segment = segment_to_compact();
-  if (!segment) co_return false;
-  co_await compact(std::move(segment));
+  if (!segment) {
+    if (stuck_.empty()) {
+      co_await volume_.keep_spare_file();
+      co_return false;
+    }
+    stuck_.clear();
+    const bool freed = co_await volume_.give_up_spare_file();
+    if (!freed) fail(Cause::kDiskFull, "there is no room to compact");
+    co_return true;
+  }
+  if (volume_.used_bytes() > volume_.budget_bytes()) co_await volume_.keep_spare_file();
+  const bool emptied = co_await compact(segment);
+  if (emptied) {
+    stuck_.clear();
+  } else {
+    stuck_.insert(segment->id());
+  }
   co_return true;
 }
 
@@ -172,9 +202,10 @@ std::vector<std::shared_ptr<Segment>> Reclaimer::empty_segments() const {
 
 std::shared_ptr<Segment> Reclaimer::segment_to_compact() const {
   const bool short_of_room = volume_.used_bytes() + wanted_bytes_ > budget_.calm();
-  const uint64_t segment_bytes = Budget(volume_.budget_bytes()).segment_bytes();
+  const uint64_t segment_bytes = budget_.segment_bytes();
   std::shared_ptr<Segment> best;
   for (const auto& [id, segment] : volume_.segments()) {
+    if (stuck_.contains(id)) continue;
     if (segment->suspect() || slows_a_restart(*segment)) return segment;
     if (!short_of_room || !gains_from_compaction(*segment, segment_bytes)) continue;
     if (!best || live_fraction(*segment) < live_fraction(*best)) best = segment;
@@ -182,32 +213,52 @@ std::shared_ptr<Segment> Reclaimer::segment_to_compact() const {
   return best;
 }
 
-// It leaves the segment empty, to be removed in the next round.
-os::Task<> Reclaimer::compact(std::shared_ptr<Segment> segment) {
+// It leaves the segment empty, to be removed in the next round, or gives false for lack of room.
+// It works from the end, so that a file which is larger than the room can shrink as it goes.
+os::Task<bool> Reclaimer::compact(std::shared_ptr<Segment> segment) {
   segment->close();
-  for (std::vector<Place>& batch : in_batches(segment->live_places())) {
-    co_await move(std::move(batch));
+  std::vector<std::vector<Place>> batches = in_batches(segment->live_places());
+  for (std::vector<Place>& batch : batches | std::views::reverse) {
+    // Entries keep their order, which is that of their readers, unless only some may fit.
+    if (volume_.room_for_compaction() < Segment::worst_cost(2 * uint64_t{batch.back().end() - batch.front().offset}))
+      std::ranges::reverse(batch);
+    for (;;) {
+      const bool moved = co_await move(batch);
+      if (moved) break;
+      const bool trimmed = co_await segment->trim();
+      if (!trimmed) co_return false;
+    }
   }
+  co_return true;
 }
 
 // An entry lives at its old place until its copy is synced, so a crash at any point loses nothing.
-os::Task<> Reclaimer::move(std::vector<Place> places) {
+// Only a write tells whether there is room: a disk that shows none may keep some for this user.
+os::Task<bool> Reclaimer::move(std::vector<Place> places) {
+  std::erase_if(places, [](const Place& place) { return place.resident() == nullptr; });
+  if (places.empty()) co_return true;
   const Segment& segment = *places.front().segment;
   std::vector<std::optional<Bytes>> objects;
   if (segment.has_objects()) objects = co_await volume_.read(places);
 
   std::vector<Place> moved;
   std::vector<Place> copies;
-  for (size_t i = 0; i < places.size(); ++i) {
-    const Resident* resident = places[i].resident();
-    if (resident == nullptr) continue;
-    if (segment.has_objects()) {
-      copies.push_back(volume_.copy(segment, EntryKind::kObject, *objects[i]));
-    } else {
-      const auto& record = static_cast<const Rewritable&>(*resident);
-      copies.push_back(volume_.copy(segment, record.entry_kind(), record.encode()));
+  bool all_fit = true;
+  try {
+    for (size_t i = 0; i < places.size(); ++i) {
+      const Resident* resident = places[i].resident();
+      if (resident == nullptr) continue;
+      if (segment.has_objects()) {
+        copies.push_back(volume_.copy(segment, EntryKind::kObject, *objects[i]));
+      } else {
+        const auto& record = static_cast<const Rewritable&>(*resident);
+        copies.push_back(volume_.copy(segment, record.entry_kind(), record.encode()));
+      }
+      moved.push_back(places[i]);
     }
-    moved.push_back(places[i]);
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kDiskFull) throw;
+    all_fit = false;
   }
   co_await volume_.sync(copies);
 
@@ -217,6 +268,7 @@ os::Task<> Reclaimer::move(std::vector<Place> places) {
       resident->set_verified();
     }
   }
+  co_return all_fit;
 }
 
 }  // namespace tickrec::recorder

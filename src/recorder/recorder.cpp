@@ -107,7 +107,15 @@ class Recorder::Service {
   }
 
   os::Task<> sync() {
-    if (ready()) co_await store_->volume.sync_all();
+    if (!ready()) co_return;
+    os::Group<int> syncing(host_.loop);
+    syncing.add(0, store_->volume.sync_all());
+    for (;;) {
+      const auto finished = co_await syncing.next(host_.loop.now() + kOpenPatience);
+      if (finished && !finished->outcome) throw Error(finished->outcome.error());
+      if (finished) co_return;
+      require_working_disk();
+    }
   }
 
  private:
@@ -264,7 +272,14 @@ class Recorder::Service {
     co_await store_->append(std::move(records));
   }
 
+  // What is already in memory would otherwise be confirmed without a look at the disk.
+  void require_working_disk() const {
+    const std::string& failure = store_->volume.health().failure();
+    if (!failure.empty()) fail(Cause::kUnavailable, "the recorder stores nothing: {}", failure);
+  }
+
   void receive(const protocol::Message& request) {
+    require_working_disk();
     if (reporters_->draining())
       fail(Cause::kUnavailable, "the recorder is being drained; try another");
     received_bytes_ += request.ByteSizeLong();
@@ -274,6 +289,7 @@ class Recorder::Service {
     check(caller, request);
     revocations_->hear(request);
     directory_->note_releases(request);
+    require_working_disk();
     co_await store_->append(std::move(request));
     co_return protocol::Append::Reply();
   }
@@ -340,6 +356,7 @@ class Recorder::Service {
 
   Answer<protocol::ConfirmHolds> confirm(Caller, protocol::ConfirmHolds request) {
     require_caught_up();
+    require_working_disk();
     const std::vector<HoldId> ids = to_ids<HoldId>(request.holds());
     co_await store_->verify(ids);
     protocol::ConfirmHolds::Reply reply;

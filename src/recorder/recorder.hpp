@@ -41,7 +41,8 @@ class Recorder {
   // It has read its folder. Until then, calls wait briefly and then fail with kUnavailable.
   bool ready() const;
   protocol::Usage usage() const;
-  // Syncs all that was stored, so that a clean stop loses nothing even if the power follows.
+  // Syncs all that was stored, so that a clean stop loses nothing even if the power follows. Throws
+  // if the disk fails or hangs.
   os::Task<> sync();
 
  private:

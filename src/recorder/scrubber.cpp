@@ -58,7 +58,7 @@ os::Task<> Scrubber::make_pass() {
     for (std::vector<Place>& batch : in_batches(segment->live_places())) {
       uint64_t bytes = 0;
       for (const Place& place : batch) bytes += place.bytes;
-      co_await store_.volume.verify(std::move(batch), Volume::Source::kDevice);
+      co_await verify(std::move(batch));
       co_await rest_after(bytes);
     }
   }
@@ -68,6 +68,13 @@ os::Task<> Scrubber::make_pass() {
     co_await rest_after(bytes);
   }
   co_await identity_.save();
+}
+
+// What can be neither read nor given up as damaged makes the whole disk count as failing.
+os::Task<> Scrubber::verify(std::vector<Place> batch) {
+  return store_.volume.health().insist([this, batch = std::move(batch)] {
+    return store_.volume.verify(batch, Volume::Source::kDevice);
+  });
 }
 
 os::Task<> Scrubber::rest_after(uint64_t bytes) {

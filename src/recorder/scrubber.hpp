@@ -20,6 +20,7 @@ class Scrubber {
   os::Task<> run();
   os::Task<> check_holds();
   os::Task<> make_pass();
+  os::Task<> verify(std::vector<Place> batch);
   os::Task<> rest_after(uint64_t bytes);
   void hurry_if_damaged();
 

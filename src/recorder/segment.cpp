@@ -18,6 +18,8 @@ constexpr uint32_t kEagerWritebackBytes = 512 * 1024;
 constexpr std::array<std::string_view, kLanes> kLaneNames{
     "log", "checkpoints", "extras", "kept-objects", "pieces", "holds", "ledger", "kept-records"};
 
+uint64_t table_bytes(size_t rows) { return kTableFrameBytes + rows * sizeof(TableRow); }
+
 }  // namespace
 
 Resident* Place::resident() const { return segment->slots_[slot]; }
@@ -76,7 +78,7 @@ void Segment::create(uint64_t allocated_bytes) {
 }
 
 os::Task<> Segment::load(Visitor visit) {
-  file_ = file();
+  file_ = folder_.host.disk.open(path(), os::Disk::IfMissing::kFail);
   allocated_ = file_->size();
   name_synced_ = true;
   if (has_objects() && load_table(visit)) {
@@ -86,19 +88,23 @@ os::Task<> Segment::load(Visitor visit) {
     co_await file_->sync();
     // After an earlier boot's failed sync, the cache shows bytes that the device never got.
     file_->forget_cached(0, allocated_);
-    load_entries(visit);
-    if (lane() != Lane::kLedger) close();
+    const Bytes bytes = co_await read_what_is_readable();
+    load_entries(bytes, visit);
+    if (lane() != Lane::kLedger || suspect_) close();
   }
   recount();
 }
 
 bool Segment::load_table(const Visitor& visit) {
   if (allocated_ < kTableFrameBytes) return false;
-  const Bytes tail = file_->read(allocated_ - sizeof(TableLength), sizeof(TableLength));
-  const auto length = ByteReader(tail).fixed<TableLength>();
+  const std::optional<Bytes> tail =
+      read_unless_damaged(*file_, allocated_ - sizeof(TableLength), sizeof(TableLength));
+  if (!tail) return false;
+  const auto length = ByteReader(*tail).fixed<TableLength>();
   if (length > allocated_) return false;
   const uint32_t offset = allocated_ - length;
-  const auto rows = decode_table(id(), offset, file_->read(offset, length));
+  const auto rows =
+      decode_table(id(), offset, read_unless_damaged(*file_, offset, length).value_or(""));
   if (!rows) return false;
 
   size_ = synced_ = offset;
@@ -108,8 +114,21 @@ bool Segment::load_table(const Visitor& visit) {
   return true;
 }
 
-void Segment::load_entries(const Visitor& visit) {
-  const Bytes bytes = file_->read(0, allocated_);
+os::Task<Bytes> Segment::read_what_is_readable() {
+  if (std::optional<Bytes> whole = read_unless_damaged(*file_, 0, allocated_))
+    co_return std::move(*whole);
+  co_await folder_.health.probe();
+  Bytes bytes;
+  for (uint64_t offset = 0; offset < allocated_; offset += kBlockBytes) {
+    bytes += read_unless_damaged(*file_, offset, kBlockBytes).value_or(Bytes(kBlockBytes, '\0'));
+  }
+  co_await folder_.health.probe();
+  log::warning("part of a file cannot be read, and counts as damaged", "file", path().string());
+  suspect_ = true;
+  co_return bytes;
+}
+
+void Segment::load_entries(BytesView bytes, const Visitor& visit) {
   for (const Entry& entry : scan_entries(id(), bytes)) {
     if (has_objects() != (entry.kind == EntryKind::kObject)) continue;
     size_ = synced_ = entry.offset + entry.bytes();
@@ -147,6 +166,24 @@ void Segment::close() {
   if (!flushing_) finish();
 }
 
+os::Task<bool> Segment::trim() {
+  while (flushing_) co_await flushed_.wait();
+  size_t entries = slots_.size();
+  while (entries > 0 && slots_[entries - 1] == nullptr) --entries;
+  const uint32_t end = entries > 0 ? slots_[entries - 1]->place().end() : 0;
+  // A restart writes the table again.
+  const uint64_t length = end + (has_objects() ? table_bytes(entries) : 0);
+  if (!closed_ || failed_ || length + kBlockBytes + kDirectoryEntryBytes > disk_bytes_)
+    co_return false;
+  const std::shared_ptr<os::File> file = folder_.host.disk.open(path(), os::Disk::IfMissing::kFail);
+  file->truncate(end);
+  co_await file->sync();
+  allocated_ = length;
+  trimmed_ = true;
+  recount();
+  co_return true;
+}
+
 void Segment::remove() {
   TICKREC_ASSERT(live_bytes_ == 0);
   folder_.host.disk.remove(path());
@@ -176,6 +213,7 @@ os::Task<> Segment::wait_synced(uint32_t end) {
 }
 
 os::Task<> Segment::flush() {
+  const DiskHealth::Awaited awaited(folder_.health);
   try {
     if (!name_synced_) co_await folder_.host.disk.sync_folder(folder_.path);
     name_synced_ = true;
@@ -190,6 +228,7 @@ os::Task<> Segment::flush() {
     fail_sync(error);
   }
   flushing_ = false;
+  flushed_.notify();
 }
 
 // The table follows the last sync, so finding one proves that all before it reached the disk.
@@ -231,7 +270,7 @@ void Segment::note_damage(const Place& place) {
 }
 
 std::shared_ptr<os::File> Segment::file() const {
-  return file_ ? file_ : folder_.host.disk.open(path(), os::Disk::IfMissing::kFail);
+  return file_ ? file_ : folder_.host.disk.open_to_read(path());
 }
 
 std::vector<Place> Segment::live_places() const {
@@ -256,8 +295,8 @@ void Segment::occupy(uint32_t slot, Resident* resident, uint32_t bytes) {
 }
 
 void Segment::recount() {
-  const uint64_t table = has_objects() ? kTableFrameBytes + table_.size() * sizeof(TableRow) : 0;
-  const uint64_t length = std::max(size_ + table, allocated_);
+  const uint64_t table = has_objects() ? table_bytes(table_.size()) : 0;
+  const uint64_t length = trimmed_ ? allocated_ : std::max(size_ + table, allocated_);
   release_space();
   disk_bytes_ = (length + kBlockBytes - 1) / kBlockBytes * kBlockBytes + kDirectoryEntryBytes;
   folder_.used_bytes += disk_bytes_;

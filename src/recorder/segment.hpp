@@ -8,6 +8,7 @@
 
 #include "os/host.hpp"
 #include "os/scope.hpp"
+#include "recorder/disk_health.hpp"
 #include "recorder/entry.hpp"
 
 namespace tickrec::recorder {
@@ -31,6 +32,7 @@ constexpr size_t kLanes = 8;
 struct Folder {
   os::Host& host;
   os::Path path;
+  DiskHealth& health;
   uint64_t used_bytes = 0;    // Never less than the folder takes on disk.
   uint64_t live_bytes = 0;    // Of entries that have a Resident.
   uint64_t lost_objects = 0;  // To damage and failed syncs, since boot.
@@ -104,12 +106,16 @@ class Segment : public std::enable_shared_from_this<Segment> {
   // Call create() or load() next.
   Segment(Folder& folder, Name name);
   void create(uint64_t allocated_bytes);
-  // Syncs the file, so that all that is found is durable. A ledger segment stays open.
+  // Syncs the file, so that all that is found is durable. A ledger segment stays open. What the
+  // disk cannot read, though it works, is taken for damaged.
   os::Task<> load(Visitor visit);
 
   Place append(EntryKind kind, Parts parts);
   // Nothing more is appended.
   void close();
+  // Cuts a closed file off after its last live entry, which frees space without needing any. Its
+  // table goes too, so a restart would scan it. False if there is nothing to gain.
+  os::Task<bool> trim();
   // Deletes the file. The space counts as used until release_space().
   void remove();
   void release_space();
@@ -121,7 +127,7 @@ class Segment : public std::enable_shared_from_this<Segment> {
   // Gives up an object that failed its checksum. A record is written again from memory.
   void note_damage(const Place& place);
 
-  // Throws kNotFound if the file is gone.
+  // For reading. Throws kNotFound if the file is gone.
   std::shared_ptr<os::File> file() const;
   std::vector<Place> live_places() const;
 
@@ -146,7 +152,8 @@ class Segment : public std::enable_shared_from_this<Segment> {
   void occupy(uint32_t slot, Resident* resident, uint32_t bytes);
   void recount();
   bool load_table(const Visitor& visit);
-  void load_entries(const Visitor& visit);
+  os::Task<Bytes> read_what_is_readable();
+  void load_entries(BytesView bytes, const Visitor& visit);
   os::Task<> flush();
   void finish();
   void fail_sync(const Error& error);
@@ -166,6 +173,7 @@ class Segment : public std::enable_shared_from_this<Segment> {
   bool name_synced_ = false;
   bool flushing_ = false;
   bool closed_ = false;
+  bool trimmed_ = false;
   bool failed_ = false;
   bool suspect_ = false;
   os::Signal flushed_;

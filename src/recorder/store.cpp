@@ -1,6 +1,9 @@
 #include "recorder/store.hpp"
 
 #include "base/log.hpp"
+#include "base/text.hpp"
+#include "protocol/calendar_note.hpp"
+#include "protocol/cluster_facts.hpp"
 #include "recorder/recovery.hpp"
 #include "recorder/requests.hpp"
 
@@ -33,8 +36,12 @@ uint64_t kept_for_shortcuts(const format::Hold& hold, uint64_t share_bytes) {
   constexpr uint64_t kWorlds = 4;
   constexpr uint64_t kMostPercent = 5;
   if (hold.purpose() == format::Hold::SHORTCUT) return 0;
-  return kWorlds *
-         std::min(hold.session().world_bytes(), share_bytes / 100 * kMostPercent / kWorlds);
+  // The session names its world's size at step 0, and the world may have grown since.
+  uint64_t world_bytes = hold.session().world_bytes();
+  for (const format::Piece& piece : hold.pieces()) {
+    if (piece.kind() == format::Piece::BASE) world_bytes = std::max(world_bytes, piece.bytes());
+  }
+  return kWorlds * std::min(world_bytes, share_bytes / 100 * kMostPercent / kWorlds);
 }
 
 }  // namespace
@@ -46,6 +53,7 @@ struct Store::Attempt {
   std::vector<format::Object> objects;
   bool repair;
   uint64_t most_held_bytes;
+  bool disk_is_full = false;
   uint64_t archive_generation = 0;  // The one that was consulted.
 };
 
@@ -60,8 +68,7 @@ Store::Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, doub
       reclaimer(host.loop, volume, history, changes),
       loop_(host.loop),
       tombstone_recency_(tombstone_recency),
-      share_bytes_(Budget(budget_bytes).share(mark_share)),
-      repair_share_bytes_(Budget(budget_bytes).repair_share()),
+      mark_share_(mark_share),
       archive_due_(host.loop),
       tasks_(host.loop) {}
 
@@ -140,7 +147,8 @@ os::Task<Keep::Reply> Store::keep(Keep request) {
       }
     }
     reply.set_held_bytes(holds.held_bytes());
-    reply.set_share_bytes(share_bytes_);
+    reply.set_share_bytes(share_bytes());
+    if (attempt.disk_is_full) reply.set_why_full(volume.why_full());
     co_return reply;
   }
   fail(Cause::kUnavailable, "the recorder's disk is not keeping what it is given; try another");
@@ -168,7 +176,9 @@ Store::Progress Store::advance(Attempt& attempt) {
   const uint64_t bytes =
       objects.cost(attempt.objects) + (copy.record.placed() ? 0 : attempt.payload.size());
   if (!reclaimer.has_room(bytes, Reclaimer::Writer::kHold)) {
-    return reclaimer.make_room(bytes, Reclaimer::Writer::kHold);
+    if (!attempt.disk_is_full) return seek_room(attempt, bytes);
+    if (copy.reserved()) holds.drop(copy);
+    return Keep::Reply::SHARE_FULL;
   }
   objects.put(attempt.objects,
               attempt.repair ? ObjectTable::Arrival::kRepair : ObjectTable::Arrival::kHold);
@@ -190,6 +200,11 @@ Store::Progress Store::advance(Attempt& attempt) {
   return Keep::Reply::HELD;
 }
 
+os::Task<> Store::seek_room(Attempt& attempt, uint64_t bytes) {
+  const bool found = co_await reclaimer.seek_room(bytes, Reclaimer::Writer::kHold);
+  attempt.disk_is_full = !found;
+}
+
 // A tombstone that ends the hold becomes recent again, and so reaches whoever still has a copy.
 os::Task<> Store::consult_archive(Attempt& attempt) {
   attempt.archive_generation = ledger.archive.generation();
@@ -205,10 +220,10 @@ os::Task<> Store::consult_archive(Attempt& attempt) {
 
 uint64_t Store::most_held_bytes(const Keep& request) const {
   const uint64_t most = request.repair()
-                            ? repair_share_bytes_
-                            : share_bytes_ - kept_for_shortcuts(request.hold(), share_bytes_);
+                            ? volume.capacity().repair_share()
+                            : share_bytes() - kept_for_shortcuts(request.hold(), share_bytes());
   if (request.up_to_percent() == 0) return most;
-  return std::min(most, share_bytes_ / 100 * std::min(request.up_to_percent(), 100U));
+  return std::min(most, share_bytes() / 100 * std::min(request.up_to_percent(), 100U));
 }
 
 // Rule 13. Copies on their way count, as reservations. One that does not fit is dropped at once.
@@ -223,11 +238,28 @@ os::Task<> Store::append(protocol::Append request) {
   std::vector<Ledger::Key> records;
   for (const auto& tombstone : request.tombstones())
     records.push_back(ledger.add(tombstone, request.old()));
-  for (const auto& fact : request.facts()) records.push_back(ledger.add(fact));
+  for (const auto& fact : request.facts()) {
+    require_room_for(fact);
+    records.push_back(ledger.add(fact));
+  }
   co_await ledger.sync(std::move(records));
   publish_ledger();
   if (request.old()) old_tombstones_ += request.tombstones_size();
   if (old_tombstones_ >= kMostOldTombstones) archive_due_.notify();
+}
+
+// Edits share the ledger with tombstones, and must leave those their reserve.
+void Store::require_room_for(const format::Fact& fact) {
+  const bool is_edit =
+      fact.mark() != protocol::kCluster.view() && fact.key() != protocol::kCalendarNoteKey;
+  if (!is_edit || ledger.has(fact)) return;
+  if (ledger.fact_bytes() + fact.ByteSizeLong() > volume.capacity().for_edits()) {
+    fail(Cause::kDiskFull,
+         "edits fill the {} that a recorder keeps for them; a released mark's edits go after ten "
+         "minutes",
+         format_size(volume.capacity().for_edits()));
+  }
+  volume.reserve_for_ledger();
 }
 
 // A copy ends at the instant its tombstone is published, so no gateway takes a release for a loss.

@@ -36,7 +36,7 @@ class Store {
   // second.
   os::Task<> review();
 
-  uint64_t share_bytes() const { return share_bytes_; }
+  uint64_t share_bytes() const { return volume.capacity().share(mark_share_); }
 
   Changes changes;
   Volume volume;
@@ -55,17 +55,18 @@ class Store {
   bool would_be_evicted_first(const protocol::Store& request) const;
   os::Task<> sync_streamed(std::span<const format::Object> latest);
   Progress advance(Attempt& attempt);
+  os::Task<> seek_room(Attempt& attempt, uint64_t bytes);
   os::Task<> consult_archive(Attempt& attempt);
   uint64_t most_held_bytes(const protocol::Keep& request) const;
   bool admit(Copy& copy, const Attempt& attempt);
+  void require_room_for(const format::Fact& fact);
   void publish_ledger();
   os::Task<> look_after();
   os::Task<> archive_tombstones();
 
   os::Loop& loop_;
   os::Duration tombstone_recency_;
-  uint64_t share_bytes_;
-  uint64_t repair_share_bytes_;
+  double mark_share_;
   os::Time settled_at_;
   os::Time new_until_ = os::Time::min();  // If it started empty.
   uint64_t streamed_bytes_ = 0;

@@ -2,82 +2,44 @@
 
 #include "base/log.hpp"
 #include "base/text.hpp"
-#include "os/offload.hpp"
 
 namespace tickrec::recorder {
 namespace {
 
-constexpr uint64_t kFixedBytes = 12 * limits::kKiB;  // The folder itself, and the identity file.
+// The folder itself, the identity file and the probe.
+constexpr uint64_t kFixedBytes = 12 * limits::kKiB + 512;
 constexpr uint64_t kBatchBytes = limits::kMiB;
-
-// All that another thread needs to read one entry.
-struct Reading {
-  std::shared_ptr<os::File> file;  // Null if it is gone.
-  SegmentId segment;
-  uint32_t offset;
-  uint32_t bytes;
-
-  std::optional<Bytes> payload() const {
-    if (!file) return std::nullopt;
-    try {
-      Bytes entry = file->read(offset, bytes);
-      if (!decode_entry(segment, offset, entry)) return std::nullopt;
-      entry.erase(0, kEntryHeaderBytes);
-      return entry;
-    } catch (const Error&) {
-      return std::nullopt;
-    }
-  }
-};
-
-std::shared_ptr<os::File> open_unless_gone(const Segment& segment) {
-  try {
-    return segment.file();
-  } catch (const Error& error) {
-    if (error.cause() != Cause::kNotFound) throw;
-    return nullptr;
-  }
-}
-
-std::vector<Reading> plan_readings(const std::vector<Place>& places) {
-  std::map<SegmentId, std::shared_ptr<os::File>> files;
-  std::vector<Reading> readings;
-  for (const Place& place : places) {
-    const auto [file, is_new] = files.try_emplace(place.segment->id());
-    if (is_new) file->second = open_unless_gone(*place.segment);
-    readings.push_back({file->second, file->first, place.offset, place.bytes});
-  }
-  return readings;
-}
-
-std::vector<std::optional<Bytes>> read_all(const std::vector<Reading>& readings,
-                                           Volume::Source source) {
-  std::vector<std::optional<Bytes>> payloads;
-  for (const Reading& reading : readings) {
-    if (source == Volume::Source::kDevice && reading.file) {
-      reading.file->forget_cached(reading.offset, reading.bytes);
-    }
-    payloads.push_back(reading.payload());
-  }
-  return payloads;
-}
+constexpr const char* kSpareFileName = "spare";
+// Then a write finds out whether the quota has been raised.
+constexpr os::Duration kHiddenLimitMemory = std::chrono::minutes(1);
 
 }  // namespace
 
 Volume::Volume(os::Host& host, os::Path path, uint64_t budget_bytes)
-    : folder_{host, std::move(path), kFixedBytes},
+    : health_(host, path),
+      folder_{host, std::move(path), health_, kFixedBytes},
       budget_bytes_(budget_bytes),
-      capacity_bytes_(budget_bytes),
-      budget_(budget_bytes) {}
+      capacity_(budget_bytes) {}
 
 os::Task<> Volume::load(Segment::Visitor visit) {
   co_await folder_.host.disk.sync_folder(folder_.path);
   for (const std::string& file_name : folder_.host.disk.list(folder_.path)) {
     const std::optional<Segment::Name> name = Segment::Name::parse(file_name);
+    if (file_name == kSpareFileName) {
+      spare_file_bytes_ = folder_.host.disk.open_to_read(folder_.path / file_name)->size();
+      count_other_file(spare_file_bytes_);
+    }
     if (!name) continue;
     const auto segment = std::make_shared<Segment>(folder_, *name);
     segments_.emplace(name->id, segment);
-    co_await segment->load(visit);
+    const os::Outcome<> loaded = co_await os::attempt(segment->load(visit));
+    if (!loaded) {
+      if (loaded.error().cause() != Cause::kDamaged) throw Error(loaded.error());
+      co_await health_.probe();
+      log::warning("a file cannot be opened, and is left out", "why", loaded.error().what());
+      segments_.erase(name->id);
+      continue;
+    }
     if (!segment->closed()) ledger_.push_back(segment);
   }
   std::ranges::stable_sort(ledger_, {}, &Segment::spare_bytes);
@@ -86,12 +48,14 @@ os::Task<> Volume::load(Segment::Visitor visit) {
     ledger_.pop_front();
   }
   peak_used_bytes_ = used_bytes();
+  measure_capacity();
+  health_.start();
 }
 
 Place Volume::append(Lane lane, EntryKind kind, Parts parts, const char* purpose) {
   const uint32_t bytes = entry_bytes(parts);
   Segment& segment =
-      lane == Lane::kLedger ? ledger_head(bytes) : head(lane, bytes, budget_.for_data());
+      lane == Lane::kLedger ? ledger_head(bytes) : head(lane, bytes, capacity_.for_data());
   return append_to(segment, kind, parts, purpose);
 }
 
@@ -111,20 +75,51 @@ bool Volume::try_write(Rewritable& record, Lane lane) {
 
 Place Volume::copy(const Segment& from, EntryKind kind, BytesView payload) {
   // A folder that was filled under a larger budget can shrink only by compaction.
-  const uint64_t limit = used_bytes() > budget_bytes_ ? UINT64_MAX : budget_.for_compaction();
+  const uint64_t limit = used_bytes() > budget_bytes_ ? UINT64_MAX : budget_bytes_;
   const Lane lane = from.has_objects() ? Lane::kKeptObjects : Lane::kKeptRecords;
   return append_to(head(lane, entry_bytes({payload}), limit), kind, {payload}, "compaction");
+}
+
+uint64_t Volume::room_for_compaction() {
+  if (used_bytes() > budget_bytes_) return free_bytes();
+  return std::min(free_bytes(), budget_bytes_ - used_bytes());
+}
+
+// A folder that is over its budget needs it most, at the moment when it has just got under.
+os::Task<> Volume::keep_spare_file() {
+  const uint64_t wanted_bytes = capacity_.spare_file_bytes();
+  if (spare_file_bytes_ >= wanted_bytes) co_return;
+  const uint64_t more_bytes = wanted_bytes - spare_file_bytes_;
+  if (used_bytes() <= budget_bytes_ && !has_room_for_other_file(more_bytes)) co_return;
+  try {
+    const std::shared_ptr<os::File> file =
+        folder_.host.disk.open(folder_.path / kSpareFileName, os::Disk::IfMissing::kCreate);
+    file->allocate(0, wanted_bytes);
+    count_other_file(more_bytes);
+    spare_file_bytes_ = wanted_bytes;
+    co_await file->sync();
+  } catch (const Error& error) {
+    log::debug("there is no spare space for compaction", "why", error.what());
+  }
+}
+
+os::Task<bool> Volume::give_up_spare_file() {
+  if (spare_file_bytes_ == 0) co_return false;
+  folder_.host.disk.remove(folder_.path / kSpareFileName);
+  co_await folder_.host.disk.sync_folder(folder_.path);
+  uncount_other_file(std::exchange(spare_file_bytes_, 0));
+  co_return true;
 }
 
 void Volume::reserve_for_ledger() {
   std::erase_if(ledger_, std::mem_fn(&Segment::closed));
   uint64_t spare_bytes = 0;
   for (const auto& segment : ledger_) spare_bytes += segment->spare_bytes();
-  if (spare_bytes < budget_.ledger_segment_bytes() / 2) add_ledger_segment();
+  if (spare_bytes < capacity_.ledger_segment_bytes() / 2) add_ledger_segment();
 }
 
 bool Volume::has_room_for_other_file(uint64_t bytes) const {
-  return used_bytes() + bytes <= budget_.for_streams();
+  return used_bytes() + bytes <= capacity_.for_streams();
 }
 
 void Volume::count_other_file(uint64_t bytes) {
@@ -139,9 +134,7 @@ void Volume::uncount_other_file(uint64_t bytes) {
 }
 
 os::Task<std::vector<std::optional<Bytes>>> Volume::read(std::vector<Place> places, Source source) {
-  auto work = [readings = plan_readings(places), source] { return read_all(readings, source); };
-  std::vector<std::optional<Bytes>> payloads =
-      co_await os::offload(folder_.host.loop, std::move(work));
+  std::vector<std::optional<Bytes>> payloads = co_await read_entries(folder_, places, source);
   size_t damaged = 0;
   for (size_t i = 0; i < places.size(); ++i) {
     Resident* const resident = places[i].resident();
@@ -200,23 +193,36 @@ os::Task<> Volume::remove(std::vector<std::shared_ptr<Segment>> empty) {
 }
 
 std::string Volume::why_full() const {
-  if (!folder_.sync_failure.empty()) {
+  if (fails_to_sync()) {
     return fmt::format("the disk fails to sync ({}), so no space can be reclaimed; check the disk",
                        folder_.sync_failure);
   }
-  if (capacity_bytes_ < budget_bytes_) {
+  if (capacity_.bytes() < budget_bytes_) {
     return fmt::format("the disk has room for only {} of the recorder's budget of {}; free some",
-                       format_size(capacity_bytes_), format_size(budget_bytes_));
+                       format_size(capacity_.bytes()), format_size(budget_bytes_));
   }
   return fmt::format(
       "marks and live sessions fill the recorder's budget of {}; raise it or add a recorder",
       format_size(budget_bytes_));
 }
 
-uint64_t Volume::measure_capacity() {
-  const uint64_t free_bytes = folder_.host.disk.free_bytes(folder_.path);
-  capacity_bytes_ = std::min(budget_bytes_, used_bytes() + std::min(free_bytes, budget_bytes_));
-  return capacity_bytes_;
+void Volume::measure_capacity() {
+  capacity_ = Budget(std::min(budget_bytes_, used_bytes() + std::min(free_bytes(), budget_bytes_)));
+}
+
+uint64_t Volume::free_bytes() {
+  const uint64_t claimed_bytes = folder_.host.disk.free_bytes(folder_.path);
+  if (folder_.host.loop.now() >= hidden_limit_ends_) return claimed_bytes;
+  return std::min(claimed_bytes, hidden_limit_bytes_ - std::min(hidden_limit_bytes_, used_bytes()));
+}
+
+void Volume::note_write_failure(const Error& error, uint64_t bytes) {
+  if (error.cause() != Cause::kDiskFull) return;
+  if (free_bytes() > Segment::worst_cost(bytes)) {
+    hidden_limit_bytes_ = used_bytes();
+    hidden_limit_ends_ = folder_.host.loop.now() + kHiddenLimitMemory;
+  }
+  measure_capacity();
 }
 
 void Volume::require_room(uint64_t bytes, uint64_t limit_bytes) const {
@@ -236,7 +242,7 @@ std::shared_ptr<Segment> Volume::create(Lane lane, uint64_t allocated_bytes) {
 Segment& Volume::head(Lane lane, uint32_t entry_bytes, uint64_t limit_bytes) {
   require_room(entry_bytes, limit_bytes);
   std::shared_ptr<Segment>& head = heads_[static_cast<size_t>(lane)];
-  if (head && head->size() > 0 && head->size() + entry_bytes > budget_.segment_bytes()) {
+  if (head && head->size() > 0 && head->size() + entry_bytes > capacity_.segment_bytes()) {
     head->close();
   }
   if (!head || head->closed()) head = create(lane, 0);
@@ -244,7 +250,7 @@ Segment& Volume::head(Lane lane, uint32_t entry_bytes, uint64_t limit_bytes) {
 }
 
 Segment& Volume::ledger_head(uint32_t entry_bytes) {
-  TICKREC_ASSERT(entry_bytes <= budget_.ledger_segment_bytes());
+  TICKREC_ASSERT(entry_bytes <= capacity_.ledger_segment_bytes());
   while (!ledger_.empty() &&
          (ledger_.front()->closed() || ledger_.front()->spare_bytes() < entry_bytes)) {
     ledger_.front()->close();
@@ -254,13 +260,22 @@ Segment& Volume::ledger_head(uint32_t entry_bytes) {
   return *ledger_.front();
 }
 
+// It may take a full disk's last bytes, or add to a folder that is over its budget: only a release
+// can help either.
 void Volume::add_ledger_segment() {
-  require_room(budget_.ledger_segment_bytes(), budget_.for_ledger());
-  ledger_.push_back(create(Lane::kLedger, budget_.ledger_segment_bytes()));
+  const uint64_t bytes = capacity_.ledger_segment_bytes();
+  if (used_bytes() <= budget_bytes_) require_room(bytes, Budget(budget_bytes_).for_ledger());
+  ledger_.push_back(create(Lane::kLedger, bytes));
 }
 
 Place Volume::append_to(Segment& segment, EntryKind kind, Parts parts, const char* purpose) {
-  Place place = segment.append(kind, parts);
+  Place place;
+  try {
+    place = segment.append(kind, parts);
+  } catch (const Error& error) {
+    note_write_failure(error, entry_bytes(parts));
+    throw;
+  }
   written_bytes_[purpose] += place.bytes + (segment.has_objects() ? sizeof(TableRow) : 0);
   peak_used_bytes_ = std::max(peak_used_bytes_, used_bytes());
   return place;

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "recorder/budget.hpp"
-#include "recorder/segment.hpp"
+#include "recorder/entry_reader.hpp"
 
 namespace tickrec::recorder {
 
@@ -35,7 +35,7 @@ struct Record : Rewritable {
 // if it would not fit the budget. It knows nothing of what entries mean, and must outlive them.
 class Volume {
  public:
-  enum class Source : uint8_t { kCache, kDevice };
+  using Source = recorder::Source;
   using Segments = std::map<SegmentId, std::shared_ptr<Segment>>;
 
   Volume(os::Host& host, os::Path path, uint64_t budget_bytes);
@@ -49,6 +49,12 @@ class Volume {
   bool try_write(Rewritable& record, Lane lane);
   // Writes an entry of `from` again, in space that is set aside for compaction.
   Place copy(const Segment& from, EntryKind kind, BytesView payload);
+  // How much copy() is sure to have room for.
+  uint64_t room_for_compaction();
+  // Allocates the spare file if there is room to spare.
+  os::Task<> keep_spare_file();
+  // Makes its space free for compaction. False if it has none.
+  os::Task<bool> give_up_spare_file();
   // Keeps disk space allocated for tombstones, so that others filling the disk cannot block them.
   void reserve_for_ledger();
   // For the folder's files that are no segments. They count as used, and as live.
@@ -75,12 +81,19 @@ class Volume {
   uint64_t lost_objects() const { return folder_.lost_objects; }
   const std::map<std::string_view, uint64_t>& written_bytes() const { return written_bytes_; }
   uint64_t budget_bytes() const { return budget_bytes_; }
-  // The budget, or less if the disk does not have that much to give.
-  uint64_t measure_capacity();
+  // Of the budget, or of less if the disk does not have that much to give. Every size and limit
+  // comes from this.
+  const Budget& capacity() const { return capacity_; }
+  void measure_capacity();
+  DiskHealth& health() { return health_; }
+  const DiskHealth& health() const { return health_; }
+  bool fails_to_sync() const { return !folder_.sync_failure.empty(); }
   // For when a write finds no room.
   std::string why_full() const;
 
  private:
+  uint64_t free_bytes();
+  void note_write_failure(const Error& error, uint64_t bytes);
   void require_room(uint64_t bytes, uint64_t limit_bytes) const;
   std::shared_ptr<Segment> create(Lane lane, uint64_t allocated_bytes);
   Segment& head(Lane lane, uint32_t entry_bytes, uint64_t limit_bytes);
@@ -88,10 +101,14 @@ class Volume {
   void add_ledger_segment();
   Place append_to(Segment& segment, EntryKind kind, Parts parts, const char* purpose);
 
+  DiskHealth health_;
   Folder folder_;
   uint64_t budget_bytes_;
-  uint64_t capacity_bytes_;  // As last measured.
-  Budget budget_;
+  Budget capacity_;  // As last measured.
+  // A disk that refused a write though it claims room, as under a quota, ends here for a while.
+  uint64_t hidden_limit_bytes_ = 0;
+  os::Time hidden_limit_ends_ = os::Time::min();
+  uint64_t spare_file_bytes_ = 0;
   Segments segments_;
   std::array<std::shared_ptr<Segment>, kLanes> heads_;  // Where each lane but kLedger appends.
   std::deque<std::shared_ptr<Segment>> ledger_;         // Those with allocated space left.

@@ -1,10 +1,9 @@
 #include "rerun/restorer.hpp"
 
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <deque>
 #include <future>
 
+#include "os/thread_pool.hpp"
 #include "sdk/capture/page_hash.hpp"
 #include "sdk/capture/threads.hpp"
 
@@ -42,7 +41,7 @@ class Restorer::Helpers {
     if (!pool_ || results_.size() == kMostChunksWaiting) return work();
     std::packaged_task<void()> task(std::move(work));
     results_.push_back(task.get_future());
-    boost::asio::post(*pool_, [task = std::move(task)]() mutable { task(); });
+    pool_->run([task = std::move(task)]() mutable { task(); });
   }
 
   // Throws what the work threw.
@@ -52,7 +51,7 @@ class Restorer::Helpers {
 
  private:
   std::deque<std::future<void>> results_;
-  std::optional<boost::asio::thread_pool> pool_;
+  std::optional<os::ThreadPool> pool_;
 };
 
 Restorer::Restorer(const format::Manifest& manifest, const std::vector<size_t>& chunks,

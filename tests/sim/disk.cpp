@@ -6,8 +6,12 @@ namespace tickrec::sim {
 namespace {
 
 struct Device {
-  os::Signal::Wait sync_delay() const {
-    return os::sleep(loop, random.up_to(storage.longest_sync));
+  os::Task<> sync_delay() const {
+    co_await os::sleep(loop, random.up_to(storage.longest_sync));
+    while (storage.syncs_hang) co_await os::sleep(loop, std::chrono::seconds(1));
+  }
+  void require_writable() const {
+    if (storage.read_only) fail(Cause::kSystem, "could not write: Read-only file system");
   }
   uint64_t free_bytes() const {
     return storage.capacity_bytes - std::min(storage.capacity_bytes, storage.used_bytes());
@@ -26,12 +30,19 @@ class File : public os::File {
   }
 
   uint64_t size() override { return inode_->cached.size; }
-  Bytes read(uint64_t offset, size_t size) override { return inode_->cached.read(offset, size); }
+  Bytes read(uint64_t offset, size_t size) override {
+    const std::optional<uint64_t> bad = inode_->bad_sector;
+    if (device_.storage.reads_fail || (bad && *bad >= offset && *bad < offset + size))
+      fail(Cause::kDamaged, "could not read: Input/output error");
+    return inode_->cached.read(offset, size);
+  }
   void write(uint64_t offset, BytesView bytes) override {
     allocate(offset, bytes.size());
     inode_->cached.write(offset, bytes);
   }
   void truncate(uint64_t size) override {
+    device_.require_writable();
+    if (inode_->bad_sector >= size) inode_->bad_sector.reset();
     inode_->cached.resize(size);
     Storage& storage = device_.storage;
     constexpr uint64_t kBlock = Content::kPageBytes;
@@ -41,6 +52,7 @@ class File : public os::File {
     storage.peak_bytes = std::max(storage.peak_bytes, blocks * kBlock);
   }
   void allocate(uint64_t offset, uint64_t count) override {
+    device_.require_writable();
     if (offset + count <= size()) return;
     if (offset + count - size() > device_.free_bytes()) fail(Cause::kDiskFull, "the disk is full");
     truncate(offset + count);
@@ -81,7 +93,11 @@ class Disk : public os::Disk {
   explicit Disk(Device device) : device_(device), names_(device.storage.names) {}
 
   std::shared_ptr<os::File> open(const os::Path& path, IfMissing if_missing) override {
+    device_.require_writable();
     if (if_missing == IfMissing::kCreate) names_.try_emplace(path, std::make_shared<Inode>());
+    return open_to_read(path);
+  }
+  std::shared_ptr<os::File> open_to_read(const os::Path& path) override {
     return std::make_shared<File>(device_, find(path));
   }
   std::vector<std::string> list(const os::Path& folder) override {
@@ -105,7 +121,9 @@ class Disk : public os::Disk {
     std::erase_if(durable, [&](const auto& name) { return name.first.parent_path() == folder; });
     for (const std::string& name : list(folder)) durable[folder / name] = names_[folder / name];
   }
-  uint64_t free_bytes(const os::Path& /*folder*/) override { return device_.free_bytes(); }
+  uint64_t free_bytes(const os::Path& /*folder*/) override {
+    return device_.storage.claimed_free_bytes.value_or(device_.free_bytes());
+  }
 
  private:
   std::shared_ptr<Inode> find(const os::Path& path) const {

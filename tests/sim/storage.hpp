@@ -3,6 +3,7 @@
 #include <array>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 
 #include "sim/scheduler.hpp"
@@ -29,6 +30,7 @@ struct Inode {
   uint64_t syncs_begun = 0;
   uint64_t newest_durable_sync = 0;
   const void* locked_by = nullptr;
+  std::optional<uint64_t> bad_sector;  // A read of the byte at this offset fails.
 };
 
 // One machine's disk. It outlives the processes that use it.
@@ -54,6 +56,11 @@ class Storage {
   uint64_t capacity_bytes = UINT64_MAX / 2;
   unsigned syncs_to_fail = 0;  // Each forgets the file's unsynced writes, as Linux does.
   bool folder_syncs_fail = false;
+  bool read_only = false;  // Only open_to_read() opens a file, and writes fail.
+  bool reads_fail = false;
+  bool syncs_hang = false;
+  // What free_bytes() says in place of the truth. It knows neither quotas nor what is kept for root.
+  std::optional<uint64_t> claimed_free_bytes;
   os::Duration longest_sync = std::chrono::milliseconds(4);
 };
 

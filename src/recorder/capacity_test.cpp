@@ -1,0 +1,119 @@
+// A recorder whose disk has less to give than its budget, or whose budget is lowered.
+#include "recorder/testing.hpp"
+
+namespace tickrec::recorder::testing {
+namespace {
+
+// Its files grow to 32 MB, so each has some of the marks.
+struct LargeBudget : ::testing::Test, World {
+  // A quarter of it is marked.
+  void record(uint64_t bytes) {
+    for (uint64_t sent = 0; sent < bytes; sent += 400'000) {
+      flood(machine, 300'000);
+      held.push_back(held_on(machine, 100'000));
+    }
+  }
+  void expect_it_goes_on() {
+    universe.run_for(30s);
+    EXPECT_EQ(machine.usage().trouble(), "");
+    held.push_back(held_on(machine, 100'000));
+    flood(machine, 20 * kMB);
+    machine.lose_power();
+    for (const Keep& request : held) EXPECT_TRUE(has(machine, request));
+    EXPECT_EQ(machine.counter("lost_objects"), 0U);
+  }
+
+  Machine& machine = add_machine(10'000 * kMB);
+  std::vector<Keep> held;
+};
+
+TEST_F(LargeBudget, OnASmallDiskTheShareIsOfTheDiskAndRefusesWhenFull) {
+  machine.storage.capacity_bytes = 20 * kMB;
+  universe.run_for(1s);
+  EXPECT_NEAR(machine.usage().share_bytes(), 10 * kMB, 100'000);
+  Keep::Reply::Answer answer = Keep::Reply::HELD;
+  while (answer == Keep::Reply::HELD) answer = keep(machine, new_keep(kMB));
+  EXPECT_EQ(answer, Keep::Reply::SHARE_FULL);
+  EXPECT_NEAR(machine.usage().held_bytes(), 9 * kMB, kMB);
+  flood(machine, 20 * kMB);
+}
+
+TEST_F(LargeBudget, OnASmallDiskHistoryIsEvictedAroundTheMarks) {
+  machine.storage.capacity_bytes = 20 * kMB;
+  universe.run_for(1s);
+  record(30 * kMB);
+  expect_it_goes_on();
+}
+
+TEST_F(LargeBudget, ADiskThatSomethingElseFillsIsCompactedWithNoRoomToSpare) {
+  record(20 * kMB);
+  universe.run_for(2s);
+  machine.storage.capacity_bytes = machine.storage.used_bytes();
+  expect_it_goes_on();
+}
+
+TEST_F(LargeBudget, ADiskThatShowsNoRoomForWhatIsFreedIsCompactedAllTheSame) {
+  record(20 * kMB);
+  universe.run_for(2s);
+  machine.storage.capacity_bytes = machine.storage.used_bytes();
+  machine.storage.claimed_free_bytes = 0;
+  EXPECT_TRUE(eventually([&] { return machine.storage.used_bytes() < 10 * kMB; }));
+}
+
+TEST_F(LargeBudget, AQuotaIsFoundByTheWriteThatItRefuses) {
+  record(20 * kMB);
+  machine.storage.capacity_bytes = machine.storage.used_bytes();
+  machine.storage.claimed_free_bytes = machine.options.budget_bytes;
+  const Keep request = new_keep(100'000);
+  EXPECT_TRUE(eventually([&] {
+    auto reply = client.run(os::attempt(object_sender.deliver(machine.address(), request)));
+    return reply && reply->answer() == Keep::Reply::HELD;
+  }));
+}
+
+struct LoweredBudget : LargeBudget, ::testing::WithParamInterface<uint64_t> {};
+
+TEST_P(LoweredBudget, ShrinksFilesThatAreLargerThanItsRoomAndThenStaysWithinIt) {
+  record(20 * kMB);
+  const uint64_t budget_bytes = machine.usage().used_bytes() / 100 * GetParam();
+  machine.options.budget_bytes = budget_bytes;
+  machine.restart();
+  ASSERT_TRUE(eventually([&] { return machine.usage().used_bytes() <= budget_bytes; }));
+  machine.storage.peak_bytes = 0;
+  expect_it_goes_on();
+  EXPECT_LE(machine.storage.peak_bytes, budget_bytes);
+}
+INSTANTIATE_TEST_SUITE_P(PercentOfWhatIsUsed, LoweredBudget, ::testing::Values(60, 90, 99, 101));
+
+TEST_F(LargeBudget, PowerLossWhileAFileIsCutBackLosesNoMark) {
+  record(20 * kMB);
+  universe.run_for(2s);
+  machine.storage.capacity_bytes = machine.storage.used_bytes();
+  for (int round = 0; round < 40; ++round) {
+    universe.run_for(round * 1ms);
+    machine.lose_power();
+  }
+  expect_it_goes_on();
+}
+
+using Edits = OneRecorder;
+
+TEST_F(Edits, StopShortOfTheRoomForReleasesAndMarks) {
+  const Keep request = held_on(machine);
+  protocol::Append edit;
+  format::Fact& fact = *edit.add_facts();
+  fact.set_mark(request.hold().mark().id());
+  fact.set_value(std::string(4000, 'x'));
+  do {
+    fact.set_id(client.host().random.bytes(8));
+  } while (!refusal(machine, edit));
+
+  protocol::Append releases = release_of(request);
+  for (int i = 0; i < 500; ++i)
+    releases.add_tombstones()->set_mark(client.host().random.id<MarkId>().bytes());
+  EXPECT_EQ(refusal(machine, releases), std::nullopt);
+  held_on(machine, 4 * kMB);
+}
+
+}  // namespace
+}  // namespace tickrec::recorder::testing
