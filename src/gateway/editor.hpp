@@ -20,6 +20,7 @@ class Editor {
   os::Task<protocol::ReleaseMarks::Reply> release(std::string by, protocol::ReleaseMarks request);
   os::Task<protocol::EditMark::Reply> edit(std::string by, protocol::EditMark request);
   os::Task<protocol::Drain::Reply> drain(std::string by, protocol::Drain request);
+  protocol::Drain::Reply drain_progress(const RecorderId& id) const;
   os::Task<protocol::RevokeToken::Reply> revoke(std::string by, std::string token_id);
 
  private:
@@ -29,7 +30,6 @@ class Editor {
   // Nothing, if it stays as it is. Throws kRefused.
   std::optional<std::string> drain_state_after(const RecorderId& id,
                                                protocol::Drain::Change change) const;
-  protocol::Drain::Reply drain_progress(const RecorderId& id) const;
   os::Task<> set_cluster_fact(std::string key, std::string value, std::string by);
 
   os::Host& host_;

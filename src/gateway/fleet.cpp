@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "gateway/timing.hpp"
+#include "protocol/known_zones.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -100,6 +101,20 @@ bool Fleet::has_unheard_stretch(size_t machines) const {
     }
   }
   return false;
+}
+
+bool Fleet::knows_all_zones(unsigned copies) const {
+  Spread heard;
+  size_t staying = 0;
+  size_t staying_up = 0;
+  for (const auto& [id, recorder] : recorders_) {
+    if (recorder.up() && heard.machines() < copies) heard.add(recorder.info);
+    staying += recorder.draining ? 0 : 1;
+    staying_up += recorder.up() && !recorder.draining ? 1 : 0;
+    // No need to read a large fleet to its end.
+    if (heard.machines() == copies && 2 * staying_up > recorders_.size()) return true;
+  }
+  return protocol::knows_all_zones(heard.machines(), staying_up, staying, copies);
 }
 
 bool Fleet::all_running_since(os::Time time) const {

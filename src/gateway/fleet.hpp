@@ -123,6 +123,9 @@ class Fleet {
   bool has_unheard_stretch(size_t machines) const;
   // With their recorders, up or not, leaving out those that are draining.
   const ByZone& known_zones() const { return known_by_zone_; }
+  // How many of those have a name.
+  size_t named_zones() const { return known_by_zone_.size() - known_by_zone_.count(""); }
+  bool knows_all_zones(unsigned copies) const;
 
   // The usable recorders in order of id, which is random and the same on every gateway.
   const std::vector<const Recorder*>& ring() const { return ring_; }
@@ -151,6 +154,8 @@ struct Goal {
   size_t zones;
 
   Goal in_any_zones() const { return {machines, 0}; }
+  // Enough to outlast the loss of one.
+  Goal in_two_zones() const { return {machines, std::min<size_t>(zones, 2)}; }
   bool met_by(const Spread& spread) const {
     return spread.machines() >= machines && spread.zones() >= zones;
   }

@@ -78,6 +78,7 @@ Inventory::Reply Gateway::hear(const Inventory& inventory) {
   const os::Address namesake = duplicate_ids_.hear(inventory);
   Inventory::Reply reply = index_.hear(inventory, caught_up());
   reply.set_namesake(namesake);
+  reply.set_gateway_boot(peers_.boot());
   if (server_.is_behind()) reply.set_news_gap_ms(kGapWhenBehind * reply.news_gap_ms());
   old_releases_.qualify(reply);
   peers_.name_gateways(reply);
@@ -87,13 +88,16 @@ Inventory::Reply Gateway::hear(const Inventory& inventory) {
 // Neighbours chain all recorders together, so a gateway that hears all it knows of knows all.
 ListForgotten::Reply Gateway::list_forgotten(const ListForgotten& request) const {
   ListForgotten::Reply reply;
-  if (!readiness_.trusts_view() || index_.fleet().silent() > 0) return reply;
+  const bool hears_all = readiness_.trusts_view() && index_.fleet().silent() == 0;
   for (const RecorderInfo& recorder : request.recorders()) {
     const auto is_there = [&](const auto& known) {
       return known.second.info.address() == recorder.address();
     };
-    if (std::ranges::none_of(index_.fleet().all(), is_there))
+    if (hears_all && std::ranges::none_of(index_.fleet().all(), is_there)) {
       reply.add_addresses(recorder.address());
+    } else if (!index_.drain_state(RecorderId(recorder.id())).empty()) {
+      reply.add_drained(recorder.address());
+    }
   }
   return reply;
 }

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "gateway/drain_finisher.hpp"
 #include "gateway/duplicate_ids.hpp"
 #include "gateway/editor.hpp"
 #include "gateway/index.hpp"
@@ -90,6 +91,7 @@ class Gateway {
   Locator locator_;
   Repairer repairer_;
   Editor editor_;
+  DrainFinisher drain_finisher_{host_, index_, readiness_, editor_};
   Workers workers_;
   SearchTurns search_turns_{host_.loop};
   protocol::RateLimit rate_limit_;

@@ -68,6 +68,9 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
   reply.set_caught_up(caught_up && recorder.listed && named_all);
   reply.set_vouched(reply.caught_up() && vouches_for(recorder));
   reply.set_draining(recorder.draining);
+  if (const format::Fact* drain = drain_fact(recorder.id);
+      drain != nullptr && protocol::wins_over(*drain, inventory.drain()))
+    *reply.mutable_drain() = *drain;
   reply.set_heartbeat_ms(fleet_.heartbeat() / 1ms);
   reply.set_news_gap_ms(fleet_.news_gap() / 1ms);
   if (recorder.revocations_known < revoked_tokens_.size()) {
@@ -104,6 +107,8 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
     if (!loss.steps.empty()) watchers.history_lost(recorder.id, SessionId(entry.id()), loss);
   }
 
+  if (recorder.draining && inventory.has_drain() && !is_lasting(recorder.id, inventory.drain()))
+    recorder.closed_at = recorder.reports + kReportsToClose;
   if (!inventory.more()) {
     ++recorder.reports;
     recorder.ticket = inventory.ticket();
@@ -165,9 +170,25 @@ bool Index::knows_marks_of(const Recorder& recorder) const {
   return true;
 }
 
-std::string_view Index::drain_state(const RecorderId& id) const {
+const format::Fact* Index::drain_fact(const RecorderId& id) const {
   const Mark* cluster = marks_.find(kCluster);
-  return cluster != nullptr ? cluster->fact(kDrainingKey + id.hex()) : std::string_view();
+  return cluster != nullptr ? cluster->winning_fact(kDrainingKey + id.hex()) : nullptr;
+}
+
+std::string_view Index::drain_state(const RecorderId& id) const {
+  const format::Fact* drain = drain_fact(id);
+  return drain != nullptr ? drain->value() : std::string_view();
+}
+
+// Whether it keeps the recorder closed: no undo that a late gateway might still send wins over it.
+bool Index::is_lasting(const RecorderId& id, const format::Fact& stored_drain) const {
+  const std::string key = kDrainingKey + id.hex();
+  const auto undoes = [&](const KnownFact& known) {
+    return known.record.key() == key && known.record.value().empty() &&
+           protocol::wins_over(known.record, stored_drain);
+  };
+  return !stored_drain.value().empty() &&
+         std::ranges::none_of(marks_.find(kCluster)->facts, undoes);
 }
 
 void Index::learn(const protocol::Append& records) {
@@ -271,18 +292,24 @@ void Index::set_presence(Recorder& recorder, Presence presence) {
 void Index::forget_departed() {
   if (fleet_.silent() == 0) return;
   std::set<std::string_view> answering;
+  std::set<std::string_view> zones_up;
   Spread left;
   for (const auto& [id, recorder] : fleet_.all()) {
     if (!recorder.up()) continue;
     answering.insert(recorder.info.address());
+    if (!recorder.draining && !recorder.info.zone().empty()) zones_up.insert(recorder.info.zone());
     if (left.machines() < copies_) left.add(recorder.info);
   }
   std::vector<RecorderId> departed;
   for (const auto& [id, recorder] : fleet_.all()) {
     const os::Duration silence = loop_.now() - recorder.last_heard;
     if (recorder.up() || silence < kSilence) continue;
-    const bool timed_out =
-        silence >= kForget && (left.machines() < copies_ || knows_marks_of(recorder));
+    // Without it, marks would be acknowledged in one zone.
+    const bool is_of_second_zone = !recorder.draining && zones_up.size() < 2 &&
+                                   fleet_.named_zones() > 1 && !recorder.info.zone().empty() &&
+                                   !zones_up.contains(recorder.info.zone());
+    const bool timed_out = silence >= kForget && !is_of_second_zone &&
+                           (left.machines() < copies_ || knows_marks_of(recorder));
     const bool replaced = answering.contains(recorder.info.address());
     if ((replaced || recorder.retired || timed_out) && !is_last_hope(recorder))
       departed.push_back(id);

@@ -55,7 +55,8 @@ class Index {
 
   // False if it is silent, and may hold an acknowledged mark that this gateway has never heard of.
   bool knows_marks_of(const Recorder& recorder) const;
-  // The value of its kDrainingKey.
+  // The winning fact of its kDrainingKey, or null, and the value of that.
+  const format::Fact* drain_fact(const RecorderId& id) const;
   std::string_view drain_state(const RecorderId& id) const;
   // Whether a recorder may have a tombstone that the index does not. OldReleases and
   // TombstoneSweeper then read the recorders' disks, and say what they find.
@@ -85,6 +86,7 @@ class Index {
   void write_off(const Recorder& recorder, const SessionId& session, Loss::Worth worth) const;
   void write_off(const Recorder& recorder, Loss::Worth worth) const;
   void forget_departed();
+  bool is_lasting(const RecorderId& id, const format::Fact& stored_drain) const;
   void apply_drain_state(Recorder& recorder);
   bool is_last_hope(const Recorder& recorder) const;
   void apply_cluster_facts();

@@ -30,6 +30,9 @@ class Peers {
     }
   }
 
+  // Tells this process from every other gateway.
+  uint64_t boot() const { return boot_; }
+
  private:
   void name_releases(const protocol::Roster::Bookmark& from, protocol::Roster::Reply& reply) const;
   void learn(const protocol::Roster::Reply& reply);

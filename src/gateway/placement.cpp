@@ -5,6 +5,7 @@
 
 #include "format/object.hpp"
 #include "gateway/timing.hpp"
+#include "protocol/recorder_choice.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -46,7 +47,8 @@ struct Placement::Candidate {
 
 protocol::Place::Reply Placement::place(const protocol::Place& request) {
   // A gateway that is cut off from the recorders leaves the answer to another.
-  if (index_.fleet().ring().empty()) fail(Cause::kUnavailable, "no recorder can be heard");
+  if (index_.fleet().silent() == index_.fleet().all().size())
+    fail(Cause::kUnavailable, "no recorder can be heard");
   if (host_.loop.now() >= next_census_) take_census();
   const size_t count = std::min<size_t>(std::max(request.count(), 1U), kMostPlaced);
   const size_t streaming = wants_spares(request) ? 0 : std::min<size_t>(count, index_.copies());
@@ -69,10 +71,23 @@ protocol::Place::Reply Placement::place(const protocol::Place& request) {
     }
     *reply.add_recorders() = recorder->info;
   }
+  protocol::add_last_resorts(*reply.mutable_recorders(), full_recorders(), request,
+                             index_.copies());
+  reply.set_all_zones(index_.fleet().knows_all_zones(index_.copies()));
   for (const auto& [zone, recorders] : index_.fleet().known_zones()) {
     if (!zone.empty()) reply.add_zones(zone);
   }
   return reply;
+}
+
+std::vector<const protocol::RecorderInfo*> Placement::full_recorders() const {
+  std::vector<const protocol::RecorderInfo*> full;
+  const Fleet& fleet = index_.fleet();
+  if (fleet.ring().size() + fleet.silent() == fleet.all().size()) return full;
+  for (const auto& [id, recorder] : fleet.all()) {
+    if (recorder.up() && !recorder.draining && !recorder.usable()) full.push_back(&recorder.info);
+  }
+  return full;
 }
 
 bool Placement::wants_spares(const protocol::Place& request) const {
@@ -112,6 +127,7 @@ double Placement::average_load() const {
 
 std::vector<const Recorder*> Placement::draw_from_list(const protocol::Place& request) {
   const std::vector<const Recorder*>& ring = index_.fleet().ring();
+  if (ring.empty()) return {};
   const double filled =
       streams_by_map_[map_of(request)] / std::max(average_load(), kHandicapStreams);
   const size_t runs = kLeastRuns + (request.count() + kListSlack * filled) / kRunLength;
@@ -167,7 +183,7 @@ std::vector<Placement::Candidate> Placement::rank(const std::vector<const Record
   const bool as_spare = wants_spares(request);
   std::vector<Candidate> candidates;
   for (const Recorder* recorder : recorders) {
-    if (std::ranges::count(request.avoid(), recorder->id.view()) > 0) continue;
+    if (protocol::avoids(request, recorder->info)) continue;
     candidates.push_back({recorder, recorder->share_used() >= kNearlyFull,
                           recorder->info.machine() == request.machine(),
                           cost_of(*recorder, map, as_spare)});

@@ -21,7 +21,8 @@ class Placement {
  public:
   Placement(os::Host& host, const Index& index) : host_(host), index_(index) {}
 
-  // Fewer than were asked for, if there are too few machines. Throws kUnavailable if none.
+  // Fewer than were asked for, if there are too few machines. Throws kUnavailable if no
+  // recorder is up.
   protocol::Place::Reply place(const protocol::Place& request);
 
  private:
@@ -39,6 +40,7 @@ class Placement {
 
   // Whether the session already has its recorders.
   bool wants_spares(const protocol::Place& request) const;
+  std::vector<const protocol::RecorderInfo*> full_recorders() const;
   void take_census();
   void count_stream(size_t map);
   double average_load() const;

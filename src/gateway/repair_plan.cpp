@@ -114,8 +114,11 @@ class Planner {
     for (const KnownHold& hold : mark_.holds) {
       if (!hold.ended && needs_copy(hold)) wanting.push_back(&hold);
     }
-    std::ranges::sort(wanting, {}, [](const KnownHold* hold) {
-      return std::tuple(!hold->is_window(), hold->spread().machines(), hold->id);
+    // A copy that would only add a third zone comes last, since that zone may be full for good.
+    const Goal least = goal_.in_two_zones();
+    std::ranges::sort(wanting, {}, [&](const KnownHold* hold) {
+      return std::tuple(least.met_by(hold->standing()), !hold->is_window(),
+                        hold->spread().machines(), hold->id);
     });
     for (const KnownHold* first : wanting) {
       const Recorder* source = source_for(*first);
@@ -206,6 +209,16 @@ class Planner {
   os::Time look_again_ = os::kNever;
 };
 
+// A third zone is waited for only if it has room.
+bool is_spread_enough(const Index& index, const Spread& spread) {
+  const Goal goal = index.goal();
+  if (goal.met_by(spread)) return true;
+  return goal.in_two_zones().met_by(spread) &&
+         std::ranges::none_of(index.fleet().ring(), [&](const Recorder* recorder) {
+           return recorder->roomy() && goal.helped_by(recorder->info, spread);
+         });
+}
+
 }  // namespace
 
 RepairPlan plan_repair(const Index& index, const Mark& mark, os::Time now, unsigned attempt) {
@@ -216,7 +229,7 @@ bool is_safe_from_drain(const Index& index, const Mark& mark, const Recorder& dr
   bool safe = true;
   const auto check = [&](const Replicated& stored) {
     const bool needed_here = stored.copy_on(draining) != nullptr;
-    safe = safe && (!needed_here || index.goal().met_by(stored.standing()));
+    safe = safe && (!needed_here || is_spread_enough(index, stored.standing()));
   };
   for (const KnownHold& hold : mark.holds) {
     if (!hold.ended) check(hold);

@@ -47,26 +47,54 @@ void warn_of_recorder(GetStatus::Reply& status, const Recorder& recorder, os::Ti
   }
 }
 
-void warn_of_recorders(GetStatus::Reply& status, const Index& index) {
+// A mark needs room on several machines, in two zones if there are two. Room elsewhere is no help.
+void warn_of_room(GetStatus::Reply& status, const Index& index) {
+  const size_t zones_needed = std::min<size_t>({index.fleet().named_zones(), index.copies(), 2});
   uint64_t held = 0;
   uint64_t share = 0;
   std::set<std::string_view> machines;
+  std::set<std::string_view> roomy_machines;
+  std::set<std::string_view> roomy_zones;
   for (const Recorder* recorder : index.fleet().ring()) {
     held += recorder->usage.held_bytes();
     share += recorder->usage.share_bytes();
     machines.insert(recorder->info.machine());
+    if (!recorder->roomy()) continue;
+    roomy_machines.insert(recorder->info.machine());
+    if (!recorder->info.zone().empty()) roomy_zones.insert(recorder->info.zone());
   }
+  const char* const advice = "see 'tickrec marks --usage' and 'tickrec release'";
+  const bool too_few = machines.size() < index.copies() || index.fleet().zones() < zones_needed;
   if (machines.size() < index.copies()) {
     status.add_warnings(
         fmt::format("new marks cannot be saved: they need {} machines, and {} can take them",
                     index.copies(), machines.size()));
+  } else if (too_few) {
+    status.add_warnings(fmt::format(
+        "new marks cannot be saved: they need {} zones, and {} can take them; start the other "
+        "zone's recorders, or give each up with 'tickrec drain --lost'",
+        zones_needed, index.fleet().zones()));
   }
   if (share > 0 && held >= kWarningShare * share) {
+    status.add_warnings(fmt::format("marks fill {}% of their share ({} of {}); {}",
+                                    100 * held / share, format_size(held), format_size(share),
+                                    advice));
+  } else if (!too_few && roomy_machines.size() < index.copies()) {
     status.add_warnings(
-        fmt::format("marks fill {}% of their share ({} of {}); see 'tickrec marks --usage' and "
-                    "'tickrec release'",
-                    100 * held / share, format_size(held), format_size(share)));
+        fmt::format("marks fill over {}% of their share on all but {} machines, and a new one "
+                    "needs room on {}; "
+                    "add a recorder, or {}",
+                    kRoomyPercent, roomy_machines.size(), index.copies(), advice));
+  } else if (!too_few && roomy_zones.size() < zones_needed) {
+    status.add_warnings(
+        fmt::format("marks fill over {}% of their share in every zone but '{}', and a new one "
+                    "needs room in two; "
+                    "add a recorder to another zone, or {}",
+                    kRoomyPercent, printable(fmt::to_string(fmt::join(roomy_zones, ""))), advice));
   }
+}
+
+void warn_of_silence(GetStatus::Reply& status, const Index& index) {
   const auto failing =
       std::ranges::count_if(index.fleet().all() | std::views::values, &Recorder::failing);
   if (const unsigned silent = index.fleet().silent() - failing) {
@@ -121,7 +149,8 @@ void warn_of_marks(GetStatus::Reply& status, const Marks& marks) {
 void warn_of_index(GetStatus::Reply& status, const Index& index, os::Time now) {
   warn_of_marks(status, index.marks());
   warn_of_withheld_marks(status, index);
-  warn_of_recorders(status, index);
+  warn_of_room(status, index);
+  warn_of_silence(status, index);
   warn_of_small_disks(status, index.fleet());
   for (const auto& [id, recorder] : index.fleet().all()) warn_of_recorder(status, recorder, now);
 }

@@ -46,11 +46,14 @@ size_t Candidates::zones_needed() const {
 size_t Candidates::fewest_zones() const {
   std::set<std::string> named;
   for (const Candidate& candidate : candidates_) {
-    if (!candidate.info.zone().empty()) named.insert(candidate.info.zone());
+    // What an old list says of a recorder does not bring back a zone that has been given up.
+    const bool answered = candidate.state == State::kHeld || candidate.state == State::kFull;
+    if (!candidate.info.zone().empty() && (answered || !zones_.whole))
+      named.insert(candidate.info.zone());
   }
-  if (named.empty()) return 0;
-  named.insert(zones_.begin(), zones_.end());
-  return named.size() == 1 && !zones_.empty() ? 1 : 2;
+  if (named.empty() && !zones_.whole) return 0;
+  named.insert(zones_.names.begin(), zones_.names.end());
+  return zones_.names.empty() && !named.empty() ? 2 : std::min<size_t>(named.size(), 2);
 }
 
 Candidate* Candidates::best_addition(const Spread& covered) {

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <deque>
-#include <set>
 #include <string>
 
 #include "os/loop.hpp"
+#include "protocol/known_zones.hpp"
 #include "protocol/spread.hpp"
 
 namespace tickrec::protocol {
@@ -26,13 +26,11 @@ class Candidates {
  public:
   using State = Candidate::State;
 
-  // `zones` are all that the cluster is known to have.
-  Candidates(unsigned copies, std::set<std::string> zones)
-      : copies_(copies), zones_(std::move(zones)) {}
+  Candidates(unsigned copies, KnownZones zones) : copies_(copies), zones_(std::move(zones)) {}
 
   // Adds it last, unless its address is known. References to the others stay valid.
   void learn(const RecorderInfo& info);
-  void learn_of_zone(const std::string& zone) { zones_.insert(zone); }
+  void learn_zones(const Place::Reply& placement) { zones_.learn(placement); }
   const std::deque<Candidate>& all() const { return candidates_; }
 
   // Of those in any of these states. It lasts only until one of them answers.
@@ -48,7 +46,7 @@ class Candidates {
   size_t fewest_zones() const;
 
   unsigned copies_;
-  std::set<std::string> zones_;
+  KnownZones zones_;
   std::deque<Candidate> candidates_;
 };
 

@@ -17,6 +17,11 @@ inline const std::string kDraining = "yes";
 inline const std::string kDrained = "done";
 inline const std::string kLost = "lost";
 
+inline bool wins_over(const format::Fact& fact, const format::Fact& other) {
+  return std::pair(fact.counter(), BytesView(fact.id())) >
+         std::pair(other.counter(), BytesView(other.id()));
+}
+
 inline std::optional<std::string> token_revoked_by(const format::Fact& fact) {
   if (fact.mark() != kCluster.view() || !fact.key().starts_with(kRevokedKey)) return std::nullopt;
   return fact.key().substr(kRevokedKey.size());

@@ -89,7 +89,7 @@ class Attempt {
     auto found = co_await os::attempt(order_.more(known));
     if (found) {
       for (const RecorderInfo& info : found->recorders()) candidates_.learn(info);
-      for (const std::string& zone : found->zones()) candidates_.learn_of_zone(zone);
+      candidates_.learn_zones(*found);
     }
     if (!found && found.error().cause() == Cause::kDenied) denial_ = found.error().what();
     if (candidates_.all().size() == known.size()) order_.more = nullptr;
@@ -229,6 +229,13 @@ class Attempt {
     return result_.asked.empty() || denied_by_.size() >= std::min(order_.copies, 2U);
   }
 
+  std::string what_had_no_room(const Spread& held) const {
+    if (held.machines() < order_.copies)
+      return fmt::format("{} recorders are needed and {} had room", order_.copies, held.machines());
+    return fmt::format("two zones are needed and only '{}' had room",
+                       printable(result_.holders.front().zone()));
+  }
+
   void conclude() {
     const Spread held = candidates_.spread({State::kHeld});
     if (candidates_.is_enough(held)) return decide(Answer::kHeld, "");
@@ -244,13 +251,12 @@ class Attempt {
           100 * full_held_bytes_ < kFullForAllPercent * full_share_bytes_;
       result_.only_past_limit =
           order_.up_to_percent > 0 && (refusers_have_room || shares_are_under(kFullForAllPercent));
-      return decide(
-          Answer::kShareFull,
-          fmt::format("the share of storage for marks is full: {} recorders are needed "
-                      "and {} had room; the others hold {} of their {}{}. List marks with "
-                      "`tickrec marks`, free some with `tickrec release`, and try again",
-                      order_.copies, held.machines(), format_size(full_held_bytes_),
-                      format_size(full_share_bytes_), full_disk_));
+      return decide(Answer::kShareFull,
+                    fmt::format("the share of storage for marks is full: {}; the "
+                                "others hold {} of their {}{}. List marks with "
+                                "`tickrec marks`, free some with `tickrec release`, and try again",
+                                what_had_no_room(held), format_size(full_held_bytes_),
+                                format_size(full_share_bytes_), full_disk_));
     }
     decide(
         Answer::kUnreachable,
@@ -301,7 +307,9 @@ Place place_request(const format::SessionInfo& session, const std::vector<Record
   request.set_machine(session.machine());
   request.set_count(kPlacedAtOnce);
   for (const RecorderInfo& info : known) {
-    if (!info.id().empty()) request.add_avoid(info.id());
+    if (info.id().empty()) continue;
+    request.add_avoid(info.id());
+    request.add_avoid_addresses(info.address());
   }
   return request;
 }

@@ -8,6 +8,7 @@
 #include "format/records.hpp"
 #include "protocol/gateway.pb.h"
 #include "protocol/hold_secret.hpp"
+#include "protocol/known_zones.hpp"
 #include "protocol/object_sender.hpp"
 #include "protocol/rpc.hpp"
 
@@ -28,7 +29,7 @@ struct HoldOrder {
   std::vector<RecorderInfo> candidates;
   MoreRecorders more;  // Optional. Used when the candidates run out.
   // All the cluster's zones, if that is known. If not, one named zone is taken to imply a second.
-  std::set<std::string> zones;
+  KnownZones zones;
   std::vector<Bytes> attached;  // Objects that no recorder has yet; they save a round trip.
   bool borrow = false;          // The session's other recorders probably have the objects.
   uint32_t up_to_percent = 0;   // As in Keep.

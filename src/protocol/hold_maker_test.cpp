@@ -200,6 +200,12 @@ TEST_F(HoldMaker, NeverSettlesForOneZoneOfTwo) {
   EXPECT_TRUE(make().held());
 }
 
+TEST_F(HoldMaker, NamesTheZoneWhenOnlyOneHasRoom) {
+  for (const char* name : {"a", "b", "c"}) add(name, "east");
+  add("d", "west").answer = Keep::Reply::SHARE_FULL;
+  EXPECT_THAT(make().problem, HasSubstr("only 'east' had room"));
+}
+
 TEST_F(HoldMaker, FindsASecondZoneAmongBareAddresses) {
   for (const char* name : {"east1", "east2", "east3"}) add(name, "east");
   for (const char* name : {"west1", "west2"}) add(name, "west");

@@ -4,6 +4,8 @@
 #include <map>
 #include <set>
 
+#include "protocol/spread.hpp"
+
 namespace tickrec::protocol {
 namespace {
 
@@ -46,11 +48,29 @@ void rank(std::vector<RecorderOffer>& offers, const Place& room, os::Random& ran
 
 }  // namespace
 
+void add_last_resorts(google::protobuf::RepeatedPtrField<RecorderInfo>& placed,
+                      const std::vector<const RecorderInfo*>& full, const Place& room,
+                      unsigned copies) {
+  Spread spread;
+  for (const RecorderInfo& recorder : placed) spread.add(recorder);
+  for (const RecorderInfo* recorder : full) {
+    const bool helps =
+        spread.machines() < copies || (spread.zones() < 2 && !spread.has_zone(*recorder));
+    if (!helps || spread.has_machine(*recorder) || avoids(room, *recorder)) continue;
+    *placed.Add() = *recorder;
+    spread.add(*recorder);
+  }
+}
+
+bool avoids(const Place& room, const RecorderInfo& recorder) {
+  return std::ranges::count(room.avoid(), recorder.id()) > 0 &&
+         (room.avoid_addresses().empty() ||
+          std::ranges::count(room.avoid_addresses(), recorder.address()) > 0);
+}
+
 std::vector<RecorderOffer> choose_recorders(std::vector<RecorderOffer> offers, const Place& room,
                                             unsigned copies, os::Random& random) {
-  std::erase_if(offers, [&](const RecorderOffer& offer) {
-    return std::ranges::count(room.avoid(), offer.recorder->id()) > 0;
-  });
+  std::erase_if(offers, [&](const RecorderOffer& offer) { return avoids(room, *offer.recorder); });
   rank(offers, room, random);
   std::vector<RecorderOffer> chosen;
   std::set<std::string> zones;

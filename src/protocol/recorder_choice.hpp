@@ -28,4 +28,13 @@ struct RecorderOffer {
 std::vector<RecorderOffer> choose_recorders(std::vector<RecorderOffer> offers, const Place& room,
                                             unsigned copies, os::Random& random);
 
+// Adds those of `full` that `placed` needs, to span enough machines and two zones. They take no
+// stream, but a press that nobody else has room for is then refused, and not left to wait.
+void add_last_resorts(google::protobuf::RepeatedPtrField<RecorderInfo>& placed,
+                      const std::vector<const RecorderInfo*>& full, const Place& room,
+                      unsigned copies);
+
+// Whether the room has already tried this recorder where it is now.
+bool avoids(const Place& room, const RecorderInfo& recorder);
+
 }  // namespace tickrec::protocol

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.hpp"
+#include "protocol/cluster_facts.hpp"
 
 namespace tickrec::recorder {
 namespace {
@@ -140,6 +141,18 @@ void Ledger::adopt(EntryKind kind, const Place& place, BytesView payload) {
   } else {
     add_to_published(record->second);
   }
+}
+
+format::Fact Ledger::winning_fact(const MarkId& mark, std::string_view key) const {
+  format::Fact winner;
+  const Key prefix = fact_key(mark.view(), {});
+  for (auto entry = records_.lower_bound(prefix);
+       entry != records_.end() && entry->first.starts_with(prefix); ++entry) {
+    auto fact = format::parse<format::Fact>(entry->second.payload, "a fact");
+    if (entry->second.synced() && fact.key() == key && protocol::wins_over(fact, winner))
+      winner = std::move(fact);
+  }
+  return winner;
 }
 
 bool Ledger::has(const format::Fact& fact) const { return records_.contains(key_of(fact)); }

@@ -41,6 +41,8 @@ class Ledger {
   std::vector<MarkId> marks_with_facts() const;
   void forget_facts(const MarkId& released);
 
+  // Of the synced ones. Empty if there is none.
+  format::Fact winning_fact(const MarkId& mark, std::string_view key) const;
   bool has(const format::Fact& fact) const;
   uint64_t fact_bytes() const { return fact_bytes_; }
   // Of recent tombstones only, and true as soon as one is added.

@@ -220,7 +220,8 @@ os::Task<bool> Reclaimer::compact(std::shared_ptr<Segment> segment) {
   std::vector<std::vector<Place>> batches = in_batches(segment->live_places());
   for (std::vector<Place>& batch : batches | std::views::reverse) {
     // Entries keep their order, which is that of their readers, unless only some may fit.
-    if (volume_.room_for_compaction() < Segment::worst_cost(2 * uint64_t{batch.back().end() - batch.front().offset}))
+    if (volume_.room_for_compaction() <
+        Segment::worst_cost(2 * uint64_t{batch.back().end() - batch.front().offset}))
       std::ranges::reverse(batch);
     for (;;) {
       const bool moved = co_await move(batch);

@@ -13,6 +13,7 @@
 #include "recorder/directory/directory.hpp"
 #include "recorder/duplicate_id_check.hpp"
 #include "recorder/listing.hpp"
+#include "recorder/own_drain.hpp"
 #include "recorder/repairer.hpp"
 #include "recorder/reporters.hpp"
 #include "recorder/requests.hpp"
@@ -126,17 +127,19 @@ class Recorder::Service {
       log::error("could not read the data folder", "why", opened.error().what());
       co_await os::sleep(host_.loop, kOpenRetryDelay);
     }
+    store_->neighbours.take_over(info_, options_.gateways, options_.seeds);
     revocations_.emplace(host_, *store_, gatekeeper_);
+    drain_.emplace(store_->ledger, info_);
     reporters_.emplace(
         host_, *store_, [this] { return blank_inventory(); },
         [this](const protocol::Inventory::Reply& reply) {
+          if (reply.has_drain()) drain_->review();
           revocations_->hear_from_gateway(reply);
           duplicate_id_check_.start(reply.namesake());
         });
     scrubber_.emplace(host_.loop, *store_, identity_);
-    directory_.emplace(
-        host_, *store_, info_, options_,
-        Directory::Owner{reporters_->gateways(), [this] { return reporters_->draining(); }});
+    directory_.emplace(host_, *store_, info_, options_,
+                       Directory::Owner{reporters_->gateways(), [this] { return draining(); }});
     borrower_.emplace(host_, *store_, info_.address(), *directory_);
     repairer_.emplace(host_, *store_, info_, reporters_->gateways(), options_.copies);
     opened_.notify();
@@ -217,7 +220,7 @@ class Recorder::Service {
 
   Answer<protocol::Store> store(Caller caller, protocol::Store request) {
     check(caller, request);
-    if (reporters_->draining() && request.ended()) {
+    if (draining() && request.ended()) {
       store_->history.end(SessionId(request.session().id()));
     }
     receive(request);
@@ -249,6 +252,7 @@ class Recorder::Service {
     Answer<protocol::Keep> keeping = store_->keep(std::move(request));
     if (gives_way) keeping = follow_ups_.pass(std::move(keeping));
     protocol::Keep::Reply reply = co_await keeping;
+    require_open();  // A drain that began meanwhile may have been called safe without this copy.
     reply.set_settling(store_->is_settling(reporters_->all_failing()));
     if (is_awaited && !reply.missing().empty()) awaited_.note(reply.missing_size());
     if (borrow) borrower_->borrow(session, to_ids<ObjectId>(reply.missing()));
@@ -278,10 +282,16 @@ class Recorder::Service {
     if (!failure.empty()) fail(Cause::kUnavailable, "the recorder stores nothing: {}", failure);
   }
 
+  // An older gateway sends no fact, so its word holds only while it is heard.
+  bool draining() const { return drain_->draining() || reporters_->draining(); }
+
+  void require_open() const {
+    if (draining()) fail(Cause::kUnavailable, "the recorder is being drained; try another");
+  }
+
   void receive(const protocol::Message& request) {
     require_working_disk();
-    if (reporters_->draining())
-      fail(Cause::kUnavailable, "the recorder is being drained; try another");
+    require_open();
     received_bytes_ += request.ByteSizeLong();
   }
 
@@ -395,6 +405,7 @@ class Recorder::Service {
     protocol::Inventory inventory;
     *inventory.mutable_recorder() = info_;
     inventory.set_boot(boot_);
+    *inventory.mutable_drain() = drain_->fact();
     inventory.set_uptime_ms(duplicate_id_check_.uptime() / 1ms);
     inventory.set_in_touch(reporters_->in_touch_at() >
                            host_.loop.now() -
@@ -423,6 +434,7 @@ class Recorder::Service {
   std::optional<Store> store_;
   std::optional<Scrubber> scrubber_;
   std::optional<Revocations> revocations_;
+  std::optional<OwnDrain> drain_;
   std::optional<Reporters> reporters_;
   std::optional<Directory> directory_;
   std::optional<Borrower> borrower_;

@@ -53,6 +53,7 @@ os::Task<> Reporter::run() {
     }
     protocol::Append missed;
     *missed.mutable_tombstones() = reply->tombstones();
+    if (reply->has_drain()) *missed.add_facts() = reply->drain();
     const os::Outcome<> stored = co_await os::attempt(store_.append(std::move(missed)));
     if (!stored) {
       log::warning("could not store missed releases", "why", stored.error().what());

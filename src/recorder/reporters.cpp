@@ -5,6 +5,15 @@
 #include "base/log.hpp"
 
 namespace tickrec::recorder {
+namespace {
+
+// An older gateway is known only by the name that it gives itself.
+std::string identity_of(const os::Address& called, const protocol::Inventory::Reply& reply) {
+  if (reply.gateway_boot() != 0) return std::to_string(reply.gateway_boot());
+  return reply.gateways().empty() ? called : reply.gateways(0);
+}
+
+}  // namespace
 
 Reporters::Reporters(os::Host& host, Store& store, Blank blank, OnReply on_reply)
     : host_(host),
@@ -18,8 +27,11 @@ void Reporters::add(const os::Address& gateway) {
 }
 
 void Reporters::start(const os::Address& gateway) {
-  if (reached_at_.contains(gateway)) return;
   gateways_.push_back(gateway);
+  report_to(gateway);
+}
+
+void Reporters::report_to(const os::Address& gateway) {
   reporters_.try_emplace(gateway, host_, store_, static_cast<Reporter::Owner&>(*this), gateway);
 }
 
@@ -28,7 +40,8 @@ void Reporters::forget(const os::Address& gateway) {
   draining_.erase(gateway);
   failing_.erase(gateway);
   std::erase(gateways_, gateway);
-  std::erase_if(reached_at_, [&](const auto& entry) { return entry.second == gateway; });
+  set_aside_.erase(gateway);
+  lose_lead(gateway);
   log::info("gateway forgotten", "gateway", gateway);
 }
 
@@ -37,12 +50,16 @@ bool Reporters::heard(const os::Address& gateway, const protocol::Inventory::Rep
   draining_.erase(gateway);
   failing_.erase(gateway);
   // One gateway may have two addresses, and two reporters would undo each other's listings.
-  if (!reply.gateways().empty() &&
-      reached_at_.try_emplace(reply.gateways(0), gateway).first->second != gateway) {
+  const std::string identity = identity_of(gateway, reply);
+  if (leads_to_[gateway] != identity) lose_lead(gateway);
+  for (const auto& [other, its_identity] : leads_to_) {
+    if (other == gateway || its_identity != identity) continue;
+    set_aside_[gateway] = other;
     failing_.insert(gateway);
     return false;
   }
-  if (reply.draining()) draining_.insert(gateway);
+  leads_to_[gateway] = identity;
+  if (reply.draining() && reply.gateway_boot() == 0) draining_.insert(gateway);
   if (whole && reply.caught_up() && !std::exchange(caught_up_, true)) {
     log::info("caught up on releases", "gateway", gateway);
   }
@@ -52,13 +69,35 @@ bool Reporters::heard(const os::Address& gateway, const protocol::Inventory::Rep
   on_reply_(reply);
   const auto change = known_.hear(gateway, reply.gateways(), host_.loop.now());
   for (const os::Address& other : change.gone) forget(other);
-  for (const os::Address& other : change.added) start(other);
+  for (const os::Address& other : change.added) {
+    // Its own name for itself is probably a second address, and to try it would cost a listing.
+    if (other == reply.gateways(0)) {
+      gateways_.push_back(other);
+      set_aside_[other] = gateway;
+      failing_.insert(other);
+    } else {
+      start(other);
+    }
+  }
   return true;
 }
 
 void Reporters::not_heard(const os::Address& gateway) {
   draining_.erase(gateway);
   failing_.insert(gateway);
+  lose_lead(gateway);
+}
+
+// An address may come to lead to another gateway, as a balancer's does. The first one's other
+// addresses are then the only way to it.
+void Reporters::lose_lead(const os::Address& gateway) {
+  leads_to_.erase(gateway);
+  std::erase_if(set_aside_, [&](const auto& entry) {
+    if (entry.second != gateway) return false;
+    reporters_.erase(entry.first);
+    report_to(entry.first);
+    return true;
+  });
 }
 
 }  // namespace tickrec::recorder

@@ -27,13 +27,16 @@ class Reporters : Reporter::Owner {
   os::Time in_touch_at() const { return in_touch_at_; }
   // When a gateway last said that none of its marks may have been released unheard.
   os::Time vouched_at() const { return vouched_at_; }
+  // By the word of a gateway that is too old to send the fact of it.
   bool draining() const { return !draining_.empty(); }
   // Every gateway has been tried, and the last inventory to each got no reply.
   bool all_failing() const { return !failing_.empty() && failing_.size() == gateways_.size(); }
 
  private:
   void start(const os::Address& gateway);
+  void report_to(const os::Address& gateway);
   void forget(const os::Address& gateway);
+  void lose_lead(const os::Address& gateway);
   protocol::Inventory blank_inventory() override { return blank_(); }
   bool heard(const os::Address& gateway, const protocol::Inventory::Reply& reply,
              bool whole) override;
@@ -45,9 +48,11 @@ class Reporters : Reporter::Owner {
   OnReply on_reply_;
   protocol::KnownGateways known_;
   std::vector<os::Address> gateways_;
-  std::map<os::Address, os::Address> reached_at_;  // By the name that a gateway gives itself.
-  std::set<os::Address> draining_;                 // The gateways that say so.
-  std::set<os::Address> failing_;                  // Or given up, as a second address of another.
+  std::map<os::Address, std::string> leads_to_;  // The gateway that last answered at each.
+  // Second addresses of a gateway, each with the one at which it is reported to.
+  std::map<os::Address, os::Address> set_aside_;
+  std::set<os::Address> draining_;  // The gateways that say so.
+  std::set<os::Address> failing_;   // Or set aside.
   bool caught_up_;
   os::Time in_touch_at_ = os::Time::min();
   os::Time vouched_at_ = os::Time::min();

@@ -33,8 +33,8 @@ constexpr os::Duration kLongestRetry = kRefreshInterval / 3;
 constexpr os::Duration kTroubleMemory = 30s;
 // Well within the time after which an idle connection is closed.
 constexpr os::Duration kWarmInterval = 20s;
-// A gateway that has lost its cache may not know of a zone that is down, so a longer list that this
-// machine was given within this time stands.
+// How long this machine remembers zones that no server has vouched for. Servers that are too old to
+// do so can never take one off the list.
 constexpr os::Duration kZoneMemory = 1h;
 
 Placement decode(const Bytes& bytes) {
@@ -50,6 +50,11 @@ std::vector<RecorderInfo> recorders_of(const Placement& placement) {
 std::string cache_name(const UplinkOptions& options) {
   const ObjectId cluster = format::object_id(fmt::format("{}", fmt::join(options.gateways, ",")));
   return "recorders-" + cluster.hex().substr(0, 16);
+}
+
+bool may_replace(const Placement& cached, const Placement& placed) {
+  if (placed.all_zones() || placed.zones_size() > cached.zones_size()) return true;
+  return placed.zones_size() == cached.zones_size() && !cached.all_zones();
 }
 
 // `first`, then those of `rest` that are not in it, up to `limit` in all.
@@ -74,8 +79,8 @@ RecorderPool::RecorderPool(LiveSession& session)
     used_ = recorders_of(decode(*saved));
     learn(decode(*saved));
   }
-  const Placement recent = cached(kZoneMemory);
-  zones_.insert(recent.zones().begin(), recent.zones().end());
+  const Placement recent = cached_for_zones();
+  zones_.names.insert(recent.zones().begin(), recent.zones().end());
   if (!session_.options.gateways.empty()) {
     gateways_.emplace(session_.host, session_.options.gateways);
     tasks_.spawn(keep_fresh());
@@ -89,7 +94,7 @@ os::Task<> RecorderPool::keep_fresh() {
     const Placement placed = co_await ask(std::vector<RecorderInfo>(), kUnhurriedPatience);
     hurry();
     const bool enough = std::cmp_greater_equal(placed.recorders_size(), session_.options.copies);
-    if (enough && placed.zones_size() >= cached(kZoneMemory).zones_size())
+    if (enough && may_replace(cached_for_zones(), placed))
       write_cached(session_, cache_name(session_.options), placed.SerializeAsString());
     if (enough) backoff.reset();
     const os::Duration pause =
@@ -171,7 +176,7 @@ os::Task<> RecorderPool::keep_spare_warm() {
 }
 
 void RecorderPool::learn(const Placement& placement) {
-  zones_.insert(placement.zones().begin(), placement.zones().end());
+  zones_.learn(placement);
   if (placement.recorders().empty()) return;
   spares_ = merged(recorders_of(placement), spares_, kMaxSpares);
   ready_ = true;
@@ -205,7 +210,7 @@ os::Task<Placement> RecorderPool::more_for_hold(std::vector<RecorderInfo> known)
 
 void RecorderPool::prefer(const RecorderInfo& recorder) {
   troubled_until_.erase(recorder.address());
-  if (!recorder.zone().empty() && !zones_.empty()) zones_.insert(recorder.zone());
+  if (!recorder.zone().empty() && !zones_.names.empty()) zones_.names.insert(recorder.zone());
   const auto place = std::ranges::find(used_, recorder.address(), &RecorderInfo::address);
   if (place != used_.end() && place - used_.begin() < session_.options.copies) return;
   used_ = merged({recorder}, used_, kMaxUsed);
@@ -233,10 +238,17 @@ Placement RecorderPool::cached(os::Duration max_age) const {
   return decode(read_cached(session_, cache_name(session_.options), max_age));
 }
 
+// A server that has lost its cache may not know of a zone that is down, so a list of several stands
+// until one that knows them all gives another.
+Placement RecorderPool::cached_for_zones() const {
+  const Placement any = cached(os::Duration::max());
+  return any.all_zones() && any.zones_size() > 1 ? any : cached(kZoneMemory);
+}
+
 void RecorderPool::save() const {
   Placement saved;
   saved.mutable_recorders()->Add(used_.begin(), used_.end());
-  for (const std::string& zone : zones_) saved.add_zones(zone);
+  for (const std::string& zone : zones_.names) saved.add_zones(zone);
   session_.spool.put(kSpoolKey, saved.SerializeAsString());
 }
 

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "os/scope.hpp"
@@ -27,7 +26,7 @@ class RecorderPool {
   // The same, but it throws kDenied if there are none because the gateways turn the token away.
   os::Task<protocol::Place::Reply> more_for_hold(std::vector<RecorderInfo> known);
   // All the cluster's, as far as any server has said.
-  const std::set<std::string>& zones() const { return zones_; }
+  const protocol::KnownZones& zones() const { return zones_; }
 
   // The recorder has the session's recent objects, so it comes first from now on.
   void prefer(const RecorderInfo& recorder);
@@ -51,6 +50,7 @@ class RecorderPool {
   std::vector<RecorderInfo> all() const;
   bool in_trouble(const os::Address& address) const;
   protocol::Place::Reply cached(os::Duration max_age) const;
+  protocol::Place::Reply cached_for_zones() const;
   void save() const;
 
   LiveSession& session_;
@@ -58,7 +58,7 @@ class RecorderPool {
   std::vector<RecorderInfo> used_;
   std::vector<RecorderInfo> spares_;
   std::map<os::Address, os::Time> troubled_until_;
-  std::set<std::string> zones_;
+  protocol::KnownZones zones_;
   std::optional<Error> denial_;  // If that was the gateways' latest answer.
   bool ready_ = false;
   bool hurried_ = false;

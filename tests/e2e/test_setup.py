@@ -50,14 +50,14 @@ def test_a_detached_cluster_needs_no_settings_and_keeps_its_marks(tickrec, tmp_p
 def test_a_restarted_cluster_keeps_its_size_and_settings(tickrec, tmp_path):
     up = ["up", "--detach", "--port", free_ports()]
     assert "--copies 2" in tickrec(*up, "--size", 2, code=COULD_NOT_RUN).stderr
-    tickrec(*up, "--size", 7, "--copies", 2, "--budget", "20GB", "--mark-share", 0.25)
+    tickrec(*up, "--size", 7, "--copies", 2, "--budget", "200MB", "--mark-share", 0.25)
     tickrec("down")
     assert "local cluster is not running" in tickrec("marks", code=COULD_NOT_RUN).stderr
     assert "drain recorder-7" in tickrec(*up, "--size", 5, code=REFUSED).stderr
 
     tickrec(*up)
     status = json.loads(tickrec("status", "--json").stdout)
-    assert [(r["budget_bytes"], r["share_bytes"]) for r in status["recorders"]] == [(20e9, 5e9)] * 7
+    assert [(r["budget_bytes"], r["share_bytes"]) for r in status["recorders"]] == [(2e8, 5e7)] * 7
     room = run(BIN / "synthetic-room", "--steps", 90, "--unpaced", "--mark", 80,
                env=clean_environment(tmp_path))
     [answer] = [json.loads(line) for line in room.stdout.splitlines() if '"answer"' in line]

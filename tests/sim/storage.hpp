@@ -59,7 +59,8 @@ class Storage {
   bool read_only = false;  // Only open_to_read() opens a file, and writes fail.
   bool reads_fail = false;
   bool syncs_hang = false;
-  // What free_bytes() says in place of the truth. It knows neither quotas nor what is kept for root.
+  // What free_bytes() says in place of the truth. It knows neither quotas nor what is kept for
+  // root.
   std::optional<uint64_t> claimed_free_bytes;
   os::Duration longest_sync = std::chrono::milliseconds(4);
 };

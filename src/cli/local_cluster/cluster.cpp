@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include <csignal>
+#include <sstream>
 #include <thread>
 
 #include "base/files.hpp"
@@ -37,15 +38,28 @@ Fd open_file(const fs::path& path, int flags) {
           "open " + printable(path.native())};
 }
 
-std::vector<pid_t> live_members(const fs::path& folder) {
-  std::vector<pid_t> pids;
+// A pid means something only in the namespace that it is from.
+std::string pid_namespace() {
+  std::error_code no_proc;
+  return fs::read_symlink("/proc/self/ns/pid", no_proc);
+}
+
+struct LiveMember {
+  pid_t pid = 0;
+  std::string pid_namespace;  // Empty if it is not known.
+};
+
+std::vector<LiveMember> live_members(const fs::path& folder) {
+  std::vector<LiveMember> members;
   std::error_code never_started;
   for (const auto& entry : fs::directory_iterator(pid_folder(folder), never_started)) {
     const Fd file = open_file(entry.path(), O_RDONLY);
     if (::flock(file.get(), LOCK_SH | LOCK_NB) == 0) continue;
-    if (const Bytes pid = read_to_end(file.get()); !pid.empty()) pids.push_back(std::stoi(pid));
+    LiveMember member;
+    std::istringstream(read_to_end(file.get())) >> member.pid >> member.pid_namespace;
+    if (member.pid > 0) members.push_back(member);
   }
-  return pids;
+  return members;
 }
 
 Process start(const Layout& layout, const Member& member, const Flags& flags) {
@@ -63,7 +77,7 @@ Process start(const Layout& layout, const Member& member, const Flags& flags) {
     options.arguments.insert(options.arguments.end(), {protocol::setting_flag(key), value});
   }
   Process process(options);
-  write_all(lock.get(), std::to_string(process.pid()));
+  write_all(lock.get(), fmt::format("{} {}", process.pid(), pid_namespace()));
   return process;
 }
 
@@ -76,6 +90,9 @@ std::string last_line(const fs::path& file) {
 }  // namespace
 
 Cluster::Cluster(os::Host& host, Layout layout, const Flags& flags) : layout_(std::move(layout)) {
+  // Held until the members have their own locks, so that of two starts one sees the other.
+  const Fd starting = open_file(layout_.folder() / "starting", O_RDONLY);
+  if (::flock(starting.get(), LOCK_EX) != 0) fail_errno("lock the cluster's folder");
   if (is_running(layout_.folder())) {
     fail(Cause::kRefused,
          "a cluster is already running in {0}; stop it with 'tickrec down --dir {0}'",
@@ -98,14 +115,16 @@ void Cluster::check_alive() {
 
 os::Task<> Cluster::ready(os::Host& caller) {
   const os::Time deadline = caller.loop.now() + kStartTimeout;
-  protocol::Place everyone;
-  everyone.set_session(SessionId().bytes());
-  everyone.set_count(layout_.addresses("recorder").size());
+  const size_t recorders = layout_.addresses("recorder").size();
+  const protocol::GetStatus question;
   for (const os::Address& gateway : layout_.addresses("gateway")) {
     while (true) {
-      auto placed = co_await os::attempt(protocol::call(caller, gateway, everyone, 1s));
+      auto status = co_await os::attempt(protocol::call(caller, gateway, question, 1s));
       check_alive();
-      if (placed && placed->recorders().size() == static_cast<int>(everyone.count())) break;
+      if (status &&
+          std::cmp_greater_equal(
+              std::ranges::count_if(status->recorders(), &protocol::RecorderStatus::up), recorders))
+        break;
       if (caller.loop.now() > deadline) {
         fail(Cause::kUnavailable, "the cluster did not start; see its logs in {}",
              printable(layout_.folder().native()));
@@ -124,7 +143,13 @@ bool is_running(const fs::path& folder) { return !live_members(folder).empty(); 
 size_t stop_cluster(const fs::path& folder) {
   const size_t count = live_members(folder).size();
   for (const int signal : {SIGTERM, SIGKILL}) {
-    for (const pid_t pid : live_members(folder)) ::kill(pid, signal);
+    for (const LiveMember& member : live_members(folder)) {
+      if (!member.pid_namespace.empty() && member.pid_namespace != pid_namespace()) {
+        fail(Cause::kRefused, "the cluster in {} runs in another container; stop it from there",
+             printable(folder.native()));
+      }
+      if (::kill(member.pid, signal) != 0 && errno != ESRCH) fail_errno("stop the cluster");
+    }
     const auto deadline = std::chrono::steady_clock::now() + kStopTimeout;
     while (is_running(folder) && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(kPollInterval);

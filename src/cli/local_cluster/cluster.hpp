@@ -14,7 +14,7 @@ class Cluster {
   // already running.
   Cluster(os::Host& host, Layout layout, const Flags& flags);
 
-  // Ends once every gateway knows every recorder. Throws, with its log, if a member stops first.
+  // Ends once every gateway hears every recorder. Throws, with its log, if a member stops first.
   os::Task<> ready(os::Host& caller);
   void detach();
 
@@ -33,6 +33,7 @@ class Cluster {
 
 bool is_running(const std::filesystem::path& folder);
 // Stops the members of the cluster in `folder`, whoever started it, and says how many there were.
+// Throws if they cannot be signalled from here.
 size_t stop_cluster(const std::filesystem::path& folder);
 
 }  // namespace tickrec::local_cluster

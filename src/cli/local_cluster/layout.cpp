@@ -62,6 +62,25 @@ unsigned choose_size(const std::filesystem::path& folder, std::optional<uint64_t
   return *asked;
 }
 
+// Empty if neither exists.
+std::filesystem::path edited_last(const std::filesystem::path& one,
+                                  const std::filesystem::path& other) {
+  if (!exists(other)) return exists(one) ? one : "";
+  return exists(one) && last_write_time(one) > last_write_time(other) ? one : other;
+}
+
+// All but those that each start makes anew.
+Flags lines_to_keep(const std::filesystem::path& file) {
+  Flags lines;
+  if (!exists(file)) return lines;
+  for (const protocol::SettingLine& line : protocol::read_settings_file(file))
+    lines[line.key] = line.value;
+  for (const char* key :
+       {"gateways", "recorders", "copies", "token", "authority", "certificate", "private_key"})
+    lines.erase(key);
+  return lines;
+}
+
 }  // namespace
 
 Layout::Layout(std::filesystem::path folder, std::optional<uint64_t> first_port,
@@ -89,20 +108,26 @@ std::vector<os::Address> Layout::addresses(std::string_view role) const {
 }
 
 void Layout::write_settings(os::Host& host, Flags flags) const {
-  flags["config"] = exists(server_settings()) ? server_settings() : "";
+  if (exists(folder_ / "operator.toml") && !exists(user_settings())) {
+    fail(Cause::kRefused,
+         "{} has the settings that 'tickrec init' made for another cluster; choose another --dir",
+         printable(folder_.native()));
+  }
+  flags["config"] = edited_last(server_settings(), user_settings());
   const protocol::Settings settings = protocol::load_settings(flags);
   if (const size_t size = addresses("recorder").size(); size < settings.copies) {
     fail(Cause::kInvalid, "a mark needs {} recorders; raise --size, or give --copies {}",
          settings.copies, size);
   }
-  const Flags more{{"cache", "cache"},
-                   {"budget", std::to_string(settings.budget_bytes)},
-                   {"mark_share", fmt::to_string(settings.mark_share)}};
 
   using protocol::Authority;
   const Authority authority =
       Authority::exists_in(folder_) ? Authority::open(folder_) : Authority::create(folder_);
   const auto write = [&](const auto& file, const std::string& name, protocol::Role role) {
+    Flags more = lines_to_keep(file);
+    more.try_emplace("cache", "cache");
+    more["budget"] = std::to_string(settings.budget_bytes);
+    more["mark_share"] = fmt::to_string(settings.mark_share);
     const protocol::Membership member{
         addresses("gateway"), addresses("recorder"),
         authority.issue(host, name, role, protocol::kMachineTokenLife), settings.copies, more};

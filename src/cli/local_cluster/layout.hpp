@@ -40,7 +40,8 @@ class Layout {
   }
 
   // Writes both settings files with fresh tokens, and the cluster's key if there is none. They keep
-  // the budget, share and copies of the last start, unless `flags` or the environment change them.
+  // what was added to them. The budget, share and copies are those of the one that was changed
+  // last, unless `flags` or the environment give others.
   void write_settings(os::Host& host, Flags flags) const;
 
  private:

@@ -25,7 +25,8 @@ constexpr os::Duration kStreamIdle = 5s;
 constexpr size_t kRecentMaps = 32;
 constexpr os::Duration kRosterPeriod = 1s;
 constexpr os::Duration kFirstForgetPause = 2s;
-constexpr os::Duration kLongestForgetPause = 1min;
+// Presses wait for this, once a dead zone has been given up.
+constexpr os::Duration kLongestForgetPause = 10s;
 
 }  // namespace
 
@@ -38,7 +39,7 @@ Directory::Directory(os::Host& host, Store& store, const protocol::RecorderInfo&
       owner_(std::move(owner)),
       roster_(host.loop, self),
       registry_(host.loop),
-      overlay_(host, roster_, options.seeds, options.small_fleet),
+      overlay_(host, roster_, store.neighbours.seeds(), options.small_fleet),
       announcer_(host, store, roster_, overlay_, registry_),
       surveyor_(host, roster_, overlay_, std::bind_front(&Directory::find_here, this),
                 options.copies),
@@ -184,6 +185,7 @@ protocol::GetLoad::Reply Directory::load() {
   const auto share_bytes = static_cast<double>(store_.share_bytes());
   load.set_share_used(share_bytes > 0 ? store_.holds.held_bytes() / share_bytes : 1);
   load.set_closed(owner_.draining() || !store_.reclaimer.trouble().empty());
+  load.set_full(load.closed() && !owner_.draining() && store_.volume.health().failure().empty());
   return load;
 }
 
@@ -192,6 +194,9 @@ os::Task<> Directory::keep_roster() {
   for (uint64_t saved = roster_.changes();;) {
     const uint64_t before = roster_.changes();
     for (const auto& neighbour : store_.neighbours.list()) roster_.expect(neighbour);
+    // This folder was a copy, so what seemed to be its old addresses are other recorders'.
+    const bool has_new_id = self_.id() != roster_.self().recorder().id();
+    if (has_new_id) overlay_.meet(roster_.former_addresses());
     roster_.describe_self(self_, owner_.draining());
     if (roster_.changes() != before) overlay_.wake();
     if (std::exchange(saved, roster_.changes()) != roster_.changes())
@@ -220,6 +225,7 @@ os::Task<> Directory::forget_departed() {
     auto forgotten = co_await os::attempt(gateways.call(question, pause, pause));
     if (!forgotten) continue;
     for (const os::Address& address : forgotten->addresses()) roster_.forget(address);
+    for (const os::Address& address : forgotten->drained()) roster_.note_drained(address);
   }
 }
 

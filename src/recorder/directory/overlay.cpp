@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "protocol/known_zones.hpp"
+#include "protocol/spread.hpp"
+
 namespace tickrec::recorder {
 namespace {
 
@@ -91,6 +94,28 @@ protocol::Gossip::Reply Overlay::answer(const protocol::Gossip& gossip) {
   if (reply.roster_stamp() != gossip.roster_stamp())
     *reply.mutable_members() = gossip.whole() ? roster_.all() : roster_.for_afar();
   return reply;
+}
+
+void Overlay::meet(const std::vector<os::Address>& addresses) {
+  for (const os::Address& address : addresses) {
+    unmet_seeds_.push_back(address);
+    tasks_.spawn(gossip(address));
+  }
+}
+
+bool Overlay::knows_all_zones(unsigned copies) {
+  protocol::Spread machines;
+  machines.add(roster_.self().recorder());
+  size_t staying = roster_.self().draining() ? 0 : 1;
+  size_t staying_heard = staying;
+  for (const auto& [distance, link] : links()) {
+    const protocol::Member& member = roster_.ring().at(distance);
+    const bool heard = link.streams && !link.silent;
+    if (heard) machines.add(member.recorder());
+    staying += member.draining() ? 0 : 1;
+    staying_heard += heard && !member.draining() ? 1 : 0;
+  }
+  return protocol::knows_all_zones(machines.machines(), staying_heard, staying, copies);
 }
 
 os::Task<> Overlay::keep_in_touch() {

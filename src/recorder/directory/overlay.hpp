@@ -48,6 +48,10 @@ class Overlay {
       Request request, std::function<os::Task<typename Request::Reply>(Request)> here);
 
   protocol::Gossip::Reply answer(const protocol::Gossip& gossip);
+  // Calls them now, and as seeds until they have answered.
+  void meet(const std::vector<os::Address>& addresses);
+  // Whether it hears enough of the others to have been told of every zone.
+  bool knows_all_zones(unsigned copies);
   // After the roster was changed from outside.
   void wake() { woken_.notify(); }
 

@@ -74,6 +74,7 @@ os::Task<Place::Reply> Placer::place(Place request) {
   Place::Reply reply;
   *reply.mutable_recorders() = std::move(*best.mutable_recorders());
   for (const std::string& zone : roster_.zones()) reply.add_zones(zone);
+  reply.set_all_zones(overlay_.knows_all_zones(copies_));
   co_return reply;
 }
 
@@ -90,7 +91,7 @@ std::vector<os::Address> Placer::nearby(const Place& request) const {
   std::map<std::string_view, std::set<std::string_view>> machines;  // By zone.
   for (const auto& [distance, member] : roster_.ring()) {
     const protocol::RecorderInfo& recorder = member.recorder();
-    if (std::ranges::count(request.avoid(), recorder.id()) > 0) continue;
+    if (protocol::avoids(request, recorder)) continue;
     const bool has_enough = machines[recorder.zone()].size() >= from_each_zone ||
                             addresses.size() >= 2 * kNearbyMachines;
     if (has_enough && !overlay_.is_small()) continue;
@@ -143,9 +144,11 @@ os::Task<PlaceNear::Reply> Placer::place_here(PlaceNear request) {
   PlaceNear::Reply reply;
   reply.set_all_heard(true);
   std::vector<protocol::RecorderOffer> offers;
+  std::vector<const protocol::RecorderInfo*> full;
   for (const os::Address& address : addresses) {
     Nearby& other = nearby_[address];
     if (!other.load) reply.set_all_heard(false);
+    if (other.load && other.load->full()) full.push_back(&other.load->recorder());
     if (!other.load || other.load->closed()) continue;
     protocol::RecorderOffer& offer = offers.emplace_back(protocol::RecorderOffer{
         .recorder = &other.load->recorder(), .share_used = other.load->share_used()});
@@ -175,6 +178,7 @@ os::Task<PlaceNear::Reply> Placer::place_here(PlaceNear request) {
     ++fit;
     zones.insert(offer.recorder->zone());
   }
+  protocol::add_last_resorts(*reply.mutable_recorders(), full, room, copies_);
   reply.set_good(fit == copies_ &&
                  zones.size() >= std::min<size_t>(copies_, roster_.zones().size()));
   // Nobody would do better, and to ask again would count the room twice.

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include "recorder/neighbours.hpp"
+
 namespace tickrec::recorder {
 namespace {
 
@@ -69,6 +71,23 @@ void Roster::forget(const os::Address& address) {
   merge(member);
 }
 
+void Roster::note_drained(const os::Address& address) {
+  const Member* known = find(distance_to(address));
+  if (known == nullptr) return;
+  Member member = *known;
+  member.set_draining(true);
+  merge(member);
+}
+
+std::vector<os::Address> Roster::former_addresses() const {
+  std::vector<os::Address> addresses;
+  for (const auto& [distance, gone] : gone_) {
+    const protocol::RecorderInfo& recorder = gone.member.recorder();
+    if (recorder.id() == self().recorder().id()) addresses.push_back(recorder.address());
+  }
+  return addresses;
+}
+
 void Roster::describe_self(const protocol::RecorderInfo& info, bool draining) {
   if (info.id() == self().recorder().id() && draining == self().draining()) return;
   *ring_[0].mutable_recorder() = info;
@@ -111,9 +130,24 @@ bool Roster::is_wanted(Key distance, const Member& member) const {
                                        : distance <= first->second;
 }
 
+void Roster::forget_disowned_that_are_met() {
+  const auto is_met = [this](const Member& disowned) {
+    return std::ranges::any_of(ring_, [&](const auto& entry) {
+      const protocol::RecorderInfo& other = entry.second.recorder();
+      return other.id() == disowned.recorder().id() && !is_disowned(other.address());
+    });
+  };
+  std::erase_if(ring_, [&](const auto& entry) {
+    if (!is_disowned(entry.second.recorder().address()) || !is_met(entry.second)) return false;
+    (gone_[entry.first] = {entry.second, clock_.now()}).member.set_gone(true);
+    return true;
+  });
+}
+
 void Roster::prune() {
   std::erase_if(gone_,
                 [&](const auto& gone) { return clock_.now() - gone.second.since > kGoneMemory; });
+  forget_disowned_that_are_met();
   const bool knows_all = size() <= kFollowers + kLeaders;
   known_distance_ = knows_all ? UINT64_MAX : std::next(ring_.begin(), kFollowers)->first;
   first_leader_ = knows_all ? 0 : std::prev(ring_.end(), kLeaders)->first;

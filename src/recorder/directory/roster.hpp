@@ -37,6 +37,10 @@ class Roster {
   // Adds one that a gateway has named, unless anything is known of its address.
   void expect(const protocol::RecorderInfo& recorder);
   void forget(const os::Address& address);
+  // For one that is silent, and cannot say so itself.
+  void note_drained(const os::Address& address);
+  // Where else its id has been seen.
+  std::vector<os::Address> former_addresses() const;
   void describe_self(const protocol::RecorderInfo& info, bool draining);
 
   // With those that are lately gone.
@@ -69,6 +73,7 @@ class Roster {
   const protocol::Member* find(Key distance) const;
   void take(const protocol::Member& member);
   bool is_wanted(Key distance, const protocol::Member& member) const;
+  void forget_disowned_that_are_met();
   void prune();
 
   const os::Loop& clock_;

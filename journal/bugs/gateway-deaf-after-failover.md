@@ -1,0 +1,16 @@
+# A gateway behind a balancer, or with another's name, is not reported to
+Kind: hang. State: fixed.
+
+**Found by** a model tester.
+
+**How it showed.** After a restart, a gateway behind one forwarded address heard 0 of 5 recorders for good. Two gateways with one
+host name split the recorders.
+
+**Cause.** A recorder tied each gateway's name to the first address that gave it, for ever.
+
+**Fix.** Replies carry a random number for the gateway's process. A second address of one gateway is only set aside, and is used
+again once the first fails or leads elsewhere.
+
+**Cost.** None.
+
+**Test.** The last two tests of `tests/e2e/test_membership.py`.

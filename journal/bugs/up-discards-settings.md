@@ -1,0 +1,16 @@
+# `up` erases edits to its settings, and overwrites a studio's
+Kind: promise. State: fixed.
+
+**Found by** a model tester.
+
+**How it showed.** A raised `budget` and an added `unsent` were gone after a restart. On a folder of `init`, it replaced
+server.toml.
+
+**Cause.** It wrote both files from scratch, and read only server.toml.
+
+**Fix.** It keeps the lines that it does not make, takes the budget, share and copies from the file that was changed last, and
+refuses a folder of `init`.
+
+**Cost.** None.
+
+**Test.** `tests/e2e/test_local_cluster.py::test_edits_to_its_settings_are_used_and_kept`, and the test after it.

@@ -1,0 +1,37 @@
+#include "gateway/drain_finisher.hpp"
+
+#include "base/log.hpp"
+#include "gateway/store_records.hpp"
+#include "gateway/timing.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+// It wins over the drain and over nothing else, so it cannot hide an undo that this gateway has yet
+// to hear of. Every gateway makes the same one.
+format::Fact finished(format::Fact drain) {
+  drain.mutable_id()->push_back('\0');
+  drain.set_value(protocol::kDrained);
+  return drain;
+}
+
+}  // namespace
+
+os::Task<> DrainFinisher::run() {
+  for (;;) {
+    co_await os::sleep(host_.loop, kHeartbeat);
+    if (!readiness_.trusts_view()) continue;
+    protocol::Append records;
+    for (const auto& [id, recorder] : index_.fleet().all()) {
+      if (recorder.up() && recorder.closed() && !recorder.retired &&
+          editor_.drain_progress(id).safe_to_stop())
+        *records.add_facts() = finished(*index_.drain_fact(id));
+    }
+    if (records.facts().empty()) continue;
+    const os::Outcome<> stored =
+        co_await os::attempt(store_records(host_, index_, std::move(records)));
+    if (!stored) log::warning("could not store that a drain is done", "why", stored.error().what());
+  }
+}
+
+}  // namespace tickrec::gateway

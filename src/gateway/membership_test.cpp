@@ -1,0 +1,225 @@
+// Recorders and zones join and leave by what is stored, never by silence.
+#include <gmock/gmock.h>
+
+#include "gateway/small_cluster.hpp"
+#include "protocol/hold_maker.hpp"
+
+namespace tickrec::gateway::testing {
+namespace {
+
+using protocol::Drain;
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+struct Membership : SmallCluster {
+  Drain::Reply change(const std::string& recorder, Drain::Change change) {
+    Drain request;
+    request.set_recorder(recorder + ":1");
+    request.set_change(change);
+    return *ask(request);
+  }
+  bool drain(const std::string& recorder) {
+    change(recorder, Drain::START);
+    for (int seconds = 0; seconds < 120; ++seconds, universe.run_for(1s)) {
+      if (change(recorder, Drain::NONE).safe_to_stop()) return true;
+    }
+    return false;
+  }
+  bool takes_marks(const std::string& recorder) {
+    return static_cast<bool>(ask(keep_of_new_mark(), recorder));
+  }
+  void stop(std::initializer_list<const char*> names) {
+    for (const char* name : names) running.erase(name);
+  }
+  void start_gateways() {
+    for (const char* name : {"east", "west"}) start_gateway(name);
+    universe.run_for(10s);
+  }
+  void put_in_zone(const std::string& zone, std::initializer_list<const char*> names) {
+    for (const char* name : names) start_recorder(name, zone);
+    universe.run_for(10s);
+  }
+  protocol::Place::Reply placed_by(const std::string& server) {
+    return *ask(protocol::place_request(fake_session(user.host().random), {}), server);
+  }
+  void expect_zones(const std::vector<std::string>& zones) {
+    for (const char* server : {"west", "a"}) {
+      const protocol::Place::Reply placed = placed_by(server);
+      EXPECT_THAT(placed.zones(), ::testing::ElementsAreArray(zones)) << server;
+      EXPECT_TRUE(placed.all_zones() || zones.size() > 1) << server;
+    }
+  }
+  std::vector<std::string> warnings() {
+    auto status = ask(protocol::GetStatus());
+    return {status->warnings().begin(), status->warnings().end()};
+  }
+};
+
+TEST_F(Membership, ADrainOutlastsTheGatewaysAndARestartUntilItIsUndone) {
+  save_mark({"a", "b", "c"});
+  ASSERT_TRUE(drain("a"));
+  stop({"east", "west"});
+  universe.run_for(10s);
+  EXPECT_FALSE(takes_marks("a"));
+  universe.storage("a") = universe.storage("a").durable_copy();
+  start_recorder("a");
+  universe.run_for(10s);
+  EXPECT_FALSE(takes_marks("a"));
+
+  start_gateways();
+  change("a", Drain::STOP);
+  universe.run_for(3s);
+  stop({"east", "west"});
+  start_recorder("a");
+  universe.run_for(10s);
+  EXPECT_TRUE(takes_marks("a"));
+}
+
+TEST_F(Membership, ADrainThatNobodyWaitsForIsStoredAsDone) {
+  save_mark({"a", "b", "c"});
+  for (const char* name : {"d", "e", "f"}) change(name, Drain::START);
+  universe.run_for(1min);
+  stop({"d", "e", "f", "east", "west"});
+  for (const char* name : {"a", "b", "c"}) start_recorder(name);
+  start_gateways();
+  EXPECT_THAT(warnings(), IsEmpty());
+  EXPECT_EQ(ask(protocol::SearchMarks())->total(), 1U);
+}
+
+TEST_F(Membership, ADrainDoesNotWaitForAThirdZoneThatHasNoRoom) {
+  put_in_zone("north", {"a", "b", "c"});
+  put_in_zone("south", {"d", "e"});
+  start_recorder("f", "attic", 1'000'000);
+  universe.run_for(10s);
+  for (int i = 0; i < 20; ++i) {
+    protocol::Keep keep = keep_of_new_mark(100'000);
+    for (const auto purpose : {format::Hold::WINDOW, format::Hold::LEAD_UP}) {
+      keep.mutable_hold()->set_id(user.host().random.id<HoldId>().bytes());
+      keep.mutable_hold()->set_purpose(purpose);
+      for (const char* holder : {"a", "b", "d"}) ASSERT_TRUE(ask(keep, holder));
+    }
+  }
+  universe.run_for(1min);
+  EXPECT_TRUE(drain("a"));
+}
+
+struct TwoZones : Membership {
+  TwoZones() {
+    put_in_zone("north", {"a", "b", "c", "d"});
+    put_in_zone("south", {"e", "f"});
+    save_mark({"a", "b", "e"});
+    universe.run_for(5s);
+  }
+};
+
+TEST_F(TwoZones, OneThatIsSilentStaysUntilItIsGivenUp) {
+  stop({"e", "f"});
+  universe.run_for(2 * kForget);
+  expect_zones({"north", "south"});
+  EXPECT_THAT(warnings(), Contains(HasSubstr("they need 2 zones, and 1 can take them")));
+
+  stop({"d"});  // A fleet seldom has every machine up.
+  for (const char* name : {"e", "f"}) change(name, Drain::LOST);
+  universe.run_for(30s);
+  expect_zones({"north"});
+}
+
+TEST_F(TwoZones, ServersWithNewDisksDoNotClaimToKnowThemAll) {
+  stop({"a", "b", "c", "d", "e", "f", "east", "west"});
+  for (const char* name : {"a", "b"}) universe.storage(name) = {};
+  put_in_zone("north", {"a", "b"});
+  start_gateways();
+  EXPECT_FALSE(placed_by("west").all_zones());
+  put_in_zone("north", {"c"});
+  expect_zones({"north", "south"});
+}
+
+TEST_F(TwoZones, StatusWarnsWhenOneIsFullThoughMostSharesAreEmpty) {
+  for (int i = 0; i < 17; ++i) save_mark({"e", "f", i % 2 == 0 ? "a" : "b"}, 500'000);
+  universe.run_for(5s);
+  EXPECT_THAT(warnings(), ElementsAre(HasSubstr("in every zone but 'north'")));
+}
+
+TEST_F(Membership, StatusWarnsWhenOnlyOneLargeDiskHasRoom) {
+  start_recorder("a", "", 10 * kBudgetBytes);
+  universe.run_for(5s);
+  for (int i = 0; i < 17; ++i) {
+    save_mark({"b", "c", "d"}, 500'000);
+    save_mark({"a", "e", "f"}, 500'000);
+  }
+  universe.run_for(5s);
+  EXPECT_THAT(warnings(), ElementsAre(HasSubstr("on all but 1 machines")));
+}
+
+TEST_F(Membership, RecordersWithFullDisksAreStillPlacedSoThatAPressIsRefused) {
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) universe.storage(name).capacity_bytes = 0;
+  universe.run_for(10s);
+  for (const char* server : {"west", "a"}) EXPECT_EQ(placed_by(server).recorders_size(), 3);
+  EXPECT_EQ(ask(keep_of_new_mark(), "a")->answer(), protocol::Keep::Reply::SHARE_FULL);
+}
+
+TEST_F(Membership, ARecorderThatHasMovedIsPlacedForARoomThatTriedItsOldAddress) {
+  const protocol::Place::Reply before = placed_by("west");
+  stop({"f"});
+  universe.storage("g") = universe.storage("f").copy();
+  start_recorder("g");
+  universe.run_for(10s);
+  const protocol::Place again = protocol::place_request(
+      fake_session(user.host().random), {before.recorders().begin(), before.recorders().end()});
+  for (const char* server : {"west", "a"}) {
+    auto placed = ask(again, server);
+    ASSERT_EQ(placed->recorders_size(), 1) << server;
+    EXPECT_EQ(placed->recorders(0).address(), "g:1");
+  }
+}
+
+// A backup of four recorders, with a gateway of its own. Its settings may still name live seeds.
+struct Drill : Membership, ::testing::WithParamInterface<const char*> {
+  void start_with(const std::string& name, const std::string& gateway, const std::string& seed) {
+    sim::Process& process = restart(name);
+    const recorder::RecorderOptions options{.listen = name + ":1",
+                                            .machine = name,
+                                            .gateways = {gateway + ":1"},
+                                            .seeds = {seed + ":1"},
+                                            .data = "/data",
+                                            .budget_bytes = kBudgetBytes};
+    process.start<recorder::Recorder>(process.host(), options, process.gatekeeper());
+  }
+};
+
+TEST_P(Drill, OpensItsMarksAndNeverCallsTheLiveCluster) {
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");
+  universe.run_for(10s);
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(5s);
+  std::set<std::string> crossings;
+  universe.wires.on_reply = [&](const sim::Wires::Request& call, const Bytes&) {
+    if (call.from != "desk" && call.from.starts_with("drill") != call.to.starts_with("drill"))
+      crossings.insert(call.from + " to " + call.to);
+  };
+  for (const std::string name : {"a", "b", "c", "d"})
+    universe.storage("drill-" + name) = universe.storage(name).copy();
+  sim::Process& gateway = restart("drill");
+  gateway.start<Gateway>(gateway.host(), GatewayOptions{.listen = "drill:1"}, gateway.gatekeeper());
+  for (int start = 0; start < 2; ++start) {
+    for (const std::string name : {"a", "b", "c", "d"})
+      start_with("drill-" + name, "drill", GetParam());
+    universe.run_for(2min);
+  }
+  EXPECT_THAT(crossings, IsEmpty());
+  EXPECT_EQ(ask(about<protocol::LocateMark>(mark), "drill")->holders_size(), 3);
+  // It still misses the two that were not copied, so it denies nothing that they may have.
+  protocol::Survey survey;
+  survey.mutable_subject()->set_prefix("0123456789");
+  survey.set_time_ms(500);
+  auto surveyed = ask(survey, "drill-a");
+  EXPECT_EQ(surveyed->findings().answered(), 4U);
+  EXPECT_EQ(surveyed->findings().silent(), 2U);
+  universe.wires.on_reply = nullptr;
+}
+INSTANTIATE_TEST_SUITE_P(Seed, Drill, ::testing::Values("drill-a", "a"));
+
+}  // namespace
+}  // namespace tickrec::gateway::testing

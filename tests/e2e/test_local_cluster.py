@@ -1,0 +1,94 @@
+"""`tickrec up` and `down` on a folder that has been drained, edited, or is somebody else's."""
+import json
+import re
+import socket
+import subprocess
+
+import pytest
+
+from harness import BIN, OK, REFUSED, clean_environment, run
+
+PORTS = 2 * (3 + 4 + 1)
+
+
+def free_ports():
+    """The first of a run. They are below those that the system hands out, and start anywhere."""
+    with socket.create_server(("127.0.0.1", 0)) as any_port:
+        start = 10_000 + any_port.getsockname()[1] % 500 * PORTS
+    for first in range(start, 20_000, PORTS):
+        try:
+            for port in range(first, first + PORTS):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first
+        except OSError:
+            continue
+    raise AssertionError("there are no free ports")
+
+
+class Desk:
+    def __init__(self, home):
+        self.env, self.folder = clean_environment(home), home / ".local/state/tickrec"
+
+    def tickrec(self, *arguments, code=OK):
+        return run(BIN / "tickrec", *arguments, env=self.env, code=code)
+
+    def up_words(self):
+        return ["up", "--detach", "--size", "4", "--port", str(free_ports())]
+
+    def up(self, *flags, code=OK):
+        return self.tickrec(*self.up_words(), *flags, code=code)
+
+    def recorders(self):
+        return json.loads(self.tickrec("status", "--json").stdout)["recorders"]
+
+
+@pytest.fixture
+def desk(tmp_path):
+    made = Desk(tmp_path)
+    yield made
+    made.tickrec("down")
+
+
+def test_it_starts_with_a_drained_recorder(desk):
+    desk.up("--budget", "100MB")
+    desk.tickrec("drain", "recorder-4")
+    desk.tickrec("down")
+    desk.up()
+    desk.tickrec("drain", "recorder-4", "--undo")
+    assert [(r["up"], r["draining"]) for r in desk.recorders()] == [(True, False)] * 4
+
+
+def test_edits_to_its_settings_are_used_and_kept(desk):
+    desk.up("--budget", "100MB")
+    desk.tickrec("down")
+    file = desk.folder / "tickrec.toml"
+    file.write_text(re.sub("budget = .*", 'budget = "300MB"\nunsent = "waiting"', file.read_text()))
+    desk.up()
+    assert {r["budget_bytes"] for r in desk.recorders()} == {300_000_000}
+    assert re.search("unsent = .waiting", file.read_text())
+
+
+def test_it_leaves_a_studios_settings_alone(desk):
+    desk.tickrec("init", desk.folder, "--gateways", "gw1:7400")
+    before = (desk.folder / "server.toml").read_text()
+    assert "another --dir" in desk.up(code=REFUSED).stderr
+    assert (desk.folder / "server.toml").read_text() == before
+
+
+def test_of_several_starts_at_once_one_wins(desk):
+    words = [BIN / "tickrec", *desk.up_words(), "--budget", "100MB"]
+    starts = [subprocess.Popen(words, env=desk.env, stdout=subprocess.DEVNULL) for _ in range(4)]
+    try:
+        assert sorted(start.wait(120) for start in starts) == [OK] + [REFUSED] * 3
+    finally:
+        for start in starts:
+            start.kill()
+    assert [r["up"] for r in desk.recorders()] == [True] * 4
+
+
+def test_down_signals_no_pid_of_another_namespace(desk):
+    desk.up("--budget", "100MB")
+    container = ["unshare", "--user", "--map-root-user", "--pid", "--fork"]
+    done = run(*container, BIN / "tickrec", "down", env=desk.env, code=REFUSED)
+    assert "another container" in done.stderr
+    assert [r["up"] for r in desk.recorders()] == [True] * 4

@@ -1,0 +1,148 @@
+"""F8 and re-runs while zones are retired or renamed, folders are copied, and addresses change."""
+import json
+import select
+import shutil
+import socket
+import threading
+
+import pytest
+
+from harness import Cluster, wait_until
+from recordings import newest_step
+
+PRESSES = ",".join(map(str, range(30, 20_000, 30)))
+
+
+@pytest.fixture
+def empty(tmp_path):
+    """A cluster that has a gateway, and is not started yet."""
+    cluster = Cluster(tmp_path / "cluster", recorders=0, gateways=1)
+    yield cluster
+    cluster.close()
+
+
+def expect_a_later_press_to_be_saved(room):
+    since = newest_step(room)
+    answer = wait_until(lambda: next((a for a in room.events("answer")
+                                      if a.get("last_step", 0) > since), None), "F8 is saved")
+    assert len(answer["holders"]) >= 3
+    return answer
+
+
+def test_f8_goes_on_once_a_zone_has_been_drained(empty):
+    zones = ["new"] * 3 + ["old"] * 2
+    empty.recorders = [empty.add("recorder", zone=zone) for zone in zones]
+    empty.start()
+    running = empty.room("--mark", PRESSES)
+    expect_a_later_press_to_be_saved(running)
+    for recorder in empty.recorders[3:]:
+        empty.tickrec("drain", recorder.name)
+        recorder.kill()
+    expect_a_later_press_to_be_saved(running)
+    expect_a_later_press_to_be_saved(empty.room("--mark", PRESSES))
+
+
+@pytest.mark.parametrize("new_zone", [["--zone=rack"], []])
+def test_f8_goes_on_once_the_only_zone_has_another_name_or_none(empty, new_zone):
+    empty.recorders = [empty.add("recorder", zone="cellar") for _ in range(3)]
+    empty.start()
+    running = empty.room("--mark", PRESSES)
+    expect_a_later_press_to_be_saved(running)
+    for recorder in empty.recorders:
+        assert recorder.stop() == 0
+        recorder.arguments[-1:] = new_zone
+        recorder.start()
+    expect_a_later_press_to_be_saved(running)
+
+
+def test_recorders_that_start_together_on_copies_of_one_folder_meet(empty):
+    first, *others = [empty.add("recorder") for _ in range(3)]
+    for server in others:
+        del empty.servers[server.name]
+    empty.recorders = [first]
+    empty.start()
+    assert first.stop() == 0
+    empty.recorders += others
+    for server in empty.recorders:
+        server.arguments.append("--recorders=" + ",".join(r.listen for r in empty.recorders))
+        if server is not first:
+            shutil.copytree(first.data, server.data)
+    empty.gateways[0].kill()
+    for server in empty.recorders:
+        server.start()
+    wait_until(lambda: all("recorder ready" in r.log.read_text() for r in others), "they run")
+    empty.gateways[0].start()
+    empty.wait_ready()
+    mark = expect_a_later_press_to_be_saved(empty.room("--mark", PRESSES))["mark"]
+    empty.gateways[0].kill()
+    for server in empty.recorders:
+        wait_until(lambda: empty.tickrec("rerun", mark, "--recorders", server.listen,
+                                         code=None).returncode == 0, f"{server.name} finds it")
+
+
+class Balancer:
+    """Forwards each connection to the first gateway that takes it."""
+
+    def __init__(self, cluster):
+        self.gateways, self.listener = cluster.gateways, socket.create_server((cluster.ip, 0))
+        self.reached = []
+        self.address = "{}:{}".format(*self.listener.getsockname())
+        threading.Thread(target=self.serve, daemon=True).start()
+
+    def serve(self):
+        try:
+            while True:
+                threading.Thread(target=self.forward, args=[self.listener.accept()[0]],
+                                 daemon=True).start()
+        except OSError:
+            return
+
+    def forward(self, caller):
+        with caller:
+            for gateway in self.gateways:
+                host, port = gateway.listen.split(":")
+                try:
+                    with socket.create_connection((host, int(port))) as callee:
+                        self.reached.append(gateway)
+                        return self.pump({caller: callee, callee: caller})
+                except ConnectionRefusedError:
+                    continue
+                except OSError:
+                    return
+
+    @staticmethod
+    def pump(other_end):
+        while True:
+            for end in select.select(other_end, [], [])[0]:
+                if not (data := end.recv(2**16)):
+                    return
+                other_end[end].sendall(data)
+
+
+def heard_by(cluster, gateway):
+    done = cluster.tickrec("status", "--json", "--gateways", gateway.listen, code=None)
+    return sum(bool(r["up"]) for r in json.loads(done.stdout).get("recorders", []))
+
+
+def test_a_gateway_behind_a_balancer_is_heard_again_after_a_restart(empty):
+    empty.gateways.append(empty.add("gateway"))
+    balancer = Balancer(empty)
+    empty.recorders = [empty.add("recorder", gateways=balancer.address) for _ in range(3)]
+    empty.start()
+    first = empty.gateways[0]
+    first.kill()
+    wait_until(lambda: balancer.reached.count(empty.gateways[1]) >= 3, "it leads to the other")
+    first.start()
+    wait_until(lambda: heard_by(empty, first) == 3, "it hears them all")
+    balancer.listener.shutdown(socket.SHUT_RDWR)
+
+
+def test_gateways_that_give_one_name_are_both_reported_to(tmp_path):
+    cluster = Cluster(tmp_path / "cluster", recorders=3, gateways=2)
+    for gateway in cluster.gateways:
+        gateway.arguments.append(f"--advertise={cluster.ip}:20999")
+    try:
+        cluster.start()
+        assert [heard_by(cluster, gateway) for gateway in cluster.gateways] == [3, 3]
+    finally:
+        cluster.close()
