@@ -1,5 +1,12 @@
 // The frame around every view: the top bar, and which view an address shows.
-import { get, hasToken, isSignedOut, keepToken, takeTokenFromLink } from "./common/api";
+import {
+  get,
+  hasToken,
+  isSignedOut,
+  keepToken,
+  onTokenOfAnotherTab,
+  takeTokenFromLink,
+} from "./common/api";
 import { fill, h, link, problem } from "./common/dom";
 import { heartbeatBanner } from "./common/heartbeat";
 import { bindKeys, showKeys } from "./common/keys";
@@ -12,7 +19,6 @@ import { marksView } from "./marks/view";
 const main = h("main", "");
 const tabs = [link("/", "", "Marks"), link("/cluster", "", "Cluster")] as const;
 const account = h("span", "account");
-let me: Me | undefined;
 
 function topBar(): HTMLElement {
   return h(
@@ -25,11 +31,14 @@ function topBar(): HTMLElement {
   );
 }
 
-function signIn(token: string): void {
-  keepToken(token);
-  me = undefined;
+function startAgain(): void {
   fill(account);
   navigate(location.href, "replace");
+}
+
+function signIn(token: string): void {
+  keepToken(token);
+  startAgain();
 }
 
 function signInForm(why: string): HTMLElement {
@@ -54,7 +63,7 @@ function signInForm(why: string): HTMLElement {
 }
 
 async function viewOf(visit: Visit): Promise<HTMLElement> {
-  me ??= await get<Me>("me", {}, visit.signal);
+  const me = await get<Me>("me", {}, visit.signal);
   const signOut = h("button", { className: "quiet", onclick: () => signIn("") }, "Sign out");
   fill(account, me.name, signOut);
 
@@ -77,7 +86,8 @@ async function show(visit: Visit): Promise<void> {
 }
 
 document.body.append(h("div", "", topBar(), heartbeatBanner()), main);
+onTokenOfAnotherTab(startAgain);
 onNavigation((visit) => {
-  if (takeTokenFromLink()) me = undefined;
+  takeTokenFromLink();
   void show(visit);
 });

@@ -38,6 +38,7 @@ Json Follower::json(const StepRecord& record) const {
   constexpr uint64_t kMostValues = 256;
   return {{"step", record.step.number()},
           {"verified", record.hash && !is_patched_},
+          {"absent", !value_},
           {"value", value_ ? value_->json(kMostValues) : Json()}};
 }
 

@@ -5,11 +5,11 @@ BUILDS = BUILD / "games/ashfall"
 CHECKS = SOURCE / "games/ashfall/checks"
 
 
-def start_room(cluster, *flags, under=(), **environment):
+def start_room(cluster, *flags, port=0, under=(), **environment):
     """It also has .port and .session. `under` is a command that is to start the server."""
     # Whether a step is hashed in the idle time after it is a matter of speed.
-    room = cluster.spawn(*under, "ashfall-server", "--port", 0, "--json", "--await-hashes", *flags,
-                         **environment)
+    room = cluster.spawn(*under, "ashfall-server", "--port", port, "--json", "--await-hashes",
+                         *flags, **environment)
     vars(room).update(room.wait_for("started")[0])
     return room
 

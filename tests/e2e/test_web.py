@@ -215,7 +215,6 @@ def test_a_fix_of_an_earlier_cause_is_found_from_an_early_mark(cluster, browser)
     browser.find("input[type=file]").send_keys(str(fix))
     browser.find(".difference")
     assert not browser.all(".difference .good")
-    browser.click(".stretches a")
     browser.expect(".difference h2", f"First difference: step {step}")
 
     # The patched world has gone its own way by the end, and is still seen from the same place.

@@ -33,12 +33,18 @@ export function keepToken(text: string): void {
 }
 
 /** Removes the token from the address, so that a link copied from there gives no access. */
-export function takeTokenFromLink(): boolean {
+export function takeTokenFromLink(): void {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (!token) return false;
+  if (!token) return;
   keepToken(token);
   history.replaceState(null, "", location.pathname + location.search);
-  return true;
+}
+
+/** Tabs share the token, so one that went on would act for someone else. */
+export function onTokenOfAnotherTab(changed: () => void): void {
+  addEventListener("storage", ({ key }) => {
+    if (key === TOKEN_KEY || key === null) changed();
+  });
 }
 
 async function failureOf(response: Response): Promise<ApiError> {

@@ -11,6 +11,12 @@ export const STATUSES = ["open", "fixing", "fixed", "duplicate", "ignored"];
 const KEYS = ["owner", "status", "ticket"] as const;
 type Key = (typeof KEYS)[number];
 
+/** Of every editor, since edits go on being sent after their view has gone. */
+let unsavedInPage = 0;
+addEventListener("beforeunload", (event) => {
+  if (unsavedInPage > 0) event.preventDefault();
+});
+
 export class FactsEditor {
   readonly element: HTMLElement;
   private readonly inputs = {
@@ -47,7 +53,10 @@ export class FactsEditor {
     const path = `marks/${this.mark.value.id}`;
     const body = JSON.stringify({ [key]: value, was: { [key]: this.seen[key] } });
     this.inputs[key].value = this.seen[key] = value;
+    this.inputs[key].classList.add("unsaved");
+    this.inputs[key].title = "Not saved yet";
     this.unsaved++;
+    unsavedInPage++;
     this.saving = this.saving.then(async () => {
       try {
         this.mark.set(await send<Mark>("PATCH", path, {}, body));
@@ -59,6 +68,7 @@ export class FactsEditor {
         }
       }
       this.unsaved--;
+      unsavedInPage--;
       this.show();
     });
   }
@@ -79,6 +89,8 @@ export class FactsEditor {
     if (this.unsaved > 0) return;
     const { facts } = this.mark.value;
     for (const key of KEYS) {
+      this.inputs[key].classList.remove("unsaved");
+      this.inputs[key].title = "";
       if (document.activeElement === this.inputs[key]) continue;
       this.inputs[key].value = this.seen[key] = facts[key] ?? "";
     }

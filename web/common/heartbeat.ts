@@ -6,7 +6,7 @@ import { time } from "./format";
 
 const PAUSE_MS = 2000;
 /** A gateway that is paused or cut off refuses nothing: it only stays silent. */
-const PATIENCE_MS = 8000;
+export const PATIENCE_MS = 8000;
 
 /** What is wrong, if anything. */
 async function trouble(): Promise<(string | HTMLElement)[]> {

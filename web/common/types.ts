@@ -86,7 +86,7 @@ export interface Inspection {
 }
 
 export interface History {
-  changes: { step: number; value: Value }[];
+  changes: { step: number; value: Value; absent?: boolean }[];
   more: boolean;
 }
 
@@ -110,6 +110,7 @@ export interface Report {
   proof: { verdict: string; explanation: string; advice: string | null } | null;
   first_step: number;
   last_step: number;
+  untried_steps: Steps[];
   text: string;
   build: string;
   first_difference: {

@@ -14,6 +14,7 @@ import {
   table,
 } from "../common/dom";
 import { clamp, count, duration, size } from "../common/format";
+import { PATIENCE_MS } from "../common/heartbeat";
 import type { Visit } from "../common/router";
 import type { Recorder, Status } from "../common/types";
 
@@ -187,7 +188,8 @@ export async function healthView({ signal }: Visit): Promise<HTMLElement> {
   };
   const refresh = async () => {
     try {
-      status = await get<Status>("status", {}, signal);
+      const inTime = AbortSignal.any([signal, AbortSignal.timeout(PATIENCE_MS)]);
+      status = await get<Status>("status", {}, inTime);
       draw();
     } catch (error) {
       fill(warnings, problem(error), h("p", "dim", "The figures below are out of date."));

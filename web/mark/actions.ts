@@ -54,7 +54,7 @@ export function actionsPanel(scene: Scene, inspection: Watched<Inspection | unde
     fill(messagesTab, "Messages out", tally(now?.messages));
     actionsTab.classList.toggle("current", incoming.value);
     messagesTab.classList.toggle("current", !incoming.value);
-    if (!now) return;
+    if (!now) return fill(body);
     const hidden = ((incoming.value ? now.actions : now.messages)?.length ?? 0) - MOST_ROWS;
     fill(
       body,
@@ -66,5 +66,14 @@ export function actionsPanel(scene: Scene, inspection: Watched<Inspection | unde
       body.scrollTop = chosen.offsetTop - body.clientHeight / 2;
   };
   for (const part of [inspection, incoming, scene.client]) part.watch(draw);
-  return panel("actions", [actionsTab, messagesTab], body);
+  const element = panel("actions", [actionsTab, messagesTab], body);
+  const dimIfBehind = () => {
+    const { step, unfinished } = inspection.value ?? {};
+    element.classList.toggle(
+      "behind",
+      scene.playhead.step.value !== (step ?? -1) && scene.playhead.step.value !== unfinished?.step,
+    );
+  };
+  for (const part of [inspection, scene.playhead.step]) part.watch(dimIfBehind);
+  return element;
 }

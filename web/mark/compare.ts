@@ -17,24 +17,23 @@ import { shortId, stepsText } from "../common/format";
 import { address, navigate } from "../common/router";
 import type { Report, Steps } from "../common/types";
 import type { Scene } from "./scene";
-import { goTo, linkToStretch } from "./stretches";
+import { asParams, contains, goTo, linkToStretch } from "./stretches";
 
 /** The report on the build that was just sent, which saves running it a second time. */
 let sent: { key: string; report: Report } | undefined;
 
-const keyOf = (mark: string, { first, last }: Steps, build: string) =>
-  [mark, first, last, build].join();
+const keyOf = (mark: string, chosen: Steps | undefined, build: string) =>
+  [mark, chosen?.first, chosen?.last, build].join();
 
 export async function reportOn(
   mark: string,
-  steps: Steps,
+  chosen: Steps | undefined,
   build: string,
   afresh: Scene["afresh"],
   signal: AbortSignal,
 ) {
-  if (!afresh && sent?.key === keyOf(mark, steps, build)) return sent.report;
-  const params = { from: steps.first, to: steps.last, build, afresh };
-  return get<Report>(`marks/${mark}/rerun/report`, params, signal);
+  if (!afresh && sent?.key === keyOf(mark, chosen, build)) return sent.report;
+  return get<Report>(`marks/${mark}/rerun/report`, { ...asParams(chosen), build, afresh }, signal);
 }
 
 /** Asks for a game library, and opens the comparison with it. */
@@ -45,12 +44,14 @@ export function patchChooser({ mark, playhead, signal }: Scene): HTMLElement {
   const chooser = button("", () => input.click(), label);
   const upload = async (file: File) => {
     const { steps } = playhead;
-    const range = { from: steps.first, to: steps.last };
+    // Steps are chosen only by leaving the window, as with "Earlier".
+    const chosen = contains(mark.value.window, steps.first) ? undefined : steps;
+    const range = asParams(chosen);
     chooser.disabled = true;
     fill(chooser, `Re-running with ${file.name}…`);
     try {
       const report = await send<Report>("POST", `marks/${id}/rerun/report`, range, file);
-      sent = { key: keyOf(id, steps, report.build), report };
+      sent = { key: keyOf(id, chosen, report.build), report };
       if (!signal.aborted) navigate(address(`/marks/${id}`, { build: report.build, ...range }));
     } catch (error) {
       toast(messageOf(error), "bad");
@@ -77,9 +78,9 @@ function toneOf(verdict: string): Tone {
 }
 
 /** Offered where the verdict's own advice is `--afresh`. */
-function afreshButton({ mark, playhead, build, afresh }: Scene, { advice }: Report): Child {
-  const { first: from, last: to } = playhead.steps;
-  const again = () => navigate(address(`/marks/${mark.value.id}`, { build, afresh: 1, from, to }));
+function afreshButton({ mark, chosen, build, afresh }: Scene, { advice }: Report): Child {
+  const again = () =>
+    navigate(address(`/marks/${mark.value.id}`, { build, afresh: 1, ...asParams(chosen) }));
   return !afresh && advice?.includes("--afresh") && button("afresh", again, "Compare afresh");
 }
 
@@ -125,6 +126,7 @@ export function differencePanel(scene: Scene, report: Report): HTMLElement {
     ...(report.from_step_0
       ? [`The patch was played from step 0. ${messageOf(report.from_step_0)}`]
       : []),
+    ...report.untried_steps.map((steps) => `Not tried: ${stepsText(steps)}.`),
     ...report.started_afresh.map((name) => `Started afresh: ${name}`),
     ...report.carried_over.map((note) => `Carried over: ${note}`),
     ...(report.not_compared ?? []).map((part) => `Not compared: ${part}`),

@@ -27,7 +27,7 @@ export function heading(mark: Watched<Mark>, ...controls: HTMLElement[]): HTMLEl
     if (condition === shown) return;
     shown = condition;
     fill(badges, ...badgesOf(now));
-    fill(banners, ...cautions(now));
+    fill(banners, ...(now.released ? [] : cautions(now)));
   });
   const byline = h(
     "div",

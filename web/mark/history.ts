@@ -34,9 +34,9 @@ function chart({ changes }: History, playhead: Playhead): HTMLElement | false {
 
 export function historyOf(title: string, history: History, playhead: Playhead): HTMLElement {
   const { changes, more } = history;
-  const rows = changes.map(({ step, value }) => {
+  const rows = changes.map(({ step, value, absent }) => {
     const jump = button("link", () => playhead.seek(step), String(step));
-    return cells("", jump, preview(value));
+    return cells("", jump, absent ? "(absent)" : preview(value));
   });
   const total = `${more ? "over " : ""}${count(changes.length - 1, "change")}`;
   return h(

@@ -7,9 +7,19 @@ import { count } from "../common/format";
 import type { Inspection, Value } from "../common/types";
 import { historyOf } from "./history";
 import type { Scene } from "./scene";
-import { differ, elementsLeftOut, isScalar, join, partsOf, preview, stepsOf } from "./values";
+import {
+  differ,
+  elementsLeftOut,
+  isScalar,
+  isWithin,
+  join,
+  partsOf,
+  preview,
+  stepsOf,
+} from "./values";
 
 const MOST_ROWS = 200;
+const RETRY_MS = 2000;
 const SIDES = ["Original", "Patched"];
 
 /** An Error if this side's world has nothing at the path. */
@@ -17,6 +27,11 @@ type Answer = Inspection | Error;
 
 function isBadPath(error: unknown): error is ApiError {
   return error instanceof ApiError && (error.status === 400 || error.status === 404);
+}
+
+/** A refusal would only come again, and may take a whole re-run to do so. */
+function mayPass(error: unknown): boolean {
+  return error instanceof ApiError && [0, 429, 502, 503, 504].includes(error.status);
 }
 
 export class Inspector {
@@ -30,6 +45,8 @@ export class Inspector {
   private readonly histories = h("div", "");
   private previous: { path: string; parts: Map<string, Value> } | undefined;
   private historyPath: string | undefined;
+  private readonly askForRefresh = oneAtATime(() => this.refresh());
+  private retry = 0;
 
   constructor(private readonly scene: Scene) {
     const { path, playhead } = scene;
@@ -47,8 +64,11 @@ export class Inspector {
     const heading = [h("h2", "", "State"), h("span", "spacer"), this.verdict];
     this.element = panel("inspector", heading, this.pathBox, this.crumbs, body);
 
-    const refresh = oneAtATime(() => this.refresh());
-    playhead.step.watch(refresh);
+    const refresh = this.askForRefresh;
+    playhead.step.watch(() => {
+      this.element.classList.add("behind");
+      refresh();
+    });
     scene.lastStep.watch(() => {
       this.historyPath = undefined;
       refresh();
@@ -74,6 +94,12 @@ export class Inspector {
     fill(this.crumbs, ...labels.map(crumb));
     this.historyPath = undefined;
     fill(this.histories);
+    fill(this.values, h("div", "loading"));
+  }
+
+  private tryAgainSoon(): void {
+    clearTimeout(this.retry);
+    if (!this.scene.signal.aborted) this.retry = setTimeout(this.askForRefresh, RETRY_MS);
   }
 
   private async refresh(): Promise<void> {
@@ -89,8 +115,14 @@ export class Inspector {
       if (path === this.scene.path.value) this.show(path, answers);
       const [original] = answers;
       this.showStep(original instanceof Error ? await films[0].rerun.inspect(step, "") : original);
+      this.element.classList.toggle("behind", step !== playhead.step.value);
     } catch (error) {
       fill(this.values, problem(error));
+      fill(this.verdict);
+      delete this.element.dataset["step"];
+      this.element.classList.remove("behind");
+      this.inspection.set(undefined);
+      if (mayPass(error)) this.tryAgainSoon();
     }
   }
 
@@ -108,7 +140,14 @@ export class Inspector {
   }
 
   private show(path: string, answers: Answer[]): void {
-    const values = answers.map((answer) => (answer instanceof Error ? undefined : answer.value));
+    // A build that stopped earlier answers with its last step, and has no values at this one.
+    const steps = answers.map((answer) => (answer instanceof Error ? -1 : answer.step));
+    const step = Math.max(...steps);
+    const values = answers.map((answer) =>
+      answer instanceof Error || answer.step < step ? undefined : answer.value,
+    );
+    const stopped = steps.findIndex((each) => each >= 0 && each < step);
+    const reported = step === this.scene.firstDifference ? this.scene.firstDiffering : [];
     const value = values.find((each) => each !== undefined);
     if (value === undefined) return fill(this.values, h("p", "hint", messageOf(answers[0])));
     if (isScalar(value) && this.historyPath !== path) void this.showHistory(path);
@@ -122,7 +161,9 @@ export class Inspector {
     this.previous = { path, parts };
 
     const rows = names.slice(0, MOST_ROWS).map((name) => {
-      const marked = differ(parts.get(name), (patched ?? before).get(name));
+      const marked =
+        differ(parts.get(name), (patched ?? before).get(name)) ||
+        reported.some((field) => isWithin(field, join(path, name)));
       const texts = sides
         .map((side) => side.get(name))
         .map((part) => (part === undefined ? "–" : preview(part)));
@@ -138,6 +179,7 @@ export class Inspector {
     fill(
       this.values,
       table(patched ? ["", ...SIDES] : [], rows),
+      stopped >= 0 && h("p", "hint", `${SIDES[stopped]}: it stopped after step ${steps[stopped]}.`),
       rows.length === 0 && h("p", "hint", "It is empty at this step."),
       hidden > 0 && h("p", "hint", `${count(hidden)} more. Type an index into the path above.`),
     );
@@ -146,11 +188,19 @@ export class Inspector {
   private async showHistory(path: string): Promise<void> {
     const { films, playhead } = this.scene;
     this.historyPath = path;
+    const failed = (error: unknown) => {
+      if (mayPass(error) && this.historyPath === path) {
+        fill(this.histories, problem(error));
+        this.historyPath = undefined;
+        this.tryAgainSoon();
+      }
+      return problem(error);
+    };
     const asked = films.map(({ rerun }, side) =>
       rerun.history(path).then((history) => {
         const title = (films.length > 1 && SIDES[side]) || "History";
         return historyOf(title, history, playhead);
-      }, problem),
+      }, failed),
     );
     const histories = await Promise.all(asked);
     if (this.historyPath === path) fill(this.histories, ...histories);

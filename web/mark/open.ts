@@ -70,11 +70,20 @@ function heldSteps({ window: { first, last } }: Mark, { runnable }: Timeline): S
   return runnable && runnable.first <= first && runnable.last >= last ? runnable : { first, last };
 }
 
-/** A link's own stretch gives way to its step, except in a comparison, which that would change. */
+/** A link's own stretch gives way to its step. */
 function stepsToPlay(mark: Mark, held: Steps, query: URLSearchParams): Steps {
   const [step, named] = [numberIn(query, "step"), stretchIn(query, held)];
-  if (named && (step === undefined || contains(named, step) || query.has("build"))) return named;
+  if (named && (step === undefined || contains(named, step))) return named;
   return stretchAround(step ?? mark.step, mark, held);
+}
+
+/**
+ * Of the steps that a verdict is on, those that are shown. The patch takes over at the first, so
+ * that is never after its first difference, where the mark holds one as early.
+ */
+function stepsToCompare(mark: Mark, held: Steps, report: Report, difference?: number): Steps {
+  const around = stretchAround(difference === undefined ? mark.step : difference - 1, mark, held);
+  return { first: around.first, last: clamp(report.last_step, around.first, around.last) };
 }
 
 /** A worker takes ten seconds to find that a step hangs, and the one before comes at once. */
@@ -94,26 +103,31 @@ function playOn({ held, playhead, lastStep, films, build }: Scene): void {
 
 function keepFresh({ mark, surroundings, held, signal }: Scene): void {
   const isYoung = () => Math.abs(Date.now() - mark.value.made_unix_ms) < YOUNG_MS;
-  const refresh = async () => {
+  const refreshMark = async () => {
     const before = mark.value;
     const fresh = await get<Mark>(`marks/${before.id}`, {}, signal);
     if (mark.value === before) mark.set(fresh); // Or else it was edited meanwhile.
+  };
+  const refreshSurroundings = async () => {
+    const fresh = mark.value;
+    if (fresh.released) return;
     const around = await surroundingsOf(fresh, signal);
     const changed = JSON.stringify(around) !== JSON.stringify(surroundings.value);
     if (!changed || !around.runnable) return;
     surroundings.set(around);
     held.set(heldSteps(fresh, around));
   };
-  poll(signal, () => (isYoung() ? 1000 : 20_000), refresh);
+  poll(signal, () => (isYoung() ? 1000 : 3000), refreshMark);
+  poll(signal, () => (isYoung() ? 1000 : 20_000), refreshSurroundings);
 }
 
 const afreshIn = (query: URLSearchParams) => (query.get("afresh") === "1" ? 1 : undefined);
 
 /** If it cannot be had, as when a link outlives the worker's copy of a build, the mark opens alone. */
-async function comparisonOf(mark: Mark, steps: Steps, { query, signal }: Visit) {
+async function comparisonOf(mark: Mark, chosen: Steps | undefined, { query, signal }: Visit) {
   const build = query.get("build");
   if (!build) return undefined;
-  return reportOn(mark.id, steps, build, afreshIn(query), signal).catch((error: unknown) => {
+  return reportOn(mark.id, chosen, build, afreshIn(query), signal).catch((error: unknown) => {
     if (!signal.aborted) toast(`The comparison cannot be shown. ${messageOf(error)}`, "bad");
     return undefined;
   });
@@ -132,11 +146,15 @@ export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
   const { query, signal } = visit;
   const surroundings = await surroundingsOf(mark, signal);
   const held = heldSteps(mark, surroundings);
-  const steps = stepsToPlay(mark, held, query);
-  const report = await comparisonOf(mark, steps, visit);
+  const chosen = stretchIn(query, held);
+  const report = await comparisonOf(mark, chosen, visit);
   const build = report?.build;
   const afresh = report && afreshIn(query);
   const firstDifference = report && (differenceIn(report) ?? report.patched.stop)?.step;
+  const steps = report
+    ? (chosen ?? stepsToCompare(mark, held, report, firstDifference))
+    : stepsToPlay(mark, held, query);
+  const usualPath = report && !query.has("step") ? firstDifferingPath(report) : "";
   const differsHere = firstDifference !== undefined && contains(steps, firstDifference);
 
   const wanted = numberIn(query, "step") ?? (differsHere ? firstDifference : usualStep(mark));
@@ -156,13 +174,15 @@ export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
     lastStep: new Watched(steps.last),
     firstShown: clamp(lostFrom, steps.first - MOST_STEPS, steps.first),
     build,
+    chosen: report && chosen,
     afresh,
     films: patched ? [original, patched] : [original],
-    path: new Watched(query.get("path") ?? (report && firstDifferingPath(report)) ?? ""),
+    path: new Watched(query.get("path") ?? usualPath ?? ""),
     client: new Watched(
       numberIn(query, "client") ?? (mark.client || (surroundings.screenshots[0]?.client ?? 0)),
     ),
     firstDifference,
+    firstDiffering: (report && differenceIn(report))?.fields.map(({ path }) => path) ?? [],
     signal,
   };
   playhead.isReady = (step) => scene.films.every((film) => film.at(step));

@@ -22,6 +22,8 @@ export interface Scene {
   firstShown: number;
   /** The patched build, in a comparison. */
   build: string | undefined;
+  /** The steps that the user chose for it. Otherwise it is on those that the command takes. */
+  chosen: Steps | undefined;
   /** Set if its new state starts with no past. */
   afresh: 1 | undefined;
   /** The original's, then the patched build's if there is one whose world can be trusted. */
@@ -32,5 +34,7 @@ export interface Scene {
   client: Watched<number>;
   /** Where the patched build first differs, if there is one and it does. */
   firstDifference: number | undefined;
+  /** The paths that differ there. */
+  firstDiffering: string[];
   signal: AbortSignal;
 }

@@ -18,6 +18,8 @@ export function stretchAround(wanted: number, mark: Mark, held: Steps): Steps {
   return { first: Math.max(first, last - MOST_STEPS), last };
 }
 
+export const asParams = (steps: Steps | undefined) => ({ from: steps?.first, to: steps?.last });
+
 /** The stretch that a link names, if it does. */
 export function stretchIn(query: URLSearchParams, held: Steps): Steps | undefined {
   const [from, to] = [numberIn(query, "from"), numberIn(query, "to")];
@@ -26,10 +28,12 @@ export function stretchIn(query: URLSearchParams, held: Steps): Steps | undefine
 }
 
 /** The stretch that has `step`, with the same comparison. It opens at `opening`, or as usual. */
-function addressOf({ mark, held, build, afresh }: Scene, step: number, opening?: number): string {
-  const { first, last } = stretchAround(step, mark.value, held.value);
-  const comparison = build && { build, afresh, from: first, to: last };
-  return address(`/marks/${mark.value.id}`, { step: opening, ...comparison });
+function addressOf(scene: Scene, step: number, opening?: number): string {
+  const { mark, held, build, afresh } = scene;
+  const steps = stretchAround(step, mark.value, held.value);
+  const comparison = build && { build, afresh, ...asParams(steps) };
+  const path = opening === undefined ? undefined : scene.path.value;
+  return address(`/marks/${mark.value.id}`, { step: opening, path, ...comparison });
 }
 
 /** A comparison opens at its first difference, and anything else next to the steps that it leaves. */

@@ -19,7 +19,13 @@ export function elementsLeftOut(value: Value): number {
 
 export function partsOf(value: Value): Part[] {
   if (isScalar(value)) return [];
-  if (!Array.isArray(value)) return Object.entries(value).map(([name, part]) => [`.${name}`, part]);
+  if (!Array.isArray(value)) {
+    // A Lua table's keys that are not names come as "[1]".
+    return Object.entries(value).map(([key, part]) => [
+      key.startsWith("[") ? key : `.${key}`,
+      part,
+    ]);
+  }
   const elements = elementsLeftOut(value) > 0 ? value.slice(0, -1) : value;
   return elements.map((element, index) => [`[${index}]`, element]);
 }
@@ -31,6 +37,10 @@ export function join(path: string, step: string): string {
 /** "a.b[3]" gives "a", ".b" and "[3]". */
 export function stepsOf(path: string): string[] {
   return path.match(/\[[^\]]*\]|\.?[^.[]+/g) ?? [];
+}
+
+export function isWithin(path: string, outer: string): boolean {
+  return path === outer || path.startsWith(`${outer}.`) || path.startsWith(`${outer}[`);
 }
 
 export function preview(value: Value): string {

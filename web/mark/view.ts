@@ -14,20 +14,19 @@ import { Inspector } from "./inspector";
 import { openMark } from "./open";
 import type { Scene } from "./scene";
 import { ScreenshotPanel, screenshotsOf } from "./screenshots";
-import { goTo } from "./stretches";
+import { asParams, goTo } from "./stretches";
 import { timelinePanel } from "./timeline";
 import { WorldPanel } from "./world";
 
 /** Browsers limit how often a page may rewrite its address. */
 const ADDRESS_PAUSE_MS = 150;
 
-function linkTo({ mark, playhead, path, client, build, afresh }: Scene): string {
+function linkTo({ mark, playhead, path, client, build, afresh, chosen }: Scene): string {
   return address(`/marks/${mark.value.id}`, {
     step: playhead.step.value,
     path: path.value,
     client: client.value === mark.value.client ? undefined : client.value,
-    // A patch takes over at the first step, so another first step would be another comparison.
-    ...(build && { build, afresh, from: playhead.steps.first, to: playhead.steps.last }),
+    ...(build && { build, afresh, ...asParams(chosen) }),
   });
 }
 

@@ -61,16 +61,20 @@ export class FilterBar {
       control.value = value;
     }
 
+    let typing = 0;
     const read = () => {
+      clearTimeout(typing);
+      typing = 0;
       for (const control of controls) control.classList.toggle("set", control.value !== "");
       this.filters.set(Object.fromEntries(controls.map(({ name, value }) => [name, value.trim()])));
     };
-    let typing = 0;
     this.element = h("div", "filters", ...controls);
     this.element.oninput = () => {
       clearTimeout(typing);
       typing = setTimeout(read, TYPING_PAUSE_MS);
     };
+    // Keys act on the list from now on, so it must not be that of the last search.
+    this.element.addEventListener("focusout", () => typing && read());
     this.element.onkeydown = (event) => {
       if (event.key === "Enter") (event.target as HTMLElement).blur();
     };

@@ -49,7 +49,7 @@ function headingOf(group: Group): HTMLElement {
     "",
     link(address("/", { room }), "room", userText(room || "unnamed room")),
     h("span", "", userText(map)),
-    h("span", "", dateTime(made_unix_ms)),
+    made_unix_ms > 0 && h("span", "", dateTime(made_unix_ms)),
     h("span", "", count(group.length, "mark")),
   );
 }
@@ -65,8 +65,9 @@ function rowOf(first: Mark): Row {
     "div",
     "byline",
     first.tester && h("span", "tester", userText(first.tester)),
-    h("span", "", time(first.made_unix_ms)),
-    h("span", "", `step ${first.step}`),
+    // A gateway that started after a release knows only the mark's id.
+    first.session && h("span", "", time(first.made_unix_ms)),
+    first.session && h("span", "", `step ${first.step}`),
     h("code", "", shortId(first.id)),
     ...tagsOf(first),
   );
@@ -103,7 +104,10 @@ export class MarkRows {
         h("section", "group", headingOf(group), ...rows.map((row) => row.element)),
       );
     }
-    this.rows.forEach((row, index) => (row.element.onpointerdown = () => this.select(index)));
+    for (const [index, { element }] of this.rows.entries()) {
+      for (const event of ["pointerdown", "focusin"])
+        element.addEventListener(event, () => this.select(index));
+    }
     this.watchWhatIsInSight();
   }
 

@@ -39,6 +39,8 @@ class Results {
   private params: Params = {};
   private showing = new AbortController();
   private readonly news = h("span", "");
+  private readonly total = h("strong", "");
+  private readonly silence = h("span", "");
 
   constructor(private readonly signal: AbortSignal) {
     signal.addEventListener("abort", () => {
@@ -51,6 +53,7 @@ class Results {
     if (this.signal.aborted) return;
     const isSameSearch = params === this.params;
     this.params = params;
+    if (!isSameSearch) this.rows = undefined; // No key may act on a row of the last search.
     this.showing.abort();
     const { signal } = (this.showing = new AbortController());
     history.replaceState(null, "", address("/", params));
@@ -70,8 +73,10 @@ class Results {
     const { signal } = this.showing;
     const { rows } = this;
     if (!rows || rows.isEmpty) return this.draw(await this.search(signal), signal);
-    const fresh = await rows.update(this.search(signal));
+    const listing = this.search(signal);
+    const fresh = await rows.update(listing);
     if (rows !== this.rows) return;
+    this.showCounts(await listing);
     const label = `Show ${count(fresh, "new mark")}`;
     fill(this.news, fresh > 0 && button("primary", () => void this.show(), label));
   }
@@ -83,23 +88,32 @@ class Results {
     return list;
   }
 
+  private showCounts({ total, silent_recorders }: MarkList): void {
+    const silent = `${count(silent_recorders, "recorder")} silent`;
+    fill(this.total, count(total, "mark"));
+    fill(
+      this.silence,
+      silent_recorders > 0 && badge("warn", "Marks that only they hold may be missing", silent),
+    );
+  }
+
   /** The selection of `before` carries over, or none does: a key must never edit another mark. */
   private draw(list: MarkList, signal: AbortSignal, before?: MarkRows): void {
-    const { marks, total, next, silent_recorders } = list;
+    const { marks, total, next } = list;
     const page = (after: string, label: string) =>
       link(address("/", { ...this.params, after }), "button", label);
     const pages = () => [
       Boolean(this.params["after"]) && page("", "← Newest"),
       next && page(next, "Older →"),
     ];
-    const silent = `${count(silent_recorders, "recorder")} silent`;
+    this.showCounts(list);
     this.rows = new MarkRows(marks, signal);
     fill(this.news);
     fill(
       this.summary,
-      h("strong", "", count(total, "mark")),
+      this.total,
       total > marks.length && h("span", "dim", `${marks.length} on this page`),
-      silent_recorders > 0 && badge("warn", "Marks that only they hold may be missing", silent),
+      this.silence,
       this.news,
       h("span", "spacer"),
       ...pages(),

@@ -25,6 +25,12 @@ export interface Answer {
 /** What is known of a press. "waiting" and "silent" may still change. */
 export type Progress = Answer | "waiting" | "silent" | "unsent" | "unanswered";
 
+/** Steps are counted afresh in each session. */
+export interface Moment {
+  session: string;
+  step: number;
+}
+
 export interface Listener {
   see(view: View): void;
   /** Empty once all is well again. */
@@ -38,6 +44,11 @@ export class Connection {
   private pressCount = 0;
   private sequence = 0;
   private step = -1;
+  private sessionId = "";
+  private client = 0;
+  /** A server that was silent may be another one, so nothing of it is shown until it has said. */
+  private isWelcome = false;
+  private lastF8: { moment: Moment; image: Uint8Array } | undefined;
   private heardAt = -Infinity;
   private drops = "";
 
@@ -60,6 +71,10 @@ export class Connection {
     return this.socket.bufferedAmount > BACKLOG_BYTES;
   }
 
+  get session(): string {
+    return this.sessionId;
+  }
+
   sendInput(input: Input): void {
     this.send(PacketKind.Input, ++this.sequence, encodeInput(input));
   }
@@ -68,15 +83,17 @@ export class Connection {
     this.send(PacketKind.Shown, step, "");
   }
 
-  async sendScreenshot(step: number, image: Blob, forMark: boolean): Promise<void> {
-    const bytes = new Uint8Array(await image.arrayBuffer());
-    this.send(forMark ? PacketKind.F8Screenshot : PacketKind.Screenshot, step, bytes);
+  async sendScreenshot(moment: Moment, blob: Blob, forMark: boolean): Promise<void> {
+    const image = new Uint8Array(await blob.arrayBuffer());
+    if (moment.session !== this.sessionId) return;
+    if (forMark) this.lastF8 = { moment, image };
+    this.send(forMark ? PacketKind.F8Screenshot : PacketKind.Screenshot, moment.step, image);
   }
 
   /** However often it is repeated, it is one mark. */
-  press(step: number, note: string, tell: (progress: Progress) => void): void {
+  press(moment: Moment, note: string, tell: (progress: Progress) => void): void {
     if (this.socket.readyState >= WebSocket.CLOSING) return tell("unsent");
-    this.presses.set(++this.pressCount, { request: JSON.stringify({ step, note }), tell });
+    this.presses.set(++this.pressCount, { request: JSON.stringify({ ...moment, note }), tell });
     this.repeatRequests();
   }
 
@@ -87,7 +104,8 @@ export class Connection {
 
   private repeatRequests(): void {
     const silent = performance.now() - this.heardAt > SILENCE_MS;
-    if (silent) this.send(PacketKind.Hello, this.secret, this.name);
+    if (silent) this.isWelcome = false;
+    if (!this.isWelcome) this.send(PacketKind.Hello, this.secret, this.name);
     this.listener.trouble(silent ? "Waiting for the server…" : this.drops);
     for (const [number, press] of this.presses) {
       this.send(PacketKind.Press, number, press.request);
@@ -95,14 +113,25 @@ export class Connection {
     }
   }
 
+  private join(session: string, client: number): void {
+    if (session !== this.sessionId) this.step = -1;
+    // After a long silence the player has a new number, under which its press will be saved.
+    if (client !== this.client && this.lastF8?.moment.session === session)
+      this.send(PacketKind.F8Screenshot, this.lastF8.moment.step, this.lastF8.image);
+    [this.sessionId, this.client, this.isWelcome] = [session, client, true];
+    this.heardAt = performance.now();
+  }
+
   private handle({ kind, number, body }: Packet): void {
     const text = () => new TextDecoder().decode(body);
     if (kind === PacketKind.Message) {
       this.heardAt = performance.now();
       const view = decodeView(body);
-      if (!view || view.step <= this.step) return;
+      if (!view || !this.isWelcome || view.step <= this.step) return;
       this.step = view.step;
       this.listener.see(view);
+    } else if (kind === PacketKind.Session) {
+      this.join(text(), number);
     } else if (kind === PacketKind.Answer) {
       this.presses.get(number)?.tell(JSON.parse(text()) as Answer);
       this.presses.delete(number);

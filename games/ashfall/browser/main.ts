@@ -1,5 +1,5 @@
 // Ashfall Rally in a browser: one input goes out for each view that comes in.
-import { Connection } from "./connection";
+import { Connection, type Moment } from "./connection";
 import { Controls } from "./controls";
 import { element, report } from "./reports";
 import { Screen } from "./screen";
@@ -14,6 +14,7 @@ class Game {
   private readonly connection: Connection;
   private newest: View | undefined;
   private shown: View | undefined;
+  private onScreen: Moment | undefined;
   private screenshotDue = 0;
 
   constructor(name: string) {
@@ -39,6 +40,9 @@ class Game {
     this.shown = this.newest;
     if (!this.shown) return;
     const { step } = this.shown;
+    const moment = { session: this.connection.session, step };
+    if (moment.session !== this.onScreen?.session) this.screenshotDue = 0;
+    this.onScreen = moment;
     this.screen.draw(this.shown);
     this.canvas.dataset["step"] = String(step);
     this.connection.shown(step);
@@ -46,11 +50,11 @@ class Game {
     this.screenshotDue = step + SCREENSHOT_EVERY_STEPS;
     void this.screen
       .screenshot()
-      .then((image) => image && this.connection.sendScreenshot(step, image, false));
+      .then((image) => image && this.connection.sendScreenshot(moment, image, false));
   }
 
   private pressF8(): void {
-    if (this.shown) report(this.connection, this.shown.step, this.screen.screenshot());
+    if (this.onScreen) report(this.connection, this.onScreen, this.screen.screenshot());
   }
 }
 

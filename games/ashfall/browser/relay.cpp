@@ -90,8 +90,8 @@ class Relay {
   std::vector<std::string> from_server(Packet packet) {
     if (packet.kind == Packet::Kind::kWelcome) {
       const std::string_view ticket = std::exchange(packet.body, {});
-      if (std::exchange(client_, packet.number) != packet.number && !ticket.empty())
-        recording_.emplace(ticket);
+      // The next room on this port may give the same number, but never the same ticket.
+      if (std::exchange(ticket_, ticket) != ticket && !ticket.empty()) recording_.emplace(ticket);
     }
     std::vector<std::string> messages{packet.encode()};
     if (!recording_) return messages;
@@ -117,7 +117,7 @@ class Relay {
 
   WebSocket page_;
   udp::socket socket_;
-  uint64_t client_ = 0;
+  std::string ticket_;
   std::optional<tickrec::Client> recording_;
   uint64_t drops_told_ = 0;
 };

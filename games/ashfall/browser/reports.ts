@@ -1,5 +1,5 @@
 // F8: asking for a note, and showing what became of the press.
-import type { Connection, Progress } from "./connection";
+import type { Connection, Moment, Progress } from "./connection";
 
 const MOST_SAVED_SHOWN = 3;
 const WORDS = {
@@ -22,6 +22,13 @@ function linkTo(mark: string): HTMLAnchorElement | string {
   if (!/^https?:\/\//.test(base)) return "";
   const link = Object.assign(document.createElement("a"), { href: base, target: "_blank" });
   link.pathname = `/marks/${mark}`;
+  // A click signs in, but the address that can be copied has no token.
+  const signingIn = link.href;
+  link.hash = "";
+  link.onclick = (event) => {
+    event.preventDefault();
+    open(signingIn, "_blank", "noopener");
+  };
   link.textContent = "Watch it again →";
   return link;
 }
@@ -65,8 +72,9 @@ function ignoreHeldKeys(dialog: HTMLDialogElement): void {
   };
 }
 
-/** The mark is of `step`, however long the note takes to type. */
-export function report(connection: Connection, step: number, screenshot: Promise<Blob | null>) {
+/** The mark is of `moment`, however long the note takes to type. */
+export function report(connection: Connection, moment: Moment, screenshot: Promise<Blob | null>) {
+  const { step } = moment;
   const dialog = element("report", HTMLDialogElement);
   const note = element("note", HTMLInputElement);
   const preview = element("preview", HTMLImageElement);
@@ -75,7 +83,7 @@ export function report(connection: Connection, step: number, screenshot: Promise
   note.value = dialog.returnValue = "";
   dialog.onclose = () => {
     if (dialog.returnValue !== "save") return;
-    connection.press(step, note.value, addCard(note.value, step));
+    connection.press(moment, note.value, addCard(note.value, step));
   };
   ignoreHeldKeys(dialog);
   dialog.showModal();
@@ -83,6 +91,6 @@ export function report(connection: Connection, step: number, screenshot: Promise
     if (!image) return;
     URL.revokeObjectURL(preview.src);
     preview.src = URL.createObjectURL(image);
-    return connection.sendScreenshot(step, image, true);
+    return connection.sendScreenshot(moment, image, true);
   });
 }

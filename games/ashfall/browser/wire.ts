@@ -26,6 +26,7 @@ export enum PacketKind {
   Screenshot,
   F8Screenshot,
   Dropped,
+  Session,
 }
 
 export enum SpriteKind {

@@ -39,6 +39,15 @@ void MarkDesk::press(uint32_t client, const std::string& tester, const Packet& p
   console_.report({{"event", "press"}, {"press", packet.number}, {"client", client}});
   try {
     const Json request = Json::parse(packet.body);
+    // This port may have had another room a moment ago, whose steps had the same numbers.
+    if (const std::string seen = request.value("session", "");
+        !seen.empty() && seen != room_.session()) {
+      return settle(
+          key, refusal("ended",
+                       fmt::format(
+                           "That room has ended. An engineer can still mark step {} of session {}.",
+                           request.at("step").get<uint64_t>(), seen)));
+    }
     room_.mark({.client = client,
                 .number = packet.number,
                 .step = request.at("step"),

@@ -122,6 +122,7 @@ void Server::greet(Endpoint from, const Packet& hello) {
   player->endpoint = from;
   player->heard_at_step = room_.step_number();
   send(player->client, {Packet::Kind::kWelcome, player->client, room_.ticket(player->client)});
+  send(player->client, {Packet::Kind::kSession, player->client, room_.session()});
 }
 
 void Server::queue(Player& player, uint16_t kind, const Packet& packet) {

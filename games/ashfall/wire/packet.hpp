@@ -16,7 +16,8 @@ struct Packet {
     kHello = 1,       // a random secret       its name. The same secret again is a reconnection.
     kInput = 2,       // its sequence number   an Input
     kChat = 3,        // its sequence number   text
-    kPress = 4,       // counts its presses    JSON: step, lead_steps, note, tags. Sent until answered.
+    kPress = 4,       // counts its presses    JSON: step, session, lead_steps, note, tags. Sent
+                      //                       until answered.
     kBye = 5,         // (also from a server that is closing)
     // From the server
     kWelcome = 6,     // the client's id       a ticket for tickrec::Client, if there is one
@@ -29,6 +30,8 @@ struct Packet {
     kScreenshot = 11, // the step it shows     an image
     kF8Screenshot = 12,
     kDropped = 13,    // uploads lost so far   the last cause
+    // From the server, with each welcome
+    kSession = 14,    // the client's id       the session's id
   };
   // clang-format on
 

@@ -1,0 +1,14 @@
+# A press from the playable client was saved in the room's next session
+Kind: verdict. State: fixed.
+
+**Found by** a model tester, in Chromium.
+
+**How it showed.** The room restarted on its port while a note was typed. The mark was saved at that step of the new session, and the screen stayed frozen.
+
+**Cause.** A press and a view named only a step.
+
+**Fix.** The server names its session with each welcome, a press names the session that was on screen, and the server refuses another's. The relay follows a new ticket. The SDK's manual tells other games to do the same. A player who rejoins under a new number also sends the F8's screenshot again; that part has no test.
+
+**Cost.** None.
+
+**Test.** `tests/e2e/test_web_truth.py::test_a_press_is_not_saved_in_the_rooms_next_session`, seen to fail without the fix.

@@ -1,0 +1,148 @@
+"""What the page and the playable client show is true, or is marked as not yet known."""
+import signal
+
+from selenium.webdriver import Keys
+
+import test_web
+from ashfall import start_room
+from browser import sign_in
+from duel import Desk, build, record_in
+from harness import BUILD, DIFFERS, wait_until
+from recordings import Recorded
+from test_endings import Server
+from test_web import compare, drive_and_press_f8, mark_in, shows_step, step_on_screen
+
+browser, cluster, demo, game = test_web.browser, test_web.cluster, test_web.demo, test_web.game
+
+
+def miller(variant):
+    return BUILD / f"tests/rerun/miller_{variant}.so"
+
+
+def open_mark(cluster, browser, mark, query=""):
+    browser.driver.get(f"{sign_in(browser, cluster)}/marks/{mark}{query}")
+
+
+def test_a_comparison_has_the_commands_verdict(cluster, browser, tmp_path):
+    file = Desk(tmp_path).record("3000000", miller("original"), steps=3000).file
+    mark = compare(cluster, browser, file, miller("early_change"))
+    report = cluster.json("rerun", mark, "--build", miller("early_change"), code=DIFFERS)
+    browser.find(".difference")
+    assert browser.texts(".difference h2") == [
+        f"First difference: step {report['first_difference']['step']}"]
+
+
+def test_a_comparison_leaves_out_the_aftermath_as_the_command_does(cluster, browser):
+    server = Server(cluster, "original", "play", 105, "press", "ana", "early", "play", 200)
+    mark = server.program.wait_for("answer")[0]["mark"]
+    server.program.wait_for("done")
+    server.program.stop()
+    pressed = cluster.json("rerun", mark, "--build", build("fixed"))  # It differs from step 112.
+    open_mark(cluster, browser, mark)
+    browser.find(".track[aria-valuemax='200']")
+    browser.find("input[type=file]").send_keys(str(build("fixed")))
+    browser.expect(".difference .badge", pressed["verdict"])
+    assert "from=" not in browser.driver.current_url
+
+
+def test_a_patch_that_crashed_shows_no_values_for_later_steps(cluster, browser, tmp_path):
+    compare(cluster, browser, Desk(tmp_path).record().file, build("crashing"))
+    browser.find(".difference")
+    browser.press(Keys.END)
+    browser.expect(".inspector .hint", "Patched: it stopped after step 149")
+    assert set(browser.texts(".values td:nth-child(3)")) == {"–"}
+
+
+def test_values_are_never_shown_under_another_path_or_step(make_cluster, browser):
+    cluster = make_cluster(recorders=3, gateways=1, workers=1)
+    open_mark(cluster, browser, record_in(cluster).mark, "?path=fighters[0]")
+    shows_step(browser, 200)
+    browser.expect(".values tr", "health")
+    cluster.workers[0].signal(signal.SIGSTOP)
+    browser.press(Keys.LEFT)
+    assert len(browser.all(".behind")) == 2
+    browser.press("/", "fighters[1]", Keys.ENTER)
+    assert not browser.all(".values tr")
+
+    cluster.workers[0].kill()
+    browser.find(".values .problem")
+    assert not browser.all(".actions tr") and not browser.all(".inspector .badge")
+    cluster.workers[0].start()
+    browser.find(".inspector[data-step='199']")
+    browser.expect(".values tr", "health")
+
+
+def test_an_edit_looks_unsaved_until_it_is_saved(make_cluster, browser):
+    cluster = make_cluster(recorders=3, gateways=1)
+    [mark] = Recorded(cluster, 100, steps=200).marks
+    browser.driver.get(sign_in(browser, cluster))
+    browser.find(".mark-row.selected")
+    cluster.gateways[0].signal(signal.SIGSTOP)
+    browser.press("a", "2")
+    assert len(browser.all(".facts .unsaved")) == 2
+    assert not browser.driver.execute_script(
+        "return dispatchEvent(new Event('beforeunload', {cancelable: true}))")
+    cluster.gateways[0].signal(signal.SIGCONT)
+    wait_until(lambda: not browser.all(".facts .unsaved"), "both are answered")
+    assert cluster.json("show", mark)["facts"] == {"owner": "ana", "status": "fixing"}
+
+
+def test_keys_act_on_the_row_that_has_the_focus_and_on_no_earlier_search(cluster, browser):
+    room = Recorded(cluster, 100, 150, steps=200)
+    browser.driver.get(f"{sign_in(browser, cluster)}/?room={room.name}")
+    wait_until(lambda: len(browser.all(".mark-row")) == 2, "both are listed")
+    browser.driver.execute_script("document.querySelectorAll('.ticket')[1].focus()")
+    assert "selected" in browser.attributes(".mark-row", "class")[1]
+
+    browser.press(Keys.ESCAPE, "/", "no such mark", Keys.ENTER, Keys.ENTER)
+    browser.expect("main", "No mark matches")
+
+
+def test_the_lists_count_follows_the_cluster(cluster, browser):
+    room = Recorded(cluster, 100, 150, steps=200)
+    browser.driver.get(f"{sign_in(browser, cluster)}/?room={room.name}")
+    browser.expect(".list-summary strong", "2 marks")
+    cluster.tickrec("release", room.marks[0], "--yes")
+    browser.expect(".list-summary strong", "1 mark")
+
+
+def test_a_tab_follows_another_that_signs_out_or_in(cluster, browser):
+    page, first = sign_in(browser, cluster), browser.driver.current_window_handle
+    browser.driver.switch_to.new_window("tab")
+    sign_in(browser, cluster, "ben")
+    second = browser.driver.current_window_handle
+    browser.driver.switch_to.window(first)
+    browser.expect(".account", "ben")
+    browser.click(".account button")
+    browser.driver.switch_to.window(second)
+    browser.expect("h1", "Sign in")
+    assert browser.driver.current_url.startswith(page)
+
+
+def test_offered_commands_work_as_they_are(cluster, browser):
+    cluster.room("--room", "fallen", "--steps", 200, "--unpaced", "--crash-at", 100, "--players", 1)
+    open_mark(cluster, browser, mark_in(cluster, "fallen"))
+    browser.expect(".command code", "--step 99")
+    browser.press("/", "ai::it's", Keys.ENTER)
+    browser.expect(".command code", "--step 99 'ai::it'\\''s'")
+
+
+def test_the_link_to_a_new_mark_holds_no_token(demo, browser):
+    browser.driver.get(demo.game)
+    browser.press("maya", Keys.ENTER)
+    drive_and_press_f8(browser, "look")
+    assert "token" not in browser.attributes(".saved a", "href")[0]
+
+
+def test_a_press_is_not_saved_in_the_rooms_next_session(cluster, game, browser):
+    browser.press(Keys.F8, "in the first room")
+    game.kill()
+    second = start_room(cluster, port=game.port)
+    try:
+        step = int(browser.texts("#question")[0].split()[-1].rstrip("?"))
+        second.wait_for("step", step + 1)
+        browser.press(Keys.ENTER)
+        browser.expect("#reports p", f"step {step} of session {game.session}")
+        wait_until(lambda: step_on_screen(browser) != step, "the new room is shown")
+    finally:
+        second.kill()
