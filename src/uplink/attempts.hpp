@@ -32,6 +32,7 @@ class Attempts {
   // Whether a recorder asked for one of the piece's objects, and nobody had it.
   bool is_gone(const format::Piece& piece) const;
   bool anything_gone() const { return !gone_.empty(); }
+  void forget_what_was_gone() { gone_.clear(); }
 
   void save() const;
   void erase() const;

@@ -19,12 +19,12 @@ int sending_rank(const Entry* entry) {
   return entry->essential ? 1 : kRoutineScreenshot;
 }
 
-// Lower is shed first. Freeing a stored piece loses nothing, and one whose receipt never came may
-// be stored as well.
+// Lower is shed first. Freeing a stored piece loses nothing while its one recorder is up, and one
+// whose receipt never came may be stored as well.
 int shedding_rank(const Entry* entry) {
-  if (entry->stored) return 0;
-  if (entry->sent) return 3;
-  return entry->essential ? 2 : 1;
+  if (entry->stored) return entry->essential ? 1 : 0;
+  if (entry->sent) return 4;
+  return entry->essential ? 3 : 2;
 }
 
 }  // namespace

@@ -29,6 +29,8 @@ constexpr os::Duration kClientDelay = 4s;
 // A client's 16 MiB of screenshots take this long at 140 kB/s. The uplink remembers those that came
 // meanwhile for longer.
 constexpr os::Duration kLateScreenshotWait = 2min;
+// As long as repair takes to replace a recorder that does not come back.
+constexpr os::Duration kRecorderRestartWait = 60s;
 // As many as a room can have presses pending.
 constexpr size_t kMaxQueuedClientHolds = 1024;
 
@@ -197,7 +199,8 @@ std::optional<Hold> MarkJob::draft_window() {
   record_.set_window_base(window.checkpoint().steps().first());
   record_.mutable_window_log()->set_first(window.log.front().steps().first());
   record_.mutable_window_log()->set_last(window.log.back().steps().last());
-  record_.set_shortened_by(record_.mark().obstacle().empty() ? reason_for(window) : "cannot_rerun");
+  const bool can_rerun = format::obstacle_of(hold, record_.mark()).empty();
+  record_.set_shortened_by(can_rerun ? reason_for(window) : "cannot_rerun");
   format::withhold_guarantee(hold, record_.mark());
   return hold;
 }
@@ -263,6 +266,7 @@ os::Task<> MarkJob::hold_clients() {
   while (queue.front() != id()) co_await context_.clients_queue_moved.wait();
   if (!is_at_late_screenshots(record_)) note_late_screenshots();
   co_await settle_follow_up(Hold::CLIENTS);
+  note_screenshots_out_of_reach();
   queue.pop_front();
   context_.clients_queue_moved.notify();
 }
@@ -285,23 +289,42 @@ os::Task<> MarkJob::wait_for_aftermath() {
     co_await context_.history.grew().wait_for(1s);
 }
 
+void MarkJob::note_late(uint32_t client, Step shown) {
+  if (!with_aftermath(session_, record_).contains(shown)) return;
+  SpooledMark::LateScreenshot& late = *record_.add_late_screenshots();
+  late.set_client(client);
+  late.set_step(shown.number());
+}
+
 void MarkJob::note_late_screenshots() {
-  const StepRange steps = with_aftermath(session_, record_);
-  for (const auto& [upload, shown] : context_.clients.expected_screenshots()) {
-    if (!steps.contains(shown)) continue;
-    SpooledMark::LateScreenshot& late = *record_.add_late_screenshots();
-    late.set_client(upload.client);
-    late.set_step(shown.number());
+  for (const auto& [upload, shown] : context_.clients.expected_screenshots())
+    note_late(upload.client, shown);
+}
+
+// A screenshot that has left the spool is on one recorder, which may be restarting.
+void MarkJob::note_screenshots_out_of_reach() {
+  if (!attempts_.anything_gone()) return;
+  size_t count = 0;
+  for (const Piece& piece : context_.history.pieces({Piece::SCREENSHOT})) {
+    if (!attempts_.is_gone(piece)) continue;
+    note_late(piece.client(), Step(piece.steps().first()));
+    ++count;
   }
+  if (count > 0 && is_at_late_screenshots(record_))
+    log::warning("mark lacks screenshots that are out of reach", "mark", id(), "count", count);
 }
 
 os::Task<> MarkJob::wait_for_late_screenshots() {
   const os::Time give_up = session_.now() + kLateScreenshotWait;
+  const os::Time recorder_is_back =
+      session_.now() + (attempts_.anything_gone() ? kRecorderRestartWait : 0s);
   const StepRange steps = with_aftermath(session_, record_);
   const auto is_in_mark = [&](const auto& expected) { return steps.contains(expected.second); };
   while (!session_.closing && session_.now() < give_up &&
-         std::ranges::any_of(context_.clients.expected_screenshots(), is_in_mark))
+         (session_.now() < recorder_is_back ||
+          std::ranges::any_of(context_.clients.expected_screenshots(), is_in_mark)))
     co_await context_.history.grew().wait_for(1s);
+  attempts_.forget_what_was_gone();
 }
 
 // ---- What the holds are made from ----

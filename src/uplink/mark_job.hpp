@@ -64,7 +64,9 @@ class MarkJob {
   os::Task<> hold_clients();
   os::Task<> settle_follow_up(format::Hold::Purpose purpose);
   os::Task<> wait_for_aftermath();
+  void note_late(uint32_t client, Step shown);
   void note_late_screenshots();
+  void note_screenshots_out_of_reach();
   os::Task<> wait_for_late_screenshots();
 
   std::vector<format::Piece> surviving_pieces() const;

@@ -39,6 +39,35 @@ class Streaming : public testing::Test, public TestRig {
     universe.wires.heal();
   }
 
+  // Twenty routine ones and a press's, of which the uplink still has four. Returns their recorder.
+  os::Address press_among_screenshots_whose_recorder_dies() {
+    options.screenshot_buffer_bytes = 50'000;
+    start_all();
+    play(5s);
+    offer_screenshot(12'345, ClientSink::Importance::kWithPress);
+    press();
+    for (int i = 0; i < 20; ++i) {
+      play(200ms);
+      offer_screenshot(10'000);
+    }
+    play(200ms);
+    const os::Address recorder = *std::ranges::find_if(options.recorders, [&](const auto& address) {
+      return std::ranges::count(pieces_on({address}), Piece::SCREENSHOT, &Piece::kind) > 0;
+    });
+    recorders.erase(recorder);
+    return recorder;
+  }
+
+  std::multiset<uint64_t> sizes_of_held_screenshots() const {
+    std::multiset<uint64_t> sizes;
+    for (const Held& held : holds(format::Hold::CLIENTS)) {
+      for (const Piece& piece : held.hold.pieces()) {
+        if (piece.kind() == Piece::SCREENSHOT && held.by.size() >= 3) sizes.insert(piece.bytes());
+      }
+    }
+    return sizes;
+  }
+
   void crowd_with_other_sessions(const os::Address& recorder) {
     sim::Process other(universe, "other", protocol::Role::kRoom);
     for (uint64_t bytes = 0; bytes < 2 * recorder_options.budget_bytes; bytes += 100'000) {
@@ -379,6 +408,23 @@ TEST_F(Streaming, AMarkKeepsItsOwnScreenshotThoughThatComesAfterItsAftermath) {
     return held.by.size() == 3 && std::ranges::count(held.hold.pieces(), 12'345, &Piece::bytes) > 0;
   };
   EXPECT_EQ(std::ranges::count_if(holds(format::Hold::CLIENTS), has_it), 1);
+}
+
+TEST_F(Streaming, AMarkGetsItsOwnScreenshotAtOnceAndTheRestWhenTheirRecorderIsBack) {
+  const os::Address recorder = press_among_screenshots_whose_recorder_dies();
+  play(30s);
+  EXPECT_EQ(sizes_of_held_screenshots().count(12'345), 1);
+  start_recorder(recorder);
+  play(90s);
+  EXPECT_EQ(sizes_of_held_screenshots().size(), 21);
+}
+
+// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+TEST_F(Streaming, DISABLED_ScreenshotsThatGoWithTheirRecorderAreHeldOrCounted) {
+  press_among_screenshots_whose_recorder_dies();
+  play(3min);
+  EXPECT_EQ(sizes_of_held_screenshots().size() + reports().rbegin()->second.screenshots_dropped(),
+            21);
 }
 
 TEST_F(Streaming, AnEmptyScreenshotIsDroppedAndHoldsUpNoOther) {

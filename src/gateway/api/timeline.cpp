@@ -49,7 +49,7 @@ bool has_image(const Piece& piece) {
 Json timeline(StepRange steps, const std::vector<Piece>& pieces,
               const std::vector<format::Report>& reports) {
   std::map<uint64_t, Json> checkpoints;
-  std::map<std::pair<uint64_t, Bytes>, Json> screenshots;
+  std::map<std::tuple<uint64_t, bool, Bytes>, Json> screenshots;  // An F8's own ends its step.
   for (const Piece& piece : pieces) {
     const uint64_t step = piece.steps().first();
     if (Step(step) > steps.last) continue;
@@ -57,7 +57,7 @@ Json timeline(StepRange steps, const std::vector<Piece>& pieces,
         (piece.kind() == Piece::SHORTCUT && !checkpoints.contains(step))) {
       checkpoints[step] = {{"step", step}, {"kind", name_of(piece.kind())}};
     } else if (has_image(piece) && steps.contains(Step(step))) {
-      screenshots[{step, piece.objects(0)}] = {
+      screenshots[{step, piece.with_press(), piece.objects(0)}] = {
           {"step", step}, {"client", piece.client()}, {"image", to_hex(piece.objects(1))}};
     }
   }
@@ -75,7 +75,8 @@ const Piece* thumbnail_of(const format::MarkInfo& mark, const std::vector<Piece>
   const auto rank = [&](const Piece& piece) {
     const Step shown(piece.steps().first());
     const Step marked(mark.step());
-    return std::pair(piece.client() != mark.client(), std::max(shown - marked, marked - shown));
+    return std::tuple(piece.client() != mark.client(), std::max(shown - marked, marked - shown),
+                      !piece.with_press());
   };
   const Piece* best = nullptr;
   for (const Piece& piece : pieces) {

@@ -50,12 +50,15 @@ Bytes messages_of(rerun::Recording& recording, Step step, const rerun::PlayerOpt
 
 std::vector<Screenshot> screenshots_in(rerun::Recording& recording, StepRange steps) {
   std::vector<Screenshot> found;
-  for (const Piece& piece : pieces_of(recording, Piece::SCREENSHOT, steps)) {
+  auto pieces = pieces_of(recording, Piece::SCREENSHOT, steps);
+  // Of a client's that show one step, an F8's own comes last, and so is the one that is shown.
+  std::ranges::stable_sort(pieces, {}, &Piece::with_press);
+  for (const Piece& piece : pieces) {
     if (piece.objects_size() == 2)
       found.push_back({piece.client(), Step(piece.steps().first()), ObjectId(piece.objects(1))});
   }
-  std::ranges::sort(found, {},
-                    [](const Screenshot& shot) { return std::pair(shot.step, shot.client); });
+  std::ranges::stable_sort(
+      found, {}, [](const Screenshot& shot) { return std::pair(shot.step, shot.client); });
   return found;
 }
 

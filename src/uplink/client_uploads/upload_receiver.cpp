@@ -145,6 +145,7 @@ void UploadReceiver::offer_screenshot(uint32_t client, const Header& header, Byt
   format::Packed packed = format::pack(Piece::SCREENSHOT, header.steps,
                                        {std::move(label), format::Object(std::move(image))});
   packed.piece.set_client(client);
+  packed.piece.set_with_press(for_mark);
   sink_.offer(std::move(packed), {{client, header.number}},
               important ? Importance::kWithPress : Importance::kRoutine,
               std::bind_front(&UploadReceiver::settle, this, client, header.number));

@@ -1,0 +1,12 @@
+"""Runs the C++ tests of open bugs, which are disabled: GoogleTest cannot expect a failure."""
+import pytest
+
+from harness import BIN, run
+
+
+@pytest.mark.xfail(strict=True, reason="the README's known issues describe it")
+@pytest.mark.parametrize("program, test", [
+    ("uplink_test", "Streaming.DISABLED_ScreenshotsThatGoWithTheirRecorderAreHeldOrCounted"),
+])
+def test_in_cpp(program, test):
+    run(BIN / program, "--gtest_also_run_disabled_tests", f"--gtest_filter={test}", env=None)
