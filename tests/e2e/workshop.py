@@ -63,20 +63,20 @@ class Workshop(Desk):
         folder.mkdir()
         return folder
 
-    def build(self, source, script=None):
+    def build(self, source, script=None, compiler="g++", options=()):
         folder = self.new_folder()
         (folder / "game.cpp").write_text(source)
         more = []
         if script is not None:
             (folder / "rules.lua").write_text(script)
             more = ["--tickrec-assets=rules.lua", "-l:liblua5.4.a"]
-        run(BIN / "tickrec-cc", "g++", "-std=c++20", "-O1", "-fno-delete-null-pointer-checks", "-w",
-            "game.cpp", "-o", "game.so", *more, env=self.env, cwd=folder)
+        run(BIN / "tickrec-cc", compiler, "-std=c++20", "-O1", "-fno-delete-null-pointer-checks",
+            "-w", "game.cpp", "-o", "game.so", *more, *options, env=self.env, cwd=folder)
         return folder / "game.so"
 
-    def build_all(self, *sources):
+    def build_all(self, *sources, **options):
         with ThreadPoolExecutor(2) as pool:
-            return list(pool.map(self.build, sources))
+            return list(pool.map(lambda source: self.build(source, **options), sources))
 
     def build_scripts(self, *scripts):
         with ThreadPoolExecutor(2) as pool:
@@ -100,6 +100,12 @@ class Workshop(Desk):
         path = self.new_folder() / "check.lua"
         path.write_text(f"{before}\nfunction check(w, step)\n{body}\nend")
         return ["--check", path]
+
+    def try_patch(self, source, *edits, flags=(), steps=100, **options):
+        """The report on a game's patch, which takes over 50 steps before the end."""
+        game, patch = self.build_all(source, edited(source, *edits), **options)
+        file = self.play(game, steps, lead=50)
+        return self.json("rerun", file, "--build", patch, *flags, code=None)
 
     def prove(self, file, patch, *flags):
         return self.json("prove", file, "--build", patch, *flags, code=None)

@@ -165,6 +165,7 @@ class ContainerComparer {
 void compare_container(Walk& walk, const Match& match, Both<uint64_t> at) {
   const Both<uint64_t> sizes{match.size(kOriginal), match.size(kPatched)};
   if (match.original().kind == Kind::kOptional) walk.reads(at, sizes);
+  if (match.original().kind == Kind::kSpan && walk.is_ignored()) return;  // It holds nothing.
   auto elements =
       for_both([&](Side side) { return read_elements(walk, side, *match.types[side], at[side]); });
   if (elements[kOriginal] && elements[kPatched]) {

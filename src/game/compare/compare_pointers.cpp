@@ -196,9 +196,16 @@ class TargetComparer {
     return !part.match->same_bytes || (place && place->match->original().is_storage());
   }
 
+  // Its target is then state, even if a constant leads there too.
+  bool may_write() const {
+    return match_ != nullptr && pointer_ != nullptr && !pointer_->original().points_to_const &&
+           walk_.standing() != Standing::kConstant && at_[kOriginal] >= heap_begin();
+  }
+
   void consider(Id id, Acquaintance& known) const {
     const Part& part = walk_.graph.part(id);
     const uint64_t offset = at_[kOriginal] - part.at[kOriginal];
+    if (part.standing == Standing::kConstant && may_write()) return;
     // What a pointer led to is known for as long as that pointer's target, which has the rest of
     // the block too, is kept.
     const Id finder = walk_.graph.route(id).from;
@@ -441,7 +448,8 @@ void compare_pointers(Walk& walk, const Match* pointer, uint64_t address, Both<u
   };
   if (is_in_world(kOriginal) && is_in_world(kPatched)) {
     const bool is_owner = pointer != nullptr && pointer->original().is_smart_pointer();
-    if (walk.is_ignored() && !is_owner) return;
+    // An ignored value takes with it only what it alone holds.
+    if (walk.is_ignored() && (!is_owner || pointer->original().kind != Kind::kOwner)) return;
     const Match* target = target_match(pointer);
     Stage stage = Stage::kUntyped;
     if (is_owner || (pointer != nullptr && pointer->element != nullptr &&

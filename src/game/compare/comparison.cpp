@@ -50,6 +50,8 @@ class WorldComparer {
     are_alike_ = are_alike_ &&
                  (changes ? word_comparison_.are_alike(*changes) : word_comparison_.are_alike());
     Differences found{.are_alike = are_alike_};
+    // Its bytes need not have changed as it was built, and only now can it be told what differs.
+    if (walk_.late_constants.look(walk_.worlds[kOriginal], walk_.worlds[kPatched])) changes.reset();
     if (!are_alike_) {
       std::vector<Finding> written = lua_.written_definitions();
       const bool is_late = !written.empty();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "game/types/fingerprint.hpp"
 #include "game/types/path.hpp"
 
 namespace tickrec::types {
@@ -12,6 +13,10 @@ class IgnoredPaths {
     uint64_t candidates = 0;
     uint32_t depth = 0;
     bool is_ignored = false;
+
+    bool ignores_anything() const { return is_ignored || candidates != 0; }
+    // The same for two that ignore the same from here on. Zero if that is nothing.
+    uint64_t print() const { return is_ignored ? 1 : candidates != 0 ? mix(candidates, depth) : 0; }
   };
 
   // Throws kInvalid.

@@ -61,7 +61,8 @@ bool PartGraph::update(const Changes& changes, const Compare& compare) {
     for (Id id = next(); id != kNone; id = next()) run(id, compare, false);
     const bool dropped_any = drop_orphans();
     std::erase_if(unequal_, [&](Id id) { return !nodes_[id].is_live || nodes_[id].is_equal; });
-    if (unequal_.empty() || !dropped_any) return is_whole_ = unequal_.empty();
+    if (unequal_.empty() || !dropped_any)
+      return is_whole_ = unequal_.empty() && !ignores_too_much();
     for (const Id id : std::exchange(unequal_, {})) enqueue(id);
   }
 }
@@ -105,8 +106,19 @@ void PartGraph::run(Id id, const Compare& compare, bool keeps_unequal) {
 
 void PartGraph::release(const std::vector<Edge>& edges) {
   for (const Edge& edge : edges) {
-    if (edge.child != kNone && --nodes_[edge.child].parents == 0) orphans_.push_back(edge.child);
+    if (edge.child == kNone) continue;
+    Node& child = nodes_[edge.child];
+    if (--child.parents == 0) orphans_.push_back(edge.child);
+    if (edge.ignores_alike && --child.ignoring_parents == 0)
+      no_longer_ignored_.push_back(edge.child);
   }
+}
+
+// A part keeps its first route, though the game may have moved it out of an ignored holder since.
+bool PartGraph::ignores_too_much() {
+  return std::ranges::any_of(std::exchange(no_longer_ignored_, {}), [this](Id id) {
+    return nodes_[id].is_live && nodes_[id].ignoring_parents == 0;
+  });
 }
 
 bool PartGraph::drop_orphans() {
@@ -147,9 +159,10 @@ bool PartGraph::covers(Side side, uint64_t address, uint64_t size) const {
   return claims_[side].any_of(address, size, [&](Id id) { return nodes_[id].is_live; });
 }
 
-void PartGraph::leads_to(const Part& part, const std::function<Route()>& route) {
+void PartGraph::leads_to(const Part& part, IgnoredPaths::Progress progress,
+                         const std::function<Route()>& route) {
   std::vector<Edge>& edges = nodes_[current_].children;
-  const uint64_t hash = PartHash()(part);
+  const uint64_t hash = PartHash()(part) + progress.print();
   if (edges.size() < former_edges_.size() && former_edges_[edges.size()].hash == hash)
     return edges.push_back(std::exchange(former_edges_[edges.size()], {kNone}));
 
@@ -161,6 +174,10 @@ void PartGraph::leads_to(const Part& part, const std::function<Route()>& route) 
   }
   leads_to(known->second);
   edges.back().hash = hash;
+  Node& child = nodes_[known->second];
+  if (!progress.ignores_anything() || progress.print() != child.route.progress.print()) return;
+  edges.back().ignores_alike = true;
+  ++child.ignoring_parents;
 }
 
 void PartGraph::leads_to(Id id) {

@@ -86,8 +86,9 @@ class PartGraph {
   void reads(uint64_t address, uint64_t size);
   // For what it compares and has no claim to, such as a Lua table's entries.
   void compares_from(Side side, uint64_t address);
-  // `route` is called if the part is new.
-  void leads_to(const Part& part, const std::function<Route()>& route);
+  // `route` is called if the part is new. It has this `progress`.
+  void leads_to(const Part& part, IgnoredPaths::Progress progress,
+                const std::function<Route()>& route);
   void leads_to(Id id);
 
   const Part& part(Id id) const { return nodes_[id].part; }
@@ -114,6 +115,7 @@ class PartGraph {
   // each child, of which a long table has thousands.
   struct Edge {
     Id child;
+    bool ignores_alike = false;  // As the child's first route does, which ignores something.
     uint64_t hash = 0;
   };
   struct Node {
@@ -121,7 +123,8 @@ class PartGraph {
     Route route;
     std::vector<Edge> children;
     uint32_t parents = 0;
-    uint32_t version = 0;  // Counts its comparisons.
+    uint32_t ignoring_parents = 0;  // Those whose edge `ignores_alike`.
+    uint32_t version = 0;           // Counts its comparisons.
     uint32_t first_step = 0;
     bool is_live = true;
     bool is_queued = false;
@@ -141,6 +144,7 @@ class PartGraph {
   void run(Id id, const Compare& compare, bool keeps_unequal);
   void release(const std::vector<Edge>& edges);
   bool drop_orphans();
+  bool ignores_too_much();
 
   std::deque<Node> nodes_;
   std::unordered_map<Part, Id, PartHash> live_;
@@ -150,6 +154,7 @@ class PartGraph {
   // By page, and then by grain: the last part that compared something from there.
   Both<std::vector<std::vector<Reading>>> starts_;
   std::vector<Id> orphans_;
+  std::vector<Id> no_longer_ignored_;
   std::vector<Id> dropped_;
   std::vector<Id> unequal_;
   std::unordered_set<Part, PartHash> earlier_targets_;

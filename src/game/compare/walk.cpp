@@ -39,6 +39,7 @@ Walk::Within::~Within() {
 Walk::Walk(BuildPair& builds, Both<WorldView> views, const IgnoredPaths& ignored, bool is_strict)
     : builds(builds),
       worlds(for_both([&](Side side) { return TypedWorld(views[side], builds.types(side)); })),
+      late_constants(builds),
       is_strict(is_strict),
       ignored_(ignored),
       renumbering_(builds.renumbering()) {}
@@ -105,16 +106,12 @@ void Walk::leads_to(Part part, Stage stage, bool is_owned, int64_t first_index) 
                             .stage = is_within ? Stage::kWithinBlock : stage,
                             .is_owned = is_owned};
   };
-  graph.leads_to(part, std::ref(route));
+  graph.leads_to(part, progress_, std::ref(route));
 }
 
 void Walk::differs(uint64_t address, const Texts& texts, Weight weight) {
   if (is_ignored()) return;
-  if (standing_ == Standing::kConstant) {
-    if (is_first && redefined_constants_.insert(address).second) is_redefined(texts);
-    // One that comes to differ later has a mutable member, unless it has only now been built.
-    if (redefined_constants_.contains(address) || is_in_function_static()) return;
-  }
+  if (standing_ == Standing::kConstant && is_patchs_constant(address, texts)) return;
   if (standing_ == Standing::kForeign)
     return is_unsettled("it may be padding, in code that has no debug information", texts);
   if (standing_ == Standing::kDoubtful)
@@ -125,13 +122,20 @@ void Walk::differs(uint64_t address, const Texts& texts, Weight weight) {
   add(may_be_by_enum_ ? Weight::kNumberDiffers : weight, texts);
 }
 
-bool Walk::is_in_function_static() const {
+// It is if it has differed ever since it was built. If it comes to differ later, it is state.
+bool Walk::is_patchs_constant(uint64_t address, const Texts& texts) {
+  using Phase = LateConstants::Phase;
   PartGraph::Id global = id_;
   while (graph.route(graph.route(global).from).from != PartGraph::kNone)
     global = graph.route(global).from;
-  const elf::Symbol* symbol =
-      builds.program(kOriginal).file().symbol_at(graph.part(global).at[kOriginal]);
-  return symbol != nullptr && is_function_static(*symbol);
+  const Phase phase = late_constants.phase_of(graph.part(global).at[kOriginal]);
+  if (phase == Phase::kUnbuilt) {
+    is_redefined(texts);
+    return true;
+  }
+  if ((is_first || phase == Phase::kJustBuilt) && redefined_constants_.insert(address).second)
+    is_redefined(texts);
+  return redefined_constants_.contains(address);
 }
 
 void Walk::is_unsettled(std::string_view reason, const Texts& texts) {

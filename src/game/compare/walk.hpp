@@ -6,6 +6,7 @@
 
 #include "game/compare/build_pair.hpp"
 #include "game/compare/findings.hpp"
+#include "game/compare/late_constants.hpp"
 #include "game/compare/part_graph.hpp"
 #include "game/types/locator.hpp"
 #include "game/types/typed_world.hpp"
@@ -41,6 +42,7 @@ class Walk {
   BuildPair& builds;
   Both<TypedWorld> worlds;
   PartGraph graph;
+  LateConstants late_constants;
   const bool is_strict;
 
   // Only a full walk explains itself, with paths and findings.
@@ -90,7 +92,7 @@ class Walk {
 
   void add(Finding::Weight weight, const Texts& texts, std::string_view reason = "");
   std::string label() const;
-  bool is_in_function_static() const;
+  bool is_patchs_constant(uint64_t address, const Texts& texts);
   bool may_be_mistyped(PartGraph::Id id) const;
 
   const IgnoredPaths& ignored_;

@@ -7,6 +7,7 @@
 #include "game/hand_over/conversion.hpp"
 #include "game/hand_over/new_state.hpp"
 #include "game/hand_over/refusal.hpp"
+#include "game/hand_over/renames.hpp"
 #include "game/hand_over/settings.hpp"
 #include "game/hand_over/survey.hpp"
 #include "game/hand_over/table_order.hpp"
@@ -148,6 +149,7 @@ class HandOver::Plan {
     Survey survey(builds_, bytes, replaced, is_control_, trusts_untyped);
     outcome.needs_rehearsal = survey.passed_over_bytes || !first_values.empty();
     if (!is_control_) check_table_order(builds_, survey.census, replaced);
+    check_renames(builds_, survey.census);
     outcome.new_state = new_state_of(builds_, survey.census);
     survey.migration.allocate(game);
     Transplant transplant(builds_, survey.world, survey.census, survey.migration, is_control_);

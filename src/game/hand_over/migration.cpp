@@ -73,6 +73,9 @@ void Migration::plan(const Region& region) {
     if (region.holder->original().ordering != region.holder->patched().ordering)
       refuse(region, "the patch changes the order of its table");
   }
+  if (region.header_bytes() > 0 && region.holder->patched().kind == holder_kind(region) &&
+      region.header_bytes() != node_header_bytes(region.holder->patched()))
+    refuse(region, "the patch changes its alignment");
   if (match.same_bytes) return;
   if (original_.program().definition().owns_its_memory) {
     if (!is_root(region))

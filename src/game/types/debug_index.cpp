@@ -103,10 +103,20 @@ void DebugIndex::add_name(Dwarf_Die record, std::string name) {
   names_[offset_of(record)] = std::move(name);
 }
 
+void DebugIndex::add_standard_part(Dwarf_Die entry) {
+  const std::string_view name = name_of(entry).substr(0, name_of(entry).find('<'));
+  if (name == "__detail")
+    return for_each_child(entry, [this](Dwarf_Die child) { add_standard_part(child); });
+  if ((name == "pair" || name.ends_with("_node")) && is_record(tag_of(entry)) &&
+      !has(entry, DW_AT_declaration))
+    standard_parts[name].push_back(entry);
+}
+
 void DebugIndex::add_standard_library(Dwarf_Die scope) {
   Dwarf_Off last = offset_of(scope);
   for_each_child(scope, [&](Dwarf_Die type) {
     last = offset_of(type);
+    add_standard_part(type);
     if (!is_record(tag_of(type)) || !name_of(type).starts_with("_Function_handler<")) return;
     for (const Dwarf_Die base : children_of(type, DW_TAG_inheritance)) {
       const std::optional<Dwarf_Die> manager = plain_type_of(base);

@@ -40,6 +40,8 @@ class DebugIndex {
   std::map<uint64_t, Dwarf_Die> thread_locals;  // By offset.
   // The callable that a std::function holds, by the declaration of its invoker or its manager.
   std::unordered_map<Dwarf_Off, Dwarf_Die> callables;
+  // The standard library's pairs, and its containers' nodes, by the name of their template.
+  std::map<std::string_view, std::vector<Dwarf_Die>> standard_parts;
 
  private:
   struct Scope {
@@ -53,6 +55,7 @@ class DebugIndex {
   void add_record(Dwarf_Die record, const Scope& scope);
   void add_name(Dwarf_Die record, std::string name);
   void add_standard_library(Dwarf_Die scope);
+  void add_standard_part(Dwarf_Die entry);
 
   Bytes image_;  // libelf writes to it when it unpacks compressed sections.
   std::unique_ptr<Elf, int (*)(Elf*)> file_;

@@ -113,4 +113,17 @@ std::optional<Dwarf_Die> member_named(Dwarf_Die record, std::string_view name, i
   return base && depth < kDeepestNesting ? member_named(*base, name, depth + 1) : std::nullopt;
 }
 
+std::optional<uint64_t> offset_of_member(Dwarf_Die record, std::string_view name, int depth) {
+  for (const Dwarf_Die member : children_of(record, DW_TAG_member)) {
+    if (name_of(member) == name) return number_of(member, DW_AT_data_member_location);
+  }
+  for (const Dwarf_Die base : children_of(record, DW_TAG_inheritance)) {
+    const std::optional<Dwarf_Die> type = plain_type_of(base);
+    if (!type || depth == kDeepestNesting) continue;
+    if (const std::optional<uint64_t> offset = offset_of_member(*type, name, depth + 1))
+      return number_of(base, DW_AT_data_member_location) + *offset;
+  }
+  return std::nullopt;
+}
+
 }  // namespace tickrec::types::dwarf

@@ -46,5 +46,7 @@ void for_each_child(Dwarf_Die parent, const Visit& visit) {
 std::vector<Dwarf_Die> children_of(Dwarf_Die parent, int tag);
 // A class's data member or a base's, however deep among its bases.
 std::optional<Dwarf_Die> member_named(Dwarf_Die record, std::string_view name, int depth = 0);
+// Where that member is, through whichever of the bases has it.
+std::optional<uint64_t> offset_of_member(Dwarf_Die record, std::string_view name, int depth = 0);
 
 }  // namespace tickrec::types::dwarf

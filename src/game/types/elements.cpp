@@ -164,6 +164,7 @@ Elements elements_of(const WorldView& world, const Type& type, uint64_t address)
 
 uint64_t node_header_bytes(const Type& container) {
   if (container.has_slots()) return 0;
+  if (container.place_in_node != 0) return container.place_in_node;
   const uint64_t links = container.kind == Kind::kTree   ? 32
                          : container.kind == Kind::kList ? 16
                                                          : 8;

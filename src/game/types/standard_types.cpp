@@ -6,6 +6,7 @@
 #include "game/runtime/layout.hpp"
 #include "game/types/elements.hpp"
 #include "game/types/orderings.hpp"
+#include "game/types/standard_layouts.hpp"
 #include "game/types/type_reader.hpp"
 
 namespace tickrec::types {
@@ -53,6 +54,15 @@ constexpr auto kStandards = std::to_array<Standard>({
 std::optional<Dwarf_Die> type_of_member(std::optional<Dwarf_Die> record, std::string_view name) {
   const std::optional<Dwarf_Die> member = record ? member_named(*record, name) : std::nullopt;
   return member ? plain_type_of(*member) : std::nullopt;
+}
+
+// Empty if it has none of the standard library's.
+std::string_view node_template_of(Kind kind) {
+  return kind == Kind::kTree          ? "_Rb_tree_node"
+         : kind == Kind::kHashTable   ? "_Hash_node"
+         : kind == Kind::kList        ? "_List_node"
+         : kind == Kind::kForwardList ? "_Fwd_list_node"
+                                      : "";
 }
 
 }  // namespace
@@ -114,15 +124,21 @@ bool TypeReader::fill_standard(Type& type, Dwarf_Die entry) {
     if (ordering && !is_standard_ordering(index_, *ordering, *first))
       type.own_ordering = offset_of(*ordering);
   }
-  unfinished_.emplace_back(
-      [this, &type, first, last = parameters[element_parameters - 1], standard] {
-        const Type* value = read_type_of(last);
-        if (value != nullptr && standard->has_keys_and_values)
-          value = &pair_of(read(*first), *value);
-        type.element = value;
-        if (value == nullptr || value->size == 0) type.kind = Kind::kOpaque;
-      });
+  const std::optional<Dwarf_Die> value =
+      standard->has_keys_and_values ? plain_type_of(parameters[1]) : std::nullopt;
+  if (standard->has_keys_and_values && !value) return false;
+  unfinished_.emplace_back([this, &type, first, value] { fill_elements(type, *first, value); });
   return true;
+}
+
+// With a `value`, each element is a pair of `first` and that.
+void TypeReader::fill_elements(Type& container, Dwarf_Die first, std::optional<Dwarf_Die> value) {
+  const std::optional<Dwarf_Die> element = value ? find_pair(index_, first, *value) : first;
+  container.element = value ? &pair_of(read(first), read(*value), element) : &read(first);
+  if (container.element->size == 0) container.kind = Kind::kOpaque;
+  if (!element) return;
+  container.place_in_node =
+      find_place_in_node(index_, node_template_of(container.kind), *element).value_or(0);
 }
 
 // Its alternatives are a chain of unions, each of one alternative and the rest.
@@ -149,11 +165,20 @@ bool TypeReader::fill_variant(Type& type, Dwarf_Die entry) {
   return true;
 }
 
-const Type& TypeReader::pair_of(const Type& first, const Type& second) {
-  const uint64_t alignment = std::max(first.alignment, second.alignment);
-  const uint64_t offset = ingame::round_up(first.size, second.alignment);
+// If no code makes such a `pair`, no map has one, and its members' alignments will do.
+const Type& TypeReader::pair_of(const Type& first, const Type& second,
+                                std::optional<Dwarf_Die> pair) {
+  uint64_t alignment = std::max(first.alignment, second.alignment);
+  uint64_t offset = ingame::round_up(first.size, second.alignment);
+  uint64_t size = ingame::round_up(offset + second.size, alignment);
+  if (pair && read(*pair).fields.size() == 2) {
+    const Type& real = read(*pair);
+    if (real.fields[1].offset + second.size <= real.size && first.size <= real.size)
+      std::tie(alignment, offset, size) =
+          std::tie(real.alignment, real.fields[1].offset, real.size);
+  }
   return types_.emplace_back(Type{.kind = Kind::kStruct,
-                                  .size = ingame::round_up(offset + second.size, alignment),
+                                  .size = size,
                                   .alignment = alignment,
                                   .fields = {{"first", 0, &first}, {"second", offset, &second}}});
 }

@@ -74,10 +74,11 @@ struct Type {
   bool is_partial = false;      // Its padding may be members that its description leaves out.
   bool has_destructor = false;  // Or a copy constructor, of the game's own.
   bool points_to_const = false;
-  bool is_pool = false;       // An array that the game declares as raw memory: see Matches.
-  std::string ordering;       // The comparator of a map or a set, or a hash table's hasher.
-  uint64_t own_ordering = 0;  // Its entry of debug information, if it runs the game's code.
-  uint64_t construct = 0;     // The address of tickrec_type::construct.
+  bool is_pool = false;        // An array that the game declares as raw memory: see Matches.
+  std::string ordering;        // The comparator of a map or a set, or a hash table's hasher.
+  uint64_t own_ordering = 0;   // Its entry of debug information, if it runs the game's code.
+  uint64_t place_in_node = 0;  // Of a container's element. Zero if it follows from its alignment.
+  uint64_t construct = 0;      // The address of tickrec_type::construct.
 
   const Field* field(std::string_view field_name) const;
   const std::string* enumerator_name(int64_t value) const;

@@ -153,6 +153,7 @@ void TypeReader::fill_array(Type& type, Dwarf_Die entry) {
              .element = element};
     element = &array;
   }
+  if (has(entry, DW_AT_GNU_vector) && std::has_single_bit(type.size)) type.alignment = type.size;
 }
 
 void TypeReader::fill_record(Type& type, Dwarf_Die entry) {
@@ -177,6 +178,8 @@ void TypeReader::fill_record(Type& type, Dwarf_Die entry) {
       is_whole = add_member(type, child) && is_whole;
   });
   type.is_partial = type.is_partial || !is_whole;
+  // Only its size shows that a struct is packed.
+  while (type.size % type.alignment != 0) type.alignment /= 2;
 }
 
 // False if its place or its type is unknown, as a virtual base's place is.
@@ -184,7 +187,8 @@ bool TypeReader::add_member(Type& record, Dwarf_Die member) {
   const Type* type = read_type_of(member);
   if (type == nullptr || type->kind >= Kind::kCode || has(member, DW_AT_virtuality)) return false;
   uint64_t offset = number_of(member, DW_AT_data_member_location);
-  record.alignment = std::max(record.alignment, type->alignment);
+  record.alignment = std::max(
+      {record.alignment, type->alignment, std::bit_floor(number_of(member, DW_AT_alignment))});
   if (const uint64_t bits = number_of(member, DW_AT_bit_size); bits > 0 && type->is_number()) {
     // Before DWARF 5, a bit-field's place counts from the top of its storage.
     const uint64_t first =

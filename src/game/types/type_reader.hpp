@@ -34,7 +34,8 @@ class TypeReader {
   bool fill_standard(Type& type, Dwarf_Die entry);
   bool is_known_abseil_table(Dwarf_Die entry) const;
   bool fill_variant(Type& type, Dwarf_Die entry);
-  const Type& pair_of(const Type& first, const Type& second);
+  void fill_elements(Type& container, Dwarf_Die first, std::optional<Dwarf_Die> value);
+  const Type& pair_of(const Type& first, const Type& second, std::optional<Dwarf_Die> pair);
 
   const DebugIndex& index_;
   const bool knows_lua_;

@@ -26,13 +26,16 @@ LiveMatch::LiveMatch(const types::WorldView& original, std::span<char> original_
       header_(original.header()),
       builds_(original.program(), patched.program()),
       word_comparison_(builds_, {original, patched}),
+      late_constants_(builds_),
       world_guesser_(
           [=](uint64_t offset, uint64_t size) { return original_bytes.subspan(offset, size); },
           hash, original, patched),
       patched_start_(patched.bytes(kWorldAddress, header_.heap_begin - kWorldAddress)),
       heap_((header_.heap_end - kWorldAddress) / kPageBytes),
       are_alike_(word_comparison_.are_alike({{0, patched_start_.size()}}) &&
-                 word_comparison_.are_alike(types::whole_pages(changed_pages))) {}
+                 word_comparison_.are_alike(types::whole_pages(changed_pages))) {
+  late_constants_.look(original_, patched_);
+}
 
 void LiveMatch::note_change(capture::WrittenPage written, uint64_t patched_hash) {
   const uint64_t offset = written.page * kPageBytes;
@@ -99,7 +102,8 @@ bool LiveMatch::has_hash(StateHash live) {
     changes.push_back({begin, begin + edit.size()});
   }
   last_writes_ = std::exchange(writes_, {});
-  return are_alike_ && StateHash{sum} == live && word_comparison_.are_alike(changes);
+  return are_alike_ && StateHash{sum} == live && word_comparison_.are_alike(changes) &&
+         !late_constants_.look(original_, patched_);
 }
 
 void LiveMatch::write_all_steps(std::span<char> copy) {

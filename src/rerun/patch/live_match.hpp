@@ -1,5 +1,6 @@
 #pragma once
 
+#include "game/compare/late_constants.hpp"
 #include "game/compare/word_comparison.hpp"
 #include "rerun/patch/world_guesser.hpp"
 #include "sdk/capture/page_hash.hpp"
@@ -19,7 +20,8 @@ class LiveMatch {
 
   // For each page that a step changed, while that is in the processor's cache.
   void note_change(capture::WrittenPage written, uint64_t patched_hash);
-  // Ends the step. After the first false, this is of no further use.
+  // Ends the step. After the first false, this is of no further use. It is false too for a step
+  // that builds a function's constant, since the comparison must see that step by itself.
   bool has_hash(StateHash live);
   // Call it when both views have grown, from one size to another, before noting their new pages.
   void follow_growth() { heap_.resize(original_.world().size() / capture::kPageBytes); }
@@ -58,6 +60,7 @@ class LiveMatch {
   const ingame::WorldHeader header_;
   types::BuildPair builds_;
   types::WordComparison word_comparison_;
+  types::LateConstants late_constants_;
   WorldGuesser world_guesser_;  // Of the header and the globals, which may have moved.
   Bytes patched_start_;         // Those, as they were after the last step.
   std::vector<std::span<char>> start_edits_;
