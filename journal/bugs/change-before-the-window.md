@@ -13,7 +13,8 @@ table and so changes the window itself.
 or gave the very bytes of the recorded build. Evicted steps cannot be tried. `differs` still names the first step of the window
 that differs.
 
-**Cost.** A patch that changes nothing in the window costs a replay of the session so far, up to 20 minutes of it. On a later
-mark, `rerun` exits 5 and `batch` 125 where they exited 0.
+**Cost.** A patch that changes nothing in the window costs a replay of the session so far, up to 20 minutes of it.
+For a mark two minutes into an Ashfall room of 64 players, one run on a busy machine took 4.7 s where it had taken 1.1 s.
+On a later mark, `rerun` exits 5 and `batch` 125 where they exited 0.
 
 **Test.** `tests/e2e/test_earlier_steps.py`, seen to fail without the fix.

@@ -196,12 +196,19 @@ def test_a_patched_build_opens_at_its_first_difference(cluster, browser):
         browser.expect(".difference tr", field["path"] + field["original"] + field["patched"])
         browser.find(f".world + .world canvas[data-step='{step}']")
         shows_step(browser, step)
-        browser.expect(".values .differs", "shield_steps" + field["original"] + field["patched"])
+        name = field["path"].split(".")[-1]  # A shield, unless a shell lands in that very step.
+        browser.expect(".values .differs", name + field["original"] + field["patched"])
         wait_until(lambda: f"step={step}" in browser.driver.current_url, "the step has its link")
         browser.driver.refresh()
 
-    browser.click(".values .differs")
-    browser.expect(".history tr", f"{step}{field['original']}")
+    shield = next(one for one in difference["fields"] if one["path"].endswith(".shield_steps"))
+    browser.expect(".difference tr", shield["path"])
+    browser.driver.execute_script(
+        "[...document.querySelectorAll('.difference button')]"
+        ".find((button) => button.textContent === arguments[0]).click()", shield["path"])
+    browser.expect(".values .differs", "shield_steps" + shield["original"] + shield["patched"])
+    browser.click(f".values .differs[data-path='{shield['path']}']")
+    browser.expect(".history tr", f"{step}{shield['original']}")
     browser.press(Keys.SPACE)
     wait_until(lambda: step_on_screen(browser) > step + 5, "it plays")
 
