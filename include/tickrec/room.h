@@ -43,8 +43,9 @@ typedef struct tickrec_room_options {
   const char* folder;    // Records to this local folder instead of a cluster.
   // The tickrec program. Default: TICKREC_PROGRAM, else beside this program, else on PATH.
   const char* program;
-  // For bots and tests that step as fast as they can. A step then waits for its hash, and for a
-  // checkpoint when one is due, so nothing is shed and the 2 ms promise does not hold.
+  // For bots and tests that step as fast as they can. A step then waits for its hash, for an uplink
+  // that is behind, and for a checkpoint when one is due, so nothing is shed and the 2 ms promise
+  // does not hold.
   bool unpaced;
   uint32_t checkpoint_steps;  // Steps between checkpoints. Default: half a second's worth.
 
@@ -56,6 +57,8 @@ typedef struct tickrec_room_options {
 
   // Called on the tick thread, in order, once for each step, the first included. A light step is
   // reported as it ends, and a heavy one as the next begins. `hash` is NULL if it went unhashed.
+  // An action that it adds is for the next step. If it throws, that step fails once, without
+  // running.
   void (*on_hash)(void* context, uint64_t step, const uint64_t* hash);
   void* context;
 } tickrec_room_options;

@@ -118,6 +118,14 @@ void allow_many_files() {
   ::setrlimit(RLIMIT_NOFILE, &files);
 }
 
+void fill_standard_descriptors() {
+  for (int fd = 0; fd <= STDERR_FILENO; ++fd) {
+    // Input and output are opened the wrong way round, so that using them still fails.
+    const int mode = fd == STDOUT_FILENO ? O_RDONLY : O_WRONLY;
+    if (::fcntl(fd, F_GETFD) < 0 && ::open("/dev/null", mode) < 0) fail_errno("open /dev/null");
+  }
+}
+
 void keep_freed_buffers() {
   constexpr int kKeptBytes = 32 << 20;
   mallopt(M_MMAP_THRESHOLD, kKeptBytes);

@@ -57,6 +57,10 @@ class Process {
 
 std::filesystem::path own_program();
 
+// Opens /dev/null as any of 0, 1 and 2 that is closed. Otherwise the next file would take that
+// number, and whatever is printed would be written into it.
+void fill_standard_descriptors();
+
 // Raises the soft limit on open files to the hard one.
 void allow_many_files();
 

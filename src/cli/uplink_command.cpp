@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <malloc.h>
 #include <sys/file.h>
+#include <xxhash.h>
 
 #include <nlohmann/json.hpp>
 
@@ -36,8 +37,43 @@ constexpr os::Duration kTrimInterval = 2s;
 // For a file's name.
 std::string short_digest(BytesView text) { return format::object_id(text).hex().substr(0, 16); }
 
+os::Path inherited_path(int fd) { return fmt::format("/proc/self/fd/{}", fd); }
+
 std::shared_ptr<os::File> open_memory_file(os::Host& host, int fd) {
-  return host.disk.open(fmt::format("/proc/self/fd/{}", fd), os::Disk::IfMissing::kFail);
+  return host.disk.open(inherited_path(fd), os::Disk::IfMissing::kFail);
+}
+
+// By the time that a room starts another uplink, its server may have changed its folder or its
+// user, and the settings file may be another cluster's.
+void keep_to_the_first_settings(Context& context) {
+  shared_memory::SharedFeed::require_room();
+  const Bytes first = read_file(inherited_path(shared_memory::kSettingsFd));
+  if (!first.empty()) {
+    std::map<std::string, std::string> given;
+    ByteReader in(first);
+    for (uint64_t left = in.varint(); left > 0; --left) {
+      std::string& text = given[std::string(in.sized())];
+      text = in.sized();
+    }
+    return context.use_settings(protocol::restore_settings(given));
+  }
+  Bytes encoded;
+  ByteWriter out(encoded);
+  out.varint(context.settings().given.size());
+  for (const auto& [key, text] : context.settings().given) {
+    out.sized(key);
+    out.sized(text);
+  }
+  write_all(shared_memory::kSettingsFd, encoded);
+}
+
+format::PackedBuild load_build(const shared_memory::SessionStart& start) {
+  Bytes library = read_file(inherited_path(shared_memory::kGameFd));
+  if (XXH3_64bits(library.data(), library.size()) != start.game_digest) {
+    fail(Cause::kUnavailable, "{} was overwritten while its room opened; open the room again",
+         printable(start.game_path));
+  }
+  return format::pack_build(std::move(library));
 }
 
 uplink::UplinkOptions cluster_options(const protocol::Settings& settings) {
@@ -229,6 +265,7 @@ struct Uplink {
 
   bool run_for_room(Context& context) const {
     reuse_buffers();
+    keep_to_the_first_settings(context);
     os::Host& host = context.host();
     const std::unique_ptr<shared_memory::SharedFeed> room =
         shared_memory::SharedFeed::inherit(host.loop);
@@ -250,6 +287,7 @@ struct Uplink {
     if (ending == Ending::kOutOfTime && unsent) unsent->check();
     const bool saved = ending == Ending::kSaved;
     const SessionId& session = room->start().session;
+    if (saved) room->say_all_is_saved();
     if (!saved) log::error("stopped before everything was saved", "session", session);
     if (context.json()) Context::print({{"session", session.hex()}, {"saved", saved}});
     return saved;
@@ -268,7 +306,7 @@ struct Uplink {
 
     uplink::Uplink uplink(local ? local->host() : host, std::move(options), room,
                           open_memory_file(host, room.spool_fd()),
-                          [&] { return format::pack_build(read_file(start.game_path)); });
+                          [&] { return load_build(start); });
     client_uploads::Listener listener(context.real(), room, uplink.clients(), context.settings());
     return context.run(serve(context.real(), room, uplink, listener));
   }

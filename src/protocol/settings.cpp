@@ -170,10 +170,19 @@ fs::path choose_file(const std::map<std::string, std::string>& flags) {
 
 void set_key(Settings& settings, const Key& key, Text text, Text origin) {
   try {
-    key.set(settings, boost::trim_copy(text));
+    const std::string value = boost::trim_copy(text);
+    key.set(settings, value);
+    const bool is_path = key.form == Form::kPath && !value.empty();
+    settings.given[std::string(key.about.key)] = is_path ? fs::absolute(value).native() : value;
   } catch (const Error& error) {
     fail(Cause::kInvalid, "{}: {}", origin, error.what());
   }
+}
+
+Settings defaults() {
+  return {.machine = default_machine(),
+          .cache = user_folder("XDG_CACHE_HOME", ".cache"),
+          .unsent = default_cluster_folder().concat("-unsent")};
 }
 
 void set_from_file(Settings& settings) {
@@ -214,10 +223,8 @@ bool is_given(const std::map<std::string, std::string>& flags, const std::string
 }
 
 Settings load_settings(const std::map<std::string, std::string>& flags) {
-  Settings settings{.file = choose_file(flags),
-                    .machine = default_machine(),
-                    .cache = user_folder("XDG_CACHE_HOME", ".cache"),
-                    .unsent = default_cluster_folder().concat("-unsent")};
+  Settings settings = defaults();
+  settings.file = choose_file(flags);
   if (!settings.file.empty()) {
     settings.file = fs::absolute(settings.file);
     set_from_file(settings);
@@ -230,6 +237,15 @@ Settings load_settings(const std::map<std::string, std::string>& flags) {
     } else if (const std::string text = variable(variable_name); !text.empty()) {
       set_key(settings, key, text, variable_name);
     }
+  }
+  return settings;
+}
+
+Settings restore_settings(const std::map<std::string, std::string>& given) {
+  Settings settings = defaults();
+  for (const Key& key : kKeys) {
+    const std::string name(key.about.key);
+    if (given.contains(name)) set_key(settings, key, given.at(name), name);
   }
   return settings;
 }

@@ -32,6 +32,9 @@ struct Settings {
   uint64_t budget_bytes = 10'000'000'000;
   double mark_share = 0.5;
 
+  // The text of each key that was given, wherever that was, with its paths made absolute.
+  std::map<std::string, std::string> given;
+
   // The address to give to others, for a server that is listening at `bound`.
   os::Address advertised(const os::Address& bound) const;
 };
@@ -53,6 +56,8 @@ bool is_given(const std::map<std::string, std::string>& flags, const std::string
 // ~/.config/tickrec/tickrec.toml, if either is there. Also sets the log level. Throws kInvalid,
 // naming the key and where it came from.
 Settings load_settings(const std::map<std::string, std::string>& flags = {});
+// The settings that had this `given`, whatever the files and TICKREC_ variables say now.
+Settings restore_settings(const std::map<std::string, std::string>& given);
 
 // Where `tickrec up` keeps a cluster unless it is told otherwise.
 std::filesystem::path default_cluster_folder();

@@ -17,6 +17,8 @@ Bytes piece_key(uint64_t number) { return fmt::format("{}{:020}", kPiecePrefix, 
 
 }  // namespace
 
+uint64_t Entry::charged_bytes() const { return std::max(kLeastObjectBytes, piece.bytes()); }
+
 History::History(os::Loop& loop, Spool& spool) : loop_(loop), spool_(spool), grew_(loop) {
   for (const Bytes& key : spool_.keys(kPiecePrefix)) {
     const auto saved = format::parse<SpooledPiece>(spool_.get(key).value(), "a spooled piece");
@@ -184,7 +186,7 @@ uint64_t History::resident_log_bytes_after(Step step) const {
   uint64_t bytes = 0;
   for (const auto& [number, entry] : resident_) {
     if (entry.kind() == format::Piece::LOG && entry.steps().first > step)
-      bytes += std::max(kLeastObjectBytes, entry.piece.bytes());
+      bytes += entry.charged_bytes();
   }
   return bytes;
 }

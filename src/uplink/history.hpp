@@ -29,6 +29,8 @@ struct Entry {
 
   Kind kind() const { return piece.kind(); }
   StepRange steps() const { return format::to_range(piece.steps()); }
+  // About what it counts for in a buffer.
+  uint64_t charged_bytes() const;
   bool from_client() const {
     return kind() == format::Piece::FRAMES || kind() == format::Piece::SCREENSHOT;
   }

@@ -16,6 +16,8 @@ constexpr size_t kReadingBytesInRun = 64 * limits::kKiB;
 LogWriter::LogWriter(LiveSession& session, History& history, Reporter& reporter)
     : session_(session), history_(history), reporter_(reporter), next_(session.first_step()) {
   if (const std::optional<StepRange> logged = history_.unbroken_log()) next_ = logged->last + 1;
+  const format::LogAccount account = reporter_.log_account();
+  for (const format::Steps& gap : account.gaps()) next_ = std::max(next_, Step(gap.last()) + 1);
 }
 
 void LogWriter::poll() {
@@ -23,15 +25,27 @@ void LogWriter::poll() {
     // An uplink that died before confirming a run is offered its records again.
     if (record.step >= next_) append(std::move(record));
   }
-  if (session_.now() - run_started_ >= kMaxRunAge) flush();
+  dropped_ = std::max(dropped_, session_.room.last_dropped_step());
+  if (session_.now() - run_started_ >= kMaxRunAge) write_run();
+  // Or dropped and repeated records would keep their space until a new one found some.
+  if (run_.empty() && next_ > session_.first_step()) session_.room.confirm(next_ - 1);
+  if (run_.empty() && dropped_) session_.room.confirm(*dropped_);
+}
+
+void LogWriter::flush() {
+  write_run();
+  if (dropped_) skip_to(*dropped_ + 1);
+}
+
+void LogWriter::skip_to(Step step) {
+  if (step <= next_) return;
+  write_run();
+  const StepRange gap{std::exchange(next_, step), step - 1};
+  reporter_.count_drop(format::Piece::LOG, 0, gap, gap.count(), "lost_in_room");
 }
 
 void LogWriter::append(StepRecord record) {
-  if (record.step > next_) {
-    flush();
-    const StepRange gap{next_, record.step - 1};
-    reporter_.count_drop(format::Piece::LOG, 0, gap, gap.count(), "lost_in_room");
-  }
+  skip_to(record.step);
   if (run_.empty()) run_started_ = session_.now();
   next_ = record.step + 1;
   record.readings = format::store_readings(record.readings, kReadingBytesInRun, run_objects_);
@@ -39,10 +53,10 @@ void LogWriter::append(StepRecord record) {
   run_.push_back(std::move(record));
   const uint64_t full_steps = std::min(format::kMaxRunSteps, session_.steps_in(1));
   if (run_.size() >= full_steps || run_bytes_ >= format::kRunActionBytes || !run_objects_.empty())
-    flush();
+    write_run();
 }
 
-void LogWriter::flush() {
+void LogWriter::write_run() {
   if (run_.empty()) return;
   format::Packed packed = format::pack_run(run_);
   format::add_objects(packed, std::exchange(run_objects_, {}));

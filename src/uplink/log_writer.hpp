@@ -14,20 +14,23 @@ class LogWriter {
  public:
   LogWriter(LiveSession& session, History& history, Reporter& reporter);
 
-  // Reads the room's new records, and writes the runs that are due.
+  // Reads the room's new records, or the oldest of many, and writes the runs that are due.
   void poll();
-  // Writes whatever has been read, however short the run.
+  // Writes whatever has been read, however short the run, and reports a gap that follows it.
   void flush();
   // Whether `step` has been read, or is known to be lost.
-  bool has_passed(Step step) const { return step < next_; }
+  bool has_passed(Step step) const { return step < next_ || step <= dropped_; }
 
  private:
   void append(StepRecord record);
+  void skip_to(Step step);
+  void write_run();
 
   LiveSession& session_;
   History& history_;
   Reporter& reporter_;
   Step next_;
+  std::optional<Step> dropped_;  // The newest step that the room is known to have dropped.
   std::vector<StepRecord> run_;
   std::vector<format::Object> run_objects_;  // That its readings name.
   uint64_t run_bytes_ = 0;

@@ -382,10 +382,14 @@ TEST_F(Marks, ATesterWhoFloodsIsRefusedWhileOthersStillSave) {
 
 TEST_F(Marks, ANoteThatIsNotUtf8IsStillSaved) {
   start_all();
-  const MarkId mark = room.press(Step(0), 0, "敵\xff\n");
+  const MarkId mark = room.press(Step(0), 0,
+                                 "敵\xff\n d\xe9g\xe2ts 5\xd7"
+                                 "12 \xe6\x95");
   play(3s);
   expect_saved(mark);
-  EXPECT_EQ(holds(Hold::WINDOW).at(0).hold.mark().note(), "敵\n");
+  EXPECT_EQ(holds(Hold::WINDOW).at(0).hold.mark().note(),
+            "敵?\n d?g?ts 5?12 ?"
+            "?");
 }
 
 TEST_F(Marks, ACrashIsMarkedOnceWithItsLastActions) {

@@ -16,6 +16,8 @@ constexpr os::Duration kShortcutKeptFor = 5s;
 // named in a hold, for a recorder that has it.
 constexpr os::Duration kClientPiecesResidentFor = 60s;
 constexpr os::Duration kClientPiecesRememberedFor = 180s;
+// Recorders that take no run for this long are out of reach, and the newest log matters most.
+constexpr os::Duration kStalledAfter = 10s;
 
 }  // namespace
 
@@ -28,6 +30,26 @@ void Retention::trim(const Wants& wants) {
   forget_the_distant_past(std::min(log->last, wants.from));
   shed_checkpoints(anchor_for(recent));
   shed_log();
+}
+
+// The other half of the buffer has room for the most that one look at the room can bring.
+bool Retention::needs_time_for_log() {
+  const uint64_t half = session_.options.log_buffer_bytes / 2;
+  if (history_.resident_bytes(Piece::LOG) <= half) {
+    last_progress_ = session_.now();
+    return false;
+  }
+  uint64_t unsent_bytes = 0;
+  for (const auto& [number, entry] : history_.resident()) {
+    if (entry.kind() != Piece::LOG) continue;
+    if (!is_on_recorders(entry)) {
+      unsent_bytes += entry.charged_bytes();
+    } else if (number > newest_safe_run_) {
+      newest_safe_run_ = number;
+      last_progress_ = session_.now();
+    }
+  }
+  return unsent_bytes > half && session_.now() < last_progress_ + kStalledAfter;
 }
 
 template <typename Predicate>

@@ -29,6 +29,8 @@ class Retention {
         clients_(clients) {}
 
   void trim(const Wants& wants);
+  // Whether more log could soon make it shed some that the recorders are about to take.
+  bool needs_time_for_log();
 
  private:
   template <typename Predicate>
@@ -49,6 +51,8 @@ class Retention {
   Reporter& reporter_;
   const Streams& streams_;
   ClientPieces& clients_;
+  uint64_t newest_safe_run_ = 0;
+  os::Time last_progress_;
 };
 
 }  // namespace tickrec::uplink

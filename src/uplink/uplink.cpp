@@ -18,11 +18,18 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr os::Duration kPollInterval = 250ms;
+// Lets the network and other tasks have a turn between the parts of a backlog.
+constexpr os::Duration kBacklogPollInterval = 1ms;
 constexpr os::Duration kTrimInterval = 1s;
 constexpr os::Duration kEndingPollInterval = 5ms;
 // A session's description goes with every message about it.
 constexpr size_t kReadingBytesInSession = 1024;
 constexpr std::string_view kSessionKey = "session";
+
+bool has_ended(const shared_memory::RoomState& state) {
+  return state.phase == shared_memory::RoomState::Phase::kExited ||
+         state.phase == shared_memory::RoomState::Phase::kCrashed;
+}
 
 format::SessionInfo describe(const shared_memory::SessionStart& start,
                              const format::PackedBuild& build, const std::string& machine) {
@@ -86,20 +93,20 @@ class Uplink::Parts {
 
   void poll() {
     // Read first: once it says that the room is over, nothing can come after what is read below.
-    const shared_memory::RoomState state = session_.room.state();
-    log_.poll();
+    shared_memory::RoomState state = session_.room.state();
+    const bool is_alive = !has_ended(state);
+    // Whatever became of the room comes after all of its log.
+    if (!read_log()) state = {.step = state.step};
     if (state.phase != shared_memory::RoomState::Phase::kRunning) log_.flush();
     checkpointer_.poll();
     marker_.poll(state);
     reporter_.poll();
-    const bool ended = state.phase == shared_memory::RoomState::Phase::kExited ||
-                       state.phase == shared_memory::RoomState::Phase::kCrashed;
-    if (ended && !std::exchange(session_.ended, true)) {
+    if (has_ended(state) && !std::exchange(session_.ended, true)) {
       reporter_.flush();
       pool_.hurry();
       history_.grew().notify();
     }
-    if (!ended) presence_.note_room_alive();
+    if (is_alive) presence_.note_room_alive();
     marks_.polled.notify();
   }
 
@@ -134,7 +141,14 @@ class Uplink::Parts {
     co_return false;
   }
 
-  os::Task<> keep_unsent() { return unsent_.keep(); }
+  os::Task<> keep_unsent() {
+    is_stopping_ = true;
+    while (!session_.ended && has_ended(session_.room.state())) {
+      poll();
+      retention_.trim(marker_.wants());
+    }
+    return unsent_.keep();
+  }
   std::string refusal() const {
     return marker_.put_off().empty() ? "" : marker_.put_off().front().text;
   }
@@ -146,6 +160,18 @@ class Uplink::Parts {
     return std::ranges::count(marker_.put_off(), "denied", &shared_memory::Answer::reason) > 0;
   }
 
+  // Returns whether it has read all that there is.
+  bool read_log() {
+    has_backlog_ = false;
+    if (session_.room.can_steps_wait() && !is_stopping_ && retention_.needs_time_for_log() &&
+        session_.room.has_more_steps())
+      return false;
+    log_.poll();
+    has_backlog_ = session_.room.has_more_steps();
+    if (has_backlog_) backlog_found_.notify();
+    return !has_backlog_;
+  }
+
   os::Task<> keep_polling() {
     os::Time next_trim = session_.now();
     while (true) {
@@ -154,7 +180,7 @@ class Uplink::Parts {
         retention_.trim(marker_.wants());
         next_trim = session_.now() + kTrimInterval;
       }
-      co_await os::sleep(session_.loop(), kPollInterval);
+      co_await backlog_found_.wait_for(has_backlog_ ? kBacklogPollInterval : kPollInterval);
     }
   }
 
@@ -191,6 +217,9 @@ class Uplink::Parts {
   Marker marker_{marks_};
   UnsentKeeper unsent_{marks_, marker_, clients_};
   Presence presence_{session_};
+  bool has_backlog_ = false;
+  bool is_stopping_ = false;
+  os::Signal backlog_found_{session_.loop()};
   os::Scope task_{session_.loop()};
 };
 

@@ -1,4 +1,5 @@
 """Fixtures for black-box tests on real processes. harness.py has what they return."""
+import contextlib
 import shutil
 import signal
 
@@ -6,6 +7,7 @@ import pytest
 
 from harness import Cluster
 from lan import Lan
+from obedient import Server
 
 # Under nohup, every program would inherit that it is ignored.
 signal.signal(signal.SIGHUP, signal.SIG_DFL)
@@ -60,6 +62,13 @@ def shared_cluster(tmp_path_factory):
         yield cluster.start()
     finally:
         cluster.close()
+
+
+@pytest.fixture
+def serve(tmp_path):
+    """serve(...) starts an obedient.Server."""
+    with contextlib.ExitStack() as servers:
+        yield lambda **how: servers.enter_context(contextlib.closing(Server(tmp_path, **how)))
 
 
 @pytest.fixture

@@ -42,7 +42,7 @@ std::unique_ptr<JobScheduler> scheduler_called(std::string_view setting) {
 void wipe_stack(uint32_t lane) {
   const uint64_t top = lane_stack_top(lane);
   std::memset(at(top - kUsualStackBytes), 0, kUsualStackBytes);
-  madvise(at(top - kLaneStackBytes), kLaneStackBytes - kUsualStackBytes, MADV_DONTNEED);
+  discard_pages(at(top - kLaneStackBytes), kLaneStackBytes - kUsualStackBytes);
 }
 
 }  // namespace

@@ -22,6 +22,8 @@ class JobScheduler {
 std::unique_ptr<JobScheduler> make_job_threads(unsigned threads);
 // Whether any of those may be in the game's code now. Safe in a signal handler.
 bool job_threads_are_busy();
+// Whether the caller is one of those.
+bool is_job_thread();
 
 // For the doctor: on the calling thread, and as nearly backwards as can be. It leaves the address
 // of a byte that two jobs wrote, with nothing to order them, in Exchange::race_address.

@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kSignalStackBytes = 256 << 10;
 
 std::atomic<bool> are_busy = false;
+thread_local bool is_helper = false;
 
 // A new thread inherits this, and so takes only the signals of its own faults.
 class OnlyFaultsUnblocked {
@@ -78,6 +79,7 @@ class JobThreads final : public JobScheduler {
 
   void help() {
     pthread_setname_np(pthread_self(), "tickrec-jobs");
+    is_helper = true;
     std::vector<char> signal_stack(kSignalStackBytes);
     stack_t stack{.ss_sp = signal_stack.data(), .ss_size = signal_stack.size()};
     sigaltstack(&stack, nullptr);
@@ -119,5 +121,6 @@ std::unique_ptr<JobScheduler> make_job_threads(unsigned threads) {
 }
 
 bool job_threads_are_busy() { return are_busy; }
+bool is_job_thread() { return is_helper; }
 
 }  // namespace tickrec::game

@@ -39,21 +39,42 @@ elf::File read_library(const std::filesystem::path& path) {
   return about(path, [&] { return elf::File(read_file(path)); });
 }
 
+bool is_loaded(const std::string& path) {
+  void* const handle = path.empty() ? nullptr : dlopen(path.c_str(), RTLD_LAZY | RTLD_NOLOAD);
+  if (handle != nullptr) dlclose(handle);
+  return handle != nullptr;
+}
+
+// A game whose globals have gone with its world, but which a handle of the server's keeps loaded.
+std::string& left_loaded() {
+  static std::string& path = *new std::string;  // A room may close as the process exits.
+  return path;
+}
+
 void* open_library(const std::filesystem::path& path) {
+  if (is_loaded(left_loaded())) {
+    fail(Cause::kRefused,
+         "the last room's game, {}, is still loaded; dlclose each handle of it before its room "
+         "closes",
+         printable(left_loaded()));
+  }
   void* handle = dlopen(std::filesystem::absolute(path).c_str(), RTLD_NOW | RTLD_LOCAL);
   if (handle == nullptr) fail(Cause::kInvalid, "could not load the game: {}", dlerror());
   return handle;
 }
 
 void close_library(void* handle) {
+  link_map* loaded = nullptr;
+  const std::string path = dlinfo(handle, RTLD_DI_LINKMAP, &loaded) == 0 ? loaded->l_name : "";
   dlclose(handle);
+  left_loaded() = is_loaded(path) ? path : "";
   unmap_world();
 }
 
 // What earlier calls left on the stack differs between a live room and a restored one.
 void wipe_stack() {
   std::memset(at(kStackTopAddress - kUsualStackBytes), 0, kUsualStackBytes);
-  madvise(at(kStackAddress), kStackBytes - kUsualStackBytes, MADV_DONTNEED);
+  discard_pages(at(kStackAddress), kStackBytes - kUsualStackBytes);
 }
 
 // A live room has reserved the addresses, with its own advice to the kernel.
@@ -92,6 +113,11 @@ std::string occasion_of(Call call) {
 }  // namespace
 
 void unmap_world() { munmap(at(kWorldAddress), kWorldLimitAddress - kWorldAddress); }
+
+bool discard_pages(void* address, size_t size) {
+  return madvise(address, size, MADV_DONTNEED) == 0 ||
+         (munlock(address, size) == 0 && madvise(address, size, MADV_DONTNEED) == 0);
+}
 
 FixedMapping::FixedMapping(uint64_t address, uint64_t size) : address_(at(address)), size_(size) {
   if (mmap(address_, size, PROT_READ | PROT_WRITE,

@@ -16,6 +16,10 @@ namespace tickrec::game {
 // However far it has grown.
 void unmap_world();
 
+// Gives private pages back, so that they are zeros or their file's again, even in a server that has
+// locked its memory. Safe in a signal handler.
+bool discard_pages(void* address, size_t size);
+
 // Private zeros at an address that nothing else uses. They take no memory until they are written.
 class FixedMapping {
  public:

@@ -2,9 +2,9 @@
 
 #include <atomic>
 #include <optional>
-#include <thread>
 
 #include "sdk/capture/fault_alarm.hpp"
+#include "sdk/capture/threads.hpp"
 
 namespace tickrec::capture {
 
@@ -19,7 +19,7 @@ class StepFaults {
 
   // `ring` runs in a signal handler, until end_step().
   void begin_step(const Ring& ring) {
-    if (thread_ != std::this_thread::get_id()) follow_thread();
+    if (thread_ != thread_number()) follow_thread();
     alarm_->set_counting(true);
     before_ = FaultAlarm::faults();
     ring_ = &ring;
@@ -35,12 +35,12 @@ class StepFaults {
     alarm_.emplace([this] {
       if (const Ring* const ring = ring_) (*ring)();
     });
-    thread_ = std::this_thread::get_id();
+    thread_ = thread_number();
   }
 
   std::atomic<const Ring*> ring_ = nullptr;
   std::atomic<int64_t> before_ = 0;
-  std::thread::id thread_;
+  uint64_t thread_ = 0;
   std::optional<FaultAlarm> alarm_;
 };
 

@@ -8,6 +8,8 @@
 
 #include <climits>
 #include <csignal>
+#include <memory>
+#include <tuple>
 #include <utility>
 
 #include "sdk/capture/mapping.hpp"
@@ -35,16 +37,17 @@ void become_background(int niceness) {
 class SignalStack {
  public:
   SignalStack() {
-    const stack_t stack{.ss_sp = memory_.bytes().data(), .ss_size = memory_.bytes().size()};
+    const stack_t stack{.ss_sp = memory_->bytes().data(), .ss_size = memory_->bytes().size()};
     if (sigaltstack(&stack, nullptr) != 0) fail_errno("set up a stack for signals");
   }
   ~SignalStack() {
     const stack_t none{.ss_flags = SS_DISABLE};
-    sigaltstack(&none, nullptr);
+    // It fails if a handler has called exit(), and is still running on this.
+    if (sigaltstack(&none, nullptr) != 0) std::ignore = memory_.release();
   }
 
  private:
-  Mapping memory_{64 * kPageBytes};
+  std::unique_ptr<Mapping> memory_ = std::make_unique<Mapping>(64 * kPageBytes);
 };
 
 }  // namespace
@@ -85,6 +88,17 @@ void ensure_signal_stack() {
   stack_t current{};
   if (sigaltstack(nullptr, &current) == 0 && (current.ss_flags & SS_DISABLE) == 0) return;
   thread_local const SignalStack stack;
+}
+
+bool is_on_signal_stack() {
+  stack_t current{};
+  return sigaltstack(nullptr, &current) == 0 && (current.ss_flags & SS_ONSTACK) != 0;
+}
+
+uint64_t thread_number() {
+  static std::atomic<uint64_t> last = 0;
+  thread_local const uint64_t own = ++last;
+  return own;
 }
 
 void Bell::ring() {

@@ -48,6 +48,10 @@ std::jthread start_background_thread(const char* name, int niceness,
 // Gives this thread a stack for signal handlers, unless it has one. A handler must never run on the
 // game's stack, where what it left behind could find its way into the world.
 void ensure_signal_stack();
+bool is_on_signal_stack();
+
+// Never 0, and never that of another thread. A new thread may get an ended one's std::thread::id.
+uint64_t thread_number();
 
 // A counter that threads of any process can sleep on. Ringing takes no lock. Zero is a valid start.
 class Bell {

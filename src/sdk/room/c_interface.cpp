@@ -1,6 +1,7 @@
 // tickrec/room.h, on top of LiveRoom. No exception passes through here.
 #include <fmt/ranges.h>
 
+#include "base/process.hpp"
 #include "sdk/capture/bytes_processed.hpp"
 #include "sdk/room/live_room.hpp"
 
@@ -45,7 +46,10 @@ const char* tickrec_room_error() { return last_error.c_str(); }
 
 tickrec_room* tickrec_room_open(const tickrec_room_options* options) {
   tickrec_room* room = nullptr;
-  succeeds([&] { room = new tickrec_room(*options); });
+  succeeds([&] {
+    fill_standard_descriptors();
+    room = new tickrec_room(*options);
+  });
   return room;
 }
 
@@ -54,7 +58,12 @@ bool tickrec_room_finish(tickrec_room* room, uint32_t wait_ms) {
 }
 
 void tickrec_room_close(tickrec_room* room) {
-  if (room != nullptr && !room->is_inherited()) delete room;
+  if (room == nullptr || room->is_inherited()) return;
+  if (room->is_in_step()) {
+    room->finish({});
+  } else {
+    delete room;
+  }
 }
 
 const char* tickrec_room_session(const tickrec_room* room) { return room->session().c_str(); }

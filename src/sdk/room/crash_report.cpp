@@ -8,7 +8,9 @@
 #include <cstdlib>
 #include <mutex>
 
+#include "game/loader/job_scheduler.hpp"
 #include "game/loader/marked_code.hpp"
+#include "sdk/room/last_fault.hpp"
 
 namespace tickrec::room {
 namespace {
@@ -23,11 +25,15 @@ constexpr int kHashPatienceMs = 200;
 std::atomic<shared_memory::Shared*> report_to;
 std::atomic<int> own_lifeline = -1;
 std::array<struct sigaction, NSIG> earlier_actions;
+LastFault last_fault;
+// Then faults may be routine, and none may hold up the server.
+std::atomic<bool> has_recovered = false;
 
-// Null in a child that the room forked.
+// Null in a child that the room forked, and once the session has ended.
 shared_memory::Shared* own_link() {
   shared_memory::Shared* const shared = report_to;
-  return shared != nullptr && shared->room_pid == getpid() ? shared : nullptr;
+  const bool is_own = shared != nullptr && shared->room_pid == getpid();
+  return is_own && shared->ended == shared_memory::RoomState::Phase::kRunning ? shared : nullptr;
 }
 
 // One line a frame, such as "ashfall.so+0x1a2b [0x2a5e40001a2b]". It allocates nothing.
@@ -96,13 +102,18 @@ void repeat_fault_in_original_code(void* context) {
 
 void on_signal(int signal, siginfo_t* info, void* context) {
   const int saved = errno;
-  if (shared_memory::Shared* const shared = own_link()) {
-    if (signal != shared_memory::kBacktraceSignal) shared->signal = signal;
+  const bool is_fatal = signal != shared_memory::kBacktraceSignal;
+  shared_memory::Shared* const shared = own_link();
+  if (shared != nullptr && is_fatal) {
+    last_fault.note();
+    shared->signal = signal;
     note_backtrace(*shared, context);
-    await_last_hash(*shared);
+    if (!has_recovered) await_last_hash(*shared);
+  } else if (shared != nullptr && shared->signal == 0 && is_stepping(*shared)) {
+    note_backtrace(*shared, context);
   }
   errno = saved;
-  if (signal == shared_memory::kBacktraceSignal) return;
+  if (!is_fatal) return;
 
   // A fault happens again on return, with its own details. Anything else must be sent again.
   sigaction(signal, &earlier_actions[signal], nullptr);
@@ -121,10 +132,27 @@ Handler handler_of(int signal) {
   return current.sa_sigaction;
 }
 
+void take_signal(int signal, Handler handler) {
+  struct sigaction action{};
+  action.sa_sigaction = handler;
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_RESTART;
+  sigaction(signal, &action, &earlier_actions[signal]);
+}
+
+void forget_recovered_fault(shared_memory::Shared& shared) {
+  int signal = shared.signal;
+  if (signal == 0 || !last_fault.is_over(signal, earlier_actions[signal])) return;
+  if (!shared.signal.compare_exchange_strong(signal, 0)) return;
+  shared.backtrace.size = 0;
+  has_recovered = true;
+  take_signal(signal, on_signal);
+}
+
 void on_stop(int signal, siginfo_t* /*info*/, void* context) {
   // A handler that the server installed later may pass the signal on, and expects to live.
   if (handler_of(signal) != on_stop) return;
   if (shared_memory::Shared* const shared = own_link()) {
+    forget_recovered_fault(*shared);
     if (is_stepping(*shared, kStuckAfter)) {
       shared->signal = signal;
       if (gettid() == shared->tick_thread) note_backtrace(*shared, context);
@@ -137,13 +165,6 @@ void on_stop(int signal, siginfo_t* /*info*/, void* context) {
   raise(signal);
 }
 
-void take_signal(int signal, Handler handler) {
-  struct sigaction action{};
-  action.sa_sigaction = handler;
-  action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_RESTART;
-  sigaction(signal, &action, &earlier_actions[signal]);
-}
-
 void take_unused_signal(int signal, Handler handler) {
   if (handler_of(signal) == nullptr) take_signal(signal, handler);  // SIG_DFL is null.
 }
@@ -154,11 +175,19 @@ void give_back_signal(int signal) {
     sigaction(signal, &earlier_actions[signal], nullptr);
 }
 
+// Not by a handler of the server's that has interrupted it.
+bool is_called_by_step(const shared_memory::Shared& shared) {
+  return is_stepping(shared) && (gettid() == shared.tick_thread || game::is_job_thread()) &&
+         !capture::is_on_signal_stack();
+}
+
 void note_exit() {
   shared_memory::Shared* const shared = own_link();
   if (shared == nullptr) return;
-  const bool by_the_step = gettid() == shared->tick_thread && is_stepping(*shared);
-  if (by_the_step) note_backtrace(*shared);
+  forget_recovered_fault(*shared);
+  const bool by_the_step = is_called_by_step(*shared);
+  if (by_the_step && shared->signal == 0 && shared->leaving != shared_memory::Leaving::kExit)
+    note_backtrace(*shared);
   const bool blames_step = by_the_step || is_stepping(*shared, kStuckAfter);
   shared->leaving = blames_step ? shared_memory::Leaving::kExit : shared_memory::Leaving::kStop;
   await_last_hash(*shared);
@@ -189,6 +218,21 @@ CrashReport::CrashReport(shared_memory::Shared& shared, int lifeline) {
     std::at_quick_exit(note_exit);
     pthread_atfork(nullptr, nullptr, drop_lifeline);
   });
+}
+
+void CrashReport::forget_what_is_over() const {
+  shared_memory::Shared& shared = *report_to;
+  forget_recovered_fault(shared);
+  // One that another thread's crash is writing gets its size last.
+  if (shared.backtrace.size != 0 && shared.signal == 0) shared.backtrace.size = 0;
+}
+
+shared_memory::RoomState::Phase CrashReport::ending() const {
+  using Phase = shared_memory::RoomState::Phase;
+  shared_memory::Shared& shared = *report_to;
+  is_stepping(shared) ? note_exit() : forget_recovered_fault(shared);
+  const bool has_failed = shared.signal != 0 || shared.leaving == shared_memory::Leaving::kExit;
+  return has_failed ? Phase::kCrashed : Phase::kExited;
 }
 
 CrashReport::~CrashReport() {

@@ -15,6 +15,13 @@ class CrashReport {
   CrashReport(const CrashReport&) = delete;
   CrashReport& operator=(const CrashReport&) = delete;
   ~CrashReport();
+
+  // Between steps: a fault from which the server's own handler has recovered is no crash, and a
+  // step that has ended is not hung.
+  void forget_what_is_over() const;
+  // How a session ends that is finished now. That may be in the middle of a step or of a crash, by
+  // a destructor that exit() runs or by a crash reporter.
+  shared_memory::RoomState::Phase ending() const;
 };
 
 }  // namespace tickrec::room

@@ -35,12 +35,13 @@ std::string game_path(const tickrec_room_options& options) {
 }
 
 shared_memory::SessionStart describe_session(const tickrec_room_options& options,
-                                             const game::Game& game) {
+                                             const GameFile& file, const game::Game& game) {
   limits::check_bytes("the config", options.config_size, limits::kConfigBytes);
   const auto since_1970 = std::chrono::system_clock::now().time_since_epoch();
   shared_memory::SessionStart start{
       .session = SessionId(shared_memory::random_bytes(SessionId::kSize)),
-      .game_path = game_path(options),
+      .game_path = file.path(),
+      .game_digest = file.digest(),
       .seed = options.seed,
       .config = Bytes(BytesView(static_cast<const char*>(options.config), options.config_size)),
       .room_name = limited("the room's name", options.room_name),
@@ -107,11 +108,14 @@ Bytes salt_of(const shared_memory::Press& press, uint64_t visit) {
 
 LiveRoom::LiveRoom(const tickrec_room_options& asked)
     : resume_(Resume::from_environment(asked)),
-      game_(game_path(resume_ ? resume_->options() : asked),
+      game_file_(game_path(resume_ ? resume_->options() : asked)),
+      game_(game_file_.path(),
             asked.recording == TICKREC_OFF ? game::Marks::kNone : game::Marks::kIfPossible) {
   const tickrec_room_options& options = resume_ ? resume_->options() : asked;
+  if (options.recording == TICKREC_RECORD) game_file_.require_still_at_path();
   game_.use_job_threads();
-  StepRecording::Options recording{.start = describe_session(options, game_),
+  StepRecording::Options recording{.start = describe_session(options, game_file_, game_),
+                                   .game_fd = game_file_.fd(),
                                    .unpaced = options.unpaced,
                                    .uplink_command = uplink_command(options)};
   if (!game_.why_unmarked()) recording.tracking = capture::Tracking::kMarks;
@@ -193,12 +197,14 @@ void LiveRoom::add(const Action& action) {
 
 void LiveRoom::step() {
   require_own();
+  if (recording_ && !ended_) recording_->catch_up();
   if (ended_) fail(Cause::kRefused, "the room has ended, and cannot step; open a new one");
   const StepRecord* const recorded = replay() != nullptr ? &replay()->next_record() : nullptr;
   if (recorded != nullptr) actions_ = recorded->actions;
   const Step step = step_.load() + 1;
   if (recording_) recording_->before_step(step, actions_);
   step_ = step;
+  is_in_step_ = true;
   game::Outgoing outgoing;
   try {
     if (recorded != nullptr) {
@@ -209,13 +215,15 @@ void LiveRoom::step() {
     outgoing = game_.step(step, actions_);
   } catch (const Error& error) {
     ended_ = true;
+    is_in_step_ = false;
     if (recording_) recording_->on_game_failed(error.what());
     throw;
   }
+  is_in_step_ = false;
+  actions_.clear();  // Whatever `on_hash` adds is for the next step.
   if (recording_) log_new_obstacle();
   if (follow_growth() && recording_) recording_->grow(memory_->pages());
   if (recording_) recording_->after_step(outgoing.digest);
-  actions_.clear();
   take_messages(outgoing);
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/readings.hpp"
 #include "game/loader/game.hpp"
+#include "sdk/room/game_file.hpp"
 #include "sdk/room/resume.hpp"
 #include "sdk/room/step_recording.hpp"
 #include "tickrec/room.h"
@@ -30,6 +31,8 @@ class LiveRoom {
   // A forked child has this object, but neither the world nor the threads. What it shares with the
   // uplink is still its parent's, so it must neither use the room nor destroy it.
   bool is_inherited() const { return getpid() != opened_by_; }
+  // Then it cannot be destroyed either: exit() may be running destructors on the game's stack.
+  bool is_in_step() const { return is_in_step_; }
   // Null if recording is off, or the room is inherited.
   StepRecording* recording() const { return is_inherited() ? nullptr : recording_.get(); }
   // Null unless the session is being kept.
@@ -42,13 +45,14 @@ class LiveRoom {
   game::Outgoing create(const shared_memory::SessionStart& start, Bytes* readings);
   ClockTimes now() const;
   void prepare_buffers();
-  // Returns whether the game has made its world larger.
   void log_new_obstacle();
+  // Returns whether the game has made its world larger.
   bool follow_growth();
   void take_messages(const game::Outgoing& outgoing);
 
   const pid_t opened_by_ = getpid();
   std::unique_ptr<Resume> resume_;
+  GameFile game_file_;
   game::Game game_;
   std::optional<capture::Memory> memory_;
   std::unique_ptr<StepRecording> recording_;
@@ -58,6 +62,7 @@ class LiveRoom {
 
   std::atomic<Step> step_;
   std::atomic<bool> ended_ = false;
+  std::atomic<bool> is_in_step_ = false;
   bool has_logged_obstacle_ = false;
   // Clients that share a count risk only a second mark for a press that is sent again.
   std::array<std::atomic<uint32_t>, 4093> joins_{};

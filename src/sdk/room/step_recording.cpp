@@ -10,6 +10,8 @@ using Phase = shared_memory::RoomState::Phase;
 
 // An unpaced room waits this long for an uplink that does not respond, and then sheds after all.
 constexpr capture::Duration kUnpacedPatience = 5s;
+// And this long for one to take more of its log. An uplink may itself wait 10 s for its recorders.
+constexpr capture::Duration kUnpacedPatienceForLog = 15s;
 
 // A smaller one is copied in less time than it takes to ask for the time.
 constexpr size_t kReadingWorthTiming = 4096;
@@ -35,22 +37,38 @@ StepRecording::StepRecording(Options options, const capture::Memory& memory, Mes
   log({});
   writer_.finish(messages);
   settle(capture_.settle());
+  pass_on_hash_error();
   if (options_.uplink_command.empty()) return;
   link_.leave_set_up_readings(std::exchange(options_.set_up_readings, {}));
   link_.offer_first_checkpoint();
   crash_report_.emplace(shared_, link_.answer_fd());
-  keeper_.emplace(options_.uplink_command, link_.descriptors(), shared_);
+  std::map<int, int> descriptors = link_.descriptors();
+  descriptors[shared_memory::kGameFd] = options_.game_fd;
+  keeper_.emplace(options_.uplink_command, std::move(descriptors), shared_);
+}
+
+void StepRecording::catch_up() {
+  if (!settled_) {
+    const capture::Duration began = capture::thread_cpu_time();
+    settle(capture_.settle(capture_.catch_up()));
+    caught_up_in_ = capture::thread_cpu_time() - began;
+  }
+  pass_on_hash_error();
+}
+
+void StepRecording::pass_on_hash_error() {
+  if (on_hash_error_) std::rethrow_exception(std::exchange(on_hash_error_, nullptr));
 }
 
 void StepRecording::before_step(Step step, BytesView actions) {
   const capture::Duration began = capture::thread_cpu_time();
   follow_tick_thread();
-  if (!settled_) settle(capture_.settle(capture_.catch_up()));
+  if (crash_report_) crash_report_->forget_what_is_over();
   step_ = step;
   log(actions);
   shared_.stepping_since = capture::Clock::now();
   game_began_ = capture::thread_cpu_time();
-  added_ = game_began_ - began;
+  added_ = std::exchange(caught_up_in_, {}) + (game_began_ - began);
   capture_.begin_step(added_);
   if (!mark_allowance_) return;
   if (!capture_.needs_marks()) return mark_allowance_->skip_step();
@@ -70,6 +88,7 @@ void StepRecording::after_step(MessageDigest messages) {
   const capture::Duration by_marks = mark_allowance_ ? mark_allowance_->end_step() : 0s;
   writer_.finish(messages);
   shared_.stepping_since = capture::Clock::time_point();
+  if (crash_report_) crash_report_->forget_what_is_over();
   std::optional<StateHash> hash = capture_.end_step(by_marks);
   if (mark_allowance_ && !capture_.follows_marks()) do_without_marks();
   if (!hash && options_.unpaced) hash = capture_.settle();
@@ -77,7 +96,9 @@ void StepRecording::after_step(MessageDigest messages) {
   shared_.counters.count_step(added_ + capture_.added_during_step() +
                               (capture::thread_cpu_time() - began));
   if (hash) settle(hash);
-  if (options_.unpaced && keeper_) wait_for_checkpoint();
+  if (!options_.unpaced || !keeper_) return;
+  writer_.wait_for_reader(kUnpacedPatienceForLog);
+  wait_for_checkpoint();
 }
 
 bool StepRecording::await_hash(capture::Duration patience) {
@@ -89,12 +110,15 @@ void StepRecording::on_game_failed(std::string_view reason) {
   mark_allowance_.reset();
   settled_ = true;
   shared_.backtrace.set(reason.substr(0, shared_.backtrace.bytes.size()));
+  shared_.leaving = shared_memory::Leaving::kGameError;
   link_.end(Phase::kCrashed);
 }
 
 bool StepRecording::finish(capture::Duration patience) {
-  if (!settled_) settle(capture_.settle());
-  link_.end(Phase::kExited);
+  const bool is_in_step = shared_.stepping_since.load() != capture::Clock::time_point();
+  const Phase ending = crash_report_ ? crash_report_->ending() : Phase::kExited;
+  if (!settled_ && !is_in_step && ending == Phase::kExited) settle(capture_.settle());
+  link_.end(ending);
   return !keeper_ || keeper_->wait_until_done(patience);
 }
 
@@ -103,7 +127,11 @@ void StepRecording::log(BytesView actions) {
   if (options_.uplink_command.empty()) return;
   const Chain before = std::exchange(chain_, next_chain(chain_, step_, actions));
   bool logged = false;
-  if (!should_log || should_log(step_)) logged = writer_.begin(step_, actions, before, chain_);
+  if (!should_log || should_log(step_)) {
+    logged = writer_.begin(step_, actions, before, chain_);
+  } else {
+    writer_.drop(step_);
+  }
   if (!logged) ++shared_.counters.unlogged_steps;
 }
 
@@ -113,12 +141,17 @@ void StepRecording::settle(std::optional<StateHash> hash) {
   writer_.settle(hash);
   if (!hash) ++shared_.counters.unhashed_steps;
   if (keeper_) link_.on_settled(step_);
-  if (options_.on_hash) options_.on_hash(step_, hash);
+  if (keeper_ && writer_.take_news()) link_.wake_uplink();
+  try {
+    if (options_.on_hash) options_.on_hash(step_, hash);
+  } catch (const std::exception&) {
+    on_hash_error_ = std::current_exception();
+  }
 }
 
 // A server may open its room on one thread and step it on another.
 void StepRecording::follow_tick_thread() {
-  if (std::exchange(tick_thread_, std::this_thread::get_id()) == std::this_thread::get_id()) return;
+  if (std::exchange(tick_thread_, capture::thread_number()) == capture::thread_number()) return;
   capture::ensure_signal_stack();
   shared_.tick_thread = gettid();
   if (!capture_.follows_marks()) return do_without_marks();

@@ -15,6 +15,7 @@ class StepRecording {
  public:
   struct Options {
     shared_memory::SessionStart start;
+    int game_fd = -1;
     Bytes set_up_readings;
     bool unpaced = false;
     capture::Tracking tracking = capture::Tracking::kAutomatic;
@@ -25,6 +26,9 @@ class StepRecording {
   // Records the world as it is now as the session's first step, which sent `messages`.
   StepRecording(Options options, const capture::Memory& memory, MessageDigest messages);
 
+  // Before each step: finishes the last one's hash. Throws whatever `on_hash` has thrown since the
+  // last call, which is the one moment at which that leaves no step half done.
+  void catch_up();
   void before_step(Step step, BytesView actions);
   // These four come between the others.
   void log_readings(BytesView readings);
@@ -38,7 +42,7 @@ class StepRecording {
   bool await_hash(capture::Duration patience);
   // The game gave up in mid-step, which ends the session as a crash does.
   void on_game_failed(std::string_view reason);
-  // Returns whether the uplink saved everything within `patience`.
+  // Even in the middle of a step. Returns whether the uplink saved everything within `patience`.
   bool finish(capture::Duration patience);
 
   // ---- Any thread ----
@@ -57,6 +61,7 @@ class StepRecording {
   void follow_tick_thread();
   void do_without_marks();
   void wait_for_checkpoint();
+  void pass_on_hash_error();
 
   Options options_;
   shared_memory::RoomEnd link_;
@@ -71,9 +76,11 @@ class StepRecording {
   Step step_;
   Chain chain_;
   bool settled_ = false;  // Whether step_ has had its hash logged, or been given up on.
+  std::exception_ptr on_hash_error_;
+  capture::Duration caught_up_in_{};
   capture::Duration added_{};
   capture::Duration game_began_{};  // On the tick thread's own clock.
-  std::thread::id tick_thread_;
+  uint64_t tick_thread_ = 0;
 };
 
 }  // namespace tickrec::room

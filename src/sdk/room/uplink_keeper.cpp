@@ -99,10 +99,7 @@ void UplinkKeeper::keep() {
       pid_ = 0;
       const ProcessEnd end = uplink_->wait();
       uplink_.reset();
-      // The code is negative if the studio's server reaps its children itself.
-      const bool gave_no_error = end.signal == 0 && end.code <= 0;
-      if (gave_no_error && shared_.ended != shared_memory::RoomState::Phase::kRunning)
-        return done_.ring();
+      if (shared_.all_saved) return done_.ring();
       log::warning("starting the room's uplink again", "why", "it " + end.describe());
     }
 

@@ -14,6 +14,7 @@ namespace tickrec::shared_memory {
 struct SessionStart {
   SessionId session;
   std::string game_path;
+  uint64_t game_digest = 0;  // XXH3 of the library, as the room was about to load it.
   uint64_t seed = 0;
   Bytes config;
   std::string room_name;

@@ -1,5 +1,6 @@
 #include "sdk/shared_memory/room_end.hpp"
 
+#include <sys/mman.h>
 #include <sys/socket.h>
 
 namespace tickrec::shared_memory {
@@ -15,6 +16,8 @@ RoomEnd::RoomEnd(const SessionStart& start, std::span<const char> world, bool un
   room_socket_ = Fd(sockets[0]);
   uplink_socket_ = Fd(sockets[1]);
 
+  // A core dump would have the kernel find memory for every page of it.
+  madvise(mapping_.bytes().data(), mapping_.bytes().size(), MADV_DONTDUMP);
   shared().version = Shared::kVersion;
   shared().start.set(encode(start));
   shared().session = start.session;
@@ -23,7 +26,10 @@ RoomEnd::RoomEnd(const SessionStart& start, std::span<const char> world, bool un
 }
 
 std::map<int, int> RoomEnd::descriptors() const {
-  return {{kSharedFd, file_.fd()}, {kSpoolFd, spool_.fd()}, {kDoorbellFd, uplink_socket_.get()}};
+  return {{kSharedFd, file_.fd()},
+          {kSpoolFd, spool_.fd()},
+          {kDoorbellFd, uplink_socket_.get()},
+          {kSettingsFd, settings_.fd()}};
 }
 
 void RoomEnd::leave_set_up_readings(BytesView readings) const {
@@ -37,7 +43,7 @@ void RoomEnd::press(const Press& press) {
   }
   switch (shared().presses.add(press, pressers_)) {
     case PressTable::Added::kNew:
-      return ring_doorbell(room_socket_.get());
+      return wake_uplink();
     case PressTable::Added::kAnswered:
       return ring_doorbell(uplink_socket_.get());
     case PressTable::Added::kPending:
@@ -62,13 +68,13 @@ std::optional<std::pair<Press, Answer>> RoomEnd::take_answer() {
 }
 
 void RoomEnd::on_settled(Step step) const {
-  if (step <= newest_pressed_.load()) ring_doorbell(room_socket_.get());
+  if (step <= newest_pressed_.load()) wake_uplink();
 }
 
 void RoomEnd::end(RoomState::Phase phase) const {
   auto running = RoomState::Phase::kRunning;
   shared().ended.compare_exchange_strong(running, phase);
-  ring_doorbell(room_socket_.get());
+  wake_uplink();
 }
 
 std::optional<Ticket> RoomEnd::ticket(uint32_t client) const {

@@ -14,7 +14,7 @@ class RoomEnd {
   RoomEnd(const SessionStart& start, std::span<const char> world, bool unpaced);
 
   Shared& shared() const { return *reinterpret_cast<Shared*>(mapping_.bytes().data()); }
-  // For each of Inherited, the descriptor here that an uplink gets a copy of.
+  // For each of Inherited but the game, the descriptor here that an uplink gets a copy of.
   std::map<int, int> descriptors() const;
   // Before an uplink starts. They are within the limit.
   void leave_set_up_readings(BytesView readings) const;
@@ -29,6 +29,7 @@ class RoomEnd {
   int answer_fd() const { return room_socket_.get(); }
   // Wakes the uplink if a press is waiting for this step's record.
   void on_settled(Step step) const;
+  void wake_uplink() const { ring_doorbell(room_socket_.get()); }
   void end(RoomState::Phase phase) const;
 
   // ---- The tick thread ----
@@ -40,6 +41,7 @@ class RoomEnd {
   capture::MemoryFile file_;
   capture::Mapping mapping_{file_, capture::Mapping::Access::kReadWrite};
   capture::MemoryFile spool_{"tickrec-spool", 0};
+  capture::MemoryFile settings_{"tickrec-settings", 0};
   capture::PageSender filler_;
   Fd room_socket_;
   Fd uplink_socket_;

@@ -20,7 +20,7 @@ class RoomFeed {
   virtual const SessionStart& start() const = 0;
   // What the game read as it made its world. It is gone once a base is confirmed.
   virtual BytesView set_up_readings() const { return {}; }
-  // Once this says exited or crashed, read_steps() and read_presses() have all there will be.
+  // Once this says exited or crashed, no more steps or presses will come.
   virtual RoomState state() = 0;
   virtual RoomStats stats() const = 0;
   // As of the newest checkpoint. A world may have grown since start().
@@ -31,8 +31,14 @@ class RoomFeed {
   // ---- The log ----
 
   // The records not read before, in order, each once it is final. A missing number is a gap. After
-  // a crash, the last may be a step that never finished.
+  // a crash, the last may be a step that never finished. It may leave some for the next call.
   virtual std::vector<StepRecord> read_steps() = 0;
+  // Whether that would give more now.
+  virtual bool has_more_steps() const { return false; }
+  // Whether the room will lose nothing if those are left unread for now.
+  virtual bool can_steps_wait() const { return false; }
+  // The newest step whose record the room dropped, once all that came before has been read.
+  virtual std::optional<Step> last_dropped_step() const { return std::nullopt; }
   // The step that is running now, for the mark of a hang. It will be read again if it ends.
   virtual std::optional<StepRecord> unfinished_step() = 0;
   // The records up to `step` are safe elsewhere, and their space can be used again.

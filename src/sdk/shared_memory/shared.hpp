@@ -16,6 +16,8 @@ enum Inherited : int {
   kSharedFd = 3,  // A memory file that holds a Shared.
   kSpoolFd,
   kDoorbellFd,  // A socket. A byte either way means "look", and its end means the room is gone.
+  kGameFd,      // The library that the room loaded. Its path may lead to another by now.
+  kSettingsFd,  // A memory file, in which the first uplink leaves its settings for later ones.
 };
 
 // What a room's process said before it ended without closing the room.
@@ -23,13 +25,14 @@ enum class Leaving : uint8_t {
   kNothing,
   kExit,  // It called exit(), which is a failure within a step.
   kStop,  // It was asked to stop, and any step that it was in is not to blame.
+  kGameError,
 };
 
 // All that a room and its uplink share. It starts as a file of zeroes and is never constructed.
 // Whatever either side needs after a crash of the other is here.
 struct Shared {
   // Change it with any change to this layout, or to messages.hpp.
-  static constexpr uint64_t kVersion = 0x3330'6b6e'696c'7274;  // "trlink03"
+  static constexpr uint64_t kVersion = 0x3430'6b6e'696c'7274;  // "trlink04"
 
   uint64_t version;
 
@@ -48,6 +51,7 @@ struct Shared {
   // ---- Written by the uplink ----
   SessionId session;  // The room draws one, which its first uplink may replace before its hello.
   std::atomic<bool> hello;
+  std::atomic<bool> all_saved;  // Its exit code cannot say so to a server that reaps its children.
   std::atomic<Step> newest_checkpoint;
   capture::Bell checkpoint_made;
   Blob<200> intake_address;

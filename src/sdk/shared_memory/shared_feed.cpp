@@ -17,14 +17,23 @@ using Phase = RoomState::Phase;
 constexpr int kUplinkNiceness = kNicenessBesideSteps + 3;
 constexpr capture::Duration kHangAfter = 10s;
 constexpr capture::Duration kBacktracePatience = 200ms;
+// A backlog is read in parts, between which the uplink sends, frees and answers.
+constexpr size_t kMostStepsAtOnce = 2048;
+constexpr uint64_t kMostBytesAtOnce = 4 * limits::kMiB;
+// Room for the steps that come until the uplink looks again.
+constexpr uint64_t kSpareRingBytes = 3 * limits::kStepReadingBytes;
 
-capture::MemoryFile checked_link_file(Fd fd) {
+void check_version(int link_fd) {
   uint64_t version = 0;
-  if (pread(fd.get(), &version, sizeof version, 0) != sizeof version ||
+  if (pread(link_fd, &version, sizeof version, 0) != sizeof version ||
       version != Shared::kVersion) {
     fail(Cause::kInvalid,
          "an uplink is started by its room, through an SDK of the same version as this tickrec");
   }
+}
+
+capture::MemoryFile checked_link_file(Fd fd) {
+  check_version(fd.get());
   return capture::MemoryFile(std::move(fd));
 }
 
@@ -48,6 +57,7 @@ class Feed final : public SharedFeed {
   }
 
   void hello() override { shared_.hello = true; }
+  void say_all_is_saved() override { shared_.all_saved = true; }
   int spool_fd() const override { return spool_.get(); }
   int doorbell_fd() const override { return doorbell_.get(); }
   void clear_doorbell() override { shared_memory::clear_doorbell(doorbell_.get()); }
@@ -76,8 +86,12 @@ class Feed final : public SharedFeed {
   std::vector<StepRecord> read_steps() override {
     const bool ended = ending() != Phase::kRunning;
     std::vector<StepRecord> records;
-    while (std::optional<StepReader::Peeked> next = steps_.peek()) {
-      StepRecord& record = next->record;
+    uint64_t bytes = 0;
+    while (records.size() < kMostStepsAtOnce && bytes < kMostBytesAtOnce &&
+           (ended ? steps_.has_next() : steps_.has_finished_next())) {
+      std::optional<StepReader::Peeked> next = steps_.peek();
+      StepRecord& record = next.value().record;
+      bytes += record.actions.size() + record.readings.size();
       // A scanning thread posts its hash before the tick thread logs it.
       if (!next->settled && record.messages)
         record.hash = shared_.capture_feed.hash_of(record.step);
@@ -90,6 +104,17 @@ class Feed final : public SharedFeed {
     }
     return records;
   }
+
+  bool has_more_steps() const override {
+    return steps_.has_settled_next() || (steps_.has_next() && ending() != Phase::kRunning);
+  }
+  // An unpaced room waits, and a paced one has room for a burst of readings.
+  bool can_steps_wait() const override {
+    const uint64_t waiting = shared_.steps.waiting_bytes();
+    return shared_.unpaced || (shared_.steps.waiting_reading_bytes() > waiting / 2 &&
+                               waiting < StepRing::kBytes - kSpareRingBytes);
+  }
+  std::optional<Step> last_dropped_step() const override { return steps_.passed_drop(); }
 
   std::optional<StepRecord> unfinished_step() override {
     StepReader ahead = steps_;
@@ -162,7 +187,7 @@ class Feed final : public SharedFeed {
   }
 
   RoomState::Death death() const {
-    if (shared_.ended == Phase::kCrashed) return RoomState::Death::kGameError;
+    if (shared_.leaving == Leaving::kGameError) return RoomState::Death::kGameError;
     const bool exited = shared_.leaving == Leaving::kExit && shared_.signal == 0;
     return exited ? RoomState::Death::kExitCall : RoomState::Death::kSignal;
   }
@@ -196,6 +221,8 @@ class Feed final : public SharedFeed {
 std::unique_ptr<SharedFeed> SharedFeed::open(os::Loop& loop, Descriptors descriptors) {
   return std::make_unique<Feed>(loop, std::move(descriptors));
 }
+
+void SharedFeed::require_room() { check_version(kSharedFd); }
 
 std::unique_ptr<SharedFeed> SharedFeed::inherit(os::Loop& loop) {
   give_way_to_steps(kUplinkNiceness);

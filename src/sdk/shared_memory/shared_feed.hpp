@@ -12,8 +12,10 @@ namespace tickrec::shared_memory {
 //   tickrec uplink [--config FILE] [--folder FOLDER]
 class SharedFeed : public RoomFeed {
  public:
+  // Throws kInvalid if no room of this version started the process.
+  static void require_room();
   // Takes the descriptors that the room passed on. A session's first uplink also copies the first
-  // checkpoint here. Throws kInvalid if no room of this version started the process.
+  // checkpoint here. Throws as require_room() does.
   static std::unique_ptr<SharedFeed> inherit(os::Loop& loop);
   // The same, for descriptors that came some other way.
   struct Descriptors {
@@ -28,13 +30,14 @@ class SharedFeed : public RoomFeed {
   // Lets the room start stepping. Call it once the settings and the build have been read, without
   // waiting for the network. If the uplink exits before this, opening the room fails.
   virtual void hello() = 0;
+  // Before exiting. Until an uplink has said this, the room starts another whenever one ends.
+  virtual void say_all_is_saved() = 0;
 
-  // An empty memory file that the room keeps open and passes to each of its uplinks. An uplink that
-  // exits while its room runs, with any status, is started again.
+  // An empty memory file that the room keeps open and passes to each of its uplinks.
   virtual int spool_fd() const = 0;
 
-  // Becomes readable on a press, on a record that a press is waiting for, and at the room's
-  // end. Call clear_doorbell() before looking. Once the room is gone, it stays readable.
+  // Becomes readable on a press, on a record that a press is waiting for, on much log, and at the
+  // room's end. Call clear_doorbell() before looking. Once the room is gone, it stays readable.
   virtual int doorbell_fd() const = 0;
   virtual void clear_doorbell() = 0;
 };

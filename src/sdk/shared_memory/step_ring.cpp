@@ -13,6 +13,11 @@ namespace {
 // Confirmed space goes back to the kernel this much at a time.
 constexpr uint64_t kSegmentBytes = 256 * limits::kKiB;
 constexpr uint64_t kPreparedBytes = limits::kStepBytes + 2 * kSegmentBytes;
+// An uplink stores this much in a few milliseconds, and an ordinary room takes a minute to write
+// it.
+constexpr uint64_t kNewsBytes = 2 * limits::kMiB;
+// Several times what a reader leaves unconfirmed until it has a whole run.
+constexpr uint64_t kFarBehindBytes = 8 * limits::kMiB;
 
 enum class Progress : uint32_t { kBegun, kFinished, kHashed, kUnhashed };
 
@@ -27,6 +32,7 @@ struct alignas(64) Entry {
   std::atomic<Progress> progress;
   std::atomic<uint32_t> reading_bytes;
   std::atomic<bool> lacks_readings;
+  uint64_t readings_before;  // StepRing::written_readings, as it began.
 };
 
 uint64_t entry_bytes(uint64_t data_bytes) {
@@ -71,12 +77,19 @@ bool StepWriter::begin(Step step, BytesView actions, Chain before, Chain after) 
   capture::bytes_processed += 2 * actions.size();  // Hashed into `chain`, and copied here.
   const uint64_t at = ring_.written;
   const uint64_t end = at + entry_bytes(actions.size());
-  if (end > ring_.freed + StepRing::kBytes) return false;
+  // In this order, a confirmation in between can only make it seem less full.
+  const uint64_t readings = ring_.waiting_reading_bytes();
+  if (end > ring_.confirmed + readings + StepRing::kActionBytes ||
+      end > ring_.freed + StepRing::kBytes) {
+    drop(step);
+    return false;
+  }
 
   new (&entry_at(ring_, at)) Entry{.step = step,
                                    .chain_before = before,
                                    .chain = after,
-                                   .action_bytes = static_cast<uint32_t>(actions.size())};
+                                   .action_bytes = static_cast<uint32_t>(actions.size()),
+                                   .readings_before = ring_.written_readings};
   for (const std::span<char> part : data_at(ring_, at, 0, actions.size())) {
     actions.remove_prefix(actions.copy(part.data(), part.size()));
   }
@@ -96,6 +109,7 @@ bool StepWriter::add_readings(BytesView readings) {
   const uint64_t end = *open_at_ + entry_bytes(entry.action_bytes + total);
   if (total > limits::kStepReadingBytes || end > ring_.freed + StepRing::kBytes) {
     entry.lacks_readings = true;
+    drop(entry.step);
     return false;
   }
   for (const std::span<char> part : data_at(ring_, *open_at_, offset, readings.size())) {
@@ -130,6 +144,12 @@ std::optional<Bytes> StepWriter::recall_readings(size_t distance, size_t size) c
 void StepWriter::finish(MessageDigest messages) {
   if (!open_at_) return;
   Entry& entry = entry_at(ring_, *open_at_);
+  // Until now, the mark of a hang could use them.
+  if (entry.lacks_readings) {
+    entry.reading_bytes = 0;
+    ring_.written = *open_at_ + bytes_of(entry);
+  }
+  ring_.written_readings = entry.readings_before + entry.reading_bytes;
   entry.messages = messages;
   entry.progress = Progress::kFinished;
 }
@@ -141,11 +161,26 @@ void StepWriter::settle(std::optional<StateHash> hash) {
   entry.progress = hash ? Progress::kHashed : Progress::kUnhashed;
 }
 
+bool StepWriter::take_news() {
+  if (ring_.written < told_at_ + kNewsBytes) return false;
+  told_at_ = ring_.written;
+  return true;
+}
+
+void StepWriter::wait_for_reader(capture::Duration patience) {
+  for (;;) {
+    const uint64_t confirmed = ring_.confirmed;
+    if (ring_.written - confirmed < kFarBehindBytes || reader_stuck_at_ == confirmed) return;
+    if (!ring_.confirming.wait_until([&] { return ring_.confirmed != confirmed; }, patience))
+      reader_stuck_at_ = confirmed;
+  }
+}
+
 StepReader::StepReader(StepRing& ring) : ring_(ring), next_at_(ring.confirmed) {}
 
 std::optional<StepReader::Peeked> StepReader::peek() const {
   // A room that died as it added readings has left `written` short of its last record's end.
-  if (next_at_ >= ring_.written) return std::nullopt;
+  if (!has_next()) return std::nullopt;
   const Entry& entry = entry_at(ring_, next_at_);
   const Progress progress = entry.progress;
   limits::check_bytes("a record in the room's shared memory", entry.action_bytes,
@@ -167,13 +202,32 @@ std::optional<StepReader::Peeked> StepReader::peek() const {
 
 void StepReader::advance() { next_at_ += bytes_of(entry_at(ring_, next_at_)); }
 
+bool StepReader::has_finished_next() const {
+  return has_next() && entry_at(ring_, next_at_).progress != Progress::kBegun;
+}
+
+bool StepReader::has_settled_next() const {
+  return has_next() && entry_at(ring_, next_at_).progress >= Progress::kHashed;
+}
+
+std::optional<Step> StepReader::passed_drop() const {
+  const Step after = ring_.after_dropped;  // First: every record before it is in the ring by now.
+  if (after == Step() || (has_next() && entry_at(ring_, next_at_).step < after))
+    return std::nullopt;
+  return after - 1;
+}
+
 void StepReader::confirm(Step step) {
   uint64_t to = ring_.confirmed;
+  uint64_t readings = ring_.confirmed_readings;
   while (to != next_at_ && entry_at(ring_, to).step <= step) {
-    to += bytes_of(entry_at(ring_, to));
+    const Entry& entry = entry_at(ring_, to);
+    readings = entry.readings_before + entry.reading_bytes;
+    to += bytes_of(entry);
   }
   // In this order, a crash in between can neither lose a record nor wipe a new one.
-  ring_.confirmed = to;
+  if (ring_.confirmed.exchange(to) != to) ring_.confirming.ring();
+  ring_.confirmed_readings = readings;
   for (uint64_t at = ring_.freed; at + kSegmentBytes <= to; at += kSegmentBytes) {
     madvise(&ring_.bytes[at % StepRing::kBytes], kSegmentBytes, MADV_REMOVE);
     ring_.freed = at + kSegmentBytes;

@@ -11,16 +11,32 @@
 namespace tickrec::shared_memory {
 
 // The log on its way from the tick thread to the uplink, in shared memory. There is one writer and
-// one reader, neither ever waits, and a record stays until the reader confirms it. Only the part in
-// use takes memory. All zeroes is empty.
+// one reader, and a record stays until the reader confirms it. Only the part in use takes memory.
+// All zeroes is empty.
 struct StepRing {
-  static constexpr uint64_t kBytes = 64 * limits::kMiB;  // About half an hour of 64 players.
+  // A game reads a level from its files faster than any uplink can store it.
+  static constexpr uint64_t kBytes = 1024 * limits::kMiB;
+  // For all but readings. About half an hour of 64 players.
+  static constexpr uint64_t kActionBytes = 64 * limits::kMiB;
 
   // Each counts bytes since the start.
   alignas(64) std::atomic<uint64_t> written;
+  std::atomic<uint64_t> written_readings;  // In records whose steps have ended.
+  std::atomic<Step> after_dropped;         // The step after the newest whose record was dropped.
   alignas(64) std::atomic<uint64_t> confirmed;
+  std::atomic<uint64_t> confirmed_readings;
   std::atomic<uint64_t> freed;
+  capture::Bell confirming;
   alignas(4096) std::array<char, kBytes> bytes;
+
+  uint64_t waiting_bytes() const { return unconfirmed(written, confirmed); }
+  uint64_t waiting_reading_bytes() const {
+    return unconfirmed(written_readings, confirmed_readings);
+  }
+
+ private:
+  // A room that died in a step may have left its counts short.
+  static uint64_t unconfirmed(uint64_t all, uint64_t done) { return all - std::min(all, done); }
 };
 
 // A record is written in three parts, as each becomes known. A thread of its own keeps the space
@@ -31,6 +47,8 @@ class StepWriter {
 
   // Before the step runs. Returns false, and drops the record, if the ring is full.
   bool begin(Step step, BytesView actions, Chain before, Chain after);
+  // In its place.
+  void drop(Step step) { ring_.after_dropped = step + 1; }
   // As the step runs. Returns false, once, if they do not fit: the record then counts as dropped.
   bool add_readings(BytesView readings);
   void take_back_readings(size_t bytes);  // Of the last that were added.
@@ -40,9 +58,17 @@ class StepWriter {
   void finish(MessageDigest messages);
   void settle(std::optional<StateHash> hash);
 
+  // Whether so much has been written, since this last said so, that the reader should be woken.
+  bool take_news();
+  // Between steps: waits while the reader is far behind, and keeps confirming records. One that
+  // confirms none for `patience` is not waited for until it does again.
+  void wait_for_reader(capture::Duration patience);
+
  private:
   StepRing& ring_;
   std::optional<uint64_t> open_at_;
+  uint64_t told_at_ = 0;
+  std::optional<uint64_t> reader_stuck_at_;
   capture::Errand preparing_;
 };
 
@@ -59,6 +85,13 @@ class StepReader {
   };
   std::optional<Peeked> peek() const;
   void advance();
+  // These copy nothing: whether there is a next record, whether its step has ended too, and
+  // whether it is final.
+  bool has_next() const { return next_at_ < ring_.written; }
+  bool has_finished_next() const;
+  bool has_settled_next() const;
+  // The newest step that was dropped, once every record before it has been advanced over.
+  std::optional<Step> passed_drop() const;
 
   // Frees the records up to `step`, of those that were advanced over.
   void confirm(Step step);

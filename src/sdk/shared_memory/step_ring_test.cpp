@@ -78,7 +78,7 @@ TEST_F(StepRingTest, WritingCausesNoPageFaults) {
 
 TEST_F(StepRingTest, ManyLapsArriveIntactAndLeaveLittleMemoryInUse) {
   constexpr uint64_t kSteps = 6000;
-  const auto expected = [](uint64_t step) { return record_of(step, step * 7919 % 70'000); };
+  const auto expected = [](uint64_t step) { return record_of(step, step * 7919 % 750'000); };
   std::jthread room([&] {
     for (uint64_t step = 0; step < kSteps; ++step) {
       while (!write(expected(step))) std::this_thread::yield();

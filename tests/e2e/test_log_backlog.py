@@ -1,0 +1,75 @@
+"""A room's log comes faster than its uplink stores it. Nothing is lost, or only what must be."""
+import os
+import signal
+
+from harness import wait_until
+
+MIB = 1 << 20
+
+
+def level(folder, mib):
+    path = folder / f"level{mib}"
+    path.write_bytes(os.urandom(4096) * (256 * mib))
+    return path
+
+
+def test_a_level_that_is_read_faster_than_it_is_stored_makes_no_gap(serve, tmp_path):
+    server = serve()
+    server.do("play", 10)
+    server.signal_uplink(signal.SIGSTOP)
+    for _ in range(5):
+        server.step(f"read {level(tmp_path, 40)}")
+    server.do("play", 10)
+    assert server.describe()["unlogged"] == 0
+    server.signal_uplink(signal.SIGCONT)
+    server.save()
+    server.finish()
+    server.expect_identical("--from", 0)
+
+
+def test_steps_that_read_past_the_limit_cost_only_themselves(serve, tmp_path):
+    server = serve()
+    server.do("play", 10)
+    server.save()
+    server.signal_uplink(signal.SIGSTOP)
+    too_large = level(tmp_path, 49)
+    for _ in range(24):  # More than can wait, if they kept their space.
+        server.step(f"read {too_large}")
+    server.do("play", 100, 10, 1000)
+    assert server.describe()["unlogged"] == 24
+    server.signal_uplink(signal.SIGCONT)
+    server.finish()
+
+
+def test_a_press_at_a_dropped_step_is_answered_though_the_room_is_paused(serve, tmp_path):
+    server = serve()
+    server.do("play", 10)
+    server.step(f"read {level(tmp_path, 49)}")
+    server.press()
+    assert server.answer() == ["refused", "gap"]
+
+
+def test_so_is_one_at_a_step_that_found_no_space_and_the_room_then_records_again(serve):
+    server = serve()
+    server.signal_uplink(signal.SIGSTOP)
+    server.do("play", 80, 15, 65000)
+    dropped = server.describe()["unlogged"]
+    assert dropped > 0
+    server.signal_uplink(signal.SIGCONT)
+    server.press()
+    assert server.answer() == ["refused", "gap"]
+    server.do("play", 10, 15, 65000)
+    assert server.describe()["unlogged"] == dropped
+
+
+def test_an_unpaced_room_waits_for_its_uplink(serve):
+    server = serve(unpaced=1, rate=1000)  # No checkpoint falls due, for which it would wait.
+    server.signal_uplink(signal.SIGSTOP)
+    server.tell("play", 120, 15, 65000)
+    status = f"/proc/{server.process.pid}/wchan"
+    wait_until(lambda: "futex" in open(status).read() or server.is_ready(), "it waits, or is done")
+    signal.pidfd_send_signal(server.uplinks[-1], signal.SIGCONT)
+    assert server.hear() == "ok"
+    assert server.describe()["unlogged"] == 0
+    server.finish()
+    server.expect_identical("--from", 0, "--to", 120)

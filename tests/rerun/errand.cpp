@@ -1,0 +1,89 @@
+// A game that does what each admin action says. Its config may name a FIFO to wait at as it loads.
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <string>
+#include <tickrec/game.hpp>
+#include <tickrec/jobs.hpp>
+#include <vector>
+
+namespace {
+
+[[gnu::noinline]] int overflow(int depth) {  // NOLINT(misc-no-recursion)
+  volatile char frame[512];
+  frame[0] = static_cast<char>(depth);
+  return depth < 0 ? 0 : overflow(depth + 1) + frame[0];
+}
+
+void wait_at(const std::string& fifo) {
+  const tickrec::OutsideWorld outside;
+  if (FILE* const file = std::fopen(fifo.c_str(), "r")) {
+    std::fgetc(file);
+    std::fclose(file);
+  }
+}
+
+struct Errand {
+  Errand(uint64_t /*seed*/, std::string_view config) {
+    if (!config.empty()) wait_at(std::string(config));
+  }
+
+  void read(const std::string& path) {
+    FILE* const file = std::fopen(path.c_str(), "rb");
+    std::vector<char> buffer(1 << 16);
+    while (const size_t size = std::fread(buffer.data(), 1, buffer.size(), file))
+      sum = sum * 31 + buffer[size / 2];
+    std::fclose(file);
+  }
+
+  // On a thread that helps the tick thread.
+  static void exit_in_job() {
+    tickrec::parallel_for(64, [](size_t) {
+      const tickrec::OutsideWorld outside;
+      if (gettid() != getpid()) std::exit(3);
+      pause();
+    });
+  }
+
+  // What an earlier step left far down the stack, as a library that copies padding would see it.
+  [[gnu::noinline]] static uint64_t swap_deep_in_stack(uint64_t value) {
+    char* const frame = static_cast<char*>(__builtin_frame_address(0));
+    volatile auto& word = *reinterpret_cast<uint64_t*>(frame - 300'000);
+    const uint64_t left = word;
+    word = value;
+    return left;
+  }
+
+  void obey(const std::string& order) {
+    const std::string rest = order.substr(order.find(' ') + 1);
+    if (order == "crash") *static_cast<volatile int*>(nowhere) = 1;
+    if (order == "overflow") sum += overflow(0);
+    if (order == "exit") std::exit(3);
+    if (order == "exit-in-job") exit_in_job();
+    if (order == "dig") sum += swap_deep_in_stack(sum | 1);
+    if (order.starts_with("read ")) read(rest);
+    if (order.starts_with("wait ")) wait_at(rest);
+    if (order == "rewrite") {
+      ground.resize(4 << 20);
+      for (uint64_t& cell : ground) ++cell;
+    }
+  }
+
+  void step(uint64_t /*number*/, tickrec::Actions actions) {
+    for (const tickrec_action& action : actions) {
+      ++applied;
+      if (action.kind == TICKREC_ACTION_ADMIN) obey(std::string(tickrec::data_of(action)));
+    }
+    sum += STRIDE;
+  }
+
+  uint64_t applied = 0;
+  uint64_t sum = 0;
+  std::vector<uint64_t> ground;
+  int* nowhere = nullptr;
+};
+
+}  // namespace
+
+TICKREC_GAME(Errand, "errand", 30);

@@ -1,0 +1,176 @@
+// Runs a room as studios' servers do, odd habits included. It takes an order a line, with tabs
+// between the words, and answers each with a line. Its arguments are KEY=VALUE:
+//   game, config, folder, rate, unpaced   the room's options
+//   global       the room is a global, which exit() destroys
+//   loader       a thread opens the room and ends, and then the tick thread starts
+//   echo         on_hash adds an action
+//   throw        on_hash throws at that step
+//   reaper       SIGCHLD is ignored
+//   locked       all memory is locked
+//   term         a handler of SIGTERM calls exit(0)
+//   fault        a handler of SIGSEGV, from before the room, does this: recover or finish
+#include <dlfcn.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/mman.h>
+#include <tickrec/game.h>
+#include <unistd.h>
+
+#include <boost/algorithm/string.hpp>
+#include <csetjmp>
+#include <csignal>
+#include <iostream>
+#include <map>
+#include <random>
+#include <span>
+#include <thread>
+#include <tickrec/room.hpp>
+
+namespace {
+
+using Words = std::vector<std::string>;
+using std::chrono::milliseconds;
+
+std::map<std::string, std::string> settings;
+tickrec::Room* room = nullptr;
+std::unique_ptr<tickrec::Room> global_room;
+uint64_t added = 0;
+sigjmp_buf recovery;
+
+uint64_t number(const std::string& text) { return text.empty() ? 0 : std::stoull(text); }
+bool has(const char* key) { return !settings[key].empty(); }
+
+void add(uint16_t kind, std::string_view data) {
+  room->add(kind, 1, 0, data);
+  ++added;
+}
+
+void on_hash(uint64_t step, std::optional<uint64_t> /*hash*/) {
+  if (has("echo") && room != nullptr) add(TICKREC_ACTION_BACKEND, "echo");
+  if (has("throw") && step == number(settings["throw"])) throw std::runtime_error("no hash log");
+}
+
+void open_room() {
+  room = new tickrec::Room({.game = settings["game"],
+                            .config = settings["config"],
+                            .steps_per_second = static_cast<uint32_t>(number(settings["rate"])),
+                            .folder = settings["folder"],
+                            .unpaced = has("unpaced"),
+                            .on_hash = on_hash});
+  if (has("global")) global_room.reset(room);
+}
+
+// Each has `actions` inputs of `bytes` that do not compress.
+void play(uint64_t steps, uint64_t actions, uint64_t bytes) {
+  static std::mt19937_64 random(std::random_device{}());
+  std::vector<uint64_t> noise(bytes / sizeof(uint64_t) + 1);
+  for (; steps > 0; --steps) {
+    for (uint64_t count = 0; count < actions; ++count) {
+      std::ranges::generate(noise, std::ref(random));
+      add(TICKREC_ACTION_INPUT, {reinterpret_cast<const char*>(noise.data()), bytes});
+    }
+    room->step();
+    room->await_hash(std::chrono::seconds(60));
+  }
+}
+
+std::string next_answer(milliseconds patience) {
+  const auto end = std::chrono::steady_clock::now() + patience;
+  do {
+    if (const auto answer = room->next_answer()) {
+      const char* outcome = answer->outcome == TICKREC_SAVED     ? "saved"
+                            : answer->outcome == TICKREC_REFUSED ? "refused"
+                                                                 : "shortened";
+      return fmt::format("{} {} {}", outcome, answer->reason, answer->mark);
+    }
+    pollfd readable{room->answer_fd(), POLLIN, 0};
+    poll(&readable, 1, 20);
+  } while (std::chrono::steady_clock::now() < end);
+  return "pending";
+}
+
+std::string describe() {
+  const tickrec_room_stats stats = room->stats();
+  return fmt::format(R"({{"session": "{}", "step": {}, "added": {}, "unlogged": {}, )"
+                     R"("unhashed": {}, "uplink": {}, "restarts": {}}})",
+                     room->session(), room->step_number(), added, stats.unlogged_steps,
+                     stats.unhashed_steps, stats.uplink_pid, stats.uplink_restarts);
+}
+
+void fault() {
+  void* const forbidden = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (sigsetjmp(recovery, 1) == 0) *static_cast<volatile char*>(forbidden) = 1;
+}
+
+std::string obey(const Words& words) {
+  const std::string& order = words[0];
+  if (order == "play") play(number(words[1]), number(words[2]), number(words[3]));
+  if (order == "act") add(TICKREC_ACTION_ADMIN, words[1]);
+  if (order == "press") {
+    room->mark({.client = 1,
+                .number = number(words[1]),
+                .step = room->step_number(),
+                .lead_steps = static_cast<uint32_t>(number(words[2]))});
+  }
+  if (order == "answer") return next_answer(milliseconds(number(words[1])));
+  if (order == "describe") return describe();
+  if (order == "finish") return room->finish(milliseconds(number(words[1]))) ? "true" : "false";
+  if (order == "close") delete std::exchange(room, nullptr);
+  if (order == "open") open_room();
+  if (order == "chdir" && chdir(words[1].c_str()) != 0) return "error";
+  if (order == "setuid" && setuid(number(words[1])) != 0) return "error";
+  if (order == "dlopen" && dlopen(settings["game"].c_str(), RTLD_NOW | RTLD_NOLOAD) == nullptr)
+    return "error";
+  if (order == "fault") fault();
+  return "ok";
+}
+
+void say(const std::function<std::string()>& work) {
+  try {
+    std::cout << work() << '\n' << std::flush;
+  } catch (const std::exception& error) {
+    std::cout << "error " << error.what() << '\n' << std::flush;
+  }
+}
+
+void serve() {
+  for (std::string line; std::getline(std::cin, line);) {
+    Words words;
+    boost::split(words, line, boost::is_any_of("\t"));
+    words.resize(4);
+    say([&] { return obey(words); });
+  }
+}
+
+void handle(int signal, void (*handler)(int)) {
+  struct sigaction action{};
+  action.sa_handler = handler;
+  action.sa_flags = SA_ONSTACK;
+  sigaction(signal, &action, nullptr);
+}
+
+// NOLINTBEGIN(bugprone-signal-handler,cert-err52-cpp)
+void take_up_habits() {
+  if (has("reaper")) handle(SIGCHLD, SIG_IGN);
+  if (has("locked") && mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) != 0) _exit(3);
+  if (has("term")) handle(SIGTERM, [](int) { std::exit(0); });
+  if (settings["fault"] == "recover") handle(SIGSEGV, [](int) { siglongjmp(recovery, 1); });
+  if (settings["fault"] == "finish") handle(SIGSEGV, [](int) { _exit(room->finish() ? 4 : 5); });
+}
+// NOLINTEND(bugprone-signal-handler,cert-err52-cpp)
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  for (const std::string argument : std::span(argv, argc).subspan(1))
+    settings[argument.substr(0, argument.find('='))] = argument.substr(argument.find('=') + 1);
+  take_up_habits();
+  const auto open = [] { say([] { return obey({"open"}); }); };
+  if (has("loader")) {
+    std::thread(open).join();
+    std::thread(serve).join();
+  } else {
+    open();
+    serve();
+  }
+}
