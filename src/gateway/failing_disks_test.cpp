@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/small_cluster.hpp"
+#include "protocol/hold_maker.hpp"
 
 namespace tickrec::gateway::testing {
 namespace {
@@ -44,6 +45,29 @@ TEST_F(SickDisk, ThatCanStillBeReadGivesUpALastCopy) {
   for (const char* name : {"a", "b", "c"}) universe.storage(name).read_only = true;
   universe.run_for(1min);
   EXPECT_THAT(holders_of(mark), ::testing::UnorderedElementsAre("d", "e", "f"));
+}
+
+TEST_F(SickDisk, ThatRotsIsMendedWithNoGateway) {
+  const protocol::Keep keep = keep_of_new_mark();
+  for (const char* holder : {"a", "b", "c"}) ASSERT_TRUE(ask(keep, holder));
+  for (const char* gateway : {"east", "west"}) running.erase(gateway);
+  ASSERT_EQ(universe.storage("a").rot(keep.objects(0)), 1);
+  universe.run_for(1min);
+  protocol::Fetch fetch;
+  fetch.add_ids(keep.hold().pieces(0).objects(0));
+  EXPECT_EQ(ask(fetch, "a")->objects(0), keep.objects(0));
+}
+
+TEST_F(SickDisk, UnderEveryRecorderOfAPressMakesItTryOthers) {
+  const protocol::Keep keep = keep_of_new_mark();
+  protocol::HoldOrder order{.hold = keep.hold(), .attached = {keep.objects(0)}};
+  for (const std::string name : {"a", "b", "c", "d", "e", "f"}) {
+    order.candidates.emplace_back().set_address(name + ":1");
+    universe.storage(name).syncs_hang = name <= "c";
+  }
+  order.timeout = 5s;
+  protocol::ObjectSender sender(user.host(), nullptr);
+  EXPECT_TRUE(user.run(protocol::make_hold(sender, order)).held());
 }
 
 TEST_F(SickDisk, OrOneThatIsSmallerThanItsBudgetIsNamed) {

@@ -36,10 +36,15 @@ Spread spread_of(const KnownSession& session, StepRange steps) {
   return spread;
 }
 
-std::optional<HistoryOrder> plan_copy(const Index& index, const KnownSession& session,
-                                      const StepSet& wanted, bool may_evict, unsigned attempt) {
+Wish wish_for(const KnownSession& session, unsigned attempt) {
   Wish wish{.seed = std::hash<SessionId>()(session.id), .attempt = attempt};
   for (const KnownSession::Part& part : session.parts) wish.familiar.push_back(part.recorder);
+  return wish;
+}
+
+std::optional<HistoryOrder> plan_copy(const Index& index, const KnownSession& session,
+                                      const StepSet& wanted, bool may_evict, unsigned attempt) {
+  Wish wish = wish_for(session, attempt);
   for (size_t i = 0; i < session.parts.size(); ++i) {
     const KnownSession::Part& source = session.parts[(i + attempt) % session.parts.size()];
     if (!source.recorder->up()) continue;
@@ -72,6 +77,7 @@ void HistoryRepairer::replace(const RecorderId& recorder, const SessionId& sessi
   job.loss.steps.add(loss.steps);
   job.loss.worth = std::max(job.loss.worth, loss.worth);
   job.orders = 0;
+  job.extras_moved = false;
   job.delivery.reset();
   // The marks of the same recorder are about to be queued, and go first.
   job.retry.not_before = std::max(job.retry.not_before, host_.loop.now() + kSettle);
@@ -93,17 +99,45 @@ bool HistoryRepairer::advance(const Key& key, Job& job) {
   if (session == nullptr || job.orders == kOrdersForSession) return false;
   if (!write_off_what_was_evicted(*session, job)) return true;
   const auto order = plan_history_repair(index_, *session, job.loss, job.retry.attempt);
-  if (!order || !dispatcher_.has_room(*order)) return order.has_value();
+  if (!order) return move_extras(key.first, *session, job);
+  if (!dispatcher_.has_room(*order)) return true;
 
   protocol::CopySession request;
-  request.set_session(session->id.bytes());
   *request.mutable_steps() = format::to_steps(order->steps);
-  *request.mutable_to() = order->target->info;
+  give(std::move(request), *session, *order, job);
+  return true;
+}
+
+// Frames, screenshots and reports are often on one recorder alone, so a drain hands them on.
+bool HistoryRepairer::move_extras(const RecorderId& from, const KnownSession& session, Job& job) {
+  const Recorder* source = index_.fleet().find(from);
+  if (job.extras_moved || source == nullptr || !source->up() || !source->draining) return false;
+  const KnownSession::Part* part = session.part_on(*source);
+  if (part == nullptr) return false;
+  if (!source->closed()) return true;
+  if (!part->has_extras) return false;
+  const Wish wish = wish_for(session, job.retry.attempt);
+  const Burden burden{source, choose_target(index_, {}, wish), wish.seed, part->bytes};
+  if (burden.target == nullptr) return false;
+  if (!dispatcher_.has_room(burden)) return true;
+
+  protocol::CopySession request;
+  *request.mutable_steps() = format::to_steps({Step(), Step(UINT64_MAX)});
+  request.set_extras(true);
+  give(std::move(request), session, burden, job);
+  return true;
+}
+
+void HistoryRepairer::give(protocol::CopySession request, const KnownSession& session,
+                           const Burden& burden, Job& job) {
+  request.set_session(session.id.bytes());
+  *request.mutable_to() = burden.target->info;
   ++running_;
   ++job.orders;
   job.retry.not_before = os::kNever;  // So it stays where it is.
-  tasks_.spawn(follow(job, {order->target->id, order->steps}, dispatcher_.give(*order, request)));
-  return true;
+  std::optional<Delivery> delivery;
+  if (!request.extras()) delivery = {burden.target->id, format::to_range(request.steps())};
+  tasks_.spawn(follow(job, delivery, dispatcher_.give(burden, request)));
 }
 
 // A copy keeps its age, so a full target may evict it at once, and would do so every time.
@@ -121,13 +155,18 @@ bool HistoryRepairer::write_off_what_was_evicted(const KnownSession& session, Jo
   return true;
 }
 
-os::Task<> HistoryRepairer::follow(Job& job, Delivery delivery, os::Task<bool> order) {
+os::Task<> HistoryRepairer::follow(Job& job, std::optional<Delivery> delivery,
+                                   os::Task<bool> order) {
   const bool done = co_await order;
   --running_;
   job.retry.not_before = host_.loop.now() + kReportTime;
   if (!done) job.retry.after_failure(host_);
-  if (const Recorder* target = index_.fleet().find(delivery.target); done && target != nullptr) {
-    delivery.shown_by_report = target->reports + 2;
+  if (!delivery) {
+    job.extras_moved = done;
+    if (done) job.retry.not_before = host_.loop.now();
+  } else if (const Recorder* target = index_.fleet().find(delivery->target);
+             done && target != nullptr) {
+    delivery->shown_by_report = target->reports + 2;
     job.delivery = delivery;
   }
 }

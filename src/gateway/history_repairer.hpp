@@ -18,6 +18,7 @@ std::optional<HistoryOrder> plan_history_repair(const Index& index, const KnownS
                                                 const Loss& loss, unsigned attempt);
 
 // Copies unmarked log and bases, but only those that were lost. Otherwise it would undo eviction.
+// A drain also moves what clients sent, and reports.
 class HistoryRepairer {
  public:
   HistoryRepairer(os::Host& host, const Index& index, Dispatcher& dispatcher)
@@ -42,6 +43,7 @@ class HistoryRepairer {
   struct Job {
     Loss loss;
     unsigned orders = 0;
+    bool extras_moved = false;
     Retry retry;
     std::optional<Delivery> delivery;
   };
@@ -50,7 +52,12 @@ class HistoryRepairer {
   bool advance(const Key& key, Job& job);
   // False if that is not known yet.
   bool write_off_what_was_evicted(const KnownSession& session, Job& job) const;
-  os::Task<> follow(Job& job, Delivery delivery, os::Task<bool> order);
+  // As advance().
+  bool move_extras(const RecorderId& from, const KnownSession& session, Job& job);
+  void give(protocol::CopySession request, const KnownSession& session, const Burden& burden,
+            Job& job);
+  // Extras have no `delivery`, since no report shows them.
+  os::Task<> follow(Job& job, std::optional<Delivery> delivery, os::Task<bool> order);
 
   os::Host& host_;
   const Index& index_;

@@ -88,6 +88,27 @@ TEST_F(Membership, ADrainThatNobodyWaitsForIsStoredAsDone) {
   EXPECT_EQ(ask(protocol::SearchMarks())->total(), 1U);
 }
 
+TEST_F(Membership, ADrainMovesWhatClientsSentThoughTheLogHasItsCopies) {
+  protocol::Store extras = store_history({"a", "b", "c", "d"});
+  extras.clear_pieces();
+  extras.clear_objects();
+  for (const auto kind :
+       {format::Piece::FRAMES, format::Piece::SCREENSHOT, format::Piece::REPORT}) {
+    extras.add_objects(user.host().random.bytes(100));
+    *extras.add_pieces() =
+        format::pack(kind, {}, {format::Object(*extras.objects().rbegin())}).piece;
+  }
+  ASSERT_TRUE(ask(extras, "a"));
+  ASSERT_TRUE(drain("a"));
+
+  protocol::Fetch fetch;
+  for (const format::Piece& piece : extras.pieces()) fetch.add_ids(piece.objects(0));
+  EXPECT_TRUE(std::ranges::any_of(std::array{"b", "c", "d", "e", "f"}, [&](const char* other) {
+    auto fetched = ask(fetch, other);
+    return std::ranges::equal(fetched->objects(), extras.objects());
+  }));
+}
+
 TEST_F(Membership, ADrainDoesNotWaitForAThirdZoneThatHasNoRoom) {
   put_in_zone("north", {"a", "b", "c"});
   put_in_zone("south", {"d", "e"});

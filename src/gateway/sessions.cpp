@@ -48,8 +48,8 @@ StepSet Sessions::put(Recorder& recorder, const protocol::SessionEntry& entry, o
     recorder.sessions.insert(id);
   }
 
-  KnownSession::Part told{&recorder, recorder.listing, to_set(entry.kept()), entry.bytes(),
-                          to_set(entry.lost())};
+  KnownSession::Part told{&recorder,     recorder.listing,     to_set(entry.kept()),
+                          entry.bytes(), to_set(entry.lost()), entry.has_extras()};
   const bool grew = added || told.kept.last() > part->kept.last();
   StepSet lost = told.damaged.without(part->damaged);
   // A recorder that has restarted does not know what it had.

@@ -32,6 +32,7 @@ struct KnownSession {
     StepSet kept;
     uint64_t bytes = 0;
     StepSet damaged;  // As last reported.
+    bool has_extras = false;
   };
 
   SessionId id;

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/random.h>
-#include <sys/resource.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
@@ -10,6 +9,7 @@
 #include <boost/asio/signal_set.hpp>
 
 #include "base/fd.hpp"
+#include "base/process.hpp"
 #include "os/real_disk.hpp"
 #include "os/signal.hpp"
 #include "os/tcp_network.hpp"
@@ -87,14 +87,6 @@ Task<> wait_for_fd(RealLoop& loop, int fd, Descriptor::wait_type event) {
   co_await ready->wait();
 }
 
-// A gateway has a connection from every recorder and room.
-void allow_many_files() {
-  rlimit files{};
-  ::getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &files);
-}
-
 }  // namespace
 
 struct RealHost::Parts {
@@ -113,7 +105,7 @@ struct RealHost::Parts {
 
 RealHost::RealHost(Credentials credentials)
     : parts_(std::make_unique<Parts>(std::move(credentials))) {
-  allow_many_files();
+  allow_many_files();  // A gateway has a connection from every recorder and room.
 }
 
 RealHost::~RealHost() = default;

@@ -161,8 +161,10 @@ class Attempt {
       const bool alone = result_.holders.size() + 1 >= order_.copies;
       if (another_may_be_faster() && lateness_.is_slow(waited(), patience, alone)) break;
       const os::Time pinged_at = host_.loop.now();
-      if (co_await ping(host_, candidate.info.address(), patience)) {
+      auto pong = co_await os::attempt(call(host_, candidate.info.address(), Ping(), patience));
+      if (pong) {
         first_heard_ = std::min(first_heard_, host_.loop.now());
+        if (pong->disk_stalled() && order_.urgency == Urgency::kAwaited) break;
         if (candidate.state == State::kAsked) lateness_.note_alive(waited());
       } else if (lateness_.is_silent(waited(), patience, first_heard_ <= pinged_at)) {
         break;

@@ -42,7 +42,8 @@ os::Task<> Borrower::fetch(SessionId session, std::vector<protocol::Wanted> want
   while (count < wanted.size() && bytes < kBytesAtOnce) bytes += wanted[count++].bytes;
   wanted.resize(count);
 
-  std::vector<os::Address> lenders = co_await lenders_of(session);
+  std::vector<os::Address> lenders = co_await directory_.others_with(
+      protocol::subject_of(session.hex(), protocol::Subject::SESSION));
   co_await store_.reclaimer.make_room(bytes, Writer::kStream);
   const protocol::Fetcher::Take take = [this](const format::Object& object) {
     const std::span one(&object, 1);
@@ -53,15 +54,6 @@ os::Task<> Borrower::fetch(SessionId session, std::vector<protocol::Wanted> want
   protocol::Fetcher fetcher(host_, std::move(lenders));
   const std::vector<ObjectId> lacking = co_await fetcher.fetch(std::move(wanted), take);
   if (lacking.size() == count) fail(Cause::kNotFound, "its other recorders gave nothing");
-}
-
-os::Task<std::vector<os::Address>> Borrower::lenders_of(SessionId session) {
-  const protocol::Findings found =
-      co_await directory_.find(protocol::subject_of(session.hex(), protocol::Subject::SESSION));
-  std::vector<os::Address> lenders;
-  for (const protocol::Match& match : found.matches())
-    std::ranges::remove_copy(match.holders(), std::back_inserter(lenders), self_);
-  co_return lenders;
 }
 
 }  // namespace tickrec::recorder

@@ -16,12 +16,8 @@ namespace tickrec::recorder {
 // connections, and its token, anywhere.
 class Borrower {
  public:
-  Borrower(os::Host& host, Store& store, os::Address self, Directory& directory)
-      : host_(host),
-        store_(store),
-        self_(std::move(self)),
-        directory_(directory),
-        tasks_(host.loop) {}
+  Borrower(os::Host& host, Store& store, Directory& directory)
+      : host_(host), store_(store), directory_(directory), tasks_(host.loop) {}
 
   // Returns at once. It does nothing if it is already at work on this session, or on many others.
   void borrow(const SessionId& session, const std::vector<ObjectId>& missing);
@@ -29,11 +25,9 @@ class Borrower {
  private:
   os::Task<> run(SessionId session, std::vector<protocol::Wanted> wanted);
   os::Task<> fetch(SessionId session, std::vector<protocol::Wanted> wanted);
-  os::Task<std::vector<os::Address>> lenders_of(SessionId session);
 
   os::Host& host_;
   Store& store_;
-  os::Address self_;
   Directory& directory_;
   std::set<SessionId> busy_with_;
   os::Scope tasks_;

@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 // A busy disk takes seconds at worst. With the gateways' grace of 20 s, this leaves repair over
 // 20 s of the minute that it is promised in.
 constexpr uint64_t kPatienceSeconds = 15;
+// Longer than a sync takes in a storm of marks, which more askers would only make worse.
+constexpr uint64_t kStalledSeconds = 3;
 constexpr os::Duration kProbePeriod = 2s;
 constexpr os::Duration kRetryPause = 1s;
 constexpr size_t kProbeBytes = 512;
@@ -64,6 +66,12 @@ os::Task<> DiskHealth::insist(std::function<os::Task<>()> work) {
   }
 }
 
+bool DiskHealth::has_waited(uint64_t seconds) const {
+  return !awaited_since_.empty() && *awaited_since_.begin() + seconds <= seconds_;
+}
+
+bool DiskHealth::is_stalled() const { return has_waited(kStalledSeconds); }
+
 os::Task<> DiskHealth::keep_probing() {
   const std::function<os::Task<>()> work = [this] { return probe(); };
   for (;;) {
@@ -74,8 +82,7 @@ os::Task<> DiskHealth::keep_probing() {
 
 os::Task<> DiskHealth::keep_time() {
   for (;; ++seconds_) {
-    const bool overdue =
-        !awaited_since_.empty() && *awaited_since_.begin() + kPatienceSeconds <= seconds_;
+    const bool overdue = has_waited(kPatienceSeconds);
     if (overdue && failure_.empty()) {
       failure_ = last_error_.empty() ? "its disk does not answer"
                                      : fmt::format("its disk fails ({})", last_error_);

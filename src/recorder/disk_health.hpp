@@ -37,10 +37,13 @@ class DiskHealth {
   os::Task<> probe();
   // Repeats `work` until it succeeds. The disk is failing if that takes long.
   os::Task<> insist(std::function<os::Task<>()> work);
+  // It is too slow for anyone to wait for, though it may not have failed.
+  bool is_stalled() const;
   // Why the disk is not to be relied on; empty if it works.
   const std::string& failure() const { return failure_; }
 
  private:
+  bool has_waited(uint64_t seconds) const;
   os::Task<> keep_probing();
   os::Task<> keep_time();
 

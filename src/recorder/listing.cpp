@@ -123,6 +123,8 @@ std::optional<protocol::SessionEntry> describe(const Store& store, const Session
   if (const StoredSession* session = store.history.find(id)) {
     entry.set_live(session->live);
     entry.set_bytes(session->bytes());
+    entry.set_has_extras(std::ranges::any_of(
+        kExtraKinds, [&](Piece::Kind kind) { return !session->shelf(kind).empty(); }));
     const StepSet lost = session->ever_damaged().without(kept);
     for (const StepRange steps : lost.ranges()) *entry.add_lost() = format::to_steps(steps);
   }

@@ -140,8 +140,8 @@ class Recorder::Service {
     scrubber_.emplace(host_.loop, *store_, identity_);
     directory_.emplace(host_, *store_, info_, options_,
                        Directory::Owner{reporters_->gateways(), [this] { return draining(); }});
-    borrower_.emplace(host_, *store_, info_.address(), *directory_);
-    repairer_.emplace(host_, *store_, info_, reporters_->gateways(), options_.copies);
+    borrower_.emplace(host_, *store_, *directory_);
+    repairer_.emplace(host_, *store_, info_, reporters_->gateways(), *directory_, options_.copies);
     opened_.notify();
     log::info("recorder ready", "id", identity_.id(), "address", info_.address(), "holds",
               store_->holds.size(), "used", format_size(store_->volume.used_bytes()));
@@ -215,6 +215,7 @@ class Recorder::Service {
   Answer<protocol::Ping> ping(Caller, protocol::Ping) {
     protocol::Ping::Reply reply;
     reply.set_uptime_ms(duplicate_id_check_.uptime() / 1ms);
+    reply.set_disk_stalled(store_->volume.health().is_stalled());
     co_return reply;
   }
 

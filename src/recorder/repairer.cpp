@@ -2,6 +2,7 @@
 
 #include "base/log.hpp"
 #include "protocol/fetcher.hpp"
+#include "protocol/findings.hpp"
 #include "protocol/gateway.pb.h"
 #include "protocol/rpc.hpp"
 #include "protocol/spread.hpp"
@@ -21,6 +22,8 @@ constexpr size_t kHoldsAtOnce = 32;
 constexpr size_t kHeavyHoldsAtOnce = 4;
 constexpr uint64_t kLightBytes = 64 * limits::kKiB;
 constexpr size_t kSessionsAtOnce = 1;
+// The pieces of one Store get one age, by which they are evicted.
+constexpr uint64_t kExtrasBytesAtOnce = 4 * limits::kMiB;
 constexpr size_t kOrdersWaiting = 256;
 constexpr const char* kTooBusy = "the recorder is too busy with repairs; try again";
 constexpr os::Duration kPeerTimeout = 3s;
@@ -62,6 +65,24 @@ std::vector<protocol::Store> split_at_bases(const protocol::ListPieces::Reply& l
   return stores;
 }
 
+std::vector<protocol::Store> extras_of(const StoredSession* session, StepRange steps) {
+  std::vector<protocol::Store> stores;
+  if (session == nullptr) return stores;
+  for (const Piece::Kind kind : kExtraKinds) {
+    uint64_t bytes = kExtrasBytesAtOnce;
+    for (Piece& piece : session->touching(kind, steps)) {
+      if (bytes >= kExtrasBytesAtOnce) {
+        *stores.emplace_back().mutable_session() = session->info();
+        stores.back().set_repair(true);
+        bytes = 0;
+      }
+      bytes += piece.bytes() + piece.ByteSizeLong();
+      *stores.back().add_pieces() = std::move(piece);
+    }
+  }
+  return stores;
+}
+
 // 0 for a piece that only a hold has.
 uint64_t age_ms(const StoredSession* session, const Piece& piece, int64_t now_unix_ms) {
   if (session == nullptr) return 0;
@@ -72,11 +93,12 @@ uint64_t age_ms(const StoredSession* session, const Piece& piece, int64_t now_un
 }  // namespace
 
 Repairer::Repairer(os::Host& host, Store& store, const protocol::RecorderInfo& self,
-                   const std::vector<os::Address>& gateways, unsigned copies)
+                   const std::vector<os::Address>& gateways, Directory& directory, unsigned copies)
     : host_(host),
       store_(store),
       self_(self),
       gateways_(gateways),
+      directory_(directory),
       copies_(copies),
       object_sender_(
           host, [&store](std::vector<ObjectId> ids) { return store.objects.read(std::move(ids)); }),
@@ -152,8 +174,11 @@ os::Task<protocol::CopySession::Reply> Repairer::copy_session(protocol::CopySess
 
 os::Task<> Repairer::copy_history(protocol::CopySession order) {
   const SessionId id(order.session());
-  for (protocol::Store& part :
-       split_at_bases(list_pieces(store_, id, format::to_range(order.steps())))) {
+  const StepRange steps = format::to_range(order.steps());
+  std::vector<protocol::Store> parts = order.extras()
+                                           ? extras_of(store_.history.find(id), steps)
+                                           : split_at_bases(list_pieces(store_, id, steps));
+  for (protocol::Store& part : parts) {
     const StoredSession* session = store_.history.find(id);
     part.set_age_ms(age_ms(session, *part.pieces().rbegin(), host_.loop.unix_ms()));
     part.set_ended(session != nullptr && session->ended());
@@ -223,20 +248,27 @@ os::Task<> Repairer::mend_all() {
   }
 }
 
+os::Task<std::vector<os::Address>> Repairer::other_holders(MarkId mark) {
+  protocol::LocateMark question;
+  question.set_mark(mark.hex());
+  protocol::Gateways gateways(host_, gateways_);
+  auto located = co_await os::attempt(gateways.call(question, kPeerTimeout));
+  if (!located)
+    co_return co_await directory_.others_with(
+        protocol::subject_of(mark.hex(), protocol::Subject::MARK));
+  std::vector<os::Address> holders;
+  for (const protocol::RecorderInfo& holder : located->holders()) {
+    if (holder.id() != self_.id()) holders.push_back(holder.address());
+  }
+  co_return holders;
+}
+
 os::Task<> Repairer::mend(HoldId id) {
   const Copy* copy = store_.holds.find(id);
   if (copy == nullptr) co_return;
   const std::vector<ObjectId> missing = copy->pins.missing();
   if (!missing.empty()) {
-    protocol::LocateMark question;
-    question.set_mark(copy->mark.hex());
-    protocol::Gateways gateways(host_, gateways_);
-    const protocol::LocateMark::Reply located = co_await gateways.call(question, kPeerTimeout);
-    std::vector<os::Address> holders;
-    for (const protocol::RecorderInfo& holder : located.holders()) {
-      if (holder.id() != self_.id()) holders.push_back(holder.address());
-    }
-
+    std::vector<os::Address> holders = co_await other_holders(copy->mark);
     protocol::Fetcher fetcher(host_, std::move(holders));
     for (size_t next = 0; next < missing.size();) {
       std::vector<protocol::Wanted> wanted;

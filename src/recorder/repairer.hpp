@@ -5,6 +5,7 @@
 #include "os/turnstile.hpp"
 #include "protocol/inventory.pb.h"
 #include "protocol/object_sender.hpp"
+#include "recorder/directory/directory.hpp"
 #include "recorder/store.hpp"
 
 namespace tickrec::recorder {
@@ -15,7 +16,7 @@ class Repairer {
  public:
   // `self` and `gateways` must outlive it.
   Repairer(os::Host& host, Store& store, const protocol::RecorderInfo& self,
-           const std::vector<os::Address>& gateways, unsigned copies);
+           const std::vector<os::Address>& gateways, Directory& directory, unsigned copies);
 
   os::Task<protocol::CopyHolds::Reply> copy_holds(protocol::CopyHolds order);
   os::Task<protocol::CopySession::Reply> copy_session(protocol::CopySession order);
@@ -31,12 +32,14 @@ class Repairer {
   os::Task<> copy_history(protocol::CopySession order);
   os::Task<> require_keepers(const protocol::DropSpares& order, uint64_t nonce);
   os::Task<> mend_all();
+  os::Task<std::vector<os::Address>> other_holders(MarkId mark);
   os::Task<> mend(HoldId id);
 
   os::Host& host_;
   Store& store_;
   const protocol::RecorderInfo& self_;
   const std::vector<os::Address>& gateways_;
+  Directory& directory_;
   unsigned copies_;
   protocol::ObjectSender object_sender_;
   os::Turnstile holds_turnstile_;

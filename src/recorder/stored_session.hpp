@@ -41,6 +41,10 @@ struct SessionEntry {
   Bytes encode() const;
 };
 
+// What a re-run does not need, and repair does not copy. Only a drain does.
+inline constexpr std::array<format::Piece::Kind, 3> kExtraKinds{format::Piece::REPORT, format::Piece::FRAMES,
+                                 format::Piece::SCREENSHOT};
+
 class StoredSession;
 
 // As a PieceKey, in under half the bytes, for a piece that is here.

@@ -113,6 +113,14 @@ os::Task<Findings> Directory::find(Subject subject) {
   co_return found;
 }
 
+os::Task<std::vector<os::Address>> Directory::others_with(Subject subject) {
+  const Findings found = co_await find(std::move(subject));
+  std::vector<os::Address> others;
+  for (const protocol::Match& match : found.matches())
+    std::ranges::remove_copy(match.holders(), std::back_inserter(others), self_.address());
+  co_return others;
+}
+
 bool Directory::has_every_holder(const Findings& findings) const {
   return std::ranges::any_of(findings.matches(), [&](const protocol::Match& match) {
     return match.doubted() || std::cmp_greater_equal(match.holders_size(), copies_);

@@ -33,6 +33,8 @@ class Directory {
 
   // What the registrars know.
   os::Task<protocol::Findings> find(protocol::Subject subject);
+  // The other recorders that they name for it.
+  os::Task<std::vector<os::Address>> others_with(protocol::Subject subject);
 
   // A room has sent this. Call it for each Store.
   void note_stream(const protocol::Store& request);
