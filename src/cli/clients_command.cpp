@@ -3,6 +3,7 @@
 #include "base/files.hpp"
 #include "base/text.hpp"
 #include "cli/mark_choice.hpp"
+#include "cli/table.hpp"
 #include "cli/target.hpp"
 #include "format/image.hpp"
 #include "rerun/client_views/wording.hpp"
@@ -35,7 +36,9 @@ struct Clients {
       target.choice = {.from = target.choice.from.value_or(0),
                        .to = client_views::kLastPossibleStep.number()};
     const auto recording = target.open(context);
+    recording->want_every_piece();
     list ? print_list(context, *recording) : print_moment(context, *recording);
+    if (!context.json()) warn_of_silence(recording->silent_recorders());
     return Exit::kOk;
   }
 
@@ -53,6 +56,7 @@ struct Clients {
     if (context.json()) {
       return Context::print({{"screenshots", client_views::to_json(screenshots)},
                              {"screenshots_dropped", dropped},
+                             {"silent_recorders", recording.silent_recorders()},
                              {"drops", client_views::to_json(drops)}});
     }
     for (const Screenshot& shot : screenshots)
@@ -89,6 +93,7 @@ struct Clients {
       return Context::print({{"step", moment.step.number()},
                              {"verified", unverified.empty() && moment.messages_unknown.empty()},
                              {"clients", views},
+                             {"silent_recorders", recording.silent_recorders()},
                              {"drops", client_views::to_json(moment.drops)},
                              {"messages_unknown", moment.messages_unknown}});
     }

@@ -48,6 +48,7 @@ struct Mark {
                format::to_range(hold.window()), printable(machine_list(marked.holders)));
     if (!hold.shortened().empty())
       fmt::print("Not all that was asked for is guaranteed: {}.\n", printable(hold.shortened()));
+    warn_of_silence(marked.silent_recorders);
     return Exit::kOk;
   }
 

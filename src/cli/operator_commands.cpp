@@ -4,6 +4,7 @@
 #include "cli/command.hpp"
 #include "gateway/api/json.hpp"
 #include "os/signal.hpp"
+#include "protocol/authority.hpp"
 #include "protocol/settings_file.hpp"
 
 namespace tickrec::cli {
@@ -20,6 +21,7 @@ struct Drain {
   bool undo = false;
   bool lost = false;
   bool no_wait = false;
+  std::string folder;
 
   void declare(Arguments& arguments) {
     arguments.required("RECORDER", recorder,
@@ -27,10 +29,14 @@ struct Drain {
     arguments.flag("--undo", undo, "Put it back to work");
     arguments.flag("--lost", lost, "It is gone for good: give up whatever only it holds");
     arguments.flag("--no-wait", no_wait, "Say how far the drain has come, and leave it going");
+    arguments.optional("--dir", folder,
+                       "With --lost, if half the machines or more are gone: the folder of "
+                       "'tickrec init', whose key then vouches for you");
   }
 
   Exit run(Context& context) const {
     if (undo && lost) fail(Cause::kInvalid, "give --undo or --lost, not both");
+    if (!folder.empty() && !lost) fail(Cause::kInvalid, "--dir is only for --lost");
     const Request::Reply reply = context.run(drain(context));
     const std::string name = printable(recorder);
     if (context.json()) {
@@ -56,6 +62,8 @@ struct Drain {
     Request request;
     request.set_recorder(recorder);
     request.set_change(undo ? Request::STOP : lost ? Request::LOST : Request::START);
+    request.set_nonce(context.host().random());
+    if (lost) request.set_consent(consent(context.settings()));
     Request::Reply reply = co_await context.gateways().call(request);
     request.set_recorder(to_hex(reply.recorder().id()));
     request.set_change(Request::NONE);
@@ -69,6 +77,16 @@ struct Drain {
     }
     Context::progress("");
     co_return reply;
+  }
+
+  // Empty without the cluster's key. The first operator's settings lie beside it.
+  Bytes consent(const protocol::Settings& settings) const {
+    const std::filesystem::path beside = settings.file.parent_path();
+    const bool is_owner =
+        settings.file.filename() == "operator.toml" && protocol::Authority::exists_in(beside);
+    if (folder.empty() && !is_owner) return {};
+    const auto authority = protocol::Authority::open(folder.empty() ? beside.native() : folder);
+    return authority.consent_to_loss(protocol::read_token(settings.credentials.token), recorder);
   }
 
   static bool is_under_way(const Request::Reply& reply) {
@@ -98,6 +116,11 @@ struct Revoke {
       Context::print(api::to_json(reply, id));
     } else {
       fmt::print("{} token with id {} is revoked{}\n", checked ? "The" : "Any", id, reach(reply));
+      if (!reply.unconfirmed_gateways().empty()) {
+        fmt::print(
+            "These gateways did not answer. One that is cut off accepts it until it hears: {}.\n",
+            printable(fmt::to_string(fmt::join(reply.unconfirmed_gateways(), ", "))));
+      }
     }
     if (!checked) {
       fmt::print(stderr,

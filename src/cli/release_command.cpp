@@ -2,6 +2,7 @@
 
 #include <iostream>
 #include <nlohmann/json.hpp>
+#include <span>
 
 #include "base/text.hpp"
 #include "cli/mark_choice.hpp"
@@ -12,8 +13,9 @@ namespace tickrec::cli {
 namespace {
 
 using protocol::ReleaseMarks;
+using protocol::ReleaseMatching;
 
-constexpr int kMarksInRequest = 2000;
+constexpr size_t kMarksInRequest = 2000;
 
 std::string count_of(int marks) { return fmt::format("{} mark{}", marks, marks == 1 ? "" : "s"); }
 
@@ -34,23 +36,61 @@ void confirm(const ReleaseMarks::Reply& weighed) {
     fail(Cause::kRefused, "nothing was released");
 }
 
-ReleaseMarks::Reply release_in_batches(Context& context, const std::vector<std::string>& marks) {
-  ReleaseMarks::Reply released;
-  for (auto next = marks.begin(); next != marks.end();) {
-    ReleaseMarks request;
-    while (next != marks.end() && request.marks_size() < kMarksInRequest)
-      request.add_marks(*next++);
+using Names = std::span<const std::string>;
+
+// With a filter, the gateway that releases them matches them again.
+ReleaseMatching::Reply release(Context& context, Names marks,
+                               const std::optional<protocol::MarkFilter>& filter) {
+  if (filter) {
+    ReleaseMatching request;
+    request.mutable_marks()->Add(marks.begin(), marks.end());
+    *request.mutable_filter() = *filter;
+    return context.ask(request);
+  }
+  ReleaseMarks request;
+  request.mutable_marks()->Add(marks.begin(), marks.end());
+  ReleaseMatching::Reply reply;
+  *reply.mutable_released() = context.ask(request).marks();
+  return reply;
+}
+
+ReleaseMatching::Reply release_in_batches(Context& context, Names marks,
+                                          const std::optional<protocol::MarkFilter>& filter) {
+  ReleaseMatching::Reply done;
+  for (size_t next = 0; next < marks.size(); next += kMarksInRequest) {
+    const Names batch = marks.subspan(next, std::min(kMarksInRequest, marks.size() - next));
     try {
-      released.MergeFrom(context.ask(request));
+      done.MergeFrom(release(context, batch, filter));
     } catch (const Error& error) {
-      if (released.marks().empty()) throw;
+      if (done.released().empty()) throw;
       fail(error.cause(), "{} of {} marks were released; run it again for the rest. Of those: {}",
-           released.marks_size(), marks.size(), error.what());
+           done.released_size(), marks.size(), error.what());
     }
-    Context::progress(fmt::format("Released {} of {}", released.marks_size(), marks.size()));
+    Context::progress(fmt::format("Released {} of {}", done.released_size(), marks.size()));
   }
   Context::progress("");
-  return released;
+  return done;
+}
+
+// `weighed` is of all that were chosen.
+void print(const Context& context, const ReleaseMatching::Reply& done,
+           const std::optional<ReleaseMarks::Reply>& weighed) {
+  const bool kept_some = !done.changed().empty() || !done.unconfirmed().empty();
+  if (context.json()) {
+    Json json = api::to_json(done);
+    if (weighed) json["freed_bytes"] = kept_some ? Json() : Json(weighed->freed_bytes());
+    return Context::print(json);
+  }
+  fmt::print("Released {}{}.\n", count_of(done.released_size()),
+             weighed && !kept_some ? ", which frees " + format_size(weighed->freed_bytes()) : "");
+  if (!done.changed().empty())
+    fmt::print("Kept {} that turned out not to match.\n", count_of(done.changed_size()));
+  if (!done.unconfirmed().empty()) {
+    fmt::print(
+        "Kept {} of which silent recorders may know more. Start those, give them up with 'tickrec "
+        "drain --lost', or release by id.\n",
+        count_of(done.unconfirmed_size()));
+  }
 }
 
 struct Release {
@@ -84,13 +124,10 @@ struct Release {
     }
     if (bulk && !yes && !marks.empty()) confirm(*weighed);
 
-    const ReleaseMarks::Reply released = release_in_batches(context, marks);
-    Json json = api::to_json(released, false);
-    if (weighed) json["freed_bytes"] = weighed->freed_bytes();
-    const std::string freed = weighed ? ", which frees " + format_size(weighed->freed_bytes()) : "";
-    context.json() ? Context::print(json)
-                   : fmt::print("Released {}{}.\n", count_of(released.marks_size()), freed);
-    return Exit::kOk;
+    const ReleaseMatching::Reply done =
+        release_in_batches(context, marks, bulk ? std::optional(choice.filter()) : std::nullopt);
+    print(context, done, weighed);
+    return done.unconfirmed().empty() ? Exit::kOk : Exit::kRefused;
   }
 
   std::vector<std::string> chosen(Context& context) const {

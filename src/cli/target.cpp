@@ -55,10 +55,6 @@ std::unique_ptr<rerun::Recording> Target::open(Context& context) const {
   const rerun::Cluster cluster = cluster_of(context);
   if (!names_session(context, name)) {
     auto recording = rerun::ClusterRecording::of_mark(cluster, name);
-    if (const unsigned silent = recording->silent_recorders()) {
-      fmt::print(stderr, "This mark may have been released: {} of the recorders cannot be heard.\n",
-                 silent);
-    }
     warn_of_obstacle(*recording);
     return recording;
   }

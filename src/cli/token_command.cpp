@@ -33,9 +33,15 @@ struct Token {
     auto flags = context.flags();
     flags.emplace("config", std::filesystem::path(folder) / "server.toml");
     const protocol::Settings cluster = protocol::load_settings(flags);
+    if (cluster.gateways.empty() && cluster.recorders.empty()) {
+      fail(Cause::kInvalid,
+           "{} names no gateway. If you sent this command's output there, your shell has emptied "
+           "it: copy it back from a server, and write the new one elsewhere",
+           printable(cluster.file.native()));
+    }
     const protocol::Membership member{cluster.gateways, cluster.recorders,
                                       authority.issue(context.host(), name, its_role, token_life),
-                                      cluster.copies};
+                                      cluster.copies, added_settings(its_role)};
     const protocol::Caller caller = protocol::read_token(member.credentials.token);
     const std::string text = protocol::settings_text(member);
     if (context.json()) {
@@ -48,6 +54,20 @@ struct Token {
       fmt::print("{}", text);
     }
     return Exit::kOk;
+  }
+
+  // What an operator has added to the file that the new one will replace.
+  std::map<std::string, std::string> added_settings(protocol::Role of) const {
+    constexpr std::array kWrittenAnew{"gateways",  "recorders",   "copies",     "token",
+                                      "authority", "certificate", "private_key"};
+    const auto file =
+        std::filesystem::path(folder) / fmt::format("{}.toml", protocol::role_name(of));
+    std::map<std::string, std::string> added;
+    if (protocol::kPeople.has(of) || !exists(file)) return added;
+    for (const protocol::SettingLine& line : protocol::read_settings_file(file)) {
+      if (std::ranges::count(kWrittenAnew, line.key) == 0) added[line.key] = line.value;
+    }
+    return added;
   }
 };
 

@@ -38,13 +38,22 @@ AgreedTime agreed_now(const Fleet& fleet, const os::Loop& clock) {
   return median_of(own_unix_ms, readings);
 }
 
-AgreedTime agreed_making(const Mark& mark) {
+AgreedTime agreed_making(const Mark& mark, AgreedTime now) {
   ByMachine readings;
   for (const KnownFact& fact : mark.facts) {
     if (fact.record.key() == protocol::kCalendarNoteKey)
       readings[fact.record.by()] = fact.record.unix_ms();
   }
-  return median_of(mark.info.made_unix_ms(), readings);
+  AgreedTime made = median_of(mark.info.made_unix_ms(), readings);
+  // Any number of calendars may be slow together, and no mark may seem older than it is. Only a
+  // reading that still lies in the future is known to be wrong.
+  const auto allow_for = [&](int64_t unix_ms) {
+    if (unix_ms <= now.latest_unix_ms + protocol::kCalendarToleranceMs)
+      made.latest_unix_ms = std::max(made.latest_unix_ms, unix_ms);
+  };
+  allow_for(mark.info.made_unix_ms());
+  for (const auto& [machine, unix_ms] : readings) allow_for(unix_ms);
+  return made;
 }
 
 }  // namespace tickrec::gateway

@@ -16,7 +16,8 @@ struct AgreedTime {
 std::optional<int64_t> calendar_of(const Recorder& recorder, os::Time now);
 // By this gateway, and each machine that it hears.
 AgreedTime agreed_now(const Fleet& fleet, const os::Loop& clock);
-// By the mark's maker, and each recorder that disagreed with it.
-AgreedTime agreed_making(const Mark& mark);
+// By the mark's maker, and each recorder that disagreed with it. The latest is the latest that can
+// be true.
+AgreedTime agreed_making(const Mark& mark, AgreedTime now);
 
 }  // namespace tickrec::gateway

@@ -5,24 +5,26 @@
 #include "base/limits.hpp"
 #include "base/log.hpp"
 #include "base/text.hpp"
+#include "gateway/fresh_reports.hpp"
 #include "gateway/repair_plan.hpp"
 #include "gateway/revocation_quorum.hpp"
 #include "gateway/search.hpp"
 #include "gateway/store_records.hpp"
 #include "gateway/summaries.hpp"
-#include "gateway/timing.hpp"
-#include "os/scope.hpp"
-#include "protocol/rpc.hpp"
+#include "protocol/mark_lookup.hpp"
 
 namespace tickrec::gateway {
 namespace {
 
 using protocol::Drain;
 using protocol::EditMark;
-using protocol::ReleaseMarks;
 
-constexpr int kMarksInRelease = 200'000;
 constexpr size_t kFactsOnMark = 1000;
+
+std::map<std::string, std::string> in_order(
+    const google::protobuf::Map<std::string, std::string>& facts) {
+  return {facts.begin(), facts.end()};
+}
 
 void check_fact(const std::string& key, const std::string& value) {
   const auto allowed = [](char letter) {
@@ -63,78 +65,20 @@ void require_enough_without(const Index& index, const RecorderId& id) {
        index.copies(), others.size());
 }
 
-// A short prefix may fit one mark here, and be meant for another that only silent recorders have.
-void require_unmistakable(const Index& index, const std::string& hex) {
-  constexpr size_t kFewestDigits = 8;
-  if (hex.size() >= kFewestDigits || index.fleet().silent() < index.copies()) return;
-  fail(Cause::kInvalid, "nothing was released: while recorders cannot be heard, give {} digits",
-       kFewestDigits);
+// Refuses an edit that would replace a value which its maker has not seen.
+void require_unchanged(const Mark& mark, const EditMark& edit) {
+  for (const auto& [key, was] : in_order(edit.was())) {
+    if (!edit.facts().contains(key))
+      fail(Cause::kInvalid, "'was' names '{}', which is not being set", printable(key));
+    const std::string_view now = mark.fact(key);
+    if (now == was || now == edit.facts().at(key)) continue;
+    const format::Fact* fact = mark.winning_fact(key);
+    fail(Cause::kRefused, "meanwhile, {} has set the {} to '{}'",
+         fact != nullptr ? printable(fact->by()) : "someone", key, printable(now));
+  }
 }
 
 }  // namespace
-
-os::Task<ReleaseMarks::Reply> Editor::release(std::string by, ReleaseMarks request) {
-  if (request.marks_size() > kMarksInRelease) {
-    fail(Cause::kInvalid, "a release has up to {} marks", kMarksInRelease);
-  }
-  std::vector<MarkRef> marks;
-  std::set<MarkRef> named;
-  ReleaseMarks::Reply reply;
-  for (const std::string& hex : request.marks()) {
-    require_unmistakable(index_, hex);
-    const MarkRef mark = co_await locator_.find_mark(hex);
-    if (!named.insert(mark).second) continue;
-    marks.push_back(mark);
-    reply.add_marks(mark->id.bytes());
-    if (marks.size() % 256 == 0) co_await os::yield(host_.loop);
-  }
-  if (request.dry_run()) {
-    co_await weigh(marks, reply);
-    co_return reply;
-  }
-
-  protocol::Append records;
-  for (const MarkRef& mark : marks) {
-    format::Tombstone& tombstone = *records.add_tombstones();
-    tombstone.set_mark(mark->id.bytes());
-    tombstone.set_by(by);
-    tombstone.set_unix_ms(host_.loop.unix_ms());
-    // An earlier release may have failed halfway, so it is stored again rather than trusted.
-    if (mark->release() != nullptr) tombstone = *mark->release();
-  }
-  co_await store_records(host_, index_, std::move(records));
-  for (const MarkRef& mark : marks) log::info("mark released", "mark", mark->id, "by", by);
-  co_return reply;
-}
-
-// Only a recorder knows which objects its holds share.
-os::Task<> Editor::weigh(const std::vector<MarkRef>& marks, ReleaseMarks::Reply& reply) {
-  std::map<os::Address, protocol::WeighMarks> questions;
-  std::set<RecorderId> silent;
-  for (const MarkRef& mark : marks) {
-    for (const Recorder* holder : mark->holders()) {
-      questions[holder->info.address()].add_marks(mark->id.bytes());
-    }
-    for (const KnownHold& hold : mark->holds) {
-      for (const Copy& copy : hold.copies) {
-        if (!copy.recorder->up()) silent.insert(copy.recorder->id);
-      }
-    }
-  }
-  os::Group<os::Address, protocol::WeighMarks::Reply> calls(host_.loop);
-  for (const auto& [address, question] : questions) {
-    calls.add(address, protocol::call(host_, address, question, kRequestTime / 2));
-  }
-  size_t unanswered = 0;
-  while (auto finished = co_await calls.next()) {
-    if (finished->outcome) {
-      reply.set_freed_bytes(reply.freed_bytes() + finished->outcome->bytes());
-    } else {
-      ++unanswered;
-    }
-  }
-  reply.set_silent_recorders(silent.size() + unanswered);
-}
 
 // A fact's id starts with its request's nonce. A request that comes again, perhaps after someone
 // else's later edit, finds its fact and stores that one again.
@@ -154,33 +98,53 @@ format::Fact Editor::new_fact(const MarkId& mark, const std::string& key, const 
   fact.set_mark(mark.bytes());
   fact.set_key(key);
   fact.set_value(value);
-  fact.set_counter(highest + 1);
+  // The time orders it after an edit that only silent recorders have, unless calendars disagree.
+  fact.set_counter(std::max<uint64_t>(highest + 1, std::max<int64_t>(host_.loop.unix_ms(), 0)));
   fact.set_by(by);
   fact.set_unix_ms(host_.loop.unix_ms());
   return fact;
 }
 
 os::Task<EditMark::Reply> Editor::edit(std::string by, EditMark request) {
-  const std::map<std::string, std::string> facts(request.facts().begin(), request.facts().end());
-  for (const auto& [key, value] : facts) check_fact(key, value);
+  for (const auto& [key, value] : in_order(request.facts())) check_fact(key, value);
+  if (request.nonce() == 0) request.set_nonce(host_.random());
   const MarkRef mark = co_await locator_.find_unreleased_mark(request.mark());
-  if (mark->facts.size() + facts.size() > kFactsOnMark) {
-    fail(Cause::kInvalid, "a mark takes up to {} edits", kFactsOnMark);
-  }
-  const uint64_t nonce = request.nonce() != 0 ? request.nonce() : host_.random();
-  protocol::Append records;
-  for (const auto& [key, value] : facts) {
-    *records.add_facts() = new_fact(mark->id, key, value, by, nonce);
-  }
-  co_await store_records(host_, index_, std::move(records));
+  os::Task<> editing = store_edit(std::move(by), mark, request);
+  if (!request.was().empty())
+    editing = locks_.run_claimed(mark, request.nonce(), std::move(editing));
+  const std::vector<MarkRef> marks(1, mark);
+  co_await locks_.run_alone(marks, std::move(editing));
   EditMark::Reply reply;
   *reply.mutable_summary() = summarize(*mark);
   co_return reply;
 }
 
-os::Task<> Editor::set_cluster_fact(std::string key, std::string value, std::string by) {
+// It must win over every edit that has been acknowledged, through any gateway.
+os::Task<> Editor::store_edit(std::string by, MarkRef mark, const EditMark& request) {
+  FreshReports reports(host_, index_);
+  co_await reports.ask_about(mark);
+  if (const format::Tombstone* release = mark->release()) protocol::fail_released(*release);
+  if (reports.holders_heard(*mark) == 0 && !reports.is_complete()) {
+    fail(Cause::kUnavailable,
+         "nothing was changed: no holder of mark {} answers, so its latest edits are unknown; see "
+         "'tickrec status'",
+         mark->id);
+  }
+  if (mark->facts.size() + request.facts().size() > kFactsOnMark) {
+    fail(Cause::kInvalid, "a mark takes up to {} edits", kFactsOnMark);
+  }
+  require_unchanged(*mark, request);
   protocol::Append records;
-  *records.add_facts() = new_fact(kCluster, key, value, by, host_.random());
+  for (const auto& [key, value] : in_order(request.facts())) {
+    *records.add_facts() = new_fact(mark->id, key, value, by, request.nonce());
+  }
+  co_await store_records(host_, index_, std::move(records));
+}
+
+os::Task<> Editor::set_cluster_fact(std::string key, std::string value, std::string by,
+                                    uint64_t nonce) {
+  protocol::Append records;
+  *records.add_facts() = new_fact(kCluster, key, value, by, nonce != 0 ? nonce : host_.random());
   co_await store_records(host_, index_, std::move(records));
   log::info("cluster changed", "key", key, "value", value, "by", by);
 }
@@ -193,12 +157,19 @@ os::Task<protocol::RevokeToken::Reply> Editor::revoke(std::string by, std::strin
 os::Task<Drain::Reply> Editor::drain(std::string by, Drain request) {
   const RecorderId id = find_recorder(index_, request.recorder());
   const std::string key = kDrainingKey + id.hex();
+  const auto is_newly_done = [&] {
+    return drain_progress(id).safe_to_stop() && index_.drain_state(id) != protocol::kDrained;
+  };
+  if (request.change() == Drain::NONE && !is_newly_done()) co_return drain_progress(id);
+  FreshReports reports(host_, index_);
+  co_await reports.ask_all();
+  if (!reports.is_complete() && !reports.has_most_that_are_up())
+    fail(Cause::kUnavailable, "nothing was changed: this gateway's news is late; try again");
   if (const std::optional<std::string> state = drain_state_after(id, request.change()))
-    co_await set_cluster_fact(key, *state, by);
+    co_await set_cluster_fact(key, *state, by, request.nonce());
   const Drain::Reply progress = drain_progress(id);
   // Gateways that never hear the recorder will need this one's word for it.
-  if (progress.safe_to_stop() && index_.drain_state(id) != protocol::kDrained)
-    co_await set_cluster_fact(key, protocol::kDrained, by);
+  if (is_newly_done()) co_await set_cluster_fact(key, protocol::kDrained, by);
   co_return progress;
 }
 

@@ -117,6 +117,18 @@ bool Fleet::knows_all_zones(unsigned copies) const {
   return protocol::knows_all_zones(heard.machines(), staying_up, staying, copies);
 }
 
+unsigned Fleet::unheard() const {
+  if (clock_.now() > paused_at_ + kGrace) return silent();
+  return std::ranges::count_if(recorders_ | std::views::values, [](const Recorder& recorder) {
+    return !recorder.up() || recorder.reports < recorder.current_at;
+  });
+}
+
+void Fleet::note_pause() {
+  paused_at_ = clock_.now();
+  for (auto& [id, recorder] : recorders_) recorder.current_at = recorder.reports + 2;
+}
+
 bool Fleet::all_running_since(os::Time time) const {
   return std::ranges::all_of(recorders_ | std::views::values, [time](const Recorder& recorder) {
     return recorder.up() && recorder.started <= time;

@@ -49,11 +49,12 @@ struct Recorder {
   // Our place in its inventories.
   uint64_t boot = 0;
   uint64_t sequence = 0;
-  uint32_t listing = 0;    // Counts full listings. A copy that the newest one left out is gone.
-  bool listed = false;     // The newest listing is complete.
-  uint64_t ticket = 0;     // That of its newest complete report: see ReportNow.
-  uint64_t reports = 0;    // Counts the inventories after which it had nothing more to say.
-  uint64_t closed_at = 0;  // While it drains: the report that will show the last that it took.
+  uint32_t listing = 0;     // Counts full listings. A copy that the newest one left out is gone.
+  bool listed = false;      // The newest listing is complete.
+  uint64_t ticket = 0;      // That of its newest complete report: see ReportNow.
+  uint64_t reports = 0;     // Counts the inventories after which it had nothing more to say.
+  uint64_t closed_at = 0;   // While it drains: the report that will show the last that it took.
+  uint64_t current_at = 0;  // The first report that is from after this gateway was last paused.
   uint64_t losses_at_report = 0;  // How many recorders had been lost by its newest report.
 
   // How many revocations were in the newest reply, and in the one before, which it must have had.
@@ -71,6 +72,8 @@ struct Recorder {
   void end_idle_streams(os::Time now);
 
   bool up() const { return presence == Presence::kUp; }
+  // It is silent, and an operator has said that it need not come back.
+  bool is_given_up() const { return retired && !up(); }
   // It has been told to drain, takes nothing new, and has reported the last that it took.
   bool closed() const { return draining && reports >= closed_at; }
   bool usable() const { return up() && !draining && usage.trouble().empty(); }
@@ -109,6 +112,10 @@ class Fleet {
   std::map<RecorderId, Recorder>& all() { return recorders_; }
   const std::map<RecorderId, Recorder>& all() const { return recorders_; }
   unsigned silent() const { return recorders_.size() - up_; }
+  // Those, and the ones that have not reported since this gateway was paused.
+  unsigned unheard() const;
+  // What each has said so far may be old, and so may a report that was waiting meanwhile.
+  void note_pause();
   // Whether every recorder is up, and has not restarted since `time`. None can then have been wiped
   // or given an old disk since.
   bool all_running_since(os::Time time) const;
@@ -144,6 +151,7 @@ class Fleet {
   ByZone usable_by_zone_;
   ByZone known_by_zone_;
   size_t up_ = 0;
+  os::Time paused_at_ = os::Time::min();
 };
 
 using protocol::Spread;

@@ -5,6 +5,7 @@
 #include "gateway/summaries.hpp"
 #include "gateway/timing.hpp"
 #include "gateway/warnings.hpp"
+#include "protocol/authority.hpp"
 
 namespace tickrec::gateway {
 
@@ -41,7 +42,7 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
       tombstone_sweeper_(host, index_, readiness_),
       locator_(host, index_, readiness_),
       repairer_(host, index_, readiness_),
-      editor_(host, index_, locator_, repairer_.history(), tombstone_sweeper_),
+      editor_(host, index_, locator_, locks_, repairer_.history(), tombstone_sweeper_),
       workers_(host.loop, index_),
       rate_limit_(host.loop, kRequestsPerSecond, kRequestsInBurst),
       server_(host, gatekeeper, options.listen) {
@@ -71,7 +72,7 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
   server_.on<Place>(kAnyone, std::bind_front(&Gateway::place, this));
   server_.on<SearchMarks>(kAnyone, std::bind_front(&Gateway::ask_serialised, this));
   serve_people<LocateMark, LocateSteps, DescribeMark, SearchSessions, DescribeSession, ReleaseMarks,
-               EditMark, GetStatus, Drain, RevokeToken>();
+               ReleaseMatching, EditMark, GetStatus, Drain, RevokeToken>();
 }
 
 Inventory::Reply Gateway::hear(const Inventory& inventory) {
@@ -119,6 +120,11 @@ os::Task<> Gateway::admit(const Caller& caller, Roles roles, std::string_view ac
                           unsigned cost) {
   screen(caller, roles, action, cost);
   co_await readiness_.catch_up();
+  gatekeeper_.require_unrevoked(caller.token_id);
+}
+
+os::Task<> Gateway::confirm_unrevoked(const Caller& caller) {
+  co_await learn_revocations(host_, index_);
   gatekeeper_.require_unrevoked(caller.token_id);
 }
 
@@ -183,9 +189,14 @@ os::Task<DescribeSession::Reply> Gateway::ask(Caller caller, DescribeSession req
 
 os::Task<ReleaseMarks::Reply> Gateway::ask(Caller caller, ReleaseMarks request) {
   co_await admit(caller, kPeople, "release marks");
-  if (!request.dry_run()) co_await learn_revocations(host_, index_);
-  gatekeeper_.require_unrevoked(caller.token_id);
-  co_return co_await editor_.release(caller.name, std::move(request));
+  if (!request.dry_run()) co_await confirm_unrevoked(caller);
+  co_return co_await releaser_.release(caller.name, std::move(request));
+}
+
+os::Task<ReleaseMatching::Reply> Gateway::ask(Caller caller, ReleaseMatching request) {
+  co_await admit(caller, kPeople, "release marks");
+  co_await confirm_unrevoked(caller);
+  co_return co_await releaser_.release(caller.name, std::move(request));
 }
 
 os::Task<EditMark::Reply> Gateway::ask(Caller caller, EditMark request) {
@@ -203,13 +214,28 @@ os::Task<GetStatus::Reply> Gateway::ask(Caller caller, GetStatus /*request*/) {
 
 os::Task<Drain::Reply> Gateway::ask(Caller caller, Drain request) {
   co_await admit(caller, kOperators, "drain a recorder");
+  // Or a minority could make itself the majority.
+  if (request.change() == Drain::LOST &&
+      !is_consent_to_loss(request.consent(), caller, request.recorder(), gatekeeper_.authority())) {
+    const os::Outcome<> confirmed = co_await os::attempt(confirm_unrevoked(caller));
+    if (!confirmed && confirmed.error().cause() == Cause::kUnavailable) {
+      fail(Cause::kUnavailable,
+           "{}. If so many are gone for good, give 'tickrec drain --lost' the cluster's key with "
+           "--dir",
+           confirmed.error().what());
+    }
+    if (!confirmed) throw Error(confirmed.error());
+  }
   co_return co_await editor_.drain(caller.name, std::move(request));
 }
 
 os::Task<RevokeToken::Reply> Gateway::ask(Caller caller, RevokeToken request) {
   co_await admit(caller, kOperators, "revoke a token");
-  co_return co_await editor_.revoke(caller.name,
-                                    parse_token_id(request.token_id(), gatekeeper_.authority()));
+  const std::string token_id = parse_token_id(request.token_id(), gatekeeper_.authority());
+  RevokeToken::Reply reply = co_await editor_.revoke(caller.name, token_id);
+  for (const os::Address& peer : co_await peers_.unaware_of_revocation(token_id))
+    reply.add_unconfirmed_gateways(peer);
+  co_return reply;
 }
 
 GetStatus::Reply Gateway::status() const {
@@ -219,6 +245,7 @@ GetStatus::Reply Gateway::status() const {
   warn_of_tokens(status, index_, gatekeeper_, host_.loop.unix_ms());
   warn_of_calendars(status, index_, host_.loop);
   duplicate_ids_.warn(status);
+  address_check_.warn(status);
   if (server_.is_behind())
     status.add_warnings("this gateway is overloaded: its news is late, and it orders no repairs");
   const ListWorkers::Reply workers = workers_.list();

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "gateway/address_check.hpp"
 #include "gateway/drain_finisher.hpp"
 #include "gateway/duplicate_ids.hpp"
 #include "gateway/editor.hpp"
@@ -11,6 +12,7 @@
 #include "gateway/peers.hpp"
 #include "gateway/placement.hpp"
 #include "gateway/readiness.hpp"
+#include "gateway/releaser.hpp"
 #include "gateway/repairer.hpp"
 #include "gateway/search_turns.hpp"
 #include "gateway/tombstone_sweeper.hpp"
@@ -55,6 +57,8 @@ class Gateway {
                                                  protocol::DescribeSession request);
   os::Task<protocol::ReleaseMarks::Reply> ask(protocol::Caller caller,
                                               protocol::ReleaseMarks request);
+  os::Task<protocol::ReleaseMatching::Reply> ask(protocol::Caller caller,
+                                                 protocol::ReleaseMatching request);
   os::Task<protocol::EditMark::Reply> ask(protocol::Caller caller, protocol::EditMark request);
   os::Task<protocol::GetStatus::Reply> ask(protocol::Caller caller, protocol::GetStatus request);
   os::Task<protocol::Drain::Reply> ask(protocol::Caller caller, protocol::Drain request);
@@ -73,6 +77,8 @@ class Gateway {
   void serve_people();
   void screen(const protocol::Caller& caller, protocol::Roles roles, std::string_view action,
               unsigned cost);
+  // For what cannot be undone. Throws kDenied or kUnavailable.
+  os::Task<> confirm_unrevoked(const protocol::Caller& caller);
   protocol::Inventory::Reply hear(const protocol::Inventory& inventory);
   protocol::ListForgotten::Reply list_forgotten(const protocol::ListForgotten& request) const;
   os::Task<protocol::SearchSessions::Reply> search_sessions(protocol::SearchSessions request);
@@ -83,6 +89,7 @@ class Gateway {
   const protocol::Gatekeeper& gatekeeper_;
   Index index_;
   DuplicateIds duplicate_ids_{host_.loop, index_.fleet()};
+  AddressCheck address_check_{host_, index_.fleet()};
   Readiness readiness_;
   Peers peers_;
   Placement placement_;
@@ -90,6 +97,8 @@ class Gateway {
   TombstoneSweeper tombstone_sweeper_;
   Locator locator_;
   Repairer repairer_;
+  MarkLocks locks_{host_};
+  Releaser releaser_{host_, index_, locator_, locks_};
   Editor editor_;
   DrainFinisher drain_finisher_{host_, index_, readiness_, editor_};
   Workers workers_;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/small_cluster.hpp"
+#include "protocol/directory.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -85,6 +86,21 @@ TEST_F(GatewayTest, RecordersThatNeverReportedMayHaveOtherCopiesOfStepsThatSeemW
   EXPECT_EQ(located->silent_holders(), 2);
 }
 
+TEST_F(GatewayTest, ALookUpOfEveryPieceWaitsForALateRecordersScreenshot) {
+  Store store = store_history({"a", "b", "c"});
+  store.add_objects("picture");
+  *store.add_pieces() =
+      format::pack(format::Piece::SCREENSHOT, {}, {format::Object("picture")}).piece;
+  ASSERT_TRUE(ask(store, "c"));
+  universe.run_for(kSettle);
+  running.at("c").pause();
+  const os::Timer late = user.host().loop.after(200ms, [this] { running.at("c").resume(); });
+  LocateSteps request;
+  request.set_session(to_hex(store.session().id()));
+  request.set_every_piece(true);
+  EXPECT_EQ(ask(request)->pieces_size(), 4);
+}
+
 TEST_F(GatewayTest, AFrozenHolderDelaysNoLookUp) {
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(1s);
@@ -119,6 +135,7 @@ TEST_F(GatewayTest, TheFirstRoomOfANewClusterIsToldOfAZoneThatStartsLate) {
   place.set_session(user.host().random.id<SessionId>().bytes());
   EXPECT_THAT(ask(place, "east")->zones(), ElementsAre("north", "south"));
 
+  universe.run_for(kHeartbeat);  // Recorders hear of it in the reply to their next report.
   running.clear();
   start_gateway("east");
   for (const char* name : {"n1", "n2", "n3"}) start_recorder(name, "north");
@@ -126,6 +143,7 @@ TEST_F(GatewayTest, TheFirstRoomOfANewClusterIsToldOfAZoneThatStartsLate) {
 }
 
 TEST_F(GatewayTest, AReleaseOutlivesItsHoldersSilence) {
+  start_seventh_recorder();
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(1s);
   for (const char* holder : {"a", "b", "c"}) running.at(holder).pause();
@@ -137,29 +155,57 @@ TEST_F(GatewayTest, AReleaseOutlivesItsHoldersSilence) {
   EXPECT_EQ(ask(about<ListHolds>(from_hex(mark)), "a")->holds_size(), 0);
 }
 
-TEST_F(GatewayTest, AReleaseThatOnlySilentMachinesKnowOfLeavesItsMarkInDoubt) {
+TEST_F(GatewayTest, AReleaseIsNotUndoneByNewGatewaysThatHearOnlyAHolderThatMissedIt) {
   const std::string released = save_mark({"a", "b", "c"});
   const std::string kept = save_mark({"a", "b", "c"});
   universe.run_for(1s);
-  for (const char* name : {"a", "e", "f"}) universe.wires.isolate(name);
+  for (const char* name : {"a", "f"}) universe.wires.isolate(name);
   ASSERT_TRUE(release(released));
-  for (const char* name : {"b", "c", "d"}) running.erase(name);
+  for (const char* name : {"b", "c", "d", "e"}) running.erase(name);
   for (const char* gateway : {"east", "west"}) start_gateway(gateway);
   universe.wires.heal();
-  universe.run_for(3 * kGrace);  // Repair copies it to e and f meanwhile.
-  // Nothing in reach tells the two marks apart, and the kept one must re-run.
+  start_seventh_recorder();
+  universe.run_for(3 * kGrace);  // Repair copies it to f and g meanwhile.
+  // Nothing in reach tells the two marks apart.
   for (const std::string& mark : {released, kept}) {
-    EXPECT_EQ(ask(about<LocateMark>(mark))->silent_recorders(), 3);
+    EXPECT_THAT(ask(about<LocateMark>(mark)).error().what(), HasSubstr("may have been released"));
     EXPECT_EQ(ask(about<DescribeMark>(mark)).error().cause(), Cause::kUnavailable);
   }
   EXPECT_EQ(ask(SearchMarks())->total(), 0);
   EXPECT_THAT(ask(GetStatus())->warnings(), Contains(HasSubstr("may have been released")));
-  EXPECT_TRUE(ask(about<LocateMark>(save_mark({"a", "e", "f"}))));
+  EXPECT_TRUE(ask(about<LocateMark>(save_mark({"a", "f", "g"}))));
 
   start_recorder("d");
   universe.run_for(2s);
   EXPECT_THAT(ask(about<LocateMark>(released)).error().what(), HasSubstr("released by desk"));
   EXPECT_TRUE(ask(about<LocateMark>(kept)));
+}
+
+TEST_F(GatewayTest, AMarkOpensFromItsRestartedHoldersWithTheOtherHalfAndTheGatewaysDown) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(kGrace);
+  running.clear();
+  for (const char* name : {"a", "b", "c"}) start_recorder(name);
+  universe.run_for(kSettle);
+  Settings settings;
+  settings.recorders = {"a:1"};
+  Gateways none(user.host(), {});
+  Directory directory(user.host(), none, settings);
+  EXPECT_TRUE(user.run(os::attempt(directory.locate(about<LocateMark>(mark)))));
+}
+
+TEST_F(GatewayTest, ALookUpWaitsForLateHoldersThatMayHaveAWidening) {
+  Keep keep = keep_of_new_mark();
+  for (const char* holder : {"a", "b", "c"}) ask(keep, holder);
+  keep.mutable_hold()->set_id(user.host().random.id<HoldId>().bytes());
+  keep.mutable_hold()->set_purpose(format::Hold::WIDENED);
+  for (const char* holder : {"b", "c", "d"}) ask(keep, holder);
+  universe.run_for(1s);
+  running.erase("c");
+  universe.run_for(kSilence + 1s);
+  for (const char* name : {"b", "d"}) running.at(name).pause();
+  const os::Timer late = user.host().loop.after(400ms, [this] { running.at("d").resume(); });
+  EXPECT_EQ(ask(about<LocateMark>(to_hex(keep.hold().mark().id())))->holds_size(), 2);
 }
 
 TEST_F(GatewayTest, NoThreeMachinesCanHideAReleaseThatAHolderWasCutOffFrom) {
@@ -275,11 +321,13 @@ TEST_F(GatewayTest, AReleaseIsNotAcknowledgedOnTwoMachines) {
   EXPECT_EQ(release(mark).error().cause(), Cause::kUnavailable);
 }
 
-TEST_F(GatewayTest, AReleaseWaitsForAThirdMachineThatIsRestarting) {
+TEST_F(GatewayTest, AReleaseWaitsForMachinesThatAreRestarting) {
   const std::string mark = save_mark({"a", "b", "c"});
   for (const char* name : {"c", "d", "e"}) running.erase(name);
   running.at("f").pause();
-  const os::Timer restart = user.host().loop.after(2s, [this] { start_recorder("c"); });
+  const os::Timer restart = user.host().loop.after(2s, [this] {
+    for (const char* name : {"c", "d"}) start_recorder(name);
+  });
   EXPECT_TRUE(release(mark));
 }
 

@@ -244,6 +244,7 @@ void Index::check_presence(bool behind) {
   // While this gateway was paused or starved, it could not have heard anyone. To blame the
   // recorders would start a storm of repairs, and starve it further.
   const os::Duration passed = now - std::exchange(last_check_, now);
+  if (passed > kPause) fleet_.note_pause();
   const os::Duration own_stall = behind ? passed : std::max<os::Duration>(passed - 1s, 0s);
   for (auto& [id, recorder] : fleet_.all()) {
     recorder.last_up = std::min(recorder.last_up + own_stall, now);

@@ -43,6 +43,7 @@ class Index {
   // Notices silence. Call it at least once a second. Time in which this gateway was `behind` counts
   // as nobody's silence.
   void check_presence(bool behind = false);
+  os::Time presence_checked_at() const { return last_check_; }
 
   // A new gateway may hear a recorder that missed a release, and none that has the tombstone. So it
   // shows a mark only if it knows all earlier releases, saw the mark being made, or is told by a

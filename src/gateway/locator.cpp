@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/prefix.hpp"
+#include "gateway/fresh_reports.hpp"
 #include "gateway/timing.hpp"
 #include "os/scope.hpp"
 #include "protocol/mark_lookup.hpp"
@@ -19,9 +20,6 @@ using protocol::Match;
 using protocol::Subject;
 
 constexpr size_t kSeeds = 4;
-// For a report that has been asked for.
-constexpr auto kReportTime = 2s;
-constexpr auto kReportPoll = 2ms;
 constexpr size_t kManyRecorders = 10 * kSeeds;
 // Holders that do not answer may be restarting, and are asked again for this long.
 constexpr auto kRestartTime = 2500ms;
@@ -29,6 +27,16 @@ constexpr auto kRestartPoll = 100ms;
 
 void require_unreleased(const Mark& mark) {
   if (const format::Tombstone* release = mark.release()) protocol::fail_released(*release);
+}
+
+size_t silent_holders_of(const Mark& mark) {
+  std::set<const Recorder*> silent;
+  for (const KnownHold& hold : mark.holds) {
+    for (const Copy& copy : hold.copies) {
+      if (!copy.recorder->up()) silent.insert(copy.recorder);
+    }
+  }
+  return silent.size();
 }
 
 }  // namespace
@@ -102,6 +110,8 @@ os::Task<Findings> Locator::find(protocol::Seeds& seeds, Subject subject) {
     co_await os::sleep(host_.loop, kPatience / 10);
   if (std::optional<Match> known = from_index(subject)) {
     Findings indexed;
+    if (!protocol::is_session(*known))
+      indexed.set_silent(silent_holders_of(*index_.marks().find(MarkId(known->id()))));
     *indexed.add_matches() = std::move(*known);
     protocol::merge(found, indexed);
   }
@@ -111,22 +121,12 @@ os::Task<Findings> Locator::find(protocol::Seeds& seeds, Subject subject) {
 
 // Once one has reported, the others are waited for only briefly.
 os::Task<> Locator::hear_from(Match match) {
-  os::Group<os::Address> reports(host_.loop);
-  for (const os::Address& holder : match.holders()) reports.add(holder, hear_from(holder));
-  os::Time deadline = host_.loop.now() + kReportTime;
+  os::Group<os::Address, RecorderId> reports(host_.loop);
+  for (const os::Address& holder : match.holders())
+    reports.add(holder, gateway::hear_from(host_, index_, holder));
+  os::Time deadline = host_.loop.now() + kFreshReportTime;
   while (auto finished = co_await reports.next(deadline)) {
     if (finished->outcome) deadline = std::min(deadline, host_.loop.now() + kPatience);
-  }
-}
-
-os::Task<> Locator::hear_from(os::Address recorder) {
-  const protocol::ReportNow request;
-  const auto reply = co_await protocol::call(host_, recorder, request, kReportTime);
-  for (;;) {
-    const Recorder* known = index_.fleet().find(RecorderId(reply.recorder().id()));
-    // Tickets count up from a random number, which each boot draws anew.
-    if (known != nullptr && known->ticket - reply.ticket() < UINT32_MAX) co_return;
-    co_await os::sleep(host_.loop, kReportPoll);
   }
 }
 
@@ -147,7 +147,7 @@ os::Task<MarkRef> Locator::find_mark(std::string hex) {
     const Mark* mark = index_.marks().find(id);
     return mark != nullptr && mark->state && index_.vouches_for(*mark);
   };
-  for (const os::Time deadline = host_.loop.now() + kReportTime;
+  for (const os::Time deadline = host_.loop.now() + kFreshReportTime;
        !is_shown() && host_.loop.now() < deadline;)
     co_await os::sleep(host_.loop, kRestartPoll / 4);
   if (is_shown()) co_return keep(*index_.marks().find(id));
@@ -206,8 +206,8 @@ os::Task<LocateSteps::Reply> Locator::locate(LocateSteps request) {
   protocol::Seeds seeds = any_recorders();
   Findings found = co_await find(seeds, protocol::subject_of(request.session(), Subject::SESSION));
   const SessionId id(found.matches(0).id());
-  LocateSteps::Reply reply = co_await protocol::look_up_steps(seeds, std::move(found),
-                                                              request.steps(), Locating::kGateway);
+  LocateSteps::Reply reply =
+      co_await protocol::look_up_steps(seeds, std::move(found), request, Locating::kGateway);
 
   // Nothing is known of what a recorder has until it has listed it, and the session may have moved
   // to others since they fell silent. That matters even if all is here, as a piece may prove

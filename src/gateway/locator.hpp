@@ -35,7 +35,6 @@ class Locator {
   // It has one match.
   os::Task<protocol::Findings> find(protocol::Seeds& seeds, protocol::Subject subject);
   os::Task<> hear_from(protocol::Match match);
-  os::Task<> hear_from(os::Address recorder);
 
   os::Host& host_;
   Index& index_;

@@ -118,13 +118,15 @@ void drop_gone(std::vector<Piece>& pieces, const std::set<ObjectId>& gone) {
   });
 }
 
-// What the clients saw during the window. It is kept if it can be, and promised to nobody.
+// What the clients saw during the window, and the reports that say what was dropped of that. It is
+// kept if it can be, and promised to nobody.
 Hold clients_hold(const Hold& window, const std::vector<Piece>& pieces) {
   Hold hold = window;
   hold.set_purpose(Hold::CLIENTS);
   hold.clear_pieces();
   for (const Piece& piece : pieces) {
-    if (piece.kind() == Piece::FRAMES || piece.kind() == Piece::SCREENSHOT)
+    if (piece.kind() == Piece::FRAMES || piece.kind() == Piece::SCREENSHOT ||
+        piece.kind() == Piece::REPORT)
       *hold.add_pieces() = piece;
   }
   return hold;
@@ -177,6 +179,7 @@ os::Task<Marked> MarkMaker::hold(Hold::Purpose purpose, format::MarkInfo mark, S
   LocateSteps request;
   request.set_session(to_hex(mark.session()));
   *request.mutable_steps() = format::to_steps(in_reach);
+  request.set_every_piece(true);
   const LocateSteps::Reply located = co_await gateways_.call(request);
   std::vector<Piece> pieces(located.pieces().begin(), located.pieces().end());
 
@@ -224,7 +227,7 @@ os::Task<Marked> MarkMaker::hold(Hold::Purpose purpose, format::MarkInfo mark, S
     result.require_held();
     Hold clients = clients_hold(hold, pieces);
     if (!clients.pieces().empty()) co_await holder.make(clients);
-    Marked marked{std::move(hold), result.holders};
+    Marked marked{std::move(hold), result.holders, located.silent_holders()};
     co_return marked;
   }
 }

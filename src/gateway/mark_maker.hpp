@@ -20,6 +20,7 @@ struct Window {
 struct Marked {
   format::Hold hold;  // Its `shortened` says what could not be held.
   std::vector<protocol::RecorderInfo> holders;
+  unsigned silent_recorders = 0;  // They may have screenshots and frames that it lacks.
 };
 
 class MarkMaker {

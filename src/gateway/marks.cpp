@@ -38,7 +38,9 @@ std::string words_of(const Mark& mark) {
   for (const std::string& tag : mark.info.tags()) add(tag);
   std::set<std::string_view> keys;
   for (auto fact = mark.facts.rbegin(); fact != mark.facts.rend(); ++fact) {
-    if (keys.insert(fact->record.key()).second) add(fact->record.value());
+    // What workers say has a filter of its own.
+    const std::string& key = fact->record.key();
+    if (!key.starts_with("proof") && keys.insert(key).second) add(fact->record.value());
   }
   return fold_case(std::move(words));
 }

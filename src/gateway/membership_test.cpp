@@ -141,6 +141,8 @@ TEST_F(TwoZones, OneThatIsSilentStaysUntilItIsGivenUp) {
   expect_zones({"north", "south"});
   EXPECT_THAT(warnings(), Contains(HasSubstr("they need 2 zones, and 1 can take them")));
 
+  put_in_zone("north", {"g"});  // To give a machine up takes a majority.
+  universe.run_for(5s);
   stop({"d"});  // A fleet seldom has every machine up.
   for (const char* name : {"e", "f"}) change(name, Drain::LOST);
   universe.run_for(30s);

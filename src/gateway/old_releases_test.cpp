@@ -95,7 +95,22 @@ TEST_F(OldReleasesTest, LeaveADrainedRecorderBeforeItMayStop) {
   EXPECT_EQ(machines_with_tombstone(mark).size(), 3);
 }
 
+TEST_F(OldReleasesTest, ThatHaveJustBeenMovedWinOverABackupThatIsStarted) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  Append moved;
+  moved.set_old(true);
+  moved.add_tombstones()->set_mark(from_hex(mark));
+  for (const char* name : {"a", "b", "c", "east", "west"}) running.erase(name);
+  sim::Process server(universe, "elsewhere");
+  for (const char* to : {"d:1", "e:1", "f:1"}) server.run(call(server.host(), to, moved, 1s));
+  for (const char* name : {"a", "b", "c"}) start_recorder(name);
+  restart_gateways();
+  universe.run_for(5s);
+  EXPECT_EQ(marks_listed(), 0);
+}
+
 TEST_F(OldReleasesTest, WinOverAllHoldersComingBackToNewGateways) {
+  start_seventh_recorder();
   const std::string mark = save_mark({"a", "b", "c"});
   const std::string other = save_mark({"a", "b", "c"});
   universe.run_for(2s);

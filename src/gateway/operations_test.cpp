@@ -94,6 +94,7 @@ TEST_F(Operations, NorIsOneThatTookAMarkWhileItsGatewayWasCutOffFromAllTheHolder
 }
 
 TEST_F(Operations, AnHourOfSilenceDoesNotShowThatThreeMachinesHaveNoMark) {
+  start_seventh_recorder();
   cut({"a", "b", "c"}, {"east", "west"});
   const std::string mark = save_mark({"a", "b", "c"});
   for (const char* name : {"a", "b", "c"}) running.erase(name);
@@ -156,6 +157,7 @@ TEST_F(Operations, ADrainMovesHistoryThatItsGatewayHearsOfOnlyAfterwards) {
 }
 
 TEST_F(Operations, AShortPrefixReleasesNothingWhileOtherMarksMayBeOutOfSight) {
+  start_seventh_recorder();
   const std::string mark = save_mark({"a", "b", "c"});
   for (const char* name : {"d", "e", "f"}) running.erase(name);
   universe.run_for(2 * kSilence);
@@ -251,12 +253,26 @@ TEST_F(Operations, AWipedGatewayDoesNotTakeTheFewThatItKnowsForHalfTheMachines) 
   EXPECT_THAT(released.error().what(), HasSubstr("nothing was changed"));
 }
 
-TEST_F(Operations, ARevocationThatHalfTheMachinesMissSaysSo) {
+TEST_F(Operations, ARevocationThatMostMachinesMissSaysSo) {
   RevokeToken revoke;
   revoke.set_token_id("0123456789abcdef");
   EXPECT_EQ(ask(revoke)->unconfirmed_size(), 0);
+  start_seventh_recorder();
+  cut({"west", "a", "b", "c"}, {"east", "d", "e", "f", "g"});
+  const RevokeToken::Reply revoked = *ask(revoke);
+  EXPECT_TRUE(revoked.may_still_release());
+  EXPECT_THAT(revoked.unconfirmed_gateways(), ::testing::ElementsAre("east:1"));
+}
+
+TEST_F(Operations, HalfTheMachinesNeitherReleaseAMarkNorGiveTheOthersUp) {
+  const std::string mark = save_mark({"a", "b", "c"});
   cut({"west", "a", "b", "c"}, {"east", "d", "e", "f"});
-  EXPECT_TRUE(ask(revoke)->may_still_release());
+  universe.run_for(2 * kSilence);
+  RevokeToken revoke;
+  revoke.set_token_id("0123456789abcdef");
+  EXPECT_FALSE(ask(revoke, "east")->may_still_release());
+  EXPECT_THROW(drain("d", Drain::LOST), Error);
+  EXPECT_THAT(release(mark).error().what(), HasSubstr("nothing was changed"));
 }
 
 TEST_F(Operations, AReleaseLearnsOfARevocationThatNoReportHasBroughtYet) {
@@ -270,6 +286,22 @@ TEST_F(Operations, AReleaseLearnsOfARevocationThatNoReportHasBroughtYet) {
     calls.add(0, call(server.host(), to, news, 1s));
   while (calls.pending() > 0) server.run(calls.next());
   EXPECT_EQ(release(mark).error().cause(), Cause::kDenied);
+}
+
+TEST_F(Operations, ARecorderThatReportsButCannotBeCalledIsWarnedOf) {
+  sim::Process& process = restart("a");
+  const recorder::RecorderOptions options{.listen = "a:2",
+                                          .advertise = [](const os::Address&) { return "a:1"; },
+                                          .machine = "a",
+                                          .gateways = {"east:1"},
+                                          .data = "/data",
+                                          .budget_bytes = kBudgetBytes};
+  process.start<recorder::Recorder>(process.host(), options, process.gatekeeper());
+  universe.run_for(kGrace);
+  EXPECT_THAT(status().warnings(), Contains(HasSubstr("cannot be called")));
+  start_recorder("a");
+  universe.run_for(kGrace);
+  EXPECT_THAT(status().warnings(), IsEmpty());
 }
 
 TEST_F(Operations, FullSharesSurviveTheLossOfTwoMachinesInSix) {

@@ -24,6 +24,7 @@ Peers::Peers(os::Host& host, Index& index, os::Address self,
 // It names only those that are up, or gateways would remind each other of the dead for ever.
 protocol::Roster::Reply Peers::answer(const protocol::Roster& request, bool caught_up) {
   meet(request.gateway(), false);
+  for (const std::string& token_id : request.revoked_tokens()) index_.revoke(token_id);
   protocol::Roster::Reply reply;
   name_gateways(reply);
   reply.set_caught_up(caught_up);
@@ -57,6 +58,28 @@ void Peers::learn(const protocol::Roster::Reply& reply) {
   index_.learn(releases);
   for (const Bytes& id : reply.vouched_for()) index_.take_word_for(RecorderId(id));
   for (const std::string& token_id : reply.revoked_tokens()) index_.revoke(token_id);
+}
+
+os::Task<std::set<os::Address>> Peers::unaware_of_revocation(std::string token_id) {
+  std::set<os::Address> unaware = called_;
+  os::Group<os::Address> calls(host_.loop);
+  for (const os::Address& peer : unaware) calls.add(peer, tell_of_revocation(peer, token_id));
+  const os::Time deadline = host_.loop.now() + kFreshReportTime;
+  while (auto finished = co_await calls.next(deadline)) {
+    if (finished->outcome) unaware.erase(finished->key);
+  }
+  co_return unaware;
+}
+
+// An older gateway does not take it from the call, but soon hears of it from a recorder.
+os::Task<> Peers::tell_of_revocation(os::Address peer, std::string token_id) {
+  protocol::Roster request;
+  request.add_revoked_tokens(token_id);
+  for (;;) {
+    const auto reply = co_await protocol::call(host_, peer, request, kFreshReportTime);
+    if (std::ranges::count(reply.revoked_tokens(), token_id) > 0) co_return;
+    co_await os::sleep(host_.loop, kPatience);
+  }
 }
 
 bool Peers::is_recent(os::Time heard) const { return host_.loop.now() - heard < 3 * kPeriod; }

@@ -21,6 +21,9 @@ class Peers {
   // Those that had caught up when they last answered. Their revocations are in the index.
   std::vector<os::Address> caught_up() const { return {caught_up_.begin(), caught_up_.end()}; }
 
+  // Those that do not say, within a short time, that they know of it.
+  os::Task<std::set<os::Address>> unaware_of_revocation(std::string token_id);
+
   // Adds the gateways that are up to a reply, this one first.
   template <typename Reply>
   void name_gateways(Reply& reply) const {
@@ -38,6 +41,7 @@ class Peers {
   void learn(const protocol::Roster::Reply& reply);
   bool is_recent(os::Time heard) const;
   void meet(const os::Address& peer, bool configured);
+  os::Task<> tell_of_revocation(os::Address peer, std::string token_id);
   os::Task<> keep_in_touch(os::Address peer, bool configured);
 
   os::Host& host_;

@@ -86,8 +86,18 @@ bool Readiness::is_regaining_contact() {
          could_hide_steps() > 0;
 }
 
+// Requests and reports that waited through a pause are read in any order.
+os::Task<> Readiness::catch_up_after_pause() {
+  if (loop_.now() - index_.presence_checked_at() > kPause) index_.check_presence(is_behind_());
+  const Fleet& fleet = index_.fleet();
+  const os::Time deadline = loop_.now() + kFreshReportTime;
+  while (fleet.unheard() > fleet.silent() && loop_.now() < deadline)
+    co_await os::sleep(loop_, 25ms);
+}
+
 os::Task<> Readiness::catch_up() {
   if (caught_up_) {
+    co_await catch_up_after_pause();
     while (is_regaining_contact()) co_await os::sleep(loop_, 25ms);
   } else {
     co_await became_caught_up_.wait_for(kRequestTime);

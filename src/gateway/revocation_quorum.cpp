@@ -23,6 +23,7 @@ constexpr auto kAnswerTime = 3s;
 std::map<std::string, RecorderInfo> witnesses_in(const Fleet& fleet) {
   std::map<std::string, RecorderInfo> witnesses;
   for (const auto& [id, recorder] : fleet.all()) {
+    if (recorder.is_given_up()) continue;
     const std::string& machine = recorder.info.machine();
     if (witnesses.contains(machine) ? recorder.up() : witnesses.size() < kMostWitnesses)
       witnesses[machine] = recorder.info;
@@ -30,7 +31,7 @@ std::map<std::string, RecorderInfo> witnesses_in(const Fleet& fleet) {
   return witnesses;
 }
 
-size_t half_of(size_t witnesses) { return (witnesses + 1) / 2; }
+size_t most_of(size_t witnesses) { return witnesses / 2 + 1; }
 
 // Ends only with an answer that has the tokens in `question`. An older recorder does not take them
 // from it, but soon hears of them from a gateway.
@@ -51,24 +52,24 @@ os::Task<ListRevocations::Reply> keep_asking(os::Host& host, os::Address recorde
 }  // namespace
 
 os::Task<> learn_revocations(os::Host& host, Index& index) {
-  // Half of the machines that it knows of may be a small part of the cluster.
+  // Most of the machines that it knows of may be a small part of the cluster.
   if (index.fleet().has_unheard_stretch(index.machines_named())) {
     fail(Cause::kUnavailable,
          "nothing was changed: this gateway has heard too few recorders to know all the machines, "
-         "and half must confirm that the token has not been revoked; see 'tickrec status'");
+         "and most must confirm that the token has not been revoked; see 'tickrec status'");
   }
   const os::Time deadline = host.loop.now() + kAnswerTime;
   const std::map<std::string, RecorderInfo> witnesses = witnesses_in(index.fleet());
   Answers answers(host.loop);
   for (const auto& [machine, witness] : witnesses)
     answers.add(witness, keep_asking(host, witness.address(), {}));
-  for (size_t answered = 0; answered < half_of(witnesses.size()); ++answered) {
+  for (size_t answered = 0; answered < most_of(witnesses.size()); ++answered) {
     auto answer = co_await answers.next(deadline);
     if (!answer) {
       fail(Cause::kUnavailable,
            "nothing was changed: {} of {} machines must confirm that the token has not been "
            "revoked, and {} answered; see 'tickrec status'",
-           half_of(witnesses.size()), witnesses.size(), answered);
+           most_of(witnesses.size()), witnesses.size(), answered);
     }
     for (const std::string& token_id : answer->outcome->revoked_tokens()) index.revoke(token_id);
   }
@@ -83,6 +84,7 @@ os::Task<protocol::RevokeToken::Reply> spread_revocation(os::Host& host, const I
   std::map<Bytes, RecorderInfo> unconfirmed;
   Answers answers(host.loop);
   for (const auto& [id, recorder] : index.fleet().all()) {
+    if (recorder.is_given_up()) continue;
     unconfirmed[id.bytes()] = recorder.info;
     answers.add(recorder.info, keep_asking(host, recorder.info.address(), news));
   }
@@ -94,7 +96,7 @@ os::Task<protocol::RevokeToken::Reply> spread_revocation(os::Host& host, const I
     *reply.add_unconfirmed() = recorder;
     if (witnesses.contains(recorder.machine())) unaware_witnesses.insert(recorder.machine());
   }
-  reply.set_may_still_release(unaware_witnesses.size() >= half_of(witnesses.size()));
+  reply.set_may_still_release(unaware_witnesses.size() >= most_of(witnesses.size()));
   co_return reply;
 }
 

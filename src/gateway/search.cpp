@@ -6,6 +6,7 @@
 
 #include "base/limits.hpp"
 #include "base/prefix.hpp"
+#include "base/text.hpp"
 #include "gateway/summaries.hpp"
 
 namespace tickrec::gateway {
@@ -140,7 +141,7 @@ class MarkMatcher {
   // What matches may be released next, so it must match by either reading.
   bool has_age(const Mark& mark) const {
     if (filter_.older_than_ms() == 0 && filter_.newer_than_ms() == 0) return true;
-    const AgreedTime made = agreed_making(mark);
+    const AgreedTime made = agreed_making(mark, now_);
     const uint64_t least_ms = std::max<int64_t>(now_.earliest_unix_ms - made.latest_unix_ms, 0);
     const uint64_t most_ms = std::max<int64_t>(now_.latest_unix_ms - made.earliest_unix_ms, 0);
     return least_ms >= filter_.older_than_ms() &&
@@ -173,7 +174,8 @@ class MarkMatcher {
     std::vector<std::string_view> others;
     for (const Copy& copy : window->copies) {
       const std::string& machine = copy.recorder->info.machine();
-      if (copy.counts() && std::ranges::count(filter_.short_without(), machine) == 0 &&
+      const auto is_named = std::bind_front(is_called, std::cref(copy.recorder->info));
+      if (copy.counts() && std::ranges::none_of(filter_.short_without(), is_named) &&
           std::ranges::count(others, machine) == 0)
         others.push_back(machine);
     }
@@ -217,6 +219,14 @@ auto adding_to(google::protobuf::RepeatedPtrField<Summary>* summaries) {
   };
 }
 
+// A mistyped name would say that nothing is short without the machine that was meant.
+void require_known(const Fleet& fleet, const std::string& name) {
+  const auto is_it = [&](const auto& entry) { return is_called(entry.second.info, name); };
+  if (name == "none" || std::ranges::any_of(fleet.all(), is_it)) return;
+  fail(Cause::kInvalid, "short_without: no recorder is called '{}'; see 'tickrec status'",
+       printable(name));
+}
+
 // Whether a page can be read straight from the index by age.
 bool wants_all(const Index& index, const SearchMarks& request) {
   const bool shows_all =
@@ -228,12 +238,17 @@ template <typename Add>
 void search_into(SearchMarks::Reply& reply, Add add, const Index& index, const SearchMarks& request,
                  AgreedTime now) {
   const MarkMatcher matcher(request.filter(), index.copies(), now);
+  for (const std::string& name : request.filter().short_without())
+    require_known(index.fleet(), name);
   Page<Mark> page(request.after(), request.limit());
   UsageByOwner usage;
+  // In any other list, a release must not move a mark from one page to another.
+  const auto& states = request.filter().states();
+  const bool only_released =
+      !states.empty() && std::ranges::count(states, MarkSummary::RELEASED) == states.size();
   const auto consider = [&](const Mark& mark) {
     if (!matcher.matches(mark) || !index.vouches_for(mark)) return;
-    const format::Tombstone* release = mark.release();
-    page.offer(release != nullptr ? release->unix_ms() : mark.info.made_unix_ms(), mark);
+    page.offer(only_released ? mark.release()->unix_ms() : mark.info.made_unix_ms(), mark);
     if (request.usage()) usage.add(mark);
   };
   if (wants_all(index, request)) {
@@ -243,7 +258,7 @@ void search_into(SearchMarks::Reply& reply, Add add, const Index& index, const S
   }
   page.write(reply, add);
   usage.write(reply);
-  reply.set_silent_recorders(index.fleet().silent());
+  reply.set_silent_recorders(index.fleet().unheard());
 }
 
 // Ids are random, so each digit of a prefix leaves a sixteenth.
@@ -266,6 +281,11 @@ bool is_called(const protocol::RecorderInfo& recorder, const std::string& name) 
   return recorder.machine() == name || recorder.address() == name ||
          recorder.address().starts_with(name + ":") ||
          (name.size() >= kFewestDigits && to_hex(recorder.id()).starts_with(fold_case(name)));
+}
+
+std::function<bool(const Mark&)> matcher_for(const Index& index, const protocol::MarkFilter& filter,
+                                             AgreedTime now) {
+  return std::bind_front(&MarkMatcher::matches, MarkMatcher(filter, index.copies(), now));
 }
 
 SearchSize size_of(const Index& index, const SearchMarks& request) {
@@ -321,7 +341,7 @@ SearchSessions::Reply search(const Index& index, const SearchSessions& request) 
   }
   SearchSessions::Reply reply;
   page.write(reply, adding_to(reply.mutable_sessions()));
-  reply.set_silent_recorders(index.fleet().silent());
+  reply.set_silent_recorders(index.fleet().unheard());
   return reply;
 }
 

@@ -16,6 +16,10 @@ protocol::SearchMarks::Reply search(const Index& index, const protocol::SearchMa
 Bytes search_serialised(const Index& index, const protocol::SearchMarks& request, AgreedTime now);
 protocol::SearchSessions::Reply search(const Index& index, const protocol::SearchSessions& request);
 
+// Whether a mark passes `filter`, which must outlive it.
+std::function<bool(const Mark&)> matcher_for(const Index& index, const protocol::MarkFilter& filter,
+                                             AgreedTime now);
+
 SearchSize size_of(const Index& index, const protocol::SearchMarks& request);
 SearchSize size_of(const Index& index, const protocol::SearchSessions& request);
 

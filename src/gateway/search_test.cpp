@@ -46,6 +46,45 @@ TEST_F(SearchTest, PagesRepeatAndSkipNothingWhileMarksArrive) {
   EXPECT_EQ(std::set(seen.begin(), seen.end()).size(), 25);
 }
 
+TEST_F(SearchTest, PagesDoNotSkipAMarkThatIsReleasedMeanwhile) {
+  for (const int64_t unix_ms : {1, 2, 3}) add_at(unix_ms);
+  for (const auto state : {protocol::MarkSummary::HELD, protocol::MarkSummary::RELEASED})
+    filter.add_states(state);
+  request.set_limit(1);
+  request.set_after(run().next());
+  protocol::Append records;
+  records.add_tombstones()->set_mark(run().marks(0).mark().id());
+  records.mutable_tombstones(0)->set_unix_ms(9000);
+  index.learn(records);
+  request.set_limit(10);
+  EXPECT_EQ(run().marks_size(), 2);
+}
+
+TEST_F(SearchTest, WordsAreFoundInEditsButNotInWhatWorkersSay) {
+  const format::Hold hold = new_mark({0, 1, 2});
+  protocol::Append records;
+  for (const auto& [key, value] : {std::pair("proof", "verified"), {"status", "reopened"}}) {
+    format::Fact& fact = *records.add_facts();
+    fact.set_id(key);
+    fact.set_mark(hold.mark().id());
+    fact.set_key(key);
+    fact.set_value(value);
+  }
+  index.learn(records);
+  filter.set_text("reopened");
+  EXPECT_EQ(run().total(), 1);
+  filter.set_text("verified");
+  EXPECT_EQ(run().total(), 0);
+}
+
+TEST_F(SearchTest, ShortWithoutTakesAnyNameOfARecorderAndRefusesOthers) {
+  const format::Hold hold = new_mark({0, 1, 2});
+  filter.add_short_without(mark_of(hold).holders().front()->info.address());
+  EXPECT_EQ(run().total(), 1);
+  filter.set_short_without(0, "mistyped");
+  EXPECT_THROW(run(), Error);
+}
+
 TEST_F(SearchTest, EveryConditionMustHold) {
   new_mark({0, 1, 2}, "Enemies stopped taking DAMAGE");
   new_mark({1, 2, 3}, "damage numbers flicker");

@@ -40,6 +40,11 @@ class SmallCluster : public ::testing::Test {
                                             .budget_bytes = budget_bytes};
     process.start<recorder::Recorder>(process.host(), options, process.gatekeeper());
   }
+  // So that three can be silent, and a majority still answers.
+  void start_seventh_recorder() {
+    start_recorder("g");
+    universe.run_for(kSettle);
+  }
   sim::Process& restart(const std::string& name) {
     running.erase(name);
     return running.try_emplace(name, universe, name).first->second;

@@ -6,6 +6,7 @@
 #include "gateway/repair_plan.hpp"
 #include "gateway/timing.hpp"
 #include "os/scope.hpp"
+#include "protocol/findings.hpp"
 #include "protocol/rpc.hpp"
 
 namespace tickrec::gateway {
@@ -13,6 +14,14 @@ namespace {
 
 using protocol::Append;
 using protocol::RecorderInfo;
+
+size_t machines_in(const Fleet& fleet) {
+  std::set<std::string_view> machines;
+  for (const auto& [id, recorder] : fleet.all()) {
+    if (!recorder.is_given_up()) machines.insert(recorder.info.machine());
+  }
+  return machines.size();
+}
 
 class RecordWriter {
  public:
@@ -22,8 +31,12 @@ class RecordWriter {
         deadline_(host.loop.now() + kRequestTime - 2s),
         calls_(host.loop) {
     for (const format::Tombstone& tombstone : records.tombstones()) {
-      *entries_[MarkId(tombstone.mark())].records.add_tombstones() = tombstone;
+      const MarkId id(tombstone.mark());
+      *entries_[id].records.add_tombstones() = tombstone;
+      if (const Mark* mark = index.marks().find(id)) note_holders(*mark, entries_[id]);
     }
+    if (!records.tombstones().empty())
+      wide_copies_ = protocol::wide_copies(index.copies(), machines_in(index.fleet()));
     for (const format::Fact& fact : records.facts()) {
       *entries_[MarkId(fact.mark())].records.add_facts() = fact;
     }
@@ -46,7 +59,7 @@ class RecordWriter {
     fail(Cause::kUnavailable,
          "fewer than {} machines could store the change, so it may or may not take effect; "
          "see 'tickrec status', then try again",
-         index_.copies());
+         copies_for(entries_.begin()->second));
   }
 
  private:
@@ -54,6 +67,9 @@ class RecordWriter {
     Append records;
     std::vector<RecorderInfo> asked;
     std::vector<RecorderInfo> synced;
+    // These two are of a release.
+    std::set<Bytes> unaware_holders;
+    bool has_unheard_holders = false;
   };
 
   struct Batch {
@@ -62,23 +78,41 @@ class RecordWriter {
     Append records;
   };
 
-  // A holder that misses a release lets its mark open for as long as all who have the tombstone are
-  // silent. Such a release goes to twice the machines, so that `copies` of them cannot hide it.
-  static bool needs_spares(const Mark* mark, const Entry& entry, bool first) {
-    const auto has_silent_copy = [](const KnownHold& hold) {
-      return std::ranges::any_of(hold.copies, [](const Copy& of) { return !of.recorder->up(); });
-    };
-    return mark != nullptr && !entry.records.tombstones().empty() &&
-           (!first || std::ranges::any_of(mark->holds, has_silent_copy));
+  // A mark with too few copies may have another that this gateway has never heard of.
+  void note_holders(const Mark& mark, Entry& entry) const {
+    for (const KnownHold& hold : mark.holds) {
+      for (const Copy& copy : hold.copies) {
+        entry.unaware_holders.insert(copy.recorder->id.bytes());
+        if (!copy.recorder->up()) entry.has_unheard_holders = true;
+      }
+      if (hold.is_window() && !hold.ended && hold.copies.size() < index_.copies())
+        entry.has_unheard_holders = true;
+    }
+  }
+
+  // Look-ups rely on this: see protocol::wide_copies().
+  size_t copies_for(const Entry& entry) const {
+    const bool all_know = entry.unaware_holders.empty() && !entry.has_unheard_holders;
+    return all_know ? index_.copies() : wide_copies_;
+  }
+
+  static bool needs_spares(const Entry& entry, bool first) {
+    return !entry.records.tombstones().empty() && (!first || entry.has_unheard_holders);
   }
 
   // Whoever has been asked and has not answered by now is counted out.
   std::vector<const Recorder*> next_for(const MarkId& id, const Entry& entry, bool first) {
     const Mark* mark = index_.marks().find(id);
-    const bool with_spares = needs_spares(mark, entry, first);
+    const bool with_spares = needs_spares(entry, first);
     asked_spares_ = asked_spares_ || with_spares;
     std::vector<const Recorder*> chosen;
     if (first && mark != nullptr) chosen = mark->holders();
+    // holders() leaves out those of ended holds.
+    for (const Bytes& holder : first ? entry.unaware_holders : std::set<Bytes>()) {
+      const Recorder* recorder = index_.fleet().find(RecorderId(holder));
+      if (recorder != nullptr && recorder->up() && std::ranges::count(chosen, recorder) == 0)
+        chosen.push_back(recorder);
+    }
     Spread expected;
     Spread taken;
     for (const RecorderInfo& recorder : entry.synced) expected.add(recorder);
@@ -146,7 +180,8 @@ class RecordWriter {
       entry->second.synced.push_back(recorder);
       Spread spread;
       for (const RecorderInfo& synced : entry->second.synced) spread.add(synced);
-      if (spread.machines() >= index_.copies()) entries_.erase(entry);
+      entry->second.unaware_holders.erase(recorder.id());
+      if (spread.machines() >= copies_for(entry->second)) entries_.erase(entry);
     }
   }
 
@@ -155,6 +190,7 @@ class RecordWriter {
   const os::Time deadline_;
   std::map<MarkId, Entry> entries_;  // Those that are not yet on enough machines.
   std::vector<Batch> failed_;
+  size_t wide_copies_ = 0;
   bool asked_spares_ = false;
   os::Group<Batch, Append::Reply> calls_;
 };

@@ -16,6 +16,8 @@ using protocol::kHeartbeat;
 
 // By now a new gateway has heard from all that can reach it, or at least of them.
 constexpr auto kWarmUp = 1300ms;
+// A gateway that has not run for this long has missed news. It looks at the time twice a second.
+constexpr auto kPause = 1500ms;
 // Without a report for this long, a recorder is silent.
 constexpr auto kSilence = 3s;
 // Repair leaves a silent recorder this long to come back, and a new hold to reach all its holders.
@@ -35,6 +37,8 @@ constexpr auto kForget = 1h;
 constexpr auto kStreamIdle = 5s;
 // A call to a recorder that takes longer is probably stuck, so another recorder is brought in.
 constexpr auto kPatience = 300ms;
+// For a report that has been asked for.
+constexpr auto kFreshReportTime = 2s;
 // The longest that a request waits. Callers give up after ten seconds.
 constexpr auto kRequestTime = 8s;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -27,6 +28,8 @@ struct Request : Target {
   Fields headers;  // Names are in lower case.
   Bytes body;
   std::string peer;  // Its IP address.
+  // Whether its sender has closed the connection. For use while it is being answered.
+  std::function<bool()> has_hung_up = [] { return false; };
 
   // Set by a Site.
   protocol::Caller caller;

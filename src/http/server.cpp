@@ -1,10 +1,13 @@
 #include "http/server.hpp"
 
+#include <poll.h>
+
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <boost/beast/http/write.hpp>
+#include <list>
 #include <sstream>
 
 #include "base/limits.hpp"
@@ -61,6 +64,17 @@ class Stream {
 
   void finish_writing() { socket_.shutdown(os::Socket::shutdown_send); }
 
+  // Makes the call that is under way fail, and any later one.
+  void hang_up() {
+    ErrorCode ignored;
+    std::ignore = socket_.close(ignored);
+  }
+
+  bool has_peer_hung_up() {
+    pollfd watched{.fd = socket_.native_handle(), .events = POLLRDHUP};
+    return ::poll(&watched, 1, 0) > 0;
+  }
+
  private:
   static void check(const ErrorCode& error) {
     if (error && error != asio::error::would_block)
@@ -111,19 +125,51 @@ Bytes serialize(Response response, bool head_only, bool keep_alive) {
   return head_only ? head.str() : head.str() + response.body;
 }
 
+// The connections that have no admitted request in hand, longest idle first. Anyone can open such,
+// so they give way to new ones.
+class IdleStreams {
+ public:
+  // A stream is listed for as long as this lasts.
+  class Entry {
+   public:
+    Entry(IdleStreams& idle, Stream& stream)
+        : idle_(idle), place_(idle.streams_.insert(idle.streams_.end(), &stream)) {}
+    Entry(const Entry&) = delete;
+    ~Entry() { idle_.streams_.erase(place_); }
+
+   private:
+    IdleStreams& idle_;
+    std::list<Stream*>::iterator place_;
+  };
+
+  void close_oldest() {
+    if (!streams_.empty()) streams_.front()->hang_up();
+  }
+
+ private:
+  std::list<Stream*> streams_;
+};
+
 // One connection's requests, answered in turn.
 class Conversation {
  public:
-  Conversation(os::Loop& loop, Handler& handler, Stream stream, std::string peer)
-      : loop_(loop), handler_(handler), stream_(std::move(stream)), peer_(std::move(peer)) {}
+  Conversation(os::Loop& loop, Handler& handler, IdleStreams& all_idle, Stream stream,
+               std::string peer)
+      : loop_(loop),
+        handler_(handler),
+        all_idle_(all_idle),
+        stream_(std::move(stream)),
+        peer_(std::move(peer)) {}
 
   os::Task<> run() {
+    idle_.emplace(all_idle_, stream_);
     for (bool keep_alive = true; keep_alive;) {
       Parser parser;
       parser.header_limit(kHeaderBytes);
       parser.body_limit(UINT64_MAX);  // The handler sets it, once it has seen the head.
       os::Outcome<Response> response = co_await os::attempt(answer(parser));
       if (hung_up_) co_return;
+      idle_.emplace(all_idle_, stream_);
       keep_alive = parser.is_done() && parser.keep_alive();
       const bool head_only = parser.is_header_done() && parser.get().method() == beast::verb::head;
       Bytes bytes = serialize(response ? std::move(*response) : error_response(response.error()),
@@ -145,6 +191,7 @@ class Conversation {
     Handler::Admission admission = handler_.admit(request);
     if (auto* refusal = std::get_if<Response>(&admission)) co_return std::move(*refusal);
 
+    idle_.reset();
     const uint64_t limit = std::get<uint64_t>(admission);
     limits::check_bytes("the request's body", parser.content_length().value_or(0), limit);
     parser.body_limit(limit);
@@ -155,6 +202,7 @@ class Conversation {
     }
     while (!parser.is_done()) co_await parse_more(parser, body_deadline);
     request.body = std::move(parser.get().body());
+    request.has_hung_up = [this] { return stream_.has_peer_hung_up(); };
     co_return co_await handler_.answer(std::move(request));
   }
 
@@ -172,7 +220,9 @@ class Conversation {
 
   os::Loop& loop_;
   Handler& handler_;
+  IdleStreams& all_idle_;
   Stream stream_;
+  std::optional<IdleStreams::Entry> idle_;
   std::string peer_;
   Bytes unread_;
   bool hung_up_ = false;
@@ -211,7 +261,11 @@ class Server::Acceptor {
       } else if (error) {
         co_await os::sleep(real_.loop(), 100ms);
       }
-      while (tasks_.size() > kConnections) co_await os::sleep(real_.loop(), 100ms);
+      // If all others are busy, the oldest idle one is the new one.
+      while (tasks_.size() > kConnections + 1) {
+        idle_.close_oldest();
+        co_await os::sleep(real_.loop(), 1ms);
+      }
     }
   }
 
@@ -220,7 +274,7 @@ class Server::Acceptor {
       const bool local = os::is_loopback(socket.local_endpoint().address());
       std::string peer = socket.remote_endpoint().address().to_string();
       Stream stream(real_.loop(), std::move(socket), local ? nullptr : tls_->open());
-      Conversation conversation(real_.loop(), handler_, std::move(stream), std::move(peer));
+      Conversation conversation(real_.loop(), handler_, idle_, std::move(stream), std::move(peer));
       co_await conversation.run();
     } catch (const std::exception& error) {
       log::debug("HTTP connection ended", "why", error.what());
@@ -231,6 +285,7 @@ class Server::Acceptor {
   Handler& handler_;
   asio::ip::tcp::acceptor acceptor_;
   std::optional<os::TlsContext> tls_;
+  IdleStreams idle_;
   os::Scope tasks_;
 };
 

@@ -22,6 +22,11 @@ unsigned silent_in(const Findings& findings, unsigned copies);
 // as one.
 bool could_hide_release(const Findings& findings, unsigned copies);
 
+// How many of a cluster's machines must have a release that one of the mark's holders has missed.
+size_t wide_copies(unsigned copies, size_t machines);
+// Whether the silent could have all of those.
+bool could_hide_wide_release(const Findings& findings, unsigned copies);
+
 inline bool is_session(const Match& match) { return match.id().size() == SessionId::kSize; }
 // Null unless the mark was released.
 const format::Tombstone* release_of(const Match& match);

@@ -30,6 +30,7 @@ class MarkLookup {
         caller_(caller),
         found_(std::move(found)),
         mark_(match().id()),
+        unasked_(found_.silent()),
         doubted_(match().doubted()),
         changed_(host_.loop),
         tasks_(host_.loop) {
@@ -46,7 +47,7 @@ class MarkLookup {
       LocateMark::Reply reply = gather();
       os::Time wake = os::kNever;
       if (!reply.holds().empty() && may_open()) {
-        wake = first_answer_ + (has_usual_holders() ? kStragglerTime : kWitnessTime);
+        wake = first_answer_ + time_for_stragglers();
         if (pending_ == 0 || now >= wake) co_return reply;
       } else if (silent_) {
         if (pending_ == 0 && reply.holds().empty()) fail_without_holds();
@@ -107,10 +108,16 @@ class MarkLookup {
   void count_silence(const Findings& survey) {
     silent_ = silent_in(survey, seeds_.copies());
     could_miss_release_ = could_hide_release(survey, seeds_.copies());
+    could_miss_wide_release_ = could_hide_wide_release(survey, seeds_.copies());
   }
 
   bool is_new() const { return !std::ranges::all_of(answers_, &ListHolds::Reply::settled); }
-  bool has_usual_holders() const { return asked_.size() <= seeds_.copies(); }
+
+  os::Duration time_for_stragglers() const {
+    const bool may_lack_a_hold = pending_ + failed_.size() + unasked_ >= seeds_.copies();
+    if (may_lack_a_hold) return kCrowdedTime;
+    return asked_.size() <= seeds_.copies() ? kStragglerTime : kWitnessTime;
+  }
 
   bool is_vouched_for() const {
     if (caller_ == Locating::kGateway && !doubted_) return true;
@@ -119,10 +126,13 @@ class MarkLookup {
     return !doubted_ && witnesses_.size() >= (most_will_do ? copies / 2 + 1 : copies);
   }
 
-  // With enough silent to hide a release, one witness is all that a kept mark may have left (rule
-  // 17).
+  // A witness has kept every tombstone that it was sent, and among `copies` holders so has one. So
+  // if the mark was released, a holder missed that, and more machines were told.
   bool may_open() const {
-    return is_vouched_for() || !could_miss_release_ || (silent_ && !witnesses_.empty());
+    std::set<std::string_view> machines;
+    for (const ListHolds::Reply& answer : answers_) machines.insert(answer.recorder().machine());
+    const bool would_know = !witnesses_.empty() || machines.size() >= seeds_.copies();
+    return is_vouched_for() || !could_miss_release_ || (would_know && !could_miss_wide_release_);
   }
 
   // It leaves out holds that were withdrawn, which a holder may not know. Without a window it has
@@ -146,15 +156,14 @@ class MarkLookup {
         reply.add_holders()->set_address(holder);
     }
     reply.set_settled(!is_new());
-    if (silent_ && !is_vouched_for() && could_miss_release_) reply.set_silent_recorders(*silent_);
     return reply;
   }
 
   [[noreturn]] void fail_in_doubt(const format::Hold& window) const {
     const StepRange steps = format::to_range(window.steps());
     fail(Cause::kUnavailable,
-         "mark {} may have been released: {} of the recorders cannot be heard, and its holders "
-         "have restarted or got it by repair; see 'tickrec status'. Its steps can be re-run "
+         "mark {} may have been released: {} of the recorders cannot be heard, and those that can "
+         "may have missed that; see 'tickrec status'. Its steps can be re-run "
          "meanwhile: tickrec rerun {} --from {} --to {}",
          mark_, *silent_, to_hex(window.session().id()), steps.first, steps.last);
   }
@@ -175,10 +184,12 @@ class MarkLookup {
   const Locating caller_;
   Findings found_;
   const MarkId mark_;
+  const unsigned unasked_;  // Silent recorders that may be holders too.
   bool doubted_;
   bool surveying_ = false;
   std::optional<unsigned> silent_;  // Set once everybody has been asked.
   bool could_miss_release_ = true;
+  bool could_miss_wide_release_ = true;
   std::set<os::Address> asked_;
   size_t pending_ = 0;
   os::Time first_answer_ = os::kNever;

@@ -9,9 +9,8 @@ namespace tickrec::protocol {
 //
 // A holder may have missed the mark's release. So the holds are given out on the word of `copies`
 // machines, or of most of those if the mark is only seconds old, and otherwise not until everybody
-// has been asked. If enough of those were silent to hide a release, the reply says how many, and it
-// takes a holder that is not unsure (rule 15). A gateway hears of releases by itself, so for it any
-// holder will do, unless the match is doubted.
+// has been asked. If enough of those were silent to hide a release, it is refused. A gateway hears
+// of releases by itself, so for it any holder will do, unless the match is doubted.
 //
 // It throws kNotFound for a released mark, kDamaged for a lost one, and otherwise kUnavailable.
 os::Task<LocateMark::Reply> look_up_mark(Seeds& seeds, Findings found, Locating caller);

@@ -78,24 +78,25 @@ class Listing {
   bool ended_ = false;
 };
 
-os::Task<Listing> ask_recorders(os::Host& host, const Match& session, format::Steps steps,
+os::Task<Listing> ask_recorders(os::Host& host, const Match& session, const LocateSteps& request,
                                 os::Lane lane) {
   ListPieces question;
   question.set_session(session.id());
-  *question.mutable_steps() = steps;
+  *question.mutable_steps() = request.steps();
   question.set_with_report(true);
   os::Group<os::Address, ListPieces::Reply> calls(host.loop);
   for (const os::Address& to : session.holders())
     calls.add(to, call(host, to, question, kAnswerTime, lane));
 
-  Listing listing(format::to_range(steps));
+  Listing listing(format::to_range(request.steps()));
   unsigned silent = session.holders_size();
   os::Time deadline = os::kNever;
   while (auto finished = co_await calls.next(deadline)) {
     if (!finished->outcome) continue;
     --silent;
     listing.add(finished->key, std::move(*finished->outcome));
-    if (deadline == os::kNever && listing.is_whole()) deadline = host.loop.now() + kStragglerTime;
+    if (deadline == os::kNever && !request.every_piece() && listing.is_whole())
+      deadline = host.loop.now() + kStragglerTime;
   }
   listing.reply.set_silent_holders(silent);
   *listing.reply.mutable_log() = listing.account();
@@ -104,19 +105,23 @@ os::Task<Listing> ask_recorders(os::Host& host, const Match& session, format::St
 
 }  // namespace
 
-os::Task<LocateSteps::Reply> look_up_steps(Seeds& seeds, Findings found, format::Steps steps,
+os::Task<LocateSteps::Reply> look_up_steps(Seeds& seeds, Findings found, LocateSteps request,
                                            Locating caller) {
   const os::Lane lane = lane_of(caller);
   TICKREC_ASSERT(found.matches_size() == 1);
-  if (steps.first() > steps.last()) fail(Cause::kInvalid, "the first step is after the last");
+  if (request.steps().first() > request.steps().last())
+    fail(Cause::kInvalid, "the first step is after the last");
   os::Host& host = seeds.host();
   const SessionId id(found.matches(0).id());
   const os::Time deadline = host.loop.now() + kLongestFlight;
-  Listing listing = co_await ask_recorders(host, found.matches(0), steps, lane);
+  Listing listing = co_await ask_recorders(host, found.matches(0), request, lane);
   while (listing.may_be_in_flight() && host.loop.now() < deadline) {
     co_await os::sleep(host.loop, kFlightPoll);
-    listing = co_await ask_recorders(host, found.matches(0), steps, lane);
+    listing = co_await ask_recorders(host, found.matches(0), request, lane);
   }
+  // A survey names no holder that is silent. A gateway knows which of the silent are holders.
+  if (request.every_piece() && caller == Locating::kCommand && is_survey(found))
+    listing.reply.set_silent_holders(listing.reply.silent_holders() + found.silent());
   // Steps that should have come by now may have gone to a recorder that the room has moved to.
   if (listing.is_whole() || (listing.has_all_that_ran() && !listing.may_be_in_flight()))
     co_return std::move(listing.reply);
@@ -126,7 +131,7 @@ os::Task<LocateSteps::Reply> look_up_steps(Seeds& seeds, Findings found, format:
       co_await os::attempt(seeds.survey(subject_of(id.hex(), Subject::SESSION), kSurveyInDoubt));
   if (surveyed) merge(found, *surveyed);
   if (found.matches(0).holders_size() > asked)
-    listing = co_await ask_recorders(host, found.matches(0), steps, lane);
+    listing = co_await ask_recorders(host, found.matches(0), request, lane);
   if (!listing.reply.has_session()) {
     fail(Cause::kUnavailable,
          "session {} is unreachable: none of its recorders answers; see 'tickrec status'", id);

@@ -8,7 +8,7 @@ namespace tickrec::protocol {
 // Gets the pieces for some steps of a session from its recorders, starting with those that `found`
 // names in its one match. If steps are lacking it asks everybody, and waits a little for any that a
 // live room may be sending. Throws kUnavailable if no recorder of the session answers.
-os::Task<LocateSteps::Reply> look_up_steps(Seeds& seeds, Findings found, format::Steps steps,
+os::Task<LocateSteps::Reply> look_up_steps(Seeds& seeds, Findings found, LocateSteps request,
                                            Locating caller);
 
 }  // namespace tickrec::protocol

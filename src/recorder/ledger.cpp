@@ -81,7 +81,10 @@ std::vector<MarkId> Ledger::publish() {
 
 void Ledger::add_to_published(Noted& record) {
   record.published_at = record.old ? os::Time::min() : loop_.now();
-  if (record.old) return;
+  if (record.old) {
+    unarchived_bytes_ += record.payload.size();
+    return;
+  }
   record.position = ++last_position_;
   published_.emplace_hint(published_.end(), record.position, &record);
 }
@@ -99,7 +102,9 @@ os::Task<> Ledger::archive_before(os::Time time) {
     if (keys.empty()) co_return;
     co_await archive.add(std::move(rows));
     for (const Key& key : keys) {
-      published_.erase(records_.at(key).position);
+      const Noted& record = records_.at(key);
+      if (record.old) unarchived_bytes_ -= record.payload.size();
+      published_.erase(record.position);
       records_.erase(key);
       if (const MarkId mark = mark_in(key); key == tombstone_key(mark.view(), {}))
         forget_facts(mark);

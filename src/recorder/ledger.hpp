@@ -56,6 +56,8 @@ class Ledger {
   bool has_published_after(uint64_t position) const {
     return published_.upper_bound(position) != published_.end();
   }
+  // Of the tombstones that are in no inventory, whether they have reached the archive or not.
+  uint64_t old_bytes() const { return archive.bytes() + unarchived_bytes_; }
   const std::set<std::string>& revoked_tokens() const { return revoked_tokens_; }
 
   Archive archive;
@@ -81,6 +83,7 @@ class Ledger {
   std::vector<Noted*> unpublished_;
   Published published_;
   uint64_t last_position_ = 0;
+  uint64_t unarchived_bytes_ = 0;
   uint64_t fact_bytes_ = 0;
   std::set<std::string> revoked_tokens_;
 };

@@ -161,7 +161,7 @@ protocol::Usage describe_usage(const Store& store) {
   usage.set_held_bytes(store.holds.held_bytes());
   usage.set_oldest_unix_ms(store.history.oldest_log_unix_ms());
   usage.set_spare_bytes(store.reclaimer.spare_bytes());
-  usage.mutable_archive()->set_bytes(store.ledger.archive.bytes());
+  usage.mutable_archive()->set_bytes(store.ledger.old_bytes());
   usage.mutable_archive()->set_lost_pages(store.ledger.archive.lost_pages());
   usage.set_trouble(store.reclaimer.trouble());
 

@@ -13,6 +13,7 @@
 #include "recorder/directory/directory.hpp"
 #include "recorder/duplicate_id_check.hpp"
 #include "recorder/listing.hpp"
+#include "recorder/mark_claims.hpp"
 #include "recorder/own_drain.hpp"
 #include "recorder/repairer.hpp"
 #include "recorder/reporters.hpp"
@@ -128,7 +129,7 @@ class Recorder::Service {
       co_await os::sleep(host_.loop, kOpenRetryDelay);
     }
     store_->neighbours.take_over(info_, options_.gateways, options_.seeds);
-    revocations_.emplace(host_, *store_, gatekeeper_);
+    revocations_.emplace(host_, *store_, gatekeeper_, [this] { return directory_->others(); });
     drain_.emplace(store_->ledger, info_);
     reporters_.emplace(
         host_, *store_, [this] { return blank_inventory(); },
@@ -176,6 +177,7 @@ class Recorder::Service {
     route(kServers, &Service::copy_session);
     route(kServers, &Service::drop_spares);
     route(kServers, &Service::report_now);
+    route(kServers, &Service::claim);
     route_to_directory<protocol::Place>(kAnyone);
     route_to_directory<protocol::Find, protocol::Survey>(kReaders);
     route_to_directory<protocol::Gossip, protocol::Announce, protocol::AskRegistrar,
@@ -188,7 +190,7 @@ class Recorder::Service {
   template <typename Request>
   void route(protocol::Roles roles, Answer<Request> (Service::*handler)(Caller, Request)) {
     server_.on<Request>(roles, [this, handler](const Caller& caller, Request request) {
-      return when_ready(caller.token_id, (this->*handler)(caller, std::move(request)));
+      return when_ready(caller, (this->*handler)(caller, std::move(request)));
     });
   }
 
@@ -202,10 +204,11 @@ class Recorder::Service {
   }
 
   template <typename Reply>
-  os::Task<Reply> when_ready(std::string token_id, os::Task<Reply> answering) {
+  os::Task<Reply> when_ready(Caller caller, os::Task<Reply> answering) {
     if (!ready()) co_await opened_.wait_for(kOpenPatience);
     if (!ready()) fail(Cause::kUnavailable, "the recorder is checking its disk; try again soon");
-    gatekeeper_.require_unrevoked(token_id);  // The call may have come before the disk was read.
+    if (protocol::kPeople.has(caller.role)) co_await revocations_->catch_up();
+    gatekeeper_.require_unrevoked(caller.token_id);  // The call may have come before that.
     Reply reply = co_await answering;
     if constexpr (requires { reply.recorder(); }) *reply.mutable_recorder() = info_;
     if constexpr (requires { reply.boot(); }) reply.set_boot(boot_ + store_->volume.lost_objects());
@@ -396,6 +399,10 @@ class Recorder::Service {
     co_return reply;
   }
 
+  Answer<protocol::ClaimMark> claim(Caller, protocol::ClaimMark request) {
+    co_return claims_.answer(request, host_.loop.now());
+  }
+
   // Rule 15.
   void require_caught_up() const {
     if (reporters_->caught_up()) return;
@@ -428,6 +435,7 @@ class Recorder::Service {
   os::Signal opened_;
   os::Turnstile fetches_;
   os::Turnstile follow_ups_;
+  MarkClaims claims_;
   BulkSenders bulk_senders_{host_.loop};
   AwaitedTransfers awaited_{host_, options_.uplinks_cache};
   DuplicateIdCheck duplicate_id_check_{host_, identity_, info_};

@@ -15,17 +15,27 @@ constexpr os::Duration kGatewayOverdue = 2s;
 constexpr os::Duration kTimeout = 3s;
 // As often as a gateway would have told.
 constexpr os::Duration kAskingPeriod = 1s;
+// Others that are frozen or cut off must not keep people from a recorder for longer.
+constexpr os::Duration kLongestCatchUp = 500ms;
 
 }  // namespace
 
-Revocations::Revocations(os::Host& host, Store& store, protocol::Gatekeeper& gatekeeper)
+Revocations::Revocations(os::Host& host, Store& store, protocol::Gatekeeper& gatekeeper,
+                         Others others)
     : host_(host),
       store_(store),
       gatekeeper_(gatekeeper),
-      gateway_due_(host.loop.now() + protocol::kHeartbeat),
+      others_(std::move(others)),
+      gateway_due_(os::Time::min()),
+      catching_up_until_(host.loop.now() + kLongestCatchUp),
+      caught_up_(host.loop),
       tasks_(host.loop) {
   for (const std::string& token : store.ledger.revoked_tokens()) gatekeeper_.revoke(token);
-  tasks_.spawn(ask_neighbours());
+  tasks_.spawn(keep_asking());
+}
+
+os::Task<> Revocations::catch_up() {
+  if (host_.loop.now() < catching_up_until_) co_await caught_up_.wait_until(catching_up_until_);
 }
 
 void Revocations::hear_from_gateway(const protocol::Inventory::Reply& reply) {
@@ -52,19 +62,30 @@ void Revocations::revoke(const std::string& token_id) {
   store_.ledger.note_revocation(token_id);
 }
 
-// Neighbours form a ring, so what one recorder knows goes all the way round.
-os::Task<> Revocations::ask_neighbours() {
-  const ListRevocations question;
+os::Task<> Revocations::keep_asking() {
+  co_await ask_others();
+  catching_up_until_ = os::Time::min();
+  caught_up_.notify();
   for (;;) {
     co_await os::sleep(host_.loop, kAskingPeriod);
-    if (host_.loop.now() < gateway_due_ + kGatewayOverdue) continue;
-    os::Group<os::Address, ListRevocations::Reply> calls(host_.loop);
-    for (const protocol::RecorderInfo& other : store_.neighbours.list())
-      calls.add(other.address(), protocol::call(host_, other.address(), question, kTimeout));
-    while (auto finished = co_await calls.next()) {
-      if (!finished->outcome) continue;
-      for (const std::string& token : finished->outcome->revoked_tokens()) revoke(token);
-    }
+    if (host_.loop.now() >= gateway_due_ + kGatewayOverdue) co_await ask_others();
+  }
+}
+
+// Neighbours form a ring, so what one recorder knows goes all the way round. A new disk names
+// none, and an old one may name only those that are gone.
+os::Task<> Revocations::ask_others() {
+  std::set<os::Address> addresses;
+  for (const protocol::RecorderInfo& other : store_.neighbours.list())
+    addresses.insert(other.address());
+  for (const os::Address& other : others_()) addresses.insert(other);
+  const ListRevocations question;
+  os::Group<os::Address, ListRevocations::Reply> calls(host_.loop);
+  for (const os::Address& address : addresses)
+    calls.add(address, protocol::call(host_, address, question, kTimeout));
+  while (auto finished = co_await calls.next()) {
+    if (!finished->outcome) continue;
+    for (const std::string& token : finished->outcome->revoked_tokens()) revoke(token);
   }
 }
 

@@ -8,10 +8,16 @@
 namespace tickrec::recorder {
 
 // The revoked tokens that a recorder knows of. Gateways name them. A recorder must go on taking
-// data when none answers, so it then asks its neighbours.
+// data when none answers, so it then asks other recorders, as it does when it starts.
 class Revocations {
  public:
-  Revocations(os::Host& host, Store& store, protocol::Gatekeeper& gatekeeper);
+  using Others = std::function<std::vector<os::Address>()>;
+
+  // `others` gives a few recorders, and must not need a gateway to have named them.
+  Revocations(os::Host& host, Store& store, protocol::Gatekeeper& gatekeeper, Others others);
+
+  // After a start, waits a little for what the others know, since the disk may be new or old.
+  os::Task<> catch_up();
 
   void hear_from_gateway(const protocol::Inventory::Reply& reply);
   // Acts on the revocations among facts that are being stored here.
@@ -20,12 +26,16 @@ class Revocations {
 
  private:
   void revoke(const std::string& token_id);
-  os::Task<> ask_neighbours();
+  os::Task<> keep_asking();
+  os::Task<> ask_others();
 
   os::Host& host_;
   Store& store_;
   protocol::Gatekeeper& gatekeeper_;
+  Others others_;
   os::Time gateway_due_;
+  os::Time catching_up_until_;
+  os::Signal caught_up_;
   os::Scope tasks_;
 };
 

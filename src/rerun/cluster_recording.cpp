@@ -51,7 +51,6 @@ void ClusterRecording::locate_mark(const std::string& mark) {
     fail(Cause::kUnavailable, "no holder of mark {} is in reach; see `tickrec status`", mark);
   }
   settled_ = reply.settled();
-  silent_recorders_ = reply.silent_recorders();
   if (!holds().empty() && std::ssize(holds()) >= reply.holds_size()) return;
   choose_mark({reply.holds().begin(), reply.holds().end()}, {});
   add_holders(reply.holders());
@@ -91,11 +90,19 @@ std::unique_ptr<ClusterRecording> ClusterRecording::of_session(const Cluster& cl
   return recording;
 }
 
+void ClusterRecording::want_every_piece() {
+  wants_every_piece_ = true;
+  located_.reset();
+  silent_recorders_ = 0;
+}
+
 Recording::Found ClusterRecording::locate(const std::string& session, StepRange steps) {
   protocol::LocateSteps request;
   request.set_session(session);
   *request.mutable_steps() = format::to_steps(steps);
+  request.set_every_piece(wants_every_piece_);
   const auto reply = cluster_.real.run(cluster_.directory.locate(request));
+  silent_recorders_ = std::max(silent_recorders_, reply.silent_holders());
   if (session_.id().empty()) session_ = reply.session();
   log_account_ = reply.log();
   return {.pieces = {reply.pieces().begin(), reply.pieces().end()},

@@ -31,8 +31,8 @@ class ClusterRecording : public Recording {
   void await_late_shortcut(os::Duration patience) override;
   // Only gateways know a mark's edits, so this throws kUnavailable if none answers.
   std::vector<format::Fact> facts() const override;
-  // Above 0, the mark may have been released: so many recorders could not be asked.
-  unsigned silent_recorders() const { return silent_recorders_; }
+  void want_every_piece() override;
+  unsigned silent_recorders() const override { return silent_recorders_; }
 
  private:
   void locate_mark(const std::string& mark);
@@ -42,6 +42,7 @@ class ClusterRecording : public Recording {
 
   Cluster cluster_;
   std::vector<os::Address> holders_;
+  bool wants_every_piece_ = false;
   unsigned silent_recorders_ = 0;
   std::optional<protocol::Fetcher> fetcher_;            // Kept, since it learns which of them lag.
   std::optional<std::pair<StepRange, Found>> located_;  // By of_session(), so as not to ask twice.

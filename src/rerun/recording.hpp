@@ -46,6 +46,10 @@ class Recording {
   // The last step that the log reaches from `step` with no gap, within ten minutes.
   Step log_end_after(Step step);
 
+  // Makes later looks wait for slow recorders, since what clients sent has only one copy.
+  virtual void want_every_piece() {}
+  // How many recorders were missing from a look, at most.
+  virtual unsigned silent_recorders() const { return 0; }
   // Every piece that is known so far, after a look for more of `steps`.
   const std::vector<format::Piece>& pieces_around(StepRange steps);
   // How to re-run all of `steps`. Throws kRefused and names the steps if there is a gap, and

@@ -25,12 +25,13 @@ ALLOWED = {
         "Place": ROLES, "Find": READERS, "Survey": READERS, "Gossip": {"server"},
         "Announce": {"server"}, "AskRegistrar": {"server"}, "SurveyArc": {"server"},
         "PlaceNear": {"server"}, "GetLoad": {"server"}, "ReportNow": {"server"},
-        "ListRevocations": {"server"}},
+        "ListRevocations": {"server"}, "ClaimMark": {"server"}},
     "gateway": {
         "Place": ROLES, "LocateMark": READERS, "LocateSteps": READERS, "SearchMarks": READERS,
         "DescribeMark": READERS, "SearchSessions": READERS, "DescribeSession": READERS,
         "EditMark": READERS, "GetStatus": READERS, "ListWorkers": READERS,
         "ReleaseMarks": {"engineer", "operator"}, "Drain": {"operator"},
+        "ReleaseMatching": {"engineer", "operator"},
         "RevokeToken": {"operator"}, "Inventory": {"server"}, "Roster": {"server"},
         "Enlist": {"server"}, "ListForgotten": {"server"}},
     "worker": {"Query": READERS},
@@ -237,8 +238,8 @@ def test_a_mistyped_or_foreign_id_is_refused_and_a_file_is_taken(cluster, tmp_pa
         assert connect(recorder, issued["token"]).call("Ping")[0] == DENIED
 
 
-def test_revoke_fails_while_half_the_machines_have_not_heard(make_cluster):
-    cluster = make_cluster(recorders=6)
+def test_revoke_fails_while_most_machines_have_not_heard(make_cluster):
+    cluster = make_cluster(recorders=7)
     token_id = issue(cluster, "engineer")["id"]
     for recorder in cluster.recorders[3:]:
         recorder.kill()

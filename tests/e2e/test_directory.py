@@ -56,7 +56,6 @@ def test_a_mark_reruns_from_its_last_holder_with_three_machines_down(cluster, ga
     last_holder_with_three_machines_down(cluster, answer)
     for gateway in cluster.gateways if gateways_restart else []:
         gateway.start()
-    assert "may have been released: 3 of the" in cluster.tickrec("rerun", answer["mark"]).stderr
     expect_exact(cluster, room, answer["mark"])
     assert "3 of the recorders cannot be heard" in refusal(cluster, "0" * 20)
 

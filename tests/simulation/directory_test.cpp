@@ -134,8 +134,10 @@ TEST_F(WithoutGateways, WithATenthCutOffEveryMarkInReachIsFoundAndNoneIsSaidNotT
   for (size_t i = 0; i < 30; ++i) universe.wires.isolate(machine_of(addresses[i]));
   for (size_t first = 60; first-- > 0;) {
     auto located = locate(marks[first].id.hex());
-    if (first + 2 >= 30) {
+    if (first >= 30) {
       EXPECT_TRUE(located) << first << ": " << located.error().what();
+    } else if (first + 2 >= 30) {
+      EXPECT_THAT(refusal(marks[first].id.hex()), HasSubstr("can be re-run meanwhile"));
     } else {
       EXPECT_EQ(located.error().cause(), Cause::kUnavailable);
     }
@@ -194,7 +196,7 @@ TEST_P(InAnyFleet, AfterAllHaveRestartedAMarkOpensOnceTooFewAreSilentToHideARele
   EXPECT_THAT(refusal(mark.id.hex()), HasSubstr("can be re-run meanwhile: tickrec rerun"));
   studio->start(studio->node_at(addresses[0]));
   universe.run_for(5s);
-  EXPECT_EQ(locate(mark.id.hex())->silent_recorders(), 0U);
+  EXPECT_TRUE(locate(mark.id.hex()));
 }
 
 TEST_F(WithoutGateways, TwoSilentMachinesHideNoReleaseHoweverManyRecordersTheyHave) {
@@ -211,7 +213,7 @@ TEST_F(WithoutGateways, TwoSilentMachinesHideNoReleaseHoweverManyRecordersTheyHa
     if (!machine_is_down(recorder)) studio->start(studio->node_at(recorder));
   }
   universe.run_for(5s);
-  EXPECT_EQ(locate(mark.id.hex())->silent_recorders(), 0U);
+  EXPECT_TRUE(locate(mark.id.hex()));
 }
 
 // Repair copies it meanwhile, to recorders that have run throughout.

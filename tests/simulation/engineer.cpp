@@ -84,26 +84,16 @@ os::Task<> Engineer::rerun_without_gateways(MarkId mark) {
   const Promise promise = referee_.promises.at(mark);
   protocol::LocateMark request;
   request.set_mark(mark.hex());
-  const os::Time began = studio_.universe.now();
   const auto located = co_await directory.locate(request);
-  if (promise.release == Promise::Release::kAcknowledged)
-    check_opened_after_release(mark, located, began);
+  if (promise.release == Promise::Release::kAcknowledged) check_opened_after_release(mark, located);
   co_await replay_holds(mark, located, promise.windows.back());
   referee_.reach("re-run without a gateway");
 }
 
-// It must say that it is unsure, unless the release was kept from two of the mark's holders, or a
-// tombstone has since been destroyed.
+// It must not be, unless the release was kept from two of the mark's holders, or a tombstone has
+// since been destroyed.
 void Engineer::check_opened_after_release(const MarkId& mark,
-                                          const protocol::LocateMark::Reply& located,
-                                          os::Time began) {
-  // A look-up takes seconds, in which a holder that has answered may restart.
-  const auto was_rightly_sure = [&](const os::Address& holder) {
-    const auto sure = referee_.rightly_sure_at.find({holder, mark});
-    return sure != referee_.rightly_sure_at.end() && sure->second >= began;
-  };
-  if (referee_.excuses_doubt(mark, located, was_rightly_sure))
-    return referee_.reach("a mark was opened in doubt");
+                                          const protocol::LocateMark::Reply& located) {
   const std::set<os::Address>& told = referee_.promises.at(mark).confirmed_release;
   std::set<std::string> untold;
   for (const protocol::RecorderInfo& holder : located.holders()) {

@@ -44,8 +44,7 @@ class Engineer {
 
   os::Task<> rerun(MarkId mark, StepRange steps);
   os::Task<> rerun_without_gateways(MarkId mark);
-  void check_opened_after_release(const MarkId& mark, const protocol::LocateMark::Reply& located,
-                                  os::Time began);
+  void check_opened_after_release(const MarkId& mark, const protocol::LocateMark::Reply& located);
   os::Task<> replay_holds(MarkId mark, protocol::LocateMark::Reply located, StepRange steps);
   os::Task<> restore(const FakeRoom& room, StepRange steps);
   os::Task<> fetch_and_replay(const FakeRoom& room, format::WindowPlan plan, Holders holders);

@@ -140,22 +140,6 @@ bool Referee::spread_enough(const std::set<os::Address>& recorders, unsigned zon
   return on_machines.size() >= kCopies && in_zones.size() >= std::min(zones, studio_.shape.zones);
 }
 
-bool Referee::is_vouched_for(const os::Address& recorder) const {
-  const auto vouched = vouched_at.find(recorder);
-  return vouched != vouched_at.end() && vouched->second >= studio_.booted.at(recorder);
-}
-
-bool Referee::excuses_doubt(const MarkId& mark, const protocol::LocateMark::Reply& reply,
-                            const std::function<bool(const os::Address&)>& had_grounds) const {
-  const auto promise = promises.find(mark);
-  const auto is_unwitting = [&](const protocol::RecorderInfo& holder) {
-    return had_grounds(holder.address()) &&
-           !promise->second.confirmed_release.contains(holder.address());
-  };
-  return reply.silent_recorders() >= kCopies && promise != promises.end() &&
-         std::ranges::any_of(reply.holders(), is_unwitting);
-}
-
 bool Referee::is_released(const MarkId& mark) const {
   return promises.contains(mark) && promises.at(mark).release != Promise::Release::kNever;
 }

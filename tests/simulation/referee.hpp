@@ -58,12 +58,6 @@ class Referee {
   // Whether these are on `kCopies` machines, in as many of `zones` as the studio has.
   bool spread_enough(const std::set<os::Address>& recorders, unsigned zones = 2) const;
   bool is_released(const MarkId& mark) const;
-  // Whether a gateway has vouched for it since it started.
-  bool is_vouched_for(const os::Address& recorder) const;
-  // Whether the reply admits a doubt, and has a holder to open the mark on all the same: one that
-  // was not told of a release, and `had_grounds` to be sure.
-  bool excuses_doubt(const MarkId& mark, const protocol::LocateMark::Reply& reply,
-                     const std::function<bool(const os::Address&)>& had_grounds) const;
 
   template <typename... Args>
   void require(bool holds, fmt::format_string<Args...> text, Args&&... args) {
@@ -73,10 +67,7 @@ class Referee {
 
   std::map<MarkId, Promise> promises;
   std::map<HoldId, SeenHold> holds;
-  std::map<os::Address, os::Time> vouched_at;  // When a gateway last did, for each recorder.
-  os::Time repair_refused = os::Time::min();   // When a recorder last had no room for one.
-  // When each holder last named a mark's holds, and had grounds to be sure of them at that instant.
-  std::map<std::pair<os::Address, MarkId>, os::Time> rightly_sure_at;
+  os::Time repair_refused = os::Time::min();  // When a recorder last had no room for one.
   Verdict verdict;
 
  private:

@@ -25,7 +25,7 @@ TEST_F(Simulation, TheFirstSeedsKeepEveryRuleAndReachTheRareCases) {
         "shortened: unhashed", "a hold was repaired", "a spare copy was dropped",
         "a hold was withdrawn", "a damaged copy was mended", "widened", "history was marked",
         "history was marked in part", "history was restored", "re-run without a gateway",
-        "a holder was unsure", "a mark was opened in doubt"}) {
+        "a holder was unsure"}) {
     EXPECT_GT(reached[situation], 0) << situation;
   }
 }

@@ -62,7 +62,6 @@ void Wiretap::on(const Call& call, const Keep& keep, const Keep::Reply& reply) {
     referee_.reach("a hold was repaired");
   } else {
     seen.confirmed.insert(call.to);
-    made_at_[{call.to, id}] = studio_.universe.now();
     check_share(call.to, id, reply);
   }
   // Follow-ups take the same path and are many. The audit reads what is left of them.
@@ -180,33 +179,13 @@ void Wiretap::on(const Call& /*call*/, const Inventory& inventory, const Invento
   }
   const auto& counters = inventory.usage().counters();
   evicted_bytes_[inventory.recorder().address()] = counters.at("evicted_bytes");
-  if (reply.caught_up() && reply.vouched())
-    referee_.vouched_at[inventory.recorder().address()] = studio_.universe.now();
   if (reply.caught_up()) caught_up_at_[inventory.recorder().address()] = studio_.universe.now();
 }
 
-void Wiretap::on(const Call& call, const ListHolds& request, const ListHolds::Reply& reply) {
-  if (has_grounds_to_be_sure(call.to, reply))
-    referee_.rightly_sure_at[{call.to, MarkId(request.mark())}] = studio_.universe.now();
+void Wiretap::on(const Call& call, const ListHolds& /*request*/, const ListHolds::Reply& reply) {
   if (reply.holds().empty()) return;
   if (reply.unsure()) return referee_.reach("a holder was unsure");
   for (const format::Hold& hold : reply.holds()) check_caught_up(call.to, HoldId(hold.id()));
-}
-
-// By the wires alone, whatever the reply claims: a gateway has vouched for it, or it has run
-// throughout since their makers gave it the mark's window and all its other holds.
-bool Wiretap::has_grounds_to_be_sure(const os::Address& recorder,
-                                     const ListHolds::Reply& reply) const {
-  if (referee_.is_vouched_for(recorder)) return true;
-  bool has_window = false;
-  for (const auto* holds : {&reply.holds(), &reply.damaged()}) {
-    for (const format::Hold& hold : *holds) {
-      const auto made = made_at_.find({recorder, HoldId(hold.id())});
-      if (made == made_at_.end() || made->second < studio_.booted.at(recorder)) return false;
-      has_window = has_window || format::is_window(hold.purpose());
-    }
-  }
-  return has_window;
 }
 
 void Wiretap::on(const Call& call, const ConfirmHolds& question, const ConfirmHolds::Reply& reply) {
@@ -214,10 +193,8 @@ void Wiretap::on(const Call& call, const ConfirmHolds& question, const ConfirmHo
   for (const Bytes& hold : question.holds()) check_caught_up(call.to, HoldId(hold));
 }
 
-void Wiretap::on(const Call& call, const LocateMark& locate, const LocateMark::Reply& reply) {
-  const MarkId mark = MarkId::parse(locate.mark());
-  const auto is_vouched_for = std::bind_front(&Referee::is_vouched_for, &referee_);
-  if (!referee_.excuses_doubt(mark, reply, is_vouched_for)) check_not_released(call.to, mark);
+void Wiretap::on(const Call& call, const LocateMark& locate, const LocateMark::Reply& /*reply*/) {
+  check_not_released(call.to, MarkId::parse(locate.mark()));
 }
 
 void Wiretap::on(const Call& call, const SearchMarks& /*search*/, const SearchMarks::Reply& reply) {

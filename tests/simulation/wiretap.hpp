@@ -42,8 +42,6 @@ class Wiretap {
   void check_durable(const os::Address& recorder, const HoldId& hold, const MarkId& mark);
   void check_tombstone(const Call& call, const format::Tombstone& tombstone);
   void check_caught_up(const os::Address& recorder, const HoldId& hold);
-  bool has_grounds_to_be_sure(const os::Address& recorder,
-                              const protocol::ListHolds::Reply& reply) const;
   sim::Storage& disk_of(const os::Address& recorder);
 
   Studio& studio_;
@@ -54,7 +52,6 @@ class Wiretap {
   std::map<HoldId, std::set<os::Address>> listed_by_;
   std::map<os::Address, os::Time> caught_up_at_;
   std::map<std::pair<os::Address, HoldId>, os::Time> kept_at_;
-  std::map<std::pair<os::Address, HoldId>, os::Time> made_at_;  // "Held", other than to a repair.
   std::map<os::Address, uint64_t> evicted_bytes_;
   std::map<std::pair<os::Address, HoldId>, uint64_t> evicted_before_repair_;
 };

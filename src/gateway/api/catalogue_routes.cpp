@@ -64,26 +64,6 @@ Answer get_mark(Backend backend, Request request) {
   co_return reply(to_json(co_await backend.gateway.ask(request.caller, describe)));
 }
 
-using Facts = std::map<std::string, std::string>;
-
-// Refuses an edit that would replace a value which its maker has not seen. Facts have no lock, so
-// of two edits within one round trip of each other, both may still pass.
-void require_unchanged(const DescribeMark::Reply& mark, const Facts& seen, const EditMark& edit) {
-  const auto& facts = mark.summary().facts();
-  for (const auto& [key, was] : seen) {
-    if (!edit.facts().contains(key))
-      fail(Cause::kInvalid, "'was' names '{}', which is not being set", printable(key));
-    const std::string now = facts.contains(key) ? facts.at(key) : "";
-    if (now == was || now == edit.facts().at(key)) continue;
-    std::string by = "someone";
-    for (const format::Fact& fact : mark.edits()) {
-      if (fact.key() == key) by = fact.by();
-    }
-    fail(Cause::kRefused, "meanwhile, {} has set the {} to '{}'", printable(by), key,
-         printable(now));
-  }
-}
-
 Answer edit_mark(Backend backend, Request request) {
   Body body(request);
   EditMark edit;
@@ -91,13 +71,9 @@ Answer edit_mark(Backend backend, Request request) {
   for (const char* key : {"owner", "status", "ticket"}) {
     if (const auto value = body.take<std::string>(key)) (*edit.mutable_facts())[key] = *value;
   }
-  const std::optional<Facts> seen = body.take<Facts>("was");
+  if (const auto seen = body.take<std::map<std::string, std::string>>("was"))
+    edit.mutable_was()->insert(seen->begin(), seen->end());
   body.require_all_taken();
-  if (seen) {
-    DescribeMark describe;
-    describe.set_mark(edit.mark());
-    require_unchanged(co_await backend.gateway.ask(request.caller, describe), *seen, edit);
-  }
   co_return reply(to_json((co_await backend.gateway.ask(request.caller, edit)).summary()));
 }
 

@@ -226,6 +226,12 @@ Json to_json(const ReleaseMarks::Reply& reply, bool dry_run) {
   return json;
 }
 
+Json to_json(const protocol::ReleaseMatching::Reply& reply) {
+  return {{"released", array_of(reply.released(), to_hex)},
+          {"changed", array_of(reply.changed(), to_hex)},
+          {"unconfirmed", array_of(reply.unconfirmed(), to_hex)}};
+}
+
 Json to_json(const GetStatus::Reply& status) {
   Json marks = Json::object();
   for (const auto& [state, count] : std::map(status.marks().begin(), status.marks().end())) {
@@ -274,6 +280,7 @@ Json to_json(const Drain::Reply& reply) {
 Json to_json(const protocol::RevokeToken::Reply& reply, const std::string& token_id) {
   return {{"revoked", token_id},
           {"unconfirmed", array_of(reply.unconfirmed(), recorder_json)},
+          {"unconfirmed_gateways", array_of(reply.unconfirmed_gateways(), std::identity())},
           {"may_still_release", reply.may_still_release()}};
 }
 
@@ -285,6 +292,7 @@ Json to_json(const gateway::Marked& marked) {
           {"first_step", hold.steps().first()},
           {"last_step", hold.steps().last()},
           {"asked", to_json(hold.asked())},
+          {"silent_recorders", marked.silent_recorders},
           {"window", to_json(hold.window())},
           {"shortened", hold.shortened()},
           {"holders", array_of(marked.holders, recorder_json)}};

@@ -15,6 +15,7 @@ Json to_json(const protocol::DescribeMark::Reply& reply);
 Json to_json(const protocol::SessionSummary& session);
 Json to_json(const protocol::SearchSessions::Reply& reply);
 Json to_json(const protocol::ReleaseMarks::Reply& reply, bool dry_run);
+Json to_json(const protocol::ReleaseMatching::Reply& reply);
 Json to_json(const protocol::GetStatus::Reply& status);
 Json to_json(const protocol::Drain::Reply& reply);
 Json to_json(const protocol::RevokeToken::Reply& reply, const std::string& token_id);

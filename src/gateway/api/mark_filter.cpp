@@ -52,7 +52,7 @@ void set_proof(Filter& filter, Text text) {
 
 // clang-format off
 const std::array<FilterKey, 15> kKeys{{
-    {"text", "Words that all occur in the note, tester, tags, room, map or facts, or an id",
+    {"text", "Words that all occur in the note, tester, tags, room, map or edits, or an id",
      [](Filter& f, Text t) { f.set_text(t); }},
     {"tester", "Who made it", [](Filter& f, Text t) { f.set_tester(t); }},
     {"tag", "One of its tags", [](Filter& f, Text t) { f.set_tag(t); }},
@@ -66,7 +66,7 @@ const std::array<FilterKey, 15> kKeys{{
     {"state", "held, short, unreachable, lost, released or any; commas join them", set_states},
     {"holder", "A recorder that has it: its id, address, host or machine",
      [](Filter& f, Text t) { f.set_holder(t); }},
-    {"short_without", "Machines, or none: it lacks a copy if they are gone; commas join them",
+    {"short_without", "Recorders, or none: it lacks a copy if they are gone; commas join them",
      set_short_without},
     {"older_than", "An age, such as 30d",
      [](Filter& f, Text t) { f.set_older_than_ms(parse_long_duration(t).count()); }},

@@ -6,6 +6,7 @@
 #include "gateway/api/body.hpp"
 #include "gateway/api/routes.hpp"
 #include "gateway/api/timeline.hpp"
+#include "os/scope.hpp"
 #include "protocol/fetcher.hpp"
 #include "protocol/worker_query.hpp"
 
@@ -18,8 +19,9 @@ using format::Piece;
 using http::Request;
 using Answer = os::Task<http::Response>;
 
-// As long as anyone waits at a web page.
-constexpr auto kRerunTime = 2min;
+// A worker has a limit of its own, and says so. This leaves it time for a wait in its queue too.
+constexpr auto kRerunTime = 30min;
+constexpr auto kHangUpPoll = 500ms;
 // As many as a worker keeps. Each may be 63 MiB.
 constexpr size_t kMostBuilds = 4;
 constexpr uint64_t kLongestTimelineSteps = 108'000;  // An hour, at 30 steps a second.
@@ -30,6 +32,7 @@ struct LocatedSteps {
   StepRange steps;
   std::vector<Piece> pieces;
   std::vector<os::Address> holders;
+  unsigned silent_recorders = 0;
 };
 
 os::Task<LocatedSteps> locate_mark(Backend backend, const Request& request) {
@@ -63,7 +66,9 @@ os::Task<LocatedSteps> locate_steps(Backend backend, const Request& request) {
   LocateSteps locate;
   locate.set_session(request.wildcards[0]);
   *locate.mutable_steps() = format::to_steps(recording.steps);
+  locate.set_every_piece(true);
   const LocateSteps::Reply located = co_await backend.gateway.ask(request.caller, locate);
+  recording.silent_recorders = located.silent_holders();
   recording.pieces.assign(located.pieces().begin(), located.pieces().end());
   for (const RecorderInfo& holder : located.holders())
     recording.holders.push_back(holder.address());
@@ -85,7 +90,9 @@ Answer get_timeline(Backend backend, Request request) {
   };
   Fetcher fetcher(backend.host, recording.holders);
   co_await fetcher.fetch(std::move(wanted), take);
-  co_return reply(timeline(recording.steps, recording.pieces, reports));
+  Json json = timeline(recording.steps, recording.pieces, reports);
+  json["silent_recorders"] = recording.silent_recorders;
+  co_return reply(json);
 }
 
 Answer fetch_image(Backend backend, std::vector<os::Address> holders, ObjectId id) {
@@ -121,12 +128,27 @@ Answer get_image(Backend backend, Request request) {
 void require_nothing_empty(const Request& request) {
   if (request.method == "POST" && request.body.empty())
     fail(Cause::kInvalid, "the patched build is empty; use GET for the recorded one");
-  if (request.query.contains("check") && request.text("check").empty())
-    fail(Cause::kInvalid, "the check is empty");
+  for (const auto& [name, value] : request.query) {
+    // No path is the whole world, and nothing to ignore is the strictest comparison.
+    if (value.empty() && name != "path" && name != "ignore")
+      fail(Cause::kInvalid, "'{}' is empty; give it a value, or leave it out", name);
+  }
 }
 
 // By their ids, for when the worker that had one is gone.
 using Builds = Recent<const Bytes>;
+
+// A worker drops a query that nobody asks about any more.
+os::Task<Query::Reply> while_wanted(os::Loop& loop, const Request& request,
+                                    os::Task<Query::Reply> asking) {
+  os::Group<bool, Query::Reply> work(loop);
+  work.add(true, std::move(asking));
+  while (!request.has_hung_up()) {
+    if (auto finished = co_await work.next(loop.now() + kHangUpPoll))
+      co_return std::move(*finished->outcome);
+  }
+  fail(Cause::kUnavailable, "the caller has closed its connection");
+}
 
 Answer ask_worker(Backend backend, std::shared_ptr<Builds> builds, Request request) {
   require_nothing_empty(request);
@@ -144,14 +166,18 @@ Answer ask_worker(Backend backend, std::shared_ptr<Builds> builds, Request reque
     fail(Cause::kUnavailable, "no worker is up; start one with 'tickrec worker'");
   const WorkerChoice choice{[&] { return workers.ranked_for(mark); }, kRerunTime};
   const std::shared_ptr<const Bytes> sent_earlier = builds->find(request.text("build"));
-  auto answer = co_await os::attempt(ask_workers(backend.host, query, choice));
+  const auto ask = [&] {
+    return os::attempt(
+        while_wanted(backend.host.loop, request, ask_workers(backend.host, query, choice)));
+  };
+  auto answer = co_await ask();
   if (answer && !query.body().empty()) {
     const std::string id = format::object_id(query.body()).hex();
     builds->find_or_keep(id, std::make_shared<const Bytes>(std::move(*query.mutable_body())));
   } else if (!answer && answer.error().cause() == Cause::kNotFound && sent_earlier &&
              query.body().empty()) {
     query.set_body(*sent_earlier);
-    answer = co_await os::attempt(ask_workers(backend.host, query, choice));
+    answer = co_await ask();
   }
   http::Response response{200, answer->content_type(), std::move(*answer->mutable_body())};
   co_return response;

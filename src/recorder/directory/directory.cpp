@@ -1,6 +1,7 @@
 #include "recorder/directory/directory.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "protocol/seeds.hpp"
 #include "recorder/directory/holdings.hpp"
@@ -36,6 +37,7 @@ Directory::Directory(os::Host& host, Store& store, const protocol::RecorderInfo&
       store_(store),
       self_(self),
       copies_(options.copies),
+      seeds_(options.seeds),
       owner_(std::move(owner)),
       roster_(host.loop, self),
       registry_(host.loop),
@@ -153,6 +155,7 @@ os::Task<Findings> Directory::find_here(Subject subject) {
   Findings found = co_await find_in(store_, IdRange(subject), roster_.self().recorder().address());
   if (found.matches_size() == 1 && has(store_, found.matches(0).id()))
     announcer_.repeat(found.matches(0).id());
+  if (found.answered() > 0) found.add_answered_machines(self_.machine());
   co_return found;
 }
 
@@ -162,6 +165,15 @@ void Directory::note_releases(const protocol::Append& records) {
     if (tombstone.hold().empty() && !has(store_, tombstone.mark()))
       announcer_.announce_release(MarkId(tombstone.mark()));
   }
+}
+
+std::vector<os::Address> Directory::others() const {
+  if (roster_.size() == 1) return seeds_;
+  std::vector<os::Address> others;
+  for (const auto& [distance, member] :
+       roster_.ring() | std::views::drop(1) | std::views::take(2 * copies_ - 1))
+    others.push_back(member.recorder().address());
+  return others;
 }
 
 void Directory::note_stream(const protocol::Store& request) {

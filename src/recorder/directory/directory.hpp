@@ -31,6 +31,9 @@ class Directory {
   os::Task<protocol::PlaceNear::Reply> answer(protocol::PlaceNear request);
   os::Task<protocol::GetLoad::Reply> answer(protocol::GetLoad request);
 
+  // A few that it has met, and those of its settings until it has met any.
+  std::vector<os::Address> others() const;
+
   // What the registrars know.
   os::Task<protocol::Findings> find(protocol::Subject subject);
   // The other recorders that they name for it.
@@ -59,6 +62,7 @@ class Directory {
   Store& store_;
   const protocol::RecorderInfo& self_;
   const unsigned copies_;
+  const std::vector<os::Address> seeds_;
   Owner owner_;
   std::map<SessionId, Stream> streams_;
   std::vector<uint64_t> recent_maps_;  // The latest to begin a stream is last.

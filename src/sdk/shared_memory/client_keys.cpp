@@ -2,13 +2,24 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+#include <mutex>
 #include <span>
 
 namespace tickrec::shared_memory {
 
 ClientKey ClientKeys::issue(uint32_t client) {
-  if (const std::optional<ClientKey> key = find(client)) return *key;
-  Entry& entry = entries_[issued_++ % kClients];
+  static std::mutex issuing;  // Any of the room's threads may ask.
+  const std::lock_guard lock(issuing);
+  const auto used = std::span(entries_).first(clients_);
+  const auto is_its = [&](const Entry& of) { return of.client_plus_one == uint64_t{client} + 1; };
+  if (const auto known = std::ranges::find_if(used, is_its); known != used.end()) {
+    known->issued_at = ++issued_;
+    return known->key;
+  }
+  Entry& entry = used.size() < kClients ? entries_[clients_++]
+                                        : *std::ranges::min_element(used, {}, &Entry::issued_at);
+  entry.issued_at = ++issued_;
   entry.client_plus_one = 0;
   random_bytes(entry.key.size()).copy(entry.key.data(), entry.key.size());
   entry.client_plus_one = uint64_t{client} + 1;
@@ -17,7 +28,7 @@ ClientKey ClientKeys::issue(uint32_t client) {
 
 std::optional<ClientKey> ClientKeys::find(uint32_t client) const {
   const uint64_t wanted = uint64_t{client} + 1;
-  for (const Entry& entry : std::span(entries_).first(std::min<size_t>(issued_, kClients))) {
+  for (const Entry& entry : std::span(entries_).first(std::min<size_t>(clients_, kClients))) {
     if (entry.client_plus_one != wanted) continue;
     const ClientKey key = entry.key;
     if (entry.client_plus_one == wanted) return key;

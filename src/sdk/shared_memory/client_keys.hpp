@@ -7,7 +7,7 @@
 namespace tickrec::shared_memory {
 
 // The keys in the tickets that a room has given out, in shared memory. Only the room writes. Past
-// kClients, a new client takes the place of the earliest. All zeroes is empty.
+// kClients, a new client takes the place of the one that asked longest ago. All zeroes is empty.
 class ClientKeys {
  public:
   static constexpr size_t kClients = 4096;
@@ -20,9 +20,11 @@ class ClientKeys {
   struct Entry {
     std::atomic<uint64_t> client_plus_one;  // 0 while the key is being written.
     ClientKey key;
+    uint64_t issued_at;  // By `issued_`.
   };
 
-  std::atomic<uint64_t> issued_;
+  uint64_t issued_;
+  std::atomic<uint64_t> clients_;
   std::array<Entry, kClients> entries_;
 };
 

@@ -1,0 +1,14 @@
+# A released mark re-ran from a holder that had missed its release, and a held one was refused
+Kind: access. State: partly fixed.
+
+**Found by** a model tester.
+
+**How it showed.** A holder was cut off during a release, and was later the only machine up: the mark re-ran, with a warning. And with three other machines and the gateway down, a mark whose three holders had restarted was refused.
+
+**Cause.** One holder's word was enough however many were silent, and that of restarted holders never was.
+
+**Fix.** A release that misses a holder used to be offered to six machines. It is now acknowledged only once six have it, or a majority of a smaller cluster. So a look-up knows how many silent machines could hide one, and opens the mark, on one sure holder or any three, only if fewer are. Otherwise it refuses, with the command that plays the steps. The simulation's referee has lost its excuse for a mark that opens in doubt. Still open: three holders that all missed a release vouch for the mark with no survey, and a running gateway that is cut off from all who know goes on showing it. To refuse those would stop re-runs in any partition.
+
+**Cost.** With no gateway that knows the mark, one that lacks a holder is refused while six machines are silent, or most of a smaller cluster.
+
+**Test.** `GatewayTest.AReleaseIsNotUndoneByNewGateways…` and `AMarkOpensFromItsRestartedHolders…`. Expected to fail: `tests/e2e/test_releases.py::test_a_released_mark_does_not_rerun_though_all_its_holders_were_cut_off`.

@@ -1,0 +1,211 @@
+#include <gmock/gmock.h>
+
+#include "gateway/small_cluster.hpp"
+
+// Edits, drains and releases through a gateway whose index is behind.
+namespace tickrec::gateway {
+namespace {
+
+using namespace protocol;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+constexpr std::chrono::days kMonth(30);
+constexpr std::chrono::days kError(40);
+
+struct Changes : testing::SmallCluster {
+  using Names = std::initializer_list<const char*>;
+
+  std::string settled_mark() {
+    const std::string mark = save_mark({"a", "b", "c"});
+    universe.run_for(kSettle);
+    return mark;
+  }
+  void cut_from(const char* gateway, Names recorders = {"a", "b", "c", "d", "e", "f"}) {
+    for (const char* name : recorders) {
+      universe.wires.cut(name, gateway);
+      universe.wires.cut(gateway, name);
+    }
+  }
+  static EditMark setting(const std::string& mark, const char* key, const char* value) {
+    auto edit = about<EditMark>(mark);
+    (*edit.mutable_facts())[key] = value;
+    return edit;
+  }
+  // A gateway may say that it is behind, for a while.
+  template <typename Request>
+  typename Request::Reply insist(const Request& request, const char* gateway = "west") {
+    auto reply = ask(request, gateway);
+    for (int tries = 0; !reply && tries < 100; ++tries) {
+      EXPECT_EQ(reply.error().cause(), Cause::kUnavailable);
+      universe.run_for(2s);
+      reply = ask(request, gateway);
+    }
+    return *reply;
+  }
+  std::string status_of(const std::string& mark) {
+    universe.run_for(kGrace);
+    return ask(about<DescribeMark>(mark))->summary().facts().at("status");
+  }
+  ReleaseMatching::Reply release_if(const std::string& mark, const MarkFilter& filter) {
+    ReleaseMatching request;
+    request.add_marks(mark);
+    *request.mutable_filter() = filter;
+    return *ask(request);
+  }
+  static MarkFilter fixed() {
+    MarkFilter filter;
+    (*filter.mutable_facts())["status"] = "fixed";
+    return filter;
+  }
+  static MarkFilter in_state(MarkSummary::State state) {
+    MarkFilter filter;
+    filter.add_states(state);
+    return filter;
+  }
+  Drain::Reply drain(const char* gateway, Drain::Change change, uint64_t nonce = 0) {
+    Drain request;
+    request.set_recorder("a");
+    request.set_change(change);
+    request.set_nonce(nonce);
+    return insist(request, gateway);
+  }
+};
+
+TEST_F(Changes, ALaterEditWinsThroughAGatewayThatMissedEarlierOnesAndHasASlowCalendar) {
+  const std::string mark = settled_mark();
+  running.at("west").calendar_error = -kError;
+  cut_from("west");
+  for (const char* status : {"new", "fixed"})
+    ASSERT_TRUE(ask(setting(mark, "status", status), "east"));
+  universe.wires.heal();
+  insist(setting(mark, "status", "open"));
+  EXPECT_EQ(status_of(mark), "open");
+}
+
+TEST_F(Changes, ALaterEditWinsOverOneThatOnlySilentRecordersHave) {
+  const std::string mark = settled_mark();
+  cut_from("east", {"a", "e", "f"});
+  cut_from("west", {"b", "c", "d"});
+  universe.run_for(2 * kSilence);
+  for (const char* status : {"new", "fixed"})
+    ASSERT_TRUE(ask(setting(mark, "status", status), "east"));
+  ASSERT_TRUE(ask(setting(mark, "status", "open")));
+  universe.wires.heal();
+  EXPECT_EQ(status_of(mark), "open");
+}
+
+TEST_F(Changes, AnUndoWinsThroughAGatewayThatMissedTheDrain) {
+  settled_mark();
+  running.at("west").calendar_error = -kError;
+  cut_from("west");
+  for (const auto change : {Drain::START, Drain::STOP, Drain::START}) drain("east", change);
+  universe.wires.heal();
+  drain("west", Drain::STOP);
+  universe.run_for(kGrace);
+  EXPECT_FALSE(drain("east", Drain::NONE).draining());
+}
+
+TEST_F(Changes, ADrainThatIsRepeatedLateDoesNotOverruleItsUndo) {
+  settled_mark();
+  drain("east", Drain::START, 1);
+  drain("east", Drain::STOP, 2);
+  EXPECT_FALSE(drain("west", Drain::START, 1).draining());
+}
+
+TEST_F(Changes, OfTwoEditsAtOnceThatExpectNoOwnerOneIsRefused) {
+  for (const char* second_gateway : {"east:1", "west:1"}) {
+    const std::string mark = settled_mark();
+    os::Group<std::string, EditMark::Reply> calls(user.host().loop);
+    for (const auto& [gateway, owner] : {std::pair("east:1", "ana"), {second_gateway, "bo"}}) {
+      EditMark edit = setting(mark, "owner", owner);
+      (*edit.mutable_was())["owner"] = "";
+      calls.add(owner, call(user.host(), gateway, edit, 10s));
+    }
+    std::vector<std::string> winners;
+    while (auto finished = user.run(calls.next())) {
+      if (finished->outcome) {
+        winners.push_back(finished->key);
+      } else {
+        EXPECT_THAT(finished->outcome.error().what(), HasSubstr("meanwhile"));
+      }
+    }
+    universe.run_for(kSettle);
+    EXPECT_THAT(winners,
+                ElementsAre(ask(about<DescribeMark>(mark))->summary().facts().at("owner")));
+  }
+}
+
+TEST_F(Changes, AReleaseByFilterKeepsAMarkThatWasReopenedOutOfItsGatewaysHearing) {
+  const std::string mark = settled_mark();
+  ASSERT_TRUE(ask(setting(mark, "status", "fixed")));
+  for (const char* name : {"a", "b", "c"}) universe.wires.cut(name, "west");
+  for (const char* name : {"g", "h"}) start_recorder(name);
+  ASSERT_TRUE(ask(setting(mark, "status", "open"), "east"));
+  EXPECT_EQ(release_if(mark, fixed()).unconfirmed_size(), 1);
+
+  universe.wires.heal();
+  universe.run_for(kGrace);
+  EXPECT_EQ(release_if(mark, fixed()).changed_size(), 1);
+  ASSERT_TRUE(ask(setting(mark, "status", "fixed"), "east"));
+  EXPECT_EQ(release_if(mark, fixed()).released_size(), 1);
+  EXPECT_EQ(release_if(mark, fixed()).released_size(), 1);
+  EXPECT_EQ(ask(about<LocateMark>(mark)).error().cause(), Cause::kNotFound);
+}
+
+TEST_F(Changes, SilenceAloneReleasesNoMarkAsShortOrUnreachable) {
+  for (const char* name : {"g", "h"}) start_recorder(name);
+  const std::string mark = settled_mark();
+  cut_from("west", {"a"});
+  universe.run_for(2 * kSilence);
+  EXPECT_EQ(release_if(mark, in_state(MarkSummary::SHORT)).unconfirmed_size(), 1);
+  for (const char* name : {"a", "b", "c"}) running.erase(name);
+  universe.run_for(2 * kSilence);
+  EXPECT_EQ(release_if(mark, in_state(MarkSummary::UNREACHABLE)).unconfirmed_size(), 1);
+
+  for (const char* name : {"a", "b", "c"}) {
+    Drain request;
+    request.set_recorder(name);
+    request.set_change(Drain::LOST);
+    ASSERT_TRUE(ask(request));
+  }
+  EXPECT_EQ(release_if(mark, in_state(MarkSummary::UNREACHABLE)).released_size(), 1);
+}
+
+TEST_F(Changes, AReleaseByFilterGoesOnWithThreeStrangersOrTwoHoldersSilent) {
+  for (const char* name : {"g", "h"}) start_recorder(name);
+  for (const std::vector<std::string>& silent :
+       {std::vector<std::string>{"d", "e", "f"}, std::vector<std::string>{"a", "b"}}) {
+    const std::string mark = settled_mark();
+    ASSERT_TRUE(ask(setting(mark, "status", "fixed")));
+    for (const std::string& name : silent) running.erase(name);
+    EXPECT_EQ(release_if(mark, fixed()).released_size(), 1);
+    for (const std::string& name : silent) start_recorder(name);
+    universe.run_for(kSettle);
+  }
+}
+
+TEST_F(Changes, SlowCalendarsOnAllItsHoldersDoNotAgeAMark) {
+  for (const char* name : {"a", "b", "c"}) {
+    running.at(name).calendar_error = -kError;
+    const std::string mark = settled_mark();
+    MarkFilter filter;
+    filter.set_older_than_ms(std::chrono::milliseconds(kMonth).count());
+    EXPECT_EQ(release_if(mark, filter).changed_size(), 1);
+  }
+}
+
+TEST_F(Changes, AGatewayThatWasPausedListsWhatWasSavedMeanwhile) {
+  settled_mark();
+  running.at("west").pause();
+  universe.run_for(2s);
+  save_mark({"a", "b", "c"});
+  universe.run_for(3s);
+  const os::Timer wake = user.host().loop.after(500ms, [this] { running.at("west").resume(); });
+  const SearchMarks::Reply listed = *ask(SearchMarks());
+  EXPECT_EQ(listed.total(), 2);
+  EXPECT_EQ(listed.silent_recorders(), 0);
+}
+
+}  // namespace
+}  // namespace tickrec::gateway

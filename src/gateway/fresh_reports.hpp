@@ -1,0 +1,50 @@
+#pragma once
+
+#include <set>
+
+#include "gateway/index.hpp"
+#include "os/host.hpp"
+#include "os/scope.hpp"
+
+namespace tickrec::gateway {
+
+// Has a recorder report now, and ends once the index has that report. Throws if it cannot be asked.
+// Its report may never come, so give this a deadline.
+os::Task<RecorderId> hear_from(os::Host& host, const Index& index, os::Address recorder);
+
+// Brings the index up to date before a change rests on it, and says how far that succeeded. "Heard"
+// here means since this object was made.
+class FreshReports {
+ public:
+  FreshReports(os::Host& host, const Index& index)
+      : host_(host), index_(index), reports_(host.loop) {}
+
+  // Asks its holders. If one is missing, others may have stood in for it, so all are asked.
+  os::Task<> ask_about(MarkRef mark);
+  os::Task<> ask_all();
+  // Gives those that have been asked a little longer.
+  os::Task<> wait_for_stragglers();
+
+  // Whatever was acknowledged is on `copies` machines, and fewer than that are unheard.
+  bool is_complete() const;
+  bool has_most_that_are_up() const;
+  // How many machines that have the mark were heard.
+  size_t holders_heard(const Mark& mark) const;
+  // Whether a recorder that has it is unheard, and has not been given up.
+  bool has_unheard_holder(const Mark& mark) const;
+
+ private:
+  void ask(const Recorder& recorder);
+  // False if the deadline came first, or nobody is left to wait for.
+  os::Task<bool> take_one(os::Time deadline);
+  bool is_missed(const Recorder& recorder) const;
+
+  os::Host& host_;
+  const Index& index_;
+  std::set<RecorderId> asked_;
+  std::set<RecorderId> expected_;  // Those of them that seemed to be up, and have yet to answer.
+  std::set<RecorderId> heard_;
+  os::Group<RecorderId, RecorderId> reports_;
+};
+
+}  // namespace tickrec::gateway

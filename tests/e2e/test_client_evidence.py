@@ -1,0 +1,29 @@
+"""What clients sent has one copy. Whatever shows or keeps it must say when some may be missing."""
+from ashfall import start_bots, start_room
+from harness import wait_until
+from recordings import Recorded
+from test_api import Client
+
+
+def test_a_list_of_screenshots_says_that_a_recorder_is_silent(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    room = start_room(cluster, "--first-storm-s", 999)
+    start_bots(cluster, room, "--players", 1, "--screenshot-clients", 1).wait_for("screenshot")
+    listing = ["clients", room.session, "--list"]
+    wait_until(lambda: cluster.json(*listing, code=None).get("screenshots"), "one is stored")
+    assert cluster.json(*listing)["silent_recorders"] == 0
+
+    cluster.recorders[0].kill()
+    assert "cannot be heard" in cluster.tickrec(*listing).stderr
+    steps = f"sessions/{room.session}/timeline?first=0&last=1"
+    assert Client(cluster).json("GET", steps)["silent_recorders"] == 1
+
+
+def test_a_mark_by_command_keeps_the_reports_that_name_drops(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    session = Recorded(cluster, steps=200).session
+    wait_until(lambda: cluster.json("show", session)["report"], "its report is stored")
+    mark = cluster.json("mark", session)["id"]
+    # The room had no client that uploads, so that hold has only the report.
+    wait_until(lambda: "clients" in [h["purpose"] for h in cluster.json("show", mark)["holds"]],
+               "it has the hold", 30)

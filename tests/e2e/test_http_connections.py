@@ -1,0 +1,51 @@
+"""Connections to a gateway's HTTP port that say nothing or too little, or do not stay."""
+import contextlib
+import resource
+import socket
+import urllib.parse
+
+import pytest
+
+from harness import wait_until
+from test_api import Client
+from test_worker_views import COUNTER, send, verified_mark
+from wire import endpoint
+from workshop import Workshop
+
+MOST_CONNECTIONS = 2000
+
+
+def test_idle_connections_give_way_to_a_new_one(make_cluster):
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    if most_files < 2 * MOST_CONNECTIONS:
+        pytest.skip("too few files may be open")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    cluster = make_cluster(recorders=3, gateways=1)
+    address = endpoint(cluster.gateways[0].http)
+    with contextlib.ExitStack() as sockets:
+        idle = [sockets.enter_context(socket.create_connection(address))
+                for _ in range(MOST_CONNECTIONS + 10)]
+        assert Client(cluster).send("GET", "/health").status == 200
+        # Had it waited for them to time out, this one would be gone with the first.
+        idle[100].sendall(b"GET /health HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        assert idle[100].recv(12) == b"HTTP/1.1 200"
+        assert idle[0].recv(1) == b""
+
+
+def test_an_empty_parameter_of_a_rerun_is_refused(make_cluster):
+    client = Client(make_cluster(recorders=3, gateways=1))
+    for name in "build", "from", "to", "step":
+        said = client.json("GET", f"marks/3fa9c2/rerun/report?{name}=", status=400)
+        assert f"'{name}' is empty" in said["error"]["message"]
+
+
+def test_a_rerun_ends_when_its_caller_hangs_up(make_cluster, tmp_path):
+    cluster = make_cluster(recorders=3, gateways=1, workers=1)
+    mark = verified_mark(cluster, Workshop(tmp_path).build(COUNTER), 5000)
+    worker, client = cluster.workers[0], Client(cluster)
+    slow = urllib.parse.quote("function check() for _ = 1, 5e7 do end expect(true) end")
+    wait_until(lambda: not worker.children(), "the worker is idle")
+    send(client, "GET", f"marks/{mark}/rerun/report?check={slow}")
+    wait_until(worker.children, "the worker has begun")
+    client.connection.close()
+    wait_until(lambda: not worker.children(), "the worker has given up", 90)

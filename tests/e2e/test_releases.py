@@ -1,0 +1,80 @@
+"""What a release takes, and who may make one when machines are gone."""
+import json
+import os
+import pty
+import signal
+import subprocess
+
+import pytest
+
+from harness import BIN, COULD_NOT_RUN, PATIENCE_S, REFUSED, wait_until
+from recordings import Recorded
+
+
+def wait_for_silence(cluster, count):
+    wait_until(lambda: cluster.json("status")["silent_recorders"] == count, "they are missed")
+
+
+def test_a_mark_that_is_reopened_while_the_release_asks_is_kept(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    reopened, fixed = Recorded(cluster, 100, 150, steps=200).marks
+    for mark in reopened, fixed:
+        cluster.tickrec("edit", mark, "--status", "fixed")
+    keyboard, terminal = pty.openpty()
+    with subprocess.Popen([BIN / "tickrec", "release", "--status", "fixed", "--json"],
+                          env=cluster.env, stdin=terminal, stdout=subprocess.PIPE,
+                          stderr=subprocess.PIPE) as release:
+        asked = release.stderr.read1()
+        cluster.tickrec("edit", reopened, "--status", "open", code=None)
+        os.write(keyboard, b"y\n")
+        done = json.loads(release.communicate(timeout=PATIENCE_S)[0])
+    os.close(keyboard)
+    os.close(terminal)
+    assert b"Releasing 2 marks" in asked
+    assert (done["released"], done["changed"]) == ([fixed], [reopened])
+    cluster.tickrec("rerun", reopened)
+
+
+def test_marks_are_released_again_once_the_keys_owner_gives_most_machines_up(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    [mark] = Recorded(cluster, 100, steps=200).marks
+    dead = list(cluster.recorders)
+    cluster.recorders += [cluster.add("recorder").start() for _ in range(3)]
+    cluster.wait_ready()
+    for recorder in dead:
+        recorder.kill()
+    wait_for_silence(cluster, 3)
+    other = cluster.folder / "bo.toml"
+    other.write_text(cluster.tickrec("token", "bo", "--role", "operator", "--dir",
+                                     cluster.folder).stdout)
+    give_up = ["drain", "--lost", "--config", other]
+    assert "--dir" in cluster.tickrec(*give_up, dead[0].name, code=COULD_NOT_RUN).stderr
+    cluster.tickrec("release", mark, code=COULD_NOT_RUN)
+
+    cluster.tickrec(*give_up, dead[0].name, "--dir", cluster.folder)
+    by_state = ["release", "--state", "unreachable", "--yes"]
+    assert cluster.json(*by_state, code=REFUSED)["unconfirmed"] == [mark]
+    for recorder in dead[1:]:
+        cluster.tickrec(*give_up, recorder.name)  # Three are now a majority.
+    assert cluster.json(*by_state)["released"] == [mark]
+    assert "on every recorder" in cluster.tickrec("revoke", other).stdout
+
+
+@pytest.mark.xfail(strict=True, reason="three holders that all missed a release vouch for the mark")
+def test_a_released_mark_does_not_rerun_though_all_its_holders_were_cut_off(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    [mark] = Recorded(cluster, 100, steps=200).marks
+    holders = list(cluster.recorders)
+    others = [cluster.add("recorder").start() for _ in range(4)]
+    cluster.recorders += others
+    cluster.wait_ready()
+    for holder in holders:
+        holder.signal(signal.SIGSTOP)
+    wait_for_silence(cluster, 3)
+    cluster.tickrec("release", mark)
+    for server in cluster.gateways + others:
+        server.kill()
+    for holder in holders:
+        holder.signal(signal.SIGCONT)
+    for _ in range(10):  # They may need a moment to wake.
+        cluster.tickrec("rerun", mark, code=COULD_NOT_RUN)

@@ -1,0 +1,32 @@
+"""Tokens that are revoked or renewed."""
+import tomllib
+
+from harness import BIN, COULD_NOT_RUN, clean_environment, run, wait_until
+from test_access import connect, issue
+from wire import DENIED
+
+
+def test_a_new_disk_refuses_a_revoked_token_with_no_gateway_up(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    issued = issue(cluster, "engineer")
+    cluster.tickrec("revoke", issued["id"])
+    cluster.gateways[0].kill()
+    new = cluster.add("recorder").start()
+    wait_until(lambda: connect(new, issued["token"]).call("Ping")[0] == DENIED, "it has heard", 30)
+
+
+def test_a_servers_new_file_has_the_settings_of_the_old_one(tmp_path):
+    def tickrec(*arguments, **options):
+        return run(BIN / "tickrec", *arguments, env=clean_environment(tmp_path), **options)
+    tickrec("init", tmp_path, "--gateways", "gw1:7400")
+    old, new = tmp_path / "server.toml", tmp_path / "new.toml"
+    old.write_text(old.read_text() + 'budget = "500GB"\nmark_share = 0.7\n')
+    renew = ["token", "server", "--role", "server", "--dir", tmp_path]
+    new.write_text(tickrec(*renew).stdout)
+    settings = tomllib.loads(new.read_text())
+    assert (settings["budget"], float(settings["mark_share"])) == ("500GB", 0.7)
+    assert settings["token"] != tomllib.loads(old.read_text())["token"]
+    tickrec("token", "ana", "--dir", tmp_path, "--config", new)
+
+    old.write_text("")  # As a shell does, for `> server.toml`.
+    assert "emptied" in tickrec(*renew, code=COULD_NOT_RUN).stderr
