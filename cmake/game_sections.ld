@@ -14,9 +14,19 @@ SECTIONS {
   }
 } INSERT AFTER .fini_array;
 
+/* With -mcmodel=medium, large constants and globals have sections of their own, which the default
+   script would put last. */
+SECTIONS {
+  .tickrec.large_constants : { *(.lrodata .lrodata.* .gnu.linkonce.lr.*) }
+} INSERT AFTER .rodata;
+SECTIONS {
+  .tickrec.large_data : { *(.ldata .ldata.* .gnu.linkonce.l.*) }
+} INSERT AFTER .data;
+
 /* The C++ runtime's globals, such as its streams, belong to the process and not to the world.
    They lie 64 MiB below it, with those that the game marks TICKREC_OUTSIDE. */
 SECTIONS {
+  .tickrec.large_bss : { *(.lbss .lbss.* .gnu.linkonce.lb.* LARGE_COMMON) } /* In the world. */
   .tickrec.runtime 0x2a5e7c000000 : {
     /* Abseil seeds its hashes with this constant's address, so every build has it in one place. */
     *libabsl_hash.a:*(.data.rel.ro .data.rel.ro.*)

@@ -23,10 +23,9 @@ function(tickrec_add_game name)
 
   if(ARG_OWN_MEMORY)
     target_link_options(${name} PRIVATE --tickrec-own-memory)
-  else()
-    add_dependencies(${name} tickrec::mark)
-    list(APPEND inputs $<TARGET_FILE:$<IF:$<TARGET_EXISTS:tickrec_marks>,tickrec_marks,tickrec::mark>>)
   endif()
+  add_dependencies(${name} tickrec::mark)
+  list(APPEND inputs $<TARGET_FILE:$<IF:$<TARGET_EXISTS:tickrec_marks>,tickrec_marks,tickrec::mark>>)
 
   foreach(path IN LISTS ARG_ASSETS)
     cmake_path(ABSOLUTE_PATH path)

@@ -18,6 +18,7 @@
 #include "base/error.hpp"
 #include "base/limits.hpp"
 #include "rerun/interruption.hpp"
+#include "rerun/pretended_disk.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -34,6 +35,12 @@ constexpr std::array kHarmlessCalls = {
     SYS_futex, SYS_set_robust_list, SYS_rseq, SYS_sched_yield, SYS_sched_getaffinity,
     SYS_clock_gettime, SYS_clock_nanosleep, SYS_nanosleep, SYS_gettimeofday, SYS_time,
     SYS_getrandom, SYS_getrusage, SYS_getpid, SYS_gettid, SYS_uname, SYS_exit, SYS_exit_group};
+constexpr std::array kPathCalls = {
+    SYS_openat, SYS_newfstatat, SYS_access, SYS_faccessat, SYS_faccessat2, SYS_mkdir, SYS_mkdirat,
+    SYS_unlink, SYS_rmdir, SYS_unlinkat, SYS_rename, SYS_renameat, SYS_getcwd};
+// A logger may make these of its file. The kernel says that they worked, and does nothing.
+constexpr std::array kIgnoredCalls = {
+    SYS_fsync, SYS_fdatasync, SYS_flock, SYS_fchmod, SYS_chmod, SYS_fchmodat, SYS_symlink};
 // clang-format on
 
 constexpr uint64_t kIoctlTypeMask = 0xff00;
@@ -52,21 +59,57 @@ int opened_as(const char* path) {
   return found == opened_files.end() ? -1 : found->fd;
 }
 
-// A filter cannot read a path, yet the dynamic loader must open the build by one. So the two calls
-// that it makes are trapped, and answered here from descriptors that were opened beforehand. A game
+// The dynamic loader must open the build by its path, which has been opened beforehand.
+int64_t open_file(const char* path, int flags) {
+  const int fd = opened_as(path);
+  if (fd < 0) return pretended_disk::open(path, flags);
+  const int64_t copy = syscall(SYS_lseek, fd, 0, SEEK_SET) == 0 ? syscall(SYS_dup, fd) : -1;
+  return copy >= 0 ? copy : -EACCES;
+}
+
+int64_t status_of(int folder, const char* path, struct stat* out) {
+  const int fd = *path == '\0' ? folder : opened_as(path);
+  if (fd < 0) return pretended_disk::status(path, out);
+  return syscall(SYS_fstat, fd, out) == 0 ? 0 : -EBADF;
+}
+
+// It is one of kPathCalls.
+int64_t answer_path_call(int call, const std::array<greg_t, 4>& arguments) {
+  const auto text = [&](size_t index) { return reinterpret_cast<char*>(arguments[index]); };
+  const auto number = [&](size_t index) { return static_cast<int>(arguments[index]); };
+  struct stat unused{};
+  switch (call) {
+    case SYS_openat:
+      return open_file(text(1), number(2));
+    case SYS_newfstatat:
+      return status_of(number(0), text(1), reinterpret_cast<struct stat*>(arguments[2]));
+    case SYS_access:
+    case SYS_faccessat:
+    case SYS_faccessat2:
+      return pretended_disk::status(text(call == SYS_access ? 0 : 1), &unused);
+    case SYS_mkdir:
+    case SYS_mkdirat:
+      return pretended_disk::make_folder(text(call == SYS_mkdir ? 0 : 1));
+    case SYS_unlink:
+    case SYS_rmdir:
+    case SYS_unlinkat:
+      return pretended_disk::remove(text(call == SYS_unlinkat ? 1 : 0));
+    case SYS_rename:
+      return pretended_disk::rename(text(0), text(1));
+    case SYS_renameat:
+      return pretended_disk::rename(text(1), text(3));
+    default:
+      return pretended_disk::working_folder(text(0), arguments[1]);
+  }
+}
+
+// A filter cannot read a path, so the calls that have one are trapped and answered here. A game
 // that replaces this handler gains nothing: the kernel never runs those calls.
 void answer_trapped_call(int /*signal*/, siginfo_t* info, void* context) {
   if (info->si_syscall == SYS_tgkill) exit_for_own_signal(SIGKILL);
   greg_t* registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
-  const auto* path = reinterpret_cast<const char*>(registers[REG_RSI]);
-  const long fd = *path == '\0' ? registers[REG_RDI] : opened_as(path);
-  long result = -1;
-  if (info->si_syscall == SYS_newfstatat) {
-    result = syscall(SYS_fstat, fd, registers[REG_RDX]);
-  } else if (*path != '\0' && syscall(SYS_lseek, fd, 0, SEEK_SET) == 0) {
-    result = syscall(SYS_dup, fd);
-  }
-  registers[REG_RAX] = result >= 0 ? result : -EACCES;
+  registers[REG_RAX] = answer_path_call(info->si_syscall, {registers[REG_RDI], registers[REG_RSI],
+                                                           registers[REG_RDX], registers[REG_R10]});
 }
 
 void limit(int resource, uint64_t value) {
@@ -94,8 +137,10 @@ void load_filter() {
     check(seccomp_rule_add_array(filter.get(), SCMP_ACT_ALLOW, call, 1, &condition));
   };
   for (const int call : kHarmlessCalls) always(SCMP_ACT_ALLOW, call);
-  always(SCMP_ACT_TRAP, SYS_openat);
-  always(SCMP_ACT_TRAP, SYS_newfstatat);
+  for (const int call : kPathCalls) always(SCMP_ACT_TRAP, call);
+  for (const int call : kIgnoredCalls) always(SCMP_ACT_ERRNO(0), call);
+  for (const int command : {F_GETFD, F_SETFD, F_GETFL, F_SETFL})  // As fdopen() needs.
+    allow_if(SYS_fcntl, 1, kIoctlMask, command);
   // A filter cannot read clone3's flags. Told that it does not exist, glibc uses clone.
   always(SCMP_ACT_ERRNO(ENOSYS), SYS_clone3);
   allow_if(SYS_clone, 0, CLONE_THREAD, CLONE_THREAD);
@@ -121,6 +166,7 @@ void enter_sandbox(const std::vector<std::string>& readable, uint64_t memory_byt
     const int fd = open(path.c_str(), O_RDONLY | O_CLOEXEC);
     if (fd >= 0) opened_files.push_back({path, fd});
   }
+  pretended_disk::prepare();
   struct sigaction action{};
   action.sa_sigaction = answer_trapped_call;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;

@@ -8,7 +8,8 @@ namespace tickrec::rerun {
 
 // Confines this process for good, before it loads a stored build. From then on it can compute,
 // manage its memory and use the descriptors that it has. It cannot reach the network, start or
-// signal another process, or open anything but `readable`. Other system calls fail with EPERM.
+// signal another process, or open anything but `readable`. Other paths lead to pretended_disk.hpp,
+// and other system calls fail with EPERM.
 // `memory_bytes` bounds its address space. Needs no privilege. Throws kSystem.
 void enter_sandbox(const std::vector<std::string>& readable, uint64_t memory_bytes);
 

@@ -154,7 +154,10 @@ struct World {
   }
 
   [[gnu::noinline]] void misbehave() {
-    if (has(Flaw::kCycles, steps)) luck += __rdtsc();
+    if (has(Flaw::kCycles, steps)) {
+      const tickrec::OutsideWorld outside;  // Or it would be recorded.
+      luck += __rdtsc();
+    }
     if (has(Flaw::kOutside, steps)) luck += ++cache;
     if (has(Flaw::kCrash, steps)) __builtin_trap();
     if (has(Flaw::kEscape, steps)) {

@@ -1,4 +1,5 @@
 """Instructions that ask the processor or the kernel directly, as rdtsc does."""
+import os
 import re
 from pathlib import Path
 
@@ -23,18 +24,58 @@ def require(habit):
         pytest.skip(f"this processor has no {habit}")
 
 
-@pytest.mark.parametrize("habit, function", [
-    ("rdtsc", "add_cycles"), ("rdtscp", "add_ordered_cycles"), ("rdrand", "add_random"),
-    ("rdseed", "add_seed"), ("die", "roll"), ("global", "seed_global"), ("job", "add_cycles"),
-    ("before_profiler", "add_cycles"), ("borrowed_registers", "stamp_in_borrowed_registers")])
-def test_a_room_says_that_its_world_keeps_a_reading(desk, counter, habit, function):
-    require(habit)
-    said = run(BIN / "duel-server", counter, habit, desk.folder / "room", env=desk.env,
-               code=2).stderr
+HABITS = ["rdtsc", "rdtscp", "rdrand", "rdseed", "die", "global", "job", "before_profiler",
+          "borrowed_registers", "returned", "float", "sent", "syscall", "clock", "registers",
+          "spin", "many", "set_up"]
+
+
+@pytest.mark.parametrize("marks", ["on", "off"])
+@pytest.mark.parametrize("habit", HABITS)
+def test_a_reading_that_the_world_keeps_is_given_again(desk, counter, habit, marks):
+    require("rdrand" if habit == "many" else habit)
+    desk.env["TICKREC_WRITE_MARKS"] = marks
+    room = desk.record(habit, counter)
+    assert desk.json("rerun", room.file, "--full-hash")["full_hash"] == room.hashes[200]
+    report = desk.json("rerun", room.file, "--from", 0, "--build", counter)
+    assert (report["verdict"], report["first_difference"]) == ("identical", None)
+
+
+def test_the_counter_is_the_real_one(desk, counter):
+    first, second = (desk.json("inspect", desk.record("returned", counter).file, "luck")["value"]
+                     for _ in range(2))
+    assert int(second) - int(first) > 100_000
+
+
+def test_cpuid_gives_the_rooms_core_on_another(desk, counter):
+    cores = sorted(os.sched_getaffinity(0))
+    if len(cores) < 2:
+        pytest.skip("it needs two cores")
+    try:
+        os.sched_setaffinity(0, cores[:1])
+        room = desk.record("cpuid", counter)
+        os.sched_setaffinity(0, cores[-1:])
+        assert desk.json("rerun", room.file)["verdict"] == "identical"
+    finally:
+        os.sched_setaffinity(0, cores)
+
+
+def refusal_of(desk, game, habit):
+    said = run(BIN / "duel-server", game, habit, desk.folder / "room", env=desk.env, code=2).stderr
     answer = said.partition("duel-server: ")[2]
-    assert "step=150" in said and "cannot be re-run" in answer and "rdtsc or rdrand" in answer
-    address = re.search(r"addr2line finds it at (0x\w+)", answer)[1]
-    assert function in run("addr2line", "-fi", "-e", counter, address, env=None).stdout
+    assert "cannot be re-run" in answer
+    return answer
+
+
+def test_a_room_names_a_system_call_that_it_cannot_record(desk, counter):
+    assert "calls syscall 98" in refusal_of(desk, counter, "usage")
+
+
+def test_a_room_names_an_instruction_that_could_not_be_moved(desk):
+    game = BUILD / "tests/obstacles/counter_cramped.so"
+    address = re.search(r"addr2line finds it at (0x\w+)", refusal_of(desk, game, ""))[1]
+    assert "ask_between_jumps" in run("addr2line", "-fi", "-e", game, address, env=None).stdout
+    desk.env["TICKREC_ALLOW_IMPORTS"] = "instructions"
+    desk.record("", game)
 
 
 @pytest.mark.parametrize("habit", ["", "outside_global", "outside_stamp", "freed_timer",
@@ -45,15 +86,16 @@ def test_a_profiler_is_not_accused(desk, counter, habit):
     assert desk.json("rerun", room.file)["verdict"] == "identical"
 
 
-@pytest.mark.parametrize("habit, function", [
-    ("rdtsc", "add_cycles"), ("rdtscp", "add_ordered_cycles"), ("rdrand", "add_random"),
-    ("rdseed", "add_seed"), ("syscall", "process_id")])
-def test_the_doctor_names_the_instruction_when_a_game_diverges(desk, counter, habit, function):
+@pytest.mark.parametrize("habit", ["rdtsc", "rdtscp", "rdrand", "rdseed", "syscall", "job"])
+def test_the_doctor_finds_no_fault_in_a_reading(desk, counter, habit):
     require(habit)
-    [fault] = desk.json("doctor", counter, "--game-config", habit, code=CHECK_FAILED)["findings"]
-    assert fault["kind"] == "nondeterministic" and "luck" in fault["places"][0]
-    suspect = rf"suspect: counter::{function}\(.*\) has the instruction {habit}"
-    assert any(re.fullmatch(suspect, place) for place in fault["places"])
+    assert desk.json("doctor", counter, "--game-config", habit)["findings"] == []
+
+
+def test_the_doctor_finds_a_system_call_that_is_not_recorded(desk, counter):
+    [fault] = desk.json("doctor", counter, "--game-config", "usage",
+                        code=CHECK_FAILED)["findings"]
+    assert fault["kind"] == "nondeterministic" and "usage" in fault["places"][0]
 
 
 def test_the_doctor_accuses_no_instruction_that_does_not_run(desk, counter):

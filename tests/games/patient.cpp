@@ -57,6 +57,7 @@ struct World {
     getrusage(RUSAGE_SELF, &usage);
     spawn_time = usage.ru_utime.tv_usec + usage.ru_stime.tv_usec + usage.ru_minflt;
 #elif defined(CYCLE_COUNTER)
+    const tickrec::OutsideWorld outside;  // Or it would be recorded.
     spawn_time = __rdtsc();
 #elif defined(UNSEEDED_RANDOM)
     char letters[] = "abcdefghijklmnop";

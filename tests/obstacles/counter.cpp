@@ -2,6 +2,8 @@
 #include <tickrec/game.hpp>
 #include <tickrec/jobs.hpp>
 
+#include <cpuid.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <x86intrin.h>
 
@@ -14,7 +16,6 @@ TICKREC_OUTSIDE uint64_t cycles_spent = 0;
 TICKREC_OUTSIDE uint64_t last_frame = 0;
 
 [[gnu::noipa]] void add_cycles(uint64_t& total) { total += __rdtsc(); }
-// It is never zero, which a room would not take for evidence.
 [[gnu::noipa]] void roll(uint32_t& die) { die = 1 + __rdtsc() % 6; }
 [[gnu::noipa]] void seed_global() { global_luck = __rdtsc() * 6364136223846793005; }
 [[gnu::noipa]] void clear(uint64_t& word, uint64_t value) { word = value; }
@@ -54,6 +55,37 @@ TICKREC_OUTSIDE uint64_t last_frame = 0;
   return result;
 }
 
+[[gnu::noipa]] int64_t ask_kernel(int64_t number, uint64_t first, const void* second) {
+  asm volatile("syscall" : "+a"(number) : "D"(first), "S"(second) : "rcx", "r11", "memory");
+  return number;
+}
+
+[[gnu::noipa]] uint64_t cycles() { return __rdtsc(); }
+
+// The number of the core is in it.
+[[gnu::noipa]] uint64_t identity() {
+  unsigned a = 0, b = 0, c = 0, d = 0;
+  __get_cpuid(1, &a, &b, &c, &d);
+  return b;
+}
+
+// Flags, vector registers and the red zone are as they would be.
+[[gnu::noipa]] bool keeps_all_else(double some) {
+  bool is_below = false;
+  uint64_t kept = 0;
+  asm volatile("movq $7, -8(%%rsp); cmp $8, %[kept]; cpuid; rdtsc; mov -8(%%rsp), %[kept]"
+               : "=@ccb"(is_below), [kept] "+S"(kept), "+x"(some)
+               :
+               : "rax", "rbx", "rcx", "rdx");
+  return is_below && kept == 7 && some == 0.5;
+}
+
+#ifdef CRAMPED
+[[gnu::used, gnu::retain]] void ask_between_jumps() {
+  asm volatile("jz 1f; jc 2f; 1: rdtsc; 2:" ::: "rax", "rdx");
+}
+#endif
+
 [[gnu::noipa]] void count_slow_frame(uint64_t& slow_frames, uint64_t& minutes) {
   constexpr uint64_t kMinuteCycles = 200'000'000'000;
   const uint64_t start = __rdtsc();
@@ -87,7 +119,9 @@ TICKREC_OUTSIDE uint64_t last_frame = 0;
 }
 
 struct World {
-  World(uint64_t, std::string_view config) : habit(config) {}
+  World(uint64_t, std::string_view config) : habit(config) {
+    if (habit == "set_up") luck = cycles();
+  }
 
   void step(uint64_t number, tickrec::Actions) {
     if (number != 150) return;
@@ -101,6 +135,17 @@ struct World {
     if (habit == "rdrand") add_random(luck);
     if (habit == "rdseed") add_seed(luck);
     if (habit == "syscall") luck = process_id();
+    if (habit == "returned") luck = cycles();
+    if (habit == "float") seconds = static_cast<double>(cycles()) * 1e-9;
+    if (habit == "sent") tickrec::send_message(1, std::to_string(cycles()));
+    if (habit == "cpuid") luck = identity();
+    if (habit == "registers" && !keeps_all_else(0.5)) tickrec_fail("a register has changed");
+    if (habit == "clock") ask_kernel(SYS_clock_gettime, CLOCK_MONOTONIC, &time);
+    if (habit == "usage") ask_kernel(SYS_getrusage, RUSAGE_SELF, &usage);
+    if (habit == "spin") {
+      for (const uint64_t end = cycles() + 30'000'000; cycles() < end;) ++luck;
+    }
+    for (int draw = 0; habit == "many" && draw < 40'000; ++draw) add_random(luck);
     if (habit == "die") roll(die);
     if (habit == "global") seed_global();
     if (habit == "borrowed_registers") stamp_in_borrowed_registers(luck);
@@ -139,6 +184,9 @@ struct World {
   uint64_t luck = 0;
   uint64_t minutes = 1;
   uint32_t die = 0;
+  double seconds = 0;
+  timespec time{};
+  rusage usage{};
 };
 
 }  // namespace counter

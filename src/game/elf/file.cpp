@@ -164,6 +164,16 @@ std::vector<Import> File::imports() const {
   return imports;
 }
 
+std::vector<uint64_t> File::relocated_words() const {
+  std::vector<uint64_t> words;
+  for (const Section& relocations : sections_) {
+    if (relocations.type != SHT_RELA) continue;
+    for (const auto& relocation : table<Elf64_Rela>(relocations.data))
+      words.push_back(relocation.r_offset);
+  }
+  return words;
+}
+
 std::vector<std::string_view> File::needed_libraries() const {
   const Section* dynamic = section(".dynamic");
   if (dynamic == nullptr) return {};

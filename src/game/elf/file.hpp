@@ -72,6 +72,8 @@ class File {
   const Symbol* symbol_at(uint64_t address) const;
 
   std::vector<Import> imports() const;
+  // The addresses of all the words that the dynamic loader fills in.
+  std::vector<uint64_t> relocated_words() const;
   std::vector<std::string_view> needed_libraries() const;
 
  private:

@@ -74,7 +74,7 @@ constexpr std::array kWrappedLately{
         "tickrec_open_files",
         "openat close ?(p)@(read|write) writev lseek fsync ?(f|l)stat access mkdir unlink "
         "rmdir rename ?(fd)opendir @(read|rewind|close)dir dirfd fdopen getdelim "
-        "fopencookie fpurge fpending f@(seek|tell)?(o|o64) f@(get|set)pos?(64) rewind "
+        "IO_un_link fopencookie fpurge fpending f@(seek|tell)?(o|o64) f@(get|set)pos?(64) rewind "
         "clock_gettime localtime_r mktime tzset getrandom"},
     WrappedLately{
         ingame::Leftovers::kWatcherSymbol,

@@ -36,7 +36,8 @@ constexpr std::string_view kReaders =
     "flockfile funlockfile fputc putc putchar fputs puts fwrite perror putwc fgetc getc getchar "
     "getwc ungetc ungetwc uflow overflow write writev close lseek lseek64 isatty fopencookie "
     "alphasort alphasort64 versionsort versionsort64 "
-    "fpurge fpending fseeko ftello fsetpos fsetpos64 fputc_unlocked putc_unlocked fputs_unlocked "
+    "IO_un_link fpurge fpending fseeko ftello fsetpos fsetpos64 fputc_unlocked putc_unlocked "
+    "fputs_unlocked "
     "fwrite_unlocked fflush_unlocked fgetc_unlocked getc_unlocked feof_unlocked ferror_unlocked ";
 
 // Each may also end in f or l.

@@ -49,7 +49,7 @@ Result ask_machine(Fact fact, const char* subject) {
     case Fact::kProcessIds:
       return bytes_of(ingame::ProcessIds{getpid(), getppid(), getuid(), geteuid(), getgid(),
                                          getegid(), gettid()});
-    case Fact::kConsole:
+    case Fact::kState:
       break;
   }
   return {ENOSYS};

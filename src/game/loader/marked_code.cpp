@@ -53,6 +53,19 @@ bool fits(const MarksHeader& header, const elf::File& library, size_t rest_bytes
          std::ranges::none_of(library.segments(), is_in_the_way);
 }
 
+// Any thread of the server may be in such a function at any time, and the code could not then be
+// swapped. A variable with a pointer in it may be a table of functions.
+bool exports_functions(const elf::File& library) {
+  constexpr std::string_view kPrefix = "exported_";  // As in cmake/game_exports.ld.
+  const std::vector<uint64_t> pointers = library.relocated_words();
+  return std::ranges::any_of(library.symbols(), [&](const elf::Symbol& symbol) {
+    if (!symbol.name.starts_with(kPrefix)) return false;
+    return symbol.kind == elf::Symbol::Kind::kFunction ||
+           std::ranges::any_of(pointers,
+                               [&](uint64_t word) { return word - symbol.address < symbol.size; });
+  });
+}
+
 // The dynamic loader has reserved the addresses between the library's segments.
 bool map_copy(const MarksHeader& header, BytesView copy) {
   char* const place = at(header.copy_address);
@@ -122,6 +135,7 @@ MarkedCode::MarkedCode(const elf::File& library) {
   require(header.magic == MarksHeader::kMagic, "the build's are of another version of tickrec");
   require(fits(header, library, in.rest().size()), "the build was changed after it was linked");
   require(library.symbol_named("tickrec_imports") != nullptr, "the build has no gates");
+  require(!exports_functions(library), "the build exports a function, which any thread may call");
   require(__builtin_cpu_supports("bmi2") != 0, "the processor lacks BMI2");
   require(!has_debugger(), "a debugger is attached");
   require(cards::map_table(), "something is mapped where their table goes");

@@ -11,6 +11,7 @@
 #include "game/loader/processor_readings.hpp"
 #include "game/runtime/gates.h"
 #include "game/runtime/import_traits.hpp"
+#include "game/runtime/instructions.hpp"
 
 namespace tickrec::game {
 namespace {
@@ -48,9 +49,17 @@ std::string unwatchable(std::string_view import) {
 std::string kept_processor_reading(uint64_t instruction) {
   return fmt::format(
       "the game keeps the result of an instruction such as rdtsc or rdrand in its world, which a "
-      "re-run cannot repeat. addr2line finds it at {:#x}. Use clock_gettime or getrandom, or a "
-      "TICKREC_OUTSIDE global",
+      "re-run cannot repeat. addr2line finds it at {:#x}. Build the game with this version of "
+      "tickrec, which records it",
       instruction);
+}
+
+std::string unmovable_instructions(std::string_view addresses) {
+  return fmt::format(
+      "the game has an instruction such as rdtsc with too little room around it to be recorded. "
+      "addr2line finds it at {:.{}}. Put three nops after it, or name 'instructions' in "
+      "TICKREC_ALLOW_IMPORTS",
+      printable(addresses), kMostNameBytes / 2);
 }
 
 bool is_allowed(std::string_view import, const Definition& game) {
@@ -98,6 +107,12 @@ Obstacles::Obstacles(const elf::File& library, const Definition& game,
   } else if (has_stray_thread_locals(library, game)) {
     report(kStrayThreadLocals);
   }
+  if (const elf::Section* const unmovable = library.section(ingame::kUnrecordedSection);
+      unmovable != nullptr && !is_allowed("instructions", game)) {
+    report(unmovable_instructions(unmovable->data));
+  }
+  watches_system_calls_ =
+      library.symbol_named(ingame::kRecorderSymbol) != nullptr && !is_allowed("syscall", game);
 }
 
 void Obstacles::watch_imports(const elf::File& library, const Definition& game) {
@@ -131,6 +146,8 @@ void Obstacles::look() {
   }
   if (leftovers_->threads > 0) return report(kThread);
   if (leftovers_->libraries > 0) return report(kLoadedLibrary);
+  if (watches_system_calls_ && leftovers_->system_call >= 0)
+    return report(unrecorded_call(fmt::format("syscall {}", leftovers_->system_call.load())));
   if (!watched_.empty() && leftovers_->watched_import != 0)
     report(unrecorded_call(watched_.at(leftovers_->watched_import)));
 }

@@ -26,7 +26,8 @@ class Obstacles {
   // Has the game's gates note a call to any import that is a hazard (import_rules.hpp), unless
   // TICKREC_ALLOW_IMPORTS names it. Call it before the game has a world.
   void watch_imports(const elf::File& library, const Definition& game);
-  // Call it if the game runs its marked code, which notes them (processor_readings.hpp).
+  // Call it if the game runs its marked code. An older build's notes them
+  // (processor_readings.hpp).
   void watch_processor_readings();
   // Call it after each call into the game.
   void look();
@@ -38,6 +39,7 @@ class Obstacles {
 
   const ingame::Leftovers* leftovers_;
   std::map<uint64_t, std::string> watched_;  // Their names, by gate.
+  bool watches_system_calls_ = false;
   bool watches_processor_readings_ = false;
   std::string text_;
   std::atomic<const char*> first_ = nullptr;

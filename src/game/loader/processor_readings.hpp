@@ -1,7 +1,8 @@
-// Where marked code notes each store of a value that came from rdtsc, rdrand or their kin, which no
-// re-run can repeat. A profiler does that harmlessly, to memory outside the world. So there is one
-// Note for each 4 GiB of addresses, by the same index as in the table of stacks (cards.hpp), and
-// only the world's is read.
+// Where the marked code of an older build, which does not record such instructions, notes each
+// store of a value that came from rdtsc, rdrand or their kin, which no re-run can repeat. A
+// profiler does that harmlessly, to memory outside the world. So there is one Note for each 4 GiB
+// of addresses, by the same index as in the table of stacks (cards.hpp), and only the world's is
+// read.
 #pragma once
 
 #include <cstring>

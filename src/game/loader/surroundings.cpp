@@ -30,7 +30,7 @@ constexpr uint64_t kLongRunBytes = 16 << 10;
 // To FileChanges, this is a file in which the game lists what it does to locks.
 constexpr const char* kLocks = "its locks";
 
-constexpr auto kConsoleFact = static_cast<uint64_t>(ingame::Fact::kConsole);
+constexpr auto kStateFact = static_cast<uint64_t>(ingame::Fact::kState);
 
 int64_t give(BytesView bytes, void* to, uint64_t size) {
   size = std::min<uint64_t>(size, bytes.size());
@@ -51,8 +51,8 @@ bool names_a_file(Request request, uint64_t number) {
   if (request == Request::kFact) return number <= static_cast<uint64_t>(ingame::Fact::kDiskSpace);
   return request != Request::kClock && request != Request::kReadDevice &&
          request != Request::kClose && request != Request::kSleep && request != Request::kSetMask &&
-         request != Request::kSetVariable && request != Request::kLogConsole &&
-         request != Request::kRecallConsole;
+         request != Request::kSetVariable && request != Request::kLogState &&
+         request != Request::kRecallState;
 }
 
 std::string describe(ReadingKind kind, std::string_view path, bool was_changed) {
@@ -493,13 +493,13 @@ int64_t Surroundings::set(const char* variable, const char* value, bool replaces
   return 0;
 }
 
-int64_t Surroundings::log_console(const char* subject, BytesView state) {
-  if (is_live_) log({ReadingKind::kFact, subject, kConsoleFact, 0, 0, state});
+int64_t Surroundings::log_state(const char* subject, BytesView state) {
+  if (is_live_) log({ReadingKind::kFact, subject, kStateFact, 0, 0, state});
   return 0;
 }
 
-int64_t Surroundings::recall_console(const char* subject, void* to, uint64_t size) const {
-  const auto logged = answers_.find({ReadingKind::kFact, subject, 0, kConsoleFact});
+int64_t Surroundings::recall_state(const char* subject, void* to, uint64_t size) const {
+  const auto logged = answers_.find({ReadingKind::kFact, subject, 0, kStateFact});
   return logged != answers_.end() ? give(logged->second.bytes, to, size) : 0;
 }
 
@@ -590,10 +590,10 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
       return set(path, static_cast<const char*>(data), number != 0);
     case Request::kFact:
       return tell(static_cast<ingame::Fact>(number), path, data, size);
-    case Request::kLogConsole:
-      return log_console(path, BytesView(static_cast<const char*>(data), size));
-    case Request::kRecallConsole:
-      return recall_console(path, data, size);
+    case Request::kLogState:
+      return log_state(path, BytesView(static_cast<const char*>(data), size));
+    case Request::kRecallState:
+      return recall_state(path, data, size);
     case Request::kSleep:
       return sleep_through_signals(static_cast<const timespec*>(data));
     default:

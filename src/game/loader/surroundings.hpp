@@ -128,8 +128,8 @@ class Surroundings {
   int64_t change_folder(const char* path);
   int64_t set_mask(const char* subject, unsigned mask);
   int64_t set(const char* variable, const char* value, bool replaces);
-  int64_t log_console(const char* subject, BytesView state);
-  int64_t recall_console(const char* subject, void* to, uint64_t size) const;
+  int64_t log_state(const char* subject, BytesView state);
+  int64_t recall_state(const char* subject, void* to, uint64_t size) const;
   void note_if_unknown(ingame::Request request, const char* path, const ingame::FileHandle& file);
   void look_for_link(const char* path);
   void log_if_read_back(const Question& question);

@@ -1,11 +1,11 @@
 #include "game/marks/assembler.hpp"
 
 #include <bit>
+#include <ranges>
 #include <utility>
 
 #include "base/error.hpp"
 #include "game/loader/cards.hpp"
-#include "game/loader/processor_readings.hpp"
 
 namespace tickrec::marks {
 namespace {
@@ -59,36 +59,6 @@ void Assembler::check_stack(RegisterSet live) {
   set_entry(kStacksAddress, {.base = kRsp, .offset = kStackBias}, Width::k64, 32, live);
 }
 
-void Assembler::note_processor_reading(const Address& stored_at, uint64_t source) {
-  using game::processor_readings::kNotesAddress;
-  using game::processor_readings::Note;
-  constexpr unsigned kStore = 0x89, kLoad = 0x8b, kStoreConstant = 0xc7;
-  const auto put_field = [&](unsigned opcode, Width width, unsigned from, size_t offset) {
-    put({kLowAddressPrefix});
-    put_with_memory(opcode, width, from,
-                    {.base = kR11, .offset = static_cast<int64_t>(kNotesAddress + offset)});
-  };
-  save(kRcx, 1);
-  if (stored_at.registers() != 0) {
-    load_address(kRcx, Width::k64, stored_at);
-  } else {
-    put({0x48, 0xb8 + kRcx});  // movabs
-    ByteWriter(bytes_).fixed(stored_at.offset);
-  }
-  load_address(kR11, Width::k64, {.base = kRcx, .offset = kStackBias});
-  rotate_right(kR11, 32);
-  load_address(kR11, Width::k32, {.base = kR11});  // Drops the address's low half.
-  static_assert(std::has_single_bit(sizeof(Note)));
-  rotate_right(kR11, 64 - std::countr_zero(sizeof(Note)));
-  put_field(kStore, Width::k64, kRcx, offsetof(Note, address));
-  put_with_memory(kLoad, Width::k32, kRcx, {.base = kRcx});
-  put_field(kStore, Width::k32, kRcx, offsetof(Note, value));
-  put_field(kStoreConstant, Width::k32, 0, offsetof(Note, instruction));
-  put_word(source - ingame::kLibraryAddress);
-  restore(kRcx, 1);
-  restore(kR11, 0);
-}
-
 void Assembler::set_entry(uint64_t table, const Address& address, Width width, unsigned bits,
                           RegisterSet live) {
   const auto dead = static_cast<Register>(std::countr_one<RegisterSet>(live | set_of(kRsp)));
@@ -105,6 +75,31 @@ void Assembler::copy(const Instruction& instruction) {
   if (instruction.operand_at == 0) return;
   const int32_t offset = distance(here(), instruction.operand_target);
   std::memcpy(&bytes_[start + instruction.operand_at], &offset, sizeof offset);
+}
+
+void Assembler::call_with(uint64_t function, uint8_t number,
+                          const std::vector<Register>& registers) {
+  constexpr int64_t kRedZoneBytes = 128;  // A function may keep anything there.
+  constexpr unsigned kPush = 0x50, kPop = 0x58, kPushByte = 0x6a, kCall = 0xe8;
+  const auto move_stack = [&](int64_t bytes) {
+    load_address(kRsp, Width::k64, {.base = kRsp, .offset = bytes});
+  };
+  const auto put_with_register = [&](unsigned opcode, Register which) {
+    if (is_high(which) != 0) put({0x41});
+    put({opcode + (which & 7U)});
+  };
+  move_stack(-kRedZoneBytes);
+  for (const Register which : std::views::reverse(registers)) put_with_register(kPush, which);
+  put({kPushByte, number, kCall});
+  aim(put_distance(), function);
+  move_stack(sizeof(uint64_t));
+  for (const Register which : registers) put_with_register(kPop, which);
+  move_stack(kRedZoneBytes);
+}
+
+size_t Assembler::branch_unless_carry() {
+  put({0x0f, 0x83});
+  return put_distance();
 }
 
 size_t Assembler::jump() {

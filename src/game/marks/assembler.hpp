@@ -23,15 +23,16 @@ class Assembler {
   void mark_unseen();
   // Has the effect of mark_unseen() if the stack is in the world.
   void check_stack(RegisterSet live);
-  // Follows a store of what the instruction at `source` read. See processor_readings.hpp.
-  void note_processor_reading(const Address& stored_at, uint64_t source);
   // How many instructions those have written since the last call.
   size_t take_mark_instructions() { return std::exchange(mark_instructions_, 0); }
 
   // An instruction that does not lead to a fixed address.
   void copy(const Instruction& instruction);
-  // These two return a place to give to aim().
+  // Calls it with `number` and then those registers on the stack, from where it takes them back.
+  void call_with(uint64_t function, uint8_t number, const std::vector<Register>& registers);
+  // These three return a place to give to aim().
   size_t jump();
+  size_t branch_unless_carry();
   size_t branch_like(const Instruction& instruction);
   void aim(size_t place, uint64_t target);
   void align();

@@ -25,7 +25,8 @@ std::set<uint64_t> functions_of(const elf::File& library, const Code& code) {
   for_each_row<Elf64_Sym>(library, SHT_SYMTAB, [&](const Elf64_Sym& symbol) {
     if (!code.contains(symbol.st_value)) return;
     const int type = ELF64_ST_TYPE(symbol.st_info);
-    if (type == STT_OBJECT) fail(Cause::kRefused, "its code has data at {:#x}", symbol.st_value);
+    if (type == STT_OBJECT && code.is_whole())
+      fail(Cause::kRefused, "its code has data at {:#x}", symbol.st_value);
     if (type == STT_FUNC || type == STT_GNU_IFUNC) functions.insert(symbol.st_value);
   });
   return functions;
@@ -39,7 +40,8 @@ void follow_jump_table(const elf::File& library, const Code& code, uint64_t tabl
     const uint64_t address = table + in.fixed<int32_t>();
     if (const std::optional<size_t> index = code.find(address)) {
       is_entry[*index] = true;
-    } else if (std::ranges::none_of(library.sections(), [&](const elf::Section& section) {
+    } else if ((code.is_whole() || !code.contains(address)) &&
+               std::ranges::none_of(library.sections(), [&](const elf::Section& section) {
                  return code.contains(section.address) &&
                         section.address + section.data.size() == address;
                })) {
@@ -50,10 +52,7 @@ void follow_jump_table(const elf::File& library, const Code& code, uint64_t tabl
 
 // What no instruction leads to must be reached in some other way.
 void add_the_unreached(const Code& code, std::vector<bool>& is_entry) {
-  std::vector<bool> is_reached = is_entry;
-  for (const Instruction& instruction : code) {
-    if (instruction.target != 0) is_reached[code.index_of(instruction.target)] = true;
-  }
+  std::vector<bool> is_reached = with_jump_targets(code, is_entry);
   for (size_t index = 0; index < code.size(); ++index) {
     if (!is_reached[index] && code[index].is_padding) continue;
     if (!is_reached[index]) is_entry[index] = true;
@@ -65,13 +64,20 @@ void add_the_unreached(const Code& code, std::vector<bool>& is_entry) {
 
 std::vector<bool> find_entries(const elf::File& library, const Code& code) {
   std::vector<bool> is_entry(code.size());
-  const auto add = [&](uint64_t address) { is_entry[code.index_of(address)] = true; };
+  const auto add = [&](uint64_t address) {
+    if (code.is_whole() || code.find(address)) is_entry[code.index_of(address)] = true;
+  };
 
   const std::set<uint64_t> functions = functions_of(library, code);
   for (const uint64_t function : functions) add(function);
-  for (const uint64_t pad : landing_pads(library)) add(pad);
+  try {
+    for (const uint64_t pad : landing_pads(library)) add(pad);
+  } catch (const Error&) {
+    if (code.is_whole()) throw;  // Hardly any follows an instruction that goes on to it.
+  }
   for_each_row<Elf64_Rela>(library, SHT_RELA, [&](const Elf64_Rela& relocation) {
-    if (code.contains(relocation.r_offset)) fail(Cause::kRefused, "its code changes as it loads");
+    if (code.contains(relocation.r_offset) && code.is_whole())
+      fail(Cause::kRefused, "its code changes as it loads");
     if (code.contains(relocation.r_addend)) add(relocation.r_addend);
   });
   for (const Instruction& instruction : code) {
@@ -79,7 +85,10 @@ std::vector<bool> find_entries(const elf::File& library, const Code& code) {
     if (instruction.flow == Instruction::Flow::kCall) {
       if (const std::optional<size_t> next = code.find(instruction.end())) is_entry[*next] = true;
     }
-    if (code.contains(target) && !(instruction.takes_address && functions.contains(target))) {
+    if (!code.is_whole()) {
+      add(target);
+    } else if (code.contains(target) &&
+               !(instruction.takes_address && functions.contains(target))) {
       fail(Cause::kRefused, "its code at {:#x} refers to the inside of a function",
            instruction.address);
     }
@@ -92,7 +101,8 @@ std::vector<bool> find_entries(const elf::File& library, const Code& code) {
 
 std::vector<bool> with_jump_targets(const Code& code, std::vector<bool> is_entry) {
   for (const Instruction& instruction : code) {
-    if (instruction.target != 0) is_entry[code.index_of(instruction.target)] = true;
+    if (const std::optional<size_t> target = code.find(instruction.target))
+      is_entry[*target] = true;
   }
   return is_entry;
 }

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <span>
 
 #include "base/error.hpp"
@@ -30,14 +29,6 @@ constexpr std::array kReplacers{ZYDIS_MNEMONIC_MOV,    ZYDIS_MNEMONIC_MOVZX, ZYD
                                 ZYDIS_MNEMONIC_MOVSXD, ZYDIS_MNEMONIC_LEA,   ZYDIS_MNEMONIC_POP,
                                 ZYDIS_MNEMONIC_MOVD,   ZYDIS_MNEMONIC_MOVQ};
 constexpr std::array kAdjusters{ZYDIS_MNEMONIC_ADD, ZYDIS_MNEMONIC_SUB, ZYDIS_MNEMONIC_AND};
-// The low bits of these ones' operands show in their results.
-constexpr std::array kMixers{
-    ZYDIS_MNEMONIC_MOV, ZYDIS_MNEMONIC_MOVZX, ZYDIS_MNEMONIC_MOVSX, ZYDIS_MNEMONIC_MOVSXD,
-    ZYDIS_MNEMONIC_LEA, ZYDIS_MNEMONIC_ADD,   ZYDIS_MNEMONIC_SUB,   ZYDIS_MNEMONIC_IMUL,
-    ZYDIS_MNEMONIC_AND, ZYDIS_MNEMONIC_OR,    ZYDIS_MNEMONIC_XOR,   ZYDIS_MNEMONIC_NOT,
-    ZYDIS_MNEMONIC_NEG, ZYDIS_MNEMONIC_SHL,   ZYDIS_MNEMONIC_ROL,   ZYDIS_MNEMONIC_ROR};
-constexpr std::array kCycleCounters{ZYDIS_MNEMONIC_RDTSC, ZYDIS_MNEMONIC_RDTSCP};
-constexpr std::array kRandomSources{ZYDIS_MNEMONIC_RDRAND, ZYDIS_MNEMONIC_RDSEED};
 constexpr std::array kTraps{ZYDIS_MNEMONIC_UD2, ZYDIS_MNEMONIC_HLT};
 
 Register general(ZydisRegister name) {
@@ -76,7 +67,8 @@ class Decoder {
     }
     if (clears_a_register()) found.reads = 0;
     if (raw_.mnemonic == ZYDIS_MNEMONIC_LEAVE) found.may_change_stacks = true;
-    found.data = data_flow_of(found);
+    found.asks = asks();
+    found.operand_bits = raw_.operand_width;
     found.flow = flow_of(found);
     return found;
   }
@@ -91,48 +83,27 @@ class Decoder {
            operands_[0].reg.value == operands_[1].reg.value;
   }
 
-  // As `or $-1, %eax` does, which is shorter than the `mov`.
-  bool gives_a_constant() const {
-    const ZydisDecodedOperand &first = operands_[0], &second = operands_[1];
-    if (second.type == ZYDIS_OPERAND_TYPE_IMMEDIATE) {
-      return (raw_.mnemonic == ZYDIS_MNEMONIC_OR && second.imm.value.s == -1) ||
-             (raw_.mnemonic == ZYDIS_MNEMONIC_AND && second.imm.value.s == 0);
+  Asks asks() const {
+    switch (raw_.mnemonic) {
+      case ZYDIS_MNEMONIC_RDTSC:
+      case ZYDIS_MNEMONIC_RDPMC:
+        return Asks::kCycles;
+      case ZYDIS_MNEMONIC_RDTSCP:
+        return Asks::kCyclesAndCore;
+      case ZYDIS_MNEMONIC_RDPID:
+        return Asks::kCore;
+      case ZYDIS_MNEMONIC_XGETBV:
+        return Asks::kEnabledFeatures;
+      case ZYDIS_MNEMONIC_RDRAND:
+      case ZYDIS_MNEMONIC_RDSEED:
+        return Asks::kRandom;
+      case ZYDIS_MNEMONIC_CPUID:
+        return Asks::kIdentity;
+      case ZYDIS_MNEMONIC_SYSCALL:
+        return Asks::kKernel;
+      default:
+        return Asks::kNothing;
     }
-    return (raw_.mnemonic == ZYDIS_MNEMONIC_XOR || raw_.mnemonic == ZYDIS_MNEMONIC_SUB) &&
-           first.type == ZYDIS_OPERAND_TYPE_REGISTER && second.type == first.type &&
-           first.reg.value == second.reg.value;
-  }
-
-  DataFlow::Kind kind_of_data_flow(const Instruction& found) const {
-    // An imul that writes two registers is how compilers divide.
-    if (!is(kMixers) || gives_a_constant() || std::popcount(found.writes) > 1 ||
-        raw_.address_width != 64) {
-      return DataFlow::Kind::kOther;
-    }
-    if (raw_.operand_width != 64) return DataFlow::Kind::kMix;
-    if (raw_.mnemonic == ZYDIS_MNEMONIC_MOV) return DataFlow::Kind::kCopy;
-    return raw_.mnemonic == ZYDIS_MNEMONIC_LEA ? DataFlow::Kind::kAddress : DataFlow::Kind::kMix;
-  }
-
-  DataFlow data_flow_of(const Instruction& found) const {
-    DataFlow data{.kind = kind_of_data_flow(found), .writes_memory = is(kUnknownWriters)};
-    if (is(kCycleCounters)) data.reads_processor_into = set_of(kRax);
-    if (is(kRandomSources)) data.reads_processor_into = found.writes;
-    for (const ZydisDecodedOperand& operand : std::span(operands_).first(raw_.operand_count)) {
-      const bool is_read = (operand.actions & ZYDIS_OPERAND_ACTION_READ) != 0;
-      if (operand.type == ZYDIS_OPERAND_TYPE_REGISTER && is_read)
-        data.operands |= set_of(general(operand.reg.value));
-      if (operand.type != ZYDIS_OPERAND_TYPE_MEMORY) continue;
-      data.reads_memory |= is_read;
-      data.writes_memory |= (operand.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0;
-      const bool is_flat =
-          operand.mem.segment != ZYDIS_REGISTER_FS && operand.mem.segment != ZYDIS_REGISTER_GS;
-      if (data.kind == DataFlow::Kind::kOther || !is_flat) continue;
-      data.memory = address_of(operand);
-      data.memory_bytes = operand.size / 8;
-      if (raw_.mnemonic == ZYDIS_MNEMONIC_LEA) data.operands |= data.memory.registers();
-    }
-    return data;
   }
 
   void note_register(const ZydisDecodedOperand& operand, Instruction& found) const {
@@ -185,15 +156,21 @@ class Decoder {
   std::array<ZydisDecodedOperand, ZYDIS_MAX_OPERAND_COUNT> operands_{};
 };
 
-elf::Segment code_segment(const elf::File& library) {
-  if (std::ranges::count(library.segments(), true, &elf::Segment::is_code) != 1)
+elf::Segment code_segment(const elf::File& library, Code::Extent extent) {
+  const auto count = std::ranges::count(library.segments(), true, &elf::Segment::is_code);
+  if (count == 0 || (count > 1 && extent == Code::Extent::kWhole))
     fail(Cause::kRefused, "its code is not in one segment");
   return *std::ranges::find(library.segments(), true, &elf::Segment::is_code);
 }
 
 }  // namespace
 
-Code::Code(const elf::File& library) : segment_(code_segment(library)) {
+Code::Code(const elf::File& library, Extent extent)
+    : extent_(extent), segment_(code_segment(library, extent)) {
+  if (!is_whole()) {
+    decode_functions(library);
+    return;
+  }
   Decoder decoder;
   for (const elf::Section& section : library.sections()) {
     if (!contains(section.address)) continue;
@@ -204,6 +181,28 @@ Code::Code(const elf::File& library) : segment_(code_segment(library)) {
   }
   for (const Instruction& instruction : instructions_) {
     if (instruction.target != 0) index_of(instruction.target);
+  }
+}
+
+void Code::decode_functions(const elf::File& library) {
+  Decoder decoder;
+  for (const elf::Symbol& function : library.symbols()) {
+    if (function.kind != elf::Symbol::Kind::kFunction || !contains(function.address) ||
+        (!instructions_.empty() && function.address < instructions_.back().end())) {
+      continue;
+    }
+    const size_t earlier = instructions_.size();
+    const uint64_t end = function.address + function.size;
+    uint64_t next = function.address;
+    try {
+      for (; next < end || library.symbol_at(next) == nullptr; next = instructions_.back().end()) {
+        const Instruction instruction = decoder.decode(next, library.from(next));
+        if (next >= end && !instruction.is_padding) break;
+        instructions_.push_back(instruction);
+      }
+    } catch (const Error&) {
+      if (next < end) instructions_.resize(earlier);
+    }
   }
 }
 

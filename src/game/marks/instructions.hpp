@@ -47,21 +47,16 @@ struct Store {
   Address address;
 };
 
-// Where the value that an instruction writes comes from.
-struct DataFlow {
-  enum class Kind : uint8_t {
-    kOther,    // Its operands may not show in its result, as after a division or a comparison.
-    kMix,      // The low bits of each do.
-    kCopy,     // Of all 64 bits.
-    kAddress,  // Of `memory`.
-  };
-  Kind kind = Kind::kOther;
-  bool reads_memory = false;
-  bool writes_memory = false;  // Its stack too.
-  uint16_t memory_bytes = 0;
-  RegisterSet operands = 0;
-  RegisterSet reads_processor_into = 0;  // Its cycle counter, or its random numbers.
-  Address memory;                        // With no base if the kind is kOther.
+// What an instruction asks of the machine, whose answer is not the same on every run.
+enum class Asks : uint8_t {
+  kNothing,
+  kCycles,
+  kCyclesAndCore,
+  kCore,
+  kEnabledFeatures,
+  kRandom,
+  kIdentity,
+  kKernel,
 };
 
 struct Instruction {
@@ -90,7 +85,8 @@ struct Instruction {
   RegisterSet reads = 0;
   RegisterSet writes = 0;
   RegisterSet replaces = 0;  // Those of `writes` whose old value certainly leaves no trace.
-  DataFlow data;
+  Asks asks = Asks::kNothing;
+  uint8_t operand_bits = 0;
 
   uint64_t end() const { return address + bytes.size(); }
   bool goes_on() const { return flow != Flow::kJump && flow != Flow::kLeave; }
@@ -99,9 +95,13 @@ struct Instruction {
 // Every instruction of a library, in order of address.
 class Code {
  public:
-  // Throws kRefused unless all of the code decodes, and each jump leads to an instruction's start.
-  explicit Code(const elf::File& library);
+  enum class Extent : uint8_t {
+    kWhole,      // Throws kRefused unless all decodes, and each jump leads to an instruction.
+    kFunctions,  // Each that decodes, with its padding. There may be data between them.
+  };
+  explicit Code(const elf::File& library, Extent extent = Extent::kWhole);
 
+  bool is_whole() const { return extent_ == Extent::kWhole; }
   const elf::Segment& segment() const { return segment_; }
   bool contains(uint64_t address) const {
     return address - segment_.address < segment_.data.size();
@@ -118,6 +118,9 @@ class Code {
   size_t index_of(uint64_t address) const;
 
  private:
+  void decode_functions(const elf::File& library);
+
+  Extent extent_;
   elf::Segment segment_;
   std::vector<Instruction> instructions_;
 };

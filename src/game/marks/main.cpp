@@ -1,26 +1,63 @@
-// tickrec-mark LIBRARY SECTION writes the game's marked code to the file SECTION. If the game
-// cannot be marked, it says why and writes nothing, which is no failure.
+// What tickrec-cc does to a game that it has linked. Each output is written only if there is any.
+#include <fmt/ranges.h>
+
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "game/marks/instruction_stubs.hpp"
 #include "game/marks/section.hpp"
 
+namespace {
+
+using namespace tickrec;
+
+constexpr const char* kUsage =
+    "usage: tickrec-mark room LIBRARY BYTES       how much room its stubs for rdtsc and the like "
+    "need\n"
+    "       tickrec-mark stubs LIBRARY SECTION    put them in, and list what could not be moved\n"
+    "       tickrec-mark marks LIBRARY SECTION    make its marked code\n"
+    "tickrec-cc runs it for you.\n";
+
+void measure_stubs(const elf::File& library, const char* output) {
+  if (const uint64_t bytes = marks::InstructionStubs(library).room_needed())
+    write_file(output, std::to_string(bytes));
+}
+
+void insert_stubs(const elf::File& library, const char* path, const char* output) {
+  const marks::InstructionStubs stubs(library);
+  const auto permissions = std::filesystem::status(path).permissions();
+  write_file(path, stubs.insert());
+  std::filesystem::permissions(path, permissions);
+  if (!stubs.unmovable().empty())
+    write_file(output, fmt::format("{:#x}", fmt::join(stubs.unmovable(), ", ")));
+}
+
+// That a game cannot be marked is no failure.
+void make_marks(const elf::File& library, const std::filesystem::path& path, const char* output) {
+  try {
+    write_file(output, marks::make_section(library));
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kRefused) throw;
+    fmt::print("{} gets no write marks, since {}. Its rooms will use page faults.\n",
+               path.filename().string(), error.what());
+  }
+}
+
+}  // namespace
+
 int main(int argc, char** argv) {
-  using namespace tickrec;
-  if (argc != 3) {
-    std::fputs("usage: tickrec-mark LIBRARY SECTION\ntickrec_add_game() runs it for you.\n",
-               stderr);
+  const std::string_view job = argc == 4 ? argv[1] : "";
+  if (job != "room" && job != "stubs" && job != "marks") {
+    std::fputs(kUsage, stderr);
     return 2;
   }
   try {
-    write_file(argv[2], marks::make_section(elf::File(read_file(argv[1]))));
+    const elf::File library(read_file(argv[2]));
+    if (job == "room") measure_stubs(library, argv[3]);
+    if (job == "stubs") insert_stubs(library, argv[2], argv[3]);
+    if (job == "marks") make_marks(library, argv[2], argv[3]);
     return 0;
   } catch (const Error& error) {
-    if (error.cause() != Cause::kRefused) {
-      fmt::print(stderr, "tickrec-mark: {}: {}\n", argv[1], error.what());
-      return 1;
-    }
-    fmt::print("{} gets no write marks, since {}. Its rooms will use page faults.\n",
-               std::filesystem::path(argv[1]).filename().string(), error.what());
-    return 0;
+    fmt::print(stderr, "tickrec-mark: {}: {}\n", argv[2], error.what());
+    return 1;
   }
 }

@@ -7,7 +7,6 @@
 #include "game/loader/cards.hpp"
 #include "game/marks/assembler.hpp"
 #include "game/marks/entries.hpp"
-#include "game/marks/unrepeatable_stores.hpp"
 
 namespace tickrec::marks {
 namespace {
@@ -52,7 +51,6 @@ class Copier {
   Copier(const Code& code, std::vector<bool> is_entry, uint64_t address)
       : code_(code),
         live_(live_registers(code)),
-        unrepeatable_(find_unrepeatable_stores(code, is_entry)),
         is_jumped_to_(with_jump_targets(code, std::move(is_entry))),
         is_marked_(code.size()),
         is_in_tight_loop_(code.size() + 1),
@@ -79,10 +77,6 @@ class Copier {
       translate(code_[index]);
       if ((code_[index].writes & live_[index + 1] & set_of(kR11)) != 0) out_.keep_scratch();
       if (code_[index].may_change_stacks) out_.check_stack(live_[index + 1]);
-      if (const auto found = unrepeatable_.find(index);
-          found != unrepeatable_.end() && may_be_in_world(code_[index].store.address)) {
-        out_.note_processor_reading(code_[index].store.address, found->second);
-      }
     }
     end_block(copy);
     for (const auto& [place, target] : jumps_)
@@ -155,7 +149,6 @@ class Copier {
 
   const Code& code_;
   const std::vector<RegisterSet> live_;
-  const std::map<size_t, uint64_t> unrepeatable_;
   const std::vector<bool> is_jumped_to_;
   std::vector<bool> is_marked_;  // By an earlier store's mark.
   std::vector<bool> is_in_tight_loop_;

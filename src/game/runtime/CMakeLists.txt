@@ -43,6 +43,8 @@ list(FILTER sources EXCLUDE REGEX "_test.cpp$")
 add_library(tickrec-ingame STATIC ${sources} ${maths})
 # A comparison names the parts of its global.
 set_source_files_properties(rand.cpp PROPERTIES COMPILE_OPTIONS -g2)
+# It runs in the middle of the game's functions, and only the narrow vector registers are saved.
+set_source_files_properties(instruction_results.cpp PROPERTIES COMPILE_OPTIONS -mno-avx)
 add_library(tickrec::ingame ALIAS tickrec-ingame)
 set_target_properties(tickrec-ingame PROPERTIES OUTPUT_NAME tickrec_ingame EXPORT_NAME ingame
   CXX_VISIBILITY_PRESET hidden)

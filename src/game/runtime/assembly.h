@@ -28,6 +28,22 @@
   jnz \label
   .endm
 
+// Leaves the game's stack pointer in %r10, and that many bytes on the stack for its lane's imports.
+  .macro switch_stacks frame_bytes
+  movabs $-LANE_STACKS, %r10
+  add %rsp, %r10
+  shr $LANE_SPAN_BITS, %r10
+  mov %rsp, %r10
+  .cfi_def_cfa_register %r10
+  jnz 1f
+  or $(1 << LANE_STACK_BITS) - 1, %rsp
+  sub $LANE_IMPORTS_DISTANCE + \frame_bytes - 1, %rsp
+  jmp 2f
+1:
+  movabs $IMPORT_STACK_TOP - \frame_bytes, %rsp
+2:
+  .endm
+
 // Those that a caller neither keeps nor finds a result in.
   .macro clear_scratch_registers
   .irp cleared, ecx, esi, edi, r8d, r9d, r10d, r11d

@@ -3,8 +3,10 @@
 #include <cstdio>
 #include <cstring>
 #include <exception>
+#include <new>
 #include <utility>
 
+#include "game/runtime/carried_state.hpp"
 #include "game/runtime/console.hpp"
 #include "game/runtime/open_files.hpp"
 #include "game/runtime/process.hpp"
@@ -79,9 +81,11 @@ void load(uint64_t answer_request, uint64_t schedule_jobs) {
   if (_ZNSt8ios_base4InitC1Ev != nullptr) {
     _ZNSt8ios_base4InitC1Ev(&unused);
     remember_first_console_formats();
+    remember_first_console_pointers();
   }
   if (_ZNSt6locale7classicEv != nullptr) fill_character_caches(_ZNSt6locale7classicEv());
   if (owns_its_memory()) run_constructors();
+  remember_first_state();
 }
 
 void replace_own_state(void* state) {
@@ -243,16 +247,25 @@ extern "C" void tickrec_carry_out_call() {
   if (&__signgam != nullptr) __signgam = 0;
   process.may_change_world = !leaves_world_alone;
   process.clock_readings = 0;
-  if (process.is_playing) attach_streams();
+  process.has_refused_memory = false;
+  if (process.is_playing) {
+    take_state_from_world();
+    attach_streams();
+  }
   try {
     carry_out(call);
   } catch (const std::exception& exception) {
+    if (process.has_refused_memory && dynamic_cast<const std::bad_alloc*>(&exception) != nullptr)
+      fail_as_full("it asked for more than any world holds");
     std::snprintf(call.failure, sizeof call.failure, "it threw an exception: %s", exception.what());
   } catch (...) {
     std::strcpy(call.failure, "it threw something that is not a std::exception");
   }
   leave_open_scopes();
-  if (process.is_playing) detach_streams();
+  if (process.is_playing) {
+    detach_streams();
+    put_state_in_world();
+  }
   process.may_use_heap = process.is_playing = false;
 }
 

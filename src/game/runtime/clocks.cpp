@@ -33,15 +33,28 @@ int64_t game_time_ns() {
   return static_cast<int64_t>(step / rate * kSecondNs + step % rate * kSecondNs / rate);
 }
 
+// How many of this call's looks at a clock, with this one, have let time pass.
+int64_t count_waits() {
+  take_turn();
+  const uint64_t count = ++process.clock_readings;
+  return static_cast<int64_t>(count > kMostStillReadings ? count - kMostStillReadings : 0);
+}
+
+// The time that the process has worked for is that of its steps, and of its waits for this clock.
+int64_t work_ns() {
+  const int64_t waits = count_waits();
+  if (!process.is_playing) return waits * kWaitNs;
+  uint64_t& waited_ns = world_header().waited_work_ns;
+  if (waits > 0 && process.may_change_world) waited_ns += kWaitNs;
+  return game_time_ns() + static_cast<int64_t>(waited_ns) +
+         (process.may_change_world ? 0 : waits * kWaitNs);
+}
+
 // Drawing, and the log of an older build, have no reading, and get the room's age in game time.
 int64_t read_ns(int64_t ClockReading::* which) {
   ClockReading reading{};
   const bool is_read = ask_loader(Request::kClock, nullptr, 0, &reading, sizeof reading) == 0;
-  take_turn();
-  const uint64_t count = ++process.clock_readings;
-  const auto waits =
-      static_cast<int64_t>(count > kMostStillReadings ? count - kMostStillReadings : 0);
-  return (is_read ? reading.*which * kMicrosecondNs : game_time_ns()) + waits * kWaitNs;
+  return (is_read ? reading.*which * kMicrosecondNs : game_time_ns()) + count_waits() * kWaitNs;
 }
 
 // It must not go back after a step that waited, or in a room that has taken a world over.
@@ -58,7 +71,7 @@ int64_t ns_by(clockid_t clock) {
   if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE || clock == CLOCK_TAI)
     return read_ns(&ClockReading::unix_us);
   const bool counts_work = clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID;
-  return counts_work ? game_time_ns() : steady_ns();
+  return counts_work ? work_ns() : steady_ns();
 }
 
 }  // namespace
@@ -97,7 +110,11 @@ time_t __wrap_time(time_t* out) {
   return now.tv_sec;
 }
 
-clock_t __wrap_clock() { return game_time_ns() / (kSecondNs / CLOCKS_PER_SEC); }
+clock_t __wrap_clock() {
+  timespec worked{};
+  __wrap_clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &worked);
+  return worked.tv_sec * CLOCKS_PER_SEC + worked.tv_nsec / (kSecondNs / CLOCKS_PER_SEC);
+}
 
 // Whether a signal cuts a sleep short is up to the machine, so in a game none does.
 int __wrap_nanosleep(const timespec* time, timespec* left) {

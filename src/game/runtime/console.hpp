@@ -11,7 +11,10 @@ bool is_console(const FILE* stream);
 
 // Once std::cout and its kin are constructed.
 void remember_first_console_formats();
-// Call it aside, before each call that plays.
+void remember_first_console_pointers();
+// Call these aside: the first two, in this order, before each call that plays, and the last after.
+void take_console_pointers_from_world();
 void carry_console_formats();
+void put_console_pointers_in_world();
 
 }  // namespace tickrec::ingame

@@ -135,6 +135,7 @@ size_t __wrap_fwrite(const void* from, size_t size, size_t count, FILE* stream) 
 ALIAS(fwrite_unlocked, fwrite);
 
 int __wrap_fflush(FILE* stream) {
+  if (stream == nullptr) flush_files();
   return hide_outcome(stream == nullptr || is_console(stream), 0,
                       [&] { return __real_fflush(stream); });
 }

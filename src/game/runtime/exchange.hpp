@@ -56,8 +56,8 @@ enum class Request : uint32_t {
   kSetMask,      // As umask(), whose result it gives.
   kSetVariable,  // The path is as for Fact::kVariable, and `data` the value or null. `number` is 1
                  // if it replaces another.
-  kLogConsole,   // `data` is the state of the standard streams as this step starts.
-  kRecallConsole,  // Fills in what the live room logged so. If it logged none, it does nothing.
+  kLogState,     // `data` is for a re-run of this step to have. The path says what it is.
+  kRecallState,  // Fills in what the live room logged so. If it logged none, it does nothing.
 };
 
 // What else a game can ask about its machine. The values are stored, so they never change.
@@ -69,7 +69,7 @@ enum class Fact : uint8_t {
   kSystemValue = 5,  // The path is a word, a space and a name of sysconf(). An int64_t.
   kSystemNames = 6,  // A struct utsname.
   kProcessIds = 7,
-  kConsole = 8,  // Only as Request::kLogConsole logs it.
+  kState = 8,  // Only as Request::kLogState logs it.
 };
 
 // The answer if a re-run asks for what the live room did not. No errno is that large.

@@ -14,22 +14,6 @@
 #define TRAITS ARGUMENT_BYTES + 8(%rsp)
 #define LANE ARGUMENT_BYTES + 16(%rsp)
 
-// Leaves the game's stack pointer in %r10, and that many bytes on the stack for its lane's imports.
-  .macro switch_stacks frame_bytes
-  movabs $-LANE_STACKS, %r10
-  add %rsp, %r10
-  shr $LANE_SPAN_BITS, %r10
-  mov %rsp, %r10
-  .cfi_def_cfa_register %r10
-  jnz 1f
-  or $(1 << LANE_STACK_BITS) - 1, %rsp
-  sub $LANE_IMPORTS_DISTANCE + \frame_bytes - 1, %rsp
-  jmp 2f
-1:
-  movabs $IMPORT_STACK_TOP - \frame_bytes, %rsp
-2:
-  .endm
-
 // Of the game's stack pointer in %r10.
   .macro note_lane
   movabs $-LANE_STACKS, %rax
@@ -84,7 +68,7 @@
   end tickrec_pass_gate
 
   function tickrec_pass_full_gate
-  testb $FEW_ARGUMENTS, 8(%r11)
+  testw $FEW_ARGUMENTS | NO_STREAMS, 8(%r11)
   jz .Lfind_streams
 .Lchoose_stack:
   jump_unless_on_game_stack .Lstay, %r10

@@ -32,6 +32,7 @@ uint64_t traits_in_glibc(const char* name) {
     return FEW_ARGUMENTS | kFloat;
   if (is({"free", "?(explicit_)bzero", "@(str|wcs)told*", "freelocale"}))
     return FEW_ARGUMENTS | kNothing;
+  if (is({"?(v)s?(n|w)printf*", "?(v)syslog*"})) return kInteger | NO_STREAMS;
   if (is({"strfmon*", "strfrom*", "*printf*", "*scanf*", "?(f)put[sc]*", "f@(write|flush)*"}))
     return kInteger;
   if (is({"?(w)mem*", "str*", "stp*", "wcs*", "mb*", "ato[il]*", "isw*", "is@(al|dig|low|upp|spa)*",

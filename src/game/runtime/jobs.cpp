@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <exception>
+#include <utility>
 
 #include "game/runtime/job_heaps.hpp"
 #include "game/runtime/process.hpp"
@@ -16,6 +17,7 @@ Import tickrec_scheduler{0, FEW_ARGUMENTS | PURE | NO_RDX | NO_XMM0 | NO_XMM1};
 ScheduleJobs tickrec_ask_scheduler;  // In gates.S.
 EnterLane tickrec_enter_lane;        // In enter.S.
 int __real___cxa_guard_acquire(void* guard);
+void __real___cxa_guard_release(void* guard);
 }
 
 namespace {
@@ -35,6 +37,25 @@ struct Loop {
     return count / lanes * lane + std::min<size_t>(lane, count % lanes);
   }
 } loop;
+
+// That of a function's static, which a job of the running loop has made. The compiler's own test of
+// it would race with that job, and its two paths leave different stacks. So it says "made" only
+// once the loop ends, and until then every job comes to __cxa_guard_acquire().
+struct Guard {
+  static constexpr uint32_t kMade = 1;  // As libstdc++ has it, which uses the next two bytes too.
+  static constexpr uint32_t kMadeInLoop = 1 << 24;
+
+  uint32_t state;
+  uint32_t next;  // The one that was made before, as an offset in the world.
+};
+uint32_t last_guard = 0;
+
+void publish_statics() {
+  while (last_guard != 0) {
+    auto& guard = *reinterpret_cast<Guard*>(kWorldAddress + last_guard);
+    last_guard = std::exchange(guard, {Guard::kMade, 0}).next;
+  }
+}
 
 bool has_failed() { return exchange().failure[0] != '\0'; }
 
@@ -78,17 +99,25 @@ void tickrec_parallel_for(size_t count, void (*job)(void*, size_t, size_t), void
   if (tickrec_scheduler.function == 0) fail_call("its parallel loops need a newer tickrec");
   loop = {count, static_cast<uint32_t>(std::min<size_t>(count, kJobLanes)), job, context};
   asm volatile("stmxcsr %0; fnstcw %1" : "=m"(loop.mxcsr), "=m"(loop.x87_control));
+  last_guard = 0;
   lend_job_heaps(loop.lanes);
   if (tickrec_ask_scheduler(JobRequest::kRun, loop.lanes, tickrec_enter_lane) < 0)
     fail_call("the machine has no memory for its jobs' stacks");
   if (has_failed()) abandon_call();
   take_back_job_heaps(loop.lanes);
+  publish_statics();
 }
 
 // So that a function's static is always made by the first job that needs it.
-int __wrap___cxa_guard_acquire(void* guard) {
+int __wrap___cxa_guard_acquire(Guard* guard) {
   take_turn();
-  return __real___cxa_guard_acquire(guard);
+  return guard->state == Guard::kMadeInLoop ? 0 : __real___cxa_guard_acquire(guard);
+}
+
+void __wrap___cxa_guard_release(Guard* guard) {
+  if (!is_in_job() || !is_in_world(guard)) return __real___cxa_guard_release(guard);
+  const auto offset = static_cast<uint32_t>(reinterpret_cast<uint64_t>(guard) - kWorldAddress);
+  *guard = {Guard::kMadeInLoop, std::exchange(last_guard, offset)};
 }
 
 }  // extern "C"

@@ -98,6 +98,8 @@ struct WorldHeader {
   RandState rand;  // Of a game that owns its memory. Any other has it among its globals.
   struct KeptText* variables;  // What getenv() has given.
   TimeResults times;
+  uint64_t float_modes;     // The x87's above MXCSR's. 0 while they are as the process started.
+  uint64_t waited_work_ns;  // What loops that wait for clock() have added to it.
 
   uint64_t world_bytes() const { return heap_end - kWorldAddress; }
   bool has_unused_reserve() const { return reserve_end != 0 && reserve_is_used == 0; }

@@ -14,6 +14,9 @@ struct Leftovers {
   // The gate of the first WATCHED import that it called. Only in a build that has this symbol.
   static constexpr const char* kWatcherSymbol = "tickrec_note_import";
   std::atomic<uint64_t> watched_import = 0;
+  // The number of its first raw system call that cannot be recorded. Only in a build that has stubs
+  // (instructions.hpp).
+  std::atomic<int64_t> system_call = -1;
 };
 
 }  // namespace tickrec::ingame

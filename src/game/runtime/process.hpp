@@ -23,10 +23,11 @@ struct Process {
   bool is_playing = false;  // In any call that makes, steps or draws a world.
   bool may_grow = false;    // Whether the world may, in this part of the call.
   bool may_change_world = false;
-  uint64_t clock_readings = 0;     // In this call.
-  char* rest_of_tokens = nullptr;  // Where strtok() goes on. Each call starts with none.
-  void* own_state = nullptr;       // Of a game that owns its memory.
-  uint64_t saved_bytes = 0;        // By the save that is running.
+  bool has_refused_memory = false;  // In this call.
+  uint64_t clock_readings = 0;      // In this call.
+  char* rest_of_tokens = nullptr;   // Where strtok() goes on. Each call starts with none.
+  void* own_state = nullptr;        // Of a game that owns its memory.
+  uint64_t saved_bytes = 0;         // By the save that is running.
 };
 extern Process process;
 
@@ -68,6 +69,8 @@ void fill_error_texts();
 // libc's side of the game's open streams lasts for one call.
 void attach_streams();
 void detach_streams();
+// What fflush(NULL) and exit() would do to them.
+void flush_files();
 // The doctor knows by this name that a build has this runtime's wraps.
 extern "C" void tickrec_prepare_streams();
 

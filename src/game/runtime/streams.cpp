@@ -10,7 +10,6 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
-#include <istream>
 #include <utility>
 
 #include "game/runtime/console.hpp"
@@ -34,8 +33,8 @@ REAL(ferror);
 extern "C" {
 size_t __real___fread_chk(void* to, size_t room, size_t size, size_t count, FILE* stream);
 char* __real___fgets_chk(char* to, size_t room, int size, FILE* stream);
+void _IO_un_link(FILE* stream);
 extern FILE *__real_stdout, *__real_stderr;
-[[gnu::weak, gnu::visibility("hidden")]] extern std::istream _ZSt3cin;  // If the game has std::cin.
 
 // To libc's inline functions, their buffers are full.
 struct alignas(1 << STREAM_BITS) {
@@ -100,7 +99,7 @@ int64_t read_needed(OpenFile& file, char* to, size_t size) {
   return count;
 }
 
-// A server's fflush(NULL) reaches these from its own thread.
+// Another thread may have been given the game's stream.
 constexpr cookie_io_functions_t kFileFunctions{
     .read = [](void* cookie, char* to, size_t size) -> ssize_t {
       if (!is_playing_here()) return -1;
@@ -141,6 +140,7 @@ void attach(int slot) {
   const char* const mode = !file.can_write() ? "r" : file.can_read() ? "r+" : "w";
   FILE* const stream = fopencookie(&file, mode, kFileFunctions);
   if (stream == nullptr) fail_call("the machine has no memory for a stream");
+  _IO_un_link(stream);  // From the list of all streams, which any thread's fflush(NULL) writes out.
   // What was read ahead from a device could not be given back.
   const bool is_direct = file.kind == OpenFile::Kind::kDevice;
   const int buffering = is_direct ? _IONBF : file.is_unbuffered ? _IOLBF : _IOFBF;
@@ -174,11 +174,6 @@ void detach(int slot) {
 void reset_input() {
   __fpurge(input);
   std::clearerr(input);
-  // Calling clear() would link the whole of libstdc++'s streams into every game.
-  struct Stream : std::ios {
-    using std::ios::_M_streambuf_state;
-  };
-  if (&_ZSt3cin != nullptr) _ZSt3cin.*& Stream::_M_streambuf_state = std::ios::goodbit;
 }
 
 void attach_all(int) {
@@ -193,7 +188,7 @@ void detach_all(int) {
 }
 
 [[gnu::destructor(101)]] void close_streams() {
-  if (is_in_call()) return;
+  if (is_in_call()) return flush_files();  // The game has called exit().
   for (int slot = 0; slot < FileHandle::kCount; ++slot) discard(slot);
   __real_fclose(input);
 }
@@ -238,6 +233,15 @@ void tickrec_prepare_streams() {
 
 bool is_console(const FILE* stream) {
   return slot_of(stream) < 0 && stream != &tickrec_stream_stand_ins[0].file;
+}
+
+void flush_files() {
+  if (!is_playing_here()) return;
+  take_turn();
+  for (int slot = 0; slot < FileHandle::kCount; ++slot) {
+    if (stream_in(slot) != input && __fpending(stand_in_for(slot)) > 0)
+      std::fflush(stand_in_for(slot));
+  }
 }
 
 void attach_streams() { run_aside(attach_all); }

@@ -35,6 +35,17 @@ size_t product(size_t count, size_t size) {
   return __builtin_mul_overflow(count, size, &total) ? SIZE_MAX : total;
 }
 
+// A size that no world could hold, such as a bad length in a packet, fails as it would in any
+// program. Any other shortage ends the call, as the game could not have met it without tickrec.
+void* allocate_for_game(size_t size, size_t alignment) {
+  if (size < kWorldLimitAddress - world_header().heap_begin)
+    return allocate_in_world(size, alignment);
+  take_turn();
+  process.has_refused_memory = true;
+  errno = ENOMEM;
+  return nullptr;
+}
+
 }  // namespace
 
 void* allocate_in_world(uint64_t size, uint64_t alignment) {
@@ -63,7 +74,7 @@ void release_in_world(void* payload) {
 extern "C" {
 
 void* __wrap_malloc(size_t size) {
-  return allocates_in_world() ? allocate_in_world(size, Heap::kAlignment) : __real_malloc(size);
+  return allocates_in_world() ? allocate_for_game(size, Heap::kAlignment) : __real_malloc(size);
 }
 
 void* __wrap_calloc(size_t count, size_t size) {
@@ -77,9 +88,14 @@ void __wrap_free(void* payload) {
 void* __wrap_realloc(void* payload, size_t size) {
   if (payload == nullptr) return __wrap_malloc(size);
   if (!is_in_world(payload)) return __real_realloc(payload, size);
+  if (size == 0) {
+    release_in_world(payload);
+    return nullptr;
+  }
   check_allocated(payload);
   if (is_in_job() ? resize_in_job(payload, size) : heap().resize(payload, size)) return payload;
-  void* moved = allocate_in_world(size, Heap::kAlignment);
+  void* moved = allocate_for_game(size, Heap::kAlignment);
+  if (moved == nullptr) return nullptr;
   std::memcpy(moved, payload, std::min(size, Heap::usable_bytes(payload)));
   release_in_world(payload);
   return moved;
@@ -91,7 +107,7 @@ void* __wrap_reallocarray(void* payload, size_t count, size_t size) {
 
 void* __wrap_memalign(size_t alignment, size_t size) {
   if (!std::has_single_bit(alignment)) return nullptr;
-  return allocates_in_world() ? allocate_in_world(size, alignment)
+  return allocates_in_world() ? allocate_for_game(size, alignment)
                               : __real_memalign(alignment, size);
 }
 

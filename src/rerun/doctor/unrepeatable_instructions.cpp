@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "game/runtime/instructions.hpp"
 #include "rerun/doctor/call_graph.hpp"
 #include "rerun/doctor/disassembly.hpp"
 
@@ -17,6 +18,7 @@ std::vector<std::string> unrepeatable_instructions(const elf::File& library) {
   for_each_instruction(library, [&](const Instruction& instruction) {
     if (std::ranges::count(kMnemonics, instruction.mnemonic) == 0) return;
     const elf::Symbol* const function = library.symbol_at(instruction.address);
+    if (function != nullptr && function->name == ingame::kStubsSymbol) return;  // It is recorded.
     const std::string place = function != nullptr
                                   ? source_name(*function)
                                   : fmt::format("the code at {:#x}", instruction.address);

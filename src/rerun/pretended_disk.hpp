@@ -1,0 +1,24 @@
+// A game's OutsideWorld scopes run in a re-run too, and their loggers may give up if they get no
+// file. So the sandbox seems to have an empty disk, on which whatever is written is lost. It keeps
+// only the names that were made. All of this is safe in a signal handler, on any thread.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <cstddef>
+#include <cstdint>
+
+namespace tickrec::rerun::pretended_disk {
+
+// Before the sandbox closes.
+void prepare();
+
+// Each gives what its system call would, which is a negative errno if it fails.
+int64_t open(const char* path, int flags);
+int64_t status(const char* path, struct stat* out);
+int64_t make_folder(const char* path);
+int64_t remove(const char* path);
+int64_t rename(const char* path, const char* new_path);
+int64_t working_folder(char* to, size_t room);
+
+}  // namespace tickrec::rerun::pretended_disk

@@ -1,0 +1,53 @@
+// A game that its server looks into. Every other step is too heavy for write marks.
+#include <sys/stat.h>
+
+#include <atomic>
+#include <cstdio>
+#include <vector>
+
+#include "expect.hpp"
+
+TICKREC_OUTSIDE std::atomic<uint64_t> steps_played;
+extern "C" {
+// A step that has an action calls it, once it has logged its line.
+[[gnu::visibility("default")]] TICKREC_OUTSIDE void (*exported_pause)() = nullptr;
+}
+
+// It is in the game's code, and not at the start of a function, until the game has got that far.
+extern "C" [[gnu::visibility("default")]] void exported_wait_for(uint64_t step) {
+  for (volatile uint64_t looks = 0; steps_played < step;) looks = looks + 1;
+}
+
+namespace gauge {
+
+struct World {
+  World(uint64_t, std::string_view) : fog(16 << 20), log(std::fopen("game.log", "w")) {}
+
+  void step(uint64_t number, tickrec::Actions actions) {
+    std::fprintf(log, "step %lu\n", number);
+    if (!actions.empty()) {
+      const tickrec::OutsideWorld outside;
+      if (exported_pause != nullptr) exported_pause();
+    } else if (number % 2 == 0) {
+      for (volatile uint8_t& cell : fog) cell = static_cast<uint8_t>(number);
+    }
+    if (number == 20) {
+      std::fflush(nullptr);
+      EXPECT(size_of_log() == std::ftell(log));
+    }
+    steps_played = number;
+  }
+
+  static int64_t size_of_log() {
+    struct stat status{};
+    stat("game.log", &status);
+    return status.st_size;
+  }
+
+  std::vector<uint8_t> fog;
+  FILE* log;
+};
+
+}  // namespace gauge
+
+TICKREC_GAME(gauge::World, "gauge", 30);
