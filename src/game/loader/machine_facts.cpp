@@ -4,6 +4,7 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 #include <cstdlib>
@@ -61,10 +62,17 @@ Result set_variable(const char* subject, const char* value, bool replaces) {
                                                 : unsetenv(name));
 }
 
+// Until a fixed time. What is left of a sleep that is cut short includes the timer's slack, so it
+// would never shrink while a room's alarm keeps ringing.
 int64_t sleep_through_signals(const timespec* time) {
-  for (timespec left{}; nanosleep(time, &left) != 0; time = &left) {
-    if (errno != EINTR) return -errno;
-  }
+  constexpr int64_t kSecondNs = 1'000'000'000;
+  if (time->tv_sec < 0 || time->tv_nsec < 0 || time->tv_nsec >= kSecondNs) return -EINVAL;
+  timespec end{};
+  clock_gettime(CLOCK_MONOTONIC, &end);
+  end.tv_sec +=
+      std::min<time_t>(time->tv_sec, INT32_MAX) + (end.tv_nsec + time->tv_nsec) / kSecondNs;
+  end.tv_nsec = (end.tv_nsec + time->tv_nsec) % kSecondNs;
+  while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &end, nullptr) == EINTR) continue;
   return 0;
 }
 
