@@ -61,6 +61,7 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
   });
   server_.on<Enlist>(kServers, [this](const Caller&, const Enlist& request) {
     Enlist::Reply reply = workers_.enlist(request);
+    reply.set_agreed_unix_ms(agreed_clock_.unix_ms());
     peers_.name_gateways(reply);
     return reply;
   });
@@ -79,6 +80,8 @@ Inventory::Reply Gateway::hear(const Inventory& inventory) {
   const os::Address namesake = duplicate_ids_.hear(inventory);
   Inventory::Reply reply = index_.hear(inventory, caught_up());
   reply.set_namesake(namesake);
+  reply.set_agreed_unix_ms(agreed_clock_.unix_ms());
+  gatekeeper_.hear_agreed_time(reply.agreed_unix_ms());
   reply.set_gateway_boot(peers_.boot());
   if (server_.is_behind()) reply.set_news_gap_ms(kGapWhenBehind * reply.news_gap_ms());
   old_releases_.qualify(reply);
@@ -115,17 +118,17 @@ os::Task<ListWorkers::Reply> Gateway::list_workers(Caller caller) {
   co_return workers_.list();
 }
 
-// Catching up also brings the revocations, so the caller is checked against them afterwards.
+// Catching up also brings the revocations and the time, so the caller is checked again afterwards.
 os::Task<> Gateway::admit(const Caller& caller, Roles roles, std::string_view action,
                           unsigned cost) {
   screen(caller, roles, action, cost);
   co_await readiness_.catch_up();
-  gatekeeper_.require_unrevoked(caller.token_id);
+  gatekeeper_.require_good(caller);
 }
 
 os::Task<> Gateway::confirm_unrevoked(const Caller& caller) {
   co_await learn_revocations(host_, index_);
-  gatekeeper_.require_unrevoked(caller.token_id);
+  gatekeeper_.require_good(caller);
 }
 
 void Gateway::screen(const Caller& caller, Roles roles, std::string_view action, unsigned cost) {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "gateway/address_check.hpp"
+#include "gateway/agreed_clock.hpp"
 #include "gateway/drain_finisher.hpp"
 #include "gateway/duplicate_ids.hpp"
 #include "gateway/editor.hpp"
@@ -86,10 +87,11 @@ class Gateway {
   os::Task<protocol::ListWorkers::Reply> list_workers(protocol::Caller caller);
 
   os::Host& host_;
-  const protocol::Gatekeeper& gatekeeper_;
+  protocol::Gatekeeper& gatekeeper_;
   Index index_;
   DuplicateIds duplicate_ids_{host_.loop, index_.fleet()};
   AddressCheck address_check_{host_, index_.fleet()};
+  AgreedClock agreed_clock_{index_.fleet(), host_.loop};
   Readiness readiness_;
   Peers peers_;
   Placement placement_;

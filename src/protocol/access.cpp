@@ -9,6 +9,7 @@
 #include "base/text.hpp"
 #include "format/object.hpp"
 #include "os/signing.hpp"
+#include "protocol/calendar_note.hpp"
 
 namespace tickrec::protocol {
 namespace {
@@ -151,19 +152,34 @@ Caller Gatekeeper::identify(const std::string& token) {
     known = verified_.emplace(token, Verified{verify_(token)}).first;
   }
   known->second.last_shown = clock_.now();
-  const Caller& caller = known->second.caller;
+  require_good(known->second.caller);
+  return known->second.caller;
+}
+
+void Gatekeeper::require_good(const Caller& caller) const {
   const bool revoked = revoked_.contains(caller.token_id);
-  if (revoked || clock_.unix_ms() >= caller.expires_unix_ms) {
+  if (revoked || now_unix_ms() >= caller.expires_unix_ms) {
     fail(Cause::kDenied, "the token of '{}' {}; ask an operator for a new one from 'tickrec token'",
          printable(caller.name), revoked ? "was revoked" : "has expired");
   }
-  return caller;
+}
+
+void Gatekeeper::hear_agreed_time(int64_t unix_ms) {
+  if (unix_ms == 0) return;
+  agreed_.reset();
+  if (std::abs(unix_ms - clock_.unix_ms()) > kCalendarToleranceMs)
+    agreed_ = {unix_ms, clock_.now()};
+}
+
+int64_t Gatekeeper::now_unix_ms() const {
+  if (!agreed_) return clock_.unix_ms();
+  return agreed_->unix_ms + (clock_.now() - agreed_->heard) / std::chrono::milliseconds(1);
 }
 
 std::vector<Caller> Gatekeeper::expiring_within(std::chrono::milliseconds time) const {
   std::vector<Caller> callers;
   for (const auto& [token, known] : verified_) {
-    if (known.caller.expires_unix_ms < clock_.unix_ms() + time.count() &&
+    if (known.caller.expires_unix_ms < now_unix_ms() + time.count() &&
         known.last_shown > clock_.now() - kInUse && !revoked_.contains(known.caller.token_id))
       callers.push_back(known.caller);
   }

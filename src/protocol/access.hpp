@@ -4,6 +4,7 @@
 #include <functional>
 #include <initializer_list>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -94,6 +95,11 @@ class Gatekeeper {
   void revoke(const std::string& token_id) { revoked_.insert(token_id); }
   // For a caller who was identified some time ago. Throws kDenied.
   void require_unrevoked(const std::string& token_id) const;
+  // The same, and it must not have expired.
+  void require_good(const Caller& caller) const;
+  // What most of the cluster's machines say that the time is, or 0 if that is not known. Tokens
+  // expire by it, so that one wrong calendar neither keeps a token good nor locks one out.
+  void hear_agreed_time(int64_t unix_ms);
   const std::set<std::string>& revoked() const { return revoked_; }
   const std::string& authority() const { return authority_; }
   // The unrevoked tokens that were shown lately and end within `time`, or have ended. Soonest
@@ -106,7 +112,14 @@ class Gatekeeper {
     os::Time last_shown;
   };
 
+  struct Reading {
+    int64_t unix_ms;
+    os::Time heard;
+  };
+  int64_t now_unix_ms() const;
+
   const os::Loop& clock_;
+  std::optional<Reading> agreed_;  // Only while this machine's calendar is wrong.
   Verify verify_;
   std::string authority_;
   std::map<std::string, Verified> verified_;

@@ -352,7 +352,12 @@ os::Task<std::vector<os::Address>> withdraw_hold(os::Host& host, const format::H
 
 os::Task<HoldResult> hold_or_withdraw(ObjectSender& object_sender, HoldOrder& order) {
   const Bytes secret = give_fresh_id(order.hold, object_sender.host().random);
-  HoldResult result = co_await make_hold(object_sender, order);
+  constexpr os::Duration kTimePerByte = std::chrono::microseconds(10);  // 100 kB/s.
+  // Nobody will try again, and a withdrawal loses all that was sent, so a slow link gets its time.
+  HoldOrder patient = order;
+  for (const format::Piece& piece : order.hold.pieces())
+    patient.timeout += kTimePerByte * static_cast<int64_t>(piece.bytes() * order.copies);
+  HoldResult result = co_await make_hold(object_sender, std::move(patient));
   if (result.held()) {
     order.candidates = result.holders;
   } else {

@@ -324,6 +324,12 @@ TEST_F(HoldMaker, BelievesThatATokenIsBadOnlyIfSeveralSaySoAndNoneAcceptsIt) {
   EXPECT_EQ(make().answer, Answer::kUnreachable);
 }
 
+TEST_F(HoldMaker, AHoldThatIsTriedOnceGetsTheTimeThatItsBytesNeed) {
+  for (const char* name : {"a", "b", "c"}) add(name).upload_time = 3s;
+  order.timeout = 2s;
+  EXPECT_EQ(maker.run(hold_or_withdraw(object_sender, order)).answer, Answer::kHeld);
+}
+
 TEST_F(HoldMaker, NamesTheObjectsThatAreGone) {
   for (const char* name : {"a", "b", "c"}) add(name);
   const ObjectId lost = objects.begin()->first;

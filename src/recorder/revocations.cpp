@@ -40,6 +40,7 @@ os::Task<> Revocations::catch_up() {
 
 void Revocations::hear_from_gateway(const protocol::Inventory::Reply& reply) {
   gateway_due_ = host_.loop.now() + protocol::heartbeat_of(reply);
+  gatekeeper_.hear_agreed_time(reply.agreed_unix_ms());
   for (const std::string& token : reply.revoked_tokens()) revoke(token);
 }
 

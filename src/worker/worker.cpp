@@ -93,6 +93,7 @@ os::Task<> Worker::stay_enlisted(os::Address gateway) {
     if (reply) {
       last_heard_ = host_.loop.now();
       for (const std::string& token : reply->revoked_tokens()) gatekeeper_.revoke(token);
+      gatekeeper_.hear_agreed_time(reply->agreed_unix_ms());
       prover_.take(*reply);
       const auto change = known_gateways_.hear(gateway, reply->gateways(), last_heard_);
       for (const os::Address& other : change.gone) enlisted_.erase(other);

@@ -1,0 +1,14 @@
+# An expired token released a mark through a slow clock, and a fast clock locked a good token out
+Kind: access. State: partly fixed.
+
+**Found by** the audit, once. A model tester made both repeat.
+
+**How it showed.** A gateway that was a day behind carried out a release for an expired token. One holder that was 100 days ahead failed a fifth of the re-runs.
+
+**Cause.** Each server judged expiry by its own calendar.
+
+**Fix.** A gateway that hears three machines takes the median of their calendars, and passes it to recorders and workers with each reply. A server that is over two minutes off then counts from that reading, on its steady clock. The highest clock, or a ratchet, would let one fast machine lock everyone out. Treating one holder's denial as its own failure was rejected, since it would let a revoked token shop around. Still open: a server that has heard no gateway since it started has only its own clock, and cannot know.
+
+**Cost.** None. Gateways must be upgraded before it takes effect.
+
+**Test.** `tests/e2e/test_clocks.py`, whose first three tests were seen to fail without the fix. The last is expected to fail.

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "gateway/calendars.hpp"
+
+namespace tickrec::gateway {
+
+// The time by which tokens expire. Every server asks for it with each report, so the median is
+// worked out only now and then.
+class AgreedClock {
+ public:
+  AgreedClock(const Fleet& fleet, const os::Loop& clock) : fleet_(fleet), clock_(clock) {}
+
+  // 0 while too few machines are heard for a wrong one to be outvoted.
+  int64_t unix_ms();
+
+ private:
+  const Fleet& fleet_;
+  const os::Loop& clock_;
+  std::optional<int64_t> agreed_unix_ms_;
+  os::Time worked_out_;
+};
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,86 @@
+"""One server's wrong calendar neither keeps a token good nor locks one out."""
+import glob
+
+import pytest
+
+from harness import COULD_NOT_RUN, Cluster, wait_until
+from recordings import Recorded
+
+FAKETIME = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """It is not started yet."""
+    cluster = Cluster(tmp_path / "cluster", recorders=3, gateways=1)
+    yield cluster
+    cluster.close()
+
+
+def set_calendar(server, offset):
+    server.env = {**server.env, "LD_PRELOAD": FAKETIME[0], "FAKETIME": offset,
+                  "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+
+
+def new_token(cluster, life):
+    settings = cluster.folder / "guest.toml"
+    issued = cluster.tickrec("token", "guest", "--dir", cluster.folder, "--expires", life)
+    settings.write_text(issued.stdout)
+    return ["--config", settings]
+
+
+def expired_token(cluster):
+    """Its maker's calendar was an hour behind."""
+    right = cluster.env
+    set_calendar(cluster, "-1h")
+    token = new_token(cluster, "10min")
+    cluster.env = right
+    return token
+
+
+def test_an_expired_token_releases_nothing_through_a_slow_gateway(cluster):
+    set_calendar(cluster.gateways[0], "-1d")
+    [mark] = Recorded(cluster.start(), 100, steps=200).marks
+    refusal = cluster.tickrec("release", mark, *expired_token(cluster), code=COULD_NOT_RUN)
+    assert "has expired" in refusal.stderr
+    cluster.tickrec("rerun", mark)
+
+
+def answer_of_last_recorder(cluster, mark, token):
+    """With no other server up."""
+    for server in [*cluster.gateways, *cluster.recorders[:-1]]:
+        server.kill()
+    return cluster.tickrec("rerun", mark, *token, "--recorders", cluster.recorders[-1].listen,
+                           code=None)
+
+
+def wait_until_it_has_heard(cluster):
+    """A recorder sends its next report only after the answer to the last."""
+    for _ in range(2):
+        marks = Recorded(cluster, 100, steps=200).marks
+        wait_until(lambda: len(cluster.json("show", marks[0])["holders"]) == 3, "all have reported")
+    return marks[0]
+
+
+def test_a_fast_recorder_serves_a_good_token(cluster):
+    set_calendar(cluster.recorders[-1], "+100d")
+    mark = wait_until_it_has_heard(cluster.start())
+    assert "Identical" in answer_of_last_recorder(cluster, mark, new_token(cluster, "90d")).stdout
+
+
+def test_a_slow_recorder_refuses_an_expired_token(cluster):
+    set_calendar(cluster.recorders[-1], "-1d")
+    mark = wait_until_it_has_heard(cluster.start())
+    assert "has expired" in answer_of_last_recorder(cluster, mark, expired_token(cluster)).stderr
+
+
+@pytest.mark.xfail(strict=True, reason="a server that has heard no gateway has only its own clock")
+def test_a_slow_recorder_that_restarts_with_no_gateway_refuses_an_expired_token(cluster):
+    set_calendar(cluster.recorders[-1], "-1d")
+    mark = wait_until_it_has_heard(cluster.start())
+    cluster.gateways[0].kill()
+    cluster.recorders[-1].kill()
+    cluster.recorders[-1].start()
+    token = expired_token(cluster)
+    cluster.tickrec("rerun", mark, code=None)
+    assert "has expired" in answer_of_last_recorder(cluster, mark, token).stderr
