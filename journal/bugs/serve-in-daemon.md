@@ -7,7 +7,7 @@ Kind: promise. State: fixed.
 
 **Cause.** The files were named by the first process, which a daemon outlives.
 
-**Fix.** They belong to a `cat` that ends when the last process that inherited its input does. Reading `/proc/self/fd` in the SDK was rejected: it needs a new SDK, and a wrapper that closes descriptors would have the room read some other file. A daemon that also closes every descriptor before it opens its room still gets the error.
+**Fix.** They belong to a `cat` that ends when the last process that inherited its input does. Reading `/proc/self/fd` in the SDK was rejected: it needs a new SDK, and a wrapper that closes descriptors would have the room read some other file. See served-server-never-exits for what that broke, and for a daemon that closes every descriptor.
 
 **Cost.** One idle process.
 

@@ -43,10 +43,23 @@ Bytes read_start(const std::filesystem::path& path, size_t bytes) {
   return start.substr(0, count);
 }
 
+bool names_open_file(const std::filesystem::path& path, int fd) {
+  struct stat named{};
+  struct stat opened{};
+  return ::stat(path.c_str(), &named) == 0 && ::fstat(fd, &opened) == 0 &&
+         named.st_dev == opened.st_dev && named.st_ino == opened.st_ino && !S_ISCHR(named.st_mode);
+}
+
 OutputFile::OutputFile(const std::filesystem::path& path, mode_t mode)
     : doing_("write " + printable(path.native())), path_(path), mode_(mode) {
   std::error_code error;
   const std::filesystem::file_status there = std::filesystem::status(path, error);
+  for (FILE* const stream : {stdout, stderr}) {
+    if (!names_open_file(path, fileno(stream))) continue;
+    std::fflush(stream);
+    file_ = Fd(::fcntl(fileno(stream), F_DUPFD_CLOEXEC, 0), doing_);
+    return;
+  }
   if (exists(there) && !is_regular_file(there)) {
     file_ = Fd(::open(path.c_str(), O_WRONLY | O_NOCTTY | O_CLOEXEC), doing_);
     return;

@@ -14,8 +14,12 @@ Bytes read_file(const std::filesystem::path& path);
 // At most `bytes` of a plain file. Nothing of anything else, or if nothing is there.
 Bytes read_start(const std::filesystem::path& path, size_t bytes);
 
+// A terminal or the null device does not count, since nothing is read back from them.
+bool names_open_file(const std::filesystem::path& path, int fd);
+
 // Readers see the old content or the new, never a part, and the new survives a power loss. A link
-// is followed, and a pipe or a device is written to: only a plain file is ever replaced.
+// is followed. A pipe, a device or this process's own output is written to: only another plain file
+// is ever replaced.
 class OutputFile {
  public:
   OutputFile(const std::filesystem::path& path, mode_t mode);

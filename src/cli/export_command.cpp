@@ -1,22 +1,14 @@
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
+#include "base/files.hpp"
 #include "base/text.hpp"
 #include "cli/target.hpp"
 #include "rerun/transfer.hpp"
 
 namespace tickrec::cli {
 namespace {
-
-// A terminal or the null device does not count, since nothing is read back from them.
-bool is_standard_output(const std::string& path) {
-  struct stat named{};
-  struct stat output{};
-  return stat(path.c_str(), &named) == 0 && fstat(STDOUT_FILENO, &output) == 0 &&
-         named.st_dev == output.st_dev && named.st_ino == output.st_ino && !S_ISCHR(named.st_mode);
-}
 
 struct Export {
   Target target;
@@ -61,7 +53,7 @@ struct Export {
     const MarkId mark(recording->mark()->id());
     const std::string path =
         output.empty() ? fmt::format("{}{}", mark, format::kArchiveExtension) : output;
-    if (is_standard_output(path))
+    if (names_open_file(path, STDOUT_FILENO))
       fail(Cause::kInvalid, "the export would be mixed with this command's output; name a file");
     if (format::is_archive(path) && !has_other_copy(context, path)) {
       fail(Cause::kRefused,

@@ -29,9 +29,15 @@ bool has_outgrown_its_proof(const Mark& mark) {
   };
   if (std::ranges::none_of(mark.holds, is_widening)) return false;
   const format::Fact* const proof = mark.winning_fact("proof");
+  if (proof == nullptr || proof->value() != "verified") return false;
+  const StepRange window = joined_window(mark).steps;
+  // Every proof takes in the window that the mark was made with.
+  const auto was_made_with = [&](const KnownHold& hold) {
+    return hold.purpose == format::Hold::WINDOW && hold.steps.spanning(window) == hold.steps;
+  };
   const format::Fact* const steps = mark.winning_fact(protocol::kProofStepsKey);
-  return proof != nullptr && proof->value() == "verified" &&
-         (steps == nullptr || !protocol::proof_covers(steps->value(), joined_window(mark).steps));
+  return std::ranges::none_of(mark.holds, was_made_with) &&
+         (steps == nullptr || !protocol::proof_covers(steps->value(), window));
 }
 
 }  // namespace tickrec::gateway

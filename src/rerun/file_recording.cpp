@@ -65,6 +65,17 @@ Step first_logged_step(const format::Archive& archive) {
   return first;
 }
 
+// Damage counts as a loss, so that a re-run can do without a checkpoint that has a hole.
+std::optional<format::Object> intact_object(const format::Archive& archive, const ObjectId& id) {
+  try {
+    return archive.object(id);
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kDamaged) throw;
+    log::warning("an object is left out", "why", error.what());
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 
 FileRecording::FileRecording(const std::filesystem::path& path, const std::string& mark)
@@ -94,7 +105,7 @@ std::vector<ObjectId> FileRecording::fetch(std::vector<protocol::Wanted> wanted,
   std::vector<ObjectId> missing;
   for (const protocol::Wanted& object : wanted) {
     if (!seen.insert(object.id).second) continue;
-    if (std::optional<format::Object> found = archive_.object(object.id)) {
+    if (std::optional<format::Object> found = intact_object(archive_, object.id)) {
       take(std::move(*found));
     } else {
       missing.push_back(object.id);

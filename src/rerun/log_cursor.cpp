@@ -40,7 +40,7 @@ void LogCursor::take_next(const Objects& objects) {
     try {
       const bool is_one_step = format::to_range(unread_.front().steps()).count() == 1;
       const format::Object& listed = objects.at(run.id);
-      const format::Object best = is_one_step ? recording_->finished_twin_of(listed) : listed;
+      const format::Object best = is_one_step ? recording_->fullest_twin_of(listed) : listed;
       std::ranges::move(reader_.read(best.content()), std::back_inserter(records_));
     } catch (const Error& error) {
       if (error.cause() == Cause::kDenied) throw;

@@ -6,7 +6,9 @@
 
 #include "base/files.hpp"
 #include "format/checkpoint.hpp"
+#include "rerun/file_recording.hpp"
 #include "rerun/restorer.hpp"
+#include "rerun/transfer.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -21,6 +23,7 @@ class MadeUpRecording : public Recording {
   explicit MadeUpRecording(std::optional<size_t> torn_chunk = {}) : torn_chunk_(torn_chunk) {
     const format::PackedBuild build =
         format::pack_build(read_file(TICKREC_BUILD_DIR "/tests/rerun/duel_original.so"));
+    session_.set_id(SessionId().bytes());
     session_.set_build(build.id.bytes());
     add(format::pack(Piece::BUILD, {}, {build.objects.begin(), build.objects.end()}));
     add_checkpoint(Piece::BASE, Step(0));
@@ -57,6 +60,29 @@ class MadeUpRecording : public Recording {
     *window.mutable_session() = session_;
     *window.add_hints() = *std::ranges::find(all_, Piece::SHORTCUT, &Piece::kind);
     choose_mark({window}, {});
+  }
+  // As a folder's file that has a mark, and whose shortcut lost a page in a power cut.
+  Bytes file_with_a_hole() const {
+    Bytes file;
+    format::ArchiveWriter writer([&](uint64_t, BytesView bytes) { file += bytes; },
+                                 format::ArchiveKind::kRecording, session_);
+    const Piece& shortcut = *std::ranges::find(all_, Piece::SHORTCUT, &Piece::kind);
+    for (const auto& [id, object] : objects_) {
+      writer.add(object);
+      if (id.view() == *shortcut.objects().rbegin()) file.back() ^= 1;
+    }
+    std::vector<Piece> others = all_;
+    std::erase_if(others, [](const Piece& piece) { return piece.kind() == Piece::SHORTCUT; });
+    format::Hold hold = format::hold_for(format::plan_window(others, {Step(60), Step(99)}));
+    *hold.mutable_session() = session_;
+    hold.mutable_mark()->set_id(MarkId().bytes());
+    hold.set_purpose(format::Hold::WINDOW);
+    writer.add(hold);
+    hold.set_purpose(format::Hold::SHORTCUT);
+    hold.clear_pieces();
+    *hold.add_pieces() = shortcut;
+    writer.add(hold);
+    return file;
   }
   void settle() { settled_ = true; }
   void await_late_shortcut(os::Duration patience) override {
@@ -167,6 +193,18 @@ TEST_F(OpeningTest, AChunkThatDoesNotHaveItsHashIsFoundEvenIfNobodyAsksForIt) {
   EXPECT_THAT([&] { open_steps(torn, {Step(60), Step(99)}, {}, world_); }, is_damaged);
   const auto pager = open_on_demand(torn).pager;
   EXPECT_THAT([&] { pager->check_the_rest(); }, is_damaged);
+}
+
+TEST_F(OpeningTest, AFileOpensAndExportsThoughItsShortcutHasAHole) {
+  recording_.add_log(0, 100);
+  const std::string path = fmt::format("{}/hole-{}.tickrec", testing::TempDir(), getpid());
+  write_file(path, recording_.file_with_a_hole());
+  FileRecording spoilt(path);
+  EXPECT_EQ(open_steps(spoilt, {Step(60), Step(99)}, {}, world_).step, Step(0));
+  export_mark(spoilt, Extent::kWindow, path);
+  FileRecording exported(path);
+  EXPECT_EQ(open_steps(exported, {Step(60), Step(99)}, {}, world_).step, Step(0));
+  std::filesystem::remove(path);
 }
 
 TEST_F(OpeningTest, FallsBackOnTheBaseWhenAShortcutIsIncomplete) {

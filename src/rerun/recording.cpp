@@ -25,6 +25,12 @@ bool is_run_of(const format::Piece& piece, StepRange steps) {
   return piece.kind() == format::Piece::LOG && format::to_range(piece.steps()) == steps;
 }
 
+// Of two records of one step: the room may have come out of a hang only to crash further on.
+bool got_further(const StepRecord& one, const StepRecord& other) {
+  return std::pair(one.messages.has_value(), one.readings.size()) >
+         std::pair(other.messages.has_value(), other.readings.size());
+}
+
 }  // namespace
 
 void Recording::choose_mark(std::vector<format::Hold> holds, std::vector<format::Fact> facts) {
@@ -89,19 +95,22 @@ const Bytes& Recording::set_up_readings() {
   return set_up_readings_.emplace(std::move(readings));
 }
 
-format::Object Recording::finished_twin_of(format::Object run) {
-  const StepRecord record = format::decode_run(run.content()).back();
-  if (record.messages) return run;
-  const StepRange steps{record.step, record.step};
+format::Object Recording::fullest_twin_of(format::Object run) {
+  StepRecord fullest = format::decode_run(run.content()).back();
+  if (fullest.messages) return run;
+  const StepRange steps{fullest.step, fullest.step};
   std::vector<protocol::Wanted> wanted;
   for (const format::Piece& piece : pieces_around(steps)) {
     if (is_run_of(piece, steps) && !names(piece, run.id()))
       wanted.push_back({ObjectId(piece.objects(0)), piece.bytes()});
   }
-  const auto take_if_finished = [&](format::Object twin) {
-    if (format::decode_run(twin.content()).back().messages) run = std::move(twin);
+  const auto take_if_fuller = [&](format::Object twin) {
+    StepRecord record = format::decode_run(twin.content()).back();
+    if (!got_further(record, fullest)) return;
+    fullest = std::move(record);
+    run = std::move(twin);
   };
-  fetch(std::move(wanted), take_if_finished, {});
+  fetch(std::move(wanted), take_if_fuller, {});
   return run;
 }
 
@@ -117,16 +126,19 @@ const std::optional<StepRecord>& Recording::unfinished_step() {
   }
   format::WindowPlan own = format::plan_window(held, {last, last});
   if (!own.whole()) own = plan({last, last});
-  const format::Piece& last_run = own.log.back();
-  const auto is_its_twin = [&](const format::Piece& twin) { return is_run_of(twin, {last, last}); };
-  if (std::ranges::any_of(own.twins, is_its_twin)) return unfinished_;
-  const std::vector<protocol::Wanted> wanted{{ObjectId(last_run.objects(0)), last_run.bytes()}};
+  std::vector<protocol::Wanted> wanted{
+      {ObjectId(own.log.back().objects(0)), own.log.back().bytes()}};
+  for (const format::Piece& twin : own.twins) {
+    if (is_run_of(twin, {last, last})) wanted.push_back({ObjectId(twin.objects(0)), twin.bytes()});
+  }
+  std::optional<StepRecord> fullest;
   const auto read = [&](const format::Object& run) {
     for (const StepRecord& record : format::decode_run(run.content())) {
-      if (record.step == last && !record.messages) unfinished_ = record;
+      if (record.step == last && (!fullest || got_further(record, *fullest))) fullest = record;
     }
   };
   fetch_all(wanted, read, fmt::format("the log of step {}", last));
+  if (fullest && !fullest->messages) unfinished_ = std::move(fullest);
   return unfinished_;
 }
 

@@ -69,9 +69,9 @@ class Recording {
   // Throws kUnavailable unless all of them arrive. `what` names them, such as "the build".
   void fetch_all(std::vector<protocol::Wanted> wanted, const protocol::Fetcher::Take& take,
                  std::string_view what);
-  // For a run of one step. If that is what a hang's mark stored, and the step ended after all, the
-  // run that has its end. Otherwise `run`.
-  format::Object finished_twin_of(format::Object run);
+  // For a run of one step. If that is what a hang's mark stored, and the step went on after all,
+  // the run that has most of it. Otherwise `run`.
+  format::Object fullest_twin_of(format::Object run);
 
   // Puts in the readings for which the names of objects stand. Throws as fetch_all() does.
   void load_readings(Bytes& readings);

@@ -11,28 +11,31 @@ namespace tickrec::rerun {
 namespace {
 
 // Memory files that a server can open by name, even from a child that has closed its descriptors or
-// outlived it, as a daemon does. They belong to a process that ends once nobody has its input open.
+// outlived it, as a daemon does. They belong to a process that is not the server's child, which the
+// server might wait for. It ends 20 s after the last process that inherited its input has closed
+// it.
 class LastingFiles {
  public:
   enum Which : uint8_t { kGame, kWorld, kResume, kCount };
 
   LastingFiles() {
-    std::array<int, 2> ends{};
-    if (pipe(ends.data()) != 0) fail_errno("make a pipe");
-    const Fd input(ends[0]);  // The other end stays open, for the server to inherit.
+    const auto [input, inherited] = make_pipe();
+    const auto [answer, output] = make_pipe();
     const Fd nowhere(open("/dev/null", O_WRONLY | O_CLOEXEC), "open /dev/null");
-    ProcessOptions owner{.arguments = {"cat"},
-                         .fds = {{STDIN_FILENO, input.get()},
-                                 {STDOUT_FILENO, nowhere.get()},
-                                 {STDERR_FILENO, nowhere.get()}},
-                         .own_session = true};
+    ProcessOptions starter{
+        .arguments = {"/bin/sh", "-c", "{ read -r _ <&9; exec sleep 20; } >&2 & echo $!"},
+        .fds = {{9, input.get()}, {STDOUT_FILENO, output.get()}, {STDERR_FILENO, nowhere.get()}},
+        .own_session = true};
     for (int which = 0; which < kCount; ++which) {
       files_.at(which) = Fd(memfd_create("tickrec-served", MFD_CLOEXEC), "make a memory file");
-      owner.fds[kFirstFd + which] = files_.at(which).get();
+      starter.fds[kFirstFd + which] = files_.at(which).get();
     }
-    Process process(owner);
-    pid_ = process.pid();
-    process.detach();
+    Process(starter).wait();
+    std::array<char, 16> number{};
+    if (read(answer.get(), number.data(), number.size() - 1) <= 0)
+      fail(Cause::kSystem, "could not start a process to hold the served world");
+    pid_ = std::stoi(number.data());
+    Fd(dup(inherited.get()), "copy a pipe").release();
   }
 
   // Returns its path.
@@ -42,6 +45,12 @@ class LastingFiles {
   }
 
  private:
+  static std::pair<Fd, Fd> make_pipe() {
+    std::array<int, 2> ends{};
+    if (pipe2(ends.data(), O_CLOEXEC) != 0) fail_errno("make a pipe");
+    return {Fd(ends[0]), Fd(ends[1])};
+  }
+
   static constexpr int kFirstFd = STDERR_FILENO + 1;
   std::array<Fd, kCount> files_;
   pid_t pid_ = 0;

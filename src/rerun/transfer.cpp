@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/files.hpp"
+#include "base/log.hpp"
 #include "protocol/gateway.pb.h"
 #include "protocol/hold_maker.hpp"
 
@@ -36,11 +37,17 @@ uint64_t write_archive(Recording& recording, const std::vector<Hold>& holds, Out
     std::vector<protocol::Wanted> wanted;
     for (const format::Piece& piece : hold.pieces()) protocol::want(wanted, piece);
     std::erase_if(wanted, [&](const protocol::Wanted& object) { return archive.has(object.id); });
-    recording.fetch_all(
-        wanted, [&](format::Object object) { archive.add(object); },
-        is_window(hold) ? "the mark's window"
-                        : "what is held beside the window (try --window-only)");
-    archive.add(hold);
+    try {
+      recording.fetch_all(
+          wanted, [&](format::Object object) { archive.add(object); },
+          is_window(hold) ? "the mark's window"
+                          : "what is held beside the window (try --window-only)");
+      archive.add(hold);
+    } catch (const Error& error) {
+      // A shortcut only saves time: the window's own checkpoint leads to the same world.
+      if (hold.purpose() != Hold::SHORTCUT || error.cause() != Cause::kUnavailable) throw;
+      log::warning("the export goes without its nearest checkpoint", "why", error.what());
+    }
   }
   for (const format::Fact& fact : recording.facts()) archive.add(fact);
   archive.finish();

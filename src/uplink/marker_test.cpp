@@ -346,6 +346,17 @@ TEST_F(Marks, ARefusalWaitsForNoRepairWhileEveryGatewayIsDown) {
   EXPECT_LT((universe.now() - restarted) / 1ms, 3000) << "the wait for the two that are down";
 }
 
+// Another thread made the press, so the room could not yet tell it of the obstacle.
+TEST_F(Marks, APressDuringTheStepThatMeetsAnObstacleSaysSo) {
+  start_all();
+  play(3s);
+  room.meet_obstacle("it started a thread");
+  const MarkId mark = press();
+  play(3s);
+  EXPECT_EQ(answer_to(mark).outcome, shared_memory::Answer::Outcome::kShortened);
+  EXPECT_EQ(answer_to(mark).reason, "cannot_rerun");
+}
+
 TEST_F(Marks, ATesterWhoFloodsIsRefusedWhileOthersStillSave) {
   recorder_options.budget_bytes = 50'000'000;
   recorder_options.mark_share = 0.1;

@@ -76,3 +76,14 @@ def test_an_export_is_not_mixed_with_the_commands_own_output(desk, room, tmp_pat
     done = run(BIN / "tickrec", "export", room.file, "-o", tmp_path / "output", env=desk.env,
                code=COULD_NOT_RUN)
     assert not done.stdout
+
+
+def test_a_report_on_standard_output_joins_the_log_that_it_goes_to(desk, room, tmp_path):
+    (tmp_path / "output").symlink_to("/proc/self/fd/1")
+    with open(tmp_path / "log", "w") as log:
+        print("earlier", file=log, flush=True)
+        subprocess.run([BIN / "tickrec", "batch", room.file, "--build", build("original"),
+                        "--junit", tmp_path / "output"], env=desk.env, stdout=log, check=True)
+        print("later", file=log)
+    text = (tmp_path / "log").read_text()
+    assert text.startswith("earlier") and "</testsuite" in text and text.endswith("later\n")

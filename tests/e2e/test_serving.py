@@ -47,8 +47,15 @@ def test_a_window_of_over_ten_minutes_is_served_to_its_end(desk):
 def test_a_server_may_become_a_daemon_before_it_opens_its_room(desk):
     room, output = desk.record(), desk.folder / "output"
     daemon = 'while kill -0 $1; do sleep 0.05; done; "$2" "" "" "" >"$3.part"; mv "$3.part" "$3"'
-    starter = 'setsid --fork sh -c "$0" daemon $$ "$@" >/dev/null 2>&1'
+    starter = ('for fd in {3..99}; do eval "exec $fd>&-"; done; '
+               'setsid --fork sh -c "$0" daemon $$ "$@" >/dev/null 2>&1')
     desk.tickrec("rerun", room.file, "--serve", "--trust", "--",
-                 "sh", "-c", starter, daemon, SERVER[0], output)
+                 "bash", "-c", starter, daemon, SERVER[0], output)
     wait_until(output.exists, "the daemon has ended")
     assert read_output(output.read_text()).hashes.get(200) == room.hashes[200]
+
+
+def test_a_server_inherits_no_child_that_it_might_wait_for(desk):
+    done = desk.tickrec("rerun", desk.record().file, "--serve", "--trust", "--",
+                        "cat", "/proc/thread-self/children")
+    assert done.stdout == ""

@@ -1,4 +1,4 @@
-"""A step stalls for long enough to get a hang's mark, and then ends. The room plays on."""
+"""A step stalls for long enough to get a hang's mark, and then goes on."""
 import random
 from types import SimpleNamespace
 
@@ -11,18 +11,18 @@ from recordings import wait_until_kept
 STALLED = 150
 
 
+def marks_of(cluster, origin):
+    return {mark["id"] for mark in cluster.json("marks")["marks"] if mark["origin"] == origin}
+
+
 @pytest.fixture(scope="module", params=[200_000, 10], ids=["alone_in_its_run", "first_of_its_run"])
 def stalled(request, shared_cluster, tmp_path_factory):
     folder = tmp_path_factory.mktemp("level")
     (folder / "level").write_bytes(random.Random(1).randbytes(request.param))
     (folder / "gate").touch()
-
-    def hangs():
-        return {mark["id"] for mark in shared_cluster.json("marks")["marks"]
-                if mark["origin"] == "hang"}
-    earlier = hangs()
+    earlier = marks_of(shared_cluster, "hang")
     server = shared_cluster.spawn("duel-server", build("stalling"), folder, "", 300)
-    hang, = wait_until(lambda: hangs() - earlier, "the hang is marked")
+    hang, = wait_until(lambda: marks_of(shared_cluster, "hang") - earlier, "the hang is marked")
     (folder / "gate").unlink()
     assert server.wait() == 0
     room = read_output(server.output.read_text())
@@ -61,3 +61,17 @@ def test_the_hangs_mark_opens_before_the_step_and_reruns_when_widened(shared_clu
     assert shared_cluster.json("inspect", stalled.hang)["step"] == STALLED - 1
     shared_cluster.tickrec("mark", stalled.hang, "--after", "2s")
     expect_exact(shared_cluster.json("rerun", stalled.hang, "--hashes"), stalled, STALLED + 60)
+
+
+@pytest.mark.parametrize("size", [5, 3000, 200_000])
+def test_a_step_may_crash_after_it_has_hung(shared_cluster, tmp_path, size):
+    (tmp_path / "level").write_bytes(b"fatal".ljust(size))
+    (tmp_path / "gate").touch()
+    hangs, crashes = marks_of(shared_cluster, "hang"), marks_of(shared_cluster, "crash")
+    shared_cluster.spawn("duel-server", build("stalling"), tmp_path, "", 300)
+    wait_until(lambda: marks_of(shared_cluster, "hang") - hangs, "the hang is marked")
+    (tmp_path / "gate").unlink()
+    crash, = wait_until(lambda: marks_of(shared_cluster, "crash") - crashes, "the crash is marked")
+    shared_cluster.tickrec("mark", crash, "--before", "1min")
+    assert shared_cluster.json("inspect", crash)["step"] == STALLED - 1
+    assert f"crashed in step {STALLED}" in shared_cluster.tickrec("rerun", crash).stdout

@@ -46,6 +46,11 @@ def test_a_widened_mark_is_verified_again(make_cluster):
     mark = cluster.json("mark", room.session, "--step", 60)["id"]
     wait_until(lambda: cluster.json("show", mark)["proof"] == "verified", "it is verified")
 
+    cluster.tickrec("mark", mark, "--before", "5min")  # It starts at step 0 already.
+    wait_until(lambda: "widened" in str(cluster.json("show", mark)["holds"]).lower(),
+               "the hold is listed")
+    assert cluster.json("show", mark)["proof"] == "verified"
+
     cluster.tickrec("mark", mark, "--after", "1s")
     wait_until(lambda: cluster.json("show", mark)["facts"].get("proof_steps") == "0 to 90",
                "the wider window is verified", 60)

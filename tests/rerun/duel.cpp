@@ -23,6 +23,7 @@ void stall_and_load(const std::string& folder) {
   const int file = open((folder + "/level").c_str(), O_RDONLY);
   tickrec::send_message(1, std::to_string(read(file, level.data(), level.size())));
   close(file);
+  if (level.starts_with("fatal")) std::abort();
 }
 #endif
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/mark_id.hpp"
+#include "base/readings.hpp"
 #include "os/signal.hpp"
 
 namespace tickrec::simulation {
@@ -54,9 +55,6 @@ class FakeRoom::Feed : public shared_memory::RoomFeed {
   }
 
   uint64_t world_bytes() const override { return room_.start_.world_bytes + room_.grown_bytes; }
-  bool hears_answers() const override {
-    return room_.phase_ != shared_memory::RoomState::Phase::kCrashed;
-  }
   std::vector<Step> checkpoints() const override {
     std::vector<Step> steps;
     for (Step step = room_.step() - room_.remembered_steps(); step <= room_.step(); ++step) {
@@ -154,6 +152,11 @@ MarkId FakeRoom::press(Step step, uint32_t lead_steps, const std::string& note, 
                        .lead_steps = lead_steps,
                        .note = note};
   return mark;
+}
+
+void FakeRoom::meet_obstacle(const std::string& why) {
+  advance();
+  append_reading(log_.back().readings, {.kind = ReadingKind::kObstacle, .answer = why});
 }
 
 void FakeRoom::get_stuck() {

@@ -38,6 +38,8 @@ class FakeRoom {
                uint32_t client = 1);
   void lose_next_record() { lost_.insert(step() + 1); }
   void leave_next_step_unhashed() { unhashed_.insert(step() + 1); }
+  // A step that does what cannot be re-run.
+  void meet_obstacle(const std::string& why);
   // Begins a step that never finishes, for a crash or a hang.
   void get_stuck();
   void end(shared_memory::RoomState::Phase phase, int signal = 0);
