@@ -1,12 +1,12 @@
 // Parses the command line and runs one command. This is the only file that includes CLI11, which is
 // slow to compile.
-#include <fcntl.h>
 
 #include <CLI/CLI.hpp>
 #include <array>
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "base/process.hpp"
 #include "base/text.hpp"
 #include "cli/command.hpp"
 #include "cli/local_cluster/cluster.hpp"
@@ -74,16 +74,6 @@ std::string advice_on(const Error& error, const std::optional<Context>& context)
       "\nThe local cluster is not running. Start it with 'tickrec up', or delete {} to use "
       "~/.config/tickrec/tickrec.toml",
       local.native());
-}
-
-// A closed one would go to the next file that is opened, and that file would get what is printed.
-// Input and output are opened the wrong way round, so that using them still fails.
-bool fill_standard_descriptors() {
-  for (const int fd : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-    const int mode = fd == STDOUT_FILENO ? O_RDONLY : O_WRONLY;
-    if (::fcntl(fd, F_GETFD) < 0 && ::open("/dev/null", mode) != fd) return false;
-  }
-  return true;
 }
 
 class Program {
@@ -262,7 +252,9 @@ template void Arguments::required(Text, std::vector<std::string>&, Text);
 }  // namespace tickrec::cli
 
 int main(int argc, char** argv) {
-  if (!tickrec::cli::fill_standard_descriptors()) {
+  try {
+    tickrec::fill_standard_descriptors();
+  } catch (const tickrec::Error&) {
     std::perror("tickrec: a standard descriptor is closed, and /dev/null cannot take its place");
     return static_cast<int>(tickrec::cli::Exit::kCouldNotRun);
   }

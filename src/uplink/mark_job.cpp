@@ -5,6 +5,7 @@
 #include "base/log.hpp"
 #include "format/log.hpp"
 #include "uplink/follow_ups.hpp"
+#include "uplink/saved_answers.hpp"
 
 namespace tickrec::uplink {
 namespace {
@@ -100,6 +101,14 @@ os::Task<> MarkJob::acknowledge() {
   const std::optional<Result> result =
       co_await context_.holds.pass(Hold::WINDOW, attempts_.settle(Hold::WINDOW, draft));
   shared_memory::Answer answer = answer_for(result);
+  const bool is_released = result && result->answer == Result::Answer::kEnded;
+  if (result && result->held()) {
+    remember_saved(session_.spool, id(), answer);
+  } else if (const auto earlier = recall_saved(session_.spool, id()); earlier && !is_released) {
+    record_.set_answer(shared_memory::encode(*earlier));
+    record_.clear_attempt();
+    co_return attempts_.save();
+  }
   if (result && must_put_off(*result)) {
     log::warning("mark not saved yet, and kept for later", "mark", id(), "why", answer.text);
     put_off_by_ = std::move(answer);

@@ -391,16 +391,36 @@ TEST_F(Marks, ATesterWhoFloodsIsRefusedWhileOthersStillSave) {
   EXPECT_THAT(answer.text, HasSubstr("kept for other testers"));
 }
 
+TEST_F(Marks, APressThatIsSentAgainIsStillSavedOnceTheShareIsFull) {
+  recorder_options.budget_bytes = 50'000'000;
+  recorder_options.mark_share = 0.02;
+  start_all(3);
+  play(5s);
+  const MarkId mark = room.press(room.step(), 0);
+  const shared_memory::Press sent = room.unanswered().at(mark);
+  const shared_memory::Answer first = answer_to(mark);
+  play(1min);
+  recorder_options.mark_share = 0.0001;
+  for (const os::Address& address : options.recorders) start_recorder(address);
+  play(5s);
+  ASSERT_EQ(answer_to(press(), 1min).reason, "share_full");
+
+  answers.erase(mark);
+  room.press_again(sent);
+  start_uplink();
+  const shared_memory::Answer again = answer_to(mark, 1min);
+  EXPECT_EQ(again.outcome, Outcome::kSaved);
+  EXPECT_EQ(again.steps, first.steps);
+  EXPECT_TRUE(end());
+  expect_saved(mark);
+}
+
 TEST_F(Marks, ANoteThatIsNotUtf8IsStillSaved) {
   start_all();
-  const MarkId mark = room.press(Step(0), 0,
-                                 "敵\xff\n d\xe9g\xe2ts 5\xd7"
-                                 "12 \xe6\x95");
+  const MarkId mark = room.press(Step(0), 0, "敵\xff\n d\351g\342ts 5\32712 \346\225 x");
   play(3s);
   expect_saved(mark);
-  EXPECT_EQ(holds(Hold::WINDOW).at(0).hold.mark().note(),
-            "敵?\n d?g?ts 5?12 ?"
-            "?");
+  EXPECT_EQ(holds(Hold::WINDOW).at(0).hold.mark().note(), "敵?\n d?g?ts 5?12 ?? x");
 }
 
 TEST_F(Marks, ACrashIsMarkedOnceWithItsLastActions) {

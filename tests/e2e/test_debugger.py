@@ -84,16 +84,53 @@ int timer_settime(timer_t timer, int flags, const itimerspec* times, itimerspec*
 """
 
 
-def test_a_debugger_that_attaches_in_the_timers_handler_is_noticed_before_the_game_goes_on(
-        shared_cluster, tmp_path):
+@pytest.fixture
+def stopper(tmp_path):
     run("g++", "-shared", "-fPIC", "-xc++", "-", "-o", tmp_path / "stop.so", env=os.environ,
         input=STOP_AS_THE_HANDLER_SETS_ITS_TIMER)
-    room = shared_cluster.room("--game", BRAWL, "--players", 64, LD_PRELOAD=tmp_path / "stop.so")
+    return tmp_path / "stop.so"
+
+
+def wait_until_stopped(room):
     status = Path(f"/proc/{room.process.pid}/status")
     wait_until(lambda: "(stopped)" in status.read_text(), "the room stops in the handler")
+
+
+def test_a_debugger_that_attaches_in_the_timers_handler_is_noticed_before_the_game_goes_on(
+        shared_cluster, tmp_path, stopper):
+    room = shared_cluster.room("--game", BRAWL, "--players", 64, LD_PRELOAD=stopper)
+    wait_until_stopped(room)
     printed = debug(room, tmp_path, "handle SIGCONT SIGSTOP nostop noprint nopass",
                     f"shell kill -CONT {room.process.pid}", "break __restore_rt", "continue",
                     "x/i &'brawl::World::step'", "detach")
     room.kill()
     assert "hit Breakpoint 1" in printed
     assert re.search(r"World4step\w*>:\s+(\w+)", printed)[1] != "jmp"
+
+
+def is_outside_calls(thread):
+    try:
+        return (thread / "syscall").read_text().startswith("-1")
+    except PermissionError:
+        pytest.skip("this machine lets no debugger attach")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="only the tick thread notices a debugger")
+def test_a_job_thread_goes_on_only_once_the_original_code_is_back(serve, tmp_path, stopper):
+    def stop_with_a_job_running():
+        server = serve(game=BUILD / "tests/marks/gang.so",
+                       before=f"export LD_PRELOAD={stopper} TICKREC_JOB_THREADS=2")
+        server.begin_step("stores")
+        wait_until_stopped(server)
+        threads = list(Path(f"/proc/{server.process.pid}/task").iterdir())  # In gdb's order.
+        for number, thread in enumerate(threads, 1):
+            if (thread / "comm").read_text() == "tickrec-jobs\n" and is_outside_calls(thread):
+                return server, number
+        server.process.kill()
+
+    server, number = wait_until(stop_with_a_job_running, "a job thread is stopped in its job")
+    printed = debug(server, tmp_path, "handle SIGCONT SIGSTOP nostop noprint nopass",
+                    f"shell kill -CONT {server.process.pid}", f"thread {number}",
+                    "set scheduler-locking on", "stepi 20", "x/i &'gang::sow'", "detach")
+    assert re.search(r"3sow\w*>:\s+(\w+)", printed)[1] != "jmp"

@@ -73,6 +73,8 @@ def test_a_new_field_shows_no_difference(desk, recorded):
     report = desk.json("rerun", *case, "--afresh", "--to", 120)  # Then its arenas part.
     assert (report["first_step"], report["verdict"]) == (100, "identical")
     assert any(note.endswith(" is new") for note in report["carried_over"])
+    report = desk.json("rerun", *case, "--afresh")
+    assert (report["last_step"], report["verdict"]) == (200, "identical")
 
 
 def test_a_patch_with_a_constructor_grows_at_the_same_addresses(desk):

@@ -6,10 +6,10 @@ from pathlib import Path
 
 import pytest
 
-from harness import wait_until
+from harness import BIN, wait_until
 from obedient import ERRAND, OTHER_ERRAND, room_environment
 
-CAP_IPC_LOCK = 14
+CAP_IPC_LOCK, NOBODY = 14, 65534
 
 
 def fifo(folder):
@@ -123,6 +123,16 @@ def test_the_next_uplink_starts_though_the_settings_can_no_longer_be_read(in_clu
     settings = shutil.copy(shared_cluster.folder / "room.toml", tmp_path)
     server = in_cluster(env={"TICKREC_CONFIG": settings})
     os.remove(settings)
+    expect_next_uplink_to_save(server)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change its user")
+def test_the_next_uplink_starts_as_a_user_who_can_reach_neither_settings_nor_program(in_cluster,
+                                                                                     tmp_path):
+    (tmp_path / "private").mkdir(mode=0o700)
+    program = shutil.copy(BIN / "tickrec", tmp_path / "private")
+    server = in_cluster(env={"TICKREC_PROGRAM": program})
+    server.do("setuid", NOBODY)
     expect_next_uplink_to_save(server)
 
 

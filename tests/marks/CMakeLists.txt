@@ -4,6 +4,8 @@ target_compile_options(scribbler_unoptimised PRIVATE -O0)
 tickrec_add_game(scribbler_fortified SOURCES scribbler.cpp)
 target_compile_options(scribbler_fortified PRIVATE -Os -D_FORTIFY_SOURCE=2 -fcf-protection -fno-plt)
 tickrec_add_game(settler SOURCES settler.cpp)
+tickrec_add_game(gang SOURCES gang.cpp)
+target_include_directories(gang PRIVATE ${tickrec_SOURCE_DIR}/src)
 
 tickrec_program(marks_test SOURCES marks_test.cpp marked_room_test.cpp
   LINKS tickrec_room GTest::gmock GTest::gtest_main)

@@ -15,6 +15,7 @@ using Ways = std::vector<std::string>;
 
 const std::string kScribbler = TICKREC_BUILD_DIR "/tests/marks/scribbler.so";
 const std::string kSettler = TICKREC_BUILD_DIR "/tests/marks/settler.so";
+const std::string kGang = TICKREC_BUILD_DIR "/tests/marks/gang.so";
 const std::string kBrawl = TICKREC_BUILD_DIR "/games/brawl/brawl.so";
 
 std::vector<uint64_t> hashes_from_scratch(const std::string& library, const Ways& ways,
@@ -103,6 +104,31 @@ TEST(MarkAllowance, AStepThatFillsFarMoreThanCanBeHashedEscapes) {
   const Ways ways(3, "continent");
   EXPECT_EQ(hashes_from_scratch(kSettler, ways, &allowance), hashes_from_scratch(kSettler, ways));
   EXPECT_EQ(allowance.escapes(), ways.size());
+}
+
+class MarkAllowanceWithJobs : public testing::Test {
+ protected:
+  MarkAllowanceWithJobs() { setenv("TICKREC_JOB_THREADS", "4", 1); }
+  ~MarkAllowanceWithJobs() override { unsetenv("TICKREC_JOB_THREADS"); }
+
+  room::MarkAllowance allowance_;
+};
+
+// The game fails if any job is left with its marks.
+TEST_F(MarkAllowanceWithJobs, EveryJobEscapesInTheMiddleOfItsLoop) {
+  hashes_from_scratch(kGang, Ways(20, "stores"), &allowance_);
+  EXPECT_EQ(allowance_.escapes(), 20);
+}
+
+TEST_F(MarkAllowanceWithJobs, AJobEscapesThoughTheTickThreadOnlyWaitsForIt) {
+  hashes_from_scratch(kGang, Ways(5, "one"), &allowance_);
+  EXPECT_EQ(allowance_.escapes(), 5);
+}
+
+TEST_F(MarkAllowanceWithJobs, AnEscapeAtAnyInstructionOfAnyThreadChangesNothing) {
+  const Ways ways(200, "calls");
+  EXPECT_EQ(hashes_from_scratch(kGang, ways, &allowance_), hashes_from_scratch(kGang, ways));
+  EXPECT_GT(allowance_.escapes(), 0);
 }
 
 }  // namespace

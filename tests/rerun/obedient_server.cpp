@@ -3,6 +3,7 @@
 //   game, config, folder, rate, unpaced   the room's options
 //   global       the room is a global, which exit() destroys
 //   loader       a thread opens the room and ends, and then the tick thread starts
+//   hasty        it gives a heavy step no time for its hash
 //   echo         on_hash adds an action
 //   throw        on_hash throws at that step
 //   reaper       SIGCHLD is ignored
@@ -60,8 +61,8 @@ void open_room() {
   if (has("global")) global_room.reset(room);
 }
 
-// Each has `actions` inputs of `bytes` that do not compress.
-void play(uint64_t steps, uint64_t actions, uint64_t bytes) {
+// Each has `actions` inputs of `bytes` that do not compress, and any `errand`.
+void play(uint64_t steps, uint64_t actions, uint64_t bytes, const std::string& errand) {
   static std::mt19937_64 random(std::random_device{}());
   std::vector<uint64_t> noise(bytes / sizeof(uint64_t) + 1);
   for (; steps > 0; --steps) {
@@ -69,8 +70,9 @@ void play(uint64_t steps, uint64_t actions, uint64_t bytes) {
       std::ranges::generate(noise, std::ref(random));
       add(TICKREC_ACTION_INPUT, {reinterpret_cast<const char*>(noise.data()), bytes});
     }
+    if (!errand.empty()) add(TICKREC_ACTION_ADMIN, errand);
     room->step();
-    room->await_hash(std::chrono::seconds(60));
+    if (!has("hasty")) room->await_hash(std::chrono::seconds(60));
   }
 }
 
@@ -92,9 +94,10 @@ std::string next_answer(milliseconds patience) {
 std::string describe() {
   const tickrec_room_stats stats = room->stats();
   return fmt::format(R"({{"session": "{}", "step": {}, "added": {}, "unlogged": {}, )"
-                     R"("unhashed": {}, "uplink": {}, "restarts": {}}})",
+                     R"("unhashed": {}, "over_2ms": {}, "uplink": {}, "restarts": {}}})",
                      room->session(), room->step_number(), added, stats.unlogged_steps,
-                     stats.unhashed_steps, stats.uplink_pid, stats.uplink_restarts);
+                     stats.unhashed_steps, stats.steps_over_2ms, stats.uplink_pid,
+                     stats.uplink_restarts);
 }
 
 void fault() {
@@ -104,7 +107,7 @@ void fault() {
 
 std::string obey(const Words& words) {
   const std::string& order = words[0];
-  if (order == "play") play(number(words[1]), number(words[2]), number(words[3]));
+  if (order == "play") play(number(words[1]), number(words[2]), number(words[3]), words[4]);
   if (order == "act") add(TICKREC_ACTION_ADMIN, words[1]);
   if (order == "press") {
     room->mark({.client = 1,
@@ -137,7 +140,7 @@ void serve() {
   for (std::string line; std::getline(std::cin, line);) {
     Words words;
     boost::split(words, line, boost::is_any_of("\t"));
-    words.resize(4);
+    words.resize(5);
     say([&] { return obey(words); });
   }
 }

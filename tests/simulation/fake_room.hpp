@@ -36,6 +36,7 @@ class FakeRoom {
   MarkId press();
   MarkId press(Step step, uint32_t lead_steps, const std::string& note = "something broke",
                uint32_t client = 1);
+  void press_again(const shared_memory::Press& press) { unanswered_[press.mark] = press; }
   void lose_next_record() { lost_.insert(step() + 1); }
   void leave_next_step_unhashed() { unhashed_.insert(step() + 1); }
   // A step that does what cannot be re-run.

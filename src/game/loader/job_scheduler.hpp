@@ -1,5 +1,7 @@
 #pragma once
 
+#include <chrono>
+#include <csignal>
 #include <cstdint>
 #include <memory>
 
@@ -20,10 +22,20 @@ class JobScheduler {
 
 // On the calling thread, and on `threads` - 1 more, which start with the first loop.
 std::unique_ptr<JobScheduler> make_job_threads(unsigned threads);
-// Whether any of those may be in the game's code now. Safe in a signal handler.
+
+// ---- About those threads. Each is safe in a signal handler ----
+
+// Whether any may be in the game's code now.
 bool job_threads_are_busy();
-// Whether the caller is one of those.
+// Whether the caller is one of them.
 bool is_job_thread();
+// Whether the caller has nothing to do until another thread's job is done.
+bool is_waiting_for_jobs();
+// These two are for the thread that runs the loop, and do nothing unless they are busy.
+std::chrono::nanoseconds job_threads_cpu_time();
+void interrupt_job_threads();
+// Which that sends them. They take no other, but for their own faults.
+constexpr int kJobSignal = SIGVTALRM;
 
 // For the doctor: on the calling thread, and as nearly backwards as can be. It leaves the address
 // of a byte that two jobs wrote, with nothing to order them, in Exchange::race_address.

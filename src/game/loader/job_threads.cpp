@@ -14,10 +14,11 @@ namespace {
 // As much as the crash report's handler needs, several times over.
 constexpr size_t kSignalStackBytes = 256 << 10;
 
-std::atomic<bool> are_busy = false;
+std::atomic<std::vector<std::jthread>*> busy_helpers = nullptr;
+thread_local std::atomic<bool> is_waiting = false;
 thread_local bool is_helper = false;
 
-// A new thread inherits this, and so takes only the signals of its own faults.
+// A new thread inherits this, and so takes only the signals of its own faults, and kJobSignal.
 class OnlyFaultsUnblocked {
  public:
   OnlyFaultsUnblocked() {
@@ -25,6 +26,7 @@ class OnlyFaultsUnblocked {
     sigfillset(&blocked);
     for (const int fault : {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGSYS, SIGTRAP})
       sigdelset(&blocked, fault);
+    sigdelset(&blocked, kJobSignal);
     pthread_sigmask(SIG_SETMASK, &blocked, &before_);
   }
   ~OnlyFaultsUnblocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
@@ -45,14 +47,15 @@ class JobThreads final : public JobScheduler {
 
   void run(uint32_t lanes, Enter enter) override {
     start_helpers();
-    are_busy = !helpers_.empty();
+    is_waiting = false;  // Its first use may allocate, which no handler may.
+    busy_helpers = helpers_.empty() ? nullptr : &helpers_;
     enter_ = enter;
     done_ = 0;
     unclaimed_ = up_to(lanes);
     wake_helpers();
     work();
     wait_until_done(up_to(lanes));
-    are_busy = false;
+    busy_helpers = nullptr;
   }
 
   void wait_for_turn(uint32_t lane) override { wait_until_done(up_to(lane - 1)); }
@@ -102,7 +105,9 @@ class JobThreads final : public JobScheduler {
   }
 
   void wait_until_done(Lanes lanes) const {
+    is_waiting = true;
     for (Lanes done = done_; (done & lanes) != lanes; done = done_) done_.wait(done);
+    is_waiting = false;
   }
 
   size_t helpers_wanted_;
@@ -120,7 +125,25 @@ std::unique_ptr<JobScheduler> make_job_threads(unsigned threads) {
   return std::make_unique<JobThreads>(threads);
 }
 
-bool job_threads_are_busy() { return are_busy; }
+bool job_threads_are_busy() { return busy_helpers != nullptr; }
 bool is_job_thread() { return is_helper; }
+bool is_waiting_for_jobs() { return job_threads_are_busy() && is_waiting; }
+
+std::chrono::nanoseconds job_threads_cpu_time() {
+  std::chrono::nanoseconds sum{};
+  if (!job_threads_are_busy()) return sum;
+  for (std::jthread& helper : *busy_helpers) {
+    clockid_t clock{};
+    timespec time{};
+    if (pthread_getcpuclockid(helper.native_handle(), &clock) == 0) clock_gettime(clock, &time);
+    sum += std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  }
+  return sum;
+}
+
+void interrupt_job_threads() {
+  if (!job_threads_are_busy()) return;
+  for (std::jthread& helper : *busy_helpers) pthread_kill(helper.native_handle(), kJobSignal);
+}
 
 }  // namespace tickrec::game

@@ -1,5 +1,6 @@
 #include "game/loader/marked_code.hpp"
 
+#include <sched.h>
 #include <sys/mman.h>
 #include <xxhash.h>
 
@@ -14,6 +15,7 @@
 #include "game/loader/debugger.hpp"
 #include "game/loader/import_marks.hpp"
 #include "game/loader/job_scheduler.hpp"
+#include "game/loader/library.hpp"
 #include "game/loader/marks_header.hpp"
 
 namespace tickrec::game {
@@ -26,6 +28,9 @@ MarksHeader installed;  // Its sizes are zero if nothing has been.
 CodeMap code_map;
 std::atomic<bool> is_removal_due = false;  // It was asked for while other threads were in the code.
 std::atomic<void (*)()> removal_callback;
+// Of suspensions with job threads in the code.
+std::atomic<uint64_t> swaps_begun = 0;
+std::atomic<uint64_t> swaps_done = 0;
 
 char* at(uint64_t address) { return reinterpret_cast<char*>(address); }
 
@@ -86,11 +91,13 @@ bool overwrite_code(const MarksHeader& header, BytesView detours) {
   return true;
 }
 
-// The offset in the copy that is at `address`, or to which a detour there jumps.
-std::optional<uint64_t> copy_offset(uint64_t address) {
-  if (address - installed.code_address < installed.code_bytes && *at(address) == '\xe9') {
+// The offset in the copy that is at `address`, or to which a detour there jumps. The detours are
+// now `moved_by` from their place.
+std::optional<uint64_t> copy_offset(uint64_t address, uint64_t moved_by = 0) {
+  if (address - installed.code_address < installed.code_bytes &&
+      *at(address + moved_by) == '\xe9') {
     int32_t distance = 0;
-    std::memcpy(&distance, at(address + 1), sizeof distance);
+    std::memcpy(&distance, at(address + moved_by + 1), sizeof distance);
     address += 1 + sizeof distance + distance;
   }
   const uint64_t offset = address - installed.copy_address;
@@ -98,13 +105,29 @@ std::optional<uint64_t> copy_offset(uint64_t address) {
 }
 
 // Where the original code can take over from `address`. Nowhere in the middle of a mark.
-std::optional<greg_t> place_in_original(greg_t address) {
-  if (const std::optional<uint64_t> offset = copy_offset(address)) {
-    const MappedInstruction instruction = code_map.find(*offset);
-    const uint64_t done_bytes = *offset - instruction.copy_offset;
-    if (done_bytes != 0 && done_bytes != instruction.mark_bytes) return std::nullopt;
-  }
-  return static_cast<greg_t>(MarkedCode::original_address(address));
+std::optional<greg_t> place_in_original(greg_t address, uint64_t detours_moved_by = 0) {
+  const std::optional<uint64_t> offset = copy_offset(address, detours_moved_by);
+  if (!offset) return address;
+  const MappedInstruction instruction = code_map.find(*offset);
+  const uint64_t done_bytes = *offset - instruction.copy_offset;
+  if (done_bytes != 0 && done_bytes != instruction.mark_bytes) return std::nullopt;
+  return static_cast<greg_t>(installed.code_address + instruction.original_offset);
+}
+
+// That handler may have stopped the game anywhere.
+bool is_in_another_handler(const ucontext_t& interrupted) {
+  const auto handlers_stack = reinterpret_cast<uint64_t>(interrupted.uc_stack.ss_sp);
+  return interrupted.uc_mcontext.gregs[REG_RSP] - handlers_stack < interrupted.uc_stack.ss_size;
+}
+
+// It waits for no thread. Moving the pages interrupts any that is running, and one with a signal
+// pending then runs its handler before any more of the game.
+bool suspend_under_job_threads() {
+  ++swaps_begun;
+  interrupt_job_threads();
+  const bool is_suspended = MarkedCode::suspend();
+  ++swaps_done;
+  return is_suspended;
 }
 
 // It moves pages and copies none. With MREMAP_DONTUNMAP (Linux 5.13), the library's file shows
@@ -120,7 +143,7 @@ bool drop_detours() {
   if (state.exchange(State::kAbsent) == State::kAbsent) return false;
   cards::mark_unseen_for_good();
   if (const auto callback = removal_callback.load()) callback();
-  return madvise(at(installed.code_address), installed.code_bytes, MADV_DONTNEED) == 0;
+  return discard_pages(at(installed.code_address), installed.code_bytes);
 }
 
 }  // namespace
@@ -168,17 +191,30 @@ unsigned MarkedCode::added_percent(uint64_t address) {
 
 bool MarkedCode::suspend(ucontext_t& interrupted) {
   if (state != State::kMarking) return true;
-  if (job_threads_are_busy()) return false;  // They may be in a detour.
-  // It may be in another signal's handler, which may have stopped the game anywhere.
-  const auto handlers_stack = reinterpret_cast<uint64_t>(interrupted.uc_stack.ss_sp);
-  if (interrupted.uc_mcontext.gregs[REG_RSP] - handlers_stack < interrupted.uc_stack.ss_size)
-    return false;
+  const bool has_jobs = job_threads_are_busy();
+  // A job may then be in a call that a signal would cut short.
+  if ((has_jobs && is_removal_due) || is_in_another_handler(interrupted)) return false;
   greg_t& next = interrupted.uc_mcontext.gregs[REG_RIP];
   const std::optional<greg_t> original = place_in_original(next);
   if (!original) return false;
   // If neither works it goes on in the copy, and trying again would not help.
-  if (suspend() || remove()) next = *original;
+  if ((has_jobs ? suspend_under_job_threads() : suspend()) || remove()) next = *original;
   return true;
+}
+
+bool MarkedCode::follow_suspension(ucontext_t& interrupted) {
+  thread_local uint64_t swaps_followed = 0;
+  const uint64_t swap = swaps_begun;
+  while (swaps_done < swap) sched_yield();
+  // Then it was stopped with the detours still in place, and may be in one.
+  const bool is_from_before = std::exchange(swaps_followed, swap) != swap;
+  if (state != State::kSuspended) return true;
+  greg_t& next = interrupted.uc_mcontext.gregs[REG_RIP];
+  if (!is_from_before && next - installed.copy_address >= installed.copy_bytes) return true;
+  const std::optional<greg_t> original =
+      place_in_original(next, aside_address(installed) - installed.code_address);
+  if (original) next = *original;
+  return original.has_value();
 }
 
 bool MarkedCode::suspend() {

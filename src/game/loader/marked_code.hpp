@@ -24,8 +24,11 @@ class MarkedCode {
   static unsigned added_percent(uint64_t address);
 
   // Moves an interrupted game to its original code, where its writes are unseen until resume().
-  // False, with nothing changed, if it is in the middle of a mark.
+  // False, with nothing changed, if it is in the middle of a mark. Busy job threads are sent
+  // kJobSignal, whose handler must call follow_suspension().
   static bool suspend(ucontext_t& interrupted);
+  // False if this thread is in the middle of a mark, and so stays in the copy for now.
+  static bool follow_suspension(ucontext_t& interrupted);
   // The same between calls into the game. False, with nothing changed, before Linux 5.13.
   static bool suspend();
   // Call it between calls into the game. Returns whether the game now marks its writes.

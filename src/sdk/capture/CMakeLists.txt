@@ -15,3 +15,7 @@ foreach(path IN ITEMS sse2 avx2 avx512f)
   add_hash_kernel(hash_quarters_${path} quarter_hash_kernel.cpp ${path})
   add_hash_kernel(hash_page_of_run_${path} page_hash_kernel.cpp ${path} XXH_PREFETCH_DIST=8192)
 endforeach()
+
+if(TICKREC_DEVELOPER AND TICKREC_SANITIZE)
+  target_compile_definitions(capture_test PRIVATE TICKREC_SANITIZED)
+endif()

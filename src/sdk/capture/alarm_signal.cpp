@@ -13,13 +13,15 @@ namespace {
 using Ring = std::function<void(ucontext_t&)>;
 
 std::atomic<const Ring*>& ring_for(AlarmSource source) {
-  static constinit std::array<std::atomic<const Ring*>, 2> rings{};
+  static constinit std::array<std::atomic<const Ring*>, 3> rings{};
   return rings[static_cast<size_t>(source)];
 }
 
 void on_signal(int /*signal*/, siginfo_t* info, void* context) {
   const int saved = errno;
-  const auto source = info->si_code == SI_TIMER ? AlarmSource::kTimer : AlarmSource::kPageFaults;
+  const auto source = info->si_code == SI_TIMER   ? AlarmSource::kTimer
+                      : info->si_code == SI_TKILL ? AlarmSource::kEscape
+                                                  : AlarmSource::kPageFaults;
   if (const Ring* ring = ring_for(source)) (*ring)(*static_cast<ucontext_t*>(context));
   errno = saved;
 }

@@ -10,7 +10,11 @@ namespace tickrec::capture {
 
 constexpr int kAlarmSignal = SIGVTALRM;  // Debuggers pass it on silently, unlike SIGRTMIN.
 
-enum class AlarmSource { kPageFaults, kTimer };
+enum class AlarmSource {
+  kPageFaults,
+  kTimer,
+  kEscape,  // The tick thread sends it to job threads.
+};
 
 // While it lives, the signals from one source call `ring`, in a handler. One to each source.
 class AlarmListener {

@@ -20,10 +20,6 @@ constexpr size_t kPagesAlwaysHashed = WorkingSet::kMostOpenPages + 768;
 constexpr Duration kMostHashingAfterMarks = std::chrono::microseconds(900);
 // What marks added is only an estimate, and with cold caches may be a third of the truth.
 constexpr int kEstimateMargin = 3;
-// A room is taken to lack idle time for this long after it has found that it does, and for its
-// first few steps.
-constexpr uint64_t kStepsInDoubt = 30;
-constexpr uint64_t kFirstStepsInDoubt = 3;
 // Covers 40 MB in about 40 s.
 constexpr size_t kPagesAuditedPerStep = 8;
 
@@ -34,8 +30,7 @@ Capture::Capture(const Memory& memory, Step step, CaptureFeed& capture_feed, Tra
     : pages_(memory.pages()),
       step_(step),
       capture_feed_(capture_feed),
-      hashes_(memory.bytes(), capture_feed, std::move(on_scanned)),
-      lacks_idle_time_until_(step + kFirstStepsInDoubt + 1) {
+      hashes_(memory.bytes(), capture_feed, std::move(on_scanned)) {
   if (tracking == Tracking::kMarks && WriteMarks::can_cover(memory.bytes().size())) {
     if (marks_.emplace(memory.bytes()).are_useless()) marks_.reset();
     if (marks_) marks_->prepare_for(memory.bytes());
@@ -69,7 +64,6 @@ Deadline Capture::catch_up() const {
 std::optional<StateHash> Capture::settle(Deadline deadline) {
   hashes_.end_scan();
   short_of_idle_time_ = hashes_.stale_pages() > 0;
-  if (short_of_idle_time_) lacks_idle_time_until_ = step_ + kStepsInDoubt;
   return refresh(deadline);
 }
 

@@ -47,8 +47,6 @@ class Capture {
   bool follows_marks() const { return marks_.has_value(); }
   // Whether the next step must mark its writes. It need not while a WorkingSet stands in.
   bool needs_marks() const { return marks_ && !(working_set_ && working_set_->replaces_marks()); }
-  // Whether a scan would probably be cut short, as far as the last second has shown.
-  bool lacks_idle_time() const { return step_ < lacks_idle_time_until_; }
   // How many steps wrote too much to be tracked to their end.
   uint64_t escapes() const {
     return (tracker_ ? tracker_->escapes() : 0) + (working_set_ ? working_set_->escapes() : 0);
@@ -79,7 +77,6 @@ class Capture {
   Duration added_during_step_{};
   Duration added_during_step_before_{};
   bool short_of_idle_time_ = false;
-  Step lacks_idle_time_until_;
   size_t next_audited_ = 0;
 };
 

@@ -120,28 +120,6 @@ TEST(Capture, AMarkedStepThatHadNoTimeToHashIsHashedBeforeTheNext) {
   }
 }
 
-TEST(Capture, KnowsWhenItHasLatelyLackedIdleTime) {
-  Captured room(10'000, Tracking::kMarks);
-  const auto play_with_idle_time = [&](int steps) {
-    for (int count = 0; count < steps; ++count) {
-      if (room.run([] {})) continue;
-      room.wait_for_idle_scan();
-      room.capture.settle();
-    }
-  };
-  EXPECT_TRUE(room.capture.lacks_idle_time());
-  play_with_idle_time(5);
-  EXPECT_FALSE(room.capture.lacks_idle_time());
-
-  for (int count = 0; count < 1000 && !room.capture.lacks_idle_time(); ++count) {
-    room.run([&] { room.writer.scatter(20'000); });
-    room.capture.settle();
-  }
-  EXPECT_TRUE(room.capture.lacks_idle_time());
-  play_with_idle_time(40);
-  EXPECT_FALSE(room.capture.lacks_idle_time());
-}
-
 TEST(Capture, ScatteredWritesSoonCostLessThanHalfOfTheirPages) {
   constexpr size_t kWrites = 300;
   Captured room(2000, Tracking::kMarks);
@@ -330,6 +308,16 @@ TEST(Capture, TheAuditFindsAWriteThatHasNoMark) {
   for (int count = 0; count < 1000 && room.capture.tracks_writes(); ++count) room.run([] {});
   EXPECT_FALSE(room.capture.tracks_writes());
   room.check([] {});
+}
+
+// It is undone before the audit comes to its page.
+TEST(Capture, DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed) {
+  Captured room(1000, Tracking::kMarks);
+  room.run([&] { ++room.world.bytes()[3'000'000]; });
+  const bool is_true = room.capture.settle() == hash_from_scratch(room.world.bytes());
+  --room.world.bytes()[3'000'000];
+  for (int count = 0; count < 1000; ++count) room.run([] {});
+  EXPECT_TRUE(is_true || !room.capture.tracks_writes());
 }
 
 TEST(Capture, PageFaultsTakeOverFromMarksThatKeepFailing) {

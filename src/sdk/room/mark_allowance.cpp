@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/limits.hpp"
+#include "game/loader/job_scheduler.hpp"
 #include "game/loader/marked_code.hpp"
 #include "sdk/capture/fault_alarm.hpp"
 #include "sdk/capture/mapping.hpp"
@@ -36,10 +37,10 @@ constexpr double kLooksInDenseCode = 3;
 constexpr Duration kBetweenLooksInDenseCode = 100us;
 // In ordinary code it grows slowly, and one look says little.
 constexpr Rule kOrdinaryRule{1900us, 10, 500us};
-// With no idle time, the next steps would spend this much on the scan, and lose their hashes too.
-constexpr Duration kCostOfScan = 3ms;
-// So only a loop of stores escapes as soon then. Ordinary code can pass for dense in three looks.
+// That of a loop of stores. Ordinary code can pass for dense in three looks.
 constexpr double kFloodShare = 0.58;
+// For jobs that only other threads have run. Marks slow a typical game by no more.
+constexpr double kUnseenShare = 0.2;
 // A look that is later than this was held up by a stall of the machine, in which no marks ran.
 constexpr Duration kMostLate = 200us;
 // Code that has a page fault this often is filling new memory. Most of its time is the kernel's,
@@ -50,6 +51,8 @@ constexpr Duration kMostBetweenFaultsOfFill = 25us;
 constexpr int64_t kMostFilledPages = 9 * limits::kMiB / capture::kPageBytes;
 // For a step that is to escape, but was in the middle of a mark.
 constexpr Duration kRetry = 20us;
+
+static_assert(game::kJobSignal == capture::kAlarmSignal);
 
 timer_t timer;
 
@@ -66,6 +69,11 @@ Duration part_of(Duration time, double share) {
 
 void stop_timer() { set_timer(0s); }
 
+// On a job thread. One that is in the middle of a mark has the tick thread signal it again.
+void follow_escape(ucontext_t& interrupted) {
+  if (!MarkedCode::follow_suspension(interrupted)) set_timer(kRetry);
+}
+
 // A signal that falls due in a page fault comes at the instruction that faulted. The processor sets
 // the resume flag at every fault, and not when it interrupts an ordinary instruction.
 bool was_in_page_fault(const ucontext_t& interrupted) {
@@ -76,7 +84,8 @@ bool was_in_page_fault(const ucontext_t& interrupted) {
 }  // namespace
 
 MarkAllowance::MarkAllowance()
-    : listener_(capture::AlarmSource::kTimer, std::bind_front(&MarkAllowance::on_timer, this)) {
+    : listener_(capture::AlarmSource::kTimer, std::bind_front(&MarkAllowance::on_timer, this)),
+      jobs_listener_(capture::AlarmSource::kEscape, follow_escape) {
   sigevent event{.sigev_signo = capture::kAlarmSignal, .sigev_notify = SIGEV_THREAD_ID};
   event._sigev_un._tid = gettid();
   // A clock of processor time would be looked at only with each tick of the kernel's.
@@ -91,8 +100,8 @@ MarkAllowance::~MarkAllowance() {
   timer_delete(timer);
 }
 
-void MarkAllowance::begin_step(Duration spent, bool lacks_idle_time) {
-  lacks_idle_time_ = lacks_idle_time;
+void MarkAllowance::begin_step(Duration spent) {
+  share_in_jobs_ = kUnseenShare;
   dense_allowance_ = kMost - spent;
   share_.begin_step();
   added_ = step_time_ = Duration();
@@ -111,6 +120,7 @@ void MarkAllowance::skip_step() {
 }
 
 Duration MarkAllowance::end_step() {
+  if (has_escaped_.exchange(false)) stop_timer();
   if (!stepping_.exchange(false)) return added_;
   stop_timer();
   if (share_.looks() == 0) return added_;
@@ -130,16 +140,32 @@ void MarkAllowance::look_in(Duration time) { set_timer(next_look_ = time); }
 
 // The timer runs out while a debugger has a step stopped, so this comes before the game goes on.
 void MarkAllowance::on_timer(ucontext_t& interrupted) {
+  if (has_escaped_) game::interrupt_job_threads();
   if (!stepping_ || give_way_to_any_debugger(&interrupted)) return;
   look(interrupted);
   give_way_to_any_debugger(&interrupted);  // One that came while no timer was running.
 }
 
-void MarkAllowance::look(ucontext_t& interrupted) {
+// While this thread waits for others' jobs, it is their marks that hold up the step.
+Duration MarkAllowance::take_time_since_look() {
   const Duration now = capture::thread_cpu_time();
-  const Duration since_look = now - std::exchange(looked_at_, now);
+  const Duration own = now - std::exchange(looked_at_, now);
+  if (!game::is_waiting_for_jobs()) return own;
+  const Duration theirs = game::job_threads_cpu_time();
+  return std::max(own, std::min(theirs - std::exchange(jobs_looked_at_, theirs), next_look_));
+}
+
+double MarkAllowance::share_at(const ucontext_t& interrupted) {
+  if (game::is_waiting_for_jobs()) return share_in_jobs_;
+  const double share = MarkedCode::added_percent(interrupted.uc_mcontext.gregs[REG_RIP]) / 100.0;
+  if (game::job_threads_are_busy() && share > 0) share_in_jobs_ = share;
+  return share;
+}
+
+void MarkAllowance::look(ucontext_t& interrupted) {
+  const Duration since_look = take_time_since_look();
   step_time_ += std::min(since_look, next_look_ + kMostLate);
-  const double here = MarkedCode::added_percent(interrupted.uc_mcontext.gregs[REG_RIP]) / 100.0;
+  const double here = share_at(interrupted);
   share_.add_look(was_in_page_fault(interrupted) ? 0 : here);
   const int64_t faults = capture::FaultAlarm::faults();
   const bool is_filling =
@@ -156,9 +182,7 @@ void MarkAllowance::look(ucontext_t& interrupted) {
   };
   added_ = added_at(share_.likely());
   const Rule rule = rule_for(share_.likely());
-  const Duration leeway = lacks_idle_time_ && share_.likely() < kFloodShare ? kCostOfScan : 0s;
-  const bool is_spent =
-      share_.looks() >= rule.least_looks && added_.load() > rule.allowance + leeway;
+  const bool is_spent = share_.looks() >= rule.least_looks && added_.load() > rule.allowance;
   if (!is_spent && !has_filled_too_much) {
     // Looks are dear, so the next one comes no sooner than the allowance could be spent.
     const double worst = std::max(share_.suspected(), share_.likely());
@@ -169,6 +193,7 @@ void MarkAllowance::look(ucontext_t& interrupted) {
 
   if (!MarkedCode::suspend(interrupted)) return look_in(kRetry);
   stepping_ = false;
+  has_escaped_ = true;
   ++escapes_;
 }
 

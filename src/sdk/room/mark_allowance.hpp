@@ -26,9 +26,8 @@ class MarkAllowance {
   MarkAllowance(const MarkAllowance&) = delete;
   ~MarkAllowance();
 
-  // `spent` is what recording has already added to this tick. With `lacks_idle_time`, an escape
-  // would cost hashes, so ordinary code keeps its marks for longer.
-  void begin_step(capture::Duration spent, bool lacks_idle_time = false);
+  // `spent` is what recording has already added to this tick.
+  void begin_step(capture::Duration spent);
   // In its place, for a step that is to run the original code.
   void skip_step();
   // Returns an estimate of what marks have added to the step.
@@ -41,21 +40,26 @@ class MarkAllowance {
   void look_in(capture::Duration time);
   void on_timer(ucontext_t& interrupted);
   void look(ucontext_t& interrupted);
+  capture::Duration take_time_since_look();
+  double share_at(const ucontext_t& interrupted);
 
   capture::AlarmListener listener_;
+  capture::AlarmListener jobs_listener_;
 
   // Shared with the signal's handler, which runs on the same thread.
   game::DebuggerWatch debugger_;
   std::atomic<capture::Duration> dense_allowance_;
-  std::atomic<bool> lacks_idle_time_ = false;
   std::atomic<bool> stepping_ = false;
+  std::atomic<bool> has_escaped_ = false;  // In this step.
   std::atomic<bool> has_given_way_ = false;
   MarkShare share_;
-  int64_t faults_before_ = 0;             // The thread's page faults, as the step began.
-  int64_t faults_ = 0;                    // And at the last look.
-  capture::Duration looked_at_{};         // In the thread's processor time.
-  capture::Duration next_look_{};         // How long after that the timer is set for.
-  capture::Duration step_time_{};         // Until the last look, less any stalls.
+  int64_t faults_before_ = 0;           // The thread's page faults, as the step began.
+  int64_t faults_ = 0;                  // And at the last look.
+  capture::Duration looked_at_{};       // In the thread's processor time.
+  capture::Duration jobs_looked_at_{};  // In the job threads', when this one last waited for them.
+  double share_in_jobs_ = 0;            // At this thread's last look at a job of its own.
+  capture::Duration next_look_{};       // How long after that the timer is set for.
+  capture::Duration step_time_{};       // Until the last look, less any stalls.
   std::atomic<capture::Duration> added_;  // By the time of the last look, or of the escape.
   std::atomic<uint64_t> escapes_ = 0;
 };

@@ -72,7 +72,7 @@ void StepRecording::before_step(Step step, BytesView actions) {
   capture_.begin_step(added_);
   if (!mark_allowance_) return;
   if (!capture_.needs_marks()) return mark_allowance_->skip_step();
-  mark_allowance_->begin_step(added_, capture_.lacks_idle_time());
+  mark_allowance_->begin_step(added_);
 }
 
 void StepRecording::log_readings(BytesView readings) {

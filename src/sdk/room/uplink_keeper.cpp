@@ -119,7 +119,9 @@ void UplinkKeeper::keep() {
 // An upgrade may have put one in its place that cannot serve this room.
 void UplinkKeeper::keep_to_the_first_program() {
   if (!first_program_ || file_behind(options_.arguments[0]) == first_file_) return;
-  options_.arguments[0] = fmt::format("/proc/{}/fd/{}", getpid(), first_program_.get());
+  // A server that has changed its user lets no child look at its own descriptors.
+  options_.fds[shared_memory::kProgramFd] = first_program_.get();
+  options_.arguments[0] = fmt::format("/proc/self/fd/{}", int{shared_memory::kProgramFd});
 }
 
 std::string find_tickrec(std::string_view configured) {

@@ -18,6 +18,7 @@ enum Inherited : int {
   kDoorbellFd,  // A socket. A byte either way means "look", and its end means the room is gone.
   kGameFd,      // The library that the room loaded. Its path may lead to another by now.
   kSettingsFd,  // A memory file, in which the first uplink leaves its settings for later ones.
+  kProgramFd,   // The first uplink's program, if it has to be started in place of a newer one.
 };
 
 // What a room's process said before it ended without closing the room.
