@@ -143,27 +143,36 @@ class Program {
     return words;
   }
 
-  // Null unless `word` starts with the name of an option of the program or of its one command.
-  const CLI::Option* option_in(const std::string& word) const {
-    if (!word.starts_with("--")) return nullptr;
-    const std::string name = word.substr(0, word.find('='));
-    const CLI::App& app = actions_.size() == 1 ? *actions_.begin()->first : app_;
-    return app.get_option_no_throw(name);
+  // Null unless `word` starts with the name of an option of `app`.
+  static const CLI::Option* option_in(const CLI::App& app, const std::string& word) {
+    return word.starts_with("--") ? app.get_option_no_throw(word.substr(0, word.find('=')))
+                                  : nullptr;
   }
 
   // An unset variable leaves `--ignore= --build=x` or `--ignore --build=x`, and CLI11 would take
-  // the second option for the value of the first.
+  // the second option for the value of the first. It would also take `--yes=` for a yes.
   std::vector<std::string> with_empty_values(std::vector<std::string> words) const {
+    const CLI::App* app = &app_;
     for (size_t at = words.size(); at-- > 0 && words[at] != "--";) {
-      const CLI::Option* const option = option_in(words[at]);
-      if (option == nullptr || option->get_items_expected_max() == 0) continue;
+      const CLI::Option* const option = option_in(*app, words[at]);
+      if (option == nullptr) {
+        for (const CLI::App* command : actions_ | std::views::keys) {
+          if (app == &app_ && command->get_name() == words[at]) app = command;
+        }
+        continue;
+      }
       const size_t equals = words[at].find('=');
-      if (equals + 1 == words[at].size()) {
+      const bool is_empty = equals + 1 == words[at].size();
+      if (option->get_items_expected_max() == 0) {
+        if (is_empty) fail(Cause::kInvalid, "{} takes no value", words[at].substr(0, equals));
+      } else if (is_empty) {
         words[at].pop_back();
         words.emplace(words.begin() + static_cast<ptrdiff_t>(at));
-      } else if (equals == std::string::npos && at > 0 && option_in(words[at - 1]) != nullptr) {
-        fail(Cause::kInvalid, "{} needs a value, and {} is an option", words[at],
-             printable(words[at - 1]));
+      } else if (equals == std::string::npos && at > 0) {
+        if (option_in(*app, words[--at]) != nullptr) {
+          fail(Cause::kInvalid, "{} needs a value, and {} is an option", words[at + 1],
+               printable(words[at]));
+        }
       }
     }
     return words;

@@ -38,10 +38,11 @@ std::string name_from(Text text) {
   return text;
 }
 
-// Recorders with no name would each count as a machine.
-std::string machine_from(Text text) {
+// A template's unset variable leaves an empty text. Recorders with no name would each count as a
+// machine, and a room with no unsent folder would keep nothing.
+std::string not_empty(Text text) {
   if (text.empty()) fail(Cause::kInvalid, "it is empty; leave it out for the default");
-  return name_from(text);
+  return text;
 }
 
 fs::path folder_from(Text text) {
@@ -100,7 +101,7 @@ const std::array<Key, 18> kKeys{{
      [](Settings& s, Text t) { s.credentials.private_key = t; }},
     {{"machine", "This failure domain's name (default: from the host name and machine id)",
       kServers},
-     [](Settings& s, Text t) { s.machine = machine_from(t); }},
+     [](Settings& s, Text t) { s.machine = name_from(not_empty(t)); }},
     {{"zone", "A rack or site; a mark's copies span zones", kServers},
      [](Settings& s, Text t) { s.zone = name_from(t); }},
     {{"copies", "Machines that hold each mark (default: 3)"},
@@ -112,11 +113,11 @@ const std::array<Key, 18> kKeys{{
     {{"http", "HOST:PORT of a server's web page, API, metrics and health", kServers},
      [](Settings& s, Text t) { s.http = address(t); }},
     {{"data", "A server's own folder", kServers},
-     [](Settings& s, Text t) { s.data = folder_from(t); }, Form::kPath},
+     [](Settings& s, Text t) { s.data = folder_from(not_empty(t)); }, Form::kPath},
     {{"cache", "A folder for what can be fetched again"},
      [](Settings& s, Text t) { s.cache = folder_from(t); }, Form::kPath},
     {{"unsent", "A folder for what ended rooms could not send yet", kServers},
-     [](Settings& s, Text t) { s.unsent = folder_from(t); }, Form::kPath},
+     [](Settings& s, Text t) { s.unsent = folder_from(not_empty(t)); }, Form::kPath},
     {{"budget", "Most disk that a recorder uses, such as 500GB (default: 10GB)", kServers},
      [](Settings& s, Text t) { s.budget_bytes = parse_size(t); }},
     {{"mark_share", "Part of the budget that marks may fill (default: 0.5)", kServers},

@@ -114,14 +114,14 @@ format::Object Recording::fullest_twin_of(format::Object run) {
   return run;
 }
 
-// The log is asked, and not the mark's origin, which an import replaces. The holds of the window
-// are asked first, since a hang's mark is of the step as it was stuck, even if it ended later.
+// The log is asked, and not the mark's origin, which an import replaces. The mark's first window
+// is asked first, since a hang's mark is of the step as it was stuck, even if it ended later.
 const std::optional<StepRecord>& Recording::unfinished_step() {
   if (mark() == nullptr || std::exchange(has_read_last_step_, true)) return unfinished_;
   const Step last = window().last;
   std::vector<format::Piece> held;
   for (const format::Hold& hold : holds_) {
-    if (format::is_window(hold.purpose()))
+    if (hold.purpose() == format::Hold::WINDOW)
       held.insert(held.end(), hold.pieces().begin(), hold.pieces().end());
   }
   format::WindowPlan own = format::plan_window(held, {last, last});

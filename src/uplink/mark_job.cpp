@@ -138,10 +138,7 @@ bool MarkJob::must_put_off(const Result& result) const {
   const bool may_pass =
       result.answer == Result::Answer::kDenied ||
       (result.answer == Result::Answer::kShareFull && record_.share_percent() == 0);
-  // A crashed room's process may linger, in a crash reporter, but it reads no answer.
-  const bool is_heard =
-      session_.room.hears_answers() && record_.mark().origin() != format::MarkInfo::CRASH;
-  return may_pass && !is_heard && !session_.options.unsent.empty();
+  return may_pass && !session_.room.hears_answers() && !session_.options.unsent.empty();
 }
 
 os::Task<> MarkJob::wait_for_history() {

@@ -25,6 +25,8 @@ class RecorderPool {
   os::Task<protocol::Place::Reply> more(std::vector<RecorderInfo> known);
   // The same, but it throws kDenied if there are none because the gateways turn the token away.
   os::Task<protocol::Place::Reply> more_for_hold(std::vector<RecorderInfo> known);
+  // Why the gateways turned the token away, if they did when they were last asked.
+  const std::optional<Error>& denial() const { return denial_; }
   // All the cluster's, as far as any server has said.
   const protocol::KnownZones& zones() const { return zones_; }
 

@@ -23,7 +23,7 @@ constexpr os::Duration kPauseAfterRefusal = 2min;
 
 format::PackedBuild no_build() { fail(Cause::kDamaged, "it has no build"); }
 
-// Whether all of it was saved. Throws kRefused if a mark was refused.
+// Whether all of it was saved. Throws kRefused if a mark or the token was refused.
 os::Task<bool> send(os::Host& host, const UplinkOptions& options, os::File& file,
                     std::shared_ptr<os::File> spool) {
   const std::unique_ptr<shared_memory::RoomFeed> room =
@@ -31,7 +31,7 @@ os::Task<bool> send(os::Host& host, const UplinkOptions& options, os::File& file
   Uplink uplink(host, options, *room, spool, no_build);
   const bool saved = co_await uplink.finished();
   co_await uplink.keep_unsent();
-  if (!uplink.refusal().empty()) fail(Cause::kRefused, "a mark was refused: {}", uplink.refusal());
+  if (!saved && !uplink.refusal().empty()) throw Error(Cause::kRefused, uplink.refusal());
   co_return saved;
 }
 

@@ -134,7 +134,7 @@ class Uplink::Parts {
         unsent_.remove();
         co_return true;
       }
-      if (is_idle && !marker_.put_off().empty() && (is_drained || was_denied())) break;
+      if (is_idle && !refusal().empty() && (is_drained || was_denied())) break;
       co_await os::sleep(session_.loop(), pause);
       pause = std::min(kPollInterval, pause + kEndingPollInterval);
     }
@@ -150,14 +150,17 @@ class Uplink::Parts {
     return unsent_.keep();
   }
   std::string refusal() const {
-    return marker_.put_off().empty() ? "" : marker_.put_off().front().text;
+    if (!marker_.put_off().empty()) return "a mark was refused: " + marker_.put_off().front().text;
+    const bool is_denied = session_.options.is_from_unsent_file && pool_.denial();
+    return is_denied ? pool_.denial()->what() : "";
   }
   ClientSink& clients() { return clients_; }
 
  private:
   // Then nothing else gets through either.
   bool was_denied() const {
-    return std::ranges::count(marker_.put_off(), "denied", &shared_memory::Answer::reason) > 0;
+    return pool_.denial() ||
+           std::ranges::count(marker_.put_off(), "denied", &shared_memory::Answer::reason) > 0;
   }
 
   // Returns whether it has read all that there is.

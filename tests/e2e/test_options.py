@@ -17,11 +17,17 @@ def test_a_release_refuses_a_setting_that_reads_like_a_filter(shared_cluster, se
 
 
 @pytest.mark.parametrize("empty", ["--ignore=", "--ignore"])
-def test_an_option_with_no_value_does_not_swallow_the_next(tmp_path, empty):
+@pytest.mark.parametrize("before", [[], ["--log-level", "error"]])
+def test_an_option_with_no_value_does_not_swallow_the_next(tmp_path, empty, before):
     desk = Desk(tmp_path)
-    done = desk.tickrec("rerun", desk.record().file, empty, f"--build={build('fixed')}",
+    done = desk.tickrec(*before, "rerun", desk.record().file, empty, f"--build={build('fixed')}",
                         code=COULD_NOT_RUN)
     assert "--ignore" in done.stderr
+
+
+def test_an_empty_yes_is_no_yes(tmp_path):
+    done = Desk(tmp_path).tickrec("release", "--status", "fixed", "--yes=", code=COULD_NOT_RUN)
+    assert "--yes takes no value" in done.stderr
 
 
 def test_an_empty_value_after_an_equals_sign_clears_a_field(shared_cluster):
@@ -41,6 +47,7 @@ def studio(tmp_path):
 @pytest.mark.parametrize("line, cause", [
     ('data = "~/rec"', "no shell expands"), ('data = "$HOME/rec"', "no shell expands"),
     ('data = ["one", "two"]', "not a list"), ('machine = ""', "it is empty"),
+    ('unsent = ""', "it is empty"),
     ('recorders = "one:7410;two:7410"', "not an address")])
 def test_a_line_that_would_be_misread_is_refused(studio, tmp_path, line, cause):
     settings = studio / "server.toml"

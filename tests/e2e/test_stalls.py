@@ -59,6 +59,8 @@ def test_the_session_reruns_across_the_step(shared_cluster, stalled):
 
 def test_the_hangs_mark_opens_before_the_step_and_reruns_when_widened(shared_cluster, stalled):
     assert shared_cluster.json("inspect", stalled.hang)["step"] == STALLED - 1
+    shared_cluster.tickrec("mark", stalled.hang, "--before", "5min")
+    assert shared_cluster.json("inspect", stalled.hang)["step"] == STALLED - 1
     shared_cluster.tickrec("mark", stalled.hang, "--after", "2s")
     expect_exact(shared_cluster.json("rerun", stalled.hang, "--hashes"), stalled, STALLED + 60)
 

@@ -70,13 +70,32 @@ def test_it_does_not_wait_for_a_room_that_runs(shared_cluster):
     send_unsent(server)
 
 
-def test_a_crash_of_a_room_whose_token_is_refused_is_saved_with_the_next(make_cluster):
+@pytest.fixture
+def revoked(make_cluster):
+    """A cluster that refuses the token of its rooms."""
     cluster = make_cluster(recorders=3)
     cluster.tickrec("revoke", cluster.folder / "room.toml")
     room = ["marks", "--config", cluster.folder / "room.toml"]
     wait_until(lambda: all("revoked" in cluster.tickrec(*room, "--gateways", gateway.listen,
                                                         code=None).stderr
                            for gateway in cluster.gateways), "every gateway has heard")
+    return cluster
+
+
+def test_it_fails_at_once_for_plain_history_whose_token_is_refused(revoked):
+    server = Server(revoked, "original", "play", 100, "wait")
+    server.program.wait_for("waiting")
+    server.program.signal(signal.SIGTERM)
+    server.program.wait()
+    os.kill(server.uplink, signal.SIGTERM)
+    server.await_uplinks_end()
+    file, = unsent(revoked, "*.history")
+    assert "revoked" in send_unsent(server, REFUSED).stderr
+    assert file.exists()
+
+
+def test_a_crash_of_a_room_whose_token_is_refused_is_saved_with_the_next(revoked):
+    cluster = revoked
     server = Server(cluster, "crashing", "play", 150)
     assert server.program.wait() == -signal.SIGSEGV
     wait_until(lambda: "mark not saved" in server.program.log.read_text() and unsent(cluster, "*"),
