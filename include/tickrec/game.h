@@ -2,7 +2,8 @@
  *
  * A game is a shared library, built by tickrec_add_game(), that defines `tickrec_game_definition`.
  * Its globals and all that it allocates make up its world, which tickrec hashes, checkpoints and
- * restores. A step must depend on nothing but the world and that step's actions.
+ * restores. A step must depend on nothing but the world, that step's actions, and what tickrec
+ * records for it: the files, variables and clocks of docs/integration.md.
  */
 #ifndef TICKREC_GAME_H
 #define TICKREC_GAME_H

@@ -50,13 +50,13 @@ class Driver:
                 "--dir", self.scratch, "--report", self.folder / report]
 
     def run(self, workload, *options, code=HELD, **variables):
-        """The report. Nothing, once it is seen that a workload that needs root is refused."""
+        """The report. Skips the test once it is seen that a workload that needs root is refused."""
         self.workload.write_text(workload)
         needs_root = any(f'"{kind}"' in workload for kind in ("partition", "slow", "power_loss"))
         if needs_root and os.geteuid() != 0:
             refused = run(*self.command(), env=self.env, code=COULD_NOT_RUN)
             assert "needs root" in refused.stderr
-            return None
+            pytest.skip("this workload's faults need root")
         run(*self.command(), *options, env={**self.env, **variables}, code=code)
         assert not self.leftovers()
         return json.loads((self.folder / "report.json").read_text())
@@ -99,11 +99,11 @@ def test_every_gate_holds_through_every_kind_of_event(driver, losses):
         workload = (workload[:workload.rindex("[[events]]")]
                     + event(at_s=1, kind="old_disk", for_s=16)
                     + event(at_s=18, kind="destroy", target="old_mark_holder", for_s=3))
-    if report := driver.run(workload, "--audit-all"):
-        assert set(report["faults"]) == losses | {
-            "crash", "lose_log", "partition", "pause", "power_loss", "restart", "slow"}
-        assert report["prefilled_marks"] == 10
-        assert report["audit"]["reruns"] == report["audit"]["held"] >= 10
+    report = driver.run(workload, "--audit-all")
+    assert set(report["faults"]) == losses | {
+        "crash", "lose_log", "partition", "pause", "power_loss", "restart", "slow"}
+    assert report["prefilled_marks"] == 10
+    assert report["audit"]["reruns"] == report["audit"]["held"] >= 10
         assert report["patched_reruns"] > 0 and report["screenshots"]["stored"] > 0
         assert report["evicted_bytes"] > 0
         assert report["repair_ms"]["count"] == len(losses - {"corrupt"})
@@ -152,9 +152,9 @@ def test_brawl_rooms_are_driven_too_and_held_to_targets_of_their_own(driver):
 
 def test_a_partition_really_cuts_a_room_off(driver):
     cut = event(at_s=1, kind="partition", target="top_room", for_s=3)
-    if report := driver.run(tiny(duration_s=5, more=cut)):
-        # No answer can come before the partition ends, however fast the product is.
-        assert report["ack_ms_at_fault"]["max"] > 1000
+    report = driver.run(tiny(duration_s=5, more=cut))
+    # No answer can come before the partition ends, however fast the product is.
+    assert report["ack_ms_at_fault"]["max"] > 1000
 
 
 def test_the_control_runs_the_same_rooms_without_recording(driver):
@@ -198,8 +198,8 @@ def test_the_tick_gate_fails_a_wait_for_a_page(driver):
 def test_a_broken_product_fails(driver, bug, workload, count, gate):
     broken = ["--build", BUILD / "broken"]
     driver.run(workload, *broken)
-    if report := driver.run(workload, *broken, code=FAILED, BUG=bug):
-        assert report[count] > 0 and gate in failed_gates(report)
+    report = driver.run(workload, *broken, code=FAILED, BUG=bug)
+    assert report[count] > 0 and gate in failed_gates(report)
 
 
 def test_no_saved_mark_is_excused_its_repair_for_having_no_copy_left(driver):
