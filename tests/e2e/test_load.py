@@ -104,13 +104,13 @@ def test_every_gate_holds_through_every_kind_of_event(driver, losses):
         "crash", "lose_log", "partition", "pause", "power_loss", "restart", "slow"}
     assert report["prefilled_marks"] == 10
     assert report["audit"]["reruns"] == report["audit"]["held"] >= 10
-        assert report["patched_reruns"] > 0 and report["screenshots"]["stored"] > 0
-        assert report["evicted_bytes"] > 0
-        assert report["repair_ms"]["count"] == len(losses - {"corrupt"})
-        assert sum(group["presses"] for group in report["groups"]) == report["presses"]
-        classes = ("", "_at_fault", "_in_burst", "_at_start")
-        apart = report["after_room_ended"] + report.get("cut_off_by_crash", 0)
-        assert sum(report["ack_ms" + c]["count"] for c in classes) == report["presses"] - apart
+    assert report["patched_reruns"] > 0 and report["screenshots"]["stored"] > 0
+    assert report["evicted_bytes"] > 0
+    assert report["repair_ms"]["count"] == len(losses - {"corrupt"})
+    assert sum(group["presses"] for group in report["groups"]) == report["presses"]
+    classes = ("", "_at_fault", "_in_burst", "_at_start")
+    apart = report["after_room_ended"] + report.get("cut_off_by_crash", 0)
+    assert sum(report["ack_ms" + c]["count"] for c in classes) == report["presses"] - apart
 
 
 def test_repair_is_not_asked_of_presses_that_die_with_their_rooms_and_holders(driver):
