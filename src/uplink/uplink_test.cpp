@@ -256,6 +256,33 @@ TEST_F(Streaming, PastTheBufferThereIsANamedGapAndLaterMarksWork) {
   EXPECT_GE(counted, plan.gaps[0].count());
 }
 
+TEST_F(Streaming, ABurstPastTheBufferIsLeftInARoomThatCanKeepIt) {
+  options.log_buffer_bytes = 500'000;
+  room.keeps_unread_steps = true;
+  start_all();
+  play(5s);
+  universe.wires.isolate("room");
+  for (int count = 0; count < 3000; ++count) room.advance();
+  universe.run_for(3s);
+  universe.wires.heal();
+  EXPECT_TRUE(end());
+  expect_whole_session();
+}
+
+TEST_F(Streaming, InAnOutageSuchARoomIsStillRead) {
+  options.log_buffer_bytes = 500'000;
+  room.keeps_unread_steps = true;
+  start_all();
+  play(5s);
+  universe.wires.isolate("room");
+  play(300s);
+  room.end(shared_memory::RoomState::Phase::kExited);
+  uplink->poll();
+  const os::Time ended = universe.now();
+  uplink_process().run(uplink->room_ended());
+  EXPECT_LT(universe.now() - ended, 1s);
+}
+
 TEST_F(Streaming, BasesAreShedBeforeTheLog) {
   options.checkpoint_buffer_bytes = options.screenshot_buffer_bytes = 0;
   start_all();

@@ -37,11 +37,11 @@ class Server:
         self.process.stdin.flush()
 
     def hear(self):
-        assert select.select([self.process.stdout], [], [], 2 * PATIENCE_S)[0]
+        assert self.answers_within(2 * PATIENCE_S)
         return self.process.stdout.readline().decode().strip()
 
-    def is_ready(self):
-        return bool(select.select([self.process.stdout], [], [], 0)[0])
+    def answers_within(self, seconds):
+        return bool(select.select([self.process.stdout], [], [], seconds)[0])
 
     def ask(self, *words):
         self.tell(*words)

@@ -2,8 +2,6 @@
 import os
 import signal
 
-from harness import wait_until
-
 MIB = 1 << 20
 
 
@@ -66,8 +64,7 @@ def test_an_unpaced_room_waits_for_its_uplink(serve):
     server = serve(unpaced=1, rate=1000)  # No checkpoint falls due, for which it would wait.
     server.signal_uplink(signal.SIGSTOP)
     server.tell("play", 120, 15, 65000)
-    status = f"/proc/{server.process.pid}/wchan"
-    wait_until(lambda: "futex" in open(status).read() or server.is_ready(), "it waits, or is done")
+    assert not server.answers_within(2)
     signal.pidfd_send_signal(server.uplinks[-1], signal.SIGCONT)
     assert server.hear() == "ok"
     assert server.describe()["unlogged"] == 0

@@ -84,7 +84,8 @@ def test_an_action_that_on_hash_adds_is_logged_and_applied(serve, order):
     server.save()
     server.finish()
     server.expect_identical()
-    assert server.json("inspect", server.file, "applied")["value"] in (added - 1, added - 2)
+    # One that was added after the last step is still waiting.
+    assert server.json("inspect", server.file, "applied")["value"] in (added, added - 1)
 
 
 def test_no_action_is_applied_twice_when_on_hash_throws(serve):
@@ -132,6 +133,14 @@ def test_the_next_uplink_starts_as_a_user_who_can_reach_neither_settings_nor_pro
     (tmp_path / "private").mkdir(mode=0o700)
     program = shutil.copy(BIN / "tickrec", tmp_path / "private")
     server = in_cluster(env={"TICKREC_PROGRAM": program})
+    server.do("setuid", NOBODY)
+    expect_next_uplink_to_save(server)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change its user")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each uplink opens the file by name")
+def test_the_next_uplink_goes_on_with_a_folder_that_the_new_user_may_not_write(serve):
+    server = serve()
     server.do("setuid", NOBODY)
     expect_next_uplink_to_save(server)
 

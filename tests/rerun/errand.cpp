@@ -42,7 +42,7 @@ struct Errand {
     tickrec::parallel_for(64, [](size_t) {
       const tickrec::OutsideWorld outside;
       if (gettid() != getpid()) std::exit(3);
-      pause();
+      while (true) pause();
     });
   }
 

@@ -30,6 +30,7 @@ class FakeRoom::Feed : public shared_memory::RoomFeed {
   std::vector<StepRecord> read_steps() override {
     std::vector<StepRecord> records;
     for (; unread_ <= room_.step(); ++unread_) {
+      if (room_.keeps_unread_steps && records.size() == room_.start_.steps_per_second) break;
       if (!room_.record(unread_).messages &&
           room_.phase_ != shared_memory::RoomState::Phase::kCrashed)
         break;
@@ -37,6 +38,8 @@ class FakeRoom::Feed : public shared_memory::RoomFeed {
     }
     return records;
   }
+  bool can_steps_wait() const override { return room_.keeps_unread_steps; }
+  bool has_more_steps() const override { return can_steps_wait() && unread_ <= room_.step(); }
   std::optional<StepRecord> unfinished_step() override {
     if (room_.log_.back().messages) return std::nullopt;
     return room_.log_.back();
