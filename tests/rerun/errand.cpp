@@ -1,6 +1,7 @@
 // A game that does what each admin action says. Its config may name a FIFO to wait at as it loads.
 #include <unistd.h>
 
+#include <atomic>
 #include <cstdio>
 #include <cstdlib>
 #include <string>
@@ -39,10 +40,11 @@ struct Errand {
 
   // On a thread that helps the tick thread.
   static void exit_in_job() {
-    tickrec::parallel_for(64, [](size_t) {
+    static std::atomic<int> arrived;
+    tickrec::parallel_for(2, [](size_t) {
+      for (++arrived; arrived < 2;) continue;  // So each thread has one job.
       const tickrec::OutsideWorld outside;
       if (gettid() != getpid()) std::exit(3);
-      while (true) pause();
     });
   }
 
